@@ -1,0 +1,39 @@
+// What a process must know to be a node of a run: who it is, where the others are, and the key.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "record/sink.h"
+
+namespace lastin {
+
+// What the user chose when starting the run.
+struct RunSettings {
+  bool profile = true;
+  std::vector<std::string> collectors;  // HOST:PORT, in slot order.
+  std::size_t buffer_records = kDefaultBufferRecords;
+  Nanos tie_ns = 100;
+  Nanos node_timeout_ns = 120 * kSecond;
+  std::filesystem::path leftover_dir = ".";
+  std::uint32_t fan_in = 8;
+  Nanos stamp_period_ns = 100 * kMilli;  // Between kernel transmit stamps on a tree edge.
+};
+
+struct Membership {
+  NodeId self{};
+  RunInfo run;
+  std::vector<sockaddr_in> addresses;  // By node.
+  int socket = -1;                     // UDP, bound to addresses[self]. The taker closes it.
+  std::string key;                     // The secret itself.
+  RunSettings settings;
+};
+
+// Finds this process's place from what `lastin run`, srun or mpirun left in the environment.
+// Throws BadInput if that is missing or wrong.
+Membership join_run();
+
+}  // namespace lastin

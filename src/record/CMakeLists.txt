@@ -1,0 +1,1 @@
+lastin_component(record fmt::fmt PkgConfig::zstd)

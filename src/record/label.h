@@ -1,0 +1,34 @@
+// What users call an op, or a barrier that a chain crosses. Immutable, and cheap to copy.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace lastin {
+
+class Label {
+ public:
+  Label() = default;
+  explicit Label(std::string_view name, std::string_view source = {})
+      : text_(std::make_shared<const Text>(Text{std::string(name), std::string(source)})) {}
+
+  [[nodiscard]] std::string_view name() const { return text_ ? text_->name : std::string_view(); }
+  // "file:line", or empty if the program gave none.
+  [[nodiscard]] std::string_view source() const {
+    return text_ ? text_->source : std::string_view();
+  }
+
+  bool operator==(const Label& other) const {
+    return text_ == other.text_ || (name() == other.name() && source() == other.source());
+  }
+
+ private:
+  struct Text {
+    std::string name;
+    std::string source;
+  };
+  std::shared_ptr<const Text> text_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,24 @@
+// What the public API runs on: something that owns a Node and drives it.
+#pragma once
+
+namespace lastin {
+
+class Node;
+struct EventState;
+
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  // Gives the calling thread sole use of the node.
+  virtual Node& enter() = 0;
+  // Ends that. The executor then flushes the node, and sees to its ready ops and its timer.
+  virtual void leave() = 0;
+  // Blocks until the event has triggered or the run has failed.
+  virtual void wait(EventState& event) = 0;
+  // Called after Node::finish(): blocks until the node has stopped. One that cannot block, such
+  // as the simulator's, returns at once and goes on driving the node.
+  virtual void join() = 0;
+};
+
+}  // namespace lastin

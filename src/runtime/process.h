@@ -1,0 +1,28 @@
+// A node as a real process: worker threads, UDP sockets and the machine's clocks.
+#pragma once
+
+#include <memory>
+
+#include "net/membership.h"
+#include "runtime/executor.h"
+#include "service/shipper.h"
+
+namespace lastin {
+
+// Distorts every clock that the node sees, kernel packet stamps included.
+struct ClockSkew {
+  Nanos offset_ns = 0;
+  double rate_ppm = 0;
+};
+
+class Process : public Executor {
+ public:
+  // What became of the records of the barriers rooted here. Valid after Runtime::finish(),
+  // whether or not that threw.
+  [[nodiscard]] virtual Delivery delivery() const = 0;
+};
+
+std::shared_ptr<Process> start_process(Membership membership, std::uint32_t workers,
+                                       ClockSkew skew = {});
+
+}  // namespace lastin

@@ -1,0 +1,42 @@
+// Takes a process's records to the collectors, on a thread of its own.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "record/sink.h"
+
+namespace lastin {
+
+struct ShipperConfig {
+  RunInfo run;
+  NodeId node{};
+  std::vector<std::string> collectors;  // HOST:PORT, in slot order.
+  std::string key;                      // The secret itself.
+  std::size_t buffer_records = kDefaultBufferRecords;
+  std::filesystem::path leftover_dir;  // Where finish() leaves a file for `lastin recover`.
+};
+
+// Generations, over all of a shipper's barriers.
+struct Delivery {
+  std::uint64_t saved = 0;
+  std::uint64_t dropped = 0;
+  std::uint64_t undelivered = 0;
+};
+
+class Shipper : public RecordSink {
+ public:
+  // Waits two seconds at most for confirmations, then leaves the rest in a file and says so on
+  // standard error. Call it once, after the last record.
+  virtual Delivery finish() = 0;
+  // For producers that are not an application, such as the simulator: blocks while a buffer is
+  // over half full and collectors are taking records.
+  virtual void wait_for_room() = 0;
+};
+
+// Returns at once, whether or not a collector answers.
+std::unique_ptr<Shipper> start_shipper(ShipperConfig config);
+
+}  // namespace lastin

@@ -1,0 +1,62 @@
+// Which host each node is on, and the combining trees that follow from that.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "record/node_set.h"
+#include "record/sink.h"
+
+namespace lastin {
+
+// A tree over a set of nodes. Each host's nodes form a subtree; the lowest member is the root.
+// Immutable, and the same on every node that builds it.
+class Tree {
+ public:
+  Tree(const NodeSet& members, const std::vector<std::uint32_t>& host_of, std::uint32_t fan_in);
+
+  [[nodiscard]] const NodeSet& members() const { return members_; }
+  [[nodiscard]] NodeId root() const { return nodes_.front(); }
+  // The arguments of all these must be members.
+  [[nodiscard]] std::optional<NodeId> parent(NodeId node) const;
+  [[nodiscard]] std::vector<NodeId> children(NodeId node) const;
+  [[nodiscard]] NodeSet subtree(NodeId node) const;
+  // The neighbour of `from` that lies on the way to `to`, which is another node.
+  [[nodiscard]] NodeId next_hop(NodeId from, NodeId to) const;
+
+ private:
+  [[nodiscard]] std::uint32_t index_of(NodeId node) const;
+
+  NodeSet members_;
+  std::vector<NodeId> nodes_;  // Ascending. The other vectors hold and take indexes into it.
+  std::vector<std::uint32_t> parent_;
+  std::vector<std::uint32_t> first_child_;  // Zero for none, since the root is nobody's child.
+  std::vector<std::uint32_t> next_sibling_;
+};
+
+// Thread-safe. Simulated nodes share one, so that they share its trees.
+class Layout {
+ public:
+  Layout(const RunInfo& run, std::uint32_t fan_in);
+
+  [[nodiscard]] std::uint32_t nodes() const { return static_cast<std::uint32_t>(host_of_.size()); }
+  [[nodiscard]] bool same_host(NodeId a, NodeId b) const {
+    return host_of_[raw(a)] == host_of_[raw(b)];
+  }
+  // The tree over all nodes, which carries start-up, heartbeats, statistics and walks.
+  [[nodiscard]] const Tree& world() const { return *world_; }
+  // Lives as long as the layout.
+  [[nodiscard]] const Tree& tree(const NodeSet& members) const;
+
+ private:
+  std::vector<std::uint32_t> host_of_;
+  std::uint32_t fan_in_;
+  mutable std::mutex mutex_;
+  mutable std::map<NodeSet, Tree> trees_;
+  const Tree* world_;
+};
+
+}  // namespace lastin
