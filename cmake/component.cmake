@@ -1,5 +1,3 @@
-find_package(GTest REQUIRED)
-
 # lastin_component(NAME LIBRARY...): the static library lastin_NAME, from this folder's sources.
 function(lastin_component name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

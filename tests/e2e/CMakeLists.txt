@@ -1,0 +1,11 @@
+# A test for each file, so that ctest can run a few side by side. Debian's interpreter is named
+# because it is the one that sees Debian's pytest.
+file(GLOB files CONFIGURE_DEPENDS test_*.py)
+foreach(file IN LISTS files)
+  cmake_path(GET file STEM stem)
+  string(REPLACE "test_" "e2e_" name ${stem})
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m pytest -q ${file})
+  set_tests_properties(
+    ${name} PROPERTIES LABELS e2e PROCESSORS 10 ENVIRONMENT
+                       "LASTIN_BUILD=${PROJECT_BINARY_DIR};LASTIN_SANITIZER=${LASTIN_SANITIZER}")
+endforeach()
