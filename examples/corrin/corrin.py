@@ -52,7 +52,7 @@ def component_ops(component: Component, step_us: float) -> list[Json]:
     waits: list[list[Json]] = [
         [{"barrier": "step", "lag": 1}],
         [{"op": compute}, {"op": compute, "offset": 1}, {"op": compute, "offset": -1}],
-        [{"op": halo}, *coupling],
+        [{"op": halo}, {"op": halo, "offset": 1}, *coupling],
     ]
     ops: list[Json] = [
         {"name": name, "on": component.name, "us": round(share * step_us, 3),
