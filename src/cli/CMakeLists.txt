@@ -1,0 +1,10 @@
+find_package(CLI11 REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(lastin_cli ${sources})
+set_target_properties(lastin_cli PROPERTIES OUTPUT_NAME lastin)
+target_compile_definitions(lastin_cli PRIVATE LASTIN_VERSION="${PROJECT_VERSION}")
+target_link_libraries(lastin_cli PRIVATE
+  CLI11::CLI11
+  lastin_record
+)

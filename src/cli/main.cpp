@@ -1,0 +1,68 @@
+// Parses the command line, runs one command, and turns its failure into one line and a status.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <cstdio>
+#include <map>
+
+#include "cli/commands.h"
+#include "record/error.h"
+
+namespace lastin::cli {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
+constexpr int kUnsure = 3;
+
+// Messages quote users' text, which must neither break the line nor steer the terminal.
+int fail(int status, std::string message) {
+  std::ranges::replace_if(
+      message, [](unsigned char c) { return c < 0x20 || c == 0x7f; }, ' ');
+  std::fputs(("lastin: " + message + "\n").c_str(), stderr);
+  return status;
+}
+
+int dispatch(int argc, char** argv) {
+  CLI::App app("Finds which node made each step of a parallel run late, and why.", "lastin");
+  app.set_version_flag("--version", "lastin " LASTIN_VERSION);
+  app.require_subcommand(0, 1);
+  std::map<const CLI::App*, Action> actions;
+  for (const Command& command : commands()) {
+    CLI::App* parser = app.add_subcommand(command.name, command.summary);
+    actions[parser] = command.define(*parser);
+  }
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    const auto chosen = app.get_subcommands();
+    throw BadInput(fmt::format("{}; see `lastin {}--help`", error.what(),
+                               chosen.empty() ? "" : chosen.front()->get_name() + " "));
+  }
+  if (app.get_subcommands().empty()) throw BadInput("no command given; see `lastin --help`");
+  return actions.at(app.get_subcommands().front())();
+}
+
+}  // namespace
+}  // namespace lastin::cli
+
+int main(int argc, char** argv) {
+  using namespace lastin::cli;
+  try {
+    const int status = dispatch(argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      return fail(kFailed, "the output could not be written; is its disk full?");
+    }
+    return status;
+  } catch (const lastin::BadInput& error) {
+    return fail(kBadInput, error.what());
+  } catch (const lastin::Unsure& error) {
+    return fail(kUnsure, error.what());
+  } catch (const std::exception& error) {
+    return fail(kFailed, error.what());
+  }
+}

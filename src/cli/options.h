@@ -1,0 +1,31 @@
+// Flags that several commands share. What they are bound to must outlive the parsing.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/membership.h"
+
+namespace lastin::cli {
+
+// Where records go or come from: the folder, unless there are collectors.
+struct StoreOptions {
+  std::filesystem::path dir = "lastin-data";
+  std::vector<std::string> collectors;  // HOST:PORT, in slot order.
+  std::filesystem::path key_file;       // Always given with `collectors`.
+};
+
+// --store, --collectors and --key-file.
+void add_store_options(CLI::App& command, StoreOptions& options);
+// --run, for a command that reads. An empty name means the newest run.
+void add_run_option(CLI::App& command, std::string& name);
+void add_json_flag(CLI::App& command, bool& json);
+// --run for a new run, --profile, --buffer-records, --tie-us and the rest of RunSettings.
+void add_recording_options(CLI::App& command, std::string& name, RunSettings& settings);
+// A flag for a length of time, from `least` to `most` units, with fractions.
+CLI::Option* add_time_option(CLI::App& command, const std::string& flag, Nanos& value, Nanos unit,
+                             double least, double most, const std::string& help);
+
+}  // namespace lastin::cli

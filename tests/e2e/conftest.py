@@ -1,0 +1,103 @@
+"""Helpers shared by the end-to-end tests, which use the built programs as a user would.
+
+Tests take the `lastin` fixture, and import the plain functions with `from conftest import ...`.
+"""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("LASTIN_BUILD", ROOT / "build")).resolve()
+LASTIN = BUILD / "bin" / "lastin"
+CORES = len(os.sched_getaffinity(0))
+
+
+def wait_until(probe, timeout_s=30, what="the condition"):
+    """Polls until `probe()` gives something true, and returns that."""
+    deadline = time.monotonic() + timeout_s
+    while not (found := probe()):
+        assert time.monotonic() < deadline, f"{what} did not hold within {timeout_s} s"
+        time.sleep(0.05)
+    return found
+
+
+def free_ports(count):
+    """Loopback TCP ports that were free a moment ago."""
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.socket()) for _ in range(count)]
+        for one in sockets:
+            one.bind(("127.0.0.1", 0))
+        return [one.getsockname()[1] for one in sockets]
+
+
+def json_lines(text):
+    return [json.loads(line) for line in text.splitlines()]
+
+
+class Lastin:
+    """Runs commands in a folder of the test's own, where ./lastin-data is the default store."""
+
+    def __init__(self, folder):
+        self.folder = folder
+        self._started = []
+
+    def spawn(self, *command, **options):
+        """Starts any program in its own process group, which is killed when the test ends."""
+        defaults = dict(
+            cwd=self.folder, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+            stdin=subprocess.DEVNULL, start_new_session=True)
+        process = subprocess.Popen([str(word) for word in command], **{**defaults, **options})
+        self._started.append(process)
+        return process
+
+    def start(self, *args, **options):
+        """Starts `lastin ARGS` and returns its Popen."""
+        return self.spawn(LASTIN, *args, **options)
+
+    def run(self, *args, status=0, timeout=120, **options):
+        """Runs `lastin ARGS` to its end, and checks its exit status unless that is None."""
+        process = self.start(*args, **options)
+        out, err = process.communicate(timeout=timeout)
+        assert status is None or process.returncode == status, (args, process.returncode, err)
+        return subprocess.CompletedProcess(args, process.returncode, out, err)
+
+    def json(self, *args, **options):
+        """The objects that `lastin ARGS --json` prints."""
+        return json_lines(self.run(*args, "--json", **options).stdout)
+
+    def refused(self, *args, status=2, **options):
+        """The one line with which `lastin ARGS` fails."""
+        lines = self.run(*args, status=status, **options).stderr.splitlines()
+        assert len(lines) == 1, lines
+        return lines[0]
+
+    def workload(self, description, name="workload.json"):
+        path = self.folder / name
+        path.write_text(json.dumps(description))
+        return path
+
+    def key_file(self, name="key"):
+        path = self.folder / name
+        path.write_text(os.urandom(16).hex())
+        return path
+
+    def close(self):
+        for process in self._started:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            with process:
+                pass
+
+
+@pytest.fixture
+def lastin(tmp_path):
+    with contextlib.closing(Lastin(tmp_path)) as runner:
+        yield runner
