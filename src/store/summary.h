@@ -44,6 +44,9 @@ struct Block {
   auto operator<=>(const Block&) const = default;
 };
 
+// Stops at the largest time instead of overflowing.
+Nanos add_times(Nanos a, Nanos b);
+
 // Took over a tenth longer than usual.
 bool is_slow(const Record& record);
 
@@ -52,6 +55,7 @@ struct Culprit {
   CauseKind kind = CauseKind::op;
   NodeId node{};
   Label op;
+  Nanos excess_ns = 0;
   bool operator==(const Culprit&) const = default;
 };
 
@@ -64,6 +68,7 @@ struct Cell {
   Nanos min_ns = 0;
   Nanos max_ns = 0;
   Generation slowest{};            // The earliest that took max_ns,
+  Nanos slowest_at_ns = 0;         // its trigger's time since the run's start,
   std::optional<Culprit> culprit;  // and its cause.
 
   void add(const Record& record);
@@ -80,6 +85,7 @@ struct Blame {
   Generation first{};
   Generation last{};
 
+  static Blame of(Generation generation, Nanos excess_ns);
   void merge(const Blame& other);
   bool operator==(const Blame&) const = default;
 };

@@ -1,0 +1,1 @@
+lastin_test(record lastin_record)
