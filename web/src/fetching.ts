@@ -1,0 +1,56 @@
+// Asking the server, and asking again while a run is live.
+import { useEffect, useState } from "react";
+import { encode, Fields } from "./route";
+
+export const LIVE_REFRESH_MS = 1000;
+
+/** The path of a request. Its type says what the server answers there. */
+export type Url<Answer> = string & { readonly answer?: Answer };
+
+export function apiUrl<Answer>(parts: readonly (string | number)[], fields: Fields = {}): Url<Answer> {
+  const token = new URLSearchParams(location.search).get("token");
+  return `api/${parts.map(encodeURIComponent).join("/")}?${encode({ ...fields, token })}`;
+}
+
+export async function ask<Answer>(url: Url<Answer>, signal?: AbortSignal): Promise<Answer> {
+  const response = await fetch(url, { signal }).catch(() => {
+    throw new Error("The server does not answer. Is “lastin serve” still running?");
+  });
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+export interface Asked<Answer> {
+  /** The latest answer. It stays while the next is on its way, so that nothing flickers. */
+  readonly answer?: Answer;
+  readonly error?: string;
+  /** The answer is to an earlier question. */
+  readonly stale: boolean;
+}
+
+export function useAnswer<Answer>(url: Url<Answer> | undefined, live = false): Asked<Answer> {
+  const [state, setState] = useState<{ url?: string; answer?: Answer; error?: string }>({});
+  useEffect(() => {
+    if (url === undefined) return undefined;
+    const abort = new AbortController();
+    let timer: number | undefined;
+    const poll = async (): Promise<void> => {
+      try {
+        setState({ url, answer: await ask(url, abort.signal) });
+      } catch (error) {
+        if (abort.signal.aborted) return;
+        const { message } = error as Error;
+        setState((old) => ({ url, error: message, answer: old.url === url ? old.answer : undefined }));
+      }
+      if (live && !abort.signal.aborted) timer = setTimeout(poll, LIVE_REFRESH_MS);
+    };
+    void poll();
+    return () => {
+      abort.abort();
+      clearTimeout(timer);
+    };
+  }, [url, live]);
+  const stale = state.url !== url;
+  return { answer: state.answer, error: stale ? undefined : state.error, stale };
+}
