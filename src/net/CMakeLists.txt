@@ -1,0 +1,1 @@
+lastin_component(net lastin_record PkgConfig::sodium)

@@ -1,0 +1,58 @@
+// Opens a store for reading, or readies one for a run that is about to record.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "store/reader.h"
+
+namespace lastin {
+
+// Either a folder (--store), or standing collectors (--collectors and --key-file).
+struct StoreAddress {
+  std::filesystem::path dir = "lastin-data";  // Unused if there are collectors.
+  std::vector<std::string> collectors;        // HOST:PORT, in slot order.
+  std::filesystem::path key_file;
+};
+
+// A folder is read from its disks, whether or not its collectors are running, and may be
+// read-only. Contacts nobody yet. Throws BadInput for a missing store or a bad address or key.
+std::unique_ptr<Reader> open_store(const StoreAddress& address);
+
+// A launcher holds one for as long as its run lasts.
+//
+// For a folder it makes the store if need be and keeps three collectors running, as children in a
+// process group of their own, so that Ctrl-C does not reach them. They end with this object, or
+// with this process however it dies. Launchers may share a folder: the others then take over.
+// It waits for its own children only, so the launcher should do the same.
+class Recording {
+ public:
+  // `program` is the lastin executable. Throws BadInput for a bad address, key or folder, but
+  // not because collectors are down.
+  explicit Recording(const StoreAddress& address,
+                     const std::filesystem::path& program = "/proc/self/exe");
+  ~Recording();
+  Recording(const Recording&) = delete;
+  Recording& operator=(const Recording&) = delete;
+
+  // For ShipperConfig and RunSettings.
+  [[nodiscard]] const std::vector<std::string>& collectors() const;
+  [[nodiscard]] const std::string& key() const;
+  // Absolute. It holds key(), for passing to other processes.
+  [[nodiscard]] const std::filesystem::path& key_file() const;
+
+  // Throws BadInput if another run has the name. Otherwise enters the run in the catalogue, which
+  // shippers also do by themselves. Waits half a second at most for collectors that are down.
+  void begin(const RunInfo& run);
+  // Notes that the run is over although its writers may not have said so. `how` is shown to
+  // readers, as in "node 5 was killed by signal 9". Waits 300 ms at most and never throws.
+  void leave_note(const RunInfo& run, const std::string& how);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lastin
