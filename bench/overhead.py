@@ -1,0 +1,100 @@
+"""The slowdown of corrin with profiling on, against `--profile off`.
+
+Each round runs the same workload three times, in rotating order: off, on, and off again as a
+control. Flags that are not known here go to `lastin replay`. For several machines, start this once
+on each with the same flags; the one that holds node 0 prints the figures.
+"""
+
+import argparse
+import statistics
+import sys
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from bench import product, stamping
+from bench.figures import Interval, Table
+from examples.corrin import corrin
+
+
+@dataclass(frozen=True)
+class Case:
+    nodes: int
+    work: str
+    rate: int
+
+    @staticmethod
+    def parse(text: str) -> "Case":
+        nodes, work, rate = text.split(",")
+        return Case(int(nodes), work, int(rate))
+
+
+CASES = [Case(1000, "sleep", 40), *(Case(16, "spin", rate) for rate in (40, 400, 4000))]
+ARMS = ("off", "on", "control")
+
+
+@dataclass
+class Arm:
+    step_ns: list[float] = field(default_factory=list)
+    stamped_runs: int = 0
+    saved: int = 0
+
+    def run(self, workload: Path, profile: bool, flags: list[str]) -> None:
+        stamping.wait_until_off()
+        probes: list[bool] = []
+        with product.scratch() as folder:
+            store = [] if "--collectors" in flags else ["--store", folder / "store"]
+            result = product.replay(workload, "--profile", "on" if profile else "off", *store,
+                                    *flags, meanwhile=lambda _: probes.append(stamping.is_on()))
+        self.stamped_runs += any(probes)
+        if result:
+            self.step_ns.append(result["mean_step_ns"])
+            self.saved += result["saved"]
+
+    def slowdown_from(self, baseline: "Arm") -> Interval:
+        return Interval.of([ours / base - 1 for ours, base in zip(self.step_ns, baseline.step_ns)])
+
+
+def measure(case: Case, steps: int, rounds: int, flags: list[str]) -> dict[str, Arm]:
+    arms = {name: Arm() for name in ARMS}
+    with product.scratch() as folder:
+        for number in range(rounds):
+            workload = corrin.workload(case.nodes, steps, case.rate, case.work, seed=number)
+            path = product.write_workload(folder, workload)
+            for turn in range(len(ARMS)):
+                name = ARMS[(number + turn) % len(ARMS)]
+                arms[name].run(path, name == "on", flags)
+    return arms
+
+
+def main(arguments: list[str]) -> bool:
+    parser = argparse.ArgumentParser(prog="bench.overhead", description=__doc__, allow_abbrev=False)
+    parser.add_argument("--case", type=Case.parse, action="append", metavar="NODES,WORK,RATE",
+                        help="such as 16,spin,400; may be repeated")
+    parser.add_argument("--rounds", type=int, default=6)
+    parser.add_argument("--seconds", type=float, default=10, help="the length of each run")
+    options, flags = parser.parse_known_args(arguments)
+    if options.rounds < 2:
+        parser.error("an interval needs --rounds 2 or more")
+
+    table = Table("Nodes", "Ops", "Steps/s", "Step off, us", "Slowdown (95%)", "Control (95%)",
+                  "Saved", "Runs stamped: on, off")
+    sound = True
+    for case in options.case or [c for c in CASES if c.work == "sleep" or c.nodes <= product.CORES]:
+        steps = round(options.seconds * case.rate)
+        off, on, control = measure(case, steps, options.rounds, flags).values()
+        stamped_baselines = off.stamped_runs + control.stamped_runs
+        if stamped_baselines:
+            print("Not valid: something on this host kept packet stamping on in the baseline.")
+            sound = False
+        if on.step_ns:
+            table.row(case.nodes, case.work, case.rate,
+                      f"{statistics.fmean(off.step_ns) / 1e3:,.1f}",
+                      on.slowdown_from(off), control.slowdown_from(off),
+                      f"{on.saved} of {steps * options.rounds}",
+                      f"{on.stamped_runs}, {stamped_baselines}")
+            sound &= on.saved == steps * options.rounds
+    return sound
+
+
+if __name__ == "__main__":
+    sys.exit(not main(sys.argv[1:]))

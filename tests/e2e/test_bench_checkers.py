@@ -1,0 +1,101 @@
+"""The benchmarks' own judges must be right, and must be able to fail."""
+
+import socket
+import time
+
+import pytest
+
+from bench import causes, stamping
+from bench.critical_path import Place, StepModel, Unsupported
+from bench.figures import Interval, percent
+from examples.corrin import corrin
+
+MS = 1_000_000
+
+
+def model_with(*delays):
+    """Node 0 works 10 ms. Node 1 works 2 ms, and node 2 works 3 ms once node 1 is done."""
+    start = [{"barrier": "step", "lag": 1}]
+    return StepModel({
+        "nodes": 3, "steps": 2, "barriers": {"step": "all"},
+        "groups": {"a": [0, 0], "b": [1, 1], "c": [2, 2]},
+        "ops": [{"name": "long", "on": "a", "us": 10_000, "after": start, "arrive": "step"},
+                {"name": "feed", "on": "b", "us": 2000, "after": start, "arrive": "step"},
+                {"name": "use", "on": "c", "us": 3000, "arrive": "step",
+                 "after": [{"op": "feed", "offset": 0}]}],
+        "delays": [dict(zip(("op", "node", "step", "us"), delay)) for delay in delays],
+    }, margin_ns=MS // 2)
+
+
+@pytest.mark.parametrize("delays, place, gain_ms", [
+    ([("feed", 1, 0, 8000)], Place.CRITICAL, 3),
+    ([("feed", 1, 0, 5200)], Place.DOUBTFUL, 0),
+    ([("feed", 1, 0, 4000)], Place.HIDDEN, 0),
+    ([("feed", 1, 0, 4000), ("feed", 1, [0, 1], 4000)], Place.CRITICAL, 3),
+    ([("feed", 1, 0, 8000), ("long", 0, [0, 1], 4000)], Place.HIDDEN, 0),
+    ([("feed", 1, 0, 4000), ("use", 2, 0, 3000)], Place.CRITICAL, 2),
+])
+def test_the_largest_delay_is_placed(delays, place, gain_ms):
+    model = model_with(*delays)
+    truth = model.judge(model.delays_in(0)[0], 0)
+    assert (truth.delay.task, truth.place, truth.gain_ns) == (("feed", 1), place, gain_ms * MS)
+
+
+def record(cause, *links):
+    return {"generation": 0, "state": "saved", "duration_ns": 13 * MS,
+            "cause": cause and dict(zip(("op", "node", "excess_ns"), cause), kind="op"),
+            "chain": [dict(zip(("op", "node", "duration_ns", "typical_ns", "delayed_by"), link),
+                           wait_ns=0) for link in links]}
+
+
+USE = ("use", 2, 3 * MS, 3 * MS, "message")
+FEED = ("feed", 1, 10 * MS, 2 * MS, "barrier")
+
+
+@pytest.mark.parametrize("answer, found, unexplained", [
+    (record(("feed", 1, 8 * MS), USE, FEED), 1, 0),
+    (record(("use", 2, 9 * MS), USE, FEED), 0, 0),
+    (record(("use", 2, 1 * MS), USE, FEED), 0, 1),
+    (record(None, USE, FEED), 0, 1),
+    (record(("long", 0, 4 * MS), ("long", 0, 14 * MS, 10 * MS, "barrier")), 0, 0),
+    (record(("long", 0, 1 * MS), ("long", 0, 11 * MS, 10 * MS, "barrier")), 0, 1),
+])
+def test_only_a_large_enough_stall_excuses_a_miss(answer, found, unexplained):
+    score = causes.score_of(model_with(("feed", 1, 0, 8000)), [answer], 5 * MS)
+    assert score.found_by_messages[1] == found
+    assert score.misses[causes.UNEXPLAINED] == unexplained
+    assert score.report(steps=1) == (not unexplained)
+    assert not score.report(steps=2)
+
+
+def test_a_pipeline_is_refused():
+    workload = corrin.workload(8, 10)
+    workload["ops"][0]["after"][0]["lag"] = 2
+    with pytest.raises(Unsupported):
+        StepModel(workload, 0)
+
+
+@pytest.mark.parametrize("nodes", [3, 16, 1000])
+def test_corrin_has_its_rate_and_its_share_of_delays(nodes):
+    workload = corrin.workload(nodes, 2400)
+    assert sum(last - first + 1 for first, last in workload["groups"].values()) == nodes
+    slow, *one_offs = workload["delays"]
+    assert slow["step"] == [0, 2399]
+    assert len({delay["step"] for delay in one_offs}) == 120
+    ocean = [op for op in workload["ops"] if op["on"] == "ocean"]
+    assert sum(op["us"] + op["jitter_us"] for op in ocean) + slow["us"] == pytest.approx(25e3, 0.01)
+
+
+def test_the_probe_sees_another_sockets_stamping():
+    rx_software = 1 << 3
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as other:
+        other.setsockopt(socket.SOL_SOCKET, stamping.SO_TIMESTAMPING, rx_software)
+        deadline = time.monotonic() + 10
+        while not stamping.is_on():
+            assert time.monotonic() < deadline
+
+
+def test_figures():
+    interval = Interval.of([1, 2, 3])
+    assert (interval.mean, interval.high) == (2, pytest.approx(2 + 4.303 / 3 ** 0.5, abs=1e-3))
+    assert percent(9999, 10_000) == "99.9%"
