@@ -1,0 +1,21 @@
+// What a store holds.
+#pragma once
+
+#include "query/json.h"
+#include "query/source.h"
+
+namespace lastin::query {
+
+// Oldest first, each {run, id, selector, started (ISO 8601, UTC), started_unix_ns, nodes,
+// state: "open"|"ended"|"failed", note, saved, dropped, pending, copies, hosts, barriers: [name]}.
+// An open run has not said that it is over. `copies` and `hosts` are the fewest of any barrier.
+Listing<Json> runs(Reader& reader);
+
+// By name, each {run, barrier, nodes, members ("0-47"), root, first, last (the last one known, or
+// null), saved, dropped, pending, copies, hosts, state, note}.
+Listing<Json> barriers(Reader& reader, std::string_view run);
+
+std::string runs_text(const std::vector<Json>& rows);
+std::string barriers_text(const std::vector<Json>& rows);
+
+}  // namespace lastin::query

@@ -1,0 +1,23 @@
+// Two runs side by side.
+#pragma once
+
+#include "query/json.h"
+#include "query/source.h"
+
+namespace lastin::query {
+
+// What changed from `before` to `after`. Times are for each saved step, so that runs of different
+// lengths compare. Each list holds the `limit` rows that changed most, from worse to better.
+//
+// {barrier, doubt, before and after: {run, saved, mean_step_ns, slow_steps}, change_ns,
+//  ops: [{kind, op, source, before_ns, after_ns, change_ns, before_run_ns, after_run_ns}],
+//  nodes: [{node, host, before_ns, after_ns, change_ns}]}
+//
+// An op's time is all that it took on the critical path, so an op that became slower everywhere
+// shows although it is never unusual; *_run_ns is the mean of one run there, or null. A node's
+// time, and that of messages and relays, is the excess that they caused.
+Json compare(const Source& before, const Source& after, std::uint64_t limit);
+
+std::string compare_text(const Json& comparison);
+
+}  // namespace lastin::query

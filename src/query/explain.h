@@ -1,0 +1,28 @@
+// A generation in words.
+#pragma once
+
+#include "query/generation.h"
+#include "query/json.h"
+
+namespace lastin::query {
+
+// Whole sentences, with users' names as they are: make them safe for where they are shown.
+struct Explanation {
+  std::string headline;  // How long it took, or why it is dropped or pending.
+  std::string last;      // Who was last; a tie or transit is explained.
+  std::string cause;     // What took unusually long, and how that reached the barrier.
+  std::vector<std::string>
+      notes;  // How the first chain ends, if it is folded or goes on elsewhere.
+};
+
+Explanation explain(const Source& source, const Answer& answer);
+
+// The links of record.chains[chain] that are worth showing, ascending: all of a short chain, and of
+// a long one its two ends, the cause with its neighbours, and those with the most excess.
+std::vector<std::size_t> links_to_show(const Record& record, std::size_t chain);
+
+// {headline, last, cause, notes: [text], shown: [[link index] for each chain]}. `last` and `cause`
+// are empty unless the generation is saved.
+Json explain_json(const Source& source, const Answer& answer);
+
+}  // namespace lastin::query

@@ -1,0 +1,40 @@
+// One generation, and its JSON.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "query/source.h"
+#include "record/batch.h"
+
+namespace lastin::query {
+
+enum class State : std::uint8_t { saved, dropped, pending };
+
+struct Answer {
+  State state = State::pending;
+  std::string reason;  // Unless it is saved.
+  Record record;       // Only the generation is set unless it is saved.
+};
+
+Answer why(const Source& source, Generation generation);
+
+// What `why --json` prints, with its line end. docs/cli.md lists the fields.
+std::string why_json(const Source& source, const Answer& answer);
+
+// Appends generations as lines of JSON. It writes them by hand, since building a tree of values
+// for each would take ten times as long as reading it.
+class GenerationJson {
+ public:
+  GenerationJson(const Source& source, Detail detail);
+
+  void saved(fmt::memory_buffer& out, const Record& record) const;
+  void unsaved(fmt::memory_buffer& out, Generation generation, State state,
+               std::string_view reason) const;
+
+ private:
+  const Source& source_;
+  Detail detail_;
+  std::string opening_;
+};
+
+}  // namespace lastin::query

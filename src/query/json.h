@@ -1,0 +1,18 @@
+// JSON as the commands and the HTTP API give it.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace lastin::query {
+
+using Json = nlohmann::ordered_json;
+
+// One line, without its end. Use this and not Json::dump(), which throws on a name that is not
+// UTF-8: here such bytes become U+FFFD, and whatever could steer a terminal is escaped.
+std::string dump(const Json& value);
+
+// Null for no text.
+inline Json text_or_null(std::string_view text) { return text.empty() ? Json() : Json(text); }
+
+}  // namespace lastin::query

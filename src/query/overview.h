@@ -1,0 +1,27 @@
+// Pictures of a barrier over time. They are exact at every zoom: a bucket or column is a power of
+// two generations wide and starts at a multiple of that, except where the range cuts it. So there
+// are between half as many as were asked for and that many.
+#pragma once
+
+#include "query/json.h"
+#include "query/source.h"
+
+namespace lastin::query {
+
+inline constexpr std::uint64_t kMaxBuckets = 2000;
+inline constexpr std::uint64_t kMaxColumns = 256;
+inline constexpr std::uint64_t kMaxHeatRows = 64;
+
+// {run, barrier, first, last (of the whole barrier; null if it has none), live, from, to (null for
+//  an empty range), width, usual_ns (the median of the buckets' means), saved, dropped, pending,
+//  doubt, buckets: [{first, last, saved, dropped, pending, slow, reason (where it is known),
+//    and if any is saved: min_ns, mean_ns, max_ns, slowest (the generation of max_ns),
+//    at_ns (its time since the start), cause: null | {kind, node, op, excess_ns}}]}
+Json overview(const Source& source, Range range, std::uint64_t buckets);
+
+// The time lost to each of the worst nodes, worst first, and to all the others together:
+// {run, barrier, from, to, width, doubt, columns: [{first, last}],
+//  rows: [{node, host, lost_ns, cells: [ns for each column]}], others: {nodes, lost_ns, cells}}
+Json heatmap(const Source& source, Range range, std::uint64_t columns, std::uint64_t rows);
+
+}  // namespace lastin::query

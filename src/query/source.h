@@ -1,0 +1,69 @@
+// What every query starts from. Queries keep no state, so any number of threads may run them.
+//
+// They throw NotFound or BadInput for a wrong request, before any work, and Unsure where too few
+// collectors answer. A result with a `doubt` is right as far as it goes, but more may be saved.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/reader.h"
+
+namespace lastin::query {
+
+// One barrier of one run. It never goes out of date, so it may be kept.
+struct Source {
+  Reader* reader = nullptr;
+  std::shared_ptr<const RunInfo> run;
+  Log log;
+
+  [[nodiscard]] const std::string& barrier() const { return log.info.name; }
+  // Empty if the run did not say.
+  [[nodiscard]] std::string_view host_of(NodeId node) const;
+};
+
+// `run` is NAME, NAME@ID, or empty for the newest.
+Source open_barrier(Reader& reader, std::string_view run, std::string_view barrier);
+// That barrier, or with an empty name all of the run's.
+std::vector<Source> open_barriers(Reader& reader, std::string_view run, std::string_view barrier);
+
+// Generations as users ask for them: inclusive, by default from the first to the last one known.
+struct Range {
+  std::optional<Generation> from;
+  std::optional<Generation> to;
+};
+
+// Generations from `from` up to, but without, `end`.
+struct Span {
+  Generation from{};
+  Generation end{};
+  [[nodiscard]] bool empty() const { return end <= from; }
+  [[nodiscard]] std::uint64_t size() const { return empty() ? 0 : end - from; }
+  [[nodiscard]] Generation last() const { return Generation{raw(end) - 1}; }
+  [[nodiscard]] Span within(Span other) const {
+    return {std::max(from, other.from), std::min(end, other.end)};
+  }
+};
+
+// A range, held against what the store has now.
+struct Window {
+  Progress progress;
+  Span all;
+  Span settled;  // The part that is saved or dropped. The rest is pending.
+  std::string doubt;
+};
+
+Window resolve(const Source& source, Range range);
+
+// Takes a long answer piece by piece, and may throw to stop it.
+using Write = std::function<void(std::string_view)>;
+
+// Digits only. `what` names the flag or parameter in the error.
+Generation parse_generation(std::string_view text, std::string_view what);
+// Refuses a count below 1 or above `most`.
+void check_limit(std::uint64_t count, std::uint64_t most, std::string_view what);
+
+}  // namespace lastin::query
