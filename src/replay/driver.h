@@ -43,12 +43,13 @@ class Driver {
   Event start();
 
  private:
+  static constexpr std::uint32_t kNoNode = ~0U;
+
   // An entry of `after`, as it applies to this node.
   struct Input {
     const WorkloadWait* wait;
-    std::uint32_t from;  // A node. For a barrier, or for this node, `index` says which one.
-    std::uint32_t index;
-    std::uint64_t tag;
+    std::uint32_t from;       // The node of the awaited op, or kNoNode for a barrier,
+    std::uint32_t lane;       // and its lane, if that is this node.
     std::uint64_t next_post;  // The first step whose message has not been asked for.
     std::list<Event> posted;
   };
@@ -80,7 +81,7 @@ class Driver {
   void create_runs();
   [[nodiscard]] bool can_create(const Lane& lane) const;
   void create(std::uint32_t index);
-  Event receive(const Lane& lane, Input& input);
+  void ask_ahead(const Lane& lane, Input& input);
   void run(std::uint32_t index);
   void announce(const Lane& lane, std::uint64_t step);
 

@@ -27,6 +27,7 @@ struct WorkloadWait {
   std::uint32_t target = 0;  // An index into the barriers or the ops.
   std::uint32_t place = 0;   // The node, or the offset modulo the size of the target's group.
   std::uint64_t lag = 0;
+  std::uint64_t tag = 0;  // Of its messages. No two entries of a workload share one.
 };
 
 struct WorkloadOp {
@@ -79,6 +80,7 @@ struct Workload {
   Delays delays;
   ClockSkew largest_skew;
   std::uint64_t seed = 0;
+  std::string simulation;       // The JSON of that key, which the simulator reads; or empty.
   std::uint64_t text_hash = 0;  // Tells whether two machines read the same file.
 
   // The node whose op `node` waits for. `wait` must be for an op.

@@ -1,0 +1,3 @@
+find_package(RapidJSON REQUIRED)
+
+lastin_component(replay lastin_record)

@@ -1,0 +1,73 @@
+#include "replay/truth.h"
+
+#include <fmt/format.h>
+#include <rapidjson/stringbuffer.h>
+#include <rapidjson/writer.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+#include "record/error.h"
+
+namespace lastin {
+namespace {
+
+std::string quoted(const std::string& text) {
+  rapidjson::StringBuffer buffer;
+  rapidjson::Writer(buffer).String(text.data(), static_cast<rapidjson::SizeType>(text.size()));
+  return {buffer.GetString(), buffer.GetSize()};
+}
+
+}  // namespace
+
+TruthWriter::TruthWriter(const Workload& workload, const std::filesystem::path& file)
+    : path_(file), out_(file, std::ios::binary) {
+  if (!out_) {
+    throw BadInput(fmt::format("cannot write {}: {}; give --truth another file", file.string(),
+                               std::strerror(errno)));
+  }
+  for (const WorkloadBarrier& barrier : workload.barriers) {
+    logs_.push_back({lastin::quoted(barrier.name), size_of(barrier.members)});
+  }
+}
+
+void TruthWriter::add(const TrueArrival& arrival) {
+  Log& log = logs_[arrival.barrier];
+  const std::size_t index = arrival.generation - log.first_open;
+  if (index == log.open.size()) log.open.emplace_back();
+  Open& open = log.open.at(index);
+
+  std::pair entry(arrival.ready_ns, arrival.node);
+  const std::size_t kept = std::min<std::size_t>(open.arrivals, kKept);
+  if (kept < kKept || entry > open.latest.back()) {
+    for (std::size_t i = 0; i < kept; ++i) {
+      if (entry > open.latest[i]) std::swap(entry, open.latest[i]);
+    }
+    if (kept < kKept) open.latest[kept] = entry;
+  }
+  if (++open.arrivals < log.members) return;
+  write(log);
+  log.open.pop_front();
+  ++log.first_open;
+}
+
+void TruthWriter::write(const Log& log) {
+  std::string line =
+      fmt::format(R"({{"barrier":{},"generation":{},"ready":[)", log.quoted_name, log.first_open);
+  for (std::size_t i = 0; i < std::min<std::size_t>(log.members, kKept); ++i) {
+    const auto [ready_ns, node] = log.open.front().latest[i];
+    fmt::format_to(std::back_inserter(line), "{}[{},{}]", i == 0 ? "" : ",", node, ready_ns);
+  }
+  out_ << line << "]}\n";
+}
+
+void TruthWriter::close() {
+  out_.close();
+  if (!out_) {
+    throw std::runtime_error(
+        fmt::format("could not write all of {}; is its disk full?", path_.string()));
+  }
+}
+
+}  // namespace lastin
