@@ -6,13 +6,13 @@
 
 namespace lastin::cli {
 
-void add_store_options(CLI::App& command, StoreOptions& options) {
-  auto* store = command.add_option("--store", options.dir, "The folder of a one-machine store")
+void add_store_options(CLI::App& command, StoreAddress& address) {
+  auto* store = command.add_option("--store", address.dir, "The folder of a one-machine store")
                     ->type_name("DIR")
                     ->default_str("./lastin-data");
-  auto* key = command.add_option("--key-file", options.key_file, "The secret, 16 bytes or more")
+  auto* key = command.add_option("--key-file", address.key_file, "The secret, 16 bytes or more")
                   ->type_name("FILE");
-  command.add_option("--collectors", options.collectors, "Standing collectors, three or more")
+  command.add_option("--collectors", address.collectors, "Standing collectors, three or more")
       ->type_name("HOST:PORT,...")
       ->delimiter(',')
       ->allow_extra_args(false)

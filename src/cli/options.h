@@ -2,23 +2,15 @@
 #pragma once
 
 #include <CLI/App.hpp>
-#include <filesystem>
 #include <string>
-#include <vector>
 
 #include "net/membership.h"
+#include "service/store.h"
 
 namespace lastin::cli {
 
-// Where records go or come from: the folder, unless there are collectors.
-struct StoreOptions {
-  std::filesystem::path dir = "lastin-data";
-  std::vector<std::string> collectors;  // HOST:PORT, in slot order.
-  std::filesystem::path key_file;       // Always given with `collectors`.
-};
-
 // --store, --collectors and --key-file.
-void add_store_options(CLI::App& command, StoreOptions& options);
+void add_store_options(CLI::App& command, StoreAddress& address);
 // --run, for a command that reads. An empty name means the newest run.
 void add_run_option(CLI::App& command, std::string& name);
 void add_json_flag(CLI::App& command, bool& json);
