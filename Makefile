@@ -14,21 +14,22 @@ demo: all
 	@scripts/demo.sh build
 
 package: all
+	@scripts/install-packages.sh package
 	cpack --preset product
 
 test:
-	@scripts/install-packages.sh build test
+	@scripts/install-packages.sh build package test
 	cmake --workflow --preset release
 
 test-asan test-tsan: test-%:
-	@scripts/install-packages.sh build test
+	@scripts/install-packages.sh build package test
 	rm -f build-$*/sanitizer-report.*
 	cmake --workflow --preset $*
 	@# A report from a helper process, such as a collector, need not have failed any test.
 	@! cat build-$*/sanitizer-report.* 2>/dev/null | grep ""
 
 lint:
-	@scripts/install-packages.sh build test lint
+	@scripts/install-packages.sh build package test lint
 	cmake --preset release
 	cmake --build --preset release
 	scripts/lint.sh
@@ -38,7 +39,7 @@ format:
 	scripts/lint.sh --format
 
 bench:
-	@scripts/install-packages.sh build test
+	@scripts/install-packages.sh build package test
 	cmake --preset release
 	cmake --build --preset release
 	/usr/bin/python3 -m bench
