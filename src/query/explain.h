@@ -8,14 +8,16 @@ namespace lastin::query {
 
 // Whole sentences, with users' names as they are: make them safe for where they are shown.
 struct Explanation {
-  std::string headline;  // How long it took, or why it is dropped or pending.
-  std::string last;      // Who was last; a tie or transit is explained.
-  std::string cause;     // What took unusually long, and how that reached the barrier.
-  std::vector<std::string>
-      notes;  // How the first chain ends, if it is folded or goes on elsewhere.
+  std::string headline;            // How long it took, or why it is dropped or pending.
+  std::string last;                // Who was last; a tie or transit is explained.
+  std::string cause;               // What took unusually long, and how that reached the barrier.
+  std::vector<std::string> notes;  // On the first chain.
 };
 
 Explanation explain(const Source& source, const Answer& answer);
+
+// How a chain ends, if it is folded or goes on in another record.
+std::vector<std::string> notes_on(const Chain& chain);
 
 // The links of record.chains[chain] that are worth showing, ascending: all of a short chain, and of
 // a long one its two ends, the cause with its neighbours, and those with the most excess.

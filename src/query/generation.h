@@ -10,6 +10,8 @@ namespace lastin::query {
 
 enum class State : std::uint8_t { saved, dropped, pending };
 
+std::string_view word(State state);
+
 struct Answer {
   State state = State::pending;
   std::string reason;  // Unless it is saved.
@@ -17,6 +19,12 @@ struct Answer {
 };
 
 Answer why(const Source& source, Generation generation);
+
+// The node that the barrier waited on, and all that may have been ready last.
+NodeSet last_nodes(const Record& record);
+// Every node by its number: `lead` first, and the others ascending.
+void append_nodes(fmt::memory_buffer& out, const NodeSet& nodes, char separator,
+                  std::optional<NodeId> lead = {});
 
 // What `why --json` prints, with its line end. docs/cli.md lists the fields.
 std::string why_json(const Source& source, const Answer& answer);

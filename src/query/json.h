@@ -15,4 +15,9 @@ std::string dump(const Json& value);
 // Null for no text.
 inline Json text_or_null(std::string_view text) { return text.empty() ? Json() : Json(text); }
 
+// A value for a table: a string without its quotes, or a dash for null.
+inline std::string text_of(const Json& value) {
+  return value.is_string() ? value.get<std::string>() : value.is_null() ? "-" : dump(value);
+}
+
 }  // namespace lastin::query

@@ -14,7 +14,7 @@ enum class By : std::uint8_t { step, node, host, op };
 
 // These take the words that JSON and flags use, and throw BadInput for any other.
 By parse_by(std::string_view word);
-CauseKind parse_cause_kind(std::string_view word);
+CauseKind parse_cause_kind(std::string_view text);
 
 struct TopOptions {
   By by = By::step;

@@ -1,0 +1,114 @@
+#include "query/catalog.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+// The counts and state of one barrier, or of all of a run's together.
+Json state_json(const Run& run, std::span<const Progress> barriers) {
+  Progress all = barriers.empty() ? Progress{} : barriers.front();
+  for (const Progress& one : barriers.subspan(barriers.empty() ? 0 : 1)) {
+    all.saved += one.saved;
+    all.dropped += one.dropped;
+    all.pending += one.pending;
+    all.copies = std::min(all.copies, one.copies);
+    all.hosts = std::min(all.hosts, one.hosts);
+    all.over = all.over && one.over;
+    if (all.failure.empty()) all.failure = one.failure;
+  }
+  if (barriers.empty()) all.over = run.note.has_value();
+  return {{"saved", all.saved},
+          {"dropped", all.dropped},
+          {"pending", all.pending},
+          {"copies", all.copies},
+          {"hosts", all.hosts},
+          {"state", !all.failure.empty() ? "failed"
+                    : all.over           ? "ended"
+                                         : "open"},
+          {"note", text_or_null(all.failure.empty() ? run.note.value_or("") : all.failure)}};
+}
+
+// A table that starts with the given columns and goes on with those of state_json().
+std::string state_table(const std::vector<Json>& rows, std::vector<std::string> headings,
+                        const std::vector<std::string>& keys) {
+  headings.insert(headings.end(), {">saved", ">dropped", ">pending", "copies", "state"});
+  Table table(headings);
+  for (const Json& row : rows) {
+    std::vector<std::string> cells;
+    cells.reserve(headings.size());
+    for (const std::string& key : keys) cells.push_back(text_of(row[key]));
+    cells.insert(
+        cells.end(),
+        {text_of(row["saved"]), text_of(row["dropped"]), text_of(row["pending"]),
+         fmt::format("{} on {}", text_of(row["copies"]), count_text(row["hosts"], "host")),
+         row["state"] == "failed" ? "failed: " + text_of(row["note"]) : text_of(row["state"])});
+    table.row(std::move(cells));
+  }
+  return table.str();
+}
+
+}  // namespace
+
+Listing<Json> runs(Reader& reader) {
+  const Listing<Run> all = reader.runs();
+  Listing<Json> result{.doubt = all.doubt};
+  for (const Run& run : all.items) {
+    const Listing<Progress> logs = reader.barriers(run.info.id);
+    if (result.doubt.empty()) result.doubt = logs.doubt;
+    Json names = Json::array();
+    for (const Progress& progress : logs.items) {
+      names.push_back(progress.log.info.name);
+      if (result.doubt.empty()) result.doubt = progress.doubt;
+    }
+    Json row = {
+        {"run", run.info.name},
+        {"id", to_hex(run.info.id)},
+        {"selector", run.selector},
+        {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(run.info.started_unix_ns / kSecond))},
+        {"started_unix_ns", run.info.started_unix_ns},
+        {"nodes", run.info.nodes}};
+    row.update(state_json(run, logs.items));
+    row["barriers"] = std::move(names);
+    result.items.push_back(std::move(row));
+  }
+  return result;
+}
+
+Listing<Json> barriers(Reader& reader, std::string_view run) {
+  const Run found = reader.find_run(run);
+  const Listing<Progress> logs = reader.barriers(found.info.id);
+  Listing<Json> result{.doubt = logs.doubt};
+  for (const Progress& progress : logs.items) {
+    if (result.doubt.empty()) result.doubt = progress.doubt;
+    const BarrierInfo& info = progress.log.info;
+    const Span known{info.first, progress.end + progress.pending};
+    Json row = {{"run", found.info.name},
+                {"barrier", info.name},
+                {"nodes", info.members.size()},
+                {"members", info.members.to_string()},
+                {"root", info.root},
+                {"first", info.first},
+                {"last", known.empty() ? Json() : Json(known.last())}};
+    row.update(state_json(found, {&progress, 1}));
+    result.items.push_back(std::move(row));
+  }
+  return result;
+}
+
+std::string runs_text(const std::vector<Json>& rows) {
+  if (rows.empty()) return "The store holds no run.\n";
+  return state_table(rows, {"run", "started", ">nodes"}, {"selector", "started", "nodes"});
+}
+
+std::string barriers_text(const std::vector<Json>& rows) {
+  if (rows.empty()) return "The run has no barrier.\n";
+  return state_table(rows, {"barrier", ">nodes", ">first", ">last"},
+                     {"barrier", "nodes", "first", "last"});
+}
+
+}  // namespace lastin::query

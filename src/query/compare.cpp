@@ -1,0 +1,166 @@
+#include "query/compare.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+
+#include "query/escape.h"
+#include "query/sweep.h"
+#include "query/top.h"
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+// One op or node in both runs: index 0 is before, and 1 after.
+struct Times {
+  std::array<Nanos, 2> total_ns{};
+  std::array<std::uint64_t, 2> runs{};
+  std::string source;
+};
+
+Nanos mean_ns(Nanos total_ns, std::uint64_t count) {
+  return count == 0 ? 0 : total_ns / static_cast<Nanos>(count);
+}
+
+class Comparison {
+ public:
+  Json add_run(const Source& source, std::size_t side) {
+    const Window window = resolve(source, {});
+    if (doubt_.empty()) doubt_ = window.doubt;
+    const Totals sum = totals(source, window.settled, Detail::with_chains);
+    saved_.at(side) = sum.steps.saved;
+    if (sum.steps.saved == 0) {
+      if (!doubt_.empty()) throw Unsure(doubt_);
+      throw BadInput(fmt::format("run {} has no saved generation of {}; choose another",
+                                 source.run->name, source.barrier()));
+    }
+    for (const NodeTally& tally : sum.tallies.nodes) {
+      nodes_[tally.node].total_ns.at(side) = tally.blame.excess_ns;
+    }
+    // Ops are matched by name alone, since an edit to the program moves their lines.
+    for (const OpTally& tally : sum.tallies.ops) {
+      Times& times = ops_[{tally.kind, std::string(tally.op.name())}];
+      times.total_ns.at(side) =
+          add_times(times.total_ns.at(side),
+                    tally.kind == CauseKind::op ? tally.path_ns : tally.blame.excess_ns);
+      times.runs.at(side) += tally.path_runs;
+      times.source = tally.op.source();
+    }
+    return {{"run", source.run->name},
+            {"saved", sum.steps.saved},
+            {"mean_step_ns", mean_ns(sum.steps.total_ns, sum.steps.saved)},
+            {"slow_steps", sum.steps.slow}};
+  }
+
+  [[nodiscard]] const std::string& doubt() const { return doubt_; }
+
+  [[nodiscard]] Json ops(std::uint64_t limit) const {
+    Json rows = Json::array();
+    for (const auto* op : most_changed(ops_, limit)) {
+      const auto& [key, times] = *op;
+      Json row = {{"kind", word(key.first)},
+                  {"op", key.first == CauseKind::op ? Json(key.second) : Json()},
+                  {"source", text_or_null(times.source)}};
+      row.update(times_json(times));
+      row["before_run_ns"] = one_run_json(times, 0);
+      row["after_run_ns"] = one_run_json(times, 1);
+      rows.push_back(std::move(row));
+    }
+    return rows;
+  }
+
+  [[nodiscard]] Json nodes(const Source& after, std::uint64_t limit) const {
+    Json rows = Json::array();
+    for (const auto* node : most_changed(nodes_, limit)) {
+      Json row = {{"node", node->first}, {"host", text_or_null(after.host_of(node->first))}};
+      row.update(times_json(node->second));
+      rows.push_back(std::move(row));
+    }
+    return rows;
+  }
+
+ private:
+  [[nodiscard]] Nanos each_step_ns(const Times& times, std::size_t side) const {
+    return mean_ns(times.total_ns.at(side), saved_.at(side));
+  }
+  [[nodiscard]] Nanos change_ns(const Times& times) const {
+    return each_step_ns(times, 1) - each_step_ns(times, 0);
+  }
+  [[nodiscard]] Json times_json(const Times& times) const {
+    return {{"before_ns", each_step_ns(times, 0)},
+            {"after_ns", each_step_ns(times, 1)},
+            {"change_ns", change_ns(times)}};
+  }
+  static Json one_run_json(const Times& times, std::size_t side) {
+    const std::uint64_t runs = times.runs.at(side);
+    return runs == 0 ? Json() : Json(mean_ns(times.total_ns.at(side), runs));
+  }
+
+  template <class Map>
+  [[nodiscard]] std::vector<const typename Map::value_type*> most_changed(
+      const Map& all, std::uint64_t limit) const {
+    std::vector<const typename Map::value_type*> rows;
+    rows.reserve(all.size());
+    for (const auto& row : all) rows.push_back(&row);
+    const auto change = [&](const auto* row) { return change_ns(row->second); };
+    std::ranges::stable_sort(rows, std::greater(),
+                             [&](auto* row) { return std::abs(change(row)); });
+    rows.resize(std::min(rows.size(), limit));
+    std::ranges::stable_sort(rows, std::greater(), change);
+    return rows;
+  }
+
+  std::array<std::uint64_t, 2> saved_{};
+  std::map<std::pair<CauseKind, std::string>, Times> ops_;
+  std::map<NodeId, Times> nodes_;
+  std::string doubt_;
+};
+
+std::string run_cell(const Json& run_ns) { return run_ns.is_null() ? "-" : time_text(run_ns); }
+
+}  // namespace
+
+Json compare(const Source& before, const Source& after, std::uint64_t limit) {
+  check_limit(limit, kMaxTopRows, "the limit");
+  Comparison comparison;
+  const Json earlier = comparison.add_run(before, 0);
+  const Json later = comparison.add_run(after, 1);
+  return {{"barrier", after.barrier()},
+          {"doubt", text_or_null(comparison.doubt())},
+          {"before", earlier},
+          {"after", later},
+          {"change_ns", later["mean_step_ns"].get<Nanos>() - earlier["mean_step_ns"].get<Nanos>()},
+          {"ops", comparison.ops(limit)},
+          {"nodes", comparison.nodes(after, limit)}};
+}
+
+std::string compare_text(const Json& comparison) {
+  const Json& before = comparison["before"];
+  const Json& after = comparison["after"];
+  const double before_ns = std::max(before["mean_step_ns"].get<double>(), 1.0);
+  std::string text = printable(fmt::format(
+      "A generation of {} took {} on average in {}, and {} in {}: {} ({:+.1f}%).",
+      text_of(comparison["barrier"]), time_text(before["mean_step_ns"]), text_of(before["run"]),
+      time_text(after["mean_step_ns"]), text_of(after["run"]), change_text(comparison["change_ns"]),
+      100 * comparison["change_ns"].get<double>() / before_ns));
+
+  Table ops({"op", ">before", ">after", ">change", ">one run before", ">after"});
+  for (const Json& row : comparison["ops"]) {
+    ops.row({op_row_text(text_of(row["kind"]), text_of(row["op"])), time_text(row["before_ns"]),
+             time_text(row["after_ns"]), change_text(row["change_ns"]),
+             run_cell(row["before_run_ns"]), run_cell(row["after_run_ns"])});
+  }
+  text += "\n\nOps, by their time on the critical path in a mean generation:\n" + ops.str("  ");
+  if (comparison["nodes"].empty()) return text + "\nNo node was a cause in either run.\n";
+
+  Table nodes({">node", "host", ">before", ">after", ">change"});
+  for (const Json& row : comparison["nodes"]) {
+    nodes.row({text_of(row["node"]), text_of(row["host"]), time_text(row["before_ns"]),
+               time_text(row["after_ns"]), change_text(row["change_ns"])});
+  }
+  return text + "\nNodes, by the excess that they caused in a mean generation:\n" + nodes.str("  ");
+}
+
+}  // namespace lastin::query

@@ -1,0 +1,215 @@
+#include "query/generation.h"
+
+#include <utility>
+
+#include "query/escape.h"
+#include "query/sweep.h"
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+using Buffer = fmt::memory_buffer;
+
+// Each takes the JSON that comes before the value, then the value.
+template <class Number>
+void number(Buffer& out, std::string_view before, Number value) {
+  append(out, before);
+  append_number(out, value);
+}
+
+template <class Number>
+void number(Buffer& out, std::string_view before, const std::optional<Number>& value) {
+  append(out, before);
+  value ? append_number(out, *value) : append(out, "null");
+}
+
+void text(Buffer& out, std::string_view before, std::string_view value) {
+  append(out, before);
+  append_json_text(out, value);
+}
+
+void text_or_null(Buffer& out, std::string_view before, std::string_view value) {
+  append(out, before);
+  value.empty() ? append(out, "null") : append_json_text(out, value);
+}
+
+template <class Items, class Each>
+void array(Buffer& out, std::string_view before, const Items& items, Each each) {
+  append(out, before);
+  char separator = '[';
+  for (const auto& item : items) {
+    out.push_back(std::exchange(separator, ','));
+    each(item);
+  }
+  append(out, items.empty() ? "[]" : "]");
+}
+
+void waited_on(Buffer& out, const WaitedOn& arrival) {
+  number(out, R"({"node":)", arrival.node);
+  text(out, R"(,"op":)", arrival.op.name());
+  number(out, R"(,"op_id":)", arrival.op_id);
+  number(out, R"(,"precondition":)", arrival.precondition);
+  number(out, R"(,"ready_ns":)", arrival.ready_ns);
+  number(out, R"(,"held_by":)", arrival.held_by);
+  number(out, R"(,"held_ns":)", arrival.held_ns);
+  out.push_back('}');
+}
+
+void cause(Buffer& out, const Cause& found, std::string_view host) {
+  text(out, R"({"kind":)", word(found.kind));
+  number(out, R"(,"node":)", found.node);
+  text(out, R"(,"op":)", found.op.name());
+  number(out, R"(,"duration_ns":)", found.duration_ns);
+  number(out, R"(,"typical_ns":)", found.typical_ns);
+  number(out, R"(,"excess_ns":)", found.excess_ns());
+  number(out, R"(,"peer":)", found.peer);
+  text_or_null(out, R"(,"host":)", host);
+  text_or_null(out, R"(,"source":)", found.op.source());
+  number(out, R"(,"link":)", found.link);
+  out.push_back('}');
+}
+
+void stall(Buffer& out, const Stall& part) {
+  text(out, R"({"kind":)", word(part.kind));
+  number(out, R"(,"node":)", part.node);
+  number(out, R"(,"peer":)", part.peer);
+  number(out, R"(,"duration_ns":)", part.duration_ns);
+  number(out, R"(,"typical_ns":)", part.typical_ns);
+  out.push_back('}');
+}
+
+void link(Buffer& out, const Link& one) {
+  number(out, R"({"node":)", one.node);
+  text(out, R"(,"op":)", one.op.name());
+  number(out, R"(,"op_id":)", one.op_id);
+  number(out, R"(,"duration_ns":)", one.duration_ns);
+  number(out, R"(,"typical_ns":)", one.typical_ns);
+  text(out, R"(,"delayed_by":)", word(one.delayed_by));
+  number(out, R"(,"wait_ns":)", one.wait_ns);
+  append(out, one.unusual ? R"(,"unusual":true)" : R"(,"unusual":false)");
+  if (!one.op.source().empty()) text(out, R"(,"source":)", one.op.source());
+  if (one.crossed) {
+    text(out, R"(,"crossed":{"barrier":)", one.crossed->barrier.name());
+    number(out, R"(,"generation":)", one.crossed->generation);
+    out.push_back('}');
+  }
+  if (!one.stalls.empty()) {
+    array(out, R"(,"stalls":)", one.stalls, [&](const Stall& part) { stall(out, part); });
+  }
+  out.push_back('}');
+}
+
+void chain_end(Buffer& out, std::string_view before, const Chain& chain) {
+  append(out, before);
+  number(out, R"("continues_in":)", chain.continues_in);
+  if (!chain.fold) return append(out, R"(,"fold":null)");
+  number(out, R"(,"fold":{"links":)", chain.fold->links);
+  number(out, R"(,"total_ns":)", chain.fold->total_ns);
+  out.push_back('}');
+}
+
+void chains(Buffer& out, std::span<const Chain> all) {
+  const auto links = [&](const Chain& chain) {
+    array(out, "", chain.links, [&](const Link& one) { link(out, one); });
+  };
+  const Chain none;
+  const Chain& first = all.empty() ? none : all.front();
+  const auto others = all.subspan(all.empty() ? 0 : 1);
+  append(out, R"(,"chain":)");
+  links(first);
+  chain_end(out, ",", first);
+  array(out, R"(,"other_chains":)", others, links);
+  array(out, R"(,"other_chain_ends":)", others, [&](const Chain& chain) {
+    chain_end(out, "{", chain);
+    out.push_back('}');
+  });
+}
+
+}  // namespace
+
+std::string_view word(State state) {
+  return state == State::saved ? "saved" : state == State::dropped ? "dropped" : "pending";
+}
+
+NodeSet last_nodes(const Record& record) {
+  NodeSet last = record.ties;
+  last.add(record.ready_last);
+  if (record.waited_on) last.add(record.waited_on->node);
+  return last;
+}
+
+void append_nodes(Buffer& out, const NodeSet& nodes, char separator, std::optional<NodeId> lead) {
+  bool first = !lead;
+  if (lead) append_number(out, *lead);
+  for (const NodeSet::Range range : nodes.ranges()) {
+    for (std::uint64_t node = range.first; node <= range.last; ++node) {
+      if (lead && node == raw(*lead)) continue;
+      if (!std::exchange(first, false)) out.push_back(separator);
+      append_number(out, node);
+    }
+  }
+}
+
+Answer why(const Source& source, Generation generation) {
+  std::optional<Entry> entry = source.reader->entry(source.log, generation);
+  if (!entry) {
+    const Progress progress = source.reader->progress(source.log);
+    // It may have been saved between the two questions.
+    if (generation < progress.end) entry = source.reader->entry(source.log, generation);
+    if (!entry) return {State::pending, progress.pending_reason(), {generation}};
+  }
+  if (entry->kind == EntryKind::dropped) return {State::dropped, entry->bytes, {generation}};
+  std::vector<Record> records = decode_entry(*entry, Detail::with_chains);
+  return {State::saved, {}, std::move(records.at(generation - entry->first))};
+}
+
+std::string why_json(const Source& source, const Answer& answer) {
+  const GenerationJson json(source, Detail::with_chains);
+  Buffer out;
+  if (answer.state == State::saved) {
+    json.saved(out, answer.record);
+  } else {
+    json.unsaved(out, answer.record.generation, answer.state, answer.reason);
+  }
+  return fmt::to_string(out);
+}
+
+GenerationJson::GenerationJson(const Source& source, Detail detail)
+    : source_(source), detail_(detail) {
+  Buffer out;
+  text(out, R"({"run":)", source.run->name);
+  text(out, R"(,"barrier":)", source.barrier());
+  opening_ = fmt::to_string(out) + R"(,"generation":)";
+}
+
+void GenerationJson::saved(Buffer& out, const Record& record) const {
+  number(out, opening_, record.generation);
+  number(out, R"(,"state":"saved","duration_ns":)", record.duration_ns);
+  number(out, R"(,"usual_ns":)", record.usual_ns);
+  number(out, R"(,"triggered_ns":)", record.triggered_ns);
+  text(out, R"(,"verdict":)", word(record.verdict()));
+  append(out, R"(,"last":[)");
+  append_nodes(out, last_nodes(record), ',');
+  append(out, R"(],"waited_on":)");
+  record.waited_on ? waited_on(out, *record.waited_on) : append(out, "null");
+  append(out, R"(,"ready_last":[)");
+  append_nodes(out, record.ties, ',', record.ready_last);
+  number(out, R"(],"error_ns":)", record.error_ns);
+  number(out, R"(,"margin_ns":)", record.margin_ns);
+  append(out, R"(,"cause":)");
+  record.cause ? cause(out, *record.cause, source_.host_of(record.cause->node))
+               : append(out, "null");
+  if (detail_ == Detail::with_chains) chains(out, record.chains);
+  append(out, "}\n");
+}
+
+void GenerationJson::unsaved(Buffer& out, Generation generation, State state,
+                             std::string_view reason) const {
+  number(out, opening_, generation);
+  text(out, R"(,"state":)", word(state));
+  text(out, R"(,"reason":)", reason);
+  append(out, "}\n");
+}
+
+}  // namespace lastin::query

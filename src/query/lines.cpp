@@ -1,0 +1,103 @@
+#include "query/lines.h"
+
+#include "query/escape.h"
+#include "query/why_text.h"
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+using Buffer = fmt::memory_buffer;
+
+// Each appends a comma and a cell.
+template <class Number>
+void number(Buffer& out, Number value) {
+  out.push_back(',');
+  append_number(out, value);
+}
+
+void number(Buffer& out, const std::optional<Nanos>& value) {
+  out.push_back(',');
+  if (value) append_number(out, *value);
+}
+
+void text(Buffer& out, std::string_view value) {
+  out.push_back(',');
+  append_csv_text(out, value);
+}
+
+}  // namespace
+
+void GenerationText::saved(Buffer& out, const Record& record) const {
+  const auto& cause = record.cause;
+  fmt::format_to(fmt::appender(out), "{:>10}  {:>8}  {:<7}  {:<12}  {}\n", raw(record.generation),
+                 time_text(record.duration_ns), word(record.verdict()),
+                 nodes_text(last_nodes(record)),
+                 cause ? printable(cause_text(word(cause->kind), cause->node, cause->op.name(),
+                                              cause->excess_ns()))
+                       : "-");
+  if (detail_ == Detail::without_chains) return;
+  for (std::size_t chain = 0; chain < record.chains.size(); ++chain) {
+    append(out, chain_text(record, chain, Links::all));
+  }
+  out.push_back('\n');
+}
+
+void GenerationText::unsaved(Buffer& out, Generation generation, State state,
+                             std::string_view reason) {
+  fmt::format_to(fmt::appender(out), "{:>10}  {:>8}  {}\n", raw(generation), word(state),
+                 printable(reason));
+}
+
+GenerationCsv::GenerationCsv(const Source& source) : source_(source) {
+  Buffer out;
+  append_csv_text(out, source.run->name);
+  text(out, source.barrier());
+  opening_ = fmt::to_string(out);
+}
+
+void GenerationCsv::saved(Buffer& out, const Record& record) const {
+  append(out, opening_);
+  number(out, record.generation);
+  append(out, ",saved,");
+  number(out, record.triggered_ns);
+  number(out, record.duration_ns);
+  number(out, record.usual_ns);
+  text(out, word(record.verdict()));
+  out.push_back(',');
+  append_nodes(out, last_nodes(record), ' ');
+  out.push_back(',');
+  append_nodes(out, record.ties, ' ', record.ready_last);
+  number(out, record.error_ns);
+  number(out, record.margin_ns);
+  if (record.waited_on) {
+    number(out, record.waited_on->node);
+    text(out, record.waited_on->op.name());
+  } else {
+    append(out, ",,");
+  }
+  if (const auto& cause = record.cause) {
+    text(out, word(cause->kind));
+    number(out, cause->node);
+    text(out, source_.host_of(cause->node));
+    text(out, cause->op.name());
+    text(out, cause->op.source());
+    number(out, cause->duration_ns);
+    number(out, cause->typical_ns);
+    number(out, cause->excess_ns());
+  } else {
+    append(out, ",,,,,,,,");
+  }
+  out.push_back('\n');
+}
+
+void GenerationCsv::unsaved(Buffer& out, Generation generation, State state,
+                            std::string_view reason) const {
+  append(out, opening_);
+  number(out, generation);
+  text(out, word(state));
+  text(out, reason);
+  append(out, ",,,,,,,,,,,,,,,,,,\n");
+}
+
+}  // namespace lastin::query

@@ -1,0 +1,42 @@
+// The lines of `list` as text and as CSV. GenerationJson is their like for JSON.
+#pragma once
+
+#include "query/generation.h"
+
+namespace lastin::query {
+
+class GenerationText {
+ public:
+  static constexpr std::string_view kHeading =
+      "generation      took  verdict  last          cause\n";
+
+  explicit GenerationText(Detail detail) : detail_(detail) {}
+
+  void saved(fmt::memory_buffer& out, const Record& record) const;
+  static void unsaved(fmt::memory_buffer& out, Generation generation, State state,
+                      std::string_view reason);
+
+ private:
+  Detail detail_;
+};
+
+// Lists of nodes are separated by spaces, since a spreadsheet takes "1-3" for a date.
+class GenerationCsv {
+ public:
+  static constexpr std::string_view kHeading =
+      "run,barrier,generation,state,reason,triggered_ns,duration_ns,usual_ns,verdict,last,"
+      "ready_last,error_ns,margin_ns,waited_on_node,waited_on_op,cause_kind,cause_node,cause_host,"
+      "cause_op,cause_source,cause_duration_ns,cause_typical_ns,cause_excess_ns\n";
+
+  explicit GenerationCsv(const Source& source);
+
+  void saved(fmt::memory_buffer& out, const Record& record) const;
+  void unsaved(fmt::memory_buffer& out, Generation generation, State state,
+               std::string_view reason) const;
+
+ private:
+  const Source& source_;
+  std::string opening_;
+};
+
+}  // namespace lastin::query

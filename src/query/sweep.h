@@ -1,0 +1,42 @@
+// Passes over settled generations by the shortest way: through the largest summaries that fit, and
+// through the entries only where none does.
+#pragma once
+
+#include "query/source.h"
+#include "record/batch.h"
+
+namespace lastin::query {
+
+inline constexpr int kEntriesOnly = -1;
+inline constexpr int kTopLevel = kSummaryLevels - 1;
+
+// Each generation of a span reaches exactly one of the callbacks, in order.
+struct Sweep {
+  int level = kTopLevel;  // The highest that may be used.
+  Detail detail = Detail::without_chains;
+  bool with_nodes = true;  // As in Summary::decode().
+  std::function<void(const Record&)> saved;
+  std::function<void(Span, const std::string& reason)> dropped;  // May be empty.
+  std::function<void(const Summary&)> summary;
+
+  void run(const Source& source, Span settled) const;
+};
+
+// Throws Malformed unless the entry holds just the generations that it names.
+std::vector<Record> decode_entry(const Entry& entry, Detail detail);
+
+inline Span span_of(Block block) { return {block.first(), block.last() + 1}; }
+inline Span span_of(Block block, std::size_t cell) {
+  const Generation from = block.first() + cell * block.cell_size();
+  return {from, from + block.cell_size()};
+}
+
+struct Totals {
+  Cell steps;
+  Tallies tallies;
+};
+
+// Without chains, the ops' time on the critical path is incomplete.
+Totals totals(const Source& source, Span settled, Detail detail);
+
+}  // namespace lastin::query

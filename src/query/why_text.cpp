@@ -1,0 +1,119 @@
+#include "query/why_text.h"
+
+#include <numeric>
+
+#include "query/escape.h"
+#include "query/explain.h"
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+// Breaks lines at spaces. The width is fixed, so that the bytes do not depend on the terminal.
+std::string paragraph(std::string_view sentences) {
+  constexpr std::size_t kWidth = 96;
+  std::string text = printable(sentences) + ' ';
+  for (std::size_t line = 0; line < text.size();) {
+    std::size_t end = text.rfind(' ', line + kWidth);
+    if (end == text.npos || end < line) end = text.find(' ', line);
+    text[end] = '\n';
+    line = end + 1;
+  }
+  return text;
+}
+
+std::string released_by(const Chain& chain, std::size_t index) {
+  const Link& link = chain.links[index];
+  const Link* next = index + 1 < chain.links.size() ? &chain.links[index + 1] : nullptr;
+  const std::string next_op = next != nullptr ? std::string(next->op.name()) : "an earlier op";
+  switch (link.delayed_by) {
+    case DelayedBy::event:
+      return next_op;
+    case DelayedBy::message:
+      return next != nullptr ? fmt::format("a message from node {}", raw(next->node)) : "a message";
+    case DelayedBy::worker:
+      return "a worker, held by " + next_op;
+    case DelayedBy::spawn:
+      return "being spawned by " + next_op;
+    case DelayedBy::barrier:
+      if (!link.crossed) return "a barrier";
+      return fmt::format("barrier {}, generation {}", link.crossed->barrier.name(),
+                         raw(link.crossed->generation));
+    case DelayedBy::start:
+      return "the start";
+    case DelayedBy::folded:
+      break;
+  }
+  return "links that are folded";
+}
+
+std::string marks(const Link& link, bool is_cause) {
+  std::vector<std::string> parts;
+  if (link.unusual && link.typical_ns)
+    parts.push_back(change_text(link.duration_ns - *link.typical_ns));
+  for (const Stall& stall : link.stalls) {
+    parts.push_back(
+        cause_text(word(stall.kind), stall.node, {}, stall.duration_ns - stall.typical_ns));
+  }
+  return fmt::format("{}{}{}", is_cause ? "<- the cause" : "",
+                     is_cause && !parts.empty() ? ": " : "", fmt::join(parts, "; "));
+}
+
+}  // namespace
+
+std::string cause_text(std::string_view kind, NodeId node, std::string_view op, Nanos excess_ns) {
+  const std::string_view what = kind == word(CauseKind::op)        ? op
+                                : kind == word(CauseKind::message) ? "a slow message"
+                                                                   : "a stalled relay";
+  return fmt::format("{} on node {}, {}", what, raw(node), change_text(excess_ns));
+}
+
+std::string chain_text(const Record& record, std::size_t chain, Links links) {
+  const Chain& path = record.chains.at(chain);
+  std::vector<std::size_t> shown(path.links.size());
+  std::iota(shown.begin(), shown.end(), 0);
+  if (links == Links::that_matter) shown = links_to_show(record, chain);
+
+  Table table({">node", "op", ">took", ">usually", ">waited", "after", ""});
+  std::size_t next = 0;
+  for (const std::size_t index : shown) {
+    if (index > next) {
+      const std::size_t hidden = index - next;
+      Nanos hidden_ns = 0;
+      for (; next < index; ++next) hidden_ns = add_times(hidden_ns, path.links[next].duration_ns);
+      table.remark(fmt::format("      ... {} that took {} in all", count_text(hidden, "more link"),
+                               time_text(hidden_ns)));
+    }
+    const Link& link = path.links[index];
+    const bool is_cause = chain == 0 && record.cause && record.cause->link == index;
+    table.row({std::to_string(raw(link.node)), std::string(link.op.name()),
+               time_text(link.duration_ns), link.typical_ns ? time_text(*link.typical_ns) : "?",
+               time_text(link.wait_ns), released_by(path, index), marks(link, is_cause)});
+    next = index + 1;
+  }
+  return table.str("  ");
+}
+
+std::string why_text(const Source& source, const Answer& answer, Links links) {
+  const Explanation words = explain(source, answer);
+  std::string text = paragraph(words.headline);
+  if (answer.state != State::saved) return text;
+  text += paragraph(words.last) + paragraph(words.cause);
+
+  const std::vector<Chain>& chains = answer.record.chains;
+  bool more = false;
+  for (std::size_t i = 0; i < chains.size(); ++i) {
+    if (chains[i].links.empty()) continue;
+    if (links == Links::that_matter) {
+      more |= i > 0 || links_to_show(answer.record, i).size() < chains[i].links.size();
+      if (i > 0) continue;
+    }
+    text += fmt::format("\nBack from the arrival of node {}:\n", raw(chains[i].links[0].node));
+    text += chain_text(answer.record, i, links);
+    for (const std::string& note : notes_on(chains[i])) text += paragraph(note);
+  }
+  if (more) text += "\nThe record holds more links: --all shows them.\n";
+  return text;
+}
+
+}  // namespace lastin::query

@@ -1,0 +1,19 @@
+// A generation for a terminal.
+#pragma once
+
+#include "query/generation.h"
+
+namespace lastin::query {
+
+enum class Links : std::uint8_t { that_matter, all };
+
+// The answer in sentences, then its chains. With Links::that_matter, only the first chain.
+std::string why_text(const Source& source, const Answer& answer, Links links);
+
+// A table of record.chains[chain], from the arrival backwards.
+std::string chain_text(const Record& record, std::size_t chain, Links links);
+
+// A few words, as in "advect on node 5, +6.0 ms".
+std::string cause_text(std::string_view kind, NodeId node, std::string_view op, Nanos excess_ns);
+
+}  // namespace lastin::query
