@@ -1,0 +1,52 @@
+// Joins the parties of a run, launchers or nodes, in a tree of signed links. Each needs to find
+// only its parent, and none talks to more than nine others.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "net/signed_link.h"
+
+namespace lastin {
+
+class Rendezvous {
+ public:
+  static constexpr std::uint32_t kFanOut = 8;
+
+  struct Party {
+    const char* noun;  // For messages: "host" or "rank".
+    std::uint32_t index = 0;
+    std::uint32_t count = 1;
+    [[nodiscard]] bool has_children() const { return index * kFanOut + 1 < count; }
+    [[nodiscard]] std::uint32_t parent() const { return (index - 1) / kFanOut; }
+  };
+  // Where the parent listens, if that is known yet.
+  using FindParent = std::function<std::optional<sockaddr_in>()>;
+
+  // Returns once linked to its children and parent, or throws. Only a party with children needs
+  // a `listener`.
+  Rendezvous(Party self, std::string_view key, Fd listener, const FindParent& find_parent,
+             Deadline deadline);
+
+  [[nodiscard]] const Party& self() const { return self_; }
+
+  // Passes `mine` and the subtree's entries towards party 0, and returns them by party. Those
+  // that do not come in time are left out.
+  std::map<std::uint32_t, std::string> gather(std::string mine, Deadline deadline);
+  // Returns party 0's `message` on every party, or throws.
+  std::string broadcast(std::string message, Deadline deadline);
+  // A neighbour that has closed its link, if any has.
+  [[nodiscard]] std::optional<std::uint32_t> departed() const;
+
+ private:
+  void accept_children(std::string_view key, const Fd& listener, Deadline deadline);
+  void call_parent(std::string_view key, const FindParent& find_parent, Deadline deadline);
+
+  Party self_;
+  std::map<std::uint32_t, SignedLink> children_;
+  std::optional<SignedLink> parent_;
+};
+
+}  // namespace lastin

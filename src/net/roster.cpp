@@ -1,0 +1,128 @@
+#include "net/roster.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <unordered_map>
+
+namespace lastin {
+namespace {
+
+void encode_addresses(ByteWriter& out, const std::vector<sockaddr_in>& addresses) {
+  out.varint(addresses.size());
+  for (const sockaddr_in& address : addresses) {
+    out.fixed(address.sin_addr);
+    out.fixed(address.sin_port);
+  }
+}
+
+void append_addresses(ByteReader& in, std::vector<sockaddr_in>& addresses) {
+  for (std::size_t left = in.count(); left > 0; --left) {
+    const auto host = in.fixed<in_addr>();
+    addresses.push_back({AF_INET, in.fixed<in_port_t>(), host});
+  }
+}
+
+// Collectors are left out, since machines may know them by different names.
+std::uint64_t hash_of(const Offer& offer, const RunSettings& settings, std::uint32_t parties) {
+  return hash_name(fmt::format("{} {} {} {} {} {}", offer.job_hash, parties, settings.profile,
+                               settings.collectors.size(), settings.tie_ns, settings.fan_in));
+}
+
+Roster assemble(const Rendezvous::Party& self, const std::map<std::uint32_t, std::string>& offers,
+                std::uint64_t hash, RunInfo run) {
+  Roster roster{std::move(run)};
+  std::unordered_map<std::string_view, std::size_t> hosts;
+  for (std::uint32_t party = 0; party < self.count; ++party) {
+    if (!offers.contains(party)) {
+      throw BadInput(
+          fmt::format("{} {} left before the run began; see its own error", self.noun, party));
+    }
+    ByteReader in(offers.at(party));
+    if (in.fixed<std::uint64_t>() != hash) {
+      throw BadInput(fmt::format(
+          "{0} {1} was started unlike {0} 0; give all the same hosts, nodes, workload and flags",
+          self.noun, party));
+    }
+    const auto [host, is_new] = hosts.emplace(in.text(), hosts.size());
+    if (is_new) roster.run.hosts.push_back({std::string(host->first)});
+    append_addresses(in, roster.addresses);
+    const auto end = static_cast<std::uint32_t>(roster.addresses.size());
+    roster.run.hosts[host->second].nodes.add(NodeSet::Range{roster.run.nodes, end - 1});
+    roster.run.nodes = end;
+  }
+  return roster;
+}
+
+}  // namespace
+
+void Roster::encode(ByteWriter& out) const {
+  out.id(run.id);
+  out.text(run.name);
+  out.zigzag(run.started_unix_ns);
+  out.varint(run.hosts.size());
+  for (const HostInfo& host : run.hosts) {
+    out.text(host.name);
+    host.nodes.encode(out);
+  }
+  encode_addresses(out, addresses);
+}
+
+Roster Roster::decode(ByteReader& in) {
+  Roster roster{{in.id<RunId>(), std::string(in.text()), in.zigzag()}};
+  for (std::size_t left = in.count(); left > 0; --left) {
+    roster.run.hosts.push_back({std::string(in.text()), NodeSet::decode(in)});
+  }
+  append_addresses(in, roster.addresses);
+  roster.run.nodes = static_cast<std::uint32_t>(roster.addresses.size());
+  return roster;
+}
+
+RunInfo new_run(const std::string& name) {
+  if (name.size() > kMaxNameBytes) {
+    throw BadInput(fmt::format("a run's name may have {} bytes; shorten it", kMaxNameBytes));
+  }
+  const auto now = std::chrono::system_clock::now();
+  RunInfo run{.name = name,
+              .started_unix_ns = std::chrono::nanoseconds(now.time_since_epoch()).count()};
+  randombytes_buf(&run.id, sizeof run.id);
+  // Part of the id keeps apart the runs of one second.
+  if (name.empty()) {
+    run.name =
+        fmt::format("{:%Y%m%d-%H%M%S}-{:04x}",
+                    fmt::localtime(std::chrono::system_clock::to_time_t(now)), raw(run.id) >> 48);
+  }
+  return run;
+}
+
+Roster agree_on_roster(Rendezvous& parties, const Offer& mine, const RunSettings& settings,
+                       RunInfo run, const std::function<void(const Roster&)>& approve,
+                       Deadline deadline) {
+  const std::uint64_t hash = hash_of(mine, settings, parties.self().count);
+  ByteWriter offer;
+  offer.fixed(hash);
+  offer.text(mine.host);
+  encode_addresses(offer, mine.addresses);
+  const auto offers = parties.gather(offer.str(), deadline);
+
+  // A refusal, or an empty one and then the roster.
+  ByteWriter verdict;
+  if (parties.self().index == 0) {
+    try {
+      const Roster roster = assemble(parties.self(), offers, hash, std::move(run));
+      approve(roster);
+      verdict.text("");
+      roster.encode(verdict);
+    } catch (const BadInput& refusal) {
+      verdict.text(refusal.what());
+    }
+  }
+  const std::string heard = parties.broadcast(verdict.str(), deadline);
+  ByteReader in(heard);
+  if (const std::string_view refusal = in.text(); !refusal.empty())
+    throw BadInput(std::string(refusal));
+  return Roster::decode(in);
+}
+
+}  // namespace lastin
