@@ -6,5 +6,6 @@ set_target_properties(lastin_cli PROPERTIES OUTPUT_NAME lastin)
 target_compile_definitions(lastin_cli PRIVATE LASTIN_VERSION="${PROJECT_VERSION}")
 target_link_libraries(lastin_cli PRIVATE
   CLI11::CLI11
+  lastin_net
   lastin_record
 )

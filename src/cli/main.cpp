@@ -2,11 +2,11 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <algorithm>
 #include <cstdio>
 #include <map>
 
 #include "cli/commands.h"
+#include "cli/fail.h"
 #include "record/error.h"
 
 namespace lastin::cli {
@@ -15,14 +15,6 @@ namespace {
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
 constexpr int kUnsure = 3;
-
-// Messages quote users' text, which must neither break the line nor steer the terminal.
-int fail(int status, std::string message) {
-  std::ranges::replace_if(
-      message, [](unsigned char c) { return c < 0x20 || c == 0x7f; }, ' ');
-  std::fputs(("lastin: " + message + "\n").c_str(), stderr);
-  return status;
-}
 
 int dispatch(int argc, char** argv) {
   CLI::App app("Finds which node made each step of a parallel run late, and why.", "lastin");

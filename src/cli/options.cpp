@@ -4,7 +4,26 @@
 
 #include <cmath>
 
+#include "net/environment.h"
+
 namespace lastin::cli {
+namespace {
+
+CLI::Option* add_number_option(CLI::App& command, const std::string& flag, double initial,
+                               double least, double most, const std::string& help,
+                               const std::function<void(double)>& set) {
+  const auto check_and_set = [=](double given) {
+    if (!(given >= least && given <= most)) {
+      throw CLI::ValidationError(flag, fmt::format("give a number from {} to {}", least, most));
+    }
+    set(given);
+  };
+  return command.add_option_function<double>(flag, check_and_set, help)
+      ->type_name("X")
+      ->default_str(fmt::to_string(initial));
+}
+
+}  // namespace
 
 void add_store_options(CLI::App& command, StoreAddress& address) {
   auto* store = command.add_option("--store", address.dir, "The folder of a one-machine store")
@@ -32,15 +51,28 @@ void add_json_flag(CLI::App& command, bool& json) {
 CLI::Option* add_time_option(CLI::App& command, const std::string& flag, Nanos& value, Nanos unit,
                              double least, double most, const std::string& help) {
   const auto scale = static_cast<double>(unit);
-  const auto set = [=, &value](double given) {
-    if (std::isnan(given) || given < least || given > most) {
-      throw CLI::ValidationError(flag, fmt::format("give a number from {} to {}", least, most));
-    }
-    value = std::llround(given * scale);
-  };
-  return command.add_option_function<double>(flag, set, help)
-      ->type_name("X")
-      ->default_str(fmt::format("{}", static_cast<double>(value) / scale));
+  return add_number_option(command, flag, static_cast<double>(value) / scale, least, most, help,
+                           [&value, scale](double given) { value = std::llround(given * scale); });
+}
+
+void add_placement_options(CLI::App& command, PlacementOptions& options) {
+  auto* hosts = command
+                    .add_option("--hosts", options.hosts,
+                                "The machines on each of which this command is started")
+                    ->type_name("HOST[:PORT],...")
+                    ->delimiter(',')
+                    ->allow_extra_args(false);
+  auto* index =
+      command.add_option("--host-index", options.host_index, "Which of them this is, from 0")
+          ->type_name("I");
+  hosts->needs(index);
+  index->needs(hosts);
+  command
+      .add_option("--port", options.first_port,
+                  "The first UDP port of this machine's nodes (default: any)")
+      ->check(CLI::Range(1, 65'535));
+  add_time_option(command, "--grace", options.grace_ns, kSecond, 0, 1e6,
+                  "Seconds that nodes get to exit after a failure or a signal");
 }
 
 void add_recording_options(CLI::App& command, std::string& name, RunSettings& settings) {
@@ -52,20 +84,10 @@ void add_recording_options(CLI::App& command, std::string& name, RunSettings& se
           "With off, nothing is recorded")
       ->check(CLI::IsMember({"on", "off"}))
       ->default_str("on");
-  command
-      .add_option("--buffer-records", settings.buffer_records,
-                  "Unsaved records that a barrier may hold before it drops")
-      ->check(CLI::Range(1, 100'000'000))
-      ->capture_default_str();
-  add_time_option(command, "--tie-us", settings.tie_ns, kMicro, 0, 1e6,
-                  "Ready times this many microseconds apart are a tie");
-  add_time_option(command, "--node-timeout", settings.node_timeout_ns, kSecond, 0.1, 1e6,
-                  "Seconds of silence after which a node is dead");
-  command.add_option("--fan-in", settings.fan_in, "Children of a node in the combining tree")
-      ->check(CLI::Range(2, 64))
-      ->capture_default_str();
-  add_time_option(command, "--stamp-period-ms", settings.stamp_period_ns, kMilli, 0, 1e6,
-                  "Milliseconds between kernel transmit stamps on a tree edge");
+  for (const NumericSetting& one : numeric_settings()) {
+    add_number_option(command, one.flag, one.get(settings), one.least, one.most, one.help,
+                      [&settings, set = one.set](double value) { set(settings, value); });
+  }
   command
       .add_option("--leftover-dir", settings.leftover_dir,
                   "Where to leave undelivered records for `lastin recover`")

@@ -4,6 +4,7 @@
 #include <CLI/App.hpp>
 #include <string>
 
+#include "launch/placement.h"
 #include "net/membership.h"
 #include "service/store.h"
 
@@ -16,6 +17,8 @@ void add_run_option(CLI::App& command, std::string& name);
 void add_json_flag(CLI::App& command, bool& json);
 // --run for a new run, --profile, --buffer-records, --tie-us and the rest of RunSettings.
 void add_recording_options(CLI::App& command, std::string& name, RunSettings& settings);
+// --hosts, --host-index, --port and --grace.
+void add_placement_options(CLI::App& command, PlacementOptions& options);
 // A flag for a length of time, from `least` to `most` units, with fractions.
 CLI::Option* add_time_option(CLI::App& command, const std::string& flag, Nanos& value, Nanos unit,
                              double least, double most, const std::string& help);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <utility>
 
 #include "record/error.h"
 
@@ -22,7 +23,7 @@ std::string quoted(const std::string& text) {
 }  // namespace
 
 TruthWriter::TruthWriter(const Workload& workload, const std::filesystem::path& file)
-    : path_(file), out_(file, std::ios::binary) {
+    : path_(file), out_(file, std::ios::app) {
   if (!out_) {
     throw BadInput(fmt::format("cannot write {}: {}; give --truth another file", file.string(),
                                std::strerror(errno)));
@@ -52,7 +53,13 @@ void TruthWriter::add(const TrueArrival& arrival) {
   ++log.first_open;
 }
 
+void TruthWriter::wipe_once() {
+  std::error_code not_a_plain_file;
+  if (!std::exchange(wiped_, true)) std::filesystem::resize_file(path_, 0, not_a_plain_file);
+}
+
 void TruthWriter::write(const Log& log) {
+  wipe_once();
   std::string line =
       fmt::format(R"({{"barrier":{},"generation":{},"ready":[)", log.quoted_name, log.first_open);
   for (std::size_t i = 0; i < std::min<std::size_t>(log.members, kKept); ++i) {
@@ -63,6 +70,7 @@ void TruthWriter::write(const Log& log) {
 }
 
 void TruthWriter::close() {
+  wipe_once();
   out_.close();
   if (!out_) {
     throw std::runtime_error(

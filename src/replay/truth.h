@@ -22,7 +22,8 @@ struct TrueArrival {
 // Holds only the generations that some, but not all, members have reported. Not thread-safe.
 class TruthWriter {
  public:
-  // Throws BadInput if the file cannot be made.
+  // Throws BadInput if the file cannot be made. What it held stays until there is a line to
+  // write, so that a run that is refused loses nothing.
   TruthWriter(const Workload& workload, const std::filesystem::path& file);
 
   // Each node's arrivals at a barrier must come in order. A generation's last one writes its line.
@@ -43,10 +44,12 @@ class TruthWriter {
     std::deque<Open> open;
   };
 
+  void wipe_once();
   void write(const Log& log);
 
   std::filesystem::path path_;
   std::ofstream out_;
+  bool wiped_ = false;
   std::vector<Log> logs_;
 };
 

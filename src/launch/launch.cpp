@@ -1,0 +1,90 @@
+#include "launch/launch.h"
+
+#include <fmt/format.h>
+
+#include "launch/exit_notifier.h"
+#include "net/ticket.h"
+
+namespace lastin {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+Launch::Launch(RecordingOptions recording, PlacementOptions placement, std::uint32_t nodes,
+               std::uint64_t job_hash)
+    : placement_(std::move(placement), nodes, recording),
+      setup_(std::move(recording)),
+      start_by_(Clock::now() + std::chrono::nanoseconds(settings().node_timeout_ns)),
+      hosts_(placement_.meet(key(), start_by_)),
+      roster_(agree_on_roster(
+          hosts_, placement_.offer(job_hash), settings(), setup_.new_run(),
+          [&](const Roster& roster) { setup_.begin(roster.run); }, start_by_ + 2s)) {}
+
+Ending Launch::run(const Body& body, const std::function<void()>& tick, int wake_fd) {
+  const NodeRange local = placement_.local_nodes();
+  const auto node_at = [&](std::size_t index) { return static_cast<NodeId>(local.first + index); };
+  ExitNotifier notifier(roster_, key());
+  Supervision supervision{.wake_fd = wake_fd, .grace_ns = placement_.options().grace_ns};
+  supervision.name = [&](std::size_t index) { return fmt::format("node {}", raw(node_at(index))); };
+  supervision.exited = [&](const Children::Exit& exit) {
+    notifier.exited(node_at(exit.index), exit.ending.how, exit.ending.status != 0);
+  };
+  supervision.tick = [&] {
+    if (const auto host = hosts_.departed()) {
+      notifier.exited(NodeId{placement_.nodes_of(*host).first},
+                      fmt::format("is gone, with the launcher of host {}", *host), false);
+    }
+    notifier.tick();
+    tick();
+  };
+
+  Ending ending;
+  try {
+    Children children(SIGKILL);
+    for (std::uint32_t node = local.first; node <= local.last; ++node) {
+      const Fd socket = placement_.take_socket(node);
+      children.start([&] {
+        body({NodeId{node}, roster_.run, roster_.addresses, socket.get(), key(), settings()});
+      });
+    }
+    ending = supervise(children, supervision);
+  } catch (const std::exception& error) {
+    ending = {1, error.what()};
+  }
+  if (placement_.party().count > 1) notifier.flush();
+  // Nodes may also exit with 0 and leave their logs open. Only host 0 then speaks for the run.
+  if (ending.status != 0 || placement_.party().index == 0) {
+    setup_.leave_note(roster_.run, ending.status != 0 ? ending.how : "the nodes exited");
+  }
+  return ending;
+}
+
+std::map<std::uint32_t, std::string> Launch::collect(std::string report) {
+  return hosts_.gather(std::move(report), Clock::now() + 5s);
+}
+
+Ending run_program(const RecordingOptions& recording, const PlacementOptions& placement,
+                   std::uint32_t nodes, const std::vector<std::string>& command) {
+  check_program(command.front());
+  // Hosts may run different programs, as the parts of a coupled model do.
+  Launch launch(recording, placement, nodes, 0);
+  const Ticket ticket(launch.roster(), launch.key());
+  const Variables settings = to_variables(launch.settings());
+  if (launch.settings().profile && isatty(STDERR_FILENO) != 0) {
+    fmt::print(stderr, "lastin: recording {} nodes; `lastin status` shows how they are doing\n",
+               nodes);
+  }
+  Ending ending = launch.run([&](const Membership& node) {
+    Variables variables = ticket.hand_over(node.self, node.socket);
+    variables.insert(settings.begin(), settings.end());
+    exec(command, variables);
+  });
+  if (ending.status == 0 && !ticket.used()) {
+    ending.how =
+        "nothing was recorded, since no node made a lastin::Runtime; for an MPI program use "
+        "`lastin mpi`";
+  }
+  return ending;
+}
+
+}  // namespace lastin

@@ -1,0 +1,25 @@
+// Sees a launcher's children to their end.
+#pragma once
+
+#include <functional>
+
+#include "launch/children.h"
+
+namespace lastin {
+
+struct Supervision {
+  // For messages, as in "node 5".
+  std::function<std::string(std::size_t index)> name;
+  std::function<void(const Children::Exit&)> exited = [](const Children::Exit&) {};
+  // Called every 50 ms at least, and whenever `wake_fd` is readable.
+  std::function<void()> tick = [] {};
+  int wake_fd = -1;
+  // After a child has failed, the others have this long to end by themselves.
+  Nanos grace_ns = 10 * kSecond;
+};
+
+// Returns once all children are gone, with the first failure as a whole sentence, or status 0.
+// Signals that the launcher gets are passed on.
+Ending supervise(Children& children, const Supervision& supervision);
+
+}  // namespace lastin

@@ -1,0 +1,106 @@
+#include "replay/real_stage.h"
+
+#include <sys/prctl.h>
+
+#include <climits>
+#include <ctime>
+
+#include "net/fd.h"
+
+namespace lastin {
+namespace {
+
+// A pipe takes this much in one piece, whoever else writes to it.
+constexpr std::size_t kBatchArrivals = PIPE_BUF / sizeof(TrueArrival);
+// A placed op wakes this early, since waking from idle can take over 100 us.
+constexpr Nanos kWakeEarlyNs = 300 * kMicro;
+// No sleep is this short.
+constexpr Nanos kShortestSleepNs = 3 * kMicro;
+
+Nanos machine_ns() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * kSecond + now.tv_nsec;
+}
+
+void sleep_until(Nanos time_ns) {
+  const timespec until{time_ns / kSecond, time_ns % kSecond};
+  while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr) == EINTR) {
+  }
+}
+
+}  // namespace
+
+RealStage::RealStage(const Workload& workload, std::uint32_t node, ReplayClock& clock,
+                     bool show_steps, int truth_fd)
+    : workload_(workload),
+      node_(node),
+      clock_(clock),
+      show_steps_(show_steps),
+      truth_fd_(truth_fd),
+      last_arrivals_(truth_fd < 0 ? 0 : workload.barriers.size()),
+      // The first batches differ in size, so that nodes do not all write in the same step.
+      batch_limit_(1 + node % kBatchArrivals) {
+  prctl(PR_SET_TIMERSLACK, 1);
+  if (node == StepTimer::timing_node(workload)) timer_.emplace(workload);
+}
+
+Nanos RealStage::now_ns() {
+  Nanos start_ns = clock_.start_ns.load(std::memory_order_relaxed);
+  if (start_ns == 0) {
+    clock_.start_ns.compare_exchange_strong(start_ns, machine_ns());
+    start_ns = clock_.start_ns;
+  }
+  return machine_ns() - start_ns;
+}
+
+void RealStage::work(const OpRun& run) {
+  const Nanos start_ns = clock_.start_ns.load(std::memory_order_relaxed);
+  const WorkloadOp& op = workload_.ops[run.op];
+  auto* const arrival = op.arrive && truth_fd_ >= 0 ? &last_arrivals_[*op.arrive] : nullptr;
+  if (arrival != nullptr) queue_truth(*arrival);
+  if (show_steps_) clock_.step.store(run.step, std::memory_order_relaxed);
+
+  const Nanos wake_ns = run.end_ns - (run.placed ? kWakeEarlyNs : 0);
+  if (!workload_.spin && wake_ns - run.begin_ns > kShortestSleepNs) sleep_until(start_ns + wake_ns);
+  // As little as possible comes between the end of a placed op's spin and its return.
+  if (run.placed) time_step(run, std::max(run.end_ns, now_ns()));
+  if (arrival != nullptr) *arrival = TrueArrival{*op.arrive, node_, run.step / op.every};
+  Nanos end_ns = 0;
+  do {
+    end_ns = machine_ns() - start_ns;
+  } while (end_ns < run.end_ns);
+  if (arrival != nullptr) (*arrival)->ready_ns = end_ns;
+  if (!run.placed) time_step(run, end_ns);
+}
+
+void RealStage::time_step(const OpRun& run, Nanos end_ns) {
+  if (!timer_) return;
+  const std::lock_guard lock(mutex_);
+  timer_->op_ended(run.op, run.step, end_ns);
+}
+
+void RealStage::queue_truth(std::optional<TrueArrival>& arrival) {
+  if (!arrival) return;
+  const std::lock_guard lock(mutex_);
+  batch_.push_back(*std::exchange(arrival, std::nullopt));
+  if (batch_.size() >= batch_limit_) write_batch();
+}
+
+void RealStage::write_batch() {
+  checked(TEMP_FAILURE_RETRY(write(truth_fd_, batch_.data(), batch_.size() * sizeof(TrueArrival))),
+          "cannot report true arrivals");
+  batch_.clear();
+  batch_limit_ = kBatchArrivals;
+}
+
+void RealStage::flush_truth() {
+  for (auto& arrival : last_arrivals_) queue_truth(arrival);
+  if (!batch_.empty()) write_batch();
+}
+
+std::optional<StepTimes> RealStage::step_times() const {
+  return timer_ ? std::optional(timer_->times()) : std::nullopt;
+}
+
+}  // namespace lastin
