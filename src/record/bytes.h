@@ -97,6 +97,14 @@ class ByteReader {
   Id id(Id largest = Id{std::numeric_limits<std::underlying_type_t<Id>>::max()}) {
     return static_cast<Id>(at_most(raw(largest)));
   }
+  NodeId node() { return id(NodeId{kMaxNodes - 1}); }
+  // A length of time within nine years, so that adding a few of them cannot overflow.
+  Nanos span_ns() {
+    constexpr Nanos kLimit = Nanos{1} << 58;
+    const Nanos value = zigzag();
+    if (value > kLimit || value < -kLimit) throw Malformed("a time is out of range");
+    return value;
+  }
   template <class T>
   T fixed() {
     T value{};

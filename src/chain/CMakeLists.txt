@@ -1,0 +1,1 @@
+lastin_component(chain lastin_tree)

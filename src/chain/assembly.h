@@ -1,0 +1,56 @@
+// Puts one chain together from its walk's fragments, which may come in any order.
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "chain/names.h"
+#include "chain/walk.h"
+
+namespace lastin {
+
+// The links of a barrier's latest records. Walks that run side by side can take the same links,
+// and the earlier generation keeps them.
+class HeldLinks {
+ public:
+  void add(const Record& record);
+  std::optional<Generation> holder(const Link& link);
+
+ private:
+  struct Hash {
+    std::size_t operator()(const OpRef& ref) const { return raw(ref.op) << 20 ^ raw(ref.node); }
+  };
+
+  std::vector<std::pair<OpRef, Generation>> links_;
+  // Built only when asked, since chains that end at the previous trigger never ask.
+  std::unordered_map<OpRef, Generation, Hash> index_;
+  std::size_t indexed_ = 0;
+};
+
+class Assembly {
+ public:
+  void add(const Fragment& fragment);
+  [[nodiscard]] bool whole() const { return ending_ != Ending::not_yet && missing_ == 0; }
+  // The rest need a whole assembly. It is empty if the arrival itself had left its ring.
+  [[nodiscard]] bool empty() const { return links_.empty(); }
+
+  // Settles where the chain ends, once. `since` is where the previous generation's path ended.
+  // The chain names no record up to `lost`, since that one was dropped.
+  void end(Generation generation, HeldLinks& held, Milestone since, std::optional<Generation> lost);
+  // False while a name is being asked for.
+  bool name(Names& names);
+  Chain take();
+
+ private:
+  void fold(Milestone since);
+
+  std::vector<WalkedLink> links_;
+  std::size_t missing_ = 0;
+  Ending ending_ = Ending::not_yet;
+  Generation held_by_{};
+  Trail trail_;
+  Chain chain_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,35 @@
+#include "chain/ring.h"
+
+#include <algorithm>
+
+namespace lastin {
+
+// Reserved memory costs nothing until it is used, and nothing is ever copied on an op's path.
+void Ring::grow() {
+  entries_.reserve(capacity_);
+  entries_.emplace_back();
+}
+
+void Ring::keep_arrival(RingEntry& entry) {
+  const std::size_t room = capacity_ / 4 + 1;
+  if (arrivals_.size() < room) {
+    arrivals_.reserve(room);
+    arrivals_.push_back(std::move(entry));
+    return;
+  }
+  arrivals_[oldest_arrival_] = std::move(entry);
+  if (++oldest_arrival_ == room) oldest_arrival_ = 0;
+}
+
+RingEntry* Ring::find(OpId id) {
+  if (id == OpId{} || raw(id) > count_) return nullptr;
+  if (count_ - raw(id) < capacity_) return &entries_[index_of(id)];
+  const std::span all(arrivals_);
+  for (const auto part : {all.first(oldest_arrival_), all.subspan(oldest_arrival_)}) {
+    const auto found = std::ranges::lower_bound(part, id, {}, &RingEntry::id);
+    if (found != part.end() && found->id == id) return &*found;
+  }
+  return nullptr;
+}
+
+}  // namespace lastin

@@ -1,0 +1,75 @@
+// A node's recent ops, in fixed memory. The oldest entry makes way for the newest.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "record/trail.h"
+
+namespace lastin {
+
+struct Kind;
+
+// The unusual parts of a wait. Those of a crossed barrier's way up are kept apart, since they are
+// no part of that same barrier's later records.
+struct WaitStalls {
+  Stalls up;
+  Stalls rest;
+};
+
+// What released an op.
+struct Release {
+  DelayedBy by = DelayedBy::start;
+  OpRef from;           // The next link. Across a barrier, the arrival that was ready last.
+  BarrierId barrier{};  // These two only if `by` is `barrier`.
+  Generation generation{};
+  std::shared_ptr<const WaitStalls> stalls;  // Mostly null.
+};
+
+struct RingEntry {
+  static constexpr Nanos kUnknown = -1;
+
+  OpId id{};
+  const Kind* kind = nullptr;
+  Nanos duration_ns = 0;
+  Nanos typical_ns = kUnknown;
+  Nanos wait_ns = 0;
+  bool unusual = false;
+  bool arrived = false;  // A walk may start here.
+  Release release;
+  Trail trail;  // Up to and including this op.
+};
+
+class Ring {
+ public:
+  // `capacity` is a power of two. Arrivals stay for a quarter as many arrivals more, so that a
+  // flood of short ops cannot take a chain's first link away before the walk comes.
+  explicit Ring(std::size_t capacity) : capacity_(capacity) {}
+
+  // The new entry has its id. The caller sets everything else.
+  RingEntry& add() {
+    const OpId id{++count_};
+    if (entries_.size() < capacity_) grow();
+    RingEntry& entry = entries_[index_of(id)];
+    if (entry.arrived) keep_arrival(entry);
+    entry.id = id;
+    entry.arrived = false;
+    return entry;
+  }
+  // Null once it has made way.
+  RingEntry* find(OpId id);
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
+
+ private:
+  [[nodiscard]] std::size_t index_of(OpId id) const { return (raw(id) - 1) & (capacity_ - 1); }
+  void grow();
+  void keep_arrival(RingEntry& entry);
+
+  std::size_t capacity_;
+  std::uint64_t count_ = 0;
+  std::vector<RingEntry> entries_;
+  std::vector<RingEntry> arrivals_;  // A ring too, ascending from `oldest_arrival_`.
+  std::size_t oldest_arrival_ = 0;
+};
+
+}  // namespace lastin

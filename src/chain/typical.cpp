@@ -1,0 +1,144 @@
+#include "chain/typical.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+constexpr Nanos kSoonestReportNs = 10 * kMilli;
+constexpr Nanos kLatestReportNs = 2 * kSecond;
+
+// Uniform jitter reaches two spreads above the median, and normal jitter six in one run of 40,000.
+// The rest is room for figures drawn from few runs.
+constexpr Nanos kSpreads = 8;
+constexpr Nanos kOpFloorNs = 20 * kMicro;
+constexpr Nanos kOpShareDivisor = 50;
+// Waking an idle core can take 100 us on a healthy machine.
+constexpr Nanos kWaitFloorNs = 250 * kMicro;
+constexpr Nanos kUnknownWaitFloorNs = 5 * kMilli;
+
+bool beyond(const Figure& figure, Nanos duration_ns, Nanos floor_ns) {
+  return duration_ns - figure.median_ns > std::max(kSpreads * figure.spread_ns, floor_ns);
+}
+
+bool worth_telling(const Figure& old, const Figure& fresh) {
+  const Nanos moved_ns =
+      std::abs(fresh.median_ns - old.median_ns) + std::abs(fresh.spread_ns - old.spread_ns);
+  return moved_ns > old.spread_ns / 4;
+}
+
+}  // namespace
+
+bool unusual(const Figure& figure, Nanos duration_ns) {
+  return beyond(figure, duration_ns, std::max(kOpFloorNs, figure.median_ns / kOpShareDivisor));
+}
+
+Typicals::Typicals(const Tree& world, Post& post)
+    : post_(post),
+      parent_(world.parent(post.self())),
+      children_(world.children(post.self())),
+      random_(static_cast<std::uint32_t>(raw(post.self()) * 2654435761U + 1)),
+      dice_(random_()) {}
+
+Series& Typicals::series(std::uint64_t id) {
+  Series& found = series_[id];
+  found.id_ = id;
+  return found;
+}
+
+void Typicals::list(Series& series) {
+  const LocalTime now = post_.now();
+  series.listed_ = true;
+  series.born_ = series.born_.value_or(now);
+  unreported_.push_back(&series);
+  const Nanos patience_ns = series.figure_ ? (now - *series.born_) / 4 : 0;
+  due_ = std::min(due_, now + std::clamp(patience_ns, kSoonestReportNs, kLatestReportNs));
+}
+
+void Typicals::on_samples(ByteReader& in) {
+  while (!in.done()) {
+    Series& told = series(in.fixed<std::uint64_t>());
+    told.reported_.add_encoded(in, random_);
+    if (!told.listed_) list(told);
+  }
+}
+
+void Typicals::on_figures(ByteReader& in) {
+  const std::string_view figures = in.rest();
+  for (ByteReader list(figures); !list.done();) {
+    Series& told = series(list.fixed<std::uint64_t>());
+    told.figure_ = Figure{list.span_ns(), list.span_ns()};
+  }
+  ByteWriter& out = post_.compose(MessageType::figures);
+  out.bytes(figures);
+  for (const NodeId child : children_) post_.send(child, out.view());
+}
+
+void Typicals::conclude(Series& series, Sample sample, ByteWriter& out) {
+  if (!series.reservoir_) series.reservoir_ = std::make_unique<Reservoir>();
+  series.reservoir_->add(std::move(sample), random_);
+  if (!series.reservoir_->enough()) return;
+  const Figure figure = series.reservoir_->figure();
+  if (series.figure_ && !worth_telling(*series.figure_, figure)) return;
+  series.figure_ = figure;
+  out.fixed(series.id_);
+  out.zigzag(figure.median_ns);
+  out.zigzag(figure.spread_ns);
+}
+
+void Typicals::on_timer(LocalTime now) {
+  if (now < due_) return;
+  due_ = LocalTime::never();
+  ByteWriter& out = post_.compose(parent_ ? MessageType::samples : MessageType::figures);
+  for (Series* series : unreported_) {
+    Sample sample = std::exchange(series->reported_, {});
+    if (const std::uint64_t runs = std::exchange(series->own_runs_, 0); runs > 0) {
+      const Nanos* own_ns = series->own_ns_.data();
+      sample.add({own_ns, own_ns + std::min(runs, series->own_ns_.size())}, runs, random_);
+    }
+    series->listed_ = false;
+    if (parent_) {
+      out.fixed(series->id_);
+      sample.encode(random_, out);
+    } else {
+      conclude(*series, std::move(sample), out);
+    }
+  }
+  unreported_.clear();
+  if (parent_) {
+    post_.send(*parent_, out.view());
+  } else if (out.size() > 1) {
+    for (const NodeId child : children_) post_.send(child, out.view());
+  }
+}
+
+WaitJudge::WaitJudge(Typicals& typicals, std::uint64_t subject, NodeId self)
+    : typicals_(typicals),
+      self_(self),
+      holds_(typicals.series(subject ^ hash_name("held"))),
+      near_(typicals.series(subject ^ hash_name("carried within a host"))),
+      far_(typicals.series(subject ^ hash_name("carried between hosts"))) {}
+
+void WaitJudge::held(Nanos duration_ns, Stalls& stalls) {
+  judge(holds_, {CauseKind::relay, self_, self_, duration_ns}, stalls);
+}
+
+void WaitJudge::carried(const Envelope& envelope, Nanos duration_ns, Stalls& stalls) {
+  Stall stall{CauseKind::message, envelope.from, self_, duration_ns};
+  if (envelope.cut_off) std::swap(stall.node, stall.peer);
+  judge(envelope.far ? far_ : near_, stall, stalls);
+}
+
+void WaitJudge::judge(Series& series, Stall stall, Stalls& stalls) {
+  typicals_.add(series, stall.duration_ns);
+  if (stall.duration_ns <= kWaitFloorNs) return;
+  const Figure figure = series.figure().value_or(Figure{});
+  const Nanos floor_ns = series.figure() ? kWaitFloorNs : kUnknownWaitFloorNs;
+  if (!beyond(figure, stall.duration_ns, std::max(floor_ns, figure.median_ns / 2))) return;
+  stall.typical_ns = figure.median_ns;
+  stalls.add(stall);
+}
+
+}  // namespace lastin

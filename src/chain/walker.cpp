@@ -1,0 +1,86 @@
+#include "chain/walker.h"
+
+#include "chain/tracer.h"
+
+namespace lastin {
+namespace {
+
+// Past this, carrying links along costs more than sending them home.
+constexpr std::size_t kCarriedBytes = 1'000;
+
+}  // namespace
+
+std::optional<Generation> Walker::taken_earlier(const WalkId& walk, OpId op) {
+  marks_.resize(ring_.capacity());
+  const std::uint64_t key = raw(walk.barrier) + raw(op);
+  Mark& mark = marks_[key & (marks_.size() - 1)];
+  if (mark.key == key && mark.generation < walk.generation) return mark.generation;
+  mark = {key, walk.generation};
+  return std::nullopt;
+}
+
+void Walker::add_link(const RingEntry& entry, bool ends_walk) {
+  const Release& release = entry.release;
+  WalkedLink walked{{.node = post_.self(),
+                     .op_id = entry.id,
+                     .duration_ns = entry.duration_ns,
+                     .unusual = entry.unusual,
+                     .delayed_by = release.by,
+                     .wait_ns = entry.wait_ns},
+                    entry.kind->id,
+                    release.barrier};
+  Link& link = walked.link;
+  if (entry.typical_ns != RingEntry::kUnknown) {
+    link.typical_ns = entry.typical_ns;
+  } else if (const std::optional<Figure>& figure = entry.kind->durations.figure()) {
+    link.typical_ns = figure->median_ns;
+    link.unusual = unusual(*figure, entry.duration_ns);
+  }
+  if (release.by == DelayedBy::barrier) link.crossed = Crossing{.generation = release.generation};
+  if (release.stalls) {
+    Stalls stalls = release.stalls->rest;
+    if (!ends_walk) stalls.add(release.stalls->up);
+    link.stalls = stalls.all();
+  }
+  walked.encode(links_);
+}
+
+void Walker::report(Walk& walk, Ending ending, Generation held_by) {
+  ByteWriter& out = post_.compose(MessageType::fragment);
+  Fragment{walk.id, walk.sent, ending, held_by, walk.trail, links_.view()}.encode(out);
+  post_.route(walk.root, out.view());
+  walk.sent = walk.found;
+  links_.clear();
+}
+
+void Walker::on_walk(ByteReader& in) {
+  Walk walk = Walk::decode(in, likely_trail_);
+  links_.clear();
+  links_.bytes(walk.links);
+  while (true) {
+    const RingEntry* entry = ring_.find(walk.next);
+    if (entry == nullptr || walk.found == kMaxWalkedLinks) return report(walk, Ending::folded);
+    if (const auto earlier = taken_earlier(walk.id, entry->id); earlier && walk.found > 0) {
+      return report(walk, Ending::held, *earlier);
+    }
+    const Release& release = entry->release;
+    const bool ends_walk = release.by == DelayedBy::start ||
+                           (release.by == DelayedBy::barrier && release.barrier == walk.id.barrier);
+    add_link(*entry, ends_walk);
+    ++walk.found;
+    if (ends_walk) return report(walk, Ending::whole);
+
+    walk.trail = entry->trail;
+    walk.next = release.from.op;
+    if (release.from.node == post_.self()) continue;
+    if (links_.size() > kCarriedBytes) report(walk, Ending::not_yet);
+    walk.links = links_.view();
+    ByteWriter& out = post_.compose(MessageType::walk);
+    walk.encode(out);
+    // The two ends of a message are peers already.
+    if (release.by == DelayedBy::message) return post_.send(release.from.node, out.view());
+    return post_.route(release.from.node, out.view());
+  }
+}
+
+}  // namespace lastin

@@ -1,0 +1,1 @@
+lastin_component(clock lastin_record)

@@ -1,0 +1,110 @@
+#include "record/trail.h"
+
+#include <algorithm>
+
+namespace lastin {
+namespace {
+
+void encode_milestone(const Milestone& milestone, ByteWriter& out) {
+  out.varint(milestone.depth);
+  out.zigzag(milestone.at_ns);
+}
+
+Milestone decode_milestone(ByteReader& in) { return {in.varint(), in.span_ns()}; }
+
+}  // namespace
+
+void encode(const Stall& stall, ByteWriter& out) {
+  out.id(stall.kind);
+  out.id(stall.node);
+  out.id(stall.peer);
+  out.zigzag(stall.duration_ns);
+  out.zigzag(stall.typical_ns);
+}
+
+Stall decode_stall(ByteReader& in) {
+  return {in.id(CauseKind::relay), in.node(), in.node(), in.span_ns(), in.span_ns()};
+}
+
+void Stalls::add(const Stall& stall) {
+  const auto rival = std::ranges::find(stalls_, stall.kind, &Stall::kind);
+  if (rival == stalls_.end()) {
+    stalls_.push_back(stall);
+  } else if (excess_ns(stall) > excess_ns(*rival)) {
+    *rival = stall;
+  }
+}
+
+void Stalls::add(const Stalls& others) {
+  for (const Stall& stall : others.stalls_) add(stall);
+}
+
+void Stalls::encode(ByteWriter& out) const {
+  out.varint(stalls_.size());
+  for (const Stall& stall : stalls_) lastin::encode(stall, out);
+}
+
+Stalls Stalls::decode(ByteReader& in) {
+  Stalls stalls;
+  for (std::size_t left = in.count(); left > 0; --left) stalls.add(decode_stall(in));
+  return stalls;
+}
+
+bool Trail::holds(const Peak& peak) const {
+  return std::ranges::any_of(peaks(), [&](const Peak& mine) {
+    return mine.what == peak.what && mine.end.at_ns == peak.end.at_ns;
+  });
+}
+
+void Trail::add(const Peak& peak, std::span<const Nanos> cuts_ns) {
+  auto next = std::make_shared<Peaks>();
+  std::vector<Peak>& list = next->list;
+  for (const Peak& older : peaks()) {
+    if (excess_ns(older.what) > excess_ns(peak.what)) list.push_back(older);
+  }
+  list.push_back(peak);
+  if (list.size() > kMaxPeaks) {
+    const auto first_after_cut = [&](std::size_t i) {
+      return std::ranges::any_of(cuts_ns, [&](Nanos cut_ns) {
+        return list[i - 1].end.at_ns <= cut_ns && cut_ns < list[i].end.at_ns;
+      });
+    };
+    // The newest always stays: a barrier that this node has no part in may be about to need it.
+    std::size_t spare = kMaxPeaks - 1;
+    while (spare > 0 && first_after_cut(spare)) --spare;
+    list.erase(list.begin() + static_cast<std::ptrdiff_t>(spare));
+  }
+  ByteWriter out;
+  for (const Peak& kept : list) {
+    lastin::encode(kept.what, out);
+    out.id(kept.kind);
+    out.id(kept.op);
+    encode_milestone(kept.end, out);
+  }
+  next->encoded = out.str();
+  peaks_ = std::move(next);
+}
+
+void Trail::encode(ByteWriter& out) const {
+  encode_milestone(end, out);
+  out.text(encoded());
+}
+
+Trail Trail::decode(ByteReader& in, Trail& likely) {
+  likely.end = decode_milestone(in);
+  const std::string_view bytes = in.text();
+  if (bytes != likely.encoded()) {
+    auto peaks = std::make_shared<Peaks>();
+    peaks->encoded = bytes;
+    peaks->list.reserve(kMaxPeaks);
+    for (ByteReader list(bytes); !list.done();) {
+      if (peaks->list.size() == kMaxPeaks) throw Malformed("a trail has too many peaks");
+      peaks->list.push_back(
+          {decode_stall(list), list.id<KindId>(), list.id<OpId>(), decode_milestone(list)});
+    }
+    likely.peaks_ = std::move(peaks);
+  }
+  return likely;
+}
+
+}  // namespace lastin

@@ -1,0 +1,1 @@
+lastin_component(tree lastin_clock)

@@ -1,0 +1,104 @@
+// One member's part in a barrier's way up: it counts its own and its children's arrivals, and
+// passes each complete generation to its parent, or at the root to the listener.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "tree/arrival.h"
+#include "tree/crowds.h"
+#include "tree/judge.h"
+#include "tree/layout.h"
+
+namespace lastin {
+
+struct BarrierShape {
+  BarrierId id{};
+  const Tree* tree = nullptr;
+  Generation first{};
+  std::uint32_t arrivals_per_node = 1;
+  std::uint32_t values = 0;
+  std::function<double(double, double)> reduce;
+};
+
+// One arrival of this node. With profiling off only `values` counts.
+struct OwnArrival {
+  Values values;
+  OpId op{};
+  EventId precondition{};
+  LocalTime ready;
+  Nanos since_start_ns = 0;
+  Trail trail;
+};
+
+class Combiner {
+ public:
+  // Hears from the root.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // In order of generation. `attribution` is null with profiling off.
+    virtual void on_complete(Generation generation, const Values& values, Attribution* attribution,
+                             LocalTime now) = 0;
+    // Follows each on_complete whose standings have a crowd.
+    virtual void on_crowd(Generation generation, const NodeSet& nodes) = 0;
+  };
+
+  // `judge` is null with profiling off. Everything handed in must outlive the combiner.
+  Combiner(BarrierShape shape, Nanos tie_ns, Post& post, Judge* judge, Listener& listener);
+
+  // Throws std::logic_error if this node has already made all its arrivals there.
+  void arrive(Generation generation, const OwnArrival& arrival);
+  // These take a message from after its barrier id.
+  void on_arrive(const Envelope& envelope, ByteReader& in);
+  void on_crowd(NodeId child, ByteReader& in);
+  // The generation has triggered, so it can be forgotten.
+  void retire(Generation generation);
+
+  [[nodiscard]] const BarrierShape& shape() const { return shape_; }
+  [[nodiscard]] const std::vector<NodeId>& children() const { return children_; }
+  // This node and its children, as far as they have not arrived.
+  [[nodiscard]] std::vector<NodeId> missing(Generation generation) const;
+
+ private:
+  struct Slot {
+    std::uint32_t own_left = 0;
+    std::size_t children_left = 0;
+    std::vector<bool> arrived;   // By child.
+    std::vector<Values> values;  // By child, then this node's. Empty without a reduction.
+    // With profiling on:
+    LocalTime completed;  // When the latest part came.
+    std::optional<Contender> own;
+    Trail own_trail;
+    Contest contest;
+    Attribution attribution;
+
+    [[nodiscard]] bool complete() const { return own_left == 0 && children_left == 0; }
+  };
+  using Slots = std::map<Generation, Slot>;
+
+  Slot& slot(Generation generation);
+  void fold(Values& total, const Values& more) const;
+  void counted(Generation generation, Slot& slot);
+  void pass_on(Generation generation, Slot& slot);
+  void pass_crowd(Generation generation, const std::optional<NodeSet>& crowd);
+
+  BarrierShape shape_;
+  Nanos tie_ns_;
+  Post& post_;
+  Judge* judge_;
+  Listener& listener_;
+  std::optional<NodeId> parent_;
+  std::vector<NodeId> children_;
+
+  Generation open_;  // The oldest that has not triggered.
+  Slots slots_;
+  Slots::node_type spare_;  // Keeps a slot's memory for the next generation.
+  LocalTime triggered_{std::numeric_limits<Nanos>::min()};
+  Crowds crowds_;
+  Standings incoming_;
+  Trail likely_trail_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,100 @@
+#include "tree/layout.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+// Hangs the rest of `group` under its first, in up to `fan_in` even, contiguous subtrees.
+void branch(std::span<const std::uint32_t> group, std::size_t fan_in,
+            std::vector<std::uint32_t>& parent) {
+  std::vector<std::span<const std::uint32_t>> open{group};
+  while (!open.empty()) {
+    const std::uint32_t head = open.back().front();
+    std::span<const std::uint32_t> rest = open.back().subspan(1);
+    open.pop_back();
+    for (std::size_t parts = std::min(fan_in, rest.size()); parts > 0; --parts) {
+      const std::size_t size = (rest.size() + parts - 1) / parts;
+      parent[rest.front()] = head;
+      open.push_back(rest.first(size));
+      rest = rest.subspan(size);
+    }
+  }
+}
+
+}  // namespace
+
+Tree::Tree(const NodeSet& members, const std::vector<std::uint32_t>& host_of, std::uint32_t fan_in)
+    : members_(members),
+      nodes_(members.nodes()),
+      parent_(nodes_.size()),
+      first_child_(nodes_.size()),
+      next_sibling_(nodes_.size()) {
+  std::map<std::uint32_t, std::vector<std::uint32_t>> by_host;
+  for (std::uint32_t i = 0; i < nodes_.size(); ++i) by_host[host_of[raw(nodes_[i])]].push_back(i);
+  std::vector<std::uint32_t> leaders;
+  for (const auto& [host, group] : by_host) {
+    branch(group, fan_in, parent_);
+    leaders.push_back(group.front());
+  }
+  std::ranges::sort(leaders);
+  branch(leaders, fan_in, parent_);
+  for (auto i = static_cast<std::uint32_t>(nodes_.size() - 1); i > 0; --i) {
+    next_sibling_[i] = std::exchange(first_child_[parent_[i]], i);
+  }
+}
+
+std::uint32_t Tree::index_of(NodeId node) const {
+  return static_cast<std::uint32_t>(std::ranges::lower_bound(nodes_, node) - nodes_.begin());
+}
+
+std::optional<NodeId> Tree::parent(NodeId node) const {
+  if (node == root()) return std::nullopt;
+  return nodes_[parent_[index_of(node)]];
+}
+
+std::vector<NodeId> Tree::children(NodeId node) const {
+  std::vector<NodeId> found;
+  for (std::uint32_t i = first_child_[index_of(node)]; i != 0; i = next_sibling_[i]) {
+    found.push_back(nodes_[i]);
+  }
+  return found;
+}
+
+NodeSet Tree::subtree(NodeId node) const {
+  std::vector<std::uint32_t> found{index_of(node)};
+  for (std::size_t next = 0; next < found.size(); ++next) {
+    for (std::uint32_t i = first_child_[found[next]]; i != 0; i = next_sibling_[i]) {
+      found.push_back(i);
+    }
+  }
+  std::ranges::sort(found);
+  NodeSet set;
+  for (const std::uint32_t i : found) set.add(nodes_[i]);
+  return set;
+}
+
+NodeId Tree::next_hop(NodeId from, NodeId to) const {
+  const std::uint32_t here = index_of(from);
+  // A parent's index is below its children's.
+  for (std::uint32_t i = index_of(to); i > here; i = parent_[i]) {
+    if (parent_[i] == here) return nodes_[i];
+  }
+  return nodes_[parent_[here]];
+}
+
+Layout::Layout(const RunInfo& run, std::uint32_t fan_in) : host_of_(run.nodes), fan_in_(fan_in) {
+  for (std::uint32_t host = 0; host < run.hosts.size(); ++host) {
+    for (const NodeId node : run.hosts[host].nodes.nodes()) host_of_.at(raw(node)) = host;
+  }
+  world_ = &tree(NodeSet::of_range(NodeId{0}, NodeId{run.nodes - 1}));
+}
+
+const Tree& Layout::tree(const NodeSet& members) const {
+  const std::lock_guard lock(mutex_);
+  return trees_.try_emplace(members, members, host_of_, fan_in_).first->second;
+}
+
+}  // namespace lastin
