@@ -1,0 +1,1 @@
+lastin_test(launch lastin_net Threads::Threads)

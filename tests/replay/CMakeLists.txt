@@ -1,0 +1,1 @@
+lastin_test(replay lastin_replay)
