@@ -132,8 +132,9 @@ class LASTIN_API Runtime {
   // Needed on each node that arrives at the barrier or waits for it.
   Barrier barrier(std::string_view name, const BarrierOptions& options = {});
 
-  // Every node calls this once. The event triggers when all have, and no op runs before that.
-  // Barriers made earlier know their clocks from their first generation.
+  // Every node calls this, or else its first wait() or finish() does. The event triggers when all
+  // have, and no op runs before that. Barriers made earlier know their clocks from their first
+  // generation.
   Event start();
 
   // Runs `body` on a worker once `after` has triggered; the result triggers when it is done. Ops

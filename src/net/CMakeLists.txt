@@ -1,1 +1,1 @@
-lastin_component(net lastin_record PkgConfig::sodium)
+lastin_component(net lastin_tree PkgConfig::sodium)

@@ -3,9 +3,8 @@
 #pragma once
 
 #include <memory>
-#include <string_view>
 
-#include "clock/time.h"
+#include "net/mesh.h"
 #include "record/sink.h"
 #include "tree/layout.h"
 
@@ -25,14 +24,8 @@ struct NodeConfig {
   std::size_t kept_triggers = 16'384;  // For each barrier.
 };
 
-class Host {
+class Host : public Wire {
  public:
-  virtual ~Host() = default;
-
-  virtual LocalTime now() = 0;
-  // Sends a datagram, which may be lost, repeated or overtaken. If `stamp` is not zero, the host
-  // should later pass it to Node::on_transmit_stamp. It must not call the node from in here.
-  virtual void transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) = 0;
   // Called only when profiling, and only on node 0 and on barriers' roots.
   virtual RecordSink& sink() = 0;
 };

@@ -3,17 +3,12 @@
 
 #include <memory>
 
+#include "net/machine_clock.h"
 #include "net/membership.h"
 #include "runtime/executor.h"
 #include "service/shipper.h"
 
 namespace lastin {
-
-// Distorts every clock that the node sees, kernel packet stamps included.
-struct ClockSkew {
-  Nanos offset_ns = 0;
-  double rate_ppm = 0;
-};
 
 class Process : public Executor {
  public:

@@ -1,9 +1,6 @@
 #include "tree/combiner.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <stdexcept>
 
 namespace lastin {
 
@@ -43,11 +40,9 @@ void Combiner::fold(Values& total, const Values& more) const {
   }
 }
 
-void Combiner::arrive(Generation generation, const OwnArrival& arrival) {
+bool Combiner::arrive(Generation generation, const OwnArrival& arrival) {
   Slot* open = generation < open_ ? nullptr : &slot(generation);
-  if (open == nullptr || open->own_left == 0) {
-    throw std::logic_error(fmt::format("arrived too often at generation {}", raw(generation)));
-  }
+  if (open == nullptr || open->own_left == 0) return false;
   --open->own_left;
   if (shape_.values > 0) fold(open->values.back(), arrival.values);
   if (judge_ != nullptr) {
@@ -68,6 +63,7 @@ void Combiner::arrive(Generation generation, const OwnArrival& arrival) {
     }
   }
   counted(generation, *open);
+  return true;
 }
 
 void Combiner::on_arrive(const Envelope& envelope, ByteReader& in) {

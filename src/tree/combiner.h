@@ -48,8 +48,8 @@ class Combiner {
   // `judge` is null with profiling off. Everything handed in must outlive the combiner.
   Combiner(BarrierShape shape, Nanos tie_ns, Post& post, Judge* judge, Listener& listener);
 
-  // Throws std::logic_error if this node has already made all its arrivals there.
-  void arrive(Generation generation, const OwnArrival& arrival);
+  // False if this node has already made all its arrivals there.
+  bool arrive(Generation generation, const OwnArrival& arrival);
   // These take a message from after its barrier id.
   void on_arrive(const Envelope& envelope, ByteReader& in);
   void on_crowd(NodeId child, ByteReader& in);

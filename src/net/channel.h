@@ -1,0 +1,103 @@
+// One lane between two nodes: a reliable, ordered stream of messages over datagrams.
+// The stream is a run of bytes, in which each message follows its length as a 32-bit word.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "clock/time.h"
+#include "record/bytes.h"
+
+namespace lastin {
+
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{17} << 20;
+inline constexpr std::size_t kWindowBytes = std::size_t{128} << 10;
+inline constexpr std::size_t kWindowDatagrams = 64;
+
+struct Chunk {
+  std::uint64_t offset = 0;  // In the stream.
+  std::string_view bytes;
+};
+
+class Outflow {
+ public:
+  void push(std::string_view message);
+  // The next bytes that the window allows, `room` at most. Valid until the next call of any kind.
+  std::optional<Chunk> take(std::size_t room, LocalTime now);
+  // The peer has everything before `offset`, and with `gap` also something later.
+  void on_ack(std::uint64_t offset, bool gap, LocalTime now);
+  void on_timer(LocalTime now);
+
+  [[nodiscard]] bool can_send() const { return resend_ || (sent_ < end() && window_open()); }
+  [[nodiscard]] bool recovering() const { return acked_ < recover_until_; }
+  [[nodiscard]] bool settled() const { return acked_ == end(); }
+  [[nodiscard]] LocalTime deadline() const { return deadline_; }
+
+ private:
+  [[nodiscard]] std::uint64_t end() const { return base_ + buffer_.size(); }
+  [[nodiscard]] bool window_open() const {
+    return sent_ - acked_ < kWindowBytes && ends_.size() < kWindowDatagrams;
+  }
+  void recover();
+
+  std::string buffer_;
+  std::uint64_t base_ = 0;  // The offset of the buffer's first byte.
+  std::uint64_t acked_ = 0;
+  std::uint64_t sent_ = 0;
+  std::vector<std::uint64_t> ends_;  // Of the chunks in flight.
+  std::uint64_t recover_until_ = 0;
+  bool resend_ = false;
+  int timeouts_ = 0;
+  LocalTime deadline_ = LocalTime::never();
+};
+
+class Inflow {
+ public:
+  // Calls `deliver(message, received)` for each message that the chunk completes. `received` is
+  // when its last missing byte came. Returns false if the chunk was out of order or a repeat.
+  template <class Deliver>
+  bool accept(const Chunk& chunk, LocalTime received, Deliver deliver) {
+    if (chunk.offset > offset_) {
+      keep(chunk, received);
+      return false;
+    }
+    const bool fresh = extend(chunk, received, deliver);
+    while (has_gap() && early_.begin()->first <= offset_) {
+      const auto early = early_.extract(early_.begin());
+      received = std::max(received, early.mapped().received);
+      extend({early.key(), early.mapped().bytes}, received, deliver);
+    }
+    return fresh;
+  }
+
+  [[nodiscard]] std::uint64_t offset() const { return offset_; }
+  [[nodiscard]] bool has_gap() const { return !early_.empty(); }
+
+ private:
+  struct Early {
+    std::string bytes;
+    LocalTime received;
+  };
+
+  template <class Deliver>
+  bool extend(const Chunk& chunk, LocalTime received, Deliver& deliver) {
+    if (chunk.offset + chunk.bytes.size() <= offset_) return false;
+    std::string_view bytes = chunk.bytes.substr(offset_ - chunk.offset);
+    offset_ += bytes.size();
+    if (!partial_.empty()) bytes = partial_.append(bytes);
+    while (const auto message = next_message(bytes)) deliver(*message, received);
+    if (partial_.empty() || bytes.size() != partial_.size()) partial_ = std::string(bytes);
+    return true;
+  }
+  void keep(const Chunk& chunk, LocalTime received);
+  static std::optional<std::string_view> next_message(std::string_view& bytes);
+
+  std::uint64_t offset_ = 0;
+  std::string partial_;
+  std::map<std::uint64_t, Early> early_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,90 @@
+#include "net/edge.h"
+
+#include <algorithm>
+
+namespace lastin {
+namespace {
+
+// Longer than a 25 ms step, so that the next message carries the acknowledgement for free.
+constexpr Nanos kAckDelayNs = 40 * kMilli;
+constexpr int kPrimingRoundTrips = 3;
+
+}  // namespace
+
+void Edge::watch() {
+  if (watched_) return;
+  watched_ = owes_datagram_ = true;
+  priming_ = config_.clocked ? kPrimingRoundTrips : 0;
+}
+
+void Edge::fill(Datagram& datagram, LocalTime now) {
+  datagram.to = config_.peer;
+  datagram.watched = watched_;
+  datagram.answer_now = priming_ > 0;
+  std::size_t room = (config_.far ? kFarDatagramBytes : kNearDatagramBytes) - kMaxHeaderBytes;
+  const std::size_t all_room = room;
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    const std::optional<Chunk> chunk = out_[lane].take(room, now);
+    datagram.lanes[lane] = {in_[lane].offset(), in_[lane].has_gap(), chunk};
+    if (!chunk) continue;
+    room -= chunk->bytes.size();
+    datagram.answer_now = datagram.answer_now || out_[lane].recovering();
+    // An edge that was idle has not been silent.
+    if (!watched_ && !expects_answer_) heard_ = now;
+    expects_answer_ = true;
+  }
+  if (config_.clocked) {
+    datagram.stamped = watched_ && (priming_ > 0 || owes_stamp_ || now >= stamp_due_) &&
+                       all_room - room <= kFarDatagramBytes;
+    if (datagram.stamped) stamp_due_ = now + config_.stamp_period_ns;
+    pairing_.on_send(datagram, now);
+  }
+  owes_datagram_ = owes_stamp_ = false;
+  unacked_bytes_ = unacked_datagrams_ = 0;
+  ack_due_ = LocalTime::never();
+  spoke_ = now;
+}
+
+void Edge::on_header(const Datagram& datagram, const Stamp& received) {
+  heard_ = std::max(heard_, received.estimate);
+  if (config_.clocked) pairing_.on_receive(datagram, received.bounds.latest);
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    out_[lane].on_ack(datagram.lanes[lane].acked, datagram.lanes[lane].gap, received.estimate);
+  }
+  expects_answer_ = expects_answer_ && !(out_[0].settled() && out_[1].settled());
+  if (datagram.answer_now || (datagram.watched && !watched_)) {
+    owes_datagram_ = true;
+    owes_stamp_ = datagram.stamped;
+  }
+  watched_ = watched_ || datagram.watched;
+  if (priming_ > 0) {
+    --priming_;
+    owes_datagram_ = true;
+  }
+}
+
+void Edge::owe_ack(std::size_t bytes, LocalTime received) {
+  unacked_bytes_ += bytes;
+  ++unacked_datagrams_;
+  ack_due_ = std::min(ack_due_, received + kAckDelayNs);
+  if (unacked_bytes_ >= kWindowBytes / 4 || unacked_datagrams_ >= kWindowDatagrams / 4) {
+    owes_datagram_ = true;
+  }
+}
+
+LocalTime Edge::next_timer() const {
+  return std::min({ack_due_, out_[0].deadline(), out_[1].deadline(),
+                   watched_ ? spoke_ + kHeartbeatNs : LocalTime::never()});
+}
+
+void Edge::on_timer(LocalTime now) {
+  for (Outflow& lane : out_) lane.on_timer(now);
+  if (now >= ack_due_ || (watched_ && now >= spoke_ + kHeartbeatNs)) owes_datagram_ = true;
+}
+
+std::optional<LocalTime> Edge::silent_since() const {
+  if (!watched_ && !expects_answer_) return std::nullopt;
+  return heard_;
+}
+
+}  // namespace lastin

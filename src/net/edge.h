@@ -1,0 +1,79 @@
+// One node's end of its connection with one peer: what to send and when, and what was heard.
+#pragma once
+
+#include "net/pairing.h"
+#include "record/message.h"
+
+namespace lastin {
+
+// A watched edge carries a datagram each way at least this often.
+inline constexpr Nanos kHeartbeatNs = 400 * kMilli;
+
+struct EdgeConfig {
+  NodeId peer{};
+  bool far = false;
+  bool clocked = true;  // False with profiling off.
+  Nanos stamp_period_ns = 0;
+};
+
+class Edge {
+ public:
+  Edge(const EdgeConfig& config, LocalTime now) : config_(config), heard_(now) {}
+
+  // Makes it a tree's edge: primes its bracket, and keeps it warm from then on.
+  void watch();
+  void push(Lane lane, std::string_view message) { out_[raw(lane)].push(message); }
+  void acknowledge_now() { owes_datagram_ = true; }
+
+  [[nodiscard]] bool can_send() const {
+    return owes_datagram_ || out_[0].can_send() || out_[1].can_send();
+  }
+  // Fills in all but the sender's own fields. The chunks are valid until the next call.
+  void fill(Datagram& datagram, LocalTime now);
+
+  // Calls `deliver(message, received)` for each message that the datagram completes.
+  template <class Deliver>
+  void accept(const Datagram& datagram, const Stamp& received, Deliver deliver) {
+    on_header(datagram, received);
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const std::optional<Chunk>& chunk = datagram.lanes[lane].chunk;
+      if (!chunk) continue;
+      // First, since delivering may send, and that can carry the acknowledgement.
+      owe_ack(chunk->bytes.size(), received.estimate);
+      if (!in_[lane].accept(*chunk, received.estimate, deliver)) owes_datagram_ = true;
+    }
+  }
+
+  [[nodiscard]] LocalTime next_timer() const;
+  void on_timer(LocalTime now);
+
+  [[nodiscard]] const EdgeConfig& config() const { return config_; }
+  [[nodiscard]] const Bracket& bracket() const { return pairing_.bracket(); }
+  Pairing& pairing() { return pairing_; }
+  [[nodiscard]] bool watched() const { return watched_; }
+  [[nodiscard]] bool settled(Lane lane) const { return out_[raw(lane)].settled(); }
+  // Since when the peer has owed an answer, if it does.
+  [[nodiscard]] std::optional<LocalTime> silent_since() const;
+
+ private:
+  void on_header(const Datagram& datagram, const Stamp& received);
+  void owe_ack(std::size_t bytes, LocalTime received);
+
+  EdgeConfig config_;
+  std::array<Outflow, kLanes> out_;
+  std::array<Inflow, kLanes> in_;
+  Pairing pairing_;
+  bool watched_ = false;
+  bool owes_datagram_ = false;
+  bool owes_stamp_ = false;
+  bool expects_answer_ = false;
+  int priming_ = 0;  // Round trips still to make.
+  std::size_t unacked_bytes_ = 0;
+  std::size_t unacked_datagrams_ = 0;
+  LocalTime ack_due_ = LocalTime::never();
+  LocalTime heard_;
+  LocalTime spoke_;
+  LocalTime stamp_due_{std::numeric_limits<Nanos>::min()};
+};
+
+}  // namespace lastin

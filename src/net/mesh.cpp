@@ -1,0 +1,167 @@
+#include "net/mesh.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+// A node that hears no heartbeat for this long is on its own.
+constexpr Nanos kAloneNs = 5 * kHeartbeatNs / 2;
+
+MessageType type_of(std::string_view message) {
+  return ByteReader(message).id(MessageType::silent);
+}
+
+}  // namespace
+
+Mesh::Mesh(const MeshConfig& config, Wire& wire, Receiver& receiver)
+    : config_(config), wire_(wire), receiver_(receiver) {}
+
+Mesh::Peer& Mesh::peer(NodeId node) {
+  if (const auto found = peers_.find(node); found != peers_.end()) return found->second;
+  if (raw(node) >= config_.layout->nodes()) throw Malformed("a node number is out of range");
+  const EdgeConfig edge{node, !config_.layout->same_host(self(), node), config_.clocked,
+                        config_.stamp_period_ns};
+  return peers_.try_emplace(node, Peer{Edge(edge, now())}).first->second;
+}
+
+void Mesh::list(Peer& peer) {
+  if (!std::exchange(peer.listed, true)) unflushed_.push_back(&peer);
+}
+
+void Mesh::send(NodeId to, std::string_view message) {
+  const MessageType type = type_of(message);
+  if (is_work(type)) ++work_sent_;
+  if (to == self()) {
+    own_.emplace_back(message);
+    return;
+  }
+  Peer& receiver = peer(to);
+  receiver.edge.push(lane_of(type), message);
+  list(receiver);
+}
+
+void Mesh::route(NodeId to, std::string_view message) {
+  if (raw(to) >= config_.layout->nodes()) throw Malformed("a node number is out of range");
+  const NodeId hop = to == self() ? to : config_.layout->world().next_hop(self(), to);
+  if (hop == to) return send(to, message);
+  routed_.clear();
+  routed_.id(MessageType::routed);
+  routed_.id(to);
+  routed_.bytes(message);
+  send(hop, routed_.view());
+}
+
+void Mesh::watch(NodeId parent) {
+  Peer& watched = peer(parent);
+  watched.edge.watch();
+  list(watched);
+}
+
+void Mesh::acknowledge_now(NodeId node) {
+  Peer& owed = peer(node);
+  owed.edge.acknowledge_now();
+  list(owed);
+}
+
+void Mesh::deliver(std::string_view message, const Envelope& envelope) {
+  const MessageType type = type_of(message);
+  if (is_work(type)) ++work_received_;
+  ByteReader in(message.substr(1));
+  if (type != MessageType::routed) return receiver_.on_message(type, envelope, in);
+  const NodeId to = in.node();
+  route(to, in.rest());
+}
+
+bool Mesh::deliver_own() {
+  if (own_.empty()) return false;
+  const Envelope envelope{self(), now(), &own_bracket_};
+  for (const std::string& message : std::exchange(own_, {})) deliver(message, envelope);
+  return true;
+}
+
+bool Mesh::lately_alone(LocalTime now) const {
+  return now < alone_until_ || (heard_ && now - *heard_ > kAloneNs);
+}
+
+void Mesh::flush() {
+  std::optional<LocalTime> time;
+  for (Peer* peer : unflushed_) {
+    Edge& edge = peer->edge;
+    while (edge.can_send()) {
+      if (!time) time = now();
+      Datagram datagram{.from = self(), .incarnation = config_.incarnation};
+      // With one neighbour, there is no telling which of the two was cut off.
+      datagram.cut_off = lately_alone(*time) && std::ranges::count_if(peers_, [](const auto& one) {
+                                                  return one.second.edge.watched();
+                                                }) > 1;
+      edge.fill(datagram, *time);
+      datagram_.clear();
+      datagram.encode(datagram_);
+      wire_.transmit(datagram.to, datagram_.view(), datagram.stamped ? datagram.sent->number : 0);
+    }
+    peer->listed = false;
+    due_ = std::min(due_, edge.next_timer());
+  }
+  unflushed_.clear();
+}
+
+void Mesh::on_datagram(std::string_view bytes, const Stamp& received) {
+  Datagram datagram;
+  try {
+    datagram = Datagram::decode(bytes);
+  } catch (const Malformed&) {
+    return;
+  }
+  const NodeId from = datagram.from;
+  if (datagram.to != self() || from == self() || raw(from) >= config_.layout->nodes()) return;
+
+  Peer& sender = peer(from);
+  if (sender.incarnation == 0) sender.incarnation = datagram.incarnation;
+  if (sender.incarnation != datagram.incarnation) {
+    return receiver_.on_broken(from, "is dead: a new process answers in its place");
+  }
+  if (heard_ && received.estimate - *heard_ > kAloneNs) alone_until_ = received.estimate + kAloneNs;
+  heard_ = received.estimate;
+
+  list(sender);
+  const bool cut_off = received.estimate < alone_until_ && !datagram.cut_off;
+  try {
+    Edge& edge = sender.edge;
+    edge.accept(datagram, received, [&](std::string_view message, LocalTime at) {
+      deliver(message, {from, at, &edge.bracket(), edge.config().far, cut_off});
+    });
+  } catch (const Malformed& error) {
+    receiver_.on_broken(from, std::string("broke the protocol: ") + error.what());
+  }
+}
+
+void Mesh::on_transmit_stamp(NodeId to, std::uint64_t stamp, const Stamp& sent) {
+  peer(to).edge.pairing().on_transmit_stamp(stamp, sent.bounds.earliest);
+}
+
+void Mesh::on_timer(LocalTime now) {
+  if (now < due_) return;
+  due_ = LocalTime::never();
+  for (auto& [node, peer] : peers_) {
+    peer.edge.on_timer(now);
+    list(peer);
+  }
+}
+
+NodeSet Mesh::silent_since(LocalTime time) const {
+  NodeSet silent;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.edge.silent_since().value_or(time) < time) silent.add(node);
+  }
+  return silent;
+}
+
+bool Mesh::settled(std::optional<NodeId> ignored) const {
+  return std::ranges::all_of(peers_, [&](const auto& one) {
+    return one.first == ignored || one.second.edge.settled(Lane::application);
+  });
+}
+
+}  // namespace lastin

@@ -1,0 +1,101 @@
+// A node's connections with its peers, as a state machine: datagrams and time are handed in.
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "net/edge.h"
+#include "tree/layout.h"
+#include "tree/post.h"
+
+namespace lastin {
+
+// A clock and a way to send datagrams.
+class Wire {
+ public:
+  virtual ~Wire() = default;
+
+  virtual LocalTime now() = 0;
+  // Sends a datagram, which may be lost, repeated or overtaken. If `stamp` is not zero, the host
+  // should later pass it to on_transmit_stamp. It must not call the node from in here.
+  virtual void transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) = 0;
+};
+
+struct MeshConfig {
+  NodeId self{};
+  const Layout* layout = nullptr;
+  std::uint32_t incarnation = 0;
+  bool clocked = true;
+  Nanos stamp_period_ns = 0;
+};
+
+class Mesh final : public Post {
+ public:
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    // `in` stands after the type. The envelope of a routed message is that of its last hop.
+    virtual void on_message(MessageType type, const Envelope& envelope, ByteReader& in) = 0;
+    // The peer cannot be trusted to go on. `how` completes "node 5 ...".
+    virtual void on_broken(NodeId peer, const std::string& how) = 0;
+  };
+
+  Mesh(const MeshConfig& config, Wire& wire, Receiver& receiver);
+
+  [[nodiscard]] NodeId self() const override { return config_.self; }
+  [[nodiscard]] LocalTime now() override { return wire_.now(); }
+  void send(NodeId to, std::string_view message) override;
+  void route(NodeId to, std::string_view message) override;
+
+  // The child's end of each tree edge calls this.
+  void watch(NodeId parent);
+  void acknowledge_now(NodeId peer);
+  // Delivers the messages that this node has sent itself. False if there were none.
+  bool deliver_own();
+  // Nothing is transmitted until this is called, so that messages share datagrams.
+  void flush();
+
+  // Ignores a datagram that does not decode or is not for this node.
+  void on_datagram(std::string_view bytes, const Stamp& received);
+  void on_transmit_stamp(NodeId to, std::uint64_t stamp, const Stamp& sent);
+  [[nodiscard]] LocalTime next_timer() const { return due_; }
+  void on_timer(LocalTime now);
+
+  // The peers that have owed an answer since before `time`.
+  [[nodiscard]] NodeSet silent_since(LocalTime time) const;
+  // Whether all the application's messages have been acknowledged, except by `ignored`.
+  [[nodiscard]] bool settled(std::optional<NodeId> ignored) const;
+  // Counts of the messages for which is_work() holds.
+  [[nodiscard]] std::uint64_t work_sent() const { return work_sent_; }
+  [[nodiscard]] std::uint64_t work_received() const { return work_received_; }
+
+ private:
+  struct Peer {
+    Edge edge;
+    std::uint32_t incarnation = 0;
+    bool listed = false;
+  };
+
+  Peer& peer(NodeId node);
+  void list(Peer& peer);
+  void deliver(std::string_view message, const Envelope& envelope);
+  [[nodiscard]] bool lately_alone(LocalTime now) const;
+
+  MeshConfig config_;
+  Wire& wire_;
+  Receiver& receiver_;
+  std::unordered_map<NodeId, Peer> peers_;
+  std::vector<Peer*> unflushed_;
+  std::vector<std::string> own_;
+  Bracket own_bracket_;
+  ByteWriter datagram_;
+  ByteWriter routed_;
+  LocalTime due_ = LocalTime::never();
+  std::optional<LocalTime> heard_;  // From anyone.
+  LocalTime alone_until_{std::numeric_limits<Nanos>::min()};
+  std::uint64_t work_sent_ = 0;
+  std::uint64_t work_received_ = 0;
+};
+
+}  // namespace lastin

@@ -1,0 +1,46 @@
+#include "net/pairing.h"
+
+#include <utility>
+
+namespace lastin {
+
+void Pairing::on_send(Datagram& datagram, LocalTime now) {
+  const Reading departure{++transmissions_, now.ns};
+  departures_[departure.number % departures_.size()] = departure;
+  if (datagram.stamped) stamped_departure_ = departure;
+  datagram.sent = departure;
+  datagram.echo = std::exchange(echo_, std::nullopt);
+  datagram.late = std::exchange(late_, std::nullopt);
+}
+
+void Pairing::on_transmit_stamp(std::uint64_t number, LocalTime left) {
+  if (number != stamped_departure_.number || left.ns <= stamped_departure_.ns) return;
+  stamped_departure_.ns = left.ns;
+  late_ = stamped_departure_;
+}
+
+void Pairing::on_receive(const Datagram& datagram, LocalTime received) {
+  if (!datagram.sent) return;
+  if (datagram.late && datagram.late->number == stamped_arrival_.number) {
+    bracket_.inbound(PeerTime{datagram.late->ns}, LocalTime{stamped_arrival_.ns});
+  }
+  if (const std::optional<Reading>& echo = datagram.echo) {
+    const Reading& departure = echo->number == stamped_departure_.number
+                                   ? stamped_departure_
+                                   : departures_[echo->number % departures_.size()];
+    if (departure.number == echo->number) {
+      bracket_.outbound(LocalTime{departure.ns}, PeerTime{echo->ns});
+      bracket_.round_trip((received.ns - departure.ns) - (datagram.sent->ns - echo->ns));
+    }
+  }
+  bracket_.inbound(PeerTime{datagram.sent->ns}, received);
+
+  const Reading arrival{datagram.sent->number, received.ns};
+  if (datagram.stamped && arrival.number > stamped_arrival_.number) {
+    echo_ = stamped_arrival_ = arrival;
+  } else if (!echo_ || echo_->number != stamped_arrival_.number) {
+    echo_ = arrival;
+  }
+}
+
+}  // namespace lastin

@@ -1,0 +1,33 @@
+// Pairs the departure and arrival times of one edge's transmissions, by number, into its bracket.
+#pragma once
+
+#include <array>
+
+#include "clock/bracket.h"
+#include "net/datagram.h"
+
+namespace lastin {
+
+class Pairing {
+ public:
+  // Numbers the datagram and adds the readings that the peer still lacks.
+  void on_send(Datagram& datagram, LocalTime now);
+  // The kernel's stamp, which is later and so tighter than the reading in on_send.
+  void on_transmit_stamp(std::uint64_t number, LocalTime left);
+  // `received` is no earlier than the arrival.
+  void on_receive(const Datagram& datagram, LocalTime received);
+
+  [[nodiscard]] const Bracket& bracket() const { return bracket_; }
+
+ private:
+  Bracket bracket_;
+  std::uint64_t transmissions_ = 0;
+  std::array<Reading, 8> departures_{};  // By number.
+  // Stamped transmissions are kept apart, so that plain ones cannot crowd them out.
+  Reading stamped_departure_;
+  Reading stamped_arrival_;
+  std::optional<Reading> echo_;
+  std::optional<Reading> late_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,100 @@
+// A node's sockets: signed UDP datagrams, with the kernel's stamps moved onto the local clock.
+// One thread at a time may use it.
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "net/datagram.h"
+#include "net/fd.h"
+#include "net/machine_clock.h"
+#include "net/signer.h"
+
+namespace lastin {
+
+class UdpPort {
+ public:
+  struct Received {
+    std::string_view bytes;
+    Stamp stamp;
+  };
+  struct Departed {
+    NodeId to;
+    std::uint64_t number;
+    Stamp stamp;
+  };
+
+  // `socket` is bound. Without `stamps` the kernel is asked for none, since one socket that does
+  // ask turns them on for the whole host.
+  UdpPort(Fd socket, const Signer& signer, const MachineClock& clock, bool stamps);
+
+  // Readable when receive() has something to do.
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
+  // The next batch of datagrams that bear the run's signature, valid until the next call.
+  std::span<const Received> receive();
+  // False if the last batch was full, so that more may be waiting.
+  [[nodiscard]] bool drained() const { return drained_; }
+
+  // A `number` other than zero asks for the kernel's stamp.
+  void queue(NodeId to, const sockaddr_in& address, std::string_view bytes, std::uint64_t number);
+  // Sends what is queued. Returns the stamps that have come, valid until the next call.
+  std::span<const Departed> send();
+
+ private:
+  static constexpr std::size_t kBatch = 16;
+  static constexpr std::size_t kPacketBytes = kNearDatagramBytes + sizeof(Signature);
+
+  struct Queued {
+    sockaddr_in address;
+    std::size_t begin;
+    std::size_t size;
+    bool stamped;
+  };
+  struct Awaited {
+    NodeId to;
+    std::uint64_t number;
+    Signature signature;
+    ClockReading before;
+  };
+  struct alignas(cmsghdr) Control {
+    std::array<char, 192> bytes;
+  };
+  struct Inbox {
+    std::array<mmsghdr, kBatch> headers;
+    std::array<iovec, kBatch> parts;
+    std::array<Control, kBatch> controls;
+    std::array<std::array<char, kPacketBytes>, kBatch> packets;
+  };
+
+  std::size_t read_batch(int descriptor, int flags);
+  [[nodiscard]] std::string_view packet(std::size_t index) const;
+  [[nodiscard]] std::optional<WallTime> stamp_of(std::size_t index) const;
+  void collect_stamps();
+
+  Fd socket_;
+  // Stamps come back on the socket that sent. A second one keeps them from waking any thread.
+  Fd sender_;
+  Signer signer_;
+  const MachineClock& clock_;
+  bool stamps_;
+
+  std::unique_ptr<Inbox> inbox_;
+  std::vector<Received> received_;
+  bool drained_ = true;
+  ClockReading emptied_;  // When the socket was last seen empty.
+
+  ByteWriter outgoing_;
+  std::vector<Queued> queued_;
+  std::vector<iovec> parts_;
+  std::vector<mmsghdr> headers_;
+  Control stamp_request_{};
+  std::vector<Awaited> awaited_;
+  std::vector<Departed> departed_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,160 @@
+#include "runtime/lifecycle.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace lastin {
+namespace {
+
+// How long a node that is leaving waits for its last words to be acknowledged.
+constexpr Nanos kFarewellNs = kSecond;
+// After a failure, survivors stay to serve the walks of generations that did trigger.
+constexpr Nanos kFailureLingerNs = 400 * kMilli;
+
+}  // namespace
+
+Lifecycle::Lifecycle(const Tree& world, Mesh& mesh, Listener& listener)
+    : world_(world),
+      mesh_(mesh),
+      listener_(listener),
+      parent_(world.parent(mesh.self())),
+      children_(world.children(mesh.self())),
+      unready_(children_.size() + 1),
+      untallied_(children_.size()) {
+  if (parent_) mesh_.watch(*parent_);
+  for (const NodeId child : children_) mesh_.watch(child);
+}
+
+void Lifecycle::tell_children(MessageType type) {
+  for (const NodeId child : children_) mesh_.send(child, mesh_.compose(type).view());
+}
+
+void Lifecycle::start() {
+  if (!std::exchange(start_called_, true)) count_ready();
+}
+
+void Lifecycle::count_ready() {
+  if (--unready_ > 0) return;
+  if (parent_) return mesh_.send(*parent_, mesh_.compose(MessageType::ready).view());
+  begin();
+}
+
+void Lifecycle::begin() {
+  tell_children(MessageType::start);
+  listener_.on_start(mesh_.now());
+}
+
+void Lifecycle::take_census() {
+  untallied_ = children_.size();
+  tally_ = {};
+  tell_children(MessageType::census);
+}
+
+// An idle node wakes only for a message. So if two censuses in a row find every node idle and the
+// same counts, with as many messages received as sent, nothing can happen again.
+void Lifecycle::answer_census() {
+  untallied_.reset();
+  tally_.sent += mesh_.work_sent();
+  tally_.received += mesh_.work_received();
+  const bool same = std::exchange(previous_tally_, tally_) == tally_;
+  if (parent_) {
+    ByteWriter& out = mesh_.compose(MessageType::tally);
+    out.varint(tally_.sent);
+    out.varint(tally_.received);
+    mesh_.send(*parent_, out.view());
+  } else if (same && tally_.sent == tally_.received) {
+    tell_children(MessageType::stop);
+    end(0);
+  } else if (!suspicion_) {
+    // Work that is under way is not hurried by asking.
+    due_ = mesh_.now() + (tally_.sent == tally_.received ? 0 : 5 * kMilli);
+  }
+}
+
+void Lifecycle::end(Nanos linger_ns) {
+  const LocalTime now = mesh_.now();
+  lingered_ = linger_ns == 0;
+  leave_by_ = now + kFarewellNs;
+  due_ = lingered_ ? *leave_by_ : now + linger_ns;
+}
+
+void Lifecycle::fail(Failure failure) {
+  if (ending()) return;
+  failure_ = std::move(failure);
+  ByteWriter& out = mesh_.compose(MessageType::failure);
+  out.id(failure_->node);
+  out.text(failure_->what);
+  std::vector<NodeId> told = children_;
+  if (parent_) told.push_back(*parent_);
+  if (std::ranges::count(told, failure_->node) > 0) {
+    // The news must get round the hole in the tree.
+    for (const NodeId node : world_.children(failure_->node)) told.push_back(node);
+    if (const auto above = world_.parent(failure_->node)) told.push_back(*above);
+  }
+  for (const NodeId node : told) {
+    if (node != mesh_.self()) mesh_.send(node, out.view());
+  }
+  end(kFailureLingerNs);
+  listener_.on_failure(*failure_);
+}
+
+void Lifecycle::on_exit_notice(NodeId dead, std::string_view how) {
+  if (ending() || suspicion_ || !world_.members().contains(dead)) return;
+  Failure failure{dead, fmt::format("node {} {}", raw(dead), how)};
+  if (!previous_tally_ || !parent_ || !listener_.idle()) return fail(std::move(failure));
+  // The node may have left because the run is over, with that news still on its way here.
+  suspicion_ = std::move(failure);
+  due_ = mesh_.now() + kFarewellNs;
+}
+
+bool Lifecycle::on_message(MessageType type, NodeId from, ByteReader& in) {
+  if (type > MessageType::failure) return false;
+  if (type >= MessageType::stop) mesh_.acknowledge_now(from);
+  if (ending()) return true;
+  if (type == MessageType::ready) {
+    count_ready();
+  } else if (type == MessageType::start) {
+    begin();
+  } else if (type == MessageType::census) {
+    take_census();
+  } else if (type == MessageType::tally) {
+    if (untallied_.value_or(0) == 0) throw Malformed("a tally was not asked for");
+    tally_.sent += in.varint();
+    tally_.received += in.varint();
+    --*untallied_;
+  } else if (type == MessageType::stop) {
+    tell_children(MessageType::stop);
+    end(0);
+  } else {
+    const NodeId node = in.node();
+    if (!world_.members().contains(node)) throw Malformed("a node number is out of range");
+    fail({node, std::string(in.text())});
+  }
+  return true;
+}
+
+void Lifecycle::review() {
+  if (!ending() && finishing_ && untallied_ == 0 && listener_.idle()) answer_census();
+  if (!ending() || !lingered_ || stopped_) return;
+  const auto dead = failure_ ? std::optional(failure_->node) : std::nullopt;
+  if (!mesh_.settled(dead) && mesh_.now() < *leave_by_) return;
+  stopped_ = true;
+  due_ = LocalTime::never();
+  listener_.on_stop();
+}
+
+void Lifecycle::on_timer(LocalTime now) {
+  if (now < due_) return;
+  due_ = LocalTime::never();
+  if (ending()) {
+    lingered_ = true;
+    due_ = *leave_by_;
+  } else if (suspicion_) {
+    fail(*suspicion_);
+  } else {
+    take_census();
+  }
+}
+
+}  // namespace lastin

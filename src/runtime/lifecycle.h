@@ -1,0 +1,88 @@
+// A run's start, orderly end and failure, agreed along the world tree.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/mesh.h"
+
+namespace lastin {
+
+struct Failure {
+  NodeId node{};
+  std::string what;  // A sentence that names the node.
+};
+
+class Lifecycle {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_start(LocalTime at) = 0;
+    virtual void on_failure(const Failure& failure) = 0;
+    virtual void on_stop() = 0;
+    // Nothing can happen here until a message comes.
+    [[nodiscard]] virtual bool idle() const = 0;
+  };
+
+  Lifecycle(const Tree& world, Mesh& mesh, Listener& listener);
+
+  // The run starts when every node has called start(), and stops when every node has called
+  // finish() and is idle, with no work on its way.
+  void start();
+  void finish() { finishing_ = true; }
+  // The first failure stands, and is told to every node.
+  void fail(Failure failure);
+  void on_exit_notice(NodeId dead, std::string_view how);
+
+  // False if the message is not about the run's life.
+  bool on_message(MessageType type, NodeId from, ByteReader& in);
+  // Call after anything has happened.
+  void review();
+  [[nodiscard]] LocalTime next_timer() const { return due_; }
+  void on_timer(LocalTime now);
+
+  [[nodiscard]] bool start_called() const { return start_called_; }
+  [[nodiscard]] bool finishing() const { return finishing_; }
+  // The run is over, though this node may still be telling others so.
+  [[nodiscard]] bool ending() const { return leave_by_.has_value(); }
+  [[nodiscard]] bool stopped() const { return stopped_; }
+  [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
+
+ private:
+  struct Tally {
+    std::uint64_t sent = 0;
+    std::uint64_t received = 0;
+    bool operator==(const Tally&) const = default;
+  };
+
+  void tell_children(MessageType type);
+  void count_ready();
+  void begin();
+  void take_census();
+  void answer_census();
+  void end(Nanos linger_ns);
+
+  const Tree& world_;
+  Mesh& mesh_;
+  Listener& listener_;
+  std::optional<NodeId> parent_;
+  std::vector<NodeId> children_;
+
+  std::size_t unready_;
+  bool start_called_ = false;
+  bool finishing_ = false;
+  // The first census needs no question: each node answers when it can.
+  std::optional<std::size_t> untallied_;
+  Tally tally_;
+  std::optional<Tally> previous_tally_;
+  std::optional<Failure> suspicion_;
+  std::optional<Failure> failure_;
+  std::optional<LocalTime> leave_by_;
+  bool lingered_ = false;
+  bool stopped_ = false;
+  LocalTime due_ = LocalTime::never();
+};
+
+}  // namespace lastin

@@ -1,0 +1,113 @@
+#include "runtime/mail.h"
+
+#include <utility>
+
+namespace lastin {
+namespace {
+
+constexpr std::uint64_t kUnclaimedBytes = std::uint64_t{8} << 20;
+constexpr std::uint64_t kCreditBytes = kUnclaimedBytes / 4;
+constexpr std::uint64_t kBytesPerEvent = 400;
+
+}  // namespace
+
+struct Mail::Letter final : Effect {
+  Mail* mail = nullptr;
+  NodeId to{};
+  std::uint64_t tag = 0;
+
+  EventPtr perform() override { return mail->post(*this); }
+};
+
+void Mail::send(NodeId to, std::uint64_t tag, std::string_view payload, const EventPtr& after) {
+  auto letter = std::make_shared<Letter>();
+  letter->mail = this;
+  letter->to = to;
+  letter->tag = tag;
+  letter->payload = payload;
+  scheduler_.issue(std::move(letter), after);
+}
+
+EventPtr Mail::post(const Letter& letter) {
+  Mesh& mesh = core_.mesh();
+  if (letter.to == mesh.self()) {
+    Origin origin = letter.origin;
+    origin.release.by = DelayedBy::event;
+    deliver({letter.to, letter.tag}, letter.payload, origin);
+  } else {
+    ByteWriter& out = mesh.compose(MessageType::mail);
+    out.varint(letter.tag);
+    out.text(letter.payload);
+    if (core_.profiler() != nullptr) {
+      out.id(letter.origin.release.from.op);
+      encode(letter.origin.at, out);
+      letter.origin.trail.encode(out);
+    }
+    mesh.send(letter.to, out.view());
+  }
+  Account& account = accounts_[letter.to];
+  const bool full = account.unclaimed_bytes > kUnclaimedBytes;
+  account.unclaimed_bytes += letter.payload.size() + kBytesPerEvent;
+  if (full && !account.room) account.room = scheduler_.make_event();
+  return account.room;
+}
+
+void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
+  const std::uint64_t tag = in.varint();
+  const std::string_view payload = in.text();
+  Origin origin;
+  if (core_.profiler() != nullptr) {
+    origin = {{DelayedBy::message, {envelope.from, in.id<OpId>()}},
+              envelope.received,
+              envelope.bracket->transit_ns(decode_peer_time(in), envelope.received),
+              Trail::decode(in, likely_trail_),
+              envelope.far,
+              envelope.cut_off};
+  }
+  deliver({envelope.from, tag}, payload, origin);
+}
+
+void Mail::deliver(Address address, std::string_view payload, const Origin& origin) {
+  const auto first = unmatched_.lower_bound(address);
+  EventPtr event;
+  if (first != unmatched_.end() && first->first == address && first->second->awaited > 0) {
+    event = std::move(first->second);
+    unmatched_.erase(first);
+    claimed(address.first, payload.size());
+  } else {
+    event = unmatched_.emplace(address, scheduler_.make_event())->second;
+  }
+  event->payload = payload;
+  scheduler_.release(event, origin);
+}
+
+EventPtr Mail::receive(NodeId from, std::uint64_t tag) {
+  const Address address{from, tag};
+  const auto first = unmatched_.lower_bound(address);
+  if (first == unmatched_.end() || first->first != address || first->second->awaited > 0) {
+    return unmatched_.emplace(address, scheduler_.make_event())->second;
+  }
+  EventPtr event = std::move(first->second);
+  unmatched_.erase(first);
+  claimed(from, event->payload.size());
+  return event;
+}
+
+void Mail::claimed(NodeId from, std::size_t payload_bytes) {
+  Account& account = accounts_[from];
+  account.uncredited_bytes += payload_bytes + kBytesPerEvent;
+  if (account.uncredited_bytes < kCreditBytes) return;
+  ByteWriter& out = core_.mesh().compose(MessageType::credit);
+  out.varint(std::exchange(account.uncredited_bytes, 0));
+  core_.mesh().send(from, out.view());
+}
+
+void Mail::on_credit(NodeId from, ByteReader& in) {
+  Account& account = accounts_[from];
+  account.unclaimed_bytes -= in.at_most(account.unclaimed_bytes);
+  if (account.room && account.unclaimed_bytes <= kUnclaimedBytes) {
+    scheduler_.release(std::exchange(account.room, nullptr), {});
+  }
+}
+
+}  // namespace lastin

@@ -1,0 +1,45 @@
+// Remote events: messages with a payload, matched to receivers by sender and tag.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "runtime/scheduler.h"
+
+namespace lastin {
+
+class Mail {
+ public:
+  static constexpr std::size_t kMaxPayloadBytes = std::size_t{16} << 20;
+
+  Mail(Core& core, Scheduler& scheduler) : core_(core), scheduler_(scheduler) {}
+
+  void send(NodeId to, std::uint64_t tag, std::string_view payload, const EventPtr& after);
+  EventPtr receive(NodeId from, std::uint64_t tag);
+
+  void on_mail(const Envelope& envelope, ByteReader& in);
+  void on_credit(NodeId from, ByteReader& in);
+
+ private:
+  struct Letter;
+  using Address = std::pair<NodeId, std::uint64_t>;
+  // Limits what a sender can pile up on a receiver that does not ask for it.
+  struct Account {
+    std::uint64_t unclaimed_bytes = 0;   // Sent there.
+    std::uint64_t uncredited_bytes = 0;  // Claimed from there.
+    EventPtr room;
+  };
+
+  EventPtr post(const Letter& letter);
+  void deliver(Address address, std::string_view payload, const Origin& origin);
+  void claimed(NodeId from, std::size_t payload_bytes);
+
+  Core& core_;
+  Scheduler& scheduler_;
+  // For each address, either receivers that wait or messages that do, oldest first.
+  std::multimap<Address, EventPtr> unmatched_;
+  std::unordered_map<NodeId, Account> accounts_;
+  Trail likely_trail_;
+};
+
+}  // namespace lastin

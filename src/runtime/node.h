@@ -1,0 +1,40 @@
+// One node of lastin's own runtime, as a state machine. A host drives it (see Core), runs its ops,
+// and lets one thread at a time use it.
+#pragma once
+
+#include <map>
+
+#include "runtime/barrier.h"
+#include "runtime/mail.h"
+
+namespace lastin {
+
+class Node final : public Core {
+ public:
+  Node(NodeConfig config, Host& host);
+
+  [[nodiscard]] bool has_ready_op() const { return !failure() && scheduler_.has_ready(); }
+  // The next ready op, if a worker is free. It starts now.
+  Task* begin_op() { return has_ready_op() ? scheduler_.begin_op() : nullptr; }
+  // Runs without the lock. The body may call the public API.
+  static void run_body(Task& task) { Scheduler::run_body(task); }
+  void end_op(Task* task, LocalTime ended) { scheduler_.end_op(*task, ended); }
+  void end_op(Task* task) { end_op(task, host().now()); }
+
+  Scheduler& scheduler() { return scheduler_; }
+  Mail& mail() { return mail_; }
+  BarrierState& barrier(BarrierId id);
+
+ private:
+  void receive(MessageType type, const Envelope& envelope, ByteReader& in) override;
+  void on_started() override { scheduler_.on_started(); }
+  void on_tick(LocalTime now) override;
+  void settle() override;
+  [[nodiscard]] bool busy() const override { return scheduler_.busy(); }
+
+  Scheduler scheduler_;
+  Mail mail_;
+  std::map<BarrierId, BarrierState> barriers_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,28 @@
+// Lets one thread wait for a node's socket and for one other descriptor.
+#pragma once
+
+#include "net/fd.h"
+
+namespace lastin {
+
+class Poller {
+ public:
+  struct Ready {
+    bool socket = false;
+    bool other = false;
+  };
+
+  // A datagram wakes only one of a socket's `exclusive` pollers: the first made that is waiting.
+  Poller(int socket, int other, bool exclusive);
+
+  // Only for a poller that is not exclusive.
+  void hear_socket(bool on);
+  // -1 waits for ever.
+  Ready wait(int timeout_ms);
+
+ private:
+  Fd epoll_;
+  int socket_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,214 @@
+#include "runtime/scheduler.h"
+
+#include <algorithm>
+#include <exception>
+#include <numeric>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+// The program's own thread gets a link only for a stretch longer than this.
+constexpr Nanos kOutsideStretchNs = 20 * kMicro;
+
+thread_local Task* running = nullptr;  // NOLINT(*-non-const-global-variables)
+
+bool is_local_op(const Origin& origin) {
+  return origin.release.by == DelayedBy::event || origin.release.by == DelayedBy::spawn;
+}
+
+Kind& unjudged(Tracer& tracer, std::string_view name) {
+  Kind& kind = tracer.kind(name);
+  kind.judged = false;
+  return kind;
+}
+
+}  // namespace
+
+EventState::~EventState() {
+  while (!waiters.empty()) {
+    const EventPtr waiter = std::move(waiters.back());
+    waiters.pop_back();
+    if (waiter.use_count() > 1) continue;
+    std::ranges::move(waiter->waiters, std::back_inserter(waiters));
+    waiter->waiters.clear();
+  }
+}
+
+Scheduler::Scheduler(Core& core)
+    : core_(core),
+      tracer_(core.profiler() != nullptr ? &core.profiler()->tracer() : nullptr),
+      start_(make_event()),
+      workers_(core.config().workers),
+      free_(workers_.size()) {
+  std::iota(free_.begin(), free_.end(), 0);
+}
+
+EventPtr Scheduler::make_event() {
+  auto event = std::make_shared<EventState>();
+  event->id = EventId{++events_};
+  event->awaited = 1;
+  return event;
+}
+
+void Scheduler::on_started() {
+  outside_.at = outside_since_ = *core_.started();
+  release(start_, outside_);
+}
+
+void Scheduler::release(const EventPtr& event, const Origin& origin) {
+  if (tracer_ != nullptr && origin.at >= event->origin.at) event->origin = origin;
+  if (--event->awaited == 0) due_.push_back(event);
+}
+
+void Scheduler::await(const EventPtr& waiter, const EventPtr& event) {
+  if (!event) return;
+  if (!event->triggered.load(std::memory_order_relaxed)) {
+    ++waiter->awaited;
+    event->waiters.push_back(waiter);
+  } else if (tracer_ != nullptr && event->origin.at >= waiter->origin.at) {
+    waiter->origin = event->origin;
+  }
+}
+
+const Origin& Scheduler::outside_origin() {
+  if (tracer_ == nullptr || !core_.started()) return outside_;
+  const LocalTime now = core_.host().now();
+  if (now - outside_.at > kOutsideStretchNs) {
+    outside_ =
+        tracer_->record(unjudged(*tracer_, "(main)"), outside_, nullptr, outside_since_, now);
+    outside_.release.by = DelayedBy::spawn;
+    outside_since_ = now;
+  }
+  return outside_;
+}
+
+void Scheduler::before_wait() { outside_origin(); }
+
+void Scheduler::after_wait(const EventState& event) {
+  if (tracer_ == nullptr || event.origin.at < outside_.at) return;
+  outside_ = event.origin;
+  outside_since_ = core_.host().now();
+}
+
+void Scheduler::await_issuer(const EventPtr& waiter) {
+  ++waiter->awaited;
+  if (running != nullptr) return running->issued.push_back(waiter);
+  await(waiter, start_);
+  release(waiter, outside_origin());
+}
+
+EventPtr Scheduler::spawn(Kind* kind, const EventPtr& after, std::function<void()> body,
+                          int order) {
+  auto task = std::make_shared<Task>();
+  task->role = EventState::Role::task;
+  task->id = EventId{++events_};
+  task->precondition = after ? after->id : EventId{};
+  task->kind = kind;
+  task->body = std::move(body);
+  task->order = order;
+  EventPtr event = std::move(task);
+  await(event, after);
+  await_issuer(event);
+  return event;
+}
+
+void Scheduler::issue(std::shared_ptr<Effect> effect, const EventPtr& after) {
+  const EventPtr event = std::move(effect);
+  event->role = EventState::Role::effect;
+  event->precondition = after ? after->id : running != nullptr ? running->precondition : EventId{};
+  await(event, after);
+  await_issuer(event);
+}
+
+EventPtr Scheduler::perform(Effect& effect) {
+  if (tracer_ != nullptr && !is_local_op(effect.origin)) {
+    // A chain starts at, and a message comes from, an op of this node.
+    const LocalTime now = core_.host().now();
+    effect.origin =
+        tracer_->record(unjudged(*tracer_, "(no op)"), effect.origin, nullptr, now, now);
+  }
+  return effect.perform();
+}
+
+void Scheduler::trigger(EventState& event) {
+  event.triggered.store(true, std::memory_order_release);
+  for (const EventPtr& waiter : event.waiters) release(waiter, event.origin);
+  event.waiters.clear();
+}
+
+void Scheduler::settle() {
+  if (due_.empty()) return;
+  for (std::size_t next = 0; next < due_.size(); ++next) {  // NOLINT(modernize-loop-convert): grows
+    EventPtr event = std::move(due_[next]);
+    if (event->role == EventState::Role::plain) {
+      trigger(*event);
+    } else if (event->role == EventState::Role::effect) {
+      perform(static_cast<Effect&>(*event));
+    } else {
+      auto task = std::static_pointer_cast<Task>(std::move(event));
+      const auto place = std::ranges::upper_bound(released_, task->order, {}, &Task::order);
+      released_.insert(place, std::move(task));
+    }
+  }
+  due_.clear();
+  std::ranges::move(released_, std::back_inserter(ready_));
+  released_.clear();
+}
+
+Task* Scheduler::begin_op() {
+  if (!has_ready()) return nullptr;
+  Task* task = ready_.front().get();
+  task->worker = free_.front();
+  free_.erase(free_.begin());
+  workers_[task->worker].task = std::move(ready_.front());
+  ready_.pop_front();
+  if (tracer_ != nullptr) task->began = core_.host().now();
+  return task;
+}
+
+bool Scheduler::in_body() { return running != nullptr; }
+
+void Scheduler::run_body(Task& task) {
+  running = &task;
+  try {
+    if (task.body) task.body();
+  } catch (const std::exception& error) {
+    task.error = std::string("failed: an op threw: ") + error.what();
+  } catch (...) {
+    task.error = "failed: an op threw";
+  }
+  task.body = nullptr;
+  running = nullptr;
+}
+
+void Scheduler::end_op(Task& task, LocalTime ended) {
+  Worker& worker = workers_[task.worker];
+  const EventPtr done = std::move(worker.task);
+  free_.push_back(task.worker);
+  if (!task.error.empty()) return core_.fail(core_.config().self, task.error);
+
+  Origin& end = worker.last.end;
+  if (tracer_ != nullptr) {
+    end = tracer_->record(*task.kind, task.origin, &worker.last, task.began, ended);
+    worker.last.began = task.began;
+    end.release.by = DelayedBy::spawn;
+  }
+  task.role = EventState::Role::plain;
+  task.awaited = 1;
+  for (const EventPtr& issued : task.issued) {
+    if (issued->role == EventState::Role::effect && issued->awaited == 1) {
+      if (tracer_ != nullptr) issued->origin = end;
+      await(done, perform(static_cast<Effect&>(*issued)));
+    } else {
+      release(issued, end);
+    }
+  }
+  task.issued.clear();
+  // Last, so that an op which this one both spawned and precedes is put down to the event.
+  end.release.by = DelayedBy::event;
+  release(done, end);
+  settle();
+}
+
+}  // namespace lastin

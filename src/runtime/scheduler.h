@@ -1,0 +1,73 @@
+// One node's events and ops: what waits for what, and which op runs next.
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "runtime/core.h"
+#include "runtime/event.h"
+
+namespace lastin {
+
+class Scheduler {
+ public:
+  explicit Scheduler(Core& core);
+
+  // An event that waits for one call of release().
+  EventPtr make_event();
+  // Nothing that waits is affected until settle(), so this is safe to call from anywhere.
+  void release(const EventPtr& event, const Origin& origin);
+  void settle();
+
+  [[nodiscard]] const EventPtr& start_event() const { return start_; }
+  void on_started();
+
+  // A null event has triggered. Inside a body, spawn() and issue() also wait for it to return.
+  template <class Handle>
+  EventPtr merge(std::span<const Handle> handles, EventPtr Handle::*event) {
+    EventPtr merged = make_event();
+    for (const Handle& handle : handles) await(merged, handle.*event);
+    if (--merged->awaited == 0) trigger(*merged);
+    return merged;
+  }
+  EventPtr spawn(Kind* kind, const EventPtr& after, std::function<void()> body, int order);
+  void issue(std::shared_ptr<Effect> effect, const EventPtr& after);
+  // A thread of the program's own is about to wait for an event, or has just done so.
+  void before_wait();
+  void after_wait(const EventState& event);
+
+  [[nodiscard]] bool has_ready() const { return !ready_.empty() && !free_.empty(); }
+  [[nodiscard]] bool busy() const { return !ready_.empty() || free_.size() < workers_.size(); }
+  Task* begin_op();
+  // Needs no lock.
+  static void run_body(Task& task);
+  [[nodiscard]] static bool in_body();
+  void end_op(Task& task, LocalTime ended);
+
+ private:
+  struct Worker {
+    std::shared_ptr<Task> task;
+    Holder last;
+  };
+
+  void await(const EventPtr& waiter, const EventPtr& event);
+  void await_issuer(const EventPtr& waiter);
+  const Origin& outside_origin();
+  void trigger(EventState& event);
+  EventPtr perform(Effect& effect);
+
+  Core& core_;
+  Tracer* tracer_;  // Null with profiling off.
+  std::uint64_t events_ = 0;
+  EventPtr start_;
+  std::vector<EventPtr> due_;
+  std::vector<std::shared_ptr<Task>> released_;
+  std::deque<std::shared_ptr<Task>> ready_;
+  std::vector<Worker> workers_;
+  std::vector<std::size_t> free_;  // The longest free first.
+  // The program's own thread is on the path too: what released it, and when it went on.
+  Origin outside_;
+  LocalTime outside_since_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,96 @@
+#include "runtime/station.h"
+
+#include <sodium.h>
+#include <sys/timerfd.h>
+
+#include "net/notice.h"
+
+namespace lastin {
+namespace {
+
+// A flood of datagrams must not keep the node from sending, or from its timer.
+constexpr int kMaxBatches = 16;
+
+}  // namespace
+
+Station::Station(Membership membership, ClockSkew skew)
+    : membership_(std::move(membership)),
+      clock_(skew),
+      port_(Fd(membership_.socket), Signer(membership_.key, membership_.run.id), clock_,
+            membership_.settings.profile),
+      timer_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "timerfd")) {
+  // Node 0 speaks for the run, even if it is no barrier's root.
+  if (membership_.settings.profile && membership_.self == NodeId{0}) sink();
+}
+
+NodeConfig Station::node_config() const {
+  const RunSettings& settings = membership_.settings;
+  return {.self = membership_.self,
+          .layout = std::make_shared<Layout>(membership_.run, settings.fan_in),
+          .incarnation = randombytes_random() | 1,
+          .profile = settings.profile,
+          .tie_ns = settings.tie_ns,
+          .node_timeout_ns = settings.node_timeout_ns,
+          .stamp_period_ns = settings.stamp_period_ns,
+          .buffer_records = settings.buffer_records};
+}
+
+std::size_t Station::nodes_on_host() const {
+  for (const HostInfo& host : membership_.run.hosts) {
+    if (host.nodes.contains(membership_.self)) return host.nodes.size();
+  }
+  return membership_.run.nodes;
+}
+
+void Station::receive(Core& core) {
+  for (int batch = 0; batch < kMaxBatches; ++batch) {
+    for (const auto& [bytes, stamp] : port_.receive()) {
+      if (const auto notice = decode_exit_notice(bytes)) {
+        core.on_exit_notice(notice->dead, notice->how);
+      } else {
+        core.on_datagram(bytes, stamp);
+      }
+    }
+    if (port_.drained()) return;
+  }
+}
+
+void Station::expire(Core& core) {
+  std::uint64_t expirations = 0;
+  if (read(timer_.get(), &expirations, sizeof expirations) < 0) return;
+  timer_due_ = LocalTime::never();
+  // First what has come, so that nobody is thought silent, or sent anything twice, for nothing.
+  receive(core);
+  core.on_timer();
+}
+
+void Station::flush(Core& core) {
+  core.flush();
+  for (const auto& [to, number, stamp] : port_.send()) core.on_transmit_stamp(to, number, stamp);
+  // A core that has stopped wakes the thread that waits for the timer, so that it can end.
+  const LocalTime due = core.stopped() ? now() : core.next_timer();
+  if (due >= timer_due_) return;
+  timer_due_ = due;
+  // The timer's clock is not the raw one. The margin keeps it from firing just too early.
+  const Nanos exact_ns = std::max<Nanos>(due - now(), 1);
+  const Nanos wait_ns = exact_ns + exact_ns / 512;
+  const itimerspec setting{.it_value = {wait_ns / kSecond, wait_ns % kSecond}};
+  checked(timerfd_settime(timer_.get(), 0, &setting, nullptr), "timerfd_settime");
+}
+
+Delivery Station::finish() { return shipper_ ? shipper_->finish() : Delivery{}; }
+
+void Station::transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) {
+  port_.queue(to, membership_.addresses[raw(to)], datagram, stamp);
+}
+
+RecordSink& Station::sink() {
+  if (!shipper_) {
+    const RunSettings& settings = membership_.settings;
+    shipper_ = start_shipper({membership_.run, membership_.self, settings.collectors,
+                              membership_.key, settings.buffer_records, settings.leftover_dir});
+  }
+  return *shipper_;
+}
+
+}  // namespace lastin

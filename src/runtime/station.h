@@ -1,0 +1,46 @@
+// The host of a node in a real process: its sockets, clocks, timer and shipper. Whoever owns it
+// supplies the threads, and lets one at a time call it.
+#pragma once
+
+#include <memory>
+
+#include "net/membership.h"
+#include "net/udp.h"
+#include "runtime/core.h"
+#include "service/shipper.h"
+
+namespace lastin {
+
+class Station final : public Host {
+ public:
+  explicit Station(Membership membership, ClockSkew skew = {});
+
+  // For the Core that runs here.
+  [[nodiscard]] NodeConfig node_config() const;
+  // How many of the run's nodes share this host, this one included.
+  [[nodiscard]] std::size_t nodes_on_host() const;
+
+  // When the first is readable call receive(), and when the second is, expire().
+  [[nodiscard]] int socket_descriptor() const { return port_.descriptor(); }
+  [[nodiscard]] int timer_descriptor() const { return timer_.get(); }
+  void receive(Core& core);
+  void expire(Core& core);
+  // After those, or anything else that acts on the core: transmits, and sets the timer.
+  void flush(Core& core);
+  // Once the core has stopped. Takes two seconds at most.
+  Delivery finish();
+
+  LocalTime now() override { return clock_.now(); }  // Thread-safe.
+  void transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) override;
+  RecordSink& sink() override;
+
+ private:
+  Membership membership_;
+  MachineClock clock_;
+  UdpPort port_;
+  Fd timer_;
+  LocalTime timer_due_ = LocalTime::never();
+  std::unique_ptr<Shipper> shipper_;
+};
+
+}  // namespace lastin

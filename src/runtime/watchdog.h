@@ -1,0 +1,37 @@
+// Notices peers that do not answer. Node 0 is told of them all, for `lastin status`.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "net/mesh.h"
+
+namespace lastin {
+
+class Watchdog {
+ public:
+  static constexpr Nanos kTickNs = 200 * kMilli;
+
+  Watchdog(const Tree& world, Mesh& mesh, Nanos timeout_ns);
+
+  // Call every kTickNs. Returns a peer that has been silent past the timeout.
+  std::optional<NodeId> tick(LocalTime now);
+  // This node's peers that have missed their heartbeats.
+  [[nodiscard]] const NodeSet& silent_peers() const { return silent_peers_; }
+
+  void on_silent(NodeId child, ByteReader& in);
+  // Passes any change up the world tree. On node 0, returns the run's silent nodes if they changed.
+  std::optional<NodeSet> report();
+
+ private:
+  Mesh& mesh_;
+  std::optional<NodeId> parent_;
+  Nanos timeout_ns_;
+  LocalTime ticked_;
+  LocalTime awake_since_;
+  NodeSet silent_peers_;
+  std::map<NodeId, NodeSet> reported_;
+  NodeSet told_;
+};
+
+}  // namespace lastin
