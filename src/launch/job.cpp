@@ -41,6 +41,9 @@ JobResult run_job(RunSetup& setup, const std::vector<std::string>& command, Vari
   extra.merge(setup.job_variables());
   const JobDir dir(setup.settings().leftover_dir);
   extra[kJobDirVariable] = dir.path();
+  for (const auto& [name, value] : Variables(extra)) {
+    if (name.starts_with("LASTIN_")) extra[kForwardedPrefix + name] = value;
+  }
 
   // SIGTERM lets that launcher end its ranks, which may be on other machines.
   Children children(SIGTERM);

@@ -88,6 +88,7 @@ std::string job_name(bool one_machine) {
 
 std::string variable(const char* name) {
   const char* value = std::getenv(name);
+  if (value == nullptr) value = std::getenv((kForwardedPrefix + std::string(name)).c_str());
   return value != nullptr ? value : "";
 }
 

@@ -19,8 +19,10 @@ using Variables = std::map<std::string, std::string>;
 inline constexpr const char* kKeyFileVariable = "LASTIN_KEY_FILE";
 inline constexpr const char* kRunVariable = "LASTIN_RUN";
 inline constexpr const char* kJobDirVariable = "LASTIN_JOB_DIR";
+// Open MPI passes on to other machines only the variables that begin with this.
+inline constexpr const char* kForwardedPrefix = "OMPI_";
 
-// Empty if it is not set.
+// Its value, or else that of its name with kForwardedPrefix. Empty if neither is set.
 std::string variable(const char* name);
 std::optional<double> number_variable(const char* name, double least, double most);
 
