@@ -27,6 +27,7 @@ Combiner::Slot& Combiner::slot(Generation generation) {
   if (shape_.values > 0) fresh.values.assign(children_.size() + 1, {});
   fresh.completed = {std::numeric_limits<Nanos>::min()};
   fresh.own.reset();
+  fresh.passed = false;
   return fresh;
 }
 
@@ -99,7 +100,7 @@ void Combiner::on_arrive(const Envelope& envelope, ByteReader& in) {
 }
 
 void Combiner::counted(Generation generation, Slot& slot) {
-  if (!slot.complete()) return;
+  if (!slot.complete() || shape_.foreign) return;
   if (parent_) {
     pass_on(generation, slot);
     return;
@@ -111,7 +112,19 @@ void Combiner::counted(Generation generation, Slot& slot) {
   }
 }
 
+bool Combiner::pass_on(Generation generation) {
+  const auto found = slots_.find(generation);
+  if (found == slots_.end() || !found->second.complete() || found->second.passed ||
+      (!parent_ && generation != open_)) {
+    return false;
+  }
+  pass_on(generation, found->second);
+  if (!parent_) retire(generation);
+  return true;
+}
+
 void Combiner::pass_on(Generation generation, Slot& slot) {
+  slot.passed = true;
   Values total;
   for (const Values& part : slot.values) fold(total, part);
 
@@ -170,8 +183,9 @@ void Combiner::pass_crowd(Generation generation, const std::optional<NodeSet>& c
 
 void Combiner::retire(Generation generation) {
   open_ = generation + 1;
-  // Only a complete slot has had its contest finished, and so is clean enough to use again.
-  if (auto old = slots_.extract(generation); old && old.mapped().complete()) {
+  // Only a slot that was passed on has had its contest finished, and so is clean enough to use
+  // again.
+  if (auto old = slots_.extract(generation); old && old.mapped().passed) {
     spare_ = std::move(old);
   }
 }

@@ -20,6 +20,8 @@ struct BarrierShape {
   std::uint32_t arrivals_per_node = 1;
   std::uint32_t values = 0;
   std::function<double(double, double)> reduce;
+  // The tree is another runtime's, which says when to pass a generation on.
+  bool foreign = false;
 };
 
 // One arrival of this node. With profiling off only `values` counts.
@@ -53,6 +55,9 @@ class Combiner {
   // These take a message from after its barrier id.
   void on_arrive(const Envelope& envelope, ByteReader& in);
   void on_crowd(NodeId child, ByteReader& in);
+  // For a foreign tree. False unless the generation is complete and has not been passed on, and at
+  // the root also the oldest.
+  bool pass_on(Generation generation);
   // The generation has triggered, so it can be forgotten.
   void retire(Generation generation);
 
@@ -65,6 +70,7 @@ class Combiner {
   struct Slot {
     std::uint32_t own_left = 0;
     std::size_t children_left = 0;
+    bool passed = false;
     std::vector<bool> arrived;   // By child.
     std::vector<Values> values;  // By child, then this node's. Empty without a reduction.
     // With profiling on:

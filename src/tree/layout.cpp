@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <stdexcept>
 #include <utility>
 
 namespace lastin {
@@ -27,11 +28,7 @@ void branch(std::span<const std::uint32_t> group, std::size_t fan_in,
 }  // namespace
 
 Tree::Tree(const NodeSet& members, const std::vector<std::uint32_t>& host_of, std::uint32_t fan_in)
-    : members_(members),
-      nodes_(members.nodes()),
-      parent_(nodes_.size()),
-      first_child_(nodes_.size()),
-      next_sibling_(nodes_.size()) {
+    : members_(members), nodes_(members.nodes()), parent_(nodes_.size()) {
   std::map<std::uint32_t, std::vector<std::uint32_t>> by_host;
   for (std::uint32_t i = 0; i < nodes_.size(); ++i) by_host[host_of[raw(nodes_[i])]].push_back(i);
   std::vector<std::uint32_t> leaders;
@@ -41,8 +38,29 @@ Tree::Tree(const NodeSet& members, const std::vector<std::uint32_t>& host_of, st
   }
   std::ranges::sort(leaders);
   branch(leaders, fan_in, parent_);
-  for (auto i = static_cast<std::uint32_t>(nodes_.size() - 1); i > 0; --i) {
-    next_sibling_[i] = std::exchange(first_child_[parent_[i]], i);
+  list_children();
+}
+
+Tree::Tree(const std::map<NodeId, NodeId>& parents) : root_(kNone) {
+  for (const auto& [node, parent] : parents) members_.add(node);
+  nodes_ = members_.nodes();
+  for (const auto& [node, parent] : parents) {
+    if (!members_.contains(parent)) throw std::invalid_argument("a parent is not a member");
+    if (parent == node && std::exchange(root_, index_of(node)) != kNone) {
+      throw std::invalid_argument("more than one node is its own parent");
+    }
+    parent_.push_back(index_of(parent));
+  }
+  if (root_ == kNone) throw std::invalid_argument("no node is its own parent, as a root must be");
+  list_children();
+  if (subtree(root()) != members_) throw std::invalid_argument("some parents form a loop");
+}
+
+void Tree::list_children() {
+  first_child_.assign(nodes_.size(), kNone);
+  next_sibling_.assign(nodes_.size(), kNone);
+  for (auto i = static_cast<std::uint32_t>(nodes_.size()); i-- > 0;) {
+    if (i != root_) next_sibling_[i] = std::exchange(first_child_[parent_[i]], i);
   }
 }
 
@@ -57,7 +75,7 @@ std::optional<NodeId> Tree::parent(NodeId node) const {
 
 std::vector<NodeId> Tree::children(NodeId node) const {
   std::vector<NodeId> found;
-  for (std::uint32_t i = first_child_[index_of(node)]; i != 0; i = next_sibling_[i]) {
+  for (std::uint32_t i = first_child_[index_of(node)]; i != kNone; i = next_sibling_[i]) {
     found.push_back(nodes_[i]);
   }
   return found;
@@ -66,7 +84,7 @@ std::vector<NodeId> Tree::children(NodeId node) const {
 NodeSet Tree::subtree(NodeId node) const {
   std::vector<std::uint32_t> found{index_of(node)};
   for (std::size_t next = 0; next < found.size(); ++next) {
-    for (std::uint32_t i = first_child_[found[next]]; i != 0; i = next_sibling_[i]) {
+    for (std::uint32_t i = first_child_[found[next]]; i != kNone; i = next_sibling_[i]) {
       found.push_back(i);
     }
   }
@@ -78,8 +96,7 @@ NodeSet Tree::subtree(NodeId node) const {
 
 NodeId Tree::next_hop(NodeId from, NodeId to) const {
   const std::uint32_t here = index_of(from);
-  // A parent's index is below its children's.
-  for (std::uint32_t i = index_of(to); i > here; i = parent_[i]) {
+  for (std::uint32_t i = index_of(to); i != root_; i = parent_[i]) {
     if (parent_[i] == here) return nodes_[i];
   }
   return nodes_[parent_[here]];

@@ -12,14 +12,17 @@
 
 namespace lastin {
 
-// A tree over a set of nodes. Each host's nodes form a subtree; the lowest member is the root.
-// Immutable, and the same on every node that builds it.
+// A tree over a set of nodes. Immutable, and the same on every node that builds it.
 class Tree {
  public:
+  // Each host's nodes form a subtree, and the lowest member is the root.
   Tree(const NodeSet& members, const std::vector<std::uint32_t>& host_of, std::uint32_t fan_in);
+  // From each member's parent, which for the root is itself. Throws std::invalid_argument unless
+  // that makes one tree.
+  explicit Tree(const std::map<NodeId, NodeId>& parents);
 
   [[nodiscard]] const NodeSet& members() const { return members_; }
-  [[nodiscard]] NodeId root() const { return nodes_.front(); }
+  [[nodiscard]] NodeId root() const { return nodes_[root_]; }
   // The arguments of all these must be members.
   [[nodiscard]] std::optional<NodeId> parent(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> children(NodeId node) const;
@@ -28,12 +31,16 @@ class Tree {
   [[nodiscard]] NodeId next_hop(NodeId from, NodeId to) const;
 
  private:
+  static constexpr std::uint32_t kNone = kMaxNodes;
+
+  void list_children();
   [[nodiscard]] std::uint32_t index_of(NodeId node) const;
 
   NodeSet members_;
   std::vector<NodeId> nodes_;  // Ascending. The other vectors hold and take indexes into it.
+  std::uint32_t root_ = 0;
   std::vector<std::uint32_t> parent_;
-  std::vector<std::uint32_t> first_child_;  // Zero for none, since the root is nobody's child.
+  std::vector<std::uint32_t> first_child_;
   std::vector<std::uint32_t> next_sibling_;
 };
 
