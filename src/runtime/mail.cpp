@@ -30,13 +30,17 @@ void Mail::send(NodeId to, std::uint64_t tag, std::string_view payload, const Ev
 
 EventPtr Mail::post(const Letter& letter) {
   Mesh& mesh = core_.mesh();
+  Account& account = accounts_[letter.to];
+  const bool full = account.unclaimed_bytes > kUnclaimedBytes;
+  account.unclaimed_bytes += letter.payload.size() + kBytesPerEvent;
   if (letter.to == mesh.self()) {
     Origin origin = letter.origin;
     origin.release.by = DelayedBy::event;
-    deliver({letter.to, letter.tag}, letter.payload, origin);
+    deliver({letter.to, letter.tag}, letter.payload, origin, full);
   } else {
     ByteWriter& out = mesh.compose(MessageType::mail);
     out.varint(letter.tag);
+    out.u8(full ? 1 : 0);
     out.text(letter.payload);
     if (core_.profiler() != nullptr) {
       out.id(letter.origin.release.from.op);
@@ -45,15 +49,12 @@ EventPtr Mail::post(const Letter& letter) {
     }
     mesh.send(letter.to, out.view());
   }
-  Account& account = accounts_[letter.to];
-  const bool full = account.unclaimed_bytes > kUnclaimedBytes;
-  account.unclaimed_bytes += letter.payload.size() + kBytesPerEvent;
-  if (full && !account.room) account.room = scheduler_.make_event();
-  return account.room;
+  return full ? account.held.emplace(letter.tag, scheduler_.make_event())->second : nullptr;
 }
 
 void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
   const std::uint64_t tag = in.varint();
+  const bool sender_held = in.u8() != 0;
   const std::string_view payload = in.text();
   Origin origin;
   if (core_.profiler() != nullptr) {
@@ -64,18 +65,20 @@ void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
               envelope.far,
               envelope.cut_off};
   }
-  deliver({envelope.from, tag}, payload, origin);
+  deliver({envelope.from, tag}, payload, origin, sender_held);
 }
 
-void Mail::deliver(Address address, std::string_view payload, const Origin& origin) {
+void Mail::deliver(Address address, std::string_view payload, const Origin& origin,
+                   bool sender_held) {
   const auto first = unmatched_.lower_bound(address);
   EventPtr event;
-  if (first != unmatched_.end() && first->first == address && first->second->awaited > 0) {
-    event = std::move(first->second);
+  if (first != unmatched_.end() && first->first == address && first->second.event->awaited > 0) {
+    event = std::move(first->second.event);
     unmatched_.erase(first);
-    claimed(address.first, payload.size());
+    claimed(address, payload.size(), sender_held);
   } else {
-    event = unmatched_.emplace(address, scheduler_.make_event())->second;
+    event = scheduler_.make_event();
+    unmatched_.emplace(address, Unmatched{event, sender_held});
   }
   event->payload = payload;
   scheduler_.release(event, origin);
@@ -84,29 +87,39 @@ void Mail::deliver(Address address, std::string_view payload, const Origin& orig
 EventPtr Mail::receive(NodeId from, std::uint64_t tag) {
   const Address address{from, tag};
   const auto first = unmatched_.lower_bound(address);
-  if (first == unmatched_.end() || first->first != address || first->second->awaited > 0) {
-    return unmatched_.emplace(address, scheduler_.make_event())->second;
+  if (first == unmatched_.end() || first->first != address || first->second.event->awaited > 0) {
+    return unmatched_.emplace(address, Unmatched{scheduler_.make_event()})->second.event;
   }
-  EventPtr event = std::move(first->second);
+  Unmatched message = std::move(first->second);
   unmatched_.erase(first);
-  claimed(from, event->payload.size());
-  return event;
+  claimed(address, message.event->payload.size(), message.sender_held);
+  return std::move(message.event);
 }
 
-void Mail::claimed(NodeId from, std::size_t payload_bytes) {
+void Mail::claimed(Address address, std::size_t payload_bytes, bool sender_held) {
+  const auto [from, tag] = address;
   Account& account = accounts_[from];
   account.uncredited_bytes += payload_bytes + kBytesPerEvent;
-  if (account.uncredited_bytes < kCreditBytes) return;
+  if (account.uncredited_bytes < kCreditBytes && !sender_held) return;
   ByteWriter& out = core_.mesh().compose(MessageType::credit);
   out.varint(std::exchange(account.uncredited_bytes, 0));
+  out.u8(sender_held ? 1 : 0);
+  out.varint(tag);
   core_.mesh().send(from, out.view());
 }
 
 void Mail::on_credit(NodeId from, ByteReader& in) {
   Account& account = accounts_[from];
   account.unclaimed_bytes -= in.at_most(account.unclaimed_bytes);
-  if (account.room && account.unclaimed_bytes <= kUnclaimedBytes) {
-    scheduler_.release(std::exchange(account.room, nullptr), {});
+  const bool sender_held = in.u8() != 0;
+  const std::uint64_t tag = in.varint();
+  if (account.unclaimed_bytes <= kUnclaimedBytes) {
+    for (const auto& [any_tag, event] : account.held) scheduler_.release(event, {});
+    account.held.clear();
+  } else if (const auto oldest = account.held.lower_bound(tag);
+             sender_held && oldest != account.held.end() && oldest->first == tag) {
+    scheduler_.release(oldest->second, {});
+    account.held.erase(oldest);
   }
 }
 

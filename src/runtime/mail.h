@@ -27,17 +27,23 @@ class Mail {
   struct Account {
     std::uint64_t unclaimed_bytes = 0;   // Sent there.
     std::uint64_t uncredited_bytes = 0;  // Claimed from there.
-    EventPtr room;
+    // By tag, the senders that wait for room, or for their own message to be claimed. Without the
+    // latter, one op's backlog could stop another that the receiver needs in order to catch up.
+    std::multimap<std::uint64_t, EventPtr> held;
+  };
+  struct Unmatched {
+    EventPtr event;
+    bool sender_held = false;
   };
 
   EventPtr post(const Letter& letter);
-  void deliver(Address address, std::string_view payload, const Origin& origin);
-  void claimed(NodeId from, std::size_t payload_bytes);
+  void deliver(Address address, std::string_view payload, const Origin& origin, bool sender_held);
+  void claimed(Address address, std::size_t payload_bytes, bool sender_held);
 
   Core& core_;
   Scheduler& scheduler_;
   // For each address, either receivers that wait or messages that do, oldest first.
-  std::multimap<Address, EventPtr> unmatched_;
+  std::multimap<Address, Unmatched> unmatched_;
   std::unordered_map<NodeId, Account> accounts_;
   Trail likely_trail_;
 };
