@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "record/sink.h"
+#include "store/summary.h"
 
 namespace lastin {
 
@@ -34,6 +35,8 @@ struct Log {
 
 enum class EntryKind : std::uint8_t { batch, dropped, closing };
 
+inline constexpr std::uint64_t kMaxEntryGenerations = 1ULL << 40;
+
 // A log's closing entry takes the place of the generation after its last.
 struct Entry {
   EntryKind kind = EntryKind::batch;
@@ -51,6 +54,10 @@ struct Extent {
   std::uint64_t dropped = 0;
   std::optional<std::string> closing;  // The closing entry's text, once it is held.
   void extend(const Entry& entry);
+  // After the last generation, not counting the closing entry.
+  [[nodiscard]] Generation generations_end() const {
+    return Generation{raw(end) - (closing ? 1 : 0)};
+  }
   bool operator==(const Extent&) const = default;
 };
 
@@ -59,9 +66,15 @@ struct RunFacts {
   RunInfo info;
   std::optional<std::string> note;  // Left by the launcher: the run is over, and why.
   bool deleted = false;
-  // Returns whether anything changed.
+  // Takes the note and the deletion. Returns whether anything changed.
   bool merge(const RunFacts& other);
   bool operator==(const RunFacts&) const = default;
+};
+
+struct StoredSummary {
+  Block block;
+  std::string bytes;  // For Summary::decode().
+  bool operator==(const StoredSummary&) const = default;
 };
 
 // Hashes the log over the slots, whose hosts are given, using different hosts while any are left.

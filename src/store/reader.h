@@ -13,7 +13,6 @@
 
 #include "record/error.h"
 #include "store/log.h"
-#include "store/summary.h"
 
 namespace lastin {
 
@@ -53,11 +52,6 @@ template <class Item>
 struct Listing {
   std::vector<Item> items;
   std::string doubt;  // Empty if the list is surely whole. Otherwise the message for Unsure.
-};
-
-struct StoredSummary {
-  Block block;
-  std::string bytes;  // For Summary::decode().
 };
 
 class Reader {

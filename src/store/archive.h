@@ -1,0 +1,83 @@
+// What one collector keeps, as checksummed rows on a Disk. It holds no state of its own, and its
+// writes wait for the disk's commit. Any call may throw DiskFailure.
+#pragma once
+
+#include <span>
+
+#include "store/disk.h"
+#include "store/protocol.h"
+
+namespace lastin {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+
+struct Identity {
+  std::uint32_t format = kFormatVersion;
+  Slot slot{};
+  std::uint32_t slots = 0;
+  std::string host;
+  bool operator==(const Identity&) const = default;
+};
+
+struct Replica {
+  Log log;
+  Extent extent;
+  Generation packed_to{};         // The entries from here on are in small rows,
+  std::uint64_t loose_bytes = 0;  // which hold this much.
+  Generation summarised_to{};
+  static Replica empty(const Log& log);
+  bool operator==(const Replica&) const = default;
+};
+
+template <class Item>
+struct Scan {
+  std::vector<Item> items;
+  bool damaged = false;  // Some rows could not be read.
+};
+
+class Archive {
+ public:
+  explicit Archive(Disk& disk) : disk_(disk) {}
+
+  // Nothing if it is absent or damaged. Throws BadInput if a later version of lastin wrote it.
+  std::optional<Identity> identity();
+  void put(const Identity& identity);
+
+  // Runs come without their hosts, which are many and seldom needed.
+  Scan<RunFacts> runs(std::optional<RunId> only = {});
+  std::optional<std::vector<HostInfo>> hosts(RunId run);
+  void put(const RunFacts& run);
+  void put_hosts(const RunInfo& run);
+  // Everything but the run's own row, which marks it as deleted.
+  void erase_contents(RunId run);
+
+  Scan<Replica> replicas(std::optional<RunId> of = {});
+  Scan<Replica> replica(LogId log);
+  void put(const Replica& replica);
+  // Removes the rows that make runs() and replicas() report damage.
+  void erase_damaged_catalogue();
+
+  // The entries that overlap [from, end), until `budget_bytes`, which they are taken from, is used.
+  Slice read(const Replica& replica, Generation from, Generation end, std::size_t& budget_bytes);
+  Slice read(const Replica& replica, Generation from, Generation end);
+  // The entries must continue the replica. The caller then puts the changed replica.
+  void append(Replica& replica, std::span<const Entry> entries);
+  // Stores again those of a peer's entries that cannot be read here, and gives their number.
+  std::size_t mend(const Replica& replica, std::span<const Entry> entries);
+
+  // Nothing if it is absent or damaged.
+  std::optional<std::string> summary(LogId log, Block block);
+  void put(LogId log, const Summary& summary);
+
+ private:
+  // The undamaged row that holds the generation, or else nothing.
+  std::vector<Entry> row_holding(LogId log, Generation generation);
+  void put_packed(LogId log, std::span<const Entry> entries);
+
+  Disk& disk_;
+};
+
+// Answers a query (is_query), leaving the standing for the caller to fill in.
+Reply answer(Archive archive, const Request& query);
+
+}  // namespace lastin

@@ -1,0 +1,60 @@
+#include "store/census.h"
+
+#include <algorithm>
+
+namespace lastin {
+
+void Census::add(const Reply& reply, const Slice* slice) {
+  if (!log_.lives_on(reply.standing.slot)) return;
+  for (const RunFacts& run : reply.runs) {
+    if (run.info.id == log_.id.run) run_.merge(run);
+  }
+  Copy added{reply.standing, {}, reply.standing.sure_of(log_) && reply.problem.empty()};
+  if (slice != nullptr && slice->log == log_) added.extent = slice->extent;
+  std::erase_if(copies_, [&](const Copy& old) { return old.standing.slot == added.standing.slot; });
+
+  for (const Copy& other : copies_) {
+    if (added.sure && other.sure) {
+      const Generation lacked = std::max(end_of(added), end_of(other));
+      ceiling_ = std::min(ceiling_.value_or(lacked), lacked);
+    }
+    if (added.extent && other.extent && added.standing.counts_with(other.standing)) {
+      const Extent& both = added.extent->end < other.extent->end ? *added.extent : *other.extent;
+      if (!final_ || both.end > final_->end) final_ = both;
+    }
+  }
+  copies_.push_back(std::move(added));
+  std::ranges::stable_sort(copies_, std::greater(), [&](const Copy& copy) { return end_of(copy); });
+}
+
+Generation Census::top() const {
+  return copies_.empty() ? final_end() : std::max(final_end(), end_of(copies_[0]));
+}
+
+bool Census::in_doubt() const {
+  return !(final_ && final_->closing) && !(ceiling_ && *ceiling_ <= final_end());
+}
+
+Progress Census::progress() const {
+  const Extent extent = final_.value_or(Extent{log_.info.first});
+  Progress progress{log_, extent.generations_end()};
+  progress.dropped = extent.dropped;
+  progress.saved = progress.end - log_.info.first - extent.dropped;
+  progress.closed = extent.closing.has_value();
+  progress.over = progress.closed || run_.note || run_.deleted;
+  progress.failure = progress.closed ? *extent.closing
+                     : run_.deleted  ? "it was deleted"
+                                     : run_.note.value_or("");
+  std::set<std::string_view> hosts;
+  for (const Copy& copy : copies_) {
+    if (!copy.extent) continue;
+    const Generation end = std::max(progress.end, copy.extent->generations_end());
+    progress.pending = std::max(progress.pending, end - progress.end);
+    hosts.insert(copy.standing.host);
+    ++progress.copies;
+  }
+  progress.hosts = static_cast<std::uint32_t>(hosts.size());
+  return progress;
+}
+
+}  // namespace lastin

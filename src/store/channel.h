@@ -1,0 +1,38 @@
+// The way to a store's collectors, and the time: sockets, folders or a simulator. One thread.
+#pragma once
+
+#include "clock/time.h"
+#include "store/protocol.h"
+
+namespace lastin {
+
+struct Outcome {
+  Slot slot{};
+  std::optional<Reply> reply;  // Its standing is of that slot, among as many as the channel has.
+  std::string error;           // Why there is none, as in "connection refused".
+  bool refused = false;        // The key, the version or the list is wrong, so waiting is no use.
+};
+
+class Channel {
+ public:
+  virtual ~Channel() = default;
+
+  [[nodiscard]] virtual std::size_t slots() const = 0;
+  // For messages: an address or a folder.
+  [[nodiscard]] virtual std::string name(Slot slot) const = 0;
+  virtual LocalTime now() = 0;
+
+  // A slot is busy from send() until wait() has given its outcome, which takes a bounded time.
+  virtual void send(Slot slot, const Request& request) = 0;
+  [[nodiscard]] virtual bool busy(Slot slot) const = 0;
+  // Returns at the deadline, or as soon as there is an outcome.
+  virtual std::vector<Outcome> wait(LocalTime deadline) = 0;
+};
+
+inline std::vector<Slot> all_slots(std::size_t count) {
+  std::vector<Slot> slots(count);
+  for (std::size_t slot = 0; slot < count; ++slot) slots[slot] = static_cast<Slot>(slot);
+  return slots;
+}
+
+}  // namespace lastin

@@ -1,0 +1,69 @@
+// A collector's runs and replicas, in memory and on disk. Changes are staged, and show only once
+// commit() has synced them. One thread changes it; least_for() may be called from any.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "store/archive.h"
+
+namespace lastin {
+
+class Holdings {
+ public:
+  // Loads the catalogue. What is damaged there counts as never received, as on an old disk.
+  Holdings(Disk& disk, Slot slot);
+
+  [[nodiscard]] const std::map<RunId, RunFacts>& runs() const { return runs_; }
+  [[nodiscard]] const std::map<LogId, Replica>& replicas() const { return replicas_; }
+  [[nodiscard]] const Replica* find(LogId log) const;
+  Archive archive() { return Archive(disk_); }
+
+  void stage(const RunFacts& run);
+  // Takes the entries that continue the replica. Returns false if they leave a gap after it.
+  bool stage(const Log& log, std::span<const Entry> entries);
+  void stage_summarised(LogId log, Generation to);
+  // Returns whether there was anything to sync. `written` tells of writes straight to archive().
+  bool commit(bool written = false);
+  void roll_back();
+  // Writes again from memory what the disk has lost of the catalogue.
+  void mend_catalogue();
+
+  // Fills in a reply to Changes.
+  void changes(Slot asker, std::uint64_t after, Reply& reply);
+  [[nodiscard]] std::uint64_t generations_stored() const { return generations_stored_; }
+  // The logs that hold a whole block with no summary yet.
+  [[nodiscard]] const std::set<LogId>& unsummarised() const { return unsummarised_; }
+
+  // What a query's answer must show at least. A damaged index can hide a row without an error.
+  struct Least {
+    std::size_t runs = 0;
+    std::size_t slices = 0;
+  };
+  [[nodiscard]] Least least_for(const Request& query) const;
+
+ private:
+  using Subject = std::variant<RunId, LogId>;
+
+  const RunFacts* latest(RunId run) const;
+  const Replica* latest(LogId log) const;
+  void publish(const RunFacts& run);
+  void publish(const Replica& replica);
+  void note_change(Subject subject);
+
+  Disk& disk_;
+  Slot slot_;
+  mutable std::mutex mutex_;  // Held to change the next two, and by other threads to read them.
+  std::map<RunId, RunFacts> runs_;
+  std::map<LogId, Replica> replicas_;
+  std::map<RunId, RunFacts> staged_runs_;
+  std::map<LogId, Replica> staged_replicas_;
+  std::set<LogId> unsummarised_;
+  std::map<std::uint64_t, Subject> changes_;  // Each subject's latest change, by its number.
+  std::map<Subject, std::uint64_t> change_numbers_;
+  std::uint64_t last_change_ = 0;
+  std::uint64_t generations_stored_ = 0;
+};
+
+}  // namespace lastin

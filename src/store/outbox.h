@@ -1,0 +1,73 @@
+// One barrier's log as its writer holds it: the entries that may still have to be sent.
+//
+// An entry never changes once it is sealed, since it may have been sent. So when the buffer is
+// full it is the newest generations that are dropped, as one range that stays unsealed, and grows,
+// until there is room again.
+#pragma once
+
+#include <deque>
+
+#include "store/log.h"
+
+namespace lastin {
+
+// Generations, over all of a writer's barriers.
+struct Delivery {
+  std::uint64_t saved = 0;
+  std::uint64_t dropped = 0;
+  std::uint64_t undelivered = 0;
+};
+
+class Outbox {
+ public:
+  Outbox(Log log, std::size_t buffer_records);
+  // With entries that an earlier writer of this log had sealed.
+  Outbox(Log log, const std::vector<Entry>& entries);
+
+  // Generations that were skipped count as dropped, and those given twice are ignored.
+  void append(Record record);
+  void drop(Generation first, std::uint64_t count, const std::string& reason);
+  void close(const std::string& failure);
+  // Makes entries of what has come so far.
+  void seal();
+
+  // Two collectors have the log up to here.
+  void confirm(Generation end);
+  // Forgets confirmed entries before `end`, and others too if they have become too many to keep.
+  void release(Generation end);
+
+  // Entries from the one that holds `from`, or else from the oldest, until the budget is used.
+  [[nodiscard]] std::vector<Entry> entries(Generation from, std::size_t budget_bytes) const;
+  [[nodiscard]] const Log& log() const { return log_; }
+  [[nodiscard]] Generation oldest() const { return held_.empty() ? sealed_ : held_[0].first; }
+  [[nodiscard]] Generation sealed() const { return sealed_; }
+  [[nodiscard]] bool closed() const { return closed_; }
+  [[nodiscard]] bool settled() const { return confirmed_ && unconfirmed_records_ == 0; }
+  [[nodiscard]] bool crowded() const;
+  void add_to(Delivery& delivery) const;
+
+ private:
+  [[nodiscard]] bool full() const;
+  void push(Entry entry);
+  void seal_batch();
+  void seal_dropped();
+
+  Log log_;
+  std::size_t buffer_records_;
+  std::deque<Entry> held_;
+  std::size_t confirmed_entries_ = 0;  // The first so many of held_.
+  std::size_t confirmed_bytes_ = 0;
+  std::size_t unconfirmed_records_ = 0;  // An entry that is no batch counts as one.
+  std::size_t unconfirmed_bytes_ = 0;
+  Generation sealed_;
+  Generation next_;
+  std::vector<Record> batch_;  // At most one of these two holds [sealed_, next_).
+  std::optional<std::string> drop_reason_;
+  std::size_t batch_links_ = 0;
+  bool overflowing_ = false;
+  bool confirmed_ = false;  // Two collectors know of the log.
+  bool closed_ = false;
+  Delivery delivery_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,112 @@
+#include "store/replicas.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace lastin {
+namespace {
+
+// How long one replica may take over a read before the next is asked as well.
+constexpr Nanos kStagger = 20 * kMilli;
+constexpr Nanos kCopyLimit = 4 * kSecond;
+
+// Spreads readers over the replicas, while neighbouring reads find the same one's cache warm.
+Replicas in_turn(const Log& log, Generation near) {
+  Replicas order = log.replicas;
+  std::ranges::rotate(order, order.begin() + (raw(near) >> 14) % kReplicas);
+  return order;
+}
+
+std::optional<Reply> ask_one(Channel& channel, Slot slot, Request request) {
+  Poll poll(channel, std::move(request), std::array{slot});
+  poll.until([&] { return poll.voters()[0].settled; });
+  return std::move(poll.voters()[0].reply);
+}
+
+// Sends one message's worth of what `target` lacks before `end`. Returns whether it took them.
+bool copy_to(Channel& channel, const Log& log, const Census& census, const Census::Copy& target,
+             Generation end) {
+  const Slot source = census.copies()[0].standing.slot;
+  const Generation from = census.end_of(target);
+  std::optional<Reply> read = ask_one(channel, source, Read{{{log.id, from, end}}});
+  if (!read || read->slices.empty()) return false;
+  const Write write{std::move(read->runs), {{log, std::move(read->slices[0].entries)}}};
+  const std::optional<Reply> ack = ask_one(channel, target.standing.slot, write);
+  return ack && !ack->slices.empty() && ack->slices[0].extent.end > from;
+}
+
+// Has the second furthest replica, or failing that the third, brought closer to `end`.
+bool copy_once(Channel& channel, const Log& log, const Census& census, Generation end) {
+  for (std::size_t next = 1; next < census.copies().size(); ++next) {
+    const Census::Copy& target = census.copies()[next];
+    if (census.end_of(target) < end && copy_to(channel, log, census, target, end)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Progress survey(Channel& channel, const Log& log, std::optional<Generation> wanted) {
+  Census census(log);
+  std::string doubt;
+  const auto ask = [&](const Poll::Enough& enough) {
+    Poll poll(channel, Read{{{log.id}}}, log.replicas);
+    const bool sufficed = poll.until([&] {
+      for (const Poll::Voter& voter : poll.voters()) {
+        if (voter.reply) census.add(*voter.reply, voter.reply->find(log.id));
+      }
+      return enough();
+    });
+    doubt = poll.doubt(fmt::format("barrier {}", log.info.name));
+    return sufficed;
+  };
+  const auto wanted_is_final = [&] { return wanted && *wanted < census.final_end(); };
+  ask([&] { return census.ceiling() || !census.in_doubt() || wanted_is_final(); });
+
+  // Later entries are not chased, or a busy writer could keep this going.
+  Generation goal = census.top();
+  if (wanted) goal = *wanted < goal ? *wanted + 1 : census.final_end();
+  const LocalTime deadline = channel.now() + kCopyLimit;
+  while (census.final_end() < goal && census.copies().size() > 1 && channel.now() < deadline) {
+    const Generation before = census.final_end();
+    const bool copied = copy_once(channel, log, census, goal);
+    if (!ask([&] { return census.final_end() > before; }) && !copied) break;
+  }
+
+  Progress progress = census.progress();
+  const bool wanted_is_pending = wanted && census.ceiling() && *census.ceiling() <= *wanted;
+  if (census.in_doubt() && !wanted_is_pending) progress.doubt = doubt;
+  return progress;
+}
+
+std::vector<Entry> fetch(Channel& channel, const Log& log, Generation from, Generation end) {
+  Poll poll(channel, Read{{{log.id, from, end}}}, in_turn(log, from), kStagger);
+  std::vector<Entry> entries;
+  const bool found = poll.until([&] {
+    for (Poll::Voter& voter : poll.voters()) {
+      if (!voter.reply || voter.reply->slices.empty()) continue;
+      std::vector<Entry>& given = voter.reply->slices[0].entries;
+      if (given.empty() || given[0].first > from || given[0].end() <= from) continue;
+      entries = std::move(given);
+      return true;
+    }
+    return false;
+  });
+  if (!found) throw Unsure(poll.doubt(fmt::format("generation {} of {}", raw(from), log.info.name)));
+  return entries;
+}
+
+std::optional<Reply> fetch(Channel& channel, const Log& log, const Summaries& wanted) {
+  Poll poll(channel, wanted, in_turn(log, wanted.first.first()), kStagger);
+  std::optional<Reply> found;
+  poll.until([&] {
+    for (Poll::Voter& voter : poll.voters()) {
+      if (voter.reply && voter.reply->cursor > 0) found = std::move(voter.reply);
+    }
+    return found.has_value();
+  });
+  return found;
+}
+
+}  // namespace lastin
