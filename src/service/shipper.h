@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "record/sink.h"
+#include "store/outbox.h"
 
 namespace lastin {
 
@@ -17,13 +18,6 @@ struct ShipperConfig {
   std::string key;                      // The secret itself.
   std::size_t buffer_records = kDefaultBufferRecords;
   std::filesystem::path leftover_dir;  // Where finish() leaves a file for `lastin recover`.
-};
-
-// Generations, over all of a shipper's barriers.
-struct Delivery {
-  std::uint64_t saved = 0;
-  std::uint64_t dropped = 0;
-  std::uint64_t undelivered = 0;
 };
 
 class Shipper : public RecordSink {

@@ -20,13 +20,15 @@ struct StoreAddress {
 // A folder is read from its disks, whether or not its collectors are running, and may be
 // read-only. Contacts nobody yet. Throws BadInput for a missing store or a bad address or key.
 std::unique_ptr<Reader> open_store(const StoreAddress& address);
+// The same, for the calls of store/admin.h, status.h and verify.h.
+Reader::Connect connect_to(const StoreAddress& address);
 
 // A launcher holds one for as long as its run lasts.
 //
 // For a folder it makes the store if need be and keeps three collectors running, as children in a
 // process group of their own, so that Ctrl-C does not reach them. They end with this object, or
 // with this process however it dies. Launchers may share a folder: the others then take over.
-// It waits for its own children only, so the launcher should do the same.
+// It starts no threads, and waits for its own children only. Make it on a thread that outlives it.
 class Recording {
  public:
   // `program` is the lastin executable. Throws BadInput for a bad address, key or folder, but
@@ -43,8 +45,9 @@ class Recording {
   // Absolute. It holds key(), for passing to other processes.
   [[nodiscard]] const std::filesystem::path& key_file() const;
 
-  // Throws BadInput if another run has the name. Otherwise enters the run in the catalogue, which
-  // shippers also do by themselves. Waits half a second at most for collectors that are down.
+  // Throws BadInput if a run has the name. Waits half a second at most for collectors.
+  void check_name(const std::string& name);
+  // Checks the name, and enters the run in the catalogue, which shippers also do by themselves.
   void begin(const RunInfo& run);
   // Notes that the run is over although its writers may not have said so. `how` is shown to
   // readers, as in "node 5 was killed by signal 9". Waits 300 ms at most and never throws.

@@ -82,6 +82,11 @@ void Poll::hear_all(Nanos limit_ns) {
   until([&] { return all_tried(); }, limit_ns);
 }
 
+void Poll::hear_most(Nanos limit_ns) {
+  const auto mute = [](const Voter& voter) { return !voter.reply; };
+  until([&] { return all_tried() || std::ranges::count_if(voters_, mute) <= 1; }, limit_ns);
+}
+
 std::string Poll::doubt(std::string_view subject) const {
   std::vector<std::string> troubles;
   for (const Voter& voter : voters_) {

@@ -33,6 +33,8 @@ class Poll {
   bool until(const Enough& enough, Nanos limit_ns);
   // Waits, no longer than this, until each collector has answered or failed once.
   void hear_all(Nanos limit_ns);
+  // The same, but not for one last collector if all the others have replied.
+  void hear_most(Nanos limit_ns = kSecond);
 
   [[nodiscard]] const std::vector<Voter>& voters() const { return voters_; }
   std::vector<Voter>& voters() { return voters_; }

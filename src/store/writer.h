@@ -11,8 +11,9 @@
 
 namespace lastin {
 
-// A writer that has not been heard for twice this long and more is reported as silent.
 inline constexpr Nanos kPulsePeriod = 400 * kMilli;
+// A writer that has not been heard for this long is reported as silent.
+inline constexpr Nanos kSilence = 3 * kPulsePeriod;
 
 class Writer {
  public:

@@ -1,0 +1,156 @@
+#include "net/stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sodium.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+namespace lastin {
+namespace {
+
+// The digit is the version of this framing.
+constexpr std::string_view kClientMagic = "lastin1?";
+constexpr std::string_view kServerMagic = "lastin1!";
+constexpr std::size_t kRandomBytes = 32;
+constexpr std::size_t kGreetingBytes = kClientMagic.size() + kRandomBytes;
+constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ABYTES;
+using Length = std::uint32_t;  // Of a message with its tag. Zero is the server's refusal.
+
+unsigned char* bytes_of(char* text) { return reinterpret_cast<unsigned char*>(text); }
+const unsigned char* bytes_of(const char* text) {
+  return reinterpret_cast<const unsigned char*>(text);
+}
+const unsigned char* nonce_of(const std::uint64_t& number) {
+  return reinterpret_cast<const unsigned char*>(&number);
+}
+
+[[noreturn]] void throw_errno() { throw StreamError(std::generic_category().message(errno)); }
+
+}  // namespace
+
+Stream::Stream(Fd socket, Role role, std::string_view key, std::size_t max_message_bytes)
+    : socket_(std::move(socket)), role_(role), max_message_bytes_(max_message_bytes) {
+  if (sodium_init() < 0) throw StreamError("libsodium did not start");
+  const int on = 1;
+  setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  crypto_generichash(secret_.data(), secret_.size(), bytes_of(key.data()), key.size(), nullptr, 0);
+  greeting_ = role == Role::client ? kClientMagic : kServerMagic;
+  greeting_.resize(kGreetingBytes);
+  randombytes_buf(&greeting_[kClientMagic.size()], kRandomBytes);
+  out_ = greeting_;
+}
+
+short Stream::events() const { return out_.empty() ? POLLIN : POLLIN | POLLOUT; }
+
+void Stream::send(std::string message) {
+  if (greeted_) {
+    seal(message);
+  } else {
+    waiting_ = std::move(message);
+  }
+}
+
+void Stream::seal(std::string_view message) {
+  const auto length = static_cast<Length>(message.size() + kTagBytes);
+  const std::size_t at = out_.size();
+  out_.resize(at + sizeof length + length);
+  std::memcpy(&out_[at], &length, sizeof length);
+  crypto_aead_chacha20poly1305_encrypt(bytes_of(&out_[at + sizeof length]), nullptr,
+                                       bytes_of(message.data()), message.size(), nullptr, 0,
+                                       nullptr, nonce_of(sent_), send_key_.data());
+  ++sent_;
+}
+
+void Stream::flush() {
+  while (flushed_ < out_.size()) {
+    const ssize_t count = ::send(fd(), &out_[flushed_], out_.size() - flushed_, MSG_NOSIGNAL);
+    if (count < 0 && errno == EAGAIN) return;
+    if (count < 0) throw_errno();
+    flushed_ += static_cast<std::size_t>(count);
+    bytes_moved_ += static_cast<std::size_t>(count);
+  }
+  std::string().swap(out_);
+  flushed_ = 0;
+}
+
+// Reads no further than `bytes`, and takes memory only as they arrive.
+bool Stream::fill(std::size_t bytes) {
+  constexpr std::size_t kStepBytes = 256U << 10;
+  while (filled_ < bytes) {
+    in_.resize(std::min(bytes, filled_ + kStepBytes));
+    const ssize_t count = ::recv(fd(), &in_[filled_], in_.size() - filled_, 0);
+    if (count < 0 && errno == EAGAIN) return false;
+    if (count < 0) throw_errno();
+    if (count == 0) throw StreamError("the connection was closed");
+    filled_ += static_cast<std::size_t>(count);
+    bytes_moved_ += static_cast<std::size_t>(count);
+  }
+  return true;
+}
+
+void Stream::take_greeting() {
+  const bool client = role_ == Role::client;
+  // A socket that connects to a free port of its own machine can, rarely, reach itself.
+  if (in_ == greeting_) throw StreamError("Connection refused");
+  if (!in_.starts_with(client ? kServerMagic : kClientMagic)) {
+    throw StreamRefused("it is not a collector of this version of lastin; check --collectors");
+  }
+  const std::string both = client ? greeting_ + in_ : in_ + greeting_;
+  std::array<Key, 2> keys{};
+  crypto_generichash(reinterpret_cast<unsigned char*>(&keys), sizeof keys, bytes_of(both.data()),
+                     both.size(), secret_.data(), secret_.size());
+  send_key_ = keys[client ? 0 : 1];
+  receive_key_ = keys[client ? 1 : 0];
+  filled_ = 0;
+  greeted_ = true;
+  if (client) seal("");
+  if (waiting_) seal(*std::exchange(waiting_, std::nullopt));
+}
+
+void Stream::refuse() {
+  if (role_ == Role::server && !trusted()) {
+    out_.append(sizeof(Length), '\0');
+    flush();
+  }
+  throw StreamError("a message was too long, or not sealed with the key");
+}
+
+std::optional<std::string> Stream::take_message() {
+  Length length = 0;
+  if (!fill(sizeof length)) return std::nullopt;
+  std::memcpy(&length, in_.data(), sizeof length);
+  if (length == 0 && role_ == Role::client) {
+    throw StreamRefused("it has another key; give the --key-file that the collectors have");
+  }
+  const bool proof = role_ == Role::server && !trusted();
+  if (length < kTagBytes || length - kTagBytes > (proof ? 0 : max_message_bytes_)) refuse();
+  if (!fill(sizeof length + length)) return std::nullopt;
+  std::string message(length - kTagBytes, '\0');
+  if (crypto_aead_chacha20poly1305_decrypt(bytes_of(message.data()), nullptr, nullptr,
+                                           bytes_of(&in_[sizeof length]), length, nullptr, 0,
+                                           nonce_of(received_), receive_key_.data()) != 0) {
+    refuse();
+  }
+  ++received_;
+  std::string().swap(in_);
+  filled_ = 0;
+  if (proof) return std::nullopt;
+  return message;
+}
+
+std::optional<std::string> Stream::pump() {
+  if (!greeted_) {
+    flush();
+    if (!fill(kGreetingBytes)) return std::nullopt;
+    take_greeting();
+  }
+  // Read first: a refusal must be seen even though the server has stopped taking our bytes.
+  std::optional<std::string> message = take_message();
+  flush();
+  return message;
+}
+
+}  // namespace lastin

@@ -1,0 +1,50 @@
+// Answers the messages of clients that hold the key, each connection on a thread of its own.
+// Until a client has proved that, it has no thread, and newer connections push it out.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <thread>
+
+#include "net/stream.h"
+#include "net/waker.h"
+
+namespace lastin {
+
+class StreamServer {
+ public:
+  // Gives the reply. It is called from many threads; if it throws, that connection is closed.
+  using Handler = std::function<std::string(std::string_view request)>;
+
+  // `listener` stays the caller's.
+  StreamServer(const Fd& listener, std::string key, std::size_t max_request_bytes, Handler handler);
+  // Waits for the handlers that are running.
+  ~StreamServer();
+  StreamServer(const StreamServer&) = delete;
+  StreamServer& operator=(const StreamServer&) = delete;
+
+  // Connections that ended without having shown the key.
+  [[nodiscard]] std::uint64_t strangers() const { return strangers_; }
+
+ private:
+  struct Client {
+    std::atomic<bool> gone = false;
+    std::jthread thread;
+  };
+
+  void accept_loop();
+  void admit(Stream stream);
+  void converse(Stream& stream);
+
+  int listener_;
+  std::string key_;
+  std::size_t max_request_bytes_;
+  Handler handler_;
+  Waker stop_;
+  std::atomic<std::uint64_t> strangers_ = 0;
+  std::list<Client> clients_;
+  std::jthread acceptor_;
+};
+
+}  // namespace lastin

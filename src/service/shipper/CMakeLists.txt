@@ -1,0 +1,1 @@
+lastin_component(shipper lastin_store lastin_net Threads::Threads)

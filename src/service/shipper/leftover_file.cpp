@@ -1,0 +1,43 @@
+#include "service/shipper/leftover_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "net/fd.h"
+#include "store/leftover.h"
+
+namespace lastin {
+namespace {
+
+std::filesystem::path write_new(const std::filesystem::path& dir, const std::string& name,
+                                std::string_view bytes) {
+  std::filesystem::create_directories(dir);
+  std::filesystem::path path = std::filesystem::canonical(dir) / name;
+  const Fd file(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
+  try {
+    while (!bytes.empty()) {
+      bytes.remove_prefix(checked(write(file.get(), bytes.data(), bytes.size()), "write"));
+    }
+    checked(fsync(file.get()), "fsync");
+  } catch (const std::system_error&) {
+    unlink(path.c_str());
+    throw;
+  }
+  fsync(Fd(open(dir.c_str(), O_RDONLY | O_CLOEXEC)).get());
+  return path;
+}
+
+}  // namespace
+
+std::filesystem::path leave_file(const std::filesystem::path& dir, NodeId node, Write leftover) {
+  const std::string name =
+      fmt::format("lastin-{}-{}.undelivered", to_hex(leftover.runs.at(0).info.id), raw(node));
+  const std::string bytes = encode_leftover(std::move(leftover));
+  try {
+    return write_new(dir.empty() ? "." : dir, name, bytes);
+  } catch (const std::system_error&) {
+    return write_new(std::filesystem::temp_directory_path(), name, bytes);
+  }
+}
+
+}  // namespace lastin

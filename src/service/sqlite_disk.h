@@ -1,0 +1,63 @@
+// A Disk in one SQLite file with a write-ahead log, so that other threads and processes can read
+// it while its collector writes.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "store/disk.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace lastin {
+
+class SqliteDisk final : public Disk {
+ public:
+  enum class Access : std::uint8_t { read, write };
+
+  // `dir` is the collector's folder. To write, hold its lock (service/folder.h). Throws DiskFailure.
+  SqliteDisk(const std::filesystem::path& dir, Access access);
+  ~SqliteDisk() override;
+
+  static bool exists_in(const std::filesystem::path& dir);
+  // Sets the file aside as damaged.db, and makes a new one of the rows that are still whole.
+  static void salvage(const std::filesystem::path& dir);
+  // The file has been replaced or removed since it was opened.
+  [[nodiscard]] bool moved() const;
+
+  std::optional<std::string> get(std::string_view key) override;
+  std::optional<Row> last(std::string_view from, std::string_view end) override;
+  std::vector<Row> scan(std::string_view from, std::string_view end) override;
+  std::uint64_t size_bytes() override;
+  void put(std::string_view key, std::string_view value) override;
+  void erase(std::string_view from, std::string_view end) override;
+  void commit() override;
+  void roll_back() noexcept override;
+
+ private:
+  struct Close {
+    void operator()(sqlite3* db) const;
+    void operator()(sqlite3_stmt* statement) const;
+  };
+  using Statement = std::unique_ptr<sqlite3_stmt, Close>;
+
+  SqliteDisk(const std::filesystem::path& dir, std::string_view file, Access access);
+  void check(int status) const;
+  void execute(const char* sql);
+  Statement prepare(const char* sql);
+  std::vector<Row> run(const Statement& statement, std::initializer_list<std::string_view> values);
+  void begin();
+  void copy_whole_rows(Disk& into);
+
+  std::filesystem::path path_;
+  Access access_;
+  std::unique_ptr<sqlite3, Close> db_;
+  Statement get_;
+  Statement last_;
+  Statement scan_;
+  Statement put_;
+  Statement erase_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,1 @@
+lastin_component(store lastin_record PkgConfig::sodium)
