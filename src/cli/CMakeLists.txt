@@ -7,5 +7,8 @@ target_compile_definitions(lastin_cli PRIVATE LASTIN_VERSION="${PROJECT_VERSION}
 target_link_libraries(lastin_cli PRIVATE
   CLI11::CLI11
   lastin_net
+  lastin_query
   lastin_record
+  lastin_serve
+  lastin_service
 )

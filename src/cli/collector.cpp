@@ -31,7 +31,8 @@ int run_collector(Options options) {
   for (const int stop : {SIGINT, SIGTERM}) sigaddset(&stops, stop);
   pthread_sigmask(SIG_BLOCK, &stops, nullptr);
   const std::jthread watcher([&](const std::stop_token& ended) {
-    const std::stop_callback release(ended, [self = pthread_self()] { pthread_kill(self, SIGINT); });
+    const std::stop_callback release(ended,
+                                     [self = pthread_self()] { pthread_kill(self, SIGINT); });
     int received = 0;
     sigwait(&stops, &received);
     daemon.stop();

@@ -18,12 +18,23 @@ struct Command {
   Action (*define)(CLI::App& command);
 };
 
+Action define_collector(CLI::App& command);
+Action define_status(CLI::App& command);
+Action define_verify(CLI::App& command);
+Action define_recover(CLI::App& command);
+Action define_delete(CLI::App& command);
+
 // In the order that --help shows.
 inline std::vector<Command> commands() {
   return {
       // Recording.
       // Reading.
       // Collectors.
+      {"collector", "Run one collector in the foreground", define_collector},
+      {"status", "Show the collectors' health, and what live runs wait for", define_status},
+      {"verify", "Check every replica's checksums, and that replicas agree", define_verify},
+      {"recover", "Deliver the records that a run had to leave in a file", define_recover},
+      {"delete", "Remove a run for good", define_delete},
   };
 }
 

@@ -30,8 +30,10 @@ Write read_leftover(const std::filesystem::path& path) {
     if (bytes == kLeftoverMagic) bytes.append(std::istreambuf_iterator(file), {});
     return decode_leftover(bytes);
   } catch (const Malformed& failure) {
-    throw BadInput(fmt::format("cannot recover from {}: {}; give the .undelivered file that the "
-                               "run named at its end", path.string(), failure.what()));
+    throw BadInput(
+        fmt::format("cannot recover from {}: {}; give the .undelivered file that the "
+                    "run named at its end",
+                    path.string(), failure.what()));
   }
 }
 
@@ -42,7 +44,9 @@ int run_recover(const Options& options) {
   const Delivery delivery = recover(channel, leftover);
   const std::string& run = leftover.runs[0].info.name;
   if (options.json) {
-    fmt::print("{}\n", query::dump({{"run", run}, {"saved", delivery.saved}, {"dropped", delivery.dropped}}));
+    fmt::print(
+        "{}\n",
+        query::dump({{"run", run}, {"saved", delivery.saved}, {"dropped", delivery.dropped}}));
   } else {
     fmt::print("Run {}: {} saved and {} marked as dropped. The file is no longer needed.\n",
                query::printable(run), query::count_text(delivery.saved, "generation"),

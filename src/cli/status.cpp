@@ -78,7 +78,8 @@ std::string barrier_text(const BarrierStatus& barrier) {
       text += fmt::format("running; generation {} is the next to be saved", raw(barrier.saved_to));
       break;
     case State::waiting:
-      text += fmt::format("generation {} waits for {}", raw(barrier.open), nodes_phrase(barrier.missing));
+      text += fmt::format("generation {} waits for {}", raw(barrier.open),
+                          nodes_phrase(barrier.missing));
       break;
     case State::root_silent:
       text += fmt::format("its root, node {}, is silent (paused, cut off or dead)",
@@ -94,7 +95,8 @@ std::string barrier_text(const BarrierStatus& barrier) {
 void print_text(const Status& status) {
   query::Table table({"collector", "state", ">barriers", ">MB", "remark"});
   for (const CollectorStatus& collector : status.collectors) {
-    const std::optional<Health> health = collector.reply ? collector.reply->health : std::nullopt;
+    const Health* health =
+        collector.reply && collector.reply->health ? &*collector.reply->health : nullptr;
     table.row({collector.name, state_of(collector), health ? std::to_string(health->logs) : "-",
                health ? fmt::format("{:.1f}", static_cast<double>(health->disk_bytes) / 1e6) : "-",
                remark_on(collector)});

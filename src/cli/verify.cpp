@@ -43,11 +43,13 @@ void print_json(const Channel& channel, const Run& run, const Log& log, const Ve
 void print_text(const Channel& channel, const Run& run, const Log& log, const Verdicts& verdicts) {
   const auto line = [](const std::string& text) { fmt::print("{}\n", query::printable(text)); };
   line(fmt::format("{} {}: {}, {} of {} copies whole and alike", run.selector, log.info.name,
-                   query::count_text(verdicts.generations, "generation"), verdicts.copies, kReplicas));
+                   query::count_text(verdicts.generations, "generation"), verdicts.copies,
+                   kReplicas));
   for (const Flaw& flaw : verdicts.flaws) {
-    line(fmt::format("  {}: {}{}{}", channel.name(flaw.slot), kFlawWords[raw(flaw.kind)],
-                     flaw.kind == Flaw::Kind::unreachable ? "" : fmt::format(" at generation {}", raw(flaw.at)),
-                     flaw.detail.empty() ? "" : fmt::format(" ({})", flaw.detail)));
+    line(fmt::format(
+        "  {}: {}{}{}", channel.name(flaw.slot), kFlawWords[raw(flaw.kind)],
+        flaw.kind == Flaw::Kind::unreachable ? "" : fmt::format(" at generation {}", raw(flaw.at)),
+        flaw.detail.empty() ? "" : fmt::format(" ({})", flaw.detail)));
   }
 }
 
@@ -76,20 +78,24 @@ int run_verify(const Options& options) {
     const Catalogue catalogue = read_catalogue(*channel, run.info.id);
     if (runs.doubt.empty()) runs.doubt = catalogue.doubt;
     for (const auto& [id, census] : catalogue.logs) {
-      const Verdicts verdicts = (options.repair ? verify_until_mended : verify)(*channel, census.log());
+      const Verdicts verdicts =
+          (options.repair ? verify_until_mended : verify)(*channel, census.log());
       (options.json ? print_json : print_text)(*channel, run, census.log(), verdicts);
       for (const Flaw& flaw : verdicts.flaws) ++flaws[raw(flaw.kind)];
     }
   }
-  if (runs.items.empty() && runs.doubt.empty() && !options.json) fmt::print("The store is empty.\n");
+  if (runs.items.empty() && runs.doubt.empty() && !options.json)
+    fmt::print("The store is empty.\n");
 
   const auto [unreachable, behind, damaged, different] = flaws;
   if (different > 0) {
-    throw std::runtime_error("replicas differ; empty the odd collector's folder and start it again");
+    throw std::runtime_error(
+        "replicas differ; empty the odd collector's folder and start it again");
   }
   if (behind + damaged > 0) {
-    throw std::runtime_error("some copies are damaged or incomplete; collectors mend them while "
-                             "they run, so check again soon, or for a --store folder add --repair");
+    throw std::runtime_error(
+        "some copies are damaged or incomplete; collectors mend them while "
+        "they run, so check again soon, or for a --store folder add --repair");
   }
   if (!runs.doubt.empty()) throw Unsure(runs.doubt);
   if (unreachable > 0) throw Unsure("not every copy could be checked; bring the collectors back");

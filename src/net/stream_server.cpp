@@ -80,7 +80,8 @@ void StreamServer::admit(Stream stream) {
 
 void StreamServer::converse(Stream& stream) {
   for (;;) {
-    while (const std::optional<std::string> request = stream.pump()) stream.send(handler_(*request));
+    while (const std::optional<std::string> request = stream.pump())
+      stream.send(handler_(*request));
     std::array watched{stop_.watch(), pollfd{stream.fd(), stream.events(), 0}};
     if (::poll(watched.data(), watched.size(), kIdleMs) == 0 || watched[0].revents != 0) return;
   }

@@ -19,7 +19,8 @@ using namespace std::chrono_literals;
 bool is_own(const std::string& collector, const sockaddr_in& listen) try {
   sockaddr_in address = resolve(collector);
   if (address.sin_port != listen.sin_port) return false;
-  if (listen.sin_addr.s_addr != INADDR_ANY) return address.sin_addr.s_addr == listen.sin_addr.s_addr;
+  if (listen.sin_addr.s_addr != INADDR_ANY)
+    return address.sin_addr.s_addr == listen.sin_addr.s_addr;
   address.sin_port = 0;
   return static_cast<bool>(bind_socket(SOCK_DGRAM, address, ""));
 } catch (const BadInput&) {
@@ -35,8 +36,10 @@ Slot own_slot(const DaemonConfig& config) {
     own = std::ranges::find_if(all, [&](const std::string& one) { return is_own(one, listen); });
   }
   if (own == all.end()) {
-    throw BadInput(fmt::format("--collectors does not name {}; list every collector, this one "
-                               "included", config.listen));
+    throw BadInput(
+        fmt::format("--collectors does not name {}; list every collector, this one "
+                    "included",
+                    config.listen));
   }
   return static_cast<Slot>(own - all.begin());
 }
@@ -52,8 +55,10 @@ Fd take_folder(const DaemonConfig& config) {
   for (const auto deadline = std::chrono::steady_clock::now() + 1s;;) {
     if (Fd lock = lock_path(config.dir, config.standby ? LOCK_EX : LOCK_EX | LOCK_NB)) return lock;
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw BadInput(fmt::format("{} is in use by another collector, or cannot be read; give each "
-                                 "collector its own --data", config.dir.string()));
+      throw BadInput(
+          fmt::format("{} is in use by another collector, or cannot be read; give each "
+                      "collector its own --data",
+                      config.dir.string()));
     }
     std::this_thread::sleep_for(10ms);
   }

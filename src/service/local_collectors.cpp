@@ -21,7 +21,8 @@ namespace fs = std::filesystem;
 
 void replace_file(const fs::path& path, const std::string& text, mode_t mode) {
   const fs::path draft = fs::path(path) += ".new";
-  const Fd file(checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), "open"));
+  const Fd file(
+      checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), "open"));
   checked(write(file.get(), text.data(), text.size()), "write");
   fs::rename(draft, path);
 }
@@ -31,7 +32,8 @@ Fd reserve_port() {
   Fd socket(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
   const int on = 1;
   const sockaddr_in any_port = loopback();
-  checked(bind(socket.get(), reinterpret_cast<const sockaddr*>(&any_port), sizeof any_port), "bind");
+  checked(bind(socket.get(), reinterpret_cast<const sockaddr*>(&any_port), sizeof any_port),
+          "bind");
   setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   return socket;
 }
@@ -41,7 +43,8 @@ pid_t spawn(const fs::path& program, std::vector<std::string> words, const fs::p
   argv.reserve(words.size() + 1);
   for (std::string& word : words) argv.push_back(word.data());
   argv.push_back(nullptr);
-  const Fd output(checked(open(log.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0666), "open"));
+  const Fd output(
+      checked(open(log.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0666), "open"));
   const pid_t parent = getpid();
   const pid_t child = checked(fork(), "fork");
   if (child != 0) {
@@ -50,7 +53,8 @@ pid_t spawn(const fs::path& program, std::vector<std::string> words, const fs::p
   }
   // Whatever a collector has acknowledged is synced, so it may be killed at any moment.
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
-  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(output.get(), standard);
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})
+    dup2(output.get(), standard);
   close_range(STDERR_FILENO + 1, ~0U, 0);
   sigset_t none;
   sigemptyset(&none);
@@ -66,12 +70,12 @@ LocalCollectors::LocalCollectors(const StoreFolder& folder, const fs::path& prog
   const fs::path executable = fs::canonical(program);
   for (const Slot slot : all_slots(kReplicas)) {
     const fs::path dir = folder.collector(slot);
-    children_.push_back(spawn(executable,
-                              {executable, "collector", "--data", dir, "--listen",
-                               addresses_[raw(slot)], "--collectors",
-                               fmt::format("{}", fmt::join(addresses_, ",")), "--key-file",
-                               folder.key_file(), "--standby"},
-                              dir / "log"));
+    children_.push_back(
+        spawn(executable,
+              {executable, "collector", "--data", dir, "--listen", addresses_[raw(slot)],
+               "--collectors", fmt::format("{}", fmt::join(addresses_, ",")), "--key-file",
+               folder.key_file(), "--standby"},
+              dir / "log"));
   }
 } catch (const std::system_error& failure) {
   throw BadInput(fmt::format("cannot keep a store in {}: {}; choose another folder with --store",

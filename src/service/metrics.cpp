@@ -12,8 +12,8 @@ namespace lastin {
 std::string metrics_text(const Reply& inspection, std::uint64_t strangers) {
   std::string text;
   const auto add = [&](std::string_view name, std::uint64_t value, std::string_view help) {
-    text += fmt::format("# HELP lastin_{0} {1}\n# TYPE lastin_{0} {2}\nlastin_{0} {3}\n", name, help,
-                        name.ends_with("_total") ? "counter" : "gauge", value);
+    text += fmt::format("# HELP lastin_{0} {1}\n# TYPE lastin_{0} {2}\nlastin_{0} {3}\n", name,
+                        help, name.ends_with("_total") ? "counter" : "gauge", value);
   };
   const Standing& standing = inspection.standing;
   const Health health = inspection.health.value_or(Health{});
@@ -25,7 +25,8 @@ std::string metrics_text(const Reply& inspection, std::uint64_t strangers) {
   add("writers", std::ranges::count_if(inspection.pulses, heard), "Writers that are sending now.");
   add("runs", health.runs, "Runs in the catalogue.");
   add("barriers", health.logs, "Barriers that it holds a copy of.");
-  add("barriers_behind", health.logs_behind, "Barriers of which a peer was last seen to have more.");
+  add("barriers_behind", health.logs_behind,
+      "Barriers of which a peer was last seen to have more.");
   add("damaged_spots", health.damaged_spots, "Damage that has been found and not yet repaired.");
   add("disk_bytes", health.disk_bytes, "The size of its files.");
   add("generations_total", health.generations_stored, "Generations stored, saved or dropped.");

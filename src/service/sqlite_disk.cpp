@@ -39,7 +39,8 @@ std::string uri_of(const fs::path& path) {
 
 std::string column(sqlite3_stmt* statement, int index) {
   const auto* bytes = static_cast<const char*>(sqlite3_column_blob(statement, index));
-  return bytes == nullptr ? std::string() : std::string(bytes, sqlite3_column_bytes(statement, index));
+  return bytes == nullptr ? std::string()
+                          : std::string(bytes, sqlite3_column_bytes(statement, index));
 }
 
 }  // namespace
@@ -67,7 +68,8 @@ SqliteDisk::SqliteDisk(const fs::path& dir, std::string_view file, Access access
     // collector had written but not synced, before this one vouches for it.
     execute(
         "PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-        "PRAGMA journal_size_limit = 8000000; PRAGMA cache_size = -8192; PRAGMA secure_delete = OFF;"
+        "PRAGMA journal_size_limit = 8000000; PRAGMA cache_size = -8192; PRAGMA secure_delete = "
+        "OFF;"
         "CREATE TABLE IF NOT EXISTS rows (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);"
         "PRAGMA wal_checkpoint");
     if (sqlite3_db_readonly(db, "main") == 1) check(SQLITE_READONLY);
@@ -75,7 +77,8 @@ SqliteDisk::SqliteDisk(const fs::path& dir, std::string_view file, Access access
     erase_ = prepare("DELETE FROM rows WHERE key >= ?1 AND key < ?2");
   }
   get_ = prepare("SELECT key, value FROM rows WHERE key = ?1");
-  last_ = prepare("SELECT key, value FROM rows WHERE key >= ?1 AND key < ?2 ORDER BY key DESC LIMIT 1");
+  last_ =
+      prepare("SELECT key, value FROM rows WHERE key >= ?1 AND key < ?2 ORDER BY key DESC LIMIT 1");
   scan_ = prepare("SELECT key, value FROM rows WHERE key >= ?1 AND key < ?2 ORDER BY key");
 }
 
@@ -99,7 +102,8 @@ void SqliteDisk::check(int status) const {
   if (status == SQLITE_OK || status == SQLITE_ROW || status == SQLITE_DONE) return;
   const std::string what = fmt::format("{}: {}", path_.string(), sqlite3_errstr(status));
   // The statements are fixed and right, so only damage can make them wrong.
-  for (const int damage : {SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_ERROR, SQLITE_CONSTRAINT, SQLITE_TOOBIG}) {
+  for (const int damage :
+       {SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_ERROR, SQLITE_CONSTRAINT, SQLITE_TOOBIG}) {
     if (status == damage) throw DiskCorrupt(what);
   }
   // So it seems when the file's version number is damaged.
@@ -178,7 +182,8 @@ void SqliteDisk::roll_back() noexcept {
 void SqliteDisk::copy_whole_rows(Disk& into) {
   constexpr std::uint64_t kRowsACommit = 1024;
   constexpr std::int64_t kLongestLeap = 1LL << 40;
-  const Statement next = prepare("SELECT key, value, rowid FROM rows WHERE rowid > ?1 ORDER BY rowid");
+  const Statement next =
+      prepare("SELECT key, value, rowid FROM rows WHERE rowid > ?1 ORDER BY rowid");
   std::uint64_t copied = 0;
   // After an error, leap further and further ahead, until rows can be read again.
   for (std::int64_t after = 0, leap = 1; leap < kLongestLeap; after += leap, leap *= 2) {

@@ -16,7 +16,8 @@ class SqliteDisk final : public Disk {
  public:
   enum class Access : std::uint8_t { read, write };
 
-  // `dir` is the collector's folder. To write, hold its lock (service/folder.h). Throws DiskFailure.
+  // `dir` is the collector's folder. To write, hold its lock (service/folder.h). Throws
+  // DiskFailure.
   SqliteDisk(const std::filesystem::path& dir, Access access);
   ~SqliteDisk() override;
 

@@ -27,8 +27,10 @@ Reader::Connect connect_to(const StoreAddress& address) {
   const StoreFolder folder{address.dir};
   const auto has_data = [&](Slot slot) { return SqliteDisk::exists_in(folder.collector(slot)); };
   if (std::ranges::none_of(all_slots(kReplicas), has_data)) {
-    throw BadInput(fmt::format("there is no store in {}; give its folder with --store, or record a "
-                               "run with `lastin run`", address.dir.string()));
+    throw BadInput(
+        fmt::format("there is no store in {}; give its folder with --store, or record a "
+                    "run with `lastin run`",
+                    address.dir.string()));
   }
   return [folder] { return std::make_unique<FolderChannel>(folder); };
 }

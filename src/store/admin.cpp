@@ -9,13 +9,16 @@
 
 namespace lastin {
 
-void refuse_taken_name(Channel& channel, const std::string& name, std::optional<RunId> own, Nanos limit_ns) {
+void refuse_taken_name(Channel& channel, const std::string& name, std::optional<RunId> own,
+                       Nanos limit_ns) {
   Poll poll(channel, List{}, all_slots(channel.slots()));
   poll.hear_most(limit_ns);
   for (const auto& [id, run] : catalogue_so_far(poll).runs) {
     if (id == own || run.deleted || run.info.name != name) continue;
-    throw BadInput(fmt::format("the store already has a run named {}; choose another name with "
-                               "--run, or remove that one with `lastin delete`", name));
+    throw BadInput(
+        fmt::format("the store already has a run named {}; choose another name with "
+                    "--run, or remove that one with `lastin delete`",
+                    name));
   }
 }
 
@@ -67,13 +70,17 @@ Delivery recover(Channel& channel, const Write& leftover) {
     throw BadInput(fmt::format("run {} has been deleted; remove this file too", run.name));
   }
   if (troubles.empty() && catalogue.doubt.empty()) {
-    throw BadInput(fmt::format("this store lacks the earlier records of run {}; give the --store "
-                               "or --collectors that the run had", run.name));
+    throw BadInput(
+        fmt::format("this store lacks the earlier records of run {}; give the --store "
+                    "or --collectors that the run had",
+                    run.name));
   }
   std::string all;
   for (const auto& [slot, trouble] : troubles) all += (all.empty() ? "" : "; ") + trouble;
-  throw Unsure(fmt::format("too few collectors take the records ({}); keep the file, bring them "
-                           "back and run this again", all.empty() ? "still catching up" : all));
+  throw Unsure(
+      fmt::format("too few collectors take the records ({}); keep the file, bring them "
+                  "back and run this again",
+                  all.empty() ? "still catching up" : all));
 }
 
 }  // namespace lastin

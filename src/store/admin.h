@@ -8,7 +8,8 @@ namespace lastin {
 
 // Throws BadInput if a collector that answers within the limit has a run of that name, other than
 // `own`.
-void refuse_taken_name(Channel& channel, const std::string& name, std::optional<RunId> own, Nanos limit_ns);
+void refuse_taken_name(Channel& channel, const std::string& name, std::optional<RunId> own,
+                       Nanos limit_ns);
 
 // Gives the facts to the collectors, which pass them on. Returns an empty string once two have
 // them, or else, at the limit, what is wrong.

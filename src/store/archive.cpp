@@ -52,8 +52,10 @@ std::optional<Identity> Archive::identity() {
   const std::optional<std::string> bytes = get(disk_, rows::key(rows::kIdentity));
   if (!bytes) return std::nullopt;
   if (const std::uint64_t format = ByteReader(*bytes).varint(); format > kFormatVersion) {
-    throw BadInput(fmt::format("the store is in format {}, and this lastin reads up to {}; use a "
-                               "newer lastin", format, kFormatVersion));
+    throw BadInput(
+        fmt::format("the store is in format {}, and this lastin reads up to {}; use a "
+                    "newer lastin",
+                    format, kFormatVersion));
   }
   return codec::decode<Identity>(*bytes);
 }

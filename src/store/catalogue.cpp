@@ -118,10 +118,9 @@ Log choose_barrier(const Catalogue& catalogue, const Run& run, std::string_view 
     all.push_back(census.log().info.name);
   }
   if (!catalogue.doubt.empty()) throw Unsure(catalogue.doubt);
-  throw NotFound(fmt::format("run {} has no barrier named {}; {}", run.selector,
-                             name.substr(0, kMaxNameBytes),
-                             all.empty() ? "none of its barriers has reached the store"
-                                         : nearest(name, all)));
+  throw NotFound(
+      fmt::format("run {} has no barrier named {}; {}", run.selector, name.substr(0, kMaxNameBytes),
+                  all.empty() ? "none of its barriers has reached the store" : nearest(name, all)));
 }
 
 }  // namespace lastin

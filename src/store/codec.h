@@ -92,7 +92,8 @@ void get(ByteReader& in, T& value) {
     const std::size_t index = in.at_most(std::variant_size_v<T> - 1);
     [&]<std::size_t... I>(std::index_sequence<I...>) {
       ((index == I ? codec::get(in, value.template emplace<I>()) : void()), ...);
-    }(std::make_index_sequence<std::variant_size_v<T>>());
+    }
+    (std::make_index_sequence<std::variant_size_v<T>>());
   } else {
     std::apply([&](auto&... field) { (codec::get(in, field), ...); }, fields(value));
     if constexpr (requires { check(value); }) check(value);

@@ -41,7 +41,8 @@ Replicas place(LogId log, std::span<const std::string> hosts) {
   Replicas replicas{};
   std::set<std::string_view> used;
   for (Slot& replica : replicas) {
-    auto next = std::ranges::find_if(order, [&](auto o) { return !used.contains(hosts[o.second]); });
+    auto next =
+        std::ranges::find_if(order, [&](auto o) { return !used.contains(hosts[o.second]); });
     if (next == order.end()) next = order.begin();
     replica = static_cast<Slot>(next->second);
     used.insert(hosts[next->second]);

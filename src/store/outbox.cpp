@@ -71,8 +71,10 @@ void Outbox::drop(Generation first, std::uint64_t count, const std::string& reas
   seal_batch();
   if (!(overflowing_ && crowded())) {
     const bool overflows = full();
-    std::string why = overflows ? fmt::format("the collectors were down, cut off or too slow, and "
-                                              "the buffer of {} records was full", buffer_records_)
+    std::string why = overflows ? fmt::format(
+                                      "the collectors were down, cut off or too slow, and "
+                                      "the buffer of {} records was full",
+                                      buffer_records_)
                                 : reason.substr(0, kMaxReasonBytes);
     if (why != drop_reason_) seal_dropped();
     drop_reason_ = std::move(why);

@@ -52,16 +52,16 @@ void Poll::step(LocalTime deadline) {
     if (outcome.reply && !voter->catching_up) voter->reply = std::move(outcome.reply);
   }
   if (std::ranges::all_of(voters_, &Voter::refused)) {
-    throw BadInput(fmt::format("collector {}: {}", channel_.name(voters_[0].slot), voters_[0].error));
+    throw BadInput(
+        fmt::format("collector {}: {}", channel_.name(voters_[0].slot), voters_[0].error));
   }
 }
 
 bool Poll::until(const Enough& enough) {
   const LocalTime start = channel_.now();
   while (!enough()) {
-    const bool hopeful = std::ranges::any_of(voters_, [](const Voter& voter) {
-      return voter.catching_up || !voter.settled;
-    });
+    const bool hopeful = std::ranges::any_of(
+        voters_, [](const Voter& voter) { return voter.catching_up || !voter.settled; });
     const LocalTime deadline = start + (hopeful ? kLongPatience : kPatience);
     if (channel_.now() >= deadline) return false;
     step(deadline);
@@ -101,8 +101,9 @@ std::string Poll::doubt(std::string_view subject) const {
     }
   }
   if (troubles.empty()) troubles.emplace_back("no two of them hold it");
-  return fmt::format("too few collectors answer to be sure of {} ({}); bring them back and ask again",
-                     subject, fmt::join(troubles, "; "));
+  return fmt::format(
+      "too few collectors answer to be sure of {} ({}); bring them back and ask again", subject,
+      fmt::join(troubles, "; "));
 }
 
 }  // namespace lastin

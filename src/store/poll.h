@@ -18,7 +18,7 @@ class Poll {
     bool catching_up = false;
     bool asked = false;
     bool settled = false;  // It has answered this question or failed to,
-    bool tried = false;  // or else it was still busy with an older one.
+    bool tried = false;    // or else it was still busy with an older one.
     LocalTime due;
   };
   using Enough = std::function<bool()>;

@@ -105,7 +105,9 @@ Log Reader::find_barrier(const Run& run, std::string_view name) {
   return choose_barrier(read_catalogue(*state_->lease(), run.info.id), run, name);
 }
 
-Progress Reader::progress(const Log& log) { return state_->remember(survey(*state_->lease(), log)); }
+Progress Reader::progress(const Log& log) {
+  return state_->remember(survey(*state_->lease(), log));
+}
 
 Progress Reader::wait_for(const Log& log, Generation generation, Nanos timeout_ns) {
   const auto channel = state_->lease();

@@ -93,7 +93,8 @@ std::vector<Entry> fetch(Channel& channel, const Log& log, Generation from, Gene
     }
     return false;
   });
-  if (!found) throw Unsure(poll.doubt(fmt::format("generation {} of {}", raw(from), log.info.name)));
+  if (!found)
+    throw Unsure(poll.doubt(fmt::format("generation {} of {}", raw(from), log.info.name)));
   return entries;
 }
 

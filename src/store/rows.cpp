@@ -40,7 +40,9 @@ std::string key(char table, std::initializer_list<std::uint64_t> words) {
   return out;
 }
 
-std::string past(std::string_view prefix) { return std::string(prefix).append(kLongestKey, '\xff'); }
+std::string past(std::string_view prefix) {
+  return std::string(prefix).append(kLongestKey, '\xff');
+}
 
 void put(Disk& disk, std::string_view key, std::string_view bytes, Packing packing) {
   std::string framed(1, static_cast<char>(packing));

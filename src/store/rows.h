@@ -23,7 +23,8 @@ std::string past(std::string_view prefix);
 
 enum class Packing : std::uint8_t { plain, compressed };
 
-void put(Disk& disk, std::string_view key, std::string_view bytes, Packing packing = Packing::plain);
+void put(Disk& disk, std::string_view key, std::string_view bytes,
+         Packing packing = Packing::plain);
 // Nothing if the value is damaged.
 std::optional<std::string> unwrap(std::string_view key, std::string_view value);
 

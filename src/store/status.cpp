@@ -85,7 +85,9 @@ Status read_status(Channel& channel, std::optional<RunId> only) {
     Poll poll(channel, List{run.info.id}, all_slots(channel.slots()));
     poll.hear_most();
     for (const auto& [id, census] : catalogue_so_far(poll).logs) {
-      const auto closed = [](const Census::Copy& copy) { return copy.extent && copy.extent->closing; };
+      const auto closed = [](const Census::Copy& copy) {
+        return copy.extent && copy.extent->closing;
+      };
       if (std::ranges::any_of(census.copies(), closed)) continue;
       status.barriers.push_back(
           {.run = run.selector, .log = census.log(), .saved_to = census.progress().end});

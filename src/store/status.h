@@ -25,9 +25,11 @@ struct BarrierStatus {
   Generation saved_to{};  // Exclusive.
   Generation open{};
   NodeSet missing;
-  NodeSet silent;                  // The run's nodes that do not answer node 0.
+  NodeSet silent;                 // The run's nodes that do not answer node 0.
   std::optional<Nanos> heard_ns;  // How long ago the root was last heard.
-  [[nodiscard]] bool root_heard() const { return state == State::running || state == State::waiting; }
+  [[nodiscard]] bool root_heard() const {
+    return state == State::running || state == State::waiting;
+  }
 };
 
 struct Status {

@@ -27,12 +27,15 @@ Writer::Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::si
       buffer_records_(std::max<std::size_t>(buffer_records, 1)),
       peers_(hosts_.size()) {}
 
-Writer::Writer(const Write& leftover, std::size_t slots) : run_(leftover.runs.at(0)), peers_(slots) {
+Writer::Writer(const Write& leftover, std::size_t slots)
+    : run_(leftover.runs.at(0)), peers_(slots) {
   for (const Parcel& parcel : leftover.parcels) {
     for (const Slot slot : parcel.log.replicas) {
       if (raw(slot) >= slots) {
-        throw BadInput(fmt::format("the records belong to a store of more than {} collectors; "
-                                   "give the --collectors that the run had", slots));
+        throw BadInput(
+            fmt::format("the records belong to a store of more than {} collectors; "
+                        "give the --collectors that the run had",
+                        slots));
       }
       peers_[raw(slot)].used = true;
     }

@@ -64,7 +64,7 @@ class Writer {
     bool has_run = false;
     bool sent_run = false;  // These two describe the request under way.
     bool sent_parcels = false;
-    bool used = false;      // It gets pulses.
+    bool used = false;  // It gets pulses.
     LocalTime not_before;
     LocalTime pulse_due;
     BarrierId served_last{};

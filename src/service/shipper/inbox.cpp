@@ -6,18 +6,18 @@ bool Inbox::overflows(BarrierId barrier, Generation generation) {
   if (calls_.size() < most_records_) return false;
   const auto [place, added] = overflow_.try_emplace(barrier, calls_.size());
   if (added) {
-    calls_.push_back({barrier, Dropped{generation, 0, "records came faster than they were sent"}});
+    calls_.emplace_back(barrier, Dropped{generation, 0, "records came faster than they were sent"});
   }
-  ++std::get<Dropped>(calls_[place->second].what).count;
+  ++std::get<Dropped>(calls_[place->second].second).count;
   return true;
 }
 
 void Inbox::append(BarrierId barrier, Record&& record) {
-  if (!overflows(barrier, record.generation)) calls_.push_back({barrier, std::move(record)});
+  if (!overflows(barrier, record.generation)) calls_.emplace_back(barrier, std::move(record));
 }
 
 void Inbox::drop(BarrierId barrier, Generation generation, const std::string& reason) {
-  if (!overflows(barrier, generation)) calls_.push_back({barrier, Dropped{generation, 1, reason}});
+  if (!overflows(barrier, generation)) calls_.emplace_back(barrier, Dropped{generation, 1, reason});
 }
 
 void Inbox::empty_into(Writer& writer) {

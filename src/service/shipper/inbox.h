@@ -13,10 +13,12 @@ class Inbox {
  public:
   explicit Inbox(std::size_t most_records) : most_records_(most_records) {}
 
-  void open(BarrierId barrier, const BarrierInfo& info) { calls_.push_back({barrier, info}); }
+  void open(BarrierId barrier, const BarrierInfo& info) { calls_.emplace_back(barrier, info); }
   void append(BarrierId barrier, Record&& record);
   void drop(BarrierId barrier, Generation generation, const std::string& reason);
-  void close(BarrierId barrier, const std::string& failure) { calls_.push_back({barrier, failure}); }
+  void close(BarrierId barrier, const std::string& failure) {
+    calls_.emplace_back(barrier, failure);
+  }
   void waiting_for(const Waiting& waiting) { waiting_[waiting.barrier] = waiting; }
   void silent(const NodeSet& nodes) { silent_ = nodes; }
 
@@ -30,10 +32,8 @@ class Inbox {
     std::uint64_t count = 0;
     std::string reason;
   };
-  struct Call {
-    BarrierId barrier{};
-    std::variant<Record, Dropped, BarrierInfo, std::string> what;
-  };
+  // The text is that of close().
+  using Call = std::pair<BarrierId, std::variant<Record, Dropped, BarrierInfo, std::string>>;
 
   bool overflows(BarrierId barrier, Generation generation);
 

@@ -158,12 +158,15 @@ class ThreadedShipper final : public Shipper {
   void leave_the_rest() {
     const std::uint64_t count = writer_.delivery().undelivered;
     try {
-      say(fmt::format("too few collectors answered, and {} generations are not saved yet; deliver "
+      say(
+          fmt::format("too few collectors answered, and {} generations are not saved yet; deliver "
                       "them with `lastin recover {}` and the run's --store or --collectors",
                       count, leave_file(leftover_dir_, node_, writer_.leftover()).string()));
     } catch (const std::exception& failure) {
-      say(fmt::format("{} generations are lost: too few collectors answered, and no file could be "
-                      "written in {} ({})", count, leftover_dir_.string(), failure.what()));
+      say(
+          fmt::format("{} generations are lost: too few collectors answered, and no file could be "
+                      "written in {} ({})",
+                      count, leftover_dir_.string(), failure.what()));
     }
   }
 

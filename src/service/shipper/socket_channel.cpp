@@ -49,7 +49,8 @@ void check_collectors(const std::vector<std::string>& collectors) {
     std::uint16_t port = 0;
     if (colon == 0 || colon == std::string::npos ||
         std::from_chars(&collector[colon + 1], end, port).ptr != end || port == 0) {
-      throw BadInput(fmt::format("\"{}\" in --collectors is no address; give HOST:PORT", collector));
+      throw BadInput(
+          fmt::format("\"{}\" in --collectors is no address; give HOST:PORT", collector));
     }
     if (std::ranges::count(collectors, collector) > 1) {
       throw BadInput(fmt::format("--collectors names {} twice; give each once", collector));
@@ -86,7 +87,8 @@ bool SocketChannel::look_up(Link& link) {
     link.next_lookup = now() + kBetweenLookups;
     std::thread(std::move(task)).detach();
   }
-  if (link.lookup.valid() && link.lookup.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+  if (link.lookup.valid() &&
+      link.lookup.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
     link.address = link.lookup.get();
   }
   if (!link.address && !link.lookup.valid()) throw StreamError("its host cannot be found");
@@ -97,7 +99,8 @@ std::optional<Reply> SocketChannel::advance(Slot slot) {
   Link& link = links_[raw(slot)];
   Call& call = *calls_[raw(slot)];
   if (!link.stream && look_up(link)) {
-    link.stream.emplace(start_connecting(*link.address), Stream::Role::client, key_, kMaxReplyBytes);
+    link.stream.emplace(start_connecting(*link.address), Stream::Role::client, key_,
+                        kMaxReplyBytes);
   }
   if (link.stream && (call.ready || now() >= call.deadline)) {
     if (!std::exchange(call.sent, true)) link.stream->send(call.request);
