@@ -1,5 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
-project(lastin VERSION 0.1.0 LANGUAGES C CXX)
+project(lastin VERSION 0.1.0 DESCRIPTION "A profiler that names the cause of each slow barrier"
+        LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -39,3 +40,5 @@ foreach(part IN LISTS parts)
   cmake_path(GET part PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+include(cmake/install.cmake)

@@ -4,3 +4,9 @@ lastin_component(runtime lastin_chain lastin_net $<TARGET_NAME_IF_EXISTS:lastin_
 add_library(lastin SHARED api.cpp)
 target_include_directories(lastin PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(lastin PRIVATE lastin_runtime)
+add_library(lastin::lastin ALIAS lastin)
+set(exports ${PROJECT_SOURCE_DIR}/cmake/exports.map)
+target_compile_features(lastin PUBLIC cxx_std_20)
+target_link_options(lastin PRIVATE LINKER:--version-script=${exports},--as-needed)
+set_target_properties(lastin PROPERTIES LINK_DEPENDS ${exports} VERSION ${PROJECT_VERSION}
+                                        SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
