@@ -11,4 +11,5 @@ target_link_libraries(lastin_cli PRIVATE
   lastin_record
   lastin_serve
   lastin_service
+  lastin_replay
 )

@@ -23,11 +23,15 @@ Action define_status(CLI::App& command);
 Action define_verify(CLI::App& command);
 Action define_recover(CLI::App& command);
 Action define_delete(CLI::App& command);
+Action define_run(CLI::App& command);
+Action define_replay(CLI::App& command);
 
 // In the order that --help shows.
 inline std::vector<Command> commands() {
   return {
       // Recording.
+      {"run", "Record a program that links the runtime", define_run},
+      {"replay", "Record a workload file, a task graph with known delays", define_replay},
       // Reading.
       // Collectors.
       {"collector", "Run one collector in the foreground", define_collector},

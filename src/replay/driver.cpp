@@ -3,6 +3,8 @@
 // spawned by one adds no wait that the file does not have.
 #include "replay/driver.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace lastin {
@@ -75,6 +77,14 @@ Event Driver::start() {
   }
   create_runs();
   return start_;
+}
+
+void Driver::check_complete() const {
+  for (const Lane& lane : lanes_) {
+    if (lane.wanted && lane.next_step >= workload_.steps) continue;
+    throw std::logic_error(fmt::format("the run came to a standstill: node {} never ran all of {}",
+                                       self_, workload_.ops[lane.op].name));
+  }
 }
 
 void Driver::create_runs() {

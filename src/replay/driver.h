@@ -41,6 +41,8 @@ class Driver {
   // Calls Runtime::start() and creates step 0, from which the rest follows. Returns the event of
   // the common start. Call Runtime::finish() next.
   Event start();
+  // Once the runtime has stopped: throws std::logic_error unless every run of every op began.
+  void check_complete() const;
 
  private:
   static constexpr std::uint32_t kNoNode = ~0U;

@@ -76,6 +76,7 @@ void run_node(const Workload& workload, Membership membership, RealStage& stage,
   results.dropped += delivery.dropped;
   results.undelivered += delivery.undelivered;
   if (failure) std::rethrow_exception(failure);
+  driver->check_complete();
   stage.flush_truth();
   if (const auto times = stage.step_times()) results.times = *times;
 }

@@ -1,0 +1,88 @@
+// lastin replay: runs a workload file, on real processes or in virtual time.
+#include "replay/replay.h"
+
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/fail.h"
+#include "cli/options.h"
+#include "record/error.h"
+
+namespace lastin::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path file;
+  RecordingOptions recording;
+  PlacementOptions placement;
+  std::filesystem::path truth_file;
+  bool json = false;
+  bool simulate = false;
+  Nanos link_ns = 2 * kMicro;
+};
+
+ReplayOutcome simulate(const Workload& /*workload*/, const Arguments& /*arguments*/) {
+  throw BadInput("this build has no simulator; leave out --simulate");
+}
+
+void print(const ReplayOutcome& outcome, const Arguments& arguments) {
+  const auto [saved, dropped, undelivered] = outcome.delivery;
+  if (arguments.json) {
+    fmt::print(
+        R"({{"steps":{},"mean_step_ns":{},"p99_step_ns":{},"saved":{},"dropped":{},"undelivered":{}}})"
+        "\n",
+        outcome.steps, outcome.times.mean_ns, outcome.times.p99_ns, saved, dropped, undelivered);
+    return;
+  }
+  const auto in_ms = [](Nanos length) { return static_cast<double>(length) / kMilli; };
+  fmt::print("{} steps: mean {:.3f} ms, p99 {:.3f} ms.\n", outcome.steps,
+             in_ms(outcome.times.mean_ns), in_ms(outcome.times.p99_ns));
+  if (arguments.recording.settings.profile) {
+    fmt::print("Generations: {} saved, {} dropped, {} undelivered.\n", saved, dropped, undelivered);
+  }
+}
+
+int run(const Arguments& arguments) {
+  const Workload workload = read_workload(arguments.file);
+  std::error_code absent;
+  if (std::filesystem::equivalent(arguments.file, arguments.truth_file, absent)) {
+    throw BadInput("--truth would overwrite the workload; give it another file");
+  }
+  if (!arguments.simulate && !workload.simulation.empty()) {
+    throw BadInput(
+        fmt::format("{}: $.simulation: real processes cannot follow this; add --simulate",
+                    arguments.file.string()));
+  }
+  const ReplayOutcome outcome =
+      arguments.simulate
+          ? simulate(workload, arguments)
+          : replay(workload, arguments.recording, arguments.placement, arguments.truth_file);
+  if (outcome.status == 0 && arguments.placement.host_index == 0) print(outcome, arguments);
+  return fail(outcome.status, outcome.failure);
+}
+
+}  // namespace
+
+Action define_replay(CLI::App& command) {
+  const auto arguments = std::make_shared<Arguments>();
+  command.add_option("FILE", arguments->file, "The workload, in JSON")->required();
+  add_json_flag(command, arguments->json);
+  command
+      .add_option("--truth", arguments->truth_file,
+                  "Write each generation's true last arrivals here")
+      ->type_name("FILE");
+  add_store_options(command, arguments->recording.store);
+  add_recording_options(command, arguments->recording.name, arguments->recording.settings);
+  add_placement_options(command, arguments->placement);
+  auto* simulated =
+      command.add_flag("--simulate", arguments->simulate, "Run in virtual time, in one process")
+          ->excludes("--hosts", "--port");
+  add_time_option(command, "--link-us", arguments->link_ns, kMicro, 0, 1e6,
+                  "Microseconds that a simulated message takes")
+      ->needs(simulated);
+  return [arguments] { return run(*arguments); };
+}
+
+}  // namespace lastin::cli

@@ -1,0 +1,55 @@
+// lastin run: records a program that links the runtime.
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/fail.h"
+#include "cli/options.h"
+#include "launch/job.h"
+#include "launch/launch.h"
+
+namespace lastin::cli {
+namespace {
+
+struct Arguments {
+  RecordingOptions recording;
+  PlacementOptions placement;
+  std::uint32_t nodes = 0;
+  std::vector<std::string> command;
+};
+
+Ending run(const Arguments& arguments) {
+  if (arguments.nodes != 0) {
+    return run_program(arguments.recording, arguments.placement, arguments.nodes,
+                       arguments.command);
+  }
+  check_program(arguments.command.front());
+  RunSetup setup(arguments.recording);
+  JobResult job = run_job(setup, arguments.command);
+  if (job.runs.empty() && job.ending.status == 0) {
+    job.ending.how = "no node joined a run; give -n N, or have the command be srun or mpirun";
+  }
+  return job.ending;
+}
+
+}  // namespace
+
+Action define_run(CLI::App& command) {
+  const auto arguments = std::make_shared<Arguments>();
+  auto* nodes = command
+                    .add_option("-n,--nodes", arguments->nodes,
+                                "Nodes in all. Leave it out if PROGRAM is srun or mpirun")
+                    ->check(CLI::Range(1U, kMaxNodes));
+  command.add_option("PROGRAM", arguments->command, "The program and its arguments, after --")
+      ->required();
+  command.positionals_at_end();
+  add_store_options(command, arguments->recording.store);
+  add_recording_options(command, arguments->recording.name, arguments->recording.settings);
+  add_placement_options(command, arguments->placement);
+  for (const char* flag : {"--hosts", "--port", "--grace"}) command.get_option(flag)->needs(nodes);
+  return [arguments] {
+    const Ending ending = run(*arguments);
+    return fail(ending.status, ending.how);
+  };
+}
+
+}  // namespace lastin::cli

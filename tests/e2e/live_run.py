@@ -1,0 +1,92 @@
+"""Helpers for tests that watch, pause or break a run while it goes on."""
+
+import contextlib
+import os
+import subprocess
+
+import psutil
+import pytest
+from conftest import BUILD, LASTIN, free_ports, json_lines, wait_until
+
+SAMPLE_NODE = BUILD / "bin" / "sample_node"
+SANITIZED = bool(os.environ.get("LASTIN_SANITIZER"))
+FOREVER = 10**9
+
+
+def lockstep(nodes, steps, us=2000, **more):
+    """A workload in which every node works and then meets the others at the barrier `step`."""
+    work = {"name": "work", "us": us, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}
+    return {"nodes": nodes, "steps": steps, "barriers": {"step": "all"}, "ops": [work], **more}
+
+
+def family(launcher):
+    return psutil.Process(launcher.pid).children(recursive=True)
+
+
+def replay_node(launcher, node):
+    def find():
+        return [one for one in family(launcher) if one.name() == f"lastin-n{node}"]
+
+    return wait_until(find, what=f"a process for node {node}")[0]
+
+
+def is_gone(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+def saved(lastin, *store):
+    """How many generations of the newest run are saved. Zero before there is one."""
+    rows = json_lines(lastin.run("barriers", *store, "--json", status=None).stdout)
+    return sum(row["saved"] for row in rows)
+
+
+def wait_for_saved(lastin, count, *store):
+    wait_until(lambda: saved(lastin, *store) >= count, 60, f"{count} saved generations")
+
+
+def start_collectors(lastin, host="127.0.0.1"):
+    """Starts three standing collectors, and returns the flags that name them."""
+    addresses = [f"{host}:{port}" for port in free_ports(3)]
+    flags = ["--collectors", ",".join(addresses), "--key-file", lastin.key_file()]
+    for slot, address in enumerate(addresses):
+        lastin.start("collector", "--data", f"collector{slot}", "--listen", address, *flags)
+    wait_until(lambda: lastin.run("runs", *flags, status=None).returncode == 0, what="collectors")
+    return flags
+
+
+class Machine:
+    """A network namespace, in which commands run as they do for the `lastin` fixture."""
+
+    def __init__(self, lastin, address):
+        self.address = address
+        self._lastin = lastin
+        self.holder = lastin.spawn("unshare", "--net", "sh", "-c", "echo made; exec sleep 3600")
+        if not self.holder.stdout.readline():
+            pytest.skip("network namespaces are not allowed here")
+        self._enter = ["nsenter", "--target", str(self.holder.pid), "--net"]
+        self.ip("link set lo up")
+
+    def ip(self, words):
+        subprocess.run([*self._enter, "ip", *words.split()], check=True)
+
+    def spawn(self, *command, **options):
+        return self._lastin.spawn(*self._enter, *command, **options)
+
+    def start(self, *args, **options):
+        return self.spawn(LASTIN, *args, **options)
+
+    def __getattr__(self, name):
+        method = getattr(type(self._lastin), name, None)
+        return method.__get__(self) if method else getattr(self._lastin, name)
+
+
+def two_machines(lastin):
+    """Two namespaces joined by a cable, which is the device `cable` in both."""
+    near, far = Machine(lastin, "10.9.0.1"), Machine(lastin, "10.9.0.2")
+    near.ip(f"link add cable type veth peer name cable netns {far.holder.pid}")
+    for machine in near, far:
+        machine.ip(f"address add {machine.address}/24 dev cable")
+        machine.ip("link set cable up")
+    return near, far

@@ -1,0 +1,172 @@
+"""Application nodes that pause, die, fail, are cut off or get datagrams that are not theirs."""
+
+import random
+import socket
+import sys
+import time
+
+import pytest
+from conftest import json_lines, wait_until
+from live_run import (FOREVER, SAMPLE_NODE, SANITIZED, family, is_gone, lockstep, replay_node,
+                      saved, start_collectors, two_machines, wait_for_saved)
+
+NODES = 7
+FAN_IN = ["--fan-in", 2]
+ROOT, COMBINER, LEAF = 0, 1, 6
+OUTAGE_S = 3
+every_role = pytest.mark.parametrize("victim", [ROOT, COMBINER, LEAF], ids=["root", "combiner", "leaf"])
+
+
+def missing(lastin, *store):
+    """The nodes that `status` says are holding the run up."""
+    named = set()
+    for row in lastin.json("status", *store):
+        named.update(filter(None, [row.get("silent")]))
+    return named
+
+
+def check_outage(lastin, victim, begin, end, *store):
+    """While `victim` is away `status` names it. Afterwards the run goes on, and blames it."""
+    wait_for_saved(lastin, 100, *store)
+    begin()
+    began = time.monotonic()
+    wait_until(lambda: missing(lastin, *store) == {str(victim)}, 2, "status naming the node")
+    time.sleep(began + OUTAGE_S - time.monotonic())
+    held = saved(lastin, *store)
+    end()
+
+    wait_for_saved(lastin, held + 100, *store)
+    wait_until(lambda: not missing(lastin, *store), what="status clearing")
+    rows = lastin.json("list", "step", *store, "--to", held + 99)
+    assert [(row["generation"], row["state"]) for row in rows] == [(g, "saved") for g in range(held + 100)]
+    return max(rows, key=lambda row: row["duration_ns"])
+
+
+@every_role
+def test_a_paused_node_is_named_and_then_blamed(lastin, victim):
+    launcher = lastin.start("replay", lastin.workload(lockstep(NODES, FOREVER)), *FAN_IN)
+    node = replay_node(launcher, victim)
+    slowest = check_outage(lastin, victim, node.suspend, node.resume)
+    assert slowest["cause"]["node"] == victim
+    assert slowest["cause"]["excess_ns"] > 0.9 * OUTAGE_S * 1e9
+
+
+@every_role
+def test_a_node_that_is_cut_off_is_named_and_then_blamed(lastin, victim):
+    near, far = two_machines(lastin)
+    store = start_collectors(near, near.address)
+    machines = [far if node == victim else near for node in range(NODES)]
+    hosts = ",".join(f"{machine.address}:{7000 + node}" for node, machine in enumerate(machines))
+    workload = lastin.workload(lockstep(NODES, FOREVER))
+    for node, machine in enumerate(machines):
+        machine.start("replay", workload, *store, *FAN_IN, "--hosts", hosts, "--host-index", node)
+    slowest = check_outage(near, victim, lambda: near.ip("link set cable down"),
+                           lambda: near.ip("link set cable up"), *store)
+    assert slowest["cause"]["node"] == victim
+    assert slowest["cause"]["excess_ns"] > 0.9 * OUTAGE_S * 1e9
+
+
+def sample_node(launcher, node):
+    [process] = [one for one in family(launcher) if one.environ().get("LASTIN_NODE") == str(node)]
+    return process
+
+
+def check_survivors(output, victim, survivors):
+    rows = sorted(json_lines(output), key=lambda row: row["node"])
+    assert rows == [{"node": node, "blames": victim} for node in survivors]
+
+
+def check_store(lastin, victim, before):
+    """What was saved stays, and what follows it says why it is not saved."""
+    rows = lastin.json("list", "step", "--follow")
+    assert rows[:len(before)] == before
+    assert [row["generation"] for row in rows] == list(range(len(rows)))
+    rows += lastin.json("why", "step", len(rows))
+    assert rows[-1]["state"] == "pending"
+    for row in rows:
+        assert row["state"] == "saved" or f"node {victim} " in row["reason"], row
+
+
+@every_role
+def test_survivors_of_a_killed_node_get_an_error_that_names_it(lastin, victim):
+    launcher = lastin.start("run", "-n", NODES, *FAN_IN, "--", SAMPLE_NODE, FOREVER)
+    wait_for_saved(lastin, 50)
+    before = lastin.json("list", "step", "--to", 49)
+    sample_node(launcher, victim).kill()
+    output, errors = launcher.communicate(timeout=30)
+    assert launcher.returncode == 137
+    assert errors.count(f"node {victim} was killed by signal 9") == NODES
+    check_survivors(output, victim, [node for node in range(NODES) if node != victim])
+    check_store(lastin, victim, before)
+
+
+@every_role
+def test_a_failed_op_fails_the_run_everywhere(lastin, victim):
+    result = lastin.run("run", "-n", NODES, *FAN_IN, "--", SAMPLE_NODE, 100, "throw", victim, 30, status=7)
+    assert result.stderr.count("the ocean boiled") == NODES
+    check_survivors(result.stdout, victim, range(NODES))
+    check_store(lastin, victim, [])
+    assert len(lastin.json("list", "step")) == 30
+
+
+def test_a_node_that_quits_with_status_zero_fails_the_run(lastin):
+    result = lastin.run("run", "-n", 3, "--", SAMPLE_NODE, 100, "quit", 1, 30, status=7, timeout=30)
+    check_survivors(result.stdout, 1, [0, 2])
+
+
+@every_role
+def test_a_node_that_stays_silent_is_dead_after_the_timeout(lastin, victim):
+    workload = lastin.workload(lockstep(NODES, FOREVER))
+    launcher = lastin.start("replay", workload, *FAN_IN, "--node-timeout", 4)
+    wait_for_saved(lastin, 50)
+    node = replay_node(launcher, victim)
+    node.suspend()
+    [line] = launcher.communicate(timeout=30)[1].splitlines()
+    assert launcher.returncode == 1 and f"node {victim} " in line and is_gone(node)
+    check_store(lastin, victim, [])
+
+
+# Node 0 prints what reaches its socket: node 1's greetings, then the notice of node 1's death.
+LISTENER = """
+import os, socket, subprocess, sys
+if os.environ["LASTIN_NODE"] == "1":
+    sys.exit(subprocess.call(["timeout", "2", sys.argv[1], "1"], close_fds=False))
+own = socket.socket(fileno=int(os.environ["LASTIN_SOCKET_FD"]))
+while b"exited" not in (datagram := own.recv(65536)):
+    print(datagram.hex())
+print(datagram.hex())
+"""
+
+
+def datagrams_of_another_run(lastin, key_file):
+    result = lastin.run("run", "-n", 2, "--profile", "off", "--key-file", key_file,
+                        "--", sys.executable, "-c", LISTENER, SAMPLE_NODE, status=124)
+    datagrams = [bytes.fromhex(line) for line in result.stdout.split()]
+    assert len(datagrams) >= 2
+    return datagrams
+
+
+def test_datagrams_that_are_not_the_runs_own_change_nothing(lastin):
+    store = start_collectors(lastin)
+    real = datagrams_of_another_run(lastin, store[-1])
+    real += datagrams_of_another_run(lastin, lastin.key_file("other key"))
+    chance = random.Random(1)
+    strays = real + [one[:size] for one in real for size in range(len(one))]
+    strays += [chance.randbytes(size) for size in (1, 17, 100, 1400, 20_000, 65_507)]
+
+    steps = 2000
+    launcher = lastin.start("run", "-n", 2, *store, "--", SAMPLE_NODE, steps)
+    wait_for_saved(lastin, 1, *store)
+    nodes = [sample_node(launcher, node) for node in range(2)]
+    addresses = {tuple(one.laddr) for node in nodes for one in node.connections("udp")}
+    before = nodes[1].memory_info().rss
+    with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+        for stray in strays * 10:
+            for address in addresses:
+                stranger.sendto(stray, address)
+    assert SANITIZED or nodes[1].memory_info().rss - before < 4 << 20
+
+    output, errors = launcher.communicate(timeout=120)
+    assert (launcher.returncode, errors) == (0, "")
+    assert [row["total"] for row in json_lines(output)] == [steps * steps] * 2
+    assert saved(lastin, *store) == steps

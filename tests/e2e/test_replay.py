@@ -1,0 +1,133 @@
+"""`lastin replay` on real processes: what it runs, what it reports and what it leaves."""
+
+import os
+import pty
+import statistics
+
+import pytest
+from conftest import json_lines, wait_until
+from live_run import FOREVER, SANITIZED, lockstep, replay_node, saved, wait_for_saved
+
+MS = 1_000_000
+
+
+def truth(lastin, workload, *flags):
+    """Each generation's true ready times, as {(barrier, generation): {node: ns}}."""
+    lastin.run("replay", lastin.workload(workload), "--truth", "truth.jsonl", *flags)
+    rows = json_lines((lastin.folder / "truth.jsonl").read_text())
+    for row in rows:
+        assert row["ready"] == sorted(row["ready"], key=lambda pair: -pair[1])
+    return {(row["barrier"], row["generation"]): dict(row["ready"]) for row in rows}
+
+
+def test_the_store_answers_after_the_run_and_blames_a_delay_behind_a_message(lastin):
+    workload = {
+        "nodes": 8, "steps": 400, "barriers": {"step": "all"},
+        "clocks": {"offset_us": 50, "drift_ppm": 20},
+        "ops": [
+            {"name": "advect", "us": 3000, "after": [{"barrier": "step", "lag": 1}]},
+            {"name": "halo", "us": 200, "arrive": "step", "after": [{"op": "advect", "offset": -1}]},
+        ],
+        "delays": [{"op": "advect", "node": 5, "step": 390, "us": 500_000}],
+    }
+    [summary] = lastin.json("replay", lastin.workload(workload))
+    assert [summary[key] for key in ("steps", "saved", "dropped", "undelivered")] == [400, 400, 0, 0]
+    assert summary["mean_step_ns"] >= 3.2 * MS + 490 * MS / 360
+    assert summary["p99_step_ns"] >= 3.2 * MS
+
+    rows = lastin.json("list", "step")
+    assert [(row["generation"], row["state"]) for row in rows] == [(g, "saved") for g in range(400)]
+    [why] = lastin.json("why", "step", 390)
+    assert (why["cause"]["node"], why["cause"]["op"]) == (5, "advect")
+
+
+def test_the_store_answers_during_the_run(lastin):
+    lastin.start("replay", lastin.workload(lockstep(4, FOREVER)))
+    wait_for_saved(lastin, 20)
+    assert [row["state"] for row in lastin.json("list", "step", "--to", 19)] == ["saved"] * 20
+    [future] = lastin.json("why", "step", FOREVER - 1)
+    assert future["state"] == "pending" and future["reason"] and "last" not in future
+
+
+def test_every_kind_of_wait_holds_an_op_back(lastin):
+    def waiter(name, on, wait, **more):
+        return {"name": name, "on": on, "after": [wait], "arrive": name, **more}
+
+    ops = [
+        {"name": "source", "on": "left", "us": 100, "arrive": "source"},
+        waiter("same", "left", {"op": "source"}),
+        waiter("offset", "right", {"op": "source", "offset": -4}),
+        waiter("fixed", "all", {"op": "source", "node": 1, "lag": 2}),
+        waiter("rare", "right", {"barrier": "source", "lag": 1}, every=3),
+    ]
+    ready = truth(lastin, {
+        "nodes": 7, "steps": 12, "workers": 2, "groups": {"left": [0, 2], "right": [3, 6]},
+        "barriers": {op["name"]: op["on"] for op in ops}, "ops": ops,
+        "delays": [{"op": "source", "node": 1, "step": [0, 11], "us": 20_000}],
+    })
+    assert len(ready) == 4 * 12 + 4
+    for step in range(12):
+        source = ready["source", step]
+        assert source[1] >= (step + 1) * 20.1 * MS
+        assert all(ready["same", step][node] >= source[node] for node in range(3))
+        assert all(ready["offset", step][node] >= source[(node - 4) % 3] for node in range(3, 7))
+        if step + 2 < 12:
+            assert min(ready["fixed", step + 2].values()) >= source[1]
+        if step % 3 == 2 and step < 11:
+            assert min(ready["rare", (step + 1) // 3].values()) >= max(source.values())
+
+
+def test_an_op_waits_for_nothing_else(lastin):
+    ready = truth(lastin, {
+        "nodes": 1, "steps": 50, "workers": 2, "barriers": {"slow": "all", "quick": "all"},
+        "ops": [{"name": "slow", "after": [{"op": "quick"}], "arrive": "slow"},
+                {"name": "quick", "us": 10, "arrive": "quick"}],
+        "delays": [{"op": "slow", "node": 0, "step": 0, "us": 2_000_000}],
+    })
+    assert ready["quick", 49][0] < ready["slow", 0][0]
+
+
+@pytest.mark.parametrize("wait", [{"op": "work", "lag": 30_000}, {"op": "free"}])
+def test_messages_sent_far_ahead_do_not_stop_the_run(lastin, wait):
+    workload = lockstep(2, 31_000, us=0)
+    workload["ops"][0]["after"] += [{**wait, "offset": 1}, {"op": "work", "offset": 1, "lag": 1}]
+    workload["ops"].append({"name": "free"})
+    [summary] = lastin.json("replay", lastin.workload(workload), "--profile", "off")
+    assert summary["steps"] == 31_000
+    assert not (lastin.folder / "lastin-data").exists()
+
+
+def test_end_us_places_an_arrival(lastin):
+    ends = {step: 300_000 + 20_000 * step for step in range(41)}
+    delays = [{"op": "work", "node": 1, "step": step, "end_us": us} for step, us in ends.items()]
+    ready = truth(lastin, lockstep(2, len(ends), us=0, delays=delays))
+    misses = [ready["step", step][1] - 1000 * us for step, us in ends.items()]
+    # A loaded machine takes the core away from some of them.
+    assert 0 <= min(misses) and statistics.quantiles(misses, n=10)[0] < 1000
+
+
+@pytest.mark.skipif(SANITIZED, reason="sanitizers hold on to freed memory")
+def test_a_node_writes_no_log_and_its_memory_is_flat(lastin):
+    workload = lockstep(3, FOREVER, us=0)
+    workload["ops"].append({"name": "halo", "after": [{"op": "work", "offset": 1}]})
+    launcher = lastin.start("replay", lastin.workload(workload), "--truth", "truth.jsonl")
+    nodes = [replay_node(launcher, node) for node in range(3)]
+    # By then every ring has been round once.
+    wait_for_saved(lastin, 20_000)
+    before = [node.memory_info().rss for node in nodes]
+    wait_for_saved(lastin, saved(lastin) + 60_000)
+    for node, rss in zip(nodes, before):
+        assert node.open_files() == [] and node.io_counters().write_bytes == 0
+        # The root's queue of unsaved records swells and shrinks with the collectors' pace.
+        assert node.memory_info().rss - rss < (8 << 20 if node is nodes[0] else 256 << 10)
+    assert sorted(os.listdir(lastin.folder)) == ["lastin-data", "truth.jsonl", "workload.json"]
+
+
+def test_progress_shows_on_a_terminal_only(lastin):
+    workload = lastin.workload(lockstep(2, 300))
+    assert lastin.run("replay", workload).stderr == ""
+    screen, terminal = pty.openpty()
+    lastin.run("replay", workload, stderr=terminal)
+    assert wait_until(lambda: b" of 300 (" in os.read(screen, 4096))
+    os.close(screen)
+    os.close(terminal)

@@ -1,0 +1,47 @@
+// A small application for the end-to-end tests: sample_node STEPS [FAULT NODE NUMBER].
+//
+// Each step sleeps 2 ms and sums node + step over all nodes at the barrier "step". On NODE, FAULT
+// is `throw` (the op fails in step NUMBER), `quit` (exits with 0 in step NUMBER) or `status` (exits
+// with NUMBER after a clean finish).
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <lastin/lastin.hpp>
+#include <thread>
+
+int main(int argc, char** argv) {
+  const std::vector<std::string> words(argv + 1, argv + argc);
+  std::uint32_t node = 0;
+  try {
+    lastin::Runtime runtime;
+    node = runtime.node();
+    const std::string fault = words.size() == 4 && std::stoul(words[2]) == node ? words[1] : "";
+    const std::uint64_t number = fault.empty() ? 0 : std::stoull(words[3]);
+    const lastin::Op work = runtime.op("work");
+    const lastin::Barrier barrier = runtime.barrier("step", {.values = 1});
+    lastin::Event after = runtime.start();
+    double total = 0;
+    for (std::uint64_t step = 0; step < std::stoull(words.at(0)); ++step) {
+      runtime.spawn(work, after, [=] {
+        std::this_thread::sleep_for(std::chrono::milliseconds(2));
+        if (fault == "throw" && step == number) throw std::runtime_error("the ocean boiled");
+        if (fault == "quit" && step == number) _exit(0);
+        barrier.arrive(step, {}, std::array{static_cast<double>(node + step)});
+      });
+      after = barrier.triggered(step);
+      runtime.wait(after);
+      total += barrier.values(step).at(0);
+    }
+    runtime.finish();
+    std::printf("{\"node\": %u, \"nodes\": %u, \"total\": %.0f}\n", node, runtime.nodes(), total);
+    return fault == "status" ? static_cast<int>(number) : 0;
+  } catch (const lastin::RunFailed& failure) {
+    std::printf("{\"node\": %u, \"blames\": %u}\n", node, failure.node());
+    std::fprintf(stderr, "%s\n", failure.what());
+    return 7;
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s\n", error.what());
+    return 8;
+  }
+}
