@@ -52,8 +52,8 @@ Ending Launch::run(const Body& body, const std::function<void()>& tick, int wake
     ending = {1, error.what()};
   }
   if (placement_.party().count > 1) notifier.flush();
-  // Nodes may also exit with 0 and leave their logs open. Only host 0 then speaks for the run.
-  if (ending.status != 0 || placement_.party().index == 0) {
+  // Nodes may also exit with 0 and leave their logs open. But other hosts' may still be writing.
+  if (ending.status != 0 || placement_.party().count == 1) {
     setup_.leave_note(roster_.run, ending.status != 0 ? ending.how : "the nodes exited");
   }
   return ending;

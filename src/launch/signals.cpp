@@ -51,7 +51,11 @@ pid_t Signals::fork() const {
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, &before);
   const pid_t pid = ::fork();
-  if (pid == 0) restore();
+  if (pid == 0) {
+    restore();
+    // A shell starts background jobs with this ignored, but one that is passed on is meant.
+    std::signal(SIGINT, SIG_DFL);
+  }
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return checked(pid, "cannot start a process (is `ulimit -u` too low?)");
 }

@@ -12,10 +12,6 @@ namespace {
 
 using WaitKind = WorkloadWait::Kind;
 
-// The runtime holds back a sender whose mail is not received. With a lag longer than this, that
-// could stop the very step that the receiver needs, so such messages are asked for when sent.
-constexpr std::uint64_t kLongLag = 16;
-
 }  // namespace
 
 Driver::Driver(const Workload& workload, Runtime& runtime, Stage& stage)
@@ -73,7 +69,7 @@ Event Driver::start() {
   const std::lock_guard lock(mutex_);
   start_ = runtime_.start();
   for (auto lane = static_cast<std::uint32_t>(lanes_.size()); lane > 0; --lane) {
-    candidates_.push_back(lane - 1);
+    want_next_run(lane - 1);
   }
   create_runs();
   return start_;
@@ -84,6 +80,23 @@ void Driver::check_complete() const {
     if (lane.wanted && lane.next_step >= workload_.steps) continue;
     throw std::logic_error(fmt::format("the run came to a standstill: node {} never ran all of {}",
                                        self_, workload_.ops[lane.op].name));
+  }
+}
+
+// The runtime can hold back a sender until its message is asked for. With a lag, that could stop
+// the very step that the receiver needs to get there, so those messages are asked for early.
+void Driver::want_next_run(std::uint32_t index) {
+  Lane& lane = lanes_[index];
+  lane.wanted = true;
+  candidates_.push_back(index);
+  for (Input& input : lane.inputs) {
+    if (input.wait->lag == 0 || input.from == kNoNode || input.from == self_) continue;
+    const std::uint64_t end = std::min(lane.next_step + input.wait->lag + 1, workload_.steps);
+    for (; input.next_post < end; input.next_post += workload_.ops[lane.op].every) {
+      if (workload_.awaited_step(*input.wait, input.next_post)) {
+        input.posted.push_back(runtime_.receive(input.from, input.wait->tag));
+      }
+    }
   }
 }
 
@@ -109,7 +122,6 @@ void Driver::create(std::uint32_t index) {
   preconditions_.push_back(lane.next_step == 0 ? start_ : lane.latest);
   for (Input& input : lane.inputs) {
     const WorkloadWait& wait = *input.wait;
-    if (wait.lag > kLongLag && input.from != kNoNode && input.from != self_) ask_ahead(lane, input);
     const auto step = workload_.awaited_step(wait, lane.next_step);
     if (!step) continue;
     if (input.from == kNoNode) {
@@ -139,16 +151,6 @@ void Driver::create(std::uint32_t index) {
   candidates_.insert(candidates_.end(), lane.dependants.begin(), lane.dependants.end());
 }
 
-void Driver::ask_ahead(const Lane& lane, Input& input) {
-  const std::uint64_t every = workload_.ops[lane.op].every;
-  const std::uint64_t end = std::min(lane.next_step + input.wait->lag + 1, workload_.steps);
-  for (; input.next_post < end; input.next_post += every) {
-    if (workload_.awaited_step(*input.wait, input.next_post)) {
-      input.posted.push_back(runtime_.receive(input.from, input.wait->tag));
-    }
-  }
-}
-
 // The driver's own work comes first, so that it is part of the op's duration, not an addition.
 void Driver::run(std::uint32_t index) {
   Lane& lane = lanes_[index];
@@ -156,8 +158,7 @@ void Driver::run(std::uint32_t index) {
   {
     const std::lock_guard lock(mutex_);
     run.step = lane.next_step - workload_.ops[lane.op].every;
-    lane.wanted = true;
-    candidates_.push_back(index);
+    want_next_run(index);
     create_runs();
   }
   announce(lane, run.step);

@@ -73,17 +73,17 @@ class Driver {
     std::vector<Output> outputs;
     std::vector<std::uint32_t> dependants;  // Lanes that wait for this one.
     std::uint64_t next_step = 0;            // Of the first run not yet created.
-    bool wanted = true;                     // The latest run has begun.
+    bool wanted = false;                    // The latest run has begun.
     Event latest;
     Event previous;
   };
 
   void connect(Lane& lane, const std::vector<std::uint32_t>& lane_of);
   void use_barrier(std::uint32_t barrier);
+  void want_next_run(std::uint32_t index);
   void create_runs();
   [[nodiscard]] bool can_create(const Lane& lane) const;
   void create(std::uint32_t index);
-  void ask_ahead(const Lane& lane, Input& input);
   void run(std::uint32_t index);
   void announce(const Lane& lane, std::uint64_t step);
 
