@@ -17,7 +17,7 @@ struct Arguments {
   std::vector<std::string> command;
 };
 
-Ending run(const Arguments& arguments) {
+Termination run(const Arguments& arguments) {
   if (arguments.nodes != 0) {
     return run_program(arguments.recording, arguments.placement, arguments.nodes,
                        arguments.command);
@@ -47,7 +47,7 @@ Action define_run(CLI::App& command) {
   add_placement_options(command, arguments->placement);
   for (const char* flag : {"--hosts", "--port", "--grace"}) command.get_option(flag)->needs(nodes);
   return [arguments] {
-    const Ending ending = run(*arguments);
+    const Termination ending = run(*arguments);
     return fail(ending.status, ending.how);
   };
 }

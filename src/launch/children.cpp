@@ -35,7 +35,7 @@ constexpr int kSignalledStatus = 128;
   _exit(0);
 }
 
-Ending ending_of(int status) {
+Termination ending_of(int status) {
   if (WIFEXITED(status)) {
     return {WEXITSTATUS(status), fmt::format("exited with status {}", WEXITSTATUS(status))};
   }
@@ -95,9 +95,9 @@ void Children::run_child(const std::function<void()>& body, pid_t launcher) {
   }
 }
 
-std::optional<Ending> Children::thrown() const {
+std::optional<Termination> Children::thrown() const {
   if (thrown_->status == 0) return std::nullopt;
-  return Ending{thrown_->status, thrown_->text.data()};
+  return Termination{thrown_->status, thrown_->text.data()};
 }
 
 // One by one, since the launcher has other children, and these may have left the group.

@@ -15,7 +15,7 @@
 
 namespace lastin {
 
-struct Ending {
+struct Termination {
   int status = 0;   // As a shell would give it.
   std::string how;  // For example "was killed by signal 9 (Killed)".
 };
@@ -24,7 +24,7 @@ class Children {
  public:
   struct Exit {
     std::size_t index;  // In the order of starting.
-    Ending ending;
+    Termination ending;
   };
 
   // A child gets `death_signal` at once if the launcher dies.
@@ -37,7 +37,7 @@ class Children {
   // the launcher's input, and only if that is no terminal.
   void start(const std::function<void()>& body);
   // The first exception that any body threw.
-  [[nodiscard]] std::optional<Ending> thrown() const;
+  [[nodiscard]] std::optional<Termination> thrown() const;
 
   Signals& signals() { return signals_; }
   // The children that have ended since the last call, `first` before the others. Does not block.

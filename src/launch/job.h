@@ -9,7 +9,7 @@
 namespace lastin {
 
 struct JobResult {
-  Ending ending;
+  Termination ending;
   std::vector<RunInfo> runs;  // Those that its ranks made known with publish_run().
 };
 

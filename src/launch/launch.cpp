@@ -20,7 +20,7 @@ Launch::Launch(RecordingOptions recording, PlacementOptions placement, std::uint
           hosts_, placement_.offer(job_hash), settings(), setup_.new_run(),
           [&](const Roster& roster) { setup_.begin(roster.run); }, start_by_ + 2s)) {}
 
-Ending Launch::run(const Body& body, const std::function<void()>& tick, int wake_fd) {
+Termination Launch::run(const Body& body, const std::function<void()>& tick, int wake_fd) {
   const NodeRange local = placement_.local_nodes();
   const auto node_at = [&](std::size_t index) { return static_cast<NodeId>(local.first + index); };
   ExitNotifier notifier(roster_, key());
@@ -38,7 +38,7 @@ Ending Launch::run(const Body& body, const std::function<void()>& tick, int wake
     tick();
   };
 
-  Ending ending;
+  Termination ending;
   try {
     Children children(SIGKILL);
     for (std::uint32_t node = local.first; node <= local.last; ++node) {
@@ -63,8 +63,8 @@ std::map<std::uint32_t, std::string> Launch::collect(std::string report) {
   return hosts_.gather(std::move(report), Clock::now() + 5s);
 }
 
-Ending run_program(const RecordingOptions& recording, const PlacementOptions& placement,
-                   std::uint32_t nodes, const std::vector<std::string>& command) {
+Termination run_program(const RecordingOptions& recording, const PlacementOptions& placement,
+                        std::uint32_t nodes, const std::vector<std::string>& command) {
   check_program(command.front());
   // Hosts may run different programs, as the parts of a coupled model do.
   Launch launch(recording, placement, nodes, 0);
@@ -74,7 +74,7 @@ Ending run_program(const RecordingOptions& recording, const PlacementOptions& pl
     fmt::print(stderr, "lastin: recording {} nodes; `lastin status` shows how they are doing\n",
                nodes);
   }
-  Ending ending = launch.run([&](const Membership& node) {
+  Termination ending = launch.run([&](const Membership& node) {
     Variables variables = ticket.hand_over(node.self, node.socket);
     variables.insert(settings.begin(), settings.end());
     exec(command, variables);

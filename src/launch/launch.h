@@ -26,7 +26,7 @@ class Launch {
   [[nodiscard]] const RunSettings& settings() const { return setup_.settings(); }
 
   // `tick` and `wake_fd` are as in Supervision.
-  Ending run(
+  Termination run(
       const Body& body, const std::function<void()>& tick = [] {}, int wake_fd = -1);
   // After run(). On host 0, gives every host's `report` that comes within a few seconds.
   std::map<std::uint32_t, std::string> collect(std::string report);
@@ -40,7 +40,7 @@ class Launch {
 };
 
 // `lastin run -n`: each node is that program.
-Ending run_program(const RecordingOptions& recording, const PlacementOptions& placement,
-                   std::uint32_t nodes, const std::vector<std::string>& command);
+Termination run_program(const RecordingOptions& recording, const PlacementOptions& placement,
+                        std::uint32_t nodes, const std::vector<std::string>& command);
 
 }  // namespace lastin

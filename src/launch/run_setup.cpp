@@ -21,6 +21,7 @@ Variables RunSetup::job_variables() {
   Variables variables = to_variables(settings());
   variables[kRunVariable] = options_.name;
   if (recording_) {
+    recording_->check_name(new_run().name);
     variables[kKeyFileVariable] = recording_->key_file();
   } else if (!options_.store.key_file.empty()) {
     variables[kKeyFileVariable] = std::filesystem::absolute(options_.store.key_file);

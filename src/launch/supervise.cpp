@@ -19,7 +19,7 @@ class Supervisor {
  public:
   Supervisor(Children& children, const Supervision& hooks) : children_(children), hooks_(hooks) {}
 
-  Ending run() {
+  Termination run() {
     while (children_.alive() > 0) {
       std::array<pollfd, 2> watched{{{children_.signals().fd(), POLLIN}, {hooks_.wake_fd, POLLIN}}};
       poll(watched.data(), watched.size(), kTickMs);
@@ -89,14 +89,14 @@ class Supervisor {
 
   Children& children_;
   const Supervision& hooks_;
-  Ending ending_;
+  Termination ending_;
   bool asked_to_end_ = false;
   Clock::time_point patience_;
 };
 
 }  // namespace
 
-Ending supervise(Children& children, const Supervision& supervision) {
+Termination supervise(Children& children, const Supervision& supervision) {
   return Supervisor(children, supervision).run();
 }
 

@@ -20,6 +20,6 @@ struct Supervision {
 
 // Returns once all children are gone, with the first failure as a whole sentence, or status 0.
 // Signals that the launcher gets are passed on.
-Ending supervise(Children& children, const Supervision& supervision);
+Termination supervise(Children& children, const Supervision& supervision);
 
 }  // namespace lastin

@@ -124,7 +124,7 @@ ReplayOutcome replay(const Workload& workload, const RecordingOptions& recording
     if (truth) truth->drain_some();
     progress.update(clock->step);
   };
-  const Ending ending = launch.run(body, tick, truth ? truth->read_end() : -1);
+  const Termination ending = launch.run(body, tick, truth ? truth->read_end() : -1);
 
   if (truth) truth->close();
   ReplayOutcome outcome{ending.status, ending.how, workload.steps};

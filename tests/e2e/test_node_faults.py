@@ -21,6 +21,8 @@ def missing(lastin, *store):
     """The nodes that `status` says are holding the run up."""
     named = set()
     for row in lastin.json("status", *store):
+        if row["state"] == "root_silent":
+            named.add(str(row["root"]))
         named.update(filter(None, [row.get("silent")]))
     return named
 
