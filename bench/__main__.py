@@ -2,10 +2,10 @@
 
 import sys
 
-from bench import accuracy, barrier, causes, costs, overhead
+from bench import accuracy, barrier, causes, costs, overhead, reading
 
 failed = []
-for benchmark in (causes, accuracy, overhead, barrier, costs):
+for benchmark in (causes, accuracy, overhead, barrier, costs, reading):
     print(f"\n## {benchmark.__name__}", flush=True)
     if not benchmark.main([]):
         failed.append(benchmark.__name__)

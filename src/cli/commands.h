@@ -26,6 +26,14 @@ Action define_delete(CLI::App& command);
 Action define_run(CLI::App& command);
 Action define_replay(CLI::App& command);
 
+Action define_runs(CLI::App& command);
+Action define_barriers(CLI::App& command);
+Action define_list(CLI::App& command);
+Action define_why(CLI::App& command);
+Action define_top(CLI::App& command);
+Action define_compare(CLI::App& command);
+Action define_export(CLI::App& command);
+
 // In the order that --help shows.
 inline std::vector<Command> commands() {
   return {
@@ -33,6 +41,13 @@ inline std::vector<Command> commands() {
       {"run", "Record a program that links the runtime", define_run},
       {"replay", "Record a workload file, a task graph with known delays", define_replay},
       // Reading.
+      {"runs", "List the runs in a store", define_runs},
+      {"barriers", "List a run's barriers", define_barriers},
+      {"list", "Print a barrier's generations in order", define_list},
+      {"why", "Explain one generation: who was last, and the cause", define_why},
+      {"top", "Rank the slowest steps, or the nodes, hosts or ops that cost the most", define_top},
+      {"compare", "Show which ops and nodes got worse from one run to another", define_compare},
+      {"export", "Write generations as a Perfetto trace or as CSV", define_export},
       // Collectors.
       {"collector", "Run one collector in the foreground", define_collector},
       {"status", "Show the collectors' health, and what live runs wait for", define_status},

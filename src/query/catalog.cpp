@@ -54,8 +54,12 @@ std::string state_table(const std::vector<Json>& rows, std::vector<std::string> 
 
 }  // namespace
 
-Listing<Json> runs(Reader& reader) {
-  const Listing<Run> all = reader.runs();
+Listing<Json> runs(Reader& reader, std::string_view only) {
+  Listing<Run> all = reader.runs();
+  if (!only.empty()) {
+    std::erase_if(all.items, [&](const Run& run) { return run.info.name != only; });
+    if (all.items.empty()) all.items.push_back(reader.find_run(only));
+  }
   Listing<Json> result{.doubt = all.doubt};
   for (const Run& run : all.items) {
     const Listing<Progress> logs = reader.barriers(run.info.id);

@@ -9,7 +9,8 @@ namespace lastin::query {
 // Oldest first, each {run, id, selector, started (ISO 8601, UTC), started_unix_ns, nodes,
 // state: "open"|"ended"|"failed", note, saved, dropped, pending, copies, hosts, barriers: [name]}.
 // An open run has not said that it is over. `copies` and `hosts` are the fewest of any barrier.
-Listing<Json> runs(Reader& reader);
+// Given NAME or NAME@ID, only the runs that it fits.
+Listing<Json> runs(Reader& reader, std::string_view only = {});
 
 // By name, each {run, barrier, nodes, members ("0-47"), root, first, last (the last one known, or
 // null), saved, dropped, pending, copies, hosts, state, note}.

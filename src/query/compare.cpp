@@ -136,6 +136,27 @@ Json compare(const Source& before, const Source& after, std::uint64_t limit) {
           {"nodes", comparison.nodes(after, limit)}};
 }
 
+Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
+                          std::uint64_t limit) {
+  Listing<Json> result;
+  const auto has_saved = [&](const Source& source) {
+    const Window window = resolve(source, {});
+    if (result.doubt.empty()) result.doubt = window.doubt;
+    return window.progress.saved > 0;
+  };
+  for (const Source& earlier : before) {
+    const auto later = std::ranges::find(after, earlier.barrier(), &Source::barrier);
+    if (later != after.end() && has_saved(earlier) && has_saved(*later)) {
+      result.items.push_back(compare(earlier, *later, limit));
+    }
+  }
+  if (result.items.empty() && result.doubt.empty()) {
+    throw BadInput(
+        "the runs share no barrier with saved generations; see `lastin barriers --run NAME`");
+  }
+  return result;
+}
+
 std::string compare_text(const Json& comparison) {
   const Json& before = comparison["before"];
   const Json& after = comparison["after"];

@@ -1,6 +1,8 @@
 // Two runs side by side.
 #pragma once
 
+#include <span>
+
 #include "query/json.h"
 #include "query/source.h"
 
@@ -17,6 +19,10 @@ namespace lastin::query {
 // shows although it is never unusual; *_run_ns is the mean of one run there, or null. A node's
 // time, and that of messages and relays, is the excess that they caused.
 Json compare(const Source& before, const Source& after, std::uint64_t limit);
+
+// The same for each barrier of which both runs have a saved generation.
+Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
+                          std::uint64_t limit);
 
 std::string compare_text(const Json& comparison);
 

@@ -33,10 +33,23 @@ Json step_json(const Source& source, const Record& record) {
           {"cause", std::move(cause)}};
 }
 
+// A slip of the finger should not pass for a clean record.
+void check_filter(const RunInfo& run, const CauseFilter& filter) {
+  if (filter.node && raw(*filter.node) >= run.nodes) {
+    throw BadInput(fmt::format("there is no node {}: the run has {}, numbered from 0",
+                               raw(*filter.node), count_text(run.nodes, "node")));
+  }
+  if (filter.host && std::ranges::count(run.hosts, *filter.host, &HostInfo::name) == 0) {
+    throw NotFound(
+        fmt::format("the run has no host '{}'; see `lastin top --by host`", *filter.host));
+  }
+}
+
 Listing<Json> top_steps(std::span<const Source> sources, const TopOptions& options) {
   Listing<Json> result;
   std::vector<std::pair<const Source*, Record>> steps;
   for (const Source& source : sources) {
+    check_filter(*source.run, options.filter);
     const Window window = resolve(source, options.range);
     if (result.doubt.empty()) result.doubt = window.doubt;
     for (Record& record : worst_steps(source, window.settled, options.filter, options.limit)) {

@@ -9,15 +9,11 @@
 namespace lastin::query {
 namespace {
 
-// Breaks lines at spaces. The width is fixed, so that the bytes do not depend on the terminal.
+// A sentence a line, so that no phrase is split from a search for it.
 std::string paragraph(std::string_view sentences) {
-  constexpr std::size_t kWidth = 96;
-  std::string text = printable(sentences) + ' ';
-  for (std::size_t line = 0; line < text.size();) {
-    std::size_t end = text.rfind(' ', line + kWidth);
-    if (end == text.npos || end < line) end = text.find(' ', line);
-    text[end] = '\n';
-    line = end + 1;
+  std::string text = printable(sentences) + '\n';
+  for (std::size_t stop = text.find(". "); stop != text.npos; stop = text.find(". ", stop)) {
+    text[stop + 1] = '\n';
   }
   return text;
 }
@@ -65,7 +61,8 @@ std::string cause_text(std::string_view kind, NodeId node, std::string_view op, 
   const std::string_view what = kind == word(CauseKind::op)        ? op
                                 : kind == word(CauseKind::message) ? "a slow message"
                                                                    : "a stalled relay";
-  return fmt::format("{} on node {}, {}", what, raw(node), change_text(excess_ns));
+  return fmt::format("{} {} node {}, {}", what, kind == word(CauseKind::op) ? "on" : "at",
+                     raw(node), change_text(excess_ns));
 }
 
 std::string chain_text(const Record& record, std::size_t chain, Links links) {

@@ -74,7 +74,10 @@ struct Cause {
   Nanos typical_ns = 0;
   // Its index in the first chain. Empty if it lies between the arrival and the trigger.
   std::optional<std::uint32_t> link;
-  [[nodiscard]] Nanos excess_ns() const { return duration_ns - typical_ns; }
+  // Unsigned, since a collector sums up whatever values a batch decodes to.
+  [[nodiscard]] Nanos excess_ns() const {
+    return static_cast<Nanos>(static_cast<std::uint64_t>(duration_ns) - typical_ns);
+  }
   bool operator==(const Cause&) const = default;
 };
 

@@ -1,0 +1,72 @@
+// The size and speed of the batch codec and the summaries, on a synthetic night.
+#include <fmt/format.h>
+
+#include <chrono>
+
+#include "record/batch.h"
+#include "store/summary.h"
+#include "synthetic_night.h"
+
+namespace lastin::bench {
+namespace {
+
+constexpr std::size_t kRecords = 262'144;
+
+template <class Work>
+double millions_a_second(Work work) {
+  const auto start = std::chrono::steady_clock::now();
+  work();
+  const std::chrono::duration<double> took = std::chrono::steady_clock::now() - start;
+  return kRecords / took.count() / 1e6;
+}
+
+void batches(std::span<const Record> records, std::size_t size) {
+  std::vector<std::string> encoded;
+  const double in = millions_a_second([&] {
+    for (std::size_t i = 0; i < kRecords; i += size) {
+      encoded.push_back(encode_batch(records.subspan(i, size)));
+    }
+  });
+  const auto out = [&](Detail detail) {
+    return millions_a_second([&] {
+      for (const std::string& bytes : encoded) decode_batch(bytes, detail);
+    });
+  };
+  double bytes = 0;
+  for (const std::string& batch : encoded) bytes += static_cast<double>(batch.size());
+  fmt::print(
+      "batches of {:>3}: {:5.1f} bytes a record; million records/s: {:.2f} in, {:.2f} out, "
+      "{:.2f} out without chains\n",
+      size, bytes / kRecords, in, out(Detail::with_chains), out(Detail::without_chains));
+}
+
+void summaries(std::span<const Record> records) {
+  for (std::uint8_t level = 0; level < 3; ++level) {
+    double bytes = 0;
+    const double in = millions_a_second([&] {
+      for (Block block{level, 0}; raw(block.first()) < kRecords; ++block.index) {
+        Summary summary(block);
+        for (const Record& one : records.subspan(raw(block.first()), block.size()))
+          summary.add(one);
+        bytes += static_cast<double>(summary.encode().size());
+      }
+    });
+    fmt::print("summaries, level {}: {:.2f} bytes a record; {:.2f} million records/s in\n", level,
+               bytes / kRecords, in);
+  }
+}
+
+}  // namespace
+}  // namespace lastin::bench
+
+int main() {
+  using namespace lastin::bench;
+  for (const bool worst : {false, true}) {
+    fmt::print("{}\n", worst ? "A delay in every step, on any node:" : "The usual night:");
+    SyntheticNight night({.delayed_share = worst ? 1 : 0.05, .even = worst});
+    std::vector<lastin::Record> records(kRecords);
+    for (lastin::Record& record : records) record = night.next();
+    for (const std::size_t size : {1, 4, 8, 256}) batches(records, size);
+    summaries(records);
+  }
+}

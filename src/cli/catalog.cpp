@@ -1,0 +1,32 @@
+// `lastin runs` and `lastin barriers`.
+#include "query/catalog.h"
+
+#include "cli/commands.h"
+#include "cli/reading.h"
+
+namespace lastin::cli {
+
+Action define_runs(CLI::App& command) {
+  const auto reading = std::make_shared<Reading>();
+  add_store_options(command, reading->store);
+  command.add_option("--run", reading->run, "Only this run, NAME or NAME@ID")->type_name("NAME");
+  add_json_flag(command, reading->json);
+  return [reading] {
+    print_rows(query::runs(reading->reader(), reading->run), reading->json, query::runs_text);
+    return 0;
+  };
+}
+
+Action define_barriers(CLI::App& command) {
+  const auto reading = std::make_shared<Reading>();
+  add_store_options(command, reading->store);
+  add_run_option(command, reading->run);
+  add_json_flag(command, reading->json);
+  return [reading] {
+    print_rows(query::barriers(reading->reader(), reading->run), reading->json,
+               query::barriers_text);
+    return 0;
+  };
+}
+
+}  // namespace lastin::cli

@@ -1,0 +1,48 @@
+#include "query/list.h"
+
+#include <chrono>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/reading.h"
+
+namespace lastin::cli {
+namespace {
+
+// A follower is often started together with its run, before the barrier's first record. The wait
+// is bounded, since the name may just be wrong.
+query::Source await_source(Reading& reading) {
+  using namespace std::chrono_literals;
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  while (true) {
+    try {
+      return reading.source();
+    } catch (const NotFound&) {
+      if (std::chrono::steady_clock::now() > deadline) throw;
+      std::this_thread::sleep_for(100ms);
+    }
+  }
+}
+
+}  // namespace
+
+Action define_list(CLI::App& command) {
+  struct Flags : Reading {
+    bool chains = false;
+    bool follow = false;
+  };
+  const auto flags = std::make_shared<Flags>();
+  add_barrier_options(command, *flags)->required();
+  add_range_options(command, flags->range);
+  command.add_flag("--chains", flags->chains, "Print each generation's chains too");
+  command.add_flag("--follow", flags->follow, "Wait for more, until --to or the end of the run");
+  add_json_flag(command, flags->json);
+  return [flags] {
+    const auto format = flags->json ? query::ListFormat::json : query::ListFormat::text;
+    query::list(flags->follow ? await_source(*flags) : flags->source(),
+                {flags->range, format, flags->chains, flags->follow}, print);
+    return 0;
+  };
+}
+
+}  // namespace lastin::cli

@@ -1,0 +1,62 @@
+#include "cli/reading.h"
+
+#include <cstdio>
+#include <system_error>
+
+#include "query/top.h"
+
+namespace lastin::cli {
+
+Reader& Reading::reader() {
+  if (!reader_) reader_ = open_store(store);
+  return *reader_;
+}
+
+CLI::Option* add_barrier_options(CLI::App& command, Reading& reading) {
+  add_store_options(command, reading.store);
+  add_run_option(command, reading.run);
+  return command.add_option("BARRIER", reading.barrier, "A barrier, as `lastin barriers` names it")
+      ->type_name("");
+}
+
+// CLI11 would read 010 as eight, and -1 as the largest number.
+CLI::Option* add_generation_option(CLI::App& command, const std::string& name,
+                                   std::optional<Generation>& generation, const std::string& help) {
+  const auto set = [name, &generation](const std::string& text) {
+    generation = query::parse_generation(text, name);
+  };
+  return command.add_option_function<std::string>(name, set, help)->type_name("G");
+}
+
+void add_range_options(CLI::App& command, query::Range& range) {
+  add_generation_option(command, "--from", range.from, "The first generation (default: the first)");
+  add_generation_option(command, "--to", range.to,
+                        "The last generation, inclusive (default: the last one known)");
+}
+
+void add_limit_option(CLI::App& command, std::uint64_t& limit, const std::string& help) {
+  command.add_option("--limit", limit, help)
+      ->type_name("N")
+      ->check(CLI::Range(std::uint64_t{1}, query::kMaxTopRows).description(""))
+      ->capture_default_str();
+}
+
+void print(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "the output could not be written");
+  }
+}
+
+void print_rows(const Listing<query::Json>& rows, bool json,
+                const std::function<std::string(const std::vector<query::Json>&)>& as_text) {
+  std::string text;
+  if (json) {
+    for (const query::Json& row : rows.items) text += query::dump(row) + '\n';
+  } else if (!rows.items.empty() || rows.doubt.empty()) {
+    text = as_text(rows.items);
+  }
+  print(text);
+  if (!rows.doubt.empty()) throw Unsure(rows.doubt);
+}
+
+}  // namespace lastin::cli

@@ -1,0 +1,42 @@
+// What the commands that read a store have in common.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cli/options.h"
+#include "query/json.h"
+#include "query/source.h"
+
+namespace lastin::cli {
+
+struct Reading {
+  StoreAddress store;
+  std::string run;
+  std::string barrier;
+  query::Range range;
+  bool json = false;
+
+  // Opens the store at the first call.
+  Reader& reader();
+  query::Source source() { return query::open_barrier(reader(), run, barrier); }
+
+ private:
+  std::unique_ptr<Reader> reader_;
+};
+
+// The store's flags, --run and the argument BARRIER, which is returned.
+CLI::Option* add_barrier_options(CLI::App& command, Reading& reading);
+// --from and --to.
+void add_range_options(CLI::App& command, query::Range& range);
+CLI::Option* add_generation_option(CLI::App& command, const std::string& name,
+                                   std::optional<Generation>& generation, const std::string& help);
+void add_limit_option(CLI::App& command, std::uint64_t& limit, const std::string& help);
+
+// To standard output, at once.
+void print(std::string_view text);
+// Prints rows as JSON or through `as_text`, then throws Unsure if they may be incomplete.
+void print_rows(const Listing<query::Json>& rows, bool json,
+                const std::function<std::string(const std::vector<query::Json>&)>& as_text);
+
+}  // namespace lastin::cli

@@ -1,0 +1,86 @@
+#include "store/summary.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "record/batch.h"
+#include "synthetic_night.h"
+
+namespace lastin {
+namespace {
+
+std::vector<Record> night(const bench::NightShape& shape, std::size_t count) {
+  bench::SyntheticNight source(shape);
+  std::vector<Record> records(count);
+  for (Record& record : records) record = source.next();
+  return records;
+}
+
+Summary summarise(Block block, const std::vector<Record>& records) {
+  Summary summary(block);
+  for (const Record& record : records) summary.add(record);
+  return summary;
+}
+
+TEST(Summary, MergedChildrenEqualRecordsAddedInAnyOrder) {
+  std::vector<Record> records = night({.nodes = 300, .delayed_share = 0.3}, 3000);
+  Summary merged({1, 0});
+  for (const std::uint64_t child : {2, 0, 1}) merged.merge(summarise({0, child}, records));
+  std::ranges::shuffle(records, std::mt19937(1));
+  EXPECT_EQ(summarise({1, 0}, records), merged);
+  EXPECT_EQ(merged.covered(), records.size());
+}
+
+TEST(Summary, CountsOnlyTheDroppedGenerationsOfItsBlock) {
+  Summary summary({0, 1});
+  summary.add_dropped(Generation{5}, Generation{1024 + 17});
+  summary.add_dropped(Generation{2047}, Generation{UINT64_MAX});
+  EXPECT_EQ(summary.cells[0].dropped, 16);
+  EXPECT_EQ(summary.cells[1].dropped, 2);
+  EXPECT_EQ(summary.covered(), 19);
+}
+
+TEST(Summary, SurvivesEncoding) {
+  Summary summary = summarise({0, 0}, night({.odd_names = true, .rough = true}, 900));
+  summary.add_dropped(Generation{900}, Generation{1000});
+  const std::string bytes = summary.encode();
+  EXPECT_EQ(Summary::decode(bytes), summary);
+  summary.tallies.nodes.clear();
+  EXPECT_EQ(Summary::decode(bytes, false), summary);
+}
+
+TEST(Summary, DamagedBytesAreRefusedOrSafeToMerge) {
+  const std::string good = summarise({0, 0}, night({}, 200)).encode();
+  std::mt19937 random(1);
+  int refused = 0;
+  for (int attempt = 0; attempt < 5000; ++attempt) {
+    std::string bytes = good;
+    bytes[random() % bytes.size()] = static_cast<char>(random());
+    try {
+      const Summary summary = Summary::decode(bytes);
+      Summary twice = summary;
+      twice.merge(summary);
+      ASSERT_EQ(twice.covered(), 2 * summary.covered());
+    } catch (const Malformed&) {
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, 100);
+}
+
+// Of the 150 bytes that a generation may take on disk, the rest is left to the store.
+TEST(Budget, BatchesOfFourAndTheirSummariesTakeUnder135BytesAGeneration) {
+  const std::vector<Record> records = night({}, 4096);
+  std::size_t bytes = 0;
+  for (std::size_t i = 0; i < records.size(); i += 4) {
+    bytes += encode_batch(std::span(records).subspan(i, 4)).size();
+  }
+  for (std::uint64_t block = 0; block < 4; ++block) {
+    bytes += summarise({0, block}, records).encode().size();
+  }
+  EXPECT_LT(bytes / records.size(), 135);
+}
+
+}  // namespace
+}  // namespace lastin
