@@ -38,10 +38,17 @@ types() {
     xargs -I{} sh -c 'mypy --no-error-summary "$1"/*.py' mypy {}
 }
 
+page() {
+  rm -rf build/web-lint
+  tsc --project web --outDir build/web-lint &&
+    NODE_PATH=/usr/share/nodejs eslint --format unix --no-eslintrc --config web/.eslintrc.yml build/web-lint
+}
+
 check clang-format --dry-run --Werror "${c_family[@]}"
 check shellcheck "${shell[@]}"
 check flake8 "${python[@]}"
 check types
+check page
 check tidy
 
 if ((${#failed[@]})); then

@@ -18,6 +18,7 @@ struct Command {
   Action (*define)(CLI::App& command);
 };
 
+Action define_serve(CLI::App& command);
 Action define_collector(CLI::App& command);
 Action define_status(CLI::App& command);
 Action define_verify(CLI::App& command);
@@ -48,6 +49,7 @@ inline std::vector<Command> commands() {
       {"top", "Rank the slowest steps, or the nodes, hosts or ops that cost the most", define_top},
       {"compare", "Show which ops and nodes got worse from one run to another", define_compare},
       {"export", "Write generations as a Perfetto trace or as CSV", define_export},
+      {"serve", "Serve the viewer and its HTTP API", define_serve},
       // Collectors.
       {"collector", "Run one collector in the foreground", define_collector},
       {"status", "Show the collectors' health, and what live runs wait for", define_status},

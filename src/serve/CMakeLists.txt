@@ -1,4 +1,3 @@
-find_package(nlohmann_json REQUIRED)
 find_library(civetweb_library civetweb REQUIRED)
 find_program(esbuild_program esbuild REQUIRED)
 set(LASTIN_NODE_PATH /usr/share/nodejs CACHE PATH "The folder that holds react, react-dom and d3-array")
@@ -17,6 +16,6 @@ add_custom_command(
   COMMENT "Bundling the viewer's page"
   VERBATIM)
 
-lastin_component(serve lastin_record nlohmann_json::nlohmann_json PkgConfig::sodium ${civetweb_library})
+lastin_component(serve lastin_query lastin_net PkgConfig::sodium ${civetweb_library})
 set_source_files_properties(page.cpp PROPERTIES OBJECT_DEPENDS "${page_files}"
                                                 COMPILE_OPTIONS "-Wa,-I${page}")

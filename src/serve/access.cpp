@@ -4,8 +4,6 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-#include <array>
-
 namespace lastin::serve {
 namespace {
 
@@ -39,12 +37,6 @@ bool is_loopback(std::string_view address) {
   in_addr parsed{};
   return host == "localhost" || (inet_pton(AF_INET, host.c_str(), &parsed) == 1 &&
                                  ntohl(parsed.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
-}
-
-std::string make_token() {
-  std::array<unsigned char, 16> bytes{};
-  randombytes_buf(bytes.data(), bytes.size());
-  return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
 void check_access(const Request& request, std::string_view token) {

@@ -15,9 +15,6 @@ namespace lastin::serve {
 // site can make its own name resolve to 127.0.0.1.
 bool is_loopback(std::string_view address);
 
-// 128 random bits in hexadecimal.
-std::string make_token();
-
 // Throws HttpError unless the request may be answered. An empty `token` means that none is in use.
 void check_access(const Request& request, std::string_view token);
 

@@ -154,6 +154,12 @@ std::string_view Request::header(std::string_view name) const {
   return found == headers.end() ? std::string_view() : found->second;
 }
 
+std::string url_encode(std::string_view text) {
+  std::string out(3 * text.size() + 1, '\0');
+  out.resize(mg_url_encode(std::string(text).c_str(), out.data(), out.size()));
+  return out;
+}
+
 HttpServer::HttpServer(const std::string& address, int threads, Handler handler)
     : handler_(std::move(handler)) {
   // CivetWeb would take a bare port to mean every interface, and a comma to start a second address.

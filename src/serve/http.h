@@ -52,6 +52,9 @@ class HttpError : public std::runtime_error {
   int status_;
 };
 
+// Makes any text fit to be a part of a path, or a parameter.
+std::string url_encode(std::string_view text);
+
 class HttpServer {
  public:
   // Called from many threads at once. What it throws is sent as {"error": message}.

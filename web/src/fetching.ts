@@ -2,12 +2,15 @@
 import { useEffect, useState } from "react";
 import { encode, Fields } from "./route";
 
-export const LIVE_REFRESH_MS = 1000;
+const LIVE_REFRESH_MS = 1000;
 
 /** The path of a request. Its type says what the server answers there. */
 export type Url<Answer> = string & { readonly answer?: Answer };
 
-export function apiUrl<Answer>(parts: readonly (string | number)[], fields: Fields = {}): Url<Answer> {
+export function apiUrl<Answer>(
+  parts: readonly (string | number)[],
+  fields: Fields = {},
+): Url<Answer> {
   const token = new URLSearchParams(location.search).get("token");
   return `api/${parts.map(encodeURIComponent).join("/")}?${encode({ ...fields, token })}`;
 }
@@ -29,7 +32,12 @@ export interface Asked<Answer> {
   readonly stale: boolean;
 }
 
-export function useAnswer<Answer>(url: Url<Answer> | undefined, live = false): Asked<Answer> {
+/** While `live`, it asks again and again, until an answer `isFinal`. */
+export function useAnswer<Answer>(
+  url: Url<Answer> | undefined,
+  live: boolean,
+  isFinal?: (answer: Answer) => boolean,
+): Asked<Answer> {
   const [state, setState] = useState<{ url?: string; answer?: Answer; error?: string }>({});
   useEffect(() => {
     if (url === undefined) return undefined;
@@ -37,11 +45,17 @@ export function useAnswer<Answer>(url: Url<Answer> | undefined, live = false): A
     let timer: number | undefined;
     const poll = async (): Promise<void> => {
       try {
-        setState({ url, answer: await ask(url, abort.signal) });
+        const answer = await ask(url, abort.signal);
+        setState({ url, answer });
+        if (isFinal?.(answer)) return;
       } catch (error) {
         if (abort.signal.aborted) return;
         const { message } = error as Error;
-        setState((old) => ({ url, error: message, answer: old.url === url ? old.answer : undefined }));
+        setState((old) => ({
+          url,
+          error: message,
+          answer: old.url === url ? old.answer : undefined,
+        }));
       }
       if (live && !abort.signal.aborted) timer = setTimeout(poll, LIVE_REFRESH_MS);
     };
@@ -50,7 +64,7 @@ export function useAnswer<Answer>(url: Url<Answer> | undefined, live = false): A
       abort.abort();
       clearTimeout(timer);
     };
-  }, [url, live]);
+  }, [url, live, isFinal]);
   const stale = state.url !== url;
   return { answer: state.answer, error: stale ? undefined : state.error, stale };
 }

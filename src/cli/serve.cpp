@@ -1,0 +1,86 @@
+// lastin serve: the viewer and its HTTP API, until a signal ends it.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdio>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "net/key.h"
+#include "query/json.h"
+#include "serve/viewer.h"
+
+namespace lastin::cli {
+namespace {
+
+constexpr std::size_t kMaxTokenBytes = 1024;
+
+struct ServeOptions {
+  StoreAddress store;
+  std::string run;
+  std::string listen = "127.0.0.1:8642";
+  std::filesystem::path token_file;
+  bool json = false;
+};
+
+std::string read_token(const ServeOptions& options) {
+  if (options.token_file.empty()) return {};
+  std::string token = read_key_file(options.token_file);
+  if (token.size() > kMaxTokenBytes ||
+      !std::ranges::all_of(token, [](char c) { return c > ' ' && c <= '~'; })) {
+    throw BadInput(fmt::format(
+        "a token goes into links, so it must be at most {} ASCII characters without spaces: try "
+        "the output of `openssl rand -hex 16`",
+        kMaxTokenBytes));
+  }
+  if (!options.store.key_file.empty() && token == read_key_file(options.store.key_file)) {
+    throw BadInput("a token goes into links, so it must not be the collectors' key: make another");
+  }
+  return token;
+}
+
+int run_viewer(const ServeOptions& options) {
+  // Before any thread starts, so that they all leave these signals to sigwait().
+  sigset_t endings;
+  sigemptyset(&endings);
+  sigaddset(&endings, SIGINT);
+  sigaddset(&endings, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &endings, nullptr);
+
+  const auto reader = open_store(options.store);
+  if (!options.run.empty()) reader->find_run(options.run);
+  const serve::Viewer viewer(*reader, options.listen, read_token(options));
+  const std::string link = viewer.link(options.run);
+  if (options.json) {
+    fmt::print("{}\n", query::dump({{"url", link}}));
+  } else {
+    fmt::print("The viewer is at {}\nPress Ctrl-C to stop it.\n", link);
+  }
+  std::fflush(stdout);
+
+  int signal = 0;
+  sigwait(&endings, &signal);
+  return 0;
+}
+
+}  // namespace
+
+Action define_serve(CLI::App& command) {
+  const auto options = std::make_shared<ServeOptions>();
+  add_store_options(command, options->store);
+  add_run_option(command, options->run);
+  command
+      .add_option("--listen", options->listen,
+                  "Port 0 picks a free one. Any address but loopback gets a token")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command
+      .add_option("--token-file", options->token_file,
+                  "Demand this file's secret as the token, on loopback too")
+      ->type_name("FILE");
+  add_json_flag(command, options->json);
+  return [options] { return run_viewer(*options); };
+}
+
+}  // namespace lastin::cli

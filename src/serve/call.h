@@ -1,0 +1,30 @@
+// One request to the API, read as the arguments of a query. Bad values throw BadInput.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "query/source.h"
+#include "serve/http.h"
+
+namespace lastin::serve {
+
+// The path is /api/runs/RUN/barriers/BARRIER/generations/G, or a part of that.
+struct Call {
+  Reader& reader;
+  const Request& request;
+
+  [[nodiscard]] std::optional<std::string> text(std::string_view name) const;
+  [[nodiscard]] std::optional<std::uint64_t> number(std::string_view name) const;
+  [[nodiscard]] bool flag(std::string_view name) const;
+  [[nodiscard]] query::Range range() const;
+
+  // Clients drop "." and ".." from a path, so these two may be given as parameters instead.
+  [[nodiscard]] std::string run() const;
+  [[nodiscard]] std::string barrier() const;
+
+  [[nodiscard]] query::Source source() const;
+  [[nodiscard]] Generation generation() const;
+};
+
+}  // namespace lastin::serve

@@ -1,0 +1,1 @@
+lastin_test(serve lastin_serve)

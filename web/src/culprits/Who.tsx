@@ -1,0 +1,42 @@
+// Names a node, a host or an op, and picks out the steps that it delayed.
+import { Blamed } from "../api";
+import { Name, opName } from "../parts";
+import { Fields } from "../route";
+
+export type Subject = Pick<Blamed, "node" | "host" | "nodes" | "kind" | "op" | "source">;
+
+export function filterOf({ node, host, kind, op }: Subject): Fields {
+  if (node !== undefined) return { node };
+  return kind ? { kind, op: kind === "op" ? op : null } : { host: host ?? "" };
+}
+
+export function Who({
+  who,
+  href,
+  brief,
+}: {
+  who: Subject;
+  href?: string;
+  brief?: boolean;
+}): JSX.Element {
+  const { node, host, nodes, kind, op, source } = who;
+  const name =
+    node !== undefined ? `node ${node}` : kind ? opName(kind, op) : host || "unknown host";
+  const aside = node !== undefined ? host : (source ?? (nodes && `nodes ${nodes}`));
+  return (
+    <>
+      {href === undefined ? (
+        <Name text={name} />
+      ) : (
+        <a href={href}>
+          <Name text={name} />
+        </a>
+      )}{" "}
+      {!brief && aside && (
+        <span className={source ? "source" : "soft small"}>
+          <Name text={aside} />
+        </span>
+      )}
+    </>
+  );
+}

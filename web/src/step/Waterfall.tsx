@@ -1,0 +1,217 @@
+// A chain as a picture: a lane for each node, a row for each op, and time from left to right.
+import { ticks } from "d3-array";
+import { useMemo, useState } from "react";
+import { Cause, Link } from "../api";
+import { count, duration, roundDuration, signed, visible } from "../format";
+import { useWidth } from "../hooks";
+import { Name } from "../parts";
+import { Place, stepLink } from "../place";
+import { Bar, FoldBar, layOut, OpBar, Path, waitOf } from "./layout";
+
+const ROW_PX = 44;
+const BAR_PX = 16;
+const MARGIN_PX = 14;
+const UNFOLDED_AT_ONCE = 20;
+
+type Scale = (ns: number) => number;
+
+const middle = (bar: Bar): number => (bar.row + 0.5) * ROW_PX;
+
+/** What the op had to wait for, in words. */
+function Released({ link, place }: { link: Link; place: Place }): JSX.Element {
+  if (link.crossed) {
+    const { barrier, generation } = link.crossed;
+    return (
+      <a href={stepLink({ ...place, barrier }, generation)} title="Open that barrier's own record">
+        after barrier {visible(barrier)} #{count(generation)}
+      </a>
+    );
+  }
+  const words = {
+    event: "after the op before it",
+    message: "after a message",
+    worker: "queued for a worker",
+    spawn: "started by the op before it",
+    barrier: "after a barrier",
+    start: "waited for nothing",
+    folded: "from further back",
+  };
+  return <span>{words[link.delayed_by]}</span>;
+}
+
+function OpRow(props: { bar: OpBar; place: Place; cause: Cause | null }): JSX.Element {
+  const { link, index } = props.bar;
+  const { cause } = props;
+  const stall = link.stalls?.[0];
+  return (
+    <div className={cause ? "link is-cause" : "link"}>
+      <div className="what">
+        <div className="row">
+          <b>
+            <Name text={link.op} />
+          </b>
+          {cause?.kind === "op" && <span className="tag strong">cause</span>}
+          {index === 0 && <span className="tag">arrives</span>}
+          {link.source && (
+            <span className="source">
+              <Name text={link.source} />
+            </span>
+          )}
+        </div>
+        <div className="row small soft">
+          {stall && (
+            <span className={cause && cause.kind !== "op" ? "tag strong" : "tag"}>
+              {cause && cause.kind !== "op" && "cause: "}
+              {stall.kind === "message" ? "slow message" : `node ${stall.node} stalled`},{" "}
+              {duration(stall.duration_ns)}
+            </span>
+          )}
+          <Released link={link} place={props.place} />
+        </div>
+      </div>
+      <div className="figure">
+        <div>
+          {link.unusual && link.typical_ns !== null && (
+            <b className="worse">{signed(link.duration_ns - link.typical_ns)} </b>
+          )}{" "}
+          {duration(link.duration_ns)}
+        </div>
+        <div className="small soft">
+          {link.typical_ns === null
+            ? "usual not known yet"
+            : `usually ${duration(link.typical_ns)}`}
+        </div>
+      </div>
+    </div>
+  );
+}
+
+function FoldRow({ bar, unfold }: { bar: FoldBar; unfold: () => void }): JSX.Element {
+  return (
+    <div className="link fold">
+      <div className="what soft small">
+        <div className="row">
+          {count(bar.links, "more op")}
+          {bar.hidden.length === 0 ? (
+            ", only summed up in the record"
+          ) : (
+            <button className="button" onClick={unfold}>
+              Show {Math.min(bar.links, UNFOLDED_AT_ONCE)}
+            </button>
+          )}
+        </div>
+      </div>
+      <div className="figure soft">{duration(bar.total_ns)}</div>
+    </div>
+  );
+}
+
+function BarShape({ bar, x, isCause }: { bar: Bar; x: Scale; isCause: boolean }): JSX.Element {
+  const piece = (className: string, from: number, to: number): JSX.Element => (
+    <rect
+      className={className}
+      x={x(from)}
+      width={Math.max(x(to) - x(from), 2)}
+      y={middle(bar) - BAR_PX / 2}
+      height={BAR_PX}
+      rx={2}
+    />
+  );
+  if (bar.kind === "fold") return piece("folded", bar.start, bar.end);
+  const { typical_ns, unusual, stalls } = bar.link;
+  return (
+    <g className={isCause ? "blamed" : undefined}>
+      {stalls?.length ? piece("stalled", bar.start - waitOf(bar.link), bar.start) : null}
+      {piece("work", bar.start, bar.end)}
+      {unusual && typical_ns !== null && piece("excess", bar.start + typical_ns, bar.end)}
+    </g>
+  );
+}
+
+function Arrow({ from, to, x }: { from: Bar; to: Bar; x: Scale }): JSX.Element | null {
+  if (to.kind === "fold" || to.link.delayed_by === "folded") return null;
+  const edge = (Math.sign(to.row - from.row) * BAR_PX) / 2;
+  const sent = to.link.delayed_by === "message" || to.link.delayed_by === "barrier";
+  return (
+    <line
+      className={sent ? to.link.delayed_by : "follows"}
+      markerEnd={sent ? "url(#tip)" : undefined}
+      x1={x(from.end)}
+      y1={middle(from) + edge}
+      x2={x(to.start)}
+      y2={middle(to) - edge}
+    />
+  );
+}
+
+export interface WaterfallProps {
+  readonly path: Path;
+  /** The indices of the links that are shown at first. */
+  readonly notable: readonly number[];
+  readonly cause: Cause | null;
+  readonly place: Place;
+}
+
+export function Waterfall({ path, notable, cause, place }: WaterfallProps): JSX.Element {
+  const [shown, setShown] = useState(() => new Set(notable));
+  const { bars, lanes, span, toScale } = useMemo(() => layOut(path, shown), [path, shown]);
+  const [picture, width] = useWidth<SVGSVGElement>();
+  const x: Scale = (ns) => MARGIN_PX + (ns / span) * Math.max(width - 2 * MARGIN_PX, 0);
+  const causeAt = (bar: Bar): Cause | null =>
+    bar.kind === "op" && cause?.link === bar.index ? cause : null;
+  const unfold = ({ hidden }: FoldBar): void =>
+    setShown(new Set([...shown, ...hidden.slice(-UNFOLDED_AT_ONCE)]));
+  return (
+    <div className="waterfall">
+      {lanes.map((lane, index) => (
+        <div className="lane" key={index}>
+          <div className="node">{lane.node === null ? "⋮" : `node ${lane.node}`}</div>
+          <div>
+            {lane.bars.map((bar) =>
+              bar.kind === "op" ? (
+                <OpRow key={bar.row} bar={bar} place={place} cause={causeAt(bar)} />
+              ) : (
+                <FoldRow key={bar.row} bar={bar} unfold={() => unfold(bar)} />
+              ),
+            )}
+          </div>
+        </div>
+      ))}
+      <svg ref={picture} height={bars.length * ROW_PX} aria-hidden="true">
+        <marker
+          id="tip"
+          viewBox="0 0 6 6"
+          refX={6}
+          refY={3}
+          markerWidth={5}
+          markerHeight={5}
+          orient="auto"
+        >
+          <path d="M0 0L6 3L0 6z" />
+        </marker>
+        {toScale ? (
+          ticks(0, span, 6).map((ns) => (
+            <g key={ns} className="tick" transform={`translate(${x(ns)})`}>
+              <line y2={bars.length * ROW_PX} />
+              <text y={-7} textAnchor="middle">
+                {roundDuration(ns)}
+              </text>
+            </g>
+          ))
+        ) : (
+          <g className="tick">
+            <text x={MARGIN_PX} y={-7}>
+              time → (dashed stretches are shortened)
+            </text>
+          </g>
+        )}
+        {bars.map((bar) => (
+          <BarShape key={bar.row} bar={bar} x={x} isCause={causeAt(bar) !== null} />
+        ))}
+        {bars.slice(1).map((bar, index) => (
+          <Arrow key={bar.row} from={bars[index] as Bar} to={bar} x={x} />
+        ))}
+      </svg>
+    </div>
+  );
+}

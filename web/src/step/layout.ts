@@ -1,0 +1,119 @@
+// Where each link of a chain goes in the waterfall: its lane, its row and its stretch of time.
+import { Link } from "../api";
+
+/** The links of a chain, and the part of the path that the record only sums up. */
+export interface Path {
+  readonly links: readonly Link[];
+  readonly fold?: { readonly links: number; readonly total_ns: number } | null;
+}
+
+interface Placed {
+  /** Nanoseconds from the left edge. A long fold takes less room than its time. */
+  start: number;
+  end: number;
+  row: number;
+}
+
+export interface OpBar extends Placed {
+  readonly kind: "op";
+  readonly index: number;
+  readonly link: Link;
+}
+
+export interface FoldBar extends Placed {
+  readonly kind: "fold";
+  readonly links: number;
+  readonly total_ns: number;
+  /** The links that it hides, or none if the record does not list them. */
+  readonly hidden: readonly number[];
+}
+
+export type Bar = OpBar | FoldBar;
+
+export interface Lane {
+  /** Null for a fold, which may span many nodes. */
+  readonly node: number | null;
+  readonly bars: Bar[];
+}
+
+export interface Layout {
+  /** Earliest first. */
+  readonly bars: readonly Bar[];
+  readonly lanes: readonly Lane[];
+  readonly span: number;
+  /** Whether lengths in the picture are all to one scale. */
+  readonly toScale: boolean;
+}
+
+const UNPLACED = { start: 0, end: 0, row: 0 };
+
+/** The wait before a link. After `folded` the next link is not the one that released it. */
+export function waitOf(link: Link): number {
+  return link.delayed_by === "folded" ? 0 : Math.max(link.wait_ns, 0);
+}
+
+function toBars({ links, fold }: Path, shown: ReadonlySet<number>): Bar[] {
+  const bars: Bar[] = [];
+  let hidden: number[] = [];
+  let hiddenNs = 0;
+  const closeFold = (): void => {
+    if (hidden.length === 0) return;
+    bars.push({ ...UNPLACED, kind: "fold", links: hidden.length, total_ns: hiddenNs, hidden });
+    hidden = [];
+    hiddenNs = 0;
+  };
+  const lastWalked = links.findIndex((link) => link.delayed_by === "folded");
+  links.forEach((link, index) => {
+    if (shown.has(index)) {
+      closeFold();
+      bars.push({ ...UNPLACED, kind: "op", index, link });
+    } else {
+      hidden.push(index);
+      hiddenNs += link.duration_ns + waitOf(link);
+    }
+    if (index === lastWalked && fold) {
+      closeFold();
+      bars.push({ ...UNPLACED, ...fold, kind: "fold", hidden: [] });
+    }
+  });
+  closeFold();
+  return bars.reverse();
+}
+
+function toLanes(bars: readonly Bar[]): Lane[] {
+  const lanes: Lane[] = [];
+  let byNode = new Map<number, Lane>();
+  for (const bar of bars) {
+    if (bar.kind === "fold") {
+      // Lanes begin anew below a fold, so that no arrow has to climb back over it.
+      lanes.push({ node: null, bars: [bar] });
+      byNode = new Map();
+      continue;
+    }
+    const lane = byNode.get(bar.link.node) ?? { node: bar.link.node, bars: [] };
+    if (lane.bars.push(bar) === 1) lanes.push(lane);
+    byNode.set(bar.link.node, lane);
+  }
+  return lanes;
+}
+
+export function layOut(path: Path, shown: ReadonlySet<number>): Layout {
+  const bars = toBars(path, shown);
+  const opsNs = bars.reduce(
+    (sum, bar) => sum + (bar.kind === "op" ? bar.link.duration_ns + waitOf(bar.link) : 0),
+    0,
+  );
+  const longestFold = Math.max(opsNs / 5, 1);
+  let now = 0;
+  for (const bar of bars) {
+    bar.start = now + (bar.kind === "op" ? waitOf(bar.link) : 0);
+    now =
+      bar.start + (bar.kind === "op" ? bar.link.duration_ns : Math.min(bar.total_ns, longestFold));
+    bar.end = now;
+  }
+  const lanes = toLanes(bars);
+  lanes.flatMap((lane) => lane.bars).forEach((bar, row) => (bar.row = row));
+  const toScale =
+    !path.fold && bars.every((bar) => bar.kind === "op" || bar.total_ns <= longestFold);
+  return { bars, lanes, span: Math.max(now, 1), toScale };
+}
