@@ -1,0 +1,79 @@
+"""The ocean model, the corrin generator and the demo, on real processes."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+from conftest import BUILD, CORES, ROOT
+
+from bench import causes
+from bench.critical_path import Place, StepModel
+
+OCEAN = BUILD / "bin" / "ocean"
+CORRIN = ROOT / "examples" / "corrin" / "corrin.py"
+
+
+def ocean(lastin, nodes, *flags, profile="on"):
+    """The last line's volume and energy, as printed."""
+    words = lastin.run("run", "-n", nodes, "--profile", profile, "--", OCEAN, *flags).stdout.split()
+    return words[words.index("volume") + 1], words[words.index("energy") + 1]
+
+
+def test_ocean_gives_the_same_digits_whatever_the_profiler_and_the_timing(lastin):
+    flags = ("--steps", 60, "--tile", 32)
+    plain = ocean(lastin, 6, *flags, profile="off")
+    assert ocean(lastin, 6, *flags) == plain
+    assert ocean(lastin, 6, *flags, "--delay", "continuity", 4, 30, 20) == plain
+
+
+@pytest.mark.parametrize("nodes, tile", [(4, 30), (9, 20)])
+def test_ocean_is_one_sea_however_it_is_tiled(lastin, nodes, tile):
+    first_volume, first_energy = map(float, ocean(lastin, 1, "--steps", 1, "--tile", 60))
+    volume, energy = map(float, ocean(lastin, 1, "--steps", 150, "--tile", 60))
+    assert volume == pytest.approx(first_volume, rel=1e-12)
+    assert 0.5 * first_energy < energy < first_energy
+    tiled = tuple(map(float, ocean(lastin, nodes, "--steps", 150, "--tile", tile)))
+    assert tiled == pytest.approx((volume, energy), rel=1e-12)
+
+
+def test_each_op_injected_into_ocean_is_the_cause(lastin):
+    injected = {100: ("momentum", 5), 110: ("continuity", 0), 120: ("budget", 7)}
+    delays = [word for step, (op, node) in injected.items()
+              for word in ("--delay", op, node, step, 500)]
+    ocean(lastin, 9, "--steps", 130, "--tile", 128, *delays)
+    records = lastin.json("list", "step")
+    assert [record["state"] for record in records] == ["saved"] * 130
+    for step, (op, node) in injected.items():
+        cause = records[step]["cause"]
+        assert (cause["kind"], cause["op"], cause["node"]) == ("op", op, node)
+        assert cause["excess_ns"] > 450e6
+
+
+def test_corrins_delays_are_found(lastin):
+    # Slow steps make the delays stand out on a loaded machine.
+    flags = ["--nodes", str(min(64, 8 * CORES)), "--steps", "40", "--rate", "4",
+             "--delayed-share", "0.5"]
+    workload = json.loads(subprocess.check_output([sys.executable, CORRIN, *flags]))
+    lastin.run("replay", lastin.workload(workload))
+    records = lastin.json("list", "step", "--chains")
+    score = causes.score_of(StepModel(workload, margin_ns=20_000_000), records, 60_000_000)
+    assert score.report(workload["steps"])
+    assert score.blamed[Place.CRITICAL] > score.places[Place.CRITICAL] / 2 > 2
+
+
+def test_corrin_refuses_a_bad_size_in_one_line():
+    result = subprocess.run([sys.executable, CORRIN, "--nodes", "2"],
+                            capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (2, "corrin.py: --nodes must be 3 to 65,536\n")
+
+
+def test_the_demo_explains_the_injected_step(lastin):
+    (lastin.folder / "bin").symlink_to(BUILD / "bin")
+    demo = lastin.spawn(ROOT / "scripts" / "demo.sh", lastin.folder)
+    out, err = demo.communicate(timeout=120)
+    assert demo.returncode == 0, err
+    assert "momentum" in out.partition("$ lastin why step 170 ")[2]
+    [record] = lastin.json("why", "step", 170, "--store", "demo-data")
+    for link in (record["cause"], record["chain"][-1]):
+        assert (link["op"], link["node"]) == ("momentum", 5)
