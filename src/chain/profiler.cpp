@@ -16,6 +16,11 @@ Recorder& Profiler::add_recorder(BarrierId id, const BarrierInfo& info, std::siz
   return recorders_.try_emplace(id, id, info, capacity, post_, names_, sink).first->second;
 }
 
+void Profiler::remove_recorder(BarrierId id) {
+  recorders_.at(id).close("");
+  recorders_.erase(id);
+}
+
 bool Profiler::on_message(MessageType type, ByteReader& in) {
   switch (type) {
     case MessageType::walk:

@@ -16,9 +16,12 @@ class Profiler {
   Typicals& typicals() { return typicals_; }
   Names& names() { return names_; }
   Tracer& tracer() { return tracer_; }
+  Walker& walker() { return walker_; }
   // For a barrier whose root is this node. The reference stays valid.
   Recorder& add_recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity,
                          RecordSink& sink);
+  // Ends a barrier before the run does. Its recorder must be idle.
+  void remove_recorder(BarrierId id);
 
   // False if the message is not the profiler's.
   bool on_message(MessageType type, ByteReader& in);

@@ -36,6 +36,7 @@ struct RingEntry {
   Nanos wait_ns = 0;
   bool unusual = false;
   bool arrived = false;  // A walk may start here.
+  bool pending = false;  // What released it is still being found out. Walks wait for that.
   Release release;
   Trail trail;  // Up to and including this op.
 };

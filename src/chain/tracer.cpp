@@ -31,9 +31,12 @@ Tracer::Tracer(std::size_t ring_ops, Typicals& typicals, Names& names, NodeId se
     : typicals_(typicals), names_(names), self_(self), ring_(ring_ops) {}
 
 Kind& Tracer::kind(std::string_view name, std::string_view source) {
-  const KindId id = kind_id(name);
+  return kind(kind_id(name), Label(name, source));
+}
+
+Kind& Tracer::kind(KindId id, const Label& label) {
   const auto [entry, fresh] = kinds_.try_emplace(id, id, typicals_, self_);
-  if (fresh) names_.define(raw(id), Label(name, source));
+  if (fresh) names_.define(raw(id), label);
   return entry->second;
 }
 

@@ -48,6 +48,8 @@ class Tracer {
 
   // The reference stays valid. The first source given for a name stands.
   Kind& kind(std::string_view name, std::string_view source = {});
+  // For kinds that can share a name and still differ.
+  Kind& kind(KindId id, const Label& label);
 
   // Adds an op that `ready` released to the ring, and returns its end as an origin. `holder` is
   // null if the op needed no worker.

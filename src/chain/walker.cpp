@@ -1,5 +1,7 @@
 #include "chain/walker.h"
 
+#include <utility>
+
 #include "chain/tracer.h"
 
 namespace lastin {
@@ -46,11 +48,23 @@ void Walker::add_link(const RingEntry& entry, bool ends_walk) {
 }
 
 void Walker::report(Walk& walk, Ending ending, Generation held_by) {
+  if (summarise_ && ending >= Ending::held) summarise_(walk, walk.trail);
   ByteWriter& out = post_.compose(MessageType::fragment);
   Fragment{walk.id, walk.sent, ending, held_by, walk.trail, links_.view()}.encode(out);
   post_.route(walk.root, out.view());
   walk.sent = walk.found;
   links_.clear();
+}
+
+void Walker::resume() {
+  for (auto& parked : std::exchange(parked_, {})) {
+    if (const RingEntry* entry = ring_.find(parked.first); entry != nullptr && entry->pending) {
+      parked_.push_back(std::move(parked));
+    } else {
+      ByteReader in(parked.second);
+      on_walk(in);
+    }
+  }
 }
 
 void Walker::on_walk(ByteReader& in) {
@@ -60,6 +74,13 @@ void Walker::on_walk(ByteReader& in) {
   while (true) {
     const RingEntry* entry = ring_.find(walk.next);
     if (entry == nullptr || walk.found == kMaxWalkedLinks) return report(walk, Ending::folded);
+    if (entry->pending) {
+      walk.links = links_.view();
+      ByteWriter out;
+      walk.encode(out);
+      parked_.emplace_back(walk.next, out.str());
+      return;
+    }
     if (const auto earlier = taken_earlier(walk.id, entry->id); earlier && walk.found > 0) {
       return report(walk, Ending::held, *earlier);
     }

@@ -1,6 +1,8 @@
 // Serves walks on one node: adds this node's links, then passes the walk on or ends it.
 #pragma once
 
+#include <functional>
+#include <string>
 #include <vector>
 
 #include "chain/ring.h"
@@ -13,6 +15,12 @@ class Walker {
   Walker(Ring& ring, Post& post) : ring_(ring), post_(post) {}
 
   void on_walk(ByteReader& in);
+  // Goes on with the walks that met a pending entry, if it no longer is.
+  void resume();
+  // For a node whose entries carry no peaks: completes the trail of a walk that ends early.
+  void summarise_with(std::function<void(const Walk&, Trail&)> summarise) {
+    summarise_ = std::move(summarise);
+  }
 
  private:
   // Which generation's walk took a link first. A lost mark only makes a walk longer: the root cuts
@@ -31,6 +39,8 @@ class Walker {
   std::vector<Mark> marks_;
   ByteWriter links_;
   Trail likely_trail_;
+  std::vector<std::pair<OpId, std::string>> parked_;  // Encoded walks, and what each waits at.
+  std::function<void(const Walk&, Trail&)> summarise_;
 };
 
 }  // namespace lastin

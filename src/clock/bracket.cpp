@@ -99,6 +99,8 @@ std::optional<Nanos> Bracket::limit(std::size_t side, PeerTime at) const {
 }
 
 Stamp Bracket::to_local(PeerTime moment, Nanos before_ns, Nanos after_ns) const {
+  const LocalTime base{moment.ns};
+  if (one_clock_) return {base, {base - before_ns, base + after_ns}};
   const std::optional<Nanos> above_ns = limit(0, moment);
   const std::optional<Nanos> below_ns = limit(1, moment);
   const Nanos most_ns = above_ns.value_or(kUnknownNs - below_ns.value_or(0));
@@ -107,7 +109,6 @@ Stamp Bracket::to_local(PeerTime moment, Nanos before_ns, Nanos after_ns) const 
   const auto stretched = [](Nanos length_ns) {
     return length_ns + round_up(kMaxRate * static_cast<double>(length_ns));
   };
-  const LocalTime base{moment.ns};
   return {base + likely_ns,
           {base + least_ns - stretched(before_ns), base + most_ns + stretched(after_ns)}};
 }

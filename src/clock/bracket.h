@@ -13,6 +13,13 @@ namespace lastin {
 
 class Bracket {
  public:
+  // For a peer that is known to read the very same clock.
+  static Bracket of_one_clock() {
+    Bracket bracket;
+    bracket.one_clock_ = true;
+    return bracket;
+  }
+
   // Each takes a time no later than the departure, and a time no earlier than the arrival.
   void inbound(PeerTime sent, LocalTime received);
   void outbound(LocalTime sent, PeerTime received);
@@ -52,6 +59,7 @@ class Bracket {
   // The shortest of the current and of the previous run of round trips.
   std::array<Nanos, 2> round_trip_ns_{};
   std::uint64_t round_trips_ = 0;
+  bool one_clock_ = false;
 };
 
 }  // namespace lastin

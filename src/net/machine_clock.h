@@ -38,14 +38,15 @@ class MachineClock {
     }
     return reading;
   }
-
- private:
-  static Nanos to_ns(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
+  // Without skew.
   static Nanos read_ns(clockid_t clock) {
     timespec time{};
     clock_gettime(clock, &time);
     return to_ns(time);
   }
+
+ private:
+  static Nanos to_ns(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
   [[nodiscard]] Nanos skewed(Nanos ns, Nanos epoch_ns) const {
     return ns + skew_.offset_ns +
            static_cast<Nanos>(static_cast<double>(ns - epoch_ns) * skew_.rate_ppm * 1e-6);

@@ -11,7 +11,8 @@
 
 namespace lastin {
 
-class Rendezvous {
+// Some way for the parties of a run to talk before it begins.
+class Parties {
  public:
   static constexpr std::uint32_t kFanOut = 8;
 
@@ -22,6 +23,18 @@ class Rendezvous {
     [[nodiscard]] bool has_children() const { return index * kFanOut + 1 < count; }
     [[nodiscard]] std::uint32_t parent() const { return (index - 1) / kFanOut; }
   };
+
+  virtual ~Parties() = default;
+  [[nodiscard]] virtual const Party& self() const = 0;
+  // Passes `mine` and the subtree's entries towards party 0, and returns them by party. Those
+  // that do not come in time are left out.
+  virtual std::map<std::uint32_t, std::string> gather(std::string mine, Deadline deadline) = 0;
+  // Returns party 0's `message` on every party, or throws.
+  virtual std::string broadcast(std::string message, Deadline deadline) = 0;
+};
+
+class Rendezvous final : public Parties {
+ public:
   // Where the parent listens, if that is known yet.
   using FindParent = std::function<std::optional<sockaddr_in>()>;
 
@@ -30,13 +43,9 @@ class Rendezvous {
   Rendezvous(Party self, std::string_view key, Fd listener, const FindParent& find_parent,
              Deadline deadline);
 
-  [[nodiscard]] const Party& self() const { return self_; }
-
-  // Passes `mine` and the subtree's entries towards party 0, and returns them by party. Those
-  // that do not come in time are left out.
-  std::map<std::uint32_t, std::string> gather(std::string mine, Deadline deadline);
-  // Returns party 0's `message` on every party, or throws.
-  std::string broadcast(std::string message, Deadline deadline);
+  [[nodiscard]] const Party& self() const override { return self_; }
+  std::map<std::uint32_t, std::string> gather(std::string mine, Deadline deadline) override;
+  std::string broadcast(std::string message, Deadline deadline) override;
   // A neighbour that has closed its link, if any has.
   [[nodiscard]] std::optional<std::uint32_t> departed() const;
 

@@ -30,7 +30,7 @@ std::uint64_t hash_of(const Offer& offer, const RunSettings& settings, std::uint
                                settings.collectors.size(), settings.tie_ns, settings.fan_in));
 }
 
-Roster assemble(const Rendezvous::Party& self, const std::map<std::uint32_t, std::string>& offers,
+Roster assemble(const Parties::Party& self, const std::map<std::uint32_t, std::string>& offers,
                 std::uint64_t hash, RunInfo run) {
   Roster roster{std::move(run)};
   std::unordered_map<std::string_view, std::size_t> hosts;
@@ -96,7 +96,7 @@ RunInfo new_run(const std::string& name) {
   return run;
 }
 
-Roster agree_on_roster(Rendezvous& parties, const Offer& mine, const RunSettings& settings,
+Roster agree_on_roster(Parties& parties, const Offer& mine, const RunSettings& settings,
                        RunInfo run, const std::function<void(const Roster&)>& approve,
                        Deadline deadline) {
   const std::uint64_t hash = hash_of(mine, settings, parties.self().count);

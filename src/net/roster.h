@@ -33,7 +33,7 @@ struct Offer {
 
 // Returns the same roster on every party, or throws on all. Only party 0's `run` counts, and only
 // there is `approve` called, which may refuse the run with BadInput.
-Roster agree_on_roster(Rendezvous& parties, const Offer& mine, const RunSettings& settings,
+Roster agree_on_roster(Parties& parties, const Offer& mine, const RunSettings& settings,
                        RunInfo run, const std::function<void(const Roster&)>& approve,
                        Deadline deadline);
 

@@ -30,6 +30,7 @@ enum class MessageType : std::uint8_t {
   fragment,
   name_query,
   name,
+  adapter,  // Whatever an adapter for another runtime needs.
   // Upkeep.
   samples,
   figures,
