@@ -19,6 +19,7 @@ struct Command {
 };
 
 Action define_serve(CLI::App& command);
+Action define_mpi(CLI::App& command);
 Action define_collector(CLI::App& command);
 Action define_status(CLI::App& command);
 Action define_verify(CLI::App& command);
@@ -41,6 +42,7 @@ inline std::vector<Command> commands() {
       // Recording.
       {"run", "Record a program that links the runtime", define_run},
       {"replay", "Record a workload file, a task graph with known delays", define_replay},
+      {"mpi", "Record an unmodified MPI program", define_mpi},
       // Reading.
       {"runs", "List the runs in a store", define_runs},
       {"barriers", "List a run's barriers", define_barriers},
