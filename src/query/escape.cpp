@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "query/json.h"
-
 namespace lastin::query {
 namespace {
 
@@ -76,11 +74,6 @@ void append_csv_text(fmt::memory_buffer& out, std::string_view text) {
     from = end;
   }
   if (quoted) out.push_back('"');
-}
-
-// What printable() spells out can stand only inside strings, where \u is JSON's own escape.
-std::string dump(const Json& value) {
-  return printable(value.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
 }  // namespace lastin::query

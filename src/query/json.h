@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "store/summary.h"
+
 namespace lastin::query {
 
 using Json = nlohmann::ordered_json;
@@ -11,6 +13,9 @@ using Json = nlohmann::ordered_json;
 // One line, without its end. Use this and not Json::dump(), which throws on a name that is not
 // UTF-8: here such bytes become U+FFFD, and whatever could steer a terminal is escaped.
 std::string dump(const Json& value);
+
+// {kind, node, op, excess_ns}
+Json culprit_json(const Culprit& culprit);
 
 // Null for no text.
 inline Json text_or_null(std::string_view text) { return text.empty() ? Json() : Json(text); }

@@ -108,7 +108,8 @@ class Search {
     }
     if (!by_node()) nodes = ops;
     if (nodes.steps == 0 || ops.steps == 0) return;
-    const Rank best = std::max(Rank{nodes.worst_ns, nodes.worst}, Rank{ops.worst_ns, ops.worst});
+    const Rank best = std::max(Rank{nodes.worst.excess_ns, nodes.worst_at},
+                               Rank{ops.worst.excess_ns, ops.worst_at});
     const Span blamed = Span{nodes.first, nodes.last + 1}.within({ops.first, ops.last + 1});
     if (summary.block.level == 0 || blamed.size() < Block::size_at(0) / 4) {
       add({best, blamed.within(span_of(summary.block))});

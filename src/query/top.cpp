@@ -1,9 +1,10 @@
 #include "query/top.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 
-#include "query/generation.h"
 #include "query/sweep.h"
 #include "query/words.h"
 
@@ -126,7 +127,8 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
     row["source"] = text_or_null(who.source);
   }
   const Blame& blame = cost.blame;
-  const Cause worst = why(source, blame.worst).record.cause.value();
+  Json worst = {{"generation", blame.worst_at}};
+  worst.update(culprit_json(blame.worst));
   const double share =
       static_cast<double>(blame.excess_ns) / static_cast<double>(std::max<Nanos>(cost.total_ns, 1));
   row.update({{"lost_ns", cost.lost_ns},
@@ -137,12 +139,7 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
               {"pattern", pattern(blame, cost.saved)},
               {"first", blame.first},
               {"last", blame.last},
-              {"worst",
-               {{"generation", blame.worst},
-                {"kind", word(worst.kind)},
-                {"node", worst.node},
-                {"op", worst.op.name()},
-                {"excess_ns", worst.excess_ns()}}}});
+              {"worst", std::move(worst)}});
   return row;
 }
 

@@ -7,6 +7,10 @@
 namespace lastin {
 namespace {
 
+Culprit culprit_of(const Cause& cause) {
+  return {cause.kind, cause.node, cause.op, cause.excess_ns()};
+}
+
 auto key_of(const NodeTally& tally) { return tally.node; }
 auto key_of(const OpTally& tally) {
   return std::tuple(tally.kind, tally.op.name(), tally.op.source());
@@ -64,7 +68,7 @@ void Cell::add(const Record& record) {
            .slowest = record.generation,
            .slowest_at_ns = record.triggered_ns};
   if (const auto& cause = record.cause; cause && (saved == 0 || record.duration_ns >= max_ns)) {
-    one.culprit = Culprit{cause->kind, cause->node, cause->op, cause->excess_ns()};
+    one.culprit = culprit_of(*cause);
   }
   merge(one);
 }
@@ -84,19 +88,15 @@ void Cell::merge(const Cell& other) {
   total_ns = add_times(total_ns, other.total_ns);
 }
 
-Blame Blame::of(Generation generation, Nanos excess_ns) {
-  return {1, excess_ns, excess_ns, generation, generation, generation};
-}
-
 void Blame::merge(const Blame& other) {
   if (other.steps == 0) return;
   if (steps == 0) {
     *this = other;
     return;
   }
-  if (other.worst_ns > worst_ns || (other.worst_ns == worst_ns && other.worst < worst)) {
-    worst_ns = other.worst_ns;
+  if (std::pair(other.worst.excess_ns, worst_at) > std::pair(worst.excess_ns, other.worst_at)) {
     worst = other.worst;
+    worst_at = other.worst_at;
   }
   steps += other.steps;
   excess_ns = add_times(excess_ns, other.excess_ns);
@@ -106,7 +106,8 @@ void Blame::merge(const Blame& other) {
 
 void Tallies::add(const Record& record) {
   if (const auto& cause = record.cause) {
-    const Blame blame = Blame::of(record.generation, cause->excess_ns());
+    const Generation at = record.generation;
+    const Blame blame{1, cause->excess_ns(), culprit_of(*cause), at, at, at};
     add_one(nodes, NodeTally{cause->node, blame});
     add_one(ops, OpTally{cause->kind, cause->kind == CauseKind::op ? cause->op : Label(), blame});
   }

@@ -50,7 +50,7 @@ Nanos add_times(Nanos a, Nanos b);
 // Took over a tenth longer than usual.
 bool is_slow(const Record& record);
 
-// Enough of a cause to colour a picture by.
+// Enough of a cause to name it, or to colour a picture by.
 struct Culprit {
   CauseKind kind = CauseKind::op;
   NodeId node{};
@@ -79,13 +79,12 @@ struct Cell {
 // The generations that one node or op was the cause of.
 struct Blame {
   std::uint64_t steps = 0;
-  Nanos excess_ns = 0;  // In all.
-  Nanos worst_ns = 0;   // The most in one generation,
-  Generation worst{};   // and the earliest with that much.
+  Nanos excess_ns = 0;    // In all.
+  Culprit worst;          // The most in one generation,
+  Generation worst_at{};  // and the earliest with that much.
   Generation first{};
   Generation last{};
 
-  static Blame of(Generation generation, Nanos excess_ns);
   void merge(const Blame& other);
   bool operator==(const Blame&) const = default;
 };

@@ -30,14 +30,14 @@ class SummaryCoder {
       code_.label(tally.op, 0);
       code_.number(tally.path_runs, count_);
       code_.number(tally.path_ns, total_);
-      blame(tally.blame);
+      blame(tally.blame, NodeId{});
     });
     if (!with_nodes) return;
     auto& nodes = summary.tallies.nodes;
     code_.items(nodes, code_.count(nodes.size(), count_),
                 [&](Field<NodeTally>& tally, std::size_t index) {
                   code_.near(tally.node, index == 0 ? NodeId{} : nodes[index - 1].node, node_);
-                  blame(tally.blame);
+                  blame(tally.blame, tally.node);
                 });
   }
 
@@ -52,25 +52,27 @@ class SummaryCoder {
     code_.near(one.total_ns, previous_.total_ns, total_);
     code_.near(one.slowest, begin, place_);
     code_.near(one.slowest_at_ns, previous_.slowest_at_ns, time_);
-    if (code_.present(one.culprit)) {
-      code_.choice(one.culprit->kind, CauseKind::relay);
-      code_.node(one.culprit->node, NodeId{});
-      label_ = code_.label(one.culprit->op, label_);
-      code_.number(one.culprit->excess_ns, excess_);
-    }
+    if (code_.present(one.culprit)) culprit(*one.culprit, NodeId{});
     previous_ = {
         .total_ns = one.total_ns, .min_ns = one.min_ns, .slowest_at_ns = one.slowest_at_ns};
   }
 
+  void culprit(Field<Culprit>& one, NodeId likely_node) {
+    code_.choice(one.kind, CauseKind::relay);
+    code_.node(one.node, likely_node);
+    label_ = code_.label(one.op, label_);
+    code_.number(one.excess_ns, excess_);
+  }
+
   // Most nodes are blamed once in a block, which the guesses make cheap.
-  void blame(Field<Blame>& one) {
+  void blame(Field<Blame>& one, NodeId likely_node) {
     code_.likely(one.steps, 1, slow_);
     if (one.steps == 0) return;
-    code_.number(one.worst_ns, excess_);
-    code_.likely(one.excess_ns, one.worst_ns, max_);
+    culprit(one.worst, likely_node);
+    code_.likely(one.excess_ns, one.worst.excess_ns, max_);
     code_.near(one.first, block_.first(), place_);
     code_.likely(one.last, one.first, place_);
-    code_.likely(one.worst, one.first, place_);
+    code_.likely(one.worst_at, one.first, place_);
   }
 
   FieldCoder<Stream> code_;

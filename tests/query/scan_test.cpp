@@ -176,6 +176,18 @@ TEST_F(Scan, NodesHostsAndOpsAreRankedByTheSumOfTheirExcess) {
   }
 }
 
+TEST_F(Scan, ARowNamesItsWorstStep) {
+  for (const By by : {By::node, By::host, By::op}) {
+    for (const Json& row : rows({by, {}, {}, 30})) {
+      const Json& worst = row["worst"];
+      const Cause cause = between(worst["generation"], worst["generation"])[0].cause.value();
+      EXPECT_EQ(worst["node"], cause.node);
+      EXPECT_EQ(worst["op"], cause.op.name());
+      EXPECT_EQ(worst["excess_ns"], cause.excess_ns());
+    }
+  }
+}
+
 TEST_F(Scan, PatternsTellAlwaysFromRecurringAndOneOff) {
   const auto found = rows({By::node, {Generation{200}, Generation{3000}}, {}, 1000});
   EXPECT_EQ(found[0]["node"], kSlowNode);

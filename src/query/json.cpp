@@ -1,0 +1,20 @@
+#include "query/json.h"
+
+#include "query/escape.h"
+#include "query/words.h"
+
+namespace lastin::query {
+
+// What printable() spells out can stand only inside strings, where \u is JSON's own escape.
+std::string dump(const Json& value) {
+  return printable(value.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+Json culprit_json(const Culprit& culprit) {
+  return {{"kind", word(culprit.kind)},
+          {"node", culprit.node},
+          {"op", culprit.op.name()},
+          {"excess_ns", culprit.excess_ns}};
+}
+
+}  // namespace lastin::query
