@@ -1,0 +1,1 @@
+lastin_test(runtime lastin_runtime)

@@ -1,0 +1,192 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <chrono>
+#include <latch>
+#include <mutex>
+#include <numeric>
+
+#include "local_run.h"
+
+namespace lastin {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string failure_of(const std::function<void()>& call) {
+  try {
+    call();
+  } catch (const RunFailed& failure) {
+    return failure.what();
+  }
+  return "no failure";
+}
+
+class Api : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(ProfileOnAndOff, Api, testing::Bool());
+
+TEST_P(Api, ReducesSeveralArrivalsANodeOverManyGenerationsInFlight) {
+  constexpr std::uint64_t kFirst = (std::uint64_t{1} << 32) - 100;
+  LocalRun{.nodes = 7, .profile = GetParam()}([](Runtime& runtime) {
+    const Barrier sum =
+        runtime.barrier("sum", {.arrivals_per_node = 2, .first_generation = kFirst, .values = 2});
+    for (std::uint64_t i = 300; i-- > 0;) {
+      const std::array values{static_cast<double>(i), static_cast<double>(runtime.node())};
+      sum.arrive(kFirst + i, {}, values);
+      sum.arrive(kFirst + i, {}, values);
+    }
+    runtime.wait(sum.triggered(kFirst + 299));
+    for (std::uint64_t i = 0; i < 300; ++i) {
+      EXPECT_THAT(sum.values(kFirst + i), ElementsAre(14.0 * static_cast<double>(i), 42.0));
+    }
+    EXPECT_EQ(sum.winner(kFirst).known, GetParam());
+    EXPECT_THROW((void)sum.winner(kFirst + 300), std::out_of_range);
+    runtime.finish();
+  });
+}
+
+TEST_P(Api, CarriesLargePayloadsInOrder) {
+  LocalRun{.nodes = 3, .profile = GetParam()}([](Runtime& runtime) {
+    const auto payload_of = [](std::uint32_t node, std::size_t size) {
+      std::vector<std::uint32_t> words(size);
+      std::iota(words.begin(), words.end(), node);
+      return words;
+    };
+    const std::array<std::size_t, 4> sizes{0, 1'000'000, 3, 70'000};
+    for (const std::size_t size : sizes) {
+      const auto words = payload_of(runtime.node(), size);
+      runtime.send((runtime.node() + 1) % 3, 9, std::as_bytes(std::span(words)));
+    }
+    const std::uint32_t from = (runtime.node() + 2) % 3;
+    for (const std::size_t size : sizes) {
+      const Event mail = runtime.receive(from, 9);
+      runtime.wait(mail);
+      const auto words = payload_of(from, size);
+      EXPECT_TRUE(std::ranges::equal(mail.payload(), std::as_bytes(std::span(words))));
+    }
+    runtime.finish();
+  });
+}
+
+TEST_P(Api, SlowsASenderWhoseMailIsNotTaken) {
+  std::atomic<int> sent = 0;
+  LocalRun{.nodes = 2, .profile = GetParam()}([&](Runtime& runtime) {
+    constexpr int kLetters = 40;
+    const std::vector<std::byte> megabyte(1 << 20);
+    Event previous = runtime.start();
+    if (runtime.node() == 0) {
+      for (int i = 0; i < kLetters; ++i) {
+        previous = runtime.spawn(runtime.op("send"), previous, [&] {
+          runtime.send(1, 0, megabyte);
+          ++sent;
+        });
+      }
+    } else {
+      runtime.wait(previous);
+      std::this_thread::sleep_for(milliseconds(300));
+      EXPECT_LE(sent, 10);
+      for (int i = 0; i < kLetters; ++i) runtime.wait(runtime.receive(0, 0));
+    }
+    runtime.finish();
+    EXPECT_EQ(sent, kLetters);
+  });
+}
+
+TEST_P(Api, RunsOpsOfOneEventInTheirOrder) {
+  LocalRun{.nodes = 1, .profile = GetParam()}([](Runtime& runtime) {
+    std::vector<int> ran;
+    for (const int order : {2, 0, 1}) {
+      runtime.spawn(
+          runtime.op("op"), {}, [&ran, order] { ran.push_back(order); }, order);
+    }
+    runtime.finish();
+    EXPECT_THAT(ran, ElementsAre(0, 1, 2));
+  });
+}
+
+TEST_P(Api, RunsAsManyOpsAtOnceAsItHasWorkers) {
+  LocalRun{.nodes = 2, .workers = 3, .profile = GetParam()}([](Runtime& runtime) {
+    std::latch together(3);
+    const auto meet = [&] {
+      return runtime.spawn(runtime.op("meet"), {}, [&] { together.arrive_and_wait(); });
+    };
+    const Event all = runtime.merge({meet(), meet(), meet()});
+    runtime.wait(all);
+    EXPECT_TRUE(all.triggered());
+    runtime.finish();
+  });
+}
+
+TEST_P(Api, AFailedOpFailsEveryNode) {
+  LocalRun{.nodes = 7, .profile = GetParam()}([](Runtime& runtime) {
+    const Barrier step = runtime.barrier("step");
+    step.arrive(0, runtime.spawn(runtime.op("work"), {}, [&] {
+      if (runtime.node() == 4) throw std::runtime_error("out of salt");
+    }));
+    EXPECT_EQ(failure_of([&] { runtime.wait(step.triggered(0)); }),
+              "node 4 failed: an op threw: out of salt");
+    EXPECT_THAT(failure_of([&] { runtime.finish(); }), HasSubstr("node 4"));
+  });
+}
+
+TEST_P(Api, FinishesThoughAGenerationNeverCompletes) {
+  LocalRun{.profile = GetParam()}([](Runtime& runtime) {
+    const Barrier step = runtime.barrier("step");
+    if (runtime.node() != 2) step.arrive(0);
+    Event last = step.triggered(0);
+    for (int i = 0; i < 100'000; ++i) last = runtime.spawn(runtime.op("never"), last, {});
+    runtime.finish();
+    EXPECT_FALSE(last.triggered());
+  });
+}
+
+TEST(Barriers, EverySubscriberReadsTheSameWinner) {
+  std::mutex mutex;
+  std::vector<Winner> winners;
+  LocalRun{.nodes = 9}([&](Runtime& runtime) {
+    const Barrier step = runtime.barrier("step", {.members = {{2, 3}, {6, 8}}});
+    const Event start = runtime.start();
+    const std::uint32_t node = runtime.node();
+    if (node == 2 || node == 3 || node >= 6) {
+      step.arrive(0, runtime.spawn(runtime.op("work"), start, [&] {
+        if (node == 7) std::this_thread::sleep_for(milliseconds(500));
+      }));
+    }
+    if (node == 5) std::this_thread::sleep_for(milliseconds(800));
+    runtime.wait(step.triggered(0));
+    {
+      const std::lock_guard lock(mutex);
+      winners.push_back(step.winner(0));
+    }
+    runtime.finish();
+  });
+  ASSERT_EQ(winners.size(), 9);
+  EXPECT_THAT(winners, testing::Each(winners[0]));
+  EXPECT_EQ(winners[0].node, 7);
+  EXPECT_THAT(winners[0].ready_last, ElementsAre(7));
+}
+
+TEST(Barriers, NodesThatDisagreeFailInsteadOfHanging) {
+  LocalRun{.nodes = 3}([](Runtime& runtime) {
+    const Barrier step =
+        runtime.barrier("step", {.arrivals_per_node = runtime.node() == 2 ? 2U : 1});
+    step.arrive(0);
+    EXPECT_THAT(failure_of([&] { runtime.wait(step.triggered(0)); }), HasSubstr("other options"));
+  });
+}
+
+TEST(Barriers, RefusesMisuse) {
+  LocalRun{.nodes = 2}([](Runtime& runtime) {
+    EXPECT_THROW(runtime.barrier(""), std::invalid_argument);
+    EXPECT_THROW(runtime.barrier("far", {.members = {{0, 2}}}), std::invalid_argument);
+    EXPECT_THROW(runtime.send(2, 0), std::invalid_argument);
+    const Barrier other = runtime.barrier("one", {.members = {{1, 1}}, .values = 1});
+    EXPECT_THROW(other.arrive(0), std::invalid_argument);
+    runtime.finish();
+  });
+}
+
+}  // namespace
+}  // namespace lastin
