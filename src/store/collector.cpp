@@ -8,7 +8,7 @@
 namespace lastin {
 namespace {
 
-constexpr std::size_t kMaxSpots = 4096;
+constexpr std::size_t kMaxSuspects = 4096;
 constexpr std::size_t kMaxPulses = 65'536;
 constexpr Nanos kPulseLife = 10 * kSecond;
 constexpr Nanos kPauseAfterDiskFailure = 500 * kMilli;
@@ -119,7 +119,7 @@ Health Collector::health() {
   health.logs = holdings_.replicas().size();
   health.disk_bytes = disk_.size_bytes();
   health.logs_behind = peers_.logs_behind();
-  health.damaged_spots = damage_.size();
+  health.damaged_spots = damage_.spots().size();
   health.generations_stored = holdings_.generations_stored();
   return health;
 }
@@ -138,11 +138,12 @@ Reply Collector::query(const Request& request, Disk& view) {
   }
 
   lock.lock();
-  standing.caught_up = standing.caught_up && standing_.caught_up;
+  standing.caught_up = standing.caught_up && standing.incarnations[raw(self_.slot)] ==
+                                                 standing_.incarnations[raw(self_.slot)];
   standing.incarnations = standing_.incarnations;
   reply.standing = std::move(standing);
   const auto suspect = [&](LogId log, Generation at) {
-    if (suspects_.size() < kMaxSpots) suspects_.emplace(log, at);
+    if (suspects_.size() < kMaxSuspects) suspects_.emplace(log, at);
   };
   for (const Slice& slice : reply.slices) {
     if (slice.damaged_at) suspect(slice.log.id, *slice.damaged_at);
@@ -157,7 +158,7 @@ Reply Collector::query(const Request& request, Disk& view) {
 }
 
 std::optional<Request> Collector::ask(Slot peer, LocalTime now) {
-  std::optional<Request> request = peers_.ask(peer, damage_, now);
+  std::optional<Request> request = peers_.ask(peer, damage_.spots(), now);
   if (request) share_standing();
   return request;
 }
@@ -167,36 +168,41 @@ void Collector::on_reply(Slot peer, const Reply& reply, LocalTime now) {
     const std::uint64_t repaired_before = counts_.entries_repaired;
     for (const RunFacts& run : reply.runs) holdings_.stage(run);
     for (const Slice& slice : reply.slices) {
-      repair(slice);
+      const Replica* replica = holdings_.find(slice.log.id);
+      if (replica != nullptr && damage_.first_in(slice.log.id)) {
+        counts_.entries_repaired += holdings_.archive().mend(*replica, slice.entries);
+      }
       holdings_.stage(slice.log, slice.entries);
     }
     return counts_.entries_repaired != repaired_before;
   });
   if (stored) {
     peers_.on_reply(peer, reply, now);
-    for (const Slice& slice : reply.slices) forget_damage(slice);
+    for (const Slice& slice : reply.slices) review_damage(peer, slice, now);
   } else {
     peers_.on_failure(peer, false, now);
   }
   share_standing();
 }
 
-void Collector::repair(const Slice& slice) {
-  const Replica* replica = holdings_.find(slice.log.id);
-  const auto spot = damage_.lower_bound({slice.log.id, Generation{0}});
-  if (replica == nullptr || spot == damage_.end() || spot->first != slice.log.id) return;
-  counts_.entries_repaired += holdings_.archive().mend(*replica, slice.entries);
-}
-
-// Damage may go on past what the peer sent, so look there next.
-void Collector::forget_damage(const Slice& slice) {
-  if (slice.entries.empty()) return;
-  const Spot end{slice.log.id, slice.entries.back().end()};
-  const auto first = damage_.lower_bound({slice.log.id, slice.entries.front().first});
-  if (first == damage_.end() || *first >= end) return;
-  damage_.erase(first, damage_.lower_bound(end));
-  const std::lock_guard lock(mutex_);
-  suspects_.insert(end);
+void Collector::review_damage(Slot peer, const Slice& slice, LocalTime now) {
+  const LogId log = slice.log.id;
+  const Replica* replica = holdings_.find(log);
+  if (replica == nullptr) return;
+  if (!slice.entries.empty()) {
+    const auto at = damage_.forget(log, slice.entries.front().first, slice.entries.back().end());
+    if (at) upkeep_.scrub_again(*replica, *at, now);
+  }
+  const std::optional<Extent> shorter = damage_.hopeless(peer, slice);
+  if (!shorter) return;
+  // To take back entries is to come back with an old disk, so it takes a new incarnation.
+  peers_.renew({});
+  share_standing();
+  const bool shortened = transact([&] {
+    holdings_.stage_shortened(log, *shorter);
+    return false;
+  });
+  if (shortened) damage_.forget(log, shorter->end, Generation{~0ULL});
 }
 
 void Collector::on_failure(Slot peer, LocalTime now) {
@@ -207,7 +213,7 @@ void Collector::on_failure(Slot peer, LocalTime now) {
 void Collector::tidy(LocalTime now) {
   if (now < tidy_after_) return;
   std::erase_if(pulses_, [&](const auto& pulse) { return now - pulse.second.second > kPulseLife; });
-  std::erase_if(damage_, [&](const Spot& spot) { return holdings_.find(spot.first) == nullptr; });
+  damage_.forget_deleted(holdings_);
   std::unique_lock lock(mutex_);
   const std::set<Spot> suspects = std::exchange(suspects_, {});
   const bool suspect_catalogue = std::exchange(suspect_catalogue_, false);
@@ -217,9 +223,9 @@ void Collector::tidy(LocalTime now) {
     if (suspect_catalogue) holdings_.mend_catalogue();
     for (const auto& [log, from] : suspects) {
       const Replica* replica = holdings_.find(log);
-      if (replica == nullptr || damage_.size() >= kMaxSpots) continue;
+      if (replica == nullptr) continue;
       const Slice slice = holdings_.archive().read(*replica, from, replica->extent.end);
-      if (slice.damaged_at) damage_.emplace(log, *slice.damaged_at);
+      if (slice.damaged_at) damage_.add(log, *slice.damaged_at);
     }
     return now >= upkeep_.due() && upkeep_.step(now, damage_);
   });

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "store/peers.h"
+#include "store/upkeep.h"
 
 namespace lastin {
 
@@ -36,8 +37,8 @@ class Collector {
   bool transact(Work work);
   Reply reply_to(const Request& request, LocalTime now);
   Health health();
-  void repair(const Slice& slice);
-  void forget_damage(const Slice& slice);
+  // Once a peer's slice has been stored.
+  void review_damage(Slot peer, const Slice& slice, LocalTime now);
   void share_standing();
 
   Disk& disk_;
@@ -46,7 +47,7 @@ class Collector {
   Holdings holdings_;
   Peers peers_;
   Upkeep upkeep_;
-  std::set<Spot> damage_;
+  Damage damage_;
   std::map<std::pair<RunId, NodeId>, std::pair<Pulse, LocalTime>> pulses_;
   Health counts_;
   std::string problem_;  // Why the last attempt to sync failed, if it did.

@@ -75,6 +75,13 @@ bool Holdings::stage(const Log& log, std::span<const Entry> entries) {
   return count == entries.size();
 }
 
+void Holdings::stage_shortened(LogId log, const Extent& extent) {
+  Replica& replica = staged_replicas_.try_emplace(log, *latest(log)).first->second;
+  replica.extent = extent;
+  replica.packed_to = std::min(replica.packed_to, extent.end);
+  replica.summarised_to = std::min(replica.summarised_to, extent.end);
+}
+
 void Holdings::stage_summarised(LogId log, Generation to) {
   staged_replicas_.try_emplace(log, *latest(log)).first->second.summarised_to = to;
 }
@@ -111,8 +118,9 @@ void Holdings::publish(const Replica& replica) {
   const LogId id = replica.log.id;
   const Replica* before = find(id);
   const Generation end = replica.extent.generations_end();
-  generations_stored_ +=
-      end - (before != nullptr ? before->extent.generations_end() : replica.log.info.first);
+  const Generation had =
+      before != nullptr ? before->extent.generations_end() : replica.log.info.first;
+  generations_stored_ += std::max(end, had) - had;
   if (before == nullptr || before->extent != replica.extent) note_change(id);
   if (Block::holding(replica.summarised_to, 0).last() < end) {
     unsummarised_.insert(id);

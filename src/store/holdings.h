@@ -23,6 +23,8 @@ class Holdings {
   void stage(const RunFacts& run);
   // Takes the entries that continue the replica. Returns false if they leave a gap after it.
   bool stage(const Log& log, std::span<const Entry> entries);
+  // Gives up the entries past `extent`.
+  void stage_shortened(LogId log, const Extent& extent);
   void stage_summarised(LogId log, Generation to);
   // Returns whether there was anything to sync. `written` tells of writes straight to archive().
   bool commit(bool written = false);

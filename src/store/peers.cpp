@@ -39,6 +39,16 @@ void Peers::note(Slot slot, Incarnation incarnation) {
   peers_[raw(slot)].due = {};
 }
 
+void Peers::renew(Incarnation after) {
+  own() = Incarnation{raw(std::max(own(), after)) + 1};
+  standing_.caught_up = false;
+  standing_.heard = 1ULL << raw(standing_.slot);
+  for (Peer& peer : peers_) {
+    peer.listed_by = {};
+    peer.listed = peer.excused = false;
+  }
+}
+
 void Peers::hurry() {
   for (Peer& peer : peers_) {
     if (peer.excused || peer.due == LocalTime::never()) continue;
@@ -94,20 +104,16 @@ void Peers::on_reply(Slot slot, const Reply& reply, LocalTime now) {
   const Incarnation theirs = reply.standing.incarnations[raw(slot)];
   const Incarnation mine = reply.standing.incarnations[raw(standing_.slot)];
   note(slot, theirs);
-  if (mine > own()) {
-    // An earlier incarnation had a faster clock. Outbid it, and start again.
-    own() = Incarnation{raw(mine) + 1};
-    standing_.caught_up = false;
-    standing_.heard = 1ULL << raw(standing_.slot);
-    for (Peer& each : peers_) each.listed_by = {}, each.listed = each.excused = false;
-  }
+  if (mine > own()) renew(mine);  // An earlier incarnation had a faster clock.
   if (theirs != peer.listed_by) peer = {.listed_by = theirs};
 
   if (const auto* read = std::get_if<Read>(&asked)) {
     on_entries(peer, *read, reply, now);
   } else if (!reply.problem.empty()) {
     on_failure(slot, true, now);
-  } else if (std::get<Changes>(asked).incarnation == own()) {
+  } else if (const auto& changes = std::get<Changes>(asked);
+             changes.incarnation == own() &&
+             (changes.asked == theirs ? changes.after : 0) == peer.cursor) {
     on_changes(peer, reply, now);
   }
   review();

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "clock/time.h"
-#include "store/upkeep.h"
+#include "store/damage.h"
 
 namespace lastin {
 
@@ -16,6 +16,8 @@ class Peers {
 
   // A peer has introduced itself.
   void note(Slot slot, Incarnation incarnation);
+  // Starts catching up again, as an incarnation later than `after`.
+  void renew(Incarnation after);
   // A writer is ahead of this collector, so fetch without the usual pause.
   void hurry();
 

@@ -23,13 +23,19 @@ LocalTime Upkeep::due() const {
   return holdings_.unsummarised().empty() ? scrub_due_ : LocalTime{0};
 }
 
-bool Upkeep::step(LocalTime now, std::set<Spot>& damage) {
+void Upkeep::scrub_again(const Replica& replica, Generation from, LocalTime now) {
+  auto& range = to_scrub_.try_emplace(replica.log.id, from, from).first->second;
+  range = {std::min(range.first, from), replica.extent.end};
+  scrub_due_ = std::min(scrub_due_, now);
+}
+
+bool Upkeep::step(LocalTime now, Damage& damage) {
   const bool wrote = now >= scrub_due_ && scrub_some(now, damage);
-  return summarise_some(damage) || wrote;
+  return summarise_some(now, damage) || wrote;
 }
 
 // Logs take turns, so that a busy one does not hold back the others' summaries.
-bool Upkeep::summarise_some(std::set<Spot>& damage) {
+bool Upkeep::summarise_some(LocalTime now, Damage& damage) {
   const std::set<LogId>& logs = holdings_.unsummarised();
   std::size_t blocks = 0;
   for (std::size_t turn = 0; turn < logs.size() && blocks < kSummaryBlocksAStep; ++turn) {
@@ -39,22 +45,22 @@ bool Upkeep::summarise_some(std::set<Spot>& damage) {
     Block block = Block::holding(replica.summarised_to, 0);
     for (; block.last() < replica.extent.generations_end() && blocks < kSummaryBlocksAStep;
          ++block.index, ++blocks) {
-      summarise(replica, block, damage);
+      if (!summarise(replica, block, damage)) scrub_again(replica, replica.log.info.first, now);
     }
     holdings_.stage_summarised(replica.log.id, block.first());
   }
   return blocks > 0;
 }
 
-void Upkeep::summarise(const Replica& replica, Block block, std::set<Spot>& damage) try {
+bool Upkeep::summarise(const Replica& replica, Block block, Damage& damage) try {
   Archive archive = holdings_.archive();
   const LogId log = replica.log.id;
   Summary summary(block);
   for (Generation from = block.first(); from <= block.last();) {
     const Slice slice = archive.read(replica, from, block.last() + 1);
     if (slice.damaged_at) {
-      damage.emplace(log, *slice.damaged_at);
-      return;
+      damage.add(log, *slice.damaged_at);
+      return false;
     }
     for (const Entry& entry : slice.entries) {
       from = entry.end();
@@ -73,13 +79,15 @@ void Upkeep::summarise(const Replica& replica, Block block, std::set<Spot>& dama
       const Block child = parent.block.child(which);
       if (child.last() < replica.log.info.first) continue;
       const std::optional<std::string> bytes = archive.summary(log, child);
-      if (!bytes) return;
+      if (!bytes) return false;
       parent.merge(Summary::decode(*bytes));
     }
     archive.put(log, parent);
   }
+  return true;
 } catch (const Malformed&) {
   // A batch from a newer writer is kept all the same. Readers do without its summary.
+  return true;
 }
 
 bool Upkeep::has_summaries(LogId log, Block block) {
@@ -89,21 +97,23 @@ bool Upkeep::has_summaries(LogId log, Block block) {
   return false;
 }
 
-bool Upkeep::scrub_some(LocalTime now, std::set<Spot>& damage) {
+bool Upkeep::scrub_some(LocalTime now, Damage& damage) {
   constexpr std::size_t kLeastBytesABlock = 1024;
   scrub_due_ = now + kScrubPause;
-  if (to_scrub_.empty()) {
+  if (now >= next_pass_) {
     holdings_.mend_catalogue();
     for (const auto& [id, replica] : holdings_.replicas()) {
       to_scrub_[id] = {replica.log.info.first, replica.extent.end};
     }
+    next_pass_ = LocalTime::never();
   }
   bool wrote = false;
   for (std::size_t budget = kScrubBytesAStep; budget > 0 && !to_scrub_.empty();) {
     auto& [id, range] = *to_scrub_.begin();
     auto& [from, end] = range;
     const Replica* replica = holdings_.find(id);
-    if (replica == nullptr || from >= end) {
+    end = std::min(end, replica != nullptr ? replica->extent.end : from);
+    if (from >= end) {
       to_scrub_.erase(to_scrub_.begin());
       continue;
     }
@@ -112,14 +122,14 @@ bool Upkeep::scrub_some(LocalTime now, std::set<Spot>& damage) {
     const Slice slice = holdings_.archive().read(*replica, from, block_end, budget);
     budget -= std::min(budget, kLeastBytesABlock);
     // A repair covers the rest of its block.
-    if (slice.damaged_at) damage.emplace(id, *slice.damaged_at);
+    if (slice.damaged_at) damage.add(id, *slice.damaged_at);
     from = slice.damaged_at ? block_end : std::min(block_end, slice.entries.back().end());
     if (from == block_end && block.last() < replica->summarised_to && !has_summaries(id, block)) {
       summarise(*replica, block, damage);
       wrote = true;
     }
   }
-  if (to_scrub_.empty()) scrub_due_ = now + kBetweenScrubs;
+  if (to_scrub_.empty()) scrub_due_ = next_pass_ = std::min(next_pass_, now + kBetweenScrubs);
   return wrote;
 }
 

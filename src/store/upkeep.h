@@ -3,32 +3,33 @@
 #pragma once
 
 #include "clock/time.h"
-#include "store/holdings.h"
+#include "store/damage.h"
 
 namespace lastin {
-
-// A generation whose entry cannot be read.
-using Spot = std::pair<LogId, Generation>;
 
 class Upkeep {
  public:
   Upkeep(Holdings& holdings, LocalTime now);
 
   // Stages its work, and adds to `damage` what it finds. Returns whether it wrote to the archive.
-  bool step(LocalTime now, std::set<Spot>& damage);
+  bool step(LocalTime now, Damage& damage);
   [[nodiscard]] LocalTime due() const;
+  // After a repair: damage may go on past it, and may have kept summaries from being made.
+  void scrub_again(const Replica& replica, Generation from, LocalTime now);
 
  private:
-  bool summarise_some(std::set<Spot>& damage);
-  bool scrub_some(LocalTime now, std::set<Spot>& damage);
-  // Writes the summaries of a block of level 0 and of each larger one that ends with it.
-  void summarise(const Replica& replica, Block block, std::set<Spot>& damage);
+  bool summarise_some(LocalTime now, Damage& damage);
+  bool scrub_some(LocalTime now, Damage& damage);
+  // Writes the summaries of a block of level 0 and of each larger one that ends with it. Returns
+  // false if damage was in the way.
+  bool summarise(const Replica& replica, Block block, Damage& damage);
   bool has_summaries(LogId log, Block block);
 
   Holdings& holdings_;
   LogId summarised_last_;
   std::map<LogId, std::pair<Generation, Generation>> to_scrub_;
   LocalTime scrub_due_;
+  LocalTime next_pass_;  // Over everything.
 };
 
 }  // namespace lastin

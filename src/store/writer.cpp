@@ -206,6 +206,14 @@ LocalTime Writer::due() const {
   return due;
 }
 
+std::optional<Generation> Writer::confirmed(BarrierId barrier) const {
+  const auto found = logs_.find(barrier);
+  if (found == logs_.end()) return std::nullopt;
+  Delivery delivery;
+  found->second.outbox.add_to(delivery);
+  return found->second.outbox.log().info.first + (delivery.saved + delivery.dropped);
+}
+
 bool Writer::settled() const {
   return std::ranges::all_of(logs_, [](const auto& log) { return log.second.outbox.settled(); });
 }

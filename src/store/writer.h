@@ -41,6 +41,8 @@ class Writer {
   void on_failure(Slot slot, LocalTime now);
   [[nodiscard]] LocalTime due() const;
 
+  // The generations before this are final. Nothing once the log is finished.
+  [[nodiscard]] std::optional<Generation> confirmed(BarrierId barrier) const;
   // Every sealed entry is on two collectors,
   [[nodiscard]] bool settled() const;
   // and every log is closed, and on its third collector unless that one is failing.

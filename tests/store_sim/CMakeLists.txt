@@ -1,0 +1,15 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+add_library(store_world STATIC network.cpp cluster.cpp faults.cpp history.cpp scenario.cpp)
+target_include_directories(store_world PUBLIC .)
+target_link_libraries(store_world PUBLIC lastin_store nlohmann_json::nlohmann_json)
+
+add_executable(store_sim main.cpp)
+target_link_libraries(store_sim PRIVATE store_world CLI11::CLI11 Threads::Threads)
+if(LASTIN_SANITIZER)
+  add_test(NAME store_sim COMMAND store_sim --seeds 12)
+else()
+  add_test(NAME store_sim COMMAND store_sim --seeds 200)
+endif()
+set_tests_properties(store_sim PROPERTIES LABELS unit)
