@@ -27,6 +27,21 @@ bool precondition_to_blame(const Kind& kind, const Origin& ready, Nanos message_
 
 }  // namespace
 
+void encode_sender(const Origin& end, ByteWriter& out) {
+  out.id(end.release.from.op);
+  encode(end.at, out);
+  end.trail.encode(out);
+}
+
+Origin decode_sender(const Envelope& envelope, ByteReader& in, Trail& likely) {
+  return {{DelayedBy::message, {envelope.from, in.id<OpId>()}},
+          envelope.received,
+          envelope.bracket->transit_ns(decode_peer_time(in), envelope.received),
+          Trail::decode(in, likely),
+          envelope.far,
+          envelope.cut_off};
+}
+
 Tracer::Tracer(std::size_t ring_ops, Typicals& typicals, Names& names, NodeId self)
     : typicals_(typicals), names_(names), self_(self), ring_(ring_ops) {}
 
@@ -38,6 +53,18 @@ Kind& Tracer::kind(KindId id, const Label& label) {
   const auto [entry, fresh] = kinds_.try_emplace(id, id, typicals_, self_);
   if (fresh) names_.define(raw(id), label);
   return entry->second;
+}
+
+Kind& Tracer::unjudged(std::string_view name) {
+  Kind& found = kind(name);
+  found.judged = false;
+  return found;
+}
+
+Origin Tracer::as_op(Origin origin, Post& post) {
+  if (origin.release.by == DelayedBy::event || origin.release.by == DelayedBy::spawn) return origin;
+  const LocalTime now = post.now();
+  return record(unjudged("(no op)"), origin, nullptr, now, now);
 }
 
 void Tracer::add_peaks(const Stalls& stalls, Trail& trail) const {

@@ -36,6 +36,11 @@ struct Origin {
   bool cut_off = false;
 };
 
+// What a message carries of the op that sent it, whose end is `end`.
+void encode_sender(const Origin& end, ByteWriter& out);
+// The origin of whatever waits for that message.
+Origin decode_sender(const Envelope& envelope, ByteReader& in, Trail& likely);
+
 // The op that last had a worker.
 struct Holder {
   LocalTime began;
@@ -50,11 +55,16 @@ class Tracer {
   Kind& kind(std::string_view name, std::string_view source = {});
   // For kinds that can share a name and still differ.
   Kind& kind(KindId id, const Label& label);
+  // A kind for stretches of work that have no typical duration.
+  Kind& unjudged(std::string_view name);
 
   // Adds an op that `ready` released to the ring, and returns its end as an origin. `holder` is
   // null if the op needed no worker.
   Origin record(Kind& kind, const Origin& ready, const Holder* holder, LocalTime began,
                 LocalTime ended);
+  // A chain starts at, and a message comes from, an op of this node. So unless `origin` is the end
+  // of one, this adds an empty op after it.
+  Origin as_op(Origin origin, Post& post);
   // The op is an arrival at the barrier.
   void arrived(BarrierId barrier, const Origin& end);
   // Adds stalls that end where the trail does.

@@ -65,6 +65,17 @@ void Mesh::acknowledge_now(NodeId node) {
   list(owed);
 }
 
+Envelope Mesh::heard_elsewhere(NodeId from, PeerTime sent, std::optional<LocalTime> received) {
+  if (from == self()) return {from, received.value_or(LocalTime{sent.ns}), &own_bracket_};
+  Edge& edge = peer(from).edge;
+  if (!edge.watched()) watch(from);
+  // The present is surely no earlier than the arrival, whatever the application says of that.
+  const LocalTime time = now();
+  edge.pairing().on_heard(sent, time);
+  if (!received) received = std::min(edge.bracket().to_local(sent).estimate, time);
+  return {from, *received, &edge.bracket(), edge.config().far};
+}
+
 void Mesh::deliver(std::string_view message, const Envelope& envelope) {
   const MessageType type = type_of(message);
   if (is_work(type)) ++work_received_;

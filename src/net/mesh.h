@@ -51,6 +51,9 @@ class Mesh final : public Post {
   // The child's end of each tree edge calls this.
   void watch(NodeId parent);
   void acknowledge_now(NodeId peer);
+  // The envelope of a message that the application carried itself. Without `received` it is taken
+  // to have come at once. The edge is watched from then on, so that its bracket has both sides.
+  Envelope heard_elsewhere(NodeId from, PeerTime sent, std::optional<LocalTime> received);
   // Delivers the messages that this node has sent itself. False if there were none.
   bool deliver_own();
   // Nothing is transmitted until this is called, so that messages share datagrams.
@@ -88,7 +91,7 @@ class Mesh final : public Post {
   std::unordered_map<NodeId, Peer> peers_;
   std::vector<Peer*> unflushed_;
   std::vector<std::string> own_;
-  Bracket own_bracket_;
+  Bracket own_bracket_ = Bracket::of_one_clock();
   ByteWriter datagram_;
   ByteWriter routed_;
   LocalTime due_ = LocalTime::never();

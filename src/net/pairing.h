@@ -16,6 +16,8 @@ class Pairing {
   void on_transmit_stamp(std::uint64_t number, LocalTime left);
   // `received` is no earlier than the arrival.
   void on_receive(const Datagram& datagram, LocalTime received);
+  // A message that came some other way.
+  void on_heard(PeerTime sent, LocalTime received) { bracket_.inbound(sent, received); }
 
   [[nodiscard]] const Bracket& bracket() const { return bracket_; }
 

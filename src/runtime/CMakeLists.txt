@@ -3,7 +3,7 @@ lastin_component(runtime lastin_chain lastin_net $<TARGET_NAME_IF_EXISTS:lastin_
 # What applications link.
 add_library(lastin SHARED api.cpp)
 target_include_directories(lastin PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-target_link_libraries(lastin PRIVATE lastin_runtime)
+target_link_libraries(lastin PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,lastin_capi> lastin_runtime)
 add_library(lastin::lastin ALIAS lastin)
 set(exports ${PROJECT_SOURCE_DIR}/cmake/exports.map)
 target_compile_features(lastin PUBLIC cxx_std_20)

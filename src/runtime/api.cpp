@@ -5,6 +5,7 @@
 
 #include "lastin/lastin.hpp"
 #include "runtime/executor.h"
+#include "runtime/naming.h"
 #include "runtime/node.h"
 #include "runtime/process.h"
 
@@ -24,12 +25,6 @@ class Held {
   Executor& executor_;
   Node& node_;
 };
-
-void check_name(std::string_view name, std::string_view of_what) {
-  if (!name.empty() && name.size() <= kMaxNameBytes) return;
-  throw std::invalid_argument(fmt::format("the name of {} must be 1 to {} bytes long, not {}",
-                                          of_what, kMaxNameBytes, name.size()));
-}
 
 NodeId checked_node(const Held& node, std::uint32_t number) {
   const std::uint32_t nodes = node->config().layout->nodes();
@@ -122,9 +117,7 @@ Op Runtime::op(std::string_view name, std::string_view file, int line) {
   check_name(name, "an op");
   const Held node(*executor_);
   if (node->profiler() == nullptr) return Op(nullptr);
-  std::string source = file.empty() ? "" : fmt::format("{}:{}", file, line);
-  if (source.size() > kMaxNameBytes) source.erase(0, source.size() - kMaxNameBytes);
-  return Op(&node->profiler()->tracer().kind(name, source));
+  return Op(&node->profiler()->tracer().kind(name, source_label(file, line)));
 }
 
 Barrier Runtime::barrier(std::string_view name, const BarrierOptions& options) {

@@ -117,7 +117,7 @@ Outcome Junction::outcome(Generation generation) const {
   if (auto kept = relay_.outcome(generation)) return *kept;
   throw std::out_of_range(fmt::format("generation {} of \"{}\" {}", raw(generation), name_,
                                       generation >= open()
-                                          ? "has not triggered here: wait for triggered() first"
+                                          ? "has not triggered here: wait for its trigger first"
                                           : "is no longer kept here: ask `lastin why` instead"));
 }
 

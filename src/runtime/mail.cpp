@@ -42,11 +42,7 @@ EventPtr Mail::post(const Letter& letter) {
     out.varint(letter.tag);
     out.u8(full ? 1 : 0);
     out.text(letter.payload);
-    if (core_.profiler() != nullptr) {
-      out.id(letter.origin.release.from.op);
-      encode(letter.origin.at, out);
-      letter.origin.trail.encode(out);
-    }
+    if (core_.profiler() != nullptr) encode_sender(letter.origin, out);
     mesh.send(letter.to, out.view());
   }
   return full ? account.held.emplace(letter.tag, scheduler_.make_event())->second : nullptr;
@@ -57,14 +53,7 @@ void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
   const bool sender_held = in.u8() != 0;
   const std::string_view payload = in.text();
   Origin origin;
-  if (core_.profiler() != nullptr) {
-    origin = {{DelayedBy::message, {envelope.from, in.id<OpId>()}},
-              envelope.received,
-              envelope.bracket->transit_ns(decode_peer_time(in), envelope.received),
-              Trail::decode(in, likely_trail_),
-              envelope.far,
-              envelope.cut_off};
-  }
+  if (core_.profiler() != nullptr) origin = decode_sender(envelope, in, likely_trail_);
   deliver({envelope.from, tag}, payload, origin, sender_held);
 }
 

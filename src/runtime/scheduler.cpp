@@ -13,16 +13,6 @@ constexpr Nanos kOutsideStretchNs = 20 * kMicro;
 
 thread_local Task* running = nullptr;  // NOLINT(*-non-const-global-variables)
 
-bool is_local_op(const Origin& origin) {
-  return origin.release.by == DelayedBy::event || origin.release.by == DelayedBy::spawn;
-}
-
-Kind& unjudged(Tracer& tracer, std::string_view name) {
-  Kind& kind = tracer.kind(name);
-  kind.judged = false;
-  return kind;
-}
-
 }  // namespace
 
 EventState::~EventState() {
@@ -75,8 +65,7 @@ const Origin& Scheduler::outside_origin() {
   if (tracer_ == nullptr || !core_.started()) return outside_;
   const LocalTime now = core_.host().now();
   if (now - outside_.at > kOutsideStretchNs) {
-    outside_ =
-        tracer_->record(unjudged(*tracer_, "(main)"), outside_, nullptr, outside_since_, now);
+    outside_ = tracer_->record(tracer_->unjudged("(main)"), outside_, nullptr, outside_since_, now);
     outside_.release.by = DelayedBy::spawn;
     outside_since_ = now;
   }
@@ -122,12 +111,7 @@ void Scheduler::issue(std::shared_ptr<Effect> effect, const EventPtr& after) {
 }
 
 EventPtr Scheduler::perform(Effect& effect) {
-  if (tracer_ != nullptr && !is_local_op(effect.origin)) {
-    // A chain starts at, and a message comes from, an op of this node.
-    const LocalTime now = core_.host().now();
-    effect.origin =
-        tracer_->record(unjudged(*tracer_, "(no op)"), effect.origin, nullptr, now, now);
-  }
+  if (tracer_ != nullptr) effect.origin = tracer_->as_op(std::move(effect.origin), core_.mesh());
   return effect.perform();
 }
 

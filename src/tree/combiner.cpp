@@ -72,8 +72,7 @@ void Combiner::on_arrive(const Envelope& envelope, ByteReader& in) {
   const Values values = Values::decode(in);
   const auto child =
       static_cast<std::size_t>(std::ranges::find(children_, envelope.from) - children_.begin());
-  if (child == children_.size() || generation < open_ || values.count != shape_.values ||
-      slot(generation).arrived[child]) {
+  if (!awaits(generation, envelope.from) || values.count != shape_.values) {
     throw Malformed("an arrival does not fit its barrier");
   }
   Slot& open = slot(generation);
@@ -188,6 +187,14 @@ void Combiner::retire(Generation generation) {
   if (auto old = slots_.extract(generation); old && old.mapped().passed) {
     spare_ = std::move(old);
   }
+}
+
+bool Combiner::awaits(Generation generation, NodeId child) const {
+  const auto place = std::ranges::find(children_, child);
+  const auto found = slots_.find(generation);
+  return place != children_.end() && generation >= open_ &&
+         (found == slots_.end() ||
+          !found->second.arrived[static_cast<std::size_t>(place - children_.begin())]);
 }
 
 std::vector<NodeId> Combiner::missing(Generation generation) const {

@@ -63,6 +63,7 @@ class Combiner {
 
   [[nodiscard]] const BarrierShape& shape() const { return shape_; }
   [[nodiscard]] const std::vector<NodeId>& children() const { return children_; }
+  [[nodiscard]] bool awaits(Generation generation, NodeId child) const;
   // This node and its children, as far as they have not arrived.
   [[nodiscard]] std::vector<NodeId> missing(Generation generation) const;
 
