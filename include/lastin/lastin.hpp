@@ -53,7 +53,8 @@ class LASTIN_API Event {
 class Op {
  private:
   friend class Runtime;
-  explicit Op(Kind* kind) : kind_(kind) {}
+  Op(const char* name, Kind* kind) : name_(name), kind_(kind) {}
+  const char* name_;
   Kind* kind_;
 };
 

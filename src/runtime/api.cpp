@@ -116,8 +116,9 @@ std::uint32_t Runtime::nodes() const { return Held(*executor_)->config().layout-
 Op Runtime::op(std::string_view name, std::string_view file, int line) {
   check_name(name, "an op");
   const Held node(*executor_);
-  if (node->profiler() == nullptr) return Op(nullptr);
-  return Op(&node->profiler()->tracer().kind(name, source_label(file, line)));
+  const char* const kept_name = node->scheduler().keep_name(name);
+  if (node->profiler() == nullptr) return {kept_name, nullptr};
+  return {kept_name, &node->profiler()->tracer().kind(name, source_label(file, line))};
 }
 
 Barrier Runtime::barrier(std::string_view name, const BarrierOptions& options) {
@@ -152,7 +153,7 @@ Event Runtime::start() {
 
 Event Runtime::spawn(Op op, const Event& after, std::function<void()> body, int order) {
   const Held node(*executor_);
-  return Event(node->scheduler().spawn(op.kind_, after.state_, std::move(body), order));
+  return Event(node->scheduler().spawn(op.name_, op.kind_, after.state_, std::move(body), order));
 }
 
 Event Runtime::merge(std::span<const Event> events) {

@@ -39,6 +39,7 @@ struct EventState {
 };
 
 struct Task : EventState {
+  const char* name = nullptr;
   Kind* kind = nullptr;  // Null with profiling off.
   std::function<void()> body;
   int order = 0;

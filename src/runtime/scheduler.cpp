@@ -1,5 +1,7 @@
 #include "runtime/scheduler.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <exception>
 #include <numeric>
@@ -87,12 +89,13 @@ void Scheduler::await_issuer(const EventPtr& waiter) {
   release(waiter, outside_origin());
 }
 
-EventPtr Scheduler::spawn(Kind* kind, const EventPtr& after, std::function<void()> body,
-                          int order) {
+EventPtr Scheduler::spawn(const char* name, Kind* kind, const EventPtr& after,
+                          std::function<void()> body, int order) {
   auto task = std::make_shared<Task>();
   task->role = EventState::Role::task;
   task->id = EventId{++events_};
   task->precondition = after ? after->id : EventId{};
+  task->name = name;
   task->kind = kind;
   task->body = std::move(body);
   task->order = order;
@@ -158,9 +161,9 @@ void Scheduler::run_body(Task& task) {
   try {
     if (task.body) task.body();
   } catch (const std::exception& error) {
-    task.error = std::string("failed: an op threw: ") + error.what();
+    task.error = fmt::format("failed: op \"{}\" threw: {}", task.name, error.what());
   } catch (...) {
-    task.error = "failed: an op threw";
+    task.error = fmt::format("failed: op \"{}\" threw", task.name);
   }
   task.body = nullptr;
   running = nullptr;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <span>
 
 #include "runtime/core.h"
@@ -30,7 +31,10 @@ class Scheduler {
     if (--merged->awaited == 0) trigger(*merged);
     return merged;
   }
-  EventPtr spawn(Kind* kind, const EventPtr& after, std::function<void()> body, int order);
+  // A copy that lives as long as the scheduler.
+  const char* keep_name(std::string_view name) { return op_names_.emplace(name).first->c_str(); }
+  EventPtr spawn(const char* name, Kind* kind, const EventPtr& after, std::function<void()> body,
+                 int order);
   void issue(std::shared_ptr<Effect> effect, const EventPtr& after);
   // A thread of the program's own is about to wait for an event, or has just done so.
   void before_wait();
@@ -59,6 +63,7 @@ class Scheduler {
   Core& core_;
   Tracer* tracer_;  // Null with profiling off.
   std::uint64_t events_ = 0;
+  std::set<std::string> op_names_;
   EventPtr start_;
   std::vector<EventPtr> due_;
   std::vector<std::shared_ptr<Task>> released_;
