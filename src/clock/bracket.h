@@ -23,8 +23,8 @@ class Bracket {
   // Each takes a time no later than the departure, and a time no earlier than the arrival.
   void inbound(PeerTime sent, LocalTime received);
   void outbound(LocalTime sent, PeerTime received);
-  // The time that a message and its answer spent on the way.
-  void round_trip(Nanos duration_ns);
+  // An answer came `elapsed_ns` after its message left. The peer had it for `held_ns` of its own.
+  void round_trip(Nanos elapsed_ns, Nanos held_ns);
 
   // Moves a moment onto the local clock. Its true time lies at most `before_ns` before and
   // `after_ns` after `moment`. Needs one inbound message; without an outbound one as well, the
