@@ -44,7 +44,7 @@ void Assembly::add(const Fragment& fragment) {
     reach(index + 1);
     links_[index] = WalkedLink::decode(in);
   }
-  if (fragment.ending == Ending::not_yet) return;
+  if (fragment.ending == WalkEnd::not_yet) return;
   ending_ = fragment.ending;
   held_by_ = fragment.held_by;
   trail_ = fragment.trail;
@@ -54,15 +54,15 @@ void Assembly::end(Generation generation, HeldLinks& held, Milestone since,
                    std::optional<Generation> lost) {
   const std::optional<Crossing>& crossed = links_.back().link.crossed;
   // Every link then lies after the previous trigger, so no earlier record can hold one.
-  if (ending_ == Ending::whole && crossed && crossed->generation + 1 == generation) return;
+  if (ending_ == WalkEnd::whole && crossed && crossed->generation + 1 == generation) return;
 
   for (std::size_t i = 1; i < links_.size(); ++i) {
     chain_.continues_in = held.holder(links_[i].link);
     if (chain_.continues_in) return links_.resize(i);
   }
-  if (ending_ == Ending::held && (!lost || held_by_ > *lost)) {
+  if (ending_ == WalkEnd::held && (!lost || held_by_ > *lost)) {
     chain_.continues_in = held_by_;
-  } else if (ending_ != Ending::whole) {
+  } else if (ending_ != WalkEnd::whole) {
     fold(since);
   }
 }

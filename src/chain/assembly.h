@@ -31,7 +31,7 @@ class HeldLinks {
 class Assembly {
  public:
   void add(const Fragment& fragment);
-  [[nodiscard]] bool whole() const { return ending_ != Ending::not_yet && missing_ == 0; }
+  [[nodiscard]] bool whole() const { return ending_ != WalkEnd::not_yet && missing_ == 0; }
   // The rest need a whole assembly. It is empty if the arrival itself had left its ring.
   [[nodiscard]] bool empty() const { return links_.empty(); }
 
@@ -47,7 +47,7 @@ class Assembly {
 
   std::vector<WalkedLink> links_;
   std::size_t missing_ = 0;
-  Ending ending_ = Ending::not_yet;
+  WalkEnd ending_ = WalkEnd::not_yet;
   Generation held_by_{};
   Trail trail_;
   Chain chain_;

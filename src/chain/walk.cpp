@@ -71,7 +71,7 @@ void Fragment::encode(ByteWriter& out) const {
   id.encode(out);
   out.varint(offset);
   out.id(ending);
-  if (ending >= Ending::held) {
+  if (ending >= WalkEnd::held) {
     out.id(held_by);
     trail.encode(out);
   }
@@ -79,8 +79,8 @@ void Fragment::encode(ByteWriter& out) const {
 }
 
 Fragment Fragment::decode(ByteReader& in, Trail& likely) {
-  Fragment fragment{WalkId::decode(in), in.at_most(kMaxWalkedLinks), in.id(Ending::folded)};
-  if (fragment.ending >= Ending::held) {
+  Fragment fragment{WalkId::decode(in), in.at_most(kMaxWalkedLinks), in.id(WalkEnd::folded)};
+  if (fragment.ending >= WalkEnd::held) {
     fragment.held_by = in.id<Generation>();
     fragment.trail = Trail::decode(in, likely);
   }

@@ -17,7 +17,7 @@ struct WalkId {
   static WalkId decode(ByteReader& in);
 };
 
-enum class Ending : std::uint8_t {
+enum class WalkEnd : std::uint8_t {
   not_yet,
   whole,   // At the start, or at an earlier trigger of the same barrier.
   held,    // At a link that an earlier generation's walk has taken.
@@ -50,7 +50,7 @@ struct Walk {
 struct Fragment {
   WalkId id;
   std::size_t offset = 0;  // Of its first link, in the chain.
-  Ending ending = Ending::not_yet;
+  WalkEnd ending = WalkEnd::not_yet;
   Generation held_by{};
   Trail trail;  // Of the last link, if the ending is `held` or `folded`.
   std::string_view links;

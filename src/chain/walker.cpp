@@ -47,8 +47,8 @@ void Walker::add_link(const RingEntry& entry, bool ends_walk) {
   walked.encode(links_);
 }
 
-void Walker::report(Walk& walk, Ending ending, Generation held_by) {
-  if (summarise_ && ending >= Ending::held) summarise_(walk, walk.trail);
+void Walker::report(Walk& walk, WalkEnd ending, Generation held_by) {
+  if (summarise_ && ending >= WalkEnd::held) summarise_(walk, walk.trail);
   ByteWriter& out = post_.compose(MessageType::fragment);
   Fragment{walk.id, walk.sent, ending, held_by, walk.trail, links_.view()}.encode(out);
   post_.route(walk.root, out.view());
@@ -73,7 +73,7 @@ void Walker::on_walk(ByteReader& in) {
   links_.bytes(walk.links);
   while (true) {
     const RingEntry* entry = ring_.find(walk.next);
-    if (entry == nullptr || walk.found == kMaxWalkedLinks) return report(walk, Ending::folded);
+    if (entry == nullptr || walk.found == kMaxWalkedLinks) return report(walk, WalkEnd::folded);
     if (entry->pending) {
       walk.links = links_.view();
       ByteWriter out;
@@ -82,19 +82,19 @@ void Walker::on_walk(ByteReader& in) {
       return;
     }
     if (const auto earlier = taken_earlier(walk.id, entry->id); earlier && walk.found > 0) {
-      return report(walk, Ending::held, *earlier);
+      return report(walk, WalkEnd::held, *earlier);
     }
     const Release& release = entry->release;
     const bool ends_walk = release.by == DelayedBy::start ||
                            (release.by == DelayedBy::barrier && release.barrier == walk.id.barrier);
     add_link(*entry, ends_walk);
     ++walk.found;
-    if (ends_walk) return report(walk, Ending::whole);
+    if (ends_walk) return report(walk, WalkEnd::whole);
 
     walk.trail = entry->trail;
     walk.next = release.from.op;
     if (release.from.node == post_.self()) continue;
-    if (links_.size() > kCarriedBytes) report(walk, Ending::not_yet);
+    if (links_.size() > kCarriedBytes) report(walk, WalkEnd::not_yet);
     walk.links = links_.view();
     ByteWriter& out = post_.compose(MessageType::walk);
     walk.encode(out);

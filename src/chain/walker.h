@@ -32,7 +32,7 @@ class Walker {
 
   std::optional<Generation> taken_earlier(const WalkId& walk, OpId op);
   void add_link(const RingEntry& entry, bool ends_walk);
-  void report(Walk& walk, Ending ending, Generation held_by = {});
+  void report(Walk& walk, WalkEnd ending, Generation held_by = {});
 
   Ring& ring_;
   Post& post_;
