@@ -13,5 +13,6 @@ target_link_libraries(lastin_cli PRIVATE
   lastin_record
   lastin_serve
   lastin_service
+  lastin_sim
   lastin_replay
 )

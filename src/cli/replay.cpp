@@ -9,6 +9,7 @@
 #include "cli/fail.h"
 #include "cli/options.h"
 #include "record/error.h"
+#include "sim/simulate.h"
 
 namespace lastin::cli {
 namespace {
@@ -20,12 +21,8 @@ struct Arguments {
   std::filesystem::path truth_file;
   bool json = false;
   bool simulate = false;
-  Nanos link_ns = 2 * kMicro;
+  sim::SimulateOptions simulation;
 };
-
-ReplayOutcome simulate(const Workload& /*workload*/, const Arguments& /*arguments*/) {
-  throw BadInput("this build has no simulator; leave out --simulate");
-}
 
 void print(const ReplayOutcome& outcome, const Arguments& arguments) {
   const auto [saved, dropped, undelivered] = outcome.delivery;
@@ -57,7 +54,7 @@ int run(const Arguments& arguments) {
   }
   const ReplayOutcome outcome =
       arguments.simulate
-          ? simulate(workload, arguments)
+          ? sim::simulate(workload, arguments.recording, arguments.simulation, arguments.truth_file)
           : replay(workload, arguments.recording, arguments.placement, arguments.truth_file);
   if (outcome.status == 0 && arguments.placement.host_index == 0) print(outcome, arguments);
   return fail(outcome.status, outcome.failure);
@@ -79,8 +76,13 @@ Action define_replay(CLI::App& command) {
   auto* simulated =
       command.add_flag("--simulate", arguments->simulate, "Run in virtual time, in one process")
           ->excludes("--hosts", "--port");
-  add_time_option(command, "--link-us", arguments->link_ns, kMicro, 0, 1e6,
+  add_time_option(command, "--link-us", arguments->simulation.link_ns, kMicro, 0, 1e6,
                   "Microseconds that a simulated message takes")
+      ->needs(simulated);
+  command
+      .add_option("--threads", arguments->simulation.threads,
+                  "The most threads that a simulation uses (default: one a core)")
+      ->check(CLI::Range(1, 1'024))
       ->needs(simulated);
   return [arguments] { return run(*arguments); };
 }
