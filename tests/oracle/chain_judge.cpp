@@ -1,0 +1,142 @@
+#include "oracle/chain_judge.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace lastin::oracle {
+namespace {
+
+// Lengths are measured on clocks that may be off by 500 ppm, and tick in whole nanoseconds.
+bool measured_as(Nanos true_ns, Nanos measured_ns, Nanos slack_ns = 0) {
+  return std::abs(measured_ns - true_ns) <= true_ns / 2'000 + 2 + slack_ns;
+}
+
+}  // namespace
+
+void ChainJudge::judge(std::uint32_t barrier, const Record& record, Complaints& complaints) const {
+  for (const Chain& chain : record.chains) {
+    const std::string wrong = judge_chain(barrier, record, chain);
+    if (!wrong.empty()) complaints.push_back(wrong);
+  }
+  for (const NodeId node : {record.ready_last, record.waited_on.value().node}) {
+    if (std::ranges::none_of(record.chains, [&](const Chain& chain) {
+          return !chain.links.empty() && chain.links[0].node == node;
+        })) {
+      complaints.push_back(fmt::format("no chain starts at node {}", raw(node)));
+    }
+  }
+  if (!complaints.empty()) return;
+
+  const std::vector<Link>& links = record.chains[0].links;
+  if (!record.cause) {
+    if (links[0].node != record.ready_last) complaints.emplace_back("the wrong chain comes first");
+  } else if (record.cause->kind == CauseKind::op) {
+    const Cause& cause = *record.cause;
+    const std::size_t index = cause.link.value_or(links.size());
+    if (index >= links.size() || links[index].node != cause.node || links[index].op != cause.op ||
+        links[index].duration_ns != cause.duration_ns) {
+      complaints.emplace_back("the cause is not the link that it points to");
+    }
+  }
+}
+
+std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
+                                    const Chain& chain) const {
+  if (chain.links.empty()) return "a chain is empty";
+  const Run* previous = nullptr;
+  for (std::size_t index = 0; index < chain.links.size(); ++index) {
+    const Link& link = chain.links[index];
+    const auto wrong = [&](std::string_view what) {
+      return fmt::format("link {} ({} on node {}, op {}): {}", index, link.op.name(),
+                         raw(link.node), raw(link.op_id), what);
+    };
+    const Run* run = history_.find(link.node, link.op_id);
+    if (run == nullptr || workload_.ops[run->op].name != link.op.name()) return wrong("never ran");
+    if (!measured_as(run->length_ns(), link.duration_ns)) {
+      return wrong(fmt::format("took {} ns, not {}", run->length_ns(), link.duration_ns));
+    }
+    if (index == 0 && run != history_.arrival(barrier, raw(record.generation), run->node)) {
+      return wrong("is not an arrival of this generation");
+    }
+    if (index != 0) {
+      const std::string release = judge_release(chain.links[index - 1], *previous, *run);
+      if (!release.empty()) return wrong(release);
+    }
+    previous = run;
+  }
+  return judge_end(barrier, record, chain, *previous);
+}
+
+std::string ChainJudge::judge_release(const Link& link, const Run& run, const Run& next) const {
+  if (link.delayed_by == DelayedBy::folded) return "";
+  if (next.end_ns > run.begin_ns) return "ended after the link before it began";
+  const std::vector<const Run*> inputs = history_.inputs(run);
+  const bool is_input = std::ranges::count(inputs, &next) != 0;
+  // How much later than `next` another input can have ended without being the last.
+  std::optional<Nanos> lead_ns = transit_ns_;
+  switch (link.delayed_by) {
+    case DelayedBy::event:
+    case DelayedBy::spawn:
+    case DelayedBy::worker:
+      if (next.node != run.node) return "is on another node, with no message";
+      if (link.delayed_by == DelayedBy::event && !is_input) return "is not waited for";
+      if (link.delayed_by == DelayedBy::worker && next.end_ns != run.begin_ns) {
+        return "did not hand over the worker";
+      }
+      lead_ns = 0;
+      break;
+    case DelayedBy::message:
+      if (!is_input || next.node == run.node) return "sent no such message";
+      break;
+    case DelayedBy::barrier: {
+      const auto other = crossed(link, run);
+      if (!other) return "is behind a trigger that was not waited for";
+      const std::uint64_t generation = raw(link.crossed.value().generation);
+      if (&next != history_.arrival(*other, generation, next.node)) return "did not arrive there";
+      if (!transit_ns_) return "";
+      const Nanos latest_ns = history_.arrivals(*other, generation)[0]->end_ns;
+      // No tree that is tested has more than 16 levels.
+      return latest_ns - next.end_ns <= 16 * *transit_ns_ ? "" : "was not last at that barrier";
+    }
+    default:
+      return "follows the start";
+  }
+  if (!lead_ns) return "";
+  for (const Run* input : inputs) {
+    if (input->end_ns > next.end_ns + *lead_ns) return "was not the last precondition";
+  }
+  const Nanos waited_ns = run.begin_ns - next.end_ns;
+  // On an edge too young for its rate to be known, two clocks part by 40 us while one waits to
+  // acknowledge, and half of that can show as transit.
+  const Nanos drift_ns = link.delayed_by == DelayedBy::message ? 20 * kMicro : 0;
+  if (measured_as(waited_ns, link.wait_ns, *lead_ns + drift_ns)) return "";
+  return fmt::format("was followed by a wait of {} ns, not {}", waited_ns, link.wait_ns);
+}
+
+std::string ChainJudge::judge_end(std::uint32_t barrier, const Record& record, const Chain& chain,
+                                  const Run& run) const {
+  const Link& last = chain.links.back();
+  if (chain.fold) return last.delayed_by == DelayedBy::folded ? "" : "a fold is not marked";
+  if (chain.continues_in) {
+    return *chain.continues_in < record.generation ? "" : "a chain goes on in a later record";
+  }
+  if (last.delayed_by == DelayedBy::start && run.step == 0) return "";
+  if (last.delayed_by == DelayedBy::barrier && crossed(last, run) == barrier) return "";
+  return fmt::format("a chain breaks off after {} links", chain.links.size());
+}
+
+std::optional<std::uint32_t> ChainJudge::crossed(const Link& link, const Run& run) const {
+  if (!link.crossed) return std::nullopt;
+  for (const WorkloadWait& wait : workload_.ops[run.op].after) {
+    if (wait.kind != WorkloadWait::Kind::barrier) continue;
+    const WorkloadBarrier& barrier = workload_.barriers[wait.target];
+    if (barrier.name == link.crossed->barrier.name() &&
+        workload_.awaited_step(wait, run.step) == raw(link.crossed->generation) * barrier.every) {
+      return wait.target;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace lastin::oracle

@@ -1,0 +1,38 @@
+// Holds a record's chains and cause against what truly ran.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "oracle/history.h"
+#include "record/record.h"
+
+namespace lastin::oracle {
+
+// What is wrong with a record, a sentence each.
+using Complaints = std::vector<std::string>;
+
+class ChainJudge {
+ public:
+  // `transit_ns` bounds the way of a message, unless datagrams get lost or nodes pause.
+  ChainJudge(const Workload& workload, const History& history, std::optional<Nanos> transit_ns)
+      : workload_(workload), history_(history), transit_ns_(transit_ns) {}
+
+  void judge(std::uint32_t barrier, const Record& record, Complaints& complaints) const;
+
+ private:
+  // These return what is wrong, or an empty string.
+  [[nodiscard]] std::string judge_chain(std::uint32_t barrier, const Record& record,
+                                        const Chain& chain) const;
+  [[nodiscard]] std::string judge_release(const Link& link, const Run& run, const Run& next) const;
+  [[nodiscard]] std::string judge_end(std::uint32_t barrier, const Record& record,
+                                      const Chain& chain, const Run& run) const;
+  // The index of the barrier that the link crosses, if `run` truly waits for that generation.
+  [[nodiscard]] std::optional<std::uint32_t> crossed(const Link& link, const Run& run) const;
+
+  const Workload& workload_;
+  const History& history_;
+  std::optional<Nanos> transit_ns_;
+};
+
+}  // namespace lastin::oracle

@@ -1,0 +1,1 @@
+lastin_test(sim lastin_oracle)

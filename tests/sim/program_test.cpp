@@ -1,0 +1,178 @@
+// Cases that a workload file cannot express, as programs on the public API.
+#include <deque>
+
+#include "scenario.h"
+
+namespace lastin::oracle {
+namespace {
+
+constexpr std::uint32_t kNodes = 20;
+constexpr std::uint32_t kMembers = 14;
+
+class Program : public Scenario {
+ protected:
+  Program() : simulation_(config(), &ledger_) {
+    for (std::uint32_t node = 0; node < kNodes; ++node) {
+      runtimes_.emplace_back(simulation_.machine(NodeId{node}));
+    }
+  }
+
+  static sim::SimulationConfig config() {
+    const Json workload = calm(R"({"nodes": 20, "steps": 1, "ops": [{"name": "x", "us": 1}]})");
+    return sim::configure(parse_workload(workload.dump()), {}, 2 * kMicro);
+  }
+
+  // An op that takes `length_ns` and up to 1% more, and whose body is `body`.
+  Event spend(std::uint32_t node, std::string_view name, const Event& after, Nanos length_ns,
+              const std::function<void()>& body = {}) {
+    length_ns += dice_.up_to(length_ns / 100);
+    return runtimes_[node].spawn(runtimes_[node].op(name), after, [=, this] {
+      if (body) body();
+      simulation_.machine(NodeId{node})->spend(length_ns);
+    });
+  }
+
+  // A member's whole program: `count` steps of one op.
+  void step_through(std::uint32_t node, const Barrier& barrier, const Event& after,
+                    std::uint64_t generation, std::uint64_t count, Nanos length_ns) {
+    if (count == 0) return;
+    spend(node, "work", after, length_ns, [=, this] {
+      barrier.arrive(generation);
+      step_through(node, barrier, barrier.triggered(generation), generation + 1, count - 1,
+                   length_ns);
+    });
+  }
+
+  // Reads the winner of each generation as it triggers.
+  void watch(std::uint32_t node, const Barrier& barrier, std::uint64_t generation,
+             std::uint64_t count) {
+    if (count == 0) return;
+    spend(node, "watch", barrier.triggered(generation), 0, [=, this] {
+      winners_[node].push_back(barrier.winner(generation));
+      watch(node, barrier, generation + 1, count - 1);
+    });
+  }
+
+  void run_to_the_end() {
+    for (Runtime& runtime : runtimes_) runtime.finish();
+    ASSERT_TRUE(simulation_.run_until({600 * kSecond}));
+    EXPECT_THAT(ledger_.complaints, testing::IsEmpty());
+  }
+
+  // Each node from `first_node` on saw exactly the winners that the records hold.
+  void expect_winners(std::uint32_t first_node, std::uint64_t count) {
+    const std::vector<Record>& records = ledger_.log("step").records;
+    ASSERT_EQ(records.size(), count);
+    for (std::uint32_t node = first_node; node < kNodes; ++node) {
+      ASSERT_EQ(winners_[node].size(), count) << "node " << node;
+      ASSERT_TRUE(winners_[node] == winners_.back()) << "node " << node;
+    }
+    for (std::uint64_t index = 0; index < count; ++index) {
+      const Winner& winner = winners_.back()[index];
+      const WaitedOn& saved = records[index].waited_on.value();
+      ASSERT_TRUE(winner.known);
+      ASSERT_EQ(
+          std::tuple(winner.node, winner.op_id, winner.precondition, winner.ready_ns),
+          std::tuple(raw(saved.node), raw(saved.op_id), raw(saved.precondition), saved.ready_ns));
+      ASSERT_EQ(winner.ready_last.at(0), raw(records[index].ready_last));
+      ASSERT_TRUE(winner.more_ties || winner.ready_last.size() == records[index].ties.size() + 1);
+    }
+  }
+
+  Ledger ledger_;
+  sim::Simulation simulation_;
+  std::deque<Runtime> runtimes_;
+  std::array<std::vector<Winner>, kNodes> winners_;
+  sim::Dice dice_{GetParam()};
+  BarrierOptions options_{.members = {{0, kMembers - 1}}};
+};
+
+TEST_P(Program, AllSubscribersGetTheSameWinnersAsGenerationsPass2To32) {
+  options_.first_generation = (std::uint64_t{1} << 32) - 50;
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    const Barrier barrier = runtimes_[node].barrier("step", options_);
+    const Event start = runtimes_[node].start();
+    if (node < kMembers) step_through(node, barrier, start, options_.first_generation, 100, kMilli);
+    watch(node, barrier, options_.first_generation, 100);
+  }
+  run_to_the_end();
+  expect_winners(0, 100);
+  EXPECT_EQ(raw(ledger_.log("step").records.back().generation), (std::uint64_t{1} << 32) + 49);
+}
+
+TEST_P(Program, SoDoThoseThatSubscribeAsItTriggersOr10000GenerationsLate) {
+  constexpr std::uint64_t kGenerations = 10'100;
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    if (node < kMembers) {
+      const Barrier barrier = runtimes_[node].barrier("step", options_);
+      step_through(node, barrier, runtimes_[node].start(), 0, kGenerations, 10 * kMicro);
+    } else {
+      runtimes_[node].start();
+    }
+  }
+  // The first join while generations trigger every few microseconds, the last after 10,000.
+  for (std::uint32_t node = kMembers; node < kNodes; ++node) {
+    const std::uint64_t behind = node + 2 < kNodes ? node - kMembers : 10'000;
+    while (ledger_.logs.empty() || ledger_.log("step").count() < behind) {
+      simulation_.run_until(simulation_.now() + dice_.up_to(50 * kMicro));
+      ASSERT_LT(simulation_.now().ns, 60 * kSecond);
+    }
+    watch(node, runtimes_[node].barrier("step", options_), 0, kGenerations);
+  }
+  run_to_the_end();
+  expect_winners(kMembers, kGenerations);
+}
+
+// Each arrival is made at the start. Its precondition is an op here, or a message from elsewhere.
+TEST_P(Program, AnArrivalMadeEarlyIsBlamedOnWhatItsPreconditionWaitedFor) {
+  const std::uint32_t culprit = pick(0, kNodes - 1);
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    Runtime& runtime = runtimes_[node];
+    const Barrier own = runtime.barrier("own");
+    const Barrier mailed = runtime.barrier("mailed");
+    Event after = runtime.start();
+    for (std::uint64_t step = 0; step <= kSettled; ++step) {
+      const bool late = node == culprit && step == kSettled;
+      const Event done = spend(node, "work", after, (late ? 9 : 5) * kMilli);
+      own.arrive(step, done);
+      runtime.send((node + 7) % kNodes, 1, {}, done);
+      mailed.arrive(step, runtime.receive((node + kNodes - 7) % kNodes, 1));
+      after = mailed.triggered(step);
+    }
+  }
+  run_to_the_end();
+  const Record& own = ledger_.log("own").records.at(kSettled);
+  const Record& mailed = ledger_.log("mailed").records.at(kSettled);
+  EXPECT_EQ(raw(own.ready_last), culprit);
+  EXPECT_EQ(raw(mailed.ready_last), (culprit + 7) % kNodes);
+  EXPECT_TRUE(blames(own, CauseKind::op, culprit, "work"));
+  EXPECT_TRUE(blames(mailed, CauseKind::op, culprit, "work"));
+}
+
+TEST_P(Program, AFailedOpFailsEveryNodeAndKeepsTheRecords) {
+  const std::uint32_t culprit = pick(0, kNodes - 1);
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    const Barrier barrier = runtimes_[node].barrier("step", options_);
+    const Event start = runtimes_[node].start();
+    if (node < kMembers) step_through(node, barrier, start, 0, 100, kMilli);
+    if (node != culprit) continue;
+    spend(node, "checkpoint", barrier.triggered(49), 0,
+          [] { throw std::runtime_error("the disk is full"); });
+  }
+  run_to_the_end();
+  const auto names_it =
+      testing::AllOf(testing::HasSubstr("node " + std::to_string(culprit)),
+                     testing::HasSubstr("checkpoint"), testing::HasSubstr("the disk is full"));
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    const Failure& failure = simulation_.machine(NodeId{node})->failure().value();
+    EXPECT_EQ(raw(failure.node), culprit);
+    EXPECT_THAT(failure.what, names_it);
+  }
+  EXPECT_GE(ledger_.log("step").count(), 50U);
+  EXPECT_THAT(ledger_.log("step").closed.value(), names_it);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Program, seeds(2));
+
+}  // namespace
+}  // namespace lastin::oracle

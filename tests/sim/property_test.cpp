@@ -1,0 +1,87 @@
+// Random task graphs. A failure prints its workload, which `lastin replay --simulate` runs again.
+#include "scenario.h"
+
+namespace lastin::oracle {
+namespace {
+
+class RandomGraph : public Scenario {
+ protected:
+  static Json graph(std::uint64_t steps) {
+    const std::uint32_t nodes = 2U << pick(0, 4);
+    return random_graph(GetParam(), nodes + GetParam() % nodes, steps);
+  }
+  // Enough steps for `length_ns`, going by a short run.
+  static std::uint64_t steps_in(Nanos length_ns) {
+    Trial rehearsal(graph(30), {.settings = {.profile = false}});
+    rehearsal.finish();
+    return std::max<std::uint64_t>(length_ns * 30 / rehearsal.last_ready_ns("step", 29), 150);
+  }
+};
+
+TEST_P(RandomGraph, EveryRecordIsRightUnderFaults) {
+  Json workload = graph(300);
+  add_rough_conditions(workload);
+  SCOPED_TRACE(workload.dump());
+  Trial trial(workload);
+  expect_sound(trial);
+}
+
+TEST_P(RandomGraph, JitterAloneIsNoCause) {
+  Json workload = graph(steps_in(1'500 * kMilli));
+  add_calm_conditions(workload);
+  SCOPED_TRACE(workload.dump());
+  Trial trial(workload);
+  expect_sound(trial);
+  const auto has_cause = [](const Record& record) { return record.cause.has_value(); };
+  EXPECT_LE(std::ranges::count_if(trial.records(), has_cause) * 100, std::ssize(trial.records()))
+      << describe(*std::ranges::find_if(trial.records(), has_cause));
+}
+
+// The path queued on that node behind other ops, so the slow one, which had one of the workers to
+// itself, is no link of it. The oracle has checked that these links are the true ones.
+bool only_took_a_worker(const Record& record, std::uint32_t node, std::string_view op) {
+  bool queued = false;
+  for (const Link& link : record.chains.at(0).links) {
+    if (raw(link.node) != node) continue;
+    if (link.op.name() == op && link.unusual) return false;
+    queued = queued || link.delayed_by == DelayedBy::worker;
+  }
+  return queued && !record.cause;
+}
+
+// The brute-force answer to "did the barrier wait for it?" is a second run without the delay.
+TEST_P(RandomGraph, ADelayIsTheCauseIfAndOnlyIfItHeldTheBarrierUp) {
+  const std::uint64_t step = steps_in(1'300 * kMilli) / 60 * 60 + 60;
+  Json workload = graph(step + 12);
+  add_calm_conditions(workload);
+  Trial without(workload);
+  without.finish();
+
+  sim::Dice dice = sim::Dice(GetParam()).fork("delay");
+  const auto& ops = without.workload().ops;
+  const WorkloadOp& op = ops[dice.up_to(std::ssize(ops) - 1)];
+  const auto node = static_cast<std::uint32_t>(op.on.first + dice.up_to(size_of(op.on) - 1));
+  workload["delays"] = {delay(op.name, node, step, 1'500 + dice.unit() * dice.unit() * 20'000)};
+  SCOPED_TRACE(workload.dump());
+  Trial trial(workload);
+  expect_sound(trial);
+
+  bool blamed = false;
+  Nanos most_lost_ns = 0;
+  for (std::uint64_t generation = step - 4; generation < step + 12; ++generation) {
+    const Record& record = trial.records().at(generation);
+    const Nanos lost_ns =
+        trial.last_ready_ns("step", generation) - without.last_ready_ns("step", generation);
+    most_lost_ns = std::max(most_lost_ns, std::abs(lost_ns));
+    const bool blames_it = blames(record, CauseKind::op, node, op.name);
+    EXPECT_FALSE(blames_it && most_lost_ns == 0) << describe(record);
+    blamed = blamed || blames_it;
+    if (trial.workload().workers > 1 && only_took_a_worker(record, node, op.name)) return;
+    ASSERT_TRUE(blamed || lost_ns < kMilli) << lost_ns << " ns lost in " << describe(record);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomGraph, seeds(12));
+
+}  // namespace
+}  // namespace lastin::oracle

@@ -1,0 +1,169 @@
+// Stalled relays, slow links, and nodes that are paused, cut off or killed.
+#include "scenario.h"
+
+namespace lastin::oracle {
+namespace {
+
+using testing::HasSubstr;
+
+enum class Place : std::uint8_t { leaf, combiner, root };
+
+class Stalls : public Scenario {
+ protected:
+  // Nodes 50 to 63 are always a millisecond behind the rest.
+  static Json model() {
+    Json workload = calm(R"({"nodes": 64, "steps": 240, "barriers": {"step": "all"},
+      "groups": {"early": [0, 49], "late": [50, 63]}, "ops": [
+      {"name": "quick", "on": "early", "us": 5000, "jitter_us": 50,
+       "after": [{"barrier": "step", "lag": 1}], "arrive": "step"},
+      {"name": "slow", "on": "late", "us": 6000, "jitter_us": 50,
+       "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+    workload["simulation"]["nodes_per_host"] = 8;
+    return workload;
+  }
+  // Each host's first node combines that host.
+  static std::uint32_t node_at(Place place) {
+    return place == Place::root ? 0 : 8 * pick(1, 5) + (place == Place::leaf ? 3 : 0);
+  }
+
+  // When the node arrives in generation kSettled. A fault changes nothing before it strikes.
+  static double arrival_us(const Json& workload, std::uint32_t node) {
+    Trial rehearsal(workload);
+    rehearsal.finish();
+    return static_cast<double>(rehearsal.history().arrival(0, kSettled, node)->end_ns) / kMicro;
+  }
+
+  static Json with(Json workload, const Json& fault) {
+    workload["simulation"]["faults"].push_back(fault);
+    return workload;
+  }
+  static Json fault(std::string_view kind, std::uint32_t node, double at_us, double us) {
+    return {{"kind", kind}, {"node", node}, {"at_us", at_us}, {"us", us}};
+  }
+
+  // Expects exactly one slow generation, which is `generation` if that is given, and returns it.
+  static Record slow_record(Trial& trial, std::optional<std::uint64_t> generation = {}) {
+    expect_sound(trial);
+    const Record& slowest = *std::ranges::max_element(trial.records(), {}, &Record::duration_ns);
+    EXPECT_EQ(raw(slowest.generation), generation.value_or(raw(slowest.generation)));
+    for (const Record& record : trial.records()) {
+      EXPECT_TRUE(&record == &slowest || !record.cause) << describe(record);
+    }
+    return slowest;
+  }
+};
+
+TEST_P(Stalls, ACombinerStoppedBeforeItForwardsIsARelayCause) {
+  for (const Place place : {Place::combiner, Place::root}) {
+    const std::uint32_t node = node_at(place);
+    Json workload = model();
+    workload["delays"] = {delay("quick", node + 1, kSettled, 300)};
+    Trial trial(with(workload, fault("pause", node, arrival_us(workload, node) + 1, 20'000)));
+    const Record record = slow_record(trial, kSettled);
+    ASSERT_TRUE(blames(record, CauseKind::relay, node));
+    EXPECT_NEAR(record.cause.value().excess_ns(), 19.5e6, 0.7e6);
+    EXPECT_EQ(raw(record.waited_on.value().held_by), node);
+  }
+}
+
+TEST_P(Stalls, ACombinerStoppedAfterItForwardsIsTheNextGenerationsRelayCause) {
+  const std::uint32_t node = node_at(Place::combiner);
+  Trial trial(with(model(), fault("pause", node, arrival_us(model(), node) + 400, 20'000)));
+  EXPECT_TRUE(blames(slow_record(trial, kSettled + 1), CauseKind::relay, node));
+}
+
+TEST_P(Stalls, ASlowTreeEdgeIsAMessageCauseEitherWay) {
+  const std::uint32_t child = node_at(Place::leaf);
+  const std::uint32_t parent = node_at(Place::combiner);
+  const double at_us = arrival_us(model(), child) - 100;
+  for (const auto& [from, to] : {std::pair{child, parent}, {parent, child}}) {
+    Json slow = fault("slow", from, at_us, 2'000);
+    slow["peer"] = to;
+    slow["extra_us"] = 8'000;
+    Trial trial(with(model(), slow));
+    const Record record = slow_record(trial, from == child ? kSettled : kSettled + 1);
+    ASSERT_TRUE(record.cause && record.cause->kind == CauseKind::message) << describe(record);
+    EXPECT_THAT((std::array{raw(record.cause->node), raw(record.cause->peer)}),
+                testing::UnorderedElementsAre(from, to));
+  }
+}
+
+TEST_P(Stalls, ASlowHaloMessageIsAMessageCause) {
+  const Json workload = calm(R"({"nodes": 24, "steps": 240, "barriers": {"step": "all"}, "ops": [
+    {"name": "advect", "us": 5000, "jitter_us": 50, "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "halo", "us": 500, "jitter_us": 20, "arrive": "step",
+     "after": [{"op": "advect"}, {"op": "advect", "offset": -3}]}]})");
+  const std::uint32_t from = pick(1, 20);
+  Json slow = fault("slow", from, arrival_us(workload, from) - 1'000, 900);
+  slow["peer"] = from + 3;
+  slow["extra_us"] = 8'000;
+  Trial trial(with(workload, slow));
+  const Record record = slow_record(trial, kSettled);
+  ASSERT_TRUE(record.cause && record.cause->kind == CauseKind::message) << describe(record);
+  EXPECT_THAT((std::array{raw(record.cause->node), raw(record.cause->peer)}),
+              testing::UnorderedElementsAre(from, from + 3));
+}
+
+TEST_P(Stalls, ANodeAwayFor30SecondsIsNamedMeanwhileAndBlamedAfter) {
+  for (const char* kind : {"pause", "cut"}) {
+    for (const Place place : {Place::leaf, Place::combiner, Place::root}) {
+      const std::uint32_t node = node_at(place);
+      SCOPED_TRACE(testing::Message() << kind << " of node " << node);
+      const Nanos at_ns = 1'300 * kMilli + pick(0, 6'000) * kMicro;
+      Json workload = model();
+      workload["steps"] = 400;
+      Trial trial(with(workload, fault(kind, node, static_cast<double>(at_ns) / kMicro, 30e6)));
+      // A root that is away cannot report, which is what the collectors then tell.
+      for (const Nanos since_ns : {1'500 * kMilli, 29 * kSecond}) {
+        trial.run_until({at_ns + since_ns});
+        if (place == Place::root) continue;
+        EXPECT_TRUE(trial.ledger().log("step").missing.contains(NodeId{node}));
+        EXPECT_LE(trial.ledger().log("step").missing.size(), place == Place::leaf ? 1U : 8U);
+        EXPECT_TRUE(trial.ledger().silent_nodes.contains(NodeId{node}));
+      }
+      const Record record = slow_record(trial);
+      ASSERT_TRUE(record.cause) << describe(record);
+      EXPECT_EQ(raw(record.cause->node), node) << describe(record);
+      EXPECT_NEAR(record.cause->excess_ns(), 30e9, 1e9);
+      EXPECT_TRUE(trial.ledger().log("step").missing.empty());
+      EXPECT_TRUE(trial.ledger().silent_nodes.empty());
+    }
+  }
+}
+
+TEST_P(Stalls, EverySurvivorOfADeathIsToldWhoDied) {
+  for (const char* kind : {"kill", "vanish"}) {
+    for (const Place place : {Place::leaf, Place::combiner, Place::root}) {
+      const std::uint32_t dead = node_at(place);
+      SCOPED_TRACE(testing::Message() << kind << " of node " << dead);
+      const double at_us = arrival_us(model(), 63) + pick(0, 300) - 100;
+      Trial trial(with(model(), {{"kind", kind}, {"node", dead}, {"at_us", at_us}}),
+                  {.settings = {.node_timeout_ns = 5 * kSecond}});
+      EXPECT_THAT(trial.finish().complaints, testing::IsEmpty());
+      EXPECT_LT(trial.simulation().now().ns, (kind == std::string("kill") ? 5 : 11) * kSecond);
+      for (std::uint32_t node = 0; node < 64; ++node) {
+        const auto& failure = trial.simulation().machine(NodeId{node})->failure();
+        if (node == dead) continue;
+        ASSERT_TRUE(failure) << "node " << node;
+        ASSERT_EQ(raw(failure->node), dead) << "node " << node << " says: " << failure->what;
+        ASSERT_THAT(failure->what, HasSubstr("node " + std::to_string(dead)));
+      }
+      const Ledger::Log& log = trial.ledger().log("step");
+      EXPECT_GE(log.records.size(), kSettled - 20);
+      if (place == Place::root) continue;
+      EXPECT_THAT(log.closed.value(), HasSubstr("node " + std::to_string(dead)));
+      // Node 0 began the next step, so that generation had triggered.
+      std::uint64_t triggered = 0;
+      while (trial.history().find(0, 0, triggered + 1) != nullptr) ++triggered;
+      EXPECT_EQ(log.count(), triggered);
+      for (const auto& [generation, reason] : log.dropped) {
+        EXPECT_THAT(reason, HasSubstr("node " + std::to_string(dead)));
+      }
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Stalls, seeds(2));
+
+}  // namespace
+}  // namespace lastin::oracle
