@@ -63,20 +63,15 @@ void run_node(const Workload& workload, Membership membership, RealStage& stage,
   const auto process = start_process(std::move(membership), workload.workers, skew);
   // Declared first, since ops use it until the runtime has stopped.
   std::optional<Driver> driver;
-  std::exception_ptr failure;
-  try {
-    Runtime runtime(process);
-    driver.emplace(workload, runtime, stage).start();
-    runtime.finish();
-  } catch (const RunFailed&) {
-    failure = std::current_exception();
-  }
+  Runtime runtime(process);
+  driver.emplace(workload, runtime, stage).start();
+  runtime.finish();
+  driver->check_complete();
+
   const Delivery delivery = process->delivery();
   results.saved += delivery.saved;
   results.dropped += delivery.dropped;
   results.undelivered += delivery.undelivered;
-  if (failure) std::rethrow_exception(failure);
-  driver->check_complete();
   stage.flush_truth();
   if (const auto times = stage.step_times()) results.times = *times;
 }
@@ -86,6 +81,11 @@ void add_up(Launch& launch, const Results& results, ReplayOutcome& outcome) {
   mine.fixed(Delivery{results.saved, results.dropped, results.undelivered});
   mine.fixed(results.times);
   const auto reports = launch.collect(mine.str());
+  if (launch.local_nodes().first == 0 && reports.size() < launch.roster().run.hosts.size()) {
+    outcome.status = 1;
+    outcome.failure =
+        "not every host reported a clean end; see their own errors, and `lastin runs`";
+  }
   for (const auto& [host, report] : reports) {
     ByteReader in(report);
     const auto delivery = in.fixed<Delivery>();

@@ -66,7 +66,7 @@ class Lastin:
         """Runs `lastin ARGS` to its end, and checks its exit status unless that is None."""
         process = self.start(*args, **options)
         out, err = process.communicate(timeout=timeout)
-        assert status is None or process.returncode == status, (args, process.returncode, err)
+        assert status in (None, process.returncode), f"{args} gave {process.returncode}:\n{err}"
         return subprocess.CompletedProcess(args, process.returncode, out, err)
 
     def json(self, *args, **options):

@@ -69,7 +69,7 @@ class Machine:
         self.ip("link set lo up")
 
     def ip(self, words):
-        subprocess.run([*self._enter, "ip", *words.split()], check=True)
+        return subprocess.check_output([*self._enter, "ip", *words.split()], text=True)
 
     def spawn(self, *command, **options):
         return self._lastin.spawn(*self._enter, *command, **options)
@@ -89,4 +89,5 @@ def two_machines(lastin):
     for machine in near, far:
         machine.ip(f"address add {machine.address}/24 dev cable")
         machine.ip("link set cable up")
+    wait_until(lambda: all("state UP" in one.ip("link") for one in (near, far)), what="the link")
     return near, far

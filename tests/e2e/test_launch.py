@@ -9,7 +9,7 @@ import socket
 import pytest
 from conftest import CORES, LASTIN, free_ports, json_lines, wait_until
 from live_run import (FOREVER, SAMPLE_NODE, SANITIZED, family, is_gone, lockstep, replay_node,
-                      saved, start_collectors, wait_for_saved)
+                      saved, start_collectors, two_machines, wait_for_saved)
 
 MPIRUNS = {
     "openmpi": ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"],
@@ -63,7 +63,8 @@ def test_the_key_is_in_no_command_line_or_environment_and_nodes_stay_on_loopback
 ])
 def test_bad_input_gets_one_line_and_makes_no_store(lastin, args, words):
     lastin.workload(lockstep(2, 5))
-    lastin.workload({"nodes": 1, "steps": 1, "ops": [{"name": "a", "on": "x\n\x1b[2J"}]}, "bad.json")
+    bad_op = {"name": "a", "on": "x\n\x1b[2J\x9b"}
+    lastin.workload({"nodes": 1, "steps": 1, "ops": [bad_op]}, "bad.json")
     line = lastin.refused(*args)
     assert all(word in line for word in words) and line.isprintable(), line
     assert not (lastin.folder / "lastin-data").exists()
@@ -135,8 +136,27 @@ def test_a_program_finds_its_place_under_mpirun(lastin, mpirun):
 def test_run_records_a_job_of_mpirun(lastin, mpirun):
     result = lastin.run("run", "--run", "job", "--", *mpirun, "-n", 4, SAMPLE_NODE, 5)
     check_totals(result.stdout, 4, 5)
-    assert [(run["run"], run["nodes"], run["saved"]) for run in lastin.json("runs")] == [("job", 4, 5)]
+    [run] = lastin.json("runs")
+    assert (run["run"], run["nodes"], run["saved"], run["state"]) == ("job", 4, 5, "ended")
     assert os.listdir(lastin.folder) == ["lastin-data"]
+
+
+def test_run_records_a_job_of_open_mpi_over_two_machines(lastin):
+    near, far = two_machines(lastin)
+    store = start_collectors(near, near.address)
+    # In place of ssh. Like it, this passes on no variables. The far host's name maps to loopback.
+    shell = lastin.folder / "remote-shell"
+    shell.write_text(f"""#!/bin/sh
+shift
+exec env -i PATH="$PATH" HOME="$PWD" nsenter --target {far.holder.pid} --net \\
+    unshare --uts sh -c "echo localhost > /proc/sys/kernel/hostname; $*"
+""")
+    shell.chmod(0o700)
+    mpirun = [*MPIRUNS["openmpi"], "--mca", "plm_rsh_agent", shell]
+    result = near.run("run", "--run", "wide", *store, "--", *mpirun,
+                      "--host", f"{near.address}:2,{far.address}:3", SAMPLE_NODE, 5)
+    check_totals(result.stdout, 5, 5)
+    assert [(run["run"], run["saved"]) for run in near.json("runs", *store)] == [("wide", 5)]
 
 
 def test_ranks_with_the_variables_of_srun_record_on_standing_collectors(lastin):

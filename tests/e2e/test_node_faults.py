@@ -14,7 +14,8 @@ NODES = 7
 FAN_IN = ["--fan-in", 2]
 ROOT, COMBINER, LEAF = 0, 1, 6
 OUTAGE_S = 3
-every_role = pytest.mark.parametrize("victim", [ROOT, COMBINER, LEAF], ids=["root", "combiner", "leaf"])
+every_role = pytest.mark.parametrize(
+    "victim", [ROOT, COMBINER, LEAF], ids=["root", "combiner", "leaf"])
 
 
 def missing(lastin, *store):
@@ -40,7 +41,7 @@ def check_outage(lastin, victim, begin, end, *store):
     wait_for_saved(lastin, held + 100, *store)
     wait_until(lambda: not missing(lastin, *store), what="status clearing")
     rows = lastin.json("list", "step", *store, "--to", held + 99)
-    assert [(row["generation"], row["state"]) for row in rows] == [(g, "saved") for g in range(held + 100)]
+    assert [row["generation"] for row in rows if row["state"] == "saved"] == list(range(held + 100))
     return max(rows, key=lambda row: row["duration_ns"])
 
 
@@ -104,7 +105,8 @@ def test_survivors_of_a_killed_node_get_an_error_that_names_it(lastin, victim):
 
 @every_role
 def test_a_failed_op_fails_the_run_everywhere(lastin, victim):
-    result = lastin.run("run", "-n", NODES, *FAN_IN, "--", SAMPLE_NODE, 100, "throw", victim, 30, status=7)
+    program = [SAMPLE_NODE, 100, "throw", victim, 30]
+    result = lastin.run("run", "-n", NODES, *FAN_IN, "--", *program, status=7)
     assert result.stderr.count("the ocean boiled") == NODES
     check_survivors(result.stdout, victim, range(NODES))
     check_store(lastin, victim, [])

@@ -26,12 +26,14 @@ def test_the_store_answers_after_the_run_and_blames_a_delay_behind_a_message(las
         "clocks": {"offset_us": 50, "drift_ppm": 20},
         "ops": [
             {"name": "advect", "us": 3000, "after": [{"barrier": "step", "lag": 1}]},
-            {"name": "halo", "us": 200, "arrive": "step", "after": [{"op": "advect", "offset": -1}]},
+            {"name": "halo", "us": 200, "arrive": "step",
+             "after": [{"op": "advect", "offset": -1}]},
         ],
         "delays": [{"op": "advect", "node": 5, "step": 390, "us": 500_000}],
     }
     [summary] = lastin.json("replay", lastin.workload(workload))
-    assert [summary[key] for key in ("steps", "saved", "dropped", "undelivered")] == [400, 400, 0, 0]
+    assert summary["steps"] == summary["saved"] == 400
+    assert summary["dropped"] == summary["undelivered"] == 0
     assert summary["mean_step_ns"] >= 3.2 * MS + 490 * MS / 360
     assert summary["p99_step_ns"] >= 3.2 * MS
 
@@ -112,14 +114,18 @@ def test_a_node_writes_no_log_and_its_memory_is_flat(lastin):
     workload["ops"].append({"name": "halo", "after": [{"op": "work", "offset": 1}]})
     launcher = lastin.start("replay", lastin.workload(workload), "--truth", "truth.jsonl")
     nodes = [replay_node(launcher, node) for node in range(3)]
-    # By then every ring has been round once.
-    wait_for_saved(lastin, 20_000)
-    before = [node.memory_info().rss for node in nodes]
-    wait_for_saved(lastin, saved(lastin) + 60_000)
-    for node, rss in zip(nodes, before):
+    # Rings fill at first, and a stall can deepen a queue once. But a leak of two bytes a
+    # generation would show in every stretch.
+    growing = set(nodes)
+    for _ in range(6):
+        before = {node: node.memory_info().rss for node in growing}
+        wait_for_saved(lastin, saved(lastin) + 30_000)
+        growing = {node for node in growing if node.memory_info().rss - before[node] > 32 << 10}
+        if not growing:
+            break
+    assert not growing
+    for node in nodes:
         assert node.open_files() == [] and node.io_counters().write_bytes == 0
-        # The root's queue of unsaved records swells and shrinks with the collectors' pace.
-        assert node.memory_info().rss - rss < (8 << 20 if node is nodes[0] else 256 << 10)
     assert sorted(os.listdir(lastin.folder)) == ["lastin-data", "truth.jsonl", "workload.json"]
 
 
