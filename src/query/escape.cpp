@@ -15,12 +15,18 @@ bool steers(std::uint32_t code) {
   return control || line_or_direction;
 }
 
-// Calls before(c) ahead of each printable ASCII character.
+// Nearly all names are made of these.
+bool plain(char c) { return c >= 0x20 && c < 0x7f && c != '"' && c != '\\'; }
+
+// Calls before(c) ahead of each quote and backslash.
 template <class Before>
 void append_printable(fmt::memory_buffer& out, std::string_view text, Before before) {
   while (!text.empty()) {
     std::size_t used = 1;
-    if (text[0] >= 0x20 && text[0] < 0x7f) {
+    if (plain(text[0])) {
+      while (used < text.size() && plain(text[used])) ++used;
+      append(out, text.substr(0, used));
+    } else if (text[0] == '"' || text[0] == '\\') {
       before(text[0]);
       out.push_back(text[0]);
     } else if (const auto next = text.substr(0, 4);
@@ -49,11 +55,9 @@ std::string printable(std::string_view text) {
 }
 
 void append_json_text(fmt::memory_buffer& out, std::string_view text) {
-  out.push_back('"');
-  append_printable(out, text, [&](char c) {
-    if (c == '"' || c == '\\') out.push_back('\\');
-  });
-  out.push_back('"');
+  append(out, "\"");
+  append_printable(out, text, [&](char) { append(out, "\\"); });
+  append(out, "\"");
 }
 
 void append_csv_text(fmt::memory_buffer& out, std::string_view text) {

@@ -17,10 +17,11 @@ void append_json_text(fmt::memory_buffer& out, std::string_view text);
 // What a spreadsheet would take for a formula gets an apostrophe in front.
 void append_csv_text(fmt::memory_buffer& out, std::string_view text);
 
-inline void append(fmt::memory_buffer& out, std::string_view text) {
+// Inlined, the copy of a literal takes a few moves. fmt's own appends are calls.
+[[gnu::always_inline]] inline void append(fmt::memory_buffer& out, std::string_view text) {
   const std::size_t size = out.size();
   out.resize(size + text.size());
-  std::copy(text.begin(), text.end(), out.data() + size);
+  text.copy(out.data() + size, text.size());
 }
 
 // An integer or an id.

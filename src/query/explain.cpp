@@ -103,6 +103,9 @@ std::string way_to_arrival(const std::vector<Link>& links, std::size_t index) {
         return fmt::format(" Then {} had to wait for it.", arrival);
     }
   }
+  if (crossed(DelayedBy::message) == index) {
+    return fmt::format(" The delay reached {} through {}.", arrival, count_text(index, "message"));
+  }
   std::vector<std::string> parts;
   for (const DelayedBy kind : {DelayedBy::message, DelayedBy::barrier}) {
     if (crossed(kind) > 0) parts.push_back(count_text(crossed(kind), word(kind)));

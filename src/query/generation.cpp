@@ -13,23 +13,26 @@ using Buffer = fmt::memory_buffer;
 
 // Each takes the JSON that comes before the value, then the value.
 template <class Number>
-void number(Buffer& out, std::string_view before, Number value) {
+[[gnu::always_inline]] inline void number(Buffer& out, std::string_view before, Number value) {
   append(out, before);
   append_number(out, value);
 }
 
 template <class Number>
-void number(Buffer& out, std::string_view before, const std::optional<Number>& value) {
+[[gnu::always_inline]] inline void number(Buffer& out, std::string_view before,
+                                          const std::optional<Number>& value) {
   append(out, before);
   value ? append_number(out, *value) : append(out, "null");
 }
 
-void text(Buffer& out, std::string_view before, std::string_view value) {
+[[gnu::always_inline]] inline void text(Buffer& out, std::string_view before,
+                                        std::string_view value) {
   append(out, before);
   append_json_text(out, value);
 }
 
-void text_or_null(Buffer& out, std::string_view before, std::string_view value) {
+[[gnu::always_inline]] inline void text_or_null(Buffer& out, std::string_view before,
+                                                std::string_view value) {
   append(out, before);
   value.empty() ? append(out, "null") : append_json_text(out, value);
 }
@@ -53,7 +56,7 @@ void waited_on(Buffer& out, const WaitedOn& arrival) {
   number(out, R"(,"ready_ns":)", arrival.ready_ns);
   number(out, R"(,"held_by":)", arrival.held_by);
   number(out, R"(,"held_ns":)", arrival.held_ns);
-  out.push_back('}');
+  append(out, "}");
 }
 
 void cause(Buffer& out, const Cause& found, std::string_view host) {
@@ -67,7 +70,7 @@ void cause(Buffer& out, const Cause& found, std::string_view host) {
   text_or_null(out, R"(,"host":)", host);
   text_or_null(out, R"(,"source":)", found.op.source());
   number(out, R"(,"link":)", found.link);
-  out.push_back('}');
+  append(out, "}");
 }
 
 void stall(Buffer& out, const Stall& part) {
@@ -76,7 +79,7 @@ void stall(Buffer& out, const Stall& part) {
   number(out, R"(,"peer":)", part.peer);
   number(out, R"(,"duration_ns":)", part.duration_ns);
   number(out, R"(,"typical_ns":)", part.typical_ns);
-  out.push_back('}');
+  append(out, "}");
 }
 
 void link(Buffer& out, const Link& one) {
@@ -92,12 +95,12 @@ void link(Buffer& out, const Link& one) {
   if (one.crossed) {
     text(out, R"(,"crossed":{"barrier":)", one.crossed->barrier.name());
     number(out, R"(,"generation":)", one.crossed->generation);
-    out.push_back('}');
+    append(out, "}");
   }
   if (!one.stalls.empty()) {
     array(out, R"(,"stalls":)", one.stalls, [&](const Stall& part) { stall(out, part); });
   }
-  out.push_back('}');
+  append(out, "}");
 }
 
 void chain_end(Buffer& out, std::string_view before, const Chain& chain) {
@@ -106,7 +109,7 @@ void chain_end(Buffer& out, std::string_view before, const Chain& chain) {
   if (!chain.fold) return append(out, R"(,"fold":null)");
   number(out, R"(,"fold":{"links":)", chain.fold->links);
   number(out, R"(,"total_ns":)", chain.fold->total_ns);
-  out.push_back('}');
+  append(out, "}");
 }
 
 void chains(Buffer& out, std::span<const Chain> all) {
@@ -122,7 +125,7 @@ void chains(Buffer& out, std::span<const Chain> all) {
   array(out, R"(,"other_chains":)", others, links);
   array(out, R"(,"other_chain_ends":)", others, [&](const Chain& chain) {
     chain_end(out, "{", chain);
-    out.push_back('}');
+    append(out, "}");
   });
 }
 

@@ -12,17 +12,17 @@ using Buffer = fmt::memory_buffer;
 // Each appends a comma and a cell.
 template <class Number>
 void number(Buffer& out, Number value) {
-  out.push_back(',');
+  append(out, ",");
   append_number(out, value);
 }
 
 void number(Buffer& out, const std::optional<Nanos>& value) {
-  out.push_back(',');
+  append(out, ",");
   if (value) append_number(out, *value);
 }
 
 void text(Buffer& out, std::string_view value) {
-  out.push_back(',');
+  append(out, ",");
   append_csv_text(out, value);
 }
 
@@ -40,7 +40,7 @@ void GenerationText::saved(Buffer& out, const Record& record) const {
   for (std::size_t chain = 0; chain < record.chains.size(); ++chain) {
     append(out, chain_text(record, chain, Links::all));
   }
-  out.push_back('\n');
+  append(out, "\n");
 }
 
 void GenerationText::unsaved(Buffer& out, Generation generation, State state,
@@ -64,9 +64,9 @@ void GenerationCsv::saved(Buffer& out, const Record& record) const {
   number(out, record.duration_ns);
   number(out, record.usual_ns);
   text(out, word(record.verdict()));
-  out.push_back(',');
+  append(out, ",");
   append_nodes(out, last_nodes(record), ' ');
-  out.push_back(',');
+  append(out, ",");
   append_nodes(out, record.ties, ' ', record.ready_last);
   number(out, record.error_ns);
   number(out, record.margin_ns);
@@ -88,7 +88,7 @@ void GenerationCsv::saved(Buffer& out, const Record& record) const {
   } else {
     append(out, ",,,,,,,,");
   }
-  out.push_back('\n');
+  append(out, "\n");
 }
 
 void GenerationCsv::unsaved(Buffer& out, Generation generation, State state,

@@ -20,12 +20,13 @@ std::string quote(std::string_view text) {
   return fmt::to_string(out);
 }
 
-// The format counts microseconds.
-std::string micros(Nanos ns) { return fmt::format("{}.{:03}", ns / kMicro, ns % kMicro); }
+// The format counts microseconds. Perfetto multiplies them as doubles and cuts the fraction off,
+// which without the quarter of a nanosecond would make slices that touch overlap.
+std::string micros(Nanos ns) { return fmt::format("{}.{:03}25", ns / kMicro, ns % kMicro); }
 
 std::string or_null(const std::optional<Nanos>& ns) { return ns ? std::to_string(*ns) : "null"; }
 
-// A node is a process with a thread for each lane, and so is the barrier.
+// A node is a process with a thread for each lane, and so are the barrier and its triggers.
 struct Slice {
   std::uint64_t process = 0;
   std::uint64_t thread = 0;
@@ -38,6 +39,7 @@ class Trace {
   Trace(const Source& source, const Write& write) : source_(source), out_(write) {
     append(out_.buffer(), R"({"displayTimeUnit":"ns","traceEvents":[)");
     name_process(kBarrierProcess, "barrier " + source.barrier());
+    name_process(kTriggerProcess, "triggers");
   }
 
   void saved(const Record& record) {
@@ -66,7 +68,8 @@ class Trace {
 
  private:
   static constexpr std::uint64_t kBarrierProcess = 1;
-  static constexpr std::uint64_t kFirstNodeProcess = 2;
+  static constexpr std::uint64_t kTriggerProcess = 2;
+  static constexpr std::uint64_t kFirstNodeProcess = 3;
 
   struct Lane {
     std::uint64_t thread;
@@ -107,12 +110,12 @@ class Trace {
 
   // An arrow's ends bind to the slices that enclose them.
   void arrow(const Slice& from, const Slice& to, std::string_view name) {
-    const auto end = [&](std::string_view phase, const Slice& at, Nanos time_ns) {
+    const auto end = [&](std::string_view phase, const Slice& at) {
       event(R"({{"ph":{},"id":{},"pid":{},"tid":{},"ts":{},"name":"{}","cat":"chain"}})", phase,
-            next_arrow_, at.process, at.thread, micros(time_ns), name);
+            next_arrow_, at.process, at.thread, micros(at.start_ns + at.length_ns / 2), name);
     };
-    end(R"("s")", from, from.start_ns + from.length_ns / 2);
-    end(R"("f","bp":"e")", to, to.start_ns + to.length_ns - (to.length_ns + 3) / 4);
+    end(R"("s")", from);
+    end(R"("f","bp":"e")", to);
     ++next_arrow_;
   }
 
@@ -149,7 +152,7 @@ class Trace {
       earlier = placed;
     }
     if (earlier) {
-      arrow(*earlier, slice(kBarrierProcess, record.triggered_ns, 1, "trigger", "trigger", ""),
+      arrow(*earlier, slice(kTriggerProcess, record.triggered_ns, 1, "trigger", "trigger", ""),
             "arrival");
     }
   }

@@ -104,11 +104,13 @@ std::map<Who, Blame> blames(const Source& source, const Tallies& tallies, By by)
   return all;
 }
 
-// A short spell of trouble counts as one-off, like a single step.
+// A step has one cause, so a node that is always slow is often hidden behind a worse one: a quarter
+// of the steps is enough, if they are spread over the run. A short spell counts as one-off.
 std::string_view pattern(const Blame& blame, std::uint64_t saved) {
-  const bool one_spell = blame.last - blame.first < 2 * blame.steps && 10 * blame.steps <= saved;
-  if (blame.steps == 1 || one_spell) return "one-off";
-  return 2 * blame.steps >= saved ? "always" : "recurring";
+  const std::uint64_t spread = blame.last - blame.first + 1;
+  if (blame.steps >= 10 && 4 * blame.steps >= saved && 2 * spread >= saved) return "always";
+  const bool one_spell = spread <= 2 * blame.steps && 10 * blame.steps <= saved;
+  return blame.steps == 1 || one_spell ? "one-off" : "recurring";
 }
 
 Json cost_json(const Who& who, const Cost& cost, By by) {

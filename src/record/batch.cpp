@@ -69,7 +69,7 @@ class RecordCoder {
   using Field = std::conditional_t<Stream::kReads, T, const T>;
 
  public:
-  explicit RecordCoder(Stream& stream) : code_(stream) {}
+  explicit RecordCoder(Stream& stream) : code_(stream) { histories_.reserve(8); }
 
   template <class Records>
   void heads(Records& records, std::size_t count) {

@@ -19,7 +19,7 @@ class FieldCoder {
  public:
   static constexpr bool kReads = Stream::kReads;
 
-  explicit FieldCoder(Stream& stream) : stream_(stream) {}
+  explicit FieldCoder(Stream& stream) : stream_(stream) { labels_.reserve(8); }
 
   bool flag(bool value) { return stream_.bits(value ? 1 : 0, 1) != 0; }
 
@@ -161,8 +161,13 @@ class FieldCoder {
     }
     std::string result(like.substr(0, shared));
     const std::size_t rest = count(value.size() - shared, text_width_);
-    for (std::size_t i = shared; i < shared + rest; ++i) {
-      result += static_cast<char>(stream_.bits(kReads ? 0 : word(value[i]), 8));
+    result.resize(shared + rest);
+    for (std::size_t at = shared; at < result.size(); at += kMaxBitsAtOnce / 8) {
+      const std::size_t size = std::min<std::size_t>(kMaxBitsAtOnce / 8, result.size() - at);
+      std::uint64_t piece = 0;
+      if constexpr (!kReads) std::memcpy(&piece, &value[at], size);
+      piece = stream_.bits(piece, static_cast<int>(8 * size));
+      std::memcpy(&result[at], &piece, size);
     }
     return result;
   }

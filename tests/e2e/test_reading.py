@@ -97,7 +97,8 @@ def test_a_trace_has_no_overlaps_and_its_arrows_end_in_slices(night):
                        for start, end in threads[event["tid"]][-2:])
     starts, ends = ([e["id"] for e in events if e["ph"] == phase] for phase in "sf")
     assert starts == ends and len(starts) > 5000
-    assert sum(event.get("cat") == "generation" for event in events) == 1811 - len(DROPPED)
+    steps = [event["tid"] for event in events if event.get("cat") == "generation"]
+    assert steps == steps[:1] * (1811 - len(DROPPED))
 
 
 @pytest.mark.parametrize("command", [
