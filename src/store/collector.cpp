@@ -229,7 +229,9 @@ void Collector::tidy(LocalTime now) {
     }
     return now >= upkeep_.due() && upkeep_.step(now, damage_);
   });
-  if (!done) tidy_after_ = now + kPauseAfterDiskFailure;
+  if (done) return;
+  upkeep_.start_over();
+  tidy_after_ = now + kPauseAfterDiskFailure;
 }
 
 LocalTime Collector::due() const {

@@ -14,6 +14,8 @@ class Upkeep {
   // Stages its work, and adds to `damage` what it finds. Returns whether it wrote to the archive.
   bool step(LocalTime now, Damage& damage);
   [[nodiscard]] LocalTime due() const;
+  // The last step was rolled back.
+  void start_over() { scrub_due_ = next_pass_ = {}; }
   // After a repair: damage may go on past it, and may have kept summaries from being made.
   void scrub_again(const Replica& replica, Generation from, LocalTime now);
 
