@@ -9,8 +9,6 @@
 namespace lastin {
 namespace {
 
-// A reader decodes a whole batch for one generation. It divides a summary's block, too.
-constexpr std::uint64_t kBatchRecords = 256;
 constexpr std::size_t kBatchLinks = 16'384;
 // For a third collector that is a little behind. One that is further behind asks its peers.
 constexpr std::size_t kKeptBytes = 1U << 20;
@@ -27,9 +25,10 @@ std::size_t byte_bound(std::size_t buffer_records) {
 
 }  // namespace
 
-Outbox::Outbox(Log log, std::size_t buffer_records)
+Outbox::Outbox(Log log, std::size_t buffer_records, std::size_t batch_records)
     : log_(std::move(log)),
       buffer_records_(buffer_records),
+      batch_records_(std::clamp<std::size_t>(batch_records, 1, kBatchRecords)),
       sealed_(log_.info.first),
       next_(sealed_) {}
 
@@ -61,7 +60,7 @@ void Outbox::append(Record record) {
   batch_.push_back(std::move(record));
   ++next_;
   ++delivery_.undelivered;
-  if (raw(next_) % kBatchRecords == 0 || batch_links_ >= kBatchLinks) seal_batch();
+  if (raw(next_) % batch_records_ == 0 || batch_links_ >= kBatchLinks) seal_batch();
 }
 
 void Outbox::drop(Generation first, std::uint64_t count, const std::string& reason) {

@@ -11,6 +11,9 @@
 
 namespace lastin {
 
+// A reader decodes a whole batch for one generation. It divides a summary's block, too.
+inline constexpr std::size_t kBatchRecords = 256;
+
 // Generations, over all of a writer's barriers.
 struct Delivery {
   std::uint64_t saved = 0;
@@ -20,7 +23,7 @@ struct Delivery {
 
 class Outbox {
  public:
-  Outbox(Log log, std::size_t buffer_records);
+  Outbox(Log log, std::size_t buffer_records, std::size_t batch_records = kBatchRecords);
   // With entries that an earlier writer of this log had sealed.
   Outbox(Log log, const std::vector<Entry>& entries);
 
@@ -54,6 +57,7 @@ class Outbox {
 
   Log log_;
   std::size_t buffer_records_;
+  std::size_t batch_records_;
   std::deque<Entry> held_;
   std::size_t confirmed_entries_ = 0;  // The first so many of held_.
   std::size_t confirmed_bytes_ = 0;

@@ -20,11 +20,12 @@ std::optional<std::size_t> replica_on(const Log& log, Slot slot) {
 
 }  // namespace
 
-Writer::Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records)
+Writer::Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records, std::size_t batch_records)
     : run_{std::move(run)},
       pulse_(Pulse{run_.info.id, node}),
       hosts_(std::move(hosts)),
       buffer_records_(std::max<std::size_t>(buffer_records, 1)),
+      batch_records_(batch_records),
       peers_(hosts_.size()) {}
 
 Writer::Writer(const Write& leftover, std::size_t slots)
@@ -53,7 +54,7 @@ void Writer::open(BarrierId barrier, const BarrierInfo& info) {
   const LogId id{run_.info.id, barrier};
   const Log log{id, info, place(id, hosts_)};
   for (const Slot slot : log.replicas) peers_[raw(slot)].used = true;
-  logs_.emplace(barrier, Outgoing{Outbox(log, buffer_records_)});
+  logs_.emplace(barrier, Outgoing{Outbox(log, buffer_records_, batch_records_)});
 }
 
 void Writer::append(BarrierId barrier, Record record) {

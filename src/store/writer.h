@@ -18,7 +18,7 @@ inline constexpr Nanos kSilence = 3 * kPulsePeriod;
 class Writer {
  public:
   // `hosts` has the host of each slot.
-  Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records);
+  Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records, std::size_t batch_records = kBatchRecords);
   // Sends what leftover() gave. Throws BadInput if that was meant for more collectors.
   Writer(const Write& leftover, std::size_t slots);
 
@@ -81,6 +81,7 @@ class Writer {
   std::optional<Pulse> pulse_;
   std::vector<std::string> hosts_;
   std::size_t buffer_records_ = 0;
+  std::size_t batch_records_ = 0;
   std::map<BarrierId, Outgoing> logs_;
   std::set<BarrierId> opened_;
   std::vector<Peer> peers_;
