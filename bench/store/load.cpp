@@ -36,7 +36,8 @@ Json summed(Watchers& watchers) {
 }
 
 int run(const StoreAddress& address, const TrafficShape& shape, std::size_t readers, bool blind) {
-  Recording recording(address, std::filesystem::canonical("/proc/self/exe").replace_filename("lastin"));
+  Recording recording(address,
+                      std::filesystem::canonical("/proc/self/exe").replace_filename("lastin"));
   Traffic traffic(shape, recording);
   const std::unique_ptr<Reader> reader = open_store(address);
   std::atomic<bool> stop_watching = false;

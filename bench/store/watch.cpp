@@ -50,7 +50,8 @@ Findings read_at_random(Reader& reader, Traffic& traffic, std::uint64_t seed,
       findings.times_ns.push_back(now_ns() - start_ns);
       if (entry) check(traffic, barrier, *entry, findings);
       if (entry) note_final(barrier, entry->end());
-      const bool right = entry ? entry->first <= wanted && wanted < entry->end() : raw(wanted) >= final_before;
+      const bool right =
+          entry ? entry->first <= wanted && wanted < entry->end() : raw(wanted) >= final_before;
       findings.wrong += right ? 0 : 1;
     } catch (const Unsure&) {
       ++findings.unsure;

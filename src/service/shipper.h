@@ -18,7 +18,8 @@ struct ShipperConfig {
   std::string key;                      // The secret itself.
   std::size_t buffer_records = kDefaultBufferRecords;
   std::filesystem::path leftover_dir;  // Where finish() leaves a file for `lastin recover`.
-  // The most records in a batch. A producer that outruns time lowers it to store as a real run does.
+  // The most records in a batch. A producer that outruns time lowers it to store as a real run
+  // does.
   std::size_t batch_records = kBatchRecords;
 };
 

@@ -20,7 +20,8 @@ std::optional<std::size_t> replica_on(const Log& log, Slot slot) {
 
 }  // namespace
 
-Writer::Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records, std::size_t batch_records)
+Writer::Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records,
+               std::size_t batch_records)
     : run_{std::move(run)},
       pulse_(Pulse{run_.info.id, node}),
       hosts_(std::move(hosts)),

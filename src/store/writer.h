@@ -18,7 +18,8 @@ inline constexpr Nanos kSilence = 3 * kPulsePeriod;
 class Writer {
  public:
   // `hosts` has the host of each slot.
-  Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records, std::size_t batch_records = kBatchRecords);
+  Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records,
+         std::size_t batch_records = kBatchRecords);
   // Sends what leftover() gave. Throws BadInput if that was meant for more collectors.
   Writer(const Write& leftover, std::size_t slots);
 

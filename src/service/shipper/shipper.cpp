@@ -41,7 +41,8 @@ class ThreadedShipper final : public Shipper {
       : node_(config.node),
         leftover_dir_(std::move(config.leftover_dir)),
         wake_records_(std::clamp<std::size_t>(config.buffer_records / 4, 1, kWakeRecords)),
-        writer_(std::move(config.run), node_, hosts_of(config.collectors), config.buffer_records, config.batch_records),
+        writer_(std::move(config.run), node_, hosts_of(config.collectors), config.buffer_records,
+                config.batch_records),
         channel_(config.collectors, std::move(config.key)),
         inbox_(std::max(config.buffer_records, kLeastInboxRecords)),
         taken_(inbox_) {
