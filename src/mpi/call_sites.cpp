@@ -7,6 +7,8 @@
 #include <functional>
 #include <string_view>
 
+#include "mpi/python_stack.h"
+
 namespace lastin::mpi {
 namespace {
 
@@ -29,6 +31,7 @@ SiteId SiteTable::add(Site site) {
   const std::lock_guard lock(mutex_);
   if (sites_.size() >= kMaxSites && !ids_.contains(site)) {
     site.frames.clear();
+    site.script.clear();
     if (!site.region.empty()) site.region = "other regions";
   }
   const auto [place, added] = ids_.emplace(std::move(site), static_cast<SiteId>(sites_.size() + 1));
@@ -43,7 +46,7 @@ const Site& SiteTable::at(SiteId id) const {
 
 void SiteCache::clear() {
   by_caller_.clear();
-  regions_.clear();
+  by_hash_.clear();
   entries_.clear();
   last_ = &entries_.emplace_back();
 }
@@ -58,14 +61,24 @@ SiteCache::Entry* SiteCache::search(const char* call, const std::uintptr_t* stac
   Entry& entry = entries_.emplace_back();
   entry.call = call;
   entry.stack = stack;
-  entry.site = table_.add({call, unwind(entry)});
+  std::vector<std::uintptr_t> frames = unwind(entry);
+  if (frames.empty() || !contains(file_holding(frames.front()), "/mpi4py/")) {
+    entry.site = table_.add({call, std::move(frames)});
+  }
   candidates.push_back(&entry);
   return last_->next = &entry;
 }
 
+SiteId SiteCache::find_in_script(const char* call) {
+  if (by_hash_.size() == kMaxEntries) by_hash_.clear();
+  SiteId& site = by_hash_[mixed(python_stack_hash(kProgramFrames), hash_name(call))];
+  if (site == SiteId{}) site = table_.add({.call = call, .script = python_places(kProgramFrames)});
+  return site;
+}
+
 SiteId SiteCache::find_region(std::string_view name, const std::uintptr_t* stack) {
-  if (regions_.size() == kMaxEntries) regions_.clear();
-  SiteId& site = regions_[hash_name(name) ^ stack[-1]];
+  if (by_hash_.size() == kMaxEntries) by_hash_.clear();
+  SiteId& site = by_hash_[hash_name(name) ^ stack[-1]];
   if (site == SiteId{}) site = table_.add({nullptr, {stack[-1]}, std::string(name)});
   return site;
 }

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "mpi/event.h"
+#include "mpi/symbols.h"
 
 namespace lastin::mpi {
 
@@ -22,6 +23,7 @@ struct Site {
   const char* call = nullptr;          // "MPI_Allreduce"; null at the edge of a region.
   std::vector<std::uintptr_t> frames;  // The program's return addresses, innermost first.
   std::string region;                  // The region that begins here; empty at a region's end.
+  std::vector<Place> script;           // In place of `frames`, for a call from Python.
   auto operator<=>(const Site&) const = default;
 };
 
@@ -55,7 +57,7 @@ class SiteCache {
       entry = search(call, stack);
     }
     last_ = entry;
-    return entry->site;
+    return entry->site != SiteId{} ? entry->site : find_in_script(call);
   }
   // An empty name ends a region.
   SiteId find_region(std::string_view name, const std::uintptr_t* stack);
@@ -70,7 +72,7 @@ class SiteCache {
     const char* call = nullptr;
     const std::uintptr_t* stack = nullptr;
     Entry* next = this;
-    SiteId site{};
+    SiteId site{};  // None if Python made the call.
     std::uint32_t count = 0;
     std::array<Word, kProgramFrames + 4> words{};  // The rest are for MPI's language bindings.
 
@@ -84,13 +86,14 @@ class SiteCache {
     }
   };
   Entry* search(const char* call, const std::uintptr_t* stack);
+  SiteId find_in_script(const char* call);
   static std::vector<std::uintptr_t> unwind(Entry& entry);
 
   Entry* last_ = nullptr;
   SiteTable& table_;
   std::deque<Entry> entries_;
   std::unordered_map<std::uintptr_t, std::vector<Entry*>> by_caller_;
-  std::unordered_map<std::uint64_t, SiteId> regions_;
+  std::unordered_map<std::uint64_t, SiteId> by_hash_;  // Regions, and calls from Python.
 };
 
 }  // namespace lastin::mpi

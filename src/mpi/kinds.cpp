@@ -16,7 +16,7 @@ Kind& Kinds::find_work(SiteId begin, SiteId end, SiteId region) {
   if (work_.size() >= 2 * SiteTable::kMaxSites && key != raw(end)) return find_work({}, end, {});
   std::uint64_t id = 0;
   for (const SiteId site : {begin, region, end}) {
-    id = (id ^ id >> 29) * 0xbf58476d1ce4e5b9 + (site == SiteId{} ? 1 : names_.at(site).identity);
+    id = mixed(id, site == SiteId{} ? 1 : names_.at(site).identity);
   }
   return *(work_[key] = &tracer_.kind(KindId{id}, names_.work(end, region)));
 }

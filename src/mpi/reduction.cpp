@@ -33,8 +33,7 @@ Reduction::Reduction(std::shared_ptr<Communicator> communicator, const Context& 
   if (parent_) {
     context.core.mesh().watch(*parent_);
   } else {
-    scribe_ = std::make_unique<Scribe>(*communicator_, context.core, context.registry,
-                                       [this](std::string_view name) { on_name(name); });
+    scribe_ = std::make_unique<Scribe>(*communicator_, context.core, context.registry);
   }
 }
 
@@ -125,6 +124,8 @@ void Reduction::advance(LocalTime now, bool ending) {
       const auto& [arrival, ready] = standings_.listed.front();
       const Lead lead{arrival, ready.estimate, ready.estimate - ready.bounds.earliest, hold_};
       if (turn.generation) {
+        // Only now is every member sure to have heard of the communicator.
+        if (released_generations_ == Generation{}) on_name(scribe_->name());
         scribe_->add(ready.estimate - context_.start, standings_, crowd_, now);
       }
       encode(lead, now, out_);

@@ -9,10 +9,6 @@ constexpr std::size_t kMaxClaims = 16;
 
 }  // namespace
 
-Scribe::Scribe(const Communicator& communicator, Core& core, Registry& registry,
-               std::function<void(std::string_view)> named)
-    : communicator_(communicator), core_(core), registry_(registry), named_(std::move(named)) {}
-
 void Scribe::renamed() {
   if (wanted_ || communicator_.own_name.empty() || grants_.size() == kMaxClaims) return;
   if (grants_.try_emplace(communicator_.own_name).second) registry_.claim(communicator_);
@@ -32,7 +28,7 @@ void Scribe::choose_name() {
 }
 
 void Scribe::begin(const std::string& name) {
-  named_(name);
+  name_ = name;
   recorder_ = &core_.add_recorder(communicator_.id,
                                   {name, communicator_.members, core_.config().self, Generation{}});
 }

@@ -1,7 +1,6 @@
 // At a communicator's root: settles its barrier's name, and hands its generations to the recorder.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -13,9 +12,8 @@ namespace lastin::mpi {
 
 class Scribe {
  public:
-  // `named` is called once, before the first generation is added.
-  Scribe(const Communicator& communicator, Core& core, Registry& registry,
-         std::function<void(std::string_view)> named);
+  Scribe(const Communicator& communicator, Core& core, Registry& registry)
+      : communicator_(communicator), core_(core), registry_(registry) {}
 
   // The program has set the communicator's name. That counts until open().
   void renamed();
@@ -25,6 +23,8 @@ class Scribe {
     if (!wanted_) choose_name();
   }
   [[nodiscard]] bool ready() const { return recorder_ != nullptr; }
+  // Once it is ready.
+  [[nodiscard]] const std::string& name() const { return name_; }
 
   void add(Nanos since_start_ns, const Standings& standings, const NodeSet& crowd, LocalTime now);
   void waiting_for(const NodeSet& missing);
@@ -38,7 +38,7 @@ class Scribe {
   const Communicator& communicator_;
   Core& core_;
   Registry& registry_;
-  std::function<void(std::string_view)> named_;
+  std::string name_;
   std::optional<std::string> wanted_;
   std::map<std::string, std::optional<std::string>> grants_;
   Recorder* recorder_ = nullptr;

@@ -17,7 +17,13 @@ struct Place {
   std::string function;  // For code without a symbol, its file and offset.
   std::string file;      // Empty without debug information.
   int line = 0;
+  auto operator<=>(const Place&) const = default;
 };
+
+// Adds to a hash of a sequence.
+constexpr std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
+  return (hash ^ hash >> 29) * 0xbf58476d1ce4e5b9 + more;
+}
 
 // "ns::Solver::step(int) [clone .isra.0]" becomes "Solver::step", "__ocean_MOD_step" "ocean::step".
 std::string plain_function_name(const char* symbol);
