@@ -1,0 +1,68 @@
+"""How often a 5 ms delay in an MPI program is found: for each way that it can reach the last rank,
+each language binding and each library. Every delayed step counts."""
+
+import argparse
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+from bench import product
+from bench.figures import Table, percent
+from bench.mpi import jobs, truth
+
+
+def programs(library: jobs.Library, folder: Path) -> Iterator[tuple[str, list[object]]]:
+    in_c = library.build(jobs.PROGRAMS / "delays.c", folder)
+    for scenario in truth.SCENARIOS:
+        yield scenario, [in_c, scenario]
+    for binding in jobs.BINDINGS:
+        yield binding, [library.build(jobs.PROGRAMS / "delays.F90", folder, f"-DBINDING_{binding}")]
+    if library is jobs.OPENMPI:  # Debian builds mpi4py for it alone.
+        yield "mpi4py", ["/usr/bin/python3", jobs.PROGRAMS / "delays.py"]
+
+
+def main(arguments: list[str]) -> bool:
+    parser = argparse.ArgumentParser(prog="bench.mpi.causes", description=__doc__)
+    parser.add_argument("--ranks", type=int, default=min(8, product.CORES))
+    parser.add_argument("--steps", type=int, default=440)
+    parser.add_argument("--library", action="append", choices=[x.name for x in jobs.LIBRARIES])
+    parser.add_argument("--program", action="append", help="a scenario or binding; default all")
+    options = parser.parse_args(arguments)
+
+    table = Table("Library", "Delays", "Away from the last rank", "Last rank right", "Cause right",
+                  "Unsaved", "Misses")
+    sound = True
+    for library in jobs.LIBRARIES:
+        if library.name not in (options.library or [library.name]):
+            continue
+        total = indirect = lasts = causes = unsaved = 0
+        misses = []
+        with product.scratch() as folder:
+            for name, command in programs(library, folder):
+                if name not in (options.program or [name]):
+                    continue
+                store = ["--store", folder / "store"]
+                words = [product.program("lastin"), "mpi", *store, "--", *library.launcher(), "-n",
+                         options.ranks, *command, options.steps, folder / "truth"]
+                subprocess.run(list(map(str, words)), check=True, stdout=subprocess.DEVNULL)
+                saved = {record["generation"]: record for record in
+                         product.generations("world", *store) if record["state"] == "saved"}
+                unsaved += options.steps - len(saved)
+                steps = truth.delayed_steps(folder / "truth", options.ranks)
+                known = [(step, saved[step.generation]) for step in steps
+                         if step.generation in saved]
+                right = sum(step.cause_is_right(record) for step, record in known)
+                total += len(steps)
+                indirect += sum(step.indirect for step in steps)
+                lasts += sum(step.last_is_right(record) for step, record in known)
+                causes += right
+                misses += [f"{name} {len(steps) - right}"] if right < len(steps) else []
+        table.row(library.name, total, indirect, percent(lasts, total), percent(causes, total),
+                  unsaved, ", ".join(misses) or "none")
+        sound &= lasts == total and causes >= 0.99 * total and unsaved == 0
+    return sound
+
+
+if __name__ == "__main__":
+    sys.exit(not main(sys.argv[1:]))

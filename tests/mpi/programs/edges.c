@@ -1,0 +1,186 @@
+/* edges CASE: the corners of MPI, one a run. */
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static int rank, size;
+
+static void barriers(MPI_Comm comm, int count) {
+  for (int i = 0; i < count; ++i) MPI_Barrier(comm);
+}
+
+static void steps(int count) {
+  for (int i = 0; i < count; ++i) {
+    usleep(500);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
+/* 18 generations, among calls that are none. At most 16 ranks. */
+static void variants(void) {
+  int in[16] = {0}, out[16], ones[16], places[16], bytes[16];
+  MPI_Datatype types[16];
+  MPI_Request request;
+  MPI_Comm world = MPI_COMM_WORLD, copy;
+  for (int i = 0; i < 16; ++i) ones[i] = 1, places[i] = i, bytes[i] = 4 * i, types[i] = MPI_INT;
+#define BOTH(blocking, started, ...)    \
+  MPI_##blocking(__VA_ARGS__);          \
+  MPI_##started(__VA_ARGS__, &request); \
+  MPI_Wait(&request, MPI_STATUS_IGNORE)
+  BOTH(Barrier, Ibarrier, world);
+  BOTH(Allreduce, Iallreduce, MPI_IN_PLACE, in, 1, MPI_INT, MPI_SUM, world);
+  BOTH(Allgather, Iallgather, in, 1, MPI_INT, out, 1, MPI_INT, world);
+  BOTH(Allgatherv, Iallgatherv, in, 1, MPI_INT, out, ones, places, MPI_INT, world);
+  BOTH(Alltoall, Ialltoall, in, 1, MPI_INT, out, 1, MPI_INT, world);
+  BOTH(Alltoallv, Ialltoallv, in, ones, places, MPI_INT, out, ones, places, MPI_INT, world);
+  BOTH(Alltoallw, Ialltoallw, in, ones, bytes, types, out, ones, bytes, types, world);
+  BOTH(Reduce_scatter, Ireduce_scatter, in, out, ones, MPI_INT, MPI_SUM, world);
+  BOTH(Reduce_scatter_block, Ireduce_scatter_block, in, out, 1, MPI_INT, MPI_SUM, world);
+  BOTH(Bcast, Ibcast, in, 1, MPI_INT, 0, world);
+  BOTH(Gather, Igather, in, 1, MPI_INT, out, 1, MPI_INT, 1, world);
+  BOTH(Scan, Iscan, in, out, 1, MPI_INT, MPI_SUM, world);
+  MPI_Comm_dup(world, &copy);
+  MPI_Comm_free(&copy);
+  MPI_File file; /* Its library makes collective calls of its own. */
+  MPI_File_open(world, "file", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+  MPI_File_write_at_all(file, 4 * rank, in, 1, MPI_INT, MPI_STATUS_IGNORE);
+  MPI_File_close(&file);
+}
+
+/* On 4 ranks. Each communicator gets its own number of generations. */
+static void communicators(void) {
+  MPI_Comm comm, half, bridge;
+  MPI_Request request;
+  MPI_Group all, some;
+  for (int count = 1; count <= 2; ++count) { /* MPI may hand out the same handle again. */
+    MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+    barriers(comm, count);
+    MPI_Comm_free(&comm);
+  }
+  MPI_Comm_split(MPI_COMM_WORLD, rank == 0 ? MPI_UNDEFINED : 1, -rank, &comm);
+  if (rank != 0) barriers(comm, 3);
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 2, 0, &half);
+  MPI_Comm_set_name(half, rank < 2 ? "ocean" : "<b>atmos/phère");
+  barriers(half, 4);
+  MPI_Comm_split(MPI_COMM_WORLD, rank % 2, 0, &comm);
+  MPI_Comm_set_name(comm, "column");
+  barriers(comm, 5);
+  MPI_Intercomm_create(half, 0, MPI_COMM_WORLD, rank < 2 ? 2 : 0, 7, &bridge);
+  MPI_Comm_set_name(bridge, "coupler");
+  barriers(bridge, 6);
+  MPI_Intercomm_merge(bridge, rank < 2, &comm);
+  MPI_Comm_set_name(comm, "world");
+  barriers(comm, 7);
+  MPI_Comm_idup(MPI_COMM_WORLD, &comm, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  barriers(comm, 8);
+  MPI_Comm_group(MPI_COMM_WORLD, &all);
+  MPI_Group_incl(all, 2, (int[]){3, 1}, &some);
+  if (rank % 2 == 1) {
+    MPI_Comm_create_group(MPI_COMM_WORLD, some, 0, &comm);
+    barriers(comm, 9);
+  }
+  MPI_Cart_create(MPI_COMM_WORLD, 1, &size, (int[]){1}, 1, &comm);
+  barriers(comm, 10);
+  barriers(MPI_COMM_SELF, 3);
+  barriers(MPI_COMM_WORLD, 11);
+}
+
+static void many_communicators(void) {
+  for (int i = 0; i < 300; ++i) {
+    MPI_Comm comm;
+    MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+    barriers(comm, 2);
+    MPI_Comm_free(&comm);
+  }
+}
+
+/* Has a child stop this rank for 50 ms, `after_us` from now. */
+static void arm_stop(int pipe_to_child, int after_us) {
+  if (write(pipe_to_child, &after_us, sizeof after_us) < 0) abort();
+}
+
+static int start_stopper(void) {
+  int ends[2], after_us;
+  const pid_t parent = getpid();
+  if (pipe(ends) != 0) abort();
+  if (fork() == 0) {
+    close(ends[1]);
+    while (read(ends[0], &after_us, sizeof after_us) > 0) {
+      usleep(after_us);
+      kill(parent, SIGSTOP);
+      usleep(50000);
+      kill(parent, SIGCONT);
+    }
+    _exit(0);
+  }
+  return ends[1];
+}
+
+/* Rank 1 is stopped in step 60 in a barrier, in 120 in a receive, and in 180 outside MPI. In the
+ * first two it is waiting for rank 0, which is ready soon after the stop begins. */
+static void stopped(int stopper) {
+  for (int step = 0; step < 200; ++step) {
+    if (rank == 1 && step > 0 && step % 60 == 0) arm_stop(stopper, 4000);
+    usleep(rank == (step == 180) && step % 60 == 0 ? 10000 : 500);
+    if (step == 120 && rank == 0) MPI_Ssend(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+    if (step == 120 && rank == 1)
+      MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
+/* Ranks 1 and 2 hold generation 20 until the file "go" exists. */
+static void hang(void) {
+  steps(20);
+  while ((rank == 1 || rank == 2) && access("go", F_OK) != 0) usleep(1000);
+  steps(20);
+}
+
+/* Messages pass round a ring 40,000 times between two barriers, and one is 100 ms late early on. */
+static void seldom(void) {
+  MPI_Barrier(MPI_COMM_WORLD);
+  for (int round = 0; round < 40000; ++round) {
+    if (round == 2000 && rank == 1) usleep(100000);
+    MPI_Sendrecv(NULL, 0, MPI_INT, (rank + 1) % size, 0, NULL, 0, MPI_INT, (rank + size - 1) % size,
+                 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    for (const double began = MPI_Wtime(); MPI_Wtime() - began < 5e-6;) continue;
+  }
+  if (rank == 0) usleep(1000);
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+static void errors(void) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (MPI_Send(NULL, 0, MPI_INT, size + 5, 0, MPI_COMM_WORLD) == MPI_SUCCESS) abort();
+  if (MPI_Bcast(NULL, 0, MPI_INT, size + 5, MPI_COMM_WORLD) == MPI_SUCCESS) abort();
+  steps(20);
+}
+
+int main(int argc, char** argv) {
+#define IS(name) (strcmp(argv[1], name) == 0)
+  if (argc < 2) return 2;
+  const int stopper = IS("stopped") ? start_stopper() : -1;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  if (IS("steps")) steps(argc > 2 ? atoi(argv[2]) : 20);
+  if (IS("burst")) barriers(MPI_COMM_WORLD, atoi(argv[2]));
+  if (IS("variants")) variants();
+  if (IS("communicators")) communicators();
+  if (IS("many_communicators")) many_communicators();
+  if (IS("stopped")) stopped(stopper);
+  if (IS("hang")) hang();
+  if (IS("seldom")) seldom();
+  if (IS("errors")) errors();
+  if (IS("abort") || IS("crash")) {
+    steps(20);
+    if (rank == 1 && IS("abort")) MPI_Abort(MPI_COMM_WORLD, 7);
+    if (rank == 1) usleep(1000000), raise(SIGKILL);
+    steps(1);
+  }
+  return MPI_Finalize();
+}
