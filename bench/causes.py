@@ -8,7 +8,7 @@ import argparse
 import json
 import sys
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from bench import product
@@ -67,7 +67,7 @@ class Score:
         self.other_causes: Counter[str] = Counter()
         self.traces: list[str] = []
 
-    def add(self, record: Json) -> None:
+    def add(self, record: Json, truly_last: int | None) -> None:
         step = record["generation"]
         if step != self.states.total():
             raise SystemExit(f"generation {step} came where {self.states.total()} was due")
@@ -76,7 +76,8 @@ class Score:
             return
         delays = self._model.delays_in(step)
         blamed = blamed_task(record)
-        large = [self._model.judge(delay, step) for delay in delays if delay.ns >= self._least_ns]
+        large = [self._model.judge(delay, step, truly_last)
+                 for delay in delays if delay.ns >= self._least_ns]
         # Only the largest delay on the path can be the cause.
         critical = [truth for truth in large if truth.place is Place.CRITICAL][:1]
         for truth in critical + [truth for truth in large if truth.place is not Place.CRITICAL]:
@@ -119,18 +120,30 @@ class Score:
         return self.states["saved"] == steps and UNEXPLAINED not in self.misses
 
 
-def score_of(model: StepModel, records: Iterable[Json], least_ns: int) -> Score:
+def truly_last_nodes(truth: Path) -> Iterator[int]:
+    with truth.open() as lines:
+        for generation, line in enumerate(map(json.loads, lines)):
+            if line["generation"] != generation:
+                raise SystemExit(f"{truth} lacks generation {generation}")
+            yield line["ready"][0][0]
+
+
+def score_of(model: StepModel, records: Iterable[Json], least_ns: int,
+             truth: Path | None = None) -> Score:
     score = Score(model, least_ns)
+    last_nodes = truly_last_nodes(truth) if truth else iter(())
     for record in records:
-        score.add(record)
+        score.add(record, next(last_nodes, None))
     return score
 
 
 def main(arguments: list[str]) -> bool:
     parser = argparse.ArgumentParser(prog="bench.causes", description=__doc__, allow_abbrev=False)
     parser.add_argument("--file", type=Path, metavar="FILE", help="the finished run's workload")
+    parser.add_argument("--truth", type=Path, help="what its `replay --truth` wrote, if anything")
     parser.add_argument("--nodes", type=int, default=1000)
     parser.add_argument("--steps", type=int, default=2400)
+    parser.add_argument("--rate", type=float, default=40, help="steps a second")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--least-us", type=int, default=5000, help="smaller delays are not scored")
     parser.add_argument("--margin-us", type=int, default=500,
@@ -138,17 +151,21 @@ def main(arguments: list[str]) -> bool:
     options, flags = parser.parse_known_args(arguments)
     with product.scratch() as folder:
         workload = (json.loads(options.file.read_bytes()) if options.file
-                    else corrin.workload(options.nodes, options.steps, seed=options.seed))
+                    else corrin.workload(options.nodes, options.steps, options.rate,
+                                         seed=options.seed))
         try:
             model = StepModel(workload, options.margin_us * 1000)
         except Unsupported as error:
             raise SystemExit(f"cannot work out this workload's critical path: {error}")
         if not options.file:
             store = ["--store", str(folder / "store")]
-            print(product.replay(product.write_workload(folder, workload), *store, *flags))
+            options.truth = folder / "truth.jsonl"
+            path = product.write_workload(folder, workload)
+            print(product.replay(path, "--truth", options.truth, *store, *flags))
             flags = store
         records = product.generations(model.barrier, "--chains", *flags)
-        return score_of(model, records, options.least_us * 1000).report(workload["steps"])
+        score = score_of(model, records, options.least_us * 1000, options.truth)
+        return score.report(workload["steps"])
 
 
 if __name__ == "__main__":

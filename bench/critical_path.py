@@ -24,6 +24,7 @@ class Delay:
 
 class Place(Enum):
     CRITICAL = "on the critical path"
+    OVERTAKEN = "on it by the file, but the truly last node did not wait for it"
     HIDDEN = "hidden by slack"
     DOUBTFUL = "too close to call"
 
@@ -56,6 +57,10 @@ class StepModel:
         self._ops = {op["name"]: op for op in workload["ops"]}
         self._waits = {(name, node): self._waits_of(op, node)
                        for name, op in self._ops.items() for node in self._nodes_of(op)}
+        self._waiters: dict[Task, list[Task]] = defaultdict(list)
+        for task, waits in self._waits.items():
+            for wait in waits:
+                self._waiters[wait].append(task)
         self._order = list(graphlib.TopologicalSorter(self._waits).static_order())
         self._check_that_ops_follow_one_another()
         self._paths = functools.lru_cache(maxsize=32)(self._longest_paths)
@@ -79,14 +84,23 @@ class StepModel:
             sums[delay.task] += delay.ns
         return sorted((Delay(*item) for item in sums.items()), key=lambda delay: -delay.ns)
 
-    def judge(self, delay: Delay, step: int) -> Judgement:
+    def judge(self, delay: Delay, step: int, truly_last: int | None = None) -> Judgement:
+        """A real machine adds stalls of its own. `truly_last` shows where those won."""
         others = frozenset(self.delays_in(step)) - {delay}
         quick, slow = self._paths(others, False), self._paths(others, True)
         gain_ns = quick.through_ns[delay.task] + delay.ns - slow.step_ns
         if gain_ns > self._margin_ns:
-            return Judgement(delay, Place.CRITICAL, gain_ns)
+            waited = truly_last is None or truly_last in self._nodes_held_up_by(delay.task)
+            return Judgement(delay, Place.CRITICAL if waited else Place.OVERTAKEN, gain_ns)
         hidden = slow.through_ns[delay.task] + delay.ns + self._margin_ns < quick.step_ns
         return Judgement(delay, Place.HIDDEN if hidden else Place.DOUBTFUL, 0)
+
+    def _nodes_held_up_by(self, task: Task) -> set[int]:
+        held, fresh = set(), {task}
+        while fresh:
+            held |= fresh
+            fresh = {waiter for one in fresh for waiter in self._waiters[one]} - held
+        return {node for _, node in held}
 
     def _nodes_of(self, op: Json) -> range:
         first, last = self._groups[op.get("on", "all")]

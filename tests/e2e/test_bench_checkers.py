@@ -41,6 +41,12 @@ def test_the_largest_delay_is_placed(delays, place, gain_ms):
     assert (truth.delay.task, truth.place, truth.gain_ns) == (("feed", 1), place, gain_ms * MS)
 
 
+@pytest.mark.parametrize("truly_last, place", [(0, Place.OVERTAKEN), (2, Place.CRITICAL)])
+def test_the_true_clock_shows_a_delay_that_was_overtaken(truly_last, place):
+    model = model_with(("feed", 1, 0, 8000))
+    assert model.judge(model.delays_in(0)[0], 0, truly_last).place == place
+
+
 def record(cause, *links):
     return {"generation": 0, "state": "saved", "duration_ns": 13 * MS,
             "cause": cause and dict(zip(("op", "node", "excess_ns"), cause), kind="op"),
