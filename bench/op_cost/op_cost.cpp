@@ -32,17 +32,22 @@ class Line {
 void empty_ops(benchmark::State& state) {
   Fd socket = bind_socket(SOCK_DGRAM, loopback(), "");
   // No barrier makes a record, so collectors need not answer.
-  const Fd nobody = bind_socket(SOCK_STREAM, loopback(), "");
+  std::array<Fd, 3> deaf;
+  std::vector<std::string> collectors;
+  for (Fd& listener : deaf) {
+    listener = bind_socket(SOCK_STREAM, loopback(), "");
+    collectors.push_back(to_string(address_of(listener)));
+  }
   const std::filesystem::path folder =
       std::filesystem::temp_directory_path() / ("lastin-op-cost-" + std::to_string(getpid()));
   std::filesystem::create_directory(folder);
-  Membership membership{.run = {.name = "op_cost", .nodes = 1},
-                        .addresses = {address_of(socket)},
-                        .socket = socket.release(),
-                        .key = "sixteen bytes or more",
-                        .settings = {.profile = state.range(0) != 0,
-                                     .collectors = {3, to_string(address_of(nobody))},
-                                     .leftover_dir = folder}};
+  Membership membership{
+      .run = {.name = "op_cost", .nodes = 1},
+      .addresses = {address_of(socket)},
+      .socket = socket.release(),
+      .key = "sixteen bytes or more",
+      .settings = {
+          .profile = state.range(0) != 0, .collectors = collectors, .leftover_dir = folder}};
   Runtime runtime(start_process(membership, 1));
   runtime.wait(runtime.start());
   while (state.KeepRunningBatch(kOps)) {

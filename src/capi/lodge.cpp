@@ -7,7 +7,7 @@ namespace lastin {
 Lodge::Lodge(Membership membership)
     : station_(std::move(membership)),
       guest_(station_.node_config(), station_),
-      poller_(station_.socket_descriptor(), station_.timer_descriptor(), false) {
+      poller_(station_.socket_descriptor(), station_.timer_descriptor()) {
   flush();
   thread_ = std::thread([this] { serve(); });
 }

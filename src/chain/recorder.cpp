@@ -12,7 +12,7 @@ namespace {
 
 // Walks start in batches, so that a node is woken once for many generations, and soon enough to
 // find their ops still in the rings.
-constexpr Nanos kBatchNs = 60 * kMilli;
+constexpr Nanos kBatchNs = 40 * kMilli;
 constexpr std::size_t kBatchGenerations = 256;
 constexpr std::uint64_t kUsualEvery = 8;
 

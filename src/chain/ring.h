@@ -52,6 +52,9 @@ class Ring {
     const OpId id{++count_};
     if (entries_.size() < capacity_) grow();
     RingEntry& entry = entries_[index_of(id)];
+    // The next entry was last used a whole ring ago, and has left the cache.
+    const char* next = reinterpret_cast<const char*>(entries_.data() + (count_ & (capacity_ - 1)));
+    for (std::size_t at = 0; at <= sizeof(RingEntry); at += 64) __builtin_prefetch(next + at, 1);
     if (entry.arrived) keep_arrival(entry);
     entry.id = id;
     entry.arrived = false;

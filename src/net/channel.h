@@ -32,6 +32,7 @@ class Outflow {
   void on_timer(LocalTime now);
 
   [[nodiscard]] bool can_send() const { return resend_ || (sent_ < end() && window_open()); }
+  [[nodiscard]] bool blocked() const { return sent_ < end() && !window_open(); }
   [[nodiscard]] bool recovering() const { return acked_ < recover_until_; }
   [[nodiscard]] bool settled() const { return acked_ == end(); }
   [[nodiscard]] LocalTime deadline() const { return deadline_; }
@@ -74,6 +75,7 @@ class Inflow {
   }
 
   [[nodiscard]] std::uint64_t offset() const { return offset_; }
+  [[nodiscard]] bool in_long_message() const { return partial_.size() > kWindowBytes / 2; }
   [[nodiscard]] bool has_gap() const { return !early_.empty(); }
 
  private:

@@ -17,14 +17,14 @@ void Edge::watch() {
   priming_ = config_.clocked ? kPrimingRoundTrips : 0;
 }
 
-void Edge::fill(Datagram& datagram, LocalTime now) {
+void Edge::fill(Datagram& datagram, LocalTime now, Lane last) {
   datagram.to = config_.peer;
   datagram.watched = watched_;
   datagram.answer_now = priming_ > 0;
   std::size_t room = (config_.far ? kFarDatagramBytes : kNearDatagramBytes) - kMaxHeaderBytes;
   const std::size_t all_room = room;
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    const std::optional<Chunk> chunk = out_[lane].take(room, now);
+    const std::optional<Chunk> chunk = out_[lane].take(lane <= raw(last) ? room : 0, now);
     datagram.lanes[lane] = {in_[lane].offset(), in_[lane].has_gap(), chunk};
     if (!chunk) continue;
     room -= chunk->bytes.size();

@@ -25,11 +25,12 @@ class Edge {
   void push(Lane lane, std::string_view message) { out_[raw(lane)].push(message); }
   void acknowledge_now() { owes_datagram_ = true; }
 
-  [[nodiscard]] bool can_send() const {
-    return owes_datagram_ || out_[0].can_send() || out_[1].can_send();
+  // These two leave out what is queued in the lanes after `last`.
+  [[nodiscard]] bool can_send(Lane last = Lane::profiler) const {
+    return owes_datagram_ || out_[0].can_send() || (last == Lane::profiler && out_[1].can_send());
   }
   // Fills in all but the sender's own fields. The chunks are valid until the next call.
-  void fill(Datagram& datagram, LocalTime now);
+  void fill(Datagram& datagram, LocalTime now, Lane last = Lane::profiler);
 
   // Calls `deliver(message, received)` for each message that the datagram completes.
   template <class Deliver>
@@ -52,6 +53,8 @@ class Edge {
   Pairing& pairing() { return pairing_; }
   [[nodiscard]] bool watched() const { return watched_; }
   [[nodiscard]] bool settled(Lane lane) const { return out_[raw(lane)].settled(); }
+  // The application has filled the window, in either direction, so acknowledgements are urgent.
+  [[nodiscard]] bool bulky() const { return out_[0].blocked() || in_[0].in_long_message(); }
   // Since when the peer has owed an answer, if it does.
   [[nodiscard]] std::optional<LocalTime> silent_since() const;
 

@@ -8,6 +8,7 @@ namespace {
 
 // A node that hears no heartbeat for this long is on its own.
 constexpr Nanos kAloneNs = 5 * kHeartbeatNs / 2;
+constexpr Nanos kBulkyNs = 60 * kSecond;
 
 MessageType type_of(std::string_view message) {
   return ByteReader(message).id(MessageType::silent);
@@ -34,7 +35,7 @@ void Mesh::send(NodeId to, std::string_view message) {
   const MessageType type = type_of(message);
   if (is_work(type)) ++work_sent_;
   if (to == self()) {
-    own_.emplace_back(message);
+    chores_.push_back({std::string(message), {to, now(), &own_bracket_}});
     return;
   }
   Peer& receiver = peer(to);
@@ -85,37 +86,47 @@ void Mesh::deliver(std::string_view message, const Envelope& envelope) {
   route(to, in.rest());
 }
 
-bool Mesh::deliver_own() {
-  if (own_.empty()) return false;
-  const Envelope envelope{self(), now(), &own_bracket_};
-  for (const std::string& message : std::exchange(own_, {})) deliver(message, envelope);
+bool Mesh::do_chore() {
+  if (chores_.empty()) return false;
+  const Chore chore = std::move(chores_.front());
+  chores_.pop_front();
+  try {
+    deliver(chore.message, chore.envelope);
+  } catch (const Malformed& error) {
+    reject(chore.envelope.from, error);
+  }
   return true;
+}
+
+void Mesh::reject(NodeId sender, const Malformed& error) {
+  receiver_.on_broken(sender, std::string("broke the protocol: ") + error.what());
 }
 
 bool Mesh::lately_alone(LocalTime now) const {
   return now < alone_until_ || (heard_ && now - *heard_ > kAloneNs);
 }
 
-void Mesh::flush() {
+void Mesh::flush(Lane last) {
   std::optional<LocalTime> time;
   for (Peer* peer : unflushed_) {
     Edge& edge = peer->edge;
-    while (edge.can_send()) {
+    while (edge.can_send(last)) {
       if (!time) time = now();
       Datagram datagram{.from = self(), .incarnation = config_.incarnation};
       // With one neighbour, there is no telling which of the two was cut off.
       datagram.cut_off = lately_alone(*time) && std::ranges::count_if(peers_, [](const auto& one) {
                                                   return one.second.edge.watched();
                                                 }) > 1;
-      edge.fill(datagram, *time);
+      edge.fill(datagram, *time, last);
       datagram_.clear();
       datagram.encode(datagram_);
       wire_.transmit(datagram.to, datagram_.view(), datagram.stamped ? datagram.sent->number : 0);
     }
-    peer->listed = false;
+    if (time && edge.bulky()) bulky_until_ = *time + kBulkyNs;
+    peer->listed = edge.can_send();
     due_ = std::min(due_, edge.next_timer());
   }
-  unflushed_.clear();
+  std::erase_if(unflushed_, [](const Peer* peer) { return !peer->listed; });
 }
 
 void Mesh::on_datagram(std::string_view bytes, const Stamp& received) {
@@ -141,10 +152,13 @@ void Mesh::on_datagram(std::string_view bytes, const Stamp& received) {
   try {
     Edge& edge = sender.edge;
     edge.accept(datagram, received, [&](std::string_view message, LocalTime at) {
-      deliver(message, {from, at, &edge.bracket(), edge.config().far, cut_off});
+      const Envelope envelope{from, at, &edge.bracket(), edge.config().far, cut_off};
+      if (lane_of(type_of(message)) == Lane::application) return deliver(message, envelope);
+      chores_.push_back({std::string(message), envelope});
     });
+    if (edge.bulky()) bulky_until_ = received.estimate + kBulkyNs;
   } catch (const Malformed& error) {
-    receiver_.on_broken(from, std::string("broke the protocol: ") + error.what());
+    reject(from, error);
   }
 }
 
@@ -153,6 +167,7 @@ void Mesh::on_transmit_stamp(NodeId to, std::uint64_t stamp, const Stamp& sent) 
 }
 
 void Mesh::on_timer(LocalTime now) {
+  if (bulky_until_ < now) bulky_until_.reset();
   if (now < due_) return;
   due_ = LocalTime::never();
   for (auto& [node, peer] : peers_) {

@@ -1,7 +1,7 @@
 // A node's connections with its peers, as a state machine: datagrams and time are handed in.
 #pragma once
 
-#include <memory>
+#include <deque>
 #include <unordered_map>
 #include <vector>
 
@@ -54,10 +54,15 @@ class Mesh final : public Post {
   // The envelope of a message that the application carried itself. Without `received` it is taken
   // to have come at once. The edge is watched from then on, so that its bracket has both sides.
   Envelope heard_elsewhere(NodeId from, PeerTime sent, std::optional<LocalTime> received);
-  // Delivers the messages that this node has sent itself. False if there were none.
-  bool deliver_own();
-  // Nothing is transmitted until this is called, so that messages share datagrams.
-  void flush();
+  // The profiler's messages, and those that this node sends itself, are chores: they wait until
+  // this delivers them, so that the application need not. False if there was none.
+  bool do_chore();
+  // Nothing is transmitted until this is called, so that messages share datagrams. The lanes after
+  // `last` stay behind.
+  void flush(Lane last = Lane::profiler);
+  [[nodiscard]] bool has_chores() const { return !chores_.empty() || !unflushed_.empty(); }
+  // Some edge has lately carried more than its window at once.
+  [[nodiscard]] bool bulky() const { return bulky_until_.has_value(); }
 
   // Ignores a datagram that does not decode or is not for this node.
   void on_datagram(std::string_view bytes, const Stamp& received);
@@ -80,9 +85,15 @@ class Mesh final : public Post {
     bool listed = false;
   };
 
+  struct Chore {
+    std::string message;
+    Envelope envelope;
+  };
+
   Peer& peer(NodeId node);
   void list(Peer& peer);
   void deliver(std::string_view message, const Envelope& envelope);
+  void reject(NodeId sender, const Malformed& error);
   [[nodiscard]] bool lately_alone(LocalTime now) const;
 
   MeshConfig config_;
@@ -90,13 +101,14 @@ class Mesh final : public Post {
   Receiver& receiver_;
   std::unordered_map<NodeId, Peer> peers_;
   std::vector<Peer*> unflushed_;
-  std::vector<std::string> own_;
+  std::deque<Chore> chores_;
   Bracket own_bracket_ = Bracket::of_one_clock();
   ByteWriter datagram_;
   ByteWriter routed_;
   LocalTime due_ = LocalTime::never();
   std::optional<LocalTime> heard_;  // From anyone.
   LocalTime alone_until_{std::numeric_limits<Nanos>::min()};
+  std::optional<LocalTime> bulky_until_;
   std::uint64_t work_sent_ = 0;
   std::uint64_t work_received_ = 0;
 };

@@ -104,13 +104,11 @@ void Core::on_timer() {
   on_tick(now);
 }
 
-void Core::flush() {
+void Core::flush(std::size_t chores) {
   if (stopped()) return;
-  do {
-    settle();
-  } while (mesh_.deliver_own());
+  for (settle(); chores > 0 && mesh_.do_chore(); --chores) settle();
   lifecycle_.review();
-  mesh_.flush();
+  mesh_.flush(chores > 0 ? Lane::profiler : Lane::application);
 }
 
 }  // namespace lastin

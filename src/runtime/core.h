@@ -14,6 +14,8 @@ namespace lastin {
 
 class Core : Mesh::Receiver, Lifecycle::Listener {
  public:
+  static constexpr std::size_t kAllChores = ~std::size_t{0};
+
   Core(NodeConfig config, Host& host);
 
   // The host calls these, and flush() after each batch of them.
@@ -22,7 +24,10 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   void on_exit_notice(NodeId dead, std::string_view how);
   [[nodiscard]] LocalTime next_timer() const;
   void on_timer();
-  void flush();
+  // It does at most `chores` of the profiler's chores, and sends their results only if that was
+  // enough. A host that passes a limit must come back while has_chores() holds.
+  void flush(std::size_t chores = kAllChores);
+  [[nodiscard]] bool has_chores() const { return !stopped() && mesh_.has_chores(); }
 
   // The run starts when all nodes have called start(). It stops when all have called finish(),
   // which implies start(), and no work is left.
@@ -42,6 +47,12 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   // Null with profiling off.
   Profiler* profiler() { return profiler_.get(); }
   [[nodiscard]] const NodeSet& silent_peers() const { return watchdog_.silent_peers(); }
+  // Whether others may be waiting for this node to pass a message on. While this is false, a host
+  // may leave datagrams in its socket until the next timer: their stamps keep their order.
+  [[nodiscard]] bool on_call() const {
+    return duties_ > 0 || !started_ || lifecycle_.ending() || mesh_.bulky();
+  }
+  void change_duties(int change) { duties_ += change; }
   // For a barrier whose root is this node. Needs profiling on.
   Recorder& add_recorder(BarrierId id, const BarrierInfo& info);
 
@@ -73,6 +84,7 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   std::unique_ptr<Profiler> profiler_;
   std::optional<LocalTime> started_;
   LocalTime tick_due_;
+  int duties_ = 0;
 };
 
 }  // namespace lastin

@@ -89,6 +89,8 @@ void Junction::check_arrival(Generation generation, std::size_t values) const {
 
 bool Junction::count(Generation generation, const Values& values, const Origin& end,
                      EventId precondition) {
+  furthest_arrival_ = std::max(furthest_arrival_.value_or(generation), generation);
+  review_duty();
   if (!judge_) return combiner_->arrive(generation, {values});
   core_.profiler()->tracer().arrived(id_, end);
   return combiner_->arrive(generation, {values, end.release.from.op, precondition, end.at,
@@ -111,6 +113,7 @@ void Junction::subscribe(const NodeSet& members) {
   out.fixed(id_);
   members.encode(out);
   mesh.send(upstream, out.view());
+  review_duty();
 }
 
 Outcome Junction::outcome(Generation generation) const {
@@ -180,7 +183,14 @@ void Junction::deliver(const Trigger& trigger) {
   if (combiner_ && shape_->tree->root() != core_.config().self) {
     combiner_->retire(trigger.generation);
   }
+  review_duty();
   on_trigger(trigger);
+}
+
+// Until a member has arrived, nothing that it could be sent lets the barrier move.
+void Junction::review_duty() {
+  const bool on_duty = !combiner_ || furthest_arrival_ >= open();
+  if (std::exchange(on_duty_, on_duty) != on_duty) core_.change_duties(on_duty ? 1 : -1);
 }
 
 void Junction::on_tick() {

@@ -56,6 +56,7 @@ class Junction : Combiner::Listener {
                    LocalTime now) final;
   void on_crowd(Generation generation, const NodeSet& nodes) final;
   void deliver(const Trigger& trigger);
+  void review_duty();
   void review_laggards();
 
   BarrierId id_;
@@ -64,6 +65,7 @@ class Junction : Combiner::Listener {
   std::optional<WaitJudge> judge_;
   Relay relay_;
   bool subscribed_ = false;
+  bool on_duty_ = false;
   ByteWriter outcome_;
 
   std::string name_;
@@ -73,6 +75,7 @@ class Junction : Combiner::Listener {
   // On members.
   std::optional<Combiner> combiner_;
   std::optional<Laggards> laggards_;
+  std::optional<Generation> furthest_arrival_;
   int quiet_ticks_ = 0;
   // At the root, with profiling on.
   Recorder* recorder_ = nullptr;

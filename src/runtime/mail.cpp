@@ -77,7 +77,10 @@ EventPtr Mail::receive(NodeId from, std::uint64_t tag) {
   const Address address{from, tag};
   const auto first = unmatched_.lower_bound(address);
   if (first == unmatched_.end() || first->first != address || first->second.event->awaited > 0) {
-    return unmatched_.emplace(address, Unmatched{scheduler_.make_event()})->second.event;
+    EventPtr event = scheduler_.make_event();
+    event->by_mail = true;
+    unmatched_.emplace(address, Unmatched{event});
+    return event;
   }
   Unmatched message = std::move(first->second);
   unmatched_.erase(first);

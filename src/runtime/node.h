@@ -18,8 +18,11 @@ class Node final : public Core {
   Task* begin_op() { return has_ready_op() ? scheduler_.begin_op() : nullptr; }
   // Runs without the lock. The body may call the public API.
   static void run_body(Task& task) { Scheduler::run_body(task); }
-  void end_op(Task* task, LocalTime ended) { scheduler_.end_op(*task, ended); }
-  void end_op(Task* task) { end_op(task, host().now()); }
+  // For a host that has read every datagram so far. Others take the scheduler's two steps.
+  void end_op(Task* task) {
+    scheduler_.announce_end(*task, host().now());
+    scheduler_.retire(*task);
+  }
 
   Scheduler& scheduler() { return scheduler_; }
   Mail& mail() { return mail_; }

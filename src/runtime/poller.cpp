@@ -14,9 +14,9 @@ void control(const Fd& epoll, int action, int descriptor, std::uint32_t events) 
 
 }  // namespace
 
-Poller::Poller(int socket, int other, bool exclusive)
+Poller::Poller(int socket, int other)
     : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")), socket_(socket) {
-  control(epoll_, EPOLL_CTL_ADD, socket, exclusive ? EPOLLIN | EPOLLEXCLUSIVE : EPOLLIN);
+  control(epoll_, EPOLL_CTL_ADD, socket, EPOLLIN);
   control(epoll_, EPOLL_CTL_ADD, other, EPOLLIN);
 }
 

@@ -12,10 +12,8 @@ class Poller {
     bool other = false;
   };
 
-  // A datagram wakes only one of a socket's `exclusive` pollers: the first made that is waiting.
-  Poller(int socket, int other, bool exclusive);
+  Poller(int socket, int other);
 
-  // Only for a poller that is not exclusive.
   void hear_socket(bool on);
   // -1 waits for ever.
   Ready wait(int timeout_ms);

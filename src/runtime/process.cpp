@@ -1,6 +1,7 @@
-// An idle worker listens to the socket itself, so that a message and the op that it releases need
-// one wake-up between them, or none if the worker polls. A background thread keeps the timer, and
-// listens while every worker is busy.
+// Waking a thread costs more than anything else that a node does, so an idle thread listens to the
+// socket itself, and does the timer's and the profiler's work while it has nothing better to do.
+// While all are busy, datagrams stay in the socket, unless the node is on call: only then does the
+// background thread listen. Otherwise that wakes only for a timer that nobody else has seen to.
 #include "runtime/process.h"
 
 #include <sched.h>
@@ -20,6 +21,11 @@ namespace {
 // A node that has heard nothing for this long is in no hurry, and gives its core back.
 constexpr Nanos kPollNs = 100 * kMilli;
 constexpr int kLockSpins = 2'000;
+constexpr int kPollsPerYield = 16;
+// An idle thread looks at the socket again after this many chores, which is a few microseconds.
+constexpr std::size_t kChoresAtOnce = 8;
+// A node that is never idle does its chores between ops, this often at most.
+constexpr Nanos kChorePeriodNs = 2 * kMilli;
 
 bool has_cores_to_itself(std::size_t nodes_on_host, std::size_t workers) {
   cpu_set_t allowed;
@@ -42,8 +48,8 @@ class ThreadedProcess final : public Process {
         node_(with_workers(station_.node_config(), workers), station_),
         polls_(has_cores_to_itself(station_.nodes_on_host(), workers)),
         bell_(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
-        listener_(station_.socket_descriptor(), bell_.get(), !polls_),
-        background_(station_.socket_descriptor(), station_.timer_descriptor(), !polls_) {
+        listener_(station_.socket_descriptor(), bell_.get()),
+        background_(station_.socket_descriptor(), station_.timer_descriptor()) {
     station_.flush(node_);
     threads_.emplace_back([this] { keep_background(); });
     for (std::uint32_t i = 0; i < workers; ++i) threads_.emplace_back([this] { work(); });
@@ -65,24 +71,40 @@ class ThreadedProcess final : public Process {
   void leave() override {
     // What a body asks for waits for its return, and the flush that follows.
     if (!Scheduler::in_body()) {
-      flush();
-      offer_op();
+      if (!listening_ && !background_listens_ && needs_listener()) station_.receive(node_);
+      flush(0);
+      hand_over();
     }
     mutex_.unlock();
   }
 
   void wait(EventState& event) override {
-    std::unique_lock held(mutex_);
+    lock();
     awaited_.push_back(&event);
-    changed_.wait(held, [&] { return event.triggered || node_.failure() || node_.stopped(); });
-    awaited_.erase(std::ranges::find(awaited_, &event));
-    if (!event.triggered && !node_.failure()) {
-      throw std::logic_error("the run has finished, so this event will never trigger");
+    // A program that makes no ops would only be slowed by a worker that listens on its behalf.
+    program_listens_ = !std::exchange(ran_since_wait_, false) && !has_ops();
+    if (program_listens_ && listening_) ring();
+    while (!event.triggered && !node_.failure() && !node_.stopped()) {
+      if (program_listens_ && !listening_) {
+        listen();
+        offer_op();
+      } else {
+        hand_over();
+        sleep_on(changed_);
+      }
     }
+    awaited_.erase(std::ranges::find(awaited_, &event));
+    const bool in_vain = !event.triggered && !node_.failure();
+    mutex_.unlock();
+    if (in_vain) throw std::logic_error("the run has finished, so this event will never trigger");
   }
 
   void join() override {
     std::call_once(joined_, [this] {
+      lock();
+      program_listens_ = false;
+      idle_.notify_one();
+      mutex_.unlock();
       for (std::thread& thread : threads_) thread.join();
       threads_.clear();
       delivery_ = station_.finish();
@@ -100,17 +122,28 @@ class ThreadedProcess final : public Process {
     mutex_.lock();
   }
 
-  void flush() {
-    station_.flush(node_);
+  void sleep_on(std::condition_variable& condition) {
+    std::unique_lock held(mutex_, std::adopt_lock);
+    condition.wait(held);
+    held.release();
+  }
+
+  void ring() { eventfd_write(bell_.get(), 1); }
+  [[nodiscard]] bool has_ops() { return node_.scheduler().unfinished_ops() > 0; }
+  [[nodiscard]] bool worker_may_listen() { return !listening_ && (!program_listens_ || has_ops()); }
+  [[nodiscard]] bool needs_listener() const {
+    return node_.on_call() || std::ranges::any_of(awaited_, &EventState::by_mail);
+  }
+
+  void flush(std::size_t chores) {
+    station_.flush(node_, chores);
     if (node_.failure() || node_.stopped() ||
         std::ranges::any_of(awaited_,
                             [](const EventState* event) { return event->triggered.load(); })) {
       changed_.notify_all();
+      if (listening_ && (program_listens_ || node_.stopped())) ring();
     }
-    if (node_.stopped() && !std::exchange(stop_told_, true)) {
-      idle_.notify_all();
-      eventfd_write(bell_.get(), 1);
-    }
+    if (node_.stopped()) idle_.notify_all();
   }
 
   void offer_op() {
@@ -118,67 +151,97 @@ class ThreadedProcess final : public Process {
     if (sleepers_ > 0) {
       idle_.notify_one();
     } else if (listening_) {
-      eventfd_write(bell_.get(), 1);
+      ring();
     }
   }
 
-  // A polling worker is not waiting in the kernel's eyes, so the background thread must be told.
+  // For a thread that is about to leave the node to others.
+  void hand_over() {
+    offer_op();
+    if (listening_) {
+      if (node_.has_chores()) ring();
+    } else if (sleepers_ > 0 && worker_may_listen()) {
+      idle_.notify_one();
+    } else if (needs_listener()) {
+      let_background_listen(true);
+    }
+  }
+
   void let_background_listen(bool on) {
-    if (polls_ && std::exchange(background_listens_, on) != on) background_.hear_socket(on);
+    if (std::exchange(background_listens_, on) != on) background_.hear_socket(on);
   }
 
   void work() {
     lock();
     while (!node_.stopped()) {
       if (Task* task = node_.begin_op()) {
-        run(task);
-      } else if (!listening_) {
+        run(*task);
+      } else if (worker_may_listen()) {
         listen();
       } else {
-        std::unique_lock held(mutex_, std::adopt_lock);
+        if (!listening_) changed_.notify_all();
         ++sleepers_;
-        idle_.wait(held);
+        sleep_on(idle_);
         --sleepers_;
-        held.release();
       }
     }
     mutex_.unlock();
   }
 
-  void run(Task* task) {
-    offer_op();
-    if (!listening_) {
-      if (sleepers_ > 0) idle_.notify_one();
-      let_background_listen(true);
-    }
+  void run(Task& task) {
+    ran_since_wait_ = true;
+    if (!needs_listener()) let_background_listen(false);
+    hand_over();
     mutex_.unlock();
-    Node::run_body(*task);
+    Node::run_body(task);
     // Before the lock, whose wait is no part of the op.
-    const LocalTime ended = node_.config().profile ? station_.now() : LocalTime{};
+    const LocalTime ended = station_.now();
     lock();
-    node_.end_op(task, ended);
-    flush();
+    active_ = ended;
+    node_.scheduler().announce_end(task, ended);
+    if (!listening_ && has_peers_) {
+      flush(0);
+      station_.receive(node_);
+    }
+    node_.scheduler().retire(task);
+    flush(0);
+    if (ended - chores_done_ > kChorePeriodNs && node_.has_ready_op()) {
+      station_.expire_if_due(node_);
+      flush(Core::kAllChores);
+      chores_done_ = ended;
+    }
   }
 
-  void listen() {
-    listening_ = true;
-    let_background_listen(false);
-    mutex_.unlock();
-    Poller::Ready ready;
-    if (polls_) {
-      const LocalTime until = station_.now() + kPollNs;
-      for (ready = listener_.wait(0); !ready.socket && !ready.other && station_.now() < until;
-           ready = listener_.wait(0)) {
-        sched_yield();
-      }
+  Poller::Ready poll(LocalTime until) {
+    for (int polls = 1;; ++polls) {
+      const Poller::Ready ready = listener_.wait(0);
+      if (ready.socket || ready.other || station_.now() >= until) return ready;
+      if (polls % kPollsPerYield == 0) sched_yield();
     }
-    if (!ready.socket && !ready.other) ready = listener_.wait(-1);
+  }
+
+  // Does one thing: a few chores, or the wait for a datagram.
+  void listen() {
+    let_background_listen(false);
+    if (station_.expire_if_due(node_) || node_.has_chores()) {
+      flush(kChoresAtOnce);
+      station_.receive(node_);
+      return flush(0);
+    }
+    listening_ = true;
+    chores_done_ = station_.now();
+    const bool keen = polls_ && chores_done_ - active_ < kPollNs;
+    const LocalTime until = std::min(node_.next_timer(), chores_done_ + kPollNs);
+    mutex_.unlock();
+    const Poller::Ready ready = keen ? poll(until) : listener_.wait(-1);
     eventfd_t rings = 0;
     if (ready.other) eventfd_read(bell_.get(), &rings);
     lock();
     listening_ = false;
+    const std::uint64_t work_before = node_.mesh().work_received();
     if (ready.socket) station_.receive(node_);
-    flush();
+    if (polls_ && node_.mesh().work_received() != work_before) active_ = station_.now();
+    flush(0);
   }
 
   void keep_background() {
@@ -187,7 +250,9 @@ class ThreadedProcess final : public Process {
       const std::lock_guard held(mutex_);
       if (ready.other) station_.expire(node_);
       if (ready.socket) station_.receive(node_);
-      flush();
+      // Nobody has had time for the timer, so this op is long, and walks should not wait for it.
+      if (ready.other && !listening_) let_background_listen(true);
+      flush(Core::kAllChores);
       offer_op();
       stopped = node_.stopped();
     }
@@ -195,8 +260,9 @@ class ThreadedProcess final : public Process {
 
   Station station_;
   Node node_;
+  const bool has_peers_ = node_.config().layout->nodes() > 1;
   const bool polls_;
-  Fd bell_;  // Wakes the listening worker.
+  Fd bell_;  // Wakes the listening thread.
   Poller listener_;
   Poller background_;
 
@@ -207,7 +273,10 @@ class ThreadedProcess final : public Process {
   std::size_t sleepers_ = 0;
   bool listening_ = false;
   bool background_listens_ = true;
-  bool stop_told_ = false;
+  bool program_listens_ = false;  // The program's own thread does, whenever it waits.
+  bool ran_since_wait_ = true;
+  LocalTime chores_done_;
+  LocalTime active_;  // When work last came or ended.
 
   std::once_flag joined_;
   Delivery delivery_;

@@ -57,6 +57,7 @@ void Scheduler::await(const EventPtr& waiter, const EventPtr& event) {
   if (!event) return;
   if (!event->triggered.load(std::memory_order_relaxed)) {
     ++waiter->awaited;
+    waiter->by_mail = waiter->role != EventState::Role::task && (waiter->by_mail || event->by_mail);
     event->waiters.push_back(waiter);
   } else if (tracer_ != nullptr && event->origin.at >= waiter->origin.at) {
     waiter->origin = event->origin;
@@ -99,6 +100,7 @@ EventPtr Scheduler::spawn(const char* name, Kind* kind, const EventPtr& after,
   task->kind = kind;
   task->body = std::move(body);
   task->order = order;
+  ++unfinished_ops_;
   EventPtr event = std::move(task);
   await(event, after);
   await_issuer(event);
@@ -110,10 +112,12 @@ void Scheduler::issue(std::shared_ptr<Effect> effect, const EventPtr& after) {
   event->role = EventState::Role::effect;
   event->precondition = after ? after->id : running != nullptr ? running->precondition : EventId{};
   await(event, after);
+  if (event->by_mail) core_.change_duties(1);
   await_issuer(event);
 }
 
 EventPtr Scheduler::perform(Effect& effect) {
+  if (effect.by_mail) core_.change_duties(-1);
   if (tracer_ != nullptr) effect.origin = tracer_->as_op(std::move(effect.origin), core_.mesh());
   return effect.perform();
 }
@@ -169,27 +173,33 @@ void Scheduler::run_body(Task& task) {
   running = nullptr;
 }
 
-void Scheduler::end_op(Task& task, LocalTime ended) {
-  Worker& worker = workers_[task.worker];
-  const EventPtr done = std::move(worker.task);
-  free_.push_back(task.worker);
+void Scheduler::announce_end(Task& task, LocalTime ended) {
   if (!task.error.empty()) return core_.fail(core_.config().self, task.error);
-
-  Origin& end = worker.last.end;
+  Worker& worker = workers_[task.worker];
   if (tracer_ != nullptr) {
-    end = tracer_->record(*task.kind, task.origin, &worker.last, task.began, ended);
+    worker.last.end = tracer_->record(*task.kind, task.origin, &worker.last, task.began, ended);
     worker.last.began = task.began;
-    end.release.by = DelayedBy::spawn;
   }
   task.role = EventState::Role::plain;
   task.awaited = 1;
+  for (EventPtr& issued : task.issued) {
+    if (issued->role != EventState::Role::effect || issued->awaited > 1) continue;
+    if (tracer_ != nullptr) issued->origin = worker.last.end;
+    await(worker.task, perform(static_cast<Effect&>(*issued)));
+    issued = nullptr;
+  }
+}
+
+void Scheduler::retire(Task& task) {
+  Worker& worker = workers_[task.worker];
+  const EventPtr done = std::move(worker.task);
+  free_.push_back(task.worker);
+  --unfinished_ops_;
+  if (!task.error.empty()) return;
+  Origin& end = worker.last.end;
+  end.release.by = DelayedBy::spawn;
   for (const EventPtr& issued : task.issued) {
-    if (issued->role == EventState::Role::effect && issued->awaited == 1) {
-      if (tracer_ != nullptr) issued->origin = end;
-      await(done, perform(static_cast<Effect&>(*issued)));
-    } else {
-      release(issued, end);
-    }
+    if (issued) release(issued, end);
   }
   task.issued.clear();
   // Last, so that an op which this one both spawned and precedes is put down to the event.

@@ -46,11 +46,15 @@ class Scheduler {
   // Needs no lock.
   static void run_body(Task& task);
   [[nodiscard]] static bool in_body();
-  void end_op(Task& task, LocalTime ended);
+  // An op ends in two steps. Between them its sends and arrivals can leave, and messages that came
+  // while it ran can be read, so that the ops which those release go first.
+  void announce_end(Task& task, LocalTime ended);
+  void retire(Task& task);
+  [[nodiscard]] std::size_t unfinished_ops() const { return unfinished_ops_; }
 
  private:
   struct Worker {
-    std::shared_ptr<Task> task;
+    EventPtr task;
     Holder last;
   };
 
@@ -64,6 +68,7 @@ class Scheduler {
   Tracer* tracer_;  // Null with profiling off.
   std::uint64_t events_ = 0;
   std::set<std::string> op_names_;
+  std::size_t unfinished_ops_ = 0;
   EventPtr start_;
   std::vector<EventPtr> due_;
   std::vector<std::shared_ptr<Task>> released_;

@@ -10,6 +10,9 @@ namespace {
 
 // A flood of datagrams must not keep the node from sending, or from its timer.
 constexpr int kMaxBatches = 16;
+// An acknowledgement that is this late still comes before its sender gives up on it.
+constexpr Nanos kMostSlackNs = 30 * kMilli;
+constexpr Nanos kLeastSlackNs = kMilli;
 
 }  // namespace
 
@@ -59,21 +62,27 @@ void Station::expire(Core& core) {
   std::uint64_t expirations = 0;
   if (read(timer_.get(), &expirations, sizeof expirations) < 0) return;
   timer_due_ = LocalTime::never();
+  expire_if_due(core);
+}
+
+bool Station::expire_if_due(Core& core) {
+  if (now() < core.next_timer()) return false;
+  timer_due_ = LocalTime::never();
   // First what has come, so that nobody is thought silent, or sent anything twice, for nothing.
   receive(core);
   core.on_timer();
+  return true;
 }
 
-void Station::flush(Core& core) {
-  core.flush();
+void Station::flush(Core& core, std::size_t chores) {
+  core.flush(chores);
   for (const auto& [to, number, stamp] : port_.send()) core.on_transmit_stamp(to, number, stamp);
   // A core that has stopped wakes the thread that waits for the timer, so that it can end.
   const LocalTime due = core.stopped() ? now() : core.next_timer();
   if (due >= timer_due_) return;
   timer_due_ = due;
-  // The timer's clock is not the raw one. The margin keeps it from firing just too early.
-  const Nanos exact_ns = std::max<Nanos>(due - now(), 1);
-  const Nanos wait_ns = exact_ns + exact_ns / 512;
+  const Nanos exact_ns = std::max<Nanos>(due - now(), 0);
+  const Nanos wait_ns = exact_ns + std::clamp(exact_ns, kLeastSlackNs, kMostSlackNs);
   const itimerspec setting{.it_value = {wait_ns / kSecond, wait_ns % kSecond}};
   checked(timerfd_settime(timer_.get(), 0, &setting, nullptr), "timerfd_settime");
 }

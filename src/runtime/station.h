@@ -26,7 +26,10 @@ class Station final : public Host {
   void receive(Core& core);
   void expire(Core& core);
   // After those, or anything else that acts on the core: transmits, and sets the timer.
-  void flush(Core& core);
+  void flush(Core& core, std::size_t chores = Core::kAllChores);
+  // The timer fires somewhat late, so that a thread which is awake anyway can do its work instead,
+  // and spare the node a wake-up. Returns whether there was any.
+  bool expire_if_due(Core& core);
   // Once the core has stopped. Takes two seconds at most.
   Delivery finish();
 

@@ -21,16 +21,20 @@ struct LocalRun {
 
   // No collector answers, so the records end up in a leftover file.
   void operator()(const std::function<void(Runtime&)>& program) const {
-    const Fd nobody = bind_socket(SOCK_STREAM, loopback(), "");
+    std::array<Fd, 3> deaf;
+    std::vector<std::string> collectors;
+    for (Fd& listener : deaf) {
+      listener = bind_socket(SOCK_STREAM, loopback(), "");
+      collectors.push_back(to_string(address_of(listener)));
+    }
     const std::filesystem::path folder =
         std::filesystem::path(testing::TempDir()) / ("lastin-run-" + std::to_string(getpid()));
     std::filesystem::create_directories(folder);
-    Membership shared{.run = {.id = RunId{7}, .name = "test", .nodes = nodes},
-                      .key = "sixteen bytes or more",
-                      .settings = {.profile = profile,
-                                   .collectors = {3, to_string(address_of(nobody))},
-                                   .leftover_dir = folder,
-                                   .fan_in = 2}};
+    Membership shared{
+        .run = {.id = RunId{7}, .name = "test", .nodes = nodes},
+        .key = "sixteen bytes or more",
+        .settings = {
+            .profile = profile, .collectors = collectors, .leftover_dir = folder, .fan_in = 2}};
     std::vector<Fd> sockets;
     for (std::uint32_t node = 0; node < nodes; ++node) {
       sockets.push_back(bind_socket(SOCK_DGRAM, loopback(), ""));
