@@ -126,7 +126,7 @@ TEST_P(Api, AFailedOpFailsEveryNode) {
       if (runtime.node() == 4) throw std::runtime_error("out of salt");
     }));
     EXPECT_EQ(failure_of([&] { runtime.wait(step.triggered(0)); }),
-              "node 4 failed: an op threw: out of salt");
+              "node 4 failed: op \"work\" threw: out of salt");
     EXPECT_THAT(failure_of([&] { runtime.finish(); }), HasSubstr("node 4"));
   });
 }
