@@ -17,6 +17,7 @@ struct Options {
   std::string run = "night";
   std::uint64_t generations = 864'000;
   double rate = 0;
+  std::size_t batch = 4;  // As in a real run at 40 generations a second.
   NightShape shape;
 };
 
@@ -33,7 +34,8 @@ int fill(const Options& options) {
   const auto shipper = start_shipper({.run = run,
                                       .collectors = recording.collectors(),
                                       .key = recording.key(),
-                                      .leftover_dir = "."});
+                                      .leftover_dir = ".",
+                                      .batch_records = options.batch});
   const BarrierInfo barrier = night.barrier_info();
   const BarrierId id{hash_name(barrier.name)};
   shipper->open(id, barrier);
@@ -77,6 +79,8 @@ int main(int argc, char** argv) {
   app.add_option("--run", options.run, "The run's name");
   app.add_option("--generations", options.generations, "How long the run is");
   app.add_option("--rate", options.rate, "Generations a second; 0 is as fast as they are saved");
+  app.add_option("--batch", options.batch, "The most records in a batch")
+      ->check(CLI::Range(1, 256));
   app.add_option("--nodes", shape.nodes, "How wide it is")
       ->check(CLI::Range(1U, lastin::kMaxNodes));
   app.add_option("--seed", shape.seed, "Seeds jitter and delays");

@@ -21,7 +21,7 @@ std::string paragraph(std::string_view sentences) {
 std::string released_by(const Chain& chain, std::size_t index) {
   const Link& link = chain.links[index];
   const Link* next = index + 1 < chain.links.size() ? &chain.links[index + 1] : nullptr;
-  const std::string next_op = next != nullptr ? std::string(next->op.name()) : "an earlier op";
+  std::string next_op = next != nullptr ? std::string(next->op.name()) : "an earlier op";
   switch (link.delayed_by) {
     case DelayedBy::event:
       return next_op;

@@ -78,7 +78,9 @@ Run Reader::find_run(std::string_view selector) {
   }
   Run run = choose_run(all, selector);
   const Catalogue details = read_catalogue(*state_->lease(), run.info.id);
-  if (!details.runs.empty()) run.info.hosts = details.runs.begin()->second.info.hosts;
+  // Answers name hosts, and must be the same bytes every time.
+  if (details.runs.empty()) throw Unsure("no collector that holds the run answers; try again");
+  run.info.hosts = details.runs.begin()->second.info.hosts;
   return run;
 }
 
