@@ -30,6 +30,8 @@ export interface Culprit {
 
 export interface Cause extends Culprit {
   host: string | null;
+  duration_ns: number;
+  typical_ns: number;
   link: number | null;
 }
 

@@ -43,7 +43,9 @@ function Views({ runs, route }: { runs: readonly Run[]; route: Route }): JSX.Ele
       [name, barrier, route.fields.get("generation"), "lastin"].filter(Boolean).join(" · "),
     );
   }, [pinned, route, name, barrier]);
-  useEffect(() => scrollTo(0, 0), [route.view]);
+  useEffect(() => {
+    scrollTo(0, 0);
+  }, [route.view]);
 
   if (name === undefined) {
     return (
@@ -60,7 +62,9 @@ function Views({ runs, route }: { runs: readonly Run[]; route: Route }): JSX.Ele
     <>
       <Header runs={runs} run={run} place={place} route={route} />
       <main key={JSON.stringify(place)}>
-        {run?.state === "failed" && <Problem text={`This run stopped early: ${run.note}`} />}
+        {run?.state === "failed" && route.view === "overview" && (
+          <Problem text={`This run stopped early: ${run.note}`} />
+        )}
         {run && barrier === undefined ? (
           <p className="card">This run has saved no barrier so far.</p>
         ) : route.view === "compare" ? (

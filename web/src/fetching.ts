@@ -44,6 +44,7 @@ export function useAnswer<Answer>(
     const abort = new AbortController();
     let timer: number | undefined;
     const poll = async (): Promise<void> => {
+      if (abort.signal.aborted) return;
       try {
         const answer = await ask(url, abort.signal);
         setState({ url, answer });
@@ -57,7 +58,8 @@ export function useAnswer<Answer>(
           answer: old.url === url ? old.answer : undefined,
         }));
       }
-      if (live && !abort.signal.aborted) timer = setTimeout(poll, LIVE_REFRESH_MS);
+      // A hidden tab gets no frames, and so leaves the server alone.
+      if (live) timer = setTimeout(() => requestAnimationFrame(poll), LIVE_REFRESH_MS);
     };
     void poll();
     return () => {

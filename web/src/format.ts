@@ -5,7 +5,7 @@ const UNITS: readonly (readonly [number, string])[] = [
   [60e9, "min"],
   [1e9, "s"],
   [1e6, "ms"],
-  [1e3, "µs"],
+  [1e3, "us"],
 ];
 
 export function duration(ns: number): string {
@@ -33,6 +33,7 @@ export function count(value: number, noun?: string): string {
 }
 
 export function percent(share: number): string {
+  if (share > 0 && share < 0.001) return "<0.1%";
   return `${(share * 100).toFixed(Math.abs(share) < 0.1 ? 1 : 0)}%`;
 }
 

@@ -8,17 +8,22 @@ import { Await, Name, ShareBar } from "../parts";
 import { Place, viewLink, ViewProps } from "../place";
 import { changed } from "../route";
 
-const trend = (change_ns: number): string => (change_ns > 0 ? "worse" : "better");
+// A change of less than this share of a step is not coloured, or noise would look like news.
+const NEGLIGIBLE = 0.001;
 
-function ChangeTable({
-  rows,
-  place,
-}: {
+function ChangeTable(props: {
   rows: readonly (Change & Subject)[];
   place: Place;
+  comparison: Comparison;
 }): JSX.Element {
+  const { rows, place, comparison } = props;
   if (rows.length === 0) return <p className="soft">Nothing changed here.</p>;
-  const most = Math.max(1, ...rows.map((row) => Math.abs(row.change_ns)));
+  const least = (comparison.before.mean_step_ns ?? 0) * NEGLIGIBLE;
+  const trend = (ns: number): string =>
+    Math.abs(ns) <= least ? "soft" : ns > 0 ? "worse" : "better";
+  // Both tables have one scale.
+  const sizes = [...comparison.ops, ...comparison.nodes].map((row) => Math.abs(row.change_ns));
+  const most = Math.max(1, 10 * least, ...sizes);
   return (
     <table>
       <thead>
@@ -83,7 +88,7 @@ export function CompareView({
     names[names.indexOf(place.run) - 1] ??
     names.find((name) => name !== place.run);
   const asked = useAnswer(
-    before === undefined ? undefined : api.compare(place, { before, limit: 15 }),
+    before === undefined ? undefined : api.compare(place, { before, limit: 12 }),
     live,
   );
   if (before === undefined)
@@ -127,12 +132,12 @@ export function CompareView({
                 <p className="soft small">
                   How long the barrier waited for each, in an average step.
                 </p>
-                <ChangeTable rows={comparison.ops} place={place} />
+                <ChangeTable rows={comparison.ops} comparison={comparison} place={place} />
               </section>
               <section className="card">
                 <h2>Nodes</h2>
                 <p className="soft small">The delay that each caused, in an average step.</p>
-                <ChangeTable rows={comparison.nodes} place={place} />
+                <ChangeTable rows={comparison.nodes} comparison={comparison} place={place} />
               </section>
             </div>
           </>

@@ -67,7 +67,8 @@ export function HeatMap({ heatmap, place }: { heatmap: Heatmap; place: Place }):
         </g>
       </svg>
       <div className="row key small soft">
-        An unbroken stripe is a node that is always slow; a single mark is a one-off.
+        A strong, even stripe is a node that is always slow; a lone mark is a one-off. Click a cell
+        for its steps.
         <span className="push">
           time lost in a cell: 0 <i className="ramp" />
           {duration(most)}

@@ -1,6 +1,6 @@
 // The run at a glance: step time, the slowest steps, and the nodes that cost most.
 import { sum } from "d3-array";
-import { useMemo } from "react";
+import { useEffect, useMemo } from "react";
 import { api, Overview } from "../api";
 import { BlameTable } from "../culprits/BlameTable";
 import { StepTable } from "../culprits/StepTable";
@@ -9,7 +9,7 @@ import { count, duration, percent, steps } from "../format";
 import { useKeys } from "../hooks";
 import { Await } from "../parts";
 import { rangeOf, stepLink, viewLink, ViewProps } from "../place";
-import { changed, go } from "../route";
+import { changed, go, redirect } from "../route";
 import { Chart } from "./Chart";
 import { makePalette, Palette } from "./palette";
 import { fit, pan, sizeOf, Window, zoom } from "./window";
@@ -73,6 +73,11 @@ function StepTimes(
         .map(({ key, target }) => [key, () => go(linkTo(target))]),
     ),
   );
+  // Otherwise a link near the end of a finished run would show steps that never ran as pending.
+  const overshoots = !props.live && shown.from <= whole.to && (rangeOf(route).to ?? 0) > whole.to;
+  useEffect(() => {
+    if (overshoots) redirect(changed(route, { to: null }));
+  }, [overshoots, route]);
   const traceable = sizeOf(shown) <= MOST_TRACED_STEPS;
   return (
     <>

@@ -144,7 +144,7 @@ function AllMarks(props: { overview: Overview; scales: Scales; palette: Palette 
             <line y1={y(bucket.mean_ns)} y2={y(bucket.max_ns)} />
             <circle
               cy={y(bucket.max_ns)}
-              r={bucket.cause || bucket.slow > 0 ? Math.min(2.5 + bucketPx / 6, 5) : 1}
+              r={bucket.slow > 0 ? Math.min(2.7 + bucketPx / 5, 5) : bucket.cause ? 1.8 : 1}
             />
           </g>
         ))}

@@ -6,7 +6,7 @@ import { count, duration, roundDuration, signed, visible } from "../format";
 import { useWidth } from "../hooks";
 import { Name } from "../parts";
 import { Place, stepLink } from "../place";
-import { Bar, FoldBar, layOut, OpBar, Path, waitOf } from "./layout";
+import { Bar, FoldBar, layOut, OpBar, Path, TransitBar, waitOf } from "./layout";
 
 const ROW_PX = 44;
 const BAR_PX = 16;
@@ -23,7 +23,9 @@ function Released({ link, place }: { link: Link; place: Place }): JSX.Element {
     const { barrier, generation } = link.crossed;
     return (
       <a href={stepLink({ ...place, barrier }, generation)} title="Open that barrier's own record">
-        after barrier {visible(barrier)} #{count(generation)}
+        {barrier === place.barrier
+          ? `after step ${count(generation)}`
+          : `after barrier ${visible(barrier)}, generation ${count(generation)}`}
       </a>
     );
   }
@@ -37,6 +39,26 @@ function Released({ link, place }: { link: Link; place: Place }): JSX.Element {
     folded: "from further back",
   };
   return <span>{words[link.delayed_by]}</span>;
+}
+
+function Times({
+  duration_ns,
+  typical_ns,
+  unusual,
+}: Pick<Link, "duration_ns" | "typical_ns" | "unusual">): JSX.Element {
+  return (
+    <div className="figure">
+      <div>
+        {duration(duration_ns)}
+        {unusual && typical_ns !== null && (
+          <b className="worse small"> ({signed(duration_ns - typical_ns)})</b>
+        )}
+      </div>
+      <div className="small soft">
+        {typical_ns === null ? "usual not known yet" : `usually ${duration(typical_ns)}`}
+      </div>
+    </div>
+  );
 }
 
 function OpRow(props: { bar: OpBar; place: Place; cause: Cause | null }): JSX.Element {
@@ -69,19 +91,22 @@ function OpRow(props: { bar: OpBar; place: Place; cause: Cause | null }): JSX.El
           <Released link={link} place={props.place} />
         </div>
       </div>
-      <div className="figure">
-        <div>
-          {link.unusual && link.typical_ns !== null && (
-            <b className="worse">{signed(link.duration_ns - link.typical_ns)} </b>
-          )}{" "}
-          {duration(link.duration_ns)}
+      <Times {...link} />
+    </div>
+  );
+}
+
+function TransitRow({ cause }: TransitBar): JSX.Element {
+  return (
+    <div className="link is-cause">
+      <div className="what">
+        <div className="row">
+          <b>{cause.kind === "relay" ? "stalled" : "slow message"}</b>
+          <span className="tag strong">cause</span>
         </div>
-        <div className="small soft">
-          {link.typical_ns === null
-            ? "usual not known yet"
-            : `usually ${duration(link.typical_ns)}`}
-        </div>
+        <div className="small soft">while passing the barrier on</div>
       </div>
+      <Times {...cause} unusual />
     </div>
   );
 }
@@ -118,10 +143,13 @@ function BarShape({ bar, x, isCause }: { bar: Bar; x: Scale; isCause: boolean })
     />
   );
   if (bar.kind === "fold") return piece("folded", bar.start, bar.end);
-  const { typical_ns, unusual, stalls } = bar.link;
+  const { typical_ns, unusual, stalls } =
+    bar.kind === "op" ? bar.link : { ...bar.cause, unusual: true, stalls: [] };
   return (
     <g className={isCause ? "blamed" : undefined}>
-      {stalls?.length ? piece("stalled", bar.start - waitOf(bar.link), bar.start) : null}
+      {bar.kind === "op" && stalls?.length
+        ? piece("stalled", bar.start - waitOf(bar.link), bar.start)
+        : null}
       {piece("work", bar.start, bar.end)}
       {unusual && typical_ns !== null && piece("excess", bar.start + typical_ns, bar.end)}
     </g>
@@ -129,12 +157,13 @@ function BarShape({ bar, x, isCause }: { bar: Bar; x: Scale; isCause: boolean })
 }
 
 function Arrow({ from, to, x }: { from: Bar; to: Bar; x: Scale }): JSX.Element | null {
-  if (to.kind === "fold" || to.link.delayed_by === "folded") return null;
+  const by = to.kind === "op" ? to.link.delayed_by : "barrier";
+  if (to.kind === "fold" || by === "folded") return null;
   const edge = (Math.sign(to.row - from.row) * BAR_PX) / 2;
-  const sent = to.link.delayed_by === "message" || to.link.delayed_by === "barrier";
+  const sent = by === "message" || by === "barrier";
   return (
     <line
-      className={sent ? to.link.delayed_by : "follows"}
+      className={sent ? by : "follows"}
       markerEnd={sent ? "url(#tip)" : undefined}
       x1={x(from.end)}
       y1={middle(from) + edge}
@@ -154,11 +183,14 @@ export interface WaterfallProps {
 
 export function Waterfall({ path, notable, cause, place }: WaterfallProps): JSX.Element {
   const [shown, setShown] = useState(() => new Set(notable));
-  const { bars, lanes, span, toScale } = useMemo(() => layOut(path, shown), [path, shown]);
+  const { bars, lanes, span, toScale } = useMemo(
+    () => layOut(path, shown, cause),
+    [path, shown, cause],
+  );
   const [picture, width] = useWidth<SVGSVGElement>();
   const x: Scale = (ns) => MARGIN_PX + (ns / span) * Math.max(width - 2 * MARGIN_PX, 0);
   const causeAt = (bar: Bar): Cause | null =>
-    bar.kind === "op" && cause?.link === bar.index ? cause : null;
+    bar.kind === "transit" || (bar.kind === "op" && cause?.link === bar.index) ? cause : null;
   const unfold = ({ hidden }: FoldBar): void =>
     setShown(new Set([...shown, ...hidden.slice(-UNFOLDED_AT_ONCE)]));
   return (
@@ -170,6 +202,8 @@ export function Waterfall({ path, notable, cause, place }: WaterfallProps): JSX.
             {lane.bars.map((bar) =>
               bar.kind === "op" ? (
                 <OpRow key={bar.row} bar={bar} place={place} cause={causeAt(bar)} />
+              ) : bar.kind === "transit" ? (
+                <TransitRow key={bar.row} {...bar} />
               ) : (
                 <FoldRow key={bar.row} bar={bar} unfold={() => unfold(bar)} />
               ),

@@ -1,5 +1,6 @@
 // Where each link of a chain goes in the waterfall: its lane, its row and its stretch of time.
-import { Link } from "../api";
+import { sum } from "d3-array";
+import { Cause, Link } from "../api";
 
 /** The links of a chain, and the part of the path that the record only sums up. */
 export interface Path {
@@ -28,7 +29,13 @@ export interface FoldBar extends Placed {
   readonly hidden: readonly number[];
 }
 
-export type Bar = OpBar | FoldBar;
+/** A cause that lies between the arrival and the trigger, and so on no link. */
+export interface TransitBar extends Placed {
+  readonly kind: "transit";
+  readonly cause: Cause;
+}
+
+export type Bar = OpBar | FoldBar | TransitBar;
 
 export interface Lane {
   /** Null for a fold, which may span many nodes. */
@@ -90,30 +97,34 @@ function toLanes(bars: readonly Bar[]): Lane[] {
       byNode = new Map();
       continue;
     }
-    const lane = byNode.get(bar.link.node) ?? { node: bar.link.node, bars: [] };
+    const { node } = bar.kind === "op" ? bar.link : bar.cause;
+    const lane = byNode.get(node) ?? { node, bars: [] };
     if (lane.bars.push(bar) === 1) lanes.push(lane);
-    byNode.set(bar.link.node, lane);
+    byNode.set(node, lane);
   }
   return lanes;
 }
 
-export function layOut(path: Path, shown: ReadonlySet<number>): Layout {
+function lengthOf(bar: Bar): number {
+  if (bar.kind === "fold") return bar.total_ns;
+  return (bar.kind === "op" ? bar.link : bar.cause).duration_ns;
+}
+
+export function layOut(path: Path, shown: ReadonlySet<number>, cause: Cause | null): Layout {
   const bars = toBars(path, shown);
-  const opsNs = bars.reduce(
-    (sum, bar) => sum + (bar.kind === "op" ? bar.link.duration_ns + waitOf(bar.link) : 0),
-    0,
+  if (cause?.link === null) bars.push({ ...UNPLACED, kind: "transit", cause });
+  const longestFold = Math.max(
+    sum(bars, (bar) => (bar.kind === "fold" ? 0 : lengthOf(bar))) / 5,
+    1,
   );
-  const longestFold = Math.max(opsNs / 5, 1);
+  const isShortened = (bar: Bar): boolean => bar.kind === "fold" && bar.total_ns > longestFold;
   let now = 0;
   for (const bar of bars) {
     bar.start = now + (bar.kind === "op" ? waitOf(bar.link) : 0);
-    now =
-      bar.start + (bar.kind === "op" ? bar.link.duration_ns : Math.min(bar.total_ns, longestFold));
-    bar.end = now;
+    bar.end = bar.start + (isShortened(bar) ? longestFold : lengthOf(bar));
+    now = bar.end;
   }
   const lanes = toLanes(bars);
   lanes.flatMap((lane) => lane.bars).forEach((bar, row) => (bar.row = row));
-  const toScale =
-    !path.fold && bars.every((bar) => bar.kind === "op" || bar.total_ns <= longestFold);
-  return { bars, lanes, span: Math.max(now, 1), toScale };
+  return { bars, lanes, span: Math.max(now, 1), toScale: !path.fold && !bars.some(isShortened) };
 }
