@@ -1,5 +1,6 @@
 // lastin serve: the viewer and its HTTP API, until a signal ends it.
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -47,6 +48,9 @@ int run_viewer(const ServeOptions& options) {
   sigaddset(&endings, SIGINT);
   sigaddset(&endings, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &endings, nullptr);
+
+  // Otherwise each connection's thread gets a heap of its own, and keeps its largest answer's room.
+  mallopt(M_ARENA_MAX, serve::kMaxQueries + serve::kMaxDownloads);
 
   const auto reader = open_store(options.store);
   if (!options.run.empty()) reader->find_run(options.run);

@@ -24,15 +24,15 @@ Response rows(Listing<Json> listing) {
   return json({{"rows", std::move(listing.items)}, {"doubt", query::text_or_null(listing.doubt)}});
 }
 
-Response runs(const Call& call) { return rows(query::runs(call.reader)); }
+Response runs(const Call& call) { return rows(query::runs(call.sources.reader())); }
 
-Response barriers(const Call& call) { return rows(query::barriers(call.reader, call.run())); }
+Response barriers(const Call& call) { return rows(query::barriers(call.sources.reader(), call.run())); }
 
 Response top_of(const std::vector<query::Source>& sources, const Call& call) {
   query::TopOptions options{.by = query::parse_by(call.text("by").value_or("step")),
                             .range = call.range(),
                             .filter = {.host = call.text("host"), .op = call.text("op")}};
-  options.limit = call.number("limit").value_or(options.limit);
+  options.limit = call.limit();
   if (const auto kind = call.text("kind")) options.filter.kind = query::parse_cause_kind(*kind);
   if (const auto node = call.number("node")) {
     if (*node >= kMaxNodes) throw BadInput(fmt::format("node must be below {}", kMaxNodes));
@@ -42,7 +42,7 @@ Response top_of(const std::vector<query::Source>& sources, const Call& call) {
 }
 
 Response run_top(const Call& call) {
-  return top_of(query::open_barriers(call.reader, call.run(), ""), call);
+  return top_of(query::open_barriers(call.sources.reader(), call.run(), ""), call);
 }
 
 Response top(const Call& call) { return top_of({call.source()}, call); }
@@ -59,8 +59,8 @@ Response heatmap(const Call& call) {
 Response compare(const Call& call) {
   const auto before = call.text("before");
   if (!before) throw BadInput("name the run to compare with, as in ?before=RUN");
-  return json(query::compare(query::open_barrier(call.reader, *before, call.barrier()),
-                             call.source(), call.number("limit").value_or(10)));
+  return json(query::compare(call.sources.open(*before, call.barrier()),
+                             call.source(), call.limit()));
 }
 
 Response why(const Call& call) {
@@ -174,7 +174,7 @@ Response Api::answer(const Request& request) {
   const Place querying(&queries_);
   Response response;
   try {
-    response = route.answer({reader_, request});
+    response = route.answer({sources_, request});
   } catch (const NotFound& error) {
     throw HttpError(404, error.what());
   }

@@ -5,7 +5,7 @@
 #include <semaphore>
 
 #include "serve/http.h"
-#include "store/reader.h"
+#include "serve/sources.h"
 
 namespace lastin::serve {
 
@@ -16,13 +16,13 @@ inline constexpr int kMaxDownloads = 12;
 
 class Api {
  public:
-  explicit Api(Reader& reader) : reader_(reader) {}
+  explicit Api(Reader& reader) : sources_(reader) {}
 
   // From any thread. Throws as HttpServer::Handler may.
   Response answer(const Request& request);
 
  private:
-  Reader& reader_;
+  Sources sources_;
   std::counting_semaphore<> queries_{kMaxQueries};
   std::counting_semaphore<> downloads_{kMaxDownloads};
 };

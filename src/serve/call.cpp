@@ -28,11 +28,17 @@ query::Range Call::range() const {
   return range;
 }
 
+std::uint64_t Call::limit() const {
+  const std::uint64_t rows = number("limit").value_or(10);
+  query::check_limit(rows, kMaxRows, "the limit");
+  return rows;
+}
+
 std::string Call::run() const { return text("run").value_or(request.path.at(2)); }
 
 std::string Call::barrier() const { return text("barrier").value_or(request.path.at(4)); }
 
-query::Source Call::source() const { return query::open_barrier(reader, run(), barrier()); }
+query::Source Call::source() const { return sources.open(run(), barrier()); }
 
 Generation Call::generation() const {
   return query::parse_generation(request.path.at(6), "the generation");

@@ -4,20 +4,24 @@
 #include <optional>
 #include <string>
 
-#include "query/source.h"
 #include "serve/http.h"
+#include "serve/sources.h"
 
 namespace lastin::serve {
 
+// Fewer than a command allows, because a dozen such answers may be in memory at once.
+inline constexpr std::uint64_t kMaxRows = 1000;
+
 // The path is /api/runs/RUN/barriers/BARRIER/generations/G, or a part of that.
 struct Call {
-  Reader& reader;
+  Sources& sources;
   const Request& request;
 
   [[nodiscard]] std::optional<std::string> text(std::string_view name) const;
   [[nodiscard]] std::optional<std::uint64_t> number(std::string_view name) const;
   [[nodiscard]] bool flag(std::string_view name) const;
   [[nodiscard]] query::Range range() const;
+  [[nodiscard]] std::uint64_t limit() const;
 
   // Clients drop "." and ".." from a path, so these two may be given as parameters instead.
   [[nodiscard]] std::string run() const;
