@@ -2,7 +2,7 @@
 
 import sys
 
-from bench import accuracy, barrier, causes, costs, overhead, reading
+from bench import accuracy, barrier, causes, costs, overhead, reading, viewer
 
 failed = []
 for benchmark in (causes, accuracy, overhead, barrier, costs, reading):

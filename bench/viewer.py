@@ -11,14 +11,17 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from bench import product
 from bench.browser import chromium
 from bench.figures import Table, quantile
-from bench.http_readers import BARRIER, Client, WrongAnswer, expect, twelve_readers
+from bench.http_readers import BARRIER, READERS, Client, WrongAnswer, expect, twelve_readers
 
 Store = list[str | Path]
 Figures = dict[str, str]
@@ -83,9 +86,9 @@ def readers_beside_a_writer(address: str, store: Store, generations: int, second
     return latencies(times_ms)
 
 
-def time_routes(client: Client, generations: int) -> Figures:
+def browse(address: str, generations: int, seed: int) -> dict[str, list[float]]:
     """Over the whole run, then over windows of every size from ten generations up."""
-    chooser = random.Random(1)
+    chooser, client = random.Random(seed), Client(address)
     times_ms: dict[str, list[float]] = {name: [] for name in ROUTES}
     for turn in range(WINDOWS):
         size = round(generations * (10 / generations) ** (turn / WINDOWS))
@@ -101,7 +104,17 @@ def time_routes(client: Client, generations: int) -> Figures:
         expect(spike == answers["top by step"]["rows"][0]["duration_ns"], "a spike is hidden")
         expect(answers["heatmap"]["rows"][0]["lost_ns"] ==
                answers["top by node"]["rows"][0]["lost_ns"], "heat map and ranking disagree")
-    return {name: f"{statistics.median(ms):.1f} / {max(ms):.0f}" for name, ms in times_ms.items()}
+    return times_ms
+
+
+def time_routes(address: str, generations: int) -> Figures:
+    """For one reader, and then all routes together for twelve at once."""
+    alone = browse(address, generations, READERS)
+    figures = {name: f"{statistics.median(ms):.1f} / {max(ms):.0f}" for name, ms in alone.items()}
+    with ProcessPoolExecutor(READERS) as pool:
+        each = pool.map(partial(browse, address, generations), range(READERS))
+        figures["12 browse"] = latencies([ms for one in each for ms in chain(*one.values())])
+    return figures
 
 
 def stream_rate(address: str, route: str, generations: int, heading_lines: int) -> str:
@@ -110,6 +123,14 @@ def stream_rate(address: str, route: str, generations: int, heading_lines: int) 
     took_s = time.perf_counter() - start
     expect(lines == generations + heading_lines, f"{route} gave {lines} lines")
     return f"{generations / took_s / 1e3:,.0f}"
+
+
+def crowd(address: str, generations: int) -> None:
+    """For the memory figure: the largest answers that may be asked for, on 72 connections."""
+    routes = ["top?by=step&limit=1000", "top?by=node&limit=1000", "overview?buckets=2000",
+              "heatmap?columns=256&rows=64", f"export?format=perfetto&from={generations - 2000}"]
+    with ThreadPoolExecutor(6 * READERS) as pool:
+        list(pool.map(lambda route: Client(address).count_lines(f"{BARRIER}/{route}"), routes * 24))
 
 
 def first_picture_ms(address: str) -> str:
@@ -130,12 +151,13 @@ def measure(store: Store, generations: int, seconds: float,
     product.json_result(*filler(store, "night", generations))
     with server(store) as (address, pid):
         figures = {"first picture": first_picture_ms(address)}
-        figures |= time_routes(Client(address), generations)
+        figures |= time_routes(address, generations)
         figures["JSON lines, 1000/s"] = stream_rate(address, "generations", generations, 0)
         figures["CSV, 1000/s"] = stream_rate(address, "export?format=csv", generations, 1)
         figures["12 readers"] = readers_beside_a_writer(address, store, generations, seconds)
         figures["a collector dies"] = (
             readers_beside_a_writer(address, store, generations, 2, victim) if victim else "-")
+        crowd(address, generations)
         figures["memory, MB"] = peak_memory_mb(pid)
     return figures
 

@@ -26,7 +26,9 @@ Response rows(Listing<Json> listing) {
 
 Response runs(const Call& call) { return rows(query::runs(call.sources.reader())); }
 
-Response barriers(const Call& call) { return rows(query::barriers(call.sources.reader(), call.run())); }
+Response barriers(const Call& call) {
+  return rows(query::barriers(call.sources.reader(), call.run()));
+}
 
 Response top_of(const std::vector<query::Source>& sources, const Call& call) {
   query::TopOptions options{.by = query::parse_by(call.text("by").value_or("step")),
@@ -59,8 +61,8 @@ Response heatmap(const Call& call) {
 Response compare(const Call& call) {
   const auto before = call.text("before");
   if (!before) throw BadInput("name the run to compare with, as in ?before=RUN");
-  return json(query::compare(call.sources.open(*before, call.barrier()),
-                             call.source(), call.limit()));
+  return json(
+      query::compare(call.sources.open(*before, call.barrier()), call.source(), call.limit()));
 }
 
 Response why(const Call& call) {

@@ -1,0 +1,182 @@
+"""The HTTP API of `lastin serve`, on runs that real processes recorded."""
+
+import contextlib
+import io
+import re
+import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote, urlsplit
+
+import pandas
+import pytest
+import requests
+from conftest import BUILD, ROOT, Lastin, wait_until
+from viewing import DELAY, MARKUP, ODD_BARRIER, ODD_OPS, in_a_row, record, ring, serve
+
+STEP = "api/runs/night/barriers/step"
+
+
+@pytest.fixture(scope="module")
+def store(tmp_path_factory):
+    with contextlib.closing(Lastin(tmp_path_factory.mktemp("serve"))) as lastin:
+        record(lastin, "odd run", in_a_row(ODD_OPS, ODD_BARRIER, MARKUP), "--simulate")
+        record(lastin, "dots", in_a_row(["op"], "..", "op"), "--simulate")
+        filler = lastin.spawn(BUILD / "bin/fill_night", "--run", "large", "--generations", 100_001)
+        assert filler.wait() == 0
+        record(lastin, "night", ring())
+        yield lastin
+
+
+@pytest.fixture(scope="module")
+def url(store):
+    return serve(store)[1]
+
+
+def get(address, status=200, headers=None, **parameters):
+    response = requests.get(address, params=parameters, headers=headers, timeout=60)
+    assert response.status_code == status, response.text
+    return response
+
+
+def test_a_generation_is_what_why_prints(store, url):
+    for generation in (0, DELAY["step"], 5000):
+        printed = store.run("why", "step", generation, "--json").stdout
+        assert get(f"{url}{STEP}/generations/{generation}").text == printed
+
+
+def test_rankings_and_catalogue_are_those_of_the_terminal(store, url):
+    assert get(f"{url}api/runs").json()["rows"] == store.json("runs")
+    assert get(f"{url}api/runs/night/barriers").json()["rows"] == store.json("barriers")
+    for by in ("step", "node", "host", "op"):
+        rows = store.json("top", "step", "--by", by, "--limit", 3)
+        assert rows and get(f"{url}{STEP}/top", by=by, limit=3).json()["rows"] == rows
+        assert get(f"{url}api/runs/night/top", by=by, limit=3).json()["rows"] == rows
+
+
+def test_streams_are_those_of_the_terminal(store, url):
+    listed = store.run("list", "step", "--json", "--chains", "--from", 3).stdout
+    assert get(f"{url}{STEP}/generations", chains="true", **{"from": 3}).text == listed
+    for form in ("csv", "perfetto"):
+        exported = store.run("export", "step", "--format", form).stdout
+        assert get(f"{url}{STEP}/export", format=form).text.splitlines() == exported.splitlines()
+
+
+def test_the_overview_hides_no_spike_at_any_zoom(url):
+    for buckets in (2, 7, 2000):
+        overview = get(f"{url}{STEP}/overview", buckets=buckets).json()
+        worst = max(overview["buckets"], key=lambda bucket: bucket["max_ns"])
+        assert (worst["slowest"], worst["cause"]["node"]) == (DELAY["step"], DELAY["node"])
+
+
+def test_twelve_readers_get_the_same_bytes(store, url):
+    expected = store.run("list", "step", "--json", "--chains").stdout.splitlines(keepends=True)
+
+    def read_all(_):
+        with requests.Session() as session:
+            return [session.get(f"{url}{STEP}/generations/{g}").text for g in range(100)]
+
+    with ThreadPoolExecutor(12) as pool:
+        assert list(pool.map(read_all, range(12))) == [expected] * 12
+
+
+def test_names_stay_text_in_paths(url):
+    path = f"{url}api/runs/odd%20run/barriers/{quote(ODD_BARRIER, safe='')}"
+    answer = get(f"{path}/generations/39").json()
+    assert (answer["barrier"], answer["cause"]["op"]) == (ODD_BARRIER, MARKUP)
+    assert [link["op"] for link in answer["chain"]][:4] == ODD_OPS[::-1]
+    assert len(pandas.read_csv(io.StringIO(get(f"{path}/export", format="csv").text))) == 40
+    dots = get(f"{url}api/runs/dots/barriers/-/generations/1", barrier="..")
+    assert dots.json()["barrier"] == ".."
+
+
+@pytest.mark.parametrize("path, status, words", [
+    ("api/runs/nigth/barriers", 404, "night"),
+    ("api/runs/night/barriers/stpe/generations/1", 404, "step"),
+    ("api/runs/%FF%00/barriers", 404, "run"),
+    ("../../etc/passwd", 404, "no such route"),
+    (f"{STEP}/generations/-1", 400, "generation"),
+    (f"{STEP}/generations/{2 ** 64}", 400, "generation"),
+    (f"{STEP}/overview?buckets=2001", 400, "2,?000"),
+    (f"{STEP}/overview?form=3", 400, "from, to, buckets"),
+    (f"{STEP}/heatmap?rows=0", 400, "rows"),
+    (f"{STEP}/top?by=colour", 400, "node"),
+    (f"{STEP}/top?limit=1001", 400, "1,?000"),
+    (f"{STEP}/top?node={2 ** 32 + 2}", 400, "node"),
+    (f"{STEP}/compare", 400, "before"),
+    (f"{STEP}/export?format=xml", 400, "csv or perfetto"),
+    ("api/runs/large/barriers/step/export?format=perfetto", 400, "100,?000"),
+    (f"{STEP}/generations?to={10 ** 15}", 400, "1,?000,?000"),
+])
+def test_a_bad_request_is_told_why(url, path, status, words):
+    assert re.search(words, get(url + path, status).json()["error"])
+
+
+@pytest.mark.parametrize("request_text, status", [
+    ("POST /api/runs HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9999999999\r\n\r\n", b"405"),
+    ("GET /api/runs HTTP/1.1\r\nHost: localhost\r\nX: ".ljust(16 * 1024, "x"), b"400"),
+], ids=["body", "headers"])
+def test_an_oversized_request_is_refused_before_its_end(url, request_text, status):
+    with socket.create_connection(("127.0.0.1", urlsplit(url).port), timeout=20) as client:
+        client.sendall(request_text.encode())
+        assert client.makefile("rb").read().split()[1] == status
+
+
+def test_downloads_are_bounded_and_an_abandoned_one_frees_its_place(url):
+    address = f"{url}api/runs/large/barriers/step/generations?chains=1"
+    with contextlib.ExitStack() as stack:
+        for _ in range(12):
+            assert stack.enter_context(requests.get(address, stream=True)).status_code == 200
+        get(address, 429, to=1)
+        get(f"{url}{STEP}/generations/1")
+    wait_until(lambda: requests.get(f"{address}&to=1").status_code == 200)
+
+
+def test_other_sites_cannot_read_a_loopback_viewer(url):
+    get(f"{url}api/runs", 403, {"Host": "rebound.example"})
+    get(f"{url}api/runs", 403, {"Origin": "http://other.example"})
+    headers = get(f"{url}api/runs").headers
+    assert "Access-Control-Allow-Origin" not in headers
+    assert "frame-ancestors 'none'" in headers["Content-Security-Policy"]
+
+
+def test_any_other_address_gets_a_token(store):
+    link = urlsplit(serve(store, listen="0.0.0.0:0")[1])
+    local = f"http://127.0.0.1:{link.port}/"
+    token = link.query.removeprefix("token=")
+    assert len(token) >= 32
+    for path in ("", "api/runs", f"{STEP}/generations/1"):
+        get(local + path, 401)
+        get(local + path, 401, token=token[:-1])
+        get(local + path, token=token)
+        get(local + path, headers={"Authorization": f"Bearer {token}"})
+
+
+def test_a_token_file_as_an_editor_saves_it(store):
+    path = store.folder / "my token"
+    path.write_bytes(b"\xef\xbb\xbf0123456789&+/=abc\r\n")
+    link = serve(store, "--token-file", path)[1]
+    get(link)
+    get(link.split("?")[0], 401)
+
+
+def test_a_bad_start_is_one_line(store, url):
+    assert "already in use" in store.refused("serve", "--listen", urlsplit(url).netloc)
+    for address in ("8642", "127.0.0.1:", "127.0.0.1:0,0", "127.0.0.1:99999"):
+        assert address in store.refused("serve", "--listen", address)
+    assert "nowhere" in store.refused("serve", "--store", "nowhere")
+    assert "night" in store.refused("serve", "--run", "nigth")
+
+
+def test_ctrl_c_ends_it_cleanly(store):
+    process, link = serve(store)
+    get(link)
+    process.send_signal(signal.SIGINT)
+    assert process.communicate(timeout=60) == ("", "") and process.returncode == 0
+
+
+def test_the_manuals_notebook_example_runs(url, capsys):
+    example = re.search(r"```python\n(.*?)```", (ROOT / "docs/http-api.md").read_text(), re.S)[1]
+    assert len(example.splitlines()) <= 10
+    exec(example.replace("http://127.0.0.1:8642/", url), {})
+    assert f"'node': {DELAY['node']}" in capsys.readouterr().out
