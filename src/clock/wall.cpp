@@ -33,8 +33,10 @@ Stamp place_stamp(WallTime stamp, const ClockReading& before, const ClockReading
     return {std::clamp(guess, window.earliest, window.latest), window};
   }
 
-  const LocalTime latest = std::min(std::max(early.latest, late.latest), window.latest);
-  const LocalTime earliest = std::min(std::min(early.earliest, late.earliest), latest);
+  // Changes of slew, or small steps, can cancel out between the readings and so not show in them.
+  const Nanos unseen_ns = std::max<Nanos>(after.wall - stamp, 0) / kSlewDivisor;
+  const LocalTime latest = std::min(std::max(early.latest, late.latest) + unseen_ns, window.latest);
+  const LocalTime earliest = std::min(std::min(early.earliest, late.earliest) - unseen_ns, latest);
   const bool nearer_after = after.wall - stamp < stamp - before.wall;
   return {std::clamp(nearer_after ? late.middle() : early.middle(), earliest, latest),
           {earliest, latest}};
