@@ -30,11 +30,11 @@ void Bracket::outbound(LocalTime sent, PeerTime received) {
   add(1, {received, received.ns - sent.ns + kRoundingNs});
 }
 
-void Bracket::round_trip(Nanos elapsed_ns, Nanos held_ns) {
-  // In the milliseconds that an answer may be held, clocks drift further than a message travels.
-  const double rate = (std::min(sides_[0].rate, kMaxRate) - std::min(sides_[1].rate, kMaxRate)) / 2;
-  const Nanos duration_ns =
-      std::max<Nanos>(elapsed_ns - held_ns - round_up(rate * static_cast<double>(held_ns)), 0);
+void Bracket::round_trip(Nanos elapsed_ns, PeerTime came, PeerTime answered) {
+  // While an answer is held, clocks can drift further than a message travels. Any doubt about that
+  // shortens the result, so that it never makes a message look slow.
+  const Nanos held_ns = aged(0, {came, answered - came}, answered);
+  const Nanos duration_ns = std::max<Nanos>(elapsed_ns - held_ns, 0);
   if (round_trips_ % kRoundTripsPerRun == 0) {
     round_trip_ns_ = {duration_ns, round_trips_ == 0 ? duration_ns : round_trip_ns_[0]};
   }

@@ -23,8 +23,8 @@ class Bracket {
   // Each takes a time no later than the departure, and a time no earlier than the arrival.
   void inbound(PeerTime sent, LocalTime received);
   void outbound(LocalTime sent, PeerTime received);
-  // An answer came `elapsed_ns` after its message left. The peer had it for `held_ns` of its own.
-  void round_trip(Nanos elapsed_ns, Nanos held_ns);
+  // An answer came `elapsed_ns` after its message left. The peer had it from `came` to `answered`.
+  void round_trip(Nanos elapsed_ns, PeerTime came, PeerTime answered);
 
   // Moves a moment onto the local clock. Its true time lies at most `before_ns` before and
   // `after_ns` after `moment`. Needs one inbound message; without an outbound one as well, the

@@ -30,7 +30,8 @@ void Pairing::on_receive(const Datagram& datagram, LocalTime received) {
                                    : departures_[echo->number % departures_.size()];
     if (departure.number == echo->number) {
       bracket_.outbound(LocalTime{departure.ns}, PeerTime{echo->ns});
-      bracket_.round_trip(received.ns - departure.ns, datagram.sent->ns - echo->ns);
+      bracket_.round_trip(received.ns - departure.ns, PeerTime{echo->ns},
+                          PeerTime{datagram.sent->ns});
     }
   }
   bracket_.inbound(PeerTime{datagram.sent->ns}, received);

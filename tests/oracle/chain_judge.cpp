@@ -107,10 +107,7 @@ std::string ChainJudge::judge_release(const Link& link, const Run& run, const Ru
     if (input->end_ns > next.end_ns + *lead_ns) return "was not the last precondition";
   }
   const Nanos waited_ns = run.begin_ns - next.end_ns;
-  // On an edge too young for its rate to be known, two clocks part by 40 us while one waits to
-  // acknowledge, and half of that can show as transit.
-  const Nanos drift_ns = link.delayed_by == DelayedBy::message ? 20 * kMicro : 0;
-  if (measured_as(waited_ns, link.wait_ns, *lead_ns + drift_ns)) return "";
+  if (measured_as(waited_ns, link.wait_ns, *lead_ns)) return "";
   return fmt::format("was followed by a wait of {} ns, not {}", waited_ns, link.wait_ns);
 }
 
