@@ -108,6 +108,8 @@ bool Mesh::lately_alone(LocalTime now) const {
 
 void Mesh::flush(Lane last) {
   std::optional<LocalTime> time;
+  // Then no deadline is left over from an acknowledgement that has since been sent.
+  if (unflushed_.size() == peers_.size()) due_ = LocalTime::never();
   for (Peer* peer : unflushed_) {
     Edge& edge = peer->edge;
     while (edge.can_send(last)) {

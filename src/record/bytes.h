@@ -59,8 +59,11 @@ class ByteWriter {
 
  private:
   char* room(std::size_t count) {
-    if (buffer_.size() - size_ < count) buffer_.resize(std::max(2 * size_, size_ + count + 48));
+    if (buffer_.size() - size_ < count) grow(count);
     return buffer_.data() + size_;
+  }
+  [[gnu::noinline]] void grow(std::size_t count) {
+    buffer_.resize(std::max(2 * size_, size_ + count + 48));
   }
 
   std::string buffer_;

@@ -5,6 +5,9 @@
 namespace lastin {
 namespace {
 
+using Length = std::uint16_t;
+constexpr std::size_t kMaxPeakBytes = 80;
+
 void encode_milestone(const Milestone& milestone, ByteWriter& out) {
   out.varint(milestone.depth);
   out.zigzag(milestone.at_ns);
@@ -50,6 +53,34 @@ Stalls Stalls::decode(ByteReader& in) {
   return stalls;
 }
 
+std::string_view Trail::encoded() const {
+  if (!peaks_) return {};
+  return {peaks_.get() + sizeof(Length),
+          ByteReader({peaks_.get(), sizeof(Length)}).fixed<Length>()};
+}
+
+void Trail::set_encoded(std::string_view bytes) {
+  const auto length = static_cast<Length>(bytes.size());
+  auto copy = std::make_shared_for_overwrite<char[]>(sizeof length + length);
+  std::memcpy(copy.get(), &length, sizeof length);
+  std::ranges::copy(bytes, copy.get() + sizeof length);
+  peaks_ = std::move(copy);
+}
+
+std::vector<Peak> Trail::peaks() const {
+  std::vector<Peak> list;
+  try {
+    for (ByteReader in(encoded()); !in.done() && list.size() < kMaxPeaks;) {
+      list.reserve(kMaxPeaks + 1);
+      list.push_back({decode_stall(in), in.id<KindId>(), in.id<OpId>(), decode_milestone(in)});
+    }
+  } catch (const Malformed&) {
+    // A peer's nonsense must not fail the op that happens to look at it.
+    list.clear();
+  }
+  return list;
+}
+
 bool Trail::holds(const Peak& peak) const {
   return std::ranges::any_of(peaks(), [&](const Peak& mine) {
     return mine.what == peak.what && mine.end.at_ns == peak.end.at_ns;
@@ -57,11 +88,9 @@ bool Trail::holds(const Peak& peak) const {
 }
 
 void Trail::add(const Peak& peak, std::span<const Nanos> cuts_ns) {
-  auto next = std::make_shared<Peaks>();
-  std::vector<Peak>& list = next->list;
-  for (const Peak& older : peaks()) {
-    if (excess_ns(older.what) > excess_ns(peak.what)) list.push_back(older);
-  }
+  std::vector<Peak> list = peaks();
+  std::erase_if(list,
+                [&](const Peak& older) { return excess_ns(older.what) <= excess_ns(peak.what); });
   list.push_back(peak);
   if (list.size() > kMaxPeaks) {
     const auto first_after_cut = [&](std::size_t i) {
@@ -81,8 +110,7 @@ void Trail::add(const Peak& peak, std::span<const Nanos> cuts_ns) {
     out.id(kept.op);
     encode_milestone(kept.end, out);
   }
-  next->encoded = out.str();
-  peaks_ = std::move(next);
+  set_encoded(out.view());
 }
 
 void Trail::encode(ByteWriter& out) const {
@@ -93,17 +121,8 @@ void Trail::encode(ByteWriter& out) const {
 Trail Trail::decode(ByteReader& in, Trail& likely) {
   likely.end = decode_milestone(in);
   const std::string_view bytes = in.text();
-  if (bytes != likely.encoded()) {
-    auto peaks = std::make_shared<Peaks>();
-    peaks->encoded = bytes;
-    peaks->list.reserve(kMaxPeaks);
-    for (ByteReader list(bytes); !list.done();) {
-      if (peaks->list.size() == kMaxPeaks) throw Malformed("a trail has too many peaks");
-      peaks->list.push_back(
-          {decode_stall(list), list.id<KindId>(), list.id<OpId>(), decode_milestone(list)});
-    }
-    likely.peaks_ = std::move(peaks);
-  }
+  if (bytes.size() > kMaxPeaks * kMaxPeakBytes) throw Malformed("a trail has too many peaks");
+  if (bytes != likely.encoded()) likely.set_encoded(bytes);
   return likely;
 }
 

@@ -56,9 +56,8 @@ class Trail {
 
   Milestone end;
 
-  [[nodiscard]] std::span<const Peak> peaks() const {
-    return peaks_ ? std::span<const Peak>(peaks_->list) : std::span<const Peak>();
-  }
+  // Decodes them, which few ops need: most only pass the bytes on.
+  [[nodiscard]] std::vector<Peak> peaks() const;
   // A quick test: true means the same peaks, false means nothing.
   [[nodiscard]] bool shares_peaks(const Trail& other) const { return peaks_ == other.peaks_; }
   [[nodiscard]] bool holds(const Peak& peak) const;
@@ -71,15 +70,11 @@ class Trail {
   static Trail decode(ByteReader& in, Trail& likely);
 
  private:
-  struct Peaks {
-    std::vector<Peak> list;
-    std::string encoded;
-  };
-  [[nodiscard]] std::string_view encoded() const {
-    return peaks_ ? peaks_->encoded : std::string_view();
-  }
+  [[nodiscard]] std::string_view encoded() const;
+  void set_encoded(std::string_view bytes);
 
-  std::shared_ptr<const Peaks> peaks_;
+  // The length of the encoding, then the encoding. Every entry of a ring may have its own.
+  std::shared_ptr<const char[]> peaks_;
 };
 
 }  // namespace lastin
