@@ -1,13 +1,22 @@
 #include "sim/agenda.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace lastin::sim {
 namespace {
 
 constexpr auto kLater = [](const Happening& a, const Happening& b) { return a.rank() > b.rank(); };
+constexpr std::size_t kSpareDatagrams = 1'024;
 
 }  // namespace
+
+Agenda::Agenda(Deal deal, std::uint32_t index)
+    : deal_(deal),
+      index_(index),
+      leaves_(std::bit_ceil((deal.seat_of(NodeId{deal.nodes - 1}) | (Deal::kBlock - 1)) + 1)),
+      soonest_(2 * leaves_, SimTime::never()),
+      heaps_(leaves_) {}
 
 void Agenda::post(Agenda& to, Happening happening) {
   if (&to == this) {
@@ -34,19 +43,55 @@ void Agenda::take_mail() {
 }
 
 void Agenda::push(Happening happening) {
-  heap_.push_back(std::move(happening));
-  std::ranges::push_heap(heap_, kLater);
+  const std::uint32_t seat = deal_.seat_of(happening.node);
+  if (happening.at < soonest_[leaves_ + seat]) set_next(seat, happening.at);
+  std::vector<Happening>& heap = heaps_[seat];
+  heap.push_back(std::move(happening));
+  if (heap.size() > 1) std::ranges::push_heap(heap, kLater);
 }
 
-Happening Agenda::pop() {
-  std::ranges::pop_heap(heap_, kLater);
-  Happening happening = std::move(heap_.back());
-  heap_.pop_back();
+void Agenda::set_next(std::uint32_t seat, SimTime time) {
+  for (std::size_t index = leaves_ + seat; index > 0 && soonest_[index] != time; index /= 2) {
+    soonest_[index] = time;
+    time = std::min(time, soonest_[index ^ 1]);
+  }
+}
+
+std::optional<NodeId> Agenda::due_before(SimTime limit) const {
+  if (soonest_[1] >= limit) return std::nullopt;
+  std::size_t index = 1;
+  while (index < leaves_) index = 2 * index + (soonest_[2 * index] < limit ? 0 : 1);
+  return deal_.node_at(index_, static_cast<std::uint32_t>(index - leaves_));
+}
+
+const Happening* Agenda::first(NodeId node) const {
+  const std::vector<Happening>& heap = heaps_[deal_.seat_of(node)];
+  return heap.empty() ? nullptr : &heap.front();
+}
+
+Happening Agenda::pop(NodeId node) {
+  std::vector<Happening>& heap = heaps_[deal_.seat_of(node)];
+  std::ranges::pop_heap(heap, kLater);
+  Happening happening = std::move(heap.back());
+  heap.pop_back();
   return happening;
 }
 
-SimTime Agenda::next() const {
-  return heap_.empty() ? inbox_next_ : std::min(heap_.front().at, inbox_next_);
+void Agenda::set_alarm(NodeId node, SimTime alarm) {
+  const Happening* happening = first(node);
+  set_next(deal_.seat_of(node), happening == nullptr ? alarm : std::min(alarm, happening->at));
+}
+
+std::string Agenda::copy(std::string_view datagram) {
+  if (spare_.empty()) return std::string(datagram);
+  std::string bytes = std::move(spare_.back());
+  spare_.pop_back();
+  bytes = datagram;
+  return bytes;
+}
+
+void Agenda::recycle(std::string datagram) {
+  if (spare_.size() < kSpareDatagrams) spare_.push_back(std::move(datagram));
 }
 
 }  // namespace lastin::sim

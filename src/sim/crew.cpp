@@ -19,10 +19,9 @@ void await_change(const std::atomic<T>& value, T old) {
 
 }  // namespace
 
-Crew::Crew(unsigned threads, unsigned jobs, std::function<void(unsigned)> work)
-    : work_(std::move(work)) {
+Crew::Crew(unsigned threads, std::function<void(unsigned)> work) : work_(std::move(work)) {
   for (unsigned thread = 1; thread < threads; ++thread) {
-    threads_.emplace_back(&Crew::serve, this, thread * jobs / threads);
+    threads_.emplace_back(&Crew::serve, this, thread);
   }
 }
 

@@ -18,8 +18,8 @@ class Crew {
  public:
   static constexpr unsigned kMaxJobs = 64;
 
-  // `threads` counts the caller of run(). Jobs are numbered from 0 to `jobs` - 1.
-  Crew(unsigned threads, unsigned jobs, std::function<void(unsigned job)> work);
+  // `threads` counts the caller of run(). Each has a job of its own number, from 0.
+  Crew(unsigned threads, std::function<void(unsigned job)> work);
   ~Crew();
   Crew(const Crew&) = delete;
   Crew& operator=(const Crew&) = delete;

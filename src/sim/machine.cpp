@@ -47,54 +47,56 @@ Node& Machine::enter() {
 }
 
 void Machine::leave() {
-  if (!world_.standing_at || woken_at_ == now_) return;
-  woken_at_ = now_;
-  expect({.at = now_, .kind = Kind::timer});
+  if (world_.standing_at) agenda_.set_alarm(self_, now_);
 }
 
 void Machine::wait(EventState& /*event*/) {
   throw std::logic_error("a simulated node cannot block: spawn an op after the event instead");
 }
 
+bool Machine::due(SimTime at) const {
+  const Happening* first = agenda_.first(self_);
+  return first != nullptr && first->at == at;
+}
+
+// Puts off what is due `at`, or with `until` never, forgets it.
+void Machine::sleep_through(SimTime at, SimTime until) {
+  // Where the stamps can be trusted, the order of reading is made misleading.
+  const ClockConditions& clocks = world_.conditions.clocks;
+  const bool steady = clocks.wall_step_ns == 0 && clocks.wall_slew_ppm == 0;
+  while (due(at)) {
+    Happening happening = agenda_.pop(self_);
+    happening.at = until;
+    if (steady) happening.socket = happening.peer;
+    if (until != SimTime::never()) agenda_.post(agenda_, std::move(happening));
+  }
+  agenda_.set_alarm(self_, until);
+}
+
 void Machine::wake() {
-  const SimTime at = agenda_.first()->at;
-  const SimTime running_at = mishaps_.running_at(at);
-  const auto due = [&] {
-    const Happening* first = agenda_.first();
-    return first != nullptr && first->at == at && first->node == self_;
-  };
-  if (running_ && agenda_.first()->kind == Kind::death) {
+  const SimTime at = agenda_.next(self_);
+  if (running_ && at >= mishaps_.death()) {
     running_ = false;
     killed_ = true;
   }
-  if (!running_ || running_at != at) {
-    // Where the stamps can be trusted, the order of reading is made misleading.
-    const ClockConditions& clocks = world_.conditions.clocks;
-    const bool steady = clocks.wall_step_ns == 0 && clocks.wall_slew_ppm == 0;
-    while (due()) {
-      Happening happening = agenda_.pop();
-      happening.at = running_at;
-      if (steady) happening.socket = happening.peer;
-      if (running_) agenda_.post(agenda_, std::move(happening));
-    }
-    return;
-  }
+  const SimTime running_at = running_ ? mishaps_.running_at(at) : SimTime::never();
+  if (running_at != at) return sleep_through(at, running_at);
 
   if (world_.observer != nullptr) world_.observer->woke(self_, at);
   ++traffic_.wakes;
   advance(at);
-  while (due()) handle(agenda_.pop());
+  while (due(at)) handle(agenda_.pop(self_));
   reading_before_ = reading_;
   if (node_.next_timer() <= now()) node_.on_timer();
   start_ops();
   node_.flush();
   start_ops();
   running_ = !node_.stopped();
-  set_timer();
+  set_alarm();
   if (world_.observer != nullptr) world_.observer->slept();
 }
 
-void Machine::handle(const Happening& happening) {
+void Machine::handle(Happening happening) {
   switch (happening.kind) {
     case Kind::transmit_stamp:
       node_.on_transmit_stamp(happening.peer, happening.stamp, place(happening.stamped));
@@ -108,15 +110,13 @@ void Machine::handle(const Happening& happening) {
                                   now_);
       }
       node_.on_datagram(happening.datagram, place(happening.stamped));
+      agenda_.recycle(std::move(happening.datagram));
       break;
     case Kind::exit_notice:
       node_.on_exit_notice(happening.peer, "was killed by signal 9");
       break;
     case Kind::op_end:
       node_.end_op(happening.task);
-      break;
-    case Kind::timer:
-      if (timer_ <= now()) timer_ = LocalTime::never();
       break;
     case Kind::death:
       break;
@@ -135,12 +135,12 @@ void Machine::start_ops() {
   }
 }
 
-// A timer that has moved later stays on the agenda, and the wake that it causes sets the next.
-void Machine::set_timer() {
-  const LocalTime wanted = node_.next_timer();
-  if (wanted >= timer_) return;
-  timer_ = wanted;
-  expect({.at = wanted <= now() ? now_ + 1 : clock_.when(wanted), .kind = Kind::timer});
+void Machine::set_alarm() {
+  if (const LocalTime timer = node_.next_timer(); timer != timer_) {
+    timer_ = timer;
+    alarm_ = clock_.when(timer);
+  }
+  agenda_.set_alarm(self_, std::max(alarm_, now_ + 1));
 }
 
 void Machine::transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) {
@@ -163,7 +163,7 @@ void Machine::transmit(NodeId to, std::string_view datagram, std::uint64_t stamp
                                         .peer = self_,
                                         .serial = ++serial_,
                                         .stamped = arrival,
-                                        .datagram = std::string(datagram)});
+                                        .datagram = agenda_.copy(datagram)});
   }
 }
 

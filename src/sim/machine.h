@@ -1,6 +1,7 @@
 // A production Node in virtual time: this is its clock, its socket and its workers.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "runtime/executor.h"
@@ -18,12 +19,11 @@ struct World {
   Conditions conditions;
   RecordSink* sink = nullptr;  // Thread-safe.
   Observer* observer = nullptr;
-  std::vector<Agenda> agendas;
+  Deal deal;
   std::optional<SimTime> standing_at;  // Empty while the simulation runs.
+  std::deque<Agenda> agendas;
 
-  // Small blocks are dealt out in turn, since a model's groups of nodes are busy at different
-  // times.
-  [[nodiscard]] Agenda& agenda_of(NodeId node) { return agendas[raw(node) / 8 % agendas.size()]; }
+  [[nodiscard]] Agenda& agenda_of(NodeId node) { return agendas[deal.agenda_of(node)]; }
 };
 
 struct Traffic {
@@ -46,7 +46,7 @@ class Machine final : public Host, public Executor {
   SimTime spend(Nanos length_ns);
   [[nodiscard]] SimTime true_time() const { return now_ + spent_ns_; }
 
-  // Handles the agenda's first happening, which is this node's, and the others of that instant.
+  // Handles all that happens at its next instant on the agenda.
   void wake();
   // Before the run.
   void expect(Happening happening);
@@ -70,11 +70,13 @@ class Machine final : public Host, public Executor {
  private:
   using Kind = Happening::Kind;
 
-  void handle(const Happening& happening);
+  [[nodiscard]] bool due(SimTime at) const;
+  void sleep_through(SimTime at, SimTime until);
+  void handle(Happening happening);
   [[nodiscard]] Stamp place(SimTime stamped) const;
   void advance(SimTime time);
   void start_ops();
-  void set_timer();
+  void set_alarm();
 
   World& world_;
   Agenda& agenda_;
@@ -83,11 +85,11 @@ class Machine final : public Host, public Executor {
   Mishaps mishaps_;
   SimTime now_;
   ClockReading reading_;
-  ClockReading reading_before_;          // At the last wake, when the socket was seen to be empty.
-  SimTime woken_at_ = SimTime::never();  // The last wake that leave() asked for.
+  ClockReading reading_before_;  // At the last wake, when the socket was seen to be empty.
   Nanos spent_ns_ = 0;
   std::uint64_t serial_ = 0;
-  LocalTime timer_ = LocalTime::never();  // The earliest that is on the agenda.
+  LocalTime timer_ = LocalTime::never();
+  SimTime alarm_ = SimTime::never();  // When the clock shows `timer_`.
   bool running_ = true;
   bool killed_ = false;
   Traffic traffic_;

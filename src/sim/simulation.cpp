@@ -19,11 +19,16 @@ unsigned useful_threads(const SimulationConfig& config) {
 
 Simulation::Simulation(const SimulationConfig& config, RecordSink* sink)
     : sink_(sink, config.after_record),
-      world_{config.conditions, &sink_, config.observer,
-             std::vector<Agenda>(useful_threads(config)), kBoot},
+      world_{config.conditions,
+             &sink_,
+             config.observer,
+             {config.run.nodes, useful_threads(config)},
+             kBoot},
       running_(config.run.nodes),
-      crew_(useful_threads(config), static_cast<unsigned>(world_.agendas.size()),
-            [this](unsigned job) { work_through(world_.agendas[job]); }) {
+      crew_(world_.deal.agendas, [this](unsigned job) { work_through(world_.agendas[job]); }) {
+  for (std::uint32_t index = 0; index < world_.deal.agendas; ++index) {
+    world_.agendas.emplace_back(world_.deal, index);
+  }
   NodeConfig node = config.node;
   node.layout = std::make_shared<Layout>(config.run, config.fan_in);
   Dice dice = Dice(config.conditions.seed).fork("incarnations");
@@ -53,7 +58,8 @@ bool Simulation::run_until(SimTime limit) {
   world_.standing_at.reset();
   if (world_.observer != nullptr) world_.observer->slept();
   while (running_ != 0) {
-    std::ranges::transform(world_.agendas, next.begin(), &Agenda::next);
+    std::ranges::transform(world_.agendas, next.begin(),
+                           [](const Agenda& agenda) { return agenda.next(); });
     const SimTime first = std::ranges::min(next);
     if (first >= limit) {
       if (limit != SimTime::never()) now_ = limit;
@@ -73,8 +79,8 @@ bool Simulation::run_until(SimTime limit) {
 
 void Simulation::work_through(Agenda& agenda) {
   agenda.take_mail();
-  while (agenda.first() != nullptr && agenda.first()->at < window_end_) {
-    Machine& due = *machine(agenda.first()->node);
+  while (const auto node = agenda.due_before(window_end_)) {
+    Machine& due = *machine(*node);
     const bool was_running = due.running();
     due.wake();
     if (was_running && !due.running()) --running_;
