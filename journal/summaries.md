@@ -56,3 +56,7 @@ limit, and the steps of one node, host or op.
   quarter, spread over the run.
 - Excess alone cannot compare two runs: an op that got slower everywhere is typical in both. So summaries
   also keep each op's time on the critical path.
+- The heat map decodes every node's tally in every column: two million of them on ten nights with a delay
+  in every step, which takes about 0.4 s. Four threads for each request cut that to 0.15 s, but raised the
+  server's peak memory under twelve readers from 278 to 435 MB (before its allocator's arenas were
+  capped), so it stays on one.

@@ -4,7 +4,7 @@ namespace lastin::query {
 namespace {
 
 // Bounds the memory of one request.
-constexpr std::uint64_t kSummariesAtOnce = 64;
+constexpr std::uint64_t kSummariesAtOnce = 16;
 
 void sweep_entries(const Sweep& sweep, const Source& source, Span span) {
   source.reader->read(source.log, span.from, span.end, [&](const Entry& entry) {
