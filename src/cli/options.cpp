@@ -86,7 +86,13 @@ void add_recording_options(CLI::App& command, std::string& name, RunSettings& se
       ->default_str("on");
   for (const NumericSetting& one : numeric_settings()) {
     add_number_option(command, one.flag, one.get(settings), one.least, one.most, one.help,
-                      [&settings, set = one.set](double value) { set(settings, value); });
+                      [&settings, &one](double value) {
+                        if (one.whole && value != std::floor(value)) {
+                          throw CLI::ValidationError(one.flag, "give a whole number");
+                        }
+                        one.set(settings, value);
+                      })
+        ->type_name(one.whole ? "N" : "X");
   }
   command
       .add_option("--leftover-dir", settings.leftover_dir,

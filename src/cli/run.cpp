@@ -26,7 +26,8 @@ Termination run(const Arguments& arguments) {
   RunSetup setup(arguments.recording);
   JobResult job = run_job(setup, arguments.command);
   if (job.runs.empty() && job.ending.status == 0) {
-    job.ending.how = "no node joined a run; give -n N, or have the command be srun or mpirun";
+    job.ending.how =
+        "nothing was recorded, since no node joined; give -n N, or for MPI use `lastin mpi`";
   }
   return job.ending;
 }

@@ -30,6 +30,7 @@ constexpr NumericSetting setting(const char* flag, const char* variable, double 
       help,
       least,
       most,
+      unit == 1,
       [](const RunSettings& settings) { return static_cast<double>(settings.*field) / unit; },
       [](RunSettings& settings, double value) { settings.*field = std::llround(value * unit); }};
 }

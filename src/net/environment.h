@@ -33,6 +33,7 @@ struct NumericSetting {
   const char* help;
   double least;
   double most;
+  bool whole;
   double (*get)(const RunSettings&);
   void (*set)(RunSettings&, double);
 };

@@ -49,6 +49,7 @@ def test_the_key_is_in_no_command_line_or_environment_and_nodes_stay_on_loopback
 
 @pytest.mark.parametrize("args, words", [
     (["replay", "workload.json", "--tie-us", "-1"], ["--tie-us", "from 0"]),
+    (["replay", "workload.json", "--fan-in", "2.5"], ["--fan-in", "whole"]),
     (["replay", "workload.json", "--profil", "off"], ["--profil", "replay --help"]),
     (["replay", "workload.json", "--collectors", "a:1,b:1,c:1"], ["--key-file"]),
     (["replay", "workload.json", "--truth", "workload.json"], ["overwrite"]),
