@@ -54,13 +54,14 @@ void print_text(const Channel& channel, const Run& run, const Log& log, const Ve
 }
 
 // Running collectors repair what a check shows them, so check until nothing more gets better.
-Verdicts verify_until_mended(Channel& channel, const Log& log) {
+Verdicts verify_until_mended(Channel& channel, const Log& log, Unreachable& absent) {
   constexpr int kRounds = 10;
-  Verdicts verdicts = verify(channel, log);
-  for (int left = kRounds; left > 0 && !verdicts.flaws.empty(); --left) {
+  const auto is_absent = [](const Flaw& flaw) { return flaw.kind == Flaw::Kind::unreachable; };
+  Verdicts verdicts = verify(channel, log, absent);
+  for (int left = kRounds; left > 0 && !std::ranges::all_of(verdicts.flaws, is_absent); --left) {
     std::this_thread::sleep_for(std::chrono::milliseconds(300));
     const Generation worst = std::ranges::min(verdicts.flaws, {}, &Flaw::at).at;
-    verdicts = verify(channel, log);
+    verdicts = verify(channel, log, absent);
     const auto stuck = [&](const Flaw& flaw) { return flaw.at <= worst; };
     if (std::ranges::none_of(verdicts.flaws, stuck)) left = kRounds;
   }
@@ -73,13 +74,14 @@ int run_verify(const Options& options) {
   if (options.repair) collectors.emplace(options.store);
   Listing<Run> runs = list_runs(read_catalogue(*channel, std::nullopt));
   if (!options.run.empty()) runs.items = {choose_run(runs, options.run)};
+  Unreachable absent;
   std::array<std::size_t, kFlawWords.size()> flaws{};
   for (const Run& run : runs.items) {
     const Catalogue catalogue = read_catalogue(*channel, run.info.id);
     if (runs.doubt.empty()) runs.doubt = catalogue.doubt;
     for (const auto& [id, census] : catalogue.logs) {
       const Verdicts verdicts =
-          (options.repair ? verify_until_mended : verify)(*channel, census.log());
+          (options.repair ? verify_until_mended : verify)(*channel, census.log(), absent);
       (options.json ? print_json : print_text)(*channel, run, census.log(), verdicts);
       for (const Flaw& flaw : verdicts.flaws) ++flaws[raw(flaw.kind)];
     }

@@ -95,14 +95,14 @@ void Daemon::run() {
     life_ = life;
   };
   const auto hide = [&](Life* /*life*/) { show(nullptr); };
-  log_event(fmt::format("collector {} of {}, on {}", raw(slot_) + 1, config_.collectors.size(),
-                        config_.listen));
   for (bool damaged = false; !stopping_;) {
     try {
       if (std::exchange(damaged, false)) SqliteDisk::salvage(config_.dir);
       Life life(config_, slot_, listener_);
       const std::unique_ptr<Life, decltype(hide)> shown(&life, hide);
       show(&life);
+      log_event(fmt::format("collector {} of {}, on {}", raw(slot_) + 1, config_.collectors.size(),
+                            config_.listen));
       life.run(stopping_);
     } catch (const DiskCorrupt& failure) {
       log_event(fmt::format("{}; keeping what is whole and fetching the rest", failure.what()));

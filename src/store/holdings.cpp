@@ -155,25 +155,27 @@ void Holdings::mend_catalogue() {
 }
 
 void Holdings::changes(Slot asker, std::uint64_t after, Reply& reply) {
-  std::map<RunId, RunFacts> runs;
+  std::set<RunId> runs;
   auto change = changes_.upper_bound(after);
   reply.cursor = after;
   for (; change != changes_.end() && runs.size() + reply.slices.size() < kChangesInAReply;
        reply.cursor = (change++)->first) {
     if (const auto* id = std::get_if<RunId>(&change->second)) {
-      RunFacts& run = runs[*id] = runs_.at(*id);
-      run.info.hosts = archive().hosts(*id).value_or(std::vector<HostInfo>());
+      runs.insert(*id);
       continue;
     }
     const Replica& replica = replicas_.at(std::get<LogId>(change->second));
     if (!replica.log.lives_on(asker)) continue;
     reply.slices.push_back({replica.log, replica.extent});
-    if (const RunFacts* run = find_in(runs_, replica.log.id.run)) {
-      runs.try_emplace(run->info.id, *run);
-    }
+    // A log is taken only with its run, whose own change may be yet to come.
+    const std::uint64_t* run_change = find_in(change_numbers_, replica.log.id.run);
+    if (run_change != nullptr && *run_change > after) runs.insert(replica.log.id.run);
   }
   reply.more = change != changes_.end();
-  for (auto& [id, run] : runs) reply.runs.push_back(std::move(run));
+  for (const RunId id : runs) {
+    RunFacts& run = reply.runs.emplace_back(runs_.at(id));
+    run.info.hosts = archive().hosts(id).value_or(std::vector<HostInfo>());
+  }
 }
 
 Holdings::Least Holdings::least_for(const Request& query) const {

@@ -51,7 +51,7 @@ void Poll::step(LocalTime deadline) {
     voter->error = voter->catching_up ? "still catching up" : outcome.error;
     if (outcome.reply && !voter->catching_up) voter->reply = std::move(outcome.reply);
   }
-  if (std::ranges::all_of(voters_, &Voter::refused)) {
+  if (!voters_.empty() && std::ranges::all_of(voters_, &Voter::refused)) {
     throw BadInput(
         fmt::format("collector {}: {}", channel_.name(voters_[0].slot), voters_[0].error));
   }

@@ -77,11 +77,15 @@ Run Reader::find_run(std::string_view selector) {
     throw Unsure(all.doubt + ", or name the run with --run");
   }
   Run run = choose_run(all, selector);
-  const Catalogue details = read_catalogue(*state_->lease(), run.info.id);
-  // Answers name hosts, and must be the same bytes every time.
-  if (details.runs.empty()) throw Unsure("no collector that holds the run answers; try again");
-  run.info.hosts = details.runs.begin()->second.info.hosts;
-  return run;
+  // Answers name hosts and must be the same bytes every time, so if the first replies lack them,
+  // the last collector is waited for.
+  for (const Nanos grace_ns : {Nanos{0}, 4 * kSecond}) {
+    const Catalogue details = read_catalogue(*state_->lease(), run.info.id, grace_ns);
+    if (details.runs.empty()) continue;
+    run.info.hosts = details.runs.begin()->second.info.hosts;
+    if (!run.info.hosts.empty() || grace_ns > 0) return run;
+  }
+  throw Unsure("no collector that holds the run answers; try again");
 }
 
 Listing<Progress> Reader::barriers(RunId run) {

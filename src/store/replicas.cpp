@@ -31,7 +31,11 @@ bool copy_to(Channel& channel, const Log& log, const Census& census, const Censu
   const Generation from = census.end_of(target);
   std::optional<Reply> read = ask_one(channel, source, Read{{{log.id, from, end}}});
   if (!read || read->slices.empty()) return false;
-  const Write write{std::move(read->runs), {{log, std::move(read->slices[0].entries)}}};
+  Write write{{}, {{log, std::move(read->slices[0].entries)}}};
+  if (!target.extent) {
+    std::optional<Reply> list = ask_one(channel, source, List{log.id.run});
+    if (list) write.runs = std::move(list->runs);
+  }
   const std::optional<Reply> ack = ask_one(channel, target.standing.slot, write);
   return ack && !ack->slices.empty() && ack->slices[0].extent.end > from;
 }

@@ -13,8 +13,16 @@ constexpr Nanos kLagLimit = kSecond;
 
 class Verifier {
  public:
-  Verifier(Channel& channel, const Log& log)
-      : channel_(channel), log_(log), answering_(log.replicas.begin(), log.replicas.end()) {}
+  Verifier(Channel& channel, const Log& log, Unreachable& unreachable)
+      : channel_(channel), log_(log), unreachable_(unreachable) {
+    for (const Slot slot : log.replicas) {
+      if (!unreachable.contains(slot)) {
+        answering_.push_back(slot);
+      } else {
+        note(slot, Flaw::Kind::unreachable, log.info.first, unreachable[slot]);
+      }
+    }
+  }
 
   Verdicts run() {
     const Extent furthest = find_extents();
@@ -36,12 +44,13 @@ class Verifier {
     Poll poll(channel_, Read{{{log_.id, from, end}}}, answering_);
     poll.until([&] {
       return std::ranges::all_of(poll.voters(), [](const Poll::Voter& voter) {
-        return voter.tried && (voter.reply || !voter.catching_up);
+        return voter.settled && (voter.reply || !voter.catching_up);
       });
     });
     for (const Poll::Voter& voter : poll.voters()) {
       if (voter.reply) continue;
       note(voter.slot, Flaw::Kind::unreachable, from, voter.error);
+      unreachable_[voter.slot] = voter.error;
       std::erase(answering_, voter.slot);
     }
     return poll;
@@ -100,12 +109,15 @@ class Verifier {
 
   Channel& channel_;
   const Log& log_;
+  Unreachable& unreachable_;
   std::vector<Slot> answering_;
   std::map<Slot, Flaw> flaws_;
 };
 
 }  // namespace
 
-Verdicts verify(Channel& channel, const Log& log) { return Verifier(channel, log).run(); }
+Verdicts verify(Channel& channel, const Log& log, Unreachable& unreachable) {
+  return Verifier(channel, log, unreachable).run();
+}
 
 }  // namespace lastin

@@ -1,6 +1,8 @@
 // Reads every replica of a log, which checks its checksums, and compares the replicas.
 #pragma once
 
+#include <map>
+
 #include "store/channel.h"
 
 namespace lastin {
@@ -24,7 +26,10 @@ struct Verdicts {
   std::vector<Flaw> flaws;   // At most one a replica.
 };
 
+// Collectors that have failed to answer, and how. They are not waited for again.
+using Unreachable = std::map<Slot, std::string>;
+
 // A running collector repairs the damage that this makes it find.
-Verdicts verify(Channel& channel, const Log& log);
+Verdicts verify(Channel& channel, const Log& log, Unreachable& unreachable);
 
 }  // namespace lastin

@@ -206,7 +206,8 @@ class Scenario {
     const bool crashed = crashed_.contains(log.id.run);
     history_.require(crashed || (progress.closed && progress.end == facts.triggered),
                      "after recovery every generation is saved or dropped");
-    history_.require(verify(channel, log).copies == kReplicas,
+    Unreachable unreachable;
+    history_.require(verify(channel, log, unreachable).copies == kReplicas,
                      "there are three whole copies again");
 
     std::map<Block, Summary> summaries;

@@ -1,0 +1,132 @@
+"""One collector fails while a run writes and readers check every answer."""
+
+import shutil
+import signal
+
+import pytest
+from conftest import json_lines, wait_until
+from live_run import saved, two_machines, wait_for_saved
+from standing import RATE, Collectors, finish_cleanly, flip_bits, listing, start_load
+
+
+def saving_goes_on(lastin, collectors):
+    wait_for_saved(lastin, saved(lastin, *collectors.flags) + RATE // 2, *collectors.flags)
+
+
+def state_of(lastin, collectors, slot):
+    return lastin.json("status", *collectors.flags)[slot]["state"]
+
+
+def killed(lastin, collectors):
+    collectors.kill(1)
+    assert state_of(lastin, collectors, 1) == "down"
+    yield
+    collectors.start(1)
+
+
+def paused(lastin, collectors):
+    collectors.send(signal.SIGSTOP, 1)
+    yield
+    collectors.send(signal.SIGCONT, 1)
+
+
+def out_of_space(lastin, collectors):
+    collectors.limit_files(1, 0)
+    wait_until(lambda: state_of(lastin, collectors, 1) == "failing")
+    yield
+    collectors.limit_files(1, 1 << 40)
+
+
+def empty_disk(lastin, collectors):
+    collectors.kill(1)
+    collectors.wipe(1)
+    yield
+    collectors.start(1)
+
+
+def old_disk(lastin, collectors):
+    collectors.kill(1)
+    shutil.copytree(collectors.folder(1), lastin.folder / "old")
+    collectors.start(1).ready()
+    saving_goes_on(lastin, collectors)
+    collectors.kill(1)
+    collectors.wipe(1)
+    (lastin.folder / "old").rename(collectors.folder(1))
+    yield
+    collectors.start(1)
+
+
+def flipped_bits(lastin, collectors):
+    collectors.kill(1, number=signal.SIGTERM)
+    flip_bits(collectors.folder(1) / "store.db", 20, seed=1)
+    yield
+    collectors.start(1)
+
+
+def flipped_structure(lastin, collectors):
+    collectors.kill(1, number=signal.SIGTERM)
+    flip_bits(collectors.folder(1) / "store.db", 2000, seed=2, end=4 * 4096)
+    yield
+    collectors.start(1)
+
+
+def disk_removed_while_running(lastin, collectors):
+    (collectors.folder(1) / "store.db").unlink()
+    yield
+
+
+def survive(lastin, collectors, fault):
+    load = start_load(lastin, *collectors.flags, "--readers", 4)
+    wait_for_saved(lastin, RATE, *collectors.flags)
+    before = listing(lastin, "--to", RATE - 1, *collectors.flags)
+    for _ in fault(lastin, collectors):
+        saving_goes_on(lastin, collectors)
+        assert listing(lastin, "--to", RATE - 1, *collectors.flags) == before
+    collectors.ready().whole_again()
+
+    # The one that failed is now one of only two.
+    collectors.kill(0)
+    collectors.wipe(0)
+    saving_goes_on(lastin, collectors)
+    result = finish_cleanly(load)
+    assert result["reads"]["checked"] > 0 and result["reads"]["unsure"] == 0
+    assert listing(lastin, "--to", RATE - 1, *collectors.flags) == before
+    flaws = json_lines(lastin.run("verify", *collectors.flags, "--json", status=3).stdout)[0]["flaws"]
+    assert [(flaw["collector"], flaw["kind"]) for flaw in flaws] == [
+        (collectors.addresses[0], "unreachable")]
+
+
+@pytest.mark.parametrize("fault", [
+    killed, paused, out_of_space, empty_disk, old_disk, flipped_bits, flipped_structure,
+    disk_removed_while_running])
+def test_nothing_is_lost_to_one_fault_and_then_a_second(lastin, fault):
+    survive(lastin, Collectors(lastin).start().ready(), fault)
+
+
+def test_nothing_is_lost_to_a_cut_cable_and_then_a_crash(lastin):
+    near, far = two_machines(lastin)
+
+    def cut_off(lastin, collectors):
+        far.ip("link set cable down")
+        yield
+        far.ip("link set cable up")
+
+    places = [(near, near.address), (far, far.address), (near, near.address)]
+    survive(near, Collectors(near, places=places).start().ready(), cut_off)
+
+
+def test_a_replacement_at_another_address_takes_the_slot(lastin):
+    def replaced(lastin, collectors):
+        collectors.kill()
+        collectors.wipe(1)
+        collectors.addresses[1] = collectors.addresses[1].replace("127.0.0.1", "127.0.0.2")
+        collectors.flags[1] = ",".join(collectors.addresses)
+        collectors.start()
+
+    collectors = Collectors(lastin, 4).start().ready()
+    load = start_load(lastin, *collectors.flags, "--barriers", 20)
+    wait_for_saved(lastin, RATE, *collectors.flags)
+    count = finish_cleanly(load)["saved"]
+    replaced(lastin, collectors)
+    collectors.ready().whole_again()
+    assert saved(lastin, *collectors.flags) == count

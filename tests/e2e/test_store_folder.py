@@ -1,0 +1,130 @@
+"""A one-machine store: shared, copied, read-only, damaged, and as an earlier version wrote it."""
+
+import gzip
+import os
+import shutil
+import sqlite3
+import tarfile
+from contextlib import closing
+
+import pytest
+from conftest import LASTIN, ROOT, json_lines, wait_until
+from live_run import family, is_gone, saved, wait_for_saved
+from standing import RATE, finish_cleanly, flip_bits, listing, record, start_load
+
+FIXTURES = ROOT / "tests" / "fixtures"
+
+
+def disk(lastin, slot):
+    return lastin.folder / "lastin-data" / f"collector-{slot}" / "store.db"
+
+
+def test_a_second_recording_takes_over_when_the_first_ends(lastin):
+    first = start_load(lastin, "--run", "first")
+    wait_for_saved(lastin, 1, "--run", "first")
+    second = start_load(lastin, "--run", "second", "--readers", 2)
+    wait_for_saved(lastin, 1, "--run", "second")
+    children = family(first) + family(second)
+    finish_cleanly(first)
+    wait_for_saved(lastin, saved(lastin, "--run", "second") + RATE // 2, "--run", "second")
+    finish_cleanly(second)
+    assert len(children) == 6 and all(map(is_gone, children))
+    lastin.run("verify")
+
+
+def test_collectors_die_with_their_launcher_and_leave_what_was_saved(lastin):
+    load = start_load(lastin)
+    wait_for_saved(lastin, RATE)
+    before = listing(lastin)
+    children = family(load)
+    load.kill()
+    wait_until(lambda: all(map(is_gone, children)))
+    assert listing(lastin)[:len(before)] == before
+    lastin.run("verify", "--repair")
+
+
+def test_a_single_copy_is_copied_before_it_is_called_saved(lastin):
+    record(lastin, "--run", "early", generations=10)
+    shutil.copytree(lastin.folder / "lastin-data", lastin.folder / "old")
+    record(lastin)
+    before = listing(lastin, "--run", "load")
+    for slot in 1, 2:
+        shutil.copy(lastin.folder / "old" / f"collector-{slot}" / "store.db", disk(lastin, slot))
+    assert listing(lastin, "--run", "load") == before
+    shutil.rmtree(disk(lastin, 0).parent)
+    assert listing(lastin, "--run", "load") == before
+
+
+@pytest.mark.parametrize("side_files", [True, False])
+def test_a_read_only_copy_opens(lastin, side_files):
+    record(lastin)
+    copy = lastin.folder / "a copy? #1 ü"
+    ignored = ["key"] if side_files else ["key", "*-wal", "*-shm"]
+    shutil.copytree(lastin.folder / "lastin-data", copy, ignore=shutil.ignore_patterns(*ignored))
+    for path in [copy, *copy.rglob("*")]:
+        path.chmod(0o555 if path.is_dir() else 0o444)
+    before = sorted(copy.rglob("*"))
+    # Root may write anywhere until it gives that up.
+    as_user = ["setpriv", "--bounding-set", "-dac_override"] if os.geteuid() == 0 else []
+    reader = lastin.spawn(*as_user, LASTIN, "list", "step", "--chains", "--json", "--store", copy)
+    out, err = reader.communicate()
+    assert not err and out.splitlines() == listing(lastin)
+    assert sorted(copy.rglob("*")) == before
+
+
+def test_damage_is_reported_as_damage_and_repaired(lastin):
+    record(lastin, generations=6000)
+    before = listing(lastin)
+    size = disk(lastin, 0).stat().st_size
+    flip_bits(disk(lastin, 0), 40, seed=3, start=size // 2)
+    assert listing(lastin) == before
+    [row] = json_lines(lastin.run("verify", "--json", status=1).stdout)
+    assert (row["copies"], [flaw["kind"] for flaw in row["flaws"]]) == (2, ["damaged"])
+    lastin.run("verify", "--repair")
+    lastin.run("verify")
+
+    for slot in range(3):
+        with closing(sqlite3.connect(disk(lastin, slot))) as db, db:
+            db.execute("DELETE FROM rows WHERE key = (SELECT min(key) FROM rows)")
+    assert "damaged" in lastin.refused("why", "step", 0, status=3)
+
+
+def test_deleting_a_run_gives_its_space_back_and_leaves_the_others(lastin):
+    record(lastin, "--run", "kept", generations=100)
+    kept, size = listing(lastin, "--run", "kept"), disk(lastin, 0).stat().st_size
+    record(lastin, "--run", "old", generations=6000)
+    assert "the nearest" in lastin.refused("delete", "--run", "olf")
+    lastin.run("delete", "--run", "old")
+    assert [row["run"] for row in lastin.json("runs")] == ["kept"]
+    assert listing(lastin) == kept
+    assert all(disk(lastin, slot).stat().st_size < size + 20_000 for slot in range(3))
+
+
+@pytest.mark.parametrize("fixture", sorted(FIXTURES.glob("store-*.tar.gz")), ids=lambda p: p.name)
+def test_a_store_of_each_format_gives_its_old_answers_and_takes_more(lastin, fixture):
+    with tarfile.open(fixture) as archive:
+        archive.extractall(lastin.folder)
+
+    def old_answers_hold():
+        for path in sorted(lastin.folder.glob("answers/*.gz")):
+            command, *rows = json_lines(gzip.decompress(path.read_bytes()).decode())
+            now = lastin.json(*command)
+            assert len(now) == len(rows) > 0
+            assert all(map(contains, now, rows)), command
+
+    lastin.run("verify")
+    [file] = lastin.folder.glob("*.undelivered")
+    lastin.run("recover", file)
+    old_answers_hold()
+    record(lastin, generations=100)
+    old_answers_hold()
+    lastin.run("verify")
+
+
+def contains(new, old):
+    """Later versions may add fields."""
+    if isinstance(old, dict):
+        return all(key in new and contains(new[key], value) for key, value in old.items())
+    if isinstance(old, list):
+        return len(new) == len(old) and all(map(contains, new, old))
+    return new == old
