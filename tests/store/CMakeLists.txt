@@ -1,0 +1,1 @@
+lastin_test(store store_world lastin_service)

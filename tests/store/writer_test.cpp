@@ -1,0 +1,105 @@
+#include "store/writer.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "service/shipper/inbox.h"
+
+namespace lastin {
+namespace {
+
+constexpr BarrierId kStep{1};
+constexpr LocalTime kNow{kSecond};
+
+Writer writer_of(std::size_t buffer_records) {
+  Writer writer({RunId{1}, "run"}, NodeId{0}, {"a", "b", "c"}, buffer_records);
+  writer.open(kStep, {"step"});
+  return writer;
+}
+
+// Has a collector that knows those incarnations acknowledge all that the writer sends it.
+void acknowledge(Writer& writer, int slot, std::array<std::uint64_t, 3> known,
+                 LocalTime now = kNow) {
+  Reply reply{
+      {Slot(slot), {Incarnation{known[0]}, Incarnation{known[1]}, Incarnation{known[2]}}, true}};
+  const Write write = std::get<Write>(writer.ask(Slot(slot), now).value());
+  for (const Parcel& parcel : write.parcels) {
+    reply.slices.push_back({parcel.log, {parcel.entries.back().end()}});
+  }
+  writer.on_reply(Slot(slot), reply, now);
+}
+
+TEST(Writer, AnAcknowledgementDoesNotOutliveItsDisk) {
+  Writer writer = writer_of(10);
+  writer.append(kStep, {});
+  writer.seal();
+  acknowledge(writer, 0, {1, 1, 1});
+  acknowledge(writer, 1, {2, 1, 1});  // It has met collector 0's successor.
+  EXPECT_EQ(writer.delivery().saved, 0U);
+  acknowledge(writer, 0, {2, 1, 1}, kNow + kSecond);  // A pulse, which shows the change.
+  EXPECT_EQ(writer.delivery().saved, 0U);
+  acknowledge(writer, 0, {2, 1, 1}, kNow + kSecond);
+  EXPECT_EQ(writer.delivery().saved, 1U);
+}
+
+TEST(Writer, AnOutageKeepsTheOldestRecordsAndOneDroppedRange) {
+  Writer writer = writer_of(5);
+  for (Generation generation{}; raw(generation) < 100'000; ++generation) {
+    if (raw(generation) % 1000 == 999) writer.drop(kStep, generation, 1, "a node died");
+    writer.append(kStep, {generation});
+    writer.seal();
+  }
+  writer.close_all();
+  const std::vector<Entry> entries = writer.leftover().parcels.at(0).entries;
+  ASSERT_EQ(entries.size(), 5U + 2);
+  EXPECT_EQ(entries[5].kind, EntryKind::dropped);
+  EXPECT_EQ(entries[5].count, 100'000U - 5);
+  EXPECT_EQ(writer.delivery().undelivered, 100'000U);
+}
+
+TEST(Writer, ABacklogDoesNotHoldBackAQuietBarrier) {
+  Writer writer = writer_of(1'000'000);
+  writer.open(BarrierId{2}, {"quiet"});
+  for (Generation generation{}; raw(generation) < 300'000; ++generation) {
+    writer.append(kStep, {generation, 0,
+                          static_cast<Nanos>(hash_name(std::to_string(raw(generation))) >> 2)});
+  }
+  writer.append(BarrierId{2}, {});
+  writer.seal();
+  acknowledge(writer, 0, {1, 1, 1});
+  acknowledge(writer, 1, {1, 1, 1});
+  EXPECT_EQ(writer.confirmed(BarrierId{2}), Generation{1});
+  EXPECT_LT(writer.confirmed(kStep), Generation{300'000});
+}
+
+TEST(Inbox, WhatAStalledThreadHasNotTakenIsBoundedAndLeavesNoGap) {
+  Inbox inbox(10);
+  for (Generation generation{}; raw(generation) < 1000; ++generation)
+    inbox.append(kStep, {generation});
+  inbox.close(kStep, "");
+  EXPECT_EQ(inbox.size(), 12U);
+  Writer writer = writer_of(100);
+  inbox.empty_into(writer);
+  acknowledge(writer, 0, {1, 1, 1});
+  acknowledge(writer, 1, {1, 1, 1});
+  EXPECT_EQ(writer.delivery().saved, 10U);
+  EXPECT_EQ(writer.delivery().dropped, 990U);
+}
+
+TEST(Placement, UsesDifferentHostsWhileThereAreAnyAndSpreadsEvenly) {
+  const std::vector<std::string> hosts{"a", "a", "b", "b", "c", "c"};
+  std::map<Slot, int> uses;
+  for (std::uint64_t barrier = 0; barrier < 1000; ++barrier) {
+    std::set<std::string> used;
+    for (const Slot slot : place({RunId{7}, BarrierId{barrier}}, hosts)) {
+      used.insert(hosts[raw(slot)]);
+      ++uses[slot];
+    }
+    ASSERT_EQ(used.size(), kReplicas);
+  }
+  for (const auto& [slot, count] : uses) EXPECT_NEAR(count, 500, 60);
+}
+
+}  // namespace
+}  // namespace lastin
