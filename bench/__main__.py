@@ -2,10 +2,10 @@
 
 import sys
 
-from bench import accuracy, barrier, causes, costs, overhead, reading, viewer
+from bench import accuracy, barrier, causes, collectors, costs, overhead, reading, viewer
 
 failed = []
-for benchmark in (causes, accuracy, overhead, barrier, costs, reading):
+for benchmark in (causes, accuracy, overhead, barrier, costs, collectors, reading):
     print(f"\n## {benchmark.__name__}", flush=True)
     if not benchmark.main([]):
         failed.append(benchmark.__name__)

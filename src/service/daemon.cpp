@@ -1,5 +1,6 @@
 #include "service/daemon.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/resource.h>
@@ -51,6 +52,11 @@ Fd take_folder(const DaemonConfig& config) {
   if (failure) {
     throw BadInput(fmt::format("cannot make {}: {}; choose another folder with --data",
                                config.dir.string(), failure.message()));
+  }
+  // SQLite syncs the names of its files, but not those of the folders above them.
+  for (auto dir = std::filesystem::canonical(config.dir); dir != dir.root_path();) {
+    dir = dir.parent_path();
+    fsync(Fd(open(dir.c_str(), O_RDONLY | O_CLOEXEC)).get());
   }
   for (const auto deadline = std::chrono::steady_clock::now() + 1s;;) {
     if (Fd lock = lock_path(config.dir, config.standby ? LOCK_EX : LOCK_EX | LOCK_NB)) return lock;
