@@ -5,7 +5,7 @@ from urllib.parse import urlencode
 
 import pytest
 from bench.browser import chromium
-from conftest import Lastin, wait_until
+from conftest import BUILD, Lastin, wait_until
 from selenium.webdriver import ActionChains
 from viewing import DELAY, MARKUP, ODD_BARRIER, ODD_OPS, in_a_row, record, ring, serve
 
@@ -170,6 +170,20 @@ def test_a_crossed_barrier_leads_to_its_own_record(page, lastin):
     page.click(".link a", "solver")
     page.shows("h1", "solver")
     page.shows_the_injected_cause()
+
+
+def test_dropped_and_pending_steps_are_shown_as_such(page, lastin):
+    filler = lastin.spawn(BUILD / "bin/fill_night", "--rough", "--generations", 1000)
+    assert filler.wait() == 0
+    url = serve(lastin)[1]
+    page.open(url)
+    page.shows("[role=alert]", "stopped early", "killed")
+    page.shows(".figures div", "20dropped")
+    ActionChains(page.driver).click(page.find(".chart .dropped")).perform()
+    page.shows("h1", "dropped", "did not answer")
+    page.open(url, "overview", **{"from": 1000, "to": 1009})
+    ActionChains(page.driver).click(page.find(".chart .pending")).perform()
+    page.shows("h1", "Step 1000 is pending")
 
 
 def test_an_unknown_run_gets_the_near_matches(page, url):

@@ -82,7 +82,11 @@ export function Header(props: {
         options={run?.barriers ?? []}
         linkTo={(barrier) => viewLink(view, { ...place, barrier })}
       />
-      {run?.state === "open" && <span className="tag live">● live</span>}
+      {run?.state === "open" && (
+        <span className="tag live" title="The run has not said that it is over">
+          ● live
+        </span>
+      )}
       <nav>
         {TABS.map(([tab, title]) => (
           <a

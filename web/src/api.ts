@@ -98,6 +98,12 @@ export interface Heatmap {
   others: { nodes: number; cells: number[] };
 }
 
+export interface Stall {
+  kind: CauseKind;
+  node: number;
+  duration_ns: number;
+}
+
 export interface Link {
   node: number;
   op: string;
@@ -108,7 +114,7 @@ export interface Link {
   delayed_by: "event" | "message" | "worker" | "spawn" | "barrier" | "start" | "folded";
   wait_ns: number;
   crossed?: { barrier: string; generation: number };
-  stalls?: { kind: CauseKind; node: number; duration_ns: number }[];
+  stalls?: Stall[];
 }
 
 export interface ChainEnd {

@@ -17,7 +17,7 @@ export function Name({ text }: { text: string }): JSX.Element {
 
 /** What a ranking calls an op, or all causes of another kind. */
 export function opName(kind: CauseKind, op: string | null | undefined): string {
-  return { op: op ?? "", message: "slow messages", relay: "stalled relays" }[kind];
+  return { op: op ?? "", message: "slow messages", relay: "stalled nodes" }[kind];
 }
 
 export function CauseWords({ cause }: { cause: Culprit | null }): JSX.Element {

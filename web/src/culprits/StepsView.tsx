@@ -18,7 +18,7 @@ export function StepsView({ place, route, live }: ViewProps): JSX.Element {
   const limit = numberField(route, "limit") ?? 50;
   const asked = useAnswer(api.slowSteps(place, { ...who, ...rangeOf(route), limit }), live);
   return (
-    <section className="card">
+    <section className="card narrow">
       <div className="row">
         <h1>
           {filtered ? (

@@ -119,6 +119,10 @@ function Chains({
           work
         </span>
         <span>
+          <i className="work waiting" />
+          waiting
+        </span>
+        <span>
           <i className="blamed" />
           the cause: time beyond the usual
         </span>

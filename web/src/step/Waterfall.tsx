@@ -1,7 +1,7 @@
 // A chain as a picture: a lane for each node, a row for each op, and time from left to right.
-import { ticks } from "d3-array";
+import { greatest, ticks } from "d3-array";
 import { useMemo, useState } from "react";
-import { Cause, Link } from "../api";
+import { Cause, Link, Stall } from "../api";
 import { count, duration, roundDuration, signed, visible } from "../format";
 import { useWidth } from "../hooks";
 import { Name } from "../parts";
@@ -10,12 +10,20 @@ import { Bar, FoldBar, layOut, OpBar, Path, TransitBar, waitOf } from "./layout"
 
 const ROW_PX = 44;
 const BAR_PX = 16;
+const STALL_PX = 8;
 const MARGIN_PX = 14;
 const UNFOLDED_AT_ONCE = 20;
 
 type Scale = (ns: number) => number;
 
 const middle = (bar: Bar): number => (bar.row + 0.5) * ROW_PX;
+
+/** The unusual part of a link's wait that is shown: the cause, or else the longest. */
+function stallOf(link: Link, cause: Cause | null): Stall | undefined {
+  return cause && cause.kind !== "op"
+    ? cause
+    : greatest(link.stalls ?? [], (stall) => stall.duration_ns);
+}
 
 /** What the op had to wait for, in words. */
 function Released({ link, place }: { link: Link; place: Place }): JSX.Element {
@@ -64,7 +72,7 @@ function Times({
 function OpRow(props: { bar: OpBar; place: Place; cause: Cause | null }): JSX.Element {
   const { link, index } = props.bar;
   const { cause } = props;
-  const stall = link.stalls?.[0];
+  const stall = stallOf(link, cause);
   return (
     <div className={cause ? "link is-cause" : "link"}>
       <div className="what">
@@ -82,8 +90,9 @@ function OpRow(props: { bar: OpBar; place: Place; cause: Cause | null }): JSX.El
         </div>
         <div className="row small soft">
           {stall && (
-            <span className={cause && cause.kind !== "op" ? "tag strong" : "tag"}>
-              {cause && cause.kind !== "op" && "cause: "}
+            <span className={stall === cause ? "tag strong" : "tag"}>
+              {" "}
+              {stall === cause && "cause: "}
               {stall.kind === "message" ? "slow message" : `node ${stall.node} stalled`},{" "}
               {duration(stall.duration_ns)}
             </span>
@@ -131,28 +140,37 @@ function FoldRow({ bar, unfold }: { bar: FoldBar; unfold: () => void }): JSX.Ele
   );
 }
 
-function BarShape({ bar, x, isCause }: { bar: Bar; x: Scale; isCause: boolean }): JSX.Element {
-  const piece = (className: string, from: number, to: number): JSX.Element => (
+function BarShape({ bar, x, cause }: { bar: Bar; x: Scale; cause: Cause | null }): JSX.Element {
+  const piece = (className: string, from: number, to: number, height = BAR_PX): JSX.Element => (
     <rect
       className={className}
       x={x(from)}
       width={Math.max(x(to) - x(from), 2)}
-      y={middle(bar) - BAR_PX / 2}
-      height={BAR_PX}
+      y={middle(bar) - height / 2}
+      height={height}
       rx={2}
     />
   );
   if (bar.kind === "fold") return piece("folded", bar.start, bar.end);
-  const { typical_ns, unusual, stalls } =
-    bar.kind === "op" ? bar.link : { ...bar.cause, unusual: true, stalls: [] };
+  if (bar.kind === "transit") return piece("blamed", bar.start, bar.end, STALL_PX);
+  const { typical_ns, unusual } = bar.link;
+  const wait = waitOf(bar.link);
+  const stall = stallOf(bar.link, cause);
   return (
-    <g className={isCause ? "blamed" : undefined}>
-      {bar.kind === "op" && stalls?.length
-        ? piece("stalled", bar.start - waitOf(bar.link), bar.start)
-        : null}
+    <>
+      {wait > 0 && piece("work", bar.start - wait, bar.start, 2)}
+      {stall &&
+        piece(
+          stall === cause ? "blamed" : "excess",
+          bar.start - Math.min(stall.duration_ns, wait),
+          bar.start,
+          STALL_PX,
+        )}
       {piece("work", bar.start, bar.end)}
-      {unusual && typical_ns !== null && piece("excess", bar.start + typical_ns, bar.end)}
-    </g>
+      {unusual &&
+        typical_ns !== null &&
+        piece(cause?.kind === "op" ? "blamed" : "excess", bar.start + typical_ns, bar.end)}
+    </>
   );
 }
 
@@ -224,7 +242,7 @@ export function Waterfall({ path, notable, cause, place }: WaterfallProps): JSX.
           <path d="M0 0L6 3L0 6z" />
         </marker>
         {toScale ? (
-          ticks(0, span, 6).map((ns) => (
+          ticks(0, span, width / 110).map((ns) => (
             <g key={ns} className="tick" transform={`translate(${x(ns)})`}>
               <line y2={bars.length * ROW_PX} />
               <text y={-7} textAnchor="middle">
@@ -240,7 +258,7 @@ export function Waterfall({ path, notable, cause, place }: WaterfallProps): JSX.
           </g>
         )}
         {bars.map((bar) => (
-          <BarShape key={bar.row} bar={bar} x={x} isCause={causeAt(bar) !== null} />
+          <BarShape key={bar.row} bar={bar} x={x} cause={causeAt(bar)} />
         ))}
         {bars.slice(1).map((bar, index) => (
           <Arrow key={bar.row} from={bars[index] as Bar} to={bar} x={x} />
