@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
 
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -65,7 +66,8 @@ int run_viewer(const ServeOptions& options) {
 
   int signal = 0;
   sigwait(&endings, &signal);
-  return 0;
+  // There is nothing to save, and the server's threads would take two seconds to notice a stop.
+  std::quick_exit(0);
 }
 
 }  // namespace

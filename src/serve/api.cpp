@@ -161,19 +161,12 @@ void check_parameters(const Route& route, const Request& request) {
   }
 }
 
-// Gives back a place that has been taken.
-struct Release {
-  void operator()(std::counting_semaphore<>* places) const { places->release(); }
-};
-using Place = std::unique_ptr<std::counting_semaphore<>, Release>;
-
 }  // namespace
 
 Response Api::answer(const Request& request) {
   const Route& route = find_route(request);
   check_parameters(route, request);
-  queries_.acquire();
-  const Place querying(&queries_);
+  const std::unique_lock querying(std::ranges::count(route.path, "G") > 0 ? lookups_ : queries_);
   Response response;
   try {
     response = route.answer({sources_, request});
@@ -182,11 +175,11 @@ Response Api::answer(const Request& request) {
   }
   if (response.stream) {
     response.stream = [this, stream = std::move(response.stream)](const Response::Write& write) {
-      if (!downloads_.try_acquire()) {
+      const std::unique_lock downloading(downloads_, std::try_to_lock);
+      if (!downloading) {
         throw HttpError(429, fmt::format("{} downloads are under way: try again when one has ended",
                                          kMaxDownloads));
       }
-      const Place downloading(&downloads_);
       stream(write);
     };
   }

@@ -2,15 +2,15 @@
 // and a terminal get the same answers. docs/http-api.md describes the routes.
 #pragma once
 
-#include <semaphore>
-
 #include "serve/http.h"
+#include "serve/places.h"
 #include "serve/sources.h"
 
 namespace lastin::serve {
 
 // These bound the server's memory. A query past its bound waits its turn, since queries are short.
-// A download may last minutes, so it is refused.
+// Those about one generation have as many places again, so that they never wait behind rankings.
+// A download may last minutes, so one too many is refused.
 inline constexpr int kMaxQueries = 12;
 inline constexpr int kMaxDownloads = 12;
 
@@ -23,8 +23,9 @@ class Api {
 
  private:
   Sources sources_;
-  std::counting_semaphore<> queries_{kMaxQueries};
-  std::counting_semaphore<> downloads_{kMaxDownloads};
+  Places queries_{kMaxQueries};
+  Places lookups_{kMaxQueries};
+  Places downloads_{kMaxDownloads};
 };
 
 }  // namespace lastin::serve
