@@ -44,8 +44,9 @@ void Mesh::send(NodeId to, std::string_view message) {
 }
 
 void Mesh::route(NodeId to, std::string_view message) {
-  if (raw(to) >= config_.layout->nodes()) throw Malformed("a node number is out of range");
-  const NodeId hop = to == self() ? to : config_.layout->world().next_hop(self(), to);
+  // A peer's bad number can come up in a timer, which must not throw. So deliver() refuses it.
+  const bool stays = to == self() || raw(to) >= config_.layout->nodes();
+  const NodeId hop = stays ? self() : config_.layout->world().next_hop(self(), to);
   if (hop == to) return send(to, message);
   routed_.clear();
   routed_.id(MessageType::routed);
@@ -82,7 +83,7 @@ void Mesh::deliver(std::string_view message, const Envelope& envelope) {
   if (is_work(type)) ++work_received_;
   ByteReader in(message.substr(1));
   if (type != MessageType::routed) return receiver_.on_message(type, envelope, in);
-  const NodeId to = in.node();
+  const NodeId to = in.id(NodeId{config_.layout->nodes() - 1});
   route(to, in.rest());
 }
 
