@@ -1,0 +1,1 @@
+lastin_test(chain lastin_chain test_support)

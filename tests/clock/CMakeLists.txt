@@ -1,0 +1,1 @@
+lastin_test(clock lastin_clock test_support)

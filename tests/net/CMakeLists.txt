@@ -1,0 +1,1 @@
+lastin_test(net lastin_net test_support)

@@ -1,0 +1,168 @@
+#include "net/mesh.h"
+
+#include <deque>
+#include <random>
+
+#include "support/drifting_clock.h"
+
+namespace lastin {
+namespace {
+
+struct Weather {
+  double loss = 0;
+  double repeats = 0;
+  Nanos jitter_ns = 0;
+};
+
+// Meshes on drifting clocks, in a line, over a network that loses, repeats and reorders.
+class Network {
+ public:
+  struct End final : Wire, Mesh::Receiver {
+    End(Network& owner, NodeId self)
+        : network(owner), mesh({self, &owner.layout_, 1, true, 100 * kMilli}, *this, *this) {}
+
+    LocalTime now() override { return {clock.read(network.now_ns)}; }
+    void transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) override {
+      network.carry(*this, to, datagram, stamp);
+    }
+    void on_message(MessageType type, const Envelope& envelope, ByteReader& in) override {
+      heard[raw(lane_of(type))].emplace_back(in.rest());
+      bracket = envelope.bracket;
+    }
+    void on_broken(NodeId /*peer*/, const std::string& how) override { RC_FAIL(how); }
+
+    Network& network;
+    DriftingClock clock;
+    Mesh mesh;
+    std::array<std::vector<std::string>, kLanes> heard;
+    const Bracket* bracket = nullptr;
+  };
+
+  Network(std::uint32_t nodes, bool far, Weather weather)
+      : layout_(run_of(nodes, far), 1),
+        far_(far),
+        weather_(weather),
+        random_(*rc::gen::arbitrary<std::uint32_t>()) {
+    for (std::uint32_t node = 0; node < nodes; ++node) ends.emplace_back(*this, NodeId{node});
+  }
+
+  void run_for(Nanos length_ns) {
+    for (const Nanos until_ns = now_ns + length_ns; now_ns < until_ns;) {
+      for (End& end : ends) {
+        end.mesh.on_timer(end.now());
+        while (end.mesh.do_chore()) continue;
+        end.mesh.flush();
+      }
+      now_ns = std::min(now_ns + 5 * kMilli, due_.empty() ? until_ns : due_.begin()->first);
+      if (!due_.empty() && due_.begin()->first == now_ns) due_.extract(due_.begin()).mapped()();
+    }
+  }
+
+  Nanos now_ns = 0;
+  std::deque<End> ends;
+
+ private:
+  static RunInfo run_of(std::uint32_t nodes, bool far) {
+    RunInfo run{.nodes = nodes};
+    for (std::uint32_t node = 0; far && node < nodes; ++node) {
+      run.hosts.push_back({"", NodeSet::of_range(NodeId{node}, NodeId{node})});
+    }
+    return run;
+  }
+  bool chance(double odds) { return std::bernoulli_distribution(odds)(random_); }
+
+  // A datagram spends 20 us in the kernel before it is stamped, and 1 us or more on the wire.
+  void carry(End& from, NodeId to, std::string_view datagram, std::uint64_t stamp) {
+    RC_ASSERT(datagram.size() <= (far_ ? kFarDatagramBytes : kNearDatagramBytes));
+    const Nanos left_ns = now_ns + 20 * kMicro;
+    if (stamp != 0) {
+      due_.emplace(left_ns, [&from, to, stamp] {
+        from.mesh.on_transmit_stamp(to, stamp, Stamp::exactly(from.now()));
+      });
+    }
+    for (bool again = !chance(weather_.loss); again; again = chance(weather_.repeats)) {
+      const Nanos delay_ns = std::uniform_int_distribution<Nanos>(0, weather_.jitter_ns)(random_);
+      due_.emplace(left_ns + kMicro + delay_ns,
+                   [&end = ends[raw(to)], bytes = std::string(datagram)] {
+                     end.mesh.on_datagram(bytes, Stamp::exactly(end.now()));
+                   });
+    }
+  }
+
+  Layout layout_;
+  bool far_;
+  Weather weather_;
+  std::mt19937 random_;
+  std::multimap<Nanos, std::function<void()>> due_;
+};
+
+Weather draw_weather() { return {between(0, 3) * 0.1, between(0, 3) * 0.1, up_to(300 * kMilli)}; }
+
+std::string message_of(MessageType type, const std::string& body) {
+  return static_cast<char>(type) + body;
+}
+
+RC_GTEST_PROP(Mesh, DeliversEachLaneOnceAndInOrderInAnyWeather, ()) {
+  Network network(2, one_in(2), draw_weather());
+  if (one_in(2)) network.ends[1].mesh.watch(NodeId{0});
+  std::array<std::array<std::vector<std::string>, kLanes>, 2> expected;
+  for (int i = 0; i < 40; ++i) {
+    const auto from = between<std::uint32_t>(0, 1);
+    const MessageType type = one_in(2) ? MessageType::mail : MessageType::walk;
+    std::string body = std::to_string(i);
+    while (body.size() < static_cast<std::size_t>(up_to(2'000'000) / 8)) body += body + '.';
+    network.ends[from].mesh.send(NodeId{1 - from}, message_of(type, body));
+    expected[1 - from][raw(lane_of(type))].push_back(body);
+    if (one_in(3)) network.run_for(up_to(500 * kMilli));
+  }
+  const auto done = [&] {
+    return network.ends[0].heard == expected[0] && network.ends[1].heard == expected[1] &&
+           network.ends[0].mesh.settled({}) && network.ends[1].mesh.settled({});
+  };
+  while (!done() && network.now_ns < 600 * kSecond) network.run_for(kSecond);
+  network.run_for(kSecond);
+  RC_ASSERT(done());
+}
+
+RC_GTEST_PROP(Mesh, RoutesAlongTheTreeInOrder, ()) {
+  Network network(4, false, draw_weather());
+  const std::vector<std::string> bodies{"a", "b", "c"};
+  for (const std::string& body : bodies) {
+    network.ends[3].mesh.route(NodeId{0}, message_of(MessageType::walk, body));
+  }
+  const auto& heard = network.ends[0].heard[raw(Lane::profiler)];
+  while (heard.size() < 3 && network.now_ns < 600 * kSecond) network.run_for(kSecond);
+  RC_ASSERT(heard == bodies);
+  RC_ASSERT(network.ends[1].bracket == nullptr && network.ends[2].bracket == nullptr);
+}
+
+// Checks each end's bracket in every step, and returns the wider one's last error.
+Nanos check_brackets(const Weather& weather) {
+  Network network(2, false, weather);
+  network.ends[1].mesh.watch(NodeId{0});
+  Nanos error_ns = 0;
+  for (int step = 0; step < 160; ++step) {
+    error_ns = 0;
+    for (const std::uint32_t self : {0U, 1U}) {
+      Network::End& end = network.ends[self];
+      end.mesh.send(NodeId{1 - self}, message_of(MessageType::mail, ""));
+      network.run_for(12 * kMilli);
+      if (end.bracket == nullptr) continue;
+      const Interval now = end.bracket->to_local({network.ends[1 - self].now().ns}).bounds;
+      RC_ASSERT(now.earliest <= end.now() && end.now() <= now.latest);
+      error_ns = std::max(error_ns, now.error_ns());
+    }
+  }
+  return error_ns;
+}
+
+RC_GTEST_PROP(Mesh, PairsStampsSoThatBracketsHoldInAnyWeather, ()) {
+  check_brackets(draw_weather());
+}
+
+RC_GTEST_PROP(Mesh, TransmitStampsTakeTheKernelsDelayOutOfABracket, ()) {
+  RC_ASSERT(check_brackets({}) < 3 * kMicro);
+}
+
+}  // namespace
+}  // namespace lastin

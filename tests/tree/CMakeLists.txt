@@ -1,0 +1,1 @@
+lastin_test(tree lastin_tree test_support)
