@@ -1,0 +1,1 @@
+lastin_test(fuzz lastin_runtime)

@@ -1,0 +1,48 @@
+// Stands between nodes as a holder of the key: takes their datagrams apart, damages some messages
+// and headers, and frames the result so that the channels underneath still deliver it.
+#pragma once
+
+#include <map>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "net/datagram.h"
+#include "record/message.h"
+#include "record/record.h"
+
+namespace lastin {
+
+class Meddler {
+ public:
+  // Only messages of type `target` are damaged, each with the chance `odds`. Without a target,
+  // datagrams are.
+  Meddler(std::uint64_t seed, std::optional<MessageType> target, double odds)
+      : random_(seed), target_(target), odds_(odds) {}
+
+  // What to deliver, in this order and without loss, instead of `bytes`.
+  std::vector<std::string> pass(std::string_view bytes);
+  [[nodiscard]] std::size_t damaged() const { return damaged_; }
+
+ private:
+  struct Stream {
+    Inflow in;
+    std::uint64_t forwarded = 0;
+  };
+
+  std::uint64_t below(std::uint64_t bound) { return random_() % bound; }
+  bool strikes();
+  std::uint64_t awkward_number();
+  void damage(std::string& bytes);
+  void scramble(Datagram& datagram);
+  std::vector<std::string> meddle(std::string_view message);
+
+  std::mt19937_64 random_;
+  std::optional<MessageType> target_;
+  double odds_;
+  std::map<std::tuple<NodeId, NodeId, std::size_t>, Stream> streams_;
+  std::vector<std::string> seen_;
+  std::size_t damaged_ = 0;
+};
+
+}  // namespace lastin

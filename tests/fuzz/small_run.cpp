@@ -1,0 +1,181 @@
+#include "small_run.h"
+
+#include <malloc.h>
+
+#include <deque>
+#include <utility>
+
+#include "lastin/lastin.hpp"
+#include "record/batch.h"
+#include "runtime/executor.h"
+#include "runtime/node.h"
+
+extern "C" std::size_t __sanitizer_get_current_allocated_bytes() __attribute__((weak));
+
+namespace lastin {
+namespace {
+
+constexpr std::uint32_t kNodes = 6;
+constexpr std::uint64_t kSteps = 14;
+constexpr Nanos kGiveUpNs = 6 * kSecond;
+constexpr std::size_t kMaxEvents = 300'000;
+
+std::size_t heap_bytes() {
+  if (__sanitizer_get_current_allocated_bytes) return __sanitizer_get_current_allocated_bytes();
+  const auto heap = mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
+void require(bool holds, const char* what) {
+  if (!holds) throw std::logic_error(what);
+}
+
+class StrictSink final : public RecordSink {
+ public:
+  void open(BarrierId barrier, const BarrierInfo& info) override { next_[barrier] = info.first; }
+  void append(BarrierId barrier, Record record) override {
+    drop(barrier, record.generation, "");
+    const std::vector<Record> batch{std::move(record)};
+    try {
+      require(decode_batch(encode_batch(batch)) == batch, "a record changes in the store");
+    } catch (const Malformed& error) {
+      throw std::logic_error(std::string("a record cannot be read back: ") + error.what());
+    }
+    ++records;
+  }
+  void drop(BarrierId barrier, Generation generation, const std::string& /*reason*/) override {
+    require(std::exchange(next_.at(barrier), generation + 1) == generation, "a log has a gap");
+  }
+  void close(BarrierId barrier, const std::string& /*failure*/) override { next_.erase(barrier); }
+  void waiting_for(BarrierId barrier, Generation /*open*/, const NodeSet& /*missing*/) override {
+    require(next_.contains(barrier), "a barrier that is not open waits");
+  }
+  void silent(const NodeSet& /*nodes*/) override {}
+
+  std::size_t records = 0;
+
+ private:
+  std::map<BarrierId, Generation> next_;
+};
+
+struct World {
+  Meddler& meddler;
+  std::mt19937_64 random;
+  LocalTime now{kSecond};
+  StrictSink sink;
+  std::multimap<LocalTime, std::pair<NodeId, std::string>> in_flight;
+};
+
+struct Member final : Host, Executor {
+  Member(World& shared, NodeConfig config) : world(shared), node(std::move(config), *this) {}
+
+  LocalTime now() override { return world.now; }
+  void transmit(NodeId to, std::string_view datagram, std::uint64_t /*stamp*/) override {
+    for (std::string& bytes : world.meddler.pass(datagram)) {
+      world.in_flight.emplace(world.now + 5 * kMicro, std::pair(to, std::move(bytes)));
+    }
+  }
+  RecordSink& sink() override { return world.sink; }
+  Node& enter() override { return node; }
+  void leave() override {}
+  void wait(EventState& /*event*/) override { std::abort(); }
+  void join() override {}
+
+  [[nodiscard]] LocalTime due() const {
+    return std::max(paused_until, std::min(node.next_timer(), task ? op_ends : LocalTime::never()));
+  }
+  void advance() {
+    if (world.now < paused_until) return;
+    for (; !inbox.empty(); inbox.pop_front()) {
+      node.on_datagram(inbox.front().first, Stamp::exactly(inbox.front().second));
+    }
+    if (task != nullptr && op_ends <= world.now) node.end_op(std::exchange(task, nullptr));
+    if (node.next_timer() <= world.now) node.on_timer();
+    node.flush();
+    if (task != nullptr || (task = node.begin_op()) == nullptr) return;
+    Node::run_body(*task);
+    const bool late = world.random() % 25 == 0;
+    op_ends = world.now + (late ? 9 : 2) * kMilli + static_cast<Nanos>(world.random() % 50'000);
+    if (may_pause && world.random() % 12 == 0) {
+      paused_until = world.now + 1'700 * kMilli;
+      may_pause = false;
+    }
+  }
+
+  World& world;
+  Node node;
+  std::deque<std::pair<std::string, LocalTime>> inbox;
+  Task* task = nullptr;
+  LocalTime op_ends;
+  bool may_pause = false;
+  LocalTime paused_until;
+};
+
+// Halos, a barrier of all with a reduction, and one of three nodes that the others listen to. Each
+// node has an op of its own, whose name a root must ask for.
+void spawn_program(Runtime& runtime, bool with_large_mail) {
+  const std::uint32_t self = runtime.node();
+  const Barrier step = runtime.barrier("step", {.values = 1});
+  const Barrier solver = runtime.barrier("solver", {.members = {{2, 4}}});
+  const Op work = runtime.op("work");
+  const Op own = runtime.op("own" + std::to_string(self));
+  const std::vector<std::byte> payload(with_large_mail && self == 0 ? 300'000 : 3);
+  Event go = runtime.start();
+  for (std::uint64_t n = 0; n < kSteps; ++n) {
+    const Event worked = runtime.spawn(work, go, {});
+    runtime.send((self + 2) % kNodes, n, payload, worked);
+    const Event halo = runtime.spawn(own, runtime.receive((self + 4) % kNodes, n), {});
+    if (self >= 2 && self <= 4) solver.arrive(n, halo);
+    step.arrive(n, runtime.spawn(work, solver.triggered(n), {}), std::array{1.0});
+    go = step.triggered(n);
+  }
+}
+
+}  // namespace
+
+RunResult run_small(std::uint64_t seed, bool with_large_mail, Meddler& meddler) {
+  const std::size_t first_bytes = heap_bytes();
+  World world{meddler, std::mt19937_64(seed)};
+  const auto pick = [&](auto... choices) {
+    return std::array{choices...}[world.random() % sizeof...(choices)];
+  };
+  NodeConfig config{.layout = std::make_shared<Layout>(RunInfo{.nodes = kNodes}, pick(1U, 2U, 8U)),
+                    .profile = world.random() % 10 > 0,
+                    .tie_ns = pick(Nanos{100}, kSecond),
+                    .node_timeout_ns = 3 * kSecond,
+                    .ring_ops = pick(32U, 64U)};
+  std::vector<std::shared_ptr<Member>> members;
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    config.self = NodeId{node};
+    Runtime runtime(members.emplace_back(std::make_shared<Member>(world, config)));
+    spawn_program(runtime, with_large_mail);
+  }
+  members.back()->may_pause = pick(true, false);
+
+  RunResult result;
+  for (const auto& member : members) member->advance();
+  for (std::size_t events = 0; world.now.ns < kGiveUpNs; ++events) {
+    require(events < kMaxEvents, "the nodes never fall quiet");
+    Member* next = std::ranges::min_element(members, {}, &Member::due)->get();
+    if (!world.in_flight.empty() && world.in_flight.begin()->first <= next->due()) {
+      auto came = world.in_flight.extract(world.in_flight.begin());
+      world.now = came.key();
+      next = members[raw(came.mapped().first)].get();
+      next->inbox.emplace_back(std::move(came.mapped().second), world.now);
+    } else if (next->due() == LocalTime::never()) {
+      break;
+    } else {
+      world.now = std::max(world.now, next->due());
+    }
+    next->advance();
+    if (events % 64 > 0) continue;
+    result.peak_bytes = std::max(result.peak_bytes + first_bytes, heap_bytes()) - first_bytes;
+  }
+  result.clean = std::ranges::all_of(members, [](const auto& member) {
+    return member->node.stopped() && !member->node.failure();
+  });
+  result.records = world.sink.records;
+  return result;
+}
+
+}  // namespace lastin

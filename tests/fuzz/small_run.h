@@ -1,0 +1,18 @@
+// A few nodes in virtual time, on a program that makes them send every type of message.
+#pragma once
+
+#include "meddler.h"
+
+namespace lastin {
+
+struct RunResult {
+  bool clean = false;  // Every node stopped, and none failed.
+  std::size_t records = 0;
+  std::size_t peak_bytes = 0;  // Of the heap, beyond what it held at first.
+};
+
+// The seed picks the tree, the settings and the delays. Throws if an exception leaves a node, if
+// nodes never fall quiet, or if a sink is handed what a store could not take.
+RunResult run_small(std::uint64_t seed, bool with_large_mail, Meddler& meddler);
+
+}  // namespace lastin
