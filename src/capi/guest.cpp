@@ -10,9 +10,10 @@ Guest::Guest(NodeConfig config, Host& host)
     : Core(std::move(config), host), courier_(mesh(), this->config().layout->nodes()) {}
 
 LocalTime Guest::checked_time(Nanos time_ns, std::string_view name) {
-  // Another node may start, and send, well before the news of the start gets here.
   const LocalTime time{time_ns};
-  if (time < *started() - config().node_timeout_ns || time > host().now()) {
+  if (time > known_past_) known_past_ = host().now();
+  // Another node may start, and send, well before the news of the start gets here.
+  if (time < *started() - config().node_timeout_ns || time > known_past_) {
     throw std::invalid_argument(
         fmt::format("{} lies outside the run: take it from lastin_now_ns()", name));
   }

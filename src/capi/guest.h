@@ -36,6 +36,7 @@ class Guest final : public Core {
   std::vector<Holder> workers_;
   std::map<BarrierId, GuestBarrier> barriers_;
   Trail likely_trail_;
+  LocalTime known_past_;  // A reading of the clock, which spares checked_time() some others.
 };
 
 }  // namespace lastin
