@@ -53,7 +53,7 @@ void Typicals::list(Series& series) {
   series.listed_ = true;
   series.born_ = series.born_.value_or(now);
   unreported_.push_back(&series);
-  const Nanos patience_ns = series.figure_ ? (now - *series.born_) / 4 : 0;
+  const Nanos patience_ns = series.figure_ ? (now - *series.born_) / 2 : 0;
   due_ = std::min(due_, now + std::clamp(patience_ns, kSoonestReportNs, kLatestReportNs));
 }
 
@@ -67,13 +67,21 @@ void Typicals::on_samples(ByteReader& in) {
 
 void Typicals::on_figures(ByteReader& in) {
   const std::string_view figures = in.rest();
+  bool first = false;
   for (ByteReader list(figures); !list.done();) {
     Series& told = series(list.fixed<std::uint64_t>());
+    first = first || !told.figure_;
     told.figure_ = Figure{list.span_ns(), list.span_ns()};
   }
   ByteWriter& out = post_.compose(MessageType::figures);
   out.bytes(figures);
-  for (const NodeId child : children_) post_.send(child, out.view());
+  for (const NodeId child : children_) tell(child, out.view(), first);
+}
+
+// Only a series' first figure is in a hurry.
+void Typicals::tell(NodeId node, std::string_view message, bool first) {
+  if (first) return post_.send(node, message);
+  post_.send_lazily(node, message);
 }
 
 void Typicals::conclude(Series& series, Sample sample, ByteWriter& out) {
@@ -92,7 +100,9 @@ void Typicals::on_timer(LocalTime now) {
   if (now < due_) return;
   due_ = LocalTime::never();
   ByteWriter& out = post_.compose(parent_ ? MessageType::samples : MessageType::figures);
+  bool first = false;
   for (Series* series : unreported_) {
+    first = first || !series->figure_;
     Sample sample = std::exchange(series->reported_, {});
     if (const std::uint64_t runs = std::exchange(series->own_runs_, 0); runs > 0) {
       const Nanos* own_ns = series->own_ns_.data();
@@ -108,9 +118,9 @@ void Typicals::on_timer(LocalTime now) {
   }
   unreported_.clear();
   if (parent_) {
-    post_.send(*parent_, out.view());
+    tell(*parent_, out.view(), first);
   } else if (out.size() > 1) {
-    for (const NodeId child : children_) post_.send(child, out.view());
+    for (const NodeId child : children_) tell(child, out.view(), first);
   }
 }
 

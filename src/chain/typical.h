@@ -60,6 +60,7 @@ class Typicals {
     return ((dice_ >> 32) * bound) >> 32;
   }
   void list(Series& series);
+  void tell(NodeId node, std::string_view message, bool first);
   void conclude(Series& series, Sample sample, ByteWriter& out);
 
   Post& post_;

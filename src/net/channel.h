@@ -32,6 +32,7 @@ class Outflow {
   void on_timer(LocalTime now);
 
   [[nodiscard]] bool can_send() const { return resend_ || (sent_ < end() && window_open()); }
+  [[nodiscard]] bool all_sent() const { return sent_ == end(); }
   [[nodiscard]] bool blocked() const { return sent_ < end() && !window_open(); }
   [[nodiscard]] bool recovering() const { return acked_ < recover_until_; }
   [[nodiscard]] bool settled() const { return acked_ == end(); }

@@ -7,6 +7,7 @@ namespace {
 
 // Longer than a 25 ms step, so that the next message carries the acknowledgement for free.
 constexpr Nanos kAckDelayNs = 40 * kMilli;
+constexpr std::size_t kMaxLazyBytes = 1'000;
 constexpr int kPrimingRoundTrips = 3;
 
 }  // namespace
@@ -17,6 +18,17 @@ void Edge::watch() {
   priming_ = config_.clocked ? kPrimingRoundTrips : 0;
 }
 
+void Edge::push(Lane lane, std::string_view message) {
+  lazy_ = lazy_ && lane != Lane::profiler;
+  out_[raw(lane)].push(message);
+}
+
+void Edge::push_lazily(std::string_view message, LocalTime now) {
+  lazy_ = (lazy_ || out_[1].all_sent()) && message.size() <= kMaxLazyBytes;
+  ack_due_ = std::min(ack_due_, now + kAckDelayNs);
+  out_[1].push(message);
+}
+
 void Edge::fill(Datagram& datagram, LocalTime now, Lane last) {
   datagram.to = config_.peer;
   datagram.watched = watched_;
@@ -24,7 +36,7 @@ void Edge::fill(Datagram& datagram, LocalTime now, Lane last) {
   std::size_t room = (config_.far ? kFarDatagramBytes : kNearDatagramBytes) - kMaxHeaderBytes;
   const std::size_t all_room = room;
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    const std::optional<Chunk> chunk = out_[lane].take(lane <= raw(last) ? room : 0, now);
+    const std::optional<Chunk> chunk = out_[lane].take(lane <= raw(last) || lazy_ ? room : 0, now);
     datagram.lanes[lane] = {in_[lane].offset(), in_[lane].has_gap(), chunk};
     if (!chunk) continue;
     room -= chunk->bytes.size();
@@ -39,7 +51,7 @@ void Edge::fill(Datagram& datagram, LocalTime now, Lane last) {
     if (datagram.stamped) stamp_due_ = now + config_.stamp_period_ns;
     pairing_.on_send(datagram, now);
   }
-  owes_datagram_ = owes_stamp_ = false;
+  owes_datagram_ = owes_stamp_ = lazy_ = false;
   unacked_bytes_ = unacked_datagrams_ = 0;
   ack_due_ = LocalTime::never();
   spoke_ = now;

@@ -22,12 +22,15 @@ class Edge {
 
   // Makes it a tree's edge: primes its bracket, and keeps it warm from then on.
   void watch();
-  void push(Lane lane, std::string_view message) { out_[raw(lane)].push(message); }
+  void push(Lane lane, std::string_view message);
+  // For the profiler's lane. The message waits for a datagram to ride in, as long as an
+  // acknowledgement does.
+  void push_lazily(std::string_view message, LocalTime now);
   void acknowledge_now() { owes_datagram_ = true; }
 
   // These two leave out what is queued in the lanes after `last`.
   [[nodiscard]] bool can_send(Lane last = Lane::profiler) const {
-    return owes_datagram_ || out_[0].can_send() || (last == Lane::profiler && out_[1].can_send());
+    return owes_datagram_ || out_[0].can_send() || (last == Lane::profiler && !lazy_ && out_[1].can_send());
   }
   // Fills in all but the sender's own fields. The chunks are valid until the next call.
   void fill(Datagram& datagram, LocalTime now, Lane last = Lane::profiler);
@@ -69,6 +72,7 @@ class Edge {
   bool watched_ = false;
   bool owes_datagram_ = false;
   bool owes_stamp_ = false;
+  bool lazy_ = false;  // All that the profiler has queued can wait.
   bool expects_answer_ = false;
   int priming_ = 0;  // Round trips still to make.
   std::size_t unacked_bytes_ = 0;

@@ -43,6 +43,12 @@ void Mesh::send(NodeId to, std::string_view message) {
   list(receiver);
 }
 
+void Mesh::send_lazily(NodeId to, std::string_view message) {
+  Peer& receiver = peer(to);
+  receiver.edge.push_lazily(message, now());
+  list(receiver);
+}
+
 void Mesh::route(NodeId to, std::string_view message) {
   // A peer's bad number can come up in a timer, which must not throw. So deliver() refuses it.
   const bool stays = to == self() || raw(to) >= config_.layout->nodes();

@@ -46,6 +46,7 @@ class Mesh final : public Post {
   [[nodiscard]] NodeId self() const override { return config_.self; }
   [[nodiscard]] LocalTime now() override { return wire_.now(); }
   void send(NodeId to, std::string_view message) override;
+  void send_lazily(NodeId to, std::string_view message) override;
   void route(NodeId to, std::string_view message) override;
 
   // The child's end of each tree edge calls this.

@@ -27,6 +27,8 @@ class Post {
   [[nodiscard]] virtual LocalTime now() = 0;
   // Straight to `to`, which then becomes a peer. `to` may be this node.
   virtual void send(NodeId to, std::string_view message) = 0;
+  // The same for upkeep, which may wait for other traffic rather than wake `to`.
+  virtual void send_lazily(NodeId to, std::string_view message) { send(to, message); }
   // Along the world tree, for nodes that should not become peers. Only for the profiler's lane.
   virtual void route(NodeId to, std::string_view message) = 0;
 
