@@ -11,6 +11,11 @@ Profiler::Profiler(const Tree& world, std::size_t ring_ops, Post& post)
       tracer_(ring_ops, typicals_, names_, post.self()),
       walker_(tracer_.ring(), post) {}
 
+void Profiler::occupy_memory() {
+  tracer_.ring().occupy_memory();
+  walker_.occupy_memory();
+}
+
 Recorder& Profiler::add_recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity,
                                  RecordSink& sink) {
   return recorders_.try_emplace(id, id, info, capacity, post_, names_, sink).first->second;

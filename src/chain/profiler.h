@@ -13,6 +13,9 @@ class Profiler {
  public:
   Profiler(const Tree& world, std::size_t ring_ops, Post& post);
 
+  // Takes the rings' memory now. Otherwise it comes page by page, each a fault on some op's path.
+  void occupy_memory();
+
   Typicals& typicals() { return typicals_; }
   Names& names() { return names_; }
   Tracer& tracer() { return tracer_; }

@@ -10,8 +10,15 @@ void Ring::grow() {
   entries_.emplace_back();
 }
 
+void Ring::occupy_memory() {
+  entries_.resize(capacity_);
+  const std::size_t kept = arrivals_.size();
+  arrivals_.resize(arrival_capacity());
+  arrivals_.resize(kept);
+}
+
 void Ring::keep_arrival(RingEntry& entry) {
-  const std::size_t room = capacity_ / 4 + 1;
+  const std::size_t room = arrival_capacity();
   if (arrivals_.size() < room) {
     arrivals_.reserve(room);
     arrivals_.push_back(std::move(entry));
@@ -19,6 +26,7 @@ void Ring::keep_arrival(RingEntry& entry) {
   }
   arrivals_[oldest_arrival_] = std::move(entry);
   if (++oldest_arrival_ == room) oldest_arrival_ = 0;
+  prefetch(&arrivals_[oldest_arrival_]);
 }
 
 RingEntry* Ring::find(OpId id) {

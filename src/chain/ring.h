@@ -47,14 +47,13 @@ class Ring {
   // flood of short ops cannot take a chain's first link away before the walk comes.
   explicit Ring(std::size_t capacity) : capacity_(capacity) {}
 
+  void occupy_memory();
   // The new entry has its id. The caller sets everything else.
   RingEntry& add() {
     const OpId id{++count_};
     if (entries_.size() < capacity_) grow();
     RingEntry& entry = entries_[index_of(id)];
-    // The next entry was last used a whole ring ago, and has left the cache.
-    const char* next = reinterpret_cast<const char*>(entries_.data() + (count_ & (capacity_ - 1)));
-    for (std::size_t at = 0; at <= sizeof(RingEntry); at += 64) __builtin_prefetch(next + at, 1);
+    prefetch(entries_.data() + (count_ & (capacity_ - 1)));
     if (entry.arrived) keep_arrival(entry);
     entry.id = id;
     entry.arrived = false;
@@ -66,6 +65,13 @@ class Ring {
 
  private:
   [[nodiscard]] std::size_t index_of(OpId id) const { return (raw(id) - 1) & (capacity_ - 1); }
+  [[nodiscard]] std::size_t arrival_capacity() const { return capacity_ / 4 + 1; }
+  // The next entry was last used a whole ring ago, and has left the cache.
+  static void prefetch(const RingEntry* entry) {
+    for (std::size_t at = 0; at <= sizeof(RingEntry); at += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(entry) + at, 1);
+    }
+  }
   void grow();
   void keep_arrival(RingEntry& entry);
 

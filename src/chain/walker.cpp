@@ -13,7 +13,7 @@ constexpr std::size_t kCarriedBytes = 1'000;
 }  // namespace
 
 std::optional<Generation> Walker::taken_earlier(const WalkId& walk, OpId op) {
-  marks_.resize(ring_.capacity());
+  occupy_memory();
   const std::uint64_t key = raw(walk.barrier) + raw(op);
   Mark& mark = marks_[key & (marks_.size() - 1)];
   if (mark.key == key && mark.generation < walk.generation) return mark.generation;

@@ -14,6 +14,7 @@ class Walker {
  public:
   Walker(Ring& ring, Post& post) : ring_(ring), post_(post) {}
 
+  void occupy_memory() { marks_.resize(ring_.capacity()); }
   void on_walk(ByteReader& in);
   // Goes on with the walks that met a pending entry, if it no longer is.
   void resume();

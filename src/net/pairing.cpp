@@ -1,10 +1,20 @@
 #include "net/pairing.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace lastin {
+namespace {
+
+// A bracket whose rate is known widens by a few nanoseconds in this time. A young one knows less.
+constexpr Nanos kQuietNs = 2 * kMilli;
+constexpr Nanos kQuietShareOfAge = 64;
+
+}  // namespace
 
 void Pairing::on_send(Datagram& datagram, LocalTime now) {
+  if (now < quiet_until_ && !datagram.stamped) return;
+  if (answered_) quiet_until_ = now + std::min(kQuietNs, (now - *answered_) / kQuietShareOfAge);
   const Reading departure{++transmissions_, now.ns};
   departures_[departure.number % departures_.size()] = departure;
   if (datagram.stamped) stamped_departure_ = departure;
@@ -29,6 +39,7 @@ void Pairing::on_receive(const Datagram& datagram, LocalTime received) {
                                    ? stamped_departure_
                                    : departures_[echo->number % departures_.size()];
     if (departure.number == echo->number) {
+      answered_ = answered_.value_or(received);
       bracket_.outbound(LocalTime{departure.ns}, PeerTime{echo->ns});
       bracket_.round_trip(received.ns - departure.ns, PeerTime{echo->ns},
                           PeerTime{datagram.sent->ns});

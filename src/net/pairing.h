@@ -10,7 +10,8 @@ namespace lastin {
 
 class Pairing {
  public:
-  // Numbers the datagram and adds the readings that the peer still lacks.
+  // Numbers the datagram and adds the readings that the peer still lacks, unless some have only
+  // just been sent.
   void on_send(Datagram& datagram, LocalTime now);
   // The kernel's stamp, which is later and so tighter than the reading in on_send.
   void on_transmit_stamp(std::uint64_t number, LocalTime left);
@@ -30,6 +31,8 @@ class Pairing {
   Reading stamped_arrival_;
   std::optional<Reading> echo_;
   std::optional<Reading> late_;
+  std::optional<LocalTime> answered_;  // When the peer first echoed a transmission.
+  LocalTime quiet_until_{std::numeric_limits<Nanos>::min()};
 };
 
 }  // namespace lastin

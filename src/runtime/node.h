@@ -16,8 +16,8 @@ class Node final : public Core {
   [[nodiscard]] bool has_ready_op() const { return !failure() && scheduler_.has_ready(); }
   // The next ready op, if a worker is free. It starts now.
   Task* begin_op() { return has_ready_op() ? scheduler_.begin_op() : nullptr; }
-  // Runs without the lock. The body may call the public API.
-  static void run_body(Task& task) { Scheduler::run_body(task); }
+  // The body may call the public API.
+  void run_body(Task& task) { Scheduler::run_body(task, host()); }
   // For a host that has read every datagram so far. Others take the scheduler's two steps.
   void end_op(Task* task) {
     scheduler_.announce_end(*task, host().now());

@@ -50,6 +50,7 @@ class ThreadedProcess final : public Process {
         bell_(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
         listener_(station_.socket_descriptor(), bell_.get()),
         background_(station_.socket_descriptor(), station_.timer_descriptor()) {
+    if (Profiler* profiler = node_.profiler()) profiler->occupy_memory();
     station_.flush(node_);
     threads_.emplace_back([this] { keep_background(); });
     for (std::uint32_t i = 0; i < workers; ++i) threads_.emplace_back([this] { work(); });
@@ -193,9 +194,7 @@ class ThreadedProcess final : public Process {
     if (!needs_listener()) let_background_listen(false);
     hand_over();
     mutex_.unlock();
-    Node::run_body(task);
-    // Before the lock, whose wait is no part of the op.
-    const LocalTime ended = station_.now();
+    const LocalTime ended = Scheduler::run_body(task, station_);
     lock();
     active_ = ended;
     node_.scheduler().announce_end(task, ended);

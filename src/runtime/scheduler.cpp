@@ -160,15 +160,19 @@ Task* Scheduler::begin_op() {
 
 bool Scheduler::in_body() { return running != nullptr; }
 
-void Scheduler::run_body(Task& task) {
-  running = &task;
+void Scheduler::enter_body(Task& task) { running = &task; }
+
+void Scheduler::note_exception(Task& task) {
   try {
-    if (task.body) task.body();
+    throw;
   } catch (const std::exception& error) {
     task.error = fmt::format("failed: op \"{}\" threw: {}", task.name, error.what());
   } catch (...) {
     task.error = fmt::format("failed: op \"{}\" threw", task.name);
   }
+}
+
+void Scheduler::leave_body(Task& task) {
   task.body = nullptr;
   running = nullptr;
 }

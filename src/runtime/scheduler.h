@@ -43,8 +43,20 @@ class Scheduler {
   [[nodiscard]] bool has_ready() const { return !ready_.empty() && !free_.empty(); }
   [[nodiscard]] bool busy() const { return !ready_.empty() || free_.size() < workers_.size(); }
   Task* begin_op();
-  // Needs no lock.
-  static void run_body(Task& task);
+  // Needs no lock. Returns what `clock.now()` read when the body returned. Nothing comes between
+  // the two, since a single cold page there would blur the op's end by a microsecond.
+  template <class Clock>
+  static LocalTime run_body(Task& task, Clock& clock) {
+    enter_body(task);
+    try {
+      if (task.body) task.body();
+    } catch (...) {
+      note_exception(task);
+    }
+    const LocalTime ended = clock.now();
+    leave_body(task);
+    return ended;
+  }
   [[nodiscard]] static bool in_body();
   // An op ends in two steps. Between them its sends and arrivals can leave, and messages that came
   // while it ran can be read, so that the ops which those release go first.
@@ -58,6 +70,9 @@ class Scheduler {
     Holder last;
   };
 
+  static void enter_body(Task& task);
+  static void note_exception(Task& task);
+  static void leave_body(Task& task);
   void await(const EventPtr& waiter, const EventPtr& event);
   void await_issuer(const EventPtr& waiter);
   const Origin& outside_origin();

@@ -130,7 +130,7 @@ Stamp Machine::place(SimTime stamped) const {
 
 void Machine::start_ops() {
   while (Task* task = node_.begin_op()) {
-    Node::run_body(*task);
+    node_.run_body(*task);
     expect({.at = now_ + std::exchange(spent_ns_, 0), .kind = Kind::op_end, .task = task});
   }
 }
