@@ -11,9 +11,11 @@ from bench.figures import Table, median_and_range
 
 def open_mpi_us(nodes: int, count: int) -> float:
     stamping.wait_until_off()
-    # Ranks that share cores must yield, or each barrier takes whole time slices.
+    # Ranks that share cores must yield, or each barrier takes whole time slices. A thousand of
+    # them outlast a time limit in MPI_Finalize, after the measurement, which mpirun must forgive.
     settings = {"pml": "ob1", "btl": "tcp,self", "btl_tcp_if_include": "lo",
-                "mpi_yield_when_idle": int(nodes > product.CORES)}
+                "mpi_yield_when_idle": int(nodes > product.CORES),
+                "orte_allowed_exit_without_sync": 1}
     result = product.json_result(
         "mpirun.openmpi", "-n", nodes, "--oversubscribe", "--bind-to", "none",
         *(["--allow-run-as-root"] if os.geteuid() == 0 else []),

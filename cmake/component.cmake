@@ -13,5 +13,6 @@ function(lastin_test name)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
   add_test(NAME ${name} COMMAND ${name}_test)
-  set_tests_properties(${name} PROPERTIES LABELS unit)
+  set_tests_properties(${name} PROPERTIES LABELS unit ENVIRONMENT
+                                          LASTIN_SANITIZER=${LASTIN_SANITIZER})
 endfunction()

@@ -77,3 +77,12 @@ allowed.
 | A node's memory, profile on, at a quarter and at nine tenths of the run | 1.08 MB, 1.79 MB |
 | A replica's bytes a generation | 171 |
 | Trigger to saved and read, p50 and p99 | 112 ms, 184 ms |
+
+## The causes again, with the true clock
+
+The checker then learned to read `replay --truth`. If the truly last node does not depend on a
+delayed op, that delay was not on the real critical path, whatever the file says. This needs
+nothing from the profiler. On commit `fcf588223d11`, the same workload gave 88 of the 99 delays on
+the real path, all named, and 11 overtaken. On 256 processes, where the step takes 26.4 ms, none of
+61 was overtaken and all were named. The runtime had changed between the two commits, so this does
+not show how many of the baseline's 27 misses were of that kind.
