@@ -22,7 +22,8 @@ def store(tmp_path_factory):
     with contextlib.closing(Lastin(tmp_path_factory.mktemp("serve"))) as lastin:
         record(lastin, "odd run", in_a_row(ODD_OPS, ODD_BARRIER, MARKUP), "--simulate")
         record(lastin, "dots", in_a_row(["op"], "..", "op"), "--simulate")
-        filler = lastin.spawn(BUILD / "bin/fill_night", "--run", "large", "--generations", 100_001)
+        filler = lastin.spawn(BUILD / "bin/fill_night", "--run", "large", "--batch", 256,
+                              "--generations", 100_001)
         assert filler.wait() == 0
         record(lastin, "night", ring())
         yield lastin
