@@ -58,7 +58,9 @@ std::optional<Reply> FolderChannel::write_disk(Slot slot, const Request& write) 
   SqliteDisk disk(dir, SqliteDisk::Access::write);
   const Identity self =
       Archive(disk).identity().value_or(Identity{kFormatVersion, slot, kReplicas, host_name()});
-  Reply reply = Collector(disk, self, Incarnation{}, now()).serve({&write, 1}, now())[0];
+  Collector collector(disk, self, Incarnation{}, now());
+  Reply reply = collector.serve({&write, 1}, now())[0];
+  while (collector.has_chores()) collector.tidy(now());
   reply.standing = standing_of(slot, true, self.host);
   return reply;
 }

@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kQueriesAtOnce = 8;
 constexpr Nanos kInspectPeriod = 250 * kMilli;
-// Summaries that are missing at a stop are made at the next start.
+// Chores that are left at a stop are done after the next start.
 constexpr Nanos kStopLimit = 300 * kMilli;
 
 Incarnation time_of_day() {
@@ -128,7 +128,7 @@ void Daemon::Life::run(const std::atomic<bool>& stopping) {
   }
   serve_queue();
   const LocalTime deadline = channel_.now() + kStopLimit;
-  while (collector_.summarising() && channel_.now() < deadline) collector_.tidy(channel_.now());
+  while (collector_.has_chores() && channel_.now() < deadline) collector_.tidy(channel_.now());
 }
 
 }  // namespace lastin

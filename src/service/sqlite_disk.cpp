@@ -73,6 +73,7 @@ SqliteDisk::SqliteDisk(const fs::path& dir, std::string_view file, Access access
         "CREATE TABLE IF NOT EXISTS rows (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);"
         "PRAGMA wal_checkpoint");
     if (sqlite3_db_readonly(db, "main") == 1) check(SQLITE_READONLY);
+    sqlite3_wal_hook(db, after_commit, this);
     put_ = prepare("INSERT INTO rows VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2");
     erase_ = prepare("DELETE FROM rows WHERE key >= ?1 AND key < ?2");
   }
@@ -153,6 +154,19 @@ std::vector<Row> SqliteDisk::scan(std::string_view from, std::string_view end) {
 
 std::uint64_t SqliteDisk::size_bytes() {
   return size_or_zero(path_) + size_or_zero(with_suffix(path_, "-wal"));
+}
+
+// After a crash, the first reader reads the whole log, so it is kept short while that is cheap.
+int SqliteDisk::after_commit(void* self, sqlite3* db, const char* name, int log_pages) {
+  constexpr int kShortPages = 48;
+  constexpr int kLongPages = 1500;
+  auto& last = static_cast<SqliteDisk*>(self)->checkpointed_at_;
+  const auto now = std::chrono::steady_clock::now();
+  if (log_pages >= (now - last > std::chrono::milliseconds(500) ? kShortPages : kLongPages)) {
+    sqlite3_wal_checkpoint(db, name);
+    last = now;
+  }
+  return SQLITE_OK;
 }
 
 void SqliteDisk::begin() {

@@ -2,6 +2,7 @@
 // it while its collector writes.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 
@@ -49,10 +50,12 @@ class SqliteDisk final : public Disk {
   Statement prepare(const char* sql);
   std::vector<Row> run(const Statement& statement, std::initializer_list<std::string_view> values);
   void begin();
+  static int after_commit(void* self, sqlite3* db, const char* name, int log_pages);
   void copy_whole_rows(Disk& into);
 
   std::filesystem::path path_;
   Access access_;
+  std::chrono::steady_clock::time_point checkpointed_at_;
   std::unique_ptr<sqlite3, Close> db_;
   Statement get_;
   Statement last_;

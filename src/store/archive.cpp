@@ -83,11 +83,28 @@ void Archive::put_hosts(const RunInfo& run) {
             rows::Packing::compressed);
 }
 
-void Archive::erase_contents(RunId run) {
-  for (const char table : {rows::kHosts, rows::kLog, rows::kEntries, rows::kSummary}) {
+void Archive::erase_logs(RunId run) {
+  for (const char table : {rows::kHosts, rows::kLog}) {
     const std::string prefix = prefix_of(table, run);
     disk_.erase(prefix, rows::past(prefix));
   }
+}
+
+bool Archive::erase_some(RunId run) {
+  constexpr std::size_t kLeastBytesARow = 1024;
+  std::size_t bytes = 0;
+  for (const char table : {rows::kEntries, rows::kSummary}) {
+    const std::string prefix = prefix_of(table, run);
+    std::string end = rows::past(prefix);
+    while (bytes < kCarryBytes) {
+      std::optional<Row> row = disk_.last(prefix, end);
+      if (!row || row->key >= end || row->key < prefix) break;
+      disk_.erase(row->key, end);
+      bytes += std::max(row->value.size(), kLeastBytesARow);
+      end = std::move(row->key);
+    }
+  }
+  return bytes > 0;
 }
 
 Scan<Replica> Archive::replicas(std::optional<RunId> of) {

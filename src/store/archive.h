@@ -48,8 +48,10 @@ class Archive {
   std::optional<std::vector<HostInfo>> hosts(RunId run);
   void put(const RunFacts& run);
   void put_hosts(const RunInfo& run);
-  // Everything but the run's own row, which marks it as deleted.
-  void erase_contents(RunId run);
+  // Takes a deleted run's hosts and logs out of the catalogue. Its own row stays, as the mark.
+  void erase_logs(RunId run);
+  // Erases about a megabyte of its entries and summaries. Returns whether there were any.
+  bool erase_some(RunId run);
 
   Scan<Replica> replicas(std::optional<RunId> of = {});
   Scan<Replica> replica(LogId log);

@@ -34,6 +34,7 @@ std::size_t edit_distance(std::string_view a, std::string_view b) {
 std::string nearest(std::string_view wanted, const std::vector<std::string>& names) {
   wanted = wanted.substr(0, kMaxNameBytes);
   std::vector<std::pair<std::size_t, std::string_view>> ranked;
+  ranked.reserve(names.size());
   for (const std::string& name : names) {
     ranked.emplace_back(name.find(wanted) != name.npos ? 0 : edit_distance(wanted, name), name);
   }

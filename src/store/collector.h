@@ -29,7 +29,8 @@ class Collector {
   // Call it, and ask() for each peer, at due() and after anything else.
   void tidy(LocalTime now);
   [[nodiscard]] LocalTime due() const;
-  [[nodiscard]] bool summarising() const { return !holdings_.unsummarised().empty(); }
+  // There are summaries to make or deleted runs to erase, and the disk takes writes.
+  [[nodiscard]] bool has_chores() const { return holdings_.has_chores() && problem_.empty(); }
 
  private:
   // Runs `work`, which stages changes and says if it wrote rows itself, and commits them.

@@ -47,7 +47,7 @@ void Holdings::stage(const RunFacts& run) {
   merged.info.hosts.clear();
   bool changed = merged.merge(run) || known == nullptr;
   if (merged.deleted) {
-    archive().erase_contents(id);
+    archive().erase_logs(id);
     const auto [begin, end] = logs_of(staged_replicas_, id);
     staged_replicas_.erase(begin, end);
   } else if (!run.info.hosts.empty() && !archive().hosts(id)) {
@@ -107,6 +107,7 @@ void Holdings::publish(const RunFacts& run) {
   runs_.insert_or_assign(run.info.id, run);
   note_change(run.info.id);
   if (!run.deleted) return;
+  unerased_.insert(run.info.id);
   for (auto [each, end] = logs_of(replicas_, run.info.id); each != end;) {
     changes_.erase(change_numbers_.extract(each->first).mapped());
     unsummarised_.erase(each->first);
@@ -133,6 +134,13 @@ void Holdings::publish(const Replica& replica) {
 void Holdings::note_change(Subject subject) {
   changes_.erase(std::exchange(change_numbers_[subject], ++last_change_));
   changes_.emplace(last_change_, subject);
+}
+
+bool Holdings::erase_some() {
+  for (; !unerased_.empty(); unerased_.erase(unerased_.begin())) {
+    if (archive().erase_some(*unerased_.begin())) return true;
+  }
+  return false;
 }
 
 void Holdings::mend_catalogue() {

@@ -29,6 +29,9 @@ class Holdings {
   // Returns whether there was anything to sync. `written` tells of writes straight to archive().
   bool commit(bool written = false);
   void roll_back();
+  // Erases a little of what deleted runs have left, so that a large one holds up no writer.
+  // Returns whether it wrote.
+  bool erase_some();
   // Writes again from memory what the disk has lost of the catalogue.
   void mend_catalogue();
 
@@ -37,6 +40,8 @@ class Holdings {
   [[nodiscard]] std::uint64_t generations_stored() const { return generations_stored_; }
   // The logs that hold a whole block with no summary yet.
   [[nodiscard]] const std::set<LogId>& unsummarised() const { return unsummarised_; }
+
+  [[nodiscard]] bool has_chores() const { return !unsummarised_.empty() || !unerased_.empty(); }
 
   // What a query's answer must show at least. A damaged index can hide a row without an error.
   struct Least {
@@ -62,6 +67,7 @@ class Holdings {
   std::map<RunId, RunFacts> staged_runs_;
   std::map<LogId, Replica> staged_replicas_;
   std::set<LogId> unsummarised_;
+  std::set<RunId> unerased_;
   std::map<std::uint64_t, Subject> changes_;  // Each subject's latest change, by its number.
   std::map<Subject, std::uint64_t> change_numbers_;
   std::uint64_t last_change_ = 0;

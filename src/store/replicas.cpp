@@ -14,7 +14,7 @@ constexpr Nanos kCopyLimit = 4 * kSecond;
 // Spreads readers over the replicas, while neighbouring reads find the same one's cache warm.
 Replicas in_turn(const Log& log, Generation near) {
   Replicas order = log.replicas;
-  std::ranges::rotate(order, order.begin() + (raw(near) >> 14) % kReplicas);
+  std::rotate(order.begin(), order.begin() + (raw(near) >> 14) % kReplicas, order.end());
   return order;
 }
 

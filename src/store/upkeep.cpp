@@ -19,9 +19,7 @@ bool ends_parent(Block block) {
 
 Upkeep::Upkeep(Holdings& holdings, LocalTime now) : holdings_(holdings), scrub_due_(now) {}
 
-LocalTime Upkeep::due() const {
-  return holdings_.unsummarised().empty() ? scrub_due_ : LocalTime{0};
-}
+LocalTime Upkeep::due() const { return holdings_.has_chores() ? LocalTime{0} : scrub_due_; }
 
 void Upkeep::scrub_again(const Replica& replica, Generation from, LocalTime now) {
   auto& range = to_scrub_.try_emplace(replica.log.id, from, from).first->second;
@@ -31,7 +29,8 @@ void Upkeep::scrub_again(const Replica& replica, Generation from, LocalTime now)
 
 bool Upkeep::step(LocalTime now, Damage& damage) {
   const bool wrote = now >= scrub_due_ && scrub_some(now, damage);
-  return summarise_some(now, damage) || wrote;
+  const bool erased = holdings_.erase_some();
+  return summarise_some(now, damage) || erased || wrote;
 }
 
 // Logs take turns, so that a busy one does not hold back the others' summaries.

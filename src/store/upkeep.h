@@ -1,5 +1,6 @@
-// A collector's work between requests: making summaries, and reading everything now and then, so
-// that damage is found while other copies are still good. Each call does a bounded amount.
+// A collector's work between requests: making summaries, erasing deleted runs, and reading
+// everything now and then, so that damage is found while other copies are still good. Each call
+// does a bounded amount.
 #pragma once
 
 #include "clock/time.h"

@@ -160,6 +160,7 @@ void Writer::on_reply(Slot slot, const Reply& reply, LocalTime now) {
       log->second.acked[*replica] = slice.extent.end;
     }
   }
+  if (advanced) advanced_at_ = now;
   peer.failing = false;
   if (!reply.problem.empty()) return on_failure(slot, now + kPulsePeriod / 2);
   if (peer.sent_parcels && !advanced) peer.not_before = now + kRetryPause;

@@ -48,6 +48,8 @@ class Writer {
   [[nodiscard]] bool settled() const;
   // and every log is closed, and on its third collector unless that one is failing.
   [[nodiscard]] bool finished() const { return logs_.empty(); }
+  // When a collector last acknowledged more.
+  [[nodiscard]] LocalTime advanced_at() const { return advanced_at_; }
   // Some barrier's buffer is over half full.
   [[nodiscard]] bool crowded() const;
   [[nodiscard]] Delivery delivery() const;
@@ -86,6 +88,7 @@ class Writer {
   std::map<BarrierId, Outgoing> logs_;
   std::set<BarrierId> opened_;
   std::vector<Peer> peers_;
+  LocalTime advanced_at_;
   Delivery retired_;  // Of the logs that are finished.
 };
 

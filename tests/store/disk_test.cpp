@@ -11,7 +11,7 @@ namespace lastin {
 namespace {
 
 class DiskTest : public testing::Test {
- protected:
+ public:
   DiskTest() { std::filesystem::create_directories(dir_); }
   ~DiskTest() override { std::filesystem::remove_all(dir_); }
 

@@ -24,7 +24,7 @@ void History::require(bool holds, const std::string& promise) const {
   if (!holds) throw Violation(fmt::format("at {} ms: {}", network_.now().ns / kMilli, promise));
 }
 
-void History::write(const char* event, LogId log, nlohmann::ordered_json fields) {
+void History::write(const char* event, LogId log, const nlohmann::ordered_json& fields) {
   nlohmann::ordered_json line{{"event", event}, {"ns", network_.now().ns}};
   if (logs.contains(log))
     line.update({{"run", to_hex(log.run)}, {"barrier", logs[log].log.info.name}});

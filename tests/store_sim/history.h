@@ -51,7 +51,7 @@ class History {
   bool may_drop = true;
 
  private:
-  void write(const char* event, LogId log, nlohmann::ordered_json fields);
+  void write(const char* event, LogId log, const nlohmann::ordered_json& fields);
 
   const Network& network_;
   std::ostream* out_;

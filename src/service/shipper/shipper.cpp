@@ -22,8 +22,8 @@ constexpr Nanos kLinger = 80 * kMilli;
 constexpr std::size_t kWakeRecords = 512;
 constexpr std::size_t kLeastInboxRecords = 4096;
 constexpr Nanos kFinishLimit = 2 * kSecond;
-// For third copies, once everything is saved.
-constexpr Nanos kFinishGrace = 200 * kMilli;
+// Once everything is saved, third copies are waited for while they grow at least this often.
+constexpr Nanos kFinishGrace = 400 * kMilli;
 constexpr Nanos kStalled = 3 * kSecond;
 
 std::vector<std::string> hosts_of(const std::vector<std::string>& collectors) {
@@ -144,10 +144,10 @@ class ThreadedShipper final : public Shipper {
       talk(idle_ ? channel_.now() + kSecond : seal_at);
     }
     writer_.close_all();
-    for (LocalTime deadline = channel_.now() + kFinishLimit;
-         !writer_.finished() && channel_.now() < deadline;) {
+    const LocalTime limit = channel_.now() + kFinishLimit;
+    for (LocalTime deadline = limit; !writer_.finished() && channel_.now() < deadline;) {
       talk(deadline);
-      if (writer_.settled()) deadline = std::min(deadline, channel_.now() + kFinishGrace);
+      if (writer_.settled()) deadline = std::min(limit, writer_.advanced_at() + kFinishGrace);
     }
   } catch (const std::exception& failure) {
     say(fmt::format("recording has stopped: {}", failure.what()));
