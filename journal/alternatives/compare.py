@@ -1,0 +1,78 @@
+"""Times variants of the runtime in turn, on workloads of several shapes.
+
+A variant is a build folder, optionally followed by flags for `lastin replay`:
+
+    python3 -m journal.alternatives.compare --rounds 3 --workloads corrin1000 spin4000 \
+        build "build --profile off" "build --fan-in 32" ../patched/build
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from examples.corrin import corrin
+
+Json = dict[str, Any]
+PREVIOUS_STEP = [{"barrier": "step", "lag": 1}]
+
+
+def back_to_back(nodes: int, steps: int) -> Json:
+    return {"nodes": nodes, "steps": steps, "barriers": {"step": "all"},
+            "ops": [{"name": "empty", "us": 0, "after": PREVIOUS_STEP, "arrive": "step"}]}
+
+
+def relay_race(links: int) -> Json:
+    """Each step is one path of `links` short ops, which goes round 16 nodes."""
+    ops: list[Json] = [
+        {"name": f"leg{i}", "on": f"n{i % 16}", "us": 5, "jitter_us": 2,
+         "after": [{"op": f"leg{i - 1}", "node": (i - 1) % 16}] if i else PREVIOUS_STEP}
+        for i in range(links)]
+    ops[-1]["arrive"] = "step"
+    return {"nodes": 16, "steps": 50, "work": "spin", "ops": ops,
+            "groups": {f"n{node}": [node, node] for node in range(16)},
+            "barriers": {"step": ops[-1]["on"]}}
+
+
+WORKLOADS: dict[str, Callable[[], Json]] = {
+    "corrin1000": lambda: corrin.workload(1000, 120),
+    "spin4000": lambda: corrin.workload(16, 4000, 4000, "spin"),
+    "race2000": lambda: relay_race(2000),
+    "empty16": lambda: back_to_back(16, 10_000),
+    "empty256": lambda: back_to_back(256, 800),
+    "empty1000": lambda: back_to_back(1000, 300),
+}
+
+
+def step_us(variant: str, workload: Json) -> float:
+    build, *flags = variant.split()
+    with tempfile.TemporaryDirectory() as folder:
+        path = Path(folder) / "workload.json"
+        path.write_text(json.dumps(workload))
+        command = [f"{build}/bin/lastin", "replay", str(path), "--json", "--store", f"{folder}/s"]
+        result = json.loads(subprocess.check_output(command + flags, timeout=60))
+    assert result["saved"] == (0 if "off" in flags else workload["steps"]), result
+    return float(result["mean_step_ns"]) / 1e3
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("variants", nargs="+")
+    options = parser.parse_args()
+    for name in options.workloads:
+        times: dict[str, list[float]] = {variant: [] for variant in options.variants}
+        for _ in range(options.rounds):
+            for variant, seen in times.items():
+                seen.append(step_us(variant, WORKLOADS[name]()))
+        print(name, *(f"{statistics.median(seen):.0f} ({min(seen):.0f}-{max(seen):.0f})"
+                      for seen in times.values()), sep=" | ", flush=True)
+
+
+if __name__ == "__main__":
+    main()
