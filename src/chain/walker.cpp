@@ -12,13 +12,12 @@ constexpr std::size_t kCarriedBytes = 1'000;
 
 }  // namespace
 
-std::optional<Generation> Walker::taken_earlier(const WalkId& walk, OpId op) {
+Walker::Mark& Walker::mark_of(const WalkId& walk, OpId op) {
   occupy_memory();
   const std::uint64_t key = raw(walk.barrier) + raw(op);
   Mark& mark = marks_[key & (marks_.size() - 1)];
-  if (mark.key == key && mark.generation < walk.generation) return mark.generation;
-  mark = {key, walk.generation};
-  return std::nullopt;
+  if (mark.key != key || mark.generation > walk.generation) mark = {key, walk.generation};
+  return mark;
 }
 
 void Walker::add_link(const RingEntry& entry, bool ends_walk) {
@@ -81,8 +80,13 @@ void Walker::on_walk(ByteReader& in) {
       parked_.emplace_back(walk.next, out.str());
       return;
     }
-    if (const auto earlier = taken_earlier(walk.id, entry->id); earlier && walk.found > 0) {
-      return report(walk, WalkEnd::held, *earlier);
+    if (Mark& mark = mark_of(walk.id, entry->id); mark.generation == walk.id.generation) {
+      // Only a wrong word from a peer makes a loop, and going round it would fill the chain.
+      const unsigned bit = 1U << walk.id.chain;
+      if ((mark.chains & bit) != 0) return report(walk, WalkEnd::folded);
+      mark.chains |= bit;
+    } else if (walk.found > 0) {
+      return report(walk, WalkEnd::held, mark.generation);
     }
     const Release& release = entry->release;
     const bool ends_walk = release.by == DelayedBy::start ||

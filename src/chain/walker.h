@@ -29,9 +29,11 @@ class Walker {
   struct Mark {
     std::uint64_t key = 0;
     Generation generation{};
+    unsigned chains = 0;  // A bit for each of that generation's walks that has been here.
   };
 
-  std::optional<Generation> taken_earlier(const WalkId& walk, OpId op);
+  // A fresh one unless this generation or an earlier one has taken the link.
+  Mark& mark_of(const WalkId& walk, OpId op);
   void add_link(const RingEntry& entry, bool ends_walk);
   void report(Walk& walk, WalkEnd ending, Generation held_by = {});
 
