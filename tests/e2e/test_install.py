@@ -75,6 +75,14 @@ def test_an_outside_project_builds_with_find_package(user):
     assert json.loads(user.run("lastin", "why", "step", 29, "--json"))["state"] == "saved"
 
 
+def test_a_project_in_plain_c_builds_with_find_package(user):
+    user.run("cmake", "-G", "Ninja", "-S", user.prefix / "share/doc/lastin/examples/threads",
+             "-B", "threads", f"-DCMAKE_PREFIX_PATH={user.prefix}")
+    user.run("ninja", "-C", "threads")
+    user.run("lastin", "run", "-n", 3, "--", "threads/threads_example", 10)
+    assert json.loads(user.run("lastin", "why", "step", 9, "--json"))["state"] == "saved"
+
+
 def test_a_program_builds_with_pkg_config_and_catches_a_failed_run(user):
     (user.home / "fail.cpp").write_text("""
         #include <lastin/lastin.hpp>
