@@ -16,7 +16,7 @@ TEST(SmallRun, LeftAloneTheRunEndsCleanly) {
   std::size_t records = 0;
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Meddler idle(seed, std::nullopt, 0);
-    const RunResult result = run_small(seed, seed == 0, idle);
+    const RunResult result = run_small(seed, seed == 0 ? Twist::large_mail : Twist::none, idle);
     EXPECT_TRUE(result.clean) << "seed " << seed;
     records += result.records;
   }
@@ -31,11 +31,14 @@ TEST_P(Fuzz, DamageIsSurvived) {
   if (const char* seeds = std::getenv("LASTIN_FUZZ_SEEDS")) {
     ASSERT_EQ(std::sscanf(seeds, "%" SCNu64 "-%" SCNu64, &first, &last), 2);
   }
+  const Twist twist = GetParam() == MessageType::credit    ? Twist::large_mail
+                      : GetParam() == MessageType::failure ? Twist::failed_op
+                                                           : Twist::none;
   std::size_t damaged = 0;
   for (std::uint64_t seed = first; seed <= last; ++seed) {
     Meddler meddler(seed, GetParam(), std::array{0.02, 0.1, 0.5}[seed % 3]);
     try {
-      const RunResult result = run_small(seed, GetParam() == MessageType::credit, meddler);
+      const RunResult result = run_small(seed, twist, meddler);
       ASSERT_LT(result.peak_bytes, kMaxHeapBytes) << "seed " << seed;
     } catch (const std::exception& error) {
       FAIL() << "seed " << seed << ": " << error.what();
@@ -48,12 +51,12 @@ TEST_P(Fuzz, DamageIsSurvived) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Datagrams, Fuzz, testing::Values(std::nullopt));
-// A run sends `failure` only once something else has gone wrong, so damage to a type makes those.
 using enum MessageType;
 INSTANTIATE_TEST_SUITE_P(Messages, Fuzz,
-                         testing::Values(ready, start, census, tally, stop, mail, credit, join,
-                                         subscribe, arrive, trigger, routed, crowd, walk, fragment,
-                                         name_query, name, samples, figures, waiting, silent));
+                         testing::Values(ready, start, census, tally, stop, failure, mail, credit,
+                                         join, subscribe, arrive, trigger, routed, crowd, walk,
+                                         fragment, name_query, name, samples, figures, waiting,
+                                         silent));
 
 }  // namespace
 }  // namespace lastin

@@ -113,16 +113,17 @@ struct Member final : Host, Executor {
 
 // Halos, a barrier of all with a reduction, and one of three nodes that the others listen to. Each
 // node has an op of its own, whose name a root must ask for.
-void spawn_program(Runtime& runtime, bool with_large_mail) {
+void spawn_program(Runtime& runtime, Twist twist) {
   const std::uint32_t self = runtime.node();
   const Barrier step = runtime.barrier("step", {.values = 1});
   const Barrier solver = runtime.barrier("solver", {.members = {{2, 4}}});
   const Op work = runtime.op("work");
   const Op own = runtime.op("own" + std::to_string(self));
-  const std::vector<std::byte> payload(with_large_mail && self == 0 ? 300'000 : 3);
+  const std::vector<std::byte> payload(twist == Twist::large_mail && self == 0 ? 300'000 : 3);
   Event go = runtime.start();
   for (std::uint64_t n = 0; n < kSteps; ++n) {
-    const Event worked = runtime.spawn(work, go, {});
+    const bool fails = twist == Twist::failed_op && self == 3 && n == kSteps / 2;
+    const Event worked = runtime.spawn(work, go, [fails] { require(!fails, "as planned"); });
     runtime.send((self + 2) % kNodes, n, payload, worked);
     const Event halo = runtime.spawn(own, runtime.receive((self + 4) % kNodes, n), {});
     if (self >= 2 && self <= 4) solver.arrive(n, halo);
@@ -133,7 +134,7 @@ void spawn_program(Runtime& runtime, bool with_large_mail) {
 
 }  // namespace
 
-RunResult run_small(std::uint64_t seed, bool with_large_mail, Meddler& meddler) {
+RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler) {
   const std::size_t first_bytes = heap_bytes();
   World world{meddler, std::mt19937_64(seed)};
   const auto pick = [&](auto... choices) {
@@ -148,7 +149,7 @@ RunResult run_small(std::uint64_t seed, bool with_large_mail, Meddler& meddler) 
   for (std::uint32_t node = 0; node < kNodes; ++node) {
     config.self = NodeId{node};
     Runtime runtime(members.emplace_back(std::make_shared<Member>(world, config)));
-    spawn_program(runtime, with_large_mail);
+    spawn_program(runtime, twist);
   }
   members.back()->may_pause = pick(true, false);
 

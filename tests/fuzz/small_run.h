@@ -5,6 +5,9 @@
 
 namespace lastin {
 
+// Some messages are sent only in a run that is costly or cut short.
+enum class Twist { none, large_mail, failed_op };
+
 struct RunResult {
   bool clean = false;  // Every node stopped, and none failed.
   std::size_t records = 0;
@@ -13,6 +16,6 @@ struct RunResult {
 
 // The seed picks the tree, the settings and the delays. Throws if an exception leaves a node, if
 // nodes never fall quiet, or if a sink is handed what a store could not take.
-RunResult run_small(std::uint64_t seed, bool with_large_mail, Meddler& meddler);
+RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler);
 
 }  // namespace lastin

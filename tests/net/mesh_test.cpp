@@ -29,13 +29,14 @@ class Network {
       heard[raw(lane_of(type))].emplace_back(in.rest());
       bracket = envelope.bracket;
     }
-    void on_broken(NodeId /*peer*/, const std::string& how) override { RC_FAIL(how); }
+    void on_broken(NodeId /*peer*/, const std::string& how) override { broken = how; }
 
     Network& network;
     DriftingClock clock;
     Mesh mesh;
     std::array<std::vector<std::string>, kLanes> heard;
     const Bracket* bracket = nullptr;
+    std::string broken;
   };
 
   Network(std::uint32_t nodes, bool far, Weather weather)
@@ -122,6 +123,7 @@ RC_GTEST_PROP(Mesh, DeliversEachLaneOnceAndInOrderInAnyWeather, ()) {
   while (!done() && network.now_ns < 600 * kSecond) network.run_for(kSecond);
   network.run_for(kSecond);
   RC_ASSERT(done());
+  RC_ASSERT(network.ends[0].broken + network.ends[1].broken == std::string());
 }
 
 RC_GTEST_PROP(Mesh, RoutesAlongTheTreeInOrder, ()) {
@@ -134,6 +136,14 @@ RC_GTEST_PROP(Mesh, RoutesAlongTheTreeInOrder, ()) {
   while (heard.size() < 3 && network.now_ns < 600 * kSecond) network.run_for(kSecond);
   RC_ASSERT(heard == bodies);
   RC_ASSERT(network.ends[1].bracket == nullptr && network.ends[2].bracket == nullptr);
+}
+
+RC_GTEST_PROP(Mesh, ReportsARouteToNowhereWithoutThrowing, ()) {
+  Network network(2, false, {});
+  network.ends[0].mesh.route(NodeId{between<std::uint32_t>(2, kMaxNodes - 1)},
+                             message_of(MessageType::walk, ""));
+  network.run_for(kMilli);
+  RC_ASSERT(!network.ends[0].broken.empty());
 }
 
 // Checks each end's bracket in every step, and returns the wider one's last error.
