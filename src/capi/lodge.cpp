@@ -8,6 +8,7 @@ Lodge::Lodge(Membership membership)
     : station_(std::move(membership)),
       guest_(station_.node_config(), station_),
       poller_(station_.socket_descriptor(), station_.timer_descriptor()) {
+  if (Profiler* profiler = guest_.profiler()) profiler->occupy_memory();
   flush();
   thread_ = std::thread([this] { serve(); });
 }

@@ -93,7 +93,7 @@ struct Member final : Host, Executor {
     if (node.next_timer() <= world.now) node.on_timer();
     node.flush();
     if (task != nullptr || (task = node.begin_op()) == nullptr) return;
-    Node::run_body(*task);
+    node.run_body(*task);
     const bool late = world.random() % 25 == 0;
     op_ends = world.now + (late ? 9 : 2) * kMilli + static_cast<Nanos>(world.random() % 50'000);
     if (may_pause && world.random() % 12 == 0) {
