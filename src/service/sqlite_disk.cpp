@@ -64,14 +64,16 @@ SqliteDisk::SqliteDisk(const fs::path& dir, std::string_view file, Access access
   sqlite3_file_control(db, "main", SQLITE_FCNTL_PERSIST_WAL, &keep_side_files);
   execute("PRAGMA cell_size_check = ON; PRAGMA cache_size = -512");
   if (access == Access::write) {
-    // Debian's default would overwrite each freed page. The checkpoint syncs what a killed
-    // collector had written but not synced, before this one vouches for it.
+    // Debian's default for secure_delete would overwrite each freed page.
+    if (size_or_zero(path_) == 0) execute("PRAGMA auto_vacuum = FULL");
     execute(
-        "PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-        "PRAGMA journal_size_limit = 8000000; PRAGMA cache_size = -8192; PRAGMA secure_delete = "
-        "OFF;"
-        "CREATE TABLE IF NOT EXISTS rows (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);"
-        "PRAGMA wal_checkpoint");
+        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8000000;"
+        "PRAGMA cache_size = -8192; PRAGMA secure_delete = OFF;"
+        "CREATE TABLE IF NOT EXISTS rows (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL)");
+    // This first syncs what a killed collector had written but not synced, before this one vouches
+    // for it. The rest of a checkpoint can wait until there is room.
+    const int checkpoint = sqlite3_wal_checkpoint(db, "main");
+    if (checkpoint != SQLITE_FULL && checkpoint != SQLITE_BUSY) check(checkpoint);
     if (sqlite3_db_readonly(db, "main") == 1) check(SQLITE_READONLY);
     sqlite3_wal_hook(db, after_commit, this);
     put_ = prepare("INSERT INTO rows VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2");

@@ -36,6 +36,7 @@ class Poll {
   // The same, but not for one last collector if all the others have replied.
   void hear_most(Nanos limit_ns = kSecond);
 
+  [[nodiscard]] bool all_tried() const;
   [[nodiscard]] const std::vector<Voter>& voters() const { return voters_; }
   std::vector<Voter>& voters() { return voters_; }
   // What is wrong with the collectors, for an Unsure about `subject`.
@@ -43,7 +44,6 @@ class Poll {
 
  private:
   void step(LocalTime deadline);
-  [[nodiscard]] bool all_tried() const;
 
   Channel& channel_;
   Request request_;

@@ -53,34 +53,46 @@ bool copy_once(Channel& channel, const Log& log, const Census& census, Generatio
 
 Progress survey(Channel& channel, const Log& log, std::optional<Generation> wanted) {
   Census census(log);
-  std::string doubt;
-  const auto ask = [&](const Poll::Enough& enough) {
-    Poll poll(channel, Read{{{log.id}}}, log.replicas);
-    const bool sufficed = poll.until([&] {
-      for (const Poll::Voter& voter : poll.voters()) {
-        if (voter.reply) census.add(*voter.reply, voter.reply->find(log.id));
-      }
-      return enough();
-    });
-    doubt = poll.doubt(fmt::format("barrier {}", log.info.name));
-    return sufficed;
+  const auto count = [&](const Poll& poll) {
+    for (const Poll::Voter& voter : poll.voters()) {
+      if (voter.reply) census.add(*voter.reply, voter.reply->find(log.id));
+    }
   };
-  const auto wanted_is_final = [&] { return wanted && *wanted < census.final_end(); };
-  ask([&] { return census.ceiling() || !census.in_doubt() || wanted_is_final(); });
+  const Read extents{{{log.id}}};
+  Poll first(channel, extents, log.replicas);
+  first.until([&] {
+    count(first);
+    return census.ceiling() || !census.in_doubt() || (wanted && *wanted < census.final_end());
+  });
 
   // Later entries are not chased, or a busy writer could keep this going.
   Generation goal = census.top();
   if (wanted) goal = *wanted < goal ? *wanted + 1 : census.final_end();
+  // The third's answer is quicker than a copy, and mostly makes one needless.
+  first.until(
+      [&] {
+        count(first);
+        return census.final_end() >= goal || first.all_tried();
+      },
+      kStagger);
+
   const LocalTime deadline = channel.now() + kCopyLimit;
   while (census.final_end() < goal && census.copies().size() > 1 && channel.now() < deadline) {
     const Generation before = census.final_end();
     const bool copied = copy_once(channel, log, census, goal);
-    if (!ask([&] { return census.final_end() > before; }) && !copied) break;
+    Poll again(channel, extents, log.replicas);
+    const bool advanced = again.until([&] {
+      count(again);
+      return census.final_end() > before;
+    });
+    if (!advanced && !copied) break;
   }
 
   Progress progress = census.progress();
   const bool wanted_is_pending = wanted && census.ceiling() && *census.ceiling() <= *wanted;
-  if (census.in_doubt() && !wanted_is_pending) progress.doubt = doubt;
+  if (census.in_doubt() && !wanted_is_pending) {
+    progress.doubt = first.doubt(fmt::format("barrier {}", log.info.name));
+  }
   return progress;
 }
 
