@@ -24,8 +24,11 @@ Its weakness is that the first damage which is noticed ends the run.
 | A stamp's bounds missed the true time when the wall clock's slew turned round between two readings, since the readings then agree. | The first case of its property. |
 | A damaged walk that a node passed on to itself threw out of `flush()`. | Seed 8 of `walk`. |
 | A node number past the run's size threw later, in a timer or at the run's end. | Seed 260 of `routed`. |
+| A message or trigger that named a later op made a loop. Each walk went round it for 10,000 links, which took over 30 MB on six nodes. A walk now folds where it meets its own link. | Seed 10398 of `mail`, and 10297 of `trigger`. |
 
-Brackets under worst-case drift, contests, trails, rings and channels held.
+Brackets under worst-case drift, contests, trails, rings and channels held. After the fixes, seeds
+20000 to 21999 of each target found nothing under ASan and UBSan. Those of `credit`, whose runs are
+slow, were cut off after 95 seconds.
 
 ## What they do not show
 
