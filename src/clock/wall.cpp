@@ -18,7 +18,8 @@ Interval seen_from(const ClockReading& reading, WallTime stamp) {
 
 }  // namespace
 
-Stamp place_stamp(WallTime stamp, const ClockReading& before, const ClockReading& after) {
+Stamp place_stamp(WallTime stamp, const ClockReading& before, const ClockReading& after,
+                  LocalTime previous) {
   const Interval window{before.local.earliest, after.local.latest};
   const Interval early = seen_from(before, stamp);
   const Interval late = seen_from(after, stamp);
@@ -26,14 +27,14 @@ Stamp place_stamp(WallTime stamp, const ClockReading& before, const ClockReading
       std::max(early.earliest - late.latest, late.earliest - early.latest);
   const Nanos window_ns = window.latest - window.earliest;
 
-  if (disagreement_ns > window_ns / kSlewDivisor) {
+  if (before.stepped_ns != after.stepped_ns || disagreement_ns > window_ns / kSlewDivisor) {
     // The wall clock stepped. The reading that puts the stamp in the window is on its side of it.
     const bool after_step = late.latest >= window.earliest && late.earliest <= window.latest;
     const LocalTime guess = after_step ? late.middle() : early.middle();
-    return {std::clamp(guess, window.earliest, window.latest), window};
+    return {std::clamp(std::max(guess, previous), window.earliest, window.latest), window};
   }
 
-  // Changes of slew, or small steps, can cancel out between the readings and so not show in them.
+  // Changes of slew can cancel out between the readings and so not show in them.
   const Nanos unseen_ns = std::max<Nanos>(after.wall - stamp, 0) / kSlewDivisor;
   const LocalTime latest = std::min(std::max(early.latest, late.latest) + unseen_ns, window.latest);
   const LocalTime earliest = std::min(std::min(early.earliest, late.earliest) - unseen_ns, latest);

@@ -36,6 +36,7 @@ class MachineClock {
       reading.local.latest = now();
       if (reading.local.error_ns() < 150) break;
     }
+    reading.stepped_ns = stepped_ns();
     return reading;
   }
   // Without skew.
@@ -46,6 +47,15 @@ class MachineClock {
   }
 
  private:
+  // The monotonic clock is slewed with the wall clock but never stepped. Between two ticks, their
+  // coarse forms give the difference exactly.
+  static Nanos stepped_ns() {
+    while (true) {
+      const Nanos tick_ns = read_ns(CLOCK_MONOTONIC_COARSE);
+      const Nanos wall_ns = read_ns(CLOCK_REALTIME_COARSE);
+      if (read_ns(CLOCK_MONOTONIC_COARSE) == tick_ns) return wall_ns - tick_ns;
+    }
+  }
   static Nanos to_ns(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
   [[nodiscard]] Nanos skewed(Nanos ns, Nanos epoch_ns) const {
     return ns + skew_.offset_ns +

@@ -94,8 +94,10 @@ std::span<const UdpPort::Received> UdpPort::receive() {
     if (!bytes) continue;
     // The kernel starts stamping a little after it is asked to.
     const std::optional<WallTime> stamp = stamp_of(i);
-    received_.push_back(
-        {*bytes, stamp ? place_stamp(*stamp, emptied_, now) : Stamp::exactly(now.local.latest)});
+    const LocalTime previous =
+        received_.empty() ? emptied_.local.earliest : received_.back().stamp.estimate;
+    received_.push_back({*bytes, stamp ? place_stamp(*stamp, emptied_, now, previous)
+                                       : Stamp::exactly(now.local.latest)});
   }
   if (drained_) emptied_ = now;
   return received_;

@@ -99,7 +99,8 @@ void Machine::wake() {
 void Machine::handle(Happening happening) {
   switch (happening.kind) {
     case Kind::transmit_stamp:
-      node_.on_transmit_stamp(happening.peer, happening.stamp, place(happening.stamped));
+      node_.on_transmit_stamp(happening.peer, happening.stamp,
+                              place(happening.stamped, reading_before_.local.earliest));
       break;
     case Kind::datagram:
       if (mishaps_.cut_off(happening.peer, happening.stamped)) break;
@@ -109,7 +110,8 @@ void Machine::handle(Happening happening) {
         world_.observer->received(self_, happening.peer, happening.datagram, happening.stamped,
                                   now_);
       }
-      node_.on_datagram(happening.datagram, place(happening.stamped));
+      received_ = place(happening.stamped, received_.estimate);
+      node_.on_datagram(happening.datagram, received_);
       agenda_.recycle(std::move(happening.datagram));
       break;
     case Kind::exit_notice:
@@ -123,9 +125,9 @@ void Machine::handle(Happening happening) {
   }
 }
 
-Stamp Machine::place(SimTime stamped) const {
+Stamp Machine::place(SimTime stamped, LocalTime previous) const {
   const WallTime wall = stamped == now_ ? reading_.wall : clock_.read(stamped).wall;
-  return place_stamp(wall, reading_before_, reading_);
+  return place_stamp(wall, reading_before_, reading_, previous);
 }
 
 void Machine::start_ops() {

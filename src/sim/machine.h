@@ -73,7 +73,7 @@ class Machine final : public Host, public Executor {
   [[nodiscard]] bool due(SimTime at) const;
   void sleep_through(SimTime at, SimTime until);
   void handle(Happening happening);
-  [[nodiscard]] Stamp place(SimTime stamped) const;
+  [[nodiscard]] Stamp place(SimTime stamped, LocalTime previous) const;
   void advance(SimTime time);
   void start_ops();
   void set_alarm();
@@ -86,6 +86,7 @@ class Machine final : public Host, public Executor {
   SimTime now_;
   ClockReading reading_;
   ClockReading reading_before_;  // At the last wake, when the socket was seen to be empty.
+  Stamp received_;               // Of the last datagram.
   Nanos spent_ns_ = 0;
   std::uint64_t serial_ = 0;
   LocalTime timer_ = LocalTime::never();

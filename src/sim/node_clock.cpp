@@ -45,13 +45,13 @@ LocalTime NodeClock::local(SimTime time) const {
 
 ClockReading NodeClock::read(SimTime time) const {
   const LocalTime now = local(time);
-  WallTime wall{kUnixNs + now.ns + whole(wall_slew_ * static_cast<double>(time.ns))};
+  Nanos stepped_ns = 0;
   if (wall_step_ns_ != 0) {
-    const auto period =
-        static_cast<std::uint64_t>((time.ns + wall_phase_ns_) / wall_step_every_ns_);
-    wall = wall + wall_dice_.fork(period).up_to(wall_step_ns_);
+    const Nanos period = (time.ns + wall_phase_ns_) / wall_step_every_ns_;
+    stepped_ns = wall_dice_.fork(static_cast<std::uint64_t>(period)).up_to(wall_step_ns_);
   }
-  return {{now, now}, wall};
+  const Nanos slewed_ns = whole(wall_slew_ * static_cast<double>(time.ns));
+  return {{now, now}, {kUnixNs + now.ns + slewed_ns + stepped_ns}, stepped_ns};
 }
 
 SimTime NodeClock::when(LocalTime target) const {
