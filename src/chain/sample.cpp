@@ -11,13 +11,25 @@ constexpr std::size_t kSent = 16;
 constexpr std::size_t kHeld = 256;
 constexpr std::size_t kReservoir = 256;
 constexpr double kFading = 31.0 / 32;
+// Nodes report at different times, so an even split swings to and fro by a tenth or more.
+constexpr double kShareToSplit = 0.4;
+constexpr double kShareToStaySplit = 0.28;
+constexpr Nanos kGapSpreads = 8;
 
 double fraction(Random& random) { return static_cast<double>(random()) / (Random::max() + 1.0); }
 
-Nanos lower_median(std::vector<Nanos>& values) {
-  const auto middle = values.begin() + std::ssize(values) / 2 - (values.size() % 2 == 0 ? 1 : 0);
-  std::ranges::nth_element(values, middle);
-  return *middle;
+// The value with that share of the others below it.
+Nanos quantile(std::vector<Nanos>& values, double share) {
+  const auto found =
+      values.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, found);
+  return *found;
+}
+
+Figure figure_at(std::vector<Nanos> values, double share) {
+  const Nanos middle_ns = quantile(values, share);
+  for (Nanos& ns : values) ns = std::abs(ns - middle_ns);
+  return {middle_ns, quantile(values, share)};
 }
 
 }  // namespace
@@ -79,11 +91,14 @@ void Reservoir::add(Sample sample, Random& random) {
   for (const Nanos ns : sample.draw(fresh, random)) durations_ns_.push_back(ns);
 }
 
-Figure Reservoir::figure() const {
+// When half the runs are far slower than the rest, as with one slow node of two, the median could
+// fall on either side of the gap. The quick half is then what is typical.
+Figure Reservoir::figure() {
   std::vector<Nanos> values = durations_ns_;
-  const Nanos median_ns = lower_median(values);
-  for (Nanos& ns : values) ns = std::abs(ns - median_ns);
-  return {median_ns, lower_median(values)};
+  const double share = split_ ? kShareToStaySplit : kShareToSplit;
+  const Figure quick = figure_at(values, share);
+  split_ = quantile(values, 1 - share) - quick.median_ns > kGapSpreads * quick.spread_ns;
+  return split_ ? quick : figure_at(std::move(values), 0.5);
 }
 
 }  // namespace lastin

@@ -40,12 +40,13 @@ class Reservoir {
 
   void add(Sample sample, Random& random);
   [[nodiscard]] bool enough() const { return runs_ >= kMinRuns; }
-  [[nodiscard]] Figure figure() const;
+  [[nodiscard]] Figure figure();
 
  private:
   std::vector<Nanos> durations_ns_;
   std::uint64_t runs_ = 0;
   double weight_ = 0;
+  bool split_ = false;
 };
 
 }  // namespace lastin
