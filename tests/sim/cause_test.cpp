@@ -80,13 +80,18 @@ TEST_P(CauseIs, ThePreconditionOfAnOpThatWasLateAndThenBrieflyQueued) {
 }
 
 TEST_P(CauseIs, ANodeThatIsSlowFromStepZero) {
-  Json workload = plain();
-  const std::uint32_t node = pick(0, 23);
-  workload["delays"] = {delay("work", node, {0, 399}, 1000)};
-  Trial trial(workload);
-  expect_sound(trial);
-  for (std::uint64_t step = 170; step < 400; ++step) {
-    ASSERT_TRUE(blames(trial.records().at(step), CauseKind::op, node, "work"));
+  for (const std::uint32_t nodes : {24, 4, 3, 2}) {
+    Json workload = plain();
+    workload["nodes"] = nodes;
+    workload["steps"] = 2000;
+    const std::uint32_t node = pick(0, nodes - 1);
+    workload["delays"] = {delay("work", node, {0, 1999}, 1000)};
+    Trial trial(workload);
+    expect_sound(trial);
+    // From the end of the first second.
+    for (std::uint64_t step = 165; step < 2000; ++step) {
+      ASSERT_TRUE(blames(trial.records().at(step), CauseKind::op, node, "work")) << nodes;
+    }
   }
 }
 

@@ -26,6 +26,21 @@ TEST_P(RandomGraph, EveryRecordIsRightUnderFaults) {
   expect_sound(trial);
 }
 
+TEST_P(RandomGraph, EveryRecordIsRightWhenManyThingsHappenAtOneInstant) {
+  Json workload = graph(100);
+  workload["clocks"] = {{"offset_us", 50}, {"drift_ppm", 500}};
+  for (Json& op : workload["ops"]) {
+    op["us"] = op["us"].get<int>() % 3 * 100;
+    op["jitter_us"] = 0;
+  }
+  SCOPED_TRACE(workload.dump());
+  for (const Nanos link_us : {0, 100}) {
+    SCOPED_TRACE(testing::Message() << "--link-us " << link_us);
+    Trial trial(workload, {.link_ns = link_us * kMicro});
+    expect_sound(trial);
+  }
+}
+
 TEST_P(RandomGraph, JitterAloneIsNoCause) {
   Json workload = graph(steps_in(1'500 * kMilli));
   add_calm_conditions(workload);
