@@ -28,6 +28,7 @@ foreach(package IN LISTS LASTIN_MPI_PACKAGES)
     wrappers/join.cpp wrappers/session.cpp wrappers/wrappers.cpp)
   set_target_properties(lastin-for-${package} PROPERTIES OUTPUT_NAME lastin-for-${soname} SUFFIX "")
   target_link_libraries(lastin-for-${package} PRIVATE lastin_mpi mpi::${package})
+  target_compile_options(lastin-for-${package} PRIVATE -mprfchw)
   # A program that links the runtime as well keeps its own copy apart from this one.
   target_link_options(lastin-for-${package} PRIVATE LINKER:--exclude-libs,ALL LINKER:-z,defs)
   list(APPEND wrappers lastin-for-${package})

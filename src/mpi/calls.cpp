@@ -26,13 +26,19 @@ Calls::Calls(ThreadLogs& logs, Communicators& communicators, Ledger& ledger, Inq
       inquiries_(inquiries),
       changed_(std::move(changed)) {}
 
-bool Calls::read() {
+std::optional<std::uint64_t> Calls::refresh() {
   logs_.list(known_);
   threads_.resize(known_.size());
+  std::uint64_t unread = 0;
   for (ThreadLog* log : known_) {
-    if (log->events().overflowed()) return false;
+    if (log->events().overflowed()) return std::nullopt;
     log->events().refresh();
+    unread += log->events().unread();
   }
+  return unread;
+}
+
+void Calls::read() {
   // In order of time, since threads can take turns with a communicator or a request.
   while (true) {
     std::optional<std::size_t> first;
@@ -46,7 +52,7 @@ bool Calls::read() {
       earliest = event->time;
       first = i;
     }
-    if (!first) return true;
+    if (!first) return;
     EventBuffer& events = known_[*first]->events();
     for (const Event* event = nullptr; (event = events.front()) != nullptr && event->time <= until;
          events.pop()) {
@@ -186,9 +192,13 @@ void Calls::leave(Thread& thread, const Event& event) {
   if (event.manner == Manner::started) keep(event.handle, thread.parts);
 
   const bool lengthy = left - thread.entered >= kLongCallNs;
-  const bool linked = std::exchange(thread.arrives, false) || lengthy;
+  const bool arrives = std::exchange(thread.arrives, false);
+  const std::optional<Crossed> brief =
+      arrives && !lengthy ? thread.parts.front().communicator->reduction->latest_generation()
+                          : std::nullopt;
   const WaitId wait = ledger_.leave(thread.strand, thread.site, thread.entered, left,
-                                    linked ? thread.parts.size() : 0);
+                                    lengthy || (arrives && !brief) ? thread.parts.size() : 0);
+  if (brief) ledger_.cross(thread.strand, *brief);
   for (Part& part : thread.parts) {
     if (event.manner == Manner::failed && !part.turn) part.communicator->messages.distrust();
     if (event.peer != kNobody) std::tie(part.source, part.tag) = std::pair(event.peer, event.tag);

@@ -20,8 +20,10 @@ class Calls {
   Calls(ThreadLogs& logs, Communicators& communicators, Ledger& ledger, Inquiries& inquiries,
         std::function<void(const std::shared_ptr<Communicator>&)> changed);
 
-  // Reads all events up to the clock's last calibration. False if a log has overflowed.
-  bool read();
+  // Looks for new events, and returns how many there are. Empty if a log has overflowed.
+  std::optional<std::uint64_t> refresh();
+  // Reads those up to the clock's last calibration.
+  void read();
 
  private:
   // A message or a turn that some call will complete.

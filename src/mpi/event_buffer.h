@@ -22,6 +22,8 @@ class EventBuffer {
 
   // For the writer.
   void append(const Event& event) {
+    // The reader's core has these lines. A store that had to wait for one would hold up MPI's own.
+    __builtin_prefetch(&writing_->events[(written_ + 8) % kBlockEvents], 1);
     writing_->events[written_ % kBlockEvents] = event;
     if (++written_ % kBlockEvents == 0) [[unlikely]] {
       next_block();
@@ -33,6 +35,7 @@ class EventBuffer {
 
   // For the reader. front() sees what was published before the last refresh().
   void refresh() { readable_ = published_.load(std::memory_order_acquire); }
+  [[nodiscard]] std::uint64_t unread() const { return readable_ - read_; }
   [[nodiscard]] const Event* front() const {
     return read_ == readable_ ? nullptr : &reading_->events[read_ % kBlockEvents];
   }

@@ -129,6 +129,14 @@ WaitId Ledger::leave(Strand& strand, SiteId site, LocalTime entered, LocalTime l
   return id;
 }
 
+void Ledger::cross(Strand& strand, const Crossed& crossed) {
+  Release& release = ring_.find(strand.open)->release;
+  release.by = DelayedBy::barrier;
+  release.barrier = crossed.barrier;
+  release.generation = crossed.generation;
+  strand.linked = true;
+}
+
 void Ledger::tell(WaitId id, const Lead* lead, const Crossed* crossed) {
   if (raw(id) - first_wait_ >= waits_.size()) return;
   Wait& wait = waits_[raw(id) - first_wait_];

@@ -1,6 +1,6 @@
 // Writes a rank's ops into the ring, and links each to what released it once that is known.
 //
-// An op's entry is made when a call returns. If the call was long, or was a generation, the entry
+// An op's entry is made when a call returns. If the call was long, the entry
 // stays pending until the other ranks have said when they posted their side. The latest of those
 // moments inside the call ends its waiting; what is left over is the call's own time.
 #pragma once
@@ -46,6 +46,9 @@ class Ledger {
   OpId enter(Strand& strand, SiteId site, LocalTime time, bool collective);
   // The call has returned. The result must be told of `leads` leads.
   WaitId leave(Strand& strand, SiteId site, LocalTime entered, LocalTime left, std::size_t leads);
+  // Call after leave(), without leads, for a generation too short to ask about. The chain stays on
+  // this rank, which was as good as last, and saves a message for each of a solver's allreduces.
+  void cross(Strand& strand, const Crossed& crossed);
   // Null if there is nothing to tell.
   void tell(WaitId id, const Lead* lead, const Crossed* crossed = nullptr);
 

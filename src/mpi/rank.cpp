@@ -5,6 +5,8 @@
 namespace lastin::mpi {
 namespace {
 
+// A program that makes this many in a beat would outrun the ring if it had to wait for a round.
+constexpr std::uint64_t kHurriedEvents = 4'096;
 constexpr std::size_t kMaxOpenTurns = 4'000'000;
 // Others may still ask about a freed communicator's messages.
 constexpr Nanos kKeptFreedNs = 2 * kSecond;
@@ -57,10 +59,13 @@ void Rank::on_changed(const std::shared_ptr<Communicator>& communicator) {
   }
 }
 
-void Rank::on_beat(const Absences::Beat& beat) {
+void Rank::on_beat(const Absences::Beat& beat, bool round) {
   absences_.beat(beat);
   if (failure() || stopped()) return;
-  if (!calls_.read()) return fail(mesh().self(), "made MPI calls faster than they could be read");
+  const std::optional<std::uint64_t> unread = calls_.refresh();
+  if (!unread) return fail(mesh().self(), "made MPI calls faster than they could be read");
+  if (!round && *unread < kHurriedEvents && !ending_) return;
+  calls_.read();
   // Before the start, edges' clocks are not known yet.
   if (!started()) return;
   for (auto& [id, tracked] : tracked_) {

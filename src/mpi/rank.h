@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "mpi/calls.h"
+#include "mpi/cores.h"
 
 namespace lastin::mpi {
 
@@ -13,14 +14,16 @@ struct World {
   Handle handle{};
   LocalTime start;     // When MPI_Init returned.
   NodeSet same_clock;  // The ranks that read the very same clock as this one.
+  Cores cores;
 };
 
 class Rank final : public Core {
  public:
   Rank(NodeConfig config, Host& host, ThreadLogs& logs, World world);
 
-  // Reads the program's calls up to the clock's last calibration, which was at `beat.time`.
-  void on_beat(const Absences::Beat& beat);
+  // `beat.time` is that of the clock's last calibration. The program's calls up to then are read
+  // and passed on if this beat begins a `round`, or if there are many.
+  void on_beat(const Absences::Beat& beat, bool round);
   // The program will make no more calls. Takes effect at the next beat.
   void end_of_calls() { ending_ = true; }
 

@@ -40,6 +40,11 @@ class Reduction {
 
   // Returns the turn's number. `op` ended as it began.
   std::uint64_t enter(LocalTime time, OpId op, bool generation, bool blocking);
+  // The latest generation entered, once a chain may name it without waiting for its result.
+  [[nodiscard]] std::optional<Crossed> latest_generation() const {
+    if (released_generations_ == Generation{}) return std::nullopt;
+    return Crossed{communicator_->id, Generation{raw(entered_generations_) - 1}};
+  }
   // `wait` is to be told who was last, unless it is zero.
   void complete(std::uint64_t turn, LocalTime time, WaitId wait);
   // Passes on every turn that is finished in the whole subtree. With `ending`, so are all of ours.

@@ -25,24 +25,32 @@ constexpr Nanos kAbortGraceNs = 400 * kMilli;
 
 // A delay on one rank holds up all, so ranks that beat in turn would add up their costs. In step
 // with the wall clock, they pay them together.
-Fd start_beating() {
-  constexpr Nanos kBeatNs = Absences::kBeatNs;
-  Fd timer(checked(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "timerfd"));
-  const itimerspec setting{{0, kBeatNs},
-                           {0, kBeatNs - MachineClock::read_ns(CLOCK_REALTIME) % kBeatNs}};
-  checked(timerfd_settime(timer.get(), 0, &setting, nullptr), "timerfd_settime");
-  return timer;
-}
+class Metronome {
+ public:
+  Metronome()
+      : timer_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "timerfd")) {
+    constexpr Nanos kBeatNs = Absences::kBeatNs;
+    const Nanos wall_ns = MachineClock::read_ns(CLOCK_REALTIME);
+    const itimerspec setting{{0, kBeatNs}, {0, kBeatNs - wall_ns % kBeatNs}};
+    checked(timerfd_settime(timer_.get(), 0, &setting, nullptr), "timerfd_settime");
+    beats_ = static_cast<std::uint64_t>(wall_ns / kBeatNs);
+  }
 
-// The rank may be bound to one core. Its launcher's cores include any that the job leaves idle.
-void use_launchers_cores() {
-  cpu_set_t own;
-  cpu_set_t launchers;
-  if (sched_getaffinity(0, sizeof own, &own) < 0) return;
-  if (sched_getaffinity(getppid(), sizeof launchers, &launchers) < 0) return;
-  CPU_OR(&own, &own, &launchers);
-  sched_setaffinity(0, sizeof own, &own);
-}
+  [[nodiscard]] int descriptor() const { return timer_.get(); }
+  // Call when that is readable. True if a new round has begun.
+  bool take_beat() {
+    std::uint64_t count = 0;
+    checked(read(timer_.get(), &count, sizeof count), "timerfd");
+    return std::exchange(beats_, beats_ + count) % kBeatsInRound + count >= kBeatsInRound;
+  }
+
+ private:
+  // Most of a batch's cost is in its datagrams and cold caches, however little it holds.
+  static constexpr std::uint64_t kBeatsInRound = 4;
+
+  Fd timer_;
+  std::uint64_t beats_ = 0;
+};
 
 }  // namespace
 
@@ -53,7 +61,7 @@ Sidecar::Sidecar(Membership membership, ThreadLogs& logs, World world, void (*en
       [this, ended, membership = std::move(membership), world = std::move(world)]() mutable {
         pthread_setname_np(pthread_self(), "lastin");
         std::fesetenv(FE_DFL_ENV);  // Models often trap floating-point exceptions.
-        use_launchers_cores();
+        sched_setaffinity(0, sizeof world.cores.allowed, &world.cores.allowed);
         const NodeId self = membership.self;
         try {
           run(std::move(membership), std::move(world));
@@ -77,24 +85,27 @@ void Sidecar::run(Membership membership, World world) {
   Station station(std::move(membership));
   NodeConfig config = station.node_config();
   config.ring_ops = kRingOps;
+  const bool spare_core = world.cores.spare;
   Rank rank(std::move(config), station, logs_, std::move(world));
-  const Fd beats = start_beating();
-  std::array<pollfd, 3> sources{{{station.socket_descriptor(), POLLIN},
-                                 {station.timer_descriptor(), POLLIN},
-                                 {beats.get(), POLLIN}}};
+  Metronome metronome;
+  std::array<pollfd, 3> sources{{{metronome.descriptor(), POLLIN},
+                                 {station.socket_descriptor(), POLLIN},
+                                 {station.timer_descriptor(), POLLIN}}};
   for (station.flush(rank); !rank.stopped(); station.flush(rank)) {
-    poll(sources.data(), sources.size(), -1);
-    if (sources[0].revents != 0) station.receive(rank);
-    if (sources[1].revents != 0) station.expire(rank);
-    if (std::uint64_t count = 0;
-        sources[2].revents == 0 || read(beats.get(), &count, sizeof count) < 0) {
-      continue;
-    }
+    // On the program's core a message waits for the next beat. Its kernel stamp keeps its time.
+    const bool listening = spare_core || !rank.started() || ordered_ || rank.failure();
+    poll(sources.data(), listening ? sources.size() : 1, -1);
+    if (!listening || sources[1].revents != 0) station.receive(rank);
+    if (!listening) station.expire_if_due(rank);
+    if (listening && sources[2].revents != 0) station.expire(rank);
+    if (sources[0].revents == 0) continue;
+    const bool round = metronome.take_beat();
     obey(rank, station.now());
     logs_.clock.calibrate();
-    rank.on_beat({logs_.clock.time_of(logs_.clock.calibrated()),
-                  MachineClock::read_ns(program_clock_),
-                  MachineClock::read_ns(CLOCK_THREAD_CPUTIME_ID)});
+    rank.on_beat(
+        {logs_.clock.time_of(logs_.clock.calibrated()), MachineClock::read_ns(program_clock_),
+         MachineClock::read_ns(CLOCK_THREAD_CPUTIME_ID)},
+        round);
   }
   if (rank.failure() && rank.config().self == NodeId{0}) {
     fmt::print(stderr, "lastin: recording has stopped: {}\n", rank.failure()->what);

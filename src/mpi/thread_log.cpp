@@ -10,7 +10,7 @@ void ThreadLog::change(CommunicatorChange change) {
 void ThreadLog::region_edge(std::string_view name, const std::uintptr_t* stack) {
   entered_ = clock_.now();
   site_ = sites_.find_region(name.substr(0, kMaxNameBytes), stack);
-  last_poll_ = {};
+  first_poll_ = last_poll_ = {};
   leave();
 }
 

@@ -1,6 +1,7 @@
 // Everything that runs on the application's threads: a few clock readings and stores a call.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <mutex>
 #include <utility>
@@ -52,10 +53,12 @@ class ThreadLog {
   void change(CommunicatorChange change);
   void region_edge(std::string_view name, const std::uintptr_t* stack);
 
-  // Polls under a millisecond apart are one wait. They write nothing until one succeeds.
+  // A run of polls is one wait, and writes nothing until one succeeds. A pause of over a
+  // millisecond that outlasts the run so far is taken to be work, and starts a new run.
   void note_poll() {
     const Ticks now = clock_.now();
-    if (raw(now) - raw(last_poll_) > clock_.ticks_per_ms()) first_poll_ = now;
+    const std::uint64_t run = raw(last_poll_) - raw(first_poll_);
+    if (raw(now) - raw(last_poll_) > std::max(clock_.ticks_per_ms(), run)) first_poll_ = now;
     last_poll_ = now;
   }
 
@@ -74,7 +77,7 @@ class ThreadLog {
   void enter_at(const Caller& caller, Ticks time) {
     entered_ = time;
     site_ = sites_.find(caller.call, caller.stack);
-    last_poll_ = {};
+    first_poll_ = last_poll_ = {};
   }
 
   const TickClock& clock_;

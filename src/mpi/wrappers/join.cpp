@@ -4,6 +4,7 @@
 #include <mpi.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <fstream>
 #include <numeric>
 
@@ -47,20 +48,12 @@ class WorldParties final : public Parties {
     return message;
   }
 
-  // The ranks that are on this machine, and in this rank's namespace of the given kind.
-  [[nodiscard]] NodeSet sharing(const std::string& kind) const {
-    std::string boot;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-    std::error_code none;
-    const std::uint64_t mine = hash_name(
-        boot + host_name() + std::filesystem::read_symlink("/proc/self/ns/" + kind, none).string());
-    std::vector<std::uint64_t> all(size_);
-    PMPI_Allgather(&mine, 1, MPI_UINT64_T, all.data(), 1, MPI_UINT64_T, MPI_COMM_WORLD);
-    NodeSet same;
-    for (std::uint32_t i = 0; i < self_.count; ++i) {
-      if (all[i] == mine) same.add(NodeId{i});
-    }
-    return same;
+  // Everyone's `mine`, by rank.
+  template <class T>
+  [[nodiscard]] std::vector<T> from_all(const T& mine) const {
+    std::vector<T> all(size_);
+    PMPI_Allgather(&mine, sizeof mine, MPI_BYTE, all.data(), sizeof mine, MPI_BYTE, MPI_COMM_WORLD);
+    return all;
   }
 
   // The lowest rank for which `condition` holds.
@@ -75,6 +68,41 @@ class WorldParties final : public Parties {
   int size_ = 0;
   Party self_{};
 };
+
+// Hashes of what ranks may have in common, and the cores that one is bound to.
+struct Whereabouts {
+  std::uint64_t machine = 0;
+  std::uint64_t network = 0;
+  std::uint64_t clock = 0;
+  cpu_set_t cores{};
+};
+
+Whereabouts own_whereabouts() {
+  std::string machine;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> machine;
+  machine += host_name();  // Virtual machines cloned while running share a boot id.
+  const auto in_namespace = [&](const char* link) {
+    std::error_code none;
+    return hash_name(machine + std::filesystem::read_symlink(link, none).string());
+  };
+  Whereabouts own{hash_name(machine), in_namespace("/proc/self/ns/net"),
+                  in_namespace("/proc/self/ns/time")};
+  sched_getaffinity(0, sizeof own.cores, &own.cores);
+  return own;
+}
+
+World world_of(const Whereabouts& own, const std::vector<Whereabouts>& all) {
+  World world{handle_of(MPI_COMM_WORLD), raw_now()};
+  std::vector<cpu_set_t> neighbours;
+  for (std::uint32_t rank = 0; rank < all.size(); ++rank) {
+    if (all[rank].clock == own.clock) world.same_clock.add(NodeId{rank});
+    if (all[rank].machine == own.machine) neighbours.push_back(all[rank].cores);
+  }
+  cpu_set_t launcher = own.cores;
+  sched_getaffinity(getppid(), sizeof launcher, &launcher);
+  world.cores = choose_cores(own.cores, neighbours, launcher);
+  return world;
+}
 
 struct Preparation {
   RunSettings settings;
@@ -110,8 +138,10 @@ std::optional<std::pair<Membership, World>> join_world() {
     }
     return std::nullopt;
   };
-  const bool one_machine = ranks.sharing("net").size() == ranks.self().count;
-  NodeSet same_clock = ranks.sharing("time");
+  const Whereabouts own = own_whereabouts();
+  const std::vector<Whereabouts> all = ranks.from_all(own);
+  const bool one_machine =
+      std::ranges::count(all, own.network, &Whereabouts::network) == std::ssize(all);
 
   Preparation ready;
   std::string problem;
@@ -128,7 +158,7 @@ std::optional<std::pair<Membership, World>> join_world() {
     PMPI_Barrier(MPI_COMM_WORLD);  // So that all count time from about the same moment.
     return std::pair(Membership{self, std::move(roster.run), std::move(roster.addresses),
                                 ready.socket.release(), ready.key, std::move(ready.settings)},
-                     World{handle_of(MPI_COMM_WORLD), raw_now(), std::move(same_clock)});
+                     world_of(own, all));
   } catch (const BadInput& error) {
     return refuse(0, error.what());
   }
