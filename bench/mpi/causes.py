@@ -31,7 +31,7 @@ def main(arguments: list[str]) -> bool:
     options = parser.parse_args(arguments)
 
     table = Table("Library", "Delays", "Away from the last rank", "Last rank right", "Cause right",
-                  "Unsaved", "Misses")
+                  "Unsaved", "Misses (in calm steps)")
     sound = True
     for library in jobs.LIBRARIES:
         if library.name not in (options.library or [library.name]):
@@ -42,7 +42,7 @@ def main(arguments: list[str]) -> bool:
             for name, command in programs(library, folder):
                 if name not in (options.program or [name]):
                     continue
-                store = ["--store", folder / "store"]
+                store = ["--store", folder / f"store-{name}"]
                 words = [product.program("lastin"), "mpi", *store, "--", *library.launcher(), "-n",
                          options.ranks, *command, options.steps, folder / "truth"]
                 subprocess.run(list(map(str, words)), check=True, stdout=subprocess.DEVNULL)
@@ -57,7 +57,8 @@ def main(arguments: list[str]) -> bool:
                 indirect += sum(step.indirect for step in steps)
                 lasts += sum(step.last_is_right(record) for step, record in known)
                 causes += right
-                misses += [f"{name} {len(steps) - right}"] if right < len(steps) else []
+                calm = sum(step.calm and not step.cause_is_right(record) for step, record in known)
+                misses += [f"{name} {len(steps) - right} ({calm})"] if right < len(steps) else []
         table.row(library.name, total, indirect, percent(lasts, total), percent(causes, total),
                   unsaved, ", ".join(misses) or "none")
         sound &= lasts == total and causes >= 0.99 * total and unsaved == 0

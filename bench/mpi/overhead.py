@@ -1,7 +1,7 @@
 """The slowdown of MPI programs under lastin and under EZTrace, with Open MPI and a core a rank.
 
 Each round runs every arm once, in rotating order. `control` is a second plain run. `confined` keeps
-lastin's threads and collectors on the ranks' own cores, as on a node with no core to spare.
+lastin's threads on the ranks' own cores, as on a node with no core to spare.
 """
 
 import argparse
@@ -27,11 +27,11 @@ def size_of(folder: Path) -> int:
 
 def run(arm: str, application: Application, ranks: int, folder: Path) -> str:
     launcher: list[object] = [*jobs.OPENMPI.launcher(bind=True), "-n", ranks]
-    if arm in ("lastin", "confined"):
-        launcher = [product.program("lastin"), "mpi", "--store", "out", "--", *launcher]
     if arm == "confined":
         cores = sorted(os.sched_getaffinity(0))[:ranks]
         launcher = ["taskset", "-c", ",".join(map(str, cores)), *launcher]
+    if arm in ("lastin", "confined"):
+        launcher = [product.program("lastin"), "mpi", "--store", "out", "--", *launcher]
     if arm == "eztrace":
         launcher += ["eztrace", "-t", "openmpi", "-o", "out"]
     words = [str(word) for word in (*launcher, *application.command)]
@@ -80,7 +80,7 @@ def main(arguments: list[str]) -> bool:
     parser.add_argument("--ranks", type=int, default=max(2, min(8, product.CORES // 2)))
     parser.add_argument("--rounds", type=int, default=10)
     parser.add_argument("--arm", action="append", choices=ARMS[1:], help="default all")
-    parser.add_argument("--rows", type=int, default=128, help="the solver's; sets its rate")
+    parser.add_argument("--rows", type=int, default=40, help="the solver's; sets its rate")
     parser.add_argument("--iterations", type=int, default=75_000, help="the solver's; 0 skips it")
     parser.add_argument("--steps", type=int, default=2_000, help="of LAMMPS; 0 skips it")
     options = parser.parse_args(arguments)

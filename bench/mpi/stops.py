@@ -63,10 +63,9 @@ def stop_ranks(job: "subprocess.Popen[str]", name: str, gap_s: float) -> list[St
     return stops
 
 
-def named(stop: Stop, blames: list[tuple[int, int, int]]) -> bool:
+def blamed(stop: Stop, blames: list[tuple[int, int, int]]) -> set[int]:
     """The run's start is noted a little before its clock starts."""
-    return any(rank == stop.rank and begin - STOP_S * 1e9 <= stop.unix_ns <= end
-               for rank, begin, end in blames)
+    return {rank for rank, begin, end in blames if begin - STOP_S * 1e9 <= stop.unix_ns <= end}
 
 
 def measure(application: Application, ranks: int, gap_s: float, folder: Path, table: Table) -> bool:
@@ -74,13 +73,13 @@ def measure(application: Application, ranks: int, gap_s: float, folder: Path, ta
                (*jobs.OPENMPI.launcher(bind=True), "-n", ranks, *application.command)]
     plain = subprocess.run(command, cwd=folder, check=True, stdout=subprocess.PIPE, text=True)
     _, expected = application.read(plain.stdout)
-    store = ["--store", str(folder / "store")]
+    store = ["--store", str(folder / application.name)]
     with open(folder / "output", "w+") as output:
         with subprocess.Popen([product.program("lastin"), "mpi", *store, "--", *command],
                               cwd=folder, stdout=output, text=True) as job:
             stops = stop_ranks(job, str(application.command[0]), gap_s)
         output.seek(0)
-        same = application.read(output.read())[1] == expected
+        changed = set(application.read(output.read())[1]) ^ set(expected)
 
     lastin = product.program("lastin")
     start = next(product.json_lines(lastin, "runs", "--json", *store))["started_unix_ns"]
@@ -94,14 +93,22 @@ def measure(application: Application, ranks: int, gap_s: float, folder: Path, ta
             end = max(end, triggered)
             if record["cause"] and record["cause"]["excess_ns"] >= STOP_S * 1e9 / 2:
                 blames.append((record["cause"]["node"], triggered - record["duration_ns"], triggered))
-    cells = []
+    stops = [stop for stop in stops if stop.unix_ns < end]
+    missed = [stop for stop in stops if stop.rank not in blamed(stop, blames)]
+    cells: list[object] = []
     for inside in (True, False):
-        group = [stop for stop in stops if stop.inside == inside and stop.unix_ns < end]
-        cells.append(f"{sum(named(stop, blames) for stop in group)} of {len(group)}")
+        group = [stop for stop in stops if stop.inside == inside]
+        cells.append(f"{sum(stop not in missed for stop in group)} of {len(group)}")
+    # A record has one cause, and a long generation can hold several stops.
+    others = [(stop.rank, begin, until) for rank, begin, until in blames for stop in stops
+              if rank == stop.rank and blamed(stop, [(rank, begin, until)])]
+    outdone = sum(bool(blamed(stop, others)) for stop in missed)
+    silent = sum(not blamed(stop, blames) for stop in missed)
+    cells += [outdone, silent, len(missed) - outdone - silent]
     unsaved = sum(row["dropped"] + row["pending"] for row in barriers)
-    table.row(application.name, "same" if same else "DIFFERENT", len(barriers),
+    table.row(application.name, ", ".join(sorted(changed)) or "same", len(barriers),
               sum(row["saved"] for row in barriers), unsaved, *cells)
-    return same and unsaved == 0
+    return not changed and unsaved == 0
 
 
 def main(arguments: list[str]) -> bool:
@@ -112,7 +119,7 @@ def main(arguments: list[str]) -> bool:
     parser.add_argument("--gap", type=float, default=0.3, help="seconds between stops")
     options = parser.parse_args(arguments)
     table = Table("Program", "Results", "Barriers", "Saved", "Unsaved", "Named, stopped inside MPI",
-                  "Named, stopped outside")
+                  "Named, stopped outside", "Another stop named", "No large cause", "Other")
     sound = True
     with product.scratch() as folder:
         chosen = [applications.lammps(folder, options.steps)] if options.steps else []

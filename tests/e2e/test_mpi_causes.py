@@ -1,8 +1,11 @@
 """Delays injected into MPI programs are found, however they reach the last rank."""
 
+import os
+
 import pytest
 
 from bench.mpi import jobs, truth
+from live_run import start_collectors, two_machines
 from mpi_programs import (  # noqa: F401
     RANKS, SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
 
@@ -13,10 +16,12 @@ def check_delays(lastin, library, *command):
     """Steps that the machine stalled too, by the program's own clock, may have another cause."""
     prefix = lastin.folder / "truth"
     record(lastin, library, RANKS, *command, STEPS, prefix)
-    records = saved(lastin)
+    return check_records(saved(lastin), truth.delayed_steps(prefix, RANKS))
+
+
+def check_records(records, steps):
     assert len(records) == STEPS
     assert all(one["waited_on"] is None for one in records)
-    steps = truth.delayed_steps(prefix, RANKS)
     calm = [step for step in steps if step.calm]
     for step in calm:
         assert step.last_is_right(records[step.generation]), (step, records[step.generation])
@@ -51,6 +56,44 @@ def test_fortran(lastin, build, library, binding):  # noqa: F811
 @pytest.mark.skipif(bool(SANITIZER), reason="Python is not built with the sanitizer")
 def test_mpi4py(lastin):
     check_delays(lastin, jobs.OPENMPI, "/usr/bin/python3", jobs.PROGRAMS / "delays.py")
+
+
+def test_with_no_core_to_spare(lastin, build):  # noqa: F811
+    prefix = lastin.folder / "truth"
+    first, second = sorted(os.sched_getaffinity(0))[:2]
+    lastin.run("mpi", "--", "taskset", "-c", f"{first},{second}", *mpirun(
+        jobs.OPENMPI, 2, build(jobs.OPENMPI, "delays.c"), "blocking", 400, prefix))
+    records = saved(lastin)
+    assert len(records) == 400
+    check_records(records[:STEPS], truth.delayed_steps(prefix, 2)[:20])
+
+
+def test_two_hosts_whose_clocks_are_an_hour_apart(lastin, build):  # noqa: F811
+    near, far = two_machines(lastin)
+    store = start_collectors(near, near.address)
+    # In place of ssh. Like it, this passes on no variables.
+    shell = lastin.folder / "remote-shell"
+    shell.write_text(f"""#!/bin/sh
+shift
+exec env -i PATH="$PATH" HOME="$PWD" ASAN_OPTIONS="$ASAN_OPTIONS" TSAN_OPTIONS="$TSAN_OPTIONS" \\
+    nsenter --target {far.holder.pid} --net unshare --uts --time --monotonic 3600 --fork \\
+    sh -c "echo localhost > /proc/sys/kernel/hostname; $*"
+""")
+    shell.chmod(0o700)
+    prefix = lastin.folder / "truth"
+    half = RANKS // 2
+    program = [build(jobs.OPENMPI, "delays.c"), "subcommunicator", STEPS, prefix]
+    near.run("mpi", *store, "--", *jobs.OPENMPI.launcher(), "--mca", "plm_rsh_agent", shell,
+             "-x", "HOME", "--host", near.address, "-n", half, *program, ":",
+             "--host", far.address, "-n", half, *program)
+    for rank in range(half, RANKS):
+        file = lastin.folder / f"truth.{rank}"
+        rows = (line.split(" ", 1) for line in file.read_text().splitlines())
+        file.write_text("".join(f"{int(ns) - 3600 * 10**9} {rest}\n" for ns, rest in rows))
+    records = near.json("list", "world", "--chains", *store)
+    assert {one["state"] for one in records} == {"saved"}
+    causes = [one["cause"] for one in check_records(records, truth.delayed_steps(prefix, RANKS))]
+    assert all((cause["host"] == "localhost") == (cause["node"] >= half) for cause in causes)
 
 
 @each_library
