@@ -73,8 +73,8 @@ std::string plain_function_name(const char* symbol) {
     if (depth == 0) name += c;
     if (depth > 0 && (c == ')' || c == '>' || c == ']')) --depth;
   }
-  if (name.ends_with(" const")) name.resize(name.size() - 6);
   name.erase(name.find_last_not_of(' ') + 1);
+  if (name.ends_with(" const")) name.resize(name.size() - 6);
   name.erase(0, name.rfind(' ') + 1);  // A template's return type.
   if (const auto scope = name.rfind("::"); scope != std::string::npos && scope > 0) {
     if (const auto outer = name.rfind("::", scope - 1); outer != std::string::npos) {
