@@ -5,7 +5,7 @@ import sys
 from bench import accuracy, barrier, causes, collectors, costs, overhead, reading, viewer
 
 failed = []
-for benchmark in (causes, accuracy, overhead, barrier, costs, collectors, reading):
+for benchmark in (causes, accuracy, overhead, barrier, costs, collectors, reading, viewer):
     print(f"\n## {benchmark.__name__}", flush=True)
     if not benchmark.main([]):
         failed.append(benchmark.__name__)
