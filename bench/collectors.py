@@ -44,7 +44,8 @@ CASES = [
 @contextmanager
 def collectors(folder: Path, count: int) -> Iterator[tuple[list[object], list[psutil.Process]]]:
     with ExitStack() as stack:
-        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+                   for _ in range(count)]
         addresses = [f"127.0.0.1:{one.getsockname()[1]}" for one in sockets]
     (folder / "key").write_text(os.urandom(16).hex())
     flags: list[object] = ["--collectors", ",".join(addresses), "--key-file", folder / "key"]

@@ -13,6 +13,10 @@ constexpr Nanos kInspectPeriod = 250 * kMilli;
 // Chores that are left at a stop are done after the next start.
 constexpr Nanos kStopLimit = 300 * kMilli;
 
+// Checking takes about a second a gigabyte, so a larger disk is checked only once it shows damage.
+constexpr std::uint64_t kCheckedAtStartBytes = 128U << 20;
+constexpr Nanos kBetweenChecks = 60 * kSecond;
+
 Incarnation time_of_day() {
   const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
   return static_cast<Incarnation>(now.count());
@@ -93,9 +97,18 @@ void Daemon::Life::log_change(std::string& last, const std::string& now) {
   if (now != last) log_event(last = now);
 }
 
+// A damaged index can serve well for a while, and then misplace rows that are written later.
+void Daemon::Life::check_structure(const Health& health) {
+  if (health.entries_repaired == repaired_when_checked_ || channel_.now() < next_check_) return;
+  disk_.check_structure();
+  repaired_when_checked_ = health.entries_repaired;
+  next_check_ = channel_.now() + kBetweenChecks;
+}
+
 void Daemon::Life::inspect() {
   const Request request = Inspect{};
   Reply reply = std::move(collector_.serve({&request, 1}, channel_.now())[0]);
+  if (reply.health) check_structure(*reply.health);
   const bool damaged = reply.health && reply.health->damaged_spots > 0;
   log_change(own_state_, !reply.problem.empty()      ? "cannot store: " + reply.problem
                          : !reply.standing.caught_up ? "catching up"
@@ -111,6 +124,7 @@ std::pair<Reply, std::uint64_t> Daemon::Life::last_inspection() {
 }
 
 void Daemon::Life::run(const std::atomic<bool>& stopping) {
+  if (disk_.size_bytes() <= kCheckedAtStartBytes) disk_.check_structure();
   for (LocalTime inspect_at; !stopping;) {
     if (unreadable_) throw DiskCorrupt("the data file can no longer be opened");
     serve_queue();

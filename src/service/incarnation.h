@@ -32,6 +32,7 @@ class Daemon::Life {
   Reply query(const Request& request);
   void serve_queue();
   void inspect();
+  void check_structure(const Health& health);
   static void log_change(std::string& last, const std::string& now);
 
   std::filesystem::path dir_;
@@ -40,6 +41,8 @@ class Daemon::Life {
   Collector collector_;
   std::vector<std::string> peer_troubles_;
   std::string own_state_;
+  std::uint64_t repaired_when_checked_ = 0;
+  LocalTime next_check_;
   std::atomic<bool> unreadable_ = false;
 
   std::mutex mutex_;  // Guards this group.

@@ -95,6 +95,13 @@ SqliteDisk::~SqliteDisk() {
 
 bool SqliteDisk::exists_in(const fs::path& dir) { return size_or_zero(dir / kFile) > 0; }
 
+void SqliteDisk::check_structure() {
+  // What the cache holds says nothing about the file.
+  sqlite3_db_release_memory(db_.get());
+  const std::vector<Row> faults = run(prepare("SELECT *, '' FROM pragma_integrity_check(1)"), {});
+  if (faults.empty() || faults[0].key != "ok") check(SQLITE_CORRUPT);
+}
+
 bool SqliteDisk::moved() const {
   int has_moved = 0;
   sqlite3_file_control(db_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);

@@ -25,6 +25,8 @@ class SqliteDisk final : public Disk {
   static bool exists_in(const std::filesystem::path& dir);
   // Sets the file aside as damaged.db, and makes a new one of the rows that are still whole.
   static void salvage(const std::filesystem::path& dir);
+  // Reads the whole file, and throws DiskCorrupt if the engine's own structure is damaged.
+  void check_structure();
   // The file has been replaced or removed since it was opened.
   [[nodiscard]] bool moved() const;
 

@@ -80,6 +80,14 @@ Catalogue read_catalogue(Channel& channel, std::optional<RunId> run, Nanos grace
   return catalogue_so_far(poll);
 }
 
+Catalogue search_catalogue(Channel& channel, RunId run,
+                           const std::function<bool(const Reply&)>& has_it) {
+  Poll poll(channel, List{run}, all_slots(channel.slots()));
+  const auto found = [&](const Poll::Voter& voter) { return voter.reply && has_it(*voter.reply); };
+  poll.until([&] { return std::ranges::any_of(poll.voters(), found) || whole(poll); });
+  return catalogue_so_far(poll);
+}
+
 Listing<Run> list_runs(const Catalogue& catalogue) {
   Listing<Run> runs{{}, catalogue.doubt};
   std::map<std::string_view, std::size_t> uses;

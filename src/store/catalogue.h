@@ -18,6 +18,9 @@ struct Catalogue {
 // Asks until all collectors but one are sure, since whatever is saved is on two. Then it waits up
 // to `grace_ns` for the last.
 Catalogue read_catalogue(Channel& channel, std::optional<RunId> run, Nanos grace_ns = 0);
+// The same for one run, but it stops as soon as one reply has what is sought.
+Catalogue search_catalogue(Channel& channel, RunId run,
+                           const std::function<bool(const Reply&)>& has_it);
 // From the replies that a poll of List has so far.
 Catalogue catalogue_so_far(const Poll& poll);
 

@@ -1,6 +1,8 @@
 // The way to a store's collectors, and the time: sockets, folders or a simulator. One thread.
 #pragma once
 
+#include <map>
+
 #include "clock/time.h"
 #include "store/protocol.h"
 
@@ -27,6 +29,9 @@ class Channel {
   [[nodiscard]] virtual bool busy(Slot slot) const = 0;
   // Returns at the deadline, or as soon as there is an outcome.
   virtual std::vector<Outcome> wait(LocalTime deadline) = 0;
+
+  // Kept by polls: since when each collector that owes a reply has given none.
+  std::map<Slot, LocalTime> silent_since;
 };
 
 inline std::vector<Slot> all_slots(std::size_t count) {

@@ -35,16 +35,20 @@ void Poll::step(LocalTime deadline) {
     if (channel_.busy(voter.slot)) continue;
     if (its_turn || channel_.now() >= voter.due) {
       channel_.send(voter.slot, request_);
+      channel_.silent_since.try_emplace(voter.slot, channel_.now());
       voter.asked = true;
+      voter.due = channel_.now();
     } else {
       deadline = std::min(deadline, voter.due);
     }
   }
   for (Outcome& outcome : channel_.wait(deadline)) {
+    if (outcome.reply) channel_.silent_since.erase(outcome.slot);
     const auto voter = std::ranges::find(voters_, outcome.slot, &Voter::slot);
     if (voter == voters_.end() || !voter->asked) continue;  // It answers an older question.
     voter->asked = false;
     voter->tried = voter->settled = true;
+    voter->timed_out = !outcome.reply && channel_.now() - voter->due >= kPatience;
     voter->due = channel_.now() + kAskAgain;
     voter->refused = outcome.refused;
     voter->catching_up = outcome.reply && !outcome.reply->standing.caught_up;
@@ -57,12 +61,18 @@ void Poll::step(LocalTime deadline) {
   }
 }
 
+// If hardly anyone has answered in time, it may be this machine that is slow.
+bool Poll::hopeful() const {
+  const auto replies = std::ranges::count_if(voters_, [](auto& v) { return v.reply.has_value(); });
+  return std::ranges::any_of(voters_, [&](const Voter& voter) {
+    return voter.catching_up || !voter.settled || (voter.timed_out && replies < 2);
+  });
+}
+
 bool Poll::until(const Enough& enough) {
   const LocalTime start = channel_.now();
   while (!enough()) {
-    const bool hopeful = std::ranges::any_of(
-        voters_, [](const Voter& voter) { return voter.catching_up || !voter.settled; });
-    const LocalTime deadline = start + (hopeful ? kLongPatience : kPatience);
+    const LocalTime deadline = start + (hopeful() ? kLongPatience : kPatience);
     if (channel_.now() >= deadline) return false;
     step(deadline);
   }
@@ -79,12 +89,22 @@ bool Poll::until(const Enough& enough, Nanos limit_ns) {
 }
 
 void Poll::hear_all(Nanos limit_ns) {
-  until([&] { return all_tried(); }, limit_ns);
+  const auto done = [&](const Voter& voter) {
+    const auto silent = channel_.silent_since.find(voter.slot);
+    return voter.settled ||
+           (silent != channel_.silent_since.end() && channel_.now() - silent->second >= limit_ns);
+  };
+  until([&] { return std::ranges::all_of(voters_, done); }, limit_ns);
 }
 
 void Poll::hear_most(Nanos limit_ns) {
   const auto mute = [](const Voter& voter) { return !voter.reply; };
-  until([&] { return all_tried() || std::ranges::count_if(voters_, mute) <= 1; }, limit_ns);
+  until(
+      [&] {
+        return std::ranges::all_of(voters_, &Voter::settled) ||
+               std::ranges::count_if(voters_, mute) <= 1;
+      },
+      limit_ns);
 }
 
 std::string Poll::doubt(std::string_view subject) const {

@@ -16,6 +16,7 @@ class Poll {
     std::string error = "no answer";
     bool refused = false;
     bool catching_up = false;
+    bool timed_out = false;
     bool asked = false;
     bool settled = false;  // It has answered this question or failed to,
     bool tried = false;    // or else it was still busy with an older one.
@@ -31,9 +32,10 @@ class Poll {
   bool until(const Enough& enough);
   // The same, for no longer than this.
   bool until(const Enough& enough, Nanos limit_ns);
-  // Waits, no longer than this, until each collector has answered or failed once.
+  // Waits until each collector has answered, failed, or been silent for this long, which may have
+  // begun in an earlier poll.
   void hear_all(Nanos limit_ns);
-  // The same, but not for one last collector if all the others have replied.
+  // Waits, no longer than this, until all collectors but one have replied, or the rest have failed.
   void hear_most(Nanos limit_ns = kSecond);
 
   [[nodiscard]] bool all_tried() const;
@@ -43,6 +45,7 @@ class Poll {
   [[nodiscard]] std::string doubt(std::string_view subject) const;
 
  private:
+  [[nodiscard]] bool hopeful() const;
   void step(LocalTime deadline);
 
   Channel& channel_;

@@ -79,13 +79,17 @@ Run Reader::find_run(std::string_view selector) {
   Run run = choose_run(all, selector);
   // Answers name hosts and must be the same bytes every time, so if the first replies lack them,
   // the last collector is waited for.
-  for (const Nanos grace_ns : {Nanos{0}, 4 * kSecond}) {
-    const Catalogue details = read_catalogue(*state_->lease(), run.info.id, grace_ns);
-    if (details.runs.empty()) continue;
-    run.info.hosts = details.runs.begin()->second.info.hosts;
-    if (!run.info.hosts.empty() || grace_ns > 0) return run;
+  const auto has_hosts = [](const Reply& reply) {
+    return !reply.runs.empty() && !reply.runs[0].info.hosts.empty();
+  };
+  const auto channel = state_->lease();
+  Catalogue details = search_catalogue(*channel, run.info.id, has_hosts);
+  if (details.runs.empty() || details.runs.begin()->second.info.hosts.empty()) {
+    details = read_catalogue(*channel, run.info.id, 4 * kSecond);
   }
-  throw Unsure("no collector that holds the run answers; try again");
+  if (details.runs.empty()) throw Unsure("no collector that holds the run answers; try again");
+  run.info.hosts = details.runs.begin()->second.info.hosts;
+  return run;
 }
 
 Listing<Progress> Reader::barriers(RunId run) {
@@ -108,7 +112,11 @@ Listing<Progress> Reader::barriers(RunId run) {
 }
 
 Log Reader::find_barrier(const Run& run, std::string_view name) {
-  return choose_barrier(read_catalogue(*state_->lease(), run.info.id), run, name);
+  const auto has_it = [&](const Reply& reply) {
+    return std::ranges::any_of(reply.slices,
+                               [&](const Slice& s) { return s.log.info.name == name; });
+  };
+  return choose_barrier(search_catalogue(*state_->lease(), run.info.id, has_it), run, name);
 }
 
 Progress Reader::progress(const Log& log) {

@@ -37,7 +37,8 @@ class Collectors:
     def ready(self):
         """Waits until each has caught up from all the others."""
         def all_sure():
-            lines = json_lines(self._lastin.run("status", *self.flags, "--json", status=None).stdout)
+            status = self._lastin.run("status", *self.flags, "--json", status=None)
+            lines = json_lines(status.stdout)
             return sum(line.get("sure", False) for line in lines) == len(self.slots)
 
         wait_until(all_sure, 60, "collectors catching up")

@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from conftest import json_lines, wait_until
+from conftest import wait_until
 from live_run import saved, two_machines, wait_for_saved
 from standing import RATE, Collectors, finish_cleanly, flip_bits, listing, start_load
 
@@ -91,7 +91,7 @@ def survive(lastin, collectors, fault):
     result = finish_cleanly(load)
     assert result["reads"]["checked"] > 0 and result["reads"]["unsure"] == 0
     assert listing(lastin, "--to", RATE - 1, *collectors.flags) == before
-    flaws = json_lines(lastin.run("verify", *collectors.flags, "--json", status=3).stdout)[0]["flaws"]
+    flaws = lastin.json("verify", *collectors.flags, status=3)[0]["flaws"]
     assert [(flaw["collector"], flaw["kind"]) for flaw in flaws] == [
         (collectors.addresses[0], "unreachable")]
 

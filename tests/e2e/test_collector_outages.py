@@ -127,5 +127,5 @@ def test_a_killed_writer_is_silent_and_its_run_can_be_deleted(lastin):
     lastin.run("delete", *flags)
     collectors.start(2).ready()
     assert lastin.json("runs", *collectors.flags) == []
-    wait_until(lambda: [row["barriers"] for row in lastin.json("status", *collectors.flags)] == [0] * 3)
+    wait_until(lambda: all(row["barriers"] == 0 for row in lastin.json("status", *flags[:4])))
     assert record(lastin, *collectors.flags) == saved(lastin, *flags)

@@ -41,7 +41,8 @@ def test_a_key_file_as_editors_save_it_and_a_list_in_another_order_work(lastin):
     edited = lastin.folder / "ключ file"
     edited.write_bytes(b"\xef\xbb\xbf" + collectors.flags[3].read_bytes() + b"\r\n")
     turned = collectors.addresses[1:] + collectors.addresses[:1]
-    flags = ["--collectors", ",".join(turned).replace("127.0.0.1", "localhost"), "--key-file", edited]
+    by_name = ",".join(turned).replace("127.0.0.1", "localhost")
+    flags = ["--collectors", by_name, "--key-file", edited]
     assert record(lastin, *flags) == saved(lastin, *collectors.flags) > 0
     assert listing(lastin, *flags) == listing(lastin, *collectors.flags)
     collectors.whole_again()

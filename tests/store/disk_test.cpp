@@ -69,6 +69,19 @@ TEST_F(DiskTest, SalvageKeepsTheRowsOnBothSidesOfARuinedPage) {
   EXPECT_GT(kept, kRows - 100);
 }
 
+TEST_F(DiskTest, AFlippedBitInTheIndexAloneIsFound) {
+  {
+    SqliteDisk disk(dir_, SqliteDisk::Access::write);
+    for (const char* key : {"apple", "berry", "cherry"}) disk.put(key, "value");
+    disk.commit();
+    disk.check_structure();
+  }
+  std::fstream file(dir_ / "store.db");
+  const std::string bytes(std::istreambuf_iterator<char>(file), {});
+  file.seekp(static_cast<std::streamoff>(bytes.rfind("berry"))) << 'r' << std::flush;
+  EXPECT_THROW(SqliteDisk(dir_, SqliteDisk::Access::write).check_structure(), DiskCorrupt);
+}
+
 TEST_F(DiskTest, AStoreOfALaterFormatIsRefused) {
   store_sim::FakeDisk disk;
   Archive(disk).put(Identity{kFormatVersion + 1});
