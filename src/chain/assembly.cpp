@@ -1,7 +1,6 @@
 #include "chain/assembly.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace lastin {
 namespace {

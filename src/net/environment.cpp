@@ -43,8 +43,8 @@ constexpr std::array kNumericSettings{
     setting<&RunSettings::node_timeout_ns, kSecond>(
         "--node-timeout", "LASTIN_NODE_TIMEOUT", 0.1, 1e6,
         "Seconds of silence after which a node is dead"),
-    setting<&RunSettings::fan_in>("--fan-in", "LASTIN_FAN_IN", 2, 64,
-                                  "Children of a node in the combining tree"),
+    setting<&RunSettings::fan_in>("--fan-in", "LASTIN_FAN_IN", 0, 64,
+                                  "Children of a node in the combining tree; 0 chooses by size"),
     setting<&RunSettings::stamp_period_ns, kMilli>(
         "--stamp-period-ms", "LASTIN_STAMP_PERIOD_MS", 0, 1e6,
         "Milliseconds between kernel transmit stamps on a tree edge"),

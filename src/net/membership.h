@@ -19,7 +19,7 @@ struct RunSettings {
   Nanos tie_ns = 100;
   Nanos node_timeout_ns = 120 * kSecond;
   std::filesystem::path leftover_dir = ".";
-  std::uint32_t fan_in = 8;
+  std::uint32_t fan_in = 0;              // Zero chooses by size.
   Nanos stamp_period_ns = 100 * kMilli;  // Between kernel transmit stamps on a tree edge.
 };
 

@@ -8,9 +8,20 @@
 namespace lastin {
 namespace {
 
+// A parent sends to its children one after another, so small groups want few. Every level adds a
+// bracket's error, so large groups want more: as few as reach everyone in three levels.
+std::size_t fan_in_for(std::size_t nodes) {
+  constexpr std::size_t kFewest = 4;
+  constexpr std::size_t kMost = 16;
+  std::size_t k = kFewest;
+  while (k < kMost && 1 + k + k * k + k * k * k < nodes) ++k;
+  return k;
+}
+
 // Hangs the rest of `group` under its first, in up to `fan_in` even, contiguous subtrees.
 void branch(std::span<const std::uint32_t> group, std::size_t fan_in,
             std::vector<std::uint32_t>& parent) {
+  if (fan_in == 0) fan_in = fan_in_for(group.size());
   std::vector<std::span<const std::uint32_t>> open{group};
   while (!open.empty()) {
     const std::uint32_t head = open.back().front();

@@ -16,6 +16,7 @@ namespace lastin {
 class Tree {
  public:
   // Each host's nodes form a subtree, and the lowest member is the root.
+  // A `fan_in` of zero is chosen by size, for each host and for the hosts together.
   Tree(const NodeSet& members, const std::vector<std::uint32_t>& host_of, std::uint32_t fan_in);
   // From each member's parent, which for the root is itself. Throws std::invalid_argument unless
   // that makes one tree.

@@ -96,5 +96,13 @@ TEST(Tree, IsNoDeeperThanItMustBe) {
   for (const NodeId node : tree.members().nodes()) ASSERT_LE(ancestry(tree, node).size(), 5);
 }
 
+TEST(Tree, ChoosesItsFanInBySize) {
+  for (const auto& [nodes, fan_in] : {std::pair(16U, 4U), {1'000, 10}, {65'536, 16}}) {
+    const Tree tree(NodeSet::of_range(NodeId{0}, NodeId{nodes - 1}),
+                    std::vector<std::uint32_t>(nodes), 0);
+    EXPECT_EQ(tree.children(tree.root()).size(), fan_in);
+  }
+}
+
 }  // namespace
 }  // namespace lastin
