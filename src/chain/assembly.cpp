@@ -76,8 +76,9 @@ void Assembly::fold(Milestone since) {
 
   auto links = static_cast<std::int64_t>(until.depth - since.depth);
   Nanos total_ns = until.at_ns - since.at_ns;
-  const std::vector<Peak> peaks = trail_.peaks();
-  for (const Peak& peak : std::views::reverse(peaks)) {
+  std::vector<Peak> peaks = trail_.peaks();
+  std::ranges::reverse(peaks);
+  for (const Peak& peak : peaks) {
     const Stall& what = peak.what;
     if (peak.end.at_ns <= since.at_ns || peak.end.depth > until.depth ||
         std::ranges::count(shown, what) > 0) {
