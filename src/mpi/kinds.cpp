@@ -21,8 +21,8 @@ Kind& Kinds::find_work(SiteId begin, SiteId end, SiteId region) {
   return *(work_[key] = &tracer_.kind(KindId{id}, names_.work(end, region)));
 }
 
-Kind& Kinds::make_call(SiteId site) {
-  return tracer_.kind(KindId{names_.at(site).identity}, names_.call(site));
+Kind& Kinds::make_call(SiteId site, bool far) {
+  return tracer_.kind(KindId{mixed(names_.at(site).identity, far ? 1 : 0)}, names_.call(site));
 }
 
 }  // namespace lastin::mpi

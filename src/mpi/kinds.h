@@ -1,6 +1,7 @@
 // Finds the kind of op that a stretch of work, or the time inside a call, is compared with.
 #pragma once
 
+#include <array>
 #include <unordered_map>
 #include <vector>
 
@@ -17,14 +18,15 @@ class Kinds {
   Kind& work(SiteId begin, SiteId end, SiteId region) {
     Latest& latest = of(end);
     if (latest.work == nullptr || latest.begin != begin || latest.region != region) {
-      latest = {begin, region, &find_work(begin, end, region), latest.call, latest.site};
+      latest = {begin, region, &find_work(begin, end, region), latest.calls, latest.site};
     }
     return *latest.work;
   }
-  Kind& call(SiteId site) {
-    Latest& latest = of(site);
-    if (latest.call == nullptr) latest.call = &make_call(site);
-    return *latest.call;
+  // A call that waited for another host takes longer, and is compared only with its like.
+  Kind& call(SiteId site, bool far = false) {
+    Kind*& kind = of(site).calls[far ? 1 : 0];
+    if (kind == nullptr) kind = &make_call(site, far);
+    return *kind;
   }
   const Site& site(SiteId site) { return *of(site).site; }
 
@@ -33,7 +35,7 @@ class Kinds {
     SiteId begin{};
     SiteId region{};
     Kind* work = nullptr;
-    Kind* call = nullptr;
+    std::array<Kind*, 2> calls{};
     const Site* site = nullptr;
   };
   Latest& of(SiteId site) {
@@ -42,7 +44,7 @@ class Kinds {
   }
   void learn(SiteId site);
   Kind& find_work(SiteId begin, SiteId end, SiteId region);
-  Kind& make_call(SiteId site);
+  Kind& make_call(SiteId site, bool far);
 
   SiteNames names_;
   Tracer& tracer_;

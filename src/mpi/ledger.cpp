@@ -16,13 +16,14 @@ Stall stopped(NodeId node, Nanos length_ns) { return {CauseKind::relay, node, no
 
 }  // namespace
 
-Ledger::Ledger(NodeId self, LocalTime start, const SiteTable& sites, Profiler& profiler,
-               Absences& absences, Peaks& peaks)
-    : self_(self),
+Ledger::Ledger(Core& core, LocalTime start, const SiteTable& sites, Absences& absences,
+               Peaks& peaks)
+    : self_(core.config().self),
+      layout_(*core.config().layout),
       start_(start),
-      ring_(profiler.tracer().ring()),
-      typicals_(profiler.typicals()),
-      kinds_(sites, profiler.tracer()),
+      ring_(core.profiler()->tracer().ring()),
+      typicals_(core.profiler()->typicals()),
+      kinds_(sites, core.profiler()->tracer()),
       absences_(absences),
       peaks_(peaks) {}
 
@@ -113,7 +114,7 @@ WaitId Ledger::leave(Strand& strand, SiteId site, LocalTime entered, LocalTime l
   Wait& wait = waits_.emplace_back();
   wait.entered = wait.released = entered;
   wait.left = left;
-  wait.kind = &kinds_.call(site);
+  wait.site = site;
   wait.untold = leads + 1;
   wait.release = {DelayedBy::event, {self_, strand.last}};
   wait.between_ns = std::exchange(strand.between_ns, 0);
@@ -191,7 +192,8 @@ std::optional<Stall> Ledger::weigh_holds(Wait& wait) const {
 void Ledger::settle(Wait& wait) {
   const std::optional<Stall> stall = wait.call != OpId{} ? weigh_holds(wait) : std::nullopt;
   const Nanos own_ns = wait.left - wait.released - (stall ? stall->duration_ns : 0);
-  typicals_.add(wait.kind->durations, own_ns);
+  Kind& kind = kinds_.call(wait.site, !layout_.same_host(self_, wait.release.from.node));
+  typicals_.add(kind.durations, own_ns);
   if (wait.call != OpId{} && wait.release.from.node != self_) {
     peaks_.waited(wait.release.from, wait.released - wait.entered, wait.released - start_);
   }
@@ -201,7 +203,7 @@ void Ledger::settle(Wait& wait) {
 
   RingEntry* first = own_ns >= kLongCallNs ? ring_.find(wait.call) : nullptr;
   if (first != nullptr) {
-    close_entry(*first, *wait.kind, own_ns, wait.left);
+    close_entry(*first, kind, own_ns, wait.left);
     first->unusual = first->unusual && own_ns - first->typical_ns >= kLeastCallExcessNs;
     peaks_.add(*first, self_);
     next->release.from.op = wait.call;

@@ -8,10 +8,10 @@
 #include <deque>
 #include <vector>
 
-#include "chain/profiler.h"
 #include "mpi/absences.h"
 #include "mpi/kinds.h"
 #include "mpi/peaks.h"
+#include "runtime/core.h"
 
 namespace lastin::mpi {
 
@@ -38,8 +38,7 @@ struct Crossed {
 
 class Ledger {
  public:
-  Ledger(NodeId self, LocalTime start, const SiteTable& sites, Profiler& profiler,
-         Absences& absences, Peaks& peaks);
+  Ledger(Core& core, LocalTime start, const SiteTable& sites, Absences& absences, Peaks& peaks);
 
   [[nodiscard]] NodeId self() const { return self_; }
   // Ends the work under way, and returns the op that the call follows.
@@ -56,7 +55,7 @@ class Ledger {
   struct Wait {
     LocalTime entered;
     LocalTime left;
-    Kind* kind = nullptr;
+    SiteId site{};
     OpId call{};  // Only a long call has an entry of its own.
     OpId next{};
     std::size_t untold = 0;
@@ -74,6 +73,7 @@ class Ledger {
   void settle(Wait& wait);
 
   NodeId self_;
+  const Layout& layout_;
   LocalTime start_;
   Ring& ring_;
   Typicals& typicals_;

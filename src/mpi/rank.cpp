@@ -20,7 +20,7 @@ Rank::Rank(NodeConfig config, Host& host, ThreadLogs& logs, World world)
       world_(std::move(world)),
       absences_(mesh().self()),
       peaks_(profiler()->tracer().ring(), mesh()),
-      ledger_(mesh().self(), world_.start, logs.sites, *profiler(), absences_, peaks_),
+      ledger_(*this, world_.start, logs.sites, absences_, peaks_),
       registry_(mesh()),
       inquiries_(mesh(), ledger_, absences_,
                  [this](BarrierId id) {
