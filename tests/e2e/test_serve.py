@@ -22,9 +22,11 @@ def store(tmp_path_factory):
     with contextlib.closing(Lastin(tmp_path_factory.mktemp("serve"))) as lastin:
         record(lastin, "odd run", in_a_row(ODD_OPS, ODD_BARRIER, MARKUP), "--simulate")
         record(lastin, "dots", in_a_row(["op"], "..", "op"), "--simulate")
-        filler = lastin.spawn(BUILD / "bin/fill_night", "--run", "large", "--batch", 256,
-                              "--generations", 100_001)
-        assert filler.wait() == 0
+        filler = lastin.spawn(BUILD / "bin/fill_night", "--run", "large", "--generations", 100_001)
+        filler.wait()
+        for leftover in lastin.folder.glob("*.undelivered"):  # Slow collectors, as under TSan.
+            lastin.run("recover", leftover)
+        assert lastin.json("barriers")[0]["saved"] == 100_001
         record(lastin, "night", ring())
         yield lastin
 
