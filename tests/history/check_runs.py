@@ -1,0 +1,143 @@
+"""Checks of what the application goes through. Each yields (held, what it would mean if not)."""
+
+import re
+import statistics
+
+from .history import DOWN, SECOND, clock, rows
+
+UNREACHABLE = DOWN | {"cut_writers"}
+
+
+def node_set(text):
+    ranges = [[int(n) for n in part.split("-")] for part in text.split(",") if part]
+    return {node for bounds in ranges for node in range(bounds[0], bounds[-1] + 1)}
+
+
+def steps(history, run):
+    """(start, end, the root's note) for each step in which no node was delayed or faulty."""
+    seen = history.triggers.get((run, "step"), {})
+    for generation, nodes in seen.items():
+        if 0 in nodes and 0 in seen.get(generation - 1, {}):
+            began, ended = seen[generation - 1][0]["ns"], nodes[0]["ns"]
+            delayed = any(node["delay_ns"] for node in nodes.values())
+            if not delayed and not history.disturbed(run, began, ended):
+                yield began, ended, nodes[0]
+
+
+def dropped_only_past_the_buffer(history):
+    for key, finals in history.finals.items():
+        buffer = next((launcher["buffer"] for launcher in history.launchers.get(key[0], [])), 0)
+        deaths = history.deaths(key[0])
+        for answer in finals.values():
+            at = history.triggered_at(key, answer.generation)
+            if answer.state == "saved":
+                yield True, ""
+            elif at is None or any(at > death["began"] - SECOND for death in deaths):
+                yield deaths, f"{answer} is dropped: {answer.text}"
+            else:
+                oldest = history.triggered_at(key, answer.generation - buffer + 1)
+                yield oldest and len(history.impaired(at - SECOND, at)) > 1 \
+                    and len(history.impaired(oldest, oldest + SECOND)) > 1, \
+                    f"{answer} is dropped with no outage as long as the buffer: {answer.text}"
+
+
+def buffer_is_bounded(history):
+    for began, ended in history.outages(UNREACHABLE):
+        for key, finals in history.finals.items():
+            kept = [generation for generation, answer in finals.items() if answer.state == "saved"
+                    and began < (history.triggered_at(key, generation) or 0) - 2 * history.slack
+                    < ended - SECOND / 2]
+            if kept:
+                buffer = history.launchers[key[0]][0]["buffer"]
+                yield len(kept) <= buffer, f"{key} kept {len(kept)} in an outage, past {buffer}"
+
+
+def application_never_waits(history):
+    outages = history.outages(UNREACHABLE)
+    for run in history.launchers:
+        calm, rough = [], []
+        for began, ended, root in steps(history, run):
+            yield history.elapsed(began, ended) < SECOND, f"{run}: a step hung {clock(began)}"
+            if any(start < began and ended < end for start, end in outages):
+                rough.append((ended - began, root["resident"]))
+            elif not history.impaired(began, ended):
+                calm.append((ended - began, root["resident"]))
+        if min(len(calm), len(rough)) >= 100:
+            # A shared machine's load moves the mean by far more than 2%.
+            middle, limit = (statistics.mean, 1.02) if history.quiet else (statistics.median, 1.5)
+            ratio = middle(ns for ns, _ in rough) / middle(ns for ns, _ in calm)
+            yield ratio < limit, f"{run}: steps took {ratio:.3f} times as long in outages"
+            grown = max(size for _, size in rough) - max(size for _, size in calm)
+            yield grown < 8e6 * history.slowness**2, f"{run}: the root grew by {grown} bytes"
+
+
+def exits_with_its_own_status(history):
+    for run, launchers in history.launchers.items():
+        if not history.ended_well(run):
+            continue
+        finishing = [event["ns"] for event in history.events["finishing"] if event["run"] == run]
+        for launcher in launchers:
+            yield launcher["status"] == launcher["own_status"], f"{launcher}"
+            yield all(file in launcher["err"] for file in launcher["files"]), \
+                f"{run} did not name {launcher['files']}"
+            if finishing:
+                took = history.elapsed(max(finishing) + history.slack, launcher["ended"])
+                yield took < 3 * SECOND, f"{run} took {took} ns to exit"
+
+
+def recover_is_safe_twice(history):
+    for got in history.events["recover"]:
+        yield got["status"] == 0, f"recover: {got}"
+
+
+def holdups(history):
+    return [fault for fault in history.node_faults if fault not in history.deaths(fault["run"])]
+
+
+def status_names_the_missing(history):
+    for fault in holdups(history):
+        for got in history.events["status"]:
+            if got["began"] < fault["applied"] or got["ended"] > fault["undoing"] - history.slack \
+                    or history.elapsed(fault["applied"] + history.slack, got["began"]) < 2 * SECOND:
+                continue
+            row = next((row for row in rows(got)
+                        if (row.get("run"), row.get("barrier")) == (fault["run"], "step")), {})
+            silent = node_set(row.get("silent", ""))
+            named = silent | node_set(row.get("waiting_for", ""))
+            right = row.get("state") == "root_silent" if 0 in fault["nodes"] \
+                else set(fault["nodes"]) <= named and silent <= set(fault["nodes"])
+            yield right, f"{fault['kind']} of nodes {fault['nodes']}: status says {row}"
+
+
+def record_blames_the_missing(history):
+    for fault in holdups(history):
+        key = fault["run"], "step"
+        records = [answer.record for generation, answer in history.finals[key].items()
+                   if answer.state == "saved" and fault["began"]
+                   < (history.triggered_at(key, generation) or 0) < fault["ended"] + 4 * SECOND]
+        worst = max(records, key=lambda record: record["duration_ns"], default={})
+        yield (worst.get("cause") or {}).get("node") in fault["nodes"], \
+            f"{fault['kind']} of nodes {fault['nodes']}: the record is {worst}"
+
+
+def death_is_reported(history):
+    for run, launchers in history.launchers.items():
+        for fault in history.deaths(run):
+            dead = set(fault["nodes"])
+            told = {e["node"]: e["named"] for e in history.events["failed"] if e["run"] == run}
+            for node in set(range(launchers[0]["nodes"])) - dead if history.events["node"] else []:
+                yield told.get(node) in dead, f"{run}: node {node} was told of {told.get(node)}"
+            for launcher in launchers:
+                took = history.elapsed(fault["applied"], launcher["ended"])
+                yield launcher["status"] != 0 and took < fault.get("timeout_s", 10) * SECOND, \
+                    f"{run} ended after {took} ns: {launcher}"
+            over = max(launcher["ended"] for launcher in launchers)
+            for read in history.events["read"]:
+                if read["run"] == run and read["how"] == "follow" and read["status"] is None:
+                    yield history.elapsed(max(over, read["began"]), read["ended"]) < 3 * SECOND, \
+                        f"--follow outlived {run}"
+            for answer in history.answers:
+                if answer.key[0] == run and (answer.state == "dropped" or (
+                        answer.state == "pending" and answer.began > over + history.slack)):
+                    named = {int(n) for n in re.findall(r"node (\d+)", answer.record["reason"])}
+                    yield named & dead, f"{answer} does not name {dead}: {answer.text}"

@@ -1,0 +1,144 @@
+"""Several machines on one: a network namespace for each, and the faults that they can suffer.
+
+Use it only inside fresh user, network and mount namespaces. Readers run in the outer one.
+"""
+
+import os
+import secrets
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from . import disks
+from .events import BUILD, LASTIN, load
+
+DISK_FAULTS = {"empty": disks.empty, "old": disks.old, "flip": disks.flip,
+               "power": disks.lose_unsynced, "kill": lambda data: None}
+READERS = "10.9.0.1"
+PORT = 7400
+
+
+def shell(command, prefix=()):
+    subprocess.run([*prefix, "sh", "-ec", command], check=True)
+
+
+class Machines:
+    def __init__(self, log, scratch, collectors=3, lossy=False):
+        self.log, self.scratch, self.lossy = log, Path(scratch), lossy
+        self.hosts = [f"10.9.0.{10 + i}" for i in range(collectors)]
+        self.apps = [f"10.9.0.{100 + i}" for i in range(3)]
+        self.addresses = [f"{host}:{PORT}" for host in self.hosts]
+        (self.scratch / "key").write_text(secrets.token_hex(16))
+        self.store = ["--collectors", ",".join(self.addresses), "--key-file", f"{scratch}/key"]
+        self.on, self.device, self.holders, self.running = {READERS: []}, {READERS: "hub"}, [], {}
+        shell(f"ip link set lo up; ip link add hub address 02:00:00:00:00:01 type bridge; "
+              f"ip addr add {READERS}/24 dev hub; ip link set hub up")
+        for number, host in enumerate(self.hosts + self.apps):
+            self.add_machine(f"wire{number}", host)
+        for i in range(collectors):
+            self.data(i).parent.mkdir()
+            shell(f"mount -t tmpfs -o size=128m disk {self.data(i).parent}")
+            self.start(i)
+
+    def add_machine(self, wire, host):
+        holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", "echo; read end"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+        )
+        holder.stdout.readline()
+        self.holders.append(holder)
+        self.on[host], self.device[host] = ["nsenter", "--net", "-t", str(holder.pid)], "eth0"
+        shell(f"ip link add {wire} type veth peer name eth0 netns {holder.pid}; "
+              f"ip link set {wire} master hub up")
+        shell(f"ip link set lo up; ip addr add {host}/24 dev eth0; ip link set eth0 up",
+              self.on[host])
+
+    def data(self, i):
+        return self.scratch / f"disk{i}/data"
+
+    def start(self, i):
+        lossy = ["env", f"LD_PRELOAD={BUILD}/lib/libhistory_lossy_disk.so",
+                 f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"]
+        with open(self.log.folder / f"collector{i}.log", "a") as output:
+            self.running[i] = subprocess.Popen(
+                [*self.on[self.hosts[i]], *lossy * self.lossy, LASTIN, "collector",
+                 "--data", self.data(i), "--listen", self.addresses[i], *self.store],
+                stderr=output,
+            )
+
+    def stop(self):
+        for process in self.running.values():
+            process.terminate()
+            process.wait()
+
+    def lose(self, senders, receivers):
+        """Packets vanish without an error, because they go to a hardware address of nobody's."""
+        pairs = [(a, b) for a in senders for b in receivers if a != b]
+
+        def apply(verb, rest=""):
+            for sender in {a for a, _ in pairs}:
+                shell("; ".join(f"ip neigh {verb} {b} dev {self.device[sender]} {rest}"
+                                for a, b in pairs if a == sender), self.on[sender])
+
+        apply("replace", "lladdr 02:00:00:00:00:ff nud permanent")
+        return lambda: apply("del")
+
+    def cut(self, kind, hosts):
+        others = {"cut_peers": self.hosts, "cut_writers": self.apps}.get(kind, list(self.on))
+        others = [host for host in others if host not in hosts]
+        undo = [self.lose(hosts, others)] if kind != "cut_in" else []
+        return undo + ([self.lose(others, hosts)] if kind != "cut_out" else [])
+
+    def break_collectors(self, kind, *which):
+        """Makes a fault, and returns the function that ends it."""
+        undo, processes = [], [self.running[i] for i in which]
+        with self.log.fault(kind, lambda: [step() for step in undo], collectors=which) as end:
+            if kind.startswith("cut"):
+                undo += self.cut(kind, [self.hosts[i] for i in which])
+            elif kind == "full":
+                undo += [disks.fill(self.data(i)).unlink for i in which]
+            elif kind == "pause":
+                undo += [freeze(process.pid) for process in processes]
+            else:
+                for process in processes:
+                    process.kill()
+                for i, process in zip(which, processes):
+                    process.wait()
+                    DISK_FAULTS[kind](self.data(i))
+                    undo.append(lambda i=i: self.start(i))
+        return end
+
+    def remember_disk(self, i):
+        with self.log.fault("snapshot", collectors=[i]) as end:
+            thaw = freeze(self.running[i].pid)
+            disks.remember(self.data(i))
+            thaw()
+        end()
+
+    def break_nodes(self, kind, run, nodes, host=None):
+        undo = []
+        with self.log.fault(kind, lambda: [step() for step in undo], run=run, nodes=nodes) as end:
+            if kind.startswith("cut"):
+                undo += self.cut(kind, [self.apps[host]])
+            else:
+                undo += break_node(self.log.folder, kind, run, *nodes)
+        return end
+
+
+def freeze(pid):
+    os.kill(pid, signal.SIGSTOP)
+    time.sleep(0.05)
+    return lambda: os.kill(pid, signal.SIGCONT)
+
+
+def break_node(folder, kind, run, node):
+    """Pauses or kills a witness on this machine, or has its op throw. Returns the undoing steps."""
+    pid = next(load(folder, f"{run}.{node}.jsonl"))["pid"]
+    if kind == "pause":
+        return [freeze(pid)]
+    if kind == "kill":
+        os.kill(pid, signal.SIGKILL)
+    else:
+        (folder / f"{run}.{node}.throw").touch()
+    return []

@@ -1,0 +1,204 @@
+"""Fault schedules for one machine. `python3 -m tests.history.scenarios NAME FOLDER [--long]`
+records one of them into FOLDER, for check.py to judge."""
+
+import argparse
+import os
+import sys
+import tempfile
+import threading
+import time
+
+from . import recorders
+from .events import Log
+from .machines import Machines
+from .readers import Readers
+
+NODES = 6
+NODE_PORT = 7500
+
+
+class Stage:
+    """Machines, readers, and the runs that a schedule starts."""
+
+    def __init__(self, log, scratch, long, **machines):
+        self.log, self.long = log, long
+        self.site = Machines(log, scratch, **machines)
+        self.barriers, self.launchers, self.readers = [], {}, None
+        recorders.await_whole(log, self.site.store)
+
+    def spawn(self, recorder, run, barriers, *arguments, **options):
+        thread = threading.Thread(
+            target=recorder, args=(self.log, self.site.store, run, *arguments), kwargs=options,
+            daemon=True,
+        )
+        thread.start()
+        self.launchers.setdefault(run, []).append(thread)
+        self.barriers += [(run, name) for name in barriers if (run, name) not in self.barriers]
+        self.readers = self.readers or Readers(self.log, self.site.store, self.barriers)
+
+    def start(self, run, **options):
+        """A witness over three hosts. Node 0 is the root, 2 a combiner and 5 a leaf."""
+        for index, host in enumerate(self.site.apps):
+            flags = ["--hosts", ",".join(self.site.apps), "--host-index", index, "--fan-in", 2,
+                     "--port", NODE_PORT + 10 * (len(self.launchers) - (index > 0))]
+            self.spawn(recorders.witness, run, ["side1", "step"], NODES, flags=flags, host=index,
+                       prefix=self.site.on[host], **options)
+        self.await_steps(run, NODES - 1)
+
+    def await_steps(self, run, node):
+        path, deadline = self.log.folder / f"{run}.{node}.jsonl", time.time() + 60
+        while not path.exists() or path.read_text().count("\n") < 10:
+            assert time.time() < deadline, f"{run} did not start"
+            time.sleep(0.1)
+        time.sleep(1.5 if node else 0)
+
+    def end(self, *runs):
+        for run in runs:
+            (self.log.folder / f"{run}.stop").touch()
+        for thread in [thread for run in runs for thread in self.launchers[run]]:
+            thread.join(60)
+            assert not thread.is_alive(), "a run hangs"
+
+    def suffer(self, kind, *which, seconds=2.5):
+        end = self.site.break_collectors(kind, *which)
+        time.sleep(seconds * (2 if self.long else 1))
+        end()
+        self.settle(4 if kind == "pause" or kind.startswith("cut") else 1)
+
+    def settle(self, seconds):
+        due = time.time() + seconds + 0.2
+        recorders.await_whole(self.log, self.site.store)
+        time.sleep(max(0, due - time.time()))
+
+    def finish(self):
+        self.end(*self.launchers)
+        recorders.recover(self.log, self.site.store)
+        time.sleep(1)
+        self.readers.stop()
+        recorders.audit(self.log, self.site.store, self.barriers)
+        self.site.stop()
+
+
+def crashes(stage):
+    """Each fault is the second crash for the one before it."""
+    workload = {
+        "nodes": 4, "steps": 300, "barriers": {"step": "all"},
+        "ops": [{"name": "work", "us": 20000, "arrive": "step",
+                 "after": [{"barrier": "step", "lag": 1}]}],
+        "delays": [{"op": "work", "node": n % 4, "step": n, "us": 60000} for n in range(0, 300, 7)],
+    }
+    stage.spawn(recorders.replay, "replayed", ["step"], workload)
+    stage.start("night", buffer=200)
+    stage.site.remember_disk(2)
+    nodes = [(host, NODE_PORT + 10) for host in stage.site.apps]
+    recorders.stranger(stage.log, stage.site.addresses, "night", nodes)
+    stage.settle(1)
+    for turn, kind in enumerate(["kill", "empty", "old", "flip", "full", "empty"]):
+        stage.suffer(kind, turn % 3)
+
+
+def cuts(stage):
+    stage.start("night", buffer=200)
+    kinds = ["pause", "cut_in", "cut_out"] + ["cut", "cut_peers", "cut_writers"] * stage.long
+    for turn, kind in enumerate(kinds):
+        stage.suffer(kind, turn % 3, seconds=3.5)
+
+
+def blackouts(stage):
+    stage.start("night")
+    stage.suffer("power", 0, 1, 2, seconds=1)
+    stage.suffer("kill", 0, 1, seconds=2)
+    # The last records are on 0 and 1 alone. Then 0 loses them, and 1 is away when 0 and 2 return.
+    site = stage.site
+    back_2 = site.break_collectors("kill", 2)
+    time.sleep(2)
+    back_1, back_0 = site.break_collectors("power", 1), site.break_collectors("empty", 0)
+    back_0(), back_2()
+    time.sleep(3)
+    back_1()
+    stage.settle(1)
+    stage.end("night")
+    stage.suffer("power", 0, 1, 2, seconds=0.5)
+
+
+def outages(stage):
+    back = stage.site.break_collectors("kill", 0, 1, 2)
+    stage.start("night", buffer=100, status=7)
+    time.sleep(2)
+    back()
+    stage.settle(3)
+    for kind in ["pause"] + ["cut", "cut_writers"] * stage.long:
+        stage.suffer(kind, 0, 1, 2, seconds=4)
+        time.sleep(2)
+    back = stage.site.break_collectors("cut", 0, 1, 2)
+    time.sleep(3)
+    stage.end("night")
+    back()
+    stage.settle(1)
+
+
+def nodes(stage):
+    stage.start("night")
+    for kind, which, host in [("pause", [5], 2), ("pause", [2], 1), ("pause", [0], 0),
+                              ("cut", [2, 3], 1)] + [("cut_out", [4, 5], 2), ("cut_in", [4, 5], 2),
+                                                     ("cut", [0, 1], 0)] * stage.long:
+        back = stage.site.break_nodes(kind, "night", which, host)
+        time.sleep(30 if stage.long and kind == "cut" else 3)
+        back()
+        time.sleep(4 if kind.startswith("cut") else 1)
+    for run, kind, node in [("night", "kill", 5), ("rootless", "kill", 0), ("thrown", "throw", 3)]:
+        if run != "night":
+            stage.start(run)
+        stage.site.break_nodes(kind, run, [node])()
+        time.sleep(1)
+        stage.end(run)
+    time.sleep(3)
+
+
+def crowd(stage):
+    """Ten barriers a run. The first few runs carry most of the traffic."""
+    runs = 100 if stage.long else 8
+    for number in range(runs):
+        step_us = 500 if number < runs // 30 + 1 else 100_000
+        stage.spawn(
+            recorders.witness, f"run{number}", [f"side{i}" for i in range(1, 10)] + ["step"], 2,
+            options=["--barriers", 10, "--step-us", step_us, "--delay-us", 3 * step_us],
+        )
+    for number in range(runs):
+        stage.await_steps(f"run{number}", 0)
+    time.sleep(10 if stage.long else 2)
+    stage.suffer("empty", 3)
+
+
+SCENARIOS = {
+    "nodes": (nodes, {}), "crashes": (crashes, {}), "cuts": (cuts, {}), "outages": (outages, {}),
+    "blackouts": (blackouts, {"lossy": True}), "crowd": (crowd, {"collectors": 7}),
+}
+
+
+def main():
+    parser = argparse.ArgumentParser()
+    parser.add_argument("name", choices=SCENARIOS)
+    parser.add_argument("folder", type=os.path.abspath)
+    parser.add_argument("--long", action="store_true", help="every fault, at full length and size")
+    parser.add_argument("--scratch", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if not options.scratch:
+        # With a PID namespace, whatever a schedule started ends with it.
+        with tempfile.TemporaryDirectory() as scratch:
+            sys.exit(os.spawnvp(os.P_WAIT, "unshare", [
+                "unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc",
+                sys.executable, "-B", "-m", __spec__.name, *sys.argv[1:], "--scratch", scratch,
+            ]))
+    schedule, machines = SCENARIOS[options.name]
+    log = Log(options.folder)
+    log.add("setup", collectors=machines.get("collectors", 3),
+            slowness=3 if os.environ.get("LASTIN_SANITIZER") else 1)
+    log.watch_for_stalls()
+    stage = Stage(log, options.scratch, options.long, **machines)
+    schedule(stage)
+    stage.finish()
+
+
+if __name__ == "__main__":
+    main()
