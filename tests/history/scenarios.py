@@ -159,10 +159,10 @@ def crowd(stage):
     """Ten barriers a run. The first few runs carry most of the traffic."""
     runs = 100 if stage.long else 8
     for number in range(runs):
-        step_us = 500 if number < runs // 30 + 1 else 100_000
+        step_us, delay_us = (500, 0) if number < runs // 30 + 1 else (100_000, 300_000)
         stage.spawn(
             recorders.witness, f"run{number}", [f"side{i}" for i in range(1, 10)] + ["step"], 2,
-            options=["--barriers", 10, "--step-us", step_us, "--delay-us", 3 * step_us],
+            options=["--barriers", 10, "--step-us", step_us, "--delay-us", delay_us],
         )
     for number in range(runs):
         stage.await_steps(f"run{number}", 0)
