@@ -29,7 +29,7 @@ class Shipper : public RecordSink {
   // standard error. Call it once, after the last record.
   virtual Delivery finish() = 0;
   // For producers that are not an application, such as the simulator: blocks while a buffer is
-  // over half full and collectors are taking records.
+  // over half full and collectors are taking records. After it, finish() too waits while they are.
   virtual void wait_for_room() = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pthread.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <csignal>
 #include <mutex>
@@ -77,6 +78,7 @@ class ThreadedShipper final : public Shipper {
 
   void wait_for_room() override {
     std::unique_lock lock(mutex_);
+    patient_ = true;
     room_.wait(lock, [&] { return finishing_ || (!crowded_ && inbox_.size() < wake_records_); });
   }
 
@@ -144,10 +146,11 @@ class ThreadedShipper final : public Shipper {
       talk(idle_ ? channel_.now() + kSecond : seal_at);
     }
     writer_.close_all();
-    const LocalTime limit = channel_.now() + kFinishLimit;
+    LocalTime limit = channel_.now() + kFinishLimit;
     for (LocalTime deadline = limit; !writer_.finished() && channel_.now() < deadline;) {
       talk(deadline);
-      if (writer_.settled()) deadline = std::min(limit, writer_.advanced_at() + kFinishGrace);
+      if (patient_) limit = std::max(limit, writer_.advanced_at() + kStalled);
+      deadline = writer_.settled() ? std::min(limit, writer_.advanced_at() + kFinishGrace) : limit;
     }
   } catch (const std::exception& failure) {
     say(fmt::format("recording has stopped: {}", failure.what()));
@@ -184,6 +187,7 @@ class ThreadedShipper final : public Shipper {
   bool idle_ = false;
   bool finishing_ = false;
 
+  std::atomic<bool> patient_ = false;  // The producer is no application.
   Inbox taken_;
   std::uint64_t delivered_ = 0;
   LocalTime delivered_at_;
