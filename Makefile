@@ -39,7 +39,7 @@ format:
 	scripts/lint.sh --format
 
 bench:
-	@scripts/install-packages.sh build package test
+	@scripts/install-packages.sh build package test bench
 	cmake --preset release
 	cmake --build --preset release
 	/usr/bin/python3 -m bench

@@ -28,8 +28,9 @@ class Library:
         folder.mkdir(exist_ok=True)
         compiler = f"mpicc.{self.name}" if source.suffix == ".c" else f"mpif90.{self.name}"
         sanitizer = os.environ.get("LASTIN_SANITIZER")
+        checks = [f"-fsanitize={sanitizer}"] if sanitizer else []
         subprocess.run(
-            [compiler, "-O2", "-g", "-w", *flags, *([f"-fsanitize={sanitizer}"] if sanitizer else []),
+            [compiler, "-O2", "-g", "-w", *flags, *checks,
              "-pthread", f"-I{ROOT}/include", source, "-o", source.stem, f"-L{BUILD}/lib",
              f"-Wl,-rpath,{BUILD}/lib", "-llastin-regions"], cwd=folder, check=True)
         return folder / source.stem

@@ -80,7 +80,7 @@ def main(arguments: list[str]) -> bool:
     parser.add_argument("--ranks", type=int, default=max(2, min(8, product.CORES // 2)))
     parser.add_argument("--rounds", type=int, default=10)
     parser.add_argument("--arm", action="append", choices=ARMS[1:], help="default all")
-    parser.add_argument("--rows", type=int, default=40, help="the solver's; sets its rate")
+    parser.add_argument("--rows", type=int, default=34, help="the solver's; sets its rate")
     parser.add_argument("--iterations", type=int, default=75_000, help="the solver's; 0 skips it")
     parser.add_argument("--steps", type=int, default=2_000, help="of LAMMPS; 0 skips it")
     options = parser.parse_args(arguments)

@@ -92,7 +92,8 @@ def measure(application: Application, ranks: int, gap_s: float, folder: Path, ta
             triggered = start + record["triggered_ns"]
             end = max(end, triggered)
             if record["cause"] and record["cause"]["excess_ns"] >= STOP_S * 1e9 / 2:
-                blames.append((record["cause"]["node"], triggered - record["duration_ns"], triggered))
+                began = triggered - record["duration_ns"]
+                blames.append((record["cause"]["node"], began, triggered))
     stops = [stop for stop in stops if stop.unix_ns < end]
     missed = [stop for stop in stops if stop.rank not in blamed(stop, blames)]
     cells: list[object] = []

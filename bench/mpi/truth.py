@@ -26,7 +26,7 @@ class Step:
     calm: bool  # No rank queued long for a core, and the delay explains the step's length.
 
     def last_is_right(self, record: Json) -> bool:
-        latest = max(self.arrivals_ns[rank] for rank in record["last"])
+        latest: int = max(self.arrivals_ns[rank] for rank in record["last"])
         return latest >= max(self.arrivals_ns) - RESOLUTION_NS
 
     def cause_is_right(self, record: Json) -> bool:

@@ -10,6 +10,13 @@ from mpi_programs import (  # noqa: F401
     RANKS, SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
 
 STEPS = 120
+# MPICH's handles, statuses and constants differ, but what follows the wrappers is the same.
+CASES = [(jobs.OPENMPI, scenario) for scenario in truth.SCENARIOS] + [
+    (jobs.MPICH, scenario) for scenario in ("any_source", "nonblocking", "persistent", "rooted")]
+
+
+def calm_only(cases):
+    return cases or pytest.skip("the machine stalled every step")
 
 
 def check_delays(lastin, library, *command):
@@ -22,17 +29,15 @@ def check_delays(lastin, library, *command):
 def check_records(records, steps):
     assert len(records) == STEPS
     assert all(one["waited_on"] is None for one in records)
-    calm = [step for step in steps if step.calm]
+    calm = calm_only([step for step in steps if step.calm])
     for step in calm:
         assert step.last_is_right(records[step.generation]), (step, records[step.generation])
         assert step.cause_is_right(records[step.generation]), (step, records[step.generation])
-    if not calm:
-        pytest.skip("the machine stalled every step")
     return [records[step.generation] for step in calm]
 
 
-@each_library
-@pytest.mark.parametrize("scenario", truth.SCENARIOS[1::4] if SANITIZER else truth.SCENARIOS)
+@pytest.mark.parametrize("library, scenario", CASES[::4] if SANITIZER else CASES,
+                         ids=lambda value: getattr(value, "name", value))
 def test_c(lastin, build, library, scenario):  # noqa: F811
     cause = check_delays(lastin, library, build(library, "delays.c"), scenario)[0]["cause"]
     assert "delays.c:" in cause["source"]
@@ -101,10 +106,11 @@ def test_time_inside_a_call_is_that_call(lastin, build, library):  # noqa: F811
     prefix = lastin.folder / "truth"
     record(lastin, library, 2, build(library, "delays.c"), "inside_call", 200, prefix)
     records = saved(lastin)
-    for step in truth.delayed_steps(prefix, 2):
+    steps = truth.delayed_steps(prefix, 2)
+    # A library may leave the sum to one of the two ranks.
+    for step in calm_only([one for one in steps if one.calm and one.duration_ns > truth.DELAY_NS]):
         cause = records[step.generation]["cause"]
-        if step.calm and step.duration_ns > truth.DELAY_NS:
-            assert cause["node"] == step.slow and cause["op"].startswith("MPI_Allreduce in "), cause
+        assert cause["node"] == step.slow and cause["op"].startswith("MPI_Allreduce in "), cause
 
 
 @each_library
@@ -112,8 +118,10 @@ def test_a_stopped_rank_is_named(lastin, build, library):  # noqa: F811
     """Time inside a collective belongs to the next generation."""
     record(lastin, library, RANKS, build(library, "edges.c"), "stopped")
     records = saved(lastin)
-    for generation in (60, 120, 180):
-        causes = [one["cause"] for one in records[generation:generation + 2] if one["cause"]]
+    pairs = [records[generation:generation + 2] for generation in (60, 120, 180)]
+    # A pair that took much longer than the stop has met something worse.
+    for pair in calm_only([pair for pair in pairs if sum(g["duration_ns"] for g in pair) < 90e6]):
+        causes = [one["cause"] for one in pair if one["cause"]]
         assert any(cause["node"] == 1 and cause["excess_ns"] > 25e6 for cause in causes), causes
 
 

@@ -52,14 +52,14 @@ struct FreeRequest {
 // Each of these calls `done` with the place of each completed request, and that of its status.
 // The overloads are for MPI_Wait... and MPI_Test...
 struct One {
-  static constexpr bool kManyStatuses = false;
+  static MPI_Status* ignored() { return MPI_STATUS_IGNORE; }
   static void each(auto done, MPI_Request* /*request*/, MPI_Status* /*status*/) { done(0, 0); }
   static void each(auto done, MPI_Request* /*request*/, const int* flag, MPI_Status* /*status*/) {
     if (*flag != 0) done(0, 0);
   }
 };
 struct All {
-  static constexpr bool kManyStatuses = true;
+  static MPI_Status* ignored() { return MPI_STATUSES_IGNORE; }
   static void each(auto done, int count, MPI_Request* /*requests*/, MPI_Status* /*statuses*/) {
     for (int i = 0; i < count; ++i) done(i, i);
   }
@@ -69,14 +69,14 @@ struct All {
   }
 };
 struct Any {
-  static constexpr bool kManyStatuses = false;
+  static MPI_Status* ignored() { return MPI_STATUS_IGNORE; }
   static void each(auto done, int /*count*/, MPI_Request* /*requests*/, const int* index,
                    auto... /*rest*/) {
     if (*index != MPI_UNDEFINED) done(*index, 0);
   }
 };
 struct Some {
-  static constexpr bool kManyStatuses = true;
+  static MPI_Status* ignored() { return MPI_STATUSES_IGNORE; }
   static void each(auto done, int /*count*/, MPI_Request* /*requests*/, const int* completed,
                    const int* indexes, MPI_Status* /*statuses*/) {
     if (*completed == MPI_UNDEFINED) return;
@@ -97,7 +97,7 @@ struct Complete {
     auto* handles = static_cast<Handle*>(scratch);
     std::ranges::transform(requests, handles, handle_of<MPI_Request>);
     MPI_Status*& statuses = last_arg(args...);
-    if (statuses == (Which::kManyStatuses ? MPI_STATUSES_IGNORE : MPI_STATUS_IGNORE)) {
+    if (statuses == Which::ignored()) {
       statuses = reinterpret_cast<MPI_Status*>(handles + requests.size());
     }
 

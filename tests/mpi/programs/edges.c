@@ -98,37 +98,43 @@ static void many_communicators(void) {
   }
 }
 
-/* Has a child stop this rank for 50 ms, `after_us` from now. */
-static void arm_stop(int pipe_to_child, int after_us) {
-  if (write(pipe_to_child, &after_us, sizeof after_us) < 0) abort();
+/* A child that lets each process whose id it is sent go on 50 ms after it has stopped. */
+static int start_waker(void) {
+  int ends[2];
+  if (pipe(ends) != 0) abort();
+  if (fork() != 0) return ends[1];
+  close(ends[1]);
+  for (pid_t pid; read(ends[0], &pid, sizeof pid) > 0; kill(pid, SIGCONT)) {
+    char path[64], state = 0;
+    snprintf(path, sizeof path, "/proc/%d/stat", pid);
+    while (state != 'T') {
+      FILE* status = fopen(path, "r");
+      if (status == NULL || fscanf(status, "%*d %*s %c", &state) != 1) _exit(1);
+      fclose(status);
+    }
+    usleep(50000);
+  }
+  _exit(0);
 }
 
-static int start_stopper(void) {
-  int ends[2], after_us;
-  const pid_t parent = getpid();
-  if (pipe(ends) != 0) abort();
-  if (fork() == 0) {
-    close(ends[1]);
-    while (read(ends[0], &after_us, sizeof after_us) > 0) {
-      usleep(after_us);
-      kill(parent, SIGSTOP);
-      usleep(50000);
-      kill(parent, SIGCONT);
-    }
-    _exit(0);
-  }
-  return ends[1];
+static void stop(pid_t pid, int waker) {
+  if (write(waker, &pid, sizeof pid) < 0) abort();
+  kill(pid, SIGSTOP);
 }
 
 /* Rank 1 is stopped in step 60 in a barrier, in 120 in a receive, and in 180 outside MPI. In the
- * first two it is waiting for rank 0, which is ready soon after the stop begins. */
-static void stopped(int stopper) {
+ * first two it has been waiting for rank 0, which stops it and then turns up. */
+static void stopped(int waker) {
+  pid_t victim = getpid();
+  MPI_Bcast(&victim, sizeof victim, MPI_BYTE, 1, MPI_COMM_WORLD);
   for (int step = 0; step < 200; ++step) {
-    if (rank == 1 && step > 0 && step % 60 == 0) arm_stop(stopper, 4000);
-    usleep(rank == (step == 180) && step % 60 == 0 ? 10000 : 500);
+    const int inside = step == 60 || step == 120;
+    usleep(rank == 0 && inside ? 5000 : 500);
+    if (rank == 0 ? inside : rank == 1 && step == 180) stop(victim, waker);
     if (step == 120 && rank == 0) MPI_Ssend(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
-    if (step == 120 && rank == 1)
+    if (step == 120 && rank == 1) {
       MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    }
     MPI_Barrier(MPI_COMM_WORLD);
   }
 }
@@ -163,7 +169,7 @@ static void errors(void) {
 int main(int argc, char** argv) {
 #define IS(name) (strcmp(argv[1], name) == 0)
   if (argc < 2) return 2;
-  const int stopper = IS("stopped") ? start_stopper() : -1;
+  const int waker = IS("stopped") ? start_waker() : -1;
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -172,7 +178,7 @@ int main(int argc, char** argv) {
   if (IS("variants")) variants();
   if (IS("communicators")) communicators();
   if (IS("many_communicators")) many_communicators();
-  if (IS("stopped")) stopped(stopper);
+  if (IS("stopped")) stopped(waker);
   if (IS("hang")) hang();
   if (IS("seldom")) seldom();
   if (IS("errors")) errors();
