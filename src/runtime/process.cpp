@@ -12,29 +12,18 @@
 #include <thread>
 
 #include "runtime/node.h"
+#include "runtime/patience.h"
 #include "runtime/poller.h"
 #include "runtime/station.h"
 
 namespace lastin {
 namespace {
 
-// A node that has heard nothing for this long is in no hurry, and gives its core back.
-constexpr Nanos kPollNs = 100 * kMilli;
 constexpr int kLockSpins = 2'000;
-constexpr int kPollsPerYield = 16;
 // An idle thread looks at the socket again after this many chores, which is a few microseconds.
 constexpr std::size_t kChoresAtOnce = 8;
 // A node that is never idle does its chores between ops, this often at most.
 constexpr Nanos kChorePeriodNs = 2 * kMilli;
-
-bool has_cores_to_itself(std::size_t nodes_on_host, std::size_t workers) {
-  cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) < 0) return false;
-  const auto cores = static_cast<std::size_t>(CPU_COUNT(&allowed));
-  // A launcher that binds each node to its own cores leaves it just those.
-  const std::size_t shared = cores == workers ? std::thread::hardware_concurrency() : cores;
-  return nodes_on_host * workers <= shared;
-}
 
 NodeConfig with_workers(NodeConfig config, std::uint32_t workers) {
   config.workers = workers;
@@ -46,7 +35,7 @@ class ThreadedProcess final : public Process {
   ThreadedProcess(Membership membership, std::uint32_t workers, ClockSkew skew)
       : station_(std::move(membership), skew),
         node_(with_workers(station_.node_config(), workers), station_),
-        polls_(has_cores_to_itself(station_.nodes_on_host(), workers)),
+        patience_(station_.nodes_on_host(), workers),
         bell_(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
         listener_(station_.socket_descriptor(), bell_.get()),
         background_(station_.socket_descriptor(), station_.timer_descriptor()) {
@@ -84,6 +73,7 @@ class ThreadedProcess final : public Process {
     awaited_.push_back(&event);
     // A program that makes no ops would only be slowed by a worker that listens on its behalf.
     program_listens_ = !std::exchange(ran_since_wait_, false) && !has_ops();
+    if (program_listens_) patience_.worked(program_resumed_, station_.now());
     if (program_listens_ && listening_) ring();
     while (!event.triggered && !node_.failure() && !node_.stopped()) {
       if (program_listens_ && !listening_) {
@@ -95,6 +85,7 @@ class ThreadedProcess final : public Process {
       }
     }
     awaited_.erase(std::ranges::find(awaited_, &event));
+    program_resumed_ = station_.now();
     const bool in_vain = !event.triggered && !node_.failure();
     mutex_.unlock();
     if (in_vain) throw std::logic_error("the run has finished, so this event will never trigger");
@@ -117,7 +108,7 @@ class ThreadedProcess final : public Process {
  private:
   // Sleeping on the lock would cost a polling node the wake-up that it polls to avoid.
   void lock() {
-    for (int spin = polls_ ? kLockSpins : 0; spin > 0; --spin) {
+    for (int spin = own_cores_ ? kLockSpins : 0; spin > 0; --spin) {
       if (mutex_.try_lock()) return;
     }
     mutex_.lock();
@@ -193,10 +184,11 @@ class ThreadedProcess final : public Process {
     ran_since_wait_ = true;
     if (!needs_listener()) let_background_listen(false);
     hand_over();
+    const LocalTime began = own_cores_ ? LocalTime{} : station_.now();
     mutex_.unlock();
     const LocalTime ended = Scheduler::run_body(task, station_);
     lock();
-    active_ = ended;
+    patience_.worked(began, ended);
     node_.scheduler().announce_end(task, ended);
     if (!listening_ && has_peers_) {
       flush(0);
@@ -211,11 +203,18 @@ class ThreadedProcess final : public Process {
     }
   }
 
-  Poller::Ready poll(LocalTime until) {
+  struct Polled {
+    Poller::Ready ready;
+    bool displaced = false;
+  };
+
+  Polled poll(LocalTime now, LocalTime until, int polls_per_yield) {
     for (int polls = 1;; ++polls) {
       const Poller::Ready ready = listener_.wait(0);
-      if (ready.socket || ready.other || station_.now() >= until) return ready;
-      if (polls % kPollsPerYield == 0) sched_yield();
+      const LocalTime before = std::exchange(now, station_.now());
+      const bool displaced = now - before > Patience::kSliceNs;
+      if (ready.socket || ready.other || displaced || now >= until) return {ready, displaced};
+      if (polls % polls_per_yield == 0) sched_yield();
     }
   }
 
@@ -228,18 +227,21 @@ class ThreadedProcess final : public Process {
       return flush(0);
     }
     listening_ = true;
-    chores_done_ = station_.now();
-    const bool keen = polls_ && chores_done_ - active_ < kPollNs;
-    const LocalTime until = std::min(node_.next_timer(), chores_done_ + kPollNs);
+    const LocalTime now = chores_done_ = station_.now();
+    const bool keen = now < patience_.poll_until();
+    const LocalTime until = std::min(node_.next_timer(), patience_.poll_until());
+    const int polls_per_yield = patience_.polls_per_yield();
     mutex_.unlock();
-    const Poller::Ready ready = keen ? poll(until) : listener_.wait(-1);
+    const auto [ready, displaced] =
+        keen ? poll(now, until, polls_per_yield) : Polled{listener_.wait(-1)};
     eventfd_t rings = 0;
     if (ready.other) eventfd_read(bell_.get(), &rings);
     lock();
     listening_ = false;
+    if (displaced) patience_.displaced(station_.now());
     const std::uint64_t work_before = node_.mesh().work_received();
     if (ready.socket) station_.receive(node_);
-    if (polls_ && node_.mesh().work_received() != work_before) active_ = station_.now();
+    if (node_.mesh().work_received() != work_before) patience_.heard_work(station_.now());
     flush(0);
   }
 
@@ -260,7 +262,8 @@ class ThreadedProcess final : public Process {
   Station station_;
   Node node_;
   const bool has_peers_ = node_.config().layout->nodes() > 1;
-  const bool polls_;
+  Patience patience_;
+  const bool own_cores_ = patience_.own_cores();
   Fd bell_;  // Wakes the listening thread.
   Poller listener_;
   Poller background_;
@@ -275,7 +278,7 @@ class ThreadedProcess final : public Process {
   bool program_listens_ = false;  // The program's own thread does, whenever it waits.
   bool ran_since_wait_ = true;
   LocalTime chores_done_;
-  LocalTime active_;  // When work last came or ended.
+  LocalTime program_resumed_;
 
   std::once_flag joined_;
   Delivery delivery_;
