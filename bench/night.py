@@ -64,7 +64,8 @@ def main(arguments: list[str]) -> bool:
         lighten(workload)
     with product.scratch() as folder:
         store = options.store or folder / "store"
-        record(folder, workload, store, ["--link-us", options.link_us, "--threads", options.threads])
+        record(folder, workload, store,
+               ["--link-us", options.link_us, "--threads", options.threads])
         records = product.generations("step", "--chains", "--store", store)
         score = causes.score_of(StepModel(workload, MARGIN_NS), records, ONE_OFF_DELAY_NS)
         return score.report(options.steps)

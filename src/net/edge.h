@@ -30,7 +30,8 @@ class Edge {
 
   // These two leave out what is queued in the lanes after `last`.
   [[nodiscard]] bool can_send(Lane last = Lane::profiler) const {
-    return owes_datagram_ || out_[0].can_send() || (last == Lane::profiler && !lazy_ && out_[1].can_send());
+    return owes_datagram_ || out_[0].can_send() ||
+           (last == Lane::profiler && !lazy_ && out_[1].can_send());
   }
   // Fills in all but the sender's own fields. The chunks are valid until the next call.
   void fill(Datagram& datagram, LocalTime now, Lane last = Lane::profiler);

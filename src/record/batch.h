@@ -19,7 +19,7 @@ inline constexpr std::size_t kMaxBatchRecords = 65'536;
 enum class Detail : std::uint8_t { without_chains, with_chains };
 
 // Takes 1 to kMaxBatchRecords records whose generations rise by one, or throws
-// std::invalid_argument. A record takes about 20 bytes, and a link 8; ties add a bit a node at most.
+// std::invalid_argument. A record takes about 20 bytes, and a link 8; ties add up to a bit a node.
 std::string encode_batch(std::span<const Record> records);
 
 // Safe on any bytes: throws Malformed, and takes memory only in proportion to their length.

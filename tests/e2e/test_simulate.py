@@ -28,7 +28,8 @@ def test_answers_match_the_truth_on_any_number_of_threads(lastin):
                                 "--run", f"on{threads}", "--truth", "truth")
         assert (outcome["saved"], outcome["dropped"], outcome["undelivered"]) == (300, 0, 0)
         assert 8.5e6 < outcome["mean_step_ns"] < 8.8e6
-        listings.append([{**record, "run": ""} for record in lastin.json("list", "step", "--chains")])
+        records = lastin.json("list", "step", "--chains")
+        listings.append([{**record, "run": ""} for record in records])
     assert listings[0] == listings[1]
     truths = json_lines((lastin.folder / "truth").read_text())
     for record, truth in zip(listings[0], truths, strict=True):
