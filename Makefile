@@ -3,7 +3,9 @@ JOBS ?= $(shell nproc)
 export CMAKE_BUILD_PARALLEL_LEVEL = $(JOBS)
 export CTEST_PARALLEL_LEVEL = $(JOBS)
 
-.PHONY: all demo package test test-asan test-tsan lint format bench clean
+BUILDS = build-release build-asan build-tsan
+
+.PHONY: all demo package $(BUILDS) test test-asan test-tsan lint format bench clean
 .NOTPARALLEL:
 
 all:
@@ -17,32 +19,31 @@ package: all
 	@scripts/install-packages.sh package
 	cpack --preset product
 
-test:
+$(BUILDS): build-%:
 	@scripts/install-packages.sh build package test
-	cmake --workflow --preset release
+	cmake --preset $*
+	cmake --build --preset $*
 
-test-asan test-tsan: test-%:
-	@scripts/install-packages.sh build package test
+test: build-release
+	ctest --preset release
+
+# A report from a helper process, such as a collector, need not have failed any test.
+test-asan test-tsan: test-%: build-%
 	rm -f build-$*/sanitizer-report.*
-	cmake --workflow --preset $*
-	@# A report from a helper process, such as a collector, need not have failed any test.
-	@! cat build-$*/sanitizer-report.* 2>/dev/null | grep ""
+	ctest --preset $*; passed=$$?; ! grep -sh "" build-$*/sanitizer-report.* && exit $$passed
 
 lint:
 	@scripts/install-packages.sh build package test lint
-	cmake --preset release
-	cmake --build --preset release
+	cmake --preset release -B build-lint
 	scripts/lint.sh
 
 format:
 	@scripts/install-packages.sh lint
 	scripts/lint.sh --format
 
-bench:
-	@scripts/install-packages.sh build package test bench
-	cmake --preset release
-	cmake --build --preset release
+bench: build-release
+	@scripts/install-packages.sh bench
 	/usr/bin/python3 -m bench
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-*/

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Format, lint and type checks of all code. Needs a finished build/, for its generated headers.
+# Format, lint and type checks of all code. Needs a configured build-lint/, as `make lint` gives.
 # Every check runs, whatever became of the others. With --format, only rewrites C and C++ layout.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
@@ -25,8 +25,8 @@ check() {
 }
 
 tidy() {
-  local log=build/clang-tidy.log
-  run-clang-tidy -p build -quiet -j "${JOBS:-$(nproc)}" \
+  local log=build-lint/clang-tidy.log
+  run-clang-tidy -p build-lint -quiet -j "${JOBS:-$(nproc)}" \
     "^$PWD/(bench|examples|src|tests)/.*\.(c|cpp)$" >"$log" 2>&1 && return
   sed 's/\x1b\[[0-9;]*m//g' "$log" | grep -E 'error: |warning: ' | sort -u
   return 1
@@ -39,11 +39,26 @@ types() {
 }
 
 page() {
-  rm -rf build/web-lint
-  tsc --project web --outDir build/web-lint &&
-    NODE_PATH=/usr/share/nodejs eslint --format unix --no-eslintrc --config web/.eslintrc.yml build/web-lint
+  rm -rf build-lint/web
+  tsc --project web --outDir build-lint/web &&
+    NODE_PATH=/usr/share/nodejs eslint --format unix --no-eslintrc --config web/.eslintrc.yml build-lint/web
 }
 
+# The folders of src/ in the order of a record's way. Each may include only those before it.
+layers=(record clock tree chain store net service runtime query launch replay sim capi mpi serve cli)
+
+includes() {
+  local folder allowed=lastin status=0
+  grep -rn '#include "' include | grep -v '"lastin/' && status=1
+  for folder in "${layers[@]}"; do
+    allowed+="|$folder"
+    grep -rnE '#include "[^"]*/' "src/$folder" | grep -Ev "#include \"($allowed)/" && status=1
+  done
+  printf '%s is in no layer\n' src/*/ | grep -Ev "^src/($allowed)/" && status=1
+  return $status
+}
+
+check includes
 check clang-format --dry-run --Werror "${c_family[@]}"
 check shellcheck "${shell[@]}"
 check flake8 "${python[@]}"

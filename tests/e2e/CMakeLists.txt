@@ -4,8 +4,14 @@ file(GLOB files CONFIGURE_DEPENDS test_*.py)
 foreach(file IN LISTS files)
   cmake_path(GET file STEM stem)
   string(REPLACE "test_" "e2e_" name ${stem})
-  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m pytest -q ${file})
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m pytest -q --tb=short --durations=5 ${file})
   set_tests_properties(
-    ${name} PROPERTIES LABELS e2e PROCESSORS 10 ENVIRONMENT
+    ${name} PROPERTIES LABELS e2e PROCESSORS 4 ENVIRONMENT
                        "LASTIN_BUILD=${PROJECT_BINARY_DIR};LASTIN_SANITIZER=${LASTIN_SANITIZER}")
 endforeach()
+
+# The longest start first.
+set_tests_properties(e2e_collector_faults e2e_collector_outages e2e_mpi_causes e2e_mpi_edges
+                     e2e_node_faults PROPERTIES COST 100)
+# A thousand processes would stall the tests beside them.
+set_tests_properties(e2e_full_size PROPERTIES RUN_SERIAL ON)

@@ -4,6 +4,7 @@ Tests take the `lastin` fixture, and import the plain functions with `from conft
 """
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -29,13 +30,27 @@ def wait_until(probe, timeout_s=30, what="the condition"):
     return found
 
 
+_claims = []
+
+
+def _claim(port):
+    """Whether the port is free. If so, other tests leave it alone until this process ends."""
+    name = socket.socket(socket.AF_UNIX)
+    try:
+        name.bind(f"\0lastin-test-port-{port}")
+        for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
+            with socket.socket(type=kind) as probe:
+                probe.bind(("127.0.0.1", port))
+    except OSError:
+        name.close()
+        return False
+    _claims.append(name)
+    return True
+
+
 def free_ports(count):
-    """Loopback TCP ports that were free a moment ago."""
-    with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(socket.socket()) for _ in range(count)]
-        for one in sockets:
-            one.bind(("127.0.0.1", 0))
-        return [one.getsockname()[1] for one in sockets]
+    """Loopback ports below those that the kernel hands out, so they stay free during an outage."""
+    return list(itertools.islice(filter(_claim, range(20_000, 32_768)), count))
 
 
 def json_lines(text):
@@ -101,3 +116,9 @@ class Lastin:
 def lastin(tmp_path):
     with contextlib.closing(Lastin(tmp_path)) as runner:
         yield runner
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_open_mpi_folder(tmp_path_factory):
+    """Open MPI's jobs share a folder, which one removes as it ends while another is starting."""
+    os.environ["OMPI_MCA_orte_tmpdir_base"] = str(tmp_path_factory.mktemp("ompi"))

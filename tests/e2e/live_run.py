@@ -19,6 +19,13 @@ def lockstep(nodes, steps, us=2000, **more):
     return {"nodes": nodes, "steps": steps, "barriers": {"step": "all"}, "ops": [work], **more}
 
 
+def check_totals(output, nodes, steps):
+    """Every node of the sample program must have seen every other's numbers."""
+    total = sum(range(nodes)) * steps + sum(range(steps)) * nodes
+    rows = sorted(json_lines(output), key=lambda row: row["node"])
+    assert rows == [{"node": node, "nodes": nodes, "total": total} for node in range(nodes)]
+
+
 def family(launcher):
     return psutil.Process(launcher.pid).children(recursive=True)
 

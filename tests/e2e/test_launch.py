@@ -7,27 +7,14 @@ import signal
 import socket
 
 import pytest
-from conftest import CORES, LASTIN, free_ports, json_lines, wait_until
-from live_run import (FOREVER, SAMPLE_NODE, SANITIZED, family, is_gone, lockstep, replay_node,
+from conftest import LASTIN, free_ports, json_lines, wait_until
+from live_run import (FOREVER, SAMPLE_NODE, check_totals, family, is_gone, lockstep, replay_node,
                       saved, start_collectors, two_machines, wait_for_saved)
 
 MPIRUNS = {
     "openmpi": ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"],
     "mpich": ["mpirun.mpich"],
 }
-
-
-def check_totals(output, nodes, steps):
-    """Every node of the sample program must have seen every other's numbers."""
-    total = sum(range(nodes)) * steps + sum(range(steps)) * nodes
-    rows = sorted(json_lines(output), key=lambda row: row["node"])
-    assert rows == [{"node": node, "nodes": nodes, "total": total} for node in range(nodes)]
-
-
-def test_run_starts_many_nodes_and_records_them(lastin):
-    nodes = 1000 if CORES >= 32 and not SANITIZED else 40
-    check_totals(lastin.run("run", "-n", nodes, "--", SAMPLE_NODE, 10).stdout, nodes, 10)
-    assert saved(lastin) == 10
 
 
 def test_run_exits_with_the_status_of_the_application(lastin):

@@ -2,3 +2,10 @@
 if(TARGET lastin_mpi)
   lastin_test(mpi lastin_mpi)
 endif()
+
+# Never built: this tells clang-tidy and editors how to read the C programs.
+if(TARGET mpi::ompi-c)
+  add_library(mpi_programs OBJECT EXCLUDE_FROM_ALL programs/delays.c programs/edges.c
+                                                   ${PROJECT_SOURCE_DIR}/bench/mpi/cg.c)
+  target_link_libraries(mpi_programs PRIVATE mpi::ompi-c lastin-regions)
+endif()

@@ -1,1 +1,1 @@
-lastin_test(sim lastin_oracle)
+lastin_test(sim lastin_oracle SHARDS 4)
