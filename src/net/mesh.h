@@ -51,7 +51,7 @@ class Mesh final : public Post {
 
   // The child's end of each tree edge calls this.
   void watch(NodeId parent);
-  void acknowledge_now(NodeId peer);
+  void acknowledge_now(NodeId node);
   // The envelope of a message that the application carried itself. Without `received` it is taken
   // to have come at once. The edge is watched from then on, so that its bracket has both sides.
   Envelope heard_elsewhere(NodeId from, PeerTime sent, std::optional<LocalTime> received);

@@ -37,6 +37,8 @@ def recordings(request, tmp_path_factory):
                        cwd=Path(__file__).parents[2], check=True, timeout=300)
         return folder
 
+    if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
+        pytest.skip("user namespaces are not allowed here")
     wanted = [item.callspec.params["name"] for item in request.session.items
               if item.originalname == "test_real_processes"]
     with ThreadPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 4)) as pool:

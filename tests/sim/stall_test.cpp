@@ -27,8 +27,9 @@ class Stalls : public Scenario {
   }
 
   // When the node arrives in generation kSettled. A fault changes nothing before it strikes.
-  static double arrival_us(const Json& workload, std::uint32_t node) {
-    Trial rehearsal(workload);
+  static double arrival_us(const Json& workload, std::uint32_t node,
+                           const TrialOptions& options = {}) {
+    Trial rehearsal(workload, options);
     rehearsal.finish();
     return static_cast<double>(rehearsal.history().arrival(0, kSettled, node)->end_ns) / kMicro;
   }
@@ -68,7 +69,10 @@ TEST_P(Stalls, ACombinerStoppedBeforeItForwardsIsARelayCause) {
 
 TEST_P(Stalls, ACombinerStoppedAfterItForwardsIsTheNextGenerationsRelayCause) {
   const std::uint32_t node = node_at(Place::combiner);
-  Trial trial(with(model(), fault("pause", node, arrival_us(model(), node) + 400, 20'000)));
+  // With each host straight under the root, no late node is below this one to hold it back.
+  const TrialOptions flat{.settings = {.fan_in = 8}};
+  Trial trial(with(model(), fault("pause", node, arrival_us(model(), node, flat) + 400, 20'000)),
+              flat);
   EXPECT_TRUE(blames(slow_record(trial, kSettled + 1), CauseKind::relay, node));
 }
 
