@@ -37,7 +37,7 @@ CASES = [
     Case("The same, one killed", 200_000, 10, 100, fault=signal.SIGKILL),
     Case("The same, one frozen", 200_000, 10, 100, fault=signal.SIGSTOP),
     Case("Flat out, 100 barriers", 0, 10, 100, readers=0),
-    Case("7 collectors, 100 runs, 1,000 barriers", 200_000, 100, 1000, 7),
+    Case("7 collectors, 100 runs, 1,000 barriers, 200,000/s", 200_000, 100, 1000, 7),
 ]
 
 
