@@ -23,7 +23,7 @@ class Stage:
     def __init__(self, log, scratch, long, **machines):
         self.log, self.long = log, long
         self.site = Machines(log, scratch, **machines)
-        self.barriers, self.launchers, self.readers = [], {}, None
+        self.barriers, self.unread, self.launchers, self.readers = [], [], {}, None
         recorders.await_whole(log, self.site.store)
 
     def spawn(self, recorder, run, barriers, *arguments, **options):
@@ -75,7 +75,7 @@ class Stage:
         recorders.recover(self.log, self.site.store)
         time.sleep(1)
         self.readers.stop()
-        recorders.audit(self.log, self.site.store, self.barriers)
+        recorders.audit(self.log, self.site.store, self.barriers + self.unread)
         self.site.stop()
 
 
@@ -87,6 +87,9 @@ def crashes(stage):
                  "after": [{"barrier": "step", "lag": 1}]}],
         "delays": [{"op": "work", "node": n % 4, "step": n, "us": 60000} for n in range(0, 300, 7)],
     }
+    # Readers copy what they find on one disk, which would hide a collector that never catches up.
+    recorders.replay(stage.log, stage.site.store, "unread", {**workload, "steps": 20})
+    stage.unread.append(("unread", "step"))
     stage.spawn(recorders.replay, "replayed", ["step"], workload)
     stage.start("night", buffer=200)
     stage.site.remember_disk(2)
