@@ -114,15 +114,15 @@ def test_a_node_writes_no_log_and_its_memory_is_flat(lastin):
     workload["ops"].append({"name": "halo", "after": [{"op": "work", "offset": 1}]})
     launcher = lastin.start("replay", lastin.workload(workload), "--truth", "truth.jsonl")
     nodes = [replay_node(launcher, node) for node in range(3)]
-    # Rings fill at first, and a stall can deepen a queue once. But a leak of two bytes a
-    # generation would show in every stretch.
-    growing = set(nodes)
-    for _ in range(6):
-        before = {node: node.memory_info().rss for node in growing}
+    # A stall can deepen a queue once, so any stretch may be the flat one. But a leak can hide in
+    # freed memory for 30,000 generations, so a stretch is 300,000, at under a byte for each.
+    growing = {node: [] for node in nodes}
+    while growing and saved(lastin) < 1_000_000:
         wait_for_saved(lastin, saved(lastin) + 30_000)
-        growing = {node for node in growing if node.memory_info().rss - before[node] > 32 << 10}
-        if not growing:
-            break
+        for node, sizes in list(growing.items()):
+            sizes.append(node.memory_info().rss)
+            if len(sizes) > 10 and sizes[-1] - sizes[-11] < 300_000:
+                del growing[node]
     assert not growing
     for node in nodes:
         assert node.open_files() == [] and node.io_counters().write_bytes == 0
