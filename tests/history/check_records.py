@@ -69,6 +69,7 @@ def nothing_is_invented(history):
 
 
 def last_is_the_truth(history):
+    waited_on_last = []
     for answer, record, seen in witnessed(history):
         last, gap = surely_last(history, seen)
         if gap > 0:
@@ -81,6 +82,11 @@ def last_is_the_truth(history):
             lost = (record["cause"] or {}).get("excess_ns", 0)
             yield record["waited_on"]["node"] == last["node"] or lost > gap / 8, \
                 f"{answer}: waited on {record['waited_on']}, {gap} ns before {last['node']}"
+            waited_on_last.append(record["waited_on"]["node"] == last["node"])
+    # That excuse is the record's own word. Such hold-ups are rare, even on a loaded machine.
+    if len(waited_on_last) >= 20:
+        share = sum(waited_on_last) / len(waited_on_last)
+        yield share > 2 / 3, f"the tree waited on a node 10 ms late in only {share:.0%} of steps"
     for truth in history.events["truth"]:
         answer = history.finals[truth["run"], truth["barrier"]].get(truth["generation"])
         if answer and answer.state == "saved":
