@@ -2,12 +2,13 @@
 
 A variant is a build folder, optionally followed by flags for `lastin replay`:
 
-    python3 -m journal.alternatives.compare --rounds 3 --workloads corrin1000 spin4000 \
+    python3 -m journal.alternatives.compare --rounds 3 --workloads sleeping spinning \
         build "build --profile off" "build --fan-in 32" ../patched/build
 """
 
 import argparse
 import json
+import os
 import statistics
 import subprocess
 import tempfile
@@ -19,6 +20,9 @@ from examples.corrin import corrin
 
 Json = dict[str, Any]
 PREVIOUS_STEP = [{"barrier": "step", "lag": 1}]
+CORES = len(os.sched_getaffinity(0))
+FEW = min(16, CORES - 1)  # A core a node.
+MANY = CORES * 1000 // 32
 
 
 def back_to_back(nodes: int, steps: int) -> Json:
@@ -27,24 +31,23 @@ def back_to_back(nodes: int, steps: int) -> Json:
 
 
 def relay_race(links: int) -> Json:
-    """Each step is one path of `links` short ops, which goes round 16 nodes."""
+    """Each step is one path of `links` short ops, which goes round the nodes."""
     ops: list[Json] = [
-        {"name": f"leg{i}", "on": f"n{i % 16}", "us": 5, "jitter_us": 2,
-         "after": [{"op": f"leg{i - 1}", "node": (i - 1) % 16}] if i else PREVIOUS_STEP}
+        {"name": f"leg{i}", "on": f"n{i % FEW}", "us": 5, "jitter_us": 2,
+         "after": [{"op": f"leg{i - 1}", "node": (i - 1) % FEW}] if i else PREVIOUS_STEP}
         for i in range(links)]
     ops[-1]["arrive"] = "step"
-    return {"nodes": 16, "steps": 50, "work": "spin", "ops": ops,
-            "groups": {f"n{node}": [node, node] for node in range(16)},
+    return {"nodes": FEW, "steps": 50, "work": "spin", "ops": ops,
+            "groups": {f"n{node}": [node, node] for node in range(FEW)},
             "barriers": {"step": ops[-1]["on"]}}
 
 
 WORKLOADS: dict[str, Callable[[], Json]] = {
-    "corrin1000": lambda: corrin.workload(1000, 120),
-    "spin4000": lambda: corrin.workload(16, 4000, 4000, "spin"),
-    "race2000": lambda: relay_race(2000),
-    "empty16": lambda: back_to_back(16, 10_000),
-    "empty256": lambda: back_to_back(256, 800),
-    "empty1000": lambda: back_to_back(1000, 300),
+    "sleeping": lambda: corrin.workload(MANY, 160),
+    "spinning": lambda: corrin.workload(FEW, 6000, 4000, "spin"),
+    "race": lambda: relay_race(2000),
+    "empty-few": lambda: back_to_back(FEW, 20_000),
+    "empty-many": lambda: back_to_back(MANY, 600),
 }
 
 
