@@ -30,6 +30,10 @@ class Outflow {
   // The peer has everything before `offset`, and with `gap` also something later.
   void on_ack(std::uint64_t offset, bool gap, LocalTime now);
   void on_timer(LocalTime now);
+  // Sends again what is not acknowledged, without waiting for the timer.
+  void hurry() {
+    if (acked_ < sent_) recover();
+  }
 
   [[nodiscard]] bool can_send() const { return resend_ || (sent_ < end() && window_open()); }
   [[nodiscard]] bool all_sent() const { return sent_ == end(); }

@@ -26,6 +26,7 @@ class Edge {
   // For the profiler's lane. The message waits for a datagram to ride in, as long as an
   // acknowledgement does.
   void push_lazily(std::string_view message, LocalTime now);
+  void hurry(Lane lane) { out_[raw(lane)].hurry(); }
   void acknowledge_now() { owes_datagram_ = true; }
 
   // These two leave out what is queued in the lanes after `last`.

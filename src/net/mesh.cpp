@@ -84,6 +84,13 @@ Envelope Mesh::heard_elsewhere(NodeId from, PeerTime sent, std::optional<LocalTi
   return {from, *received, &edge.bracket(), edge.config().far};
 }
 
+void Mesh::hurry() {
+  for (auto& [node, peer] : peers_) {
+    peer.edge.hurry(Lane::application);
+    list(peer);
+  }
+}
+
 void Mesh::deliver(std::string_view message, const Envelope& envelope) {
   const MessageType type = type_of(message);
   if (is_work(type)) ++work_received_;

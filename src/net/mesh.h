@@ -51,6 +51,8 @@ class Mesh final : public Post {
 
   // The child's end of each tree edge calls this.
   void watch(NodeId parent);
+  // Sends again all of the application's that is not acknowledged.
+  void hurry();
   void acknowledge_now(NodeId node);
   // The envelope of a message that the application carried itself. Without `received` it is taken
   // to have come at once. The edge is watched from then on, so that its bracket has both sides.

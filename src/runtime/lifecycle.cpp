@@ -9,6 +9,8 @@ namespace {
 
 // How long a node that is leaving waits for its last words to be acknowledged.
 constexpr Nanos kFarewellNs = kSecond;
+// It repeats them often, since a child that misses them all takes this node for dead.
+constexpr Nanos kRepeatNs = 40 * kMilli;
 // After a failure, survivors stay to serve the walks of generations that did trigger.
 constexpr Nanos kFailureLingerNs = 400 * kMilli;
 
@@ -76,7 +78,7 @@ void Lifecycle::end(Nanos linger_ns) {
   const LocalTime now = mesh_.now();
   lingered_ = linger_ns == 0;
   leave_by_ = now + kFarewellNs;
-  due_ = lingered_ ? *leave_by_ : now + linger_ns;
+  due_ = now + (lingered_ ? kRepeatNs : linger_ns);
 }
 
 void Lifecycle::fail(Failure failure) {
@@ -149,7 +151,8 @@ void Lifecycle::on_timer(LocalTime now) {
   due_ = LocalTime::never();
   if (ending()) {
     lingered_ = true;
-    due_ = *leave_by_;
+    mesh_.hurry();
+    due_ = std::min(*leave_by_, now + kRepeatNs);
   } else if (suspicion_) {
     fail(*suspicion_);
   } else {

@@ -167,6 +167,14 @@ TEST_P(Stalls, EverySurvivorOfADeathIsToldWhoDied) {
   }
 }
 
+TEST_P(Stalls, ARunEndsCleanlyOnALossyNetwork) {
+  Json workload = model();
+  workload["steps"] = 3;
+  workload["simulation"]["links"]["loss_percent"] = 40;
+  Trial trial(workload);
+  expect_sound(trial);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Stalls, seeds(2));
 
 }  // namespace
