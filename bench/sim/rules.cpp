@@ -45,25 +45,9 @@ std::uint32_t largest_timestamp(const Trial& trial, std::uint64_t generation) {
       ->node;
 }
 
-// Each arrival's age is the sum of the times that combiners held it, which leaves out the wires.
-// Gives when the subtree was complete, how young its youngest arrival then seemed, and whose it
-// was.
-std::tuple<Nanos, Nanos, std::uint32_t> youngest(const Trial& trial, std::uint64_t generation,
-                                                 std::uint32_t node) {
-  Nanos complete_ns = trial.history().arrival(0, generation, node)->end_ns;
-  std::pair best{complete_ns, node};
-  for (const Report& report : trial.wiretap().reports(node, "step", generation)) {
-    const auto [sent_ns, age_ns, whose] = youngest(trial, generation, report.child);
-    complete_ns = std::max(complete_ns, report.delivered_ns);
-    best = std::max(best, {report.delivered_ns - age_ns, whose});
-  }
-  return {complete_ns, complete_ns - best.first, best.second};
-}
-
 void compare(std::string_view links) {
-  constexpr std::array kRules{"Largest timestamp",    "Tree order",
-                              "Summed holding times", "Edge brackets: first in `ready_last`",
-                              "alone in it",          "in it"};
+  constexpr std::array kRules{"Largest timestamp", "Tree order",
+                              "Edge brackets: first in `ready_last`", "alone in it", "in it"};
   Trial trial(placed_pairs(Json::parse(links)));
   const Findings findings = trial.finish();
   std::array<std::array<double, kGapsUs.size()>, kRules.size()> percent{};
@@ -72,12 +56,9 @@ void compare(std::string_view links) {
     const std::uint64_t step = raw(record.generation);
     const std::uint32_t later = trial.history().arrivals(0, step)[0]->node;
     const bool first = raw(record.ready_last) == later;
-    const std::array<bool, kRules.size()> right{largest_timestamp(trial, step) == later,
-                                                raw(record.waited_on.value().node) == later,
-                                                std::get<2>(youngest(trial, step, 0)) == later,
-                                                first,
-                                                first && record.ties.empty(),
-                                                first || record.ties.contains(NodeId{later})};
+    const std::array<bool, kRules.size()> right{
+        largest_timestamp(trial, step) == later, raw(record.waited_on.value().node) == later, first,
+        first && record.ties.empty(), first || record.ties.contains(NodeId{later})};
     for (std::size_t rule = 0; rule < kRules.size(); ++rule) {
       if (right[rule]) percent[rule][step % kGapsUs.size()] += 100.0 / kStepsForEachGap;
     }

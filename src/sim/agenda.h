@@ -1,6 +1,7 @@
 // What is going to happen to a share of the simulated nodes.
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -87,7 +88,7 @@ class alignas(64) Agenda {
   std::vector<SimTime> soonest_;  // A binary tree of minima, from index 1. Its leaves are seats.
   std::vector<std::vector<Happening>> heaps_;  // By seat.
   std::vector<std::string> spare_;
-  std::vector<std::pair<Agenda*, Happening>> outbox_;
+  std::deque<std::pair<Agenda*, Happening>> outbox_;
   alignas(64) std::mutex mutex_;
   std::vector<Happening> inbox_;
   SimTime inbox_next_ = SimTime::never();

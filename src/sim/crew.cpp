@@ -1,70 +1,92 @@
 #include "sim/crew.h"
 
 #include <bit>
+#include <chrono>
 #include <utility>
 
 namespace lastin::sim {
 namespace {
 
-// Going to sleep and waking costs as much as tens of rounds, so look for about that long first.
-constexpr int kLooksBeforeSleep = 200'000;
+using namespace std::chrono_literals;
 
-template <class T>
-void await_change(const std::atomic<T>& value, T old) {
-  for (int look = 0; look < kLooksBeforeSleep; ++look) {
-    if (value.load(std::memory_order_acquire) != old) return;
-  }
-  value.wait(old);
+// Waking a thread can take longer than a whole round, so threads sleep only in a real lull.
+constexpr auto kAwake = 20ms;
+constexpr auto kTurnUp = 100us;
+constexpr int kLooksForEachYield = 2'000;
+
+// Looks until `done` or the limit, and lets other programs have the core meanwhile.
+template <class Done>
+bool look_until(Done done, std::chrono::steady_clock::time_point limit) {
+  do {
+    for (int look = 0; look < kLooksForEachYield; ++look) {
+      if (done()) return true;
+    }
+    std::this_thread::yield();
+  } while (std::chrono::steady_clock::now() < limit);
+  return false;
+}
+
+auto from_now(std::chrono::nanoseconds length) { return std::chrono::steady_clock::now() + length; }
+
+template <class Visit>
+void for_each_bit(std::uint64_t bits, Visit visit) {
+  for (; bits != 0; bits &= bits - 1) visit(static_cast<unsigned>(std::countr_zero(bits)));
 }
 
 }  // namespace
 
-Crew::Crew(unsigned threads, std::function<void(unsigned)> work) : work_(std::move(work)) {
-  for (unsigned thread = 1; thread < threads; ++thread) {
-    threads_.emplace_back(&Crew::serve, this, thread);
-  }
+Crew::Crew(unsigned jobs, std::function<void(unsigned)> work)
+    : work_(std::move(work)), desks_(jobs) {
+  for (unsigned job = 1; job < jobs; ++job) threads_.emplace_back(&Crew::serve, this, job);
 }
 
 Crew::~Crew() {
-  dismissed_ = true;
-  ++round_;
-  round_.notify_all();
+  for (Desk& desk : desks_) {
+    desk.state = State::dismissed;
+    desk.state.notify_all();
+  }
 }
 
 void Crew::run(std::uint64_t jobs) {
-  if (std::has_single_bit(jobs)) {
-    work_(static_cast<unsigned>(std::countr_zero(jobs)));
-    return;
-  }
-  unfinished_ = std::popcount(jobs);
-  unclaimed_ = jobs;
-  ++round_;
-  round_.notify_all();
-  take_jobs(0);
-  for (int left = unfinished_; left != 0; left = unfinished_) await_change(unfinished_, left);
-  if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+  if (jobs == 1) return work_(0);
+  for_each_bit(
+      jobs, [&](unsigned job) { desks_[job].state.store(State::open, std::memory_order_release); });
+  // A thread on its way to sleep can miss this, and is then woken by a later round.
+  for_each_bit(jobs, [&](unsigned job) { desks_[job].state.notify_one(); });
+  take_if_open(0);
+  const auto limit = from_now(kTurnUp);
+  for_each_bit(jobs, [&](unsigned job) {
+    if (!look_until([&] { return desks_[job].state != State::open; }, limit)) take_if_open(job);
+  });
+  std::exception_ptr error;
+  for_each_bit(jobs, [&](unsigned job) {
+    Desk& desk = desks_[job];
+    look_until([&] { return desk.state == State::idle; },
+               std::chrono::steady_clock::time_point::max());
+    if (desk.error) error = std::exchange(desk.error, nullptr);
+  });
+  if (error) std::rethrow_exception(error);
 }
 
-void Crew::take_jobs(unsigned favourite) {
-  for (std::uint64_t open = unclaimed_; open != 0; open = unclaimed_) {
-    const int distance = std::countr_zero(std::rotr(open, static_cast<int>(favourite)));
-    const unsigned job = (favourite + static_cast<unsigned>(distance)) % kMaxJobs;
-    const std::uint64_t bit = std::uint64_t{1} << job;
-    if ((unclaimed_.fetch_and(~bit) & bit) == 0) continue;
-    try {
-      work_(job);
-    } catch (...) {
-      const std::scoped_lock lock(error_mutex_);
-      error_ = std::current_exception();
-    }
-    if (--unfinished_ == 0) unfinished_.notify_one();
+void Crew::take_if_open(unsigned job) {
+  Desk& desk = desks_[job];
+  if (State open = State::open; !desk.state.compare_exchange_strong(open, State::taken)) return;
+  try {
+    work_(job);
+  } catch (...) {
+    desk.error = std::current_exception();
   }
+  desk.state.store(State::idle, std::memory_order_release);
 }
 
-void Crew::serve(unsigned favourite) {
-  for (std::uint32_t round = round_; !dismissed_; round = round_) {
-    take_jobs(favourite);
-    await_change(round_, round);
+void Crew::serve(unsigned job) {
+  const std::atomic<State>& state = desks_[job].state;
+  while (state != State::dismissed) {
+    if (!look_until([&] { return state != State::idle; }, from_now(kAwake)))
+      state.wait(State::idle);
+    take_if_open(job);
+    // The caller may have taken it over.
+    if (state == State::taken) std::this_thread::yield();
   }
 }
 

@@ -5,21 +5,19 @@
 #include <cstdint>
 #include <exception>
 #include <functional>
-#include <mutex>
 #include <thread>
 #include <vector>
 
 namespace lastin::sim {
 
-// A round ends when its jobs are done, not when every thread has looked in, so a thread that the
-// machine has descheduled between jobs holds nobody up. Each thread prefers the same jobs each
-// round, which keeps their data in its cache.
+// Each job has a thread of its own, so that its data stays in one cache. The caller takes over a
+// job whose thread does not turn up, so one that is descheduled between jobs holds nobody up.
 class Crew {
  public:
   static constexpr unsigned kMaxJobs = 64;
 
-  // `threads` counts the caller of run(). Each has a job of its own number, from 0.
-  Crew(unsigned threads, std::function<void(unsigned job)> work);
+  // Jobs are numbered from 0, which is the caller's own.
+  Crew(unsigned jobs, std::function<void(unsigned job)> work);
   ~Crew();
   Crew(const Crew&) = delete;
   Crew& operator=(const Crew&) = delete;
@@ -28,16 +26,18 @@ class Crew {
   void run(std::uint64_t jobs);
 
  private:
-  void take_jobs(unsigned favourite);
-  void serve(unsigned favourite);
+  enum class State : std::uint32_t { idle, open, taken, dismissed };
+  // Only two threads look at a desk.
+  struct alignas(64) Desk {
+    std::atomic<State> state = State::idle;
+    std::exception_ptr error;
+  };
+
+  void take_if_open(unsigned job);
+  void serve(unsigned job);
 
   std::function<void(unsigned)> work_;
-  alignas(64) std::atomic<std::uint64_t> unclaimed_ = 0;
-  alignas(64) std::atomic<int> unfinished_ = 0;
-  alignas(64) std::atomic<std::uint32_t> round_ = 0;
-  std::atomic<bool> dismissed_ = false;
-  std::mutex error_mutex_;
-  std::exception_ptr error_;
+  std::vector<Desk> desks_;
   std::vector<std::jthread> threads_;
 };
 
