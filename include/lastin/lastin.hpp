@@ -83,7 +83,8 @@ struct BarrierOptions {
   std::uint32_t arrivals_per_node = 1;
   std::uint64_t first_generation = 0;
   // Each arrival brings this many numbers, at most 8. They are folded element by element with
-  // `reduce`, in an order that does not depend on timing.
+  // `reduce`: a node's own in the order in which it makes them, and the nodes' in a fixed order.
+  // `reduce` must not throw, or call the runtime.
   std::uint32_t values = 0;
   std::function<double(double, double)> reduce = std::plus<>();
 };
@@ -92,7 +93,8 @@ struct BarrierOptions {
 class LASTIN_API Barrier {
  public:
   // Arrives once `after` has triggered. Only members arrive. An op that arrives more than 4,096
-  // generations ahead of the barrier counts as done only when the barrier has caught up.
+  // generations ahead of the barrier counts as done only when the barrier has caught up. An
+  // arrival 1,048,576 generations ahead fails the run.
   void arrive(std::uint64_t generation, const Event& after = {},
               std::span<const double> values = {}) const;
   // Generations trigger in order. Any node may ask, member or not.
@@ -127,7 +129,8 @@ class LASTIN_API Runtime {
   [[nodiscard]] std::uint32_t node() const;
   [[nodiscard]] std::uint32_t nodes() const;
 
-  // Names are 1 to 255 bytes. An empty `file` means no source location.
+  // Names are 1 to 255 bytes. A node may have 16,384 for ops, and as many for barriers.
+  // An empty `file` means no source location.
   Op op(std::string_view name, std::string_view file = __builtin_FILE(),
         int line = __builtin_LINE());
   // Needed on each node that arrives at the barrier or waits for it.

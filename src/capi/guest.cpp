@@ -56,19 +56,11 @@ Origin Guest::receive(std::string_view record, std::optional<LocalTime> received
   }
 }
 
-GuestBarrier& Guest::barrier(BarrierId id) {
-  return barriers_.try_emplace(id, id, *this, courier_).first->second;
-}
-
 void Guest::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
   if (type != MessageType::join && type != MessageType::crowd && type != MessageType::waiting) {
     throw Malformed("it runs on lastin's own runtime, and this node on the C API");
   }
-  barrier(in.fixed<BarrierId>()).on_message(type, envelope, in);
-}
-
-void Guest::on_tick(LocalTime /*now*/) {
-  for (auto& [id, barrier] : barriers_) barrier.on_tick();
+  barriers_.on_message(type, envelope, in);
 }
 
 }  // namespace lastin

@@ -2,10 +2,10 @@
 // need profiling on. Misuse throws std::invalid_argument, and a damaged record Malformed.
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "capi/guest_barrier.h"
+#include "runtime/barrier_table.h"
 
 namespace lastin {
 
@@ -22,19 +22,19 @@ class Guest final : public Core {
   // Refuses a time that cannot be a reading of this node's clock during the run.
   LocalTime checked_time(Nanos time_ns, std::string_view name);
 
-  GuestBarrier& barrier(BarrierId id);
+  GuestBarrier& barrier(BarrierId id) { return barriers_[id]; }
   [[nodiscard]] const Courier& courier() const { return courier_; }
 
  private:
   void receive(MessageType type, const Envelope& envelope, ByteReader& in) override;
   void on_started() override {}
-  void on_tick(LocalTime now) override;
+  void on_tick(LocalTime /*now*/) override { barriers_.on_tick(); }
   void settle() override {}
   [[nodiscard]] bool busy() const override { return false; }
 
   Courier courier_;
   std::vector<Holder> workers_;
-  std::map<BarrierId, GuestBarrier> barriers_;
+  BarrierTable<GuestBarrier, Courier> barriers_{*this, courier_};
   Trail likely_trail_;
   LocalTime known_past_;  // A reading of the clock, which spares checked_time() some others.
 };

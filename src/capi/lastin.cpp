@@ -20,6 +20,7 @@ struct lastin_node {
   lastin::Lodge lodge;
   // These are used only while holding the guest.
   lastin::EventCodec events;
+  lastin::OpNames op_names;
   std::map<lastin::BarrierId, lastin_barrier> barriers;
 };
 
@@ -137,8 +138,8 @@ void lastin_merge(lastin_event* into, const lastin_event* other) {
 lastin_status lastin_define_op(lastin_node* node, const char* name, const char* file, int line,
                                lastin_op** op) {
   const auto define = [&](Guest& guest) {
-    check_name(required(name, "name"), "an op");
     required(op, "op");
+    node->op_names.keep(required(name, "name"));
     const std::string source = source_label(file != nullptr ? file : "", line);
     *op = reinterpret_cast<lastin_op*>(&guest.profiler()->tracer().kind(name, source));
   };

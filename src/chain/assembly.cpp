@@ -106,12 +106,13 @@ void Assembly::fold(Milestone since) {
 bool Assembly::name(Names& names) {
   bool known = true;
   const auto look_up = [&](std::uint64_t id, NodeId knower, Label& label) {
+    if (!label.name().empty()) return;
     const Label* found = names.find(id, knower);
     if (found != nullptr) label = *found;
     known = known && found != nullptr;
   };
   for (auto& [link, kind, barrier] : links_) {
-    if (link.op.name().empty()) look_up(raw(kind), link.node, link.op);
+    look_up(raw(kind), link.node, link.op);
     if (link.crossed) look_up(raw(barrier), link.node, link.crossed->barrier);
   }
   return known;

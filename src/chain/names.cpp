@@ -3,7 +3,9 @@
 namespace lastin {
 
 const Label* Names::find(std::uint64_t id, NodeId knower) {
-  if (const auto found = labels_.find(id); found != labels_.end()) return &found->second;
+  for (const auto* table : {&labels_, &learned_}) {
+    if (const auto found = table->find(id); found != table->end()) return &found->second;
+  }
   if (asked_.insert(id).second) {
     ByteWriter& out = post_.compose(MessageType::name_query);
     out.fixed(id);
@@ -26,7 +28,8 @@ void Names::on_query(ByteReader& in) {
 void Names::on_name(ByteReader& in) {
   const auto id = in.fixed<std::uint64_t>();
   const std::string_view name = in.text();
-  define(id, Label(name, in.text()));
+  if (learned_.size() == kMaxLearned) learned_.clear();
+  learned_.try_emplace(id, name, in.text());
   asked_.erase(id);
 }
 

@@ -48,6 +48,10 @@ Series& Typicals::series(std::uint64_t id) {
   return found;
 }
 
+Series* Typicals::heard_of(std::uint64_t id) {
+  return series_.size() < kMaxSeries || series_.contains(id) ? &series(id) : nullptr;
+}
+
 void Typicals::list(Series& series) {
   const LocalTime now = post_.now();
   series.listed_ = true;
@@ -59,9 +63,10 @@ void Typicals::list(Series& series) {
 
 void Typicals::on_samples(ByteReader& in) {
   while (!in.done()) {
-    Series& told = series(in.fixed<std::uint64_t>());
-    told.reported_.add_encoded(in, random_);
-    if (!told.listed_) list(told);
+    Series* const told = heard_of(in.fixed<std::uint64_t>());
+    Sample unwanted;
+    (told != nullptr ? told->reported_ : unwanted).add_encoded(in, random_);
+    if (told != nullptr && !told->listed_) list(*told);
   }
 }
 
@@ -69,9 +74,11 @@ void Typicals::on_figures(ByteReader& in) {
   const std::string_view figures = in.rest();
   bool first = false;
   for (ByteReader list(figures); !list.done();) {
-    Series& told = series(list.fixed<std::uint64_t>());
-    first = first || !told.figure_;
-    told.figure_ = Figure{list.span_ns(), list.span_ns()};
+    Series* const told = heard_of(list.fixed<std::uint64_t>());
+    const Figure figure{list.span_ns(), list.span_ns()};
+    if (told == nullptr) continue;
+    first = first || !told->figure_;
+    told->figure_ = figure;
   }
   ByteWriter& out = post_.compose(MessageType::figures);
   out.bytes(figures);

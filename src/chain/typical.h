@@ -37,6 +37,10 @@ bool unusual(const Figure& figure, Nanos duration_ns);
 
 class Typicals {
  public:
+  // A node that has this many series takes on no more for other nodes, whose new ops then get no
+  // figure. An op's name has four series, and a barrier three.
+  static constexpr std::size_t kMaxSeries = 131'072;
+
   Typicals(const Tree& world, Post& post);
 
   // The reference stays valid.
@@ -59,6 +63,7 @@ class Typicals {
     dice_ = dice_ * 6364136223846793005ULL + 1442695040888963407ULL;
     return ((dice_ >> 32) * bound) >> 32;
   }
+  Series* heard_of(std::uint64_t id);
   void list(Series& series);
   void tell(NodeId node, std::string_view message, bool first);
   void conclude(Series& series, Sample sample, ByteWriter& out);

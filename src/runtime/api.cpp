@@ -114,9 +114,8 @@ std::uint32_t Runtime::node() const { return raw(Held(*executor_)->config().self
 std::uint32_t Runtime::nodes() const { return Held(*executor_)->config().layout->nodes(); }
 
 Op Runtime::op(std::string_view name, std::string_view file, int line) {
-  check_name(name, "an op");
   const Held node(*executor_);
-  const char* const kept_name = node->scheduler().keep_name(name);
+  const char* const kept_name = node->op_names().keep(name);
   if (node->profiler() == nullptr) return {kept_name, nullptr};
   return {kept_name, &node->profiler()->tracer().kind(name, source_label(file, line))};
 }

@@ -24,6 +24,13 @@ void BarrierState::arrive(Generation generation, std::span<const double> values,
 }
 
 EventPtr BarrierState::perform(const Arrival& arrival) {
+  if (arrival.generation >= open() && arrival.generation - open() >= kMaxOpen) {
+    core().fail(core().config().self,
+                fmt::format("arrived at generation {} of \"{}\" while {} was open: wait for a "
+                            "trigger, so as to stay fewer than {} ahead",
+                            raw(arrival.generation), name(), raw(open()), kMaxOpen));
+    return nullptr;
+  }
   if (!count(arrival.generation, arrival.values, arrival.origin, arrival.precondition)) {
     core().fail(core().config().self, fmt::format("arrived too often at generation {} of \"{}\"",
                                                   raw(arrival.generation), name()));

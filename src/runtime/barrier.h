@@ -12,6 +12,8 @@ class BarrierState final : public Junction {
  public:
   // How far an op may arrive ahead of the barrier before it is slowed down.
   static constexpr std::uint64_t kMaxAhead = 4'096;
+  // The program's own thread cannot be slowed down, so an arrival this far ahead fails the run.
+  static constexpr std::uint64_t kMaxOpen = 1U << 20;
 
   BarrierState(BarrierId id, Core& core, Scheduler& scheduler)
       : Junction(id, core, core.mesh()), scheduler_(scheduler) {}

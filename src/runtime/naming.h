@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <stdexcept>
 #include <string>
 
@@ -15,6 +16,26 @@ inline void check_name(std::string_view name, std::string_view of_what) {
   throw std::invalid_argument(fmt::format("the name of {} must be 1 to {} bytes long, not {}",
                                           of_what, kMaxNameBytes, name.size()));
 }
+
+// The names of one node's ops. Each costs memory on every node, for its typical durations.
+class OpNames {
+ public:
+  static constexpr std::size_t kMax = 16'384;
+
+  // A copy that lives as long as this does. Throws std::invalid_argument.
+  const char* keep(std::string_view name) {
+    check_name(name, "an op");
+    if (const auto known = names_.find(name); known != names_.end()) return known->c_str();
+    if (names_.size() == kMax) {
+      throw std::invalid_argument(fmt::format(
+          "a node may have {} names of ops: give the same work one name in every step", kMax));
+    }
+    return names_.emplace(name).first->c_str();
+  }
+
+ private:
+  std::set<std::string, std::less<>> names_;
+};
 
 // "file:line", without as much of the file's front as does not fit. Empty if `file` is.
 inline std::string source_label(std::string_view file, int line) {

@@ -5,17 +5,13 @@ namespace lastin {
 Node::Node(NodeConfig config, Host& host)
     : Core(std::move(config), host), scheduler_(*this), mail_(*this, scheduler_) {}
 
-BarrierState& Node::barrier(BarrierId id) {
-  return barriers_.try_emplace(id, id, *this, scheduler_).first->second;
-}
-
 void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
   if (type == MessageType::mail) {
     mail_.on_mail(envelope, in);
   } else if (type == MessageType::credit) {
     mail_.on_credit(envelope.from, in);
   } else {
-    barrier(in.fixed<BarrierId>()).on_message(type, envelope, in);
+    barriers_.on_message(type, envelope, in);
   }
   // Now, so that ops become ready in the order of the messages that release them.
   settle();
@@ -23,10 +19,6 @@ void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
 
 void Node::settle() {
   if (!failure()) scheduler_.settle();
-}
-
-void Node::on_tick(LocalTime /*now*/) {
-  for (auto& [id, barrier] : barriers_) barrier.on_tick();
 }
 
 }  // namespace lastin

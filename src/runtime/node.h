@@ -2,10 +2,10 @@
 // and lets one thread at a time use it.
 #pragma once
 
-#include <map>
-
 #include "runtime/barrier.h"
+#include "runtime/barrier_table.h"
 #include "runtime/mail.h"
+#include "runtime/naming.h"
 
 namespace lastin {
 
@@ -26,18 +26,20 @@ class Node final : public Core {
 
   Scheduler& scheduler() { return scheduler_; }
   Mail& mail() { return mail_; }
-  BarrierState& barrier(BarrierId id);
+  OpNames& op_names() { return op_names_; }
+  BarrierState& barrier(BarrierId id) { return barriers_[id]; }
 
  private:
   void receive(MessageType type, const Envelope& envelope, ByteReader& in) override;
   void on_started() override { scheduler_.on_started(); }
-  void on_tick(LocalTime now) override;
+  void on_tick(LocalTime /*now*/) override { barriers_.on_tick(); }
   void settle() override;
   [[nodiscard]] bool busy() const override { return scheduler_.busy(); }
 
+  OpNames op_names_;
   Scheduler scheduler_;
   Mail mail_;
-  std::map<BarrierId, BarrierState> barriers_;
+  BarrierTable<BarrierState, Scheduler> barriers_{*this, scheduler_};
 };
 
 }  // namespace lastin

@@ -77,7 +77,9 @@ class ThreadedProcess final : public Process {
     if (program_listens_ && listening_) ring();
     while (!event.triggered && !node_.failure() && !node_.stopped()) {
       if (program_listens_ && !listening_) {
+        waiter_listening_ = true;
         listen();
+        waiter_listening_ = false;
         offer_op();
       } else {
         hand_over();
@@ -133,7 +135,7 @@ class ThreadedProcess final : public Process {
         std::ranges::any_of(awaited_,
                             [](const EventState* event) { return event->triggered.load(); })) {
       changed_.notify_all();
-      if (listening_ && (program_listens_ || node_.stopped())) ring();
+      if (listening_ && (waiter_listening_ || node_.stopped())) ring();
     }
     if (node_.stopped()) idle_.notify_all();
   }
@@ -171,7 +173,11 @@ class ThreadedProcess final : public Process {
       } else if (worker_may_listen()) {
         listen();
       } else {
-        if (!listening_) changed_.notify_all();
+        if (!listening_) {
+          changed_.notify_all();
+        } else if (node_.has_chores()) {
+          ring();
+        }
         ++sleepers_;
         sleep_on(idle_);
         --sleepers_;
@@ -274,6 +280,7 @@ class ThreadedProcess final : public Process {
   std::vector<const EventState*> awaited_;
   std::size_t sleepers_ = 0;
   bool listening_ = false;
+  bool waiter_listening_ = false;  // The thread that is listening now is in wait().
   bool background_listens_ = true;
   bool program_listens_ = false;  // The program's own thread does, whenever it waits.
   bool ran_since_wait_ = true;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 #include <span>
 
 #include "runtime/core.h"
@@ -31,8 +30,6 @@ class Scheduler {
     if (--merged->awaited == 0) trigger(*merged);
     return merged;
   }
-  // A copy that lives as long as the scheduler.
-  const char* keep_name(std::string_view name) { return op_names_.emplace(name).first->c_str(); }
   EventPtr spawn(const char* name, Kind* kind, const EventPtr& after, std::function<void()> body,
                  int order);
   void issue(std::shared_ptr<Effect> effect, const EventPtr& after);
@@ -82,7 +79,6 @@ class Scheduler {
   Core& core_;
   Tracer* tracer_;  // Null with profiling off.
   std::uint64_t events_ = 0;
-  std::set<std::string> op_names_;
   std::size_t unfinished_ops_ = 0;
   EventPtr start_;
   std::vector<EventPtr> due_;

@@ -54,6 +54,25 @@ TEST(Reservoir, NeedsTwentyRunsAndFollowsALastingChange) {
   EXPECT_EQ(reservoir.figure().median_ns, 500);
 }
 
+TEST(Typicals, TakeOnNoNewSeriesOfOthersPastTheLimitAndStillServeTheOld) {
+  const Tree world = tree_of(2, 2);
+  Sorting sorting;
+  FakePost post(NodeId{0}, sorting);
+  Typicals root(world, post);
+  for (std::uint64_t id = 0; id < Typicals::kMaxSeries; ++id) root.series(id);
+  Random random;
+  ByteWriter out;
+  for (const std::uint64_t id : {Typicals::kMaxSeries, std::size_t{7}}) {
+    out.fixed(id);
+    sample_of(500, 100, random).encode(random, out);
+  }
+  ByteReader in(out.view());
+  root.on_samples(in);
+  root.on_timer(sorting.now + kSecond);
+  EXPECT_EQ(root.series(7).figure().value_or(Figure{}).median_ns, 500);
+  EXPECT_FALSE(root.series(Typicals::kMaxSeries).figure());
+}
+
 // Any one node, the root and inner ones included, is always slow.
 RC_GTEST_PROP(Typicals, TellEveryNodeWithinASecondWhatIsJitterAndWhatIsNot, (std::uint32_t seed)) {
   const auto nodes = between<std::uint32_t>(8, 40);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <future>
 #include <latch>
 #include <mutex>
 #include <numeric>
@@ -14,6 +15,7 @@ namespace {
 using std::chrono::milliseconds;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::ThrowsMessage;
 
 std::string failure_of(const std::function<void()>& call) {
   try {
@@ -139,6 +141,55 @@ TEST_P(Api, FinishesThoughAGenerationNeverCompletes) {
     for (int i = 0; i < 100'000; ++i) last = runtime.spawn(runtime.op("never"), last, {});
     runtime.finish();
     EXPECT_FALSE(last.triggered());
+  });
+}
+
+// A lone node gets no datagram that could make up for a lost wake-up.
+TEST_P(Api, WakesAThreadThatWaitsWhileAnotherWaitsForAnOp) {
+  LocalRun{.nodes = 1, .profile = GetParam()}([](Runtime& runtime) {
+    const Op post = runtime.op("post");
+    runtime.wait(runtime.start());
+    auto second = std::async(std::launch::async, [&] {
+      // After a wait without ops, a thread that waits again listens to the socket itself.
+      runtime.wait(runtime.receive(0, 1));
+      runtime.wait(runtime.receive(0, 2));
+    });
+    std::this_thread::sleep_for(milliseconds(50));
+    runtime.send(0, 1);
+    std::this_thread::sleep_for(milliseconds(50));
+    runtime.wait(runtime.spawn(post, {}, [&] {
+      std::this_thread::sleep_for(milliseconds(20));
+      runtime.send(0, 2);
+    }));
+    EXPECT_EQ(second.wait_for(std::chrono::seconds(5)), std::future_status::ready);
+    runtime.finish();
+  });
+}
+
+TEST_P(Api, RefusesNamesPastTheLimits) {
+  LocalRun{.nodes = 2, .profile = GetParam()}([](Runtime& runtime) {
+    if (runtime.node() == 1) return;
+    const BarrierOptions elsewhere{.members = {{1, 1}}};
+    for (int i = 0; i < 16'384; ++i) {
+      runtime.op(std::to_string(i));
+      runtime.barrier(std::to_string(i), elsewhere);
+    }
+    EXPECT_THAT([&] { runtime.op("more"); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("16384 names of ops")));
+    EXPECT_THAT([&] { runtime.barrier("more"); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("16384 barriers")));
+    runtime.barrier("7", elsewhere);
+    runtime.wait(runtime.spawn(runtime.op("7"), {}, [] {}));
+  });
+}
+
+TEST_P(Api, AnArrivalTooFarAheadFailsTheRun) {
+  LocalRun{.nodes = 2, .profile = GetParam()}([](Runtime& runtime) {
+    const Barrier step = runtime.barrier("step", {.first_generation = 5});
+    step.arrive(5 + (1U << 20) - 1);
+    if (runtime.node() == 1) step.arrive(5 + (1U << 20));
+    EXPECT_THAT(failure_of([&] { runtime.wait(step.triggered(5)); }),
+                HasSubstr("node 1 arrived at generation 1048581"));
   });
 }
 
