@@ -5,7 +5,8 @@
 namespace lastin {
 namespace {
 
-// The kernel slews the wall clock by 500 ppm at most, on top of a frequency fix of as much.
+// adjtime() slews the wall clock by 500 ppm at most, on top of a frequency fix of as much. A daemon
+// that changes the tick's length slews it faster, which is then taken for a step.
 constexpr Nanos kSlewDivisor = 1'000;
 constexpr Nanos kRoundingNs = 2;
 

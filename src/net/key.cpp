@@ -1,20 +1,37 @@
 #include "net/key.h"
 
 #include <fmt/format.h>
-#include <sodium.h>
+#include <utf8.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <fstream>
 #include <system_error>
 
+#include "net/sodium.h"
 #include "record/error.h"
 
 namespace lastin {
+namespace {
+
+// As Windows PowerShell's `>` writes it. A binary key may begin with the same mark.
+bool is_utf16_text(std::string_view key) {
+  return (key.starts_with("\xFF\xFE") || key.starts_with("\xFE\xFF")) &&
+         std::ranges::count(key, '\0') >= std::ssize(key) / 4;
+}
+
+std::string without_editors_bytes(std::string key) {
+  if (utf8::starts_with_bom(key)) key.erase(0, sizeof utf8::bom);
+  std::erase(key, '\r');
+  key.erase(key.find_last_not_of(" \t\n") + 1);
+  return key;
+}
+
+}  // namespace
 
 std::string read_key_file(const std::filesystem::path& path) {
   constexpr std::string_view kRemedy = "make one with: openssl rand -hex 32 > FILE";
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   std::ifstream file(path, std::ios::binary);
   std::string key(kMaxKeyBytes + 1, '\0');
   file.read(key.data(), static_cast<std::streamsize>(key.size()));
@@ -27,19 +44,20 @@ std::string read_key_file(const std::filesystem::path& path) {
     throw BadInput(fmt::format("the key file {} must hold {} to {} bytes; {}", path.string(),
                                kMinKeyBytes, kMaxKeyBytes, kRemedy));
   }
-  // A binary key of the least length may end in a line feed by chance, and keeps it.
-  if (key.starts_with(kByteOrderMark)) key.erase(0, kByteOrderMark.size());
-  while (key.size() > kMinKeyBytes && (key.back() == '\n' || key.back() == '\r')) key.pop_back();
-  if (key.size() < kMinKeyBytes) {
-    throw BadInput(fmt::format("the key in {} is too short; {}", path.string(), kRemedy));
+  if (is_utf16_text(key)) {
+    throw BadInput(
+        fmt::format("the key file {} is saved as UTF-16; save it as UTF-8", path.string()));
   }
-  return key;
+  std::string secret = without_editors_bytes(key);
+  if (secret.size() >= kMinKeyBytes) return secret;
+  // A binary key of the least length may hold a line end by chance.
+  if (!utf8::is_valid(key)) return key;
+  throw BadInput(fmt::format("the key in {} has {} bytes, and needs {}; {}", path.string(),
+                             secret.size(), kMinKeyBytes, kRemedy));
 }
 
 std::string random_key() {
-  std::array<unsigned char, 32> bytes{};
-  randombytes_buf(bytes.data(), bytes.size());
-  return fmt::format("{:02x}", fmt::join(bytes, ""));
+  return fmt::format("{:02x}", fmt::join(random_value<std::array<unsigned char, 32>>(), ""));
 }
 
 }  // namespace lastin

@@ -2,9 +2,11 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <sodium.h>
 
 #include <unordered_map>
+
+#include "net/datagram.h"
+#include "net/sodium.h"
 
 namespace lastin {
 namespace {
@@ -26,8 +28,9 @@ void append_addresses(ByteReader& in, std::vector<sockaddr_in>& addresses) {
 
 // Collectors are left out, since machines may know them by different names.
 std::uint64_t hash_of(const Offer& offer, const RunSettings& settings, std::uint32_t parties) {
-  return hash_name(fmt::format("{} {} {} {} {} {}", offer.job_hash, parties, settings.profile,
-                               settings.collectors.size(), settings.tie_ns, settings.fan_in));
+  return hash_name(fmt::format("{} {} {} {} {} {} {}", kWireVersion, offer.job_hash, parties,
+                               settings.profile, settings.collectors.size(), settings.tie_ns,
+                               settings.fan_in));
 }
 
 Roster assemble(const Parties::Party& self, const std::map<std::uint32_t, std::string>& offers,
@@ -42,7 +45,8 @@ Roster assemble(const Parties::Party& self, const std::map<std::uint32_t, std::s
     ByteReader in(offers.at(party));
     if (in.fixed<std::uint64_t>() != hash) {
       throw BadInput(fmt::format(
-          "{0} {1} was started unlike {0} 0; give all the same hosts, nodes, workload and flags",
+          "{0} {1} was started unlike {0} 0; give all the same lastin, hosts, nodes, workload and "
+          "flags",
           self.noun, party));
     }
     const auto [host, is_new] = hosts.emplace(in.text(), hosts.size());
@@ -84,9 +88,9 @@ RunInfo new_run(const std::string& name) {
     throw BadInput(fmt::format("a run's name may have {} bytes; shorten it", kMaxNameBytes));
   }
   const auto now = std::chrono::system_clock::now();
-  RunInfo run{.name = name,
+  RunInfo run{.id = random_value<RunId>(),
+              .name = name,
               .started_unix_ns = std::chrono::nanoseconds(now.time_since_epoch()).count()};
-  randombytes_buf(&run.id, sizeof run.id);
   // Part of the id keeps apart the runs of one second.
   if (name.empty()) {
     run.name =

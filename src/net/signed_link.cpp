@@ -2,12 +2,12 @@
 
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <sodium.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <limits>
 
+#include "net/sodium.h"
 #include "record/bytes.h"
 
 namespace lastin {
@@ -15,10 +15,6 @@ namespace {
 
 // Signed with every message, so that another version or protocol is refused.
 constexpr std::string_view kProtocol = "lastin start-up 1";
-
-const unsigned char* bytes_of(std::string_view text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
 
 bool await(const Fd& socket, short events, Deadline deadline) {
   pollfd watched{socket.get(), events};
@@ -53,10 +49,10 @@ std::optional<SignedLink> SignedLink::call(const sockaddr_in& address, std::stri
 }
 
 SignedLink::SignedLink(Fd socket, std::string_view key, bool caller)
-    : socket_(std::move(socket)), caller_(caller) {
-  if (sodium_init() < 0) throw std::runtime_error("libsodium cannot start");
-  crypto_generichash(key_.data(), key_.size(), bytes_of(key), key.size(), nullptr, 0);
-  randombytes_buf(mine_.data(), mine_.size());
+    : socket_(std::move(socket)),
+      caller_(caller),
+      key_(derive_key<sizeof(Digest)>(key)),
+      mine_(random_value<Challenge>()) {
   const int on = 1;
   setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   write({mine_.data(), mine_.size()}, Deadline());
@@ -78,7 +74,7 @@ SignedLink::Digest SignedLink::sign(std::string_view message, bool by_caller,
   text.fixed(number);
   text.bytes(message);
   Digest digest{};
-  crypto_auth(digest.data(), bytes_of(text.view()), text.size(), key_.data());
+  crypto_auth(digest.data(), bytes_of(text.view().data()), text.size(), key_.data());
   return digest;
 }
 

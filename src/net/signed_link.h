@@ -47,8 +47,8 @@ class SignedLink {
 
   Fd socket_;
   bool caller_;
-  Digest key_{};
-  Challenge mine_{};
+  Digest key_;
+  Challenge mine_;
   std::optional<Challenge> theirs_;
   std::uint64_t sent_ = 0;
   std::uint64_t received_ = 0;

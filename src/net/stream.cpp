@@ -3,10 +3,11 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <sodium.h>
 #include <sys/socket.h>
 
 #include <cstring>
+
+#include "net/sodium.h"
 
 namespace lastin {
 namespace {
@@ -19,10 +20,6 @@ constexpr std::size_t kGreetingBytes = kClientMagic.size() + kRandomBytes;
 constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ABYTES;
 using Length = std::uint32_t;  // Of a message with its tag. Zero is the server's refusal.
 
-unsigned char* bytes_of(char* text) { return reinterpret_cast<unsigned char*>(text); }
-const unsigned char* bytes_of(const char* text) {
-  return reinterpret_cast<const unsigned char*>(text);
-}
 const unsigned char* nonce_of(const std::uint64_t& number) {
   return reinterpret_cast<const unsigned char*>(&number);
 }
@@ -32,11 +29,12 @@ const unsigned char* nonce_of(const std::uint64_t& number) {
 }  // namespace
 
 Stream::Stream(Fd socket, Role role, std::string_view key, std::size_t max_message_bytes)
-    : socket_(std::move(socket)), role_(role), max_message_bytes_(max_message_bytes) {
-  if (sodium_init() < 0) throw StreamError("libsodium did not start");
+    : socket_(std::move(socket)),
+      role_(role),
+      max_message_bytes_(max_message_bytes),
+      secret_(derive_key<sizeof(Key)>(key)) {
   const int on = 1;
   setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  crypto_generichash(secret_.data(), secret_.size(), bytes_of(key.data()), key.size(), nullptr, 0);
   greeting_ = role == Role::client ? kClientMagic : kServerMagic;
   greeting_.resize(kGreetingBytes);
   randombytes_buf(&greeting_[kClientMagic.size()], kRandomBytes);

@@ -59,7 +59,7 @@ class Stream {
   Fd socket_;
   Role role_;
   std::size_t max_message_bytes_;
-  Key secret_{};
+  Key secret_;
   Key send_key_{};
   Key receive_key_{};
   std::string greeting_;

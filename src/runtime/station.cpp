@@ -1,9 +1,9 @@
 #include "runtime/station.h"
 
-#include <sodium.h>
 #include <sys/timerfd.h>
 
 #include "net/notice.h"
+#include "net/sodium.h"
 
 namespace lastin {
 namespace {
@@ -30,7 +30,7 @@ NodeConfig Station::node_config() const {
   const RunSettings& settings = membership_.settings;
   return {.self = membership_.self,
           .layout = std::make_shared<Layout>(membership_.run, settings.fan_in),
-          .incarnation = randombytes_random() | 1,
+          .incarnation = random_value<std::uint32_t>() | 1,
           .profile = settings.profile,
           .tie_ns = settings.tie_ns,
           .node_timeout_ns = settings.node_timeout_ns,
