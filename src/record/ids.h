@@ -41,8 +41,8 @@ constexpr std::uint64_t operator-(Generation later, Generation earlier) {
 constexpr Generation& operator++(Generation& generation) { return generation = generation + 1; }
 
 // FNV-1a. It is part of the wire protocol, so it must not vary with the standard library.
-constexpr std::uint64_t hash_name(std::string_view name) {
-  std::uint64_t hash = 0xcbf29ce484222325;
+// Given the hash of some text, it goes on from there.
+constexpr std::uint64_t hash_name(std::string_view name, std::uint64_t hash = 0xcbf29ce484222325) {
   for (const char c : name) hash = (hash ^ static_cast<unsigned char>(c)) * 0x100000001b3;
   return hash;
 }

@@ -245,6 +245,15 @@ class Parser {
   std::uint64_t waits_ = 0;
 };
 
+// Copies of one file may differ in their line ends and byte-order mark.
+std::uint64_t hash_of_content(std::string_view json) {
+  std::uint64_t hash = hash_name("");
+  for (const char& c : json.substr(json.find('{'))) {
+    if (c != '\r' && c != '\n') hash = hash_name({&c, 1}, hash);
+  }
+  return hash;
+}
+
 // The file may be a pipe, so its size is known only at its end.
 std::string read_text(const std::filesystem::path& file) {
   std::ifstream in(file, std::ios::binary);
@@ -267,7 +276,7 @@ Workload parse_workload(std::string_view json) {
   const rapidjson::Document document = parse_json(json);
   const JsonField root(document);
   Workload workload = Parser(root).parse();
-  workload.text_hash = hash_name(json);
+  workload.text_hash = hash_of_content(json);
   return workload;
 }
 

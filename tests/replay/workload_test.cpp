@@ -96,6 +96,16 @@ TEST(Workload, ReadsFilesAsEditorsSaveThem) {
   EXPECT_EQ(workload.ops[0].duration_ns, 2);
 }
 
+TEST(Workload, TwoHostsCopiesMayDifferInTheirLineEndsButNotInContent) {
+  const auto hash_of = [](const std::string& start, const std::string& line_end, int steps) {
+    return parse_workload(start + R"({"nodes": 1, "steps": )" + std::to_string(steps) + "," +
+                          line_end + R"("ops": [{"name": "a", "us": 1}]})" + line_end)
+        .text_hash;
+  };
+  EXPECT_EQ(hash_of("", "", 2), hash_of("\xEF\xBB\xBF", "\r\n", 2));
+  EXPECT_NE(hash_of("", "", 2), hash_of("", "", 3));
+}
+
 TEST(Workload, OffsetsWrapRoundTheAwaitedGroupFromAnyNode) {
   for (const int offset : {-7, -1, 0, 1, 5}) {
     const Workload workload = parse_workload(file_with(fmt::format(
