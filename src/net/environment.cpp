@@ -75,14 +75,16 @@ std::string pmi_server() {
   return std::to_string(peer.pid);
 }
 
-std::string job_name(bool one_machine) {
+std::string job_name(bool by_local_hydra) {
   for (const char* name : {"LASTIN_JOB", "PMIX_NAMESPACE"}) {
     if (std::string job = variable(name); !job.empty()) return job;
   }
+  // Before Slurm's name, which all jobs started from one interactive shell share.
+  if (std::string server = by_local_hydra ? pmi_server() : ""; !server.empty()) return server;
   if (const std::string step = variable("SLURM_STEP_ID"); !step.empty()) {
     return fmt::format("{}.{}", variable("SLURM_JOB_ID"), step);
   }
-  return one_machine ? pmi_server() : "";
+  return "";
 }
 
 }  // namespace
@@ -147,7 +149,7 @@ std::optional<Rank> launched_rank() {
     if (!rank || !share) continue;
     const bool one_machine = *share == (dialect.local_size != nullptr ? *size : 1);
     return Rank{static_cast<std::uint32_t>(*rank), static_cast<std::uint32_t>(*size), one_machine,
-                job_name(one_machine)};
+                job_name(one_machine && dialect.rank == std::string_view("PMI_RANK"))};
   }
   return std::nullopt;
 }

@@ -1,0 +1,45 @@
+#include "net/environment.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstdlib>
+
+#include "net/fd.h"
+
+namespace lastin {
+namespace {
+
+Rank rank_with(const Variables& variables) {
+  for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
+  const std::optional<Rank> rank = launched_rank();
+  for (const auto& [name, value] : variables) unsetenv(name.c_str());
+  return rank.value_or(Rank{.job = "no rank"});
+}
+
+TEST(LaunchedRank, IsThatOfTheInnermostLauncher) {
+  std::array<int, 2> ends{};
+  checked(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), "socketpair");
+  const Fd server(ends[0]);
+  const Fd client(ends[1]);
+  Variables variables{{"SLURM_JOB_ID", "77"},
+                      {"SLURM_STEP_ID", "3"},
+                      {"SLURM_PROCID", "1"},
+                      {"SLURM_STEP_NUM_TASKS", "2"},
+                      {"SLURM_STEP_NUM_NODES", "1"},
+                      {"PMI_FD", std::to_string(client.get())},
+                      {"PMI_RANK", "1"},
+                      {"PMI_SIZE", "2"}};
+  EXPECT_EQ(rank_with(variables).job, "77.3");  // srun --mpi=pmi2
+
+  variables["PMI_RANK"] = "5";
+  variables["PMI_SIZE"] = variables["MPI_LOCALNRANKS"] = "8";
+  const Rank hydra = rank_with(variables);
+  EXPECT_EQ(hydra.index, 5);
+  EXPECT_EQ(hydra.count, 8);
+  EXPECT_EQ(hydra.job, std::to_string(getpid()));
+}
+
+}  // namespace
+}  // namespace lastin
