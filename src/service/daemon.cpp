@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include "net/address.h"
+#include "net/small_file.h"
 #include "service/folder.h"
 #include "service/incarnation.h"
 #include "service/metrics.h"
@@ -54,10 +55,7 @@ Fd take_folder(const DaemonConfig& config) {
                                config.dir.string(), failure.message()));
   }
   // SQLite syncs the names of its files, but not those of the folders above them.
-  for (auto dir = std::filesystem::canonical(config.dir); dir != dir.root_path();) {
-    dir = dir.parent_path();
-    fsync(Fd(open(dir.c_str(), O_RDONLY | O_CLOEXEC)).get());
-  }
+  sync_names(config.dir);
   for (const auto deadline = std::chrono::steady_clock::now() + 1s;;) {
     if (Fd lock = lock_path(config.dir, config.standby ? LOCK_EX : LOCK_EX | LOCK_NB)) return lock;
     if (std::chrono::steady_clock::now() >= deadline) {

@@ -1,16 +1,48 @@
 #include "service/folder.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 
 #include <fstream>
 #include <iterator>
 
+#include "net/address.h"
+#include "record/error.h"
+
 namespace lastin {
+namespace {
+
+// The same in all containers on one kernel.
+const std::string& boot_id() {
+  static const std::string id = [] {
+    std::string read;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> read;
+    return "boot-" + read;
+  }();
+  return id;
+}
+
+}  // namespace
 
 std::vector<std::string> StoreFolder::addresses() const {
   std::ifstream file(address_file());
   return {std::istream_iterator<std::string>(file), std::istream_iterator<std::string>()};
+}
+
+std::string StoreFolder::this_machine() { return fmt::format("{} {}\n", boot_id(), host_name()); }
+
+void StoreFolder::refuse_if_used_elsewhere() const {
+  std::string boot;
+  std::string host;
+  if (!(std::ifstream(machine_file()) >> boot >> host) || boot == boot_id()) return;
+  // NFS passes on only a file's lock, and an exclusive one only if the file is open for writing.
+  const Fd launchers(open(launcher_lock().c_str(), O_RDWR | O_CLOEXEC));
+  if (flock(launchers.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return;
+  throw BadInput(fmt::format(
+      "{0} is being recorded into on {1}, and a --store serves one machine at a time; run this on "
+      "{1}, wait for that run to end, or use standing --collectors",
+      dir.string(), host));
 }
 
 Fd lock_path(const std::filesystem::path& path, int operation) {

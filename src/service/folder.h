@@ -21,6 +21,15 @@ struct StoreFolder {
   [[nodiscard]] std::filesystem::path address_file() const { return dir / "collectors"; }
   // Empty if the file is missing.
   [[nodiscard]] std::vector<std::string> addresses() const;
+
+  // Each launcher that records here holds a shared lock on it.
+  [[nodiscard]] std::filesystem::path launcher_lock() const { return dir / "launchers"; }
+  // Holds what this_machine() gave for the latest of them.
+  [[nodiscard]] std::filesystem::path machine_file() const { return dir / "machine"; }
+  static std::string this_machine();
+  // Throws BadInput while a launcher on another machine records here. On a network's file system,
+  // SQLite's shared memory and the locks on folders do not reach from one machine to the next.
+  void refuse_if_used_elsewhere() const;
 };
 
 // Locks a file or folder with flock(), and gives nothing if that fails. The lock lasts as long as

@@ -7,6 +7,8 @@
 
 #include "net/address.h"
 #include "net/key.h"
+#include "net/small_file.h"
+#include "record/error.h"
 #include "store/collector.h"
 
 namespace lastin {
@@ -52,7 +54,7 @@ Reply FolderChannel::read_disk(Slot slot, const Request& query) {
 
 std::optional<Reply> FolderChannel::write_disk(Slot slot, const Request& write) {
   const std::filesystem::path dir = folder_.collector(slot);
-  std::filesystem::create_directory(dir);
+  if (std::filesystem::create_directory(dir)) sync_names(dir);
   const Fd lock = lock_path(dir, LOCK_EX | LOCK_NB);
   if (!lock) return std::nullopt;
   SqliteDisk disk(dir, SqliteDisk::Access::write);
@@ -81,6 +83,12 @@ void FolderChannel::forward(Slot slot, const Request& request) {
 
 void FolderChannel::send(Slot slot, const Request& request) {
   Outcome outcome{slot};
+  try {
+    folder_.refuse_if_used_elsewhere();
+  } catch (const BadInput& refusal) {
+    views_[raw(slot)] = {};
+    return ready_.push_back({slot, {}, refusal.what()});
+  }
   if (is_query(request)) outcome.reply = read_disk(slot, request);
   try {
     if (std::holds_alternative<Write>(request)) outcome.reply = write_disk(slot, request);

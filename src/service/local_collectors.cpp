@@ -12,6 +12,7 @@
 
 #include "net/address.h"
 #include "net/key.h"
+#include "net/small_file.h"
 #include "store/channel.h"
 
 namespace lastin {
@@ -23,7 +24,7 @@ void replace_file(const fs::path& path, const std::string& text, mode_t mode) {
   const fs::path draft = fs::path(path) += ".new";
   const Fd file(
       checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), "open"));
-  checked(write(file.get(), text.data(), text.size()), "write");
+  write_all(file, text, "write");
   fs::rename(draft, path);
 }
 
@@ -85,10 +86,12 @@ LocalCollectors::LocalCollectors(const StoreFolder& folder, const fs::path& prog
 void LocalCollectors::join(const StoreFolder& folder) {
   for (const Slot slot : all_slots(kReplicas)) fs::create_directories(folder.collector(slot));
   const Fd one_at_a_time = lock_path(folder.dir, LOCK_EX);
-  const fs::path launchers = folder.dir / "launchers";
+  const fs::path launchers = folder.launcher_lock();
   membership_ = Fd(checked(open(launchers.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666), "open"));
   addresses_ = folder.addresses();
-  if (flock(membership_.get(), LOCK_EX | LOCK_NB) == 0 || addresses_.size() != kReplicas) {
+  const bool first = flock(membership_.get(), LOCK_EX | LOCK_NB) == 0;
+  if (first) replace_file(folder.machine_file(), StoreFolder::this_machine(), 0666);
+  if (first || addresses_.size() != kReplicas) {
     addresses_.clear();
     while (addresses_.size() < kReplicas) {
       addresses_.push_back(to_string(address_of(reserved_.emplace_back(reserve_port()))));
@@ -98,6 +101,7 @@ void LocalCollectors::join(const StoreFolder& folder) {
     replace_file(folder.key_file(), random_key() + "\n", 0600);
   }
   checked(flock(membership_.get(), LOCK_SH), "flock");
+  folder.refuse_if_used_elsewhere();
 }
 
 LocalCollectors::~LocalCollectors() {

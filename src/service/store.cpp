@@ -25,6 +25,7 @@ Reader::Connect connect_to(const StoreAddress& address) {
     };
   }
   const StoreFolder folder{address.dir};
+  folder.refuse_if_used_elsewhere();
   const auto has_data = [&](Slot slot) { return SqliteDisk::exists_in(folder.collector(slot)); };
   if (std::ranges::none_of(all_slots(kReplicas), has_data)) {
     throw BadInput(

@@ -1,5 +1,6 @@
 """A one-machine store: shared, copied, read-only, damaged, and as an earlier version wrote it."""
 
+import fcntl
 import gzip
 import os
 import shutil
@@ -41,6 +42,20 @@ def test_collectors_die_with_their_launcher_and_leave_what_was_saved(lastin):
     wait_until(lambda: all(map(is_gone, children)))
     assert listing(lastin)[:len(before)] == before
     lastin.run("verify", "--repair")
+
+
+def test_a_folder_that_another_machine_is_recording_into_is_left_alone(lastin):
+    record(lastin, generations=10)
+    before = listing(lastin)
+    store = lastin.folder / "lastin-data"
+    (store / "machine").write_text("boot-another compute7\n")
+    workload = lastin.workload({"nodes": 1, "steps": 1, "ops": [{"name": "a", "us": 1}]})
+    with open(store / "launchers") as launchers:
+        fcntl.flock(launchers, fcntl.LOCK_SH)
+        assert "being recorded into on compute7" in lastin.refused("runs")
+        assert "being recorded into on compute7" in lastin.refused("replay", workload)
+    assert listing(lastin) == before
+    lastin.run("replay", workload)
 
 
 def test_a_single_copy_is_copied_before_it_is_called_saved(lastin):

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "net/fd.h"
+#include "net/small_file.h"
 #include "store/leftover.h"
 
 namespace lastin {
@@ -15,15 +16,13 @@ std::filesystem::path write_new(const std::filesystem::path& dir, const std::str
   std::filesystem::path path = std::filesystem::canonical(dir) / name;
   const Fd file(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
   try {
-    while (!bytes.empty()) {
-      bytes.remove_prefix(checked(write(file.get(), bytes.data(), bytes.size()), "write"));
-    }
+    write_all(file, bytes, "write");
     checked(fsync(file.get()), "fsync");
   } catch (const std::system_error&) {
     unlink(path.c_str());
     throw;
   }
-  fsync(Fd(open(dir.c_str(), O_RDONLY | O_CLOEXEC)).get());
+  sync_names(path);
   return path;
 }
 
