@@ -24,7 +24,7 @@ RC_GTEST_PROP(Trail, KeepsTheHighestPeakAfterEachOfThreeCuts, ()) {
     all.push_back(next_peak(trail, height_ns));
     trail.add(all.back(), cuts_ns);
 
-    const std::span<const Peak> kept = trail.peaks();
+    const std::vector<Peak> kept = trail.peaks();
     RC_ASSERT(kept.size() <= Trail::kMaxPeaks);
     RC_ASSERT(trail.holds(all.back()));
     for (std::size_t k = 1; k < kept.size(); ++k) {
