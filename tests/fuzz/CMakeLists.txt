@@ -1,1 +1,1 @@
-lastin_test(fuzz lastin_runtime)
+lastin_test(fuzz lastin_runtime SHARDS 3)

@@ -1,1 +1,1 @@
-lastin_test(sim lastin_oracle SHARDS 4)
+lastin_test(sim lastin_oracle SHARDS 11)
