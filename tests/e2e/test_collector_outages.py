@@ -1,6 +1,7 @@
 """Too few collectors are up: readers say so, runs go on, and `recover` delivers the rest."""
 
 import json
+import shlex
 import signal
 import time
 
@@ -74,6 +75,15 @@ def test_past_the_buffer_generations_are_dropped_and_saving_resumes(lastin, numb
     counts = lastin.json("barriers", *collectors.flags)[0]
     assert (counts["saved"], counts["dropped"], 0) == (
         result["saved"], result["dropped"], result["undelivered"])
+
+
+def test_the_recover_command_that_a_run_prints_can_be_pasted(lastin):
+    folder = lastin.folder / "Ana's $HOME папка"
+    folder.mkdir()
+    done = lastin.run("replay", lastin.workload(lockstep(2, 5, us=1000)), "--leftover-dir", folder,
+                      *Collectors(lastin).flags)
+    [file] = folder.glob("*.undelivered")
+    assert shlex.split(done.stderr.split("`")[1]) == ["lastin", "recover", str(file)]
 
 
 @pytest.mark.parametrize("outage", ["from the start", "frozen at the end"])

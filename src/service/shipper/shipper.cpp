@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <cctype>
 #include <condition_variable>
 #include <csignal>
 #include <mutex>
@@ -32,6 +33,18 @@ std::vector<std::string> hosts_of(const std::vector<std::string>& collectors) {
   std::vector<std::string> hosts;
   std::ranges::transform(collectors, std::back_inserter(hosts), host_of);
   return hosts;
+}
+
+// So that a command which names the path can be pasted.
+std::string as_shell_word(const std::string& path) {
+  if (!std::ranges::any_of(path, [](unsigned char c) {
+        return c < 0x80 && std::isalnum(c) == 0 && c != '/' && c != '.' && c != '_' && c != '-';
+      })) {
+    return path;
+  }
+  std::string word = "'";
+  for (const char c : path) word += c == '\'' ? R"('\'')" : std::string(1, c);
+  return word + "'";
 }
 
 void say(const std::string& line) { std::fputs(("lastin: " + line + "\n").c_str(), stderr); }
@@ -165,7 +178,7 @@ class ThreadedShipper final : public Shipper {
       say(
           fmt::format("too few collectors answered, and {} generations are not saved yet; deliver "
                       "them with `lastin recover {}` and the run's --store or --collectors",
-                      count, leave_file(leftover_dir_, node_, writer_.leftover()).string()));
+                      count, as_shell_word(leave_file(leftover_dir_, node_, writer_.leftover()))));
     } catch (const std::exception& failure) {
       say(
           fmt::format("{} generations are lost: too few collectors answered, and no file could be "
