@@ -154,6 +154,11 @@ std::optional<Rank> launched_rank() {
   return std::nullopt;
 }
 
+void check_reachable(const std::vector<std::string>& collectors, bool one_machine) {
+  if (one_machine || !collectors.front().starts_with("127.")) return;
+  throw BadInput("a run over several machines cannot use loopback collectors; give --collectors");
+}
+
 sockaddr_in rank_address(bool one_machine) {
   if (const std::string told = variable("LASTIN_LISTEN"); !told.empty()) return resolve(told);
   return one_machine ? loopback() : outward(resolve(host_name()));

@@ -51,6 +51,11 @@ struct Rank {
 };
 std::optional<Rank> launched_rank();
 
+// Throws BadInput if a job over several machines has the collectors of a --store folder.
+void check_reachable(const std::vector<std::string>& collectors, bool one_machine);
+
+inline constexpr const char* kListenRemedy = "set LASTIN_LISTEN to an address of this machine";
+
 // Where a rank's sockets go: loopback on one machine, and else $LASTIN_LISTEN or the host's name.
 sockaddr_in rank_address(bool one_machine);
 

@@ -19,8 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kListenRemedy = "set LASTIN_LISTEN to an address of this machine";
-
 // Private to the user, since it may hold the job's key.
 fs::path make_meeting_place(const Rank& rank) {
   fs::path parent = variable(kJobDirVariable);
@@ -62,8 +60,8 @@ RunSettings job_settings(const Rank& rank) {
     }
   } else if (variable(kKeyFileVariable).empty()) {
     throw BadInput("LASTIN_COLLECTORS is set without a key; set LASTIN_KEY_FILE too");
-  } else if (!rank.one_machine && settings.collectors.front().starts_with("127.")) {
-    throw BadInput("a run over several machines cannot use loopback collectors; give --collectors");
+  } else {
+    check_reachable(settings.collectors, rank.one_machine);
   }
   return settings;
 }

@@ -43,7 +43,6 @@ class Lifecycle {
   [[nodiscard]] LocalTime next_timer() const { return due_; }
   void on_timer(LocalTime now);
 
-  [[nodiscard]] bool start_called() const { return start_called_; }
   [[nodiscard]] bool finishing() const { return finishing_; }
   // The run is over, though this node may still be telling others so.
   [[nodiscard]] bool ending() const { return leave_by_.has_value(); }

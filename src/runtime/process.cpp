@@ -5,12 +5,12 @@
 #include "runtime/process.h"
 
 #include <sched.h>
-#include <sys/eventfd.h>
 
 #include <condition_variable>
 #include <mutex>
 #include <thread>
 
+#include "net/waker.h"
 #include "runtime/node.h"
 #include "runtime/patience.h"
 #include "runtime/poller.h"
@@ -36,8 +36,7 @@ class ThreadedProcess final : public Process {
       : station_(std::move(membership), skew),
         node_(with_workers(station_.node_config(), workers), station_),
         patience_(station_.nodes_on_host(), workers),
-        bell_(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
-        listener_(station_.socket_descriptor(), bell_.get()),
+        listener_(station_.socket_descriptor(), bell_.watch().fd),
         background_(station_.socket_descriptor(), station_.timer_descriptor()) {
     if (Profiler* profiler = node_.profiler()) profiler->occupy_memory();
     station_.flush(node_);
@@ -122,7 +121,7 @@ class ThreadedProcess final : public Process {
     held.release();
   }
 
-  void ring() { eventfd_write(bell_.get(), 1); }
+  void ring() { bell_.wake(); }
   [[nodiscard]] bool has_ops() { return node_.scheduler().unfinished_ops() > 0; }
   [[nodiscard]] bool worker_may_listen() { return !listening_ && (!program_listens_ || has_ops()); }
   [[nodiscard]] bool needs_listener() const {
@@ -240,8 +239,7 @@ class ThreadedProcess final : public Process {
     mutex_.unlock();
     const auto [ready, displaced] =
         keen ? poll(now, until, polls_per_yield) : Polled{listener_.wait(-1)};
-    eventfd_t rings = 0;
-    if (ready.other) eventfd_read(bell_.get(), &rings);
+    if (ready.other) bell_.clear();
     lock();
     listening_ = false;
     if (displaced) patience_.displaced(station_.now());
@@ -270,7 +268,7 @@ class ThreadedProcess final : public Process {
   const bool has_peers_ = node_.config().layout->nodes() > 1;
   Patience patience_;
   const bool own_cores_ = patience_.own_cores();
-  Fd bell_;  // Wakes the listening thread.
+  Waker bell_;  // Wakes the listening thread.
   Poller listener_;
   Poller background_;
 

@@ -118,12 +118,9 @@ Preparation prepare(bool one_machine) {
     throw BadInput(
         "set LASTIN_COLLECTORS and LASTIN_KEY_FILE, or put `lastin mpi --` before the launcher");
   }
-  if (!one_machine && ready.settings.collectors.front().starts_with("127.")) {
-    throw BadInput("a run over several machines cannot use loopback collectors; give --collectors");
-  }
+  check_reachable(ready.settings.collectors, one_machine);
   ready.key = read_key_file(variable(kKeyFileVariable));
-  ready.socket = bind_socket(SOCK_DGRAM, rank_address(one_machine),
-                             "set LASTIN_LISTEN to an address of this machine");
+  ready.socket = bind_socket(SOCK_DGRAM, rank_address(one_machine), kListenRemedy);
   return ready;
 }
 
