@@ -181,7 +181,7 @@ void Junction::deliver(const Trigger& trigger) {
   relay_.pass_on(trigger);
   quiet_ticks_ = 0;
   if (combiner_ && shape_->tree->root() != core_.config().self) {
-    combiner_->retire(trigger.generation);
+    combiner_->on_trigger(trigger.generation, trigger.outcome);
   }
   review_duty();
   on_trigger(trigger);

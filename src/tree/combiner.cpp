@@ -1,6 +1,7 @@
 #include "tree/combiner.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lastin {
 
@@ -128,10 +129,9 @@ void Combiner::pass_on(Generation generation, Slot& slot) {
   for (const Values& part : slot.values) fold(total, part);
 
   Attribution* attribution = judge_ != nullptr ? &slot.attribution : nullptr;
-  CrowdParts crowd;
   LocalTime now;
   if (attribution != nullptr) {
-    slot.contest.finish(tie_ns_, attribution->standings, crowd);
+    slot.contest.finish(tie_ns_, attribution->standings, slot.crowd);
     now = post_.now();
     // A root that waits for an earlier generation is not sitting on this one.
     const Nanos held_ns = now - std::max(slot.completed, triggered_);
@@ -159,7 +159,20 @@ void Combiner::pass_on(Generation generation, Slot& slot) {
     triggered_ = now;
     listener_.on_complete(generation, total, attribution, now);
   }
-  pass_crowd(generation, crowds_.expect(generation, std::move(crowd)));
+  // Another runtime's tree need not bring the outcome back down.
+  if (attribution != nullptr && (shape_.foreign || (!parent_ && attribution->standings.crowd))) {
+    pass_crowd(generation, crowds_.expect(generation, std::exchange(slot.crowd, {})));
+  }
+}
+
+void Combiner::on_trigger(Generation generation, std::string_view outcome) {
+  if (const auto found = slots_.find(generation); found != slots_.end()) {
+    CrowdParts crowd = std::exchange(found->second.crowd, {});
+    if (!crowd.empty() && Outcome::decode(outcome).more_ties) {
+      pass_crowd(generation, crowds_.expect(generation, std::move(crowd)));
+    }
+  }
+  retire(generation);
 }
 
 void Combiner::on_crowd(NodeId child, ByteReader& in) {

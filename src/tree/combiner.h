@@ -58,8 +58,9 @@ class Combiner {
   // For a foreign tree. False unless the generation is complete and has not been passed on, and at
   // the root also the oldest.
   bool pass_on(Generation generation);
-  // The generation has triggered, so it can be forgotten.
-  void retire(Generation generation);
+  // Not at the root. Sends up the names of this subtree's ties if the outcome asks for more, and
+  // forgets the generation. Names that nobody needs would cost the root a bit a node.
+  void on_trigger(Generation generation, std::string_view outcome);
 
   [[nodiscard]] const BarrierShape& shape() const { return shape_; }
   [[nodiscard]] const std::vector<NodeId>& children() const { return children_; }
@@ -79,6 +80,7 @@ class Combiner {
     std::optional<Contender> own;
     Trail own_trail;
     Contest contest;
+    CrowdParts crowd;
     Attribution attribution;
 
     [[nodiscard]] bool complete() const { return own_left == 0 && children_left == 0; }
@@ -89,6 +91,7 @@ class Combiner {
   void fold(Values& total, const Values& more) const;
   void counted(Generation generation, Slot& slot);
   void pass_on(Generation generation, Slot& slot);
+  void retire(Generation generation);
   void pass_crowd(Generation generation, const std::optional<NodeSet>& crowd);
 
   BarrierShape shape_;

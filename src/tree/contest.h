@@ -34,6 +34,8 @@ struct CrowdParts {
   NodeSet nodes;                 // Known here.
   std::vector<NodeId> children;  // Their whole crowds belong to it.
   std::size_t announced = 0;     // How many children will send a crowd, needed or not.
+
+  [[nodiscard]] bool empty() const { return announced == 0 && nodes.empty(); }
 };
 
 class Contest {

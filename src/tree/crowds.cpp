@@ -3,7 +3,7 @@
 namespace lastin {
 
 std::optional<NodeSet> Crowds::expect(Generation generation, CrowdParts parts) {
-  if (parts.announced == 0 && parts.nodes.empty()) return std::nullopt;
+  if (parts.empty()) return std::nullopt;
   const auto entry = open_.try_emplace(generation).first;
   entry->second.parts = std::move(parts);
   return complete(entry);

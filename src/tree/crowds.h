@@ -1,5 +1,5 @@
 // Completes tie sets that are too large for the in-band record. A combiner whose standings have a
-// crowd sends its names up afterwards, once its own children have done so.
+// crowd sends its names up if the root's have one too, once its own children have done so.
 #pragma once
 
 #include <map>

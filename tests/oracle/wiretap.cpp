@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "record/bytes.h"
-#include "record/message.h"
 
 namespace lastin::oracle {
 namespace {
@@ -46,11 +45,16 @@ void Wiretap::overhear(std::uint32_t node, std::uint32_t from, std::string_view 
                        Nanos true_ns) {
   ByteReader in(datagram);
   skip_header(in);
-  if (!profile_ || (in.varint() & 1) == 0) return;
-  Stream& stream = nodes_[node].streams[from];
-  const std::uint64_t offset = in.varint();
-  stream.early.emplace(offset, Piece{std::string(in.text()), true_ns});
+  if (!profile_) return;
+  for (Stream& stream : nodes_[node].lanes[from]) {
+    if ((in.varint() & 1) == 0) continue;
+    const std::uint64_t offset = in.varint();
+    stream.early.emplace(offset, Piece{std::string(in.text()), true_ns});
+    join_pieces(nodes_[node], from, stream);
+  }
+}
 
+void Wiretap::join_pieces(Listener& listener, std::uint32_t from, Stream& stream) {
   while (!stream.early.empty() && stream.early.begin()->first <= stream.next) {
     const auto piece = stream.early.extract(stream.early.begin());
     const std::uint64_t known = stream.next - piece.key();
@@ -58,7 +62,7 @@ void Wiretap::overhear(std::uint32_t node, std::uint32_t from, std::string_view 
     stream.unread.append(piece.mapped().bytes, known);
     stream.next = piece.key() + piece.mapped().bytes.size();
     stream.delivered_ns = std::max(stream.delivered_ns, piece.mapped().true_ns);
-    read_messages(nodes_[node], from, stream);
+    read_messages(listener, from, stream);
   }
 }
 
@@ -68,7 +72,9 @@ void Wiretap::read_messages(Listener& listener, std::uint32_t from, Stream& stre
     const auto length = frame.fixed<std::uint32_t>();
     if (frame.remaining() < length) return;
     ByteReader in(frame.bytes(length));
-    if (in.u8() == raw(MessageType::arrive)) {
+    const auto type = static_cast<MessageType>(in.u8());
+    listener.bytes[type] += length;
+    if (type == MessageType::arrive) {
       const auto barrier = in.fixed<std::uint64_t>();
       const std::uint64_t generation = in.varint();
       listener.reports[{barrier, generation}].push_back(

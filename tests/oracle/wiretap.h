@@ -1,12 +1,14 @@
 // Reads the arrival messages out of the datagrams that each node gets, with a parser of its own.
 #pragma once
 
+#include <array>
 #include <limits>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "record/ids.h"
+#include "record/message.h"
 
 namespace lastin::oracle {
 
@@ -33,6 +35,8 @@ class Wiretap {
   void overhear(std::uint32_t node, std::uint32_t from, std::string_view datagram, Nanos true_ns);
   [[nodiscard]] const std::vector<Report>& reports(std::uint32_t node, std::string_view barrier,
                                                    std::uint64_t generation) const;
+  // All that the node got, by type.
+  [[nodiscard]] const auto& bytes(std::uint32_t node) const { return nodes_[node].bytes; }
 
  private:
   struct Piece {
@@ -46,10 +50,12 @@ class Wiretap {
     Nanos delivered_ns = std::numeric_limits<Nanos>::min();
   };
   struct Listener {
-    std::map<std::uint32_t, Stream> streams;
+    std::map<std::uint32_t, std::array<Stream, 2>> lanes;  // By sender.
+    std::map<MessageType, std::uint64_t> bytes;
     std::map<std::pair<std::uint64_t, std::uint64_t>, std::vector<Report>> reports;
   };
 
+  static void join_pieces(Listener& listener, std::uint32_t from, Stream& stream);
   static void read_messages(Listener& listener, std::uint32_t from, Stream& stream);
 
   bool profile_;

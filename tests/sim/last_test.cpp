@@ -105,6 +105,19 @@ TEST_P(Last, MessagesStaySmallWhenAllNodesTie) {
   }
 }
 
+// With slow links most of each subtree ties, but only a tie for last place needs their names.
+TEST_P(Last, TiesBehindAClearWinnerAreNotSentUp) {
+  Json workload = skewed(256, 25'000);
+  workload["steps"] = 10;
+  workload["ops"][0]["jitter_us"] = 50;
+  for (const bool winner : {false, true}) {
+    if (winner) workload["delays"] = {delay("work", 200, {0, 9}, 3'000)};
+    Trial trial(workload, {.link_ns = 20 * kMicro});
+    expect_sound(trial);
+    EXPECT_EQ(trial.wiretap().bytes(0).contains(MessageType::crowd), !winner);
+  }
+}
+
 TEST_P(Last, ASlowerMessageFromAnEarlierNodeIsTransit) {
   Json workload = skewed(9, 25'000);
   place(workload, 3, 100, 2.6e6);
