@@ -48,7 +48,10 @@ JobResult run_job(RunSetup& setup, const std::vector<std::string>& command, Vari
   // SIGTERM lets that launcher end its ranks, which may be on other machines.
   Children children(SIGTERM);
   children.start([&] { exec(command, extra); });
-  JobResult result{supervise(children, {.name = [&](std::size_t) { return command.front(); }})};
+  const auto blame = [&](const Children::Exit& exit) {
+    return command.front() + " " + exit.ending.how;
+  };
+  JobResult result{supervise(children, {.blame = blame})};
   result.runs = published_runs(dir.path());
   for (const RunInfo& run : result.runs) {
     setup.leave_note(run, result.ending.status == 0 ? "the job ended" : result.ending.how);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/exit_notifier.h"
+#include "net/obituary.h"
 #include "net/ticket.h"
 
 namespace lastin {
@@ -25,9 +26,19 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   const auto node_at = [&](std::size_t index) { return static_cast<NodeId>(local.first + index); };
   ExitNotifier notifier(roster_, key());
   Supervision supervision{.wake_fd = wake_fd, .grace_ns = placement_.options().grace_ns};
-  supervision.name = [&](std::size_t index) { return fmt::format("node {}", raw(node_at(index))); };
+  const Fd obituary = make_obituary_file();
+  // A failure that the nodes knew of before the exit is the reason for it.
+  const auto reason_for = [&](const Children::Exit& exit) {
+    const NodeId node = node_at(exit.index);
+    const auto earlier = exit.ending.status != 0 ? read_obituary(obituary) : std::nullopt;
+    return earlier.value_or(Failure{node, fmt::format("node {} {}", raw(node), exit.ending.how)});
+  };
+  supervision.blame = [&](const Children::Exit& exit) { return reason_for(exit).what; };
   supervision.exited = [&](const Children::Exit& exit) {
-    notifier.exited(node_at(exit.index), exit.ending.how, exit.ending.status != 0);
+    const Failure reason = reason_for(exit);
+    const std::size_t subject = fmt::formatted_size("node {} ", raw(reason.node));
+    notifier.exited(reason.node, reason.what.substr(std::min(subject, reason.what.size())),
+                    exit.ending.status != 0);
   };
   supervision.tick = [&] {
     if (const auto host = hosts_.departed()) {
@@ -44,7 +55,8 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
     for (std::uint32_t node = local.first; node <= local.last; ++node) {
       const Fd socket = placement_.take_socket(node);
       children.start([&] {
-        body({NodeId{node}, roster_.run, roster_.addresses, socket.get(), key(), settings()});
+        body({NodeId{node}, roster_.run, roster_.addresses, socket.get(), key(), settings(),
+              obituary.get()});
       });
     }
     ending = supervise(children, supervision);
@@ -75,7 +87,7 @@ Termination run_program(const RecordingOptions& recording, const PlacementOption
                nodes);
   }
   Termination ending = launch.run([&](const Membership& node) {
-    Variables variables = ticket.hand_over(node.self, node.socket);
+    Variables variables = ticket.hand_over(node);
     variables.insert(settings.begin(), settings.end());
     exec(command, variables);
   });

@@ -61,8 +61,7 @@ class Supervisor {
     for (const Children::Exit& exit : children_.reap(first)) {
       hooks_.exited(exit);
       if (ending_.status != 0 || exit.ending.status == 0) continue;
-      ending_ = {exit.ending.status,
-                 fmt::format("{} {}", hooks_.name(exit.index), exit.ending.how)};
+      ending_ = {exit.ending.status, hooks_.blame(exit)};
       // A child that was killed has said nothing, and others may have spoken since.
       if (const auto thrown = children_.thrown(); thrown && thrown->status == ending_.status) {
         ending_ = *thrown;

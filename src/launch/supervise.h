@@ -8,8 +8,8 @@
 namespace lastin {
 
 struct Supervision {
-  // For messages, as in "node 5".
-  std::function<std::string(std::size_t index)> name;
+  // Says in a sentence why a child ended badly.
+  std::function<std::string(const Children::Exit&)> blame;
   std::function<void(const Children::Exit&)> exited = [](const Children::Exit&) {};
   // Called every 50 ms at least, and whenever `wake_fd` is readable.
   std::function<void()> tick = [] {};

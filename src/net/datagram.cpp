@@ -26,9 +26,9 @@ void Datagram::encode(ByteWriter& out) const {
   out.id(from);
   out.id(to);
   out.fixed(incarnation);
-  unsigned flags = 0;
-  for (const bool flag : {answer_now, watched, cut_off, stamped, sent.has_value(), echo.has_value(),
-                          late.has_value()}) {
+  unsigned flags = host_isolation << 2 | isolation;
+  for (const bool flag :
+       {answer_now, watched, deaf, stamped, sent.has_value(), echo.has_value(), late.has_value()}) {
     flags = flags << 1 | (flag ? 1U : 0U);
   }
   out.varint(flags);
@@ -47,10 +47,12 @@ Datagram Datagram::decode(std::string_view bytes) {
   ByteReader in(bytes);
   if (in.u8() != kWireVersion) throw Malformed("a datagram is of another version");
   Datagram datagram{in.node(), in.node(), in.fixed<std::uint32_t>()};
-  const std::uint64_t flags = in.at_most(127);
+  const std::uint64_t flags = in.at_most(2047);
+  datagram.host_isolation = flags >> 9;
+  datagram.isolation = flags >> 7 & 3;
   datagram.answer_now = (flags & 64) != 0;
   datagram.watched = (flags & 32) != 0;
-  datagram.cut_off = (flags & 16) != 0;
+  datagram.deaf = (flags & 16) != 0;
   datagram.stamped = (flags & 8) != 0;
   datagram.sent = decode_reading((flags & 4) != 0, in);
   datagram.echo = decode_reading((flags & 2) != 0, in);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "net/channel.h"
+#include "net/isolation.h"
 
 namespace lastin {
 
@@ -26,9 +27,11 @@ struct Datagram {
   NodeId to{};
   std::uint32_t incarnation = 0;
   bool answer_now = false;
-  bool watched = false;  // The edge is a tree's: each end keeps it warm and expects that.
-  bool cut_off = false;  // The sender has lately heard from none of its several neighbours.
-  bool stamped = false;  // The kernel's stamp for this transmission will follow.
+  bool watched = false;            // The edge is a tree's: each end keeps it warm and expects that.
+  bool deaf = false;               // The sender has not heard from the receiver for a while.
+  Isolation::Level isolation = 0;  // The sender's own,
+  Isolation::Level host_isolation = 0;  // and its host's.
+  bool stamped = false;                 // The kernel's stamp for this transmission will follow.
   // With profiling on:
   std::optional<Reading> sent;  // This transmission.
   std::optional<Reading> echo;  // When one of the receiver's came.

@@ -8,6 +8,8 @@ namespace lastin {
 
 // A watched edge carries a datagram each way at least this often.
 inline constexpr Nanos kHeartbeatNs = 400 * kMilli;
+// A peer that has not been heard on one for this long is out of touch.
+inline constexpr Nanos kSilentNs = 5 * kHeartbeatNs / 2;
 
 struct EdgeConfig {
   NodeId peer{};
@@ -60,6 +62,10 @@ class Edge {
   [[nodiscard]] bool settled(Lane lane) const { return out_[raw(lane)].settled(); }
   // The application has filled the window, in either direction, so acknowledgements are urgent.
   [[nodiscard]] bool bulky() const { return out_[0].blocked() || in_[0].in_long_message(); }
+  // One end of a watched edge does not hear the other.
+  [[nodiscard]] bool troubled(LocalTime now) const {
+    return peer_deaf_ || now - heard_ > kSilentNs;
+  }
   // Since when the peer has owed an answer, if it does.
   [[nodiscard]] std::optional<LocalTime> silent_since() const;
 
@@ -74,6 +80,7 @@ class Edge {
   bool watched_ = false;
   bool owes_datagram_ = false;
   bool owes_stamp_ = false;
+  bool peer_deaf_ = false;
   bool lazy_ = false;  // All that the profiler has queued can wait.
   bool expects_answer_ = false;
   int priming_ = 0;  // Round trips still to make.

@@ -30,6 +30,7 @@ struct Membership {
   int socket = -1;                     // UDP, bound to addresses[self]. The taker closes it.
   std::string key;                     // The secret itself.
   RunSettings settings;
+  int obituary_file = -1;  // The launcher's, if there is one (net/obituary.h).
 };
 
 // Finds this process's place from what `lastin run`, srun or mpirun left in the environment.

@@ -6,8 +6,6 @@
 namespace lastin {
 namespace {
 
-// A node that hears no heartbeat for this long is on its own.
-constexpr Nanos kAloneNs = 5 * kHeartbeatNs / 2;
 constexpr Nanos kBulkyNs = 60 * kSecond;
 
 MessageType type_of(std::string_view message) {
@@ -116,8 +114,23 @@ void Mesh::reject(NodeId sender, const Malformed& error) {
   receiver_.on_broken(sender, std::string("broke the protocol: ") + error.what());
 }
 
-bool Mesh::lately_alone(LocalTime now) const {
-  return now < alone_until_ || (heard_ && now - *heard_ > kAloneNs);
+void Mesh::review_isolation(LocalTime now) {
+  Isolation::Edges all;
+  Isolation::Edges far;
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.edge.watched()) continue;
+    all.add(peer.edge.troubled(now));
+    if (peer.edge.config().far) far.add(peer.edge.troubled(now));
+  }
+  isolation_.note(all.level(), now);
+  host_isolation_.note(far.level(), now);
+}
+
+// Of two that are equally sure, the one further from the root is blamed.
+bool Mesh::to_blame(const Datagram& datagram, bool far, LocalTime now) const {
+  const auto own = std::max<int>(isolation_.at(now), far ? host_isolation_.at(now) : 0);
+  const auto senders = std::max<int>(datagram.isolation, far ? datagram.host_isolation : 0);
+  return own > senders || (own > 0 && own == senders && self() > datagram.from);
 }
 
 void Mesh::flush(Lane last) {
@@ -129,10 +142,8 @@ void Mesh::flush(Lane last) {
     while (edge.can_send(last)) {
       if (!time) time = now();
       Datagram datagram{.from = self(), .incarnation = config_.incarnation};
-      // With one neighbour, there is no telling which of the two was cut off.
-      datagram.cut_off = lately_alone(*time) && std::ranges::count_if(peers_, [](const auto& one) {
-                                                  return one.second.edge.watched();
-                                                }) > 1;
+      datagram.isolation = isolation_.at(*time);
+      datagram.host_isolation = host_isolation_.at(*time);
       edge.fill(datagram, *time, last);
       datagram_.clear();
       datagram.encode(datagram_);
@@ -160,13 +171,17 @@ void Mesh::on_datagram(std::string_view bytes, const Stamp& received) {
   if (sender.incarnation != datagram.incarnation) {
     return receiver_.on_broken(from, "is dead: a new process answers in its place");
   }
-  if (heard_ && received.estimate - *heard_ > kAloneNs) alone_until_ = received.estimate + kAloneNs;
-  heard_ = received.estimate;
+  Edge& edge = sender.edge;
+  // The end of a silence that the timer has not yet noticed.
+  if (edge.watched() && edge.troubled(received.estimate)) review_isolation(received.estimate);
+  // Only a host's first node has tree edges to other hosts. The rest learn from their parents.
+  if (datagram.watched && !edge.config().far && from < self()) {
+    host_isolation_.note(datagram.host_isolation, received.estimate);
+  }
 
   list(sender);
-  const bool cut_off = received.estimate < alone_until_ && !datagram.cut_off;
+  const bool cut_off = to_blame(datagram, edge.config().far, received.estimate);
   try {
-    Edge& edge = sender.edge;
     edge.accept(datagram, received, [&](std::string_view message, LocalTime at) {
       const Envelope envelope{from, at, &edge.bracket(), edge.config().far, cut_off};
       if (lane_of(type_of(message)) == Lane::application) return deliver(message, envelope);
@@ -186,6 +201,7 @@ void Mesh::on_timer(LocalTime now) {
   if (bulky_until_ < now) bulky_until_.reset();
   if (now < due_) return;
   due_ = LocalTime::never();
+  review_isolation(now);
   for (auto& [node, peer] : peers_) {
     peer.edge.on_timer(now);
     list(peer);

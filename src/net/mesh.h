@@ -97,7 +97,8 @@ class Mesh final : public Post {
   void list(Peer& peer);
   void deliver(std::string_view message, const Envelope& envelope);
   void reject(NodeId sender, const Malformed& error);
-  [[nodiscard]] bool lately_alone(LocalTime now) const;
+  void review_isolation(LocalTime now);
+  [[nodiscard]] bool to_blame(const Datagram& datagram, bool far, LocalTime now) const;
 
   MeshConfig config_;
   Wire& wire_;
@@ -109,8 +110,8 @@ class Mesh final : public Post {
   ByteWriter datagram_;
   ByteWriter routed_;
   LocalTime due_ = LocalTime::never();
-  std::optional<LocalTime> heard_;  // From anyone.
-  LocalTime alone_until_{std::numeric_limits<Nanos>::min()};
+  Isolation isolation_;
+  Isolation host_isolation_;
   std::optional<LocalTime> bulky_until_;
   std::uint64_t work_sent_ = 0;
   std::uint64_t work_received_ = 0;

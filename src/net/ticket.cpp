@@ -13,6 +13,7 @@ namespace {
 constexpr const char* kNodeVariable = "LASTIN_NODE";
 constexpr const char* kNodesVariable = "LASTIN_NODES";
 constexpr const char* kSocketVariable = "LASTIN_SOCKET_FD";
+constexpr const char* kObituaryVariable = "LASTIN_OBITUARY_FD";
 constexpr const char* kTicketVariable = "LASTIN_TICKET_FD";
 constexpr std::string_view kFormat = "lastin ticket 1";
 
@@ -40,12 +41,12 @@ Ticket::Ticket(const Roster& roster, std::string_view key)
   checked(write(file_.get(), out.view().data(), out.size()), "cannot write the nodes' ticket");
 }
 
-Variables Ticket::hand_over(NodeId node, int socket) const {
-  fcntl(socket, F_SETFD, 0);
-  fcntl(file_.get(), F_SETFD, 0);
-  return {{kNodeVariable, std::to_string(raw(node))},
+Variables Ticket::hand_over(const Membership& node) const {
+  for (const int kept : {node.socket, node.obituary_file, file_.get()}) fcntl(kept, F_SETFD, 0);
+  return {{kNodeVariable, std::to_string(raw(node.self))},
           {kNodesVariable, std::to_string(nodes_)},
-          {kSocketVariable, std::to_string(socket)},
+          {kSocketVariable, std::to_string(node.socket)},
+          {kObituaryVariable, std::to_string(node.obituary_file)},
           {kTicketVariable, std::to_string(file_.get())}};
 }
 
@@ -74,13 +75,15 @@ std::optional<Membership> Ticket::use() {
   Roster roster = Roster::decode(in);
   const int socket = whole_variable(kSocketVariable);
   checked(fcntl(socket, F_SETFD, FD_CLOEXEC), "the socket from `lastin run` is closed");
-  fcntl(fd, F_SETFD, FD_CLOEXEC);
+  const int obituary_file = whole_variable(kObituaryVariable);
+  for (const int own : {fd, obituary_file}) fcntl(own, F_SETFD, FD_CLOEXEC);
   return Membership{static_cast<NodeId>(node),
                     std::move(roster.run),
                     std::move(roster.addresses),
                     socket,
                     std::move(key),
-                    settings_from_environment()};
+                    settings_from_environment(),
+                    obituary_file};
 }
 
 }  // namespace lastin

@@ -14,7 +14,7 @@ class Ticket {
   Ticket(const Roster& roster, std::string_view key);
 
   // In a child, before exec: keeps the files open, and gives the variables that name them.
-  [[nodiscard]] Variables hand_over(NodeId node, int socket) const;
+  [[nodiscard]] Variables hand_over(const Membership& node) const;
   // Whether any node has used it.
   [[nodiscard]] bool used() const;
 

@@ -6,13 +6,9 @@
 #include <vector>
 
 #include "net/mesh.h"
+#include "net/obituary.h"
 
 namespace lastin {
-
-struct Failure {
-  NodeId node{};
-  std::string what;  // A sentence that names the node.
-};
 
 class Lifecycle {
  public:

@@ -76,6 +76,9 @@ bool Station::expire_if_due(Core& core) {
 
 void Station::flush(Core& core, std::size_t chores) {
   core.flush(chores);
+  if (core.failure() && membership_.obituary_file >= 0) {
+    write_obituary(std::exchange(membership_.obituary_file, -1), *core.failure());
+  }
   for (const auto& [to, number, stamp] : port_.send()) core.on_transmit_stamp(to, number, stamp);
   // A core that has stopped wakes the thread that waits for the timer, so that it can end.
   const LocalTime due = core.stopped() ? now() : core.next_timer();

@@ -5,12 +5,16 @@
 namespace lastin {
 namespace {
 
-constexpr Nanos kSilentNs = 5 * kHeartbeatNs / 2;
+// A node whose parent has missed a heartbeat reports to its grandparent, on every tick. By the
+// time that the parent has been silent for kAbandonedNs, those who can have done so.
+constexpr Nanos kOrphanedNs = 3 * kHeartbeatNs / 2;
+constexpr Nanos kAbandonedNs = kOrphanedNs + kHeartbeatNs + 3 * Watchdog::kTickNs / 2;
 
 }  // namespace
 
 Watchdog::Watchdog(const Tree& world, Mesh& mesh, Nanos timeout_ns)
-    : mesh_(mesh),
+    : world_(world),
+      mesh_(mesh),
       parent_(world.parent(mesh.self())),
       timeout_ns_(std::max(timeout_ns, kSilentNs)),
       ticked_(mesh.now()),
@@ -23,26 +27,56 @@ std::optional<NodeId> Watchdog::tick(LocalTime now) {
     return now - awake_since_ >= length_ns ? mesh_.silent_since(now - length_ns) : NodeSet();
   };
   silent_peers_ = silent_for(kSilentNs);
+  abandoned_ = silent_peers_.empty() ? NodeSet() : silent_for(kAbandonedNs);
+  const std::optional<NodeId> grandparent = parent_ ? world_.parent(*parent_) : std::nullopt;
+  if (grandparent && silent_for(kOrphanedNs).contains(*parent_)) tell(*grandparent, silent_below());
   if (silent_peers_.empty()) return std::nullopt;
   const NodeSet dead = silent_for(timeout_ns_);
   if (dead.empty()) return std::nullopt;
   return NodeId{dead.ranges().front().first};
 }
 
-void Watchdog::on_silent(NodeId child, ByteReader& in) { reported_[child] = NodeSet::decode(in); }
+void Watchdog::on_silent(NodeId from, ByteReader& in) {
+  reported_[from] = {NodeSet::decode(in), mesh_.now()};
+}
+
+NodeSet Watchdog::silent_below() {
+  NodeSet all;
+  for (const NodeId peer : silent_peers_.nodes()) {
+    // Those above are for others to name.
+    if (peer > mesh_.self() || !world_.subtree(peer).contains(mesh_.self())) all.add(peer);
+  }
+  for (const NodeId child : world_.children(mesh_.self())) {
+    if (!silent_peers_.contains(child)) {
+      if (reported_.contains(child)) all.add(reported_[child].silent);
+      continue;
+    }
+    for (const NodeId orphan : world_.children(child)) {
+      const auto report = reported_.find(orphan);
+      if (report != reported_.end() && mesh_.now() - report->second.at < kOrphanedNs) {
+        all.add(report->second.silent);
+      } else if (abandoned_.contains(child)) {
+        all.add(world_.subtree(orphan));
+      }
+    }
+  }
+  return all;
+}
+
+void Watchdog::tell(NodeId node, const NodeSet& silent) {
+  ByteWriter& out = mesh_.compose(MessageType::silent);
+  silent.encode(out);
+  mesh_.send(node, out.view());
+}
 
 std::optional<NodeSet> Watchdog::report() {
   // Such a report could only arrive once it is no longer true.
   if (parent_ && silent_peers_.contains(*parent_)) return std::nullopt;
-  NodeSet all = silent_peers_;
-  for (const auto& [child, nodes] : reported_) {
-    if (!silent_peers_.contains(child)) all.add(nodes);
-  }
+  if (silent_peers_.empty() && reported_.empty() && told_.empty()) return std::nullopt;
+  const NodeSet all = silent_below();
   if (std::exchange(told_, all) == all) return std::nullopt;
   if (!parent_) return all;
-  ByteWriter& out = mesh_.compose(MessageType::silent);
-  all.encode(out);
-  mesh_.send(*parent_, out.view());
+  tell(*parent_, all);
   return std::nullopt;
 }
 

@@ -19,18 +19,28 @@ class Watchdog {
   // This node's peers that have missed their heartbeats.
   [[nodiscard]] const NodeSet& silent_peers() const { return silent_peers_; }
 
-  void on_silent(NodeId child, ByteReader& in);
+  void on_silent(NodeId from, ByteReader& in);
   // Passes any change up the world tree. On node 0, returns the run's silent nodes if they changed.
   std::optional<NodeSet> report();
 
  private:
+  struct Report {
+    NodeSet silent;
+    LocalTime at;
+  };
+
+  NodeSet silent_below();
+  void tell(NodeId node, const NodeSet& silent);
+
+  const Tree& world_;
   Mesh& mesh_;
   std::optional<NodeId> parent_;
   Nanos timeout_ns_;
   LocalTime ticked_;
   LocalTime awake_since_;
   NodeSet silent_peers_;
-  std::map<NodeId, NodeSet> reported_;
+  NodeSet abandoned_;
+  std::map<NodeId, Report> reported_;  // By children, and by their orphans.
   NodeSet told_;
 };
 
