@@ -107,7 +107,8 @@ def test_survivors_of_a_killed_node_get_an_error_that_names_it(lastin, victim):
 def test_a_failed_op_fails_the_run_everywhere(lastin, victim):
     program = [SAMPLE_NODE, 100, "throw", victim, 30]
     result = lastin.run("run", "-n", NODES, *FAN_IN, "--", *program, status=7)
-    assert result.stderr.count("the ocean boiled") == NODES
+    failure = f'node {victim} failed: op "work" threw: the ocean boiled'
+    assert result.stderr.splitlines() == [failure] * NODES + [f"lastin: {failure}"]
     check_survivors(result.stdout, victim, range(NODES))
     check_store(lastin, victim, [])
     assert len(lastin.json("list", "step")) == 30
