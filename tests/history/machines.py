@@ -68,9 +68,10 @@ class Machines:
             )
 
     def stop(self):
-        for process in self.running.values():
+        for i, process in self.running.items():
             process.terminate()
-            process.wait()
+            status = process.wait()
+            assert status == 0, f"collector {i} ended with status {status}"
 
     def lose(self, senders, receivers):
         """Packets vanish without an error, because they go to a hardware address of nobody's."""
