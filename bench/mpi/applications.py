@@ -60,12 +60,13 @@ def lammps(folder: Path, steps: int) -> Application:
 
 
 def hpcc(folder: Path, ranks: int, order: int) -> Application:
-    """Its results are the residuals and error counts of its own checks."""
+    """Its results are its verdict and residuals. RandomAccess's count of tolerated errors is left
+    out: it differs between plain runs too."""
     shutil.copy("/usr/share/doc/hpcc/examples/_hpccinf.txt", folder / "hpccinf.txt")
     lines = (folder / "hpccinf.txt").read_text().splitlines()
     lines[5], lines[10], lines[11] = f"{order} Ns", "2 Ps", f"{ranks // 2} Qs"
     (folder / "hpccinf.txt").write_text("\n".join(lines) + "\n")
     return Application(
         "HPCC", ["hpcc"], r"HPL_time=(\S+)",
-        r"^(?:Success|HPL_[RABX]norm.|PTRANS_residual|MPIFFT_maxErr|MPIRandomAccess\w*_Errors)=.*",
+        r"^(?:Success|HPL_[RABX]norm.|PTRANS_residual|MPIFFT_maxErr)=.*",
         folder / "hpccoutf.txt")
