@@ -26,7 +26,8 @@ void choose_cause(Record& record, std::size_t waited_chain, const Stalls& way_up
   const bool only_waited = record.verdict() == Verdict::transit && record.cause &&
                            record.cause->excess_ns() >= kDecisiveStallNs;
   for (std::size_t chain = 0; chain < record.chains.size(); ++chain) {
-    if (only_waited && chain != waited_chain) continue;
+    // A mere tie was neither waited on nor, by the best estimate, last, so it held nothing up.
+    if (record.waited_on && chain != waited_chain && (only_waited || chain != 0)) continue;
     std::uint32_t index = 0;
     for (const Link& link : record.chains[chain].links) {
       if (link.unusual) {

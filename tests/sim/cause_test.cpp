@@ -250,6 +250,22 @@ TEST_P(CauseIs, NeverADelayThatTheBarrierDidNotWaitFor) {
   }
 }
 
+// Links of 100 us cannot tell that node 5 was ready 50 us before node 7.
+TEST_P(CauseIs, NotADelayThatOnlyBroughtItsNodeIntoATie) {
+  Json workload = Json::parse(R"({"nodes": 9, "steps": 230, "barriers": {"step": "all"},
+    "groups": {"fast": [0, 6], "slow": [7, 8]}, "ops": [
+    {"name": "slack", "on": "fast", "us": 1000, "after": [{"barrier": "step", "lag": 1}],
+     "arrive": "step"},
+    {"name": "work", "on": "slow", "us": 6000, "after": [{"barrier": "step", "lag": 1}],
+     "arrive": "step"}]})");
+  workload["delays"] = {delay("slack", 5, kSettled, 4950)};
+  Trial trial(workload, {.link_ns = 100 * kMicro});
+  expect_sound(trial);
+  const Record& record = trial.records().at(kSettled);
+  EXPECT_TRUE(record.ties.contains(NodeId{5}));
+  EXPECT_FALSE(record.cause) << describe(record);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CauseIs, seeds(2));
 
 }  // namespace
