@@ -1,0 +1,61 @@
+# The history checker
+
+## The problem
+
+The store's own tests were written with its code at hand, so they share its assumptions. The checker in
+`tests/history/` was written from the documents alone. Its author read the source only after it had landed,
+to write the sabotage patches.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| What did the writer send? | `replay --truth`; a program on the public API | Both. `--truth` needs one clock and lacks the in-band winner. The witness also brackets each ready time between two clock readings, so a loaded machine leaves a case undecided instead of wrong. |
+| When is it judged? | While reading; afterwards | Afterwards. One history can be judged again by a stricter check, and its faults can come from anywhere. |
+| How is a host cut off? | A blackhole route; netem; a wrong neighbour entry | The neighbour entry. It is silent, works one way and for one pair, and needs no extra kernel module. The others were not built. |
+| How is power lost on one machine? | A FUSE disk; a preloaded `fsync` that keeps a copy | The copy: 30 lines. It loses all unsynced writes, but tears none and does not model folders' syncs. |
+
+## What it found
+
+Each was in a run over three hosts, with six nodes and a fan-in of 2. All three are fixed.
+
+1. With node 0 killed, the note and each pending reason blamed a survivor on another host ("node 2 exited with
+   status 1"). Each launcher reported its own first exit, and the first note won.
+2. With a host cut off, `status` named its combiner and not the node below that.
+3. With a host that could send but not hear, the record blamed the healthy root that was sending to it.
+
+No saved record was lost or changed. At 5a357af all six schedules hold at full length. The histories of 1,000
+seeds of the store's simulator, a few commits earlier, hold too (8.8 million answers compared).
+
+## Sabotage
+
+| Patch | Violations of the check that it names |
+| --- | --- |
+| Acknowledge before syncing | `final_is_never_lost`, 1,892 |
+| One copy is saved | `saved_means_two_copies`, 2 |
+| No catch-up | `three_copies_again`, 5 |
+| Trust an empty disk | `final_is_never_lost`, 151 |
+| Dropped after sending | `dropped_only_past_the_buffer`, 85 |
+| `pending` in place of status 3 | `too_few_means_unsure`, 23 |
+| A wrong winner | `last_is_the_truth`, 1 |
+| Lists skip dropped generations | `in_order_with_no_gap`, 10 |
+
+The first version missed two of the eight, and was made stricter.
+
+- **No catch-up.** Every log had three copies again anyway. Readers copy what they find on one disk, and twelve
+  of them read every log. The schedule now has a run that nobody reads until the end.
+- **A wrong winner.** The check let `waited_on` differ from the truly last node if the record showed a hold-up.
+  The broken combiner reported the whole wait as its own stall, and so excused itself. It waited on the late
+  node in 11% of steps, and the check now asks for two thirds.
+
+## Wrong guesses
+
+- The shortest step in an outage looked like a figure that load could not move. It came out 39% over the calm
+  one, most likely because a late observer makes the next step look short. A shared machine now compares
+  medians, loosely, and the 2% is checked only where the history says that the machines were quiet.
+- A 1.5 ms delay was expected to be the cause while 100 runs started at once. Ops of 0.5 ms then took up to
+  16 ms, so the delay was ordinary jitter. The crowd's busy runs now have no delays.
+
+## Not done
+
+It has not run on separate machines, so real loss of power and the 2% in an outage are unchecked by it.
