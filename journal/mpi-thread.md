@@ -14,7 +14,8 @@ holds up all, so eight threads that wake at different times add up.
 - The program's thread prefetches the buffer's next lines, which the reader's core holds.
 
 They were measured together. [benchmarks.md](../docs/benchmarks.md#mpi) has the result: LAMMPS on shared cores went from
-20% to the noise, and the solver with a spare core to a few percent at four times the rate.
+20% to the noise, and the solver with a spare core to a few percent at four times the rate. Not all of that is gain: the
+first figures came from a noisier host, and the collectors then shared the ranks' cores too.
 
 **What failed.** The plan was to fit 2% at 50,000 allreduces a second on the rank's own core. That leaves 400 ns for a
 generation, and the root spends several microseconds on the contest, the walks and the record. No tuning closes that gap.
