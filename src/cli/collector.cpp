@@ -13,13 +13,13 @@
 namespace lastin::cli {
 namespace {
 
-struct Options {
+struct CollectorOptions {
   DaemonConfig daemon;
   std::filesystem::path key_file;
   std::string metrics;
 };
 
-int run_collector(Options options) {
+int run_collector(CollectorOptions options) {
   options.daemon.key = read_key_file(options.key_file);
   Daemon daemon(std::move(options.daemon));
 
@@ -58,7 +58,7 @@ int run_collector(Options options) {
 }  // namespace
 
 Action define_collector(CLI::App& command) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CollectorOptions>();
   command.add_option("--data", options->daemon.dir, "This collector's own folder")
       ->type_name("DIR")
       ->required();

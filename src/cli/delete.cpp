@@ -10,13 +10,13 @@
 namespace lastin::cli {
 namespace {
 
-struct Options {
+struct DeleteOptions {
   StoreAddress store;
   std::string run;
   bool json = false;
 };
 
-int run_delete(const Options& options) {
+int run_delete(const DeleteOptions& options) {
   if (options.run.empty()) throw BadInput("--run is empty; name the run to delete");
   const Reader::Connect connect = connect_to(options.store);
   const RunInfo run = Reader(connect).find_run(options.run).info;
@@ -32,7 +32,7 @@ int run_delete(const Options& options) {
 }  // namespace
 
 Action define_delete(CLI::App& command) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<DeleteOptions>();
   command.add_option("--run", options->run, "The run to delete, NAME or NAME@ID")
       ->type_name("NAME")
       ->required();

@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kLibrary = "liblastin-mpi.so";
 
-struct Arguments {
+struct MpiArguments {
   RecordingOptions recording;
   std::vector<std::string> command;
 };
@@ -54,7 +54,7 @@ Variables preloading() {
   return variables;
 }
 
-Termination record(const Arguments& arguments) {
+Termination record(const MpiArguments& arguments) {
   check_program(arguments.command.front());
   const Variables preload = preloading();
   RunSetup setup(arguments.recording);
@@ -70,7 +70,7 @@ Termination record(const Arguments& arguments) {
 }  // namespace
 
 Action define_mpi(CLI::App& command) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<MpiArguments>();
   command.add_option("LAUNCHER", arguments->command, "mpirun or srun and its arguments, after --")
       ->required();
   command.positionals_at_end();

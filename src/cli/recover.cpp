@@ -15,7 +15,7 @@
 namespace lastin::cli {
 namespace {
 
-struct Options {
+struct RecoverOptions {
   StoreAddress store;
   std::filesystem::path file;
   bool json = false;
@@ -37,7 +37,7 @@ Write read_leftover(const std::filesystem::path& path) {
   }
 }
 
-int run_recover(const Options& options) {
+int run_recover(const RecoverOptions& options) {
   const Write leftover = read_leftover(options.file);
   const Recording recording(options.store);
   SocketChannel channel(recording.collectors(), recording.key());
@@ -58,7 +58,7 @@ int run_recover(const Options& options) {
 }  // namespace
 
 Action define_recover(CLI::App& command) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RecoverOptions>();
   command.add_option("FILE", options->file, "The file that the run left")->required();
   add_store_options(command, options->store);
   add_json_flag(command, options->json);

@@ -14,7 +14,7 @@
 namespace lastin::cli {
 namespace {
 
-struct Arguments {
+struct ReplayArguments {
   std::filesystem::path file;
   RecordingOptions recording;
   PlacementOptions placement;
@@ -24,7 +24,7 @@ struct Arguments {
   sim::SimulateOptions simulation;
 };
 
-void print(const ReplayOutcome& outcome, const Arguments& arguments) {
+void print(const ReplayOutcome& outcome, const ReplayArguments& arguments) {
   const auto [saved, dropped, undelivered] = outcome.delivery;
   if (arguments.json) {
     fmt::print(
@@ -41,7 +41,7 @@ void print(const ReplayOutcome& outcome, const Arguments& arguments) {
   }
 }
 
-int run(const Arguments& arguments) {
+int run(const ReplayArguments& arguments) {
   const Workload workload = read_workload(arguments.file);
   std::error_code absent;
   if (std::filesystem::equivalent(arguments.file, arguments.truth_file, absent)) {
@@ -63,7 +63,7 @@ int run(const Arguments& arguments) {
 }  // namespace
 
 Action define_replay(CLI::App& command) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<ReplayArguments>();
   command.add_option("FILE", arguments->file, "The workload, in JSON")->required();
   add_json_flag(command, arguments->json);
   command

@@ -10,14 +10,14 @@
 namespace lastin::cli {
 namespace {
 
-struct Arguments {
+struct RunArguments {
   RecordingOptions recording;
   PlacementOptions placement;
   std::uint32_t nodes = 0;
   std::vector<std::string> command;
 };
 
-Termination run(const Arguments& arguments) {
+Termination run(const RunArguments& arguments) {
   if (arguments.nodes != 0) {
     return run_program(arguments.recording, arguments.placement, arguments.nodes,
                        arguments.command);
@@ -35,7 +35,7 @@ Termination run(const Arguments& arguments) {
 }  // namespace
 
 Action define_run(CLI::App& command) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<RunArguments>();
   auto* nodes = command
                     .add_option("-n,--nodes", arguments->nodes,
                                 "Nodes in all. Leave it out if PROGRAM is srun or mpirun")

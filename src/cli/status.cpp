@@ -16,7 +16,7 @@ namespace {
 using query::Json;
 using State = BarrierStatus::State;
 
-struct Options {
+struct StatusOptions {
   StoreAddress store;
   std::string run;
   bool json = false;
@@ -106,7 +106,7 @@ void print_text(const Status& status) {
   if (status.barriers.empty() && status.doubt.empty()) fmt::print("No run is recording.\n");
 }
 
-int run_status(const Options& options) {
+int run_status(const StatusOptions& options) {
   const Reader::Connect connect = connect_to(options.store);
   std::optional<RunId> only;
   if (!options.run.empty()) only = Reader(connect).find_run(options.run).info.id;
@@ -124,7 +124,7 @@ int run_status(const Options& options) {
 }  // namespace
 
 Action define_status(CLI::App& command) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<StatusOptions>();
   command.add_option("--run", options->run, "The run to show (default: all that have not ended)")
       ->type_name("NAME");
   add_store_options(command, options->store);

@@ -15,7 +15,7 @@
 namespace lastin::cli {
 namespace {
 
-struct Options {
+struct VerifyOptions {
   StoreAddress store;
   std::string run;
   bool json = false;
@@ -24,7 +24,8 @@ struct Options {
 
 constexpr std::array kFlawWords{"unreachable", "behind", "damaged", "different"};
 
-void print_json(const Channel& channel, const Run& run, const Log& log, const Verdicts& verdicts) {
+void print_verdicts_json(const Channel& channel, const Run& run, const Log& log,
+                         const Verdicts& verdicts) {
   query::Json flaws = query::Json::array();
   for (const Flaw& flaw : verdicts.flaws) {
     flaws.push_back({{"collector", channel.name(flaw.slot)},
@@ -40,7 +41,8 @@ void print_json(const Channel& channel, const Run& run, const Log& log, const Ve
                                   {"flaws", flaws}}));
 }
 
-void print_text(const Channel& channel, const Run& run, const Log& log, const Verdicts& verdicts) {
+void print_verdicts(const Channel& channel, const Run& run, const Log& log,
+                    const Verdicts& verdicts) {
   const auto line = [](const std::string& text) { fmt::print("{}\n", query::printable(text)); };
   line(fmt::format("{} {}: {}, {} of {} copies whole and alike", run.selector, log.info.name,
                    query::count_text(verdicts.generations, "generation"), verdicts.copies,
@@ -68,7 +70,7 @@ Verdicts verify_until_mended(Channel& channel, const Log& log, Unreachable& abse
   return verdicts;
 }
 
-int run_verify(const Options& options) {
+int run_verify(const VerifyOptions& options) {
   const std::unique_ptr<Channel> channel = connect_to(options.store)();
   std::optional<Recording> collectors;
   if (options.repair) collectors.emplace(options.store);
@@ -82,7 +84,7 @@ int run_verify(const Options& options) {
     for (const auto& [id, census] : catalogue.logs) {
       const Verdicts verdicts =
           (options.repair ? verify_until_mended : verify)(*channel, census.log(), absent);
-      (options.json ? print_json : print_text)(*channel, run, census.log(), verdicts);
+      (options.json ? print_verdicts_json : print_verdicts)(*channel, run, census.log(), verdicts);
       for (const Flaw& flaw : verdicts.flaws) ++flaws[raw(flaw.kind)];
     }
   }
@@ -107,7 +109,7 @@ int run_verify(const Options& options) {
 }  // namespace
 
 Action define_verify(CLI::App& command) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<VerifyOptions>();
   command.add_option("--run", options->run, "The run to check (default: all)")->type_name("NAME");
   command.add_flag("--repair", options->repair,
                    "Wait while the collectors mend what is found, starting a folder's own");

@@ -8,13 +8,13 @@ namespace {
 // adjtime() slews the wall clock by 500 ppm at most, on top of a frequency fix of as much. A daemon
 // that changes the tick's length slews it faster, which is then taken for a step.
 constexpr Nanos kSlewDivisor = 1'000;
-constexpr Nanos kRoundingNs = 2;
+constexpr Nanos kReadingRoundingNs = 2;
 
 // Where the stamp lies if the wall clock kept pace with the raw one between it and the reading.
 Interval seen_from(const ClockReading& reading, WallTime stamp) {
   const Nanos ahead_ns = stamp - reading.wall;
-  return {reading.local.earliest + ahead_ns - kRoundingNs,
-          reading.local.latest + ahead_ns + kRoundingNs};
+  return {reading.local.earliest + ahead_ns - kReadingRoundingNs,
+          reading.local.latest + ahead_ns + kReadingRoundingNs};
 }
 
 }  // namespace

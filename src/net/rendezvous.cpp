@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr std::size_t kMaxMessageBytes = std::size_t{128} << 20;
+constexpr std::size_t kMaxRosterBytes = std::size_t{128} << 20;
 // Callers that have not yet shown the key. One more pushes out the oldest.
 constexpr std::size_t kMaxStrangers = 32;
 constexpr std::string_view kPatience = "check that it was started, or raise the node timeout";
@@ -101,7 +101,7 @@ std::map<std::uint32_t, std::string> Rendezvous::gather(std::string mine, Deadli
   std::map<std::uint32_t, std::string> entries;
   entries[self_.index] = std::move(mine);
   for (auto& [index, link] : children_) {
-    const std::string message = link.receive(kMaxMessageBytes, deadline).value_or("");
+    const std::string message = link.receive(kMaxRosterBytes, deadline).value_or("");
     for (ByteReader in(message); !in.done();) {
       const auto party = static_cast<std::uint32_t>(in.at_most(kMaxNodes));
       entries[party] = in.text();
@@ -120,7 +120,7 @@ std::map<std::uint32_t, std::string> Rendezvous::gather(std::string mine, Deadli
 
 std::string Rendezvous::broadcast(std::string message, Deadline deadline) {
   if (parent_) {
-    auto heard = parent_->receive(kMaxMessageBytes, deadline);
+    auto heard = parent_->receive(kMaxRosterBytes, deadline);
     if (!heard) {
       throw std::runtime_error(fmt::format("{} {} left before the run began; see its own error",
                                            self_.noun, self_.parent()));

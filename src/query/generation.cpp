@@ -31,8 +31,8 @@ template <class Number>
   append_json_text(out, value);
 }
 
-[[gnu::always_inline]] inline void text_or_null(Buffer& out, std::string_view before,
-                                                std::string_view value) {
+[[gnu::always_inline]] inline void optional_text(Buffer& out, std::string_view before,
+                                                 std::string_view value) {
   append(out, before);
   value.empty() ? append(out, "null") : append_json_text(out, value);
 }
@@ -67,8 +67,8 @@ void cause(Buffer& out, const Cause& found, std::string_view host) {
   number(out, R"(,"typical_ns":)", found.typical_ns);
   number(out, R"(,"excess_ns":)", found.excess_ns());
   number(out, R"(,"peer":)", found.peer);
-  text_or_null(out, R"(,"host":)", host);
-  text_or_null(out, R"(,"source":)", found.op.source());
+  optional_text(out, R"(,"host":)", host);
+  optional_text(out, R"(,"source":)", found.op.source());
   number(out, R"(,"link":)", found.link);
   append(out, "}");
 }

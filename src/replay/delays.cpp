@@ -6,28 +6,29 @@
 namespace lastin {
 namespace {
 
-using Entry = Delays::Entry;
-
-std::pair<std::uint32_t, std::uint32_t> owner(const Entry& entry) { return {entry.op, entry.node}; }
-
-void sort(std::vector<Entry>& entries) {
-  std::ranges::sort(entries, {},
-                    [](const Entry& e) { return std::tie(e.op, e.node, e.step, e.ns); });
+std::pair<std::uint32_t, std::uint32_t> owner(const Delays::Entry& entry) {
+  return {entry.op, entry.node};
 }
 
-std::span<const Entry> owned(const std::vector<Entry>& all, std::uint32_t op, std::uint32_t node) {
+void sort(std::vector<Delays::Entry>& entries) {
+  std::ranges::sort(entries, {},
+                    [](const Delays::Entry& e) { return std::tie(e.op, e.node, e.step, e.ns); });
+}
+
+std::span<const Delays::Entry> owned(const std::vector<Delays::Entry>& all, std::uint32_t op,
+                                     std::uint32_t node) {
   return {std::ranges::lower_bound(all, std::pair(op, node), {}, owner),
           std::ranges::upper_bound(all, std::pair(op, node), {}, owner)};
 }
 
-const Entry* last_up_to(std::span<const Entry> entries, std::uint64_t step) {
-  const auto after = std::ranges::upper_bound(entries, step, {}, &Entry::step);
+const Delays::Entry* last_up_to(std::span<const Delays::Entry> entries, std::uint64_t step) {
+  const auto after = std::ranges::upper_bound(entries, step, {}, &Delays::Entry::step);
   return after == entries.begin() ? nullptr : &*std::prev(after);
 }
 
 }  // namespace
 
-Delays::Delays(std::vector<Entry> changes, std::vector<Entry> ends)
+Delays::Delays(std::vector<Delays::Entry> changes, std::vector<Delays::Entry> ends)
     : extras_(std::move(changes)), ends_(std::move(ends)) {
   sort(extras_);
   sort(ends_);
@@ -41,12 +42,12 @@ Delays::Of Delays::of(std::uint32_t op, std::uint32_t node) const {
 }
 
 Nanos Delays::Of::extra_ns(std::uint64_t step) const {
-  const Entry* entry = last_up_to(extras, step);
+  const Delays::Entry* entry = last_up_to(extras, step);
   return entry != nullptr ? entry->ns : 0;
 }
 
 std::optional<Nanos> Delays::Of::end_ns(std::uint64_t step) const {
-  const Entry* entry = last_up_to(ends, step);
+  const Delays::Entry* entry = last_up_to(ends, step);
   if (entry == nullptr || entry->step != step) return std::nullopt;
   return entry->ns;
 }

@@ -2,6 +2,7 @@ lastin_component(runtime lastin_chain lastin_net $<TARGET_NAME_IF_EXISTS:lastin_
 
 # What applications link.
 add_library(lastin SHARED api.cpp)
+set_source_files_properties(api.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON) # It is in both.
 target_include_directories(lastin PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(lastin PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,lastin_capi> lastin_runtime)
 add_library(lastin::lastin ALIAS lastin)

@@ -16,7 +16,7 @@ namespace {
 
 enum Kind : char { kRequest, kReply, kLeftover, kRow, kStream, kKinds };
 
-constexpr LocalTime kNow{kSecond};
+constexpr LocalTime kFuzzTime{kSecond};
 constexpr LogId kLog{RunId{1}, BarrierId{2}};
 const std::vector<std::string> kHosts{"a", "b", "c"};
 
@@ -36,13 +36,13 @@ struct SmallCollector {
   SmallCollector() { take(write_of(1020)); }
   Reply take(const Request& request) {
     Reply reply = is_query(request) ? collector.query(request, disk)
-                                    : collector.serve({&request, 1}, kNow)[0];
-    collector.tidy(kNow);
+                                    : collector.serve({&request, 1}, kFuzzTime)[0];
+    collector.tidy(kFuzzTime);
     return decode_reply(encode(reply));
   }
 
   store_sim::FakeDisk disk;
-  Collector collector{disk, {kFormatVersion, Slot{0}, kReplicas, "a"}, Incarnation{1}, kNow};
+  Collector collector{disk, {kFormatVersion, Slot{0}, kReplicas, "a"}, Incarnation{1}, kFuzzTime};
 };
 
 void take_reply(const Reply& reply) {
@@ -52,7 +52,7 @@ void take_reply(const Reply& reply) {
   SmallCollector small;
   Writer writer(write_of(1020), kReplicas);
   Census census(the_log());
-  for (LocalTime now = kNow; now < kNow + 3 * kSecond; now = now + kSecond) {
+  for (LocalTime now = kFuzzTime; now < kFuzzTime + 3 * kSecond; now = now + kSecond) {
     if (small.collector.ask(slot, now)) small.collector.on_reply(slot, reply, now);
     small.collector.tidy(now);
     if (writer.ask(slot, now)) writer.on_reply(slot, reply, now);
@@ -95,7 +95,7 @@ bool fuzz_store(std::string_view input) try {
     Writer writer(
         decode_leftover(std::string(kLeftoverMagic) + with_checksum(kLeftoverMagic, bytes)),
         kReplicas);
-    writer.ask(Slot{0}, kNow);
+    writer.ask(Slot{0}, kFuzzTime);
   }
   return true;
 } catch (const Malformed&) {
