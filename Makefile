@@ -34,7 +34,7 @@ test-asan test-tsan: test-%: build-%
 
 lint:
 	@scripts/install-packages.sh build package test lint
-	cmake --preset release -B build-lint
+	cmake --preset lint
 	scripts/lint.sh
 
 format:

@@ -26,8 +26,7 @@ check() {
 
 tidy() {
   local log=build-lint/clang-tidy.log
-  run-clang-tidy -p build-lint -quiet -j "${JOBS:-$(nproc)}" \
-    "^$PWD/(bench|examples|src|tests)/.*\.(c|cpp)$" >"$log" 2>&1 && return
+  run-clang-tidy -p build-lint -quiet -j "${JOBS:-$(nproc)}" >"$log" 2>&1 && return
   sed 's/\x1b\[[0-9;]*m//g' "$log" | grep -E 'error: |warning: ' | sort -u
   return 1
 }
