@@ -43,7 +43,7 @@ TEST(Mishaps, DatagramsFareAsAsked) {
 }
 
 TEST(Simulation, IsTheSameOnAnyNumberOfThreads) {
-  Json workload = random_graph(5, 320, 40);
+  Json workload = random_graph(5, 320, sanitized() ? 12 : 40);
   add_rough_conditions(workload);
   Trial one(workload);
   expect_sound(one);

@@ -46,12 +46,16 @@ class Scenario : public testing::TestWithParam<std::uint64_t> {
   }
 };
 
+inline bool sanitized() {
+  const char* const sanitizer = std::getenv("LASTIN_SANITIZER");
+  return sanitizer != nullptr && *sanitizer != '\0';
+}
+
 // The environment's LASTIN_SEEDS, or else `usual`, or one under a sanitizer.
 inline std::uint64_t seed_count(std::uint64_t usual) {
   const char* const given = std::getenv("LASTIN_SEEDS");
   if (given != nullptr) return std::stoull(given);
-  const char* const sanitizer = std::getenv("LASTIN_SANITIZER");
-  return sanitizer != nullptr && *sanitizer != '\0' ? 1 : usual;
+  return sanitized() ? 1 : usual;
 }
 
 inline auto seeds(std::uint64_t usual) {
