@@ -17,6 +17,9 @@ MPICH's manual page of `MPI_Intercomm_create`, Perfetto's page on other formats,
 | A time daemon can slew by up to 10% through the tick's length.† | A comment said 1,000 ppm at most. | The code was sound: faster slew reads as a step, which widens the stamp's bounds. The comment says so. |
 | A collective need not wait for a rank from which it gets no data. | Chains already ignore a rank that entered after the call returned. The manual did not say that such a call is still a generation. | It does. |
 
+The first version of the check took the lock to see whether it was free. Two readers of a store from before a
+restart could then have taken each other for a launcher, so readers now only ask, with `F_OFD_GETLK`.
+
 An option for the shared folder was to refuse network file systems by `statfs`. That would have refused the common,
 safe case too: record on one node at night, and read on another in the morning.
 

@@ -36,9 +36,10 @@ void StoreFolder::refuse_if_used_elsewhere() const {
   std::string boot;
   std::string host;
   if (!(std::ifstream(machine_file()) >> boot >> host) || boot == boot_id()) return;
-  // NFS passes on only a file's lock, and an exclusive one only if the file is open for writing.
-  const Fd launchers(open(launcher_lock().c_str(), O_RDWR | O_CLOEXEC));
-  if (flock(launchers.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return;
+  // This only asks. Taking the lock would make two readers take each other for a launcher.
+  const Fd launchers(open(launcher_lock().c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock held = {.l_type = F_WRLCK};
+  if (fcntl(launchers.get(), F_OFD_GETLK, &held) != 0 || held.l_type == F_UNLCK) return;
   throw BadInput(fmt::format(
       "{0} is being recorded into on {1}, and a --store serves one machine at a time; run this on "
       "{1}, wait for that run to end, or use standing --collectors",

@@ -22,7 +22,8 @@ struct StoreFolder {
   // Empty if the file is missing.
   [[nodiscard]] std::vector<std::string> addresses() const;
 
-  // Each launcher that records here holds a shared lock on it.
+  // Each launcher that records here holds two shared locks on it: flock()'s, by which the first
+  // knows that it is the first, and fcntl()'s, which readers can ask about.
   [[nodiscard]] std::filesystem::path launcher_lock() const { return dir / "launchers"; }
   // Holds what this_machine() gave for the latest of them.
   [[nodiscard]] std::filesystem::path machine_file() const { return dir / "machine"; }

@@ -101,6 +101,8 @@ void LocalCollectors::join(const StoreFolder& folder) {
     replace_file(folder.key_file(), random_key() + "\n", 0600);
   }
   checked(flock(membership_.get(), LOCK_SH), "flock");
+  struct flock shown = {.l_type = F_RDLCK};
+  checked(fcntl(membership_.get(), F_OFD_SETLK, &shown), "fcntl");
   folder.refuse_if_used_elsewhere();
 }
 

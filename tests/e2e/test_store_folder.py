@@ -1,6 +1,5 @@
 """A one-machine store: shared, copied, read-only, damaged, and as an earlier version wrote it."""
 
-import fcntl
 import gzip
 import os
 import shutil
@@ -45,16 +44,21 @@ def test_collectors_die_with_their_launcher_and_leave_what_was_saved(lastin):
 
 
 def test_a_folder_that_another_machine_is_recording_into_is_left_alone(lastin):
-    record(lastin, generations=10)
-    before = listing(lastin)
+    load = start_load(lastin)
+    wait_for_saved(lastin, 1)
     store = lastin.folder / "lastin-data"
     (store / "machine").write_text("boot-another compute7\n")
     workload = lastin.workload({"nodes": 1, "steps": 1, "ops": [{"name": "a", "us": 1}]})
-    with open(store / "launchers") as launchers:
-        fcntl.flock(launchers, fcntl.LOCK_SH)
-        assert "being recorded into on compute7" in lastin.refused("runs")
-        assert "being recorded into on compute7" in lastin.refused("replay", workload)
-    assert listing(lastin) == before
+    assert "being recorded into on compute7" in lastin.refused("runs")
+    assert "being recorded into on compute7" in lastin.refused("replay", workload)
+    children = family(load)
+    load.kill()
+    load.wait()
+    wait_until(lambda: all(map(is_gone, children)))
+    # As after a restart or a copy: the name is another's, and nobody holds the folder.
+    readers = [lastin.start("list", "step", "--json") for _ in range(8)]
+    outputs = [reader.communicate()[0] for reader in readers]
+    assert all(outputs) and [reader.returncode for reader in readers] == [0] * 8
     lastin.run("replay", workload)
 
 
