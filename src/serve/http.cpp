@@ -8,6 +8,8 @@
 #include <cctype>
 #include <nlohmann/json.hpp>
 #include <span>
+#include <system_error>
+#include <thread>
 
 #include "record/error.h"
 
@@ -114,7 +116,7 @@ class Reply {
   bool begun_ = false;
 };
 
-int on_request(mg_connection* connection) {
+void answer(mg_connection* connection) {
   const mg_request_info& info = *mg_get_request_info(connection);
   Reply reply(connection);
   try {
@@ -132,6 +134,15 @@ int on_request(mg_connection* connection) {
     reply.fail(503, error);
   } catch (const std::exception& error) {
     reply.fail(500, error);
+  }
+}
+
+// CivetWeb's threads have stacks of only 100 kB, so a thread of the usual size does the work.
+int on_request(mg_connection* connection) {
+  try {
+    std::thread(answer, connection).join();
+  } catch (const std::system_error& error) {
+    Reply(connection).fail(503, error);
   }
   return 1;  // Answered, so CivetWeb's own handling of files never runs.
 }
