@@ -104,7 +104,12 @@ class Witness {
     for (std::size_t i = 1; i < used_in(n); ++i) {
       barriers_[i].arrive(n / kPeriod, done);
     }
-    step->over = runtime_.spawn(note_, done, [step] { step->latest_ns = now_ns(); });
+    // Weak, or the step and an op that a failure leaves unrun would hold each other for ever.
+    step->over = runtime_.spawn(note_, done, [weak = std::weak_ptr(step)] {
+      if (const auto alive = weak.lock()) {
+        alive->latest_ns = now_ns();
+      }
+    });
     return step;
   }
 
