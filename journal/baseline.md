@@ -86,3 +86,7 @@ nothing from the profiler. On commit `fcf588223d11`, the same workload gave 88 o
 the real path, all named, and 11 overtaken. On 256 processes, where the step takes 26.4 ms, none of
 61 was overtaken and all were named. The runtime had changed between the two commits, so this does
 not show how many of the baseline's 27 misses were of that kind.
+
+Later the baseline itself was scored that way, on a day when the machine's host was busy and the step
+took 40 ms. Of 46 delays on the real path 43 were named, and each of the three misses was a stall of 6
+to 11 ms. So the baseline does the whole job, but was not shown to reach 99%.
