@@ -115,7 +115,7 @@ ReplayOutcome replay(const Workload& workload, const RecordingOptions& recording
 
   const auto body = [&](Membership membership) {
     const std::uint32_t node = raw(membership.self);
-    close_all_but({membership.socket, truth_fd});
+    close_all_but({membership.socket, membership.obituary_file, truth_fd});
     prctl(PR_SET_NAME, fmt::format("lastin-n{}", node).c_str());
     RealStage stage(workload, node, *clock, node == shown, truth_fd);
     run_node(workload, std::move(membership), stage, *results);
