@@ -15,6 +15,8 @@ from .readers import Readers
 
 NODES = 6
 NODE_PORT = 7500
+# Deadlines are this much longer, so an outage must be too if it is to outlast one.
+SLOWNESS = 3 if os.environ.get("LASTIN_SANITIZER") else 1
 
 
 class Stage:
@@ -146,7 +148,7 @@ def nodes(stage):
                               ("cut", [2, 3], 1)] + [("cut_out", [4, 5], 2), ("cut_in", [4, 5], 2),
                                                      ("cut", [0, 1], 0)] * stage.long:
         back = stage.site.break_nodes(kind, "night", which, host)
-        time.sleep(30 if stage.long and kind == "cut" else 3)
+        time.sleep(30 if stage.long and kind == "cut" else 3 * SLOWNESS)
         back()
         time.sleep(4 if kind.startswith("cut") else 1)
     for run, kind, node in [("night", "kill", 5), ("rootless", "kill", 0), ("thrown", "throw", 3)]:
@@ -195,8 +197,7 @@ def main():
             ]))
     schedule, machines = SCENARIOS[options.name]
     log = Log(options.folder)
-    log.add("setup", collectors=machines.get("collectors", 3),
-            slowness=3 if os.environ.get("LASTIN_SANITIZER") else 1)
+    log.add("setup", collectors=machines.get("collectors", 3), slowness=SLOWNESS)
     log.watch_for_stalls()
     stage = Stage(log, options.scratch, options.long, **machines)
     schedule(stage)
