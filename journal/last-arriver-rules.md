@@ -11,15 +11,15 @@ The tables are in docs/benchmarks.md.
 
 - **Largest timestamp.** A coin toss up to 50 us, and 72% at 200 us, since 20 ppm adds a millisecond of
   offset in under a minute. It gets worse as a run goes on.
-- **Tree order.** Right once the gap passes the difference between two paths: 80% at 20 us.
+- **Tree order.** Right once the gap passes the difference between two paths: 66 to 78% at 20 us.
 - **Summed holding times.** I computed it from the true times, and got the row for tree order, digit for
   digit. That is no accident: the age leaves out the wires, and simulated combiners take no time, so
   both rules rank by ready time plus transit. The rule gains only where combiners are slow, so I took it
   out of the benchmark.
-- **Edge brackets.** Under jitter alone they pick the later node at 5 us although each message varies by
+- **Edge brackets.** Under jitter alone they nearly always pick the later node at 5 us, although each message varies by
   20 us, because a bracket keeps the quickest message each way. I expected the same on links with a
   fixed difference between directions. It cannot be: that difference looks exactly like a clock offset.
-  There the best estimate is only somewhat better than tree order (78% against 62% at 10 us), and what
+  There the best estimate is only somewhat better than tree order (85% against 60% at 10 us), and what
   the brackets add is that they know it: the later node was in `ready_last` every time.
 
 We keep tree order for `waited_on`, where it is the definition, and brackets for `ready_last`.

@@ -44,7 +44,7 @@ Wrong: links of 20 us instead of 100 changed nothing. Threads fell asleep in alm
 those still awake took their shares, and with them a megabyte of cache.
 
 Now each share has a thread that stays awake for 20 ms, and the caller takes a share over only if its
-thread has not turned up in 100 us. docs/benchmarks.md has the result.
+thread has not turned up in 100 us. A step then took a quarter as long on 32 threads.
 
 Neither design survives a machine with twice as many runnable threads as cores: under `nice` it got 1.6
 cores and took 85 ms a step, since a thread that is descheduled inside a window stops them all.

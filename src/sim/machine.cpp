@@ -47,7 +47,9 @@ Node& Machine::enter() {
 }
 
 void Machine::leave() {
-  if (world_.standing_at) agenda_.set_alarm(self_, now_);
+  if (!world_.standing_at) return;
+  agenda_.set_alarm(self_, now_);
+  if (world_.observer != nullptr) world_.observer->slept();
 }
 
 void Machine::wait(EventState& /*event*/) {

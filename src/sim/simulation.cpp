@@ -29,6 +29,7 @@ Simulation::Simulation(const SimulationConfig& config, RecordSink* sink)
   for (std::uint32_t index = 0; index < world_.deal.agendas; ++index) {
     world_.agendas.emplace_back(world_.deal, index);
   }
+  machines_.reserve(config.run.nodes);
   NodeConfig node = config.node;
   node.layout = std::make_shared<Layout>(config.run, config.fan_in);
   Dice dice = Dice(config.conditions.seed).fork("incarnations");
