@@ -56,6 +56,29 @@ The first version missed two of the eight, and was made stricter.
 - A 1.5 ms delay was expected to be the cause while 100 runs started at once. Ops of 0.5 ms then took up to
   16 ms, so the delay was ordinary jitter. The crowd's busy runs now have no delays.
 
-## Not done
+## On separate machines
 
-It has not run on separate machines, so real loss of power and the 2% in an outage are unchecked by it.
+At 36cd386 it ran on eight virtual machines: three collectors, three application hosts and two for readers and
+controls. Collectors lost power (one, two, and all three within a second), were cut off either way, paused, and
+given empty, old, damaged and full disks. Application nodes were paused and cut off, and one host lost power.
+
+- All 26 checks that applied held, on 111,860 cases of `final_is_never_lost` among others.
+- In outages, steps took 0.999 times as long as in calm, against the limit of 1.02. The root grew by 20 kB.
+- Collectors counted as whole within 4 s of a fault's end. Two took 6 and 8 s, while a peer was still off.
+- 100 runs on seven collectors held all 18 checks that applied.
+
+The control failed: a store with "Acknowledge before syncing" lost nothing in the same losses of power, so
+they proved nothing about syncing. Two more runs had only losses of power, three of all collectors each.
+
+| Run | Control | Real store |
+| --- | --- | --- |
+| The control on machines of its own, in case its neighbour's syncs had saved it | Lost nothing, so that guess does not explain it | `subscribers_agree` violated, 1,970 of 4,244; the other 20 held |
+| The same, with clocks set alike and a control that never syncs (`synchronous = OFF`) | `final_is_never_lost`, 17,483 of 41,900 | All 21 held |
+
+The violation was "triggered before all had arrived", by at most 56 ms. The history declared that clocks agree
+within 50 ms, and one host's had drifted: two minutes after that run began it measured 57 and 61 ms ahead of the other two.
+The clocks were corrected, and the check and its 50 ms were left as they were.
+
+So these losses of power do drop unsynced writes, and the real store loses nothing in them. They did not catch the patch, which
+still syncs at checkpoints. Why is not established; the machines went down 0.3 s apart, and its log was short. Only the
+one-machine `blackouts` schedule catches that patch.
