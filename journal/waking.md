@@ -63,3 +63,9 @@ of the 5.5 us, and needs state for every stream.
 At a 2 us gap the later node came first in only 96.2% of generations. The brackets were not to blame.
 Between the body's return and the clock lay a destructor and two cold code pages, each worth a few
 hundred nanoseconds after a sleep. Reading the clock in the frame that called the body gave 384 of 384.
+
+About one generation in a thousand to five thousand still lacked the truly last node. To see whether the brackets
+were wrong, a throwaway build logged the true time again just after the runtime's own reading. In 10,000 generations
+at gaps of 0 and 2 us there were two misses. In both, the node that lastin named had been held up between the driver's
+reading and the runtime's, by 13.7 and 39.4 us, where only 33 of all 20,000 ends lagged by over 8 us. So that op did end
+last, and the driver's truth was early.
