@@ -25,7 +25,8 @@ Each was in a run over three hosts, with six nodes and a fan-in of 2. All three 
 3. With a host that could send but not hear, the record blamed the healthy root that was sending to it.
 
 No saved record was lost or changed. At 5a357af all six schedules hold at full length. The histories of 1,000
-seeds of the store's simulator, a few commits earlier, hold too (8.8 million answers compared).
+seeds of the store's simulator, a few commits earlier, hold too (8.8 million answers compared). At 77f693b
+the six schedules held again, and so did 10,000 seeds.
 
 ## Sabotage
 
