@@ -40,11 +40,12 @@ class Trial:
         return self.ready[0][0]
 
     def placed(self) -> bool:
-        """The right two, within a quarter of the gap or 0.5 us."""
+        """The right two, within a quarter of the gap or 0.5 us, but no more than half the gap."""
         (first, first_ns), (second, second_ns) = self.ready[:2]
         wanted_us = self.placement.gap_us
         error_us = abs((first_ns - second_ns) / 1e3 - wanted_us)
-        return {first, second} == set(self.placement.pair) and error_us <= max(0.5, wanted_us / 4)
+        allowed_us = max(min(0.5, wanted_us / 2), wanted_us / 4) or 0.5
+        return {first, second} == set(self.placement.pair) and error_us <= allowed_us
 
 
 RULES: dict[str, Callable[[Trial], bool]] = {
@@ -57,7 +58,8 @@ RULES: dict[str, Callable[[Trial], bool]] = {
 }
 
 
-def workload(nodes: int, placements: list[Placement], step_us: float, seed: int) -> Json:
+def workload(nodes: int, placements: list[Placement], step_us: float, seed: int,
+             one_clock: bool) -> Json:
     delays = [{"op": "work", "node": node, "step": place.step,
                "end_us": (place.step + 1) * step_us + later * place.gap_us}
               for place in placements for later, node in enumerate(place.pair)]
@@ -68,17 +70,18 @@ def workload(nodes: int, placements: list[Placement], step_us: float, seed: int)
         "ops": [{"name": "work", "us": 1000, "jitter_us": 1000, "arrive": "step",
                  "after": [{"barrier": "step", "lag": 1}]}],
         "delays": delays,
-        "clocks": {"offset_us": OFFSET_US, "drift_ppm": DRIFT_PPM},
         "seed": seed,
+        **({} if one_clock else {"clocks": {"offset_us": OFFSET_US, "drift_ppm": DRIFT_PPM}}),
     }
 
 
 def run_trials(nodes: int, placements: list[Placement], step_us: float, seed: int,
-               flags: list[str]) -> list[Trial]:
+               transport: str, flags: list[str]) -> list[Trial]:
+    one_clock = transport == "auto"
     with product.scratch() as folder:
         store, truth = folder / "store", folder / "truth.jsonl"
-        path = product.write_workload(folder, workload(nodes, placements, step_us, seed))
-        product.replay(path, "--store", store, "--truth", truth, *flags)
+        path = product.write_workload(folder, workload(nodes, placements, step_us, seed, one_clock))
+        product.replay(path, "--store", store, "--truth", truth, "--transport", transport, *flags)
         lines = map(json.loads, truth.read_text().splitlines())
         ready = {line["generation"]: line["ready"] for line in lines}
         records = {record["generation"]: record
@@ -95,7 +98,7 @@ def run_trials(nodes: int, placements: list[Placement], step_us: float, seed: in
     def timestamp(arrival: list[int]) -> float:
         offset_ns, drift = clocks[arrival[0]]
         since_start_ns: int = arrival[1] - ready[0][0][1]
-        return offset_ns + since_start_ns * (1 + drift)
+        return since_start_ns if one_clock else offset_ns + since_start_ns * (1 + drift)
 
     return [Trial(place, ready[place.step], records[place.step],
                   max(ready[place.step], key=timestamp)[0])
@@ -130,6 +133,8 @@ def main(arguments: list[str]) -> bool:
     parser.add_argument("--trials", type=int, default=1000, help="generations for each gap")
     parser.add_argument("--step-us", type=float, default=25_000)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--transport", choices=("udp", "auto"), default="udp",
+                        help="with udp the clocks are also skewed; with auto they are one")
     options, flags = parser.parse_known_args(arguments)
     if options.nodes < 2 or options.trials < 1:
         parser.error("it takes --nodes 2 or more and --trials 1 or more")
@@ -141,7 +146,8 @@ def main(arguments: list[str]) -> bool:
     for step, gap_us in enumerate([0.0] * SETTLING_STEPS + gaps_us):
         earlier, later = rng.sample(range(options.nodes), 2)
         placements.append(Placement(step, (earlier, later), gap_us))
-    trials = run_trials(options.nodes, placements, options.step_us, options.seed, flags)
+    trials = run_trials(options.nodes, placements, options.step_us, options.seed,
+                        options.transport, flags)
     return report(trials, options.gaps_us)
 
 

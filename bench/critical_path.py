@@ -55,13 +55,13 @@ class StepModel:
         self._margin_ns = margin_ns
         self._groups = {"all": (0, workload["nodes"] - 1), **workload.get("groups", {})}
         self._ops = {op["name"]: op for op in workload["ops"]}
-        self._waits = {(name, node): self._waits_of(op, node)
-                       for name, op in self._ops.items() for node in self._nodes_of(op)}
+        self.waits = {(name, node): self._waits_of(op, node)
+                      for name, op in self._ops.items() for node in self._nodes_of(op)}
         self._waiters: dict[Task, list[Task]] = defaultdict(list)
-        for task, waits in self._waits.items():
+        for task, waits in self.waits.items():
             for wait in waits:
                 self._waiters[wait].append(task)
-        self._order = list(graphlib.TopologicalSorter(self._waits).static_order())
+        self._order = list(graphlib.TopologicalSorter(self.waits).static_order())
         self._check_that_ops_follow_one_another()
         self._paths = functools.lru_cache(maxsize=32)(self._longest_paths)
 
@@ -90,17 +90,18 @@ class StepModel:
         quick, slow = self._paths(others, False), self._paths(others, True)
         gain_ns = quick.through_ns[delay.task] + delay.ns - slow.step_ns
         if gain_ns > self._margin_ns:
-            waited = truly_last is None or truly_last in self._nodes_held_up_by(delay.task)
+            waited = truly_last is None or any(
+                node == truly_last for _, node in self.held_up_by(delay.task))
             return Judgement(delay, Place.CRITICAL if waited else Place.OVERTAKEN, gain_ns)
         hidden = slow.through_ns[delay.task] + delay.ns + self._margin_ns < quick.step_ns
         return Judgement(delay, Place.HIDDEN if hidden else Place.DOUBTFUL, 0)
 
-    def _nodes_held_up_by(self, task: Task) -> set[int]:
+    def held_up_by(self, task: Task) -> set[Task]:
         held, fresh = set(), {task}
         while fresh:
             held |= fresh
             fresh = {waiter for one in fresh for waiter in self._waiters[one]} - held
-        return {node for _, node in held}
+        return held
 
     def _nodes_of(self, op: Json) -> range:
         first, last = self._groups[op.get("on", "all")]
@@ -125,7 +126,7 @@ class StepModel:
         latest: dict[int, Task] = {}
         for task in self._order:
             previous = latest.get(task[1])
-            if previous and (previous not in self._waits[task]
+            if previous and (previous not in self.waits[task]
                              or "arrive" in self._ops[previous[0]]):
                 raise Unsupported(f"ops {previous[0]} and {task[0]} can overlap")
             latest[task[1]] = task
@@ -138,9 +139,9 @@ class StepModel:
             length[delay.task] += delay.ns
         end: dict[Task, int] = {}
         for task in self._order:
-            end[task] = length[task] + max((end[wait] for wait in self._waits[task]), default=0)
+            end[task] = length[task] + max((end[wait] for wait in self.waits[task]), default=0)
         rest = dict.fromkeys(self._order, 0)
         for task in reversed(self._order):
-            for wait in self._waits[task]:
+            for wait in self.waits[task]:
                 rest[wait] = max(rest[wait], length[task] + rest[task])
         return Paths({task: end[task] + rest[task] for task in self._order}, max(end.values()))

@@ -1,4 +1,4 @@
-"""The slowdown of corrin with profiling on, against `--profile off`.
+"""The slowdown of corrin, or of drawn graphs, with profiling on, against `--profile off`.
 
 Each round runs the same workload three times, in rotating order: off, on, and off again as a
 control. Flags that are not known here go to `lastin replay`.
@@ -11,10 +11,10 @@ own kernel for packet stamping, so the figures hold only if all of them exit wit
 import argparse
 import statistics
 import sys
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from bench import product, stamping
+from bench import graphs, product, stamping
 from bench.figures import Interval, Table
 from examples.corrin import corrin
 
@@ -24,11 +24,19 @@ class Case:
     nodes: int
     work: str
     rate: int
+    workers: int = 1
+    graph: int | None = None  # The seed of a drawn one, or else corrin.
+
+    def workload(self, steps: int, seed: int) -> product.Json:
+        shape = (self.nodes, steps, self.rate, self.work)
+        drawn = (corrin.workload(*shape, seed=seed) if self.graph is None
+                 else graphs.workload(*shape, self.graph))
+        return {**drawn, "workers": self.workers}
 
     @staticmethod
     def parse(text: str) -> "Case":
-        nodes, work, rate = text.split(",")
-        return Case(int(nodes), work, int(rate))
+        nodes, work, *numbers = text.split(",")
+        return Case(int(nodes), work, *map(int, numbers[:2]))
 
 
 CASES = [Case(1000, "sleep", 40), *(Case(16, "spin", rate) for rate in (40, 400, 4000))]
@@ -61,8 +69,7 @@ def measure(case: Case, steps: int, rounds: int, flags: list[str]) -> dict[str, 
     arms = {name: Arm() for name in ARMS}
     with product.scratch() as folder:
         for number in range(rounds):
-            workload = corrin.workload(case.nodes, steps, case.rate, case.work, seed=number)
-            path = product.write_workload(folder, workload)
+            path = product.write_workload(folder, case.workload(steps, number))
             for turn in range(len(ARMS)):
                 name = ARMS[(number + turn) % len(ARMS)]
                 arms[name].run(path, name == "on", flags)
@@ -71,8 +78,11 @@ def measure(case: Case, steps: int, rounds: int, flags: list[str]) -> dict[str, 
 
 def main(arguments: list[str]) -> bool:
     parser = argparse.ArgumentParser(prog="bench.overhead", description=__doc__, allow_abbrev=False)
-    parser.add_argument("--case", type=Case.parse, action="append", metavar="NODES,WORK,RATE",
+    parser.add_argument("--case", type=Case.parse, action="append",
+                        metavar="NODES,WORK,RATE[,WORKERS]",
                         help="such as 16,spin,400; may be repeated")
+    parser.add_argument("--graphs", type=int, nargs="+", metavar="SEED", default=[None],
+                        help="draws these in place of corrin, with no `clocks`")
     parser.add_argument("--rounds", type=int, default=18)
     parser.add_argument("--seconds", type=float, default=3, help="the length of each run")
     parser.add_argument("--host-index", type=int, help="this machine's place in --hosts")
@@ -85,10 +95,11 @@ def main(arguments: list[str]) -> bool:
             parser.error("the default cases depend on each machine's cores; give --case")
 
     table = None if options.host_index else Table(
-        "Nodes", "Ops", "Steps/s", "Step off, us", "Slowdown (95%)", "Control (95%)", "Saved",
-        "Runs stamped: on, off", "Range off, us")
+        "Nodes", "Ops", "Workers", "Graph", "Steps/s", "Step off, us", "Slowdown (95%)",
+        "Control (95%)", "Saved", "Runs stamped: on, off", "Range off, us")
     sound = True
-    for case in options.case or [c for c in CASES if c.work == "sleep" or c.nodes <= product.CORES]:
+    cases = options.case or [c for c in CASES if c.work == "sleep" or c.nodes <= product.CORES]
+    for case in (replace(one, graph=graph) for one in cases for graph in options.graphs):
         steps = round(options.seconds * case.rate)
         off, on, control = measure(case, steps, options.rounds, flags).values()
         stamped_baselines = off.stamped_runs + control.stamped_runs
@@ -96,7 +107,8 @@ def main(arguments: list[str]) -> bool:
             print("Not valid: something on this host kept packet stamping on in the baseline.")
             sound = False
         if table:
-            table.row(case.nodes, case.work, case.rate,
+            table.row(case.nodes, case.work, case.workers,
+                      "corrin" if case.graph is None else case.graph, case.rate,
                       f"{statistics.fmean(off.step_ns) / 1e3:,.1f}",
                       on.slowdown_from(off), control.slowdown_from(off),
                       f"{on.saved} of {steps * options.rounds}",

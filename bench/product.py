@@ -79,10 +79,10 @@ def generations(barrier: str, *flags: object) -> Iterator[Json]:
 
 
 def barrier_loop(nodes: int, count: int, store: Path, *flags: object,
-                 profile: bool = True) -> list[object]:
+                 profile: bool = True, transport: str = "auto") -> list[object]:
     """The command for `count` generations of the barrier `loop`."""
     return [program("lastin"), "run", "-n", nodes, "--store", store,
-            "--profile", "on" if profile else "off",
+            "--profile", "on" if profile else "off", "--transport", transport,
             "--", program("barrier_loop"), "--generations", count, *flags]
 
 

@@ -3,7 +3,7 @@
 include(CMakePackageConfigHelpers)
 
 get_directory_property(folders SUBDIRECTORIES)
-list(FILTER folders INCLUDE REGEX "/src/[^/]+$")
+list(FILTER folders INCLUDE REGEX "/src/(probe/)?[^/]+$")
 foreach(folder IN LISTS folders)
   get_directory_property(targets DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
   foreach(target IN LISTS targets)

@@ -1,5 +1,7 @@
 # The batch codec
 
+This is how walked records are coded. [columns.md](columns.md) has the ordinary generations of format 2.
+
 ## The problem
 
 A generation may take 150 bytes on a replica's disk, with the engine's overhead and the summaries.

@@ -1,73 +1,65 @@
-# Which end of a slow message to blame
+# Who is named after a cut
 
 ## The problem
 
-A message that took seconds has two ends, and design.md wants the one that was cut off. Each datagram says how sure
-its sender is that it was cut off itself (`net/isolation.h`), and the surer end gets the blame. A leaf has one
-neighbour, so its own silence proves nothing. It takes the blame on its parent's word that the parent was in touch.
+A node that hears nothing from a neighbour cannot tell whether that one died, the link broke, or it was cut off itself.
+The first release guessed. Each datagram said how sure its sender was that it had been cut off, judged by how many of its
+neighbours were silent, and the surer end took the blame.
 
-That word can be old. A cut that holds datagrams instead of losing them, as an unresolved address does, later delivers
-one that left before the parent could know. A fault test caught a leaf that was blamed for its parent in this way.
+The `splits` schedule in `tests/history` shows the result, on five hosts with two nodes each:
 
-## What was tried
+| Fault | The first release | Now |
+| --- | --- | --- |
+| The root's host is cut off from the other four for 3 s, and still reaches the collectors | `status`: `silent` is nodes 2-9, all healthy | `silent` is empty, and `unreachable` has the root's host against each of the four |
+| Hosts 1 and 3 are lost at once | The stored reason is "node 0 was cut off", and node 0 was healthy | "host m0 could not reach host m1 or host m3", and what their children's hosts saw |
+| Hosts 1 and 2, one below the other, are lost at once | Only node 2 is named | Both hosts |
 
-In each, the leaf ignores such a datagram's chunks and waits for a resend. `tests/net/mesh_test.cpp` has the cases.
+## Why guessing cannot be mended
 
-| A datagram is stale if | Wrong blames when the parent is cut off |
+The two faults "the root's host is lost" and "all its neighbours' hosts are lost" lose exactly the same datagrams at the root.
+Each rule that we tried only chose which of the two to get wrong.
+
+| Rule | What it got wrong, or cost |
 | --- | --- |
-| Its clock reading shows over 500 ms on the way | One that follows another within 2 ms has no reading, and passed for fresh. |
-| The same, dated by the last reading if it has none | None from 1.3 s on. For cuts of 1.0 to 1.2 s, 465 of 495. |
-| The same, or over 10 ms on the way if it left within 1.4 s of the last word before the silence | None, in 360,000 cases with either end cut off for 1.02 s or more. |
+| A leaf takes the blame on its parent's word | That word can be old: a cut that holds datagrams delivers them later. For cuts of 1.0 to 1.2 s, 465 of 495 blames were wrong. |
+| So ignore the chunks of a datagram that the cut held up | No wrong blame in 360,000 cases, but the application's bytes were thrown away, and waited up to 400 ms for a resend. |
+| Under the C API, each node watches two more hosts | Two more heartbeats a node. |
+| A node that hears none of several hosts names itself | A healthy root, whenever its neighbours' hosts died together. |
+| The side with more hosts is right | Not built. It accuses the healthy side when most hosts lose power. |
 
-The last is kept. I had taken the first for a whole fix, since its test passed. The test hit the hole only when a
-heartbeat happened to leave just before the message, which CI's random seed found and mine had not.
+## What is kept
 
-Not built: calling every datagram without a reading stale. On a busy edge most have none, so a leaf would lose
-them for the 1.5 s in which it remembers a cut.
+One failure detector a node (`job/failure_detector.h`) notes with which peers no round trip is possible. Those observations
+add up along the world tree, and go round a lost parent to the next ancestor. The only inference left is that a node is stopped if a
+node on its own host gets no answer from it, since no network lies between them.
 
-## Messages that the application carries
+A lost host hides the hosts below it, which may be healthy or lost too. Taking their silence for loss would be wrong when only the
+link to their parent is broken, so they are asked.
 
-On five machines the outside checker found the sender named for 11 of 24 cuts under the C API: every time that the
-receiver was the one cut off. Such a record carries no word of isolation, and TCP brought it up to 3 s after the cut had ended.
+The price is that `RunFailed::node()` has no node to give after a cut. Giving the unreachable one would have kept the old contract,
+and had job scripts drain a healthy machine on one side of every cut.
 
-| Option | Outcome |
+## Naming every op that failed
+
+The first failure used to stand. Now reasons add up, and each node passes on whatever is new to it. That alone leaves a race: a node
+that hears of the first failure before its own op begins never runs that op. So a node that is only told of a failure works on for
+0.2 s, which is as if the news had been slow. `wait()` throws only once the node has stopped, so that all give the same text.
+
+## What failed
+
+Reports were first left to expire after a second. A node that had reported to its grandparent during a cut then kept the cut in
+`status` after it had healed, in 10 of 12 random splits. It now withdraws its report.
+
+## A paused sender is no slow link
+
+A sender that is paused between stamping a message and sending it looks like a slow link, so across hosts nobody was charged. Under
+ThreadSanitizer, about one `nodes` history in a hundred stopped a node at such a moment.
+
+| Option | Why not |
 | --- | --- |
-| Keep each edge's verdict from the first heartbeat after the silence | Not built. The message can come up to 400 ms before that heartbeat. |
-| Beat faster on a silent edge | Not built. It would fill a paused node's socket. |
-| Have each node watch two other hosts, so that it needs nobody's word | Kept. It costs two heartbeats a node. |
+| Blame the sender if the late message is a first transmission, since a cut leaves resends | A link that holds datagrams also delivers the first one first, and a healthy node would be charged. |
+| Put the moment of departure in the datagram | A narrower gap stays before the system call. Under the C API the application does the sending. |
+| The root asks the sender whether its tick was late meanwhile (`cause/sender_check.h`, kept) | |
 
-Two silent neighbours on one host prove no more than one, so neighbours are now counted by host.
-
-## A host that can send but not hear
-
-`status` took such a host at its word that its healthy children were missing, in 5 of 8 cuts on five machines. Its parent
-now names it, since its datagrams say both that it is deaf and that it is surer of being cut off. The earlier schedules had
-three hosts, and so no inner one.
-
-Past `--node-timeout` such a host also had a healthy neighbour declared dead, in 4 of 4 runs. Its neighbours now time it
-out as deaf, and a node that hears nobody waits 0.8 s longer, so that they are first. Correcting its message on arrival was
-not built: it also goes to nodes that cannot know better.
-
-## A root that is cut off for good
-
-The survivors named it rightly, but the root is the writer. It timed out a healthy child, and after the cut its entries
-reached the store with that reason, which is final. The checker had passed this for want of strictness: it took any node in
-a reason, the reporter included. With that mended, `lost_root` failed 3,386 of 3,425 cases.
-
-| Option | Outcome |
-| --- | --- |
-| Have readers prefer the launchers' note to the writer's reason | Not built. A dropped generation's reason is in its entry, and must never change. |
-| Ask whether the collectors are lost too | Not built. They may share the root's host, or another network. |
-| A node names itself if all its neighbours on several other hosts are silent | Kept: 0 of 3,245. It is the rule that already decides which end of a slow message is blamed. |
-
-The price is that a root whose neighbours' hosts all die together names itself. Its sentence lists them, and so stays true
-to what it saw. With one other host the nodes cannot decide (only the collectors could), and the sentence says so.
-
-The next check found a healthy root accused when the only other host was deaf, in 8 runs of 8, and asked for the deaf one. That
-cannot be had: if the root is mute instead, the same datagrams are lost, and the root is the right answer. So the check was wrong
-there. It now asks that the lost host is the accused, or else the accuser who says that it may itself be cut off. Two hosts that
-were cut off together named a healthy node in 12 runs of 18. To them the rest had died, so that stays, and the manual says so.
-
-## What is left
-
-A cut of under a second is noticed by neither end, or by only one, so either may be named.
+Only the last was built. It costs the usual path nothing, since only delays of 200 ms or more are asked about. Ticks are 200 ms apart, so a
+shorter pause at that moment still reads as a slow link.

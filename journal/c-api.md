@@ -14,7 +14,7 @@ joined them to the recorder was tied to our events.
 | Let our combiner count, and hand back a record from the call that completes the count | Not built. With several threads, our count and the runtime's can complete on different ones. The time until the runtime really sends would also look like a slow message. |
 | Our combiner counts, but passes a generation on when told to | Chosen. |
 
-The barrier was split into `Junction` (combiner, relay, laggards, recorder) and a small subclass for
+The barrier was split into `Junction` (combiner, relay, missing arrivals, recorder) and a small subclass for
 our events. The C API is a second subclass. Its `Post`, the `Courier`, turns arrivals and triggers
 into bytes for the runtime to carry, and sends everything else by our own mesh. So the records in a
 foreign tree are our own wire messages, and the second count catches a runtime's mistakes.

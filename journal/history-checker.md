@@ -49,13 +49,17 @@ The first version missed two of the eight, and was made stricter.
   The broken combiner reported the whole wait as its own stall, and so excused itself. It waited on the late
   node in 11% of steps, and the check now asks for two thirds.
 
+Nine later patches break the agent, shared memory, steps and a job's own collectors. All 17 are caught, 14 by a history and 3 by an end-to-end test.
+Two first drafts were not. An agent that ignored a damaged timeline broke no promise, since its run timed out and still read `incomplete`. A ring between nodes
+with no checksum passed both the history and the end-to-end test, whose scribbles seldom hit a datagram in flight. Only the ring's unit test catches that.
+
 ## Wrong guesses
 
 - The shortest step in an outage looked like a figure that load could not move. It came out 39% over the calm
   one, most likely because a late observer makes the next step look short. A shared machine now compares
   medians, loosely, and the 2% is checked only where the history says that the machines were quiet.
 - A 1.5 ms delay was expected to be the cause while 100 runs started at once. Ops of 0.5 ms then took up to
-  16 ms, so the delay was ordinary jitter. The crowd's busy runs now have no delays.
+  16 ms, so the delay was ordinary jitter.
 
 ## On separate machines
 
@@ -339,3 +343,128 @@ as when host 0 is mute, so the old check asked for more than nodes can know from
 
 The new `death_is_reported` is looser than the product needs. With the deaf host's history rewritten to accuse node 99, or to be sure
 of node 2 with no doubt, it still held. `two_hosts_are_both_named` is new, fails both, and holds on what was recorded.
+
+## After the recorder was rebuilt around the host
+
+Another checker, who read the source only to place faults, reviewed every changed test, listed the promises anew, and added the
+schedules `mpi_hosts`, `mpi_agents`, `mpi_lost_agents`, `sick_disks` and `repairs`.
+
+### What it found
+
+1. Status 3 took 4 s, not 2, if collectors froze or were cut off after a reader had heard from them.
+2. A stopped agent kept `mpirun` from ending, although the ranks had left `MPI_Finalize` after 10 s and exited.
+3. If a job's only agent was killed or stopped, nothing was said on standard error.
+4. A path summary's property test had lost its repeated culprits. With them, a sum that straddled a generation's start kept a
+   delay of 818 as 386, and admitted no loss.
+5. With one page ruined on each of three disks, and every entry still whole on one, repair left 4 to 8 runs of 12 `pending` in 22
+   tries of 24, and `verify` passed. Salvage leapt over whole rows, entries that had lost their log's row were never offered, and
+   a log that nobody could fill was cut back. No other saved record was lost or changed.
+6. Under MPI on a crowded machine, a cut of 2.8 s was charged to a healthy rank that waited for a message, as a `relay`: the
+   many short times for which it yielded its core were summed.
+7. A rank that was stopped inside a collective was `unknown`, and not named, in 1 stop of 32.
+8. With the collectors frozen, `lastin mpi` stayed 1.3 s after its ranks, once it printed a summary at the end.
+9. A folded chain listed one run twice, if it held two causes.
+
+The sabotage patches were run again. One no longer compiled, and was brought up to date.
+
+### On nine machines
+
+At 98c2e84: three collectors, five hosts of two nodes, and one for the readers, with packets of 1,500 bytes. Each fault hit a run of
+the runtime and one of the C API. Clocks were measured within 5 ms, and `slack_ns` was 6 ms.
+
+| Faults | Generations | Reads | Checks that held |
+| --- | --- | --- | --- |
+| Collectors: power (one, and twice all), cuts each way. Cuts of 5 s: a host mute, one deaf, the root's host from the other four (4 times), two hosts together. | 12,218 | 4,535 | 28 of 28 |
+| Past the timeout: the root's host from the other four (twice both ways, deaf, mute); two hosts at once (twice cut off, twice by loss of power, 0.3 s apart) | 3,328 | 3,553 | 21 of 21 |
+
+No error, reason, note or `status` named a node. Not run there: MPI, which `mpi_hosts` spreads over network namespaces, and the
+control that never syncs.
+
+### Checks that were changed
+
+| Check | Why | Now |
+| --- | --- | --- |
+| `chains_are_whole` | When causes became sums, a cause's time only had to lie in a range, open above. It also failed the split of one link into what all did and what one did. | `causes_are_their_links` asks for the exact sum and count, of every cause. Scope `all` is bounded only from above, and a rank's run may lack 250 us of stalls too short to be listed. |
+| `record_blames_the_missing` | A cut under MPI could be put on any rank, and a pause on a kind that charges nobody. | The cut is `unknown`. The cause has nine tenths of the fault's length, and no cause on any barrier charges a healthy node with half of it. |
+| `every_lost_host_is_named` | With the root's host lost, the root only had to name itself. | It names the far side. |
+| `a_crash_loses_only_the_end` | A killed rank could cost a second of generations. | It costs none. |
+| `delayed_ranks_are_the_cause` | A rank that lost its core during its delay of 3 ms had causes of 1.8 and 1.2 ms, rightly behind another's stall of 2 ms. | The delayed rank's causes may be summed. Nine tenths of undisturbed delays must still come first. |
+| That, and `delays_are_the_cause` | With four processes to a core, the injected delays were within the jitter, and rightly no cause. | A miss is excused if the program's own clock shows a median deviation over a sixteenth of the delay. |
+
+## A thousand histories side by side
+
+One history in CI failed under ThreadSanitizer, and nothing showed why. So all schedules were run again and again under the three presets,
+four to eight at once on virtual machines of eight cores. At c0cb9f7, 24 of 912 failed. After the changes below, 3 of 414 did.
+
+### What it found
+
+1. A sender that was paused between stamping a message and sending it read as a slow link ([blame-for-cuts.md](blame-for-cuts.md)). That was the failure in CI, in all likelihood: it was the only one of the product's in that round, and hit `nodes` five times.
+2. Under the C API only the latest stop was remembered. A short one just after a long one made the messages that had lain unread a slow link.
+3. A pause that held up two branches on its node was the cause of two generations, so `top` charged 19 s for 9.
+4. A cause was taken out of a node's totals in proportion to time. Of two like nodes, each was charged up to 0.5 s of standing excess for the
+   other's delays. Moving each cause to the slowest of its slices was tried first, and undercharged 3 of 235 culprits in `bench/culprits.py`, not 1.
+   Now only what exceeds the node's surplus in a slice is moved.
+
+The last two were found by a first form of the new `totals_charge_only_lost_time`. With no allowance it still failed half of the `crowd` histories, by under 2%
+of the causes' sum, since totals are by the second. It allows 10%.
+
+### Checks that were changed
+
+| Check | Why | Now |
+| --- | --- | --- |
+| `one_fault_slows_no_read`, `application_never_waits` | The control was the whole history, or its first seconds, and the load changed. Commands and HTTP requests shared a median, which moved with their mix. | The same limits, against calm samples of the same kind on either side of the fault. |
+| `solver_never_waits` | After a cut, a second TCP connection held up the next step until its own resend. | That step has the deadline that the first had. |
+| `record_blames_the_missing` | One generation of the rare barrier held two nodes' pauses, and rightly charged both. | A node may also be charged with its own pauses within the generation. |
+| `causes_are_their_links` | An op that was overdue before the generation began is charged only with the rest. Ops that seldom run are one cause, with no `op_id`. | The rest is computed from the chain. Such causes must fit in the time beyond the usual. |
+| `last_rank_is_the_truth` | A rank that is held between its own clock reading and the library does enter last. On shared cores that was 6 calls in 7,500. | Cases in which the record shows the stall, or the call is the first, are counted apart, up to 3 and one in 1,000. |
+| `delayed_ranks_are_the_cause` | A delay was over before another rank had left the call before. | That is excused, by the program's own clock, unless another rank's work is blamed. |
+| That, and `delays_are_the_cause` | Jitter excused any cause. | The delay must be on its own node's link. Under MPI it is enough that no other rank's work has half of it. |
+| `summaries_match_the_records` | Drift that a lagging baseline had put into a node's causes now goes to the op. | It adds back `drift_in_causes_ns`, which is the product's own word. |
+
+A review found several of these looser than need be. Each limit below was tried on recorded histories, and catches a doctored one that passed before.
+
+| Check | Added | The most in a right history |
+| --- | --- | --- |
+| `totals_charge_only_lost_time` | `drift_in_causes_ns` is not negative, and its sum fits in the ops' drift and the 10%. | 11% of that |
+| `causes_are_their_links` | A cause with no link needs `usual_ns`, without which its bound says nothing. | |
+| `solver_never_waits` | Only the first ten steps after a cut have its deadline. | The second step |
+| `application_never_waits` | Steps take under 3 times as long as before the outage, so a lasting slowdown is not its own control. | 1.13 times |
+| `one_fault_slows_no_read` | Likewise reads take under 0.5 s more than before the fault. | 0.26 s, on a crowded machine |
+| `delayed_ranks_are_the_cause` | A head start alone excuses 2 delays and 2%. | 1 of 7 |
+| `record_blames_the_missing` | A node is allowed half of the fault or 1.2 times its own pauses, not their sum. The bare pauses failed two right histories. | 1.004 times |
+
+`--follow` readers have their leak check again. Their reports go into the history, since one that is killed during the check reports that.
+
+### What is left
+
+On a machine so crowded that a schedule takes twice its time, `status` may not finish a single call within a fault's window, and reads miss their
+deadlines. The history then fails, as having judged nothing or as late.
+
+## Three rare failures, made common
+
+Repeating the schedules did not show them again: 66 of 66 held, under the three presets on twelve crowded cores. Each needed a schedule or a simulation of its own.
+
+| Seen once or twice | How it was made to happen | Cause | After the change |
+| --- | --- | --- | --- |
+| A pause charged twice | 120 pauses of 0.2 s, mostly back to back: one generation of 62 ms had a cause of 303 ms. | A repeat was found only if it was the whole first cause of the very next generation. Here it was summed with a new stall. Each delay now has a place in time, and is compared with the latest 32 that were charged. | None in 120 |
+| The stop of a whole host read `unknown` | Both ranks of a host and its agent, stopped 36 times: 22 were `unknown`. | Two ranks that are away alike cancel each other, because a library may sleep while it waits. That no longer holds if a signal stopped them and spared a peer. | None in 36 |
+| Status 3 with at most one collector impaired | A simulated reader that stands still for 5 s before one of its requests: 4 of 12 places. Stopping 150 real readers of an idle store showed nothing. | The wait for a copy ran on the wall clock. It is needed only while a writer is busy. The history was not kept, so this fits it but is not proved to be its cause. | None of 12 |
+
+An op that ran through a pause and for over a tenth longer keeps its whole excess, since its cause is the sum of its links. So the check still bounds only the totals' part
+of a ranking, and not the causes' sum. A stop of both ends of one message is still `unknown`: no peer in that call was spared.
+
+The crowd's busy runs have their delays of 1.5 ms again. `delays_are_the_cause` has since learnt to ask of a delay within the jitter only that it is on its node's link.
+
+## Eight machines, before 0.2
+
+Three collectors, four application hosts and one for the readers, under 18 faults of collectors, 13 passing ones of hosts and 24 fatal ones. No saved record was lost, changed or wrong.
+
+| Found | Why no test had | What was done |
+| --- | --- | --- |
+| In 4 jobs of 10, a call site's generations had no `call` for the whole run, so `--step-at` miscounted | It takes several agents, and another host's word of an op before this one has named its site. No check asked for `call`. | Mended |
+| After a host lost power, the note named only the ranks that had aborted because of it | On one machine a lost host sends no resets | The host is now named first |
+| With two neighbours of one node stopped a second apart, the first is reported only as unreachable | No schedule stops two at different times | Left. The observer doubts its own socket once it hears nobody. Its word could stand if it went on hearing others for a while after the first fell silent. |
+| A power cut of MPI hosts loses the last 3 to 14 generations of each barrier | | Left: their entries were only in those hosts' memory |
+
+`causes_are_their_links` once failed on a right record, since it took all of an op's unusual runs on a rank for one cause, where runs that all ranks did alike are summed apart. The first
+replacement let four made-up wrong records pass, and was tightened.

@@ -39,5 +39,8 @@ So the wrapper sleeps 50 ms after its last barrier. In turn, with and without a 
 The next outside check had 0 of 32 hang, and 0 of 8 with 30 ms added each way. With 1% of packets lost, 9 of 42 hung, and 8 of 15
 without lastin. My guess is that a resent packet outlasts the pause.
 
+With 256 ranks on 32 full machines, 6 of 43 hung, and 1 of 8 with a pause of 300 ms. In the two that were looked at, every agent had ended and every rank
+was still there. Plain jobs were not tried at that size.
+
 Not built: finalising MPI first and the profiler after. The program would then hang as often as it does alone, and the barrier
 that keeps a failing rank from getting the root killed would be gone.

@@ -1,41 +1,39 @@
 # Finding what an MPI call waited for, without riding on its messages
 
-**Problem.** In the runtime a message carries the op that sent it. Under MPI nothing may be added, so the two ends
-must be paired afterwards, at 175,000 calls a second a rank.
+**Problem.** In the runtime a message carries the op that sent it. Under MPI nothing may be added, so the two ends must
+be paired afterwards, at 175,000 calls a second a rank.
 
-**Options.** Neither of the first two was built.
+**Options.** Both were built, and `bench.mpi.waits` judges both by the program's own clock.
 
-- Tell the receiver of every send. That is a note for each message, when nearly all of them delay nobody.
-- Pair them only when a walk gets there. That adds a round trip to every hop, and a rank cannot tell a call's own
-  time from waiting, so calls get no typical duration.
-- Count sends and receives by MPI's ordering rule, and ask the other end only about calls of 25 us or more. A delay
-  that matters reaches other ranks as a long wait, and a healthy solver asks almost nothing. Chosen. The ring's entry
-  is pending meanwhile, and a walk waits at it.
+- *Count messages* (commit e055d2c). Each rank counts sends and receives by MPI's ordering rule, and asks the other end about
+  calls of 25 us or more. It is exact for messages, but every event must be interpreted as it happens, and every kind of call needs a
+  rule of its own. Files, windows and persistent collectives had none, so their waits were the waiter's work.
+- *Match by time.* A call notes a key for what it sets going and for what it awaits. Only when a walk comes by does the agent
+  look for the peer whose fitting post came last before the call returned. If much of the wait is still unexplained, it looks for a peer that was
+  away from the library, or off its core, for that long. A new call is one row of `calls.def`. Chosen.
 
-The same threshold applies to collectives. At first every generation linked to the rank that was last. A walk for
-a barrier that triggers once in 382 allreduces of a sub-communicator would then have made 382 hops. After a short
-one, the chain now stays where it is.
+| MPICH 4.0, 4 ranks | Delays | Right | Outdone by a real stall | Unknown | Wrong |
+| --- | --- | --- | --- | --- | --- |
+| Counting, `--rounds 5` | 3,920 | 2,305 | 49 | 664 | 902 |
+| Counting, only all-to-all and rooted collectives, waits and tests | 860 | 837 | 0 | 19 | 4 |
+| By time | 784 | 784 | 0 | 0 | 0 |
 
-**What a post does not explain.** A large message moves only while both ranks are inside MPI, so a receive that was
-posted early can still hold up its sender. The answer therefore also names the longest work or stop during the
-request's life, and that counts if it covers half of the unexplained time. Collectives reduce the same thing up the
-tree, which is how a rank stopped inside one is named.
+The first design needs 20 runs of an op before it judges one, so it got five rounds. With one it was right 10 times.
 
-**When a generation ends.** Ranks leave at different times, and the root's exit means nothing special. The last entry
-is the one moment that the reduction knows, so time inside the collective falls to the next generation, as the way
-down the runtime's tree does.
+Matching by time can pick the wrong one of two messages from one peer, but it still picks that peer, at a moment when it was on the path.
 
-**Long paths.** Carrying the path's summary forward would need each answer to wait for the sender's own links, a
-round trip for every exchange in turn. Instead each rank keeps the peaks of its own timeline, and after a wait that
-stands out it sends a scout back along the links. A peak is forgotten when the rank later waits at least as long.
-That errs towards no cause.
+**What the table-driven test found in the first version.**
 
-**Wrong guesses.**
+| Symptom | Why | Now |
+| --- | --- | --- |
+| Under MPICH 5, a waiter was blamed for 14 of 820 delays. | MPI 4.1's buffer flushes and `MPI_Request_get_status_all` and its kin were not wrapped. | They are. |
+| Between hosts, 6 delays in 820 were lost in split collectives and locks. | Ranks that one post released post again within the clocks' error, so the path circled among them. | A walk never returns to a thread later than it left it. The second half of a split collective posts nothing. |
+| An independent write was its own cause. | It queued for the file's lock. | Of calls on one file that last alike, the one with the largest count is taken for the holder. Taking the first to end still named a waiter in 4 of 64 long writes. |
+| A bystander was named. | It lost its core in the next collective, while the delayed rank was still at work. | An absent rank goes before a pause in an unrelated call. |
+| On a noisy machine, 15 waiters in 1,640 were named for 0.1 ms. | Their call's baseline had learnt the waiting, so nobody looked for an absent rank. | Over 1 ms is always looked into. |
 
-- A barrier's name was sent down its tree when the root first entered it. A member that had not yet read the
-  communicator's creation dropped it, and failed the run when asked. It now goes with the first results.
-- A call had one typical duration. On two machines 2 ms apart, every message between them stood out against the local
-  ones: 12 of 400 injected delays lost to a call, and 5 of 400 once near and far were kept apart (one run each, on a
-  noisy network).
-- A millisecond between two polls began a new wait. A rank that lost its core while polling then had its whole wait
-  counted as work. A pause now has to outlast the polling before it.
+**When a generation ends.** Ranks leave at different times. The last entry is the one moment that the reduction knows, so time
+inside the collective falls to the next generation, as the way down the runtime's tree does.
+
+**Wrong guess.** A millisecond between two polls began a new wait. A rank that lost its core while polling then had its whole wait
+counted as work. A pause now has to outlast the polling before it.

@@ -77,6 +77,60 @@ that competed for memory took it to between 4 and 5.5%, which fits cold caches, 
 user time is spread thin: 18% in `malloc`, 15% in adding a link, and 7% in encoding the trail. The back-to-back barrier and
 4,000 steps a second vary in the same way: the latter read +1.69% and +2.47% half an hour apart on the fastest machine.
 
+## Why the slowdown at 1,000 doubled after 0.1.0
+
+corrin on 1,000 processes and 32 quiet cores (Zen 3). Each round ran every variant for 2 s, in random order. The figures are the mean step over that
+of today's `--profile off`, in percent: the mean of seven rounds, whose standard error is 0.2 to 0.4. A throwaway build left parts out.
+
+| Variant | First machine | Second |
+| --- | --- | --- |
+| 0.1.0, profiling off | | 0.3 |
+| 0.1.0 | | 1.8 |
+| Before the changes below | 3.1 | 3.1 |
+| Without the nodes' totals and the scheduler's stamp | 2.6 | |
+| Without any transmit stamp after the first | 3.0 | |
+| Without outliers in the path summary | 2.4 | |
+| Without walks and records, and with reports only every 2 s | 3.5 | |
+| With the heap in huge pages | 3.9, within 0.8 | |
+| With a census every 1.1 s: profiling off, and on | -0.7, 2.7 | |
+| After the changes below | | 2.5 |
+| The same, and prefetching all that an op's end touches (not kept) | | 2.8 |
+
+| Counted on 250 processes, profiled | 0.1.0 | Now |
+| --- | --- | --- |
+| Datagrams, for each node and step | 6.8 | 6.5 |
+| The same with profiling off | 7.6 | 6.3 |
+| Stamped datagrams | 0.74 | 0.74 |
+| Context switches | 7.2 | 7.2 |
+| Bytes sent, on a crowded machine | 930 | 1,300 |
+| Page faults of a node, in 72 steps | 2 | 4 |
+
+No one thing did it, and the second stamp, which I suspected first, does not show. There are three parts, each near the noise:
+
+- **0.1.0's figure was flattered**, by about 0.3. Its censuses came back to back, and more of them with profiling off, so its plain run was slow.
+- **The totals** cost up to 0.5 in runs this short. Their first windows last 1 s, and each node makes its message with cold code and fresh pages. Later windows are longer.
+- **The summary keeps eight outliers, where it kept four.** On a crowded core it changes in most steps, and each message then carries all of it.
+  That is the growth in bytes. All outliers cost 0.7, so the second four may cost half of that. They are there for answers, and stay.
+
+The changes: histograms are vector code, an op notes its duration beside its baseline and the histogram takes 13 at a time, and a few copies and
+allocations are gone. They were timed only together. The first had the most to gain: under callgrind, a root with five children spent 150,000 of its
+630,000 instructions a step on histograms. On graph 105 with 16 spinning nodes the slowdown fell from 9.1 (within 1.9) to 4.1 (within 1.2).
+But `bench.overhead` then read 2.9 for corrin and up to 7.3 for new graphs on 16 nodes, so these gains are not confirmed.
+With four workers on graph 102 nothing was gained: 7.2 and 8.4, within 0.9, and 5.9 without outliers.
+
+Two more ideas for spinning nodes failed. Delivering one deferred message at a time, not eight, read 5.9. Letting a backlog of them last 30 ms
+before it holds up an op read 6.9. With no outliers, walks or early reports at all, 2.8 was left.
+
+### The floor
+
+With 31 nodes to a core, all that a node adds comes into the step 31 times. So 2% of 30 ms is 19 us for each node and step: 6 us for each of corrin's ops with its
+mail, and under 3 for a graph of seven ops. The profiler's instructions are not the limit. Its time lies on first touches: the ring's entry, the
+kind, three series, the worker's last end, the origin of each event, each stream's last summary, each edge's bracket, the stamp, and the code for all of them.
+We see about 9 us an op, which would be 30 misses of 0.3 us under nested paging. That is an estimate: these machines have no hardware counters.
+Carrying a summary in band needs perhaps 10, which would be 0.9% for corrin and 2% for seven ops. So 2% on any graph needs the profiler's state in a few
+adjacent lines, and 1% needs a design that only logs on the path, as under MPI.
+Sending only what changed in a summary was not built: both ends would have to read the old one, which is cold.
+
 ## The cost of an op
 
 Profiling added 85 ns to an empty op, on a machine where an earlier run had shown 103. Now it adds 45, or 47 if

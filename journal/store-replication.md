@@ -22,7 +22,7 @@ collector with a full disk still has one. A clock that went back is outbid: a pe
 one. The cost is that two collectors which cannot reach each other save nothing together.
 
 **Queries do not pass through the thread that syncs.** They read the disk on their connection's thread. What is
-absent counts with the standing from before the read, and what is present with the incarnations from after it.
+absent counts with the state from before the read, and what is present with the incarnations from after it.
 
 **A `--store` folder is always read from its disks.** The first plan was sockets when collectors run and files when
 they do not. A long-lived viewer would have had to switch, and a frozen collector would have delayed it.
@@ -65,9 +65,13 @@ The product was broken on purpose, one line at a time, and 200 seeds were run on
 The subtle ones are caught by an all-seeing rule, that what is final is on two disks at that moment, long before a
 second fault would show the loss to a reader.
 
-## Left: a reader that meets a collector as it freezes
+## Many barriers
 
-In 2 of 25 runs with a collector frozen under load, one reader's call took 3 s. Saving was on time, and the answer right. The
-likely place, from reading only, is `copy_to` in `store/replicas.cpp`: it alone asks a single collector and waits out the
-connection's timeout, and a collector that answered just before it froze can be chosen. A short limit there would make slow disks
-look absent, so it would have to grow with each round. Not built.
+With 10,000 barriers of five generations each, the shipper's thread took 17 s of CPU time by `perf`. Every reply walked every open
+log, and every change in what some barrier waited for sent the whole list at once. Logs with nothing to send are now kept apart,
+and that list goes out ten times a second at most. The two together brought it to 1.8 s. A cap on the list's length was not
+chosen, since `status` would then call a waiting barrier running.
+
+## A sick collector
+
+[sick-collector.md](sick-collector.md) tells how starts and reads were kept from waiting on a slow disk.

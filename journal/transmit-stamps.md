@@ -33,3 +33,23 @@ stamps the same.
 Stamps are paired with their transmissions by the signature in the packet's copy, not by the kernel's counter, which can
 slip when a send fails and would then make a bracket wrong. They come back on a second socket that nobody waits on, since
 an error queue wakes every listener.
+
+## Drivers that give no stamp
+
+The software transmit stamp is taken by the driver, and IPoIB's takes none. The packet scheduler's stamp (`TX_SCHED`) needs
+no driver, but comes earlier. A macvlan stood in for such a device, since it too passes packets on unstamped.
+
+The first two columns are the median `error_ns` of the far node in `lastin replay --hosts` on two network namespaces, with a
+20 ms step and so cold caches (the median of three runs). The others are `bench.accuracy --nodes 8 --step-us 6000` on loopback.
+
+| Stamps asked for | No driver's stamp (macvlan) | Veth and a bridge | Loopback | Alone at 5 us |
+| --- | --- | --- | --- | --- |
+| The driver's, as before | 30.4 us | 28.3 us | 1.8 us | 69.5% |
+| The scheduler's | 8.9 us | 32.4 us | 2.7 us | 44.5% |
+| Both, and the later counts | 8.2 us | 25.9 us | 1.0 us | 97.9% |
+
+Both are asked for. The scheduler's alone would have been one changed word, but loses where the driver does stamp. I expected both to
+equal the driver's alone on loopback, and it was tighter. A guess, not tested: taking the first stamp warms the code that runs after the second. The truly last node
+was in `ready_last` in all 1,500 generations of each row.
+
+Only a packet's first scheduler stamp is used. Where sender and receiver share a kernel, a later one may come after the receiver's.

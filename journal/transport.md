@@ -34,4 +34,4 @@ UDP: faster on every workload, and three times as sharp. I did not find out why 
 
 The price is about 400 lines of resending and flow control, no congestion control, and 100 ms to recover the last
 datagram of a burst. That timer is long on purpose: an acknowledgement waits 40 ms so that the next step's message
-carries it, and one of its own would double the wake-ups. None of this was compared on a real, lossy network.
+carries it, and one of its own would double the wake-ups. [resending.md](resending.md) says what happens on a lossy network.

@@ -36,7 +36,7 @@ Mean step in us, three runs each in turn, on one 8-core machine:
 | corrin, 250 sleeping | 29,262-29,582 | 29,180-30,334 | 28,479-29,211 | 29,015-30,497 |
 
 The second is faster everywhere, and makes the profiler look worse: the first hid its cost behind
-wake-ups. The first design is in the history, as `src/runtime/process.cpp` at the `baseline` tag.
+wake-ups. The first design is in the history, as `src/probe/tasks/process.cpp` at the `baseline` tag.
 
 ## What was left of the profiler's cost
 

@@ -44,7 +44,7 @@ page() {
 }
 
 # The folders of src/ in the order of a record's way. Each may include only those before it.
-layers=(record clock tree chain store net service runtime query launch replay sim capi mpi serve cli)
+layers=(base clock record timeline arrival cause net store job agent probe query replay sim serve cli)
 
 includes() {
   local folder allowed=lastin status=0
@@ -52,6 +52,11 @@ includes() {
   for folder in "${layers[@]}"; do
     allowed+="|$folder"
     grep -rnE '#include "[^"]*/' "src/$folder" | grep -Ev "#include \"($allowed)/" && status=1
+  done
+  local later='writer|collector|reader|'
+  for folder in log writer collector; do
+    grep -rnE "#include \"store/(${later%|})/" "src/store/$folder" && status=1
+    later=${later#*|}
   done
   printf '%s is in no layer\n' src/*/ | grep -Ev "^src/($allowed)/" && status=1
   return $status

@@ -2,6 +2,7 @@
 root: true
 extends: eslint:recommended
 env: { browser: true, es6: true }
+globals: { DecompressionStream: readonly }
 parserOptions: { ecmaVersion: 2018, sourceType: module }
 plugins: [react-hooks]
 rules:

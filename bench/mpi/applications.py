@@ -2,6 +2,8 @@
 
 import re
 import shutil
+import subprocess
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -26,37 +28,80 @@ thermo_modify format float %a
 run {steps}
 """
 
+WATER = """#include "oplsaa.ff/forcefield.itp"
+#include "oplsaa.ff/spce.itp"
+[ system ]
+water
+[ molecules ]
+"""
+WATER_RUN = """nsteps = {steps}
+dt = 0.002
+coulombtype = PME
+gen-vel = yes
+gen-seed = 1
+nstlog = 0
+nstenergy = 0
+"""
+
 
 @dataclass(frozen=True)
 class Application:
     name: str
     command: list[object]
-    seconds_pattern: str
+    seconds_pattern: str | None  # If none, it is timed from its first result to its last.
     result_pattern: str
     report: Path | None = None  # Where it writes, if not to its output.
+    threads: int = 1  # Of each rank.
 
-    def read(self, output: str) -> tuple[float, list[str]]:
-        """Its own timing of its main loop, and the lines that hold its results."""
+    def read(self, output: str, printed_at: Sequence[float] = (),
+             ran_s: Callable[[float, float], float] = lambda begin, end: end - begin
+             ) -> tuple[float, list[str]]:
+        """Its own timing of its main loop, and the lines that hold its results. `printed_at` has
+        the time of each line, and `ran_s` says for how much of a time it was not stopped."""
         if self.report:
             output = self.report.read_text()
             self.report.unlink()
-        seconds = re.search(self.seconds_pattern, output)
         results = re.findall(self.result_pattern, output, re.MULTILINE)
-        if not seconds or not results:
-            raise SystemExit(f"{self.name} did not finish:\n{output[-2000:]}")
-        return float(seconds[1]), results
+        times = [at for at, line in zip(printed_at, output.split("\n"))
+                 if re.search(self.seconds_pattern or self.result_pattern, line)] or [0.0]
+        if results and self.seconds_pattern is None:
+            return ran_s(times[0], times[-1]), results
+        if results and self.seconds_pattern and (own := re.search(self.seconds_pattern, output)):
+            return ran_s(times[0] - float(own[1]), times[0]), results
+        raise SystemExit(f"{self.name} did not finish:\n{output[-2000:]}")
 
 
-def solver(folder: Path, rows: int, iterations: int) -> Application:
-    program = jobs.OPENMPI.build(ROOT / "bench" / "mpi" / "cg.c", folder)
-    return Application("cg", [program, rows, 128, iterations], r"seconds (\S+)", r"result \S+")
+def outside(command: list[str], step_pattern: str) -> Application:
+    """Any program that prints a line for each of its steps. Those lines are its result."""
+    return Application(Path(command[0]).name, list(command), None, f"(?:{step_pattern}).*")
+
+
+def solver(folder: Path, rows: int, iterations: int, *, switched: bool = False) -> Application:
+    """If `switched`, its seconds are a ratio: see switched.c."""
+    source = "switched.c" if switched else "cg.c"
+    program = jobs.OPENMPI.build(ROOT / "bench" / "mpi" / source, folder)
+    return Application(program.name, [program, rows, 128, iterations], r"seconds (\S+)",
+                       r"result \S+")
 
 
 def lammps(folder: Path, steps: int) -> Application:
     """The standard Lennard-Jones melt of 32,000 atoms, with an allreduce in every step."""
     (folder / "melt").write_text(MELT.format(steps=steps))
-    return Application("LAMMPS", ["lmp", "-in", "melt", "-log", "none", "-nocite"],
+    return Application("LAMMPS", ["lmp", "-in", folder / "melt", "-log", "none", "-nocite"],
                        r"Loop time of (\S+)", r"^ *\d+ +0x.*")
+
+
+def gromacs(folder: Path, steps: int) -> Application:
+    """A box of 21,000 atoms of water, with two threads to a rank. Its sums have no fixed order, so
+    its only result is that it ends."""
+    (folder / "water.top").write_text(WATER)
+    (folder / "water.mdp").write_text(WATER_RUN.format(steps=steps))
+    for tool in ("solvate -cs spc216 -box 6 6 6 -o water.gro", "grompp -f water -c water -o water"):
+        subprocess.run(["gmx", *tool.split(), "-p", "water"], cwd=folder, check=True,
+                       capture_output=True)
+    flags = "-ntomp 2 -npme 0 -dlb no -notunepme -noconfout -nobackup -pin off".split()
+    return Application("GROMACS", ["gmx_mpi", "mdrun", "-s", folder / "water.tpr", *flags],
+                       r"Time: +\S+ +(\S+)", r"^Performance:", threads=2)
 
 
 def hpcc(folder: Path, ranks: int, order: int) -> Application:

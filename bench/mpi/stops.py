@@ -66,7 +66,7 @@ def stop_ranks(job: "subprocess.Popen[str]", name: str, pauses_s: Iterable[float
             process = random.choice([
                 child for child in psutil.Process(job.pid).children(recursive=True)
                 if child.name() == name and any(
-                    path.read_text() == "lastin\n"
+                    path.read_text() == "lastin-watchdog\n"
                     for path in Path(f"/proc/{child.pid}/task").glob("*/comm"))])
             rank = int(process.environ()["OMPI_COMM_WORLD_RANK"])
             began = time.time_ns()

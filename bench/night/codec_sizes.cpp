@@ -1,11 +1,13 @@
-// The size and speed of the batch codec and the summaries, on a synthetic night.
+// The size and speed of the batch codec and the summaries, on a synthetic night and solver.
 #include <fmt/format.h>
 
 #include <chrono>
 
 #include "record/batch.h"
-#include "store/summary.h"
+#include "record/batch_builder.h"
+#include "store/log/summary.h"
 #include "synthetic_night.h"
+#include "synthetic_solver.h"
 
 namespace lastin::bench {
 namespace {
@@ -56,11 +58,49 @@ void summaries(std::span<const Record> records) {
   }
 }
 
+// In hand-overs of 1,024, made just before, as an agent's are.
+void columns(const SolverShape& shape) {
+  constexpr std::size_t kRows = 8 * kRecords;
+  SyntheticSolver solver(shape);
+  const auto timed = [](double& each_ns, auto work) {
+    each_ns += 1e3 / millions_a_second(work) * kRecords / kRows;
+  };
+  double gather_ns = 0, encode_ns = 0, decode_ns = 0, summary_ns = 0, bytes = 0;
+  BatchBuilder builder;
+  Summary summary({1, 0});
+  for (std::size_t done = 0; done < kRows; done += 1024) {
+    RecordColumns columns = solver.next(1024);
+    timed(gather_ns, [&] { builder.add(columns, 0, columns.size()); });
+    if (!builder.full()) continue;
+    std::string batch;
+    timed(encode_ns, [&] {
+      batch = encode_columns(builder.columns());
+      builder.clear();
+    });
+    timed(decode_ns, [&] { columns = decode_columns(batch, Detail::for_summary); });
+    timed(summary_ns, [&] {
+      summary.add(columns, columns.first);
+      if (summary.covered() < summary.block.size()) return;
+      bytes += static_cast<double>(summary.encode().size());
+      summary = Summary({1, summary.block.index + 1});
+    });
+    bytes += static_cast<double>(batch.size());
+  }
+  fmt::print(
+      "{} ranks, {:.0f}% tied: {:.2f} bytes a generation; ns: {:.1f} to gather, {:.1f} to "
+      "encode, {:.1f} to decode, {:.1f} to summarise\n",
+      shape.ranks, 100 * shape.tied_share, bytes / kRows, gather_ns, encode_ns, decode_ns,
+      summary_ns);
+}
+
 }  // namespace
 }  // namespace lastin::bench
 
 int main() {
   using namespace lastin::bench;
+  fmt::print("A solver, in batches of {}:\n", lastin::kBatchRows);
+  columns({});
+  columns({.ranks = 4096, .tied_share = 0.9});
   for (const bool worst : {false, true}) {
     fmt::print("{}\n", worst ? "A delay in every step, on any node:" : "The usual night:");
     SyntheticNight night({.delayed_share = worst ? 1 : 0.05, .even = worst});

@@ -5,8 +5,7 @@
 #include <chrono>
 #include <thread>
 
-#include "service/shipper.h"
-#include "service/store.h"
+#include "filled_run.h"
 #include "synthetic_night.h"
 
 namespace lastin::bench {
@@ -24,21 +23,12 @@ struct Options {
 int fill(const Options& options) {
   using namespace std::chrono;
   SyntheticNight night(options.shape);
-  RunInfo run = night.run_info(options.run);
-  run.id = RunId{std::mt19937_64(std::random_device()())()};
-  run.started_unix_ns = nanoseconds(system_clock::now().time_since_epoch()).count();
-
-  Recording recording(options.store,
-                      std::filesystem::read_symlink("/proc/self/exe").replace_filename("lastin"));
-  recording.begin(run);
-  const auto shipper = start_shipper({.run = run,
-                                      .collectors = recording.collectors(),
-                                      .key = recording.key(),
-                                      .leftover_dir = ".",
-                                      .batch_records = options.batch});
+  FilledRun run(options.store,
+                {.run = night.run_info(options.run), .batch_records = options.batch});
+  Shipper& shipper = run.shipper();
   const BarrierInfo barrier = night.barrier_info();
   const BarrierId id{hash_name(barrier.name)};
-  shipper->open(id, barrier);
+  shipper.open(id, barrier);
 
   const auto start = steady_clock::now();
   const std::uint64_t outage = options.generations * 3 / 5;
@@ -47,16 +37,16 @@ int fill(const Options& options) {
       std::this_thread::sleep_until(start +
                                     duration<double>(static_cast<double>(i) / options.rate));
     }
-    if (i % 256 == 0) shipper->wait_for_room();
+    if (i % 256 == 0) shipper.wait_for_room();
     Record record = night.next();
     if (options.shape.rough && i >= outage && i - outage < options.generations / 50) {
-      shipper->drop(id, record.generation, "node 7 did not answer the walk");
+      shipper.drop(id, record.generation, "node 7 did not answer the walk");
     } else {
-      shipper->append(id, std::move(record));
+      shipper.append(id, std::move(record));
     }
   }
-  shipper->close(id, options.shape.rough ? "node 7 was killed by signal 9" : "");
-  const Delivery delivery = shipper->finish();
+  shipper.close(id, options.shape.rough ? "node 7 was killed by signal 9" : "");
+  const Delivery delivery = shipper.finish();
   fmt::print(R"({{"saved":{},"dropped":{},"undelivered":{},"seconds":{:.2f}}})"
              "\n",
              delivery.saved, delivery.dropped, delivery.undelivered,

@@ -1,5 +1,5 @@
 if(BUILD_TESTING)
   find_package(benchmark REQUIRED)
   add_executable(op_cost op_cost.cpp)
-  target_link_libraries(op_cost PRIVATE lastin_runtime test_support benchmark::benchmark_main)
+  target_link_libraries(op_cost PRIVATE lastin_tasks test_support benchmark::benchmark_main)
 endif()

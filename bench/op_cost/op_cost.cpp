@@ -2,7 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "lastin/lastin.hpp"
-#include "runtime/process.h"
+#include "probe/tasks/process.h"
 #include "support/loopback_run.h"
 
 namespace lastin {

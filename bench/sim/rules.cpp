@@ -1,5 +1,6 @@
 // Two random nodes end a known gap apart. How often does each rule name the later one?
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -22,10 +23,10 @@ Json placed_pairs(const Json& links) {
   workload["nodes"] = kNodes;
   workload["steps"] = kSteps;
   workload["simulation"] = {{"links", links}, {"clocks", {{"wander_ppm_s", 1}}}};
-  sim::Dice dice(1);
+  sim::Random random(1);
   for (std::uint64_t step = 0; step < kSteps; ++step) {
-    const Nanos later = dice.up_to(kNodes - 1);
-    const Nanos earlier = (later + 1 + dice.up_to(kNodes - 2)) % kNodes;
+    const Nanos later = random.up_to(kNodes - 1);
+    const Nanos earlier = (later + 1 + random.up_to(kNodes - 2)) % kNodes;
     const double end_us = 25'000.0 * static_cast<double>(step + 1);
     const double gap_us = kGapsUs[step % kGapsUs.size()];
     for (const auto& [node, us] : {std::pair{later, end_us}, {earlier, end_us - gap_us}}) {

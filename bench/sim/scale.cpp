@@ -3,56 +3,21 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <atomic>
 #include <chrono>
 #include <numeric>
 #include <thread>
 
+#include "heap_by_node.h"
 #include "record/batch.h"
 #include "sim/replay.h"
-
-namespace {
-
-// Each allocation is charged to the node for which its thread is working, or else to a spare slot.
-constexpr std::size_t kNobody = lastin::kMaxNodes;
-std::array<std::atomic<std::int64_t>, kNobody + 1> held_bytes;
-thread_local std::size_t payer = kNobody;
-
-struct alignas(std::max_align_t) Tag {
-  std::size_t payer;
-  std::int64_t bytes;
-};
-
-}  // namespace
-
-[[gnu::noinline]] void* operator new(std::size_t bytes) {
-  auto* const tag = static_cast<Tag*>(std::malloc(sizeof(Tag) + bytes));
-  if (tag == nullptr) throw std::bad_alloc();
-  *tag = {payer, static_cast<std::int64_t>(bytes)};
-  held_bytes[payer] += tag->bytes;
-  return tag + 1;
-}
-
-[[gnu::noinline]] void operator delete(void* block) noexcept {
-  if (block == nullptr) return;
-  Tag* const tag = static_cast<Tag*>(block) - 1;
-  held_bytes[tag->payer] -= tag->bytes;
-  std::free(tag);
-}
-
-void operator delete(void* block, std::size_t /*bytes*/) noexcept { operator delete(block); }
 
 namespace lastin::sim {
 namespace {
 
-struct Accountant final : Observer {
-  void woke(NodeId node, SimTime /*now*/) override { payer = raw(node); }
-  void slept() override { payer = kNobody; }
-};
-
 // Keeps only the size that the writer would ship.
 struct Scales final : RecordSink {
   void open(BarrierId /*barrier*/, const BarrierInfo& /*info*/) override {}
+  using RecordSink::append;
   void append(BarrierId /*barrier*/, Record record) override {
     ++records;
     bytes += encode_batch(std::span(&record, 1)).size();
@@ -62,7 +27,7 @@ struct Scales final : RecordSink {
   }
   void close(BarrierId /*barrier*/, const std::string& /*failure*/) override {}
   void waiting_for(BarrierId /*barrier*/, Generation /*open*/, const NodeSet& /*who*/) override {}
-  void silent(const NodeSet& /*nodes*/) override {}
+  void silent(const Silence& /*silence*/) override {}
 
   std::uint64_t records = 0;
   std::uint64_t bytes = 0;
@@ -80,7 +45,7 @@ std::string spread(const std::vector<double>& by_node, double divisor) {
 void measure(const std::string& file, Nanos link_ns, unsigned threads) {
   const auto began = std::chrono::steady_clock::now();
   const Workload workload = read_workload(file);
-  Accountant accountant;
+  HeapByNode accountant;
   Scales sink;
   SimulationConfig config = configure(workload, {}, link_ns);
   config.threads = threads;
@@ -93,7 +58,7 @@ void measure(const std::string& file, Nanos link_ns, unsigned threads) {
   std::vector<double> memory(workload.nodes);
   for (SimTime limit{}; !replay.run_until(limit); limit = limit + 10 * kMilli) {
     for (std::uint32_t node = 0; node < workload.nodes; ++node) {
-      memory[node] = std::max(memory[node], static_cast<double>(held_bytes[node]));
+      memory[node] = std::max(memory[node], static_cast<double>(HeapByNode::bytes(NodeId{node})));
     }
   }
   std::vector<double> datagrams;

@@ -17,9 +17,9 @@ constexpr std::uint64_t kSizeClasses = 12;
 // Each power of two in turn, or a size just below it.
 Json workload_of(std::uint64_t seed) {
   const std::uint32_t most = 2U << seed % kSizeClasses;
-  sim::Dice dice(seed);
+  sim::Random random(seed);
   const auto nodes =
-      static_cast<std::uint32_t>(dice.chance(50) ? most : most - dice.up_to(most / 2 - 1));
+      static_cast<std::uint32_t>(random.chance(50) ? most : most - random.up_to(most / 2 - 1));
   Json workload = random_graph(seed, nodes, std::clamp(250'000U / nodes, 150U, 1'500U));
   add_rough_conditions(workload);
   return workload;

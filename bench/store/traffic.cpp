@@ -3,7 +3,7 @@
 #include <random>
 #include <thread>
 
-#include "service/shipper/socket_channel.h"
+#include "store/log/socket_channel.h"
 #include "synthetic_night.h"
 
 namespace lastin::bench {
@@ -93,6 +93,7 @@ Delivery Traffic::produce(const std::atomic<bool>& stop) {
   }
   threads.clear();
   produced_ns = now_ns() - start_ns;
+  for (const Barrier& barrier : barriers) shippers_[barrier.run]->close(barrier.log.id.barrier, "");
   for (const auto& shipper : shippers_) threads.emplace_back([&] { shipper->finish(); });
   threads.clear();
   finished_ns = now_ns() - start_ns;

@@ -5,8 +5,8 @@
 #include <deque>
 #include <mutex>
 
-#include "service/shipper.h"
-#include "service/store.h"
+#include "store/reader/store.h"
+#include "store/writer/shipper.h"
 
 namespace lastin::bench {
 

@@ -71,6 +71,11 @@ lastin_status lastin_define_op(lastin_node* node, const char* name, const char* 
 #define LASTIN_MAX_WORKERS 4096u
 #define LASTIN_NO_WORKER 0xffffffffu
 
+/* For a runtime whose workers share a queue: `worker` begins a run of `op` now. With this, a slow
+ * op that keeps one worker to itself is the cause of the others' queueing, even before it has
+ * ended. */
+lastin_status lastin_begin_op(lastin_node* node, lastin_op* op, uint32_t worker);
+
 /* Reports a run of `op` that was released by `after`, and gives its end as `done`, which may be
  * null. `worker` numbers the thread that ran it, so that an op which queued is put down to the one
  * before it there. Report each worker's ops in order, and leave waiting out of them. */

@@ -24,10 +24,13 @@ class Executor;
 struct EventState;
 struct Kind;
 
-// The run cannot go on: a node is dead or an op threw. what() names it.
+// The run cannot go on: nodes are dead, ops threw, or hosts lost contact. what() names them all.
 class LASTIN_API RunFailed : public std::runtime_error {
  public:
+  static constexpr std::uint32_t kNoNode = ~std::uint32_t{0};
+
   RunFailed(std::uint32_t node, const std::string& what) : runtime_error(what), node_(node) {}
+  // The lowest node that failed, or kNoNode if hosts lost contact, which is no node's known fault.
   [[nodiscard]] std::uint32_t node() const { return node_; }
 
  private:

@@ -1,4 +1,4 @@
-/* Optional names for the parts of an MPI program. Link with -llastin-regions; the calls do nothing
+/* Optional marks for an MPI program's parts and steps. Link with -llastin-regions; they do nothing
  * unless the run is profiled. Regions nest, and belong to the calling thread.
  *
  * Fortran needs no module:  call lastin_region_begin('advect')  ...  call lastin_region_end() */
@@ -12,6 +12,10 @@ extern "C" {
 /* The name is copied, up to 255 bytes. */
 __attribute__((visibility("default"))) void lastin_region_begin(const char* name);
 __attribute__((visibility("default"))) void lastin_region_end(void);
+
+/* Time step `n` begins here. Any or all ranks may say so, and the earliest counts. A number that is
+ * negative, or no higher than an earlier one, is ignored. In Fortran it is a default integer. */
+__attribute__((visibility("default"))) void lastin_step(long n);
 
 #ifdef __cplusplus
 }

@@ -18,8 +18,8 @@
 #include <utility>
 
 #include "record/batch.h"
-#include "service/sqlite_disk.h"
-#include "store/archive.h"
+#include "store/collector/archive.h"
+#include "store/collector/sqlite_disk.h"
 #include "synthetic_night.h"
 
 namespace fs = std::filesystem;

@@ -1,4 +1,5 @@
 // lastin collector
+#include <malloc.h>
 #include <pthread.h>
 
 #include <csignal>
@@ -7,8 +8,9 @@
 #include "cli/commands.h"
 #include "net/key.h"
 #include "serve/http.h"
-#include "service/daemon.h"
-#include "store/disk.h"
+#include "store/collector/daemon.h"
+#include "store/collector/disk.h"
+#include "store/collector/in_job.h"
 
 namespace lastin::cli {
 namespace {
@@ -17,10 +19,15 @@ struct CollectorOptions {
   DaemonConfig daemon;
   std::filesystem::path key_file;
   std::string metrics;
+  bool in_job = false;
 };
 
 int run_collector(CollectorOptions options) {
   options.daemon.key = read_key_file(options.key_file);
+  // Otherwise each batch's columns are given back to the kernel, and faulted in again.
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  mallopt(M_TRIM_THRESHOLD, 4 << 20);
+  if (options.in_job) return run_in_job(std::move(options.daemon)), 0;
   Daemon daemon(std::move(options.daemon));
 
   // A limit on file size is then an error like a full disk, and a closed log no error at all.
@@ -28,7 +35,10 @@ int run_collector(CollectorOptions options) {
   std::signal(SIGPIPE, SIG_IGN);
   sigset_t stops;
   sigemptyset(&stops);
-  for (const int stop : {SIGINT, SIGTERM}) sigaddset(&stops, stop);
+  sigaddset(&stops, SIGINT);
+  struct sigaction inherited {};
+  sigaction(SIGTERM, nullptr, &inherited);
+  if (inherited.sa_handler != SIG_IGN) sigaddset(&stops, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &stops, nullptr);
   const std::jthread watcher([&](const std::stop_token& ended) {
     const std::stop_callback release(ended,
@@ -79,6 +89,7 @@ Action define_collector(CLI::App& command) {
       ->type_name("HOST:PORT");
   command.add_flag("--standby", options->daemon.standby,
                    "If another collector has the folder, wait and take over when it ends");
+  command.add_flag("--in-job", options->in_job)->group("");  // Only jobs give it.
   return [options] { return run_collector(*options); };
 }
 

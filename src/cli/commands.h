@@ -1,14 +1,14 @@
 // The table of commands. Each lives in a file of its own.
 #pragma once
 
-#include <CLI/App.hpp>
+#include <CLI/CLI.hpp>
 #include <functional>
 #include <vector>
 
 namespace lastin::cli {
 
 // Does a command's work, once its flags are parsed, and gives the exit status. It may throw the
-// exceptions of record/error.h, which main() turns into one line and a status.
+// exceptions of base/error.h, which main() turns into one line and a status.
 using Action = std::function<int()>;
 
 struct Command {
@@ -20,6 +20,7 @@ struct Command {
 
 Action define_serve(CLI::App& command);
 Action define_mpi(CLI::App& command);
+Action define_doctor(CLI::App& command);
 Action define_collector(CLI::App& command);
 Action define_status(CLI::App& command);
 Action define_verify(CLI::App& command);
@@ -33,7 +34,9 @@ Action define_barriers(CLI::App& command);
 Action define_list(CLI::App& command);
 Action define_why(CLI::App& command);
 Action define_top(CLI::App& command);
+Action define_profile(CLI::App& command);
 Action define_compare(CLI::App& command);
+Action define_report(CLI::App& command);
 Action define_export(CLI::App& command);
 
 // In the order that --help shows.
@@ -43,14 +46,18 @@ inline std::vector<Command> commands() {
       {"run", "Record a program that links the runtime", define_run},
       {"replay", "Record a workload file, a task graph with known delays", define_replay},
       {"mpi", "Record an unmodified MPI program", define_mpi},
+      {"doctor", "Check, when run like a job, that its hosts can be recorded", define_doctor},
       // Reading.
       {"runs", "List the runs in a store", define_runs},
       {"barriers", "List a run's barriers", define_barriers},
       {"list", "Print a barrier's generations in order", define_list},
       {"why", "Explain one generation: who was last, and the cause", define_why},
       {"top", "Rank the slowest steps, or the nodes, hosts or ops that cost the most", define_top},
+      {"profile", "Show each node's or host's work and waiting, or the load balance",
+       define_profile},
       {"compare", "Show which ops and nodes got worse from one run to another", define_compare},
       {"export", "Write generations as a Perfetto trace or as CSV", define_export},
+      {"report", "Write the viewer's answers as one HTML file that needs no server", define_report},
       {"serve", "Serve the viewer and its HTTP API", define_serve},
       // Collectors.
       {"collector", "Run one collector in the foreground", define_collector},

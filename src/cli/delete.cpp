@@ -5,7 +5,8 @@
 #include "cli/options.h"
 #include "query/escape.h"
 #include "query/json.h"
-#include "store/admin.h"
+#include "store/reader/admin.h"
+#include "store/reader/catalogue.h"
 
 namespace lastin::cli {
 namespace {
@@ -16,10 +17,20 @@ struct DeleteOptions {
   bool json = false;
 };
 
+// One that has lost its name goes by "@ID", as `verify` shows it.
+RunInfo find_doomed(const Reader::Connect& connect, const std::string& selector) try {
+  return Reader(connect).find_run(selector).info;
+} catch (const NotFound&) {
+  for (const LogId log : find_nameless(*connect())) {
+    if (selector == "@" + to_hex(log.run)) return {log.run};
+  }
+  throw;
+}
+
 int run_delete(const DeleteOptions& options) {
   if (options.run.empty()) throw BadInput("--run is empty; name the run to delete");
   const Reader::Connect connect = connect_to(options.store);
-  const RunInfo run = Reader(connect).find_run(options.run).info;
+  const RunInfo run = find_doomed(connect, options.run);
   delete_run(*connect(), run);
   if (options.json) {
     fmt::print("{}\n", query::dump({{"run", run.name}, {"id", to_hex(run.id)}, {"deleted", true}}));

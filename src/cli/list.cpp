@@ -17,6 +17,8 @@ query::Source await_source(Reading& reading) {
   while (true) {
     try {
       return reading.source();
+    } catch (const query::NoStepsYet&) {
+      std::this_thread::sleep_for(250ms);
     } catch (const NotFound&) {
       if (std::chrono::steady_clock::now() > deadline) throw;
       std::this_thread::sleep_for(100ms);
@@ -35,7 +37,8 @@ Action define_list(CLI::App& command) {
   add_barrier_options(command, *flags)->required();
   add_range_options(command, flags->range);
   command.add_flag("--chains", flags->chains, "Print each generation's chains too");
-  command.add_flag("--follow", flags->follow, "Wait for more, until --to or the end of the run");
+  command.add_flag("--follow", flags->follow, "Wait for more, until --to or the end of the run")
+      ->excludes("--step-at");
   add_json_flag(command, flags->json);
   return [flags] {
     const auto format = flags->json ? query::ListFormat::json : query::ListFormat::text;

@@ -5,9 +5,9 @@
 #include <cstdio>
 #include <map>
 
+#include "base/error.h"
 #include "cli/commands.h"
 #include "cli/fail.h"
-#include "record/error.h"
 
 namespace lastin::cli {
 namespace {
@@ -39,11 +39,26 @@ int dispatch(int argc, char** argv) {
   return actions.at(app.get_subcommands().front())();
 }
 
+// Memory can run out on any thread, here or in a node that `replay` has forked.
+void explain_lack_of_memory() {
+  static const std::terminate_handler usual = std::set_terminate([] {
+    try {
+      if (const auto thrown = std::current_exception()) std::rethrow_exception(thrown);
+    } catch (const std::exception& error) {
+      if (!is_out_of_memory(error)) usual();
+      std::fprintf(stderr, "lastin: %s\n", describe(error));
+      std::_Exit(kFailed);
+    }
+    usual();
+  });
+}
+
 }  // namespace
 }  // namespace lastin::cli
 
 int main(int argc, char** argv) {
   using namespace lastin::cli;
+  explain_lack_of_memory();
   try {
     const int status = dispatch(argc, argv);
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
@@ -55,6 +70,6 @@ int main(int argc, char** argv) {
   } catch (const lastin::Unsure& error) {
     return fail(kUnsure, error.what());
   } catch (const std::exception& error) {
-    return fail(kFailed, error.what());
+    return fail(kFailed, lastin::describe(error));
   }
 }

@@ -2,67 +2,89 @@
 #include <fmt/format.h>
 
 #include <memory>
+#include <regex>
 
+#include "cli/closing_lines.h"
 #include "cli/commands.h"
 #include "cli/fail.h"
+#include "cli/mpi_files.h"
 #include "cli/options.h"
-#include "launch/job.h"
-#include "launch/launch.h"
+#include "job/launch/job.h"
+#include "job/launch/launch.h"
 
 namespace lastin::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kLibrary = "liblastin-mpi.so";
-
 struct MpiArguments {
   RecordingOptions recording;
   std::vector<std::string> command;
 };
 
-fs::path library_folder() {
-  const fs::path prefix = fs::read_symlink("/proc/self/exe").parent_path().parent_path();
-  for (const char* folder : {"lib", LASTIN_LIBDIR}) {
-    if (fs::exists(prefix / folder / kLibrary)) return prefix / folder;
+// The items of two lists, either of which may be empty.
+std::string joined(const std::string& first, char separator, const std::string& second) {
+  return first.empty() || second.empty() ? first + second : first + separator + second;
+}
+
+// Open MPI passes on to other hosts only what it is told to, and -x counts for just one of several
+// coupled programs. Each version ignores the other's list.
+Variables with_open_mpi_lists(const Variables& passed_on) {
+  // Version 4 refuses its public list beside -x, but not the one behind -x.
+  const char* list_4 = "OMPI_MCA_mca_base_env_list";
+  if (variable(list_4).empty()) list_4 = "OMPI_MCA_mca_base_env_list_internal";
+  const char* list_5 = "PMIX_MCA_pmdl_ompi_include_envars";
+  Variables all = passed_on;
+  all[list_4] = variable(list_4);
+  all[list_5] = joined(variable(list_5), ',', "OMPI_*,OPAL_*");  // Its default.
+  for (const auto& [name, value] : passed_on) {
+    // Given a bare name, version 4 takes any = in the value for the end of another name.
+    all[list_4] = joined(all[list_4], ';', fmt::format("{}={}", name, value));
+    all[list_5] = joined(all[list_5], ',', name);
   }
-  throw BadInput(
-      "this lastin was built without MPI; install libdw-dev and libopenmpi-dev or libmpich-dev, "
-      "then build it again");
+  return all;
 }
 
-void append(Variables& variables, const char* list, char separator, const std::string& item) {
-  std::string& items = variables.try_emplace(list, variable(list)).first->second;
-  items += items.empty() ? item : separator + item;
-}
-
-Variables preloading() {
-  // Open MPI passes on to other machines only what it is told to. -x counts for just one of several
-  // coupled programs, and the public list may not be used beside -x, but the one behind -x may.
-  const char* passed_on = "OMPI_MCA_mca_base_env_list";
-  if (variable(passed_on).empty()) passed_on = "OMPI_MCA_mca_base_env_list_internal";
-  Variables variables;
-  const auto pass_on = [&](const char* list, const std::string& item) {
-    append(variables, list, ':', item);
-    append(variables, passed_on, ';', list);
-  };
-  const fs::path folder = library_folder();
-  // LD_PRELOAD splits at spaces.
-  const bool spaced = folder.string().find(' ') != std::string::npos;
-  if (spaced) pass_on("LD_LIBRARY_PATH", folder);
-  pass_on("LD_PRELOAD", spaced ? fs::path(kLibrary) : folder / kLibrary);
-  return variables;
+// Centres preload their tools on the launcher's command line, which would replace our LD_PRELOAD.
+std::vector<std::string> keeping_preload(std::vector<std::string> command,
+                                         const std::string& library) {
+  static const std::regex assignment(R"((^|[\s,=])LD_PRELOAD=(?=[^\s,]))");
+  for (std::size_t i = 1; i < command.size(); ++i) {
+    std::string& word = command[i];
+    if (std::smatch found; std::regex_search(word, found, assignment)) {
+      word.insert(found.position() + found.length(), library + ":");
+    } else if (i > 1 && command[i - 1] == "LD_PRELOAD" &&
+               (command[i - 2] == "-genv" || command[i - 2] == "-env")) {
+      word = joined(word, ':', library);
+    }
+  }
+  return command;
 }
 
 Termination record(const MpiArguments& arguments) {
   check_program(arguments.command.front());
-  const Variables preload = preloading();
+  const fs::path folder = library_folder();
+  // LD_PRELOAD splits at spaces.
+  const bool spaced = folder.string().find(' ') != std::string::npos;
+  const std::string library = spaced ? fs::path(kPreloadedLibrary) : folder / kPreloadedLibrary;
+  // The library asks AddressSanitizer for this too, but a program's own defaults replace that.
+  Variables variables{
+      {"ASAN_OPTIONS", joined("verify_asan_link_order=0", ':', variable("ASAN_OPTIONS"))},
+      {"LD_PRELOAD", joined(variable("LD_PRELOAD"), ':', library)}};
+  if (spaced) variables["LD_LIBRARY_PATH"] = joined(variable("LD_LIBRARY_PATH"), ':', folder);
+
   RunSetup setup(arguments.recording);
-  JobResult job = run_job(setup, arguments.command, preload);
+  JobResult job = run_job(setup, Meeting::through_mpi, keeping_preload(arguments.command, library),
+                          with_open_mpi_lists(variables));
   if (job.runs.empty() && job.ending.status == 0 && setup.settings().profile) {
     job.ending.how =
         "nothing was recorded; unless a line above says why, no MPI call was intercepted: the "
         "program must link MPI as a shared library, and be started with LD_PRELOAD kept";
+  }
+  // The job has waited for silent collectors already. A folder can be read without them.
+  const StoreAddress& store = arguments.recording.store;
+  if (!job.runs.empty() && (job.store_answered || store.collectors.empty())) {
+    print_closing_lines(store, job.runs.back());
   }
   return job.ending;
 }

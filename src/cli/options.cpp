@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "net/environment.h"
+#include "job/environment.h"
 
 namespace lastin::cli {
 namespace {
@@ -26,7 +26,9 @@ CLI::Option* add_number_option(CLI::App& command, const std::string& flag, doubl
 }  // namespace
 
 void add_store_options(CLI::App& command, StoreAddress& address) {
-  auto* store = command.add_option("--store", address.dir, "The folder of a one-machine store")
+  auto* store = command
+                    .add_option("--store", address.dir,
+                                "The store's folder, which all of a job's hosts share")
                     ->type_name("DIR")
                     ->default_str("./lastin-data");
   auto* key = command.add_option("--key-file", address.key_file, "The secret, 16 bytes or more")
@@ -75,6 +77,22 @@ void add_placement_options(CLI::App& command, PlacementOptions& options) {
                   "Seconds that nodes get to exit after a failure or a signal");
 }
 
+void add_network_options(CLI::App& command, RunSettings& settings) {
+  command
+      .add_option_function<std::string>(
+          "--network",
+          [&settings](const std::string& text) { settings.network = SiteNetwork(text); },
+          "The interface or subnet between hosts (default: that of each host's name)")
+      ->envname(kNetworkVariable)
+      ->type_name("NAME|SUBNET");
+  command
+      .add_option_function<std::string>(
+          "--ports", [&settings](const std::string& text) { settings.ports = PortRange(text); },
+          "The UDP and TCP ports that hosts may listen on for each other (default: any)")
+      ->envname(kPortsVariable)
+      ->type_name("FIRST-LAST");
+}
+
 void add_recording_options(CLI::App& command, std::string& name, RunSettings& settings) {
   command.add_option("--run", name, "A name for the run (default: made from the time)")
       ->type_name("NAME");
@@ -84,6 +102,21 @@ void add_recording_options(CLI::App& command, std::string& name, RunSettings& se
           "With off, nothing is recorded")
       ->check(CLI::IsMember({"on", "off"}))
       ->default_str("on");
+  const auto set_transport = [&settings](const std::string& value) {
+    // Not CLI11's check, which would pass over a bad value of the variable in silence.
+    if (value != "auto" && value != "udp") {
+      throw CLI::ValidationError(fmt::format("--transport or {}", kTransportVariable),
+                                 "give auto or udp");
+    }
+    settings.transport = value == "udp" ? Transport::udp : Transport::automatic;
+  };
+  command
+      .add_option_function<std::string>("--transport", set_transport,
+                                        "With udp, a host's processes share no memory or clock")
+      ->envname(kTransportVariable)
+      ->type_name("auto|udp")
+      ->default_str("auto");
+  add_network_options(command, settings);
   for (const NumericSetting& one : numeric_settings()) {
     add_number_option(command, one.flag, one.get(settings), one.least, one.most, one.help,
                       [&settings, &one](double value) {

@@ -4,9 +4,9 @@
 #include <CLI/App.hpp>
 #include <string>
 
-#include "launch/placement.h"
-#include "net/membership.h"
-#include "service/store.h"
+#include "job/launch/placement.h"
+#include "job/membership.h"
+#include "store/reader/store.h"
 
 namespace lastin::cli {
 
@@ -15,6 +15,8 @@ void add_store_options(CLI::App& command, StoreAddress& address);
 // --run, for a command that reads. An empty name means the newest run.
 void add_run_option(CLI::App& command, std::string& name);
 void add_json_flag(CLI::App& command, bool& json);
+// --network and --ports.
+void add_network_options(CLI::App& command, RunSettings& settings);
 // --run for a new run, --profile, --buffer-records, --tie-us and the rest of RunSettings.
 void add_recording_options(CLI::App& command, std::string& name, RunSettings& settings);
 // --hosts, --host-index, --port and --grace.

@@ -3,7 +3,7 @@
 #include <cstdio>
 #include <system_error>
 
-#include "query/top.h"
+#include "query/profile.h"
 
 namespace lastin::cli {
 
@@ -12,10 +12,46 @@ Reader& Reading::reader() {
   return *reader_;
 }
 
+query::Source Reading::source() {
+  if (!step_at) return query::open_barrier(reader(), run, barrier);
+  if (!barrier.empty() && barrier != query::kStep) {
+    throw BadInput("--step-at chooses steps; give `step` in place of the barrier");
+  }
+  return query::cut_steps(
+      reader(), run,
+      {*step_at, first_step.value_or(Generation{1}), first_generation.value_or(Generation{})},
+      range.to);
+}
+
+query::Source Reading::main_source() {
+  return step_at ? source() : query::open_main_barrier(reader(), run, barrier);
+}
+
+std::vector<query::Source> Reading::sources() {
+  return step_at ? std::vector{source()} : query::open_barriers(reader(), run, barrier);
+}
+
+void add_step_options(CLI::App& command, Reading& reading) {
+  CLI::Option* at =
+      command
+          .add_option("--step-at", reading.step_at,
+                      "Under MPI, begin a step at each collective whose call path holds this")
+          ->type_name("TEXT");
+  add_generation_option(command, "--first-step", reading.first_step,
+                        "The number of the first such step (default: 1)")
+      ->type_name("N")
+      ->needs(at);
+  add_generation_option(command, "--first-generation", reading.first_generation,
+                        "Count such steps from this generation on (default: the first)")
+      ->needs(at);
+}
+
 CLI::Option* add_barrier_options(CLI::App& command, Reading& reading) {
   add_store_options(command, reading.store);
   add_run_option(command, reading.run);
-  return command.add_option("BARRIER", reading.barrier, "A barrier, as `lastin barriers` names it")
+  add_step_options(command, reading);
+  return command
+      .add_option("BARRIER", reading.barrier, "`step`, or one that `lastin barriers` names")
       ->type_name("");
 }
 

@@ -6,7 +6,7 @@
 
 #include "cli/options.h"
 #include "query/json.h"
-#include "query/source.h"
+#include "query/step_source.h"
 
 namespace lastin::cli {
 
@@ -15,11 +15,17 @@ struct Reading {
   std::string run;
   std::string barrier;
   query::Range range;
+  std::optional<std::string> step_at;
+  std::optional<Generation> first_step;
+  std::optional<Generation> first_generation;
   bool json = false;
 
   // Opens the store at the first call.
   Reader& reader();
-  query::Source source() { return query::open_barrier(reader(), run, barrier); }
+  query::Source source();
+  // With no barrier named, as query::open_main_barrier() and open_barriers() choose.
+  query::Source main_source();
+  std::vector<query::Source> sources();
 
  private:
   std::unique_ptr<Reader> reader_;
@@ -27,6 +33,8 @@ struct Reading {
 
 // The store's flags, --run and the argument BARRIER, which is returned.
 CLI::Option* add_barrier_options(CLI::App& command, Reading& reading);
+// --step-at and the flags that go with it, which add_barrier_options() adds too.
+void add_step_options(CLI::App& command, Reading& reading);
 // --from and --to.
 void add_range_options(CLI::App& command, query::Range& range);
 CLI::Option* add_generation_option(CLI::App& command, const std::string& name,

@@ -8,9 +8,10 @@
 #include "query/escape.h"
 #include "query/json.h"
 #include "query/words.h"
-#include "service/shipper/socket_channel.h"
-#include "store/admin.h"
-#include "store/leftover.h"
+#include "store/log/socket_channel.h"
+#include "store/reader/admin.h"
+#include "store/reader/store_channel.h"
+#include "store/writer/spool.h"
 
 namespace lastin::cli {
 namespace {
@@ -21,14 +22,14 @@ struct RecoverOptions {
   bool json = false;
 };
 
-Write read_leftover(const std::filesystem::path& path) {
+Write read_spool(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
-  std::string bytes(kLeftoverMagic.size(), '\0');
+  std::string bytes(kSpoolMagic.size(), '\0');
   file.read(bytes.data(), static_cast<std::streamsize>(bytes.size()));
   try {
     if (!file && !file.eof()) throw Malformed(std::generic_category().message(errno));
-    if (bytes == kLeftoverMagic) bytes.append(std::istreambuf_iterator(file), {});
-    return decode_leftover(bytes);
+    if (bytes == kSpoolMagic) bytes.append(std::istreambuf_iterator(file), {});
+    return decode_spool(bytes);
   } catch (const Malformed& failure) {
     throw BadInput(
         fmt::format("cannot recover from {}: {}; give the .undelivered file that the "
@@ -37,12 +38,20 @@ Write read_leftover(const std::filesystem::path& path) {
   }
 }
 
-int run_recover(const RecoverOptions& options) {
-  const Write leftover = read_leftover(options.file);
-  const Recording recording(options.store);
+Delivery deliver(const Write& spool, const StoreAddress& store) {
+  if (store.collectors.empty() && JobFolder::of(store.dir, spool.runs[0].info.id).exists()) {
+    StoreChannel channel({store.dir}, StoreChannel::Role::deliverer);
+    return recover(channel, spool);
+  }
+  const Recording recording(store);
   SocketChannel channel(recording.collectors(), recording.key());
-  const Delivery delivery = recover(channel, leftover);
-  const std::string& run = leftover.runs[0].info.name;
+  return recover(channel, spool);
+}
+
+int run_recover(const RecoverOptions& options) {
+  const Write spool = read_spool(options.file);
+  const Delivery delivery = deliver(spool, options.store);
+  const std::string& run = spool.runs[0].info.name;
   if (options.json) {
     fmt::print(
         "{}\n",

@@ -5,10 +5,10 @@
 
 #include <memory>
 
+#include "base/error.h"
 #include "cli/commands.h"
 #include "cli/fail.h"
 #include "cli/options.h"
-#include "record/error.h"
 #include "sim/simulate.h"
 
 namespace lastin::cli {
@@ -19,6 +19,7 @@ struct ReplayArguments {
   RecordingOptions recording;
   PlacementOptions placement;
   std::filesystem::path truth_file;
+  std::filesystem::path log_folder;
   bool json = false;
   bool simulate = false;
   sim::SimulateOptions simulation;
@@ -55,7 +56,8 @@ int run(const ReplayArguments& arguments) {
   const ReplayOutcome outcome =
       arguments.simulate
           ? sim::simulate(workload, arguments.recording, arguments.simulation, arguments.truth_file)
-          : replay(workload, arguments.recording, arguments.placement, arguments.truth_file);
+          : replay(workload, arguments.recording, arguments.placement, arguments.truth_file,
+                   arguments.log_folder);
   if (outcome.status == 0 && arguments.placement.host_index == 0) print(outcome, arguments);
   return fail(outcome.status, outcome.failure);
 }
@@ -64,6 +66,7 @@ int run(const ReplayArguments& arguments) {
 
 Action define_replay(CLI::App& command) {
   const auto arguments = std::make_shared<ReplayArguments>();
+  arguments->recording.must_record = true;
   command.add_option("FILE", arguments->file, "The workload, in JSON")->required();
   add_json_flag(command, arguments->json);
   command
@@ -76,6 +79,10 @@ Action define_replay(CLI::App& command) {
   auto* simulated =
       command.add_flag("--simulate", arguments->simulate, "Run in virtual time, in one process")
           ->excludes("--hosts", "--port");
+  command
+      .add_option("--op-log", arguments->log_folder, "Have each node log its ops' true times here")
+      ->check(CLI::ExistingDirectory)
+      ->excludes(simulated);
   add_time_option(command, "--link-us", arguments->simulation.link_ns, kMicro, 0, 1e6,
                   "Microseconds that a simulated message takes")
       ->needs(simulated);

@@ -4,8 +4,8 @@
 #include "cli/commands.h"
 #include "cli/fail.h"
 #include "cli/options.h"
-#include "launch/job.h"
-#include "launch/launch.h"
+#include "job/launch/job.h"
+#include "job/launch/launch.h"
 
 namespace lastin::cli {
 namespace {
@@ -24,7 +24,7 @@ Termination run(const RunArguments& arguments) {
   }
   check_program(arguments.command.front());
   RunSetup setup(arguments.recording);
-  JobResult job = run_job(setup, arguments.command);
+  JobResult job = run_job(setup, Meeting::in_leftover_dir, arguments.command);
   if (job.runs.empty() && job.ending.status == 0) {
     job.ending.how =
         "nothing was recorded, since no node joined; give -n N, or for MPI use `lastin mpi`";

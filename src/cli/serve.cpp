@@ -50,23 +50,38 @@ int run_viewer(const ServeOptions& options) {
   sigaddset(&endings, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &endings, nullptr);
 
-  // Otherwise each connection's thread gets a heap of its own, and keeps its largest answer's room.
+  // Otherwise each of the server's threads gets a heap of its own, and keeps its largest answer's
+  // room.
   mallopt(M_ARENA_MAX, serve::kMaxQueries + serve::kMaxDownloads);
 
-  const auto reader = open_store(options.store);
-  if (!options.run.empty()) reader->find_run(options.run);
-  const serve::Viewer viewer(*reader, options.listen, read_token(options));
-  const std::string link = viewer.link(options.run);
+  const Reader::Connect store = connect_to(options.store);
+  // With its id, so that the link never opens a later run of the same name.
+  std::string run;
+  if (!options.run.empty()) {
+    const RunInfo found = Reader(store).find_run(options.run).info;
+    run = found.name + "@" + to_hex(found.id);
+  }
+  const serve::Viewer viewer(store, options.listen, read_token(options));
+  const serve::Access& access = viewer.access();
+  const std::string link = viewer.link(run, access.owner_needs_token);
+  const std::string shared = viewer.link(run, true);
   if (options.json) {
-    fmt::print("{}\n", query::dump({{"url", link}}));
+    fmt::print("{}\n",
+               query::dump({{"url", link}, {"token_url", shared}, {"token", access.token}}));
   } else {
-    fmt::print("The viewer is at {}\nPress Ctrl-C to stop it.\n", link);
+    fmt::print("The viewer is at {}\n", link);
+    if (link != shared) {
+      fmt::print(
+          "That link works only for you, here or through ssh. This one works for anyone:\n{}\n",
+          shared);
+    }
+    fmt::print("Press Ctrl-C to stop it.\n");
   }
   std::fflush(stdout);
 
   int signal = 0;
   sigwait(&endings, &signal);
-  // There is nothing to save, and the server's threads would take two seconds to notice a stop.
+  // There is nothing to save, and a download under way could keep a thread for minutes.
   std::quick_exit(0);
 }
 
@@ -78,12 +93,12 @@ Action define_serve(CLI::App& command) {
   add_run_option(command, options->run);
   command
       .add_option("--listen", options->listen,
-                  "Port 0 picks a free one. Any address but loopback gets a token")
+                  "Port 0 picks a free one. On any address but loopback, you too need the token")
       ->type_name("HOST:PORT")
       ->capture_default_str();
   command
       .add_option("--token-file", options->token_file,
-                  "Demand this file's secret as the token, on loopback too")
+                  "Demand this file's secret as the token, from you too")
       ->type_name("FILE");
   add_json_flag(command, options->json);
   return [options] { return run_viewer(*options); };

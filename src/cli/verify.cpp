@@ -1,8 +1,10 @@
 // lastin verify
-#include "store/verify.h"
+#include "store/reader/verify.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <set>
 #include <thread>
 
 #include "cli/commands.h"
@@ -10,7 +12,8 @@
 #include "query/escape.h"
 #include "query/json.h"
 #include "query/words.h"
-#include "store/catalogue.h"
+#include "store/reader/catalogue.h"
+#include "store/reader/job_repair.h"
 
 namespace lastin::cli {
 namespace {
@@ -24,10 +27,10 @@ struct VerifyOptions {
 
 constexpr std::array kFlawWords{"unreachable", "behind", "damaged", "different"};
 
-void print_verdicts_json(const Channel& channel, const Run& run, const Log& log,
-                         const Verdicts& verdicts) {
+void print_result_json(const Channel& channel, const Run& run, const Log& log,
+                       const VerifyResult& result) {
   query::Json flaws = query::Json::array();
-  for (const Flaw& flaw : verdicts.flaws) {
+  for (const Flaw& flaw : result.flaws) {
     flaws.push_back({{"collector", channel.name(flaw.slot)},
                      {"kind", kFlawWords[raw(flaw.kind)]},
                      {"generation", raw(flaw.at)},
@@ -35,19 +38,20 @@ void print_verdicts_json(const Channel& channel, const Run& run, const Log& log,
   }
   fmt::print("{}\n", query::dump({{"run", run.selector},
                                   {"barrier", log.info.name},
-                                  {"generations", verdicts.generations},
-                                  {"copies", verdicts.copies},
+                                  {"generations", log.holds_totals() ? 0 : result.generations},
+                                  {"copies", result.copies},
                                   {"ok", flaws.empty()},
                                   {"flaws", flaws}}));
 }
 
-void print_verdicts(const Channel& channel, const Run& run, const Log& log,
-                    const Verdicts& verdicts) {
+void print_result(const Channel& channel, const Run& run, const Log& log,
+                  const VerifyResult& result) {
   const auto line = [](const std::string& text) { fmt::print("{}\n", query::printable(text)); };
-  line(fmt::format("{} {}: {}, {} of {} copies whole and alike", run.selector, log.info.name,
-                   query::count_text(verdicts.generations, "generation"), verdicts.copies,
-                   kReplicas));
-  for (const Flaw& flaw : verdicts.flaws) {
+  line(fmt::format(
+      "{} {}: {}, {} of {} copies whole and alike", run.selector, log.info.name,
+      query::count_text(result.generations, log.holds_totals() ? "piece" : "generation"),
+      result.copies, kReplicas));
+  for (const Flaw& flaw : result.flaws) {
     line(fmt::format(
         "  {}: {}{}{}", channel.name(flaw.slot), kFlawWords[raw(flaw.kind)],
         flaw.kind == Flaw::Kind::unreachable ? "" : fmt::format(" at generation {}", raw(flaw.at)),
@@ -56,37 +60,79 @@ void print_verdicts(const Channel& channel, const Run& run, const Log& log,
 }
 
 // Running collectors repair what a check shows them, so check until nothing more gets better.
-Verdicts verify_until_mended(Channel& channel, const Log& log, Unreachable& absent) {
+VerifyResult verify_until_mended(Channel& channel, const Log& log, Unreachable& absent) {
   constexpr int kRounds = 10;
   const auto is_absent = [](const Flaw& flaw) { return flaw.kind == Flaw::Kind::unreachable; };
-  Verdicts verdicts = verify(channel, log, absent);
-  for (int left = kRounds; left > 0 && !std::ranges::all_of(verdicts.flaws, is_absent); --left) {
+  VerifyResult result = verify(channel, log, absent);
+  for (int left = kRounds; left > 0 && !std::ranges::all_of(result.flaws, is_absent); --left) {
     std::this_thread::sleep_for(std::chrono::milliseconds(300));
-    const Generation worst = std::ranges::min(verdicts.flaws, {}, &Flaw::at).at;
-    verdicts = verify(channel, log, absent);
+    const Generation worst = std::ranges::min(result.flaws, {}, &Flaw::at).at;
+    result = verify(channel, log, absent);
     const auto stuck = [&](const Flaw& flaw) { return flaw.at <= worst; };
-    if (std::ranges::none_of(verdicts.flaws, stuck)) left = kRounds;
+    if (std::ranges::none_of(result.flaws, stuck)) left = kRounds;
   }
-  return verdicts;
+  return result;
+}
+
+// Empty if all have their names. With `only`, runs that are not among `runs` do not count.
+std::string describe_nameless(Channel& channel, const Listing<Run>& runs, bool only) {
+  std::set<std::string> losses;
+  for (const LogId log : find_nameless(channel)) {
+    const auto run =
+        std::ranges::find(runs.items, log.run, [](const Run& one) { return one.info.id; });
+    if (run != runs.items.end()) {
+      losses.insert("a barrier of run " + run->selector);
+    } else if (!only) {
+      losses.insert("run @" + to_hex(log.run));
+    }
+  }
+  return fmt::format("{}", fmt::join(losses, ", "));
+}
+
+void repair_job(const StoreFolder& store, RunId run) {
+  StoreChannel channel(store);
+  Unreachable absent;
+  std::set<Slot> flawed;
+  const Catalogue catalogue = read_catalogue(channel, run);
+  for (const auto& [id, quorum] : catalogue.logs) {
+    for (const Flaw& flaw : verify(channel, quorum.log(), absent).flaws) {
+      // Nothing says which of two whole copies is right.
+      if (flaw.kind != Flaw::Kind::different) flawed.insert(flaw.slot);
+    }
+  }
+  for (const Slot slot : flawed) rebuild_job_disk(store, run, slot);
 }
 
 int run_verify(const VerifyOptions& options) {
   const std::unique_ptr<Channel> channel = connect_to(options.store)();
   std::optional<Recording> collectors;
-  if (options.repair) collectors.emplace(options.store);
+  const StoreFolder store{options.store.dir};
+  const bool repairs_folder = options.repair && options.store.collectors.empty();
+  if (repairs_folder && store.has_disks()) collectors.emplace(options.store);
   Listing<Run> runs = list_runs(read_catalogue(*channel, std::nullopt));
   if (!options.run.empty()) runs.items = {choose_run(runs, options.run)};
   Unreachable absent;
   std::array<std::size_t, kFlawWords.size()> flaws{};
   for (const Run& run : runs.items) {
+    if (repairs_folder && JobFolder::of(store.dir, run.info.id).exists()) {
+      repair_job(store, run.info.id);
+    }
     const Catalogue catalogue = read_catalogue(*channel, run.info.id);
     if (runs.doubt.empty()) runs.doubt = catalogue.doubt;
-    for (const auto& [id, census] : catalogue.logs) {
-      const Verdicts verdicts =
-          (options.repair ? verify_until_mended : verify)(*channel, census.log(), absent);
-      (options.json ? print_verdicts_json : print_verdicts)(*channel, run, census.log(), verdicts);
-      for (const Flaw& flaw : verdicts.flaws) ++flaws[raw(flaw.kind)];
+    for (const auto& [id, quorum] : catalogue.logs) {
+      const VerifyResult result =
+          (options.repair ? verify_until_mended : verify)(*channel, quorum.log(), absent);
+      (options.json ? print_result_json : print_result)(*channel, run, quorum.log(), result);
+      for (const Flaw& flaw : result.flaws) ++flaws[raw(flaw.kind)];
     }
+  }
+  if (const std::string lost = describe_nameless(*channel, runs, !options.run.empty());
+      !lost.empty()) {
+    throw std::runtime_error(fmt::format(
+        "damage has taken the name of {} from every collector that answers, so its records cannot "
+        "be read; restore a collector's folder from a backup, or remove the run with `lastin "
+        "delete`",
+        lost));
   }
   if (runs.items.empty() && runs.doubt.empty() && !options.json)
     fmt::print("The store is empty.\n");

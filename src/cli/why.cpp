@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "cli/reading.h"
+#include "query/at_time.h"
 #include "query/why_text.h"
 
 namespace lastin::cli {
@@ -7,17 +8,28 @@ namespace lastin::cli {
 Action define_why(CLI::App& command) {
   struct Flags : Reading {
     std::optional<Generation> generation;
+    std::optional<std::string> at;
     bool all = false;
   };
   const auto flags = std::make_shared<Flags>();
   add_barrier_options(command, *flags)->required();
-  add_generation_option(command, "GENERATION", flags->generation, "Counted from 0")
-      ->type_name("")
-      ->required();
+  CLI::Option* generation =
+      add_generation_option(command, "GENERATION", flags->generation, "Its number")->type_name("");
+  command.add_option("--at", flags->at, "Or the one under way at 14:30, or at +90m from the start")
+      ->type_name("TIME")
+      ->excludes(generation);
   command.add_flag("--all", flags->all, "Show every link of every chain, as JSON always does");
   add_json_flag(command, flags->json);
   return [flags] {
+    if (!flags->generation && !flags->at) {
+      throw BadInput("GENERATION is required, or --at TIME; see `lastin why --help`");
+    }
+    flags->range.to = flags->generation;
     const query::Source source = flags->source();
+    if (flags->at) {
+      flags->generation = query::generation_at(
+          source, query::parse_time_in_run(*flags->at, source.run->started_unix_ns));
+    }
     const query::Answer answer = query::why(source, flags->generation.value());
     const query::Links links = flags->all ? query::Links::all : query::Links::that_matter;
     print(flags->json ? query::why_json(source, answer) : query::why_text(source, answer, links));

@@ -1,1 +1,1 @@
-lastin_component(clock lastin_record)
+lastin_component(clock lastin_base)

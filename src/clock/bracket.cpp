@@ -9,7 +9,6 @@ namespace {
 
 // Two clocks, each at its limit.
 constexpr double kMaxRate = 1.002e-3;
-constexpr double kMaxRateChangePerNs = 2.01e-15;
 constexpr Nanos kRoundingNs = 2;
 // A rate's error is the bracket's width over the baseline, plus the change allowed in that time.
 // For widths of a few microseconds the sum is least at one to two seconds.

@@ -13,6 +13,9 @@ namespace lastin {
 
 class Bracket {
  public:
+  // Of the offset between two clocks, each at its limit.
+  static constexpr double kMaxRateChangePerNs = 2.01e-15;
+
   // For a peer that is known to read the very same clock.
   static Bracket of_one_clock() {
     Bracket bracket;

@@ -4,7 +4,7 @@
 #include <compare>
 #include <limits>
 
-#include "record/ids.h"
+#include "base/ids.h"
 
 namespace lastin {
 

@@ -1,2 +1,6 @@
-find_package(utf8cpp REQUIRED)
-lastin_component(net lastin_tree PkgConfig::sodium utf8cpp)
+# Debian's and conda-forge's packages of it have only the headers in common.
+find_path(utf8cpp_folder utf8.h PATH_SUFFIXES utf8cpp REQUIRED)
+add_library(utf8cpp INTERFACE IMPORTED GLOBAL)
+target_include_directories(utf8cpp INTERFACE ${utf8cpp_folder})
+
+lastin_component(net lastin_arrival PkgConfig::sodium utf8cpp)

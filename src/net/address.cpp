@@ -11,10 +11,9 @@
 #include <array>
 #include <charconv>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <memory>
-
-#include "record/error.h"
 
 namespace lastin {
 namespace {
@@ -58,31 +57,56 @@ sockaddr_in resolve(const std::string& text, std::uint16_t default_port) {
   return address;
 }
 
-sockaddr_in outward(sockaddr_in own) {
-  if (!is_loopback(own)) return own;
+std::vector<Interface> outward_interfaces() {
   ifaddrs* first = nullptr;
   checked(getifaddrs(&first), "cannot list the network interfaces");
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+  std::vector<Interface> interfaces;
   for (const ifaddrs* at = first; at != nullptr; at = at->ifa_next) {
     if (at->ifa_addr != nullptr && at->ifa_addr->sa_family == AF_INET &&
         (at->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) == IFF_RUNNING) {
-      own.sin_addr = copy_of(at->ifa_addr).sin_addr;
-      return own;
+      interfaces.push_back({at->ifa_name, copy_of(at->ifa_addr)});
     }
   }
-  throw BadInput("this machine has no IPv4 network to reach the others by; bring one up");
+  return interfaces;
+}
+
+std::string describe(const std::vector<Interface>& interfaces) {
+  std::string text;
+  for (const auto& [name, address] : interfaces) {
+    text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", name, to_string(address.sin_addr));
+  }
+  return text.empty() ? "none" : text;
+}
+
+sockaddr_in outward(sockaddr_in own) {
+  if (!is_loopback(own)) return own;
+  const std::vector<Interface> interfaces = outward_interfaces();
+  if (interfaces.empty()) {
+    throw BadInput("this machine has no IPv4 network to reach the others by; bring one up");
+  }
+  own.sin_addr = interfaces.front().address.sin_addr;
+  return own;
+}
+
+std::string to_string(in_addr host) {
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET, &host, text.data(), text.size());
 }
 
 std::string to_string(const sockaddr_in& address) {
-  std::array<char, INET_ADDRSTRLEN> text{};
-  inet_ntop(AF_INET, &address.sin_addr, text.data(), text.size());
-  return fmt::format("{}:{}", text.data(), ntohs(address.sin_port));
+  return fmt::format("{}:{}", to_string(address.sin_addr), ntohs(address.sin_port));
 }
 
 std::string host_name() {
   utsname system{};
   uname(&system);
   return system.nodename;
+}
+
+std::string loopback_id() {
+  std::error_code unknown;
+  return boot_id() + std::filesystem::read_symlink("/proc/self/ns/net", unknown).string();
 }
 
 std::string boot_id() {
@@ -98,10 +122,13 @@ Fd bind_socket(int type, const sockaddr_in& address, const char* remedy) {
   setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
   if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
       (type == SOCK_STREAM && listen(socket.get(), SOMAXCONN) != 0)) {
-    const std::string cause = errno == EADDRINUSE      ? "the port is taken"
-                              : errno == EADDRNOTAVAIL ? "that is not this machine's address"
-                                                       : std::generic_category().message(errno);
-    throw BadInput(fmt::format("cannot listen on {}: {}; {}", to_string(address), cause, remedy));
+    const int error = errno;
+    const auto failure = [&](const std::string& cause) {
+      return fmt::format("cannot listen on {}: {}; {}", to_string(address), cause, remedy);
+    };
+    if (error == EADDRINUSE) throw PortTaken(failure("the port is taken"));
+    throw BadInput(failure(error == EADDRNOTAVAIL ? "that is not this machine's address"
+                                                  : std::generic_category().message(error)));
   }
   return socket;
 }

@@ -3,8 +3,11 @@
 
 #include <netinet/in.h>
 
+#include <cstdint>
 #include <string>
+#include <vector>
 
+#include "base/error.h"
 #include "net/fd.h"
 
 namespace lastin {
@@ -13,13 +16,29 @@ sockaddr_in loopback(std::uint16_t port = 0);
 bool is_loopback(const sockaddr_in& address);
 // "HOST" or "HOST:PORT".
 sockaddr_in resolve(const std::string& text, std::uint16_t default_port = 0);
+
+struct Interface {
+  std::string name;
+  sockaddr_in address;
+};
+// Those that are up, other than loopback. One with several addresses comes once for each.
+std::vector<Interface> outward_interfaces();
+// "eth0 (10.0.0.7), ib0 (10.1.0.7)", or "none".
+std::string describe(const std::vector<Interface>& interfaces);
 // For other machines to reach this one. Many systems map their own name to loopback, and then
 // this gives the first network interface in its place.
 sockaddr_in outward(sockaddr_in own);
+std::string to_string(in_addr host);
 std::string to_string(const sockaddr_in& address);
 std::string host_name();
 // The same in all containers on one kernel, and new at each boot.
 std::string boot_id();
+// The same in processes that have one loopback network, and in no others.
+std::string loopback_id();
+
+class PortTaken : public BadInput {
+  using BadInput::BadInput;
+};
 
 // `type` is SOCK_DGRAM, or SOCK_STREAM, which also listens. `remedy` ends the error's message.
 Fd bind_socket(int type, const sockaddr_in& address, const char* remedy);

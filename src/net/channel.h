@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "clock/time.h"
-#include "record/bytes.h"
 
 namespace lastin {
 
@@ -20,10 +20,27 @@ inline constexpr std::size_t kWindowDatagrams = 64;
 struct Chunk {
   std::uint64_t offset = 0;  // In the stream.
   std::string_view bytes;
+  bool overdue = false;  // It is sent again, after a wait for its acknowledgement.
+};
+
+// How long acknowledgements take, as TCP estimates it (RFC 6298).
+class AckTimer {
+ public:
+  void add(Nanos sample_ns);
+  // After which an acknowledgement is overdue.
+  [[nodiscard]] Nanos timeout_ns() const;
+
+ private:
+  Nanos smoothed_ns_ = 0;
+  Nanos deviation_ns_ = 0;
 };
 
 class Outflow {
  public:
+  // An eager lane resends as soon as an acknowledgement is overdue. Otherwise it waits longer than
+  // any is held back, so that a healthy run is never woken for it.
+  void set_eager(bool eager) { eager_ = eager; }
+  [[nodiscard]] bool eager() const { return eager_; }
   void push(std::string_view message);
   // The next bytes that the window allows, `room` at most. Valid until the next call of any kind.
   std::optional<Chunk> take(std::size_t room, LocalTime now);
@@ -48,6 +65,7 @@ class Outflow {
     return sent_ - acked_ < kWindowBytes && ends_.size() < kWindowDatagrams;
   }
   void recover();
+  [[nodiscard]] Nanos timeout_ns() const;
 
   std::string buffer_;
   std::uint64_t base_ = 0;  // The offset of the buffer's first byte.
@@ -56,7 +74,12 @@ class Outflow {
   std::vector<std::uint64_t> ends_;  // Of the chunks in flight.
   std::uint64_t recover_until_ = 0;
   bool resend_ = false;
+  bool eager_ = false;
   int timeouts_ = 0;
+  LocalTime unacked_since_;
+  AckTimer ack_timer_;
+  std::uint64_t timed_end_ = 0;  // Of the one chunk whose acknowledgement is being timed, or zero.
+  LocalTime timed_since_;
   LocalTime deadline_ = LocalTime::never();
 };
 
@@ -64,6 +87,7 @@ class Inflow {
  public:
   // Calls `deliver(message, received)` for each message that the chunk completes. `received` is
   // when its last missing byte came. Returns false if the chunk was out of order or a repeat.
+  // A bad length throws Malformed, and from then on bytes are acknowledged but not delivered.
   template <class Deliver>
   bool accept(const Chunk& chunk, LocalTime received, Deliver deliver) {
     if (chunk.offset > offset_) {
@@ -94,15 +118,17 @@ class Inflow {
     if (chunk.offset + chunk.bytes.size() <= offset_) return false;
     std::string_view bytes = chunk.bytes.substr(offset_ - chunk.offset);
     offset_ += bytes.size();
+    if (broken_) return true;
     if (!partial_.empty()) bytes = partial_.append(bytes);
     while (const auto message = next_message(bytes)) deliver(*message, received);
     if (partial_.empty() || bytes.size() != partial_.size()) partial_ = std::string(bytes);
     return true;
   }
   void keep(const Chunk& chunk, LocalTime received);
-  static std::optional<std::string_view> next_message(std::string_view& bytes);
+  std::optional<std::string_view> next_message(std::string_view& bytes);
 
   std::uint64_t offset_ = 0;
+  bool broken_ = false;
   std::string partial_;
   std::map<std::uint64_t, Early> early_;
 };

@@ -27,19 +27,20 @@ void Datagram::encode(ByteWriter& out) const {
   out.id(to);
   out.fixed(incarnation);
   out.varint(serial);
-  unsigned flags = host_isolation << 2 | isolation;
-  for (const bool flag :
-       {answer_now, watched, deaf, stamped, sent.has_value(), echo.has_value(), late.has_value()}) {
+  unsigned flags = lossy_s;
+  for (const bool flag : {clock != ClockId::own, answer_now, watched, deaf, stamped,
+                          sent.has_value(), echo.has_value(), late.has_value()}) {
     flags = flags << 1 | (flag ? 1U : 0U);
   }
   out.varint(flags);
+  if (clock != ClockId::own) out.fixed(clock);
   encode_reading(sent, out);
   encode_reading(echo, out);
   encode_reading(late, out);
   for (const LaneState& lane : lanes) {
     out.varint(lane.acked << 2 | (lane.gap ? 2U : 0U) | (lane.chunk ? 1U : 0U));
     if (!lane.chunk) continue;
-    out.varint(lane.chunk->offset);
+    out.varint(lane.chunk->offset << 1 | (lane.chunk->overdue ? 1U : 0U));
     out.text(lane.chunk->bytes);
   }
 }
@@ -49,9 +50,9 @@ Datagram Datagram::decode(std::string_view bytes) {
   if (in.u8() != kWireVersion) throw Malformed("a datagram is of another version");
   Datagram datagram{in.node(), in.node(), in.fixed<std::uint32_t>()};
   datagram.serial = in.varint();
-  const std::uint64_t flags = in.at_most(2047);
-  datagram.host_isolation = flags >> 9;
-  datagram.isolation = flags >> 7 & 3;
+  const std::uint64_t flags = in.at_most(0xffff);
+  datagram.lossy_s = static_cast<std::uint8_t>(flags >> 8);
+  if ((flags & 128) != 0) datagram.clock = in.fixed<ClockId>();
   datagram.answer_now = (flags & 64) != 0;
   datagram.watched = (flags & 32) != 0;
   datagram.deaf = (flags & 16) != 0;
@@ -63,7 +64,9 @@ Datagram Datagram::decode(std::string_view bytes) {
     const std::uint64_t word = in.varint();
     lane.acked = word >> 2;
     lane.gap = (word & 2) != 0;
-    if ((word & 1) != 0) lane.chunk = Chunk{in.at_most(kMaxOffset), in.text()};
+    if ((word & 1) == 0) continue;
+    const std::uint64_t place = in.at_most(2 * kMaxOffset + 1);
+    lane.chunk = Chunk{place >> 1, in.text(), (place & 1) != 0};
   }
   if (!in.done()) throw Malformed("a datagram has bytes to spare");
   return datagram;

@@ -9,9 +9,6 @@ namespace {
 constexpr Nanos kAckDelayNs = 40 * kMilli;
 constexpr std::size_t kMaxLazyBytes = 1'000;
 constexpr int kPrimingRoundTrips = 3;
-// More than a cluster's network takes, and more than lies between two resends.
-constexpr Nanos kHeldUpNs = 10 * kMilli;
-constexpr Nanos kSupersededNs = kSilentNs / 2;
 
 }  // namespace
 
@@ -38,6 +35,7 @@ void Edge::fill(Datagram& datagram, LocalTime now, Lane last) {
   datagram.watched = watched_;
   datagram.deaf = watched_ && now - heard_ > kSilentNs;
   datagram.answer_now = priming_ > 0;
+  out_[0].set_eager(datagram.lossy_s > 0);
   std::size_t room = (config_.far ? kFarDatagramBytes : kNearDatagramBytes) - kMaxHeaderBytes;
   const std::size_t all_room = room;
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
@@ -45,12 +43,15 @@ void Edge::fill(Datagram& datagram, LocalTime now, Lane last) {
     datagram.lanes[lane] = {in_[lane].offset(), in_[lane].has_gap(), chunk};
     if (!chunk) continue;
     room -= chunk->bytes.size();
-    datagram.answer_now = datagram.answer_now || out_[lane].recovering();
+    // An eager lane's timer is only as short as the answers are prompt.
+    datagram.answer_now = datagram.answer_now || out_[lane].recovering() || out_[lane].eager();
     // An edge that was idle has not been silent.
     if (!watched_ && !expects_answer_) heard_ = now;
     expects_answer_ = true;
   }
-  if (config_.clocked) {
+  // In every datagram, since the peer cannot do without readings until it has seen one.
+  datagram.clock = config_.clock;
+  if (config_.clocked && !one_clock_) {
     datagram.stamped = watched_ && (priming_ > 0 || owes_stamp_ || now >= stamp_due_) &&
                        all_room - room <= kFarDatagramBytes;
     if (datagram.stamped) stamp_due_ = now + config_.stamp_period_ns;
@@ -65,15 +66,16 @@ void Edge::fill(Datagram& datagram, LocalTime now, Lane last) {
 void Edge::on_header(const Datagram& datagram, const Stamp& received) {
   if (datagram.serial > peer_serial_) {
     peer_serial_ = datagram.serial;
-    if (received.estimate - heard_ > kSilentNs) heard_before_silence_ = heard_;
     heard_ = std::max(heard_, received.estimate);
-    peer_deaf_ = datagram.deaf;
+    unheard_since_ = datagram.deaf ? std::min(unheard_since_, received.estimate - kSilentNs)
+                                   : LocalTime::never();
   }
-  if (config_.clocked) pairing_.on_receive(datagram, received.bounds.latest);
-  for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    out_[lane].on_ack(datagram.lanes[lane].acked, datagram.lanes[lane].gap, received.estimate);
+  if (!one_clock_ && datagram.clock != ClockId::own && datagram.clock == config_.clock) {
+    one_clock_ = true;
+    priming_ = 0;
+    pairing_.on_one_clock();
   }
-  expects_answer_ = expects_answer_ && !(out_[0].settled() && out_[1].settled());
+  if (config_.clocked && !one_clock_) pairing_.on_receive(datagram, received.bounds.latest);
   if (datagram.answer_now || (datagram.watched && !watched_)) {
     owes_datagram_ = true;
     owes_stamp_ = datagram.stamped;
@@ -104,17 +106,8 @@ void Edge::on_timer(LocalTime now) {
   if (now >= ack_due_ || (watched_ && now >= spoke_ + kHeartbeatNs)) owes_datagram_ = true;
 }
 
-bool Edge::stale(const Datagram& datagram, LocalTime received) const {
-  const Nanos transit_ns = pairing_.transit_ns(datagram, received);
-  // The cut began within a heartbeat of the last word, and takes a silence to notice.
-  const LocalTime last_word = received - heard_ > kSilentNs ? heard_ : heard_before_silence_;
-  const bool unnoticed = received - transit_ns < last_word + kHeartbeatNs + kSilentNs;
-  return transit_ns > (unnoticed ? kHeldUpNs : kSupersededNs);
-}
-
-std::optional<LocalTime> Edge::silent_since() const {
-  if (!watched_ && !expects_answer_) return std::nullopt;
-  return heard_;
+LocalTime Edge::unreachable_since() const {
+  return watched_ || expects_answer_ ? std::min(heard_, unheard_since_) : LocalTime::never();
 }
 
 }  // namespace lastin

@@ -16,6 +16,7 @@ struct EdgeConfig {
   bool far = false;
   bool clocked = true;  // False with profiling off.
   Nanos stamp_period_ns = 0;
+  ClockId clock = ClockId::own;  // This node's, if the peer might read it too.
 };
 
 class Edge {
@@ -36,20 +37,24 @@ class Edge {
     return owes_datagram_ || out_[0].can_send() ||
            (last == Lane::profiler && !lazy_ && out_[1].can_send());
   }
-  // Fills in all but the sender's own fields. The chunks are valid until the next call.
+  // Fills in all but the sender's own fields and `lossy_s`, which must be set. The chunks are valid
+  // until the next call.
   void fill(Datagram& datagram, LocalTime now, Lane last = Lane::profiler);
 
-  // Calls `deliver(message, received)` for each message that the datagram completes.
+  // For each datagram: this first, and then accept() for each lane.
+  void on_header(const Datagram& datagram, const Stamp& received);
+  // Calls `deliver(message, received)` for each message that is now complete, and returns whether
+  // a resend made good a loss that had cost a wait. Throws Malformed.
   template <class Deliver>
-  void accept(const Datagram& datagram, const Stamp& received, Deliver deliver) {
-    on_header(datagram, received);
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const std::optional<Chunk>& chunk = datagram.lanes[lane].chunk;
-      if (!chunk) continue;
-      // First, since delivering may send, and that can carry the acknowledgement.
-      owe_ack(chunk->bytes.size(), received.estimate);
-      if (!in_[lane].accept(*chunk, received.estimate, deliver)) owes_datagram_ = true;
-    }
+  bool accept(Lane lane, const Datagram::LaneState& state, LocalTime received, Deliver deliver) {
+    out_[raw(lane)].on_ack(state.acked, state.gap, received);
+    expects_answer_ = expects_answer_ && !(out_[0].settled() && out_[1].settled());
+    if (!state.chunk) return false;
+    // First, since delivering may send, and that can carry the acknowledgement.
+    owe_ack(state.chunk->bytes.size(), received);
+    const bool fresh = in_[raw(lane)].accept(*state.chunk, received, deliver);
+    owes_datagram_ = owes_datagram_ || !fresh;
+    return fresh && state.chunk->overdue;
   }
 
   [[nodiscard]] LocalTime next_timer() const;
@@ -62,27 +67,22 @@ class Edge {
   [[nodiscard]] bool settled(Lane lane) const { return out_[raw(lane)].settled(); }
   // The application has filled the window, in either direction, so acknowledgements are urgent.
   [[nodiscard]] bool bulky() const { return out_[0].blocked() || in_[0].in_long_message(); }
-  // One end of a watched edge does not hear the other.
-  [[nodiscard]] bool troubled(LocalTime now) const {
-    return peer_deaf_ || now - heard_ > kSilentNs;
-  }
-  // A cut held the datagram up, and it may have left before its sender could know of that cut.
-  [[nodiscard]] bool stale(const Datagram& datagram, LocalTime received) const;
-  // Since when the peer has owed an answer, if it does.
-  [[nodiscard]] std::optional<LocalTime> silent_since() const;
+  // Since when the peer has owed an answer, or by its own word has not heard this node. Otherwise
+  // never.
+  [[nodiscard]] LocalTime unreachable_since() const;
+  [[nodiscard]] bool expects_answer() const { return expects_answer_; }
 
  private:
-  void on_header(const Datagram& datagram, const Stamp& received);
   void owe_ack(std::size_t bytes, LocalTime received);
 
   EdgeConfig config_;
   std::array<Outflow, kLanes> out_;
   std::array<Inflow, kLanes> in_;
   Pairing pairing_;
+  bool one_clock_ = false;  // Then no readings or stamps are needed.
   bool watched_ = false;
   bool owes_datagram_ = false;
   bool owes_stamp_ = false;
-  bool peer_deaf_ = false;
   bool lazy_ = false;  // All that the profiler has queued can wait.
   bool expects_answer_ = false;
   int priming_ = 0;  // Round trips still to make.
@@ -92,7 +92,7 @@ class Edge {
   std::size_t unacked_datagrams_ = 0;
   LocalTime ack_due_ = LocalTime::never();
   LocalTime heard_;
-  LocalTime heard_before_silence_{std::numeric_limits<Nanos>::min()};
+  LocalTime unheard_since_ = LocalTime::never();  // By the peer, as its latest datagram says.
   LocalTime spoke_;
   LocalTime stamp_due_{std::numeric_limits<Nanos>::min()};
 };

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <initializer_list>
 #include <system_error>
 #include <utility>
 
@@ -15,6 +16,9 @@ Result checked(Result result, const char* what) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), what);
   return result;
 }
+
+// Leaves standard input, output and error open too. It is safe between fork and exec.
+void close_all_but(std::initializer_list<int> kept);
 
 class Fd {
  public:

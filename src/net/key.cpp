@@ -1,6 +1,7 @@
 #include "net/key.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <utf8.h>
 
 #include <algorithm>
@@ -9,8 +10,8 @@
 #include <fstream>
 #include <system_error>
 
+#include "base/error.h"
 #include "net/sodium.h"
-#include "record/error.h"
 
 namespace lastin {
 namespace {

@@ -29,14 +29,8 @@ void Pairing::on_transmit_stamp(std::uint64_t number, LocalTime left) {
   late_ = stamped_departure_;
 }
 
-Nanos Pairing::transit_ns(const Datagram& datagram, LocalTime received) const {
-  const std::optional<Reading>& departure = datagram.sent ? datagram.sent : peers_departure_;
-  return departure ? bracket_.transit_ns({departure->ns}, received) : 0;
-}
-
 void Pairing::on_receive(const Datagram& datagram, LocalTime received) {
   if (!datagram.sent) return;
-  peers_departure_ = datagram.sent;
   if (datagram.late && datagram.late->number == stamped_arrival_.number) {
     bracket_.inbound(PeerTime{datagram.late->ns}, LocalTime{stamped_arrival_.ns});
   }

@@ -19,11 +19,10 @@ class Pairing {
   void on_receive(const Datagram& datagram, LocalTime received);
   // A message that came some other way.
   void on_heard(PeerTime sent, LocalTime received) { bracket_.inbound(sent, received); }
+  // The peer has turned out to read this node's clock.
+  void on_one_clock() { bracket_ = Bracket::of_one_clock(); }
 
   [[nodiscard]] const Bracket& bracket() const { return bracket_; }
-  // How long the datagram was on its way. One without a reading closely followed one with, so it is
-  // dated by the last that came. Zero if none has.
-  [[nodiscard]] Nanos transit_ns(const Datagram& datagram, LocalTime received) const;
 
  private:
   Bracket bracket_;
@@ -32,7 +31,6 @@ class Pairing {
   // Stamped transmissions are kept apart, so that plain ones cannot crowd them out.
   Reading stamped_departure_;
   Reading stamped_arrival_;
-  std::optional<Reading> peers_departure_;
   std::optional<Reading> echo_;
   std::optional<Reading> late_;
   std::optional<LocalTime> answered_;  // When the peer first echoed a transmission.

@@ -1,7 +1,7 @@
 #include "net/signer.h"
 
+#include "base/bytes.h"
 #include "net/sodium.h"
-#include "record/bytes.h"
 
 namespace lastin {
 

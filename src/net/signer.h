@@ -5,7 +5,7 @@
 #include <optional>
 #include <string_view>
 
-#include "record/ids.h"
+#include "base/ids.h"
 
 namespace lastin {
 

@@ -1,6 +1,7 @@
 #include "net/small_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <cstdlib>
 #include <fstream>
@@ -26,6 +27,13 @@ void write_all(const Fd& file, std::string_view bytes, const char* what) {
   }
 }
 
+bool make_private_folder(const std::filesystem::path& path) {
+  struct stat status {};
+  return (mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST) &&
+         lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+         status.st_uid == geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
+}
+
 void sync_names(const std::filesystem::path& path) {
   for (auto dir = std::filesystem::canonical(path); dir != dir.root_path();) {
     dir = dir.parent_path();
@@ -33,12 +41,33 @@ void sync_names(const std::filesystem::path& path) {
   }
 }
 
-std::string get_file(const std::filesystem::path& path) {
-  // Opening the folder makes NFS forget that the file was missing a moment ago.
+void look_afresh(const std::filesystem::path& path) {
   const Fd folder(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+bool await_file(const std::filesystem::path& path, std::chrono::milliseconds limit) {
+  const auto deadline = std::chrono::steady_clock::now() + limit;
+  while (access(path.c_str(), F_OK) != 0) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    usleep(10'000);
+    for (auto part = path; part.has_relative_path(); part = part.parent_path()) look_afresh(part);
+  }
+  return true;
+}
+
+std::string get_file(const std::filesystem::path& path) {
+  look_afresh(path);
   std::ostringstream bytes;
   bytes << std::ifstream(path, std::ios::binary).rdbuf();
   return std::move(bytes).str();
+}
+
+std::string read_from(int fd, std::size_t offset) {
+  struct stat status {};
+  const auto start = static_cast<off_t>(offset);
+  if (fstat(fd, &status) != 0 || status.st_size <= start) return "";
+  std::string bytes(static_cast<std::size_t>(status.st_size - start), '\0');
+  return pread(fd, bytes.data(), bytes.size(), start) == std::ssize(bytes) ? bytes : "";
 }
 
 }  // namespace lastin

@@ -1,6 +1,7 @@
 // Files by which the processes of one job tell each other things. A reader sees all or nothing.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -17,11 +18,22 @@ void put_file(const std::filesystem::path& path, std::string_view bytes,
 // Throws std::system_error.
 void write_all(const Fd& file, std::string_view bytes, const char* what);
 
+// False unless it is then a folder that only this user can enter.
+bool make_private_folder(const std::filesystem::path& path);
+
 // Makes the name of `path` survive a loss of power, and those of the folders above it. Syncing a
 // file does not. A folder that cannot be read is passed over.
 void sync_names(const std::filesystem::path& path);
 
+// Makes NFS forget that `path` was missing a moment ago.
+void look_afresh(const std::filesystem::path& path);
+// For what another machine has just made. Gives whether it has shown within the limit.
+bool await_file(const std::filesystem::path& path, std::chrono::milliseconds limit);
+
 // Empty if it is not there.
 std::string get_file(const std::filesystem::path& path);
+
+// What an open file holds from `offset` on, without moving its position. Empty after any error.
+std::string read_from(int fd, std::size_t offset = 0);
 
 }  // namespace lastin

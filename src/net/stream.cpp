@@ -5,7 +5,9 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
+#include <limits>
 
 #include "net/sodium.h"
 
@@ -27,6 +29,27 @@ const unsigned char* nonce_of(const std::uint64_t& number) {
 [[noreturn]] void throw_errno() { throw StreamError(std::generic_category().message(errno)); }
 
 }  // namespace
+
+int milliseconds_until(Deadline deadline) {
+  using std::chrono::milliseconds;
+  const auto now = std::chrono::steady_clock::now();
+  const auto left = std::chrono::ceil<milliseconds>(std::max(deadline, now) - now);
+  return static_cast<int>(
+      std::min<milliseconds::rep>(left.count(), std::numeric_limits<int>::max()));
+}
+
+Stream Stream::connect(const sockaddr_in& address, std::string_view key,
+                       std::size_t max_message_bytes) {
+  Fd socket(checked(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  // So that the port which this end happens to get cannot keep a server from starting.
+  const int on = 1;
+  setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+      errno != EINPROGRESS) {
+    throw_errno();
+  }
+  return {std::move(socket), Role::client, key, max_message_bytes};
+}
 
 Stream::Stream(Fd socket, Role role, std::string_view key, std::size_t max_message_bytes)
     : socket_(std::move(socket)),
@@ -149,6 +172,33 @@ std::optional<std::string> Stream::pump() {
   std::optional<std::string> message = take_message();
   flush();
   return message;
+}
+
+bool Stream::await(short wanted, Deadline deadline) const {
+  pollfd watched{fd(), wanted, 0};
+  int ready = 0;
+  do {
+    ready = ::poll(&watched, 1, milliseconds_until(deadline));
+  } while (ready < 0 && errno == EINTR);
+  return ready > 0;
+}
+
+void Stream::send(std::string message, Deadline deadline) try {
+  send(std::move(message));
+  for (flush(); !out_.empty(); flush()) {
+    if (!await(POLLOUT, deadline)) throw StreamError("no answer");
+  }
+} catch (const StreamError&) {
+  shutdown(fd(), SHUT_RDWR);
+}
+
+std::optional<std::string> Stream::receive(Deadline deadline) try {
+  for (;;) {
+    if (std::optional<std::string> message = pump()) return message;
+    if (!await(events(), deadline)) return std::nullopt;
+  }
+} catch (const StreamError&) {
+  return std::nullopt;
 }
 
 }  // namespace lastin

@@ -1,4 +1,5 @@
-// Messages over a TCP socket, which only holders of the key can read or write. It never blocks.
+// Messages over a TCP socket, which only holders of the key can read or write. Only the calls
+// that take a deadline block.
 //
 // Each end sends a random greeting. From both and the key come two session keys, one a direction,
 // and each message is sealed with ChaCha20-Poly1305 under its number. The client's first message
@@ -6,7 +7,10 @@
 // and sends nothing that depends on the key.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <array>
+#include <chrono>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -15,6 +19,11 @@
 #include "net/fd.h"
 
 namespace lastin {
+
+using Deadline = std::chrono::steady_clock::time_point;
+
+// For poll().
+int milliseconds_until(Deadline deadline);
 
 // The connection is of no more use.
 class StreamError : public std::runtime_error {
@@ -32,11 +41,19 @@ class Stream {
 
   // The socket is non-blocking, and may still be connecting. Longer messages are refused.
   Stream(Fd socket, Role role, std::string_view key, std::size_t max_message_bytes);
+  // Starts to connect. Throws StreamError if that fails at once.
+  static Stream connect(const sockaddr_in& address, std::string_view key,
+                        std::size_t max_message_bytes);
 
   // One at a time: the last must have been answered, or flushed.
   void send(std::string message);
   // Moves what bytes it can, and gives a message once one is whole. Throws StreamError.
   std::optional<std::string> pump();
+
+  // Once greeted. Nothing is reported here: a stream that is broken fails the next receive().
+  void send(std::string message, Deadline deadline);
+  // Nothing if it is late or the stream is broken.
+  std::optional<std::string> receive(Deadline deadline);
 
   // For poll().
   [[nodiscard]] int fd() const { return socket_.get(); }
@@ -49,6 +66,7 @@ class Stream {
  private:
   using Key = std::array<unsigned char, 32>;
 
+  [[nodiscard]] bool await(short wanted, Deadline deadline) const;
   void flush();
   bool fill(std::size_t bytes);
   void take_greeting();

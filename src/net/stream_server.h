@@ -1,5 +1,4 @@
 // Answers the messages of clients that hold the key, each connection on a thread of its own.
-// Until a client has proved that, it has no thread, and newer connections push it out.
 #pragma once
 
 #include <atomic>
@@ -7,7 +6,7 @@
 #include <list>
 #include <thread>
 
-#include "net/stream.h"
+#include "net/stream_acceptor.h"
 #include "net/waker.h"
 
 namespace lastin {
@@ -25,7 +24,7 @@ class StreamServer {
   StreamServer& operator=(const StreamServer&) = delete;
 
   // Connections that ended without having shown the key.
-  [[nodiscard]] std::uint64_t strangers() const { return strangers_; }
+  [[nodiscard]] std::uint64_t strangers() const { return acceptor_.strangers(); }
 
  private:
   struct Client {
@@ -33,18 +32,14 @@ class StreamServer {
     std::jthread thread;
   };
 
-  void accept_loop();
   void admit(Stream stream);
   void converse(Stream& stream);
 
-  int listener_;
-  std::string key_;
-  std::size_t max_request_bytes_;
+  StreamAcceptor acceptor_;
   Handler handler_;
   Waker stop_;
-  std::atomic<std::uint64_t> strangers_ = 0;
   std::list<Client> clients_;
-  std::jthread acceptor_;
+  std::jthread accepting_;
 };
 
 }  // namespace lastin

@@ -1,5 +1,6 @@
 #include "net/udp.h"
 
+#include <linux/errqueue.h>
 #include <linux/filter.h>
 #include <linux/net_tstamp.h>
 
@@ -13,8 +14,8 @@ namespace {
 
 // The kernel grants no more than its own limits, and a full buffer only costs a resend.
 constexpr int kBufferBytes = 4 << 20;
-// A stamp that has not come by then never will: its packet was dropped, or the driver gives none.
-constexpr Nanos kStampPatienceNs = 50 * kMilli;
+// A stamp that has not come by then never will: its packet was dropped.
+constexpr Nanos kStampTimeoutNs = 50 * kMilli;
 
 Fd bind_sender(const Fd& socket) {
   sockaddr_in own = address_of(socket);
@@ -22,12 +23,24 @@ Fd bind_sender(const Fd& socket) {
   return bind_socket(SOCK_DGRAM, own, "free some UDP ports");
 }
 
+// All zero if the message has none.
+template <class Item>
+Item control_item(msghdr& header, int level, int type) {
+  Item found{};
+  for (cmsghdr* item = CMSG_FIRSTHDR(&header); item != nullptr; item = CMSG_NXTHDR(&header, item)) {
+    if (item->cmsg_level != level || item->cmsg_type != type) continue;
+    std::memcpy(&found, CMSG_DATA(item), sizeof found);
+    break;
+  }
+  return found;
+}
+
 }  // namespace
 
 UdpPort::UdpPort(Fd socket, const Signer& signer, const MachineClock& clock, bool stamps)
     : socket_(std::move(socket)),
       sender_(bind_sender(socket_)),
-      lines_(sender_, kBufferBytes),
+      connected_(sender_, kBufferBytes),
       signer_(signer),
       clock_(clock),
       stamps_(stamps),
@@ -53,7 +66,9 @@ UdpPort::UdpPort(Fd socket, const Signer& signer, const MachineClock& clock, boo
                            .msg_controllen = sizeof(Control)}};
   }
   const cmsghdr request{CMSG_LEN(sizeof(std::uint32_t)), SOL_SOCKET, SO_TIMESTAMPING};
-  const std::uint32_t flags = SOF_TIMESTAMPING_TX_SOFTWARE;
+  // The driver's stamp is the later and so the better, but IPoIB and others give none. The packet
+  // scheduler's needs no driver (journal/transmit-stamps.md).
+  const std::uint32_t flags = SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_TX_SOFTWARE;
   std::memcpy(stamp_request_.bytes.data(), &request, sizeof request);
   std::memcpy(stamp_request_.bytes.data() + CMSG_LEN(0), &flags, sizeof flags);
 }
@@ -70,14 +85,10 @@ std::string_view UdpPort::packet(std::size_t index) const {
 }
 
 std::optional<WallTime> UdpPort::stamp_of(std::size_t index) const {
-  msghdr& header = inbox_->headers[index].msg_hdr;
-  for (cmsghdr* item = CMSG_FIRSTHDR(&header); item != nullptr; item = CMSG_NXTHDR(&header, item)) {
-    if (item->cmsg_level != SOL_SOCKET || item->cmsg_type != SCM_TIMESTAMPING) continue;
-    timespec software{};  // The first of three.
-    std::memcpy(&software, CMSG_DATA(item), sizeof software);
-    if (software.tv_sec != 0) return clock_.wall(software);
-  }
-  return std::nullopt;
+  // The first of three.
+  const auto software =
+      control_item<timespec>(inbox_->headers[index].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPING);
+  return software.tv_sec != 0 ? std::optional(clock_.wall(software)) : std::nullopt;
 }
 
 std::span<const UdpPort::Received> UdpPort::receive() {
@@ -111,7 +122,7 @@ void UdpPort::send(NodeId to, sockaddr_in address, std::string_view bytes, std::
   outgoing_.clear();
   outgoing_.bytes(bytes);
   outgoing_.fixed(signature);
-  if (number == 0 && lines_.send(to, address, outgoing_.view())) return;
+  if (number == 0 && connected_.send(to, address, outgoing_.view())) return;
   // NOLINTNEXTLINE(*-const-cast): iovec has no const form.
   iovec part{const_cast<char*>(outgoing_.view().data()), outgoing_.size()};
   msghdr header{&address, sizeof address, &part, 1};
@@ -138,11 +149,19 @@ std::span<const UdpPort::Departed> UdpPort::collect_stamps() {
       });
       const std::optional<WallTime> stamp = stamp_of(i);
       if (sent == awaited_.end() || !stamp) continue;
-      departed_.push_back({sent->to, sent->number, place_stamp(*stamp, sent->before, now)});
-      awaited_.erase(sent);
+      const bool by_driver =
+          control_item<sock_extended_err>(inbox_->headers[i].msg_hdr, SOL_IP, IP_RECVERR).ee_info ==
+          SCM_TSTAMP_SND;
+      // Later schedulers may be past the receiver's stamp, if that is on this kernel.
+      if (std::exchange(sent->scheduled, true) && !by_driver) continue;
+      departed_.push_back(
+          {sent->to, sent->number, place_stamp(*stamp, sent->before, now), by_driver});
+      if (by_driver) awaited_.erase(sent);
     }
+    if (count == kBatch) continue;
+    // A driver that has not stamped a packet by now gives no stamps, or has a queue.
     std::erase_if(awaited_, [&](const Awaited& one) {
-      return now.local.latest - one.before.local.latest > kStampPatienceNs;
+      return one.scheduled || now.local.latest - one.before.local.latest > kStampTimeoutNs;
     });
   }
   return departed_;

@@ -10,10 +10,10 @@
 #include <span>
 #include <vector>
 
+#include "clock/machine_clock.h"
+#include "net/connected_sockets.h"
 #include "net/datagram.h"
 #include "net/fd.h"
-#include "net/lines.h"
-#include "net/machine_clock.h"
 #include "net/signer.h"
 
 namespace lastin {
@@ -28,6 +28,7 @@ class UdpPort {
     NodeId to;
     std::uint64_t number;
     Stamp stamp;
+    bool by_driver;  // Otherwise by the packet scheduler, which comes first.
   };
 
   // `socket` is bound. Without `stamps` the kernel is asked for none, since one socket that does
@@ -43,7 +44,8 @@ class UdpPort {
 
   // A `number` other than zero asks for the kernel's stamp.
   void send(NodeId to, sockaddr_in address, std::string_view bytes, std::uint64_t number);
-  // After a batch of sends: the stamps that have come, valid until the next call.
+  // After a batch of sends: the stamps that have come, up to two for each, valid until the next
+  // call.
   std::span<const Departed> collect_stamps();
 
  private:
@@ -55,6 +57,7 @@ class UdpPort {
     std::uint64_t number;
     Signature signature;
     ClockReading before;
+    bool scheduled = false;
   };
   struct alignas(cmsghdr) Control {
     std::array<char, 192> bytes;
@@ -73,7 +76,7 @@ class UdpPort {
   Fd socket_;
   // Stamps come back on the socket that sent. A second one keeps them from waking any thread.
   Fd sender_;
-  Lines lines_;
+  ConnectedSockets connected_;
   Signer signer_;
   const MachineClock& clock_;
   bool stamps_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "clock/calendar.h"
+#include "query/step_source.h"
 #include "query/words.h"
 
 namespace lastin::query {
@@ -20,17 +22,19 @@ Json state_json(const Run& run, std::span<const Progress> barriers) {
     all.hosts = std::min(all.hosts, one.hosts);
     all.over = all.over && one.over;
     if (all.failure.empty()) all.failure = one.failure;
+    if (all.incomplete.empty()) all.incomplete = one.incomplete;
   }
+  const std::string note = run.note.value_or("");
   if (barriers.empty()) all.over = run.note.has_value();
-  return {{"saved", all.saved},
-          {"dropped", all.dropped},
-          {"pending", all.pending},
-          {"copies", all.copies},
-          {"hosts", all.hosts},
-          {"state", !all.failure.empty() ? "failed"
-                    : all.over           ? "ended"
-                                         : "open"},
-          {"note", text_or_null(all.failure.empty() ? run.note.value_or("") : all.failure)}};
+  if (barriers.empty() && tells_of_failure(note)) all.failure = note;
+  if (barriers.empty() && note.starts_with(kRecordingStopped)) all.incomplete = note;
+  const auto [state, how] = !all.failure.empty() ? std::pair("failed", all.failure)
+                            : !all.incomplete.empty()
+                                ? std::pair("incomplete", all.incomplete)
+                                : std::pair(all.over ? "ended" : "open", note);
+  return {{"saved", all.saved},       {"dropped", all.dropped}, {"pending", all.pending},
+          {"copies", all.copies},     {"hosts", all.hosts},     {"state", state},
+          {"note", text_or_null(how)}};
 }
 
 // A table that starts with the given columns and goes on with those of state_json().
@@ -42,14 +46,19 @@ std::string state_table(const std::vector<Json>& rows, std::vector<std::string> 
     std::vector<std::string> cells;
     cells.reserve(headings.size());
     for (const std::string& key : keys) cells.push_back(text_of(row[key]));
-    cells.insert(
-        cells.end(),
-        {text_of(row["saved"]), text_of(row["dropped"]), text_of(row["pending"]),
-         fmt::format("{} on {}", text_of(row["copies"]), count_text(row["hosts"], "host")),
-         row["state"] == "failed" ? "failed: " + text_of(row["note"]) : text_of(row["state"])});
+    const bool plain = row["state"] == "open" || row["state"] == "ended";
+    cells.insert(cells.end(),
+                 {text_of(row["saved"]), text_of(row["dropped"]), text_of(row["pending"]),
+                  fmt::format("{} on {}", text_of(row["copies"]), count_text(row["hosts"], "host")),
+                  text_of(row["state"]) + (plain ? "" : ": " + text_of(row["note"]))});
     table.row(std::move(cells));
   }
   return table.str();
+}
+
+std::string size_heading(const std::vector<Json>& rows) {
+  return std::ranges::all_of(rows, [](const Json& row) { return row["mpi"] == true; }) ? ">ranks"
+                                                                                       : ">nodes";
 }
 
 }  // namespace
@@ -75,8 +84,15 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
         {"selector", run.selector},
         {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(run.info.started_unix_ns / kSecond))},
         {"started_unix_ns", run.info.started_unix_ns},
-        {"nodes", run.info.nodes}};
+        {"utc_offset_s", local_calendar(run.info.started_unix_ns / kSecond).tm_gmtoff},
+        {"nodes", run.info.nodes},
+        {"mpi", run.info.mpi}};
     row.update(state_json(run, logs.items));
+    row["steps"] = run.info.mpi && !reader.steps(run.info.id).items.empty();
+    if (row["steps"]) {
+      for (const RecordedLoop& loop : rival_loops(reader, std::make_shared<RunInfo>(run.info)))
+        row["loops"].push_back(loop.source.barrier());
+    }
     row["barriers"] = std::move(names);
     result.items.push_back(std::move(row));
   }
@@ -94,6 +110,7 @@ Listing<Json> barriers(Reader& reader, std::string_view run) {
     Json row = {{"run", found.info.name},
                 {"barrier", info.name},
                 {"nodes", info.members.size()},
+                {"mpi", found.info.mpi},
                 {"members", info.members.to_string()},
                 {"root", info.root},
                 {"first", info.first},
@@ -106,12 +123,13 @@ Listing<Json> barriers(Reader& reader, std::string_view run) {
 
 std::string runs_text(const std::vector<Json>& rows) {
   if (rows.empty()) return "The store holds no run.\n";
-  return state_table(rows, {"run", "started", ">nodes"}, {"selector", "started", "nodes"});
+  return state_table(rows, {"run", "started", size_heading(rows)},
+                     {"selector", "started", "nodes"});
 }
 
 std::string barriers_text(const std::vector<Json>& rows) {
   if (rows.empty()) return "The run has no barrier.\n";
-  return state_table(rows, {"barrier", ">nodes", ">first", ">last"},
+  return state_table(rows, {"barrier", size_heading(rows), ">first", ">last"},
                      {"barrier", "nodes", "first", "last"});
 }
 

@@ -6,8 +6,10 @@
 
 namespace lastin::query {
 
-// Oldest first, each {run, id, selector, started (ISO 8601, UTC), started_unix_ns, nodes,
-// state: "open"|"ended"|"failed", note, saved, dropped, pending, copies, hosts, barriers: [name]}.
+// Oldest first, each {run, id, selector, started (ISO 8601, UTC), started_unix_ns,
+// utc_offset_s (of the reader's local time at that moment), nodes,
+// state: "open"|"ended"|"incomplete"|"failed", note, saved, dropped, pending, copies, hosts,
+// barriers: [name]}.
 // An open run has not said that it is over. `copies` and `hosts` are the fewest of any barrier.
 // Given NAME or NAME@ID, only the runs that it fits.
 Listing<Json> runs(Reader& reader, std::string_view only = {});

@@ -4,8 +4,10 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <regex>
 
 #include "query/escape.h"
+#include "query/step_source.h"
 #include "query/sweep.h"
 #include "query/top.h"
 #include "query/words.h"
@@ -17,6 +19,7 @@ namespace {
 struct Times {
   std::array<Nanos, 2> total_ns{};
   std::array<std::uint64_t, 2> runs{};
+  std::string name;
   std::string source;
 };
 
@@ -24,24 +27,41 @@ Nanos mean_ns(Nanos total_ns, std::uint64_t count) {
   return count == 0 ? 0 : total_ns / static_cast<Nanos>(count);
 }
 
+// An edit moves an op's lines, and a new build its addresses. Under MPI its name has them.
+std::string without_lines(std::string_view op) {
+  static const std::regex place(R"(:\d+(-\d+)?|\+0x[0-9a-f]+)");
+  return std::regex_replace(std::string(op), place, "");
+}
+
 class Comparison {
  public:
-  Json add_run(const Source& source, std::size_t side) {
-    const Window window = resolve(source, {});
+  explicit Comparison(bool across_builds) : across_builds_(across_builds) {}
+
+  Json add_run(const Source& source, Range range, std::size_t side) {
+    const Window window = resolve(source, range);
     if (doubt_.empty()) doubt_ = window.doubt;
-    const Totals sum = totals(source, window.settled, Detail::with_chains);
+    SpanSums sum = sum_span(source, window.settled, Detail::with_chains);
+    if (source.log.holds_steps() && sum.steps.saved > 0) {
+      // A step's record holds only one of its generations' chains.
+      const Stretch whole = generations_of(source, range);
+      sum.tallies =
+          sum_span(whole.source, resolve(whole.source, whole.range).settled, Detail::with_chains)
+              .tallies;
+    }
     saved_.at(side) = sum.steps.saved;
     if (sum.steps.saved == 0) {
       if (!doubt_.empty()) throw Unsure(doubt_);
-      throw BadInput(fmt::format("run {} has no saved generation of {}; choose another",
-                                 source.run->name, source.barrier()));
+      throw BadInput(fmt::format("run {} has no saved generation of {}{}; choose another",
+                                 source.run->name, source.barrier(),
+                                 range.from || range.to ? " in that range" : ""));
     }
     for (const NodeTally& tally : sum.tallies.nodes) {
       nodes_[tally.node].total_ns.at(side) = tally.blame.excess_ns;
     }
-    // Ops are matched by name alone, since an edit to the program moves their lines.
     for (const OpTally& tally : sum.tallies.ops) {
-      Times& times = ops_[{tally.kind, std::string(tally.op.name())}];
+      Times& times = ops_[{tally.kind, across_builds_ ? without_lines(tally.op.name())
+                                                      : std::string(tally.op.name())}];
+      times.name = tally.op.name();
       times.total_ns.at(side) =
           add_times(times.total_ns.at(side),
                     tally.kind == CauseKind::op ? tally.path_ns : tally.blame.excess_ns);
@@ -49,6 +69,8 @@ class Comparison {
       times.source = tally.op.source();
     }
     return {{"run", source.run->name},
+            {"from", window.settled.from},
+            {"to", window.settled.last()},
             {"saved", sum.steps.saved},
             {"mean_step_ns", mean_ns(sum.steps.total_ns, sum.steps.saved)},
             {"slow_steps", sum.steps.slow}};
@@ -61,7 +83,7 @@ class Comparison {
     for (const auto* op : most_changed(ops_, limit)) {
       const auto& [key, times] = *op;
       Json row = {{"kind", word(key.first)},
-                  {"op", key.first == CauseKind::op ? Json(key.second) : Json()},
+                  {"op", key.first == CauseKind::op ? Json(times.name) : Json()},
                   {"source", text_or_null(times.source)}};
       row.update(times_json(times));
       row["before_run_ns"] = one_run_json(times, 0);
@@ -112,6 +134,7 @@ class Comparison {
     return rows;
   }
 
+  bool across_builds_;
   std::array<std::uint64_t, 2> saved_{};
   std::map<std::pair<CauseKind, std::string>, Times> ops_;
   std::map<NodeId, Times> nodes_;
@@ -122,11 +145,12 @@ std::string run_cell(const Json& run_ns) { return run_ns.is_null() ? "-" : time_
 
 }  // namespace
 
-Json compare(const Source& before, const Source& after, std::uint64_t limit) {
+Json compare(const Source& before, const Source& after, std::uint64_t limit,
+             const Windows& windows) {
   check_limit(limit, kMaxTopRows, "the limit");
-  Comparison comparison;
-  const Json earlier = comparison.add_run(before, 0);
-  const Json later = comparison.add_run(after, 1);
+  Comparison comparison(after.run->mpi && before.run->id != after.run->id);
+  const Json earlier = comparison.add_run(before, windows.before, 0);
+  const Json later = comparison.add_run(after, windows.after, 1);
   return {{"barrier", after.barrier()},
           {"doubt", text_or_null(comparison.doubt())},
           {"before", earlier},
@@ -137,7 +161,7 @@ Json compare(const Source& before, const Source& after, std::uint64_t limit) {
 }
 
 Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
-                          std::uint64_t limit) {
+                          std::uint64_t limit, const Windows& windows) {
   Listing<Json> result;
   const auto has_saved = [&](const Source& source) {
     const Window window = resolve(source, {});
@@ -145,9 +169,13 @@ Listing<Json> compare_all(std::span<const Source> before, std::span<const Source
     return window.progress.saved > 0;
   };
   for (const Source& earlier : before) {
-    const auto later = std::ranges::find(after, earlier.barrier(), &Source::barrier);
+    // The main loop may be `step` in one run, and `step2` in one whose set-up took longer.
+    const auto later = std::ranges::find_if(after, [&](const Source& one) {
+      return one.barrier() == earlier.barrier() ||
+             (one.log.holds_steps() && earlier.log.holds_steps());
+    });
     if (later != after.end() && has_saved(earlier) && has_saved(*later)) {
-      result.items.push_back(compare(earlier, *later, limit));
+      result.items.push_back(compare(earlier, *later, limit, windows));
     }
   }
   if (result.items.empty() && result.doubt.empty()) {
@@ -157,31 +185,39 @@ Listing<Json> compare_all(std::span<const Source> before, std::span<const Source
   return result;
 }
 
-std::string compare_text(const Json& comparison) {
+std::string compare_text(const Json& comparison, std::string_view node_word) {
   const Json& before = comparison["before"];
   const Json& after = comparison["after"];
   const double before_ns = std::max(before["mean_step_ns"].get<double>(), 1.0);
+  const auto side = [&](const Json& one) {
+    return before["run"] != after["run"]
+               ? text_of(one["run"])
+               : fmt::format("{} to {}", text_of(one["from"]), text_of(one["to"]));
+  };
   std::string text = printable(fmt::format(
       "A generation of {} took {} on average in {}, and {} in {}: {} ({:+.1f}%).",
-      text_of(comparison["barrier"]), time_text(before["mean_step_ns"]), text_of(before["run"]),
-      time_text(after["mean_step_ns"]), text_of(after["run"]), change_text(comparison["change_ns"]),
+      text_of(comparison["barrier"]), time_text(before["mean_step_ns"]), side(before),
+      time_text(after["mean_step_ns"]), side(after), change_text(comparison["change_ns"]),
       100 * comparison["change_ns"].get<double>() / before_ns));
 
   Table ops({"op", ">before", ">after", ">change", ">one run before", ">after"});
   for (const Json& row : comparison["ops"]) {
-    ops.row({op_row_text(text_of(row["kind"]), text_of(row["op"])), time_text(row["before_ns"]),
-             time_text(row["after_ns"]), change_text(row["change_ns"]),
+    ops.row({op_row_text(text_of(row["kind"]), text_of(row["op"]), node_word),
+             time_text(row["before_ns"]), time_text(row["after_ns"]), change_text(row["change_ns"]),
              run_cell(row["before_run_ns"]), run_cell(row["after_run_ns"])});
   }
   text += "\n\nOps, by their time on the critical path in a mean generation:\n" + ops.str("  ");
-  if (comparison["nodes"].empty()) return text + "\nNo node was a cause in either run.\n";
+  if (comparison["nodes"].empty()) {
+    return text + fmt::format("\nNo {} was a cause in either run.\n", node_word);
+  }
 
-  Table nodes({">node", "host", ">before", ">after", ">change"});
+  Table nodes({fmt::format(">{}", node_word), "host", ">before", ">after", ">change"});
   for (const Json& row : comparison["nodes"]) {
     nodes.row({text_of(row["node"]), text_of(row["host"]), time_text(row["before_ns"]),
                time_text(row["after_ns"]), change_text(row["change_ns"])});
   }
-  return text + "\nNodes, by the excess that they caused in a mean generation:\n" + nodes.str("  ");
+  return fmt::format("{}\n{}s, by the excess that they caused in a mean generation:\n{}", text,
+                     capitalised(node_word), nodes.str("  "));
 }
 
 }  // namespace lastin::query

@@ -1,4 +1,4 @@
-// Two runs side by side.
+// Two runs side by side, or two windows of one.
 #pragma once
 
 #include <span>
@@ -8,22 +8,28 @@
 
 namespace lastin::query {
 
+struct Windows {
+  Range before;
+  Range after;
+};
+
 // What changed from `before` to `after`. Times are for each saved step, so that runs of different
 // lengths compare. Each list holds the `limit` rows that changed most, from worse to better.
 //
-// {barrier, doubt, before and after: {run, saved, mean_step_ns, slow_steps}, change_ns,
+// {barrier, doubt, before and after: {run, from, to, saved, mean_step_ns, slow_steps}, change_ns,
 //  ops: [{kind, op, source, before_ns, after_ns, change_ns, before_run_ns, after_run_ns}],
 //  nodes: [{node, host, before_ns, after_ns, change_ns}]}
 //
 // An op's time is all that it took on the critical path, so an op that became slower everywhere
 // shows although it is never unusual; *_run_ns is the mean of one run there, or null. A node's
 // time, and that of messages and relays, is the excess that they caused.
-Json compare(const Source& before, const Source& after, std::uint64_t limit);
+Json compare(const Source& before, const Source& after, std::uint64_t limit,
+             const Windows& windows = {});
 
 // The same for each barrier of which both runs have a saved generation.
 Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
-                          std::uint64_t limit);
+                          std::uint64_t limit, const Windows& windows = {});
 
-std::string compare_text(const Json& comparison);
+std::string compare_text(const Json& comparison, std::string_view node_word);
 
 }  // namespace lastin::query

@@ -1,8 +1,15 @@
 #include "query/explain.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <array>
 #include <numeric>
 
+#include "query/message_loop.h"
+#include "query/step_count.h"
+#include "query/step_words.h"
+#include "query/sweep.h"
 #include "query/words.h"
 
 namespace lastin::query {
@@ -11,25 +18,51 @@ namespace {
 constexpr std::size_t kShownWhole = 20;
 constexpr std::size_t kShownAtEachEnd = 3;
 constexpr std::size_t kShownForExcess = 8;
+constexpr std::size_t kShownFrames = 4;
+constexpr std::size_t kShownOtherCauses = 5;
+constexpr std::string_view kUsualNotKnown =
+    "No cause stands out, but how long it should take was not known yet.";
 
 std::string headline(const Source& source, const Answer& answer) {
   const Record& record = answer.record;
   const std::string subject =
-      source.barrier() == "step"
+      source.barrier() == kStep
           ? fmt::format("Step {}", raw(record.generation))
-          : fmt::format("Generation {} of {}", raw(record.generation), source.barrier());
+          : fmt::format("{} {} of {}", source.reads_as_steps() ? "Step" : "Generation",
+                        raw(record.generation), source.barrier());
   if (answer.state == State::dropped) {
     return fmt::format("{} happened, but its record was dropped: {}.", subject, answer.reason);
+  }
+  if (answer.state == State::pending && source.log.holds_steps()) {
+    return fmt::format("{} is pending: {}. `lastin why {} {}` says what was taken for a step.",
+                       subject, answer.reason, source.barrier(), raw(source.log.info.first));
   }
   if (answer.state == State::pending)
     return fmt::format("{} is pending: {}.", subject, answer.reason);
   const std::string took = fmt::format("{} took {}", subject, time_text(record.duration_ns));
-  if (record.generation == source.log.info.first) return took + ", counted from the run's start.";
+  if (record.step ? record.triggered_ns == record.duration_ns
+                  : record.generation == source.log.info.first)
+    return took + ", counted from the run's start.";
   if (!record.usual_ns) return took + ".";
   const Nanos extra_ns = record.duration_ns - *record.usual_ns;
   if (std::abs(extra_ns) <= *record.usual_ns / 50) return took + ", about as long as usual.";
   return fmt::format("{}, {} {} than usual.", took, time_text(std::abs(extra_ns)),
                      extra_ns > 0 ? "more" : "less");
+}
+
+// What is usual follows a slow change, so it is held against the run's early steps.
+std::string drift_text(const Source& source, const Record& record) {
+  constexpr std::uint64_t kWarmUpSteps = 64;
+  const Generation early_from = source.log.info.first + kWarmUpSteps;
+  // A communicator's generations are not alike. Format 1 tells of MPI only by the missing tree.
+  const bool collective = record.format_1 ? !record.waited_on : source.run->mpi && !record.step;
+  if (!record.usual_ns || record.generation < early_from + kWarmUpSteps || collective) return "";
+  const std::optional<Record> early =
+      nearest_saved(source, {early_from, record.generation}, Direction::forward);
+  const Nanos early_ns = early ? early->usual_ns.value_or(0) : 0;
+  if (early_ns <= 0 || *record.usual_ns - early_ns < early_ns / 8) return "";
+  return fmt::format(" But the usual has grown from {} early in the run to {}: see `top --by op`.",
+                     time_text(early_ns), time_text(*record.usual_ns));
 }
 
 // ", in OP", if the record tells which op of the node arrived.
@@ -43,51 +76,58 @@ std::string in_op(const Record& record, NodeId node) {
   return op.empty() ? "" : fmt::format(", in {}", op);
 }
 
-std::string who_was_last(const Record& record) {
+std::string who_was_last(const Record& record, std::string_view noun) {
   const NodeId best = record.ready_last;
+  const auto named = [&](NodeId node) { return fmt::format("{} {}", noun, raw(node)); };
   NodeSet ready = record.ties;
   ready.add(best);
   const std::string lead = record.margin_ns && *record.margin_ns > 0
                                ? fmt::format(", {} after any other", time_text(*record.margin_ns))
                                : "";
   if (record.verdict() == Verdict::clear) {
-    return fmt::format("Node {} was last{}{}.", raw(best), in_op(record, best), lead);
+    return fmt::format("{} was last{}{}.", capitalised(named(best)), in_op(record, best), lead);
   }
   if (record.verdict() == Verdict::transit) {
     const NodeId waited = record.waited_on->node;
     const std::string who =
         record.ties.empty()
-            ? fmt::format("Node {} was ready last{}", raw(best), in_op(record, best))
-            : fmt::format("One of nodes {} was ready last, most likely node {}{}",
-                          nodes_text(ready), raw(best), in_op(record, best));
+            ? fmt::format("{} was ready last{}", capitalised(named(best)), in_op(record, best))
+            : fmt::format("One of {}s {} was ready last, most likely {}{}", noun, nodes_text(ready),
+                          named(best), in_op(record, best));
     return fmt::format(
-        "{}, but the barrier waited on node {}{}: that was ready earlier, and its message took "
+        "{}, but the barrier waited on {}{}: that was ready earlier, and its message took "
         "longer to get through.",
-        who, raw(waited), in_op(record, waited));
+        who, named(waited), in_op(record, waited));
   }
   return fmt::format(
       "{} ({}) tied for last: they were ready too close together to be told apart. The likeliest "
-      "is node {}{}, whose time is known to within {}.{}",
-      count_text(ready.size(), "node"), nodes_text(ready), raw(best), in_op(record, best),
+      "is {}{}, whose time is known to within {}.{}",
+      count_text(ready.size(), noun), nodes_text(ready), named(best), in_op(record, best),
       time_text(record.error_ns),
-      record.waited_on ? fmt::format(" The message that completed the barrier was node {}'s.",
-                                     raw(record.waited_on->node))
+      record.waited_on ? fmt::format(" The message that completed the barrier was {}'s.",
+                                     named(record.waited_on->node))
                        : "");
 }
 
-std::string op_on_node(const Link& link) {
-  return fmt::format("{} on node {}", link.op.name(), raw(link.node));
+std::string op_on_node(const Link& link, std::string_view noun) {
+  return fmt::format("{} on {} {}", link.op.name(), noun, raw(link.node));
+}
+
+std::string with_source(const Label& label) {
+  if (label.source().empty()) return std::string(label.name());
+  return fmt::format("{} ({})", label.name(), label.source());
 }
 
 // How a delay at links[index] reached the arrival at links[0].
-std::string way_to_arrival(const std::vector<Link>& links, std::size_t index) {
+std::string way_to_arrival(const std::vector<Link>& links, std::size_t index,
+                           std::string_view noun) {
   const auto crossed = [&](DelayedBy kind) {
     return static_cast<std::uint64_t>(
         std::count_if(links.begin(), links.begin() + static_cast<std::ptrdiff_t>(index),
                       [&](const Link& link) { return link.delayed_by == kind; }));
   };
   if (index == 0) return "";
-  const std::string arrival = op_on_node(links.front());
+  const std::string arrival = op_on_node(links.front(), noun);
   if (crossed(DelayedBy::folded) > 0) {
     return fmt::format(" It lies far back on the path that led to {}.", arrival);
   }
@@ -115,43 +155,132 @@ std::string way_to_arrival(const std::vector<Link>& links, std::size_t index) {
 }
 
 std::string no_cause(const Record& record) {
-  if (!record.chains.empty() &&
-      std::ranges::none_of(record.chains.front().links,
-                           [](const Link& link) { return link.typical_ns.has_value(); })) {
+  if (is_ordinary(record)) return "It was short and ordinary, so its path was not followed.";
+  Nanos unjudged_ns = 0;
+  for (const Link& link :
+       record.chains.empty() ? std::span<const Link>() : record.chains[0].links) {
+    if (!link.typical_ns) unjudged_ns = add_times(unjudged_ns, link.duration_ns);
+  }
+  if (unjudged_ns > record.duration_ns / 10) {
     return "No cause can be named: the usual times of these ops were not known yet.";
   }
+  if (!record.usual_ns) return std::string(kUsualNotKnown);
   return is_slow(record) ? "No single op, message or relay on the way took unusually long."
                          : "Nothing on the way took unusually long.";
 }
 
-std::string the_cause(const Source& source, const Record& record) {
-  if (!record.cause) return no_cause(record);
+std::string what_took_long(const Source& source, const Record& record) {
   const Cause& cause = *record.cause;
+  const std::string_view noun = node_word(*source.run);
   const std::string_view host = source.run->hosts.size() > 1 ? source.host_of(cause.node) : "";
   const std::string node =
-      fmt::format("node {}{}", raw(cause.node), host.empty() ? "" : fmt::format(" ({})", host));
+      fmt::format("{} {}{}", noun, raw(cause.node), host.empty() ? "" : fmt::format(" ({})", host));
   const std::string took = time_text(cause.duration_ns);
   const std::string usual = time_text(cause.typical_ns);
   const bool on_chain =
       cause.link && !record.chains.empty() && *cause.link < record.chains.front().links.size();
-  if (cause.kind == CauseKind::op) {
-    return fmt::format(
-        "The cause is {}, whose {}{} took {} and usually takes {}.{}", node, cause.op.name(),
-        cause.op.source().empty() ? "" : fmt::format(" ({})", cause.op.source()), took, usual,
-        on_chain ? way_to_arrival(record.chains.front().links, *cause.link) : "");
-  }
   const std::string held_up =
-      on_chain ? op_on_node(record.chains.front().links[*cause.link]) : "the barrier itself";
-  if (cause.kind == CauseKind::message) {
-    return fmt::format(
-        "The cause is a slow message between {} and node {}, which took {} and usually takes {}. "
-        "It held up {}.",
-        node, raw(cause.peer), took, usual, held_up);
+      on_chain ? op_on_node(record.chains.front().links[*cause.link], noun) : "the barrier itself";
+  switch (cause.kind) {
+    case CauseKind::op:
+      break;
+    case CauseKind::message:
+      return fmt::format(
+          "The cause is a slow message between {} and {} {}, which took {} and usually takes {}. "
+          "It held up {}.",
+          node, noun, raw(cause.peer), took, usual, held_up);
+    case CauseKind::relay:
+      if (source.run->mpi) {
+        return fmt::format(
+            "The cause is {}, which lost {}, as a rank does when it is paused or short of a core. "
+            "That held up {}.",
+            node, time_text(cause.excess_ns()), held_up);
+      }
+      return fmt::format(
+          "The cause is {}, which sat on a message for {} where {} is usual, as a {} does when it "
+          "is paused or short of a core. That held up {}.",
+          node, took, usual, noun, held_up);
+    case CauseKind::profiler:
+      return fmt::format("The cause is lastin itself, whose own work took {} from {}.",
+                         time_text(cause.excess_ns()), node);
+    case CauseKind::unknown:
+      return fmt::format(
+          "The cause is not known: {} waited for {} where {} is usual, and lastin cannot tell for "
+          "whom. That held up {}.",
+          node, took, usual, held_up);
+  }
+  const std::string times =
+      record.step && cause.typical_ns == 0 ? fmt::format("added {} to the usual step", took)
+      : cause.runs > 1                     ? fmt::format("took {} over {}, where {} is usual", took,
+                                                         count_text(cause.runs, "run"), usual)
+                       : fmt::format("took {} and usually takes {}", took, usual);
+  if (cause.scope == CauseScope::all) {
+    return fmt::format("The cause is {}, which {}.", with_source(cause.op), times);
   }
   return fmt::format(
-      "The cause is {}, which sat on a message for {} where {} is usual, as a node does when it is "
-      "paused or short of a core. That held up {}.",
-      node, took, usual, held_up);
+      "The cause is {}, whose {} {}.{}", node, with_source(cause.op), times,
+      on_chain ? way_to_arrival(record.chains.front().links, *cause.link, noun) : "");
+}
+
+std::string what_it_was_doing(const Cause& cause, std::string_view noun) {
+  static constexpr std::array<std::string_view, 4> kStates = {"running", "waiting for a core",
+                                                              "blocked", "stopped"};
+  if (!cause.state && cause.stack.empty()) return "";
+  std::string text = fmt::format(" For most of the delay, {} {} was", noun, raw(cause.node));
+  if (cause.state) text += fmt::format(" {}", kStates.at(raw(*cause.state)));
+  for (std::size_t i = 0; i < std::min(cause.stack.size(), kShownFrames); ++i) {
+    text += (i == 0 ? " in " : i == 1 ? ", called from " : ", from ") + with_source(cause.stack[i]);
+  }
+  return text + ".";
+}
+
+std::string the_cause(const Source& source, const Record& record) {
+  if (!record.cause) return no_cause(record);
+  const std::string_view noun = node_word(*source.run);
+  std::string text = what_took_long(source, record);
+  if (!record.cause->charged_to_node()) {
+    text += record.cause->scope == CauseScope::all
+                ? fmt::format(" All {}s did alike, so none is to blame.", noun)
+                : fmt::format(" No {} is charged for it.", noun);
+  }
+  text += what_it_was_doing(*record.cause, noun);
+  std::vector<std::string> others;
+  for (const Cause& other : record.other_causes) {
+    if (others.size() == kShownOtherCauses) {
+      others.push_back(fmt::format("and {} more", record.other_causes.size() - others.size()));
+      break;
+    }
+    others.push_back(cause_text(Culprit::of(other), noun));
+  }
+  return others.empty() ? text
+                        : fmt::format("{} Also on the path: {}.", text, fmt::join(others, "; "));
+}
+
+// Who did what, who waited, and what is left over.
+std::string cause_of_step(const Source& source, const Record& record) {
+  const Step& step = record.step.value();
+  const Nanos beyond_ns = beyond_usual_ns(record);
+  const bool grew = is_slow(record) || !step.grown.empty();
+  if (!record.cause && !record.usual_ns) return std::string(kUsualNotKnown);
+  if (!record.cause && !grew) return "Nothing in it took unusually long.";
+  if (!grew && record.cause->excess_ns() < record.duration_ns / 10 &&
+      beyond_ns < record.cause->excess_ns() / 2) {
+    return fmt::format("Nothing made it slow. Its largest delay is {}.",
+                       cause_text(Culprit::of(*record.cause), kRank));
+  }
+  std::string unexplained = fmt::format("Of the {} beyond the usual, {} is unexplained.",
+                                        time_text(beyond_ns), time_text(unexplained_ns(record)));
+  if (!record.cause) return unexplained;
+  if (grew && record.cause->excess_ns() < beyond_ns / 10 &&
+      unexplained_ns(record) > beyond_ns / 2) {
+    return fmt::format("{} No one delay stands out: the largest is {}.", unexplained,
+                       cause_text(Culprit::of(*record.cause), kRank));
+  }
+  std::string text = the_cause(source, record);
+  if (record.cause->charged_to_node() && !step.waited_in.name().empty()) {
+    text += fmt::format(" The others waited for it in {}.", call_text(step.waited_in));
+  }
+  return grew && unexplained_ns(record) > beyond_ns / 10 ? text + " " + unexplained : text;
 }
 
 Nanos excess_of(const Link& link) {
@@ -164,7 +293,10 @@ Nanos excess_of(const Link& link) {
 
 std::vector<std::string> notes_on(const Chain& chain) {
   std::vector<std::string> notes;
-  if (chain.fold) {
+  if (chain.fold && chain.fold->links == 0) {
+    notes.push_back(fmt::format("The rest of the path is only summed up, and took {}.",
+                                time_text(chain.fold->total_ns)));
+  } else if (chain.fold) {
     notes.push_back(fmt::format(
         "The path is longer than could be followed. Of its older part, the chain keeps the links "
         "with the most excess, and sums up {} that took {} in all.",
@@ -178,9 +310,27 @@ std::vector<std::string> notes_on(const Chain& chain) {
 }
 
 Explanation explain(const Source& source, const Answer& answer) {
-  if (answer.state != State::saved) return {headline(source, answer)};
+  std::string other_loop = other_loop_text(source);
+  if (!other_loop.empty()) other_loop = fmt::format(" In this run, {}.", other_loop);
+  if (answer.state != State::saved) return {headline(source, answer) + other_loop};
   const Record& record = answer.record;
-  return {headline(source, answer), who_was_last(record), the_cause(source, record),
+  std::string took = headline(source, answer) + drift_text(source, record) + other_loop;
+  if (record.step) {
+    if (const auto missed =
+            record.step_was_found() ? first_miscount(source, record.generation) : std::nullopt) {
+      took += fmt::format(
+          " The model's own number for it may be higher: lastin lost generations in step {}, and "
+          "could not count the steps among them.",
+          raw(*missed));
+    }
+    if (const std::uint64_t turns = source.cut ? 0 : message_loop_turns(record); turns > 0) {
+      took += fmt::format(" {}.", message_loop_text("It", turns));
+    }
+    std::string phases = phases_text(*record.step);
+    if (phases.empty()) phases = who_was_last(record, kRank);
+    return {took, phases, cause_of_step(source, record), {origin_text(source, record)}};
+  }
+  return {took, who_was_last(record, node_word(*source.run)), the_cause(source, record),
           record.chains.empty() ? std::vector<std::string>() : notes_on(record.chains.front())};
 }
 
@@ -217,7 +367,8 @@ Json explain_json(const Source& source, const Answer& answer) {
           {"last", words.last},
           {"cause", words.cause},
           {"notes", words.notes},
-          {"shown", shown}};
+          {"shown", shown},
+          {"record", Json::parse(why_json(source, answer))}};
 }
 
 }  // namespace lastin::query

@@ -23,8 +23,8 @@ std::vector<std::string> notes_on(const Chain& chain);
 // a long one its two ends, the cause with its neighbours, and those with the most excess.
 std::vector<std::size_t> links_to_show(const Record& record, std::size_t chain);
 
-// {headline, last, cause, notes: [text], shown: [[link index] for each chain]}. `last` and `cause`
-// are empty unless the generation is saved.
+// {headline, last, cause, notes: [text], shown: [[link index] for each chain], record (as
+// why_json)}. `last` and `cause` are empty unless the generation is saved.
 Json explain_json(const Source& source, const Answer& answer);
 
 }  // namespace lastin::query

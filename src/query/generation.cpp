@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "query/escape.h"
+#include "query/step_words.h"
 #include "query/sweep.h"
 #include "query/words.h"
 
@@ -59,7 +60,7 @@ void waited_on(Buffer& out, const WaitedOn& arrival) {
   append(out, "}");
 }
 
-void cause(Buffer& out, const Cause& found, std::string_view host) {
+void cause(Buffer& out, const Cause& found, std::string_view host, bool format_1) {
   text(out, R"({"kind":)", word(found.kind));
   number(out, R"(,"node":)", found.node);
   text(out, R"(,"op":)", found.op.name());
@@ -70,7 +71,34 @@ void cause(Buffer& out, const Cause& found, std::string_view host) {
   optional_text(out, R"(,"host":)", host);
   optional_text(out, R"(,"source":)", found.op.source());
   number(out, R"(,"link":)", found.link);
+  if (format_1) return append(out, "}");
+  number(out, R"(,"op_id":)", found.op_id);
+  text(out, R"(,"scope":)", word(found.scope));
+  number(out, R"(,"runs":)", found.runs);
+  optional_text(out, R"(,"state":)", found.state ? word(*found.state) : "");
+  array(out, R"(,"stack":)", found.stack, [&](const Label& frame) {
+    text(out, R"({"function":)", frame.name());
+    optional_text(out, R"(,"source":)", frame.source());
+    append(out, "}");
+  });
   append(out, "}");
+}
+
+void step(Buffer& out, const Record& record) {
+  const Step& found = record.step.value();
+  text(out, R"(,"generations":{"barrier":)", found.barrier.name());
+  number(out, R"(,"first":)", found.first);
+  number(out, R"(,"last":)", found.last);
+  append(out, is_slow(record) ? R"(},"slow":true)" : R"(},"slow":false)");
+  number(out, R"(,"unexplained_ns":)", unexplained_ns(record));
+  array(out, R"(,"phases":)", found.grown, [&](const Phase& phase) {
+    text(out, R"({"call":)", phase.call.name());
+    number(out, R"(,"runs":)", phase.runs);
+    number(out, R"(,"usual_runs":)", phase.usual_runs);
+    number(out, R"(,"duration_ns":)", phase.duration_ns);
+    number(out, R"(,"usual_ns":)", phase.usual_ns);
+    append(out, "}");
+  });
 }
 
 void stall(Buffer& out, const Stall& part) {
@@ -155,16 +183,18 @@ void append_nodes(Buffer& out, const NodeSet& nodes, char separator, std::option
 }
 
 Answer why(const Source& source, Generation generation) {
-  std::optional<Entry> entry = source.reader->entry(source.log, generation);
+  std::optional<Entry> entry = source.entry(generation);
   if (!entry) {
-    const Progress progress = source.reader->progress(source.log);
+    const Progress progress = source.progress();
     // It may have been saved between the two questions.
-    if (generation < progress.end) entry = source.reader->entry(source.log, generation);
+    if (generation < progress.end) entry = source.entry(generation);
     if (!entry) return {State::pending, progress.pending_reason(), {generation}};
   }
   if (entry->kind == EntryKind::dropped) return {State::dropped, entry->bytes, {generation}};
-  std::vector<Record> records = decode_entry(*entry, Detail::with_chains);
-  return {State::saved, {}, std::move(records.at(generation - entry->first))};
+  const std::size_t row = generation - entry->first;
+  return {State::saved,
+          {},
+          std::move(decode_entry(*entry, Detail::with_chains).records(row, row + 1)[0])};
 }
 
 std::string why_json(const Source& source, const Answer& answer) {
@@ -201,8 +231,21 @@ void GenerationJson::saved(Buffer& out, const Record& record) const {
   number(out, R"(],"error_ns":)", record.error_ns);
   number(out, R"(,"margin_ns":)", record.margin_ns);
   append(out, R"(,"cause":)");
-  record.cause ? cause(out, *record.cause, source_.host_of(record.cause->node))
-               : append(out, "null");
+  const auto one_cause = [&](const Cause& found) {
+    cause(out, found, source_.host_of(found.node), record.format_1);
+  };
+  record.cause ? one_cause(*record.cause) : append(out, "null");
+  if (!record.format_1) {
+    append(out, R"(,"causes":[)");
+    std::string_view separator;
+    record.each_cause([&](const Cause& found) {
+      append(out, std::exchange(separator, ","));
+      one_cause(found);
+    });
+    append(out, "]");
+  }
+  if (!record.call.name().empty()) text(out, R"(,"call":)", record.call.name());
+  if (record.step) step(out, record);
   if (detail_ == Detail::with_chains) chains(out, record.chains);
   append(out, "}\n");
 }

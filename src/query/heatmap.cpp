@@ -14,7 +14,7 @@ Json heatmap(const Source& source, Range range, std::uint64_t columns, std::uint
   const Grid grid(window.all, columns);
 
   std::vector<NodeTally> worst =
-      totals(source, window.settled, Detail::without_chains).tallies.nodes;
+      sum_span(source, window.settled, Detail::without_chains).tallies.nodes;
   std::ranges::stable_sort(worst, std::greater(), [](const auto& t) { return t.blame.excess_ns; });
   const std::size_t blamed = worst.size();
   worst.resize(std::min(blamed, rows));
@@ -29,10 +29,13 @@ Json heatmap(const Source& source, Range range, std::uint64_t columns, std::uint
     cell = add_times(cell, excess_ns);
   };
   const Sweep sweep{.level = grid.level(1),
+                    .walked_only = true,
                     .saved =
                         [&](const Record& record) {
-                          if (!record.cause) return;
-                          blame(record.cause->node, record.generation, record.cause->excess_ns());
+                          record.each_cause([&](const Cause& cause) {
+                            if (cause.charged_to_node())
+                              blame(cause.node, record.generation, cause.excess_ns());
+                          });
                         },
                     .summary =
                         [&](const Summary& summary) {

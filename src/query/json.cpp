@@ -14,7 +14,8 @@ Json culprit_json(const Culprit& culprit) {
   return {{"kind", word(culprit.kind)},
           {"node", culprit.node},
           {"op", culprit.op.name()},
-          {"excess_ns", culprit.excess_ns}};
+          {"excess_ns", culprit.excess_ns},
+          {"scope", word(culprit.scope)}};
 }
 
 }  // namespace lastin::query

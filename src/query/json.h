@@ -4,7 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "store/summary.h"
+#include "store/log/summary.h"
+#include "store/reader/reader.h"
 
 namespace lastin::query {
 
@@ -14,11 +15,16 @@ using Json = nlohmann::ordered_json;
 // UTF-8: here such bytes become U+FFFD, and whatever could steer a terminal is escaped.
 std::string dump(const Json& value);
 
-// {kind, node, op, excess_ns}
+// {kind, node, op, excess_ns, scope}
 Json culprit_json(const Culprit& culprit);
 
 // Null for no text.
 inline Json text_or_null(std::string_view text) { return text.empty() ? Json() : Json(text); }
+
+// {rows, doubt}
+inline Json rows_json(const Listing<Json>& listing) {
+  return {{"rows", listing.items}, {"doubt", text_or_null(listing.doubt)}};
+}
 
 // A value for a table: a string without its quotes, or a dash for null.
 inline std::string text_of(const Json& value) {

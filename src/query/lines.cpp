@@ -9,6 +9,9 @@ namespace {
 
 using Buffer = fmt::memory_buffer;
 
+// What a line has left beside its other cells, and the count of further causes.
+constexpr std::size_t kCauseColumns = kTerminalColumns - 58;
+
 // Each appends a comma and a cell.
 template <class Number>
 void number(Buffer& out, Number value) {
@@ -30,15 +33,17 @@ void text(Buffer& out, std::string_view value) {
 
 void GenerationText::saved(Buffer& out, const Record& record) const {
   const auto& cause = record.cause;
-  fmt::format_to(fmt::appender(out), "{:>10}  {:>8}  {:<7}  {:<12}  {}\n", raw(record.generation),
-                 time_text(record.duration_ns), word(record.verdict()),
-                 nodes_text(last_nodes(record)),
-                 cause ? printable(cause_text(word(cause->kind), cause->node, cause->op.name(),
-                                              cause->excess_ns()))
-                       : "-");
+  fmt::format_to(
+      fmt::appender(out), "{:>10}  {:>8}  {:<7}  {:<12}  {}\n", raw(record.generation),
+      time_text(record.duration_ns), word(record.verdict()), nodes_text(last_nodes(record)),
+      cause ? last_columns(printable(cause_text(Culprit::of(*cause), node_word_)), kCauseColumns) +
+                  (record.other_causes.empty()
+                       ? ""
+                       : fmt::format(", and {} more", record.other_causes.size()))
+            : "-");
   if (detail_ == Detail::without_chains) return;
   for (std::size_t chain = 0; chain < record.chains.size(); ++chain) {
-    append(out, chain_text(record, chain, Links::all));
+    append(out, chain_text(record, chain, Links::all, node_word_));
   }
   append(out, "\n");
 }
@@ -88,6 +93,14 @@ void GenerationCsv::saved(Buffer& out, const Record& record) const {
   } else {
     append(out, ",,,,,,,,");
   }
+  if (const auto& cause = record.cause; cause && !record.format_1) {
+    text(out, word(cause->scope));
+    number(out, cause->runs);
+    text(out, cause->state ? word(*cause->state) : "");
+    text(out, cause->stack.empty() ? "" : cause->stack[0].name());
+  } else {
+    append(out, ",,,,");
+  }
   append(out, "\n");
 }
 
@@ -97,7 +110,7 @@ void GenerationCsv::unsaved(Buffer& out, Generation generation, State state,
   number(out, generation);
   text(out, word(state));
   text(out, reason);
-  append(out, ",,,,,,,,,,,,,,,,,,\n");
+  append(out, ",,,,,,,,,,,,,,,,,,,,,,\n");
 }
 
 }  // namespace lastin::query

@@ -10,7 +10,8 @@ class GenerationText {
   static constexpr std::string_view kHeading =
       "generation      took  verdict  last          cause\n";
 
-  explicit GenerationText(Detail detail) : detail_(detail) {}
+  GenerationText(Detail detail, std::string_view node_word)
+      : detail_(detail), node_word_(node_word) {}
 
   void saved(fmt::memory_buffer& out, const Record& record) const;
   static void unsaved(fmt::memory_buffer& out, Generation generation, State state,
@@ -18,6 +19,7 @@ class GenerationText {
 
  private:
   Detail detail_;
+  std::string_view node_word_;
 };
 
 // Lists of nodes are separated by spaces, since a spreadsheet takes "1-3" for a date.
@@ -26,7 +28,8 @@ class GenerationCsv {
   static constexpr std::string_view kHeading =
       "run,barrier,generation,state,reason,triggered_ns,duration_ns,usual_ns,verdict,last,"
       "ready_last,error_ns,margin_ns,waited_on_node,waited_on_op,cause_kind,cause_node,cause_host,"
-      "cause_op,cause_source,cause_duration_ns,cause_typical_ns,cause_excess_ns\n";
+      "cause_op,cause_source,cause_duration_ns,cause_typical_ns,cause_excess_ns,cause_scope,"
+      "cause_runs,cause_state,cause_function\n";
 
   explicit GenerationCsv(const Source& source);
 

@@ -4,6 +4,7 @@
 #include "query/lines.h"
 #include "query/output.h"
 #include "query/sweep.h"
+#include "query/words.h"
 
 namespace lastin::query {
 namespace {
@@ -56,7 +57,8 @@ void list(const Source& source, const ListOptions& options, const Write& write) 
   const Detail detail = options.chains ? Detail::with_chains : Detail::without_chains;
   switch (options.format) {
     case ListFormat::text:
-      return stream(source, options, GenerationText(detail), GenerationText::kHeading, write);
+      return stream(source, options, GenerationText(detail, node_word(*source.run)),
+                    GenerationText::kHeading, write);
     case ListFormat::json:
       return stream(source, options, GenerationJson(source, detail), "", write);
     case ListFormat::csv:

@@ -27,13 +27,22 @@ Json bucket_json(Span span, const Cell& cell, const std::string& reason) {
   return bucket;
 }
 
-Json median_of_means(const std::vector<Cell>& cells) {
-  std::vector<Nanos> means;
-  for (const Cell& cell : cells) {
-    if (cell.saved > 0) means.push_back(mean_ns(cell));
+// Of all generations if they are few, or else of some stretches from all over the run.
+Json median_duration(const Source& source, const Progress& progress) {
+  constexpr std::uint64_t kStretches = 8;
+  constexpr std::uint64_t kStretchSize = 64;
+  const Span all{source.log.info.first, progress.end};
+  const std::uint64_t stride = std::max(all.size() / kStretches + 1, kStretchSize);
+  std::vector<Nanos> durations_ns;
+  const Sweep sweep{.level = kEntriesOnly, .saved = [&](const Record& record) {
+                      durations_ns.push_back(record.duration_ns);
+                    }};
+  for (Generation from = all.from + (stride - kStretchSize) / 2; from < all.end;
+       from = from + stride) {
+    sweep.run(source, all.within({from, from + kStretchSize}));
   }
-  std::ranges::sort(means);
-  return means.empty() ? Json() : Json(means[means.size() / 2]);
+  std::ranges::sort(durations_ns);
+  return durations_ns.empty() ? Json() : Json(durations_ns[durations_ns.size() / 2]);
 }
 
 // Summaries keep no reasons, so the first few spans that fill a bucket are looked up.
@@ -47,7 +56,7 @@ void add_reasons(const Source& source, const Window& window, const Grid& grid,
       reasons[i] = window.progress.pending_reason();
     } else if (reasons[i].empty() && cells[i].dropped == span.size()) {
       if ((!entry || entry->end() <= span.from) && lookups_left-- > 0) {
-        entry = source.reader->entry(source.log, span.from);
+        entry = source.entry(span.from);
       }
       if (entry && span.from < entry->end()) reasons[i] = entry->bytes;
     }
@@ -64,7 +73,7 @@ Json overview(const Source& source, Range range, std::uint64_t buckets) {
   std::vector<std::string> reasons(grid.size());
   const Sweep sweep{
       .level = grid.level(kBlockCells),
-      .with_nodes = false,
+      .part = SummaryPart::cells_and_ops,
       .saved = [&](const Record& record) { cells[grid.place(record.generation)].add(record); },
       .dropped =
           [&](Span span, const std::string& reason) {
@@ -93,7 +102,7 @@ Json overview(const Source& source, Range range, std::uint64_t buckets) {
   result["first"] = known.empty() ? Json() : Json(known.from);
   result["last"] = known.empty() ? Json() : Json(known.last());
   result["live"] = !window.progress.over;
-  result["usual_ns"] = median_of_means(cells);
+  result["usual_ns"] = median_duration(source, window.progress);
   result["saved"] = all.saved;
   result["dropped"] = all.dropped;
   result["pending"] = window.all.size() - window.settled.size();

@@ -11,10 +11,12 @@ namespace lastin::query {
 inline constexpr std::uint64_t kMaxBuckets = 2000;
 inline constexpr std::uint64_t kMaxColumns = 256;
 inline constexpr std::uint64_t kMaxHeatRows = 64;
+inline constexpr std::uint64_t kMaxBreakdownColumns = 64;
 
 // {run, barrier, first, last (of the whole barrier; null if it has none), live, from, to (null for
-//  an empty range), width, usual_ns (the median of the buckets' means), saved, dropped, pending,
-//  doubt, buckets: [{first, last, saved, dropped, pending, slow, reason (where it is known),
+//  an empty range), width, usual_ns (the whole barrier's median, whatever the range), saved,
+//  dropped, pending, doubt,
+//  buckets: [{first, last, saved, dropped, pending, slow, reason (where it is known),
 //    and if any is saved: min_ns, mean_ns, max_ns, slowest (the generation of max_ns),
 //    at_ns (its time since the start), cause: null | {kind, node, op, excess_ns}}]}
 Json overview(const Source& source, Range range, std::uint64_t buckets);
@@ -23,5 +25,11 @@ Json overview(const Source& source, Range range, std::uint64_t buckets);
 // {run, barrier, from, to, width, doubt, columns: [{first, last}],
 //  rows: [{node, host, lost_ns, cells: [ns for each column]}], others: {nodes, lost_ns, cells}}
 Json heatmap(const Source& source, Range range, std::uint64_t columns, std::uint64_t rows);
+
+// The profile by op of each column that has a saved generation, summed into five parts:
+// {run, barrier, from, to, width, doubt, columns: [{first, last, from_ns, to_ns, work_ns,
+//  imbalance_ns (null if the run has no totals), messages_ns (barriers too), noise_ns (ops',
+//  and all stalls), other_ns}], whole (the same for the whole range, or null)}
+Json breakdown(const Source& source, Range range, std::uint64_t columns);
 
 }  // namespace lastin::query

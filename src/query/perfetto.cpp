@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "query/escape.h"
+#include "query/generation.h"
 #include "query/output.h"
 #include "query/sweep.h"
-#include "query/why_text.h"
 #include "query/words.h"
 
 namespace lastin::query {
@@ -46,12 +46,11 @@ class Trace {
     const auto& cause = record.cause;
     slice(kBarrierProcess, record.triggered_ns - record.duration_ns, record.duration_ns,
           fmt::format("{} {}", source_.barrier(), raw(record.generation)), "generation",
-          fmt::format(R"("generation":{},"usual_ns":{},"verdict":"{}","last":"{}","cause":{})",
-                      raw(record.generation), or_null(record.usual_ns), word(record.verdict()),
-                      nodes_text(last_nodes(record)),
-                      cause ? quote(cause_text(word(cause->kind), cause->node, cause->op.name(),
-                                               cause->excess_ns()))
-                            : "null"));
+          fmt::format(
+              R"("generation":{},"usual_ns":{},"verdict":"{}","last":"{}","cause":{})",
+              raw(record.generation), or_null(record.usual_ns), word(record.verdict()),
+              nodes_text(last_nodes(record)),
+              cause ? quote(cause_text(Culprit::of(*cause), node_word(*source_.run))) : "null"));
     if (!record.chains.empty()) chain(record);
     now_ns_ = std::max<Nanos>(record.triggered_ns, 0);
   }
@@ -123,10 +122,13 @@ class Trace {
     const Link& link = record.chains.front().links[index];
     const std::uint64_t process = kFirstNodeProcess + raw(link.node);
     if (!lanes_.contains(process)) {
-      name_process(process, fmt::format("node {} {}", raw(link.node), source_.host_of(link.node)));
+      name_process(process, fmt::format("{} {} {}", node_word(*source_.run), raw(link.node),
+                                        source_.host_of(link.node)));
     }
-    const bool is_cause =
-        record.cause && record.cause->kind == CauseKind::op && record.cause->link == index;
+    bool is_cause = false;
+    record.each_cause([&](const Cause& cause) {
+      is_cause = is_cause || (cause.kind == CauseKind::op && cause.link == index);
+    });
     return slice(
         process, start_ns, link.duration_ns, link.op.name(), is_cause ? "cause" : "op",
         fmt::format(R"("generation":{},"op_id":{},"typical_ns":{},"delayed_by":"{}",)"
@@ -137,7 +139,8 @@ class Trace {
 
   void chain(const Record& record) {
     const std::vector<Link>& links = record.chains.front().links;
-    const bool stalled_in_tree = record.cause && !record.cause->link;
+    const bool stalled_in_tree =
+        record.cause && !record.cause->link && record.cause->kind != CauseKind::op;
     Nanos time_ns = record.triggered_ns - (stalled_in_tree ? record.cause->duration_ns : 0);
     std::vector<Nanos> starts_ns;
     for (const Link& link : links) {

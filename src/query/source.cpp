@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
+#include <map>
+
+#include "query/step_source.h"
 
 namespace lastin::query {
 namespace {
@@ -11,6 +15,39 @@ namespace {
 constexpr std::uint64_t kLargestGeneration = 1ULL << 63;
 
 }  // namespace
+
+const std::string& Source::barrier() const {
+  static const auto step_names = [] {
+    std::map<std::string, std::string> by_log;
+    for (std::size_t i = 0; i < kMostStepsLogs; ++i)
+      by_log[loop_name(kStepsLog, i)] = loop_name(kStep, i);
+    return by_log;
+  }();
+  const auto found = step_names.find(log.info.name);
+  return found != step_names.end() ? found->second : log.info.name;
+}
+
+Progress Source::progress() const { return cut ? cut->progress : reader->progress(log); }
+
+std::optional<Entry> Source::entry(Generation generation) const {
+  if (log.holds_steps() && generation < log.info.first) {
+    throw BadInput(
+        fmt::format("steps count from {}; ask for that or a later one", raw(log.info.first)));
+  }
+  if (!cut) return reader->entry(log, generation);
+  const auto found = std::ranges::upper_bound(cut->entries, generation, {}, &Entry::end);
+  return found != cut->entries.end() ? std::optional(*found) : std::nullopt;
+}
+
+void Source::read(Generation from, Generation end, const Reader::Visit& visit) const {
+  if (!cut) return reader->read(log, from, end, visit);
+  auto entry = std::ranges::upper_bound(cut->entries, from, {}, &Entry::end);
+  for (; entry != cut->entries.end() && entry->first < end; ++entry) visit(*entry);
+}
+
+std::vector<StoredSummary> Source::summaries(Block first, std::uint64_t count) const {
+  return cut ? std::vector<StoredSummary>() : reader->summaries(log, first, count);
+}
 
 std::string_view Source::host_of(NodeId node) const {
   // Launchers mostly deal nodes out in equal blocks, and there can be thousands of hosts.
@@ -25,6 +62,11 @@ std::string_view Source::host_of(NodeId node) const {
 
 Source open_barrier(Reader& reader, std::string_view run, std::string_view barrier) {
   Run found = reader.find_run(run);
+  if (found.info.mpi && barrier.starts_with(kStep)) {
+    const auto steps = find_steps(reader, std::make_shared<const RunInfo>(found.info), barrier);
+    if (steps) return *steps;
+    if (barrier == kStep) refuse_steps(reader, found.info);
+  }
   Log log = reader.find_barrier(found, barrier);
   return {&reader, std::make_shared<const RunInfo>(std::move(found.info)), std::move(log)};
 }
@@ -32,6 +74,7 @@ Source open_barrier(Reader& reader, std::string_view run, std::string_view barri
 std::vector<Source> open_barriers(Reader& reader, std::string_view run, std::string_view barrier) {
   if (!barrier.empty()) return {open_barrier(reader, run, barrier)};
   const auto info = std::make_shared<const RunInfo>(reader.find_run(run).info);
+  if (const auto steps = info->mpi ? find_steps(reader, info) : std::nullopt) return {*steps};
   const Listing<Progress> all = reader.barriers(info->id);
   if (!all.doubt.empty()) throw Unsure(all.doubt);
   std::vector<Source> sources;
@@ -50,7 +93,7 @@ Window resolve(const Source& source, Range range) {
     throw BadInput(fmt::format("barrier {} starts at generation {}; ask for that or a later one",
                                source.barrier(), raw(first)));
   }
-  Window window{source.reader->progress(source.log)};
+  Window window{source.progress()};
   const Progress& progress = window.progress;
   window.all = {std::max(first, range.from.value_or(first)),
                 range.to ? *range.to + 1 : progress.end + progress.pending};

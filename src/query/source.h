@@ -10,24 +10,39 @@
 #include <string_view>
 #include <vector>
 
-#include "store/reader.h"
+#include "store/reader/reader.h"
 
 namespace lastin::query {
+
+inline constexpr std::string_view kStep = "step";
+
+// Steps that a reader has cut from a barrier's generations, held as a log would hold them.
+struct CutSteps {
+  Progress progress;
+  std::vector<Entry> entries;
+};
 
 // One barrier of one run. It never goes out of date, so it may be kept.
 struct Source {
   Reader* reader = nullptr;
   std::shared_ptr<const RunInfo> run;
   Log log;
+  std::shared_ptr<const CutSteps> cut;  // In place of a log in the store.
 
-  [[nodiscard]] const std::string& barrier() const { return log.info.name; }
+  [[nodiscard]] const std::string& barrier() const;
+  [[nodiscard]] bool reads_as_steps() const { return log.holds_steps() || log.info.name == kStep; }
+  // As Reader's.
+  [[nodiscard]] Progress progress() const;
+  [[nodiscard]] std::optional<Entry> entry(Generation generation) const;
+  void read(Generation from, Generation end, const Reader::Visit& visit) const;
+  [[nodiscard]] std::vector<StoredSummary> summaries(Block first, std::uint64_t count) const;
   // Empty if the run did not say.
   [[nodiscard]] std::string_view host_of(NodeId node) const;
 };
 
 // `run` is NAME, NAME@ID, or empty for the newest.
 Source open_barrier(Reader& reader, std::string_view run, std::string_view barrier);
-// That barrier, or with an empty name all of the run's.
+// That barrier, or with an empty name an MPI run's steps, or else all of the run's barriers.
 std::vector<Source> open_barriers(Reader& reader, std::string_view run, std::string_view barrier);
 
 // Generations as users ask for them: inclusive, by default from the first to the last one known.
@@ -47,6 +62,8 @@ struct Span {
     return {std::max(from, other.from), std::min(end, other.end)};
   }
 };
+
+enum class Direction : std::uint8_t { forward, back };
 
 // A range, held against what the store has now.
 struct Window {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <queue>
+#include <utility>
 
 #include "query/sweep.h"
 
@@ -36,13 +37,18 @@ class Search {
     }
   }
 
-  std::vector<Record> run(Span settled) {
-    Sweep sweep{.with_nodes = by_node(),
+  std::vector<RankedStep> run(Span settled) {
+    Sweep sweep{.part = by_node() ? SummaryPart::nodes : SummaryPart::cells_and_ops,
+                .walked_only = filter_.any(),
                 .saved = [&](const Record& record) { consider(record); },
                 .summary =
                     [&](const Summary& summary) {
                       filter_.any() ? add_blamed(summary) : add_cells(summary);
                     }};
+    if (filter_.on_path) {  // Summaries do not bound one step's time in an op.
+      sweep = {kEntriesOnly, Detail::with_chains};
+      sweep.saved = [&](const Record& record) { consider(with_path_as_cause(record)); };
+    }
     sweep.run(source_, settled);
     while (!leads_.empty() && gets_in(leads_.top().best)) {
       const Lead lead = leads_.top();
@@ -50,31 +56,60 @@ class Search {
       sweep.level = lead.level;
       sweep.run(source_, lead.span);
     }
-    std::vector<Record> records;
-    records.reserve(found_.size());
-    for (auto& [rank, record] : found_) records.push_back(std::move(record));
-    return records;
+    std::vector<RankedStep> steps;
+    steps.reserve(found_.size());
+    for (auto& [rank, step] : found_) steps.push_back(std::move(step));
+    return steps;
   }
 
  private:
-  [[nodiscard]] bool by_node() const { return filter_.node || filter_.host; }
+  [[nodiscard]] bool by_node() const {
+    return filter_.node || filter_.host || !filter_.except.empty();
+  }
   [[nodiscard]] bool fits(NodeId node) const {
-    return filter_.node.value_or(node) == node && (!filter_.host || on_host_.contains(node));
+    return filter_.node.value_or(node) == node && !filter_.except.contains(node) &&
+           (!filter_.host || on_host_.contains(node));
   }
   [[nodiscard]] bool fits(CauseKind kind, const Label& op) const {
     return filter_.kind.value_or(kind) == kind &&
            (!filter_.op || (kind == CauseKind::op && op.name() == *filter_.op));
   }
+  [[nodiscard]] bool fits(const Cause& cause) const {
+    return (!by_node() || (cause.charged_to_node() && fits(cause.node))) &&
+           fits(cause.kind, cause.op);
+  }
   [[nodiscard]] bool gets_in(Rank rank) const {
     return found_.size() < limit_ || rank < found_.rbegin()->first;
   }
 
+  [[nodiscard]] Record with_path_as_cause(Record record) const {
+    record.cause.reset();
+    record.other_causes.clear();
+    record.chains.resize(1);
+    const std::vector<Chain> chains = std::exchange(record.chains, {});
+    for (const Link& link : chains[0].links) {
+      if (!fits(CauseKind::op, link.op)) continue;
+      if (!record.cause) record.cause = {.node = link.node, .peer = link.node, .op = link.op};
+      record.cause->duration_ns = add_times(record.cause->duration_ns, link.duration_ns);
+    }
+    return record;
+  }
+
   void consider(const Record& record) {
-    const auto& cause = record.cause;
-    if (filter_.any() && !(cause && fits(cause->node) && fits(cause->kind, cause->op))) return;
-    const Rank rank{step_score(record, filter_), record.generation};
+    const Cause* shown = record.cause && !filter_.any() ? &*record.cause : nullptr;
+    if (filter_.any()) {
+      record.each_cause([&](const Cause& cause) {
+        if (fits(cause) && (shown == nullptr || cause.excess_ns() > shown->excess_ns())) {
+          shown = &cause;
+        }
+      });
+      if (shown == nullptr) return;
+    }
+    const Rank rank{filter_.any() ? shown->excess_ns() : beyond_usual_ns(record),
+                    record.generation};
     if (!gets_in(rank)) return;
-    found_.emplace(rank, record);
+    found_.emplace(rank, RankedStep{rank.score, record,
+                                    shown != nullptr ? std::optional(*shown) : std::nullopt});
     if (found_.size() > limit_) found_.erase(std::prev(found_.end()));
   }
 
@@ -89,7 +124,7 @@ class Search {
     for (std::size_t first = 0; first < kBlockCells; first += group) {
       std::optional<Rank> best;
       for (std::size_t i = first; i < first + group; ++i) {
-        const Rank rank{summary.cells[i].max_ns, summary.cells[i].slowest};
+        const Rank rank{summary.cells[i].beyond_ns, summary.cells[i].most_beyond};
         if (summary.cells[i].saved > 0 && (!best || rank < *best)) best = rank;
       }
       const Span span{span_of(block, first).from, span_of(block, first + group - 1).end};
@@ -123,7 +158,7 @@ class Search {
   std::size_t limit_;
   NodeSet on_host_;
   std::priority_queue<Lead> leads_;
-  std::map<Rank, Record> found_;
+  std::map<Rank, RankedStep> found_;
 };
 
 std::optional<Generation> nearest_slow(const Source& source, Span span, int level,
@@ -134,7 +169,7 @@ std::optional<Generation> nearest_slow(const Source& source, Span span, int leve
     if (!nearest || direction == Direction::back) nearest = Lead{{}, slow, at_level};
   };
   const Sweep sweep{.level = level,
-                    .with_nodes = false,
+                    .part = SummaryPart::cells_and_ops,
                     .saved =
                         [&](const Record& record) {
                           if (!is_slow(record)) return;
@@ -153,13 +188,9 @@ std::optional<Generation> nearest_slow(const Source& source, Span span, int leve
 
 }  // namespace
 
-Nanos step_score(const Record& record, const CauseFilter& filter) {
-  return filter.any() && record.cause ? record.cause->excess_ns() : record.duration_ns;
-}
-
-std::vector<Record> worst_steps(const Source& source, Span settled, const CauseFilter& filter,
-                                std::size_t limit) {
-  return limit == 0 ? std::vector<Record>() : Search(source, filter, limit).run(settled);
+std::vector<RankedStep> worst_steps(const Source& source, Span settled, const CauseFilter& filter,
+                                    std::size_t limit) {
+  return limit == 0 ? std::vector<RankedStep>() : Search(source, filter, limit).run(settled);
 }
 
 std::optional<Generation> next_slow(const Source& source, Generation from, Direction direction) {

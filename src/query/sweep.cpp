@@ -7,13 +7,19 @@ namespace {
 constexpr std::uint64_t kSummariesAtOnce = 16;
 
 void sweep_entries(const Sweep& sweep, const Source& source, Span span) {
-  source.reader->read(source.log, span.from, span.end, [&](const Entry& entry) {
+  source.read(span.from, span.end, [&](const Entry& entry) {
     if (entry.kind == EntryKind::dropped) {
       if (sweep.dropped) sweep.dropped(span.within({entry.first, entry.end()}), entry.bytes);
       return;
     }
-    for (const Record& record : decode_entry(entry, sweep.detail)) {
-      if (record.generation >= span.from && record.generation < span.end) sweep.saved(record);
+    const RecordColumns columns = decode_entry(entry, sweep.detail);
+    const Span wanted = span.within({entry.first, entry.end()});
+    const std::size_t begin = wanted.from - entry.first;
+    if (sweep.walked_only) {
+      columns.visit(
+          begin, begin + wanted.size(), [](std::size_t, std::size_t) {}, sweep.saved);
+    } else {
+      columns.read(begin, begin + wanted.size(), sweep.detail, sweep.saved);
     }
   });
 }
@@ -27,9 +33,9 @@ void sweep_level(const Sweep& sweep, const Source& source, Span span, int level)
        index += kSummariesAtOnce) {
     const Block first{static_cast<std::uint8_t>(level), index};
     for (const StoredSummary& stored :
-         source.reader->summaries(source.log, first, std::min(kSummariesAtOnce, end - index))) {
+         source.summaries(first, std::min(kSummariesAtOnce, end - index))) {
       sweep_level(sweep, source, {span.from, stored.block.first()}, level - 1);
-      const Summary summary = Summary::decode(stored.bytes, sweep.with_nodes);
+      const Summary summary = Summary::decode(stored.bytes, sweep.part);
       if (summary.block != stored.block) throw Malformed("a summary is stored in the wrong place");
       sweep.summary(summary);
       span.from = span_of(stored.block).end;
@@ -40,21 +46,37 @@ void sweep_level(const Sweep& sweep, const Source& source, Span span, int level)
 
 }  // namespace
 
-std::vector<Record> decode_entry(const Entry& entry, Detail detail) {
-  std::vector<Record> records = decode_batch(entry.bytes, detail);
-  if (records.front().generation != entry.first || records.size() != entry.count) {
+RecordColumns decode_entry(const Entry& entry, Detail detail) {
+  RecordColumns columns = decode_columns(entry.bytes, detail);
+  if (columns.first != entry.first || columns.size() != entry.count) {
     throw Malformed("a batch does not hold the generations that its entry names");
   }
-  return records;
+  return columns;
+}
+
+std::optional<Record> nearest_saved(const Source& source, Span settled, Direction direction) {
+  const bool forward = direction == Direction::forward;
+  while (!settled.empty()) {
+    const Generation at = forward ? settled.from : settled.last();
+    const Entry entry = source.entry(at).value();
+    if (entry.kind == EntryKind::batch) {
+      const std::size_t row = at - entry.first;
+      return decode_entry(entry, Detail::without_chains).records(row, row + 1)[0];
+    }
+    settled = forward ? Span{entry.end(), settled.end} : Span{settled.from, entry.first};
+  }
+  return std::nullopt;
 }
 
 void Sweep::run(const Source& source, Span settled) const {
   sweep_level(*this, source, settled, level);
 }
 
-Totals totals(const Source& source, Span settled, Detail detail) {
-  Totals sum;
-  const Sweep sweep{.detail = detail,
+SpanSums sum_span(const Source& source, Span settled, Detail detail, SummaryPart part, int level) {
+  SpanSums sum;
+  const Sweep sweep{.level = level,
+                    .detail = detail,
+                    .part = part,
                     .saved =
                         [&](const Record& record) {
                           sum.steps.add(record);

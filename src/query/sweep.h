@@ -14,7 +14,8 @@ inline constexpr int kTopLevel = kSummaryLevels - 1;
 struct Sweep {
   int level = kTopLevel;  // The highest that may be used.
   Detail detail = Detail::without_chains;
-  bool with_nodes = true;  // As in Summary::decode().
+  SummaryPart part = SummaryPart::nodes;
+  bool walked_only = false;  // Ordinary rows, which have no cause, are passed over.
   std::function<void(const Record&)> saved;
   std::function<void(Span, const std::string& reason)> dropped;  // May be empty.
   std::function<void(const Summary&)> summary;
@@ -23,7 +24,7 @@ struct Sweep {
 };
 
 // Throws Malformed unless the entry holds just the generations that it names.
-std::vector<Record> decode_entry(const Entry& entry, Detail detail);
+RecordColumns decode_entry(const Entry& entry, Detail detail);
 
 inline Span span_of(Block block) { return {block.first(), block.last() + 1}; }
 inline Span span_of(Block block, std::size_t cell) {
@@ -31,12 +32,17 @@ inline Span span_of(Block block, std::size_t cell) {
   return {from, from + block.cell_size()};
 }
 
-struct Totals {
+// The span's first or last saved generation, without chains.
+std::optional<Record> nearest_saved(const Source& source, Span settled, Direction direction);
+
+// What summaries keep, for any span. A run's totals (windows.h) are another thing.
+struct SpanSums {
   Cell steps;
   Tallies tallies;
 };
 
 // Without chains, the ops' time on the critical path is incomplete.
-Totals totals(const Source& source, Span settled, Detail detail);
+SpanSums sum_span(const Source& source, Span settled, Detail detail,
+                  SummaryPart part = SummaryPart::nodes, int level = kTopLevel);
 
 }  // namespace lastin::query

@@ -23,19 +23,36 @@ struct TopOptions {
   std::uint64_t limit = 10;
 };
 
+struct Ranking : Listing<Json> {
+  Nanos uncharged_ns = 0;  // The excess that no node is charged for. Not by step.
+  // By node: the one with most `all_standing_ns`, if most of that was hidden and so its row, if
+  // any, does not show it. {node, all_standing_ns, lost_ns, and of its largest part op and
+  // excess_ns, which is that of one run}.
+  Json hidden_leader;
+};
+
 // Worst first, over one or more barriers of one run (open_barriers).
 //
 // By step: {run, barrier, generation, duration_ns, usual_ns, verdict, ready_last (the best
 // estimate), cause: null | {kind, node, peer, host, op, source, duration_ns, typical_ns,
-// excess_ns}}.
+// excess_ns, scope}}.
 //
 // Otherwise {run, then node and host | host and nodes ("0-15") | kind, op and source (null but for
-// kind "op"), then lost_ns (the sum of its excess: removing it would gain up to that), steps (that
-// it was the cause of), and for the barrier that it cost most: barrier, of_steps (all saved),
-// share (of that barrier's time, 0 to 1), pattern: "always"|"recurring"|"one-off", first, last,
-// worst: {generation, kind, node, op, excess_ns}}.
-Listing<Json> top(std::span<const Source> sources, const TopOptions& options);
+// kind "op"), then lost_ns (the sum of its excess, each delay once: removing it would gain up to
+// that), steps (that it was a cause of), and for the barrier that it cost most: barrier, of_steps
+// (all saved), share (of that barrier's time, 0 to 1), pattern: "always"|"recurring"|"one-off",
+// first, last, worst: {generation, kind, node, op, excess_ns, scope}}. Then come standing_ns and
+// drift_ns, the parts of lost_ns that are in no record's causes (standing.h). Where those are most
+// of it, the pattern can be "drift" too, and `worst` is the mean run of their op, with `usual`
+// true. For drift it has early_ns and late_ns too: what a run took at first, and at last.
+//
+// A node's row has gain_ns, an estimate of what mending it alone would gain (shadow.h). The node
+// with most of that comes first, and the rest by lost_ns. It also has all_standing_ns: what it
+// usually needed beyond its peers, summed over all its runs, on the path or not.
+Ranking top(std::span<const Source> sources, const TopOptions& options);
+// Its part for nodes, hosts and ops, which checks no option.
+Ranking top_costs(std::span<const Source> sources, const TopOptions& options);
 
-std::string top_text(const std::vector<Json>& rows, By by);
+std::string top_text(const Ranking& ranking, By by, std::string_view node_word);
 
 }  // namespace lastin::query

@@ -1,5 +1,7 @@
 #include "query/why_text.h"
 
+#include <fmt/ranges.h>
+
 #include <numeric>
 
 #include "query/escape.h"
@@ -8,6 +10,10 @@
 
 namespace lastin::query {
 namespace {
+
+constexpr std::size_t kMarkColumns = 24;
+// A longer name fits a row only once, and leaves no room for marks.
+constexpr std::size_t kShortNameBytes = 40;
 
 // A sentence a line, so that no phrase is split from a search for it.
 std::string paragraph(std::string_view sentences) {
@@ -18,15 +24,16 @@ std::string paragraph(std::string_view sentences) {
   return text;
 }
 
-std::string released_by(const Chain& chain, std::size_t index) {
+std::string released_by(const Chain& chain, std::size_t index, std::string_view noun) {
   const Link& link = chain.links[index];
   const Link* next = index + 1 < chain.links.size() ? &chain.links[index + 1] : nullptr;
   std::string next_op = next != nullptr ? std::string(next->op.name()) : "an earlier op";
   switch (link.delayed_by) {
     case DelayedBy::event:
-      return next_op;
+      return next_op.size() > kShortNameBytes ? "the op before it" : next_op;
     case DelayedBy::message:
-      return next != nullptr ? fmt::format("a message from node {}", raw(next->node)) : "a message";
+      return next != nullptr ? fmt::format("a message from {} {}", noun, raw(next->node))
+                             : "a message";
     case DelayedBy::worker:
       return "a worker, held by " + next_op;
     case DelayedBy::spawn:
@@ -43,35 +50,39 @@ std::string released_by(const Chain& chain, std::size_t index) {
   return "links that are folded";
 }
 
-std::string marks(const Link& link, bool is_cause) {
+std::string marks(const Link& link, std::string_view role, std::string_view noun) {
   std::vector<std::string> parts;
   if (link.unusual && link.typical_ns)
     parts.push_back(change_text(link.duration_ns - *link.typical_ns));
   for (const Stall& stall : link.stalls) {
     parts.push_back(
-        cause_text(word(stall.kind), stall.node, {}, stall.duration_ns - stall.typical_ns));
+        cause_text({stall.kind, stall.node, {}, stall.duration_ns - stall.typical_ns}, noun));
   }
-  return fmt::format("{}{}{}", is_cause ? "<- the cause" : "",
-                     is_cause && !parts.empty() ? ": " : "", fmt::join(parts, "; "));
+  return fmt::format("{}{}{}", role, !role.empty() && !parts.empty() ? ": " : "",
+                     fmt::join(parts, "; "));
+}
+
+std::string_view role_of(const Record& record, std::size_t link) {
+  if (record.cause && record.cause->link == link) return "<- the cause";
+  return std::ranges::any_of(record.other_causes, [&](const Cause& c) { return c.link == link; })
+             ? "<- a cause"
+             : "";
 }
 
 }  // namespace
 
-std::string cause_text(std::string_view kind, NodeId node, std::string_view op, Nanos excess_ns) {
-  const std::string_view what = kind == word(CauseKind::op)        ? op
-                                : kind == word(CauseKind::message) ? "a slow message"
-                                                                   : "a stalled relay";
-  return fmt::format("{} {} node {}, {}", what, kind == word(CauseKind::op) ? "on" : "at",
-                     raw(node), change_text(excess_ns));
-}
-
-std::string chain_text(const Record& record, std::size_t chain, Links links) {
+std::string chain_text(const Record& record, std::size_t chain, Links links,
+                       std::string_view node_word) {
   const Chain& path = record.chains.at(chain);
   std::vector<std::size_t> shown(path.links.size());
   std::iota(shown.begin(), shown.end(), 0);
   if (links == Links::that_matter) shown = links_to_show(record, chain);
 
-  Table table({">node", "op", ">took", ">usually", ">waited", "after", ""});
+  const bool long_names = std::ranges::any_of(shown, [&](std::size_t index) {
+    return path.links[index].op.name().size() > kShortNameBytes;
+  });
+
+  Table table({fmt::format(">{}", node_word), "op", ">took", ">usually", ">waited", "after", ""});
   std::size_t next = 0;
   for (const std::size_t index : shown) {
     if (index > next) {
@@ -82,10 +93,16 @@ std::string chain_text(const Record& record, std::size_t chain, Links links) {
                                time_text(hidden_ns)));
     }
     const Link& link = path.links[index];
-    const bool is_cause = chain == 0 && record.cause && record.cause->link == index;
+    const bool timed = link.duration_ns != 0 || !is_ordinary(record);
+    // Long marks get a line of their own, since a cell that does not fit would lose its start.
+    const std::string mark = marks(link, chain == 0 ? role_of(record, index) : "", node_word);
+    const bool below = mark.size() > (long_names ? 0 : kMarkColumns);
     table.row({std::to_string(raw(link.node)), std::string(link.op.name()),
-               time_text(link.duration_ns), link.typical_ns ? time_text(*link.typical_ns) : "?",
-               time_text(link.wait_ns), released_by(path, index), marks(link, is_cause)});
+               timed ? time_text(link.duration_ns) : "?",
+               link.typical_ns ? time_text(*link.typical_ns) : "?",
+               is_ordinary(record) ? "?" : time_text(link.wait_ns),
+               released_by(path, index, node_word), below ? "" : mark});
+    if (below) table.remark("      " + (mark.starts_with("<-") ? "^" + mark.substr(2) : mark));
     next = index + 1;
   }
   return table.str("  ");
@@ -96,6 +113,7 @@ std::string why_text(const Source& source, const Answer& answer, Links links) {
   std::string text = paragraph(words.headline);
   if (answer.state != State::saved) return text;
   text += paragraph(words.last) + paragraph(words.cause);
+  if (answer.record.step) text += paragraph(words.notes.front());
 
   const std::vector<Chain>& chains = answer.record.chains;
   bool more = false;
@@ -105,8 +123,9 @@ std::string why_text(const Source& source, const Answer& answer, Links links) {
       more |= i > 0 || links_to_show(answer.record, i).size() < chains[i].links.size();
       if (i > 0) continue;
     }
-    text += fmt::format("\nBack from the arrival of node {}:\n", raw(chains[i].links[0].node));
-    text += chain_text(answer.record, i, links);
+    text += fmt::format("\nBack from the arrival of {} {}:\n", node_word(*source.run),
+                        raw(chains[i].links[0].node));
+    text += chain_text(answer.record, i, links, node_word(*source.run));
     for (const std::string& note : notes_on(chains[i])) text += paragraph(note);
   }
   if (more) text += "\nThe record holds more links: --all shows them.\n";

@@ -11,9 +11,7 @@ enum class Links : std::uint8_t { that_matter, all };
 std::string why_text(const Source& source, const Answer& answer, Links links);
 
 // A table of record.chains[chain], from the arrival backwards.
-std::string chain_text(const Record& record, std::size_t chain, Links links);
-
-// A few words, as in "advect on node 5, +6.0 ms".
-std::string cause_text(std::string_view kind, NodeId node, std::string_view op, Nanos excess_ns);
+std::string chain_text(const Record& record, std::size_t chain, Links links,
+                       std::string_view node_word);
 
 }  // namespace lastin::query

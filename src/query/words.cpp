@@ -1,7 +1,10 @@
 #include "query/words.h"
 
+#include <algorithm>
 #include <array>
+#include <cctype>
 #include <cmath>
+#include <numeric>
 
 #include "query/escape.h"
 
@@ -9,7 +12,7 @@ namespace lastin::query {
 namespace {
 
 // fmt pads by the columns that a terminal gives to each character, but does not tell them.
-std::size_t columns_of(const std::string& text) {
+std::size_t columns_of(std::string_view text) {
   const std::size_t padded = 2 * text.size();
   return padded + text.size() - fmt::formatted_size("{:<{}}", text, padded);
 }
@@ -23,13 +26,38 @@ std::string_view word(DelayedBy delayed_by) {
 }
 
 std::string_view word(CauseKind kind) {
-  static constexpr std::array<std::string_view, 3> kWords = {"op", "message", "relay"};
+  static constexpr std::array<std::string_view, 5> kWords = {"op", "message", "relay", "profiler",
+                                                             "unknown"};
   return kWords.at(raw(kind));
+}
+
+std::string_view word(PathKind kind) {
+  if (kind < PathKind::barrier) return word(static_cast<CauseKind>(kind));
+  return kind == PathKind::barrier ? "barrier" : kind == PathKind::folded ? "folded" : "scheduling";
+}
+
+std::string_view word(CauseScope scope) {
+  static constexpr std::array<std::string_view, 3> kWords = {"node", "all", "link"};
+  return kWords.at(raw(scope));
+}
+
+std::string_view word(ThreadState state) {
+  static constexpr std::array<std::string_view, 4> kWords = {"running", "runnable", "blocked",
+                                                             "stopped"};
+  return kWords.at(raw(state));
 }
 
 std::string_view word(Verdict verdict) {
   static constexpr std::array<std::string_view, 3> kWords = {"clear", "tie", "transit"};
   return kWords.at(raw(verdict));
+}
+
+std::string_view node_word(const RunInfo& run) { return run.mpi ? kRank : "node"; }
+
+std::string capitalised(std::string_view text) {
+  std::string result(text);
+  if (!result.empty()) result[0] = static_cast<char>(std::toupper(result[0]));
+  return result;
 }
 
 std::string time_text(Nanos length_ns) {
@@ -64,9 +92,49 @@ std::string nodes_text(const NodeSet& nodes) {
   return fmt::format("{} and {} more", shown.to_string(), nodes.size() - shown.size());
 }
 
-std::string op_row_text(std::string_view kind, std::string_view op) {
+std::string op_row_text(std::string_view kind, std::string_view op, std::string_view node_word) {
   if (kind == word(CauseKind::op)) return std::string(op);
-  return kind == word(CauseKind::message) ? "(slow messages)" : "(stalled relays)";
+  if (kind == word(CauseKind::profiler)) return "(lastin itself)";
+  if (kind == word(CauseKind::unknown)) return "(waits of unknown cause)";
+  if (kind == word(CauseKind::message)) return "(slow messages)";
+  return node_word == kRank ? "(pauses of ranks)" : "(stalled relays)";
+}
+
+std::string cause_text(const Culprit& culprit, std::string_view node_word) {
+  const std::string excess = change_text(culprit.excess_ns);
+  if (culprit.kind == CauseKind::profiler) return "lastin itself, " + excess;
+  if (culprit.kind == CauseKind::unknown) return "a wait of unknown cause, " + excess;
+  if (culprit.scope == CauseScope::link) return "a slow message between hosts, " + excess;
+  const std::string what = culprit.kind == CauseKind::op ? std::string(culprit.op.name()) + " on"
+                           : culprit.kind == CauseKind::message ? "a slow message at"
+                           : node_word == kRank                 ? "a pause on"
+                                                                : "a stalled relay at";
+  if (culprit.scope == CauseScope::all)
+    return fmt::format("{} all {}s, {}", what, node_word, excess);
+  return fmt::format("{} {} {}, {}", what, node_word, raw(culprit.node), excess);
+}
+
+std::string last_columns(std::string_view text, std::size_t columns) {
+  constexpr std::string_view kCut = "...";
+  if (columns_of(text) <= columns) return std::string(text);
+  const auto continues = [](char byte) {
+    return (static_cast<unsigned char>(byte) & 0xc0) == 0x80;
+  };
+  while (!text.empty() && (continues(text.front()) || columns_of(text) + kCut.size() > columns)) {
+    text.remove_prefix(1);
+  }
+  return fmt::format("{}{}", kCut, text);
+}
+
+std::string shell_word(std::string_view text) {
+  const auto plain = [](char one) {
+    return std::isalnum(static_cast<unsigned char>(one)) != 0 ||
+           std::string_view("-_./:,@+").find(one) != std::string_view::npos;
+  };
+  if (!text.empty() && std::ranges::all_of(text, plain)) return std::string(text);
+  std::string quoted = "'";
+  for (const char one : text) quoted += one == '\'' ? std::string("'\\''") : std::string(1, one);
+  return quoted + "'";
 }
 
 Table::Table(std::vector<std::string> headings) {
@@ -74,6 +142,10 @@ Table::Table(std::vector<std::string> headings) {
     to_right_.push_back(heading.starts_with('>'));
     if (to_right_.back()) heading.erase(0, 1);
   }
+  const auto names = std::ranges::find_if(headings, [](const std::string& heading) {
+    return heading == "op" || heading == "cause" || heading == "worst";
+  });
+  if (names != headings.end()) names_ = names - headings.begin();
   rows_.push_back(std::move(headings));
 }
 
@@ -89,10 +161,22 @@ std::string Table::str(std::string_view indent) const {
       widths.at(i) = std::max(widths.at(i), columns_of(cells[i]));
     }
   }
+  std::size_t total =
+      std::reduce(widths.begin(), widths.end(), indent.size() + 2 * (widths.size() - 1));
+  // The column of names keeps twice as much as any other.
+  const auto claim = [&](const std::size_t& width) {
+    const bool names = names_ && &width == &widths[*names_];
+    return width <= kLeastNameColumns ? 0 : names ? width : 2 * width;
+  };
+  for (; names_ && total > kTerminalColumns; --total) {
+    std::size_t& widest = *std::ranges::max_element(widths, {}, claim);
+    if (claim(widest) > 0) --widest;
+  }
   std::string text;
-  for (const auto& cells : rows_) {
+  for (std::vector<std::string> cells : rows_) {
     text += indent;
     for (std::size_t i = 0; i < cells.size(); ++i) {
+      if (cells.size() > 1) cells[i] = last_columns(cells[i], widths[i]);
       const std::string gap(cells.size() > 1 ? widths[i] - columns_of(cells[i]) : 0, ' ');
       text += to_right_[i] ? gap + cells[i] : cells[i] + gap;
       text += "  ";

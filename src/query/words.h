@@ -5,14 +5,23 @@
 #include <string_view>
 #include <vector>
 
-#include "record/record.h"
+#include "record/sink.h"
+#include "store/log/summary.h"
 
 namespace lastin::query {
 
 // As JSON spells them.
 std::string_view word(DelayedBy delayed_by);
 std::string_view word(CauseKind kind);
+std::string_view word(PathKind kind);
+std::string_view word(CauseScope scope);
+std::string_view word(ThreadState state);
 std::string_view word(Verdict verdict);
+
+// What text calls a node: kRank under MPI.
+inline constexpr std::string_view kRank = "rank";
+std::string_view node_word(const RunInfo& run);
+std::string capitalised(std::string_view text);
 
 // About three digits and a unit, as in "19.0 ms".
 std::string time_text(Nanos length_ns);
@@ -22,10 +31,20 @@ std::string change_text(Nanos change_ns);
 std::string count_text(std::uint64_t count, std::string_view noun);
 // "0-3,7", cut short after a few ranges.
 std::string nodes_text(const NodeSet& nodes);
-// What a ranking calls an op's row: its name, or what stands for all messages or all relays.
-std::string op_row_text(std::string_view kind, std::string_view op);
+// What a ranking calls an op's row: its name, or what stands for all causes of its kind.
+std::string op_row_text(std::string_view kind, std::string_view op, std::string_view node_word);
 
-// Columns as wide as their text, which is made printable.
+// A few words, as in "advect on node 5, +6.0 ms".
+std::string cause_text(const Culprit& culprit, std::string_view node_word);
+
+inline constexpr std::size_t kTerminalColumns = 120;
+// Printable text, cut to that many columns. A name loses its start, since its end says most.
+std::string last_columns(std::string_view text, std::size_t columns);
+// Quoted, unless a shell would take it as it is.
+std::string shell_word(std::string_view text);
+
+// Columns as wide as their text, which is made printable. Where rows that name ops would not fit
+// a terminal, the widest cells lose their start.
 class Table {
  public:
   // A heading that starts with '>' is for a column that is set to the right.
@@ -37,6 +56,9 @@ class Table {
   [[nodiscard]] std::string str(std::string_view indent = {}) const;
 
  private:
+  static constexpr std::size_t kLeastNameColumns = 16;
+
+  std::optional<std::size_t> names_;  // The first column that names ops.
   std::vector<bool> to_right_;
   std::vector<std::vector<std::string>> rows_;
 };

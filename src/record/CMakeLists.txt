@@ -1,1 +1,1 @@
-lastin_component(record fmt::fmt PkgConfig::zstd)
+lastin_component(record lastin_base PkgConfig::zstd)

@@ -1,6 +1,12 @@
-// A batch is its version, first generation and count as varints, then a bit stream: the head of
-// every record, then the chains of every record. Each field is coded against a guess made from
-// what came before it. Any change to a guess or a starting width is a new version.
+// A batch is its version, first generation, count and number of ordinary rows as varints, then
+// those rows if there are any (row_codec.h), then a bit stream: the places, the head of every
+// walked record, then the chains of every one. Each field is coded against a guess made from what
+// came before it. Any change to a guess or a starting width is a new version.
+//
+// If any place or record has a call path or is a step, the number of rows has the count and one
+// added to it. Other batches spend no bit on those fields.
+//
+// Version 1 has no ordinary rows nor their number, and less about a cause.
 #include "record/batch.h"
 
 #include <fmt/format.h>
@@ -8,6 +14,7 @@
 #include <utility>
 
 #include "record/field_coder.h"
+#include "record/row_codec.h"
 
 namespace lastin {
 namespace {
@@ -40,6 +47,7 @@ class Trend {
 struct LabelHistory {
   Trend id;
   Trend precondition;
+  Trend cause_id;  // Apart from `id`, since all heads come before the first link.
   Nanos typical_ns = 0;
   Width jitter{16};
   std::size_t next = 0;  // The label that followed it last.
@@ -69,26 +77,74 @@ class RecordCoder {
   using Field = std::conditional_t<Stream::kReads, T, const T>;
 
  public:
-  explicit RecordCoder(Stream& stream) : code_(stream) { histories_.reserve(8); }
+  RecordCoder(Stream& stream, std::uint8_t version, bool with_calls)
+      : code_(stream), format_1_(version == 1), with_calls_(with_calls) {
+    histories_.reserve(8);
+  }
 
-  template <class Records>
-  void heads(Records& records, std::size_t count) {
-    code_.items(records, count, [&](Field<Record>& record, std::size_t index) {
-      at_ = static_cast<std::uint32_t>(index);
+  void heads(Field<RecordColumns>& batch, std::size_t count) {
+    first_ = batch.first;
+    const bool sparse = count < batch.size();
+    if (sparse) {
+      code_.items(batch.places, code_.count(batch.places.size(), link_count_),
+                  [&](Field<Place>& one, std::size_t) { place(one); });
+    }
+    std::uint64_t row = 0;
+    code_.items(batch.walked, count, [&](Field<Record>& record, std::size_t) {
+      std::uint64_t skipped = record.generation - (first_ + row);
+      if (sparse) code_.number(skipped, skip_);
+      if (sparse && skipped >= batch.size() - row) throw Malformed("a record is out of range");
+      row += sparse ? skipped : 0;
+      if constexpr (Stream::kReads) record = {.generation = first_ + row, .format_1 = format_1_};
+      at_ = static_cast<std::uint32_t>(row++);
       head(record);
     });
   }
 
   void chains(std::span<Field<Record>> records) {
-    at_ = 0;
     for (Field<Record>& record : records) {
+      at_ = static_cast<std::uint32_t>(record.generation - first_);
       code_.items(record.chains, code_.count(record.chains.size(), chain_count_),
                   [&](Field<Chain>&, std::size_t index) { chain(record, index); });
-      ++at_;
     }
   }
 
  private:
+  void place(Field<Place>& one) {
+    LabelHistory& op = label(one.op, arrival_label_);
+    if (code_.present(one.op_typical_ns)) {
+      code_.likely(*one.op_typical_ns, op.typical_ns, typical_);
+      op.typical_ns = *one.op_typical_ns;
+    }
+    if (code_.present(one.usual_ns)) code_.near(*one.usual_ns, op.typical_ns, usual_);
+    if (!with_calls_) return;
+    call(one.call);
+    if (!code_.flag(!one.steps_of.name().empty())) return;
+    label(one.steps_of, steps_label_);
+    code_.number(one.jitter_limit_ns, usual_);
+  }
+
+  void call(Field<Label>& path) {
+    if (code_.flag(!path.name().empty())) label(path, call_label_);
+  }
+
+  void step(Field<Step>& one) {
+    label(one.barrier, steps_label_);
+    code_.likely(one.first, next_in_steps_, counter_);
+    code_.near(one.last, one.first, link_count_);
+    next_in_steps_ = one.last + 1;
+    code_.near(one.jitter_limit_ns, usual_ns_, usual_);
+    call(one.waited_in);
+    code_.items(one.grown, code_.count(one.grown.size(), chain_count_),
+                [&](Field<Phase>& phase, std::size_t) {
+                  call(phase.call);
+                  code_.number(phase.runs, link_count_);
+                  code_.likely(phase.usual_runs, phase.runs, link_count_);
+                  code_.number(phase.duration_ns, excess_);
+                  code_.number(phase.usual_ns, excess_);
+                });
+  }
+
   void head(Field<Record>& record) {
     if (code_.present(record.usual_ns)) {
       code_.likely(*record.usual_ns, usual_ns_, usual_);
@@ -105,6 +161,12 @@ class RecordCoder {
     if (code_.present(record.margin_ns)) code_.number(*record.margin_ns, margin_);
     if (code_.present(record.waited_on)) waited_on(*record.waited_on);
     if (code_.present(record.cause)) cause(*record.cause);
+    if (format_1_) return;
+    if (with_calls_) call(record.call);
+    if (with_calls_ && code_.present(record.step)) step(*record.step);
+    if (!code_.flag(!record.other_causes.empty())) return;
+    code_.items(record.other_causes, code_.count(record.other_causes.size(), link_count_),
+                [&](Field<Cause>& other, std::size_t) { cause(other); });
   }
 
   void waited_on(Field<WaitedOn>& arrival) {
@@ -118,7 +180,7 @@ class RecordCoder {
   }
 
   void cause(Field<Cause>& found) {
-    code_.choice(found.kind, CauseKind::relay);
+    code_.choice(found.kind, last_kind());
     code_.node(found.node, ready_last_);
     code_.node(found.peer, found.node);
     LabelHistory& op = label(found.op, cause_label_);
@@ -126,6 +188,21 @@ class RecordCoder {
     if (found.kind == CauseKind::op) op.typical_ns = found.typical_ns;
     code_.near(found.duration_ns, found.typical_ns, excess_);
     if (code_.present(found.link)) code_.number(*found.link, link_count_);
+    if (format_1_) return;
+    code_.scope(found.scope, found.kind);
+    code_.likely(found.runs, 1, link_count_);
+    if (code_.flag(found.op_id != OpId{})) counter(found.op_id, op.cause_id);
+    if (code_.present(found.state)) code_.choice(*found.state, ThreadState::stopped);
+    if (!code_.flag(!found.stack.empty())) return;
+    code_.items(found.stack, code_.count(found.stack.size(), link_count_),
+                [&](Field<Label>& frame, std::size_t) {
+                  std::size_t guess = last_label_ + 1;
+                  label(frame, guess);
+                });
+  }
+
+  [[nodiscard]] CauseKind last_kind() const {
+    return format_1_ ? CauseKind::relay : CauseKind::unknown;
   }
 
   void chain(Field<Record>& record, std::size_t index) {
@@ -194,7 +271,7 @@ class RecordCoder {
   }
 
   void stall(Field<Stall>& part, NodeId held_up) {
-    code_.choice(part.kind, CauseKind::relay);
+    code_.choice(part.kind, last_kind());
     code_.node(part.node, held_up);
     code_.node(part.peer, held_up);
     code_.number(part.duration_ns, excess_);
@@ -223,21 +300,53 @@ class RecordCoder {
   }
 
   FieldCoder<Stream> code_;
-  std::uint32_t at_ = 0;  // The record's place in the batch.
+  bool format_1_;
+  bool with_calls_;
+  Generation first_{};
+  std::uint32_t at_ = 0;  // The record's row.
 
   Nanos usual_ns_ = 0;
   std::uint64_t triggered_ns_ = 0;
   NodeId ready_last_{};
   std::vector<LabelHistory> histories_;
   std::size_t arrival_label_ = 0, cause_label_ = 0, link_label_ = 0, crossed_label_ = 0;
-  std::size_t last_label_ = 0;
+  std::size_t last_label_ = 0, call_label_ = 0, steps_label_ = 0;
+  Generation next_in_steps_{};
 
   Width usual_{20}, step_{18}, trigger_{42}, error_{12}, margin_{16}, ready_{18}, held_{14};
   Width typical_{22}, excess_{22}, counter_{12}, chain_count_{1}, link_count_{2}, back_{1}, rare_;
+  Width skip_{7};
   std::array<Width, raw(DelayedBy::folded) + 1> waits_{{{12}, {15}, {12}, {12}, {17}, {12}, {12}}};
 };
 
+bool has_calls(const RecordColumns& columns) {
+  const auto in_place = [](const Place& place) { return !place.call.name().empty(); };
+  const auto in_record = [](const Record& one) { return !one.call.name().empty() || one.step; };
+  return !columns.steps.empty() || std::ranges::any_of(columns.places, in_place) ||
+         std::ranges::any_of(columns.walked, in_record);
+}
+
 }  // namespace
+
+std::string encode_columns(const RecordColumns& columns) {
+  ByteWriter out;
+  out.u8(kBatchVersion);
+  out.id(columns.first);
+  out.varint(columns.size());
+  const bool with_calls = has_calls(columns);
+  out.varint(columns.size() - columns.walked.size() + (with_calls ? columns.size() + 1 : 0));
+  if (columns.walked.size() < columns.size()) {
+    ByteWriter rows;
+    encode_rows(rows, columns);
+    out.text(rows.view());
+  }
+  BitWriter stream;
+  RecordCoder coder(stream, kBatchVersion, with_calls);
+  coder.heads(columns, columns.walked.size());
+  coder.chains(columns.walked);
+  stream.finish(out);
+  return out.str();
+}
 
 std::string encode_batch(std::span<const Record> records) {
   if (records.empty() || records.size() > kMaxBatchRecords) {
@@ -248,38 +357,40 @@ std::string encode_batch(std::span<const Record> records) {
       throw std::invalid_argument("a batch's generations must be consecutive");
     }
   }
-  ByteWriter out;
-  out.u8(kBatchVersion);
-  out.id(records[0].generation);
-  out.varint(records.size());
-  BitWriter stream(out);
-  RecordCoder coder(stream);
-  coder.heads(records, records.size());
-  coder.chains(records);
-  stream.finish();
-  return out.str();
+  RecordColumns columns{.first = records[0].generation, .walked = {records.begin(), records.end()}};
+  columns.resize(records.size());
+  return encode_columns(columns);
+}
+
+RecordColumns decode_columns(std::string_view bytes, Detail detail) {
+  ByteReader in(bytes);
+  const std::uint8_t version = in.u8();
+  if (version == 0 || version > kBatchVersion) {
+    throw Malformed(fmt::format("a batch has version {}: read it with a newer lastin", version));
+  }
+  RecordColumns columns{.first = in.id<Generation>()};
+  const std::size_t count = in.at_most(kMaxBatchRecords);
+  if (count == 0 || columns.first + (count - 1) < columns.first) {
+    throw Malformed("a batch's generations are out of range");
+  }
+  columns.resize(count);
+  const std::size_t announced = version == 1 ? 0 : in.at_most(2 * count + 1);
+  const std::size_t ordinary = announced % (count + 1);
+  ByteReader rows(ordinary > 0 ? in.text() : "");
+  BitReader stream(in, version);
+  RecordCoder coder(stream, version, announced > count);
+  coder.heads(columns, count - ordinary);
+  if (ordinary > 0) decode_rows(rows, columns, detail);
+  if (detail != Detail::without_chains) {
+    coder.chains(columns.walked);
+    if (!stream.done()) throw Malformed("a batch has bytes after its end");
+  }
+  return columns;
 }
 
 std::vector<Record> decode_batch(std::string_view bytes, Detail detail) {
-  ByteReader in(bytes);
-  if (const std::uint8_t version = in.u8(); version != kBatchVersion) {
-    throw Malformed(fmt::format("a batch has version {}: read it with a newer lastin", version));
-  }
-  auto generation = in.id<Generation>();
-  const std::size_t count = in.at_most(kMaxBatchRecords);
-  if (count == 0 || generation + (count - 1) < generation) {
-    throw Malformed("a batch's generations are out of range");
-  }
-  BitReader stream(in.rest());
-  RecordCoder coder(stream);
-  std::vector<Record> records;
-  coder.heads(records, count);
-  for (Record& record : records) record.generation = std::exchange(generation, generation + 1);
-  if (detail == Detail::with_chains) {
-    coder.chains(records);
-    if (stream.bits_left() >= 8) throw Malformed("a batch has bytes after its end");
-  }
-  return records;
+  const RecordColumns columns = decode_columns(bytes, detail);
+  return columns.records(0, columns.size(), detail);
 }
 
 }  // namespace lastin

@@ -7,22 +7,24 @@
 #include <string_view>
 #include <vector>
 
-#include "record/record.h"
+#include "record/columns.h"
 
 namespace lastin {
 
-// The first byte of every batch.
-inline constexpr std::uint8_t kBatchVersion = 1;
+// The first byte of every batch. Earlier versions are still decoded.
+inline constexpr std::uint8_t kBatchVersion = 2;
 inline constexpr std::size_t kMaxBatchRecords = 65'536;
 
-// Chains come last in a batch and take most of its bytes, so a reader may leave them out.
-enum class Detail : std::uint8_t { without_chains, with_chains };
-
+// Takes what a BatchBuilder holds. An ordinary row takes about 3 bytes, a walked record 20 and a
+// link 8; ties add up to a bit a node.
+std::string encode_columns(const RecordColumns& columns);
 // Takes 1 to kMaxBatchRecords records whose generations rise by one, or throws
-// std::invalid_argument. A record takes about 20 bytes, and a link 8; ties add up to a bit a node.
+// std::invalid_argument.
 std::string encode_batch(std::span<const Record> records);
 
-// Safe on any bytes: throws Malformed, and takes memory only in proportion to their length.
+// Both are safe on any bytes: they throw Malformed. Beyond the columns of kMaxBatchRecords rows,
+// the first takes memory only in proportion to their length.
+RecordColumns decode_columns(std::string_view bytes, Detail detail = Detail::with_chains);
 std::vector<Record> decode_batch(std::string_view bytes, Detail detail = Detail::with_chains);
 
 }  // namespace lastin

@@ -1,26 +1,28 @@
 // Bit streams for the batch codec. The writer and the reader have the same calls: each takes the
 // value to write, and returns the value that is in the stream. So one description of a format
-// serves both directions.
+// serves both directions. Text lies beside the bits, in whole bytes, so that it compresses.
 #pragma once
 
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <string>
 #include <string_view>
 
-#include "record/bytes.h"
+#include "base/bytes.h"
 
 namespace lastin {
 
 // The most that one call moves, so that it fits a word at any bit offset.
 inline constexpr int kMaxBitsAtOnce = 56;
 
+// Of batches and summaries. Before it, text lay among the bits.
+inline constexpr std::uint8_t kTextApartVersion = 2;
+
 class BitWriter {
  public:
   static constexpr bool kReads = false;
-
-  explicit BitWriter(ByteWriter& out) : out_(out) {}
 
   std::uint64_t bits(std::uint64_t value, int count) {
     value &= (1ULL << count) - 1;
@@ -38,12 +40,18 @@ class BitWriter {
     bits(1ULL << zeros, zeros + 1);
     return zeros;
   }
-  void finish() {
+  static bool has_text_apart() { return true; }
+  void text(std::string_view text) { text_.bytes(text); }
+  // Appends the text with its length, then the bits.
+  void finish(ByteWriter& out) {
     for (; used_ > 0; used_ -= 8, word_ >>= 8) out_.u8(static_cast<std::uint8_t>(word_));
+    out.text(text_.view());
+    out.bytes(out_.view());
   }
 
  private:
-  ByteWriter& out_;
+  ByteWriter out_;
+  ByteWriter text_;
   std::uint64_t word_ = 0;
   int used_ = 0;
 };
@@ -53,7 +61,11 @@ class BitReader {
  public:
   static constexpr bool kReads = true;
 
-  explicit BitReader(std::string_view data) : data_(data) {}
+  // Takes the rest of `in`.
+  BitReader(ByteReader& in, std::uint8_t version) {
+    if (version >= kTextApartVersion) text_.emplace(in.text());
+    data_ = in.rest();
+  }
 
   std::uint64_t bits(std::uint64_t /*unused*/, int count) {
     const std::uint64_t value = peek() & ((1ULL << count) - 1);
@@ -66,7 +78,13 @@ class BitReader {
     skip(zeros + 1);
     return zeros;
   }
+  [[nodiscard]] bool has_text_apart() const { return text_.has_value(); }
+  void append_text(std::string& to, std::size_t size) {
+    if (text_) return void(to += text_->bytes(size));
+    for (; size > 0; --size) to.push_back(static_cast<char>(bits(0, 8)));
+  }
   [[nodiscard]] std::size_t bits_left() const { return 8 * data_.size() - position_; }
+  [[nodiscard]] bool done() const { return bits_left() < 8 && (!text_ || text_->done()); }
 
  private:
   [[nodiscard]] std::uint64_t peek() const {
@@ -84,6 +102,7 @@ class BitReader {
     position_ += static_cast<std::size_t>(count);
   }
 
+  std::optional<ByteReader> text_;
   std::string_view data_;
   std::size_t position_ = 0;
 };

@@ -9,9 +9,10 @@
 #include <span>
 #include <vector>
 
+#include "base/label.h"
+#include "base/node_set.h"
 #include "record/bits.h"
-#include "record/label.h"
-#include "record/node_set.h"
+#include "record/record.h"
 
 namespace lastin {
 
@@ -30,6 +31,13 @@ class FieldCoder {
     const auto value = stream_.bits(word(field), static_cast<int>(std::bit_width(word(largest))));
     if (value > word(largest)) throw Malformed("a choice is out of range");
     set(field, value);
+  }
+
+  // One bit is enough, since only a message is `link`, and no message is `all`.
+  template <class T>
+  void scope(T& field, CauseKind kind) {
+    const CauseScope other = kind == CauseKind::message ? CauseScope::link : CauseScope::all;
+    set(field, word(flag(field != CauseScope::node) ? other : CauseScope::node));
   }
 
   template <class T>
@@ -156,10 +164,24 @@ class FieldCoder {
   }
 
   void spell(const Label& label) {
-    const std::string name = text(label.name(), {});
+    const std::string name =
+        labels_.empty() ? text(label.name(), {}) : name_like(label.name(), labels_.back().name());
     const std::string source = text(label.source(), last_source_);
     if (!source.empty()) last_source_ = source;
     labels_.push_back(kReads ? Label(name, source) : label);
+  }
+
+  // Call paths tend to start and end alike. Version 1 made no use of that.
+  std::string name_like(std::string_view name, std::string_view like) {
+    constexpr std::size_t kWorthSharing = 16;
+    if (!stream_.has_text_apart() || like.size() < kWorthSharing) return text(name, {});
+    const std::string_view tail =
+        like.substr(like.size() - std::min<std::size_t>(like.size(), 255));
+    const auto differs = std::mismatch(name.rbegin(), name.rend(), tail.rbegin(), tail.rend());
+    const std::size_t shared = stream_.bits(differs.first - name.rbegin(), 8);
+    if (shared > tail.size()) throw Malformed("a name shares text that does not exist");
+    return text(name.substr(0, name.size() - shared), like)
+        .append(tail.substr(tail.size() - shared));
   }
 
   // Leaves out the start that it shares with `like`: sources tend to be in one file.
@@ -170,14 +192,12 @@ class FieldCoder {
       shared = stream_.bits(std::ranges::mismatch(value, like).in1 - value.begin(), 8);
     }
     std::string result(like.substr(0, shared));
-    const std::size_t rest = count(value.size() - shared, text_width_);
-    result.resize(shared + rest);
-    for (std::size_t at = shared; at < result.size(); at += kMaxBitsAtOnce / 8) {
-      const std::size_t size = std::min<std::size_t>(kMaxBitsAtOnce / 8, result.size() - at);
-      std::uint64_t piece = 0;
-      if constexpr (!kReads) std::memcpy(&piece, &value[at], size);
-      piece = stream_.bits(piece, static_cast<int>(8 * size));
-      std::memcpy(&result[at], &piece, size);
+    const std::size_t rest = code_number(stream_, value.size() - shared, text_width_);
+    if constexpr (kReads) {
+      stream_.append_text(result, rest);
+    } else {
+      stream_.text(value.substr(shared));
+      result = value;
     }
     return result;
   }

@@ -16,6 +16,7 @@ enum class MessageType : std::uint8_t {
   tally,
   stop,
   failure,
+  stop_recording,
   // The application's work.
   mail,
   credit,
@@ -25,15 +26,21 @@ enum class MessageType : std::uint8_t {
   trigger,
   // Records in the making. The profiler lane, from here on.
   routed,
-  crowd,
+  tie_overflow,
   walk,
   fragment,
   name_query,
   name,
+  totals,
+  peer_question,
+  peer_answer,
+  pause_question,
+  pause_answer,
   adapter,  // Whatever an adapter for another runtime needs.
   // Upkeep.
   samples,
   figures,
+  generation_start,
   waiting,
   silent,
 };

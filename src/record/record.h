@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "record/ids.h"
-#include "record/label.h"
-#include "record/node_set.h"
+#include "base/ids.h"
+#include "base/label.h"
+#include "base/node_set.h"
 
 namespace lastin {
 
@@ -15,14 +15,25 @@ inline constexpr std::size_t kMaxWalkedLinks = 10'000;
 inline constexpr std::size_t kMaxChains = 4;
 
 enum class DelayedBy : std::uint8_t { event, message, worker, spawn, barrier, start, folded };
-enum class CauseKind : std::uint8_t { op, message, relay };
+// `profiler` is time that lastin took, and `unknown` a wait that cannot be put on any node.
+enum class CauseKind : std::uint8_t { op, message, relay, profiler, unknown };
+// With `all`, the nodes did alike, and the cause's node is only the one that was on the path.
+// With `link`, a message was slow between two hosts, and either or neither may be at fault.
+enum class CauseScope : std::uint8_t { node, all, link };
+// `runnable` is waiting for a core.
+enum class ThreadState : std::uint8_t { running, runnable, blocked, stopped };
 enum class Verdict : std::uint8_t { clear, tie, transit };
 
-// An unusually long stretch between two ops: a slow message, or a node that sat on one.
+constexpr bool is_charged_to_node(CauseKind kind, CauseScope scope) {
+  return scope == CauseScope::node && kind != CauseKind::profiler && kind != CauseKind::unknown;
+}
+
+// An unusually long stretch between two ops: a slow message, a node that sat on one, the
+// profiler's own work, or a wait for nobody knows whom.
 struct Stall {
   CauseKind kind = CauseKind::relay;
-  NodeId node{};  // The node to blame.
-  NodeId peer{};  // The other end of a message. For a relay it equals `node`.
+  NodeId node{};  // The node to blame, or for `profiler` and `unknown` the one that waited.
+  NodeId peer{};  // The other end of a message. For the other kinds it equals `node`.
   Nanos duration_ns = 0;
   Nanos typical_ns = 0;
   bool operator==(const Stall&) const = default;
@@ -51,7 +62,7 @@ struct Link {
 
 // The part of a path that a chain sums up instead of listing.
 struct Fold {
-  std::uint64_t links = 0;
+  std::uint64_t links = 0;  // Zero if they were not counted.
   Nanos total_ns = 0;
   bool operator==(const Fold&) const = default;
 };
@@ -74,6 +85,19 @@ struct Cause {
   Nanos typical_ns = 0;
   // Its index in the first chain. Empty if it lies between the arrival and the trigger.
   std::optional<std::uint32_t> link;
+  // Rankings charge a delay once, however many barriers it held up. Causes in different barriers
+  // are one delay if they agree in kind, node, peer and a nonzero `op_id`, and the largest excess
+  // counts. So a producer gives a delay the same id from whichever walk it is reached: for an op,
+  // that of its run with most excess; for a stall, that of the op next to it, always on the same
+  // side. A node's ids must not repeat within a run. Within one barrier nothing is merged: a walk
+  // must end at what an earlier generation's record holds.
+  OpId op_id{};
+  CauseScope scope = CauseScope::node;
+  std::uint32_t runs = 1;            // Of the op on the path. The two times are sums over them.
+  std::optional<ThreadState> state;  // In which most of the excess was spent.
+  std::vector<Label> stack;          // Functions and their sources while overdue, innermost first.
+
+  [[nodiscard]] bool charged_to_node() const { return is_charged_to_node(kind, scope); }
   // Unsigned, since a collector sums up whatever values a batch decodes to.
   [[nodiscard]] Nanos excess_ns() const {
     return static_cast<Nanos>(static_cast<std::uint64_t>(duration_ns) - typical_ns);
@@ -92,6 +116,27 @@ struct WaitedOn {
   bool operator==(const WaitedOn&) const = default;
 };
 
+// The generations of a step that end at one call, beside those of the usual step.
+struct Phase {
+  Label call;
+  std::uint64_t runs = 0;
+  std::uint64_t usual_runs = 0;
+  Nanos duration_ns = 0;
+  Nanos usual_ns = 0;
+  bool operator==(const Phase&) const = default;
+};
+
+// A time step of an MPI program is a stretch of one barrier's generations.
+struct Step {
+  Label barrier;
+  Generation first{};
+  Generation last{};
+  Nanos jitter_limit_ns = 0;  // A step up to this long is not slow.
+  std::vector<Phase> grown;   // The phases that made it longer than usual, worst first.
+  Label waited_in;            // The call at which the record's chain ends.
+  bool operator==(const Step&) const = default;
+};
+
 struct Record {
   Generation generation{};
   Nanos triggered_ns = 0;             // On the root's clock, since the run's start.
@@ -103,8 +148,23 @@ struct Record {
   Nanos error_ns = 0;
   std::optional<Nanos> margin_ns;
   std::optional<Cause> cause;
-  std::vector<Chain> chains;  // The first holds the cause, or else starts at `ready_last`.
+  std::vector<Cause> other_causes;  // The rest that matter, worst first. None without `cause`.
+  std::vector<Chain> chains;        // The first holds the cause, or else starts at `ready_last`.
+  // Under MPI, the collective's call path, as in "main:7 > solve:12 > MPI_Allreduce". For a step it
+  // is that of the call at which steps begin, and empty if the program marks them.
+  Label call;
+  std::optional<Step> step;
+  // Read from a store of format 1, which knew one cause, and nothing of it from `op_id` on.
+  bool format_1 = false;
 
+  // `cause`, then the others.
+  template <class Take>
+  void each_cause(Take take) const {
+    if (cause) take(*cause);
+    for (const Cause& other : other_causes) take(other);
+  }
+  // It is a step whose number comes from counting calls, and not from the program's marks.
+  [[nodiscard]] bool step_was_found() const { return step && !call.name().empty(); }
   [[nodiscard]] Verdict verdict() const {
     if (waited_on && waited_on->node != ready_last && !ties.contains(waited_on->node)) {
       return Verdict::transit;

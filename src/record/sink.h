@@ -4,12 +4,34 @@
 #include <string>
 #include <vector>
 
-#include "record/node_set.h"
+#include "base/node_set.h"
+#include "record/columns.h"
 #include "record/record.h"
+#include "record/silence.h"
+#include "record/totals.h"
 
 namespace lastin {
 
 inline constexpr std::size_t kDefaultBufferRecords = 65'536;
+
+// Begins the text of a close() or of a launcher's note if it is the profiler that failed, and not
+// the application. Readers then call the run incomplete. It is stored, so it never changes.
+inline constexpr std::string_view kRecordingStopped = "recording stopped";
+
+// Ends the reason for dropping generations of which not even the calls are known, and the step in
+// which that happened. It is stored too.
+inline constexpr std::string_view kOverwritten =
+    "its arrivals were overwritten before the agent could read them";
+
+// The name of the log that holds an MPI program's time steps. Readers call it `step`, and do not
+// list it among the barriers. A later loop's has its number added, and is called `step2` and so on.
+inline constexpr std::string_view kStepsLog = "(steps)";
+inline constexpr std::size_t kMostStepsLogs = 9;
+
+// `index` counts the logs from 0.
+inline std::string loop_name(std::string_view stem, std::size_t index) {
+  return std::string(stem) + (index == 0 ? "" : std::to_string(index + 1));
+}
 
 struct HostInfo {
   std::string name;
@@ -24,6 +46,7 @@ struct RunInfo {
   std::int64_t started_unix_ns = 0;
   std::uint32_t nodes = 0;
   std::vector<HostInfo> hosts;
+  bool mpi = false;  // Its nodes are ranks.
   bool operator==(const RunInfo&) const = default;
 };
 
@@ -43,15 +66,27 @@ class RecordSink {
 
   virtual void open(BarrierId barrier, const BarrierInfo& info) = 0;
   virtual void append(BarrierId barrier, Record record) = 0;
+  // The same for many generations at once. It is cheapest with a thousand or more to a call.
+  virtual void append(BarrierId barrier, RecordColumns columns) {
+    const RecordColumns rows = std::move(columns);
+    for (Record& record : rows.records(0, rows.size())) append(barrier, std::move(record));
+  }
   // The generation triggered, but its record could not be completed.
   virtual void drop(BarrierId barrier, Generation generation, const std::string& reason) = 0;
-  // No more generations will come. `failure` is empty after a clean end.
+  // The same, where its call and its times are known.
+  virtual void drop_unfinished(BarrierId barrier, const Record& record, const std::string& reason) {
+    drop(barrier, record.generation, reason);
+  }
+  // No more generations will come. `failure` is empty after a clean end. See kRecordingStopped.
   virtual void close(BarrierId barrier, const std::string& failure) = 0;
+
+  // Of the whole run, not of a barrier. A sink that keeps no totals ignores them.
+  virtual void add_totals(const TotalsWindow& /*window*/) {}
 
   // For `lastin status`. Each call replaces the last, and an empty set clears it.
   virtual void waiting_for(BarrierId barrier, Generation open, const NodeSet& missing) = 0;
-  // The nodes that do not answer. Only node 0 reports this.
-  virtual void silent(const NodeSet& nodes) = 0;
+  // Only node 0 reports this.
+  virtual void silent(const Silence& silence) = 0;
 };
 
 }  // namespace lastin

@@ -1,3 +1,3 @@
 find_package(RapidJSON REQUIRED)
 
-lastin_component(replay lastin_launch lastin_runtime)
+lastin_component(replay lastin_launch lastin_tasks)

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "record/ids.h"
+#include "base/ids.h"
 
 namespace lastin {
 

@@ -145,14 +145,14 @@ void Driver::create(std::uint32_t index) {
 
   lane.previous = std::move(lane.latest);
   lane.latest = runtime_.spawn(
-      lane.handle, after, [this, index] { run(index); }, static_cast<int>(lane.op));
+      lane.handle, after, [this, index] { stage_.spin(run(index)); }, static_cast<int>(lane.op));
   lane.next_step += workload_.ops[lane.op].every;
   lane.wanted = false;
   candidates_.insert(candidates_.end(), lane.dependants.begin(), lane.dependants.end());
 }
 
 // The driver's own work comes first, so that it is part of the op's duration, not an addition.
-void Driver::run(std::uint32_t index) {
+Stage::LastSpin Driver::run(std::uint32_t index) {
   Lane& lane = lanes_[index];
   OpRun run{.op = lane.op, .begin_ns = stage_.now_ns()};
   {
@@ -166,7 +166,7 @@ void Driver::run(std::uint32_t index) {
   run.placed = placed_ns.has_value();
   run.end_ns = placed_ns ? std::max(*placed_ns, run.begin_ns)
                          : run.begin_ns + lane.times.duration_ns(run.step);
-  stage_.work(run);
+  return stage_.work(run);
 }
 
 void Driver::announce(const Lane& lane, std::uint64_t step) {

@@ -24,11 +24,18 @@ class Stage {
  public:
   virtual ~Stage() = default;
 
+  struct LastSpin {
+    Nanos until_ns = 0;
+    Nanos* ended_ns = nullptr;  // Where to note the true end, if anywhere.
+  };
+
   // Since the common start.
   virtual Nanos now_ns() = 0;
-  // The last thing that a body does: makes the op last until `run.end_ns`. A real stage returns
-  // then. A simulated one returns at once, and ends the op then.
-  virtual void work(const OpRun& run) = 0;
+  // The last two things that a body does, which make the op last until `run.end_ns`. A real stage
+  // returns then. A simulated one returns at once, and ends the op then.
+  virtual LastSpin work(const OpRun& run) = 0;
+  // A tail call, since each cold frame that it returned through would end the op later than noted.
+  virtual void spin(LastSpin /*spin*/) {}
 };
 
 // Never blocks. The runtime must have `workload.workers` workers. All three arguments must
@@ -84,7 +91,7 @@ class Driver {
   void create_runs();
   [[nodiscard]] bool can_create(const Lane& lane) const;
   void create(std::uint32_t index);
-  void run(std::uint32_t index);
+  Stage::LastSpin run(std::uint32_t index);
   void announce(const Lane& lane, std::uint64_t step);
 
   const Workload& workload_;

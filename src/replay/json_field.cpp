@@ -1,6 +1,7 @@
 #include "replay/json_field.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <rapidjson/error/en.h>
 #include <rapidjson/stringbuffer.h>
 #include <rapidjson/writer.h>
@@ -8,7 +9,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "record/error.h"
+#include "base/error.h"
 
 namespace lastin {
 namespace {
@@ -17,7 +18,7 @@ namespace {
 constexpr double kLargestExact = 0x1p53;
 constexpr int kMaxDepth = 16;
 
-bool deeper_than(const rapidjson::Value& value, int depth) {  // NOLINT(misc-no-recursion)
+bool deeper_than(const JsonDocument::Value& value, int depth) {  // NOLINT(misc-no-recursion)
   if (depth < 0) return true;
   if (value.IsArray()) {
     for (const auto& item : value.GetArray()) {
@@ -33,17 +34,27 @@ bool deeper_than(const rapidjson::Value& value, int depth) {  // NOLINT(misc-no-
 
 }  // namespace
 
-rapidjson::Document parse_json(std::string_view text) {
-  rapidjson::Document document;
+void* JsonAllocator::Realloc(void* block, std::size_t old_bytes, std::size_t bytes) {
+  given_bytes_ += bytes - old_bytes;
+  if (given_bytes_ > kMaxParsedBytes) {
+    throw BadInput(fmt::format("has more values than fit in {} MiB of memory; shorten its lists",
+                               kMaxParsedBytes >> 20));
+  }
+  void* const moved = CrtAllocator::Realloc(block, old_bytes, bytes);
+  if (moved == nullptr && bytes > 0) throw std::bad_alloc();
+  return moved;
+}
+
+JsonDocument::JsonDocument(std::string_view text) {
   // This overload skips a byte-order mark. Iterating keeps deep nesting off the stack.
-  document.Parse<rapidjson::kParseIterativeFlag | rapidjson::kParseValidateEncodingFlag>(
+  document_.Parse<rapidjson::kParseIterativeFlag | rapidjson::kParseValidateEncodingFlag>(
       text.data(), text.size());
-  if (!document.HasParseError()) return document;
-  const std::string_view before = text.substr(0, document.GetErrorOffset());
+  if (!document_.HasParseError()) return;
+  const std::string_view before = text.substr(0, document_.GetErrorOffset());
   throw BadInput(fmt::format("line {}, column {}: {} The file must be plain JSON, saved as UTF-8",
                              std::ranges::count(before, '\n') + 1,
                              before.size() - before.rfind('\n'),
-                             rapidjson::GetParseError_En(document.GetParseError())));
+                             rapidjson::GetParseError_En(document_.GetParseError())));
 }
 
 std::string JsonField::path() const {
@@ -68,7 +79,8 @@ void JsonField::allow_keys(std::initializer_list<std::string_view> known) const 
   for_members([&](std::string_view key, const JsonField& field) {
     const auto* const match = std::ranges::find(known, key);
     if (match == known.end()) {
-      field.fail(fmt::format("unknown key; use one of {}", fmt::join(known, ", ")));
+      field.fail(
+          fmt::format("unknown key; use one of {}", fmt::join(known.begin(), known.end(), ", ")));
     }
     const std::uint64_t bit = std::uint64_t{1} << (match - known.begin());
     if ((seen & bit) != 0) field.fail("given twice; remove one");
@@ -145,8 +157,9 @@ std::pair<std::uint64_t, std::uint64_t> JsonField::range(std::uint64_t most) con
 std::string JsonField::json() const {
   require_object();
   if (deeper_than(*value_, kMaxDepth)) fail("is nested too deeply");
-  rapidjson::StringBuffer buffer;
-  rapidjson::Writer writer(buffer);
+  rapidjson::GenericStringBuffer<rapidjson::UTF8<>, JsonAllocator> buffer;
+  rapidjson::Writer<decltype(buffer), rapidjson::UTF8<>, rapidjson::UTF8<>, JsonAllocator> writer(
+      buffer);
   value_->Accept(writer);
   return {buffer.GetString(), buffer.GetSize()};
 }

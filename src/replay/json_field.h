@@ -8,18 +8,50 @@
 #include <string>
 #include <string_view>
 
-#include "record/ids.h"
+#include "base/ids.h"
 
 namespace lastin {
 
-// Throws BadInput, with the line and column, unless `text` is JSON in UTF-8.
-rapidjson::Document parse_json(std::string_view text);
+// A parsed file may take this much. A workload of 256 MiB of waits takes 1.1 GiB.
+inline constexpr std::size_t kMaxParsedBytes = std::size_t{5} << 28;
+
+// RapidJSON writes through the null pointer that its own allocator returns when memory runs out.
+// This one throws std::bad_alloc, or BadInput once it has given out kMaxParsedBytes.
+class JsonAllocator : public rapidjson::CrtAllocator {
+ public:
+  // NOLINTBEGIN(readability-identifier-naming)
+  void* Malloc(std::size_t bytes) { return Realloc(nullptr, 0, bytes); }
+  void* Realloc(void* block, std::size_t old_bytes, std::size_t bytes);
+  // NOLINTEND(readability-identifier-naming)
+
+ private:
+  std::size_t given_bytes_ = 0;
+};
+
+class JsonDocument {
+ public:
+  using Pool = rapidjson::MemoryPoolAllocator<JsonAllocator>;
+  using Value = rapidjson::GenericValue<rapidjson::UTF8<>, Pool>;
+
+  // Throws BadInput, with the line and column, unless `text` is JSON in UTF-8.
+  explicit JsonDocument(std::string_view text);
+
+  [[nodiscard]] const Value& root() const { return document_; }
+
+ private:
+  static constexpr std::size_t kBlockBytes = 65'536;
+
+  JsonAllocator allocator_;
+  Pool pool_{kBlockBytes, &allocator_};
+  rapidjson::GenericDocument<rapidjson::UTF8<>, Pool, JsonAllocator> document_{&pool_, kBlockBytes,
+                                                                               &allocator_};
+};
 
 // Every accessor throws BadInput if the value is not of its kind. A field refers to its parent,
 // which must outlive it.
 class JsonField {
  public:
-  explicit JsonField(const rapidjson::Value& root) : value_(&root) {}
+  explicit JsonField(const JsonDocument& document) : value_(&document.root()) {}
 
   [[noreturn]] void fail(std::string_view problem) const;
 
@@ -54,17 +86,17 @@ class JsonField {
   [[nodiscard]] std::string json() const;
 
  private:
-  JsonField(const rapidjson::Value& value, const JsonField* parent, std::string_view key,
+  JsonField(const JsonDocument::Value& value, const JsonField* parent, std::string_view key,
             std::size_t index)
       : value_(&value), parent_(parent), key_(key), index_(index) {}
 
-  static std::string_view view(const rapidjson::Value& text) {
+  static std::string_view view(const JsonDocument::Value& text) {
     return {text.GetString(), text.GetStringLength()};
   }
   void require_object() const;
   [[nodiscard]] std::string path() const;
 
-  const rapidjson::Value* value_;
+  const JsonDocument::Value* value_;
   const JsonField* parent_ = nullptr;
   std::string_view key_;   // In a parent that is an object,
   std::size_t index_ = 0;  // or a list.

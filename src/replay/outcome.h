@@ -2,7 +2,7 @@
 #pragma once
 
 #include "replay/step_timer.h"
-#include "service/shipper.h"
+#include "store/writer/shipper.h"
 
 namespace lastin {
 

@@ -8,7 +8,7 @@
 #include <limits>
 #include <unordered_map>
 
-#include "record/error.h"
+#include "base/error.h"
 #include "replay/graph_check.h"
 #include "replay/json_field.h"
 #include "replay/workload.h"
@@ -261,10 +261,11 @@ std::string read_text(const std::filesystem::path& file) {
   std::array<char, 65'536> block{};
   while (in) {
     in.read(block.data(), block.size());
-    text.append(block.data(), static_cast<std::size_t>(in.gcount()));
-    if (text.size() > kMaxFileBytes) {
+    const auto count = static_cast<std::size_t>(in.gcount());
+    if (text.size() + count > kMaxFileBytes) {
       throw BadInput(fmt::format("is over the limit of {} MiB", kMaxFileBytes >> 20));
     }
+    text.append(block.data(), count);
   }
   if (!in.eof()) throw BadInput(fmt::format("{}; give a workload file", std::strerror(errno)));
   return text;
@@ -273,7 +274,7 @@ std::string read_text(const std::filesystem::path& file) {
 }  // namespace
 
 Workload parse_workload(std::string_view json) {
-  const rapidjson::Document document = parse_json(json);
+  const JsonDocument document(json);
   const JsonField root(document);
   Workload workload = Parser(root).parse();
   workload.text_hash = hash_of_content(json);
@@ -285,6 +286,8 @@ Workload read_workload(const std::filesystem::path& file) {
     return parse_workload(read_text(file));
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{}: {}", file.string(), error.what()));
+  } catch (const std::bad_alloc& error) {
+    throw std::runtime_error(fmt::format("{}: {}", file.string(), describe(error)));
   }
 }
 

@@ -32,12 +32,13 @@ void sleep_until(Nanos time_ns) {
 }  // namespace
 
 RealStage::RealStage(const Workload& workload, std::uint32_t node, ReplayClock& clock,
-                     bool show_steps, int truth_fd)
+                     bool show_steps, int truth_fd, OpLog* log)
     : workload_(workload),
       node_(node),
       clock_(clock),
       show_steps_(show_steps),
       truth_fd_(truth_fd),
+      log_(log),
       last_arrivals_(truth_fd < 0 ? 0 : workload.barriers.size()),
       // The first batches differ in size, so that nodes do not all write in the same step.
       batch_limit_(1 + node % kBatchArrivals) {
@@ -54,7 +55,7 @@ Nanos RealStage::now_ns() {
   return machine_ns() - start_ns;
 }
 
-void RealStage::work(const OpRun& run) {
+Stage::LastSpin RealStage::work(const OpRun& run) {
   const Nanos start_ns = clock_.start_ns.load(std::memory_order_relaxed);
   const WorkloadOp& op = workload_.ops[run.op];
   auto* const arrival = op.arrive && truth_fd_ >= 0 ? &last_arrivals_[*op.arrive] : nullptr;
@@ -63,19 +64,34 @@ void RealStage::work(const OpRun& run) {
 
   const Nanos wake_ns = run.end_ns - (run.placed ? kWakeEarlyNs : 0);
   if (!workload_.spin && wake_ns - run.begin_ns > kShortestSleepNs) sleep_until(start_ns + wake_ns);
-  // As little as possible comes between the end of a placed op's spin and its return.
-  if (run.placed) time_step(run, std::max(run.end_ns, now_ns()));
   if (arrival != nullptr) *arrival = TrueArrival{*op.arrive, node_, run.step / op.every};
-  Nanos end_ns = 0;
+  const LastSpin last{run.end_ns, arrival != nullptr ? &(*arrival)->ready_ns : nullptr};
+  // As little as possible comes between the end of a placed op's spin and its return.
+  if (!run.placed) spin({run.end_ns});
+  if (timer_) time_step(run, std::max(run.end_ns, now_ns()));
+  if (log_ != nullptr) {
+    log_->add({run.op, static_cast<std::int64_t>(run.step), start_ns + run.begin_ns,
+               start_ns + std::max(run.end_ns, now_ns())});
+  }
+  return run.placed || arrival != nullptr ? last : LastSpin{};
+}
+
+void RealStage::spin(LastSpin spin) {
+  if (spin.until_ns == 0 && spin.ended_ns == nullptr) return;
+  const Nanos start_ns = clock_.start_ns.load(std::memory_order_relaxed);
+  Nanos unnoted_ns = 0;
+  Nanos& ended_ns = spin.ended_ns != nullptr ? *spin.ended_ns : unnoted_ns;
+  // After a sleep, the code that this returns to has left the caches. Fetching it can take half a
+  // microsecond, by which the op would outlast its noted end.
+  const auto* const caller = static_cast<const char*>(__builtin_return_address(0));
+  __builtin_prefetch(caller);
+  __builtin_prefetch(caller + 64);
   do {
-    end_ns = machine_ns() - start_ns;
-  } while (end_ns < run.end_ns);
-  if (arrival != nullptr) (*arrival)->ready_ns = end_ns;
-  if (!run.placed) time_step(run, end_ns);
+    ended_ns = machine_ns() - start_ns;
+  } while (ended_ns < spin.until_ns);
 }
 
 void RealStage::time_step(const OpRun& run, Nanos end_ns) {
-  if (!timer_) return;
   const std::lock_guard lock(mutex_);
   timer_->op_ended(run.op, run.step, end_ns);
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replay/driver.h"
+#include "replay/op_log.h"
 #include "replay/step_timer.h"
 #include "replay/truth.h"
 
@@ -26,10 +27,11 @@ class RealStage : public Stage {
   // that is to `show_steps` updates the clock's step. Make the stage before the node's threads,
   // which inherit its timer slack.
   RealStage(const Workload& workload, std::uint32_t node, ReplayClock& clock, bool show_steps,
-            int truth_fd);
+            int truth_fd, OpLog* log);
 
   Nanos now_ns() override;
-  void work(const OpRun& run) override;
+  LastSpin work(const OpRun& run) override;
+  void spin(LastSpin spin) override;
 
   // These two are for when no op runs any more.
   void flush_truth();
@@ -46,6 +48,7 @@ class RealStage : public Stage {
   ReplayClock& clock_;
   bool show_steps_;
   int truth_fd_;
+  OpLog* log_;  // Or null.
   // By barrier. An arrival waits here for its op's next run, so that noting it takes no lock.
   std::vector<std::optional<TrueArrival>> last_arrivals_;
   std::mutex mutex_;  // Guards what follows.

@@ -5,10 +5,10 @@
 #include <fmt/format.h>
 #include <sys/prctl.h>
 
-#include "launch/launch.h"
-#include "launch/progress_line.h"
-#include "launch/shared.h"
-#include "record/error.h"
+#include "base/error.h"
+#include "job/launch/launch.h"
+#include "job/launch/progress_line.h"
+#include "job/launch/shared.h"
 #include "replay/real_stage.h"
 
 namespace lastin {
@@ -81,7 +81,7 @@ void add_up(Launch& launch, const Results& results, ReplayOutcome& outcome) {
   mine.fixed(Delivery{results.saved, results.dropped, results.undelivered});
   mine.fixed(results.times);
   const auto reports = launch.collect(mine.str());
-  if (launch.local_nodes().first == 0 && reports.size() < launch.roster().run.hosts.size()) {
+  if (launch.local_nodes().first == 0 && reports.size() < launch.address_table().run.hosts.size()) {
     outcome.status = 1;
     outcome.failure =
         "not every host reported a clean end; see their own errors, and `lastin runs`";
@@ -99,7 +99,8 @@ void add_up(Launch& launch, const Results& results, ReplayOutcome& outcome) {
 }  // namespace
 
 ReplayOutcome replay(const Workload& workload, const RecordingOptions& recording,
-                     const PlacementOptions& placement, const std::filesystem::path& truth_file) {
+                     const PlacementOptions& placement, const std::filesystem::path& truth_file,
+                     const std::filesystem::path& log_folder) {
   if (placement.hosts.size() > 1 && (workload.delays.has_ends() || !truth_file.empty())) {
     throw BadInput("--truth and \"end_us\" need one machine's clock; leave out --hosts");
   }
@@ -115,10 +116,13 @@ ReplayOutcome replay(const Workload& workload, const RecordingOptions& recording
 
   const auto body = [&](Membership membership) {
     const std::uint32_t node = raw(membership.self);
-    close_all_but({membership.socket, membership.obituary_file, truth_fd});
+    close_all_but({membership.socket, membership.failure_file, truth_fd});
     prctl(PR_SET_NAME, fmt::format("lastin-n{}", node).c_str());
-    RealStage stage(workload, node, *clock, node == shown, truth_fd);
+    OpLog log;
+    RealStage stage(workload, node, *clock, node == shown, truth_fd,
+                    log_folder.empty() ? nullptr : &log);
     run_node(workload, std::move(membership), stage, *results);
+    if (!log_folder.empty()) log.write(log_folder / std::to_string(node));
   };
   const auto tick = [&] {
     if (truth) truth->drain_some();

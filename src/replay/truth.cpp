@@ -9,7 +9,7 @@
 #include <cstring>
 #include <utility>
 
-#include "record/error.h"
+#include "base/error.h"
 
 namespace lastin {
 namespace {

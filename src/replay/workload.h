@@ -8,10 +8,10 @@
 #include <string_view>
 #include <vector>
 
+#include "base/ids.h"
 #include "lastin/lastin.hpp"
-#include "record/ids.h"
+#include "probe/tasks/process.h"
 #include "replay/delays.h"
-#include "runtime/process.h"
 
 namespace lastin {
 

@@ -1,6 +1,6 @@
-find_library(civetweb_library civetweb REQUIRED)
-find_program(esbuild_program esbuild REQUIRED)
+find_package(Boost 1.74 REQUIRED)
 set(LASTIN_NODE_PATH /usr/share/nodejs CACHE PATH "The folder that holds react, react-dom and d3-array")
+find_program(esbuild_program esbuild HINTS ${LASTIN_NODE_PATH}/.bin REQUIRED)
 
 set(web ${PROJECT_SOURCE_DIR}/web)
 set(page ${CMAKE_CURRENT_BINARY_DIR}/page)
@@ -16,6 +16,9 @@ add_custom_command(
   COMMENT "Bundling the viewer's page"
   VERBATIM)
 
-lastin_component(serve lastin_query lastin_net PkgConfig::sodium ${civetweb_library})
+lastin_component(serve lastin_query lastin_net PkgConfig::sodium Boost::headers)
+# Asio's queues have locks, so its fences, which ThreadSanitizer cannot follow, order nothing more.
+target_compile_definitions(lastin_serve PRIVATE BOOST_BEAST_USE_STD_STRING_VIEW
+                                                BOOST_ASIO_DISABLE_FENCED_BLOCK)
 set_source_files_properties(page.cpp PROPERTIES OBJECT_DEPENDS "${page_files}"
                                                 COMPILE_OPTIONS "-Wa,-I${page}")

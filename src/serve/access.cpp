@@ -39,17 +39,17 @@ bool is_loopback(std::string_view address) {
                                  ntohl(parsed.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
 }
 
-void check_access(const Request& request, std::string_view token) {
-  if (!token.empty()) {
-    if (holds_token(request, token)) return;
+void check_access(const Request& request, const Access& access) {
+  if (holds_token(request, access.token)) return;
+  if (access.owner_needs_token || !request.from_owner) {
     throw HttpError(401,
-                    "this viewer needs its token: open the whole link that `lastin serve` printed, "
-                    "or send the header 'Authorization: Bearer TOKEN'");
+                    "this viewer needs its token: open the link with '?token=' that `lastin serve` "
+                    "printed, or send the header 'Authorization: Bearer TOKEN'");
   }
   if (!is_loopback(request.header("host"))) {
     throw HttpError(403,
                     "without a token this viewer answers only as localhost or 127.0.0.1: use one "
-                    "of those, or start it with --token-file");
+                    "of those, or the link with the token");
   }
   if (from_other_site(request)) throw HttpError(403, "other web sites may not read this viewer");
 }

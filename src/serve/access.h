@@ -1,13 +1,13 @@
 // Who may read the viewer.
 //
-// With a token, whoever presents it. Without one, which only a loopback address allows, any program
-// on this machine, but no web site that is open in a browser here.
+// Whoever presents the token. On loopback the user who started it need not: that user's programs
+// are answered, but not the web sites that are open in that user's browser.
 #pragma once
 
 #include <string>
 #include <string_view>
 
-#include "serve/http.h"
+#include "serve/message.h"
 
 namespace lastin::serve {
 
@@ -15,7 +15,12 @@ namespace lastin::serve {
 // site can make its own name resolve to 127.0.0.1.
 bool is_loopback(std::string_view address);
 
-// Throws HttpError unless the request may be answered. An empty `token` means that none is in use.
-void check_access(const Request& request, std::string_view token);
+struct Access {
+  std::string token;
+  bool owner_needs_token = true;
+};
+
+// Throws HttpError unless the request may be answered.
+void check_access(const Request& request, const Access& access);
 
 }  // namespace lastin::serve

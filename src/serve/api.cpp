@@ -1,15 +1,22 @@
 #include "serve/api.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <sstream>
 
+#include "query/at_time.h"
+#include "query/barrier_status.h"
 #include "query/catalog.h"
 #include "query/compare.h"
 #include "query/explain.h"
 #include "query/list.h"
 #include "query/overview.h"
 #include "query/perfetto.h"
+#include "query/phases.h"
+#include "query/profile.h"
+#include "query/step_source.h"
 #include "query/top.h"
 #include "serve/call.h"
 
@@ -20,14 +27,29 @@ using query::Json;
 
 Response json(const Json& value) { return {.body = query::dump(value) + '\n'}; }
 
-Response rows(Listing<Json> listing) {
-  return json({{"rows", std::move(listing.items)}, {"doubt", query::text_or_null(listing.doubt)}});
-}
+Response rows(const Listing<Json>& listing) { return json(query::rows_json(listing)); }
 
 Response runs(const Call& call) { return rows(query::runs(call.sources.reader())); }
 
 Response barriers(const Call& call) {
   return rows(query::barriers(call.sources.reader(), call.run()));
+}
+
+Response status(const Call& call) {
+  const RunId run = call.sources.reader().find_run(call.run()).info.id;
+  const Status now = read_status(*call.sources.connect(), run);
+  Listing<Json> listing{.doubt = now.doubt};
+  for (const BarrierStatus& barrier : now.barriers) {
+    listing.items.push_back(query::status_json(barrier));
+    listing.items.back()["text"] = query::status_text(barrier);
+  }
+  return rows(listing);
+}
+
+NodeId parse_node(std::string_view text) {
+  const std::uint64_t node = raw(query::parse_generation(text, "node"));
+  if (node >= kMaxNodes) throw BadInput(fmt::format("node must be below {}", kMaxNodes));
+  return static_cast<NodeId>(node);
 }
 
 Response top_of(const std::vector<query::Source>& sources, const Call& call) {
@@ -36,11 +58,20 @@ Response top_of(const std::vector<query::Source>& sources, const Call& call) {
                             .filter = {.host = call.text("host"), .op = call.text("op")}};
   options.limit = call.limit();
   if (const auto kind = call.text("kind")) options.filter.kind = query::parse_cause_kind(*kind);
-  if (const auto node = call.number("node")) {
-    if (*node >= kMaxNodes) throw BadInput(fmt::format("node must be below {}", kMaxNodes));
-    options.filter.node = static_cast<NodeId>(*node);
-  }
-  return rows(query::top(sources, options));
+  if (const auto node = call.text("node")) options.filter.node = parse_node(*node);
+  std::istringstream except(call.text("except").value_or(""));
+  for (std::string node; std::getline(except, node, ',');)
+    options.filter.except.add(parse_node(node));
+  options.filter.on_path = call.flag("on_path");
+  if (options.filter.on_path && !options.filter.op) throw BadInput("on_path needs an op");
+  const query::Ranking found = query::top(sources, options);
+  if (!found.items.empty() || !options.filter.on_path || sources.size() != 1 ||
+      !sources[0].log.holds_steps())
+    return rows(found);
+  // A step's record holds only one of its generations' chains.
+  const query::Stretch stretch = query::generations_of(sources[0], options.range);
+  options.range = stretch.range;
+  return rows(query::top({&stretch.source, 1}, options));
 }
 
 Response run_top(const Call& call) {
@@ -48,6 +79,19 @@ Response run_top(const Call& call) {
 }
 
 Response top(const Call& call) { return top_of({call.source()}, call); }
+
+Response profile(const Call& call) {
+  const auto by = call.text("by");
+  if (by && call.flag("summary")) throw BadInput("give by or summary=true, not both");
+  if (call.flag("summary")) return rows(query::profile_summary(call.source(), call.range()));
+  Listing<Json> listing =
+      query::profile(call.source(), query::parse_by(by.value_or("op")), call.range());
+  if (call.text("limit")) {
+    query::check_limit(call.limit(), query::kMaxTopRows, "the limit");
+    listing.items.resize(std::min(listing.items.size(), call.limit()));
+  }
+  return rows(listing);
+}
 
 Response overview(const Call& call) {
   return json(query::overview(call.source(), call.range(), call.number("buckets").value_or(500)));
@@ -58,11 +102,28 @@ Response heatmap(const Call& call) {
                              call.number("rows").value_or(16)));
 }
 
+Response breakdown(const Call& call) {
+  return json(query::breakdown(call.source(), call.range(), call.number("columns").value_or(32)));
+}
+
+Response at_time(const Call& call) {
+  const auto time = call.text("time");
+  if (!time) throw BadInput("name the time, as in ?time=14:30");
+  const auto source = call.source();
+  const Nanos time_ns = query::parse_time_in_run(*time, source.run->started_unix_ns);
+  const Generation found = query::generation_at(source, time_ns);
+  const query::Period period = query::period_of(source, {found, found + 1});
+  return json({{"generation", found}, {"from_ns", period.from_ns}, {"to_ns", period.to_ns}});
+}
+
 Response compare(const Call& call) {
   const auto before = call.text("before");
   if (!before) throw BadInput("name the run to compare with, as in ?before=RUN");
-  return json(
-      query::compare(call.sources.open(*before, call.barrier()), call.source(), call.limit()));
+  query::Windows windows{call.range(), call.range()};
+  if (const auto from = call.number("before_from")) windows.before.from = Generation{*from};
+  if (const auto to = call.number("before_to")) windows.before.to = Generation{*to};
+  return json(query::compare(call.sources.open(*before, call.barrier()), call.source(),
+                             call.limit(), windows));
 }
 
 Response why(const Call& call) {
@@ -70,14 +131,12 @@ Response why(const Call& call) {
   return {.body = query::why_json(source, query::why(source, call.generation()))};
 }
 
-// The words come with the record that they describe, since a pending one may change meanwhile.
 Response explanation(const Call& call) {
   const auto source = call.source();
-  const auto answer = query::why(source, call.generation());
-  Json words = query::explain_json(source, answer);
-  words["record"] = Json::parse(query::why_json(source, answer));
-  return json(words);
+  return json(query::explain_json(source, query::why(source, call.generation())));
 }
+
+Response phases(const Call& call) { return json(query::phases(call.source(), call.generation())); }
 
 template <query::Direction kDirection>
 Response slow_neighbour(const Call& call) {
@@ -91,17 +150,26 @@ Response generations(const Call& call) {
           .stream = std::bind_front(query::list, call.source(), options)};
 }
 
+// Such as night-step-100-199.csv.
+std::string file_name(const Call& call, std::string_view ending) {
+  const query::Source source = call.source();
+  const query::Span span = query::resolve(source, call.range()).all;
+  return fmt::format("{}-{}{}{}", source.run->name, source.barrier(),
+                     span.empty() ? "" : fmt::format("-{}-{}", raw(span.from), raw(span.last())),
+                     ending);
+}
+
 Response exported(const Call& call) {
   const auto format = call.text("format");
   if (format == "perfetto") {
     return {.stream = std::bind_front(query::export_perfetto, call.source(), call.range()),
-            .download_as = "lastin-trace.json"};
+            .download_as = file_name(call, ".trace.json")};
   }
   if (format != "csv") throw BadInput("format must be csv or perfetto");
   const query::ListOptions options{call.range(), query::ListFormat::csv};
   return {.type = "text/csv",
           .stream = std::bind_front(query::list, call.source(), options),
-          .download_as = "lastin-steps.csv"};
+          .download_as = file_name(call, ".csv")};
 }
 
 struct Route {
@@ -116,20 +184,28 @@ const std::vector<Route>& routes() {
     return rest;
   };
   const auto ranking = [] {
-    return std::vector<std::string_view>{"by", "from", "to", "limit", "node", "host", "kind", "op"};
+    return std::vector<std::string_view>{"by",   "from", "to", "limit",  "node",
+                                         "host", "kind", "op", "except", "on_path"};
   };
   static const std::vector<Route> table{
       {{"api", "runs"}, {}, runs},
       {{"api", "runs", "RUN", "barriers"}, {}, barriers},
+      {{"api", "runs", "RUN", "status"}, {}, status},
       {{"api", "runs", "RUN", "top"}, ranking(), run_top},
       {of_barrier({"top"}), ranking(), top},
+      {of_barrier({"profile"}), {"by", "summary", "from", "to", "limit"}, profile},
       {of_barrier({"overview"}), {"from", "to", "buckets"}, overview},
       {of_barrier({"heatmap"}), {"from", "to", "columns", "rows"}, heatmap},
-      {of_barrier({"compare"}), {"before", "limit"}, compare},
+      {of_barrier({"breakdown"}), {"from", "to", "columns"}, breakdown},
+      {of_barrier({"at"}), {"time"}, at_time},
+      {of_barrier({"compare"}),
+       {"before", "limit", "from", "to", "before_from", "before_to"},
+       compare},
       {of_barrier({"export"}), {"format", "from", "to"}, exported},
       {of_barrier({"generations"}), {"from", "to", "chains"}, generations},
       {of_barrier({"generations", "G"}), {}, why},
       {of_barrier({"generations", "G", "explanation"}), {}, explanation},
+      {of_barrier({"generations", "G", "phases"}), {}, phases},
       {of_barrier({"generations", "G", "next-slow"}),
        {},
        slow_neighbour<query::Direction::forward>},

@@ -2,7 +2,7 @@
 // and a terminal get the same answers. docs/http-api.md describes the routes.
 #pragma once
 
-#include "serve/http.h"
+#include "serve/message.h"
 #include "serve/places.h"
 #include "serve/sources.h"
 
@@ -16,7 +16,7 @@ inline constexpr int kMaxDownloads = 12;
 
 class Api {
  public:
-  explicit Api(Reader& reader) : sources_(reader) {}
+  explicit Api(const Reader::Connect& store) : sources_(store) {}
 
   // From any thread. Throws as HttpServer::Handler may.
   Response answer(const Request& request);

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "serve/http.h"
+#include "serve/message.h"
 #include "serve/sources.h"
 
 namespace lastin::serve {

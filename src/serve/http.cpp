@@ -1,213 +1,264 @@
 #include "serve/http.h"
 
-#include <civetweb.h>
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <array>
-#include <cctype>
-#include <nlohmann/json.hpp>
-#include <span>
-#include <system_error>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <charconv>
+#include <future>
+#include <list>
 #include <thread>
 
-#include "record/error.h"
+#include "base/error.h"
+#include "serve/peer.h"
 
 namespace lastin::serve {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+struct Connection {
+  explicit Connection(tcp::socket accepted) : socket(std::move(accepted)) {}
+
+  tcp::socket socket;
+  bool from_owner = false;
+  bool keep_alive = false;
+  std::string input;
+};
+using Client = std::shared_ptr<Connection>;
+
 namespace {
 
-// No other site may frame, embed or sniff a response, and the page runs only its own script.
-constexpr std::string_view kGuardHeaders =
-    "Content-Security-Policy: default-src 'self'; img-src data:; base-uri 'none'; "
-    "frame-ancestors 'none'\r\n"
-    "Cross-Origin-Resource-Policy: same-origin\r\n"
-    "X-Content-Type-Options: nosniff\r\n"
-    "Referrer-Policy: no-referrer\r\n"
-    "Cache-Control: no-store\r\n";
+// A stream holds a thread, so its client may not stall for ever.
+constexpr std::chrono::seconds kStreamTimeout{30};
+constexpr std::chrono::milliseconds kAcceptRetry{10};
+// Otherwise the kernel takes megabytes for each client that never reads, and we must make them.
+constexpr int kKernelUnsentBytes = 65'536;
 
-std::vector<std::string_view> split(std::string_view text, char separator) {
-  std::vector<std::string_view> parts;
-  while (!text.empty()) {
-    const auto part = text.substr(0, text.find(separator));
-    if (!part.empty()) parts.push_back(part);
-    text.remove_prefix(std::min(text.size(), part.size() + 1));
+tcp::acceptor listen_on(asio::io_context& io, const std::string& address) try {
+  const auto colon = address.rfind(':');
+  const char* const end = address.data() + address.size();
+  std::uint16_t port = 0;
+  if (colon == 0 || colon == std::string::npos ||
+      std::from_chars(&address[colon + 1], end, port) != std::from_chars_result{end, {}}) {
+    throw BadInput(fmt::format("{:?} is no address: give HOST:PORT", address));
   }
-  return parts;
+  if (address.starts_with('[') && address[colon - 1] == ']') {
+    return {io, {asio::ip::make_address_v6(address.substr(1, colon - 2)), port}};
+  }
+  return {io, *tcp::resolver(io)
+                   .resolve(tcp::v4(), address.substr(0, colon), std::to_string(port), {})
+                   .begin()};
+} catch (const boost::system::system_error& error) {
+  throw BadInput(fmt::format("cannot listen on {:?}: choose another address or port ({})", address,
+                             error.code().message()));
 }
 
-std::string decode(std::string_view text, bool plus_is_space) {
-  const int size = static_cast<int>(text.size());
-  std::string out(text.size() + 1, '\0');
-  out.resize(mg_url_decode(text.data(), size, out.data(), size + 1, plus_is_space ? 1 : 0));
-  return out;
-}
+// Takes one request from the input, and notes whether another may follow it.
+Request take_request(Connection& connection) {
+  connection.keep_alive = false;
+  http::request_parser<http::empty_body> parser;
+  parser.header_limit(kMaxRequestBytes);
+  parser.body_limit(UINT64_MAX);  // No body is read.
+  ErrorCode error;
+  connection.input.erase(0, parser.put(asio::buffer(connection.input), error));
+  if (error)
+    throw BadInput(fmt::format("that is no HTTP request of at most {} bytes", kMaxRequestBytes));
+  const auto& message = parser.get();
+  if (message.method() != http::verb::get) throw HttpError(405, "this server only reads: use GET");
+  connection.keep_alive = parser.is_done() && parser.keep_alive();
 
-Request parse(const mg_request_info& info) {
-  Request request{.method = info.request_method};
-  for (const auto part : split(info.local_uri_raw, '/'))
-    request.path.push_back(decode(part, false));
-  for (const auto pair : split(info.query_string != nullptr ? info.query_string : "", '&')) {
-    const auto name = pair.substr(0, pair.find('='));
-    request.query[decode(name, true)] =
-        decode(pair.substr(std::min(pair.size(), name.size() + 1)), true);
-  }
-  for (const auto& header : std::span(info.http_headers).first(info.num_headers)) {
-    std::string name = header.name;
+  Request request = Request::for_target(message.target());
+  request.from_owner = connection.from_owner;
+  for (const auto& field : message) {
+    std::string name(field.name_string());
     std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
-    request.headers[name] = header.value;
+    request.headers[name] = field.value();
   }
   return request;
 }
 
-// One response on its way to a client.
-class Reply {
- public:
-  explicit Reply(mg_connection* connection) : connection_(connection) {}
-
-  void send(const Response& response) {
-    if (!response.stream) {
-      write(head(response, fmt::format("Content-Length: {}", response.body.size())) +
-            response.body);
-      return;
-    }
-    const auto chunk = [&](std::string_view piece) {
-      if (!begun_) write(head(response, "Transfer-Encoding: chunked"));
-      write(fmt::format("{:x}\r\n{}\r\n", piece.size(), piece));
-    };
-    response.stream([&](std::string_view piece) {
-      if (!piece.empty()) chunk(piece);
-    });
-    chunk("");
-  }
-
-  void fail(int status, const std::exception& error) {
-    if (begun_) return mg_disable_connection_keep_alive(connection_);
-    const auto body = nlohmann::json{{"error", error.what()}}.dump(
-        -1, ' ', false, nlohmann::json::error_handler_t::replace);
-    try {
-      send({.status = status, .body = body + '\n'});
-    } catch (const std::exception&) {
-      mg_disable_connection_keep_alive(connection_);
-    }
-  }
-
- private:
-  [[nodiscard]] std::string head(const Response& response, std::string_view framing) const {
-    std::string extra;
-    if (response.status == 401) extra = "WWW-Authenticate: Bearer\r\n";
-    if (response.status == 405) extra = "Allow: GET\r\nConnection: close\r\n";
-    if (!response.download_as.empty()) {
-      extra =
-          fmt::format("Content-Disposition: attachment; filename=\"{}\"\r\n", response.download_as);
-    }
-    return fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}; charset=utf-8\r\n{}\r\n{}{}\r\n",
-                       response.status, mg_get_response_code_text(connection_, response.status),
-                       response.type, framing, kGuardHeaders, extra);
-  }
-
-  void write(std::string_view bytes) {
-    begun_ = true;
-    if (mg_write(connection_, bytes.data(), bytes.size()) != static_cast<int>(bytes.size())) {
-      throw std::runtime_error("the client has gone");
-    }
-  }
-
-  mg_connection* connection_;
-  bool begun_ = false;
-};
-
-void answer(mg_connection* connection) {
-  const mg_request_info& info = *mg_get_request_info(connection);
-  Reply reply(connection);
-  try {
-    const Request request = parse(info);
-    if (request.method != "GET") {
-      mg_disable_connection_keep_alive(connection);  // Or its body, of any size, would be read.
-      throw HttpError(405, "this server only reads: use GET");
-    }
-    reply.send((*static_cast<const HttpServer::Handler*>(info.user_data))(request));
-  } catch (const HttpError& error) {
-    reply.fail(error.status(), error);
-  } catch (const BadInput& error) {
-    reply.fail(400, error);
-  } catch (const Unsure& error) {
-    reply.fail(503, error);
-  } catch (const std::exception& error) {
-    reply.fail(500, error);
-  }
-}
-
-// CivetWeb's threads have stacks of only 100 kB, so a thread of the usual size does the work.
-int on_request(mg_connection* connection) {
-  try {
-    std::thread(answer, connection).join();
-  } catch (const std::system_error& error) {
-    Reply(connection).fail(503, error);
-  }
-  return 1;  // Answered, so CivetWeb's own handling of files never runs.
-}
-
-// CivetWeb tells why it could not start only through its log, on the thread that starts it.
-std::string& first_complaint() {
-  thread_local std::string complaint;
-  return complaint;
-}
-
-int on_log(const mg_connection* /*connection*/, const char* message) {
-  if (first_complaint().empty()) first_complaint() = message;
-  return 1;
+std::string head_of(const Response& response, bool keep_alive) {
+  return fmt::format("HTTP/1.1 {} {}\r\n{}{}\r\nConnection: {}\r\n\r\n", response.status,
+                     http::obsolete_reason(http::int_to_status(response.status)),
+                     header_lines(response),
+                     response.stream ? "Transfer-Encoding: chunked"
+                                     : fmt::format("Content-Length: {}", response.body.size()),
+                     keep_alive ? "keep-alive" : "close");
 }
 
 }  // namespace
 
-std::string_view Request::header(std::string_view name) const {
-  const auto found = headers.find(name);
-  return found == headers.end() ? std::string_view() : found->second;
-}
+// A connection lives for as long as an operation on it is under way. Only the loop's thread touches
+// its socket.
+class HttpServer::Loop {
+ public:
+  Loop(const std::string& address, int threads, Handler handler) : handler_(std::move(handler)) {
+    acceptor_ = listen_on(io_, address);
+    port_ = acceptor_.local_endpoint().port();
+    accept();
+    for (int i = 0; i < threads; ++i) start_thread(work_);
+    start_thread(io_);
+  }
 
-std::string url_encode(std::string_view text) {
-  std::string out(3 * text.size() + 1, '\0');
-  out.resize(mg_url_encode(std::string(text).c_str(), out.data(), out.size()));
-  return out;
-}
+  [[nodiscard]] std::uint16_t port() const { return port_; }
+
+ private:
+  // A client that the server is waiting for, and the size of the response kept for it meanwhile.
+  struct Wait {
+    Client client;
+    std::size_t bytes;
+  };
+  using Done = std::function<void()>;
+  using Parts = std::array<std::string, 2>;  // So that a body is not copied to follow its head.
+
+  void start_thread(asio::io_context& context) {
+    threads_.emplace_back([&context](const std::stop_token& stop) {
+      const auto busy = asio::make_work_guard(context);
+      const std::stop_callback end(stop, [&] { context.stop(); });
+      while (!context.stopped()) try {
+          context.run();
+        } catch (const std::exception&) {
+          // Only a lack of memory gets here, and it has cost one client its connection.
+        }
+    });
+  }
+
+  void accept() {
+    acceptor_.async_accept([this](ErrorCode error, tcp::socket socket) {
+      if (error) {  // Such as a lack of descriptors.
+        if (!waits_.empty()) drop_longest_wait();
+        retry_.expires_after(kAcceptRetry);
+        return retry_.async_wait([this](ErrorCode) { accept(); });
+      }
+      accept();
+      const auto client = std::make_shared<Connection>(std::move(socket));
+      client->socket.set_option(tcp::no_delay(true), error);
+      setsockopt(client->socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
+                 &kKernelUnsentBytes, sizeof kKernelUnsentBytes);
+      client->from_owner = peer_is_own_user(client->socket.native_handle());
+      read_request(client);
+    });
+  }
+
+  // The wait lasts until the last copy of the result is destroyed, or the client is dropped.
+  std::shared_ptr<void> wait_for(const Client& client, std::size_t bytes) {
+    while (!waits_.empty() &&
+           (waits_.size() >= kMaxConnections || unsent_bytes_ + bytes > kMaxUnsentBytes)) {
+      drop_longest_wait();
+    }
+    const auto wait = waits_.insert(waits_.end(), {client, bytes});
+    unsent_bytes_ += bytes;
+    return {nullptr, [this, client, wait](void*) {
+              if (client->socket.is_open()) end(wait);
+            }};
+  }
+
+  void end(std::list<Wait>::iterator wait) {
+    unsent_bytes_ -= wait->bytes;
+    waits_.erase(wait);
+  }
+
+  void drop_longest_wait() {
+    ErrorCode ignored;
+    waits_.front().client->socket.close(ignored);
+    end(waits_.begin());
+  }
+
+  void read_request(const Client& client) {
+    asio::async_read_until(
+        client->socket, asio::dynamic_buffer(client->input, kMaxRequestBytes), "\r\n\r\n",
+        [this, client, wait = wait_for(client, 0)](ErrorCode error, std::size_t) mutable {
+          wait.reset();
+          if (client->socket.is_open() && (!error || error == asio::error::not_found)) {
+            asio::post(work_, [this, client] { answer(client); });
+          }
+        });
+  }
+
+  // On a worker's thread.
+  void answer(const Client& client) {
+    bool begun = false;
+    try {
+      Response response = handler_(take_request(*client));
+      if (!response.stream) return respond(client, std::move(response));
+      const auto chunk = [&](std::string_view piece) {
+        return fmt::format("{}{:x}\r\n{}\r\n",
+                           std::exchange(begun, true) ? "" : head_of(response, client->keep_alive),
+                           piece.size(), piece);
+      };
+      response.stream([&](std::string_view piece) {
+        if (!piece.empty()) send_and_wait(client, chunk(piece));
+      });
+      send_last(client, {chunk("")});
+    } catch (const std::exception& error) {
+      if (!begun) return respond(client, error_response(error));
+      asio::post(io_, [client] { client->socket.close(); });
+    }
+  }
+
+  void respond(const Client& client, Response response) {
+    send_last(client, {head_of(response, client->keep_alive), std::move(response.body)});
+  }
+
+  void send_last(const Client& client, Parts bytes) {
+    asio::post(io_, [this, client, bytes = std::move(bytes)]() mutable {
+      const std::size_t size = bytes[0].size() + bytes[1].size();
+      write(client, std::move(bytes), [this, client, wait = wait_for(client, size)]() mutable {
+        wait.reset();
+        if (client->keep_alive && client->socket.is_open()) read_request(client);
+      });
+    });
+  }
+
+  // Streams are few, and are never dropped to make room.
+  void send_and_wait(const Client& client, std::string bytes) {
+    auto sent = std::make_shared<std::promise<void>>();
+    auto result = sent->get_future();
+    asio::post(io_, [client, bytes = std::move(bytes), sent = std::move(sent)]() mutable {
+      write(client, {std::move(bytes)}, [sent = std::move(sent)] { sent->set_value(); });
+    });
+    if (result.wait_for(kStreamTimeout) == std::future_status::timeout) {
+      throw std::runtime_error("the client has stopped reading");
+    }
+    result.get();  // Throws if the write failed, which breaks the promise.
+  }
+
+  // Calls `done` unless it fails.
+  static void write(const Client& client, Parts bytes, Done done) {
+    const auto kept = std::make_shared<Parts>(std::move(bytes));
+    asio::async_write(client->socket,
+                      std::array{asio::buffer((*kept)[0]), asio::buffer((*kept)[1])},
+                      [client, kept, done = std::move(done)](ErrorCode error, std::size_t) {
+                        if (!error) done();
+                      });
+  }
+
+  Handler handler_;
+  std::uint16_t port_ = 0;
+  // Longest first. Operations under way own the waits, so `io_` empties this as it is destroyed.
+  std::list<Wait> waits_;
+  std::size_t unsent_bytes_ = 0;
+  asio::io_context io_;
+  asio::io_context work_;
+  tcp::acceptor acceptor_{io_};
+  asio::steady_timer retry_{io_};
+  std::vector<std::jthread> threads_;
+};
 
 HttpServer::HttpServer(const std::string& address, int threads, Handler handler)
-    : handler_(std::move(handler)) {
-  // CivetWeb would take a bare port to mean every interface, and a comma to start a second address.
-  const auto colon = address.rfind(':');
-  if (colon == 0 || colon >= address.size() - 1 || address.find(',') != std::string::npos ||
-      address.find_first_not_of("0123456789", colon + 1) != std::string::npos) {
-    throw BadInput(fmt::format("{:?} is no address: give HOST:PORT", address));
-  }
-  const std::string thread_count = std::to_string(threads);
-  const std::string request_bytes = std::to_string(kMaxRequestBytes);
-  // clang-format off
-  auto options = std::to_array<const char*>({
-      "listening_ports", address.c_str(),
-      "num_threads", thread_count.c_str(),
-      "max_request_size", request_bytes.c_str(),
-      "decode_url", "no",
-      "tcp_nodelay", "1",
-      "enable_keep_alive", "yes",
-      "keep_alive_timeout_ms", "2000",
-      "request_timeout_ms", "30000",
-      nullptr});
-  // clang-format on
-  const mg_callbacks callbacks{.begin_request = on_request, .log_message = on_log};
-  first_complaint().clear();
-  context_ = mg_start(&callbacks, &handler_, options.data());
-  if (context_ == nullptr) {
-    throw BadInput(fmt::format("cannot listen on {:?}: choose another address or port ({})",
-                               address, first_complaint()));
-  }
-}
+    : loop_(std::make_unique<Loop>(address, threads, std::move(handler))) {}
 
-HttpServer::~HttpServer() { mg_stop(context_); }
+HttpServer::~HttpServer() = default;
 
-std::uint16_t HttpServer::port() const {
-  mg_server_port port{};
-  mg_get_server_ports(context_, 1, &port);
-  return static_cast<std::uint16_t>(port.port);
-}
+std::uint16_t HttpServer::port() const { return loop_->port(); }
 
 }  // namespace lastin::serve

@@ -10,19 +10,22 @@
 #include <string>
 
 #include "query/source.h"
+#include "store/log/channel.h"
 
 namespace lastin::serve {
 
 class Sources {
  public:
-  explicit Sources(Reader& reader) : reader_(reader) {}
+  explicit Sources(const Reader::Connect& connect) : connect_(connect), reader_(connect) {}
 
-  [[nodiscard]] Reader& reader() const { return reader_; }
+  [[nodiscard]] Reader& reader() { return reader_; }
+  [[nodiscard]] std::unique_ptr<Channel> connect() const { return connect_(); }
   // As query::open_barrier(), from any thread.
   query::Source open(const std::string& run, const std::string& barrier);
 
  private:
-  Reader& reader_;
+  Reader::Connect connect_;
+  Reader reader_;
   std::mutex mutex_;
   std::map<std::pair<std::string, std::string>, query::Source> kept_;
   std::chrono::steady_clock::time_point kept_until_;

@@ -4,7 +4,6 @@
 #include <sys/utsname.h>
 
 #include "net/key.h"
-#include "serve/access.h"
 #include "serve/page.h"
 
 namespace lastin::serve {
@@ -21,22 +20,34 @@ std::string host_for_links(const std::string& address) {
 
 }  // namespace
 
-Viewer::Viewer(Reader& reader, const std::string& address, std::string token)
+Viewer::Viewer(const Reader::Connect& store, const std::string& address, const std::string& token)
     : host_(host_for_links(address)),
-      token_(token.empty() && !is_loopback(address) ? random_key() : std::move(token)),
-      api_(reader),
-      server_(address, kMaxConnections, std::bind_front(&Viewer::answer, this)) {}
+      access_{token.empty() ? random_key() : token, !token.empty() || !is_loopback(address)},
+      api_(store),
+      server_(address, kViewerThreads, std::bind_front(&Viewer::answer, this)) {}
 
-std::string Viewer::link(std::string_view run) const {
+std::string Viewer::link(std::string_view run, bool with_token) const {
   std::string link = fmt::format("http://{}:{}/", host_, server_.port());
-  if (!token_.empty()) link += "?token=" + url_encode(token_);
+  if (with_token) link += "?token=" + url_encode(access_.token);
   if (!run.empty()) link += "#/overview?run=" + url_encode(run);
   return link;
 }
 
 Response Viewer::answer(const Request& request) {
   if (auto part = page_part(request)) return *std::move(part);
-  check_access(request, token_);
+  if (!request.path.empty() && request.path[0] != "api" &&
+      request.header("accept").starts_with("text/html")) {
+    return no_such_page(request);
+  }
+  try {
+    check_access(request, access_);
+  } catch (const HttpError& refusal) {
+    if (!request.path.empty()) throw;
+    // The page holds no data, and explains the refusal that its first question gets.
+    Response explaining = page();
+    explaining.status = refusal.status();
+    return explaining;
+  }
   return request.path.empty() ? page() : api_.answer(request);
 }
 

@@ -3,27 +3,29 @@
 
 #include <string>
 
+#include "serve/access.h"
 #include "serve/api.h"
 #include "serve/http.h"
 
 namespace lastin::serve {
 
-// A browser keeps up to six open, so this is room for twenty readers at their busiest.
-inline constexpr int kMaxConnections = 128;
+// For the API's places, and for the requests that wait for one.
+inline constexpr int kViewerThreads = 64;
 
 class Viewer {
  public:
-  // With an empty token, any address but loopback gets a random one.
-  Viewer(Reader& reader, const std::string& address, std::string token);
+  // An empty token is replaced by a random one, which on loopback the owner does not need.
+  Viewer(const Reader::Connect& store, const std::string& address, const std::string& token);
 
-  // The page's address, with the token if there is one. An empty `run` opens the newest.
-  [[nodiscard]] std::string link(std::string_view run) const;
+  // The page's address. An empty `run` opens the newest.
+  [[nodiscard]] std::string link(std::string_view run, bool with_token) const;
+  [[nodiscard]] const Access& access() const { return access_; }
 
  private:
   Response answer(const Request& request);
 
   std::string host_;
-  std::string token_;
+  Access access_;
   Api api_;
   HttpServer server_;  // Last, since its threads use the others.
 };

@@ -1,1 +1,1 @@
-lastin_component(sim lastin_replay lastin_launch lastin_runtime Threads::Threads)
+lastin_component(sim lastin_replay lastin_launch lastin_tasks Threads::Threads)

@@ -1,5 +1,6 @@
 // Reads a workload's key "simulation".
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -139,10 +140,14 @@ SimulationConfig configure(const Workload& workload, const RunSettings& settings
                                          .clocks = {.offset_ns = workload.largest_skew.offset_ns,
                                                     .drift_ppm = workload.largest_skew.rate_ppm}}};
   // Wrapped again, so that complaints give the whole path.
-  const rapidjson::Document document = parse_json(fmt::format(
+  const JsonDocument document(fmt::format(
       R"({{"simulation": {}}})", workload.simulation.empty() ? "{}" : workload.simulation));
   const JsonField root(document);
   read_simulation(root.get("simulation"), config);
+  const ClockConditions& clocks = config.conditions.clocks;
+  if (settings.transport != Transport::udp && clocks.offset_ns == 0 && clocks.drift_ppm == 0) {
+    config.node.clock = ClockId{1};
+  }
   return config;
 }
 

@@ -14,20 +14,20 @@ Nanos whole(double ns) { return static_cast<Nanos>(std::floor(ns)); }
 
 }  // namespace
 
-NodeClock::NodeClock(const ClockConditions& conditions, Dice dice)
-    : offset_ns_(kUptimeNs + dice.up_to(2 * conditions.offset_ns) - conditions.offset_ns),
-      mean_rate_(dice.within(conditions.drift_ppm) * kPpm),
-      wall_slew_(dice.within(conditions.wall_slew_ppm) * kPpm),
+NodeClock::NodeClock(const ClockConditions& conditions, Random random)
+    : offset_ns_(kUptimeNs + random.up_to(2 * conditions.offset_ns) - conditions.offset_ns),
+      mean_rate_(random.within(conditions.drift_ppm) * kPpm),
+      wall_slew_(random.within(conditions.wall_slew_ppm) * kPpm),
       wall_step_ns_(conditions.wall_step_ns),
       wall_step_every_ns_(conditions.wall_step_every_ns),
-      wall_phase_ns_(kUptimeNs + dice.up_to(conditions.wall_step_every_ns)),
-      wall_dice_(dice.fork("wall")) {
+      wall_phase_ns_(kUptimeNs + random.up_to(conditions.wall_step_every_ns)),
+      wall_random_(random.fork("wall")) {
   if (conditions.wander_ppm_s == 0) return;
   // Cubed, so that some clocks turn round many times in a short run and others never do.
-  const double share = dice.unit();
+  const double share = random.unit();
   swing_ = (conditions.drift_ppm * kPpm - std::abs(mean_rate_)) * share * share * share;
   cycle_ns_ = 4 * swing_ / (conditions.wander_ppm_s * kPpm) * kSecond;
-  phase_ = dice.unit();
+  phase_ = random.unit();
 }
 
 // The integral of a triangle wave: a parabola for each half of the cycle.
@@ -48,7 +48,7 @@ ClockReading NodeClock::read(SimTime time) const {
   Nanos stepped_ns = 0;
   if (wall_step_ns_ != 0) {
     const Nanos period = (time.ns + wall_phase_ns_) / wall_step_every_ns_;
-    stepped_ns = wall_dice_.fork(static_cast<std::uint64_t>(period)).up_to(wall_step_ns_);
+    stepped_ns = wall_random_.fork(static_cast<std::uint64_t>(period)).up_to(wall_step_ns_);
   }
   const Nanos slewed_ns = whole(wall_slew_ * static_cast<double>(time.ns));
   return {{now, now}, {kUnixNs + now.ns + slewed_ns + stepped_ns}, stepped_ns};

@@ -3,14 +3,14 @@
 
 #include "clock/wall.h"
 #include "sim/conditions.h"
-#include "sim/dice.h"
+#include "sim/random.h"
 
 namespace lastin::sim {
 
 // The raw clock's rate sweeps up and down between two drawn values, as fast as it may wander.
 class NodeClock {
  public:
-  NodeClock(const ClockConditions& conditions, Dice dice);
+  NodeClock(const ClockConditions& conditions, Random random);
 
   [[nodiscard]] LocalTime local(SimTime time) const;
   [[nodiscard]] ClockReading read(SimTime time) const;
@@ -29,7 +29,7 @@ class NodeClock {
   Nanos wall_step_ns_;
   Nanos wall_step_every_ns_;
   Nanos wall_phase_ns_;
-  Dice wall_dice_;
+  Random wall_random_;
 };
 
 }  // namespace lastin::sim

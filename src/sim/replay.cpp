@@ -11,12 +11,13 @@ Replay::Player::Player(Replay& owner, NodeId self)
       runtime(owner.simulation_.machine(self)),
       driver(owner.workload_, runtime, *this) {}
 
-void Replay::Player::work(const OpRun& run) {
+Stage::LastSpin Replay::Player::work(const OpRun& run) {
   const SimTime end = machine.spend(run.end_ns - now_ns());
-  if (end == SimTime::never()) return;
+  if (end == SimTime::never()) return {};
   OpRun truly = run;
   truly.end_ns = end.ns;
   replay.note(node, truly);
+  return {};
 }
 
 Replay::Replay(const Workload& workload, const SimulationConfig& config, RecordSink* sink,

@@ -4,7 +4,7 @@
 #include <deque>
 #include <mutex>
 
-#include "net/membership.h"
+#include "job/membership.h"
 #include "replay/outcome.h"
 #include "replay/truth.h"
 #include "sim/simulation.h"
@@ -33,7 +33,7 @@ class Replay {
   struct Player final : Stage {
     Player(Replay& owner, NodeId self);
     Nanos now_ns() override { return machine.true_time().ns; }
-    void work(const OpRun& run) override;
+    LastSpin work(const OpRun& run) override;
 
     Replay& replay;
     NodeId node;

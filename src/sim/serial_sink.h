@@ -17,6 +17,11 @@ class SerialSink final : public RecordSink {
     const std::scoped_lock lock(mutex_);
     sink_->open(barrier, info);
   }
+  void append(BarrierId barrier, RecordColumns columns) override {
+    const std::scoped_lock lock(mutex_);
+    sink_->append(barrier, std::move(columns));
+    if (after_record_) after_record_();
+  }
   void append(BarrierId barrier, Record record) override {
     const std::scoped_lock lock(mutex_);
     sink_->append(barrier, std::move(record));
@@ -30,13 +35,17 @@ class SerialSink final : public RecordSink {
     const std::scoped_lock lock(mutex_);
     sink_->close(barrier, failure);
   }
+  void add_totals(const TotalsWindow& window) override {
+    const std::scoped_lock lock(mutex_);
+    sink_->add_totals(window);
+  }
   void waiting_for(BarrierId barrier, Generation open, const NodeSet& missing) override {
     const std::scoped_lock lock(mutex_);
     sink_->waiting_for(barrier, open, missing);
   }
-  void silent(const NodeSet& nodes) override {
+  void silent(const Silence& silence) override {
     const std::scoped_lock lock(mutex_);
-    sink_->silent(nodes);
+    sink_->silent(silence);
   }
 
  private:

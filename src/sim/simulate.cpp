@@ -4,8 +4,9 @@
 
 #include <cstring>
 
-#include "launch/progress_line.h"
-#include "launch/signals.h"
+#include "job/launch/progress_line.h"
+#include "job/launch/signals.h"
+#include "net/address.h"
 #include "sim/replay.h"
 
 namespace lastin::sim {
@@ -51,6 +52,10 @@ ReplayOutcome simulate(const Workload& workload, const RecordingOptions& recordi
   run.nodes = config.run.nodes;
   run.hosts = config.run.hosts;
   setup.begin(run);
+  JobCollectors collectors(setup.settings(),
+                           [] { return bind_socket(SOCK_STREAM, loopback(), "free a port"); });
+  collectors.start(collectors.choose(run, {collectors.offer()}), run.id, setup.key(),
+                   setup.settings());
   // One writer stands in for those of all roots.
   std::unique_ptr<Shipper> shipper;
   if (const RunSettings& settings = setup.settings(); settings.profile) {
@@ -62,6 +67,7 @@ ReplayOutcome simulate(const Workload& workload, const RecordingOptions& recordi
   Replay replay(workload, config, shipper.get(), truth ? &*truth : nullptr);
   ReplayOutcome outcome = play(workload, replay);
   if (shipper) outcome.delivery = shipper->finish();
+  collectors.take_lifeline();
   if (outcome.status != 0) setup.leave_note(run, outcome.failure);
   if (truth) truth->close();
   return outcome;

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "launch/run_setup.h"
+#include "job/launch/run_setup.h"
 #include "replay/outcome.h"
 
 namespace lastin::sim {

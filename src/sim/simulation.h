@@ -9,9 +9,9 @@
 #include <memory>
 #include <vector>
 
-#include "sim/crew.h"
 #include "sim/machine.h"
 #include "sim/serial_sink.h"
+#include "sim/thread_pool.h"
 
 namespace lastin::sim {
 
@@ -46,7 +46,7 @@ class Simulation {
 
  private:
   void schedule_exit_notices();
-  void work_through(Agenda& agenda);
+  void work_through(EventQueue& queue);
 
   SerialSink sink_;
   World world_;
@@ -54,7 +54,7 @@ class Simulation {
   std::atomic<std::size_t> running_;
   SimTime now_ = kBoot;
   SimTime window_end_ = kBoot;
-  Crew crew_;
+  ThreadPool pool_;
 };
 
 }  // namespace lastin::sim

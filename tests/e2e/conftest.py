@@ -14,11 +14,35 @@ import time
 from pathlib import Path
 
 import pytest
+from left_out import is_left_out
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("LASTIN_BUILD", ROOT / "build")).resolve()
 LASTIN = BUILD / "bin" / "lastin"
 CORES = len(os.sched_getaffinity(0))
+
+
+def pytest_collection_modifyitems(config, items):
+    left_out = [item for item in items if is_left_out(item)]
+    config.hook.pytest_deselected(items=left_out)
+    items[:] = [item for item in items if item not in left_out]
+
+
+def fail_if_skipped(report):
+    if report.skipped:
+        vars(report).pop("wasxfail", None)
+        report.outcome = "failed"
+        report.longrepr = f"no test may skip; see tests/e2e/left_out.py: {report.longrepr}"
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    fail_if_skipped((yield).get_result())
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_make_collect_report():
+    fail_if_skipped((yield).get_result())
 
 
 def wait_until(probe, timeout_s=30, what="the condition"):
@@ -116,6 +140,11 @@ class Lastin:
 def lastin(tmp_path):
     with contextlib.closing(Lastin(tmp_path)) as runner:
         yield runner
+
+
+@pytest.fixture(params=["auto", "udp"])
+def either_transport(request, monkeypatch):
+    monkeypatch.setenv("LASTIN_TRANSPORT", request.param)
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -5,7 +5,6 @@ import os
 import subprocess
 
 import psutil
-import pytest
 from conftest import BUILD, LASTIN, free_ports, json_lines, wait_until
 
 SAMPLE_NODE = BUILD / "bin" / "sample_node"
@@ -66,13 +65,18 @@ def start_collectors(lastin, host="127.0.0.1"):
 class Machine:
     """A network namespace, in which commands run as they do for the `lastin` fixture."""
 
-    def __init__(self, lastin, address):
+    def __init__(self, lastin, address, beside=None):
+        """A user namespace gives the rights to make it. Machines to be joined must share one."""
         self.address = address
         self._lastin = lastin
-        self.holder = lastin.spawn("unshare", "--net", "sh", "-c", "echo made; exec sleep 3600")
-        if not self.holder.stdout.readline():
-            pytest.skip("network namespaces are not allowed here")
-        self._enter = ["nsenter", "--target", str(self.holder.pid), "--net"]
+        hold = ["--net", "sh", "-c", "echo made; exec sleep 3600"]
+        self.holder = (beside.spawn("unshare", *hold) if beside
+                       else lastin.spawn("unshare", "--map-root-user", *hold))
+        assert self.holder.stdout.readline(), self.holder.stderr.read()
+        # Everyone is root in there, which Open MPI must be told is meant.
+        self._enter = ["nsenter", "--target", str(self.holder.pid), "--net", "--user",
+                       "--preserve-credentials", "env", "OMPI_ALLOW_RUN_AS_ROOT=1",
+                       "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1"]
         self.ip("link set lo up")
 
     def ip(self, words):
@@ -91,7 +95,8 @@ class Machine:
 
 def two_machines(lastin):
     """Two namespaces joined by a cable, which is the device `cable` in both."""
-    near, far = Machine(lastin, "10.9.0.1"), Machine(lastin, "10.9.0.2")
+    near = Machine(lastin, "10.9.0.1")
+    far = Machine(lastin, "10.9.0.2", beside=near)
     near.ip(f"link add cable type veth peer name cable netns {far.holder.pid}")
     for machine in near, far:
         machine.ip(f"address add {machine.address}/24 dev cable")

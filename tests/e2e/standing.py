@@ -1,6 +1,7 @@
 """Standing collectors that a test can break, and a checked load on them."""
 
 import json
+import os
 import random
 import resource
 import shutil
@@ -27,12 +28,25 @@ class Collectors:
     def folder(self, slot):
         return self._lastin.folder / f"collector{slot}"
 
-    def start(self, *slots, more=()):
+    def start(self, *slots, more=(), **options):
         for slot in slots or self.slots:
             self.processes[slot] = self._places[slot][0].start(
                 "collector", "--data", self.folder(slot), "--listen", self.addresses[slot],
-                *self.flags, *more)
+                *self.flags, *more, **options)
         return self
+
+    def start_on_faulty_disk(self, slot, calls_a_second=-1):
+        self.limit_disk(calls_a_second)
+        return self.start(slot, env={
+            **os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libfaulty_disk.so"),
+            "FAULTY_DISK": str(self._lastin.folder / "disk-limit"),
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
+
+    def limit_disk(self, calls_a_second):
+        """0 freezes the faulty disk, and -1 lifts the limit."""
+        draft = self._lastin.folder / "disk-limit.new"
+        draft.write_text(str(calls_a_second))
+        draft.rename(draft.with_suffix(""))
 
     def ready(self):
         """Waits until each has caught up from all the others."""

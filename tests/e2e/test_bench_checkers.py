@@ -1,5 +1,6 @@
 """The benchmarks' own judges must be right, and must be able to fail."""
 
+import json
 import os
 import socket
 import sys
@@ -7,7 +8,7 @@ import time
 
 import pytest
 
-from bench import causes, stamping
+from bench import causes, held_up, stamping
 from bench.critical_path import Place, StepModel, Unsupported
 from bench.figures import Interval, percent
 from conftest import BUILD, ROOT, free_ports
@@ -117,6 +118,44 @@ def test_the_slowdown_is_measured_over_two_hosts(lastin):
     # Other tests may keep stamping on, which is the only failure allowed.
     assert [bench.returncode for bench in benches] == ["Not valid" in x for x in (first, second)]
     assert [(run["nodes"], run["saved"]) for run in lastin.json("runs", *store)] == [(4, 10)] * 2
+
+
+def test_a_delay_held_its_step_up_only_if_all_else_was_earlier():
+    model = model_with()
+    runs = {("long", 0): (0, 10_000), ("feed", 1): (0, 9_000), ("use", 2): (9_000, 12_000)}
+    assert held_up.held_up(model, runs, ("feed", 1), 2_000)
+    assert not held_up.held_up(model, runs, ("feed", 1), 2_001)
+    assert not held_up.held_up(model, runs, ("long", 0), 0)
+
+
+def test_two_hosts_log_every_op_of_their_delayed_steps(lastin):
+    store = start_collectors(lastin)
+    *ports, clock = free_ports(3)
+    workload = corrin.workload(4, 20, delayed_share=0.1)
+    (lastin.folder / "w.json").write_text(json.dumps(workload))
+    command = [sys.executable, "-m", "bench.op_logs", "w.json", "--clock", f"127.0.0.1:{clock}",
+               *store, "--hosts", ",".join(f"127.0.0.1:{port}" for port in ports), "--host-index"]
+    env = {**os.environ, "PYTHONPATH": str(ROOT), "LASTIN_BUILD": str(BUILD)}
+    benches = [lastin.spawn(*command, index, env=env) for index in (0, 1)]
+    lines = [line for bench in benches for line in bench.communicate(timeout=120)[0].splitlines()]
+    machines, steps = held_up.read_logs(lines, [op["name"] for op in workload["ops"]])
+    assert [len(machine["edges_us"]) for machine in machines] == [20, 20]
+    for delay in workload["delays"][1:]:
+        runs = steps.pop(delay["step"])
+        began_us, ended_us = runs[delay["op"], delay["node"]]
+        assert len(runs) == 3 * 4 and ended_us - began_us > delay["us"]
+    assert not steps
+
+
+def test_the_pace_is_taken_from_the_last_arrival_on_any_machine(capsys):
+    def machine(median_us, latest_us, end_us, stolen):
+        starts_us = range(0, 210_000, 10_000)
+        return {"edges_us": [(at + median_us, at + latest_us, at + end_us) for at in starts_us],
+                "stolen_s": [[at, stolen * at / 1e6] for at in starts_us], "round_trip_ns": 0}
+
+    held_up.show_pace([machine(0, 500, 8_000, 0), machine(200, 1_000, 7_000, 0.25)])
+    whole = next(line for line in capsys.readouterr().out.splitlines() if "1 to 20" in line)
+    assert whole.replace("|", " ").split()[3:] == ["10.0", "2.1", "3.0", "25.0%"]
 
 
 def test_figures():

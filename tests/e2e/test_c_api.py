@@ -9,6 +9,7 @@ from conftest import BUILD, json_lines, wait_until
 
 THREADS = BUILD / "bin" / "threads_example"
 LAZY = BUILD / "bin" / "capi_lazy_nodes"
+SHARED_QUEUE = BUILD / "bin" / "capi_shared_queue"
 # Far beyond what a loaded machine adds to an op by itself.
 DELAY_MS = 400
 
@@ -99,6 +100,20 @@ def test_a_paused_node_is_blamed_and_not_the_messages_that_it_could_not_read(las
     assert [row["cause"]["node"] for row in paused] == [1] * 6
 
 
+def test_an_op_that_keeps_a_worker_is_the_cause_before_it_has_ended(lastin):
+    lastin.run("run", "-n", 1, "--", SHARED_QUEUE)
+    row = all_saved(lastin, 30)[25]
+    assert cause_of(row) == ("op", "output", 0)
+    assert row["cause"]["excess_ns"] > 90e6
+
+
+def test_running_out_of_memory_ends_the_recording_and_not_the_program(lastin):
+    done = lastin.run("run", "-n", 1, "--", SHARED_QUEUE, "out of memory")
+    assert "bad_alloc" in done.stdout
+    assert [row["state"] for row in lastin.json("list", "step")][:28] == ["saved"] * 28
+    assert "bad_alloc" in lastin.run("runs", "--json").stdout
+
+
 def test_nodes_that_disagree_on_the_tree_are_told(lastin):
     done = lastin.run("run", "-n", 5, "--", LAZY, 0, status=1)
     assert 'node 1 made barrier "step" with other options than node 2' in done.stderr
@@ -107,6 +122,7 @@ def test_nodes_that_disagree_on_the_tree_are_told(lastin):
 def test_wrong_calls_get_a_code_and_lose_nothing(lastin):
     done = lastin.run("run", "-n", 1, "--", BUILD / "bin" / "capi_contract", status=None)
     assert done.returncode == 0, done.stdout
+    assert "SKIPPED" not in done.stdout and "DISABLED" not in done.stdout
     assert [row["state"] for row in lastin.json("list", "misused")] == ["saved", "saved"]
 
 

@@ -77,3 +77,7 @@ def test_the_demo_explains_the_injected_step(lastin):
     [record] = lastin.json("why", "step", 170, "--store", "demo-data")
     for link in (record["cause"], record["chain"][-1]):
         assert (link["op"], link["node"]) == ("momentum", 5)
+    assert "$ lastin why step 120 --run channel " in out
+    [storm] = lastin.json("why", "step", 120, "--run", "channel", "--store", "demo-data")
+    assert any(cause["node"] == 3 and frame["function"] == "convective_adjustment"
+               for cause in storm["causes"] for frame in cause["stack"]), storm

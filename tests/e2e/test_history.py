@@ -1,4 +1,4 @@
-"""The history checker's quick share. tests/history/README.md has the long runs."""
+"""Every fault schedule, at its usual length. tests/history/README.md has the long runs."""
 
 import os
 import subprocess
@@ -10,26 +10,42 @@ import pytest
 
 from tests.history import check, simulated
 from tests.history.events import load
+from tests.history.scenarios import SCENARIOS
 
 ALWAYS = ("chains_are_whole final_never_changes final_is_never_lost in_order_with_no_gap "
-          "all_is_there_in_the_end summaries_match_the_records")
+          "all_is_there_in_the_end summaries_match_the_records causes_are_their_links "
+          "totals_charge_only_lost_time state_says_how_it_ended")
 RUNTIME = "subscribers_agree record_is_what_was_sent last_is_the_truth"
 MPI = "results_keep_their_bits last_rank_is_the_truth generations_are_the_calls finalize_returns"
-# The checks that must have had something to judge.
+# The checks that must have had something to judge. The longest schedules start first.
 EXERCISED = {
+    "five_hosts": "status_names_the_missing record_blames_the_missing death_is_reported",
+    "mpi_hosts": "status_names_the_missing record_blames_the_missing solver_never_waits "
+                 "a_crash_loses_only_the_end no_healthy_rank_is_accused",
+    "c_api": "status_names_the_missing record_blames_the_missing death_is_reported "
+             "recover_is_safe_twice",
+    "two_hosts": "every_lost_host_is_named death_is_reported",
+    "endings": "recover_is_safe_twice death_is_reported finalize_returns every_node_finishes",
     "nodes": "status_names_the_missing record_blames_the_missing death_is_reported",
-    "lost_root": "death_is_reported",
+    "lost_root": "death_is_reported every_lost_host_is_named",
+    "splits": "status_names_the_missing record_blames_the_missing every_lost_host_is_named",
     "crashes": "three_copies_again saved_within_a_second strangers_get_nothing "
                "deleted_stays_deleted",
     "outages": "buffer_is_bounded recover_is_safe_twice exits_with_its_own_status "
                "every_node_finishes",
     "cuts": "saved_within_a_second status_shows_a_lost_collector delays_are_the_cause",
-    "blackouts": "saved_means_two_copies too_few_means_unsure",
+    "blackouts": "saved_means_two_copies too_few_means_unsure unsure_within_two_seconds",
+    "sick_disks": "saved_within_a_second status_shows_a_lost_collector one_fault_slows_no_read",
     "crowd": "records_are_spread saved_within_a_second",
     "mpi_outages": "solver_never_waits exits_with_its_own_status recover_is_safe_twice",
     "mpi_ranks": "status_names_the_missing record_blames_the_missing a_crash_loses_only_the_end",
     "mpi_cuts": "solver_never_waits a_crash_loses_only_the_end",
+    "mpi_agents": "solver_never_waits a_crash_loses_only_the_end no_healthy_rank_is_accused",
+    "mpi_lost_agents": "solver_never_waits a_crash_loses_only_the_end no_healthy_rank_is_accused",
+    "repairs": "last_is_the_truth three_copies_again repair_keeps_the_damaged_file",
 }
+# These run a second time with --transport udp.
+EXERCISED.update({f"{name}-udp": EXERCISED[name] for name in ("nodes", "c_api")})
 
 
 def expect(verdicts, exercised):
@@ -41,12 +57,15 @@ def expect(verdicts, exercised):
 def recordings(request, tmp_path_factory):
     """Schedules mostly wait, so several are recorded at once."""
     def record(name, folder):
-        subprocess.run([sys.executable, "-B", "-m", "tests.history.scenarios", name, folder],
-                       cwd=Path(__file__).parents[2], check=True, timeout=300)
+        schedule, _, transport = name.partition("-")
+        # Left to pytest, its errors would go to whichever test comes first.
+        done = subprocess.run(
+            [sys.executable, "-B", "-m", "tests.history.scenarios", schedule, folder],
+            env={**os.environ, "LASTIN_TRANSPORT": transport or "auto"},
+            cwd=Path(__file__).parents[2], timeout=300, stderr=subprocess.PIPE, text=True)
+        assert done.returncode == 0, done.stderr
         return folder
 
-    if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
-        pytest.skip("user namespaces are not allowed here")
     wanted = [item.callspec.params["name"] for item in request.session.items
               if item.originalname == "test_real_processes"]
     with ThreadPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 4)) as pool:
@@ -57,8 +76,12 @@ def recordings(request, tmp_path_factory):
 
 @pytest.mark.parametrize("name", EXERCISED)
 def test_real_processes(recordings, name):
-    own = MPI if name.startswith("mpi") else RUNTIME
+    own = MPI if name.startswith("mpi") else "" if name == "repairs" else RUNTIME
     expect(check.judge(load(recordings[name].result())), f"{ALWAYS} {own} {EXERCISED[name]}")
+
+
+def test_no_schedule_is_forgotten():
+    assert {name.partition("-")[0] for name in EXERCISED} == SCENARIOS.keys()
 
 
 def test_simulated_replay(tmp_path):

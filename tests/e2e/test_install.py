@@ -10,8 +10,6 @@ from pathlib import Path
 import pytest
 from conftest import BUILD, ROOT
 
-pytestmark = pytest.mark.skipif(bool(os.environ.get("LASTIN_SANITIZER")),
-                                reason="a sanitized build is not for installing")
 NOBODY = 65534
 
 
@@ -25,8 +23,12 @@ def output(*command, **options):
 class User:
     """Has a home outside the checkout, and lastin under `prefix`."""
 
-    def __init__(self, home, prefix):
-        self.home = home
+    def __init__(self, top, prefix):
+        top.chmod(0o755)
+        self.home = top / "a home"
+        self.home.mkdir()
+        if os.geteuid() == 0:
+            shutil.chown(self.home, NOBODY, NOBODY)
         self.prefix = prefix
         [self.library] = prefix.rglob("liblastin.so")
 
@@ -40,7 +42,6 @@ class User:
 def user(request):
     with tempfile.TemporaryDirectory() as name:
         top = Path(name)
-        top.chmod(0o755)
         if request.param == "install":
             output("cmake", "--install", BUILD, "--prefix", top / "first")
             prefix = (top / "first").rename(top / "moved")
@@ -50,11 +51,7 @@ def user(request):
             assert "libsodium" in output("dpkg-deb", "--field", package, "Depends")
             output("dpkg-deb", "--extract", package, top / "root")
             prefix = top / "root" / "usr"
-        home = top / "a home"
-        home.mkdir()
-        if os.geteuid() == 0:
-            shutil.chown(home, NOBODY, NOBODY)
-        yield User(home, prefix)
+        yield User(top, prefix)
 
 
 def test_it_records_a_run_and_explains_a_step(user):

@@ -2,7 +2,6 @@
 
 import os
 import resource
-import shutil
 import signal
 import socket
 
@@ -109,10 +108,7 @@ def test_a_signal_leaves_no_process_and_a_readable_store(lastin, command, number
 
 @pytest.fixture(params=MPIRUNS)
 def mpirun(request):
-    command = MPIRUNS[request.param]
-    if not shutil.which(command[0]):
-        pytest.skip(f"{command[0]} is not installed")
-    return command
+    return MPIRUNS[request.param]
 
 
 def test_a_program_finds_its_place_under_mpirun(lastin, mpirun):
@@ -137,7 +133,7 @@ def test_run_records_a_job_of_open_mpi_over_two_machines(lastin):
     shell.write_text(f"""#!/bin/sh
 shift
 exec env -i PATH="$PATH" HOME="$PWD" nsenter --target {far.holder.pid} --net \\
-    unshare --uts sh -c "echo localhost > /proc/sys/kernel/hostname; $*"
+    unshare --uts sh -c "hostname localhost; $*"
 """)
     shell.chmod(0o700)
     mpirun = [*MPIRUNS["openmpi"], "--mca", "plm_rsh_agent", shell]

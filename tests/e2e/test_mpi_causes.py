@@ -1,6 +1,8 @@
 """Delays injected into MPI programs are found, however they reach the last rank."""
 
+import itertools
 import os
+import re
 
 import pytest
 
@@ -10,6 +12,7 @@ from mpi_programs import (  # noqa: F401
     RANKS, SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
 
 STEPS = 120
+TRIES = 8
 # MPICH's handles, statuses and constants differ, but what follows the wrappers is the same.
 CASES = [(jobs.OPENMPI, scenario) for scenario in truth.SCENARIOS] + [
     (jobs.MPICH, scenario) for scenario in (
@@ -18,14 +21,20 @@ CASES = [(jobs.OPENMPI, scenario) for scenario in truth.SCENARIOS] + [
 
 
 def calm_only(cases):
-    return cases or pytest.skip("the machine stalled every step")
+    assert cases, "the machine stalled every step, so nothing could be judged; free some cores"
+    return cases
 
 
 def check_delays(lastin, library, *command):
-    """Steps that the machine stalled too, by the program's own clock, may have another cause."""
+    """Steps that the machine stalled too, by the program's own clock, may have another cause.
+    If that leaves under a quarter to judge, the job is run again, before any record is read."""
     prefix = lastin.folder / "truth"
-    record(lastin, library, RANKS, *command, STEPS, prefix)
-    return check_records(saved(lastin), truth.delayed_steps(prefix, RANKS))
+    for _ in range(TRIES):
+        record(lastin, library, RANKS, *command, STEPS, prefix)
+        steps = truth.delayed_steps(prefix, RANKS)
+        if 4 * sum(step.calm for step in steps) >= len(steps):
+            break
+    return check_records(saved(lastin), steps)
 
 
 def check_records(records, steps):
@@ -42,7 +51,8 @@ def check_records(records, steps):
                          ids=lambda value: getattr(value, "name", value))
 def test_c(lastin, build, library, scenario):  # noqa: F811
     cause = check_delays(lastin, library, build(library, "delays.c"), scenario)[0]["cause"]
-    assert "delays.c:" in cause["source"]
+    # An op's source is where the stacks at its two ends part, which may be in the scenario itself.
+    assert re.search(r"/(delays\.c|corners\.h):\d+$", cause["source"]), cause
     assert scenario != "regions" or cause["op"] == "physics région"
 
 
@@ -60,7 +70,6 @@ def test_fortran(lastin, build, library, binding):  # noqa: F811
     assert crossed & pairs.keys()
 
 
-@pytest.mark.skipif(bool(SANITIZER), reason="Python is not built with the sanitizer")
 def test_mpi4py(lastin):
     check_delays(lastin, jobs.OPENMPI, "/usr/bin/python3", jobs.PROGRAMS / "delays.py")
 
@@ -84,7 +93,7 @@ def test_two_hosts_whose_clocks_are_an_hour_apart(lastin, build):  # noqa: F811
 shift
 exec env -i PATH="$PATH" HOME="$PWD" ASAN_OPTIONS="$ASAN_OPTIONS" TSAN_OPTIONS="$TSAN_OPTIONS" \\
     nsenter --target {far.holder.pid} --net unshare --uts --time --monotonic 3600 --fork \\
-    sh -c "echo localhost > /proc/sys/kernel/hostname; $*"
+    sh -c "hostname localhost; $*"
 """)
     shell.chmod(0o700)
     prefix = lastin.folder / "truth"
@@ -127,17 +136,20 @@ def test_a_stopped_rank_is_named(lastin, build, library):  # noqa: F811
         assert any(cause["node"] == 1 and cause["excess_ns"] > 25e6 for cause in causes), causes
 
 
-def test_a_rank_stopped_before_its_first_heartbeat_is_named(lastin, build):  # noqa: F811
+def test_a_rank_stopped_before_its_first_call_is_named(lastin, build):  # noqa: F811
     record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "edges.c"), "stopped_at_once")
     cause = saved(lastin)[0]["cause"]
-    assert cause and (cause["kind"], cause["node"]) == ("relay", 1), cause
+    assert cause and (cause["kind"], cause["node"]) == ("op", 1), cause
+    assert cause["excess_ns"] > 45e6, cause
 
 
-def test_a_wildcard_whose_status_is_unset_gives_no_link(lastin, build):  # noqa: F811
-    record(lastin, jobs.MPICH, 2, build(jobs.MPICH, "delays.c"), "unknown_source", STEPS)
-    links = [link for one in saved(lastin) for link in one["chain"]]
-    assert any(link["op"].startswith("MPI_Recv in ") for link in links)
-    assert not any(link["delayed_by"] == "message" and "settle" in link["op"] for link in links)
+def test_a_wildcard_whose_status_is_unset_leads_no_chain_astray(lastin, build):  # noqa: F811
+    """From the delay on, the path goes once down the line of ranks."""
+    for one in check_delays(lastin, jobs.MPICH, build(jobs.MPICH, "delays.c"), "unknown_source"):
+        cause = one["cause"]
+        nodes = (link["node"] for link in reversed(one["chain"][:cause["link"] + 1]))
+        line = [(cause["node"] + hop) % RANKS for hop in range(RANKS)]
+        assert [node for node, _ in itertools.groupby(nodes)] == line, one
 
 
 def test_a_cause_older_than_the_rings(lastin, build):  # noqa: F811
@@ -145,6 +157,27 @@ def test_a_cause_older_than_the_rings(lastin, build):  # noqa: F811
     answer = saved(lastin)[1]
     assert answer["fold"]["links"] > 0
     assert answer["cause"]["node"] == 1 and answer["cause"]["excess_ns"] > 90e6, answer["cause"]
+
+
+def test_a_delay_ahead_of_a_long_chain_of_halos(lastin, build):  # noqa: F811
+    record(lastin, jobs.OPENMPI, RANKS, build(jobs.OPENMPI, "edges.c"), "long_halos")
+    for step, answer in list(enumerate(saved(lastin)))[4:]:
+        assert any(cause["kind"] == "op" and cause["node"] == step % RANKS
+                   and cause["excess_ns"] > 15e6 for cause in answer["causes"]), answer["causes"]
+
+
+def test_stretches_of_a_region_are_told_apart_through_a_models_timers(lastin, build):  # noqa: F811
+    record(lastin, jobs.OPENMPI, 1, build(jobs.OPENMPI, "timers.c"))
+    for answer in saved(lastin)[-20:]:
+        assert any(link["op"] == "dynamics" and link["typical_ns"] > 2.9e6
+                   for link in answer["chain"]), answer["chain"]
+
+
+def test_without_debug_information(lastin, build):  # noqa: F811
+    """The compiler copies the call, so the delayed op has no history of its own."""
+    record(lastin, jobs.OPENMPI, RANKS, build(jobs.OPENMPI, "edges.c", "-g0"), "copied_call")
+    cause = saved(lastin)[50]["cause"]
+    assert cause["node"] == 1 and cause["excess_ns"] > 50e6, cause
 
 
 @each_library

@@ -1,6 +1,9 @@
 """Communicators, failures and set-ups of profiled MPI programs."""
 
+import contextlib
 import os
+import re
+import select
 import shutil
 import signal
 import time
@@ -12,6 +15,7 @@ from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import BUILD, LASTIN, free_ports, wait_until
 from mpi_programs import (  # noqa: F401
     SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
+from standing import Collectors
 
 
 @pytest.fixture
@@ -23,6 +27,20 @@ def rank_process(launcher, rank):
     children = psutil.Process(launcher.pid).children(recursive=True)
     return next(child for child in children if child.name() == "edges"
                 and child.environ()["OMPI_COMM_WORLD_RANK"] == str(rank))
+
+
+def agent_of(rank):
+    """It is no child of the rank's, but has its timeline."""
+    def timelines(process):
+        with open(f"/proc/{process.pid}/maps") as maps:
+            return {line.split()[4] for line in maps if "lastin-timeline" in line}
+
+    own = timelines(rank)
+    for process in psutil.process_iter(["name"]):
+        with contextlib.suppress(OSError):
+            if process.info["name"] == "lastin-agent" and own <= timelines(process):
+                return process
+    raise AssertionError("the rank has no agent")
 
 
 def wait_for_saved(lastin, count):
@@ -42,7 +60,7 @@ def test_communicators_have_stable_names(lastin, edges, library):
     found = counts(lastin)
     group = next(name for name in found if name.startswith("group0.rank1."))
     assert found == {
-        "world.dup0": 1, "world.dup1": 2, "world.split2.rank1": 3, "ocean": 4,
+        "world.dup0": 3, "world.split2.rank1": 3, "ocean": 4,
         "<b>atmos/phère": 4, "column.rank0": 5, "column.rank1": 5, "coupler": 6,
         next(name for name in found if name.endswith(".merge0")): 7, "world.dup5": 8, group: 9,
         "world.cart6": 10, "world": 11}
@@ -53,7 +71,8 @@ def test_communicators_have_stable_names(lastin, edges, library):
 
 def test_many_communicators(lastin, edges):
     record(lastin, OPENMPI, 2, edges(), "many_communicators")
-    assert counts(lastin) == {"world": 0, **{f"world.dup{i}": 2 for i in range(300)}}
+    assert counts(lastin) == {"world": 0, "world.dup0": 600, **{
+        f"world.dup{300 + i}": 1 for i in range(300)}}
 
 
 @each_library
@@ -90,6 +109,15 @@ def test_a_crash_keeps_the_records(lastin, edges):
         *["saved"] * 20, "pending"]
 
 
+def test_a_killed_rank_is_named_alone(lastin, edges):
+    """The launcher then ends the others."""
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 4, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    rank_process(job, 2).kill()
+    assert job.wait(timeout=60) != 0
+    assert "rank 2 was the first to end" in lastin.json("why", "world", 20)[0]["reason"]
+
+
 def test_status_names_who_a_collective_waits_for(lastin, edges):
     job = lastin.start("mpi", "--fan-in", 2, "--", *mpirun(OPENMPI, 7, edges(), "hang"))
     wait_for_saved(lastin, 20)
@@ -99,15 +127,149 @@ def test_status_names_who_a_collective_waits_for(lastin, edges):
     assert set(saved(lastin)[20]["last"]) <= {1, 2}
 
 
-def test_finalize_does_not_wait_for_a_profiler_that_gave_up(lastin, edges):
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["stopped", "killed"])
+def test_finalize_does_not_wait_for_an_agent_that_gave_up(lastin, edges, fault, monkeypatch):
+    monkeypatch.setenv("LASTIN_TRANSPORT", "udp")
+    job = lastin.start("mpi", "--node-timeout", 1, "--", *mpirun(OPENMPI, 4, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 1))
+    agent.send_signal(fault)
+    said = job.stderr.readline()
+    assert "recording has stopped" in said and re.search(r"(node|rank) 1\b", said), said
+    if fault == signal.SIGSTOP:
+        agent.resume()
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=30) == 0
+    assert lastin.json("runs")[0]["state"] == "incomplete"
+
+
+@pytest.mark.parametrize("fault, word", [(signal.SIGSTOP, "hung"), (signal.SIGKILL, "died")])
+def test_the_job_ends_and_says_so_when_its_only_agent_is_lost(lastin, edges, fault, word):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 1))
+    agent.send_signal(fault)
+    (lastin.folder / "go").touch()
+    try:
+        assert job.wait(timeout=20) == 0
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            agent.kill()
+    assert job.stderr.read().count(f"stopped: the agent on rank 0's host {word}") == 1
+    assert lastin.json("runs")[0]["state"] == "incomplete"
+
+
+def test_a_stopped_rank_does_not_stop_the_recording(lastin, edges):
     job = lastin.start("mpi", "--node-timeout", 1, "--", *mpirun(OPENMPI, 4, edges(), "hang"))
     wait_for_saved(lastin, 20)
     rank = rank_process(job, 1)
-    rank.send_signal(signal.SIGSTOP)
-    assert "node 1 was silent" in job.stderr.readline()
-    rank.send_signal(signal.SIGCONT)
+    rank.suspend()
     (lastin.folder / "go").touch()
+    time.sleep(2)
+    rank.resume()
     assert job.wait(timeout=30) == 0
+    assert counts(lastin) == {"world": 40}
+    assert saved(lastin)[20]["cause"]["node"] == 1
+    assert "recording has stopped" not in job.stderr.read()
+
+
+def test_ranks_that_are_stopped_together_are_the_cause(lastin, edges):
+    record(lastin, OPENMPI, 3, edges(), "stopped_together")
+    cause = max((one["cause"] for one in saved(lastin)[60:62] if one["cause"]),
+                key=lambda one: one["excess_ns"])
+    assert cause["node"] in (1, 2) and cause["state"] == "stopped", cause
+
+
+def test_a_rank_that_scribbles_on_its_timeline_harms_no_other(lastin, edges):
+    for seed in range(6):
+        done = record(lastin, OPENMPI, 3, edges(), "scribble", seed, timeout=40)
+        assert "a host's agent stops" not in done.stderr
+        assert "node 0" not in done.stderr
+
+
+def test_timelines_are_private_and_have_no_name(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 3, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 0))
+    shared = {one.path for one in agent.memory_maps(grouped=False) if one.perms.endswith("s")}
+    assert {path.split()[0] for path in shared} == {"/memfd:lastin-timeline", "/memfd:lastin-turns"}
+    rank_process(job, 1).kill()
+    agent.wait(timeout=20)
+    job.wait(timeout=30)
+
+
+@pytest.mark.parametrize("how", ["exit", "crash", "term"])
+@pytest.mark.parametrize("transport", ["auto", "udp"])
+def test_every_generation_that_all_entered_is_saved(lastin, edges, how, transport, monkeypatch):
+    monkeypatch.setenv("LASTIN_TRANSPORT", transport)
+    record(lastin, OPENMPI, 4, edges(), "sudden_end", how, status=None)
+    assert [one["state"] for one in lastin.json("list", "world")] == ["saved"] * 100
+    assert "MPI_Finalize" in lastin.json("why", "world", 100)[0]["reason"]
+
+
+@pytest.mark.parametrize("whom", ["launcher", "all"])
+def test_a_time_limit_loses_no_finished_generation(lastin, edges, whom):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 4, edges(), "endless"))
+    wait_for_saved(lastin, 100)
+    launcher = psutil.Process(job.pid)
+    others = {agent_of(rank_process(job, 0)), *launcher.children(recursive=True)}
+    for process in [launcher, *others] if whom == "all" else [launcher]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.terminate()
+    job.wait(timeout=60)
+    done = int.from_bytes((lastin.folder / "done").read_bytes(), "little")
+    states = [one["state"] for one in lastin.json("list", "world", "--to", done - 1)]
+    assert states == ["saved"] * done
+
+
+@pytest.mark.parametrize("transport", ["auto", "udp"])
+def test_four_times_a_solvers_rate_drops_none(lastin, edges, transport, monkeypatch):
+    monkeypatch.setenv("LASTIN_TRANSPORT", transport)
+    count = 50_000 if SANITIZER else 500_000
+    record(lastin, OPENMPI, 2, edges(), "burst", count, 20 if SANITIZER else 5)
+    assert counts(lastin) == {"world": count}
+
+
+@pytest.mark.parametrize("transport", ["auto", "udp"])
+def test_nothing_but_barriers_leaves_none_unaccounted(lastin, edges, transport, monkeypatch):
+    """At millions a second the rings last milliseconds, and the ranks must not wait for them."""
+    monkeypatch.setenv("LASTIN_TRANSPORT", transport)
+    count = 50_000 if SANITIZER else 2_000_000
+    record(lastin, OPENMPI, 2, edges(), "burst", count, 0)
+    world, = lastin.json("barriers")
+    assert (world["saved"] + world["dropped"], world["pending"]) == (count, 0), world
+    assert world["saved"] > 0 and world["state"] == "ended", world
+
+
+def test_a_run_without_a_generation_says_why(lastin, edges):
+    done = record(lastin, OPENMPI, 2, edges(), "steps", 0)
+    assert done.stderr.count("no generation was recorded") == 1
+
+
+def test_a_communicator_made_in_every_step(lastin, edges):
+    """One barrier, flat memory, and one delay charged once, though two barriers waited for it."""
+    steps = 20_000 if SANITIZER else 100_000
+    # ThreadSanitizer slows the agent tenfold and MPI not at all, so the program is slowed to match.
+    work_us = 150 if SANITIZER == "thread" else 0
+    job = lastin.start(
+        "mpi", "--", *mpirun(OPENMPI, 2, edges(), "communicator_per_step", steps, work_us))
+    wait_for_saved(lastin, 1)
+    agent = agent_of(rank_process(job, 0))
+    agent_bytes = []
+    with contextlib.suppress(psutil.Error):
+        while not select.select([job.stdout], [], [], 0.05)[0]:
+            memory = agent.memory_info()
+            agent_bytes.append(memory.rss - memory.shared)
+    peaks_kb = [int(word) for word in job.stdout.readline().split()]
+    assert job.wait(timeout=60 if SANITIZER else 5) == 0
+    assert SANITIZER or max(agent_bytes) < 30e6, agent_bytes
+    assert counts(lastin) == {"world": steps, "world.dup0": steps}
+    assert SANITIZER or peaks_kb[1] - peaks_kb[0] < 1_000, peaks_kb
+    delay = lastin.json("why", "world.dup0", steps - 10)[0]["cause"]
+    assert delay["node"] == 1 and 490e6 < delay["excess_ns"] < 600e6
+    lost_ns = [row["lost_ns"] for row in lastin.json("top", "--by", "op")
+               if row["op"] == delay["op"]]
+    assert lost_ns and lost_ns[0] < 1.9 * delay["excess_ns"]
 
 
 def test_collectors_that_are_down_cost_only_seconds(lastin, edges):
@@ -118,7 +280,16 @@ def test_collectors_that_are_down_cost_only_seconds(lastin, edges):
     assert "lastin recover" in done.stderr and time.monotonic() - began < 30
 
 
-def test_a_rank_without_the_key_leaves_the_program_running(lastin, edges):
+def test_a_host_goes_by_its_lowest_ranks_settings(lastin, edges):
+    keyless = ["env", "LASTIN_KEY_FILE=missing", edges(), "steps"]
+    record(lastin, OPENMPI, 1, edges(), "steps", ":", "-n", 2, *keyless)
+    assert counts(lastin) == {"world": 20}
+    done = record(lastin, OPENMPI, 1, *keyless, ":", "-n", 2, edges(), "steps")
+    assert done.stderr.count("not recording: rank 0") == 1 and "missing" in done.stderr
+
+
+def test_a_host_without_the_key_leaves_the_program_running(lastin, edges, monkeypatch):
+    monkeypatch.setenv("LASTIN_TRANSPORT", "udp")
     done = record(lastin, OPENMPI, 1, edges(), "steps", ":", "-n", 2,
                   "env", "LASTIN_KEY_FILE=missing", edges(), "steps")
     assert done.stderr.count("not recording: rank 1") == 1 and "missing" in done.stderr
@@ -133,16 +304,22 @@ def test_a_rank_without_the_preload_leaves_the_program_running(lastin, edges, li
     assert f"rank {bare} has not loaded lastin" in done.stderr
 
 
-def test_without_a_name_service_a_missing_preload_is_explained(lastin, edges):
+def test_without_a_name_service_a_missing_preload_leaves_the_program_running(lastin, edges):
     as_by_srun = ["env", "-u", "OMPI_COMM_WORLD_LOCAL_SIZE"]
     record(lastin, OPENMPI, 2, *as_by_srun, edges(), "steps")
     assert counts(lastin) == {"world": 20}
-    job = lastin.start("mpi", "--", *mpirun(
-        OPENMPI, 1, *as_by_srun, edges(), "steps", ":", "-n", 1,
-        *as_by_srun, "-u", "LD_PRELOAD", edges(), "steps"))
-    assert "ranks that may not have loaded lastin" in job.stderr.readline()
-    job.terminate()
-    job.wait(timeout=30)
+    done = record(lastin, OPENMPI, 1, *as_by_srun, edges(), "gullible", ":", "-n", 1,
+                  *as_by_srun, "-u", "LD_PRELOAD", edges(), "gullible")
+    assert done.stderr.count("not recording: rank 1 has not loaded lastin") == 1
+    assert os.listdir(lastin.folder) == ["lastin-data"]
+
+
+def test_ranks_that_share_no_folder_can_skip_the_roll_call(lastin, edges):
+    rank = ["env", "-u", "OMPI_COMM_WORLD_LOCAL_SIZE", "LASTIN_JOB_DIR=/proc"]
+    done = record(lastin, OPENMPI, 2, *rank, edges(), "steps")
+    assert done.stderr.count("not recording: cannot write in /proc") == 1
+    record(lastin, OPENMPI, 2, *rank, "LASTIN_ROLL_CALL=off", edges(), "steps")
+    assert counts(lastin) == {"world": 20}
 
 
 def test_sessions_alone_are_said_not_to_be_recorded(lastin, edges):
@@ -159,13 +336,35 @@ def test_preloaded_without_settings(lastin, edges):
     assert job.communicate(timeout=60)[1].count("LASTIN_COLLECTORS") == 1 and job.returncode == 0
 
 
+@pytest.mark.parametrize("transport", ["auto", "udp"])
+def test_a_run_with_no_launcher_is_closed_when_its_writer_is_killed(lastin, edges, transport):
+    """With an agent for each rank, all that rank 0 started is killed, as if its host were lost."""
+    store = Collectors(lastin).start().ready().flags
+    job = lastin.spawn(*mpirun(
+        OPENMPI, 2, "env", f"LD_PRELOAD={BUILD}/lib/liblastin-mpi.so",
+        f"LASTIN_COLLECTORS={store[1]}", f"LASTIN_KEY_FILE={store[3]}",
+        f"LASTIN_TRANSPORT={transport}", edges(), "endless"))
+    wait_until(lambda: any(run["saved"] for run in lastin.json("runs", *store)), what="a record")
+    agent = agent_of(rank_process(job, 0))
+    for process in [*agent.children() * (transport == "udp"), agent]:
+        process.kill()
+    if transport == "udp":
+        job.terminate()
+    wait_until(lambda: lastin.json("runs", *store)[0]["state"] != "open", 60, "the run's end")
+    run, = lastin.json("runs", *store)
+    assert run["state"] == "incomplete" and "the agent on rank 0's host" in run["note"], run
+    job.terminate()
+    job.wait(timeout=60)
+
+
 def test_another_library_than_the_one_built_for(lastin, edges):
     prefix = lastin.folder / "only open mpi"
-    for file in (LASTIN, *(BUILD / "lib").glob("liblastin-*mpi.so*")):
+    libraries = (BUILD / "lib").glob("liblastin-*mpi.so*")
+    for file in (LASTIN, BUILD / "lib" / "lastin-agent", *libraries):
         (prefix / file.parent.name).mkdir(parents=True, exist_ok=True)
         shutil.copy(file, prefix / file.parent.name)
     job = lastin.spawn(prefix / "bin" / "lastin", "mpi", "--",
                        *mpirun(MPICH, 2, edges(MPICH), "steps"))
     errors = job.communicate(timeout=60)[1]
     assert job.returncode == 0
-    assert errors.count("its MPI library is libmpich.so.12, but lastin was built for: libmpi") == 1
+    assert errors.count("libmpich.so.12 has the mpich ABI, for which lastin was not built") == 1

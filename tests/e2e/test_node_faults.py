@@ -16,24 +16,28 @@ ROOT, COMBINER, LEAF = 0, 1, 6
 OUTAGE_S = 3
 every_role = pytest.mark.parametrize(
     "victim", [ROOT, COMBINER, LEAF], ids=["root", "combiner", "leaf"])
+either_transport = pytest.mark.usefixtures("either_transport")
 
 
 def missing(lastin, *store):
-    """The nodes that `status` says are holding the run up."""
+    """The nodes that `status` says are holding the run up, and those at the far end of a link
+    that it says is broken."""
     named = set()
     for row in lastin.json("status", *store):
         if row["state"] == "root_silent":
             named.add(str(row["root"]))
         named.update(filter(None, [row.get("silent")]))
+        named.update(f"cannot reach {link['peer_nodes']}" for link in row.get("unreachable", []))
     return named
 
 
-def check_outage(lastin, victim, begin, end, *store):
+def check_outage(lastin, victim, begin, end, *store, cut=False):
     """While `victim` is away `status` names it. Afterwards the run goes on, and blames it."""
     wait_for_saved(lastin, 100, *store)
     begin()
     began = time.monotonic()
-    wait_until(lambda: missing(lastin, *store) == {str(victim)}, 2, "status naming the node")
+    allowed = {str(victim), f"cannot reach {victim}"} if cut else {str(victim)}
+    wait_until(lambda: set() < missing(lastin, *store) <= allowed, 2, "status naming the node")
     time.sleep(began + OUTAGE_S - time.monotonic())
     held = saved(lastin, *store)
     end()
@@ -46,6 +50,7 @@ def check_outage(lastin, victim, begin, end, *store):
 
 
 @every_role
+@either_transport
 def test_a_paused_node_is_named_and_then_blamed(lastin, victim):
     launcher = lastin.start("replay", lastin.workload(lockstep(NODES, FOREVER)), *FAN_IN)
     node = replay_node(launcher, victim)
@@ -55,7 +60,7 @@ def test_a_paused_node_is_named_and_then_blamed(lastin, victim):
 
 
 @every_role
-def test_a_node_that_is_cut_off_is_named_and_then_blamed(lastin, victim):
+def test_a_node_that_is_cut_off_is_named_and_then_is_one_end_of_a_slow_message(lastin, victim):
     near, far = two_machines(lastin)
     store = start_collectors(near, near.address)
     machines = [far if node == victim else near for node in range(NODES)]
@@ -64,8 +69,10 @@ def test_a_node_that_is_cut_off_is_named_and_then_blamed(lastin, victim):
     for node, machine in enumerate(machines):
         machine.start("replay", workload, *store, *FAN_IN, "--hosts", hosts, "--host-index", node)
     slowest = check_outage(near, victim, lambda: near.ip("link set cable down"),
-                           lambda: near.ip("link set cable up"), *store)
-    assert slowest["cause"]["node"] == victim
+                           lambda: near.ip("link set cable up"), *store, cut=True)
+    assert slowest["cause"]["kind"] == "message"
+    assert victim in (slowest["cause"]["node"], slowest["cause"]["peer"])
+    assert all(row["lost_ns"] < 1e9 for row in near.json("top", "--by", "node", *store))
     assert slowest["cause"]["excess_ns"] > 0.9 * OUTAGE_S * 1e9
 
 
@@ -91,6 +98,7 @@ def check_store(lastin, victim, before):
 
 
 @every_role
+@either_transport
 def test_survivors_of_a_killed_node_get_an_error_that_names_it(lastin, victim):
     launcher = lastin.start("run", "-n", NODES, *FAN_IN, "--", SAMPLE_NODE, FOREVER)
     wait_for_saved(lastin, 50)
@@ -112,6 +120,23 @@ def test_a_failed_op_fails_the_run_everywhere(lastin, victim):
     check_survivors(result.stdout, victim, range(NODES))
     check_store(lastin, victim, [])
     assert len(lastin.json("list", "step")) == 30
+
+
+def test_every_op_that_failed_is_named(lastin):
+    result = lastin.run("run", "-n", 4, "--", SAMPLE_NODE, 100, "throw", "odd", 30, status=7)
+    failure = 'node 1 failed: op "work" threw: the ocean boiled; likewise node 3'
+    assert result.stderr.splitlines() == [failure] * 4 + [f"lastin: {failure}"]
+    assert failure in lastin.json("why", "step", 30)[0]["reason"]
+
+
+def test_nodes_that_are_killed_together_are_all_named(lastin):
+    launcher = lastin.start("run", "-n", NODES, *FAN_IN, "--", SAMPLE_NODE, FOREVER)
+    wait_for_saved(lastin, 50)
+    for victim in [sample_node(launcher, node) for node in (COMBINER, LEAF)]:
+        victim.kill()
+    failure = f"node {COMBINER} was killed by signal 9 (Killed); likewise node {LEAF}"
+    lines = launcher.communicate(timeout=30)[1].splitlines()
+    assert lines == [failure] * (NODES - 2) + [f"lastin: {failure}"]
 
 
 def test_a_node_that_quits_with_status_zero_fails_the_run(lastin):
@@ -151,6 +176,7 @@ def datagrams_of_another_run(lastin, key_file):
     return datagrams
 
 
+@either_transport
 def test_datagrams_that_are_not_the_runs_own_change_nothing(lastin):
     store = start_collectors(lastin)
     real = datagrams_of_another_run(lastin, store[-1])

@@ -5,8 +5,8 @@ import pty
 import statistics
 
 import pytest
-from conftest import json_lines, wait_until
-from live_run import FOREVER, SANITIZED, lockstep, replay_node, saved, wait_for_saved
+from conftest import BUILD, LASTIN, json_lines, wait_until
+from live_run import FOREVER, lockstep, replay_node, saved, wait_for_saved
 
 MS = 1_000_000
 
@@ -108,7 +108,6 @@ def test_end_us_places_an_arrival(lastin):
     assert 0 <= min(misses) and statistics.quantiles(misses, n=10)[0] < 1000
 
 
-@pytest.mark.skipif(SANITIZED, reason="sanitizers hold on to freed memory")
 def test_a_node_writes_no_log_and_its_memory_is_flat(lastin):
     workload = lockstep(3, FOREVER, us=0)
     workload["ops"].append({"name": "halo", "after": [{"op": "work", "offset": 1}]})
@@ -127,6 +126,49 @@ def test_a_node_writes_no_log_and_its_memory_is_flat(lastin):
     for node in nodes:
         assert node.open_files() == [] and node.io_counters().write_bytes == 0
     assert sorted(os.listdir(lastin.folder)) == ["lastin-data", "truth.jsonl", "workload.json"]
+
+
+def run_within(lastin, limit_mb, *args):
+    """`lastin replay ARGS` must work under this cap, or say that it lacks memory."""
+    process = lastin.spawn("prlimit", f"--as={limit_mb << 20}", LASTIN, "replay", *args)
+    errors = process.communicate(timeout=120)[1]
+    assert process.returncode in (0, 1, 2), (limit_mb, errors)
+    assert process.returncode == 0 or "memory" in errors, (limit_mb, errors)
+    assert all(line.startswith("lastin: ") for line in errors.splitlines()), (limit_mb, errors)
+    return process.returncode
+
+
+@pytest.mark.parametrize("start, repeated, end", [
+    ('{"delays": [', "0,", "0]}"),
+    ("", "[", ""),
+    ('{"nodes": 1, "steps": 1, "ops": [{"name": "a"}], "simulation": {"a": "', "a", '"}}'),
+], ids=["long list", "deep list", "long text"])
+def test_memory_cap_and_a_file_of_240_mb(lastin, start, repeated, end):
+    path = lastin.folder / "large.json"
+    path.write_text(start + repeated * (240_000_000 // len(repeated)) + end)
+    for limit_mb in (300, 700):
+        assert run_within(lastin, limit_mb, path, "--simulate") != 0
+    # With no cap it takes no more, so a cap that kills without warning is not reached either.
+    process = lastin.start("replay", path, "--simulate")
+    _, status, usage = os.wait4(process.pid, 0)
+    assert os.waitstatus_to_exitcode(status) == 2 and usage.ru_maxrss * 1024 < 2e9
+    path.unlink()
+
+
+@pytest.mark.parametrize("nodes, flags", [
+    (4, []), (4, ["--simulate"]), (1024, ["--simulate", "--threads", 8])])
+def test_memory_cap_too_low_to_run(lastin, nodes, flags):
+    path = lastin.workload(lockstep(nodes, 5, us=100, workers=4))
+    statuses = [run_within(lastin, limit_mb, path, "--store", f"store{limit_mb}", *flags)
+                for limit_mb in (26, 32, 40, 48, 56, 80, 4096)]
+    assert statuses[-1] == 0
+
+
+def test_memory_cap_with_room_for_the_records_stops_nothing(lastin):
+    """A node needs 25 MB, but malloc would set 64 aside for each of its threads."""
+    done = lastin.run("run", "-n", 2, "--",
+                      "prlimit", f"--as={100 << 20}", BUILD / "bin" / "many_barriers")
+    assert "recording stopped" not in done.stderr
 
 
 def test_progress_shows_on_a_terminal_only(lastin):

@@ -2,19 +2,25 @@
 
 import contextlib
 import io
+import json
 import re
+import resource
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote, urlsplit
 
 import pandas
+import psutil
 import pytest
 import requests
-from conftest import BUILD, ROOT, Lastin, wait_until
-from viewing import DELAY, MARKUP, ODD_BARRIER, ODD_OPS, in_a_row, record, ring, serve
+from conftest import BUILD, LASTIN, ROOT, Lastin, wait_until
+from live_run import SANITIZED, start_collectors
+from standing import Collectors
+from viewing import DELAY, MARKUP, ODD_BARRIER, ODD_OPS, in_a_row, record, ring, serve, start_server
 
 STEP = "api/runs/night/barriers/step"
+NOBODY = 65534
 
 
 @pytest.fixture(scope="module")
@@ -40,6 +46,10 @@ def get(address, status=200, headers=None, **parameters):
     response = requests.get(address, params=parameters, headers=headers, timeout=60)
     assert response.status_code == status, response.text
     return response
+
+
+def connect(url):
+    return socket.create_connection(("127.0.0.1", urlsplit(url).port), timeout=20)
 
 
 def test_a_generation_is_what_why_prints(store, url):
@@ -120,7 +130,7 @@ def test_a_bad_request_is_told_why(url, path, status, words):
     ("GET /api/runs HTTP/1.1\r\nHost: localhost\r\nX: ".ljust(16 * 1024, "x"), b"400"),
 ], ids=["body", "headers"])
 def test_an_oversized_request_is_refused_before_its_end(url, request_text, status):
-    with socket.create_connection(("127.0.0.1", urlsplit(url).port), timeout=20) as client:
+    with connect(url) as client:
         client.sendall(request_text.encode())
         assert client.makefile("rb").read().split()[1] == status
 
@@ -133,6 +143,18 @@ def test_downloads_are_bounded_and_an_abandoned_one_frees_its_place(url):
         get(address, 429, to=1)
         get(f"{url}{STEP}/generations/1")
     wait_until(lambda: requests.get(f"{address}&to=1").status_code == 200)
+
+
+def test_it_answers_again_once_frozen_collectors_are_back(lastin):
+    standing = Collectors(lastin).start().ready()
+    record(lastin, "night", ring(), "--simulate", *standing.flags)
+    address = f"{serve(lastin, *standing.flags)[1]}{STEP}/generations/1"
+    get(address)
+    standing.send(signal.SIGSTOP)
+    for _ in range(3):
+        get(address, 503)
+    standing.send(signal.SIGCONT)
+    wait_until(lambda: requests.get(address).status_code == 200)
 
 
 def test_other_sites_cannot_read_a_loopback_viewer(url):
@@ -153,6 +175,60 @@ def test_any_other_address_gets_a_token(store):
         get(local + path, 401, token=token[:-1])
         get(local + path, token=token)
         get(local + path, headers={"Authorization": f"Bearer {token}"})
+
+
+def status_for_nobody(lastin, address, *headers):
+    """What a second real user gets."""
+    client = lastin.spawn("curl", "-gs", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}",
+                          *headers, address, user=NOBODY, group=NOBODY, extra_groups=[], cwd="/")
+    return int(client.communicate(timeout=60)[0])
+
+
+@pytest.mark.parametrize("listen, standing", [
+    ("127.0.0.1:0", False), ("127.0.0.2:0", False), ("localhost:0", False), ("127.0.0.1:0", True)])
+def test_another_user_needs_the_token(store, listen, standing):
+    flags = start_collectors(store) if standing else []
+    printed = start_server(store, *flags, listen=listen)[1]
+    link = printed["url"]
+    get(f"{link}api/runs")
+    for path in ("", "api/runs", f"{STEP}/generations/1", f"{STEP}/export?format=csv"):
+        assert status_for_nobody(store, link + path) == 401
+    assert status_for_nobody(store, printed["token_url"]) == 200
+    bearer = f"Authorization: Bearer {printed['token']}"
+    assert status_for_nobody(store, f"{link}api/runs", "-H", bearer) == 200
+
+
+def test_the_owner_is_known_after_it_has_finished_sending(url):
+    with connect(url) as client:
+        client.sendall(b"GET /api/runs HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        client.shutdown(socket.SHUT_WR)
+        assert client.makefile("rb").read().split()[1] == b"200"
+
+
+def test_nobody_is_the_owner_where_users_cannot_be_told_apart(store):
+    server = store.spawn("unshare", "--user", LASTIN, "serve", "--listen", "127.0.0.1:0", "--json")
+    printed = json.loads(server.stdout.readline())
+    get(f"{printed['url']}api/runs", 401)
+    get(f"{printed['url']}api/runs", token=printed["token"])
+
+
+@pytest.mark.parametrize("count, sent", [
+    (200, b""), (3000, b""), (3000, b"GET /api/runs HTTP/1.1\r\nHost: loc"),
+    (1000, b"GET /app.js HTTP/1.1\r\nHost: localhost\r\n\r\n" * 40),
+], ids=["200 idle", "3000 idle", "3000 unfinished", "1000 that never read"])
+def test_idle_and_slow_clients_block_nobody(store, count, sent):
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    process, link = serve(store)
+    resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (1024, 1024))
+    address = f"{link}api/runs/large/barriers/step/generations?to=30000"
+    with contextlib.ExitStack() as stack:
+        download = stack.enter_context(requests.get(address, stream=True))
+        for _ in range(count):
+            stack.enter_context(connect(link)).sendall(sent)
+        assert requests.get(f"{link}{STEP}/generations/1", timeout=10).status_code == 200
+        assert download.text.count("\n") == 30_001
+        assert SANITIZED or psutil.Process(process.pid).memory_info().rss < 256e6
 
 
 def test_a_token_file_as_an_editor_saves_it(store):
@@ -183,3 +259,17 @@ def test_the_manuals_notebook_example_runs(url, capsys):
     assert len(example.splitlines()) <= 10
     exec(example.replace("http://127.0.0.1:8642/", url), {})
     assert f"'node': {DELAY['node']}" in capsys.readouterr().out
+
+
+def test_a_profile_is_the_same_from_the_command_and_the_route(lastin):
+    assert lastin.spawn(BUILD / "bin/fill_solver", "--generations", 20_000).wait() == 0
+    route = serve(lastin)[1] + "api/runs/solver/barriers/world/profile"
+    ranks = lastin.json("profile", "--by", "rank")
+    assert [row["node"] for row in ranks] == [7, 6, 5, 4, 3, 2, 1, 0]
+    assert sum(row["last"] for row in ranks) == 20_000
+    assert requests.get(route, {"by": "node", "limit": 3}).json()["rows"] == ranks[:3]
+    summary = lastin.json("profile", "--summary", "--from", 5000)
+    assert summary[0]["load_balance"] == pytest.approx(11.5 / 15, abs=1e-4)
+    assert requests.get(route, {"summary": "true", "from": 5000}).json()["rows"] == summary
+    assert requests.get(route, {"by": "step"}).status_code == 400
+    assert requests.get(route).json()["rows"] == lastin.json("profile")

@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import re
 import shutil
 import sqlite3
 import tarfile
@@ -48,9 +49,14 @@ def test_a_folder_that_another_machine_is_recording_into_is_left_alone(lastin):
     wait_for_saved(lastin, 1)
     store = lastin.folder / "lastin-data"
     (store / "machine").write_text("boot-another compute7\n")
-    workload = lastin.workload({"nodes": 1, "steps": 1, "ops": [{"name": "a", "us": 1}]})
+    workload = lastin.workload({"nodes": 1, "steps": 1, "barriers": {"step": "all"},
+                                "ops": [{"name": "a", "us": 1, "arrive": "step"}]})
     assert "being recorded into on compute7" in lastin.refused("runs")
-    assert "being recorded into on compute7" in lastin.refused("replay", workload)
+    # A second run leaves those disks alone too, and has collectors of its own.
+    lastin.run("replay", workload, "--run", "beside")
+    assert len(list(store.glob("job-*/*.rows"))) == 3
+    assert lastin.json("why", "step", 0, "--run", "beside")[0]["state"] == "saved"
+    assert "being recorded into on compute7" in lastin.refused("list", "step", status=3)
     children = family(load)
     load.kill()
     load.wait()
@@ -108,6 +114,29 @@ def test_damage_is_reported_as_damage_and_repaired(lastin):
     assert "damaged" in lastin.refused("why", "step", 0, status=3)
 
 
+@pytest.mark.parametrize("table, name", [(b"R", r"of run (@\w+) "),
+                                         (b"L", r"of a barrier of run (lost) ")])
+def test_a_name_that_every_disk_has_lost_fails_verify_until_its_run_is_deleted(lastin, table, name):
+    def lose(slot):
+        with closing(sqlite3.connect(disk(lastin, slot))) as db, db:
+            db.executemany("DELETE FROM rows WHERE key = ?", keys)
+
+    record(lastin, "--run", "lost", generations=100)
+    lastin.run("verify", "--repair")
+    with closing(sqlite3.connect(disk(lastin, 0))) as db:
+        keys = [row for row in db.execute("SELECT key FROM rows") if row[0].startswith(table)]
+    record(lastin, "--run", "kept", generations=100)
+    lose(0), lose(1)
+    lastin.run("verify", "--repair")
+    lose(0), lose(1), lose(2)
+    for flags in [], ["--repair"]:
+        run = re.search(name, lastin.refused("verify", *flags, status=1))[1]
+    lastin.run("verify", "--run", "kept")
+    lastin.run("delete", "--run", run)
+    lastin.run("verify")
+    assert [row["run"] for row in lastin.json("runs")] == ["kept"]
+
+
 def test_deleting_a_run_gives_its_space_back_and_leaves_the_others(lastin):
     record(lastin, "--run", "kept", generations=100)
     kept, size = listing(lastin, "--run", "kept"), disk(lastin, 0).stat().st_size
@@ -119,7 +148,7 @@ def test_deleting_a_run_gives_its_space_back_and_leaves_the_others(lastin):
     assert all(disk(lastin, slot).stat().st_size < size + 20_000 for slot in range(3))
 
 
-@pytest.mark.parametrize("fixture", sorted(FIXTURES.glob("store-*.tar.gz")), ids=lambda p: p.name)
+@pytest.mark.parametrize("fixture", sorted(FIXTURES.glob("store-*.tar.?z")), ids=lambda p: p.name)
 def test_a_store_of_each_format_gives_its_old_answers_and_takes_more(lastin, fixture):
     with tarfile.open(fixture) as archive:
         archive.extractall(lastin.folder)

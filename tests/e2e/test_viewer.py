@@ -1,65 +1,14 @@
 """The viewer's page, used through Chromium as a scientist would use it."""
 
 import contextlib
-from urllib.parse import urlencode
 
 import pytest
-from bench.browser import chromium
+from browsing import browser, page  # noqa: F401
 from conftest import BUILD, Lastin, wait_until
 from selenium.webdriver import ActionChains
 from viewing import DELAY, MARKUP, ODD_BARRIER, ODD_OPS, in_a_row, record, ring, serve
 
 LONG = [f"op{index}" for index in range(2000)]
-
-
-class Page:
-    """Looks and clicks. Each call waits until what it needs is there."""
-
-    def __init__(self, driver):
-        self.driver = driver
-
-    def open(self, url, view=None, **fields):
-        self.driver.get("about:blank")
-        self.driver.get(f"{url}#/{view}?{urlencode(fields)}" if view else url)
-
-    def texts(self, selector):
-        return self.driver.execute_script(
-            "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)", selector)
-
-    def shows(self, selector, *words):
-        """The text of the first such element that holds all the words."""
-        return wait_until(
-            lambda: next((t for t in self.texts(selector) if all(w in t for w in words)), None),
-            what=f"{selector} with {words}")
-
-    def find(self, selector, words=""):
-        return wait_until(lambda: self.driver.execute_script(
-            "return [...document.querySelectorAll(arguments[0])]"
-            ".find(e => e.textContent.includes(arguments[1]))", selector, words), what=selector)
-
-    def click(self, selector, words=""):
-        self.find(selector, words).click()
-
-    def press(self, key):
-        ActionChains(self.driver).send_keys(key).perform()
-
-    def shows_the_injected_cause(self):
-        self.shows("h1", str(DELAY["step"]))
-        self.shows(".lane:has(.is-cause)", f"node {DELAY['node']}", DELAY["op"], "cause", "usually")
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with chromium() as driver:
-        yield driver
-
-
-@pytest.fixture
-def page(browser):
-    yield Page(browser)
-    browser.get("about:blank")
-    complaints = [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
-    assert not complaints
 
 
 @pytest.fixture(scope="module")
@@ -87,6 +36,20 @@ def test_three_clicks_from_the_overview_to_the_injected_cause(page, url):
     page.click("table.steps tbody tr")
     page.shows_the_injected_cause()
     assert page.texts(".waterfall line.message")
+
+
+def test_a_click_before_the_address_has_named_its_run_is_not_undone(page, url):
+    script = page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": """
+        new MutationObserver((_, observer) => {
+          const tab = document.querySelector("nav a[href*=culprits]");
+          if (tab) observer.disconnect();
+          tab?.click();
+        }).observe(document, {childList: true, subtree: true});"""})
+    try:
+        page.open(url)
+        page.shows("h1", "Who cost the most")
+    finally:
+        page.driver.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", script)
 
 
 def test_a_click_on_the_spike_opens_its_step(page, url):
@@ -170,6 +133,24 @@ def test_a_crossed_barrier_leads_to_its_own_record(page, lastin):
     page.click(".link a", "solver")
     page.shows("h1", "solver")
     page.shows_the_injected_cause()
+
+
+def test_an_mpi_run_has_ranks_and_no_rank_is_blamed_for_an_unknown_wait(page, lastin):
+    assert lastin.spawn(BUILD / "bin/fill_solver", "--generations", 100_000).wait() == 0
+    url = serve(lastin)[1]
+    page.open(url)
+    page.shows("h2", "Ranks that cost the most")
+    page.shows("table.steps", "on all ranks")
+    page.open(url, "culprits", run="solver", barrier="world", by="op")
+    page.shows("table.blame", "lastin itself")
+    page.click("table.blame tbody a", "waits of unknown cause")
+    page.shows("h1", "waits of unknown cause")
+    assert all("rank" not in text for text in page.texts("table.steps tbody tr"))
+    page.click("table.steps tbody tr")
+    page.shows(".story", "a wait of unknown cause")
+    page.open(url, "step", run="solver", barrier="world", generation=2)
+    page.shows(".story", "its path was not followed")
+    page.shows(".waterfall", "rank", "the rest of the path")
 
 
 def test_dropped_and_pending_steps_are_shown_as_such(page, lastin):

@@ -38,10 +38,16 @@ def record(lastin, run, workload, *flags):
     lastin.run("replay", lastin.workload(workload), "--run", run, *flags)
 
 
-def serve(lastin, *flags, listen="127.0.0.1:0"):
-    """Starts `lastin serve`, and returns its process and the link that it prints."""
-    process = lastin.start("serve", "--listen", listen, "--json", *flags)
+def start_server(lastin, *flags, listen="127.0.0.1:0", **options):
+    """Starts `lastin serve`, and returns its process and the object that it prints."""
+    process = lastin.start("serve", "--listen", listen, "--json", *flags, **options)
     assert select.select([process.stdout], [], [], 60)[0], "the server printed nothing"
     line = process.stdout.readline()
     assert line, process.stderr.read()
-    return process, json.loads(line)["url"]
+    return process, json.loads(line)
+
+
+def serve(lastin, *flags, **options):
+    """The same, with only the link."""
+    process, printed = start_server(lastin, *flags, **options)
+    return process, printed["url"]

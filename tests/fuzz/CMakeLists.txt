@@ -1,1 +1,1 @@
-lastin_test(fuzz lastin_runtime SHARDS 3)
+lastin_test(fuzz lastin_doctor lastin_mpi_sim SHARDS 4)

@@ -49,6 +49,13 @@ void Meddler::damage(std::string& bytes) {
   } while (below(3) == 0);
 }
 
+std::string Meddler::spoil(std::string_view bytes) {
+  // The first byte stands in for a message's type.
+  std::string message = seen_.emplace_back('\0' + std::string(bytes));
+  damage(message);
+  return message.substr(1);
+}
+
 void Meddler::scramble(Datagram& datagram) {
   const auto time = [&] { return static_cast<Nanos>(awkward_number() * (below(2) == 0 ? 1 : -1)); };
   std::optional<Reading>& reading =
@@ -75,7 +82,13 @@ void Meddler::scramble(Datagram& datagram) {
 std::vector<std::string> Meddler::meddle(std::string_view message) {
   seen_.emplace_back(message);
   std::vector<std::string> messages{std::string(message)};
-  if (static_cast<MessageType>(message.front()) != target_ || !strikes()) return messages;
+  if (static_cast<MessageType>(message.front()) != target_) return messages;
+  if ((topic_ && message[1] != topic_) || !strikes()) return messages;
+  if (only_garble_) {
+    // Cut short, of no type, of the application's type, or with a length that breaks the stream.
+    return {std::array{std::string(1, message.front()) + '\x80', std::string("\x7f"),
+                       std::string(1, raw(MessageType::stop)), std::string()}[below(4)]};
+  }
   const std::uint64_t how = below(10);
   if (how == 0) messages.clear();
   if (how == 1 || how == 2) messages.push_back(messages.front());

@@ -22,6 +22,12 @@ class Meddler {
 
   // What to deliver, in this order and without loss, instead of `bytes`.
   std::vector<std::string> pass(std::string_view bytes);
+  // For bytes that are no datagram: a damaged copy, in which parts of earlier ones may turn up.
+  std::string spoil(std::string_view bytes);
+  // From now on, each damaged message is one that cannot decode.
+  void only_garble() { only_garble_ = true; }
+  // And only those whose second byte is this.
+  void only_topic(std::uint8_t topic) { topic_ = static_cast<char>(topic); }
   [[nodiscard]] std::size_t damaged() const { return damaged_; }
 
  private:
@@ -40,6 +46,8 @@ class Meddler {
   std::mt19937_64 random_;
   std::optional<MessageType> target_;
   double odds_;
+  std::optional<char> topic_;
+  bool only_garble_ = false;
   std::map<std::tuple<NodeId, NodeId, std::size_t>, Stream> streams_;
   std::vector<std::string> seen_;
   std::size_t damaged_ = 0;

@@ -1,16 +1,13 @@
 #include "small_run.h"
 
-#include <malloc.h>
-
 #include <deque>
 #include <utility>
 
 #include "lastin/lastin.hpp"
+#include "probe/tasks/executor.h"
+#include "probe/tasks/node.h"
 #include "record/batch.h"
-#include "runtime/executor.h"
-#include "runtime/node.h"
-
-extern "C" std::size_t __sanitizer_get_current_allocated_bytes() __attribute__((weak));
+#include "search.h"
 
 namespace lastin {
 namespace {
@@ -18,13 +15,8 @@ namespace {
 constexpr std::uint32_t kNodes = 6;
 constexpr std::uint64_t kSteps = 14;
 constexpr Nanos kGiveUpNs = 6 * kSecond;
+constexpr LocalTime kSlowLinkFrom{kSecond + 30 * kMilli};
 constexpr std::size_t kMaxEvents = 300'000;
-
-std::size_t heap_bytes() {
-  if (__sanitizer_get_current_allocated_bytes) return __sanitizer_get_current_allocated_bytes();
-  const auto heap = mallinfo2();
-  return heap.uordblks + heap.hblkhd;
-}
 
 void require(bool holds, const char* what) {
   if (!holds) throw std::logic_error(what);
@@ -33,8 +25,10 @@ void require(bool holds, const char* what) {
 class StrictSink final : public RecordSink {
  public:
   void open(BarrierId barrier, const BarrierInfo& info) override { next_[barrier] = info.first; }
+  using RecordSink::append;
   void append(BarrierId barrier, Record record) override {
-    drop(barrier, record.generation, "");
+    if (std::exchange(fails_once, false)) throw std::bad_alloc();
+    cover(barrier, record.generation);
     const std::vector<Record> batch{std::move(record)};
     try {
       require(decode_batch(encode_batch(batch)) == batch, "a record changes in the store");
@@ -44,25 +38,34 @@ class StrictSink final : public RecordSink {
     ++records;
   }
   void drop(BarrierId barrier, Generation generation, const std::string& /*reason*/) override {
-    require(std::exchange(next_.at(barrier), generation + 1) == generation, "a log has a gap");
+    cover(barrier, generation);
+    ++dropped;
   }
   void close(BarrierId barrier, const std::string& /*failure*/) override { next_.erase(barrier); }
   void waiting_for(BarrierId barrier, Generation /*open*/, const NodeSet& /*missing*/) override {
     require(next_.contains(barrier), "a barrier that is not open waits");
   }
-  void silent(const NodeSet& /*nodes*/) override {}
+  void silent(const Silence& /*silence*/) override {}
 
+  bool fails_once = false;
   std::size_t records = 0;
+  std::size_t dropped = 0;
 
  private:
+  void cover(BarrierId barrier, Generation generation) {
+    require(std::exchange(next_.at(barrier), generation + 1) == generation, "a log has a gap");
+  }
+
   std::map<BarrierId, Generation> next_;
 };
 
 struct World {
   Meddler& meddler;
   std::mt19937_64 random;
+  bool slow_link = false;
   LocalTime now{kSecond};
   StrictSink sink;
+  std::size_t warnings = 0;
   std::multimap<LocalTime, std::pair<NodeId, std::string>> in_flight;
 };
 
@@ -71,11 +74,16 @@ struct Member final : Host, Executor {
 
   LocalTime now() override { return world.now; }
   void transmit(NodeId to, std::string_view datagram, std::uint64_t /*stamp*/) override {
+    LocalTime comes = world.now + 5 * kMicro;
+    if (world.slow_link && to == NodeId{2} && world.now > kSlowLinkFrom) {
+      comes = std::max(comes, kSlowLinkFrom + 300 * kMilli);
+    }
     for (std::string& bytes : world.meddler.pass(datagram)) {
-      world.in_flight.emplace(world.now + 5 * kMicro, std::pair(to, std::move(bytes)));
+      world.in_flight.emplace(comes, std::pair(to, std::move(bytes)));
     }
   }
   RecordSink& sink() override { return world.sink; }
+  void warn(std::string_view /*line*/) override { ++world.warnings; }
   Node& enter() override { return node; }
   void leave() override {}
   void wait(EventState& /*event*/) override { std::abort(); }
@@ -136,11 +144,16 @@ void spawn_program(Runtime& runtime, Twist twist) {
 
 RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler) {
   const std::size_t first_bytes = heap_bytes();
-  World world{meddler, std::mt19937_64(seed)};
+  World world{meddler, std::mt19937_64(seed), twist == Twist::slow_link};
+  world.sink.fails_once = twist == Twist::failed_sink;
+  RunInfo run{.nodes = kNodes};
+  for (std::uint32_t node = 0; world.slow_link && node < kNodes; node += 2) {
+    run.hosts.push_back({std::to_string(node), NodeSet::of_range(NodeId{node}, NodeId{node + 1})});
+  }
   const auto pick = [&](auto... choices) {
     return std::array{choices...}[world.random() % sizeof...(choices)];
   };
-  NodeConfig config{.layout = std::make_shared<Layout>(RunInfo{.nodes = kNodes}, pick(1U, 2U, 8U)),
+  NodeConfig config{.layout = std::make_shared<Layout>(run, pick(1U, 2U, 8U)),
                     .profile = world.random() % 10 > 0,
                     .tie_ns = pick(Nanos{100}, kSecond),
                     .node_timeout_ns = 3 * kSecond,
@@ -148,6 +161,7 @@ RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler) {
   std::vector<std::shared_ptr<Member>> members;
   for (std::uint32_t node = 0; node < kNodes; ++node) {
     config.self = NodeId{node};
+    config.clock = ClockId{node / 2};  // Some pairs read one clock.
     Runtime runtime(members.emplace_back(std::make_shared<Member>(world, config)));
     spawn_program(runtime, twist);
   }
@@ -175,7 +189,11 @@ RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler) {
   result.clean = std::ranges::all_of(members, [](const auto& member) {
     return member->node.stopped() && !member->node.failure();
   });
+  result.failed = std::ranges::any_of(
+      members, [](const auto& member) { return member->node.failure().has_value(); });
   result.records = world.sink.records;
+  result.dropped = world.sink.dropped;
+  result.warnings = world.warnings;
   return result;
 }
 

@@ -6,11 +6,14 @@
 namespace lastin {
 
 // Some messages are sent only in a run that is costly or cut short.
-enum class Twist { none, large_mail, failed_op };
+enum class Twist { none, large_mail, failed_op, failed_sink, slow_link };
 
 struct RunResult {
   bool clean = false;  // Every node stopped, and none failed.
+  bool failed = false;
   std::size_t records = 0;
+  std::size_t dropped = 0;
+  std::size_t warnings = 0;
   std::size_t peak_bytes = 0;  // Of the heap, beyond what it held at first.
 };
 

@@ -1,6 +1,11 @@
 """Checks of what readers may be told, and when. Each yields (held, what it would mean if not)."""
 
-from .history import DOWN, FINAL, SECOND, clock, rows
+import statistics
+
+from .history import DOWN, FINAL, SECOND, clock, rows, usual_around, usual_before
+
+# A full disk is felt only once a file must grow.
+SHOWN_AS = dict.fromkeys(DOWN, {"down"}) | {"frozen": {"slow"}, "full": {"failing", "up"}}
 
 
 def name(read):
@@ -57,6 +62,29 @@ def one_fault_costs_no_answer(history):
         yield read["status"] in allowed, f"{name(read)}: status {read['status']}: {read['err']}"
 
 
+def one_fault_slows_no_read(history):
+    """A shared machine has no p99 to speak of, so this takes the median and the worst."""
+    reads = [(read, history.elapsed(read["began"], read["ended"]),
+              len(history.impaired(read["began"], read["ended"])))
+             for read in history.events["read"] if read["how"] in ("why", "http_why")]
+    # A command takes many times as long as a request.
+    calm = {how: [(read["began"], ns) for read, ns, faults in reads
+                  if read["how"] == how and not faults] for how in ("why", "http_why")}
+    for fault in history.collector_faults:
+        during = [(read, ns) for read, ns, faults in reads if faults == 1
+                  and fault["began"] < read["ended"] and read["began"] < fault["undoing"]]
+        if min(len(during), sum(map(len, calm.values()))) >= 10:
+            more = [ns - usual_around(read["began"], calm[read["how"]], 10) for read, ns in during]
+            yield statistics.median(more) < SECOND / 10 \
+                and max(ns for _, ns in during) < 2 * SECOND, \
+                f"reads took {sorted(more)} ns more during {fault}"
+            more = [ns - before_ns for read, ns in during
+                    if (before_ns := usual_before(read["began"], calm[read["how"]], 10))]
+            if len(more) >= 10:
+                yield statistics.median(more) < SECOND / 2, \
+                    f"reads took {sorted(more)} ns more than before {fault}"
+
+
 def saved_means_two_copies(history):
     for began, ended in history.outages(DOWN | {"cut_writers"}):
         for key, generations in history.triggers.items():
@@ -73,6 +101,18 @@ def too_few_means_unsure(history):
             if began < read["began"] and read["ended"] < ended:
                 yield all(answer.state != "pending" for answer in read["answers"]), \
                     f"{name(read)} says pending while two collectors are away"
+
+
+def unsure_within_two_seconds(history):
+    for read in history.events["read"] + history.events["barriers"] + history.events["runs"]:
+        away = any(began < read["ended"] and read["began"] < ended
+                   for began, ended in history.outages())
+        if read["status"] == 3 and read.get("how") != "follow" and away:
+            # A collector that fails under the read starts the two seconds anew.
+            began = max([read["began"]] + [fault["applied"] for fault in history.collector_faults
+                                           if fault["applied"] < read["ended"]])
+            took = history.elapsed(began, read["ended"])
+            yield took < 2 * SECOND, f"{name(read)}: status 3 took {took} ns"
 
 
 def saved_within_a_second(history):
@@ -130,12 +170,20 @@ def three_copies_again(history):
 
 def status_shows_a_lost_collector(history):
     for fault in history.collector_faults:
-        for got in history.events["status"] if fault["kind"] in DOWN else []:
-            if fault["applied"] + history.slack < got["began"] \
-                    and got["ended"] < fault["undoing"] - history.slack:
+        # A sick disk shows only once it has been written to.
+        since = fault["applied"] + history.slack \
+            + (fault["kind"] not in DOWN) * history.slowness * SECOND
+        for got in history.events["status"] if fault["kind"] in SHOWN_AS else []:
+            if since < got["began"] and got["ended"] < fault["undoing"] - history.slack:
                 states = [row["state"] for row in rows(got) if row["kind"] == "collector"]
-                yield all(states[i] == "down" for i in fault["collectors"]), \
+                yield all(states[i] in SHOWN_AS[fault["kind"]] for i in fault["collectors"]), \
                     f"{name(got)} says {states} during {fault}"
+
+
+def repair_keeps_the_damaged_file(history):
+    """Under whatever name, at each kill and at the end."""
+    for seen in history.events["files"]:
+        yield seen["damaged"] in seen["inodes"].values(), f"the damaged file is gone: {seen}"
 
 
 def records_are_spread(history):

@@ -2,10 +2,18 @@
 
 import json
 from collections import Counter
+from itertools import combinations
 
-from .history import FINAL, SECOND, rows
+from .history import FINAL, SECOND, is_charged, rows
 
 CHAIN_FIELDS = {"chain", "other_chains", "other_chain_ends", "continues_in", "fold"}
+# Totals are by the second, so taking the causes out of them is exact only to a part of those.
+BLURRED_SHARE = 0.1
+MOST_CAUSES = 8
+# A rank's stalls are left out of a run even if they are too short to be listed.
+UNLISTED_STALLS_NS = 250_000
+# Peers did alike if they had this much of a run's excess. The rest can be jitter, and in no cause.
+LEAST_SHARE_ALIKE = 0.5
 
 
 def saved(history):
@@ -133,11 +141,110 @@ def chains_are_whole(history):
         first = record["ready_last"][0]
         yield {(record["waited_on"] or {"node": first})["node"], first} <= starts, \
             f"{answer}: chains start only from {starts}"
-        cause = record["cause"]
-        if cause and cause["kind"] == "op":
+
+
+def excess_before_the_generation(record, links):
+    """A chain's last op can have been overdue already at the previous trigger."""
+    last = record["chain"][-1]
+    walked_ns = sum(link["duration_ns"] + link["wait_ns"] for link in record["chain"])
+    before_ns = walked_ns - last["wait_ns"] - record["duration_ns"]
+    return max(0, before_ns - last["typical_ns"]) if last in links else 0
+
+
+def stalled_ns(links):
+    return sum(one["duration_ns"] for link in links for one in link.get("stalls", []))
+
+
+def too_small_to_list(record):
+    """An excess under this need not be in `causes`."""
+    causes = record["causes"]
+    return causes[-1]["excess_ns"] + 1 if len(causes) == MOST_CAUSES \
+        else min(causes[0]["excess_ns"] // 10, 1_000_000)
+
+
+def are_of_the_other_scope(record, cause, links):
+    """Under MPI each run is held against the peers', so one op can have a cause on all ranks and
+    one on each rank. Runs that `cause` lacks must fit in those, or be too small together to list.
+    """
+    for node in {link["node"] for link in links}:
+        own = [link for link in links if link["node"] == node]
+        excess_ns = sum(link["duration_ns"] - link["typical_ns"] for link in own) \
+            - stalled_ns(own) - excess_before_the_generation(record, own)
+        if cause["scope"] == "node":
+            excess_ns *= LEAST_SHARE_ALIKE
+        if excess_ns >= too_small_to_list(record) and not any(
+                (one["kind"], one["op"]) == ("op", cause["op"]) and one["scope"] != cause["scope"]
+                and (one["scope"] == "all" or one["node"] == node) and one["runs"] >= len(own)
+                and one["excess_ns"] >= excess_ns - UNLISTED_STALLS_NS * len(own)
+                for one in record["causes"]):
+            return False
+    return True
+
+
+def is_the_sum(record, cause, links, mpi):
+    whole_ns = sum(link["duration_ns"] for link in links)
+    left_ns = whole_ns - stalled_ns(links)
+    if cause["runs"] != len(links):
+        return record["fold"] and cause["runs"] > len(links) and cause["duration_ns"] > left_ns
+    if cause["scope"] == "all":
+        # What a node took beyond its peers is a cause of its own, which may be too small to list.
+        own_ns = sum(max(too_small_to_list(record), sum(
+            one["excess_ns"] for one in record["causes"]
+            if (one["node"], one["op"], one["scope"]) == (node, cause["op"], "node")))
+            for node in {link["node"] for link in links})
+        left_ns -= excess_before_the_generation(record, links)
+        jitter_ns = (1 - LEAST_SHARE_ALIKE) * (left_ns - cause["typical_ns"])
+        least_ns = left_ns - own_ns - jitter_ns - UNLISTED_STALLS_NS * len(links)
+        return least_ns * mpi <= cause["duration_ns"] <= whole_ns
+    unlisted_ns = UNLISTED_STALLS_NS * len(links) * mpi
+    earlier_ns = mpi and excess_before_the_generation(record, links)
+    return any(0 <= ns - cause["duration_ns"] <= unlisted_ns for ns in (whole_ns, left_ns)) \
+        or earlier_ns and abs(left_ns - earlier_ns - cause["duration_ns"]) <= unlisted_ns
+
+
+def causes_are_their_links(history):
+    """An op's cause sums its unusual runs on the chain. Stalls in them may be causes apart."""
+    for answer in saved(history):
+        record = answer.record
+        yield record["cause"] == next(iter(record["causes"]), None), f"{answer}: {answer.text}"
+        seldom = [one for one in record["causes"] if one["kind"] == "op" and not one["op_id"]
+                  and history.is_mpi(answer.key[0])]
+        if seldom:
+            # They stand for many ops that seldom run, and get only what nothing else explains.
+            yield record["usual_ns"] is not None \
+                and not any(one["typical_ns"] for one in seldom) \
+                and sum(one["excess_ns"] for one in record["causes"]) \
+                <= beyond_usual_ns(record) + len(seldom), f"{answer}: {answer.text}"
+        for cause in record["causes"] if "chain" in record else []:
+            yield 0 < cause["excess_ns"] == cause["duration_ns"] - cause["typical_ns"], \
+                f"{answer}: the excess does not add up: {cause}"
+            if cause["kind"] != "op":
+                continue
             link = record["chain"][cause["link"]]
-            yield all(link[field] == cause[field] for field in ("node", "op", "duration_ns")), \
-                f"{answer}: the cause is not its link"
+            if cause in seldom:
+                yield link["unusual"] and link["node"] == cause["node"], \
+                    f"{answer}: {cause} is not its link, {link}"
+                continue
+            mpi = history.is_mpi(answer.key[0])
+            like = [link for link in record["chain"]
+                    if link["unusual"] and link["op"] == cause["op"]
+                    and (link["node"] == cause["node"] or mpi and cause["scope"] == "all")
+                    and (not seldom or link["typical_ns"] or link["op_id"] == cause["op_id"])]
+            yield link in like and all(link[key] == cause[key] for key in ("node", "op_id")), \
+                f"{answer}: {cause} is not its link, {link}"
+            others = [one for one in like if mpi and one is not link
+                      and are_of_the_other_scope(record, cause, [one])]
+            choices = combinations(others, max(len(like) - cause["runs"], 0))
+            yield any(is_the_sum(record, cause, [one for one in like if one not in left_out], mpi)
+                      and are_of_the_other_scope(record, cause, left_out)
+                      for left_out in choices), f"{answer}: {cause} is not the sum of {like}"
+
+
+def passes_for_jitter(record, node, delay_ns):
+    """A delay that is no cause must still be on its node's link, at its full length."""
+    return "chain" not in record or any(
+        link["node"] == node and link["duration_ns"] >= delay_ns and not link["unusual"]
+        for link in record["chain"])
 
 
 def delays_are_the_cause(history):
@@ -147,8 +254,20 @@ def delays_are_the_cause(history):
         if last["delay_ns"] and gap > 0 and settled and record["verdict"] == "clear":
             cause = record["cause"] or {"kind": None, "node": None, "excess_ns": 0}
             yield (cause["kind"], cause["node"]) == ("op", last["node"]) \
-                or cause["excess_ns"] > 0.9 * last["delay_ns"], \
+                or cause["excess_ns"] > 0.9 * last["delay_ns"] \
+                or history.drowns(answer.key, answer.generation, last["delay_ns"]) \
+                and passes_for_jitter(record, last["node"], last["delay_ns"]), \
                 f"{answer}: node {last['node']} was delayed, but the cause is {record['cause']}"
+
+
+def beyond_usual_ns(record):
+    if record["usual_ns"] is None:
+        return sum(cause["excess_ns"] for cause in record["causes"])
+    return record["duration_ns"] - record["usual_ns"]
+
+
+def row_of(cause, by):
+    return cause["node"] if by == "node" else (cause["kind"], cause["kind"] == "op" and cause["op"])
 
 
 def summaries_match_the_records(history):
@@ -157,18 +276,69 @@ def summaries_match_the_records(history):
         finals = history.finals[got["run"], got["barrier"]].values()
         records = (answer.record for answer in finals if answer.state == "saved")
         if got["by"] == "step":
-            right = sorted((record["duration_ns"] for record in records), reverse=True)[:20]
-            told = [row["duration_ns"] for row in rows(got)]
+            worst = sorted(records, key=lambda one: (-beyond_usual_ns(one), one["generation"]))[:20]
+            right, told = ([(one["generation"], one["duration_ns"]) for one in steps]
+                           for steps in (worst, rows(got)))
         else:
-            right, told = Counter(), {row["node"]: row["lost_ns"] for row in rows(got)}
-            for cause in filter(None, (record["cause"] for record in records)):
-                right[cause["node"]] += cause["excess_ns"]
+            right, told = Counter(), Counter()
+            for cause in (cause for record in records for cause in record["causes"]):
+                if got["by"] == "op" or is_charged(cause):
+                    right[row_of(cause, got["by"])] += cause["excess_ns"]
+            for row in rows(got):
+                # The rest comes from every node's totals, and is in no record.
+                told[row_of(row, got["by"])] += row["lost_ns"] - row["standing_ns"] \
+                    - row["drift_ns"] + row["drift_in_causes_ns"]
         yield got["status"] == 0 and told == right, f"{got} should be {right}"
     for got in history.events["barriers"]:
         for row in rows(got) if got.get("audit") else []:
             right = Counter(a.state for a in history.finals[row["run"], row["barrier"]].values())
             yield (row["saved"], row["dropped"], row["pending"]) \
                 == (right["saved"], right["dropped"], 0), f"{row} should be {right}"
+
+
+def spare_ns(history, key):
+    """By node: its ops' time on the saved paths, beyond the program's own least and the causes."""
+    least_ns, spare = history.launchers[key[0]][0]["work_ns"], Counter()
+    for record in (one.record for one in history.finals[key].values() if one.state == "saved"):
+        for link in record["chain"]:
+            spare[link["node"]] += link["duration_ns"] - least_ns * (link["op"] == "work")
+        for cause in record["causes"]:
+            spare[cause["node"]] -= cause["excess_ns"] * (cause["kind"] == "op")
+    return spare
+
+
+def totals_charge_only_lost_time(history):
+    """Standing excess and drift are in no record, so the time that the run can have lost bounds
+    them. A delay that was charged twice, or to the wrong node, would not fit."""
+    standing = {}
+    drift_ns = {(got["run"], got["barrier"]): sum(row["drift_ns"] for row in rows(got))
+                for got in history.events["top"] if got["by"] == "op"}
+    for got in history.events["top"]:
+        key, ranked = (got["run"], got["barrier"]), rows(got)
+        records = [one.record for one in history.finals[key].values() if one.state == "saved"]
+        if got["by"] == "step" or not records:
+            continue
+        last = max(records, key=lambda record: record["generation"])
+        lost_ns = last["triggered_ns"] + sum(record["error_ns"] for record in records) \
+            - last["generation"] * history.launchers[key[0]][0]["work_ns"]
+        caused_ns = sum(cause["excess_ns"] for record in records for cause in record["causes"])
+        blur_ns = caused_ns * BLURRED_SHARE
+        parts = [row[part] for row in ranked for part in ("standing_ns", "drift_ns")]
+        yield min(parts, default=0) >= 0 and sum(parts) <= max(0, lost_ns - caused_ns) + blur_ns, \
+            f"{key} can have lost {lost_ns} ns, but causes have {caused_ns} and totals {parts}"
+        let_off = [row["drift_in_causes_ns"] for row in ranked]
+        yield min(let_off, default=0) >= 0 and sum(let_off) <= drift_ns[key] + blur_ns, \
+            f"{key}: causes are let off {let_off} ns by {got['by']}, for a drift of {drift_ns[key]}"
+        total_ns = sum(row["standing_ns"] for row in ranked)
+        yield abs(standing.setdefault(key, total_ns) - total_ns) <= len(ranked) + 100, \
+            f"{key}: standing excess is {total_ns} by {got['by']}, and else {standing[key]}"
+        # A folded chain does not say whose its time was.
+        if got["by"] == "node" and all("chain" in one and not one["fold"] for one in records):
+            spare = spare_ns(history, key)
+            for row in ranked:
+                part_ns = row["standing_ns"] + row["drift_ns"]
+                yield part_ns <= max(0, spare[row["node"]]) + blur_ns, \
+                    f"{key}: {spare[row['node']]} ns of the paths are left for {part_ns}: {row}"
 
 
 def final_never_changes(history):

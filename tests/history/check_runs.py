@@ -3,9 +3,11 @@
 import re
 import statistics
 
-from .history import DOWN, SECOND, clock, rows
+from .history import AGENT_LOSSES, DOWN, SECOND, clock, is_charged, rows, usual_around, usual_before
 
 UNREACHABLE = DOWN | {"cut_writers"}
+# A cause sums an op's unusual runs, so it holds a paused node's injected delays too.
+PAUSE_WITH_DELAYS = 1.2
 
 
 def node_set(text):
@@ -13,27 +15,44 @@ def node_set(text):
     return {node for bounds in ranges for node in range(bounds[0], bounds[-1] + 1)}
 
 
+HOST = r"host \S+ \(nodes? ([\d,-]+)\)"
+
+
 def accused(reason):
-    """The first node that a reason names. A later one only reported it."""
-    named = re.search(r"node (\d+)", reason or "")
-    return int(named[1]) if named else None
+    """Every node that a reason names, other than to say which nodes a host has."""
+    named = re.findall(r"nodes? (\d[\d,-]*)", re.sub(HOST, "", reason or ""))
+    return set().union(*map(node_set, named))
 
 
-def doubter(reason):
-    """The node that made an accusation, if it added that the fault may be its own."""
-    said = re.search(r"as heard from node (\d+), which may itself be cut off", reason or "")
-    return int(said[1]) if said else None
+def broken_links(reason):
+    """(the nodes of a host, those of one that it could not reach) for each pair in a reason."""
+    clauses = [re.findall(HOST, clause) for clause in (reason or "").split("; ")
+               if "could not reach" in clause]
+    return [(node_set(ends[0]), node_set(end)) for ends in clauses for end in ends[1:]]
+
+
+def crosses(link, lost):
+    """Whether the cut around the nodes `lost` lies between the link's two hosts."""
+    near, far = link
+    return near <= lost and not far & lost or far <= lost and not near & lost
+
+
+def leaves_no_evidence(fault):
+    """A host's loss of power looks like a cut."""
+    return fault["kind"] == "power" or fault["kind"] == "silence" and fault.get("cut")
+
+
+def tells_of(fault, reason):
+    """A death names just the dead. A cut names nobody, and only links that it broke."""
+    lost, links = set(fault["nodes"]), broken_links(reason)
+    if leaves_no_evidence(fault):
+        return not accused(reason) and links and all(crosses(link, lost) for link in links)
+    return accused(reason) == lost and not links
 
 
 def failures(history, run):
     """What each node of a run that failed was told."""
     return {e["node"]: e for e in history.events["failed"] if e["run"] == run}
-
-
-def lasting_cuts(history):
-    """The cuts that outlasted the timeout."""
-    return [fault for fault in history.node_faults
-            if fault["kind"] == "silence" and fault.get("cut")]
 
 
 def steps(history, run):
@@ -45,6 +64,17 @@ def steps(history, run):
             delayed = any(node["delay_ns"] for node in nodes.values())
             if not delayed and not history.disturbed(run, began, ended):
                 yield began, ended, nodes[0]
+
+
+def outlived_its_entries(history, run, generation_at):
+    """Whether the solver filled a rank's 65,536 entries since, at ten a step, with no agent awake
+    to read them."""
+    for fault in history.node_faults:
+        if (fault["kind"], fault["run"]) == ("pause_agent", run) \
+                and fault["began"] - SECOND < generation_at < fault["ended"]:
+            times = (history.triggered_at((run, "world"), n) for n in history.finals[run, "world"])
+            return sum(generation_at < (at or 0) < fault["ended"] for at in times) > 6_500
+    return False
 
 
 def dropped_only_past_the_buffer(history):
@@ -61,6 +91,9 @@ def dropped_only_past_the_buffer(history):
                      and fault["began"] - SECOND < at < fault["ended"] + SECOND
                      for fault in history.node_faults):
                 yield True, ""  # Its walk could not reach a rank.
+            elif outlived_its_entries(history, key[0], at):
+                yield "its path was overwritten" in answer.text, \
+                    f"{answer} is dropped: {answer.text}"
             else:
                 oldest = history.triggered_at(key, answer.generation - buffer + 1)
                 yield oldest and len(history.impaired(at - SECOND, at)) > 1 \
@@ -86,15 +119,23 @@ def application_never_waits(history):
         for began, ended, root in steps(history, run):
             yield history.elapsed(began, ended) < SECOND, f"{run}: a step hung {clock(began)}"
             if any(start < began and ended < end for start, end in outages):
-                rough.append((ended - began, root["resident"]))
+                rough.append((began, ended - began, root["resident"]))
             elif not history.impaired(began, ended):
-                calm.append((ended - began, root["resident"]))
+                calm.append((began, ended - began, root["resident"]))
         if min(len(calm), len(rough)) >= 100:
-            # A shared machine's load moves the mean by far more than 2%.
-            middle, limit = (statistics.mean, 1.02) if history.quiet else (statistics.median, 1.5)
-            ratio = middle(ns for ns, _ in rough) / middle(ns for ns, _ in calm)
+            if history.quiet:
+                limit, ratio = 1.02, statistics.mean(ns for _, ns, _ in rough) \
+                    / statistics.mean(ns for _, ns, _ in calm)
+            else:  # A shared machine's load moves the mean by far more than 2%.
+                limit, ratio = 1.5, statistics.median(
+                    ns / usual_around(began, calm, 20) for began, ns, _ in rough)
             yield ratio < limit, f"{run}: steps took {ratio:.3f} times as long in outages"
-            grown = max(size for _, size in rough) - max(size for _, size in calm)
+            ratios = [ns / before_ns for began, ns, _ in rough
+                      if (before_ns := usual_before(began, calm, 20))]
+            if ratios:
+                ratio = statistics.median(ratios)
+                yield ratio < 3, f"{run}: steps took {ratio:.3f} times as long as before outages"
+            grown = max(size for *_, size in rough) - max(size for *_, size in calm)
             yield grown < 8e6 * history.slowness**2, f"{run}: the root grew by {grown} bytes"
 
 
@@ -148,31 +189,69 @@ def status_names_the_missing(history):
             key = history.main_key(fault["run"])
             row = next((row for row in rows(got)
                         if (row.get("run"), row.get("barrier")) == key), {})
-            silent = node_set(row.get("silent", ""))
+            lost, silent = set(fault["nodes"]), node_set(row.get("silent", ""))
             named = silent | node_set(row.get("waiting_for", ""))
-            right = row.get("state") == "root_silent" if 0 in fault["nodes"] \
-                else set(fault["nodes"]) <= named and silent <= set(fault["nodes"])
+            links = [(node_set(link["nodes"]), node_set(link["peer_nodes"]))
+                     for link in row.get("unreachable", [])]
+            # Under MPI the root is an agent, which a stopped rank does not stop.
+            if 0 in lost and fault["kind"] != "cut_apps" \
+                    and not (history.is_mpi(fault["run"]) and fault["kind"] == "pause"):
+                right = row.get("state") == "root_silent"
+            elif fault["kind"].startswith("cut"):
+                ends = [end for link in links for end in link if end <= lost]
+                # Some of the lost nodes may have arrived before the cut.
+                right = not silent and all(crosses(link, lost) for link in links) \
+                    and set().union(*ends) == lost and (0 in lost or lost & named)
+            else:
+                right = lost <= named and silent <= lost and not links
             yield right, f"{fault['kind']} of nodes {fault['nodes']}: status says {row}"
+
+
+def paused_ns(history, run, node, began, ended):
+    """A generation of a rare barrier can hold the pauses of several nodes."""
+    return sum(max(0, min(ended, fault["ended"]) - max(began, fault["began"]))
+               for fault in history.holdups()
+               if (fault["kind"], fault["run"]) == ("pause", run) and node in fault["nodes"])
 
 
 def record_blames_the_missing(history):
     for fault in history.holdups():
         key = history.main_key(fault["run"])
         # A later fault has a long record of its own.
-        end = min([fault["ended"] + 4 * SECOND]
+        held_ns = fault["undoing"] - fault["applied"]
+        # TCP doubles its waits, so a cut can hold a step for twice its length.
+        end = min([fault["ended"] + 4 * SECOND + held_ns]
                   + [other["began"] + history.slack for other in history.holdups()
                      if other["run"] == fault["run"] and other["began"] > fault["ended"]])
         records = [answer.record for generation, answer in history.finals[key].items()
                    if answer.state == "saved"
                    and fault["began"] < (history.triggered_at(key, generation) or 0) < end]
         worst = max(records, key=lambda record: record["duration_ns"], default={})
-        cause = worst.get("cause") or {}
-        right = cause.get("node") in fault["nodes"]
-        if cause and history.is_mpi(fault["run"]) and fault["kind"].startswith("cut"):
-            # The library's messages cannot be seen, so a cut is put on the call that waited.
-            right = cause["kind"] == "op" and cause["op"].startswith("MPI_") \
-                and cause["excess_ns"] > 0.9 * (fault["undoing"] - fault["applied"])
-        yield right, f"{fault['kind']} of nodes {fault['nodes']}: the record is {worst}"
+        cause, lost = worst.get("cause"), set(fault["nodes"])
+        if not cause:
+            right = False
+        elif not fault["kind"].startswith("cut"):
+            right = cause["node"] in lost and is_charged(cause)
+        elif history.is_mpi(fault["run"]):
+            right = cause["kind"] == "unknown"  # The library's messages cannot be seen.
+        else:
+            right = (cause["kind"], cause["scope"]) == ("message", "link") \
+                and crosses(({cause["node"]}, {cause["peer"]}), lost)
+        yield right and cause["excess_ns"] > 0.9 * held_ns - history.slack, \
+            f"{fault['kind']} of nodes {fault['nodes']}: the record is {worst}"
+        # Nor is a healthy node charged with it in a lesser cause, or at another barrier.
+        for other, finals in history.finals.items():
+            for generation, answer in finals.items() if other[0] == key[0] else []:
+                at = history.triggered_at(other, generation) or 0
+                if answer.state == "saved" and fault["began"] < at < end:
+                    since = at - answer.record["duration_ns"]
+                    yield not any(
+                        is_charged(one) and one["excess_ns"]
+                        > max(held_ns / 2, PAUSE_WITH_DELAYS
+                              * paused_ns(history, key[0], one["node"], since, at))
+                        and (fault["kind"].startswith("cut") or one["node"] not in lost)
+                        for one in answer.record["causes"]), \
+                        f"{fault['kind']} of nodes {fault['nodes']}: {answer.text}"
 
 
 def death_is_reported(history):
@@ -189,13 +268,13 @@ def death_is_reported(history):
                         f"--follow outlived {run}"
             if history.is_mpi(run):
                 continue  # mpirun, not lastin, tells of the death.
-            dead = set(fault["nodes"])
-            # Between two hosts, one that is deaf and another that is mute lose the same datagrams.
-            either = dead if len(launchers) == 2 and fault.get("cut") else set()
-            told = failures(history, run)
-            for node in set(range(launchers[0]["nodes"])) - dead if history.events["node"] else []:
+            dead, told = set(fault["nodes"]), failures(history, run)
+            # The nodes behind a cut live, and must be as right as the others.
+            survivors = set(range(launchers[0]["nodes"])) - (set() if fault.get("cut") else dead)
+            for node in survivors if history.events["node"] else []:
                 word = told.get(node, {})
-                yield word.get("named") in dead or doubter(word.get("error")) in either, \
+                yield tells_of(fault, word.get("error")) \
+                    and word["named"] in ({None} if leaves_no_evidence(fault) else dead), \
                     f"{run}: node {node} was told {word}"
             for launcher in launchers:
                 took = history.elapsed(fault["applied"], launcher["ended"])
@@ -204,52 +283,41 @@ def death_is_reported(history):
             for answer in history.answers if noted else []:
                 if answer.key[0] == run and (answer.state == "dropped" or (
                         answer.state == "pending" and answer.began > over + history.slack)):
-                    reason = answer.record["reason"]
-                    yield accused(reason) in dead or doubter(reason) in either, \
+                    yield tells_of(fault, answer.record["reason"]), \
                         f"{answer} does not name {dead}: {answer.text}"
             for got in history.events["runs"] if noted else []:
                 for row in rows(got) if got.get("audit") else []:
                     if row["run"] == run:
-                        yield accused(row["note"]) in dead or doubter(row["note"]) in either, \
-                            f"{run} does not name {dead}: {row}"
+                        yield tells_of(fault, row["note"]), f"{run} does not name {dead}: {row}"
 
 
-def a_lost_host_doubts_itself(history):
-    """What the nodes of a host that is cut off past the timeout are told themselves."""
-    for fault in lasting_cuts(history):
-        run = fault["run"]
-        told = failures(history, run)
-        launchers = history.launchers[run]
-        for node in fault["nodes"]:
-            # Only the root's host is known to have several others for neighbours, in any tree.
-            knows = len(launchers) > 2 and node < launchers[0]["nodes"] / len(launchers)
-            named, error = (told.get(node, {}).get(field) for field in ("named", "error"))
-            unheard = re.search(r"heard none of nodes ([\d,-]*\d)", error or "")
-            if named not in fault["nodes"]:
-                right = not knows and "may itself be cut off" in (error or "")
-            else:
-                right = "was cut off" not in error \
-                    or unheard and node_set(unheard[1]) - set(fault["nodes"])
-            yield right, f"{run}: {fault['cut']} of nodes {fault['nodes']}: {node} was told {error}"
-
-
-def two_hosts_are_both_named(history):
-    """Nodes cannot tell which of two hosts a cut hit, so being sure of the right one is luck."""
-    for fault in lasting_cuts(history):
-        run = fault["run"]
-        if len(history.launchers[run]) != 2:
-            continue
-        told = failures(history, run).values()
-        for word in told:
-            yield word["named"] == accused(word["error"]), f"{run}: {word}"
-        reasons = {word["error"] for word in told}
-        reasons |= {answer.record.get("reason") for answer in history.answers
-                    if answer.key[0] == run}
-        reasons |= {row["note"] for got in history.events["runs"] for row in rows(got)
-                    if row["run"] == run}
-        lost = set(fault["nodes"])
-        healthy = set(range(history.launchers[run][0]["nodes"])) - lost
+def every_lost_host_is_named(history):
+    """By each node that is on the root's side of the cut, and by the stored reason."""
+    for fault in filter(leaves_no_evidence, history.node_faults):
+        run, lost = fault["run"], set(fault["nodes"])
+        reasons = {word["error"] for node, word in failures(history, run).items()
+                   if (node in lost) == (0 in lost)}
+        reasons |= {answer.record["reason"] for answer in history.answers
+                    if answer.key[0] == run and answer.state == "dropped"}
+        beyond = set(range(history.launchers[run][0]["nodes"])) - lost if 0 in lost else lost
         for reason in reasons:
-            ends = {accused(reason), doubter(reason)}
-            if ends != {None}:
-                yield ends & lost and ends & healthy, f"{run} does not name both hosts: {reason}"
+            ends = {node for link in broken_links(reason) for end in link for node in end}
+            yield beyond <= ends, f"after {fault}: {reason}"
+
+
+def state_says_how_it_ended(history):
+    """A run is `failed` only if the application failed, and `ended` only if all of it is there."""
+    for got in history.events["runs"]:
+        for row in rows(got) if got.get("audit") else []:
+            kinds = {fault["kind"] for fault in history.deaths(row["run"])}
+            launchers = history.launchers.get(row["run"])
+            if not launchers:
+                continue
+            if kinds - AGENT_LOSSES:
+                # With too few collectors then, the launcher could leave no note.
+                right = {"failed"} | ({"open", "ended"} if history.outages() else set())
+            elif kinds and row["saved"] < sum(history.lengths(row["run"]).values()):
+                right = {"incomplete"}
+            else:
+                right = {"ended"} | ({"failed"} if launchers[0]["own_status"] else set())
+            yield row["state"] in right, f"after {kinds or 'no fault'}, {row}"

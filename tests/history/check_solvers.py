@@ -1,11 +1,18 @@
 """Checks of MPI runs. Each yields (held, what it would mean if not) for each case."""
 
-from .history import SECOND, clock
+import re
+
+from .check_records import passes_for_jitter
+from .check_runs import accused
+from .history import AGENT_LOSSES, SECOND, clock, is_charged, rows
 
 # A rank can be interrupted between its own reading of the clock and the profiler's. Only a call
 # that does not block shows whether it was, so blocking ones get this margin, and rare exceptions.
 UNSEEN_NS = 5000
 UNSEEN_SHARE = 1e-3
+LOOKUP_NS = 1_000_000
+# The solver makes each kind of call, and so uses each connection, once in ten steps.
+STEPS_AFTER_A_CUT = 10
 
 
 def called(history):
@@ -37,8 +44,18 @@ def results_keep_their_bits(history):
                     yield bits == right[generation % len(right)], f"{run}/{barrier} {generation}"
 
 
+def held_before_its_entry(record, behind_ns):
+    """Whether the named rank can have lost that long after it read its own clock. At a call site's
+    first call the profiler looks the site up, and otherwise the record must show the stall."""
+    if record["generation"] == 0:
+        return behind_ns < LOOKUP_NS
+    chains = [record["chain"], *record["other_chains"]] if "chain" in record else []
+    return any(sum(stall["duration_ns"] for stall in chain[0].get("stalls", [])) >= behind_ns
+               for chain in chains if chain[0]["node"] == record["ready_last"][0])
+
+
 def last_rank_is_the_truth(history):
-    blocking, doubtful = 0, []
+    blocking, doubtful, held = 0, [], []
     for answer, record, ranks in called(history):
         earliest = column(ranks, "earliest", answer.generation)
         latest = column(ranks, "latest", answer.generation)
@@ -54,10 +71,16 @@ def last_rank_is_the_truth(history):
                     f"{answer}: a gap of {gap} ns is called a tie of {record['ready_last']}"
         elif earliest[last] - sorted(earliest)[-2] > UNSEEN_NS + history.slack:
             blocking += 1
-            doubtful += [] if named else [f"{answer}: {earliest}, not {record['ready_last']}"]
+            if not named:
+                behind_ns = earliest[last] - earliest[record["ready_last"][0]]
+                (held if held_before_its_entry(record, behind_ns) else doubtful).append(
+                    f"{answer}: {earliest}, not {record['ready_last']}")
     if blocking:
         yield len(doubtful) <= 1 + blocking * UNSEEN_SHARE, \
             f"{len(doubtful)} of {blocking} blocking calls lack the last rank: {doubtful[:3]}"
+        # That excuse is the record's own word, so it must be rare too.
+        yield len(held) <= 3 + blocking * UNSEEN_SHARE, \
+            f"in {len(held)} of {blocking} blocking calls a held rank came last: {held[:3]}"
 
 
 def generations_are_the_calls(history):
@@ -82,19 +105,71 @@ def generations_are_the_calls(history):
             before = began, over, record["error_ns"]
 
 
+def steps_are_their_generations(history):
+    """Steps are a log of their own, which goes through the same faults."""
+    for got in history.events["steps"]:
+        # A run can end before its loop has been found.
+        yield got["status"] in (0, 2), f"{got['run']}: status {got['status']}: {got['err']}"
+        before = None
+        for step in rows(got):
+            if step["state"] != "saved":
+                before = None
+                continue
+            span = step["generations"]
+            finals = history.finals[got["run"], span["barrier"]]
+            parts = [finals.get(number) for number in range(span["first"], span["last"] + 1)]
+            yield before in (None, span["first"] - 1), f"{step} does not follow {before}"
+            before = span["last"]
+            # Either log can be the further on when their writer is lost.
+            yield all(parts) or not history.ended_well(got["run"]), f"{step} has {parts}"
+            if all(part and part.state == "saved" for part in parts):
+                yield step["duration_ns"] == sum(part.record["duration_ns"] for part in parts), \
+                    f"{step} is not the sum of {parts}"
+
+
+def had_a_head_start(ranks, generation, slow, delay_ns):
+    """Whether the delay was over before another rank had even left the call before."""
+    left = column(ranks, "left", generation - 1)
+    return max(left) - left[slow] > delay_ns
+
+
 def delayed_ranks_are_the_cause(history):
-    named = []
+    named, head_starts = [], []
     for answer, record, ranks in called(history):
         delays = column(ranks, "delay_ns", answer.generation)
         if any(delays) and record["triggered_ns"] > 2 * SECOND and answer.generation > 500:
             cause = record["cause"] or {"node": None, "excess_ns": 0}
-            right = cause["node"] == delays.index(max(delays))
-            yield right or cause["excess_ns"] > 0.9 * max(delays), \
-                f"{answer}: {delays}: {answer.text}"
+            slow = delays.index(max(delays))
+            right = cause["node"] == slow
+            # If the rank lost its core meanwhile, its delay is two causes, and either may be less.
+            listed = sum(one["excess_ns"] for one in record["causes"] if one["node"] == slow)
+            # Amid jitter another rank may have been later, but its work must not get the delay.
+            shifted = any(one["kind"] == "op" and one["node"] != slow and is_charged(one)
+                          and one["excess_ns"] > max(delays) / 2 for one in record["causes"])
+            explained = right or max(cause["excess_ns"], listed) > 0.9 * max(delays) \
+                or history.drowns(answer.key, answer.generation, max(delays)) \
+                and (not shifted or passes_for_jitter(record, slow, max(delays)))
+            head_start = not explained and not shifted \
+                and had_a_head_start(ranks, answer.generation, slow, max(delays))
+            yield explained or head_start, f"{answer}: {delays}: {answer.text}"
+            head_starts.append(head_start)
             named += [right] * (record["duration_ns"] < 1.2 * max(delays))
     # That excuse would also cover a rank that only waited. Stalls of just that length are rare.
     if len(named) >= 20:
         yield sum(named) > 0.9 * len(named), f"only {sum(named)} of {len(named)} delays are named"
+    if head_starts:
+        yield sum(head_starts) <= 2 + 0.02 * len(head_starts), \
+            f"{sum(head_starts)} of {len(head_starts)} delays have only a head start as an excuse"
+
+
+def held_up(history, stop, left, began, ended):
+    """TCP doubles its waits, so a step can outlast a fault by as long as it had waited. Each
+    connection has its own timer, so after a cut that step may be one of the next few."""
+    soon = sum(stop["ended"] < ns <= ended for ns in left) <= STEPS_AFTER_A_CUT
+    since = min(began, stop["began"]) if stop["kind"].startswith("cut") and soon else began
+    return stop["began"] < ended and since < stop["ended"] \
+        and history.elapsed(began, stop["began"]) < SECOND \
+        and history.elapsed(stop["ended"], ended) < SECOND + stop["ended"] - since
 
 
 def solver_never_waits(history):
@@ -104,18 +179,15 @@ def solver_never_waits(history):
                  and (fault in history.holdups() or fault["kind"] == "lossy")]
         left = [ns for ns in ranks[0]["left"] if ns] if barrier == "world" else []
         for began, ended in zip(left, left[1:]):
-            # TCP doubles its waits, so a step can outlast a fault by as long as it had waited.
-            yield ended - began < SECOND or history.elapsed(began, ended) < SECOND or any(
-                stop["began"] < ended and began < stop["ended"]
-                and history.elapsed(began, stop["began"]) < SECOND
-                and history.elapsed(stop["ended"], ended) < SECOND + stop["ended"] - began
-                for stop in stops), f"{run}: a step hung {clock(began)} for {ended - began} ns"
+            yield ended - began < SECOND or history.elapsed(began, ended) < SECOND \
+                or any(held_up(history, stop, left, began, ended) for stop in stops), \
+                f"{run}: a step hung {clock(began)} for {ended - began} ns"
 
 
 def finalize_returns(history):
     for run in {run for run, _ in history.calls}:
         kinds = {fault["kind"] for fault in history.deaths(run)}
-        if kinds <= {"deafen"}:
+        if kinds <= AGENT_LOSSES:
             launcher, = history.launchers[run]
             began, ended = history.endings(run)
             # After one rank's error mpirun kills the slower ones, with no profiler too. So ranks
@@ -127,25 +199,50 @@ def finalize_returns(history):
             # The library's own share is within the half second.
             took = history.elapsed(max(began, default=0), max(ended, default=0))
             yield took < (10.5 if kinds else 3) * SECOND, f"{run}: MPI_Finalize took {took} ns"
-            yield not kinds or "stopped" in launcher["err"], f"no word of the loss: {launcher}"
+            # With no profiler at all, mpirun stays two seconds after a rank's error.
+            stayed = history.elapsed(max(ended, default=0), launcher["ended"])
+            yield stayed < 4 * SECOND, f"{run}: the job outlived its ranks by {stayed} ns"
+            saved = [one.state for one in history.finals[run, "world"].values()].count("saved")
+            whole = saved == history.lengths(run)[run, "world"]
+            yield not kinds or whole or "stopped" in launcher["err"], \
+                f"no word of the loss: {launcher}"
 
 
 def a_crash_loses_only_the_end(history):
-    for key, ranks in history.calls.items():
+    for key in history.calls:
         for fault in history.deaths(key[0]):
             finals, launcher = history.finals[key], history.launchers[key[0]][0]
             unsaved = next(generation for generation in range(len(finals) + 1)
                            if generation not in finals or finals[generation].state != "saved")
             triggered = history.triggered_at(key, unsaved)
-            if fault["kind"] == "throw":
-                finished = min(sum(map(bool, calls["left"])) for calls in ranks)
-                yield unsaved >= finished, f"{key}: {unsaved} of {finished} outlived MPI_Abort"
-            elif triggered:
-                lost = history.elapsed(triggered, fault["began"])
+            if fault["kind"] in AGENT_LOSSES:
+                lost = history.elapsed(triggered, fault["began"]) if triggered else 0
                 yield lost < SECOND, f"{key}: the last {lost} ns before {fault['kind']} are lost"
-            if fault["kind"] != "deafen":
+            else:
+                # All ranks have entered a call that one has left.
+                entered = history.lengths(key[0])[key]
+                yield unsaved >= entered, f"{key}: {unsaved} of {entered} outlived {fault['kind']}"
                 took = history.elapsed(fault["applied"], launcher["ended"])
                 yield launcher["status"] != 0 and took < 10 * SECOND, f"{took} ns: {launcher}"
             for got in history.events["barriers"]:
                 if got["run"] == key[0] and got.get("audit"):
                     yield '"state":"open"' not in got["out"], f"it is over, but {got['out']}"
+
+
+def no_healthy_rank_is_accused(history):
+    """By a run's note, a generation's reason, or the word that recording has stopped."""
+    for run in {run for run, _ in history.calls}:
+        faults = history.deaths(run)
+        struck = {node for fault in faults for node in fault["nodes"]}
+        reasons = {answer.record["reason"] for answer in history.answers
+                   if answer.key[0] == run and answer.state != "saved"}
+        reasons |= {row["note"] or "" for got in history.events["runs"] for row in rows(got)
+                    if row["run"] == run}
+        reasons |= {line for line in history.launchers[run][0]["err"].splitlines()
+                    if line.startswith("lastin: recording")}
+        for reason in reasons:
+            named = accused(re.sub(r"rank \d+'s host", "", reason).replace("rank", "node"))
+            # Ends that cannot be put in order are all listed, and the true one must be there.
+            unordered = reason.endswith("too close together to tell which was first")
+            yield named & struck if unordered else named <= struck, \
+                f"{run}: after {faults}: {reason}"

@@ -1,9 +1,28 @@
-"""What can happen to a collector's --data folder. All but fill() need the collector stopped."""
+"""What can happen to a collector's --data folder. All but fill() and limit() need the collector
+stopped."""
 
 import contextlib
 import os
 import random
 import shutil
+
+from .events import BUILD
+
+PAGE = 4096
+
+
+def through(library, data):
+    """The command that puts lossy_disk.cpp or tests/faulty_disk before a process's files."""
+    return ["env", f"LD_PRELOAD={BUILD}/lib/lib{library}.so",
+            f"FAULTY_DISK={data.parent.with_suffix('.limit')}",
+            f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"]
+
+
+def limit(data, calls_a_second):
+    """Slows tests/faulty_disk, or with 0 freezes it. Returns the function that ends that."""
+    path = data.parent.with_suffix(".limit")
+    path.write_text(str(calls_a_second))
+    return path.unlink
 
 
 def empty(data):
@@ -26,6 +45,14 @@ def flip(data):
         for _ in range(20 if content else 0):
             content[dice.randrange(len(content))] ^= 1 << dice.randrange(8)
         path.write_bytes(content)
+
+
+def ruin(data, share):
+    """Overwrites a page that far into the file, which the storage engine cannot read past."""
+    path = data / "store.db"
+    with open(path, "r+b") as file:
+        file.seek(int(path.stat().st_size * share) // PAGE * PAGE)
+        file.write(b"\xff" * PAGE)
 
 
 def lose_unsynced(data):

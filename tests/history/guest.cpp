@@ -124,7 +124,7 @@ class Guest {
       return 0;
     }
     std::cmatch named;
-    const bool names = std::regex_search(lastin_error(), named, std::regex("node ([0-9]+)"));
+    const bool names = std::regex_search(lastin_error(), named, std::regex("^node ([0-9]+)"));
     event("failed") << R"(,"named":)" << (names ? named.str(1) : "null") << R"(,"error":)"
                     << std::quoted(lastin_error()) << "}\n"
                     << std::flush;

@@ -4,14 +4,19 @@ import bisect
 import itertools
 import json
 import math
+import statistics
 from collections import defaultdict
 from typing import NamedTuple
 
 SECOND = 10**9
 FINAL = ("saved", "dropped")
 DOWN = {"kill", "power", "empty", "old", "flip", "pause", "cut", "cut_in", "cut_out"}
-# What ends a run's recording. `deafen` cuts an MPI run's profiler off for good, `deaf` for a while.
-FATAL = {"kill", "throw", "power", "silence", "deafen"}
+# Faults of an MPI run's agents, which its ranks must not feel. These pass,
+AGENT_DELAYS = {"deaf", "pause_agent"}
+# and these are for good.
+AGENT_LOSSES = {"deafen", "kill_agent", "freeze_agent", "scribble"}
+# What ends a run's recording.
+FATAL = {"kill", "throw", "power", "silence", "time_limit"} | AGENT_LOSSES
 
 
 class Answer(NamedTuple):
@@ -45,6 +50,25 @@ def lines(event):
 
 def rows(event):
     return [json.loads(line) for line in lines(event)]
+
+
+def is_charged(cause):
+    """Whether rankings put it on its node."""
+    return cause["scope"] == "node" and cause["kind"] not in ("profiler", "unknown")
+
+
+def usual_before(time, calm, count):
+    """The median of the last `count` calm samples, or 0 if there is none. Each sample starts with
+    its time and its length."""
+    before = [sample[1] for sample in sorted(calm) if sample[0] <= time]
+    return statistics.median(before[-count:] or [0])
+
+
+def usual_around(time, calm, count):
+    """A shared machine's load changes, so this takes the slower side. A slowdown that outlasts a
+    fault is then its own control, so checks also set a wide limit against usual_before()."""
+    after = [sample[1] for sample in sorted(calm) if sample[0] > time]
+    return max(usual_before(time, calm, count), statistics.median(after[:count] or [0]))
 
 
 class History:
@@ -97,7 +121,7 @@ class History:
             return fault["ended"]
         verified = [got["ended"] for got in self.events["verify"]
                     if got["status"] == 0 and got["began"] >= fault["ended"] - self.slack]
-        silent = fault["kind"] == "pause" or fault["kind"].startswith("cut")
+        silent = fault["kind"] in ("pause", "frozen", "slow") or fault["kind"].startswith("cut")
         return max(min(verified, default=math.inf), fault["ended"] + (4 if silent else 1) * SECOND)
 
     def _claims(self):
@@ -149,7 +173,7 @@ class History:
     def holdups(self):
         """The faults that hold a barrier for a while."""
         return [fault for fault in self.node_faults
-                if fault["kind"] not in FATAL | {"deaf", "lossy"}]
+                if fault["kind"] not in FATAL | AGENT_DELAYS | {"lossy", "garble"}]
 
     def endings(self, run):
         """When each node called finish() or MPI_Finalize, and when that returned."""
@@ -172,6 +196,14 @@ class History:
             return left[generation] + self.slack
         seen = self.triggers.get(key, {}).get(generation)
         return min(node["ns"] for node in seen.values()) + self.slack if seen else None
+
+    def drowns(self, key, generation, delay_ns):
+        """Whether the steps before were so uneven, by the program's own clock, that the delay may
+        be within the eight spreads that count as jitter."""
+        times = [self.triggered_at(key, n) for n in range(max(0, generation - 300), generation)]
+        steps = [b - a for a, b in zip(times, times[1:]) if a and b]
+        usual = statistics.median(steps)
+        return statistics.median(abs(step - usual) for step in steps) > delay_ns / 16
 
     def impaired(self, began, ended):
         """The collectors that may not have been whole at some time in the interval."""

@@ -5,17 +5,21 @@ Use it only inside fresh user, network and mount namespaces. Readers run in the 
 
 import contextlib
 import os
+import random
 import secrets
+import shlex
 import signal
 import subprocess
 import time
 from pathlib import Path
 
 from . import disks
-from .events import BUILD, LASTIN, load
+from .events import LASTIN, load
 
 DISK_FAULTS = {"empty": disks.empty, "old": disks.old, "flip": disks.flip,
                "power": disks.lose_unsynced, "kill": lambda data: None}
+CALLS_A_SECOND = {"slow": 10, "frozen": 0}
+DICE = random.Random(os.environ.get("LASTIN_SEED", "1"))
 READERS = "10.9.0.1"
 PORT = 7400
 
@@ -25,8 +29,10 @@ def shell(command, prefix=()):
 
 
 class Machines:
-    def __init__(self, log, scratch, collectors=3, apps=3, lossy=False, disk_mib=128):
-        self.log, self.scratch, self.lossy = log, Path(scratch), lossy
+    """`disk` is a library that stands between each collector and its files."""
+
+    def __init__(self, log, scratch, collectors=3, apps=3, disk=None, disk_mib=128):
+        self.log, self.scratch, self.disk = log, Path(scratch), disk
         self.hosts = [f"10.9.0.{10 + i}" for i in range(collectors)]
         self.apps = [f"10.9.0.{100 + i}" for i in range(apps)]
         self.addresses = [f"{host}:{PORT}" for host in self.hosts]
@@ -62,14 +68,29 @@ class Machines:
         return self.scratch / f"disk{i}/data"
 
     def start(self, i):
-        lossy = ["env", f"LD_PRELOAD={BUILD}/lib/libhistory_lossy_disk.so",
-                 f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"]
+        disk = disks.through(self.disk, self.data(i)) if self.disk else []
         with open(self.log.folder / f"collector{i}.log", "a") as output:
             self.running[i] = subprocess.Popen(
-                [*self.on[self.hosts[i]], *lossy * self.lossy, LASTIN, "collector",
+                [*self.on[self.hosts[i]], *disk, LASTIN, "collector",
                  "--data", self.data(i), "--listen", self.addresses[i], *self.store],
                 stderr=output,
             )
+
+    def mpi_hosts(self):
+        """Open MPI's flags for two ranks on each application host, and the command that is on the
+        first. Each host's name is its address."""
+        def enter(host):
+            return [*self.on[host], "unshare", "--uts", "sh", "-c",
+                    f'hostname {host}; exec "$@"', "-"]
+
+        remote = self.scratch / "remote-shell"
+        remote.write_text("#!/bin/sh\nhost=$1\nshift\ncase $host in\n" + "".join(
+            f'{host}) exec {shlex.join(enter(host))} sh -c "$*" ;;\n' for host in self.apps)
+            + "esac\n")
+        remote.chmod(0o700)
+        flags = ["--mca", "plm_rsh_agent", str(remote), "--mca", "plm_rsh_no_tree_spawn", "1",
+                 "--host", ",".join(f"{host}:2" for host in self.apps)]
+        return flags, enter(self.apps[0])
 
     def stop(self):
         for i, process in self.running.items():
@@ -97,7 +118,8 @@ class Machines:
                              "ip rule del pref 2", self.on[host])
 
     def cut(self, kind, hosts):
-        others = {"cut_peers": self.hosts, "cut_writers": self.apps}.get(kind, list(self.on))
+        others = {"cut_peers": self.hosts, "cut_writers": self.apps,
+                  "cut_apps": self.apps}.get(kind, list(self.on))
         others = [host for host in others if host not in hosts]
         undo = [self.lose(hosts, others)] if kind != "cut_in" else []
         return undo + ([self.lose(others, hosts)] if kind != "cut_out" else [])
@@ -110,6 +132,8 @@ class Machines:
                 undo += self.cut(kind, [self.hosts[i] for i in which])
             elif kind == "full":
                 undo += [disks.fill(self.data(i)).unlink for i in which]
+            elif kind in CALLS_A_SECOND:
+                undo += [disks.limit(self.data(i), CALLS_A_SECOND[kind]) for i in which]
             elif kind == "pause":
                 undo += [freeze(process.pid) for process in processes]
             else:
@@ -129,16 +153,18 @@ class Machines:
         end()
 
     def break_nodes(self, kind, run, nodes, host=None, cut=None):
-        """A `silence` is a pause, unless `cut` says how to cut the host off instead."""
+        """A `silence` is a pause, unless `cut` says how to cut the nodes' hosts off instead.
+        Each host has two nodes. `host` is where an MPI job's datagrams are lost."""
         undo = []
         with self.log.fault(kind, lambda: [step() for step in undo], run=run, nodes=nodes,
                             cut=cut) as end:
             if cut or kind.startswith("cut"):
-                undo += self.cut(cut or kind, [self.apps[host]])
+                undo += self.cut(cut or kind, [self.apps[node // 2] for node in nodes[::2]])
             elif kind.startswith("deaf"):
                 undo.append(self.lose_datagrams(self.apps[host]))
             else:
-                undo += break_node(self.log.folder, kind, run, *nodes)
+                for node in nodes:
+                    undo += break_node(self.log.folder, kind, run, node)
         return end
 
 
@@ -153,13 +179,48 @@ def freeze(pid):
     return thaw
 
 
+def shared_memory(pid):
+    """The shared mappings of lastin's that a process has: their files' inodes and addresses."""
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/maps") as maps:
+        return {line.split()[4]: [int(end, 16) for end in line.split()[0].split("-")]
+                for line in maps if "memfd:lastin-" in line and " rw-s " in line}
+    return {}
+
+
+def agent_of(rank_pid):
+    """It is no child of the rank's, but has its timeline."""
+    own = shared_memory(rank_pid).keys()
+    return next(pid for pid in map(int, filter(str.isdigit, os.listdir("/proc")))
+                if pid != rank_pid and own & shared_memory(pid).keys())
+
+
+def scribble(pid):
+    """Does to a process's shared memory what a stray pointer of its own might."""
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for begin, end in shared_memory(pid).values():
+            os.pwrite(memory.fileno(), DICE.randbytes(end - begin), begin)
+
+
 def break_node(folder, kind, run, node):
-    """Pauses or kills a witness on this machine, or has its op throw. Returns the undoing steps."""
+    """Strikes a witness or rank on this machine, or its agent. Returns the undoing steps."""
     pid = next(load(folder, f"{run}.{node}.jsonl"))["pid"]
-    if kind in ("pause", "silence"):
+    if kind.endswith("_agent"):
+        pid, kind = agent_of(pid), kind.removesuffix("_agent")
+    if kind in ("pause", "silence", "freeze"):
         return [freeze(pid)]
     if kind == "kill":
         os.kill(pid, signal.SIGKILL)
+    elif kind == "time_limit":
+        with contextlib.suppress(ProcessLookupError, StopIteration):  # mpirun may be quicker.
+            for each in agent_of(pid), pid:
+                os.kill(each, signal.SIGTERM)
+    elif kind == "scribble":
+        scribble(pid)
+    elif kind == "garble":  # The runtime's nodes must carry on through it.
+        assert shared_memory(pid) or os.environ.get("LASTIN_TRANSPORT") == "udp"
+        for _ in range(20):
+            scribble(pid)
+            time.sleep(0.05)
     else:
         (folder / f"{run}.{node}.throw").touch()
     return []

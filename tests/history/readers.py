@@ -1,9 +1,11 @@
 """Twelve concurrent readers, which record what they asked and got."""
 
 import http.client
+import os
 import random
 import re
 import subprocess
+import tempfile
 import threading
 from urllib.parse import urlencode
 
@@ -79,16 +81,22 @@ class Readers:
 
     def follow(self, arguments, asked):
         began, lines, times = now(), [], []
-        process = subprocess.Popen(
-            [LASTIN, *map(str, arguments), "--follow"],
-            stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
-        )
-        self.followers.add(process)
-        for line in process.stdout:
-            lines.append(line)
-            times.append(now())
-            self.learn((asked["run"], asked["barrier"]), line)
-        err, status = process.stderr.read(), process.wait()
+        with tempfile.TemporaryFile("w+") as errors:
+            process = subprocess.Popen(
+                [LASTIN, *map(str, arguments), "--follow"],
+                stdout=subprocess.PIPE, stderr=errors, text=True,
+                # If stop() kills it during the leak check, it reports that. So its reports go
+                # into the history, where a true one comes with a status that the checks refuse.
+                env={**os.environ, "LSAN_OPTIONS": "log_path=stderr"},
+            )
+            self.followers.add(process)
+            for line in process.stdout:
+                lines.append(line)
+                times.append(now())
+                self.learn((asked["run"], asked["barrier"]), line)
+            status = process.wait()
+            errors.seek(0)
+            err = errors.read()
         self.followers.discard(process)
         status = None if self.stopping.is_set() and status == -9 else status
         return self.log.add(

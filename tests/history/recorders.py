@@ -12,6 +12,8 @@ from pathlib import Path
 
 from .events import GUEST, LASTIN, WITNESS, now
 
+STEP_US = 10_000  # As in guest.cpp.
+
 
 def write(log, store, run, arguments, prefix=(), **facts):
     """Runs one launcher to its end. `facts` are what the checker must know of the run."""
@@ -30,20 +32,21 @@ def write(log, store, run, arguments, prefix=(), **facts):
 
 
 def witness(log, store, run, nodes, buffer=65536, status=0, flags=(), options=(), launcher=(),
-            **more):
+            step_us=STEP_US, **more):
     """Runs the witness program until the file RUN.stop appears in the log's folder."""
     start = ["--", *launcher, "-n", nodes] if launcher else ["-n", nodes, "--"]
     arguments = ["run", "--buffer-records", buffer, *flags, *start]
-    arguments += [WITNESS, log.folder, run, "--status", status, *options]
+    arguments += [WITNESS, log.folder, run, "--status", status, "--step-us", step_us, *options]
     write(log, store, run, arguments, nodes=nodes, buffer=buffer, own_status=status,
-          mpirun=bool(launcher), **more)
+          mpirun=bool(launcher), work_ns=step_us * 1000, **more)
 
 
 def guest(log, store, run, nodes, hosts, port, flags=(), options=(), **more):
     """The same for a runtime that uses the C API. Its own connections take ports from `port` on."""
     arguments = ["run", *flags, "-n", nodes, "--", GUEST, log.folder, run]
     arguments += ["--hosts", ",".join(hosts), "--port", port, *options]
-    write(log, store, run, arguments, nodes=nodes, buffer=65536, own_status=0, **more)
+    write(log, store, run, arguments, nodes=nodes, buffer=65536, own_status=0,
+          work_ns=STEP_US * 1000, **more)
 
 
 def replay(log, store, run, workload, simulate=False, **more):
@@ -51,7 +54,8 @@ def replay(log, store, run, workload, simulate=False, **more):
     file, truth = log.folder / f"{run}.json", log.folder / f"{run}.truth"
     file.write_text(json.dumps(workload))
     arguments = ["replay", file, "--json", "--truth", truth] + ["--simulate"] * simulate
-    write(log, store, run, arguments, nodes=workload["nodes"], buffer=65536, own_status=0, **more)
+    write(log, store, run, arguments, nodes=workload["nodes"], buffer=65536, own_status=0,
+          work_ns=workload["ops"][0]["us"] * 1000, **more)
     for line in truth.read_text().splitlines():
         log.add("truth", run=run, exact=simulate, **json.loads(line))
 
@@ -86,10 +90,12 @@ def audit(log, store, barriers):
             "read", ["list", barrier, "--chains", "--run", run, *store, "--json"],
             how="audit", run=run, barrier=barrier, first=0, last=None,
         )
+        which = ["--run", run, *store, "--json"]
+        if barrier == "world":
+            log.command("steps", ["list", "step", *which], run=run)
         if barrier in ("step", "world"):
-            which = ["--run", run, *store, "--json"]
             log.command("barriers", ["barriers", *which], run=run, audit=True)
-            for by, limit in (("step", 20), ("node", 1000)):
+            for by, limit in (("step", 20), ("node", 1000), ("op", 1000)):
                 log.command("top", ["top", barrier, "--by", by, "--limit", limit, *which],
                             run=run, barrier=barrier, by=by)
 

@@ -10,6 +10,7 @@ import time
 
 from . import recorders, solvers
 from .events import Log
+from .folder import Folder
 from .machines import Machines
 from .readers import Readers
 
@@ -22,11 +23,12 @@ SLOWNESS = 3 if os.environ.get("LASTIN_SANITIZER") else 1
 class Stage:
     """Machines, readers, and the runs that a schedule starts."""
 
-    def __init__(self, log, scratch, long, **machines):
+    def __init__(self, log, scratch, long, site=Machines, **machines):
         self.log, self.long = log, long
-        self.site = Machines(log, scratch, **machines)
+        self.site = site(log, scratch, **machines)
         self.barriers, self.unread, self.launchers, self.readers = [], [], {}, None
-        recorders.await_whole(log, self.site.store)
+        if site is Machines:
+            recorders.await_whole(log, self.site.store)
 
     def spawn(self, recorder, run, barriers, *arguments, **options):
         thread = threading.Thread(
@@ -35,6 +37,9 @@ class Stage:
         )
         thread.start()
         self.launchers.setdefault(run, []).append(thread)
+        self.read(run, barriers)
+
+    def read(self, run, barriers):
         self.barriers += [(run, name) for name in barriers if (run, name) not in self.barriers]
         self.readers = self.readers or Readers(self.log, self.site.store, self.barriers)
 
@@ -53,22 +58,33 @@ class Stage:
                 self.spawn(recorders.witness, run, ["side1", "step"], count, **options)
         self.await_steps(run, count - 1)
 
-    def lose_host(self, run, host, cut, guest):
-        """A whole run, in which a host is cut off for longer than the timeout."""
+    def lose_hosts(self, run, hosts, cut, guest):
+        """A whole run, in which hosts are cut off together for longer than the timeout."""
         self.start(run, timeout_s=3, guest=guest, options=["--patience", 4] * guest)
-        back = self.site.break_nodes("silence", run, [2 * host, 2 * host + 1], host, cut=cut)
+        lost = [2 * host + place for host in hosts for place in (0, 1)]
+        back = self.site.break_nodes("silence", run, lost, cut=cut)
         time.sleep(5)
         back()
         self.end(run)
 
-    def solve(self, run, library="openmpi", **options):
-        """The MPI solver, on the first host. With --long it makes 30,000 allreduces a second."""
-        ranks, on_host = 4 if self.long else 3, self.site.on[self.site.apps[0]]
+    def solve(self, run, library="openmpi", spread=False, **options):
+        """The MPI solver, on the first host or `spread` over all with two ranks on each. With
+        --long, on one host, it makes 30,000 allreduces a second."""
+        ranks, hosts, on_host = 4 if self.long else 3, [], self.site.on[self.site.apps[0]]
+        if spread:
+            ranks, (hosts, on_host) = 2 * len(self.site.apps), self.site.mpi_hosts()
         if not (self.log.folder / f"solver-{library}").exists():
-            solvers.prepare(self.log, library, ranks, on_host)
+            solvers.prepare(self.log, library, ranks, on_host, hosts)
         self.spawn(solvers.solver, run, solvers.BARRIERS, library, ranks,
-                   14 if self.long else 400, prefix=on_host, **options)
+                   14 if self.long and not spread else 400, prefix=on_host, hosts=hosts, **options)
         self.await_steps(run, ranks - 1, lines=1)
+
+    def await_solver(self, run):
+        """Until it has gone on, which after a cut is up to TCP."""
+        begun, deadline = solvers.steps_begun(self.log, run), time.time() + 60
+        while solvers.steps_begun(self.log, run) < begun + 100:
+            assert time.time() < deadline, f"{run} does not go on"
+            time.sleep(0.1)
 
     def await_steps(self, run, node, lines=10):
         path, deadline = self.log.folder / f"{run}.{node}.jsonl", time.time() + 60
@@ -89,7 +105,7 @@ class Stage:
         meanwhile()
         time.sleep(seconds * (2 if self.long else 1))
         end()
-        self.settle(4 if kind == "pause" or kind.startswith("cut") else 1)
+        self.settle(4 if kind in ("pause", "slow", "frozen") or kind.startswith("cut") else 1)
 
     def settle(self, seconds):
         due = time.time() + seconds + 0.2
@@ -105,21 +121,25 @@ class Stage:
         self.site.stop()
 
 
-def crashes(stage):
-    """Each fault is the second crash for the one before it."""
-    workload = {
-        "nodes": 4, "steps": 300, "barriers": {"step": "all"},
+def workload(steps):
+    return {
+        "nodes": 4, "steps": steps, "barriers": {"step": "all"},
         "ops": [{"name": "work", "us": 20000, "arrive": "step",
                  "after": [{"barrier": "step", "lag": 1}]}],
-        "delays": [{"op": "work", "node": n % 4, "step": n, "us": 60000} for n in range(0, 300, 7)],
+        "delays": [{"op": "work", "node": n % 4, "step": n, "us": 60000}
+                   for n in range(0, steps, 7)],
     }
+
+
+def crashes(stage):
+    """Each fault is the second crash for the one before it."""
     # Readers copy what they find on one disk, which would hide a collector that never catches up.
-    recorders.replay(stage.log, stage.site.store, "unread", {**workload, "steps": 20})
+    recorders.replay(stage.log, stage.site.store, "unread", workload(20))
     stage.unread.append(("unread", "step"))
     made = stage.log.command("aside", ["replay", stage.log.folder / "unread.json",
                                        "--run", "doomed", *stage.site.store])
     assert made["status"] == 0, made
-    stage.spawn(recorders.replay, "replayed", ["step"], workload)
+    stage.spawn(recorders.replay, "replayed", ["step"], workload(300))
     stage.start("night", buffer=200)
     stage.site.remember_disk(2)
     nodes = [(host, NODE_PORT + 10) for host in stage.site.apps]
@@ -138,6 +158,40 @@ def cuts(stage):
     kinds = ["pause", "cut_in", "cut_out"] + ["cut", "cut_peers", "cut_writers"] * stage.long
     for turn, kind in enumerate(kinds):
         stage.suffer(kind, turn % 3, seconds=3.5)
+
+
+def sick_disks(stage):
+    """The full disk comes first, while the collector's files still grow."""
+    def await_refusal():
+        deadline = time.time() + 30
+        while '"failing"' not in stage.log.command(
+                "status", ["status", *stage.site.store, "--json"])["out"]:
+            assert time.time() < deadline, "status does not show the full disk"
+            time.sleep(0.2)
+
+    stage.start("night", buffer=200)
+    stage.suffer("full", 2, meanwhile=await_refusal)
+    for slot, kind in enumerate(["slow", "frozen"]):
+        stage.suffer(kind, slot, seconds=2 + 1.5 * SLOWNESS)
+
+
+def repairs(stage):
+    """A --store folder is damaged, and launchers are killed while they repair it."""
+    # Each run is a small part of a file, so most entries outlive the damage.
+    for number in range(12):
+        recorders.replay(stage.log, stage.site.store, f"run{number}", workload(600), simulate=True)
+    for number in range(12):
+        stage.read(f"run{number}", ["step"])
+    # A launcher stops its collectors once two have everything.
+    repair = ["verify", "--repair", *stage.site.store, "--json"]
+    stage.log.command("verify", repair)
+    recorders.audit(stage.log, stage.site.store, stage.barriers)
+    mended = stage.site.ruin(3)
+    for sign, alone in (("draft.db", False), ("repaired.db", False), ("damaged.db", True)):
+        assert stage.site.kill_a_launcher(sign, alone), f"no repair got as far as {sign}"
+        time.sleep(1)
+    stage.log.command("verify", repair)
+    mended()
 
 
 def blackouts(stage):
@@ -182,6 +236,7 @@ def outages(stage):
 
 def nodes(stage):
     stage.start("night")
+    stage.site.break_nodes("garble", "night", [1, 2])()
     for kind, which, host in [("pause", [5], 2), ("pause", [2], 1), ("pause", [0], 0),
                               ("cut", [2, 3], 1)] + [("cut_out", [4, 5], 2), ("cut_in", [4, 5], 2),
                                                      ("cut", [0, 1], 0)] * stage.long:
@@ -213,8 +268,11 @@ def c_api(stage):
                               ("cut", [4, 5], 2)]:
         back = stage.site.break_nodes(kind, "night", which, host)
         time.sleep(3 * SLOWNESS)
+        lines = (stage.log.folder / "night.0.jsonl").read_text().count("\n")
         back()
         time.sleep(5 if kind == "cut" else 1)
+        # TCP doubles its waits, and the next fault must not begin while this one still holds.
+        stage.await_steps("night", 0, lines + 10)
     back = stage.site.break_collectors("pause", 0, 1, 2)
     time.sleep(3)
     stage.end("night")
@@ -238,15 +296,30 @@ def five_hosts(stage):
             back()
             time.sleep(5)
         stage.end(run)
-        stage.lose_host(f"{run}-deaf", 1, "cut_in", guest)
+        stage.lose_hosts(f"{run}-deaf", [1], "cut_in", guest)
     time.sleep(3)
 
 
 def lost_root(stage):
     """The root's host is cut off for longer than the timeout, and back in time to write."""
     for run, guest, cut in (("deaf", False, "cut_in"), ("cut", False, "cut"),
-                            ("guest-deaf", True, "cut_in")):
-        stage.lose_host(run, 0, cut, guest)
+                            ("apart", False, "cut_apps"), ("guest-deaf", True, "cut_in")):
+        stage.lose_hosts(run, [0], cut, guest)
+    time.sleep(3)
+
+
+def splits(stage):
+    """Cuts that leave each side with reason to think that the other has died."""
+    stage.start("night")
+    for lost in [0, 1], [2, 3, 6, 7]:
+        back = stage.site.break_nodes("cut_apps", "night", lost)
+        time.sleep(3 * SLOWNESS)
+        back()
+        time.sleep(4)
+    stage.end("night")
+    for hosts in [[1, 3], [1, 2]] + [[2, 4], [0, 1], [0, 4]] * stage.long:
+        for guest in [False] + [True] * stage.long:
+            stage.lose_hosts(f"lost{hosts[0]}{hosts[1]}" + "-guest" * guest, hosts, "cut", guest)
     time.sleep(3)
 
 
@@ -256,7 +329,7 @@ def two_hosts(stage):
     cuts += [(0, "cut_in"), (1, "cut_out"), (0, "cut"), (1, "cut")] * stage.long
     for host, cut in cuts:
         for run, guest in ((f"own-{cut}{host}", False), (f"guest-{cut}{host}", True)):
-            stage.lose_host(run, host, cut, guest)
+            stage.lose_hosts(run, [host], cut, guest)
     time.sleep(3)
 
 
@@ -280,10 +353,10 @@ def crowd(stage):
     """Ten barriers a run. The first few runs carry most of the traffic."""
     runs = 100 if stage.long else 8
     for number in range(runs):
-        step_us, delay_us = (500, 0) if number < runs // 30 + 1 else (100_000, 300_000)
+        step_us = 500 if number < runs // 30 + 1 else 100_000
         stage.spawn(
             recorders.witness, f"run{number}", [f"side{i}" for i in range(1, 10)] + ["step"], 2,
-            options=["--barriers", 10, "--step-us", step_us, "--delay-us", delay_us],
+            step_us=step_us, options=["--barriers", 10, "--delay-us", 3 * step_us],
         )
     for number in range(runs):
         stage.await_steps(f"run{number}", 0)
@@ -317,18 +390,19 @@ def mpi_ranks(stage):
             back()
             time.sleep(0.5)
         stage.end(f"stopped-{library}")
-        for kind, rank in [("kill", 2), ("throw", 1)] + [("kill", 0), ("throw", 0)] * stage.long:
-            run = f"{kind}{rank}-{library}"
+        for kind, ranks in [("kill", [2]), ("kill", [0]), ("throw", [1]),
+                            ("time_limit", [0, 1, 2])] + [("throw", [0])] * stage.long:
+            run = f"{kind}{ranks[0]}-{library}"
             stage.solve(run, library)
-            stage.site.break_nodes(kind, run, [rank])()
+            stage.site.break_nodes(kind, run, ranks)()
             time.sleep(0.5)
             stage.end(run)
     time.sleep(3)
 
 
 def mpi_cuts(stage):
-    """The ranks' profilers cannot reach each other: briefly, at the end, and past the timeout."""
-    stage.solve("healed")
+    """Agents cannot reach each other: briefly, at the end, and past the timeout."""
+    stage.solve("healed", agent_per_rank=True)
     for seconds in (0.3, 3):
         back = stage.site.break_nodes("deaf", "healed", [], host=0)
         time.sleep(seconds)
@@ -336,7 +410,7 @@ def mpi_cuts(stage):
         time.sleep(2)
     stage.end("healed")
     for run, timeout_s, seconds in (("ending", 120, 0.5), ("abandoned", 2, 4)):
-        stage.solve(run, flags=["--node-timeout", timeout_s])
+        stage.solve(run, flags=["--node-timeout", timeout_s], agent_per_rank=True)
         back = stage.site.break_nodes("deafen", run, [], host=0)
         time.sleep(seconds)
         stage.end(run)
@@ -344,12 +418,59 @@ def mpi_cuts(stage):
     time.sleep(3)
 
 
+def mpi_agents(stage):
+    """A host's only agent is stopped for a while, or a rank scribbles on what they share."""
+    for run, kind, rank in ("paused", "pause_agent", 0), ("scribbled", "scribble", 1):
+        stage.solve(run)
+        back = stage.site.break_nodes(kind, run, [rank])
+        time.sleep(2)
+        back()
+        time.sleep(1)
+        stage.end(run)
+    time.sleep(3)
+
+
+def mpi_lost_agents(stage):
+    """A host's only agent is killed, or stopped until the job should long have ended."""
+    for kind in "kill_agent", "freeze_agent":
+        stage.solve(kind)
+        back = stage.site.break_nodes(kind, kind, [0])
+        time.sleep(1.5)
+        (stage.log.folder / f"{kind}.stop").touch()
+        stage.launchers[kind][0].join(15 * SLOWNESS)
+        back()
+        stage.end(kind)
+    time.sleep(3)
+
+
+def mpi_hosts(stage):
+    """An agent on each of three hosts, with the library's messages over TCP between them."""
+    stage.solve("night", spread=True)
+    for kind, ranks in [("pause", [3]), ("cut", [4, 5]), ("pause_agent", [2])] + [
+            ("cut_in", [2, 3]), ("cut_out", [4, 5]), ("cut_apps", [0, 1])] * stage.long:
+        back = stage.site.break_nodes(kind, "night", ranks)
+        time.sleep(2.8 * SLOWNESS)
+        back()
+        stage.await_solver("night")
+        time.sleep(4 if kind.startswith("cut") else 1)
+    stage.end("night")
+    for run, kind, ranks in ("killed", "kill", [5]), ("agentless", "kill_agent", [2]):
+        stage.solve(run, spread=True, flags=["--node-timeout", 2 * SLOWNESS])
+        stage.site.break_nodes(kind, run, ranks)()
+        time.sleep(3 * SLOWNESS if kind == "kill_agent" else 0.5)
+        stage.end(run)
+    time.sleep(3)
+
+
 SCENARIOS = {
     "nodes": (nodes, {}), "crashes": (crashes, {}), "cuts": (cuts, {}), "outages": (outages, {}),
-    "blackouts": (blackouts, {"lossy": True}), "crowd": (crowd, {"collectors": 7}),
+    "blackouts": (blackouts, {"disk": "history_lossy_disk"}), "crowd": (crowd, {"collectors": 7}),
+    "sick_disks": (sick_disks, {"disk": "faulty_disk"}), "repairs": (repairs, {"site": Folder}),
     "endings": (endings, {}), "c_api": (c_api, {}), "five_hosts": (five_hosts, {"apps": 5}),
     "lost_root": (lost_root, {"apps": 5}), "two_hosts": (two_hosts, {"apps": 2}),
-    **{each.__name__: (each, {"disk_mib": 1024}) for each in (mpi_outages, mpi_ranks, mpi_cuts)},
+    "splits": (splits, {"apps": 5}),
+    **{each.__name__: (each, {"disk_mib": 1024})
+       for each in (mpi_outages, mpi_ranks, mpi_cuts, mpi_agents, mpi_lost_agents, mpi_hosts)},
 }
 
 

@@ -1,5 +1,6 @@
 """Records an MPI program, solver.c, under `lastin mpi`. Nothing here makes a fault."""
 
+import bisect
 import os
 import struct
 import subprocess
@@ -25,17 +26,18 @@ def launcher(library):
     return [f"mpirun.{library}", "--bind-to", "none"]
 
 
-def command(log, library, ranks):
-    return [*launcher(library), "-n", str(ranks), log.folder / f"solver-{library}", log.folder]
+def command(log, library, ranks, hosts):
+    return [*launcher(library), *hosts, "-n", str(ranks), log.folder / f"solver-{library}",
+            log.folder]
 
 
-def prepare(log, library, ranks, prefix=()):
+def prepare(log, library, ranks, prefix=(), hosts=()):
     """Builds the solver, and records one period of its sums with no profiler."""
     subprocess.run(
         [f"mpicc.{library}", "-O2", "-g", *[f"-fsanitize={SANITIZER}"] * bool(SANITIZER),
          Path(__file__).with_name("solver.c"), "-o", log.folder / f"solver-{library}"], check=True)
     run = f"plain-{library}"
-    subprocess.run([*prefix, *ENVIRONMENT, *command(log, library, ranks), run, "1", "0",
+    subprocess.run([*prefix, *ENVIRONMENT, *command(log, library, ranks, hosts), run, "1", "0",
                     str(PERIOD)], check=True, stdin=subprocess.DEVNULL)
     for barrier, node, calls in take_notes(log, run):
         log.add("unprofiled", library=library, barrier=barrier, node=node, sum=calls["sum"])
@@ -53,10 +55,20 @@ def take_notes(log, run):
         yield barrier, int(node), dict(zip(FIELDS, zip(*calls)))
 
 
-def solver(log, store, run, library, ranks, work_us, status=0, flags=(), prefix=()):
+def steps_begun(log, run):
+    with open(log.folder / f"{run}.0.world.calls", "rb") as file:
+        return bisect.bisect(range(os.fstat(file.fileno()).st_size // CALL.size), False, key=(
+            lambda step: not any(os.pread(file.fileno(), 8, step * CALL.size))))
+
+
+def solver(log, store, run, library, ranks, work_us, status=0, flags=(), prefix=(),
+           hosts=(), agent_per_rank=False):
     """Runs the solver until the file RUN.stop appears in the log's folder."""
-    arguments = ["mpi", *flags, "--", *command(log, library, ranks), run, work_us, status, 0]
-    recorders.write(log, store, run, arguments, prefix=[*prefix, *ENVIRONMENT], nodes=ranks,
-                    buffer=65536, own_status=status, library=library, mpirun=True)
+    arguments = ["mpi", *flags, "--", *command(log, library, ranks, hosts)]
+    arguments += [run, work_us, status, 0]
+    prefix = [*prefix, *ENVIRONMENT, *["LASTIN_TRANSPORT=udp"] * agent_per_rank]
+    recorders.write(log, store, run, arguments, prefix=prefix, nodes=ranks,
+                    buffer=65536, own_status=status, library=library, mpirun=True,
+                    work_ns=work_us * 1000)
     for barrier, node, calls in take_notes(log, run):
         log.add("calls", run=run, barrier=barrier, node=node, **calls)

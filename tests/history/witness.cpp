@@ -72,8 +72,9 @@ class Witness {
       event("finished") << "}\n" << std::flush;
       return options_.status;
     } catch (const lastin::RunFailed& failure) {
-      event("failed") << R"(,"named":)" << failure.node() << R"(,"error":)"
-                      << std::quoted(failure.what()) << "}\n"
+      const bool named = failure.node() != lastin::RunFailed::kNoNode;
+      event("failed") << R"(,"named":)" << (named ? std::to_string(failure.node()) : "null")
+                      << R"(,"error":)" << std::quoted(failure.what()) << "}\n"
                       << std::flush;
       return 1;
     }

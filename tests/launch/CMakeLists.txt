@@ -1,1 +1,1 @@
-lastin_test(launch lastin_net Threads::Threads)
+lastin_test(launch lastin_launch Threads::Threads)

@@ -3,8 +3,8 @@
 
 #include <future>
 
+#include "job/address_table.h"
 #include "net/address.h"
-#include "net/roster.h"
 
 namespace lastin {
 namespace {
@@ -24,8 +24,8 @@ class Meeting {
     }
   }
 
-  std::future<Roster> join(std::uint32_t index, std::string_view key = kKey, std::uint64_t job = 0,
-                           std::chrono::milliseconds patience = 60s) {
+  std::future<AddressTable> join(std::uint32_t index, std::string_view key = kKey,
+                                 std::uint64_t job = 0, std::chrono::milliseconds patience = 60s) {
     return std::async(
         std::launch::async, [=, this, listener = std::move(listeners_[index])]() mutable {
           const Deadline deadline = std::chrono::steady_clock::now() + patience;
@@ -34,8 +34,8 @@ class Meeting {
               self, key, std::move(listener), [&] { return addresses[self.parent()]; }, deadline);
           const Offer offer{
               std::to_string(index % 3), {loopback(2 * index), loopback(2 * index + 1)}, job};
-          return agree_on_roster(
-              parties, offer, {}, new_run(""), [](const Roster&) {}, deadline);
+          return agree_on_addresses(
+              parties, offer, {}, new_run(""), [](const AddressTable&) {}, deadline);
         });
   }
 
@@ -45,7 +45,7 @@ class Meeting {
   std::vector<Fd> listeners_;
 };
 
-std::string error_of(std::future<Roster> party) {
+std::string error_of(std::future<AddressTable> party) {
   try {
     party.get();
   } catch (const std::exception& error) {
@@ -54,20 +54,20 @@ std::string error_of(std::future<Roster> party) {
   return "joined";
 }
 
-TEST(Rendezvous, ThreeLevelsOfPartiesAgreeOnOneRoster) {
+TEST(Rendezvous, ThreeLevelsOfPartiesAgreeOnOneAddressTable) {
   constexpr std::uint32_t kParties = 80;
   Meeting meeting(kParties);
-  std::vector<std::future<Roster>> parties;
+  std::vector<std::future<AddressTable>> parties;
   for (std::uint32_t i = kParties; i > 0; --i) parties.push_back(meeting.join(i - 1));
   std::optional<RunInfo> first;
   for (auto& party : parties) {
-    const Roster roster = party.get();
-    if (!first) first = roster.run;
-    EXPECT_EQ(roster.run, *first);
-    ASSERT_EQ(roster.addresses.size(), 2 * kParties);
+    const AddressTable table = party.get();
+    if (!first) first = table.run;
+    EXPECT_EQ(table.run, *first);
+    ASSERT_EQ(table.addresses.size(), 2 * kParties);
     for (std::uint32_t node = 0; node < 2 * kParties; ++node) {
-      EXPECT_EQ(ntohs(roster.addresses[node].sin_port), node);
-      EXPECT_TRUE(roster.run.hosts.at(node / 2 % 3).nodes.contains(NodeId{node}));
+      EXPECT_EQ(ntohs(table.addresses[node].sin_port), node);
+      EXPECT_TRUE(table.run.hosts.at(node / 2 % 3).nodes.contains(NodeId{node}));
     }
   }
   EXPECT_NE(first->id, new_run("").id);
@@ -84,7 +84,7 @@ TEST(Rendezvous, StrangersNeitherJoinNorHoldUpTheRun) {
         connect(fd, reinterpret_cast<sockaddr*>(meeting.addresses.data()), sizeof(sockaddr_in)), 0);
     send(fd, std::string(bytes, '\xff').data(), bytes, MSG_NOSIGNAL);
   }
-  const Roster joined = meeting.join(1).get();
+  const AddressTable joined = meeting.join(1).get();
   EXPECT_EQ(joined.run, root.get().run);
 }
 

@@ -1,13 +1,14 @@
 # The programs/ are built by the end-to-end tests, with each MPI library's own compilers.
-if(TARGET lastin_mpi)
-  lastin_test(mpi lastin_mpi)
-endif()
 
 # Never built: this tells clang-tidy and editors how to read the C programs.
 if(TARGET mpi::ompi-c)
   add_library(mpi_programs OBJECT EXCLUDE_FROM_ALL programs/delays.c programs/edges.c
+                                                   programs/meeting.c programs/states.c
+                                                   programs/undisturbed.c programs/deep_calls.c
+                                                   programs/accounts.c programs/stalls.c programs/waits.c
                                                    ${PROJECT_SOURCE_DIR}/bench/mpi/cg.c
                                                    ${PROJECT_SOURCE_DIR}/bench/mpi/witness.c)
   target_link_libraries(mpi_programs PRIVATE mpi::ompi-c lastin-regions)
+  target_compile_definitions(mpi_programs PRIVATE _GNU_SOURCE)
   set_target_properties(mpi_programs PROPERTIES UNITY_BUILD OFF)
 endif()

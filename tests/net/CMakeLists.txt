@@ -1,1 +1,1 @@
-lastin_test(net lastin_net test_support)
+lastin_test(net lastin_job test_support)

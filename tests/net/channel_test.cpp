@@ -57,13 +57,32 @@ TEST(Outflow, SendsASilentPeerOneWindowAndThenOneChunkATimeout) {
   EXPECT_THROW(out.on_ack(2 * kWindowBytes, false, {}), Malformed);
 }
 
+TEST(Outflow, AGapEndsTheWaitThatACutHasBuiltUp) {
+  Outflow out;
+  out.push("lost");
+  for (int timeouts = 0; timeouts < 5; ++timeouts) {
+    const LocalTime now{timeouts * kSecond};
+    out.on_timer(now);
+    ASSERT_TRUE(out.take(1'000, now));
+  }
+  const LocalTime healed = LocalTime{4 * kSecond} + kMilli;
+  out.push("heard");
+  out.take(1'000, healed);
+  out.on_ack(0, true, healed);
+  EXPECT_EQ(out.take(1'000, healed).value().offset, 0);
+  out.on_ack(0, true, healed);
+  EXPECT_FALSE(out.can_send());
+}
+
 TEST(Datagram, TheLongestHeaderFitsItsAllowanceAndNoTruncationDecodes) {
   const Reading reading{~std::uint64_t{0}, -5};
   const Datagram::LaneState lane{std::uint64_t{1} << 60, true, Chunk{std::uint64_t{1} << 60, ""}};
   const NodeId last{kMaxNodes - 1};
   ByteWriter out;
-  Datagram longest{last, last, 7, true, false, true, 2, 1, false, reading, reading, reading};
+  Datagram longest{last, last, 7, true, false, true, false, reading, reading, reading};
+  longest.clock = ClockId{~std::uint64_t{0}};
   longest.lanes = {lane, lane};
+  longest.lossy_s = 255;
   longest.serial = reading.number;
   longest.encode(out);
   // Each chunk's length can take another byte.

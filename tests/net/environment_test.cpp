@@ -1,4 +1,4 @@
-#include "net/environment.h"
+#include "job/environment.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
@@ -39,6 +39,31 @@ TEST(LaunchedRank, IsThatOfTheInnermostLauncher) {
   EXPECT_EQ(hydra.index, 5);
   EXPECT_EQ(hydra.count, 8);
   EXPECT_EQ(hydra.job, std::to_string(getpid()));
+}
+
+TEST(LaunchedRank, UnderFluxInsideSlurm) {
+  const Rank rank = rank_with({{"SLURM_JOB_ID", "77"},
+                               {"SLURM_STEP_ID", "0"},
+                               {"SLURM_PROCID", "0"},
+                               {"SLURM_STEP_NUM_TASKS", "2"},
+                               {"SLURM_STEP_NUM_NODES", "1"},
+                               {"PMI_RANK", "5"},
+                               {"PMI_SIZE", "8"},
+                               {"FLUX_JOB_ID", "f3ETxsR9H"},
+                               {"FLUX_TASK_RANK", "5"},
+                               {"FLUX_JOB_SIZE", "8"},
+                               {"FLUX_JOB_NNODES", "2"}});
+  EXPECT_EQ(std::tuple(rank.index, rank.count, rank.one_machine, rank.job),
+            std::tuple(5, 8, false, "f3ETxsR9H"));
+}
+
+TEST(LaunchedRank, UnderPals) {
+  Variables variables{{"PALS_APID", "a1-b2"}, {"PALS_RANKID", "3"}, {"PALS_LOCAL_SIZE", "4"}};
+  EXPECT_THROW(rank_with(variables), BadInput);  // With PMIx, it does not say how many there are.
+  variables["PMI_SIZE"] = "4";
+  const Rank rank = rank_with(variables);
+  EXPECT_EQ(std::tuple(rank.index, rank.count, rank.one_machine, rank.job),
+            std::tuple(3, 4, true, "a1-b2"));
 }
 
 }  // namespace

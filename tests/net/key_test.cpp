@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "record/error.h"
+#include "base/error.h"
 
 namespace lastin {
 namespace {

@@ -35,9 +35,10 @@ class Network {
     void on_message(MessageType type, const Envelope& envelope, ByteReader& in) override {
       heard[raw(lane_of(type))].emplace_back(in.rest());
       bracket = envelope.bracket;
-      own_fault = envelope.cut_off;
     }
-    void on_broken(NodeId /*peer*/, const std::string& how) override { broken = how; }
+    void on_broken(Lane /*lane*/, NodeId /*node*/, const std::string& how) override {
+      broken = how;
+    }
 
     Network& network;
     DriftingClock clock;
@@ -46,7 +47,6 @@ class Network {
     const Bracket* bracket = nullptr;
     std::string broken;
     bool dead = false;
-    bool own_fault = false;
     std::vector<std::string> said;
   };
 
@@ -62,7 +62,7 @@ class Network {
     for (const Nanos until_ns = now_ns + length_ns; now_ns < until_ns;) {
       for (End& end : ends) {
         end.mesh.on_timer(end.now());
-        while (end.mesh.do_chore()) continue;
+        while (end.mesh.deliver_deferred()) continue;
         end.mesh.flush();
       }
       now_ns = std::min(now_ns + 5 * kMilli, due_.empty() ? until_ns : due_.begin()->first);
@@ -134,84 +134,45 @@ std::string message_of(MessageType type, const std::string& body) {
   return static_cast<char>(type) + body;
 }
 
-// Node 1 sends node 2 a message just as one of them is cut off, and `earlier` others just before.
-void check_blame_for_a_cut(std::size_t earlier, Nanos cut_ns, Nanos delivered_within_ns) {
+RC_GTEST_PROP(Mesh, DeliversWhatACutHeldUpAsSoonAsItComes, ()) {
   Network network(3, false, {});
-  for (const std::uint32_t node : {0, 1}) {
-    network.ends[node].mesh.watch(NodeId{node + 1});
-    network.ends[node + 1].mesh.watch(NodeId{node});
-  }
+  network.watch_the_tree();
   network.run_for(kSecond + up_to(kSecond));
+  const auto earlier = between<std::size_t>(0, 40);
   for (std::size_t i = 0; i < earlier; ++i) {
     network.ends[1].mesh.send(NodeId{2}, message_of(MessageType::mail, ""));
     network.run_for(100 * kMicro);
   }
-  const auto victim = static_cast<NodeId>(between(1, 2));
-  network.cut = victim;
+  network.cut = static_cast<NodeId>(between(1, 2));
   network.ends[1].mesh.send(NodeId{2}, message_of(MessageType::trigger, "go"));
-  network.run_for(cut_ns);
-  network.mend();
-  network.run_for(delivered_within_ns);
-  RC_ASSERT(network.ends[2].heard[0].size() == earlier + 1);
-  RC_ASSERT(network.ends[2].own_fault == (victim == NodeId{2}));
-}
-
-RC_GTEST_PROP(Mesh, BlamesTheEndThatWasCutOffForAMessageThatLeftAsTheCutBegan, ()) {
-  check_blame_for_a_cut(0, 2 * kSecond + up_to(2 * kSecond), 10 * kMilli);
-}
-
-// Such a datagram carries no reading of its sender's clock.
-RC_GTEST_PROP(Mesh, BlamesTheEndThatWasCutOffForAMessageThatCloselyFollowedOthers, ()) {
-  check_blame_for_a_cut(between<std::size_t>(1, 40), 2 * kSecond + up_to(2 * kSecond), 10 * kMilli);
-}
-
-// All that such a cut holds up may have left before it could be noticed, so a resend is awaited.
-RC_GTEST_PROP(Mesh, BlamesTheEndThatWasCutOffForLittleMoreThanASecond, ()) {
-  check_blame_for_a_cut(between<std::size_t>(0, 2), between(1'020, 2'000) * kMilli, 500 * kMilli);
-}
-
-RC_GTEST_PROP(Mesh, BlamesTheHostThatWasCutOffForAMessageThatTheApplicationCarried, ()) {
-  const auto per_host = between<std::uint32_t>(1, 2);
-  const std::uint32_t nodes = per_host * between<std::uint32_t>(3, 5);
-  Network network(nodes, true, {}, per_host);
-  network.watch_the_tree();
-  for (Network::End& end : network.ends) end.mesh.watch_adjacent_hosts();
-  const auto from = between<std::uint32_t>(0, nodes - 1);
-  const auto to = between<std::uint32_t>(0, nodes - 1);
-  RC_PRE(from / per_host != to / per_host);
-  const auto send = [&] { return PeerTime{network.ends[from].now().ns}; };
-  const auto receive = [&](PeerTime sent) {
-    return network.ends[to].mesh.heard_elsewhere(NodeId{from}, sent, network.ends[to].now());
-  };
-  receive(send());
-  network.run_for(kSecond + up_to(kSecond));
-
-  const std::uint32_t victim = one_in(2) ? from : to;
-  const PeerTime sent = send();
-  network.deafen_host_of(NodeId{victim});
   network.run_for(between(1'020, 4'000) * kMilli);
-  network.deaf = {};
-  network.run_for(up_to(6 * kSecond));
-  RC_ASSERT(receive(sent).cut_off == (victim == to));
+  network.mend();
+  network.run_for(50 * kMicro);
+  RC_ASSERT(network.ends[2].heard[0].size() == earlier + 1);
 }
 
-RC_GTEST_PROP(Mesh, NamesAHostThatCanSendButNotHearAndNoOther, ()) {
+RC_GTEST_PROP(Mesh, BothEndsOfEachLinkToADeafHostFindItBrokenAndNoOther, ()) {
   const auto per_host = between<std::uint32_t>(1, 2);
   const std::uint32_t nodes = per_host * between<std::uint32_t>(3, 5);
   Network network(nodes, true, {}, per_host);
   network.watch_the_tree();
   network.run_for(kSecond + up_to(kSecond));
-  const auto named = [&] {
-    NodeSet all;
-    for (Network::End& end : network.ends) all.add(end.mesh.deaf_since(end.now()));
-    return all;
+  const auto check = [&] {
+    for (Network::End& end : network.ends) {
+      NodeSet across;
+      for (const NodeId peer : end.mesh.unreachable_since(LocalTime::never()).nodes()) {
+        if (network.deaf.contains(peer) != network.deaf.contains(end.mesh.self())) across.add(peer);
+      }
+      RC_ASSERT(end.mesh.unreachable_since(end.now() - kSilentNs).to_string() ==
+                across.to_string());
+    }
   };
   network.deafen_host_of(NodeId{between<std::uint32_t>(0, nodes - 1)});
   network.run_for(1'500 * kMilli + up_to(5 * kSecond));
-  RC_ASSERT(named().to_string() == network.deaf.to_string());
+  check();
   network.deaf = {};
   network.run_for(kSecond);
-  RC_ASSERT(named().empty());
+  check();
 }
 
 RC_GTEST_PROP(Mesh, DeliversEachLaneOnceAndInOrderInAnyWeather, ()) {
@@ -235,6 +196,31 @@ RC_GTEST_PROP(Mesh, DeliversEachLaneOnceAndInOrderInAnyWeather, ()) {
   network.run_for(kSecond);
   RC_ASSERT(done());
   RC_ASSERT(network.ends[0].broken + network.ends[1].broken == std::string());
+}
+
+RC_GTEST_PROP(Mesh, ResendsEagerlyEverywhereAfterALossAndOnlyForAWhile, ()) {
+  Network network(4, one_in(2), {});
+  network.watch_the_tree();
+  const auto send = [&](std::uint32_t from, bool lost) {
+    network.ends[from].dead = lost;
+    network.ends[from].mesh.send(NodeId{from + 1}, message_of(MessageType::mail, ""));
+    network.ends[from].mesh.flush();
+    network.ends[from].dead = false;
+  };
+  const auto recovery_ns = [&](std::uint32_t from) {
+    for (int i = 0; i < 60; ++i, network.run_for(20 * kMilli)) send(from, false);
+    network.run_for(50 * kMilli);
+    const std::size_t before = network.ends[from + 1].heard[0].size();
+    const Nanos sent_ns = network.now_ns;
+    send(from, true);
+    while (network.ends[from + 1].heard[0].size() == before) network.run_for(kMilli);
+    return network.now_ns - sent_ns;
+  };
+  RC_ASSERT(recovery_ns(0) >= 99 * kMilli);
+  network.run_for(kSecond);
+  RC_ASSERT(recovery_ns(2) <= 10 * kMilli);
+  network.run_for(32 * kSecond);
+  RC_ASSERT(recovery_ns(2) >= 99 * kMilli);
 }
 
 RC_GTEST_PROP(Mesh, RoutesAlongTheTreeInOrder, ()) {
@@ -263,14 +249,14 @@ RC_GTEST_PROP(Mesh, TakesRepeatsOfADeadPeersDatagramsForSilence, ()) {
   Network::End& child = network.ends[1];
   child.mesh.watch(NodeId{0});
   network.run_for(2 * kSecond);
-  RC_ASSERT(parent.mesh.silent_since(parent.now() - kSilentNs).empty());
+  RC_ASSERT(parent.mesh.unreachable_since(parent.now() - kSilentNs).empty());
   child.dead = true;
   for (int i = 0; i < 20; ++i) {
     network.run_for(100 * kMilli);
     const std::string repeat = one_in(2) ? child.said.back() : *rc::gen::elementOf(child.said);
     parent.mesh.on_datagram(repeat, Stamp::exactly(parent.now()));
   }
-  RC_ASSERT(parent.mesh.silent_since(parent.now() - kSilentNs).contains(NodeId{1}));
+  RC_ASSERT(parent.mesh.unreachable_since(parent.now() - kSilentNs).contains(NodeId{1}));
 }
 
 // Checks each end's bracket in every step, and returns the wider one's last error.

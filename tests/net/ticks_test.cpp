@@ -1,4 +1,4 @@
-#include "net/ticks.h"
+#include "clock/ticks.h"
 
 #include <gtest/gtest.h>
 

@@ -39,11 +39,11 @@ TEST_F(Port, ReachesAnyNumberOfPeersWithABoundedNumberOfSockets) {
   const sockaddr_in address = address_of(socket);
   UdpPort receiver(std::move(socket), signer_, clock_, false);
   const std::ptrdiff_t files = open_files();
-  for (std::uint32_t peer = 0; peer < 3 * Lines::kMost; ++peer) {
+  for (std::uint32_t peer = 0; peer < 3 * ConnectedSockets::kMost; ++peer) {
     sender_.send(NodeId{peer}, address, std::to_string(peer), 0);
     ASSERT_EQ(next(receiver), std::to_string(peer));
   }
-  EXPECT_EQ(open_files() - files, Lines::kMost);
+  EXPECT_EQ(open_files() - files, ConnectedSockets::kMost);
 }
 
 TEST_F(Port, LosesNothingToAnErrorAboutAnEarlierDatagram) {

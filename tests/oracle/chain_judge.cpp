@@ -12,6 +12,21 @@ bool measured_as(Nanos true_ns, Nanos measured_ns, Nanos slack_ns = 0) {
   return std::abs(measured_ns - true_ns) <= true_ns / 2'000 + 2 + slack_ns;
 }
 
+// A fold's link can stand for more runs than its own.
+bool sums_up(const Cause& cause, const Chain& chain) {
+  Nanos duration_ns = 0;
+  std::uint32_t runs = 0;
+  for (const Link& link : chain.links) {
+    if (!link.unusual || link.node != cause.node || link.op != cause.op) continue;
+    duration_ns += link.duration_ns;
+    ++runs;
+  }
+  if (chain.fold && cause.runs > runs) return cause.duration_ns > duration_ns;
+  return cause.runs == runs && cause.duration_ns == duration_ns;
+}
+
+bool same_run(const Link& a, const Link& b) { return a.node == b.node && a.op_id == b.op_id; }
+
 }  // namespace
 
 void ChainJudge::judge(std::uint32_t barrier, const Record& record, Complaints& complaints) const {
@@ -35,7 +50,7 @@ void ChainJudge::judge(std::uint32_t barrier, const Record& record, Complaints& 
     const Cause& cause = *record.cause;
     const std::size_t index = cause.link.value_or(links.size());
     if (index >= links.size() || links[index].node != cause.node || links[index].op != cause.op ||
-        links[index].duration_ns != cause.duration_ns) {
+        !links[index].unusual || !sums_up(cause, record.chains[0])) {
       complaints.emplace_back("the cause is not the link that it points to");
     }
   }
@@ -52,6 +67,13 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
                          raw(link.node), raw(link.op_id), what);
     };
     const Run* run = history_.find(link.node, link.op_id);
+    // A hog's link has the number of the op that it kept waiting. In a fold that may be left out.
+    if (run != nullptr && link.unusual && link.typical_ns == 0 && workload_.workers > 1 &&
+        took_a_worker(link, *run)) {
+      if (index == 0 || (chain.links[index - 1].delayed_by != DelayedBy::folded && run != previous))
+        return wrong("is out of place");
+      continue;
+    }
     if (run == nullptr || workload_.ops[run->op].name != link.op.name()) return wrong("never ran");
     if (!measured_as(run->length_ns(), link.duration_ns)) {
       return wrong(fmt::format("took {} ns, not {}", run->length_ns(), link.duration_ns));
@@ -60,12 +82,34 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
       return wrong("is not an arrival of this generation");
     }
     if (index != 0) {
-      const std::string release = judge_release(chain.links[index - 1], *previous, *run);
+      Link released = chain.links[index - 1];
+      if (index > 1 && same_run(released, chain.links[index - 2])) {
+        released.wait_ns += released.duration_ns + chain.links[index - 2].wait_ns;
+      }
+      const std::string release = judge_release(released, *previous, *run);
       if (!release.empty()) return wrong(release);
     }
     previous = run;
   }
   return judge_end(barrier, record, chain, *previous);
+}
+
+// Whether a run of the link's op held a worker for at least the link's time while `queued` was
+// waiting for one.
+bool ChainJudge::took_a_worker(const Link& link, const Run& queued) const {
+  const auto op = std::ranges::find(workload_.ops, link.op.name(), &WorkloadOp::name);
+  if (op == workload_.ops.end()) return false;
+  const auto index = static_cast<std::uint32_t>(op - workload_.ops.begin());
+  Nanos ready_ns = 0;
+  for (const Run* input : history_.inputs(queued)) ready_ns = std::max(ready_ns, input->end_ns);
+  for (std::uint64_t step = 0; const Run* run = history_.find(queued.node, index, step);
+       step += op->every) {
+    const Nanos held_ns =
+        std::min(run->end_ns, queued.begin_ns) - std::max(run->begin_ns, ready_ns);
+    if (held_ns <= 0 || link.duration_ns <= 0) continue;
+    if (held_ns >= link.duration_ns || measured_as(held_ns, link.duration_ns)) return true;
+  }
+  return false;
 }
 
 std::string ChainJudge::judge_release(const Link& link, const Run& run, const Run& next) const {

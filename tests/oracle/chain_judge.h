@@ -27,6 +27,7 @@ class ChainJudge {
   [[nodiscard]] std::string judge_release(const Link& link, const Run& run, const Run& next) const;
   [[nodiscard]] std::string judge_end(std::uint32_t barrier, const Record& record,
                                       const Chain& chain, const Run& run) const;
+  [[nodiscard]] bool took_a_worker(const Link& link, const Run& queued) const;
   // The index of the barrier that the link crosses, if `run` truly waits for that generation.
   [[nodiscard]] std::optional<std::uint32_t> crossed(const Link& link, const Run& run) const;
 

@@ -26,9 +26,13 @@ class Ledger final : public RecordSink {
     return logs.at(BarrierId{~hash_name(barrier)});
   }
 
+  // The next `times` attempts to hand over that generation throw.
+  void fail_at(Generation generation, int times) { failures_[generation] = times; }
+
   void open(BarrierId barrier, const BarrierInfo& info) override {
     if (!logs.try_emplace(barrier, Log{info}).second) complaints.emplace_back("opened twice");
   }
+  using RecordSink::append;
   void append(BarrierId barrier, Record record) override {
     extend(barrier, record.generation).records.push_back(std::move(record));
   }
@@ -41,20 +45,26 @@ class Ledger final : public RecordSink {
   void waiting_for(BarrierId barrier, Generation /*open*/, const NodeSet& missing) override {
     logs.at(barrier).missing = missing;
   }
-  void silent(const NodeSet& nodes) override { silent_nodes = nodes; }
+  void silent(const Silence& observed) override { silence = observed; }
 
   std::map<BarrierId, Log> logs;
-  NodeSet silent_nodes;
+  Silence silence;
   std::vector<std::string> complaints;
 
  private:
   Log& extend(BarrierId barrier, Generation generation) {
+    if (const auto left = failures_.find(generation); left != failures_.end() && left->second > 0) {
+      --left->second;
+      throw std::bad_alloc();
+    }
     Log& found = logs.at(barrier);
     if (found.closed || generation != found.info.first + found.count()) {
       complaints.push_back("generation " + std::to_string(raw(generation)) + " is out of turn");
     }
     return found;
   }
+
+  std::map<Generation, int> failures_;
 };
 
 }  // namespace lastin::oracle

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "record/bytes.h"
+#include "base/bytes.h"
 
 namespace lastin::oracle {
 namespace {
@@ -17,7 +17,9 @@ void skip_header(ByteReader& in) {
   skip_numbers(in, 2);
   in.fixed<std::uint32_t>();
   in.varint();
-  for (int readings = std::popcount(in.varint() & 7); readings > 0; --readings) {
+  const std::uint64_t flags = in.varint();
+  if ((flags & 128) != 0) in.fixed<std::uint64_t>();  // The clock's id.
+  for (int readings = std::popcount(flags & 7); readings > 0; --readings) {
     in.varint();
     in.fixed<Nanos>();
   }
@@ -49,7 +51,7 @@ void Wiretap::overhear(std::uint32_t node, std::uint32_t from, std::string_view 
   if (!profile_) return;
   for (Stream& stream : nodes_[node].lanes[from]) {
     if ((in.varint() & 1) == 0) continue;
-    const std::uint64_t offset = in.varint();
+    const std::uint64_t offset = in.varint() >> 1;
     stream.early.emplace(offset, Piece{std::string(in.text()), true_ns});
     join_pieces(nodes_[node], from, stream);
   }

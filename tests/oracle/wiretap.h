@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "record/ids.h"
+#include "base/ids.h"
 #include "record/message.h"
 
 namespace lastin::oracle {

@@ -7,6 +7,7 @@
 
 #include "query/why_text.h"
 #include "synthetic_night.h"
+#include "synthetic_solver.h"
 
 namespace lastin::query {
 namespace {
@@ -61,6 +62,58 @@ class Golden : public testing::Test {
 };
 
 TEST_F(Golden, clear) { check(); }
+
+TEST_F(Golden, format_1) {
+  record_.format_1 = true;
+  check();
+}
+
+TEST_F(Golden, blocked_rank_and_other_causes) {
+  source_.run = std::make_shared<RunInfo>(RunInfo{.name = "night", .mpi = true});
+  record_.waited_on.reset();
+  record_.cause->op_id = OpId{809};
+  record_.cause->runs = 3;
+  record_.cause->state = ThreadState::blocked;
+  record_.cause->stack = {Label("write"), Label("write_restart", "output.f90:88"), Label("main")};
+  links()[0].stalls = {{CauseKind::profiler, six_, six_, 300'000}};
+  record_.other_causes = {{CauseKind::profiler, six_, six_, halo_, 300'000, 0, 0},
+                          {CauseKind::op, six_, six_, halo_, 90'000, 0, {}, {}, CauseScope::all}};
+  check();
+}
+
+TEST_F(Golden, paused_rank) {
+  calm();
+  source_.run = std::make_shared<RunInfo>(RunInfo{.name = "night", .mpi = true});
+  links()[0].stalls = {{CauseKind::relay, six_, six_, 6'000'000}};
+  record_.cause = Cause{CauseKind::relay, six_, six_, halo_, 6'000'000, 0, 0};
+  check(false);
+}
+
+TEST_F(Golden, all_nodes_alike) {
+  record_.cause->scope = CauseScope::all;
+  check(false);
+}
+
+TEST_F(Golden, unknown_wait) {
+  calm();
+  links()[0].stalls = {{CauseKind::unknown, six_, six_, 5'990'000, 20'000}};
+  record_.cause = Cause{CauseKind::unknown, six_, six_, halo_, 5'990'000, 20'000, 0};
+  check(false);
+}
+
+TEST_F(Golden, profiler) {
+  calm();
+  record_.cause = Cause{CauseKind::profiler, six_, six_, halo_, 6'000'000};
+  check(false);
+}
+
+TEST_F(Golden, ordinary_row) {
+  bench::SyntheticSolver solver({.walked_share = 0});
+  source_.run = std::make_shared<RunInfo>(solver.run_info("solver"));
+  source_.log.info = solver.barrier_info();
+  record_ = solver.next(3).records(2, 3).at(0);
+  check();
+}
 
 TEST_F(Golden, tie) {
   record_.ties.add(NodeId{4});

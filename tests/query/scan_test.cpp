@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <cstdlib>
 #include <map>
+#include <thread>
 
 #include "query/compare.h"
 #include "query/generation.h"
 #include "query/overview.h"
+#include "query/profile.h"
 #include "query/top.h"
-#include "service/store.h"
+#include "store/reader/store.h"
 #include "synthetic_night.h"
 
 namespace lastin::query {
@@ -26,7 +28,9 @@ class Scan : public testing::Test {
   static void SetUpTestSuite() {
     folder = testing::TempDir() + "lastin-scan-XXXXXX";
     ASSERT_NE(mkdtemp(folder.data()), nullptr);
-    // The long run comes first: collectors leave unfinished summaries for their next start.
+    // Collectors that stop leave their summaries unfinished, so these stay until that is done.
+    const Recording collectors({folder},
+                               std::filesystem::path(FILL_NIGHT).replace_filename("lastin"));
     for (const char* flags :
          {"--generations 35000 --rough", "--run slower --generations 2000 --slower-ns 1500000",
           "--run short --generations 2000"}) {
@@ -36,6 +40,10 @@ class Scan : public testing::Test {
     }
     reader = open_store({folder});
     source = open_barrier(*reader, "night", "step");
+    for (int tries = 600; tries > 0 && reader->summaries(source.log, {1, 0}, 2).size() < 2;
+         --tries) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
     bench::SyntheticNight night({.nodes = 300, .rough = true});
     for (std::uint64_t i = 0; i < kGenerations; ++i) {
       Record record = night.next();
@@ -94,6 +102,27 @@ TEST_F(Scan, WhyGivesTheRecordThatWentIn) {
   EXPECT_EQ(why(source, Generation{kGenerations}).state, State::pending);
 }
 
+// The run has no totals. Each part is short enough to be read record by record.
+TEST_F(Scan, AProfileFromSummariesIsThatOfTheRecords) {
+  using Times = std::map<std::string, double>;
+  const auto add = [](Times& sums_ns, Range range) {
+    for (const Json& row : profile_by_op(source, range).items) {
+      sums_ns[row["kind"].dump() + row["op"].dump()] += row["path_ns"].get<double>();
+    }
+  };
+  Times whole_ns;
+  Times read_ns;
+  add(whole_ns, {});
+  for (Generation first{}; raw(first) < kGenerations; first = first + 2500) {
+    add(read_ns, {first, first + 2499});
+  }
+  const auto elapsed_ns = static_cast<double>(records.back().triggered_ns);
+  EXPECT_EQ(whole_ns.size(), read_ns.size());
+  for (const auto& [row, time_ns] : read_ns) {
+    EXPECT_NEAR(whole_ns[row], time_ns, elapsed_ns / 1000) << row;
+  }
+}
+
 TEST_F(Scan, OverviewIsExactAtEveryZoom) {
   for (const Range range : ranges()) {
     for (const std::uint64_t most : {1, 7, 100, 2000}) {
@@ -142,8 +171,12 @@ TEST_F(Scan, TopStepsWithAndWithoutFilters) {
       std::vector<std::pair<Nanos, Generation>> expected;
       for (const Record& record : in(range)) {
         if (fits && !(record.cause && fits(*record.cause))) continue;
-        expected.emplace_back(fits ? -record.cause->excess_ns() : -record.duration_ns,
-                              record.generation);
+        expected.emplace_back(
+            fits ? -record.cause->excess_ns()
+                 : record.usual_ns.value_or(record.duration_ns -
+                                            (record.cause ? record.cause->excess_ns() : 0)) -
+                       record.duration_ns,
+            record.generation);
       }
       std::ranges::sort(expected);
       const auto found = rows({By::step, range, filter, 25});

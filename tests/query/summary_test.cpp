@@ -1,11 +1,13 @@
-#include "store/summary.h"
+#include "store/log/summary.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
 #include "record/batch.h"
+#include "record/batch_builder.h"
 #include "synthetic_night.h"
+#include "synthetic_solver.h"
 
 namespace lastin {
 namespace {
@@ -32,6 +34,38 @@ TEST(Summary, MergedChildrenEqualRecordsAddedInAnyOrder) {
   EXPECT_EQ(merged.covered(), records.size());
 }
 
+TEST(Summary, OfColumnsEqualsThatOfTheirRecords) {
+  bench::SyntheticSolver solver({.walked_share = 0.03});
+  Summary of_columns({1, 0});
+  Summary of_records({1, 0});
+  for (const std::size_t rows : {1, 700, 9000, 8000}) {
+    const RecordColumns columns = solver.next(rows);
+    of_columns.add(columns, columns.first);
+    for (const Record& record : columns.records(0, rows)) of_records.add(record);
+  }
+  EXPECT_EQ(of_columns.covered(), Block::size_at(1));
+  EXPECT_FALSE(of_columns.delays.value().empty());
+  EXPECT_EQ(of_columns, of_records);
+  EXPECT_EQ(Summary::decode(of_columns.encode()), of_records);
+}
+
+TEST(Summary, ChargesEveryCauseButNoNodeForWhatIsNotItsOwn) {
+  const auto cause = [](CauseKind kind, Nanos excess_ns, CauseScope scope = CauseScope::node) {
+    return Cause{kind, NodeId{3}, NodeId{3}, Label("io"), excess_ns, 0, {}, {}, scope};
+  };
+  Tallies tallies;
+  tallies.add({.cause = cause(CauseKind::op, 1),
+               .other_causes = {cause(CauseKind::relay, 20), cause(CauseKind::profiler, 300),
+                                cause(CauseKind::unknown, 4000),
+                                cause(CauseKind::op, 50'000, CauseScope::all)}});
+  ASSERT_EQ(tallies.nodes.size(), 1U);
+  EXPECT_EQ(tallies.nodes[0].blame.excess_ns, 21);
+  EXPECT_EQ(tallies.nodes[0].blame.steps, 1U);
+  std::vector<Nanos> by_op;
+  for (const OpTally& tally : tallies.ops) by_op.push_back(tally.blame.excess_ns);
+  EXPECT_EQ(by_op, (std::vector<Nanos>{50'001, 20, 300, 4000}));
+}
+
 TEST(Summary, CountsOnlyTheDroppedGenerationsOfItsBlock) {
   Summary summary({0, 1});
   summary.add_dropped(Generation{5}, Generation{1024 + 17});
@@ -47,7 +81,9 @@ TEST(Summary, SurvivesEncoding) {
   const std::string bytes = summary.encode();
   EXPECT_EQ(Summary::decode(bytes), summary);
   summary.tallies.nodes.clear();
-  EXPECT_EQ(Summary::decode(bytes, false), summary);
+  summary.tallies.paths.clear();
+  summary.delays->clear();
+  EXPECT_EQ(Summary::decode(bytes, SummaryPart::cells_and_ops), summary);
 }
 
 TEST(Summary, DamagedBytesAreRefusedOrSafeToMerge) {
@@ -80,6 +116,20 @@ TEST(Budget, BatchesOfFourAndTheirSummariesTakeUnder135BytesAGeneration) {
     bytes += summarise({0, block}, records).encode().size();
   }
   EXPECT_LT(bytes / records.size(), 135);
+}
+
+TEST(Budget, ASolversBatchesAndSummariesTakeUnder6BytesAGeneration) {
+  bench::SyntheticSolver solver({});
+  Summary summary({1, 0});
+  std::size_t bytes = 0;
+  for (int batch = 0; batch < 4; ++batch) {
+    RecordColumns columns = solver.next(4096);
+    summary.add(columns, columns.first);
+    BatchBuilder builder;
+    ASSERT_EQ(builder.add(columns, 0, 4096), 4096U);
+    bytes += encode_columns(builder.columns()).size();
+  }
+  EXPECT_LT(bytes + summary.encode().size(), 6 * summary.covered());
 }
 
 }  // namespace

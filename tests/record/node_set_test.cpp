@@ -1,4 +1,4 @@
-#include "record/node_set.h"
+#include "base/node_set.h"
 
 #include <set>
 
@@ -36,6 +36,17 @@ RC_GTEST_PROP(NodeSet, BehavesAsASetOfSeparateRanges, ()) {
   for (std::size_t i = 1; i < set.ranges().size(); ++i) {
     RC_ASSERT(set.ranges()[i].first > set.ranges()[i - 1].last + 1);
   }
+}
+
+RC_GTEST_PROP(NodeSet, LeavesOutExactlyAnothersNodes, ()) {
+  std::set<NodeId> model;
+  std::set<NodeId> left_out;
+  const NodeSet rest = draw_set(model).without(draw_set(left_out));
+  NodeSet expected;
+  for (const NodeId node : model) {
+    if (!left_out.contains(node)) expected.add(node);
+  }
+  RC_ASSERT(rest.to_string() == expected.to_string());
 }
 
 RC_GTEST_PROP(NodeSet, SurvivesEncodingInABitANode, ()) {

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "record/record.h"
+#include "record/columns.h"
 
 namespace lastin {
 
@@ -20,7 +20,59 @@ class RandomRecords {
     return records;
   }
 
+  // Each column of times is plain, in units, or rounded, and may have gaps.
+  RecordColumns columns(Generation first, std::size_t rows) {
+    RecordColumns made{.first = first, .previous_triggered_ns = any()};
+    for (auto places = 1 + below(5); places > 0; --places) {
+      Place& place = made.places.emplace_back(Place{label()});
+      if (coin()) place.op_typical_ns = any();
+      if (coin()) place.usual_ns = any();
+    }
+    made.triggered_ns = times(rows);
+    made.margin_ns = times(rows);
+    made.error_ns = times(rows);
+    if (coin()) made.op_ns = times(rows);
+    const bool tied = coin();
+    const std::uint64_t walked_in_8 = coin() ? below(2) : below(9);
+    for (std::size_t row = 0; row < rows; ++row) {
+      made.ready_last.push_back(node());
+      made.place.push_back(static_cast<std::uint32_t>(below(made.places.size())));
+      if (tied) made.tie_ranges.push_back(static_cast<std::uint32_t>(below(3)));
+      for (auto left = tied ? made.tie_ranges.back() : 0; left > 0; --left) {
+        const auto [low, high] = std::minmax({raw(node()), raw(node())});
+        made.ties.push_back({low, high});
+      }
+      if (below(8) < walked_in_8) made.walked.push_back(record(first + row));
+    }
+    return made;
+  }
+
  private:
+  std::vector<Nanos> times(std::size_t count) {
+    const std::uint64_t unit = coin() ? 1 : 1ULL << below(64);
+    const bool rounded = coin();
+    const bool gaps = coin();
+    std::vector<Nanos> made(count);
+    for (Nanos& time_ns : made) {
+      time_ns = static_cast<Nanos>(any<std::uint64_t>() * unit);
+      if (rounded) time_ns = round_to_5_bits(time_ns & INT64_MAX);
+      if (gaps && below(4) == 0) time_ns = kNoTime;
+    }
+    return made;
+  }
+
+  Cause cause() {
+    Cause one{static_cast<CauseKind>(below(5)), node(), node(), label(), any(), any()};
+    if (coin()) one.link = below(4);
+    if (coin()) one.op_id = any<OpId>();
+    if (below(2) == 1)
+      one.scope = one.kind == CauseKind::message ? CauseScope::link : CauseScope::all;
+    if (coin()) one.runs = any<std::uint32_t>();
+    if (coin()) one.state = static_cast<ThreadState>(below(4));
+    while (coin()) one.stack.push_back(label());
+    return one;
+  }
+
   bool coin() { return below(2) == 0; }
   template <class T = Nanos>
   T any() {
@@ -31,6 +83,7 @@ class RandomRecords {
   Label label() {
     if (below(9) == 0) return {};
     std::string name(below(3), static_cast<char>(below(coin() ? 2 : 256)));
+    if (coin()) name = std::string(below(3) * 140, 'a') + name + std::string(below(3) * 140, 'a');
     return Label(name, coin() ? "" : std::string(below(2) * 300, 'x') + std::to_string(below(20)));
   }
 
@@ -42,7 +95,7 @@ class RandomRecords {
     one.wait_ns = any();
     if (coin()) one.crossed = Crossing{label(), any<Generation>()};
     while (below(4) == 0) {
-      one.stalls.push_back({static_cast<CauseKind>(below(3)), node(), node(), any(), any()});
+      one.stalls.push_back({static_cast<CauseKind>(below(5)), node(), node(), any(), any()});
     }
     return one;
   }
@@ -70,10 +123,8 @@ class RandomRecords {
     for (auto ties = below(3) * below(9); ties > 0; --ties) one.ties.add(node());
     one.error_ns = any();
     if (coin()) one.margin_ns = any();
-    if (coin()) {
-      one.cause = Cause{static_cast<CauseKind>(below(3)), node(), node(), label(), any(), any()};
-      if (coin()) one.cause->link = below(4);
-    }
+    if (coin()) one.cause = cause();
+    while (one.cause && coin()) one.other_causes.push_back(cause());
     for (auto chains = below(7); chains > 0; --chains) one.chains.push_back(chain(one.chains));
     return one;
   }

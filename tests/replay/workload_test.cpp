@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "record/error.h"
+#include "base/error.h"
 
 namespace lastin {
 namespace {

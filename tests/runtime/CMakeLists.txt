@@ -1,1 +1,1 @@
-lastin_test(runtime lastin_runtime test_support)
+lastin_test(runtime lastin_tasks test_support)

@@ -26,12 +26,14 @@ std::string failure_of(const std::function<void()>& call) {
   return "no failure";
 }
 
-class Api : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(ProfileOnAndOff, Api, testing::Bool());
+class Api : public testing::TestWithParam<LocalRun::Mode> {};
+INSTANTIATE_TEST_SUITE_P(Modes, Api,
+                         testing::Values(LocalRun::Mode{.profile = false}, LocalRun::Mode{},
+                                         LocalRun::Mode{.one_clock = true}));
 
 TEST_P(Api, ReducesSeveralArrivalsANodeOverManyGenerationsInFlight) {
   constexpr std::uint64_t kFirst = (std::uint64_t{1} << 32) - 100;
-  LocalRun{.nodes = 7, .profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.nodes = 7, .mode = GetParam()}([](Runtime& runtime) {
     const Barrier sum =
         runtime.barrier("sum", {.arrivals_per_node = 2, .first_generation = kFirst, .values = 2});
     for (std::uint64_t i = 300; i-- > 0;) {
@@ -43,14 +45,14 @@ TEST_P(Api, ReducesSeveralArrivalsANodeOverManyGenerationsInFlight) {
     for (std::uint64_t i = 0; i < 300; ++i) {
       EXPECT_THAT(sum.values(kFirst + i), ElementsAre(14.0 * static_cast<double>(i), 42.0));
     }
-    EXPECT_EQ(sum.winner(kFirst).known, GetParam());
+    EXPECT_EQ(sum.winner(kFirst).known, GetParam().profile);
     EXPECT_THROW((void)sum.winner(kFirst + 300), std::out_of_range);
     runtime.finish();
   });
 }
 
 TEST_P(Api, CarriesLargePayloadsInOrder) {
-  LocalRun{.nodes = 3, .profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.nodes = 3, .mode = GetParam()}([](Runtime& runtime) {
     const auto payload_of = [](std::uint32_t node, std::size_t size) {
       std::vector<std::uint32_t> words(size);
       std::iota(words.begin(), words.end(), node);
@@ -74,7 +76,7 @@ TEST_P(Api, CarriesLargePayloadsInOrder) {
 
 TEST_P(Api, SlowsASenderWhoseMailIsNotTaken) {
   std::atomic<int> sent = 0;
-  LocalRun{.nodes = 2, .profile = GetParam()}([&](Runtime& runtime) {
+  LocalRun{.nodes = 2, .mode = GetParam()}([&](Runtime& runtime) {
     constexpr int kLetters = 40;
     const std::vector<std::byte> megabyte(1 << 20);
     Event previous = runtime.start();
@@ -121,7 +123,7 @@ TEST(Mail, RefusesTheProgramsOwnThreadPastItsBoundUntilTheReceiverHasAsked) {
 }
 
 TEST_P(Api, RunsOpsOfOneEventInTheirOrder) {
-  LocalRun{.nodes = 1, .profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.nodes = 1, .mode = GetParam()}([](Runtime& runtime) {
     std::vector<int> ran;
     for (const int order : {2, 0, 1}) {
       runtime.spawn(
@@ -133,7 +135,7 @@ TEST_P(Api, RunsOpsOfOneEventInTheirOrder) {
 }
 
 TEST_P(Api, RunsAsManyOpsAtOnceAsItHasWorkers) {
-  LocalRun{.nodes = 2, .workers = 3, .profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.nodes = 2, .workers = 3, .mode = GetParam()}([](Runtime& runtime) {
     std::latch together(3);
     const auto meet = [&] {
       return runtime.spawn(runtime.op("meet"), {}, [&] { together.arrive_and_wait(); });
@@ -146,7 +148,7 @@ TEST_P(Api, RunsAsManyOpsAtOnceAsItHasWorkers) {
 }
 
 TEST_P(Api, AFailedOpFailsEveryNode) {
-  LocalRun{.nodes = 7, .profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.nodes = 7, .mode = GetParam()}([](Runtime& runtime) {
     const Barrier step = runtime.barrier("step");
     step.arrive(0, runtime.spawn(runtime.op("work"), {}, [&] {
       if (runtime.node() == 4) throw std::runtime_error("out of salt");
@@ -159,7 +161,7 @@ TEST_P(Api, AFailedOpFailsEveryNode) {
 
 TEST_P(Api, FinishesThoughAGenerationNeverCompletesAndReportsTheOpsThatWaitedForIt) {
   testing::internal::CaptureStderr();
-  LocalRun{.profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.mode = GetParam()}([](Runtime& runtime) {
     const Barrier step = runtime.barrier("step");
     if (runtime.node() != 2) step.arrive(0);
     Event last = step.triggered(0);
@@ -175,7 +177,7 @@ TEST_P(Api, FinishesThoughAGenerationNeverCompletesAndReportsTheOpsThatWaitedFor
 
 // A lone node gets no datagram that could make up for a lost wake-up.
 TEST_P(Api, WakesAThreadThatWaitsWhileAnotherWaitsForAnOp) {
-  LocalRun{.nodes = 1, .profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.nodes = 1, .mode = GetParam()}([](Runtime& runtime) {
     const Op post = runtime.op("post");
     runtime.wait(runtime.start());
     auto second = std::async(std::launch::async, [&] {
@@ -197,7 +199,7 @@ TEST_P(Api, WakesAThreadThatWaitsWhileAnotherWaitsForAnOp) {
 
 // After many quick barriers the root's own thread is expected to listen, and then does not.
 TEST_P(Api, PassesATriggerOnWhileABriskProgramStaysAway) {
-  LocalRun{.nodes = 2, .profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.nodes = 2, .mode = GetParam()}([](Runtime& runtime) {
     const Barrier step = runtime.barrier("step");
     auto quickest = std::chrono::steady_clock::duration::max();
     for (std::uint64_t generation = 1; generation <= 500; ++generation) {
@@ -214,7 +216,7 @@ TEST_P(Api, PassesATriggerOnWhileABriskProgramStaysAway) {
 }
 
 TEST_P(Api, RefusesNamesPastTheLimits) {
-  LocalRun{.nodes = 2, .profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.nodes = 2, .mode = GetParam()}([](Runtime& runtime) {
     if (runtime.node() == 1) return;
     const BarrierOptions elsewhere{.members = {{1, 1}}};
     for (int i = 0; i < 16'384; ++i) {
@@ -231,7 +233,7 @@ TEST_P(Api, RefusesNamesPastTheLimits) {
 }
 
 TEST_P(Api, AnArrivalTooFarAheadFailsTheRun) {
-  LocalRun{.nodes = 2, .profile = GetParam()}([](Runtime& runtime) {
+  LocalRun{.nodes = 2, .mode = GetParam()}([](Runtime& runtime) {
     const Barrier step = runtime.barrier("step", {.first_generation = 5});
     step.arrive(5 + (1U << 20) - 1);
     if (runtime.node() == 1) step.arrive(5 + (1U << 20));

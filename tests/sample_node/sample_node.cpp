@@ -2,7 +2,7 @@
 //
 // Each step sleeps 2 ms and sums node + step over all nodes at the barrier "step". On NODE, FAULT
 // is `throw` (the op fails in step NUMBER), `quit` (exits with 0 in step NUMBER) or `status` (exits
-// with NUMBER after a clean finish).
+// with NUMBER after a clean finish). With NODE `odd`, that is every odd node.
 #include <unistd.h>
 
 #include <array>
@@ -16,7 +16,9 @@ int main(int argc, char** argv) {
   try {
     lastin::Runtime runtime;
     node = runtime.node();
-    const std::string fault = words.size() == 4 && std::stoul(words[2]) == node ? words[1] : "";
+    const bool struck =
+        words.size() == 4 && (words[2] == "odd" ? node % 2 == 1 : std::stoul(words[2]) == node);
+    const std::string fault = struck ? words[1] : "";
     const std::uint64_t number = fault.empty() ? 0 : std::stoull(words[3]);
     const lastin::Op work = runtime.op("work");
     const lastin::Barrier barrier = runtime.barrier("step", {.values = 1});

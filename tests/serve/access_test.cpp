@@ -7,7 +7,7 @@ namespace {
 
 int status_of(const Request& request, std::string_view token = "") {
   try {
-    check_access(request, token);
+    check_access(request, token.empty() ? Access{"random", false} : Access{std::string(token)});
     return 200;
   } catch (const HttpError& error) {
     return error.status();
@@ -16,7 +16,7 @@ int status_of(const Request& request, std::string_view token = "") {
 
 Request api_request(Request::Fields headers) {
   headers.emplace("host", "localhost:8642");
-  return {.path = {"api", "runs"}, .headers = std::move(headers)};
+  return {.path = {"api", "runs"}, .headers = std::move(headers), .from_owner = true};
 }
 
 TEST(Access, OnlyLiteralLoopbackCounts) {
@@ -38,6 +38,18 @@ TEST(Access, WithoutATokenOtherSitesAreRefused) {
   EXPECT_EQ(status_of(api_request({{"origin", "http://localhost:9000"}})), 403);
   EXPECT_EQ(status_of(api_request({{"sec-fetch-site", "same-site"}})), 403);
   EXPECT_EQ(status_of(api_request({{"sec-fetch-site", "cross-site"}})), 403);
+}
+
+TEST(Access, AnotherUserNeedsTheToken) {
+  Request request = api_request({});
+  request.from_owner = false;
+  EXPECT_EQ(status_of(request), 401);
+  request.query["token"] = "random";
+  EXPECT_EQ(status_of(request), 200);
+}
+
+TEST(Access, TheOwnersLinkOutlastsItsToken) {
+  EXPECT_EQ(status_of(api_request({{"authorization", "Bearer old"}})), 200);
 }
 
 TEST(Access, OtherSitesMayLinkToThePageOnly) {

@@ -79,6 +79,69 @@ TEST_P(CauseIs, ThePreconditionOfAnOpThatWasLateAndThenBrieflyQueued) {
   EXPECT_GT(record.chains.at(0).links.at(0).wait_ns, 50 * kMicro);
 }
 
+// `finish` queues behind `log` in every step. Larger, earlier delays lie on both its branches.
+TEST_P(CauseIs, TheHolderOfTheWorkerHoweverManyDelaysCameBefore) {
+  Json workload = calm(R"({"nodes": 6, "steps": 240, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 5000, "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "trim", "us": 100, "after": [{"op": "work"}]},
+    {"name": "log", "us": 500, "after": [{"op": "work"}]},
+    {"name": "finish", "us": 1000, "after": [{"op": "trim"}], "arrive": "step"},
+    {"name": "save", "us": 300, "every": 50, "after": [{"barrier": "step"}]}]})");
+  for (int i = 0; i < 20; ++i) {
+    workload["delays"].push_back(
+        delay(i % 2 == 0 ? "trim" : "log", (i + 1) % 6, kSettled - 20 + i, 30'000 - 1'000 * i));
+  }
+  expect_found(workload, "log", 2, 4000);
+}
+
+// `output` is still running when the barrier triggers, and holds its worker for three more steps.
+TEST_P(CauseIs, AnOpThatKeptOneOfSeveralWorkersToItself) {
+  for (const auto& [workers, tiles, lost_ms] : {std::tuple{2, 8, 8}, {4, 8, 2}, {8, 16, 2}}) {
+    Json workload = calm(R"({"nodes": 4, "steps": 230, "barriers": {"step": "all"}, "ops": [
+      {"name": "output", "us": 100, "every": 10, "after": [{"barrier": "step", "lag": 1}]},
+      {"name": "join", "us": 10, "after": [], "arrive": "step"}]})");
+    workload["workers"] = workers;
+    for (int tile = 0; tile < tiles; ++tile) {
+      const std::string name = "tile" + std::to_string(tile);
+      workload["ops"].push_back(
+          {{"name", name}, {"us", 2000}, {"after", {{{"barrier", "step"}, {"lag", 1}}}}});
+      workload["ops"][1]["after"].push_back({{"op", name}});
+    }
+    const std::uint32_t node = pick(0, 3);
+    const int step_ms = 2 * tiles / workers + lost_ms;
+    workload["delays"] = {
+        delay("output", node, kSettled, 3'000 * step_ms + 1'000 * pick(1, step_ms - 1))};
+    Trial trial(workload);
+    expect_sound(trial);
+    for (std::uint64_t step = kSettled; step < kSettled + 3; ++step) {
+      const Record& record = trial.records().at(step);
+      ASSERT_TRUE(blames(record, CauseKind::op, node, "output")) << workers << " workers";
+      EXPECT_NEAR(record.cause.value().excess_ns(), lost_ms * kMilli, 150 * kMicro);
+    }
+    // The step in which it ends is not charged all of it once more.
+    for (const Record& record : std::span(trial.records()).subspan(kSettled + 3)) {
+      EXPECT_LE(record.cause.value_or(Cause{}).excess_ns(), step_ms * kMilli) << describe(record);
+    }
+  }
+}
+
+TEST_P(CauseIs, TheMostExcessSummedOverThePathAndTheOthersFollow) {
+  Json workload = calm(R"({"nodes": 8, "steps": 241, "barriers": {"step": "all"}, "ops": [
+    {"name": "a", "us": 3000, "jitter_us": 20, "after": [{"op": "b", "offset": 1, "lag": 1}]},
+    {"name": "b", "us": 3000, "jitter_us": 20, "after": [{"op": "a", "offset": -1}]},
+    {"name": "check", "every": 20, "us": 10, "after": [{"op": "b"}], "arrive": "step"}]})");
+  workload["delays"] = {delay("a", 3, {225, 234}, 1000), delay("b", 4, 230, 6000)};
+  Trial trial(workload);
+  expect_sound(trial);
+  const Record& record = trial.records().at(12);
+  ASSERT_TRUE(blames(record, CauseKind::op, 3, "a"));
+  EXPECT_EQ(record.cause.value().runs, 10U);
+  EXPECT_NEAR(record.cause.value().excess_ns(), 10e6, 0.2e6);
+  ASSERT_EQ(record.other_causes.size(), 1U);
+  EXPECT_EQ(record.other_causes[0].node, NodeId{4});
+  EXPECT_NEAR(record.other_causes[0].excess_ns(), 6e6, 0.1e6);
+}
+
 TEST_P(CauseIs, ANodeThatIsSlowFromStepZero) {
   for (const std::uint32_t nodes : {24, 4, 3, 2}) {
     Json workload = plain();
@@ -259,7 +322,7 @@ TEST_P(CauseIs, NotADelayThatOnlyBroughtItsNodeIntoATie) {
     {"name": "work", "on": "slow", "us": 6000, "after": [{"barrier": "step", "lag": 1}],
      "arrive": "step"}]})");
   workload["delays"] = {delay("slack", 5, kSettled, 4950)};
-  Trial trial(workload, {.link_ns = 100 * kMicro});
+  Trial trial(workload, {.link_ns = 100 * kMicro, .settings = {.transport = Transport::udp}});
   expect_sound(trial);
   const Record& record = trial.records().at(kSettled);
   EXPECT_TRUE(record.ties.contains(NodeId{5}));

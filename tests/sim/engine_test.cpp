@@ -1,5 +1,5 @@
 // The simulator itself: its clocks, its conditions, its input, and that it repeats exactly.
-#include "record/error.h"
+#include "base/error.h"
 #include "scenario.h"
 
 namespace lastin::oracle {
@@ -12,7 +12,7 @@ TEST(NodeClock, KeepsToItsLimitsAndCanBeInverted) {
   double fastest_ppm_s = 0;
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     const sim::NodeClock clock({.offset_ns = kSecond, .drift_ppm = 500, .wander_ppm_s = 1},
-                               sim::Dice(seed));
+                               sim::Random(seed));
     const auto rate_ppm = [&](SimTime time) {
       return static_cast<double>(clock.local(time + kSecond) - clock.local(time) - kSecond) / 1e3;
     };
@@ -28,12 +28,12 @@ TEST(NodeClock, KeepsToItsLimitsAndCanBeInverted) {
   EXPECT_NEAR(fastest_ppm_s, 1, 0.003);
 }
 
-TEST(Mishaps, DatagramsFareAsAsked) {
+TEST(Faults, DatagramsFareAsAsked) {
   const sim::Conditions conditions{
       .links = {
           .latency_ns = 1'000, .uneven_ns = 9'000, .loss_percent = 10, .duplicate_percent = 20}};
-  sim::Mishaps here(conditions, NodeId{1});
-  sim::Mishaps there(conditions, NodeId{2});
+  sim::Faults here(conditions, NodeId{1});
+  sim::Faults there(conditions, NodeId{2});
   std::array<int, 3> copies{};
   for (int sent = 0; sent < 100'000; ++sent) ++copies.at(here.copies(NodeId{2}, {}));
   EXPECT_NEAR(copies[0], 10'000, 400);

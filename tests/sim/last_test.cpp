@@ -31,14 +31,14 @@ class Last : public Scenario {
   std::vector<std::uint32_t> draw_nodes(std::uint32_t count, std::uint32_t nodes) {
     std::vector<std::uint32_t> drawn;
     while (drawn.size() < count) {
-      const auto node = static_cast<std::uint32_t>(dice_.up_to(nodes - 1));
+      const auto node = static_cast<std::uint32_t>(random_.up_to(nodes - 1));
       if (std::ranges::count(drawn, node) == 0) drawn.push_back(node);
     }
     return drawn;
   }
 
  private:
-  sim::Dice dice_{GetParam()};
+  sim::Random random_{GetParam()};
 };
 
 TEST_P(Last, HalfAMicrosecondIsClear) {
@@ -58,6 +58,34 @@ TEST_P(Last, HalfAMicrosecondIsClear) {
       ASSERT_EQ(record.verdict(), Verdict::clear) << describe(record);
       ASSERT_EQ(raw(record.ready_last), later[step]);
       ASSERT_NEAR(record.margin_ns.value(), 500, 100) << describe(record);
+    }
+  }
+}
+
+TEST_P(Last, OnOneClockSlowLinksBlurNothingWithinAHost) {
+  constexpr std::uint32_t kNodes = 40;
+  Json workload = skewed(kNodes, 25'000);
+  workload.erase("clocks");
+  workload["simulation"]["links"] = {{"uneven_us", 20}, {"jitter_us", 5}, {"loss_percent", 1}};
+  std::vector<std::vector<std::uint32_t>> pairs;
+  for (std::uint64_t step = 0; step < kSteps; ++step) {
+    const std::vector<std::uint32_t>& pair = pairs.emplace_back(draw_nodes(2, kNodes));
+    place(workload, pair[0], step, static_cast<double>(step + 1) * 2e6);
+    place(workload, pair[1], step, static_cast<double>(step + 1) * 2e6 - 0.5);
+  }
+  for (const auto& [transport, nodes_per_host] : {std::pair{Transport::automatic, kNodes},
+                                                  {Transport::automatic, 1},
+                                                  {Transport::udp, kNodes}}) {
+    workload["simulation"]["nodes_per_host"] = nodes_per_host;
+    Trial trial(workload, {.link_ns = 20 * kMicro, .settings = {.transport = transport}});
+    expect_sound(trial);
+    const bool direct = transport == Transport::automatic && nodes_per_host == kNodes;
+    for (std::uint64_t step = 0; step < kSteps; ++step) {
+      const Record& record = trial.records().at(step);
+      ASSERT_EQ(record.ties.empty(), direct) << describe(record);
+      if (!direct) continue;
+      ASSERT_EQ(raw(record.ready_last), pairs[step][0]);
+      ASSERT_EQ(record.margin_ns, 500) << describe(record);
     }
   }
 }
@@ -114,7 +142,7 @@ TEST_P(Last, TiesBehindAClearWinnerAreNotSentUp) {
     if (winner) workload["delays"] = {delay("work", 200, {0, 9}, 3'000)};
     Trial trial(workload, {.link_ns = 20 * kMicro});
     expect_sound(trial);
-    EXPECT_EQ(trial.wiretap().bytes(0).contains(MessageType::crowd), !winner);
+    EXPECT_EQ(trial.wiretap().bytes(0).contains(MessageType::tie_overflow), !winner);
   }
 }
 

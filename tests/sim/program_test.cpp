@@ -1,4 +1,6 @@
 // Cases that a workload file cannot express, as programs on the public API.
+#include <fmt/format.h>
+
 #include <deque>
 
 #include "scenario.h"
@@ -25,7 +27,7 @@ class Program : public Scenario {
   // An op that takes `length_ns` and up to 1% more, and whose body is `body`.
   Event spend(std::uint32_t node, std::string_view name, const Event& after, Nanos length_ns,
               const std::function<void()>& body = {}) {
-    length_ns += dice_.up_to(length_ns / 100);
+    length_ns += random_.up_to(length_ns / 100);
     return runtimes_[node].spawn(runtimes_[node].op(name), after, [=, this] {
       if (body) body();
       simulation_.machine(NodeId{node})->spend(length_ns);
@@ -79,11 +81,25 @@ class Program : public Scenario {
     }
   }
 
+  // What the program's own threads do, as they cannot block here.
+  void pass(Nanos length_ns) { simulation_.run_until(simulation_.now() + length_ns); }
+  void poll(const std::vector<Event>& events) {
+    while (!std::ranges::all_of(events, &Event::triggered)) pass(5 * kMicro);
+  }
+  std::vector<Barrier> start_all() {
+    std::vector<Barrier> barriers;
+    std::vector<Event> started;
+    for (Runtime& runtime : runtimes_) barriers.push_back(runtime.barrier("step"));
+    for (Runtime& runtime : runtimes_) started.push_back(runtime.start());
+    poll(started);
+    return barriers;
+  }
+
   Ledger ledger_;
   sim::Simulation simulation_;
   std::deque<Runtime> runtimes_;
   std::array<std::vector<Winner>, kNodes> winners_;
-  sim::Dice dice_{GetParam()};
+  sim::Random random_{GetParam()};
   BarrierOptions options_{.members = {{0, kMembers - 1}}};
 };
 
@@ -114,7 +130,7 @@ TEST_P(Program, SoDoThoseThatSubscribeAsItTriggersOr10000GenerationsLate) {
   for (std::uint32_t node = kMembers; node < kNodes; ++node) {
     const std::uint64_t behind = node + 2 < kNodes ? node - kMembers : 10'000;
     while (ledger_.logs.empty() || ledger_.log("step").count() < behind) {
-      simulation_.run_until(simulation_.now() + dice_.up_to(50 * kMicro));
+      simulation_.run_until(simulation_.now() + random_.up_to(50 * kMicro));
       ASSERT_LT(simulation_.now().ns, 60 * kSecond);
     }
     watch(node, runtimes_[node].barrier("step", options_), 0, kGenerations);
@@ -149,6 +165,80 @@ TEST_P(Program, AnArrivalMadeEarlyIsBlamedOnWhatItsPreconditionWaitedFor) {
   EXPECT_TRUE(blames(mailed, CauseKind::op, culprit, "work"));
 }
 
+// The last node has made other calls every 4 us, the latest just before all the others arrive.
+TEST_P(Program, AnArrivalFromTheOwnThreadIsReadyAtThatCallAndNoEarlierOne) {
+  const std::vector<Barrier> barriers = start_all();
+  const std::uint32_t last = pick(1, kNodes - 1);
+  for (std::uint64_t step = 0; step < 20; ++step) {
+    pass(kMilli);
+    for (std::uint64_t call = 0; call <= step % 8; ++call) {
+      pass(4 * kMicro);
+      if (step % 2 == 0) runtimes_[last].send(0, step);
+      if (step % 2 == 1) spend(last, "next", barriers[last].triggered(step), 0);
+    }
+    for (std::uint32_t node = 0; node < kNodes; ++node) {
+      if (node != last) barriers[node].arrive(step);
+    }
+    pass(3 * kMicro);
+    barriers[last].arrive(step);
+  }
+  run_to_the_end();
+  for (const Record& record : ledger_.log("step").records) {
+    EXPECT_TRUE(raw(record.ready_last) == last || record.ties.contains(NodeId{last}));
+    // Its own link says when it was ready, whatever the clocks leave open.
+    const auto own = std::ranges::find(record.chains, NodeId{last},
+                                       [](const Chain& chain) { return chain.links.at(0).node; });
+    if (own == record.chains.end()) continue;
+    EXPECT_NEAR(own->links.at(0).duration_ns, 3 * kMicro, 10) << describe(record);
+  }
+  EXPECT_EQ(ledger_.log("step").records.size(), 20U);
+}
+
+// The threads poll for the trigger, so a slow op makes the next stretch of every one of them long.
+TEST_P(Program, TheOwnThreadIsTheCauseWhenItIsSlowButNotWhenItOnlyWaited) {
+  const std::vector<Barrier> barriers = start_all();
+  const std::uint32_t culprit = pick(0, kNodes - 1);
+  constexpr std::uint64_t kSlowOp = 100;
+  constexpr std::uint64_t kSlowThread = 110;
+  for (std::uint64_t step = 0; step <= kSlowThread; ++step) {
+    std::vector<Event> triggers;
+    for (std::uint32_t turn = 1; turn <= kNodes; ++turn) {
+      const std::uint32_t node = (culprit + turn) % kNodes;
+      if (node == culprit && step == kSlowThread) pass(30 * kMilli);
+      const bool slow = node == culprit && step == kSlowOp;
+      barriers[node].arrive(step, spend(node, "work", {}, (slow ? 9 : 1) * kMilli));
+      triggers.push_back(barriers[node].triggered(step));
+    }
+    poll(triggers);
+  }
+  run_to_the_end();
+  const std::vector<Record>& records = ledger_.log("step").records;
+  EXPECT_TRUE(blames(records.at(kSlowOp), CauseKind::op, culprit, "work"));
+  EXPECT_FALSE(records.at(kSlowOp + 1).cause) << describe(records.at(kSlowOp + 1));
+  ASSERT_TRUE(blames(records.at(kSlowThread), CauseKind::op, culprit, "(main)"));
+  EXPECT_NEAR(records.at(kSlowThread).cause.value().excess_ns(), 30e6, 0.2e6);
+}
+
+TEST_P(Program, ARecorderThatRunsOutOfMemoryDropsTheRestAndTheProgramGoesOn) {
+  // Once for the record, and then for the first attempts to drop it.
+  ledger_.fail_at(Generation{40}, 3);
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    const Barrier barrier = runtimes_[node].barrier("step", options_);
+    const Event start = runtimes_[node].start();
+    if (node < kMembers) step_through(node, barrier, start, 0, 200, kMilli);
+    watch(node, barrier, 0, 200);
+  }
+  run_to_the_end();
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    EXPECT_FALSE(simulation_.machine(NodeId{node})->failure());
+    EXPECT_EQ(winners_[node].size(), 200U);
+  }
+  const Ledger::Log& log = ledger_.log("step");
+  EXPECT_EQ(log.records.size(), 40U);
+  ASSERT_EQ(log.dropped.size(), 160U);
+  EXPECT_THAT(log.dropped.rbegin()->second, testing::HasSubstr("bad_alloc"));
+}
+
 TEST_P(Program, AFailedOpFailsEveryNodeAndKeepsTheRecords) {
   const std::uint32_t culprit = pick(0, kNodes - 1);
   for (std::uint32_t node = 0; node < kNodes; ++node) {
@@ -165,11 +255,33 @@ TEST_P(Program, AFailedOpFailsEveryNodeAndKeepsTheRecords) {
                      testing::HasSubstr("checkpoint"), testing::HasSubstr("the disk is full"));
   for (std::uint32_t node = 0; node < kNodes; ++node) {
     const Failure& failure = simulation_.machine(NodeId{node})->failure().value();
-    EXPECT_EQ(raw(failure.node), culprit);
+    EXPECT_EQ(failure.nodes.to_string(), std::to_string(culprit));
     EXPECT_THAT(failure.sentence(), names_it);
   }
   EXPECT_GE(ledger_.log("step").count(), 50U);
   EXPECT_THAT(ledger_.log("step").closed.value(), names_it);
+}
+
+TEST_P(Program, EveryOpThatFailsInAStepIsNamedEverywhere) {
+  // The second fails long after it has heard of the first.
+  const std::array<std::uint32_t, 2> culprits{pick(0, 6), pick(7, kMembers - 1)};
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    const Barrier barrier = runtimes_[node].barrier("step", options_);
+    const Event start = runtimes_[node].start();
+    if (node < kMembers) step_through(node, barrier, start, 0, 100, kMilli);
+    if (node != culprits[0] && node != culprits[1]) continue;
+    const Event before =
+        spend(node, "open", barrier.triggered(49), node == culprits[0] ? 0 : 50 * kMilli);
+    spend(node, "read", before, 0, [node] { throw std::runtime_error(std::to_string(node)); });
+  }
+  run_to_the_end();
+  const std::string both =
+      fmt::format(R"(node {0} failed: op "read" threw: {0}; node {1} failed: op "read" threw: {1})",
+                  culprits[0], culprits[1]);
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    EXPECT_EQ(simulation_.machine(NodeId{node})->failure().value().sentence(), both);
+  }
+  EXPECT_EQ(ledger_.log("step").closed.value(), both);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Program, seeds(2));

@@ -26,6 +26,16 @@ TEST_P(RandomGraph, EveryRecordIsRightUnderFaults) {
   expect_sound(trial);
 }
 
+TEST_P(RandomGraph, EveryRecordIsRightUnderFaultsWhenEachHostHasOneClock) {
+  Json workload = graph(300);
+  add_rough_conditions(workload);
+  workload.erase("clocks");
+  workload["simulation"]["clocks"].erase("wander_ppm_s");
+  SCOPED_TRACE(workload.dump());
+  Trial trial(workload);
+  expect_sound(trial);
+}
+
 TEST_P(RandomGraph, EveryRecordIsRightWhenManyThingsHappenAtOneInstant) {
   Json workload = graph(100);
   workload["clocks"] = {{"offset_us", 50}, {"drift_ppm", 500}};
@@ -52,18 +62,6 @@ TEST_P(RandomGraph, JitterAloneIsNoCause) {
       << describe(*std::ranges::find_if(trial.records(), has_cause));
 }
 
-// The path queued on that node behind other ops, so the slow one, which had one of the workers to
-// itself, is no link of it. The oracle has checked that these links are the true ones.
-bool only_took_a_worker(const Record& record, std::uint32_t node, std::string_view op) {
-  bool queued = false;
-  for (const Link& link : record.chains.at(0).links) {
-    if (raw(link.node) != node) continue;
-    if (link.op.name() == op && link.unusual) return false;
-    queued = queued || link.delayed_by == DelayedBy::worker;
-  }
-  return queued && !record.cause;
-}
-
 // The brute-force answer to "did the barrier wait for it?" is a second run without the delay.
 TEST_P(RandomGraph, ADelayIsTheCauseIfAndOnlyIfItHeldTheBarrierUp) {
   const std::uint64_t step = steps_in(1'300 * kMilli) / 60 * 60 + 60;
@@ -72,11 +70,11 @@ TEST_P(RandomGraph, ADelayIsTheCauseIfAndOnlyIfItHeldTheBarrierUp) {
   Trial without(workload);
   without.finish();
 
-  sim::Dice dice = sim::Dice(GetParam()).fork("delay");
+  sim::Random random = sim::Random(GetParam()).fork("delay");
   const auto& ops = without.workload().ops;
-  const WorkloadOp& op = ops[dice.up_to(std::ssize(ops) - 1)];
-  const auto node = static_cast<std::uint32_t>(op.on.first + dice.up_to(size_of(op.on) - 1));
-  workload["delays"] = {delay(op.name, node, step, 1'500 + dice.unit() * dice.unit() * 20'000)};
+  const WorkloadOp& op = ops[random.up_to(std::ssize(ops) - 1)];
+  const auto node = static_cast<std::uint32_t>(op.on.first + random.up_to(size_of(op.on) - 1));
+  workload["delays"] = {delay(op.name, node, step, 1'500 + random.unit() * random.unit() * 20'000)};
   SCOPED_TRACE(workload.dump());
   Trial trial(workload);
   expect_sound(trial);
@@ -91,12 +89,15 @@ TEST_P(RandomGraph, ADelayIsTheCauseIfAndOnlyIfItHeldTheBarrierUp) {
     const bool blames_it = blames(record, CauseKind::op, node, op.name);
     EXPECT_FALSE(blames_it && most_lost_ns == 0) << describe(record);
     blamed = blamed || blames_it;
-    if (trial.workload().workers > 1 && only_took_a_worker(record, node, op.name)) return;
     ASSERT_TRUE(blamed || lost_ns < kMilli) << lost_ns << " ns lost in " << describe(record);
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomGraph, seeds(12));
+// The delay only reorders a queue that is full either way.
+INSTANTIATE_TEST_SUITE_P(FullQueue, RandomGraph, testing::Values(221));
+// The delayed op only keeps a worker that its own next run would have had.
+INSTANTIATE_TEST_SUITE_P(HarmlessHog, RandomGraph, testing::Values(325));
 
 }  // namespace
 }  // namespace lastin::oracle

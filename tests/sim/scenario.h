@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "oracle/trial.h"
+#include "support/seeds.h"
 
 namespace lastin::oracle {
 
@@ -42,21 +43,9 @@ class Scenario : public testing::TestWithParam<std::uint64_t> {
   }
   // A node from `first` to `last` that differs from seed to seed.
   static std::uint32_t pick(std::uint32_t first, std::uint32_t last) {
-    return first + static_cast<std::uint32_t>(sim::Dice(GetParam()).up_to(last - first));
+    return first + static_cast<std::uint32_t>(sim::Random(GetParam()).up_to(last - first));
   }
 };
-
-inline bool sanitized() {
-  const char* const sanitizer = std::getenv("LASTIN_SANITIZER");
-  return sanitizer != nullptr && *sanitizer != '\0';
-}
-
-// The environment's LASTIN_SEEDS, or else `usual`, or one under a sanitizer.
-inline std::uint64_t seed_count(std::uint64_t usual) {
-  const char* const given = std::getenv("LASTIN_SEEDS");
-  if (given != nullptr) return std::stoull(given);
-  return sanitized() ? 1 : usual;
-}
 
 inline auto seeds(std::uint64_t usual) {
   return testing::Range<std::uint64_t>(0, seed_count(usual));

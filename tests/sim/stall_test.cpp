@@ -108,6 +108,48 @@ TEST_P(Stalls, ASlowHaloMessageIsAMessageCause) {
               testing::UnorderedElementsAre(from, from + 3));
 }
 
+// What it has stamped leaves only when it runs again, or else the link holds that while it runs.
+TEST_P(Stalls, ASenderPausedAsItSendsToAnotherHostIsChargedAndOneBehindASlowLinkIsNot) {
+  Json workload = calm(R"({"nodes": 8, "steps": 400, "barriers": {"step": "all"}, "ops": [
+    {"name": "advect", "us": 5000, "jitter_us": 50, "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "halo", "us": 2000, "jitter_us": 20, "arrive": "step",
+     "after": [{"op": "advect"}, {"op": "advect", "offset": -3}]}]})");
+  workload["simulation"]["nodes_per_host"] = 1;
+  const std::uint32_t leaf = pick(1, 7);
+  const double arrival = arrival_us(workload, leaf);
+  // Mail, an arrival and a trigger.
+  for (const auto& [node, at_us] :
+       {std::pair{leaf, arrival - 2'500}, {leaf, arrival - 500}, {0U, arrival - 500}}) {
+    for (const bool paused : {true, false}) {
+      SCOPED_TRACE(testing::Message() << node << " at " << at_us << (paused ? ", paused" : ""));
+      Json held = fault("slow", node, at_us, paused ? 1'000 : 3e6);
+      held["extra_us"] = 3e6;
+      // A pause just after the slow message is no reason for that.
+      const Json pause = fault("pause", node, at_us + (paused ? 1'000 : 3.02e6), 3e6);
+      Trial trial(with(with(workload, held), pause));
+      EXPECT_THAT(trial.finish().complaints, testing::IsEmpty());
+      const auto slow = std::ranges::find_if(
+          trial.records(), [](const Record& record) { return record.duration_ns > kSecond; });
+      ASSERT_TRUE(slow != trial.records().end() && slow->cause);
+      EXPECT_EQ(slow->cause->kind, CauseKind::message) << describe(*slow);
+      EXPECT_EQ(raw(slow->cause->node), node) << describe(*slow);
+      EXPECT_EQ(slow->cause->charged_to_node(), paused) << describe(*slow);
+    }
+  }
+}
+
+TEST_P(Stalls, APauseThatTwoBranchesLeadToIsTheCauseOfOneGeneration) {
+  const Json workload = calm(R"({"nodes": 4, "workers": 2, "steps": 240,
+    "barriers": {"step": "all"}, "ops": [
+    {"name": "read", "us": 4000, "jitter_us": 20, "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "unpack", "us": 500, "jitter_us": 5, "after": [{"op": "read"}]},
+    {"name": "solve", "us": 6000, "jitter_us": 50, "arrive": "step",
+     "after": [{"barrier": "step", "lag": 1}, {"op": "unpack", "lag": 1}]}]})");
+  const std::uint32_t node = pick(0, 3);
+  Trial trial(with(workload, fault("pause", node, arrival_us(workload, node) - 4'000, 3e6)));
+  EXPECT_TRUE(blames(slow_record(trial, kSettled), CauseKind::op, node, "solve"));
+}
+
 TEST_P(Stalls, ANodeAwayFor30SecondsIsNamedMeanwhileAndBlamedAfter) {
   for (const char* kind : {"pause", "cut"}) {
     for (const Place place : {Place::leaf, Place::combiner, Place::root}) {
@@ -123,14 +165,18 @@ TEST_P(Stalls, ANodeAwayFor30SecondsIsNamedMeanwhileAndBlamedAfter) {
         if (place == Place::root) continue;
         EXPECT_TRUE(trial.ledger().log("step").missing.contains(NodeId{node}));
         EXPECT_LE(trial.ledger().log("step").missing.size(), place == Place::leaf ? 1U : 8U);
-        EXPECT_TRUE(trial.ledger().silent_nodes.contains(NodeId{node}));
+        EXPECT_EQ(trial.ledger().silence.stopped().to_string(), std::to_string(node));
       }
       const Record record = slow_record(trial);
       ASSERT_TRUE(record.cause) << describe(record);
-      EXPECT_EQ(raw(record.cause->node), node) << describe(record);
+      // A cut is a slow message, and the node is one of its ends.
+      const bool cut = kind == std::string("cut");
+      EXPECT_TRUE(!cut || record.cause->kind == CauseKind::message) << describe(record);
+      EXPECT_TRUE(raw(record.cause->node) == node || (cut && raw(record.cause->peer) == node))
+          << describe(record);
       EXPECT_NEAR(record.cause->excess_ns(), 30e9, 1e9);
       EXPECT_TRUE(trial.ledger().log("step").missing.empty());
-      EXPECT_TRUE(trial.ledger().silent_nodes.empty());
+      EXPECT_TRUE(trial.ledger().silence.empty());
     }
   }
 }
@@ -149,7 +195,8 @@ TEST_P(Stalls, EverySurvivorOfADeathIsToldWhoDied) {
         const auto& failure = trial.simulation().machine(NodeId{node})->failure();
         if (node == dead) continue;
         ASSERT_TRUE(failure) << "node " << node;
-        ASSERT_EQ(raw(failure->node), dead) << "node " << node << " says: " << failure->sentence();
+        ASSERT_EQ(failure->nodes.to_string(), std::to_string(dead))
+            << "node " << node << " says: " << failure->sentence();
         ASSERT_THAT(failure->sentence(), HasSubstr("node " + std::to_string(dead)));
       }
       const Ledger::Log& log = trial.ledger().log("step");
@@ -167,16 +214,18 @@ TEST_P(Stalls, EverySurvivorOfADeathIsToldWhoDied) {
   }
 }
 
-TEST_P(Stalls, ANodeCutOffPastTheTimeoutAgreesThatItWasTheOne) {
+TEST_P(Stalls, ANodeCutOffEvenFromItsOwnHostAccusesNobody) {
   Trial trial(with(model(), fault("cut", 0, arrival_us(model(), 63) + pick(0, 6'000), 30e6)),
               {.settings = {.node_timeout_ns = 5 * kSecond}});
   EXPECT_THAT(trial.finish().complaints, testing::IsEmpty());
   for (std::uint32_t node = 0; node < 64; ++node) {
     const auto& failure = trial.simulation().machine(NodeId{node})->failure();
     ASSERT_TRUE(failure) << "node " << node;
-    ASSERT_EQ(raw(failure->node), 0) << "node " << node << " says: " << failure->sentence();
+    ASSERT_EQ(failure->nodes.to_string(), node == 0 ? "" : "0")
+        << "node " << node << " says: " << failure->sentence();
   }
-  EXPECT_THAT(trial.ledger().log("step").closed.value(), testing::StartsWith("node 0 was cut off"));
+  EXPECT_THAT(trial.ledger().log("step").closed.value(),
+              testing::StartsWith("contact was lost for 5 s: host sim0 (node 0) could not reach"));
 }
 
 TEST_P(Stalls, ARunEndsCleanlyOnALossyNetwork) {
@@ -185,6 +234,26 @@ TEST_P(Stalls, ARunEndsCleanlyOnALossyNetwork) {
   workload["simulation"]["links"]["loss_percent"] = 40;
   Trial trial(workload);
   expect_sound(trial);
+}
+
+TEST_P(Stalls, OneDatagramLostInAThousandCostsUnderFivePercent) {
+  const auto mean_step_ns = [](double loss_percent) {
+    Json workload = calm(R"({"nodes": 32, "steps": 1500, "barriers": {"step": "all"}, "ops": [
+      {"name": "work", "us": 3000, "jitter_us": 100, "after": [{"barrier": "step", "lag": 1}],
+       "arrive": "step"}]})");
+    workload["simulation"]["links"]["loss_percent"] = loss_percent;
+    Trial trial(workload);
+    expect_sound(trial);
+    return static_cast<double>(trial.outcome().times.mean_ns);
+  };
+  EXPECT_LT(mean_step_ns(0.1), 1.05 * mean_step_ns(0));
+}
+
+TEST_P(Stalls, ARunThatCalledFinishAtItsStartIsSeldomAskedIfItIsDone) {
+  Trial trial(model(), {.settings = {.profile = false}});
+  trial.finish();
+  // A leaf gets a trigger in each of 240 steps, which take 1.5 s.
+  EXPECT_LE(trial.simulation().machine(NodeId{63})->traffic().received, 240 + 60);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Stalls, seeds(2));

@@ -1,1 +1,1 @@
-lastin_test(store store_world lastin_service)
+lastin_test(store store_world lastin_store faulty_disk)

@@ -1,11 +1,15 @@
 #include <gtest/gtest.h>
+#include <sqlite3.h>
 
 #include <fstream>
+#include <set>
 
+#include "disk_change.h"
 #include "fake_disk.h"
-#include "service/sqlite_disk.h"
-#include "store/archive.h"
-#include "store/rows.h"
+#include "store/collector/archive.h"
+#include "store/collector/repair.h"
+#include "store/collector/rows.h"
+#include "store/collector/sqlite_disk.h"
 
 namespace lastin {
 namespace {
@@ -34,21 +38,17 @@ TEST_F(DiskTest, TheFakeDiskBehavesAsTheRealOne) {
     return std::string(1 + random() % 2, static_cast<char>(random() % 8 * 36));
   };
   for (int step = 0; step < 600; ++step) {
-    const std::string from = key();
-    const std::string end = key();
-    const auto what = random() % 12;
+    const auto change = DiskChange::draw(random, key);
+    const auto& [from, end, what] = change;
     std::array<std::string, 2> seen;
     for (Disk* disk : std::array<Disk*, 2>{&real, &fake}) {
-      if (what == 0) disk->commit();
-      if (what == 1) disk->roll_back();
-      if (what == 2) disk->erase(from, end);
-      if (what > 2) disk->put(from, std::to_string(step));
+      change.apply(*disk, std::to_string(step));
       seen[disk == &real ? 0 : 1] = text_of(disk->scan(from, end)) +
                                     disk->get(end).value_or("none") +
                                     disk->last(from, end).value_or(Row{}).value;
     }
     ASSERT_EQ(seen[0], seen[1]);
-    if (what == 0) committed = text_of(fake.scan(std::string(1, '\0'), "\xff"));
+    if (change.commits()) committed = text_of(fake.scan(std::string(1, '\0'), "\xff"));
     ASSERT_EQ(text_of(other.scan(std::string(1, '\0'), "\xff")), committed);
   }
 }
@@ -63,10 +63,56 @@ TEST_F(DiskTest, SalvageKeepsTheRowsOnBothSidesOfARuinedPage) {
   }
   std::fstream(dir_ / "store.db").seekp(100 * 4096) << std::string(4 * 4096, '\xff');
   EXPECT_THROW(SqliteDisk(dir_, SqliteDisk::Access::read).scan("E", "F"), DiskCorrupt);
-  SqliteDisk::salvage(dir_);
+  repair_disk(dir_);
   const std::size_t kept = SqliteDisk(dir_, SqliteDisk::Access::read).scan("E", "F").size();
   EXPECT_LT(kept, kRows);
   EXPECT_GT(kept, kRows - 100);
+  SqliteDisk repaired(dir_, SqliteDisk::Access::read);
+  EXPECT_TRUE(Archive(repaired).has_loss_mark());
+}
+
+// Each row's text is on one page, so the rows that are lost are those whose text is gone.
+TEST_F(DiskTest, SalvageKeepsEveryRowOutsideTheRuinedPages) {
+  constexpr std::size_t kPage = 4096;
+  const auto text = [](std::uint64_t row) { return "<" + std::to_string(row) + ">"; };
+  for (const char table : {rows::kEntries, rows::kLog}) {
+    for (const std::uint64_t spacing : {1, 100}) {
+      for (const std::uint64_t hit : {0, 9, 30, 43, 59}) {
+        SCOPED_TRACE(testing::Message() << table << " every " << spacing << " at " << hit);
+        std::filesystem::remove_all(dir_);
+        std::filesystem::create_directories(dir_);
+        {
+          SqliteDisk disk(dir_, SqliteDisk::Access::write);
+          for (std::uint64_t row = 0; row < 60; ++row) {
+            // Rows that are erased later leave gaps among the row ids.
+            for (std::uint64_t n = 1; n < spacing; ++n) disk.put(rows::key(table, {99, n}), "x");
+            rows::put(disk, rows::key(table, {row}), text(row) + std::string(500, 'x'));
+            disk.erase(rows::key(table, {99}), rows::key(table, {100}));
+          }
+          disk.commit();
+        }
+        sqlite3* db = nullptr;
+        sqlite3_open((dir_ / "store.db").c_str(), &db);
+        // Leaves no stale copy of a row in a page's free space.
+        ASSERT_EQ(sqlite3_exec(db, "PRAGMA secure_delete = ON; VACUUM", nullptr, nullptr, nullptr),
+                  SQLITE_OK);
+        sqlite3_close(db);
+
+        std::fstream file(dir_ / "store.db");
+        std::string bytes(std::istreambuf_iterator<char>(file), {});
+        const std::set pages{bytes.find(text(hit)) / kPage, bytes.find(text(hit / 2)) / kPage};
+        for (const std::size_t page : pages) bytes.replace(page * kPage, kPage, kPage, '\xff');
+        file.seekp(0) << bytes << std::flush;
+        repair_disk(dir_);
+        SqliteDisk repaired(dir_, SqliteDisk::Access::read);
+        for (std::uint64_t row = 0; row < 60; ++row) {
+          EXPECT_EQ(repaired.get(rows::key(table, {row})).has_value(),
+                    bytes.find(text(row)) != bytes.npos)
+              << row;
+        }
+      }
+    }
+  }
 }
 
 TEST_F(DiskTest, AFlippedBitInTheIndexAloneIsFound) {

@@ -12,7 +12,7 @@ TEST(StoreFuzz, ChangedAndCutInputsAreTakenOrRefusedWithoutHarm) {
   for (const std::string& seed : seeds) ASSERT_TRUE(fuzz_store(seed));
   std::mt19937_64 random(1);
   std::size_t taken = 0;
-  constexpr std::size_t kInputs = 4000;
+  constexpr std::size_t kInputs = 6000;
   for (std::size_t i = 0; i < kInputs; ++i) {
     std::string input = seeds[random() % seeds.size()];
     for (auto changes = 1 + random() % 3; changes > 0; --changes) {

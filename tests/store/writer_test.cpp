@@ -1,10 +1,10 @@
-#include "store/writer.h"
+#include "store/writer/writer.h"
 
 #include <gtest/gtest.h>
 
 #include <map>
 
-#include "service/shipper/inbox.h"
+#include "store/writer/inbox.h"
 
 namespace lastin {
 namespace {
@@ -38,10 +38,24 @@ TEST(Writer, AnAcknowledgementDoesNotOutliveItsDisk) {
   acknowledge(writer, 0, {1, 1, 1});
   acknowledge(writer, 1, {2, 1, 1});  // It has met collector 0's successor.
   EXPECT_EQ(writer.delivery().saved, 0U);
-  acknowledge(writer, 0, {2, 1, 1}, kNow + kSecond);  // A pulse, which shows the change.
+  acknowledge(writer, 0, {2, 1, 1}, kNow + kSecond);  // A heartbeat, which shows the change.
   EXPECT_EQ(writer.delivery().saved, 0U);
   acknowledge(writer, 0, {2, 1, 1}, kNow + kSecond);
   EXPECT_EQ(writer.delivery().saved, 1U);
+}
+
+TEST(Writer, StepsAreNotCountedAsGenerations) {
+  constexpr BarrierId kSteps{2};
+  Writer writer = writer_of(10);
+  writer.open(kSteps, {std::string(kStepsLog)});
+  for (const BarrierId log : {kStep, kSteps}) writer.append(log, {});
+  writer.close_all();
+  EXPECT_EQ(writer.delivery().undelivered, 1U);
+
+  Writer recovering(writer.spool(), 3);
+  for (const int slot : {0, 1}) acknowledge(recovering, slot, {1, 1, 1});
+  EXPECT_TRUE(recovering.settled());
+  EXPECT_EQ(recovering.delivery().saved, 1U);
 }
 
 TEST(Writer, AnOutageKeepsTheOldestRecordsAndOneDroppedRange) {
@@ -52,7 +66,7 @@ TEST(Writer, AnOutageKeepsTheOldestRecordsAndOneDroppedRange) {
     writer.seal();
   }
   writer.close_all();
-  const std::vector<Entry> entries = writer.leftover().parcels.at(0).entries;
+  const std::vector<Entry> entries = writer.spool().parcels.at(0).entries;
   ASSERT_EQ(entries.size(), 5U + 2);
   EXPECT_EQ(entries[5].kind, EntryKind::dropped);
   EXPECT_EQ(entries[5].count, 100'000U - 5);
@@ -64,8 +78,8 @@ TEST(Writer, FullBatchesWaitForTheSealUnlessThereAreMany) {
   Generation next{};
   const auto saved_after = [&](int records) {
     for (; records > 0; --records) writer.append(kStep, {std::exchange(next, next + 1)});
-    const LocalTime pulse = kNow + static_cast<Nanos>(raw(next)) * kSecond;
-    for (const int slot : {0, 1}) acknowledge(writer, slot, {1, 1, 1}, pulse);
+    const LocalTime heartbeat = kNow + static_cast<Nanos>(raw(next)) * kSecond;
+    for (const int slot : {0, 1}) acknowledge(writer, slot, {1, 1, 1}, heartbeat);
     return writer.delivery().saved;
   };
   EXPECT_EQ(saved_after(1), 0U);
@@ -73,6 +87,80 @@ TEST(Writer, FullBatchesWaitForTheSealUnlessThereAreMany) {
   writer.seal();
   EXPECT_EQ(saved_after(1), 1'024U);
   EXPECT_EQ(saved_after(4'095), 5'120U);
+}
+
+RecordColumns ordinary_rows(std::uint64_t first, std::size_t rows) {
+  RecordColumns columns{.first = Generation{first}, .places = {{}}};
+  columns.resize(rows);
+  return columns;
+}
+
+std::uint64_t kept_in_an_outage(std::size_t buffer_records, std::uint64_t generations) {
+  Writer writer = writer_of(buffer_records);
+  for (std::uint64_t first = 0; first < generations; first += 10'000) {
+    RecordColumns columns = ordinary_rows(first, 10'000);
+    writer.append_columns(kStep, columns);
+  }
+  writer.close_all();
+  EXPECT_EQ(writer.delivery().undelivered, generations);
+  std::uint64_t kept = 0;
+  const Write spool = writer.spool();
+  for (const Entry& entry : spool.parcels.at(0).entries) {
+    if (entry.kind == EntryKind::batch) kept += entry.count;
+  }
+  return kept;
+}
+
+TEST(Writer, ASmallBufferCountsEveryRow) { EXPECT_EQ(kept_in_an_outage(12'345, 50'000), 12'345U); }
+
+TEST(Writer, TheDefaultBufferHoldsHalfAMinuteOfTheFastestSolver) {
+  EXPECT_EQ(kept_in_an_outage(kDefaultBufferRecords, 17'000'000), 256 * kDefaultBufferRecords);
+}
+
+TEST(Writer, BarriersThatComeAndGoFromWaitingCostTenHeartbeatsASecond) {
+  Writer writer = writer_of(10);
+  int requests = 0;
+  for (Nanos elapsed_ns = 0; elapsed_ns < kSecond; elapsed_ns += kMilli) {
+    writer.waiting_for({static_cast<BarrierId>(elapsed_ns), {}, NodeSet::of_range({}, {})});
+    Writer probe = writer;
+    if (!probe.ask(Slot{0}, kNow + elapsed_ns)) continue;
+    acknowledge(writer, 0, {1, 1, 1}, kNow + elapsed_ns);
+    ++requests;
+  }
+  EXPECT_EQ(requests, 10);
+}
+
+TEST(Writer, QuietBarriersDoNotSlowABusyOne) {
+  const auto cpu_time_beside = [](std::uint64_t quiet) {
+    Writer writer = writer_of(kDefaultBufferRecords);
+    for (std::uint64_t id = 0; id < quiet; ++id) writer.open(BarrierId{2 + id}, {"quiet"});
+    std::clock_t start = 0;
+    for (Generation generation{}; raw(generation) < 1000; ++generation) {
+      if (raw(generation) == 10) start = std::clock();
+      writer.append(kStep, {generation});
+      writer.seal();
+      for (const int slot : {0, 1, 2}) acknowledge(writer, slot, {1, 1, 1});
+    }
+    EXPECT_EQ(writer.delivery().saved, 1000U);
+    return std::clock() - start;
+  };
+  EXPECT_LT(cpu_time_beside(10'000), 10 * cpu_time_beside(0));
+}
+
+TEST(Inbox, ColumnsAreBoundedTooAndMayOverlapOrMixWithRecords) {
+  Inbox inbox(100);
+  inbox.append_columns(kStep, ordinary_rows(0, 30));
+  inbox.append(kStep, {Generation{30}});
+  inbox.append_columns(kStep, ordinary_rows(20, 70));
+  inbox.append_columns(kStep, ordinary_rows(90, 500));
+  inbox.append_columns(kStep, ordinary_rows(590, 500));
+  inbox.close(kStep, "");
+  Writer writer = writer_of(1000);
+  inbox.empty_into(writer);
+  acknowledge(writer, 0, {1, 1, 1});
+  acknowledge(writer, 1, {1, 1, 1});
+  EXPECT_EQ(writer.delivery().saved, 90U);
+  EXPECT_EQ(writer.delivery().dropped, 1000U);
 }
 
 TEST(Writer, ABacklogDoesNotHoldBackAQuietBarrier) {

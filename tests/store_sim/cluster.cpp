@@ -82,13 +82,13 @@ void CollectorProcess::receive(const Request& request, const Network::Respond& r
 }
 
 void CollectorProcess::step() {
-  collector_->tidy(network_.now());
+  collector_->maintain([this] { return network_.now(); });
   drive(*collector_);
   if (disk.has_unsynced_writes()) throw std::logic_error("a collector left writes unsynced");
 }
 
 bool CollectorProcess::recovered() {
-  return running() && collector_->query(Read{}, disk).standing.sure_of_all();
+  return running() && collector_->query(Read{}, disk).state.sure_of_all();
 }
 
 void WriterProcess::step() {

@@ -5,8 +5,8 @@
 
 #include "fake_disk.h"
 #include "network.h"
-#include "store/collector.h"
-#include "store/writer.h"
+#include "store/collector/collector.h"
+#include "store/writer/writer.h"
 
 namespace lastin::store_sim {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <random>
 
-#include "store/disk.h"
+#include "store/collector/disk.h"
 
 namespace lastin::store_sim {
 

@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "store/channel.h"
+#include "store/log/channel.h"
 
 namespace lastin::store_sim {
 

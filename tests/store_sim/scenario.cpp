@@ -4,10 +4,10 @@
 
 #include "faults.h"
 #include "record/batch.h"
-#include "store/admin.h"
-#include "store/leftover.h"
-#include "store/reader.h"
-#include "store/verify.h"
+#include "store/reader/admin.h"
+#include "store/reader/reader.h"
+#include "store/reader/verify.h"
+#include "store/writer/spool.h"
 
 namespace lastin::store_sim {
 namespace {
@@ -42,9 +42,9 @@ class Scenario {
     }
     faults_.mend();
     const std::unique_ptr<Channel> channel = cluster_.connect(cluster_.new_place());
-    for (const std::string& file : leftovers_) {
-      counts_.recovered += recover(*channel, decode_leftover(file)).saved;
-      if (network_.one_in(2)) recover(*channel, decode_leftover(file));
+    for (const std::string& file : spools_) {
+      counts_.recovered += recover(*channel, decode_spool(file)).saved;
+      if (network_.one_in(2)) recover(*channel, decode_spool(file));
     }
     network_.run(network_.now() + 2 * kSecond);
     for (auto& [id, facts] : history_.logs) read_back(*channel, facts);
@@ -108,8 +108,7 @@ class Scenario {
     network_.after(2 * kSecond, [this, &process] {
       process.die();
       history_.require(!gentle_ || process.writer.settled(), "nothing is left undelivered");
-      if (!process.writer.settled())
-        leftovers_.push_back(encode_leftover(process.writer.leftover()));
+      if (!process.writer.settled()) spools_.push_back(encode_spool(process.writer.spool()));
     });
   }
 
@@ -248,7 +247,7 @@ class Scenario {
   std::deque<Source> sources_;
   std::deque<Reader> readers_;
   std::set<RunId> crashed_;
-  std::vector<std::string> leftovers_;
+  std::vector<std::string> spools_;
 };
 
 }  // namespace

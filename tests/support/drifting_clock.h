@@ -5,7 +5,7 @@
 #include <cmath>
 #include <vector>
 
-#include "record/ids.h"
+#include "base/ids.h"
 #include "support/property.h"
 
 namespace lastin {

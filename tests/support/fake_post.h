@@ -4,8 +4,8 @@
 #include <deque>
 #include <string>
 
-#include "tree/layout.h"
-#include "tree/post.h"
+#include "arrival/layout.h"
+#include "arrival/post.h"
 
 namespace lastin {
 

@@ -7,8 +7,8 @@
 #include <filesystem>
 #include <vector>
 
+#include "job/membership.h"
 #include "net/address.h"
-#include "net/membership.h"
 
 namespace lastin {
 

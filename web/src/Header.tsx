@@ -1,32 +1,54 @@
 // The bar above every view: which run and barrier, which view, and a way to any step.
-import { FormEvent, useState } from "react";
-import { Run } from "./api";
-import { visible } from "./format";
-import { Place, rangeOf, stepLink, viewLink } from "./place";
+import { FormEvent, useContext, useRef, useState } from "react";
+import { api, barriersOf, Run } from "./api";
+import { dayAndZone, timeOfDay } from "./clock";
+import { ask, OVERDUE, useAnswer } from "./fetching";
+import { count, visible } from "./format";
+import { PageProblem, StepWord } from "./parts";
+import { fullName, Place, Range, rangeOf, stepLink, viewLink } from "./place";
+import { IS_REPORT } from "./report";
 import { go, link, Route } from "./route";
 
 const TABS = [
   ["overview", "Overview"],
+  ["time", "Where the time went"],
   ["culprits", "Who cost the most"],
   ["compare", "Compare runs"],
 ] as const;
 
+/** Values, and what each is shown as. */
+type Options = readonly (readonly [string, string])[];
+
+export const runOptions = (runs: readonly Run[]): Options =>
+  runs.map((run) => [fullName(run), run.selector]);
+
 export function Choice(props: {
   label: string;
   value: string;
-  options: readonly string[];
+  options: Options;
   linkTo: (option: string) => string;
 }): JSX.Element {
-  const options = props.options.includes(props.value)
+  const { value } = props;
+  const options = props.options.some(([option]) => option === value)
     ? props.options
-    : [props.value, ...props.options];
+    : [[value, value] as const, ...props.options];
+  // Only someone who goes through the list by ↑ and ↓ needs it to keep the focus.
+  const stepping = useRef(false);
   return (
     <label className="soft small">
       {props.label}{" "}
-      <select value={props.value} onChange={(event) => go(props.linkTo(event.target.value))}>
-        {options.map((option) => (
+      <select
+        value={value}
+        onKeyDown={(event) => (stepping.current = ["ArrowUp", "ArrowDown"].includes(event.key))}
+        onPointerDown={() => (stepping.current = false)}
+        onChange={({ target }) => {
+          go(props.linkTo(target.value));
+          if (!stepping.current) target.blur();
+        }}
+      >
+        {options.map(([option, shown]) => (
           <option key={option} value={option}>
-            {visible(option)}
+            {visible(shown)}
           </option>
         ))}
       </select>
@@ -34,26 +56,80 @@ export function Choice(props: {
   );
 }
 
-function GoToStep({ place }: { place: Place }): JSX.Element {
+const STATE_WORDS = {
+  running: "● live",
+  waiting: "waiting",
+  root_silent: "not answering",
+  unknown: "state unknown",
+};
+
+/** What `lastin status` says of a run that has not ended: of this barrier, or one that is held up. */
+function LiveState({ place }: { place: Place }): JSX.Element | null {
+  const { answer, error, stale } = useAnswer(api.status(place), true);
+  const pageProblem = useContext(PageProblem);
+  if (stale) return null;
+  const rows = error || !answer ? [] : answer.rows;
+  const heldUp = rows.filter((row) => row.state !== "running");
+  const row = heldUp.find((one) => one.barrier === place.barrier) ?? heldUp[0] ?? rows[0];
+  const state = row?.state ?? "unknown";
+  return (
+    <>
+      <span className={`tag state ${state}`}>{STATE_WORDS[state]}</span>
+      {state !== "running" && (row || !pageProblem) && (
+        <p className="status small" role="status">
+          {visible(row?.text.trim() ?? error ?? "No barrier of this run is being recorded.")}
+        </p>
+      )}
+    </>
+  );
+}
+
+function GoToStep({ place, range }: { place: Place; range: Range }): JSX.Element {
   const [text, setText] = useState("");
-  const submit = (event: FormEvent): void => {
+  const word = useContext(StepWord);
+  const input = useRef<HTMLInputElement>(null);
+  const complain = (words: string): void => {
+    input.current?.setCustomValidity(words);
+    input.current?.reportValidity();
+  };
+  const submit = async (event: FormEvent): Promise<void> => {
     event.preventDefault();
-    go(stepLink(place, Number(text.replace(/\D/g, ""))));
-    setText("");
-    (document.activeElement as HTMLElement).blur();
+    try {
+      const generation = /^[\d, ]+$/.test(text)
+        ? Number(text.replace(/\D/g, ""))
+        : (await ask(api.at(place, text.trim()), () => complain(OVERDUE))).generation;
+      go(stepLink(place, generation, range));
+      setText("");
+      input.current?.blur();
+    } catch (error) {
+      complain((error as Error).message);
+    }
   };
   return (
     <form className="push" onSubmit={submit}>
       <input
-        aria-label="Go to step"
-        placeholder="Go to step…"
-        title="A step's number"
+        ref={input}
+        aria-label={`Go to ${word}`}
+        placeholder="Go to step, time"
+        title={`A ${word}'s number, a time of day, or a time from the start such as +90m`}
         required
-        pattern=" *[0-9][0-9, ]*"
         value={text}
-        onChange={(event) => setText(event.target.value)}
+        onChange={({ target }) => {
+          target.setCustomValidity("");
+          setText(target.value);
+        }}
       />
     </form>
+  );
+}
+
+function ReportOf({ run }: { run: Run }): JSX.Element {
+  return (
+    <span className="soft">
+      report on <b>{visible(run.run)}</b>: {count(run.nodes, run.mpi ? "rank" : "node")} from{" "}
+      {timeOfDay(run, 0)} on {dayAndZone(run, 0)}
+      {run.state === "open" && ", written before the run ended"}
+    </span>
   );
 }
 
@@ -70,35 +146,37 @@ export function Header(props: {
       <a className="brand" href={viewLink("overview", place)}>
         lastin
       </a>
-      <Choice
-        label="Run"
-        value={place.run}
-        options={runs.map((one) => one.selector).reverse()}
-        linkTo={(chosen) => link(view, { run: chosen })}
-      />
-      <Choice
-        label="Barrier"
-        value={place.barrier}
-        options={run?.barriers ?? []}
-        linkTo={(barrier) => viewLink(view, { ...place, barrier })}
-      />
-      {run?.state === "open" && (
-        <span className="tag live" title="The run has not said that it is over">
-          ● live
-        </span>
+      {IS_REPORT ? (
+        run && <ReportOf run={run} />
+      ) : (
+        <>
+          <Choice
+            label="Run"
+            value={place.run}
+            options={runOptions([...runs].reverse())}
+            linkTo={(chosen) => link(view, { run: chosen })}
+          />
+          <Choice
+            label="Barrier"
+            value={place.barrier}
+            options={barriersOf(run).map((name) => [name, name])}
+            linkTo={(barrier) => viewLink(view, { ...place, barrier })}
+          />
+          {run?.state === "open" && <LiveState place={place} />}
+        </>
       )}
       <nav>
-        {TABS.map(([tab, title]) => (
+        {TABS.filter(([tab]) => !IS_REPORT || tab !== "compare").map(([tab, title]) => (
           <a
             key={tab}
-            href={viewLink(tab, place, rangeOf(route))}
+            href={viewLink(tab, place, { ...rangeOf(route), axis: route.fields.get("axis") })}
             aria-current={tab === route.view}
           >
             {title}
           </a>
         ))}
       </nav>
-      <GoToStep place={place} />
+      {!IS_REPORT && <GoToStep place={place} range={rangeOf(route)} />}
     </header>
   );
 }

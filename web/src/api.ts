@@ -6,6 +6,8 @@ import { Fields } from "./route";
 export interface Rows<Row> {
   rows: Row[];
   doubt: string | null;
+  /** A report holds no more of a ranking than this. */
+  most_rows?: number;
 }
 
 export interface Run {
@@ -13,26 +15,59 @@ export interface Run {
   id: string;
   selector: string;
   started: string;
+  started_unix_ns: number;
+  utc_offset_s: number;
   nodes: number;
-  state: "open" | "ended" | "failed";
+  state: "open" | "ended" | "incomplete" | "failed";
+  mpi: boolean;
   note: string | null;
   barriers: string[];
+  steps: boolean;
+  /** Where several loops have steps, their names, with the one that lasted longest first. */
+  loops?: string[];
 }
 
-export type CauseKind = "op" | "message" | "relay";
+/** The names that an MPI run's time steps are read by. */
+export function loopsOf(run: Run | undefined): string[] {
+  return run?.loops ?? (run?.steps ? ["step"] : []);
+}
+
+/** What can be read like a barrier: an MPI run's time steps too. */
+export function barriersOf(run: Run | undefined): string[] {
+  return [...new Set([...loopsOf(run), ...(run?.barriers ?? [])])];
+}
+
+/** A barrier of a run that has not ended. */
+export interface BarrierStatus {
+  barrier: string;
+  state: "running" | "waiting" | "root_silent" | "unknown";
+  text: string;
+}
+
+export type CauseKind = "op" | "message" | "relay" | "profiler" | "unknown";
 
 export interface Culprit {
   kind: CauseKind;
   node: number;
   op: string | null;
   excess_ns: number;
+  /** A record of format 1 has none. */
+  scope?: "node" | "all" | "link";
 }
+
+export const isChargedToNode = ({ kind, scope }: Pick<Culprit, "kind" | "scope">): boolean =>
+  (scope ?? "node") === "node" && kind !== "profiler" && kind !== "unknown";
 
 export interface Cause extends Culprit {
   host: string | null;
   duration_ns: number;
   typical_ns: number;
   link: number | null;
+  source: string | null;
+  /** A record of format 1 has none of these three. */
+  runs?: number;
+  state?: "running" | "runnable" | "blocked" | "stopped" | null;
+  stack?: { function: string; source: string | null }[];
 }
 
 export interface Bucket {
@@ -70,10 +105,69 @@ export interface Overview {
 }
 
 export interface SlowStep {
+  barrier?: string;
   generation: number;
   duration_ns: number;
   usual_ns: number | null;
-  cause: Cause | null;
+  cause: Culprit | null;
+}
+
+export interface Phase {
+  call: string;
+  runs: number;
+  duration_ns: number;
+  usual_runs: number | null;
+  usual_ns: number | null;
+  grew: boolean;
+  longest: SlowStep[];
+}
+
+export interface Phases {
+  barrier: string;
+  first: number;
+  last: number;
+  rows: Phase[];
+}
+
+/** Some steps' critical path, in five parts. */
+export interface Column {
+  first: number;
+  last: number;
+  from_ns: number;
+  to_ns: number;
+  work_ns: number;
+  imbalance_ns: number | null;
+  messages_ns: number;
+  noise_ns: number;
+  other_ns: number;
+}
+
+export interface OpTime {
+  kind: CauseKind | "barrier" | "scheduling" | "folded";
+  op: string | null;
+  source: string | null;
+  runs: number | null;
+  path_ns: number;
+  share: number;
+  imbalance_ns: number | null;
+  noise_ns: number;
+}
+
+export interface NodeTime {
+  node: number;
+  host: string | null;
+  last: number;
+  path_ns: number;
+  work_ns: number | null;
+  wait_ns: number | null;
+  off_cpu_ns: number | null;
+}
+
+export interface ProfileSummary {
+  elapsed_ns: number;
+  covered_ns: number;
+  load_balance: number | null;
+  parallel_efficiency: number | null;
 }
 
 /** A node, a host, or an op, with the time that it cost. */
@@ -88,7 +182,9 @@ export interface Blamed {
   steps: number;
   of_steps: number;
   share: number;
-  pattern: "always" | "recurring" | "one-off";
+  pattern: "always" | "recurring" | "one-off" | "drift";
+  /** It is slow in its usual runs, and `worst` is the mean of those. */
+  usual: boolean;
   worst: Culprit & { generation: number };
 }
 
@@ -101,12 +197,14 @@ export interface Heatmap {
 export interface Stall {
   kind: CauseKind;
   node: number;
+  scope?: "node" | "all" | "link";
   duration_ns: number;
 }
 
 export interface Link {
   node: number;
   op: string;
+  op_id: number;
   source?: string;
   duration_ns: number;
   typical_ns: number | null;
@@ -125,7 +223,13 @@ export interface ChainEnd {
 export interface SavedRecord extends ChainEnd {
   state: "saved";
   generation: number;
+  duration_ns: number;
+  triggered_ns: number;
   cause: Cause | null;
+  causes?: Cause[];
+  /** Only an MPI program's time step has these two. */
+  generations?: { barrier: string };
+  unexplained_ns?: number;
   chain: Link[];
   other_chains: Link[][];
   other_chain_ends: ChainEnd[];
@@ -147,6 +251,7 @@ export interface Change {
 }
 
 export interface Side {
+  run: string;
   saved: number;
   mean_step_ns: number | null;
   slow_steps: number;
@@ -161,9 +266,9 @@ export interface Comparison {
   nodes: (Change & { node: number; host: string | null })[];
 }
 
+/** A browser would read the names "." and ".." as steps up the path. */
 function ofBarrier<Answer>(place: Place, rest: (string | number)[], fields?: Fields): Url<Answer> {
   const { run, barrier } = place;
-  // A browser would read these two names as steps up the path.
   return [run, barrier].some((name) => name === "." || name === "..")
     ? apiUrl(["runs", "-", "barriers", "-", ...rest], { ...fields, run, barrier })
     : apiUrl(["runs", run, "barriers", barrier, ...rest], fields);
@@ -171,6 +276,7 @@ function ofBarrier<Answer>(place: Place, rest: (string | number)[], fields?: Fie
 
 export const api = {
   runs: (): Url<Rows<Run>> => apiUrl(["runs"]),
+  status: (place: Place): Url<Rows<BarrierStatus>> => apiUrl(["runs", place.run, "status"]),
   overview: (place: Place, fields: Fields): Url<Overview> => ofBarrier(place, ["overview"], fields),
   heatmap: (place: Place, fields: Fields): Url<Heatmap> => ofBarrier(place, ["heatmap"], fields),
   compare: (place: Place, fields: Fields): Url<Comparison> => ofBarrier(place, ["compare"], fields),
@@ -179,6 +285,18 @@ export const api = {
     ofBarrier(place, ["top"], { ...fields, by: "step" }),
   blamed: (place: Place, by: string, fields: Fields): Url<Rows<Blamed>> =>
     ofBarrier(place, ["top"], { ...fields, by }),
+  breakdown: (place: Place, fields: Fields): Url<{ whole: Column | null; columns: Column[] }> =>
+    ofBarrier(place, ["breakdown"], fields),
+  opTimes: (place: Place, fields: Fields): Url<Rows<OpTime>> =>
+    ofBarrier(place, ["profile"], { ...fields, by: "op" }),
+  nodeTimes: (place: Place, fields: Fields): Url<Rows<NodeTime>> =>
+    ofBarrier(place, ["profile"], { ...fields, by: "node" }),
+  profileSummary: (place: Place, fields: Fields): Url<Rows<ProfileSummary>> =>
+    ofBarrier(place, ["profile"], { ...fields, summary: "true" }),
+  at: (place: Place, time: string): Url<{ generation: number; from_ns: number }> =>
+    ofBarrier(place, ["at"], { time }),
+  phases: (place: Place, step: number): Url<Phases> =>
+    ofBarrier(place, ["generations", step, "phases"]),
   explanation: (place: Place, generation: number): Url<Explanation> =>
     ofBarrier(place, ["generations", generation, "explanation"]),
   slowNeighbour: (

@@ -1,91 +1,128 @@
 // The page: finds the run and barrier that the address names, and shows the view that it asks for.
 import { useEffect } from "react";
 import { createRoot } from "react-dom/client";
-import { api, Run } from "./api";
+import { api, barriersOf, loopsOf, Rows, Run } from "./api";
 import { CompareView } from "./compare/CompareView";
 import { CulpritsView } from "./culprits/CulpritsView";
 import { StepsView } from "./culprits/StepsView";
-import { useAnswer } from "./fetching";
+import { NEEDS_TOKEN, useAnswer } from "./fetching";
 import { visible } from "./format";
 import { Header } from "./Header";
 import { OverviewView } from "./overview/OverviewView";
-import { Problem } from "./parts";
-import { changed, redirect, Route, useRoute } from "./route";
+import { NodeWord, PageProblem, Problem, StepWord } from "./parts";
+import { findRun, fullName } from "./place";
+import { Boundary, DeadEnd, GoneRun, TokenForm } from "./refusals";
+import { IS_REPORT, NOT_IN_REPORT } from "./report";
+import { faultIn, redirect, Route, useRoute } from "./route";
+import { manageScrolling } from "./scrolling";
 import { StepView } from "./step/StepView";
+import { TimeView } from "./time/TimeView";
 import "./style/base.css";
 import "./style/charts.css";
 import "./style/waterfall.css";
 
 const VIEWS = new Map([
   ["overview", OverviewView],
+  ["time", TimeView],
   ["culprits", CulpritsView],
   ["steps", StepsView],
   ["step", StepView],
+  ["compare", CompareView],
 ]);
 
 function firstBarrier(run: Run | undefined): string | undefined {
-  return run?.barriers.find((name) => name === "step" || name === "world") ?? run?.barriers[0];
+  const names = barriersOf(run);
+  return loopsOf(run)[0] ?? names.find((name) => name === "step" || name === "world") ?? names[0];
 }
 
-function Views({ runs, route }: { runs: readonly Run[]; route: Route }): JSX.Element {
-  const name = route.fields.get("run") ?? runs[runs.length - 1]?.selector;
-  const run = runs.find((one) => one.selector === name || `${one.run}@${one.id}` === name);
+/** The name of a run that the address gives with its id, and that the store surely lacks. */
+function goneRun({ rows, doubt }: Rows<Run>, route: Route): string | undefined {
+  return [route.fields.get("run"), route.fields.get("before")]
+    .filter((name) => !doubt && !findRun(rows, name))
+    .map((name) => /^(.+)@[0-9a-f]{16}$/s.exec(name ?? "")?.[1])
+    .find(Boolean);
+}
+
+function Views({ store, route }: { store: Rows<Run>; route: Route }): JSX.Element {
+  const runs = store.rows;
+  const named = route.fields.get("run");
+  const run = named === null ? runs[runs.length - 1] : findRun(runs, named);
+  const name = run ? fullName(run) : named;
   const barrier = route.fields.get("barrier") ?? firstBarrier(run);
 
-  // "The newest run" would be another one by the time that a colleague opens the link.
-  const pinned =
-    name === undefined ||
-    barrier === undefined ||
-    (route.fields.has("run") && route.fields.has("barrier"));
+  // "The newest run", or a bare name, may be another run by the time that a colleague opens the link.
+  const pinned = name === named && (barrier === undefined || route.fields.has("barrier"));
+  const title = [run?.selector, barrier, route.fields.get("generation"), "lastin"];
   useEffect(() => {
-    if (!pinned) redirect(changed(route, { run: name, barrier }));
-    document.title = visible(
-      [name, barrier, route.fields.get("generation"), "lastin"].filter(Boolean).join(" · "),
-    );
-  }, [pinned, route, name, barrier]);
-  useEffect(() => {
-    scrollTo(0, 0);
-  }, [route.view]);
+    if (!pinned) redirect(route, { run: name, barrier });
+    document.title = visible(title.filter(Boolean).join(" · "));
+  });
 
-  if (name === undefined) {
+  if (name === null) {
     return (
       <main>
-        <p className="card">This store has no runs yet. The first will show here as it starts.</p>
+        {!store.doubt && (
+          <p className="card">This store has no runs yet. The first will show here as it starts.</p>
+        )}
       </main>
     );
   }
   // For an unknown name the views show the server's error, which lists the near matches.
   const place = { run: name, barrier: barrier ?? "step" };
-  const props = { place, route, live: run?.state === "open" };
-  const View = VIEWS.get(route.view) ?? OverviewView;
+  const ofSteps = ["step", ...loopsOf(run)].includes(place.barrier);
+  const View = VIEWS.get(route.view);
+  const gone = goneRun(store, route);
+  const held = !IS_REPORT || barriersOf(run).includes(place.barrier);
+  const fault = faultIn(route) ?? (held ? undefined : NOT_IN_REPORT);
+  const ending = { failed: "This run stopped early", incomplete: "This recording is incomplete" };
   return (
-    <>
-      <Header runs={runs} run={run} place={place} route={route} />
-      <main key={JSON.stringify(place)}>
-        {run?.state === "failed" && route.view === "overview" && (
-          <Problem text={`This run stopped early: ${run.note}`} />
-        )}
-        {run && barrier === undefined ? (
-          <p className="card">This run has saved no barrier so far.</p>
-        ) : route.view === "compare" ? (
-          <CompareView {...props} runs={runs} />
-        ) : (
-          <View {...props} />
-        )}
-      </main>
-    </>
+    <NodeWord.Provider value={run?.mpi ? "rank" : "node"}>
+      <StepWord.Provider value={run?.mpi && !ofSteps ? "generation" : "step"}>
+        <Header runs={runs} run={run} place={place} route={route} />
+        <main key={JSON.stringify(place)}>
+          {(run?.state === "failed" || run?.state === "incomplete") &&
+            route.view === "overview" && <Problem text={`${ending[run.state]}: ${run.note}`} />}
+          <Boundary>
+            {!View || fault ? (
+              <DeadEnd text={fault ?? `There is no view named “${route.view}”.`} />
+            ) : gone ? (
+              <GoneRun name={gone} runs={runs} />
+            ) : run && barrier === undefined ? (
+              !store.doubt && <p className="card">This run has saved no barrier so far.</p>
+            ) : (
+              <View
+                {...{ place, route, run, runs }}
+                live={run?.state === "open"}
+                ended={run?.state === "ended"}
+              />
+            )}
+          </Boundary>
+        </main>
+      </StepWord.Provider>
+    </NodeWord.Provider>
   );
 }
 
 function App(): JSX.Element {
   const route = useRoute();
   const { answer, error } = useAnswer(api.runs(), true);
+  const problem = error ?? answer?.doubt;
+  if (error === NEEDS_TOKEN) {
+    return (
+      <main>
+        <TokenForm />
+      </main>
+    );
+  }
   return (
-    <>
-      <Problem text={error ?? answer?.doubt} />
-      {answer && <Views runs={answer.rows} route={route} />}
-    </>
+    <PageProblem.Provider value={problem}>
+      <div className="banner">
+        <Problem text={problem} />
+      </div>
+      {answer && <Views store={answer} route={route} />}
+    </PageProblem.Provider>
   );
 }
 
+manageScrolling();
 createRoot(document.getElementById("app") as HTMLElement).render(<App />);

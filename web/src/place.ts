@@ -1,7 +1,9 @@
 // The barrier that is being looked at, and links to its views.
+import { Run } from "./api";
 import { Fields, link, numberField, Route } from "./route";
 
 export interface Place {
+  /** NAME@ID, so that no link ever leads to a later run of the same name. */
   readonly run: string;
   readonly barrier: string;
 }
@@ -11,6 +13,18 @@ export interface ViewProps {
   readonly route: Route;
   /** The run has not ended, so answers may still grow. */
   readonly live: boolean;
+  /** It ended in good order, so it has no step after its last. */
+  readonly ended: boolean;
+  /** None if the address names no run of the store. */
+  readonly run?: Run;
+  /** All in the store, oldest first. */
+  readonly runs: readonly Run[];
+}
+
+export const fullName = (run: Run): string => `${run.run}@${run.id}`;
+
+export function findRun(runs: readonly Run[], name: string | null): Run | undefined {
+  return runs.find((run) => run.selector === name || fullName(run) === name);
 }
 
 /** The generations that a view is limited to. An end that is left out is the run's own. */
@@ -20,10 +34,13 @@ export function rangeOf(route: Route): Range {
   return { from: numberField(route, "from"), to: numberField(route, "to") };
 }
 
+export const isByClock = (route: Route): boolean => route.fields.get("axis") === "clock";
+
 export function viewLink(view: string, place: Place, fields: Fields = {}): string {
   return link(view, { ...place, ...fields });
 }
 
-export function stepLink(place: Place, generation: number): string {
-  return viewLink("step", place, { generation });
+/** The step's view carries `range` along, so that its tabs lead back to the same steps. */
+export function stepLink(place: Place, generation: number, range: Range = {}): string {
+  return viewLink("step", place, { generation, ...range });
 }

@@ -1,5 +1,5 @@
 // All that a view shows is named in the address, so that every view has a link:
-// #/step?run=night&barrier=step&generation=17
+// #/step?run=night@8d04fb1063263f2c&barrier=step&generation=17
 import { useMemo, useSyncExternalStore } from "react";
 
 export type Fields = Readonly<Record<string, string | number | null | undefined>>;
@@ -27,15 +27,61 @@ export function go(target: string): void {
   location.assign(target);
 }
 
-/** Like go(), but the Back button skips the present address. */
-export function redirect(target: string): void {
-  location.replace(target);
+/** Changes fields of the address in place, unless the user has left it since the page was drawn. */
+export function redirect(route: Route, fields: Fields): void {
+  if (changed(route, {}) !== changed(currentRoute(), {})) return;
+  history.replaceState(history.state, "", changed(route, fields));
+  dispatchEvent(new HashChangeEvent("hashchange"));
 }
+
+// A longer number would lose its last digits.
+const WHOLE_NUMBER = /^\d{1,15}$/;
 
 export function numberField(route: Route, name: string): number | undefined {
   const text = route.fields.get(name);
-  return text !== null && /^\d+$/.test(text) ? Number(text) : undefined;
+  return text !== null && WHOLE_NUMBER.test(text) ? Number(text) : undefined;
 }
+
+const TEXT = /^/;
+const FIELDS = new Map(
+  Object.entries({
+    run: TEXT,
+    before: TEXT,
+    barrier: TEXT,
+    host: TEXT,
+    op: TEXT,
+    from: WHOLE_NUMBER,
+    to: WHOLE_NUMBER,
+    generation: WHOLE_NUMBER,
+    chain: WHOLE_NUMBER,
+    node: WHOLE_NUMBER,
+    limit: WHOLE_NUMBER,
+    hosts: WHOLE_NUMBER,
+    phase: WHOLE_NUMBER,
+    axis: /^(number|clock)$/,
+    order: /^(work|last)$/,
+    except: /^[\d,]+$/,
+    on_path: /^1$/,
+    by: /^(node|host|op)$/,
+    kind: /^(op|message|relay|profiler|unknown)$/,
+  }),
+);
+
+/** What is mistyped in an address. To pass over it would be to answer another question. */
+export function faultIn(route: Route): string | undefined {
+  for (const [name, value] of route.fields) {
+    if (!FIELDS.get(name)?.test(value)) return `“${name}=${value}” in this address makes no sense.`;
+  }
+  return undefined;
+}
+
+function parse(hash: string): Route {
+  const [, view, query] = /^#?\/?([^?]*)\??(.*)$/.exec(hash) ?? [];
+  return { view: view || "overview", fields: new URLSearchParams(query) };
+}
+
+/** The address as it is now, which the page may not show yet. */
+export const currentRoute = (): Route => parse(location.hash);
 
 function onAddressChange(listener: () => void): () => void {
   addEventListener("hashchange", listener);
@@ -44,8 +90,5 @@ function onAddressChange(listener: () => void): () => void {
 
 export function useRoute(): Route {
   const hash = useSyncExternalStore(onAddressChange, () => location.hash);
-  return useMemo(() => {
-    const [, view, query] = /^#?\/?([^?]*)\??(.*)$/.exec(hash) ?? [];
-    return { view: view || "overview", fields: new URLSearchParams(query) };
-  }, [hash]);
+  return useMemo(() => parse(hash), [hash]);
 }

@@ -67,7 +67,8 @@ static void inactive(void) {
 }
 
 /* The slow rank looks at a stream of messages between two pieces of work. The next one is never
- * far off, so it does not make up for the delay by polling. */
+ * far off, so it does not make up for the delay by polling, unless the machine stalls the sender.
+ */
 static void busy_polls(void) {
   enum { kMessages = 200, kApartNs = 40000 };
   int taken = 0;
@@ -78,10 +79,14 @@ static void busy_polls(void) {
     }
   }
   physics();
+  long long polling_ns = now_ns();
   for (int failures = 0, flag = 0; hop == 0 && taken < kMessages; failures += !flag) {
     MPI_Iprobe(after, 4, MPI_COMM_WORLD, &flag, MPI_STATUS_IGNORE);
-    if (flag) MPI_Recv(NULL, 0, MPI_INT, after, 4, MPI_COMM_WORLD, MPI_STATUS_IGNORE), ++taken;
-    if (flag && failures > 200) break;
+    if (!flag) continue;
+    if (now_ns() - polling_ns > 5 * kApartNs) spoilt_ns += 5000000;
+    MPI_Recv(NULL, 0, MPI_INT, after, 4, MPI_COMM_WORLD, MPI_STATUS_IGNORE), ++taken;
+    polling_ns = now_ns();
+    if (failures > 200) break;
   }
   if (hop == 0) usleep(kMessages * kApartNs / 1000 + 1000);
   for (; hop == 0 && taken < kMessages; ++taken) {

@@ -83,7 +83,8 @@ program delays
     slow = mod(step / 4 * 7 + step / 32, ranks)
     delayed = step >= 40 .and. mod(step, 4) == 0 .and. rank == slow
     call physics(delayed, pairs)
-    call pass_on(mod(rank + ranks - slow, ranks))
+    ! The line of messages starts at the slow rank's partner, so the path crosses their sum.
+    call pass_on(mod(rank + ranks - ieor(slow, 1), ranks))
     call global_sum(MPI_COMM_WORLD)
     open (newunit=counts, file='/proc/thread-self/schedstat', action='read')
     read (counts, *) ran, queued

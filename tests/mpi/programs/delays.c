@@ -22,12 +22,26 @@ static int before, after;               /* Neighbours in a line that starts at t
 static double value, other, large_out[kLarge], large_in[kLarge];
 static long long marks[8];
 static int marked;
+static long long spoilt_ns; /* Counts as queueing, so that the step is not judged. */
+static long long napped_ns; /* As asked for. */
 static MPI_Comm pairs, shifted, half, bridge;
 
-static long long now_ns(void) {
+static long long read_ns(clockid_t clock) {
   struct timespec now;
-  clock_gettime(CLOCK_MONOTONIC, &now);
+  clock_gettime(clock, &now);
   return now.tv_sec * 1000000000LL + now.tv_nsec;
+}
+
+static long long now_ns(void) { return read_ns(CLOCK_MONOTONIC); }
+
+#define usleep(us) (napped_ns += 1000LL * (us), usleep(us))
+
+/* Time that a hypervisor takes, or a late end of a sleep, is in no count of queueing. */
+static void notice_stall(void) {
+  static long long idle_before_ns;
+  const long long idle_ns = now_ns() - read_ns(CLOCK_PROCESS_CPUTIME_ID) - napped_ns;
+  if (step > 0 && idle_ns - idle_before_ns > 2500000) spoilt_ns += idle_ns - idle_before_ns;
+  idle_before_ns = idle_ns;
 }
 
 static long long queued_ns(void) {
@@ -35,7 +49,7 @@ static long long queued_ns(void) {
   FILE* counts = fopen("/proc/thread-self/schedstat", "r");
   if (counts == NULL || fscanf(counts, "%*d %lld", &queued) != 1) abort();
   fclose(counts);
-  return queued;
+  return queued + spoilt_ns;
 }
 
 static int delayed(void) { return step >= 40 && step % 4 == 0 && rank == slow; }
@@ -327,6 +341,7 @@ int main(int argc, char** argv) {
     after = hop == size - 1 ? MPI_PROC_NULL : (rank + 1) % size;
     scenario();
     global_sum(MPI_COMM_WORLD);
+    notice_stall();
     fprintf(truth, "%lld %d %lld", marks[marked - 2], delayed(), queued_ns());
     for (int i = 0; i < marked; ++i) fprintf(truth, " %lld", marks[i]);
     fputc('\n', truth);

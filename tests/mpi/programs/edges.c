@@ -1,9 +1,12 @@
 /* edges CASE: the corners of MPI, one a run. */
+#include <fcntl.h>
 #include <mpi.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 static int rank, size;
@@ -15,6 +18,18 @@ static void barriers(MPI_Comm comm, int count) {
 static void steps(int count) {
   for (int i = 0; i < count; ++i) {
     usleep(500);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
+static void work(int work_us) {
+  if (work_us == 0) return;
+  for (const double began = MPI_Wtime(); MPI_Wtime() - began < work_us * 1e-6;) continue;
+}
+
+static void burst(int count, int work_us) {
+  for (int i = 0; i < count; ++i) {
+    work(work_us);
     MPI_Barrier(MPI_COMM_WORLD);
   }
 }
@@ -90,12 +105,71 @@ static void communicators(void) {
   barriers(MPI_COMM_WORLD, 11);
 }
 
+/* One after another, and then side by side. */
 static void many_communicators(void) {
+  MPI_Comm comms[300];
   for (int i = 0; i < 300; ++i) {
+    MPI_Comm_dup(MPI_COMM_WORLD, &comms[0]);
+    barriers(comms[0], 2);
+    MPI_Comm_free(&comms[0]);
+  }
+  for (int i = 0; i < 300; ++i) MPI_Comm_dup(MPI_COMM_WORLD, &comms[i]);
+  for (int i = 0; i < 300; ++i) barriers(comms[i], 1);
+}
+
+/* Rank 1 is late ten steps before the end. Rank 0 prints its peak memory halfway and at the end. */
+static void communicator_per_step(int count, int work_us) {
+  for (int step = 0; step < count; ++step) {
+    work(work_us);
     MPI_Comm comm;
     MPI_Comm_dup(MPI_COMM_WORLD, &comm);
-    barriers(comm, 2);
+    if (rank == 1 && step == count - 10) usleep(500000);
+    MPI_Barrier(comm);
     MPI_Comm_free(&comm);
+    MPI_Barrier(MPI_COMM_WORLD);
+    struct rusage usage;
+    if (rank != 0 || (step != count / 2 && step != count - 1)) continue;
+    getrusage(RUSAGE_SELF, &usage);
+    printf("%ld%c", usage.ru_maxrss, step == count - 1 ? '\n' : ' ');
+    if (step == count - 1) fflush(stdout);
+  }
+}
+
+/* Right after generation 99, with no MPI_Finalize. */
+static void sudden_end(const char* how) {
+  steps(100);
+  if (strcmp(how, "exit") == 0) exit(0);
+  if (strcmp(how, "term") == 0) raise(SIGTERM);
+  if (rank == 1) raise(SIGKILL);
+  pause();
+}
+
+/* Until it is ended from outside. Rank 0 keeps the count of finished steps in the file "done". */
+static void endless(void) {
+  const int file = open("done", O_WRONLY | O_CREAT, 0600);
+  for (long done = 1;; ++done) {
+    steps(1);
+    if (rank == 0 && pwrite(file, &done, sizeof done, 0) < 0) abort();
+  }
+}
+
+/* Rank 1 writes random words into lastin's shared memory, as a stray pointer might. */
+static void scribble(unsigned seed) {
+  unsigned long begin = 0, end = 0;
+  char line[512];
+  FILE* maps = fopen("/proc/self/maps", "r");
+  while (fgets(line, sizeof line, maps) != NULL) {
+    if (strstr(line, "lastin-timeline") != NULL) sscanf(line, "%lx-%lx", &begin, &end);
+  }
+  fclose(maps);
+  if (begin == end) abort();
+  for (int round = 0; round < 30; ++round) {
+    steps(10);
+    /* With some seeds it keeps to the first megabytes, which are the ones in use. */
+    const unsigned long words = (seed % 2 == 0 ? end - begin : 2500000) / sizeof(long);
+    for (int i = 0; rank == 1 && i < 20000; ++i) {
+      ((long*)begin)[rand_r(&seed) % words] = (long)rand_r(&seed) << rand_r(&seed) % 33;
+    }
   }
 }
 
@@ -147,6 +221,29 @@ static void stopped(int waker) {
   }
 }
 
+static void* continue_pair(void* pids) {
+  usleep(500000);
+  for (int each = 1; each <= 2; ++each) kill(((pid_t*)pids)[each], SIGCONT);
+  return NULL;
+}
+
+/* Ranks 1 and 2 of three are stopped together for 0.5 s, inside barrier 60, as a host's would be.
+ */
+static void stopped_together(void) {
+  pid_t own = getpid(), pids[3];
+  pthread_t waker;
+  MPI_Gather(&own, sizeof own, MPI_BYTE, pids, sizeof own, MPI_BYTE, 0, MPI_COMM_WORLD);
+  steps(60);
+  if (rank == 0) {
+    usleep(50000);
+    for (int each = 1; each <= 2; ++each) kill(pids[each], SIGSTOP);
+    usleep(10000);
+    pthread_create(&waker, NULL, continue_pair, pids);
+  }
+  steps(20);
+  if (rank == 0) pthread_join(waker, NULL);
+}
+
 /* Ranks 1 and 2 hold generation 20 until the file "go" exists. */
 static void hang(void) {
   steps(20);
@@ -165,6 +262,34 @@ static void seldom(void) {
   }
   if (rank == 0) usleep(1000);
   MPI_Barrier(MPI_COMM_WORLD);
+}
+
+/* Each rank in turn is 30 ms late, ahead of more halo exchanges than a ring holds. */
+static void long_halos(void) {
+  for (int step = 0; step < 8; ++step) {
+    usleep(step >= 4 && rank == step % size ? 30000 : 200);
+    for (int round = 0; round < 15000; ++round) {
+      MPI_Request requests[4];
+      for (int side = 0; side < 2; ++side) {
+        const int from = (rank + size + 1 - 2 * side) % size,
+                  to = (rank + size - 1 + 2 * side) % size;
+        MPI_Irecv(NULL, 0, MPI_INT, from, side, MPI_COMM_WORLD, &requests[side]);
+        MPI_Isend(NULL, 0, MPI_INT, to, side, MPI_COMM_WORLD, &requests[2 + side]);
+      }
+      MPI_Waitall(4, requests, MPI_STATUSES_IGNORE);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
+/* What an optimiser makes of a loop with a rare branch. */
+static void copied_call(void) {
+  steps(50);
+  if (rank == 1) {
+    usleep(100000);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  steps(rank == 1 ? 9 : 10);
 }
 
 static void errors(void) {
@@ -205,17 +330,24 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   if (IS("steps")) steps(argc > 2 ? atoi(argv[2]) : 20);
-  if (IS("burst")) barriers(MPI_COMM_WORLD, atoi(argv[2]));
+  if (IS("burst")) burst(atoi(argv[2]), atoi(argv[3]));
   if (IS("variants")) variants();
   if (IS("communicators")) communicators();
   if (IS("many_communicators")) many_communicators();
   if (IS("stopped")) stopped(waker);
+  if (IS("stopped_together")) stopped_together();
   if (IS("stopped_at_once")) {
     if (rank == 1) stop(getpid(), waker);
     steps(1);
   }
+  if (IS("communicator_per_step")) communicator_per_step(atoi(argv[2]), atoi(argv[3]));
+  if (IS("sudden_end")) sudden_end(argv[2]);
+  if (IS("scribble")) scribble((unsigned)atoi(argv[2]));
+  if (IS("endless")) endless();
   if (IS("hang")) hang();
   if (IS("seldom")) seldom();
+  if (IS("long_halos")) long_halos();
+  if (IS("copied_call")) copied_call();
   if (IS("gullible")) gullible();
   if (IS("errors")) errors();
   if (IS("abort") || IS("crash")) {

@@ -1,22 +1,36 @@
 // Two runs side by side: which ops and nodes got worse.
-import { api, Change, Comparison, Run, Side } from "../api";
+import { useContext, useEffect } from "react";
+import { api, barriersOf, Change, Comparison, Side } from "../api";
 import { filterOf, Subject, Who } from "../culprits/Who";
 import { useAnswer } from "../fetching";
 import { count, duration, percent, signed } from "../format";
-import { Choice } from "../Header";
-import { Await, Name, ShareBar } from "../parts";
-import { Place, viewLink, ViewProps } from "../place";
-import { changed } from "../route";
+import { Choice, runOptions } from "../Header";
+import {
+  Await,
+  LeadingRow,
+  limitOf,
+  More,
+  Name,
+  Noun,
+  RangeNote,
+  ShareBar,
+  StepWord,
+} from "../parts";
+import { findRun, fullName, Place, rangeOf, viewLink, ViewProps } from "../place";
+import { changed, redirect, Route } from "../route";
 
 // A change of less than this share of a step is not coloured, or noise would look like news.
 const NEGLIGIBLE = 0.001;
 
 function ChangeTable(props: {
   rows: readonly (Change & Subject)[];
-  place: Place;
+  before: Place;
+  after: Place;
+  route: Route;
+  limit: number;
   comparison: Comparison;
 }): JSX.Element {
-  const { rows, place, comparison } = props;
+  const { rows, before, after, route, limit, comparison } = props;
   if (rows.length === 0) return <p className="soft">Nothing changed here.</p>;
   const least = (comparison.before.mean_step_ns ?? 0) * NEGLIGIBLE;
   const trend = (ns: number): string =>
@@ -24,120 +38,146 @@ function ChangeTable(props: {
   // Both tables have one scale.
   const sizes = [...comparison.ops, ...comparison.nodes].map((row) => Math.abs(row.change_ns));
   const most = Math.max(1, 10 * least, ...sizes);
+  // An op's figure is all its time on the critical path, whether or not that was unusual.
+  const stepsOf = (row: Subject, place: Place): string =>
+    viewLink("steps", place, {
+      ...filterOf(row),
+      on_path: row.kind === "op" ? 1 : null,
+      ...rangeOf(route),
+    });
+  const figure = (row: Subject, place: Place, ns: number): JSX.Element => (
+    <td className="figure">{ns > 0 ? <a href={stepsOf(row, place)}>{duration(ns)}</a> : "0"}</td>
+  );
   return (
-    <table>
-      <thead>
-        <tr>
-          <th />
-          <th className="figure">Before</th>
-          <th className="figure">After</th>
-          <th className="figure">Change</th>
-          <th className="bar" />
-        </tr>
-      </thead>
-      <tbody>
-        {rows.map((row, index) => (
-          <tr key={index}>
-            <td>
-              <Who who={row} href={viewLink("steps", place, filterOf(row))} />
-            </td>
-            <td className="figure">{duration(row.before_ns)}</td>
-            <td className="figure">{duration(row.after_ns)}</td>
-            <td className={`figure ${trend(row.change_ns)}`}>{signed(row.change_ns)}</td>
-            <td>
-              <ShareBar share={Math.abs(row.change_ns) / most} className={trend(row.change_ns)} />
-            </td>
+    <>
+      <table>
+        <thead>
+          <tr>
+            <th />
+            <th className="figure">Before</th>
+            <th className="figure">After</th>
+            <th className="figure">Change</th>
+            <th className="bar" />
           </tr>
-        ))}
-      </tbody>
-    </table>
+        </thead>
+        <tbody>
+          {rows.map((row, index) => {
+            const whereWorse = stepsOf(row, row.change_ns < 0 ? before : after);
+            const mood = trend(row.change_ns);
+            return (
+              <LeadingRow key={index} to={whereWorse}>
+                <td className="words">
+                  <Who who={row} href={whereWorse} />
+                </td>
+                {figure(row, before, row.before_ns)}
+                {figure(row, after, row.after_ns)}
+                <td className={`figure ${mood}`}>{signed(row.change_ns)}</td>
+                <td className="bar">
+                  <ShareBar share={Math.abs(row.change_ns) / most} className={mood} />
+                </td>
+              </LeadingRow>
+            );
+          })}
+        </tbody>
+      </table>
+      <More route={route} limit={limit} shown={rows.length} />
+    </>
   );
 }
 
-function SideFigures({ side, place }: { side: Side; place: Place }): JSX.Element {
+function SideFigures(props: { side: Side; place: Place; route: Route }): JSX.Element {
+  const { side, place, route } = props;
+  const word = useContext(StepWord);
   return (
     <div>
-      <b>{side.mean_step_ns === null ? "no steps" : duration(side.mean_step_ns)}</b>a step in{" "}
-      <a href={viewLink("overview", place)}>
-        <Name text={place.run} />
+      <b>{side.mean_step_ns === null ? `no ${word}s` : duration(side.mean_step_ns)}</b>a {word} in{" "}
+      <a href={viewLink("overview", place, rangeOf(route))}>
+        <Name text={side.run} />
       </a>
       ; {count(side.slow_steps)} of {count(side.saved)} were slow
     </div>
   );
 }
 
-function headline({ before, change_ns }: Comparison): string {
+function headline({ before, change_ns }: Comparison, word: string): string {
   if (change_ns === null || !before.mean_step_ns)
-    return "One of these runs has no saved step to compare.";
-  if (change_ns === 0) return "A step took as long as before.";
+    return `One of these runs has no saved ${word} to compare.`;
+  if (change_ns === 0) return `A ${word} took as long as before.`;
   const size = Math.abs(change_ns);
-  return `A step took ${duration(size)} ${change_ns > 0 ? "longer" : "less"} than before, on average (${percent(size / before.mean_step_ns)}).`;
+  return `A ${word} took ${duration(size)} ${change_ns > 0 ? "longer" : "less"} than before, on average (${percent(size / before.mean_step_ns)}).`;
 }
 
-export function CompareView({
-  place,
-  route,
-  live,
-  runs,
-}: ViewProps & { runs: readonly Run[] }): JSX.Element {
-  const names = runs
-    .filter((run) => run.barriers.includes(place.barrier))
-    .map((run) => run.selector);
-  const before =
-    route.fields.get("before") ??
-    names[names.indexOf(place.run) - 1] ??
-    names.find((name) => name !== place.run);
+export function CompareView({ place, route, live, runs }: ViewProps): JSX.Element {
+  const word = useContext(StepWord);
+  const alike = runs.filter((run) => barriersOf(run).includes(place.barrier));
+  const names = alike.map(fullName);
+  const named = route.fields.get("before");
+  const other = findRun(runs, named);
+  // Unless the address says otherwise, it is this run and the one before; or the oldest two.
+  const later = Math.max(names.indexOf(place.run), 1);
+  const before = other ? fullName(other) : (named ?? names[later - 1]);
+  const after = named === null && names.includes(place.run) ? names[later] : place.run;
+  const paired = before !== undefined && after !== undefined;
+  const pinned = before === named;
+  useEffect(() => {
+    if (paired && !pinned) redirect(route, { run: after, before });
+  });
+  const limit = limitOf(route, 12);
   const asked = useAnswer(
-    before === undefined ? undefined : api.compare(place, { before, limit: 12 }),
-    live,
+    pinned ? api.compare(place, { before, ...rangeOf(route), limit }) : undefined,
+    live || other?.state === "open",
   );
-  if (before === undefined)
+  if (!paired)
     return (
       <p className="card">
         No other run in this store has this barrier. Record one, and compare the two here.
       </p>
     );
+  const sides = { before: { ...place, run: before }, after: place, route, limit };
   return (
     <>
       <div className="row">
         <Choice
           label="Before"
           value={before}
-          options={names}
+          options={runOptions(alike)}
           linkTo={(name) => changed(route, { before: name })}
         />
         <Choice
           label="After"
           value={place.run}
-          options={names}
+          options={runOptions(alike)}
           linkTo={(run) => changed(route, { run, before })}
         />
         <a className="button" href={changed(route, { run: before, before: place.run })}>
           Swap
         </a>
+        <RangeNote route={route} />
       </div>
       <Await asked={asked}>
         {(comparison) => (
           <>
             <section className="card">
-              <h1>{headline(comparison)}</h1>
+              <h1>{headline(comparison, word)}</h1>
               <div className="figures">
-                <SideFigures side={comparison.before} place={{ ...place, run: before }} />
-                <SideFigures side={comparison.after} place={place} />
+                <SideFigures side={comparison.before} place={sides.before} route={route} />
+                <SideFigures side={comparison.after} place={place} route={route} />
               </div>
             </section>
             <div className="pair">
               <section className="card">
                 <h2>Ops</h2>
                 <p className="soft small">
-                  How long the barrier waited for each, in an average step.
+                  How long the barrier waited for each, in an average {word}.
                 </p>
-                <ChangeTable rows={comparison.ops} comparison={comparison} place={place} />
+                <ChangeTable rows={comparison.ops} comparison={comparison} {...sides} />
               </section>
               <section className="card">
-                <h2>Nodes</h2>
-                <p className="soft small">The delay that each caused, in an average step.</p>
-                <ChangeTable rows={comparison.nodes} comparison={comparison} place={place} />
+                <h2>
+                  <Noun capital />s
+                </h2>
+                <p className="soft small">The delay that each caused, in an average {word}.</p>
+                <ChangeTable rows={comparison.nodes} comparison={comparison} {...sides} />
               </section>
             </div>
           </>

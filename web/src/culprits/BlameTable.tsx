@@ -1,11 +1,18 @@
 // Nodes, hosts or ops by the time lost to them. Each row leads to the steps that it delayed.
+import { max } from "d3-array";
+import { useContext } from "react";
 import { Blamed } from "../api";
 import { count, duration, percent, signed } from "../format";
-import { CauseWords, LeadingRow, ShareBar } from "../parts";
+import { CauseWords, LeadingRow, ShareBar, StepWord } from "../parts";
 import { Place, Range, stepLink, viewLink } from "../place";
 import { filterOf, Who } from "./Who";
 
-const PATTERNS = { always: "always slow", recurring: "recurring", "one-off": "one-off" };
+const PATTERNS = {
+  drift: "drifting",
+  always: "always slow",
+  recurring: "recurring",
+  "one-off": "one-off",
+};
 
 export function BlameTable(props: {
   rows: readonly Blamed[];
@@ -14,9 +21,10 @@ export function BlameTable(props: {
   brief?: boolean;
 }): JSX.Element {
   const { rows, place, range, brief } = props;
-  const most = rows[0]?.lost_ns;
+  const word = useContext(StepWord);
+  const most = max(rows, (row) => row.lost_ns);
   if (most === undefined)
-    return <p className="soft">Nothing took unusually long in these steps.</p>;
+    return <p className="soft">No delay in these {word}s is charged to any.</p>;
   return (
     <table className="blame">
       <thead>
@@ -25,7 +33,7 @@ export function BlameTable(props: {
           <th className="figure">Time lost</th>
           <th className="bar" />
           {!brief && <th className="figure">Of the run</th>}
-          <th className="figure">Steps</th>
+          <th className="figure">{word === "step" ? "Steps" : "Times"}</th>
           <th>Pattern</th>
           {!brief && <th>At its worst</th>}
         </tr>
@@ -35,19 +43,19 @@ export function BlameTable(props: {
           const itsSteps = viewLink("steps", place, { ...filterOf(row), ...range });
           return (
             <LeadingRow key={index} to={itsSteps}>
-              <td>
+              <td className="words">
                 <Who who={row} href={itsSteps} brief={brief} />
               </td>
               <td className="figure">
                 <span className="soft small">up to</span> {duration(row.lost_ns)}
               </td>
-              <td>
+              <td className="bar">
                 <ShareBar share={row.lost_ns / most} />
               </td>
               {!brief && <td className="figure">{percent(row.share)}</td>}
               <td
                 className="figure"
-                title={`The cause of ${count(row.steps)} of ${count(row.of_steps, "step")}`}
+                title={`The cause of ${count(row.steps)} of ${count(row.of_steps, word)}`}
               >
                 {count(row.steps)}
               </td>
@@ -55,12 +63,17 @@ export function BlameTable(props: {
                 <span className={`tag ${row.pattern}`}>{PATTERNS[row.pattern]}</span>
               </td>
               {!brief && (
-                <td>
-                  <a href={stepLink(place, row.worst.generation)}>
-                    step {count(row.worst.generation)}
-                  </a>{" "}
+                <td className={row.kind ? "whole" : "words"}>
+                  {row.usual ? (
+                    "each run"
+                  ) : (
+                    <a href={stepLink(place, row.worst.generation, range)}>
+                      {word} {count(row.worst.generation)}
+                    </a>
+                  )}{" "}
                   <span className="soft small">
-                    <CauseWords cause={row.worst} />, {signed(row.worst.excess_ns)}
+                    <CauseWords cause={row.worst} withoutOp={row.kind === "op"} />,{" "}
+                    <span className="whole">{signed(row.worst.excess_ns)}</span>
                   </span>
                 </td>
               )}

@@ -1,14 +1,18 @@
 // Who cost the most: nodes, hosts and ops ranked as causes, and when the worst nodes were slow.
 import { api } from "../api";
 import { useAnswer } from "../fetching";
-import { Await, More, RangeNote } from "../parts";
+import { Await, limitOf, More, Noun, RangeNote, Toggle } from "../parts";
 import { rangeOf, ViewProps } from "../place";
-import { changed, numberField } from "../route";
 import { BlameTable } from "./BlameTable";
 import { HeatMap } from "./HeatMap";
 
 const RANKINGS = [
-  ["node", "Nodes"],
+  [
+    "node",
+    <>
+      <Noun capital />s
+    </>,
+  ],
   ["host", "Hosts"],
   ["op", "Ops"],
 ] as const;
@@ -16,7 +20,7 @@ const RANKINGS = [
 export function CulpritsView({ place, route, live }: ViewProps): JSX.Element {
   const range = rangeOf(route);
   const [by] = RANKINGS.find(([name]) => name === route.fields.get("by")) ?? RANKINGS[0];
-  const limit = numberField(route, "limit") ?? 10;
+  const limit = limitOf(route, 10);
   const ranking = useAnswer(api.blamed(place, by, { ...range, limit }), live);
   const heatmap = useAnswer(api.heatmap(place, { ...range, columns: 160, rows: 16 }), live);
   return (
@@ -26,33 +30,26 @@ export function CulpritsView({ place, route, live }: ViewProps): JSX.Element {
           <h1>Who cost the most</h1>
           <RangeNote route={route} />
           <span className="push" />
-          {RANKINGS.map(([name, title]) => (
-            <a
-              key={name}
-              className="button"
-              aria-current={name === by}
-              href={changed(route, { by: name })}
-            >
-              {title}
-            </a>
-          ))}
+          <Toggle route={route} field="by" options={RANKINGS} />
         </div>
         <p className="soft small">
           A delay counts against what caused it, not against whoever arrived last. Mending a cause
           wins back “up to” its time, because something else may have been nearly as late.
         </p>
         <Await asked={ranking}>
-          {({ rows }) => (
+          {({ rows, most_rows }) => (
             <>
               <BlameTable rows={rows} place={place} range={range} />
-              <More route={route} limit={limit} shown={rows.length} />
+              <More route={route} limit={limit} shown={rows.length} most={most_rows} />
             </>
           )}
         </Await>
       </section>
       {ranking.answer && ranking.answer.rows.length > 0 && (
         <section className="card">
-          <h2>When the worst nodes cost time</h2>
+          <h2>
+            When the worst <Noun />s cost time
+          </h2>
           <Await asked={heatmap}>{(answer) => <HeatMap heatmap={answer} place={place} />}</Await>
         </section>
       )}

@@ -1,41 +1,46 @@
 // Steps with their causes. Each row leads to its step.
+import { useContext } from "react";
 import { SlowStep } from "../api";
-import { count, duration, signed } from "../format";
+import { capital, count, duration, signed } from "../format";
 import { Palette } from "../overview/palette";
-import { CauseWords, LeadingRow } from "../parts";
-import { Place, stepLink } from "../place";
+import { CauseWords, LeadingRow, StepWord } from "../parts";
+import { Place, Range, stepLink } from "../place";
 
 export function StepTable(props: {
   rows: readonly SlowStep[];
   place: Place;
+  range: Range;
   palette?: Palette;
+  /** The "cause" is an op on the critical path, with all its time there. */
+  onPath?: boolean;
 }): JSX.Element {
-  const { rows, place, palette } = props;
-  if (rows.length === 0) return <p className="soft">There are no such steps.</p>;
+  const { rows, place, range, palette, onPath } = props;
+  const word = useContext(StepWord);
+  if (rows.length === 0) return <p className="soft">There are no such {word}s.</p>;
   return (
     <table className="steps">
       <thead>
         <tr>
-          <th>Step</th>
+          <th>{capital(word)}</th>
           <th className="figure">Took</th>
           <th className="figure">Usual</th>
-          <th>Cause</th>
-          <th className="figure">Its delay</th>
+          <th>{onPath ? "Op" : "Cause"}</th>
+          <th className="figure">{onPath ? "Its time" : "Its delay"}</th>
         </tr>
       </thead>
       <tbody>
         {rows.map(({ generation, duration_ns, usual_ns, cause }) => (
-          <LeadingRow key={generation} to={stepLink(place, generation)}>
+          <LeadingRow key={generation} to={stepLink(place, generation, range)}>
             <td>
-              <a href={stepLink(place, generation)}>{count(generation)}</a>
+              <a href={stepLink(place, generation, range)}>{count(generation)}</a>
             </td>
             <td className="figure">{duration(duration_ns)}</td>
             <td className="figure soft">{usual_ns !== null && duration(usual_ns)}</td>
-            <td>
+            <td className="words">
               {palette && <i className="dot" style={{ background: palette.colourOf(cause) }} />}
-              <CauseWords cause={cause} />
+              <CauseWords cause={cause} unjudged={usual_ns === null} />
             </td>
-            <td className="figure">{cause && signed(cause.excess_ns)}</td>
+            <td className="figure">{cause && (onPath ? duration : signed)(cause.excess_ns)}</td>
           </LeadingRow>
         ))}
       </tbody>

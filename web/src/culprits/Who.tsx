@@ -1,6 +1,7 @@
 // Names a node, a host or an op, and picks out the steps that it delayed.
+import { useContext } from "react";
 import { Blamed } from "../api";
-import { Name, opName } from "../parts";
+import { Name, NodeWord, opName, Source } from "../parts";
 import { Fields } from "../route";
 
 export type Subject = Pick<Blamed, "node" | "host" | "nodes" | "kind" | "op" | "source">;
@@ -20,9 +21,10 @@ export function Who({
   brief?: boolean;
 }): JSX.Element {
   const { node, host, nodes, kind, op, source } = who;
+  const word = useContext(NodeWord);
   const name =
-    node !== undefined ? `node ${node}` : kind ? opName(kind, op) : host || "unknown host";
-  const aside = node !== undefined ? host : (source ?? (nodes && `nodes ${nodes}`));
+    node !== undefined ? `${word} ${node}` : kind ? opName(kind, op, word) : host || "unknown host";
+  const aside = node !== undefined ? host : nodes && `${word}s ${nodes}`;
   return (
     <>
       {href === undefined ? (
@@ -32,8 +34,9 @@ export function Who({
           <Name text={name} />
         </a>
       )}{" "}
+      {!brief && source && <Source text={source} />}
       {!brief && aside && (
-        <span className={source ? "source" : "soft small"}>
+        <span className="soft small">
           <Name text={aside} />
         </span>
       )}

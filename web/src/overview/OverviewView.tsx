@@ -1,18 +1,19 @@
 // The run at a glance: step time, the slowest steps, and the nodes that cost most.
 import { sum } from "d3-array";
-import { useEffect, useMemo } from "react";
+import { useContext, useMemo } from "react";
 import { api, Overview } from "../api";
 import { BlameTable } from "../culprits/BlameTable";
 import { StepTable } from "../culprits/StepTable";
 import { useAnswer } from "../fetching";
-import { count, duration, percent, steps } from "../format";
-import { useKeys } from "../hooks";
-import { Await } from "../parts";
-import { rangeOf, stepLink, viewLink, ViewProps } from "../place";
-import { changed, go, redirect } from "../route";
+import { capital, count, duration, percent, steps } from "../format";
+import { Await, NodeWord, Noun, StepWord } from "../parts";
+import { isByClock, Place, rangeOf, stepLink, viewLink, ViewProps } from "../place";
+import { sizeOf, Window } from "../plot/window";
+import { NoSteps, useZoom } from "../plot/Zoom";
+import { IS_REPORT } from "../report";
+import { go } from "../route";
 import { Chart } from "./Chart";
-import { makePalette, Palette } from "./palette";
-import { fit, pan, sizeOf, Window, zoom } from "./window";
+import { makePalette } from "./palette";
 
 const BUCKETS = 600;
 const ROWS = 8;
@@ -20,21 +21,23 @@ const ROWS = 8;
 const MOST_TRACED_STEPS = 100_000;
 
 function Figures({ overview }: { overview: Overview }): JSX.Element {
-  const { saved, dropped, pending, usual_ns } = overview;
+  const { saved, dropped, pending, usual_ns, doubt } = overview;
+  const word = useContext(StepWord);
   const slow = sum(overview.buckets, (bucket) => bucket.slow);
   return (
     <div className="figures">
       <div>
-        <b>{count(saved)}</b>steps saved
+        <b>{!doubt ? count(saved) : saved > 0 ? `at least ${count(saved)}` : "unknown"}</b>
+        {word}s saved
       </div>
       {usual_ns !== null && (
         <div>
-          <b>{duration(usual_ns)}</b>a usual step
+          <b>{duration(usual_ns)}</b>a usual {word}, over the whole run
         </div>
       )}
       {saved > 0 && (
         <div>
-          <b>{count(slow)}</b>slow: over a tenth longer than usual ({percent(slow / saved)})
+          <b>{count(slow)}</b>slow: over a tenth longer than their usual ({percent(slow / saved)})
         </div>
       )}
       {dropped > 0 && (
@@ -42,7 +45,7 @@ function Figures({ overview }: { overview: Overview }): JSX.Element {
           <b className="worse">{count(dropped)}</b>dropped: not recorded
         </div>
       )}
-      {pending > 0 && (
+      {pending > 0 && !doubt && (
         <div>
           <b>{count(pending)}</b>pending: not saved yet
         </div>
@@ -51,112 +54,68 @@ function Figures({ overview }: { overview: Overview }): JSX.Element {
   );
 }
 
-function StepTimes(
-  props: ViewProps & { overview: Overview; shown: Window; whole: Window; palette: Palette },
-): JSX.Element {
-  const { place, route, overview, shown, whole, palette } = props;
-  // A window that reaches the end is left open there, so that it follows a live run.
-  const linkTo = ({ from, to }: Window): string =>
-    changed(route, { from: from === whole.from ? null : from, to: to === whole.to ? null : to });
-  const moves = [
-    { key: "ArrowLeft", label: "←", title: "Earlier (←)", target: pan(shown, -0.5, whole) },
-    { key: "ArrowRight", label: "→", title: "Later (→)", target: pan(shown, 0.5, whole) },
-    { key: "+", label: "+", title: "Zoom in (+)", target: zoom(shown, 0.25, whole) },
-    { key: "-", label: "−", title: "Zoom out (-)", target: zoom(shown, 4, whole) },
-    { key: "0", label: "Whole run", title: "The whole run (0)", target: whole },
-  ];
-  const leads = ({ from, to }: Window): boolean => from !== shown.from || to !== shown.to;
-  useKeys(
-    Object.fromEntries(
-      moves
-        .filter(({ target }) => leads(target))
-        .map(({ key, target }) => [key, () => go(linkTo(target))]),
-    ),
-  );
-  // Otherwise a link near the end of a finished run would show steps that never ran as pending.
-  const overshoots = !props.live && shown.from <= whole.to && (rangeOf(route).to ?? 0) > whole.to;
-  useEffect(() => {
-    if (overshoots) redirect(changed(route, { to: null }));
-  }, [overshoots, route]);
+function Downloads({ place, shown }: { place: Place; shown: Window }): JSX.Element {
+  const word = useContext(StepWord);
   const traceable = sizeOf(shown) <= MOST_TRACED_STEPS;
   return (
     <>
-      <Figures overview={overview} />
-      <div className="row">
-        <h2>Step time, {steps(shown.from, shown.to)}</h2>
-        <span className="soft small">Click a dot to see why. Drag to zoom in.</span>
-        <span className="push" />
-        {moves.map(({ key, label, title, target }) => (
-          <a
-            key={key}
-            className="button"
-            title={title}
-            href={leads(target) ? linkTo(target) : undefined}
-          >
-            {label}
-          </a>
-        ))}
-        <span className="soft small">Download</span>
-        <a className="button" download href={api.download(place, { format: "csv", ...shown })}>
-          CSV
-        </a>
-        <span
-          title={
-            traceable
-              ? "Opens in Perfetto"
-              : `Zoom in to ${count(MOST_TRACED_STEPS)} steps or fewer`
-          }
+      <span className="soft small">Download</span>
+      <a className="button" download href={api.download(place, { format: "csv", ...shown })}>
+        CSV
+      </a>
+      <span
+        title={
+          traceable ? "Opens in Perfetto" : `Zoom in to ${count(MOST_TRACED_STEPS, word)} or fewer`
+        }
+      >
+        <a
+          className="button"
+          download
+          href={traceable ? api.download(place, { format: "perfetto", ...shown }) : undefined}
         >
-          <a
-            className="button"
-            download
-            href={traceable ? api.download(place, { format: "perfetto", ...shown }) : undefined}
-          >
-            Trace
-          </a>
-        </span>
-      </div>
-      <Chart
-        overview={overview}
-        shown={shown}
-        palette={palette}
-        open={(generation) => go(stepLink(place, generation))}
-        select={(from, size) => go(linkTo(fit(from, size, whole)))}
-      />
+          Trace
+        </a>
+      </span>
     </>
   );
 }
 
 export function OverviewView(props: ViewProps): JSX.Element {
-  const { place, route, live } = props;
+  const { place, route, live, run } = props;
+  const word = useContext(StepWord);
+  const node = useContext(NodeWord);
   const range = rangeOf(route);
   const overview = useAnswer(api.overview(place, { ...range, buckets: BUCKETS }), live);
   const slowest = useAnswer(api.slowSteps(place, { ...range, limit: ROWS }), live);
   const nodes = useAnswer(api.blamed(place, "node", { ...range, limit: ROWS }), live);
   const ops = useAnswer(api.blamed(place, "op", { limit: 20 }), live).answer;
-  const palette = useMemo(() => makePalette(ops?.rows ?? []), [ops]);
+  const palette = useMemo(() => makePalette(ops?.rows ?? [], node), [ops, node]);
+  const zoom = useZoom(props, overview);
   return (
     <>
       <section className="card">
         <Await asked={overview}>
           {(answer) => {
-            const { first, last, from, to } = answer;
-            if (first === null || last === null) return <p>No step has been saved so far.</p>;
-            if (from === null || to === null)
-              return (
-                <p>
-                  The run has no such steps.{" "}
-                  <a href={viewLink("overview", place)}>Show the whole run</a>
-                </p>
-              );
+            if (answer.doubt && answer.saved === 0) return <Figures overview={answer} />;
+            if (!zoom || !run) return <NoSteps route={route} overview={answer} />;
             return (
-              <StepTimes
-                {...props}
-                overview={answer}
-                palette={palette}
-                shown={{ from, to }}
-                whole={{ from: first, to: last }}
-              />
+              <>
+                <Figures overview={answer} />
+                <div className="row">
+                  <h2>
+                    {capital(word)} time, {steps(word, zoom.shown.from, zoom.shown.to)}
+                  </h2>
+                  <span className="push" />
+                  {zoom.buttons}
+                  {!IS_REPORT && <Downloads place={place} shown={zoom.shown} />}
+                </div>
+                <Chart
+                  {...{ run, zoom, palette }}
+                  overview={answer}
+                  byClock={isByClock(route)}
+                  open={(generation) => go(stepLink(place, generation, range))}
+                />
+              </>
             );
           }}
         </Await>
@@ -165,18 +124,20 @@ export function OverviewView(props: ViewProps): JSX.Element {
         <div className="pair">
           <section className="card">
             <div className="row">
-              <h2>Slowest steps</h2>
+              <h2>Slowest {word}s</h2>
               <a className="push small" href={viewLink("steps", place, range)}>
-                More steps
+                More {word}s
               </a>
             </div>
             <Await asked={slowest}>
-              {({ rows }) => <StepTable rows={rows} place={place} palette={palette} />}
+              {({ rows }) => <StepTable {...{ rows, place, range, palette }} />}
             </Await>
           </section>
           <section className="card">
             <div className="row">
-              <h2>Nodes that cost the most</h2>
+              <h2>
+                <Noun capital />s that cost the most
+              </h2>
               <a className="push small" href={viewLink("culprits", place, range)}>
                 More, with hosts and ops
               </a>

@@ -1,22 +1,22 @@
 // A chain as a picture: a lane for each node, a row for each op, and time from left to right.
 import { greatest, ticks } from "d3-array";
-import { useMemo, useState } from "react";
+import { useContext, useLayoutEffect, useMemo, useState } from "react";
 import { Cause, Link, Stall } from "../api";
 import { count, duration, roundDuration, signed, visible } from "../format";
 import { useWidth } from "../hooks";
-import { Name } from "../parts";
+import { CauseWords, LONG_NAME, Name, NodeWord, Source, StepWord } from "../parts";
 import { Place, stepLink } from "../place";
 import { Bar, FoldBar, layOut, OpBar, Path, TransitBar, waitOf } from "./layout";
 
-const ROW_PX = 44;
 const BAR_PX = 16;
 const STALL_PX = 8;
 const MARGIN_PX = 14;
 const UNFOLDED_AT_ONCE = 20;
 
-type Scale = (ns: number) => number;
-
-const middle = (bar: Bar): number => (bar.row + 0.5) * ROW_PX;
+interface Scales {
+  x(ns: number): number;
+  middle(bar: Bar): number;
+}
 
 /** The unusual part of a link's wait that is shown: the cause, or else the longest. */
 function stallOf(link: Link, cause: Cause | null): Stall | undefined {
@@ -27,12 +27,13 @@ function stallOf(link: Link, cause: Cause | null): Stall | undefined {
 
 /** What the op had to wait for, in words. */
 function Released({ link, place }: { link: Link; place: Place }): JSX.Element {
+  const word = useContext(StepWord);
   if (link.crossed) {
     const { barrier, generation } = link.crossed;
     return (
       <a href={stepLink({ ...place, barrier }, generation)} title="Open that barrier's own record">
         {barrier === place.barrier
-          ? `after step ${count(generation)}`
+          ? `after ${word} ${count(generation)}`
           : `after barrier ${visible(barrier)}, generation ${count(generation)}`}
       </a>
     );
@@ -76,28 +77,22 @@ function OpRow(props: { bar: OpBar; place: Place; cause: Cause | null }): JSX.El
   return (
     <div className={cause ? "link is-cause" : "link"}>
       <div className="what">
-        <div className="row">
-          <b>
-            <Name text={link.op} />
-          </b>
+        <b>
+          <Name text={link.op} />
+        </b>
+        <div className="row small soft">
           {cause?.kind === "op" && <span className="tag strong">cause</span>}
           {index === 0 && <span className="tag">arrives</span>}
-          {link.source && (
-            <span className="source">
-              <Name text={link.source} />
-            </span>
-          )}
-        </div>
-        <div className="row small soft">
           {stall && (
             <span className={stall === cause ? "tag strong" : "tag"}>
               {" "}
               {stall === cause && "cause: "}
-              {stall.kind === "message" ? "slow message" : `node ${stall.node} stalled`},{" "}
+              {stall.kind === "message" ? "slow message" : <CauseWords cause={stall} />},{" "}
               {duration(stall.duration_ns)}
             </span>
           )}
           <Released link={link} place={props.place} />
+          {link.source && <Source text={link.source} />}
         </div>
       </div>
       <Times {...link} />
@@ -110,10 +105,16 @@ function TransitRow({ cause }: TransitBar): JSX.Element {
     <div className="link is-cause">
       <div className="what">
         <div className="row">
-          <b>{cause.kind === "relay" ? "stalled" : "slow message"}</b>
+          <b>
+            <CauseWords cause={cause} />
+          </b>
           <span className="tag strong">cause</span>
         </div>
-        <div className="small soft">while passing the barrier on</div>
+        <div className="small soft">
+          {cause.kind === "op"
+            ? "not among the links shown"
+            : "between the arrival and the trigger"}
+        </div>
       </div>
       <Times {...cause} unusual />
     </div>
@@ -125,7 +126,7 @@ function FoldRow({ bar, unfold }: { bar: FoldBar; unfold: () => void }): JSX.Ele
     <div className="link fold">
       <div className="what soft small">
         <div className="row">
-          {count(bar.links, "more op")}
+          {bar.links === 0 ? "the rest of the path" : count(bar.links, "more op")}
           {bar.hidden.length === 0 ? (
             ", only summed up in the record"
           ) : (
@@ -135,12 +136,17 @@ function FoldRow({ bar, unfold }: { bar: FoldBar; unfold: () => void }): JSX.Ele
           )}
         </div>
       </div>
-      <div className="figure soft">{duration(bar.total_ns)}</div>
+      <div className="figure soft">
+        <div>{duration(bar.total_ns)}</div>
+        {bar.wait_ns > 0 && <div className="small">and {duration(bar.wait_ns)} of waits</div>}
+      </div>
     </div>
   );
 }
 
-function BarShape({ bar, x, cause }: { bar: Bar; x: Scale; cause: Cause | null }): JSX.Element {
+function BarShape(props: Scales & { bar: Bar; cause: Cause | null }): JSX.Element {
+  const { bar, cause, x, middle } = props;
+  const mpi = useContext(NodeWord) === "rank";
   const piece = (className: string, from: number, to: number, height = BAR_PX): JSX.Element => (
     <rect
       className={className}
@@ -156,17 +162,19 @@ function BarShape({ bar, x, cause }: { bar: Bar; x: Scale; cause: Cause | null }
   const { typical_ns, unusual } = bar.link;
   const wait = waitOf(bar.link);
   const stall = stallOf(bar.link, cause);
+  // Under MPI a stall lies inside its link, and otherwise before it.
+  const stallEnd = mpi ? bar.end : bar.start;
   return (
     <>
       {wait > 0 && piece("work", bar.start - wait, bar.start, 2)}
+      {piece("work", bar.start, bar.end)}
       {stall &&
         piece(
           stall === cause ? "blamed" : "excess",
-          bar.start - Math.min(stall.duration_ns, wait),
-          bar.start,
+          Math.max(stallEnd - stall.duration_ns, bar.start - wait),
+          stallEnd,
           STALL_PX,
         )}
-      {piece("work", bar.start, bar.end)}
       {unusual &&
         typical_ns !== null &&
         piece(cause?.kind === "op" ? "blamed" : "excess", bar.start + typical_ns, bar.end)}
@@ -174,7 +182,7 @@ function BarShape({ bar, x, cause }: { bar: Bar; x: Scale; cause: Cause | null }
   );
 }
 
-function Arrow({ from, to, x }: { from: Bar; to: Bar; x: Scale }): JSX.Element | null {
+function Arrow({ from, to, x, middle }: Scales & { from: Bar; to: Bar }): JSX.Element | null {
   const by = to.kind === "op" ? to.link.delayed_by : "barrier";
   if (to.kind === "fold" || by === "folded") return null;
   const edge = (Math.sign(to.row - from.row) * BAR_PX) / 2;
@@ -205,17 +213,26 @@ export function Waterfall({ path, notable, cause, place }: WaterfallProps): JSX.
     () => layOut(path, shown, cause),
     [path, shown, cause],
   );
+  const word = useContext(NodeWord);
   const [picture, width] = useWidth<SVGSVGElement>();
-  const x: Scale = (ns) => MARGIN_PX + (ns / span) * Math.max(width - 2 * MARGIN_PX, 0);
+  // A row is as high as its name needs.
+  const [middles, setMiddles] = useState<number[]>([]);
+  useLayoutEffect(() => {
+    const rows = picture.current?.parentElement?.querySelectorAll<HTMLElement>(".link") ?? [];
+    setMiddles([...rows].map((row) => row.offsetTop + row.offsetHeight / 2));
+  }, [picture, bars, width]);
+  const x = (ns: number): number => MARGIN_PX + (ns / span) * Math.max(width - 2 * MARGIN_PX, 0);
+  const middle = (bar: Bar): number => middles[bar.row] ?? 0;
+  const wordy = path.links.some((link) => link.op.length > LONG_NAME);
   const causeAt = (bar: Bar): Cause | null =>
     bar.kind === "transit" || (bar.kind === "op" && cause?.link === bar.index) ? cause : null;
   const unfold = ({ hidden }: FoldBar): void =>
     setShown(new Set([...shown, ...hidden.slice(-UNFOLDED_AT_ONCE)]));
   return (
-    <div className="waterfall">
+    <div className={wordy ? "waterfall wordy" : "waterfall"}>
       {lanes.map((lane, index) => (
         <div className="lane" key={index}>
-          <div className="node">{lane.node === null ? "⋮" : `node ${lane.node}`}</div>
+          <div className="node">{lane.node === null ? "⋮" : `${word} ${lane.node}`}</div>
           <div>
             {lane.bars.map((bar) =>
               bar.kind === "op" ? (
@@ -229,7 +246,7 @@ export function Waterfall({ path, notable, cause, place }: WaterfallProps): JSX.
           </div>
         </div>
       ))}
-      <svg ref={picture} height={bars.length * ROW_PX} aria-hidden="true">
+      <svg ref={picture} aria-hidden="true">
         <marker
           id="tip"
           viewBox="0 0 6 6"
@@ -244,7 +261,7 @@ export function Waterfall({ path, notable, cause, place }: WaterfallProps): JSX.
         {toScale ? (
           ticks(0, span, width / 110).map((ns) => (
             <g key={ns} className="tick" transform={`translate(${x(ns)})`}>
-              <line y2={bars.length * ROW_PX} />
+              <line y2="100%" />
               <text y={-7} textAnchor="middle">
                 {roundDuration(ns)}
               </text>
@@ -258,10 +275,10 @@ export function Waterfall({ path, notable, cause, place }: WaterfallProps): JSX.
           </g>
         )}
         {bars.map((bar) => (
-          <BarShape key={bar.row} bar={bar} x={x} cause={causeAt(bar)} />
+          <BarShape key={bar.row} bar={bar} x={x} middle={middle} cause={causeAt(bar)} />
         ))}
         {bars.slice(1).map((bar, index) => (
-          <Arrow key={bar.row} from={bars[index] as Bar} to={bar} x={x} />
+          <Arrow key={bar.row} from={bars[index] as Bar} to={bar} x={x} middle={middle} />
         ))}
       </svg>
     </div>

@@ -24,7 +24,9 @@ export interface OpBar extends Placed {
 export interface FoldBar extends Placed {
   readonly kind: "fold";
   readonly links: number;
+  /** The time in its ops, as `lastin why` gives it, and the waits between them. */
   readonly total_ns: number;
+  readonly wait_ns: number;
   /** The links that it hides, or none if the record does not list them. */
   readonly hidden: readonly number[];
 }
@@ -62,12 +64,15 @@ export function waitOf(link: Link): number {
 function toBars({ links, fold }: Path, shown: ReadonlySet<number>): Bar[] {
   const bars: Bar[] = [];
   let hidden: number[] = [];
-  let hiddenNs = 0;
   const closeFold = (): void => {
     if (hidden.length === 0) return;
-    bars.push({ ...UNPLACED, kind: "fold", links: hidden.length, total_ns: hiddenNs, hidden });
+    const folded = hidden.map((index) => links[index] as Link);
+    const times = {
+      total_ns: sum(folded, (link) => link.duration_ns),
+      wait_ns: sum(folded, waitOf),
+    };
+    bars.push({ ...UNPLACED, ...times, kind: "fold", links: hidden.length, hidden });
     hidden = [];
-    hiddenNs = 0;
   };
   const lastWalked = links.findIndex((link) => link.delayed_by === "folded");
   links.forEach((link, index) => {
@@ -76,11 +81,10 @@ function toBars({ links, fold }: Path, shown: ReadonlySet<number>): Bar[] {
       bars.push({ ...UNPLACED, kind: "op", index, link });
     } else {
       hidden.push(index);
-      hiddenNs += link.duration_ns + waitOf(link);
     }
     if (index === lastWalked && fold) {
       closeFold();
-      bars.push({ ...UNPLACED, ...fold, kind: "fold", hidden: [] });
+      bars.push({ ...UNPLACED, ...fold, kind: "fold", wait_ns: 0, hidden: [] });
     }
   });
   closeFold();
@@ -106,7 +110,7 @@ function toLanes(bars: readonly Bar[]): Lane[] {
 }
 
 function lengthOf(bar: Bar): number {
-  if (bar.kind === "fold") return bar.total_ns;
+  if (bar.kind === "fold") return bar.total_ns + bar.wait_ns;
   return (bar.kind === "op" ? bar.link : bar.cause).duration_ns;
 }
 
@@ -117,7 +121,7 @@ export function layOut(path: Path, shown: ReadonlySet<number>, cause: Cause | nu
     sum(bars, (bar) => (bar.kind === "fold" ? 0 : lengthOf(bar))) / 5,
     1,
   );
-  const isShortened = (bar: Bar): boolean => bar.kind === "fold" && bar.total_ns > longestFold;
+  const isShortened = (bar: Bar): boolean => bar.kind === "fold" && lengthOf(bar) > longestFold;
   let now = 0;
   for (const bar of bars) {
     bar.start = now + (bar.kind === "op" ? waitOf(bar.link) : 0);

@@ -1,0 +1,83 @@
+"""Runs a program that uses own_clock.h on a full node, and judges causes by what it printed."""
+
+import os
+import subprocess
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from bench import product
+from bench.mpi.jobs import Library
+from bench.product import Json
+
+VERDICTS = RIGHT, OUTDONE, UNKNOWN, WRONG = "Right", "Outdone", "Unknown", "Wrong"
+# Losses below this are no rival to a delay of milliseconds.
+CALM_NS = 1_000_000
+
+
+@dataclass(frozen=True)
+class Step:
+    label: str
+    generation: int
+    delayed: int
+    last: int
+    end_ns: int  # On CLOCK_MONOTONIC.
+    length_ns: int
+    lost_ns: list[int]  # Off its core, by rank.
+    record: Json
+
+    @property
+    def calm(self) -> bool:
+        return max(self.lost_ns) < CALM_NS
+
+    def verdict(self, culprit: int) -> str:
+        """The culprit is outdone if the rank that is named did lose that much time."""
+        cause = self.record.get("cause")
+        if not cause or cause["kind"] == "unknown":
+            return UNKNOWN
+        if cause["node"] == culprit:
+            return RIGHT
+        lost_ns = self.lost_ns[cause["node"]]
+        return OUTDONE if lost_ns >= max(CALM_NS, cause["excess_ns"] / 2) else WRONG
+
+    def stalled(self, work_ns: int) -> int | None:
+        """The rank that alone lost 1 ms or more, if the step was that much longer."""
+        most_ns, next_ns = sorted(self.lost_ns, reverse=True)[:2]
+        alone = min(most_ns, self.length_ns - work_ns) >= max(CALM_NS, 4 * next_ns)
+        explained = self.length_ns - work_ns < 1.5 * most_ns
+        return self.lost_ns.index(most_ns) if alone and explained else None
+
+
+def cores_for(ranks: int) -> list[int]:
+    """By rank."""
+    return sorted(os.sched_getaffinity(0))[-ranks:]
+
+
+def run(library: Library, ranks: int, transport: str, folder: Path, *program: object,
+        tracer: Sequence[object] = ()) -> list[Step]:
+    """The ranks, agents and collectors get as many cores as there are ranks. The store is left in
+    `folder`."""
+    cores = ",".join(map(str, cores_for(ranks)))
+    words = [*tracer, "taskset", "-c", cores, product.program("lastin"), "mpi", "--",
+             *library.launcher(), "-n", ranks, *program]
+    # Open MPI 5 would carry some windows over TCP, even within a host.
+    settings = {**os.environ, "LASTIN_TRANSPORT": transport, "OMPI_MCA_btl": "self,vader"}
+    printed = subprocess.run(list(map(str, words)), cwd=folder, env=settings, check=True,
+                             stdout=subprocess.PIPE, text=True, timeout=600).stdout
+    lines = {int(line.split()[1]): line.split() for line in printed.splitlines()}
+    steps: list[Step] = []
+    previous: Json = {"duration_ns": 0}
+    for record in product.generations("world", "--store", folder / "lastin-data"):
+        assert record["state"] == "saved", record
+        if line := lines.pop(record["generation"], None):
+            generation, delayed, last, end_ns, length_ns, *lost_ns = map(int, line[1:])
+            # A stall between the program's clock reading and its call is in the generation before.
+            early = record["duration_ns"] < length_ns / 2 < previous["duration_ns"]
+            if early and steps and steps[-1].record is previous:
+                both = [one + other for one, other in zip(steps[-1].lost_ns, lost_ns)]
+                steps[-1] = replace(steps[-1], lost_ns=both)
+            steps.append(Step(line[0], generation, delayed, last, end_ns, length_ns, lost_ns,
+                              previous if early else record))
+        previous = record
+    assert not lines, "some steps have no record"
+    return steps

@@ -1,0 +1,94 @@
+# Notes on the benchmarks
+
+What lay behind some figures in docs/benchmarks.md, as it was understood when they were measured.
+
+## Causes on 1,000 processes
+
+All 2,400 generations were saved. With 31 processes to a core the step takes 27.3 ms instead of 25, and
+nodes queue for their cores. So a relay or a message is the cause in 70% of the other steps, and hides the
+always-slow node's 1 ms. On slower machines about one delay in seven is overtaken.
+
+## Who was last
+
+No set had more than two nodes, and the median error bound was 2.5 us. The truly last node was in `ready_last` in
+all 7,000. That can fail, up to once in a thousand on a host that often takes the machine's cores away: the driver reads
+the true clock just before an op returns and the runtime reads its own just after, so an interrupt between the two
+makes the other node the later one in the runtime's eyes. On such a host 97.5% were first at 2 us, and 93.4% alone at 10.
+
+## Arrivals on one clock
+
+The runtime's readings are compared exactly, and the truth is the driver's reading of another clock. An op ends when it has returned.
+After a sleep, that return can itself take some tenths of a microsecond, so the driver fetches the code that it returns to beforehand.
+Without that, 94% stand alone at 0.5 us. `--tie-us 1` counts all such pairs as ties.
+
+## Slowdown of the runtime
+
+[runtime-speed.md](runtime-speed.md#why-the-slowdown-at-1000-doubled-after-010) traces what has been added since 0.1.0. The notes below are of 0.1.0.
+
+Every generation was saved. With 1,000 processes most machines read 1 to 2%. One read 4.0% (3.2 to 4.9), and so can others
+while another program competes for memory bandwidth. So 2% is not assured at 31 processes to a core.
+
+On the slower machines, with 31 sleeping nodes to a core, each wakes with cold caches and spends 8 us more a step, and those additions queue up. At 4,000
+steps a second 2% is 6.8 us. The kernel's receive stamps take 3 of them, walks 2, and the ring, standings and brackets 4.
+[journal/runtime-speed.md](runtime-speed.md) has the profiles.
+
+## Barrier speed
+
+On other machines the first two ratios have been as low as 1.00 and 1.82. Most of the time is the kernel's, in sends that a parent
+makes one after another.
+
+With `--transport auto` the benchmark once seemed to hang. Run by themselves, lastin's three sizes took 1, 2 and 4 s. Open MPI, with no lastin in it, took 5 s
+for 256 ranks, and with 1,000 gave no result in 45 s.
+
+## Slowdown over machines
+
+The last row reaches only about 120 steps a second with profiling on or off, since a step takes several round trips. Its 0.28 ms
+a step are about what the row above adds, and have not been traced.
+
+## Stalls on a full node
+
+Left alone, 0.09%, 0.13%, 0.30% and 2.06% of the four runs were put on the program's ops. The last had steps of 2 ms. A virtual machine's
+stolen time can pass for an op's own.
+
+## States and stacks
+
+Most misses are of a running thread that had no sample. With cores to spare, page faults were right in 396. Python's garbage collector
+(`states.py collector 1020`) was right in 200 of 200.
+
+## MPI slowdown
+
+**The goal of 2% is missed**, and so are 1% for LAMMPS and GROMACS, 1 ms for the longest hold, and 6 MB a rank for ROMS. The solver's 8 bytes a generation are met.
+On 8 ranks its parts add up to 4.2%, so about 2.5 points of its slowdown are not accounted for. Runs this short pay for start-up: symbols, and the search for
+the main loop, which keeps up to 24 MB of generations, more than the table's runs reach.
+
+## The simulated night
+
+Another 601 delays of the night were within 0.5 ms of their slack, and 384 of those were named. In every other generation the
+cause is an op with a smaller injected delay, as on the always-slow node. A whole night of corrin's own graph would take two hours.
+
+The night left 291 bytes a generation in each replica's folder. That includes its ties, at a bit a node: with 100 us on every
+link `error_ns` is about 400 us, and over a thousand nodes often tie for last place.
+
+## MPI slowdown before the wrappers' short path
+
+The manual's tables until the third round in [agent.md](agent.md). A is a virtual machine (Zen 3) that ran nothing else, and B (Zen 5) was crowded.
+Today's are from a third, so the two sets cannot show what that round gained.
+
+| Program | Machine | Generations a second | lastin | TALP | Control |
+| --- | --- | --- | --- | --- | --- |
+| Solver, 8 ranks | A | 52,000 | 7.2 (6.3 to 9.3) | | -0.4 (-1.4 to 0.6) |
+| The same, 11 more pairs with turns of 0.1 to 1 s | A | 57,000 | 6.6 (0.8 to 9.9) | | |
+| Solver, 32 ranks | A | 71,000 | 8.2 (8.0 to 10.4) | | 0.2 (0.0 to 0.7) |
+| Solver, 8 ranks | B | 53,000 | 6.3 (5.4 to 13.1) | 3.0 (1.9 to 5.7) | -0.5 (-1.8 to -0.2) |
+| ROMS, 8 ranks | B | 940 | 17.7 (13.2 to 17.7) | 9.9 (8.7 to 14.1) | -2.1 (-3.0 to 0.7) |
+| LAMMPS, 8 ranks | A | 350 | 4.4 (0.0 to 5.2) | | 1.9 (0.0 to 4.6) |
+| GROMACS, 4 ranks | A | 430 | 0.1 (-3.7 to 11.6) | | 2.6 (-4.1 to 5.3) |
+
+| Program | CPU time, of one core | Some core taken | Holds, ms: 99%, longest | Bytes a generation | MB a rank |
+| --- | --- | --- | --- | --- | --- |
+| Solver, 8 ranks, on B | 6.8% | 4.2% | 1.6, 5.9 | 4.6 | 4.8 |
+| Solver, 8 ranks, on A | 3.2% | 2.1% | 1.3, 2.1 | 3.8 | 4.5 |
+| Solver, 32 ranks, on A | 6.9% | 5.1% | 2.2, 3.9 | 5.2 | 3.1 |
+| ROMS, on B | 9.9% | 7.9% | 4.4, 24 | 201 | 7.3 |
+| LAMMPS, on B | 5.8% | 3.6% | 1.0, 5.2 | 362 | 4.6 |
+| GROMACS, on A | 2.6% | 2.0% | 1.2, 2.6 | 143 | 5.2 |

@@ -1,0 +1,260 @@
+#include "agent/agent.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+using timeline::Ending;
+
+// Clocks' rates are learnt in the first turns, in which a fix ages fast.
+constexpr std::uint64_t kTurnsWithFixes = 50;
+constexpr std::uint64_t kTurnsBetweenFixes = 4;
+// A rank that is stopped inside a collective is missing from none, so `status` is told directly.
+constexpr std::uint64_t kTicksBetweenStopChecks = 2;
+constexpr std::size_t kSeriesInATurn = 64;
+constexpr Nanos kSettlingNs = 70 * kMilli;
+constexpr Nanos kLongestHoldNs = 300 * kMilli;
+constexpr std::uint64_t kMostChurnInHold = decltype(timeline::Lane::entries)::kSize / 8;
+// Ranks wait a little longer than this in MPI_Finalize.
+constexpr Nanos kLongestDrainNs = 6 * kSecond;
+
+NodeConfig without_own_ops(NodeConfig config) {
+  config.traces_ops = false;
+  return config;
+}
+
+}  // namespace
+
+Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
+    : Core(without_own_ops(config.node), host),
+      placement_(config.agent_of, config.node.self, config.fan_in),
+      clock_(config.origin, config.node.self == NodeId{0}),
+      kinds_(view, profiler()->typicals()),
+      ranks_(config.ranks, view, clock_, kinds_, placement_),
+      names_(mesh(), placement_),
+      steps_([&host]() -> RecordSink& { return host.sink(); }),
+      barriers_(names_, placement_, [this]() -> RecordSink& { return steps_; },
+                config.node.buffer_records, {ranks_, clock_}),
+      communicators_(mesh(), ranks_, clock_, kinds_, placement_, barriers_, config.node.tie_ns),
+      surveys_(mesh(), ranks_, clock_, kinds_, placement_),
+      walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
+      totals_(ranks_, clock_, placement_) {
+  // The timer is slack enough for the next turn to find the rest due.
+  profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);
+  start();
+}
+
+void Agent::on_started() { send_fix(); }
+
+void Agent::ask_for_fix() {
+  const std::optional<NodeId> parent = config().layout->world().parent(config().self);
+  mesh().send(parent.value(), compose(mesh(), Topic::fix).view());
+}
+
+void Agent::send_fix(std::optional<NodeId> only_to) {
+  if (!clock_.known() || !started()) return;
+  // With one host there is nothing to compare.
+  std::vector<timeline::SyncCall> calls;
+  if (config().layout->world().members().size() > 1) {
+    timeline::read_sync_calls(ranks_.all().front().reader().segment().lanes[0], calls);
+  }
+  clock_.on_sync_calls(calls);
+  ByteWriter& out = compose(mesh(), Topic::fix);
+  clock_.encode_fix(mesh().now(), out);
+  for (const NodeId child : config().layout->world().children(config().self)) {
+    if (only_to.value_or(child) == child) mesh().send(child, out.view());
+  }
+}
+
+void Agent::take_turn(LocalTime unseen_since) {
+  if (stopped() || failure()) return;
+  const LocalTime now = mesh().now();
+  // First, so that all that an ended rank wrote is read below.
+  ended_ = ended_ || check_endings(unseen_since);
+  guard([&] {
+    if (!started()) return;
+    // Fixes cease when the first host's ranks end, so one that has had no use of any asks for more.
+    if (!clock_.known()) return ask_for_fix();
+    read_timelines();
+    steps_.catch_up();
+    names_.on_timer(now);
+    ++turns_;
+    const bool fix_due = turns_ < kTurnsWithFixes || turns_ % kTurnsBetweenFixes == 0;
+    if (config().self == NodeId{0} && fix_due && !ended_) send_fix();
+    for (const auto& [from, message] : std::exchange(early_, {})) {
+      ByteReader in(message);
+      receive(MessageType::adapter, {from, now, nullptr}, in);
+    }
+  });
+  if (ended_ || !recording()) finish_within(kLongestDrainNs);
+}
+
+void Agent::read_timelines() {
+  ranks_.refresh();
+  has_read_ = stirred_ = true;
+  // Ahead of the rows that follow them.
+  send_marks(mark_reader_.read(ranks_, clock_));
+  communicators_.read();
+  // Ranks whose rings fill fast ask for further turns, which baselines have no need of.
+  if (const LocalTime now = mesh().now(); now >= sample_due_ || now < settled_) {
+    sample_due_ = now + 3 * kTurnEveryNs / 4;
+    if (ranks_.sample(profiler()->typicals())) settled_ = now + kSettlingNs;
+  }
+  if (read_all_) return;
+  if (auto window = totals_.advance(ended_)) send_totals(std::move(*window));
+  read_all_ = ended_;
+}
+
+void Agent::send_totals(TotalsWindow window) {
+  if (config().self == NodeId{0}) return host().sink().add_totals(window);
+  for (const std::string& piece : encode_totals(std::move(window))) {
+    ByteWriter& out = compose(mesh(), Topic::totals);
+    out.bytes(piece);
+    mesh().route(NodeId{0}, out.view());
+  }
+}
+
+void Agent::send_marks(const StepMarks& marks) {
+  if (marks.empty()) return;
+  if (config().self == NodeId{0}) return steps_.add_marks(marks);
+  ByteWriter& out = compose(mesh(), Topic::marks);
+  encode_marks(marks, out);
+  mesh().route(NodeId{0}, out.view());
+}
+
+void Agent::on_gone(NodeId rank) {
+  gone_.add(rank);
+  const auto own = std::ranges::find(ranks_.all(), rank, &Rank::id);
+  if (!first_gone_ && own->reader().segment().ending != Ending::finalized) first_gone_ = rank;
+}
+
+// True once no rank here will write any more.
+bool Agent::check_endings(LocalTime unseen_since) {
+  bool all = true;
+  std::vector<EarlyEnds::End> ends;
+  for (Rank& rank : ranks_.all()) {
+    const timeline::Segment& segment = rank.reader().segment();
+    const Ending ending = segment.ending.load();
+    if (ending == Ending::out_of_room) {
+      stop_recording(fmt::format("ran out of memory, or of room for communicators, in rank {}",
+                                 raw(rank.id())));
+    } else if (ending == Ending::aborted || ending == Ending::exited) {
+      ends.push_back({{}, rank.id(), ending, segment.abort_code.load()});
+    } else if (ending != Ending::finalized && rank.id() == first_gone_) {
+      ends.push_back({{}, rank.id(), Ending::running});
+    } else {
+      all = all && (ending == Ending::finalized || gone_.contains(rank.id()));
+    }
+  }
+  bool news = false;
+  for (EarlyEnds::End& end : ends) {
+    if (dated_.contains(end.rank) || !recording()) continue;
+    dated_.add(end.rank);
+    RunTime latest;
+    std::tie(end.earliest, latest) = clock_.bounds({unseen_since, host().now()});
+    news |= early_ends_.add(end, latest);
+  }
+  if (news) spread_early_ends(config().self);
+  return all;
+}
+
+void Agent::spread_early_ends(NodeId from) {
+  ByteWriter& out = compose(mesh(), Topic::ending);
+  early_ends_.encode(out);
+  const Tree& world = config().layout->world();
+  std::vector<NodeId> neighbours = world.children(config().self);
+  if (const auto parent = world.parent(config().self)) neighbours.push_back(*parent);
+  for (const NodeId neighbour : neighbours) {
+    if (neighbour != from) mesh().send(neighbour, out.view());
+  }
+}
+
+void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
+  if (type == MessageType::waiting) return communicators_.on_missing(envelope.from, in);
+  if (type != MessageType::adapter) throw Malformed("a message is not for an agent");
+  const std::string_view whole = ByteReader(in).rest();
+  const Topic topic = in.id(Topic::marks);
+  if (topic == Topic::fix) {
+    if (in.done()) return send_fix(envelope.from);
+    clock_.on_fix(*envelope.bracket, in);
+    return clock_.known() ? send_fix() : ask_for_fix();
+  }
+  if (!has_read_) return void(early_.emplace_back(envelope.from, whole));
+  stirred_ = true;
+  switch (topic) {
+    case Topic::rows:
+    case Topic::bound:
+      return communicators_.on_message(topic, envelope.from, in);
+    case Topic::claim:
+      return names_.on_claim(in);
+    case Topic::grant:
+      return names_.on_grant(in);
+    case Topic::walk:
+    case Topic::walked:
+      return walker_.on_message(topic, in);
+    case Topic::question:
+      return surveys_.on_question(envelope.from, in);
+    case Topic::totals:
+      return send_totals(decode_totals(in.rest()));
+    case Topic::marks:
+      return send_marks(decode_marks(in));
+    case Topic::answer:
+      return surveys_.on_answer(in);
+    default:
+      if (early_ends_.merge(in)) spread_early_ends(envelope.from);
+  }
+}
+
+bool Agent::walks_may_run() {
+  const LocalTime now = mesh().now();
+  if (!held_since_) held_since_ = {now, ranks_.churn()};
+  return (now >= settled_ && names_.idle()) || now - held_since_->first >= kLongestHoldNs ||
+         ranks_.churn() - held_since_->second > kMostChurnInHold;
+}
+
+void Agent::settle() {
+  // Each of these looks at everything that waits, so once for a burst of messages is enough.
+  if (mesh().has_undelivered() || !std::exchange(stirred_, false)) return;
+  guard([&] {
+    communicators_.advance(walker_);
+    if (!walker_.idle() && walks_may_run()) {
+      held_since_.reset();
+      walker_.run();
+    }
+    barriers_.flush();
+  });
+}
+
+std::string Agent::name_of(NodeId node) const {
+  return fmt::format("the agent on rank {}'s host", raw(node));
+}
+
+void Agent::on_tick(LocalTime /*now*/) {
+  if (++ticks_ % kTicksBetweenStopChecks == 0) set_stopped(ranks_.find_stopped());
+  guard([&] { communicators_.review(placement_.served_by(silent_peers())); });
+}
+
+bool Agent::busy() const {
+  return recording() &&
+         (!read_all_ || !walker_.idle() || !surveys_.idle() || !names_.idle() || !barriers_.idle());
+}
+
+void Agent::drop_the_rest(const std::string& reason) { barriers_.close(reason); }
+
+void Agent::close_logs(const std::string& failure) {
+  if (ended_early()) {
+    // Ranks also end because a host was lost, whose own ends nobody reports.
+    const std::string doubt = failure.empty() ? "" : failure + "; of the ranks heard from, ";
+    return barriers_.close(doubt + early_ends_.sentence());
+  }
+  if (failure.empty() && communicators_.any_ahead()) {
+    return barriers_.close(
+        fmt::format("{}: some ranks made collectives that others did not", kRecordingStopped));
+  }
+  barriers_.close(failure.empty() ? "" : fmt::format("{}: {}", kRecordingStopped, failure));
+}
+
+}  // namespace lastin::agent

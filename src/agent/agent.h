@@ -1,0 +1,92 @@
+// A host's agent: it reads its ranks' timelines, reduces their arrivals, walks their paths and
+// talks to the other agents. It does no I/O and runs on one thread, so the simulator runs it too.
+//
+// Agents are the nodes of a run, each under the number of its lowest rank.
+#pragma once
+
+#include "agent/communicators.h"
+#include "agent/early_ends.h"
+#include "agent/step_recorder.h"
+#include "agent/totals.h"
+#include "clock/beat.h"
+#include "job/core.h"
+
+namespace lastin::agent {
+
+struct AgentConfig {
+  NodeConfig node;  // Its layout's world is the agents.
+  Placement::AgentOf agent_of;
+  std::uint32_t fan_in = 0;
+  std::vector<RankSegment> ranks;  // Ascending.
+  HostView::Reading origin;        // Before any rank wrote.
+};
+
+class Agent final : public Core, Walker::Listener {
+ public:
+  // Most of a turn's cost is in waking, and in cold caches, however little there is to read.
+  static constexpr Nanos kTurnEveryNs = kBeatNs;
+
+  Agent(const AgentConfig& config, Host& host, HostView& view);
+
+  // Call this that often, and when a rank asks for it or has gone. Then call flush(). A rank
+  // that has ended since the last turn did so no earlier than `unseen_since`.
+  void take_turn(LocalTime unseen_since);
+  // The rank's process has ended. Tell of them in the order in which they did.
+  void on_gone(NodeId rank);
+  [[nodiscard]] bool ended_early() const { return !early_ends_.empty(); }
+
+ private:
+  void receive(MessageType type, const Envelope& envelope, ByteReader& in) override;
+  void on_started() override;
+  void drop_the_rest(const std::string& reason) override;
+  void close_logs(const std::string& failure) override;
+  [[nodiscard]] std::string name_of(NodeId node) const override;
+  void on_tick(LocalTime now) override;
+  void settle() override;
+  [[nodiscard]] bool busy() const override;
+  void on_walked(Walk walk) override { barriers_.on_walked(std::move(walk)); }
+  std::optional<Crossing> crossing(const Group& group, std::uint32_t key) override {
+    return communicators_.crossing(group, key);
+  }
+
+  bool check_endings(LocalTime unseen_since);
+  void read_timelines();
+  void send_totals(TotalsWindow window);
+  void send_marks(const StepMarks& marks);
+  void send_fix(std::optional<NodeId> only_to = {});
+  void ask_for_fix();
+  void spread_early_ends(NodeId from);
+  [[nodiscard]] bool walks_may_run();
+
+  Placement placement_;
+  RunClock clock_;
+  OpKinds kinds_;
+  Ranks ranks_;
+  NameRegistry names_;
+  StepRecorder steps_;
+  Barriers barriers_;
+  Communicators communicators_;
+  Surveys surveys_;
+  Walker walker_;
+  Totals totals_;
+
+  bool has_read_ = false;
+  bool stirred_ = false;
+  std::vector<std::pair<NodeId, std::string>> early_;  // Messages that came before has_read_.
+  std::uint64_t turns_ = 0;
+  std::uint64_t ticks_ = 0;
+  // New ops get their baselines, and barriers their names, by then. Walks wait for that if they
+  // can.
+  LocalTime settled_;
+  LocalTime sample_due_;
+  std::optional<std::pair<LocalTime, std::uint64_t>> held_since_;  // With the ranks' churn then.
+  StepMarkReader mark_reader_;
+  NodeSet gone_;
+  std::optional<NodeId> first_gone_;  // Of those that had not called MPI_Finalize.
+  NodeSet dated_;                     // Those whose early ends have been noted.
+  EarlyEnds early_ends_;
+  bool ended_ = false;  // All ranks here have.
+  bool read_all_ = false;
+};
+
+}  // namespace lastin::agent

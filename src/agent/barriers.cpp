@@ -1,0 +1,86 @@
+#include "agent/barriers.h"
+
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+std::uint64_t key_of(const Communicator& communicator) {
+  return timeline::mixed(timeline::mixed(communicator.site, communicator.reduction.group()->hash),
+                         hash_name(communicator.own_name));
+}
+
+}  // namespace
+
+void Barriers::on_named(const Communicator& communicator) {
+  if (communicator.own_name.empty() || communicator.barrier != nullptr) return;
+  names_.claim(key_of(communicator), communicator.own_name,
+               communicator.reduction.group()->local.front());
+}
+
+ColumnRecorder& Barriers::bind(Communicator& communicator) {
+  if (communicator.barrier == nullptr) {
+    const std::uint64_t key = key_of(communicator);
+    const auto [first, end] = vacant_.equal_range(key);
+    const auto vacant = std::find_if(
+        first, end, [&](const auto& entry) { return entry.second->freed <= communicator.created; });
+    if (vacant != end) {
+      communicator.barrier = vacant_.extract(vacant).mapped();
+    } else {
+      const BarrierId id{hash_name(communicator.made_name)};
+      const bool world = communicator.made_name == "world";
+      Barrier made{{id, *communicator.reduction.group(), placement_,
+                    world ? RunTime{} : communicator.created, buffer_records_, seldom_},
+                   key,
+                   communicator.made_name};
+      const auto [place, added] = barriers_.emplace(id, std::move(made));
+      if (!added) throw Malformed("two communicators were made alike");
+      communicator.barrier = unnamed_.emplace_back(&place->second);
+      open_named();
+    }
+    communicator.base = communicator.barrier->recorder.next();
+  }
+  ColumnRecorder& recorder = communicator.barrier->recorder;
+  active_.emplace(recorder.id(), &recorder);
+  return recorder;
+}
+
+void Barriers::on_finished(const Communicator& communicator) {
+  if (communicator.barrier == nullptr) return;
+  communicator.barrier->freed = communicator.freed;
+  vacant_.emplace(communicator.barrier->key, communicator.barrier);
+}
+
+void Barriers::on_walked(Walk walk) {
+  const auto found = barriers_.find(walk.id.barrier);
+  if (found == barriers_.end()) throw Malformed("a walk came back for no barrier");
+  found->second.recorder.on_walked(std::move(walk));
+}
+
+void Barriers::open(Barrier& barrier, const std::string& granted) {
+  const bool own = !granted.empty() && taken_.insert(granted).second;
+  barrier.recorder.open(own ? granted : barrier.made_name, sink_());
+}
+
+void Barriers::open_named() {
+  std::erase_if(unnamed_, [&](Barrier* barrier) {
+    const std::optional<std::string> granted = names_.granted(barrier->key);
+    if (granted) open(*barrier, *granted);
+    return granted.has_value();
+  });
+}
+
+void Barriers::flush() {
+  std::erase_if(active_, [](const auto& entry) {
+    entry.second->flush();
+    return entry.second->idle();
+  });
+}
+
+void Barriers::close(const std::string& failure) {
+  for (Barrier* barrier : std::exchange(unnamed_, {})) open(*barrier, "");
+  for (auto& [id, barrier] : barriers_) barrier.recorder.close(failure);
+  active_.clear();
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,60 @@
+// The barriers whose root is this agent, and which communicators make up each.
+//
+// A communicator that is made and freed again and again at one place is one barrier. Only the root
+// decides that, by its lowest member's calls, so ranks need not agree on where or when they free.
+#pragma once
+
+#include <memory>
+
+#include "agent/column_recorder.h"
+#include "agent/communicator.h"
+#include "agent/name_registry.h"
+
+namespace lastin::agent {
+
+struct Barrier {
+  ColumnRecorder recorder;
+  std::uint64_t key = 0;  // Of its place, its members and the name that it was given.
+  std::string made_name;
+  RunTime freed;  // Its latest communicator, if that has finished.
+};
+
+class Barriers {
+ public:
+  Barriers(NameRegistry& names, const Placement& placement, std::function<RecordSink&()> sink,
+           std::size_t buffer_records, SeldomWork seldom)
+      : names_(names),
+        placement_(placement),
+        sink_(std::move(sink)),
+        buffer_records_(buffer_records),
+        seldom_(seldom) {}
+
+  // A name takes a moment to be granted, so it is claimed as soon as it is set.
+  void on_named(const Communicator& communicator);
+  // Finds or makes its barrier, if it has none.
+  ColumnRecorder& bind(Communicator& communicator);
+  void on_finished(const Communicator& communicator);
+  void on_walked(Walk walk);
+
+  // Opens the barriers whose names have been granted.
+  void open_named();
+  void flush();
+  [[nodiscard]] bool idle() const { return active_.empty() && unnamed_.empty(); }
+  void close(const std::string& failure);
+
+ private:
+  void open(Barrier& barrier, const std::string& granted);
+
+  NameRegistry& names_;
+  const Placement& placement_;
+  std::function<RecordSink&()> sink_;
+  std::size_t buffer_records_;
+  SeldomWork seldom_;
+  std::map<BarrierId, Barrier> barriers_;
+  std::multimap<std::uint64_t, Barrier*> vacant_;  // By key.
+  std::vector<Barrier*> unnamed_;
+  std::set<std::string> taken_;
+  std::map<BarrierId, ColumnRecorder*> active_;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,61 @@
+// Follows the communicators of this host's ranks: reads their arrivals, reduces them, and passes
+// the rows up each communicator's tree, or on its root to its barrier.
+#pragma once
+
+#include "agent/barriers.h"
+
+namespace lastin::agent {
+
+class Communicators {
+ public:
+  Communicators(Post& post, Ranks& ranks, const RunClock& clock, OpKinds& kinds,
+                Placement& placement, Barriers& barriers, Nanos tie_ns);
+
+  // Up to the ranks' last refresh.
+  void read();
+  // Takes a Topic::rows or Topic::bound.
+  void on_message(Topic topic, NodeId from, ByteReader& in);
+  // Takes a MessageType::waiting.
+  void on_missing(NodeId from, ByteReader& in);
+  // Passes on the generations that have become complete.
+  void advance(Walker& walker);
+  // A few times a second: reports who is missing from generations that stay open.
+  void review(const NodeSet& silent_ranks);
+
+  // Some members have entered a generation that others have not.
+  [[nodiscard]] bool any_ahead() const;
+  [[nodiscard]] std::optional<Crossing> crossing(const Group& group, std::uint32_t key) const;
+
+ private:
+  struct Slot {
+    Communicator* communicator = nullptr;
+    Column* column = nullptr;
+  };
+  class Reader;
+
+  // Null until a rank here has made it, and once it has been forgotten.
+  Communicator* find(std::uint64_t id);
+  void stir(Communicator& communicator);
+  void pass_on(Communicator& communicator, Rows& rows, Walker& walker);
+  void tell_children(const Communicator& communicator);
+  void report_missing(Communicator& communicator, const NodeSet& silent_ranks);
+
+  Post& post_;
+  Ranks& ranks_;
+  const RunClock& clock_;
+  OpKinds& kinds_;
+  Placement& placement_;
+  Barriers& barriers_;
+  Nanos tie_ns_;
+  std::vector<Row> spare_rows_;  // Empty. Its memory serves a solver in every turn.
+  // By the key of their first generation, and then by id. A child's rows may come before the
+  // making.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, Communicator> all_;
+  std::vector<Communicator*> stirred_;  // Those that may be able to advance.
+  std::set<std::uint64_t> unnamed_;     // Ids, whose barriers have no name yet.
+  std::deque<Communicator*> retired_;
+  std::unordered_map<NodeId, std::vector<Slot>> slots_;
+  std::uint64_t serials_ = 0;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,36 @@
+// What an agent asks of its machine. A real process and the simulator each implement this once.
+#pragma once
+
+#include "clock/time.h"
+#include "net/turn_log.h"
+#include "timeline/segment_reader.h"
+
+namespace lastin::agent {
+
+class HostView {
+ public:
+  struct Reading {
+    std::uint64_t ticks = 0;  // The probes' clock,
+    LocalTime time;           // and the node's at the same moment.
+  };
+
+  virtual ~HostView() = default;
+
+  virtual Reading read_clocks() = 0;
+  // The turns of the job's agents and collectors on this machine that overlap an interval.
+  virtual std::vector<Turn> own_turns(std::uint64_t /*from_ticks*/, std::uint64_t /*to_ticks*/) {
+    return {};
+  }
+  // Their CPU time so far that is in no turn.
+  virtual Nanos own_cpu_ns() = 0;
+  // By a signal or a debugger.
+  virtual bool is_stopped(NodeId /*rank*/) { return false; }
+  // Never empty. Innermost first: there are several if the call was inlined.
+  virtual const std::vector<timeline::SourcePlace>& places(const timeline::ReturnAddress&) = 0;
+  // Innermost first, as far as they can be found. The sample may be overwritten meanwhile.
+  virtual std::vector<timeline::ReturnAddress> unwind(NodeId /*rank*/, const timeline::Sample&) {
+    return {};
+  }
+};
+
+}  // namespace lastin::agent

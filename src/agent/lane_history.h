@@ -1,0 +1,154 @@
+// One thread's past, as far as it is still known.
+//
+// Its latest calls are read where the probe wrote them, and only when a walk comes by. Its long
+// stretches and lost time are copied out, and outlive the ring. A delay that matters is one of
+// those, and reaches other ranks as a long wait, so a walk can go on over them alone.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "agent/run_clock.h"
+#include "timeline/format.h"
+
+namespace lastin::agent {
+
+inline constexpr std::uint64_t kNoPosition = ~std::uint64_t{0};
+
+// Work between two calls, or the time inside one.
+struct Stretch {
+  RunTime from;
+  RunTime to;
+  std::uint64_t position = 0;  // Of the call's first entry. For work, the call that ends it.
+  timeline::OpIndex op = 0;
+  bool call = false;
+  std::vector<timeline::Post> awaited;
+  bool synchronised = false;  // It is a blocking collective that ends only once all have entered.
+};
+
+// A moment between two stretches. Without a position, only the kept ones lie before it.
+struct Cursor {
+  RunTime time;
+  std::uint64_t position = kNoPosition;
+};
+
+// Some of an interval was not spent on the program.
+struct Loss {
+  RunTime from;
+  RunTime to;
+  Nanos lost_ns = 0;
+  timeline::MarkKind kind{};  // `probe` once it is known to be lastin's, from whichever process.
+  std::uint32_t turns = 0;    // In which other threads had the core.
+  timeline::CoreTag core{};
+  double our_share = 0;  // Of one that is only in part lastin's.
+};
+
+// How much of a window a thread lost.
+struct LostTime {
+  Nanos ours_ns = 0;
+  Nanos runnable_ns = 0;
+  Nanos blocked_ns = 0;
+  // What was surely lost inside the window, and at one go. A rank that takes turns with others
+  // while it waits is never far from noticing that the wait is over.
+  Nanos sure_ns = 0;
+  bool stopped = false;  // When it was blocked, its whole process was.
+
+  [[nodiscard]] Nanos total_ns() const { return ours_ns + runnable_ns + blocked_ns; }
+  // Of ranks that were away about as long, one that was stopped is the likeliest to have held up
+  // the others.
+  [[nodiscard]] Nanos weight_ns() const { return sure_ns + (stopped ? sure_ns / 4 : 0); }
+};
+
+class LaneHistory {
+ public:
+  LaneHistory(timeline::Segment& segment, std::uint32_t lane, const RunClock& clock)
+      : segment_(&segment), lane_(&segment.lanes[lane]), clock_(&clock) {}
+
+  // Fixes how far the lane will be read, before the clock advances. Returns how many entries are
+  // new.
+  std::uint64_t snapshot();
+  // After the clock has advanced. Adds to `preempted` the new losses to another thread, which stay
+  // where they are until the next call. So do the new stretches, which it returns.
+  std::span<const Stretch> keep_marks(std::vector<Loss*>& preempted);
+
+  // The entry into the call that began at `time`.
+  [[nodiscard]] Cursor seek(RunTime time, std::uint64_t near = kNoPosition) const;
+  // A better position than `near` to seek that from. It does not wait for what it fetches there.
+  [[nodiscard]] std::uint64_t approach(RunTime time, std::uint64_t near) const;
+  // The end of a kept call.
+  [[nodiscard]] Cursor end_of(const Stretch& call) const;
+  // Moves back over one stretch, which is valid until the next call. Null at the thread's start, or
+  // if nothing earlier is known, and then the cursor has a position only in the first case.
+  const Stretch* step_back(Cursor& cursor);
+
+  struct Posts {
+    std::optional<Cursor> before;  // The last in (from, aim],
+    std::optional<Cursor> after;   // and the first in (aim, until].
+    bool forgotten = false;
+  };
+  Posts find_posts(RunTime from, RunTime aim, RunTime until, auto matches) const {
+    Posts found;
+    const std::uint64_t from_ticks = clock_->ticks_at(from);
+    const std::uint64_t end = first_after(clock_->ticks_at(until));
+    for (std::uint64_t position = end; position > 0 && end - position < kMostSearched;) {
+      const std::optional<timeline::Entry> entry = at(--position);
+      found.forgotten = !entry;
+      if (!entry || entry->ticks <= from_ticks) break;
+      if (entry->awaited != 0 || !matches(entry->post())) continue;
+      const Cursor cursor{clock_->at(entry->ticks), opening_of(position)};
+      (cursor.time <= aim ? found.before : found.after) = cursor;
+      if (found.before) break;
+    }
+    return found;
+  }
+
+  // The kept stretches that overlap a window.
+  [[nodiscard]] std::span<const Stretch> kept(RunTime from, RunTime to) const;
+  [[nodiscard]] LostTime lost(RunTime from, RunTime to) const;
+  // Whether the thread was away for half of a window of that length without a break, in this call.
+  [[nodiscard]] bool away_at_one_go(const Stretch& call, Nanos window_ns) const {
+    return 2 * lost(call.from, call.to).sure_ns >= window_ns;
+  }
+  // The average length of stretches like this one, on this thread.
+  [[nodiscard]] Nanos mean_ns(const Stretch& stretch) const;
+
+ private:
+  static constexpr std::uint64_t kMostSearched = 8'192;
+
+  // Empty if it has been overwritten, which shows in a time that is too new: whatever is written
+  // after the snapshot is no earlier than its last entry, though it may be before the horizon.
+  [[nodiscard]] std::optional<timeline::Entry> at(std::uint64_t position) const {
+    constexpr std::uint64_t kSize = decltype(timeline::Lane::entries)::kSize;
+    if (head_ - position - 1 >= kSize) return std::nullopt;
+    const timeline::Entry entry = lane_->entries.at(position);
+    const bool too_new = head_ - position > kSize / 2 ? entry.ticks + kSkewTicks >= head_ticks_
+                                                      : entry.ticks > head_ticks_ + kSkewTicks;
+    if (too_new || entry.ticks > clock_->horizon_ticks() + kSkewTicks) return std::nullopt;
+    return entry;
+  }
+  static constexpr std::uint64_t kSkewTicks = 4'096;  // Between cores, and reordered readings.
+
+  [[nodiscard]] std::uint64_t oldest() const {
+    return head_ - std::min(head_, decltype(timeline::Lane::entries)::kSize);
+  }
+  [[nodiscard]] std::uint64_t guess(std::uint64_t ticks, std::uint64_t near) const;
+  [[nodiscard]] std::uint64_t first_after(std::uint64_t ticks) const;
+  [[nodiscard]] std::uint64_t opening_of(std::uint64_t position) const;
+  [[nodiscard]] bool was_continued(const Loss& loss) const;
+  void read_awaited(Stretch& call) const;
+  bool read_before(Cursor& cursor);
+
+  timeline::Segment* segment_;
+  timeline::Lane* lane_;
+  const RunClock* clock_;
+  std::uint64_t head_ = 0;
+  std::uint64_t head_ticks_ = 0;  // Of the entry before it.
+  std::uint64_t marks_head_ = 0;
+  std::uint64_t marks_read_ = 0;
+  mutable std::uint64_t searched_ = 0;  // Where the last search ended. The next is seldom far off.
+  Stretch current_;
+  std::vector<Stretch> kept_;  // These two ascend.
+  std::vector<Loss> losses_;
+};
+
+}  // namespace lastin::agent

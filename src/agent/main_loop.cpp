@@ -1,0 +1,213 @@
+#include "agent/main_loop.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace lastin::agent {
+namespace {
+
+constexpr std::size_t kLeastTurns = 3;
+constexpr std::size_t kSettledTurns = 8;
+constexpr std::size_t kMostStages = 4;
+// Of the calls that are made most often, only so many are tried as the loop around another.
+constexpr std::size_t kMostCallsTried = 64;
+// A sample of turns is enough for their median.
+constexpr std::size_t kMostRuns = 256;
+
+using CallSite = CallHistory::CallSite;
+
+// How a rarer call breaks a frequent one into runs.
+struct Runs {
+  std::size_t median = 0;
+  bool vary = false;
+  bool in_each = false;  // Hardly any run is empty.
+  Nanos turn_ns = 0;     // Of the frequent one,
+  Nanos between_ns = 0;  // and from the end of one run to the start of the next.
+};
+
+template <class Value>
+Value median_of(std::vector<Value> values) {
+  if (values.empty()) return {};
+  const auto middle = values.begin() + static_cast<std::ptrdiff_t>(values.size() / 2);
+  std::nth_element(values.begin(), middle, values.end());
+  return *middle;
+}
+
+// How many frames two call paths share, from the outermost.
+std::ptrdiff_t shared_frames(const CallSite& one, const CallSite& other) {
+  const std::string_view path = one.call.name();
+  return std::count(path.begin(), std::ranges::mismatch(path, other.call.name()).in1, '>');
+}
+
+std::uint64_t links_of(const Record& record) {
+  if (record.chains.empty()) return 0;
+  return record.chains.front().links.size() + record.chains.front().fold.value_or(Fold{}).links;
+}
+
+}  // namespace
+
+class CallHistory::Search {
+ public:
+  explicit Search(const CallHistory& history)
+      : ends_ns_(history.ends_ns_), details_(history.details_) {
+    for (const auto& [name, site] : history.sites_) sites_.emplace_back(site);
+    // A loop that reads the input may make more calls than the main one, but is soon over.
+    Nanos longest_ns = 0;
+    std::erase_if(sites_, [](const CallSite& site) { return site.at.size() < 2; });
+    for (const CallSite& site : sites_) {
+      if (site.at.size() >= kLeastTurns) longest_ns = std::max(longest_ns, covers_ns(site));
+    }
+    std::erase_if(sites_, [&](const CallSite& site) { return 3 * covers_ns(site) < longest_ns; });
+    std::ranges::sort(sites_, [](const CallSite& one, const CallSite& other) {
+      return std::pair(other.at.size(), one.at[0]) < std::pair(one.at.size(), other.at[0]);
+    });
+    while (sites_.size() > kMostCallsTried) sites_.pop_back();
+  }
+
+  [[nodiscard]] std::optional<MainLoop> main_loop() const {
+    if (sites_.empty() || sites_[0].get().at.size() < kLeastTurns) return std::nullopt;
+    const CallSite* once = &sites_[0].get();
+    while (const CallSite* outer = loop_around(*once)) once = outer;
+
+    // The loop's body is what is called at least as often, and it starts with the earliest of that.
+    const CallSite* begins = once;
+    for (const CallSite& site : sites_) {
+      if (site.at[0] < begins->at[0] && runs_of(site, *once).in_each) begins = &site;
+    }
+    const Nanos turn_ns = covers_ns(*once) / static_cast<Nanos>(once->at.size() - 1);
+    const bool turning = ends_ns_.back() - ends_ns_[once->at.back()] <= 4 * turn_ns + 100 * kMilli;
+    const bool too_rare_to_tell = std::ranges::any_of(sites_, [&](const CallSite& site) {
+      return site.at.size() < kLeastTurns && runs_of(*once, site).turn_ns < 10 * kShortTurnNs;
+    });
+    return MainLoop{once->call,
+                    begins->call,
+                    is_at_top(*begins, *once, turn_ns),
+                    once->at.size(),
+                    covers_ns(*once),
+                    turning && once->at.size() >= kSettledTurns && !too_rare_to_tell &&
+                        (turn_ns >= kShortTurnNs || once != &sites_[0].get())};
+  }
+
+ private:
+  [[nodiscard]] Nanos covers_ns(const CallSite& site) const {
+    return ends_ns_[site.at.back()] - ends_ns_[site.at.front()];
+  }
+
+  [[nodiscard]] Details details(std::uint32_t at) const {
+    const auto found = details_.find(at);
+    return found != details_.end() ? found->second : Details{ends_ns_[at] - ends_ns_[at - 1]};
+  }
+
+  // Whether most of a step's work comes before the call, except before the first. That one may be
+  // long all the same, since everything runs for the first time, but then its path is short.
+  [[nodiscard]] bool is_at_top(const CallSite& begins, const CallSite& once, Nanos turn_ns) const {
+    constexpr std::uint64_t kLongPath = 64;
+    std::vector<Nanos> durations_ns;
+    std::vector<std::uint64_t> links;
+    const std::size_t stride = once.at.size() / kMostRuns + 1;
+    for (std::size_t i = 0; i < once.at.size(); i += i < kSettledTurns ? 1 : stride) {
+      const auto next = std::ranges::upper_bound(begins.at, once.at[i]);
+      if (next == begins.at.end()) break;
+      durations_ns.push_back(details(*next).duration_ns);
+      if (links.size() < kSettledTurns) links.push_back(details(*next).links);
+    }
+    if (durations_ns.empty()) return false;
+    std::ranges::sort(durations_ns);
+    const Nanos usual_ns = durations_ns[durations_ns.size() / 2];
+    // A machine that gets busy lengthens most turns, but hardly all.
+    const Nanos quick_ns = durations_ns[durations_ns.size() / 32];
+    const std::uint64_t usual_links = median_of(std::move(links));
+    const Details first = details(begins.at[0]);
+    return 4 * usual_ns > turn_ns &&
+           (2 * first.duration_ns < quick_ns ||
+            (first.links > 0 && usual_links >= kLongPath && 3 * first.links < 2 * usual_links));
+  }
+
+  [[nodiscard]] Runs runs_of(const CallSite& inner, const CallSite& outer) const {
+    std::vector<std::size_t> lengths;
+    std::vector<Nanos> turns_ns;
+    std::vector<Nanos> between_ns;
+    const std::size_t stride = outer.at.size() / kMostRuns + 1;
+    for (std::size_t i = 1; i < outer.at.size(); i += stride) {
+      const auto first = std::ranges::lower_bound(inner.at, outer.at[i - 1]);
+      const auto end = std::ranges::lower_bound(inner.at, outer.at[i]);
+      lengths.push_back(static_cast<std::size_t>(end - first));
+      if (end - first < 2) continue;
+      const Nanos run_ns = ends_ns_[end[-1]] - ends_ns_[*first];
+      turns_ns.push_back(run_ns / (end - first - 1));
+      between_ns.push_back(ends_ns_[outer.at[i]] - ends_ns_[outer.at[i - 1]] - run_ns);
+    }
+    const std::size_t median = median_of(lengths);
+    const auto usual = static_cast<std::size_t>(std::ranges::count(lengths, median));
+    const auto empty = static_cast<std::size_t>(std::ranges::count(lengths, 0));
+    return {median, 4 * usual < 3 * lengths.size(), 20 * empty <= lengths.size(),
+            median_of(std::move(turns_ns)), median_of(std::move(between_ns))};
+  }
+
+  [[nodiscard]] const CallSite* loop_around(const CallSite& inner) const {
+    const CallSite* varying = nullptr;
+    for (const CallSite& outer : sites_) {
+      const Runs runs = runs_of(inner, outer);
+      if (outer.at.size() < kLeastTurns || runs.median < 2) continue;
+      if (runs.vary) {
+        if (varying == nullptr) varying = &outer;
+        continue;
+      }
+      if (varying != nullptr) {
+        // Output comes every so many steps, so it counts the turns of the true loop.
+        if (shared_frames(inner, outer) <= shared_frames(inner, *varying) &&
+            runs_of(*varying, outer).vary) {
+          return nullptr;
+        }
+        break;
+      }
+      // A fixed number of short turns, and then long work: a solver that stops at its limit.
+      const auto run_ns = runs.turn_ns * static_cast<Nanos>(runs.median);
+      const bool solver =
+          runs.turn_ns < kShortTurnNs && runs.between_ns > 10 * runs.turn_ns &&
+          (outer.at[0] < inner.at[0] ? 4 * runs.between_ns : runs.between_ns) > run_ns;
+      // Or a call for each of a few stages or tracers, inside a step that has begun with `outer`.
+      const bool stages = runs.median <= kMostStages && outer.at[0] < inner.at[0];
+      if (solver || stages) return &outer;
+    }
+    return varying;
+  }
+
+  // The most frequent first, and of equals the earliest.
+  std::vector<std::reference_wrapper<const CallSite>> sites_;
+  const std::deque<Nanos>& ends_ns_;
+  const std::map<std::uint32_t, Details>& details_;
+};
+
+CallSite& CallHistory::site_of(const Label& call) {
+  const auto found = sites_.find(call.name());
+  return found != sites_.end() ? found->second : sites_[call.name()] = {call};
+}
+
+inline void CallHistory::add(CallSite& site, Nanos end_ns, const Details& details) {
+  if (count_ == 0 || details.links > 0 || end_ns - last_end_ns_ != details.duration_ns) {
+    details_.emplace_hint(details_.end(), count_, details);
+  }
+  site.at.push_back(count_++);
+  last_end_ns_ = end_ns;
+  ends_ns_.push_back(end_ns);
+}
+
+void CallHistory::add(const RecordColumns& columns) {
+  std::vector<CallSite*> by_place;
+  for (const Place& place : columns.places) by_place.push_back(&site_of(place.call));
+  columns.visit(
+      0, columns.size(),
+      [&](std::size_t row, std::size_t end) {
+        for (; row < end; ++row) {
+          add(*by_place[columns.place[row]], columns.triggered_ns[row], {columns.duration_ns(row)});
+        }
+      },
+      [&](const Record& record) {
+        add(site_of(record.call), record.triggered_ns, {record.duration_ns, links_of(record)});
+      });
+}
+
+std::optional<MainLoop> CallHistory::main_loop() const { return Search(*this).main_loop(); }
+
+}  // namespace lastin::agent

@@ -1,0 +1,59 @@
+// Finds a program's time-step loop in the order and the times of its collectives.
+//
+// The call that is made most often, of those that go on for most of the run, belongs either to that
+// loop or to a solver inside it. It is a solver's if a rarer call breaks it into runs whose lengths
+// vary, or into runs of short turns with long work between. The same is then asked of that call.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "record/columns.h"
+
+namespace lastin::agent {
+
+// Turns that are shorter than this are more likely a solver's iterations than steps.
+inline constexpr Nanos kShortTurnNs = 500 * kMicro;
+
+struct MainLoop {
+  Label once;    // A call that each step makes once.
+  Label begins;  // A step begins with the first such call since `once`. It may be `once` itself.
+  // The call is at the top of the loop, so its own generation holds the work of the step before.
+  bool at_top = false;
+  std::uint64_t steps = 0;
+  Nanos covers_ns = 0;  // From its first step to its last.
+  // It is still turning, and more of the run is unlikely to show a loop around it.
+  bool settled = false;
+};
+
+// One barrier's generations, gathered as they come, so that a search need not go through them all.
+class CallHistory {
+ public:
+  struct CallSite {
+    Label call;
+    std::deque<std::uint32_t> at;  // Where among the generations it was made.
+  };
+
+  void add(const RecordColumns& columns);
+  // Nothing if no call is made three times.
+  [[nodiscard]] std::optional<MainLoop> main_loop() const;
+
+ private:
+  class Search;
+  struct Details {
+    Nanos duration_ns = 0;
+    std::uint64_t links = 0;  // On its path, or 0 if that is not known.
+  };
+
+  CallSite& site_of(const Label& call);
+  void add(CallSite& site, Nanos end_ns, const Details& details);
+
+  std::map<std::string_view, CallSite> sites_;
+  std::deque<Nanos> ends_ns_;  // By generation.
+  std::uint32_t count_ = 0;    // Its size and its last, which a deque is slow to tell.
+  Nanos last_end_ns_ = 0;
+  // Of those that have links, or do not begin where the one before ended.
+  std::map<std::uint32_t, Details> details_;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,44 @@
+// What a stretch of work is called, from the stacks of the calls at its two ends.
+//
+// All that ran lies between two lines of the function in which those stacks part. So the name leads
+// with that function and those lines, and then says what they called:
+//
+//   main3d:280-295 (step2d to step3d_uv_tile > mp_exchange3d)
+//   loop around main:23 > solver:12                             if both ends are one call
+//
+// It depends on the program's code alone, so it is the same on all ranks and in every run.
+#pragma once
+
+#include <span>
+
+#include "base/label.h"
+#include "timeline/segment_reader.h"
+
+namespace lastin::agent {
+
+struct SiteName {
+  struct Frame {
+    timeline::SourcePlace place;
+    std::uint64_t offset = 0;    // Tells calls apart where there are no lines.
+    std::uint64_t function = 0;  // The hash of its name.
+  };
+
+  std::uint64_t identity = 0;  // The same on every rank that runs this code.
+  std::string call;
+  std::string region;
+  std::vector<Frame> frames;  // Innermost first. The outermost may be missing.
+  Label path;                 // What path_label() gives.
+};
+
+// "file:line", or empty if it has none.
+std::string source_of(const timeline::SourcePlace& place);
+
+// `from` is null for a thread's first stretch.
+Label work_label(const SiteName* from, const SiteName& to);
+Label region_label(const SiteName& begin);
+// "MPI_Allreduce in step:80 > global_sum:12"
+Label call_label(const SiteName& site);
+// "main:7 > step:80 > global_sum:12 > MPI_Allreduce", which tells any two sites apart.
+Label path_label(const SiteName& site);
+
+}  // namespace lastin::agent

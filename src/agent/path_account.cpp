@@ -1,0 +1,96 @@
+#include "agent/path_account.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin::agent {
+
+// First all are learnt from, so that a run's first generations are judged too.
+void PathAccount::charge_seldom_work(RecordColumns& columns, std::span<PlaceAccount* const> places,
+                                     std::span<Walked> walked) {
+  const auto usual_for = [&](std::size_t i) -> UsualPath& {
+    return places[columns.place[columns.walked[i].generation - columns.first]]->usual;
+  };
+  for (std::size_t i = 0; i < walked.size(); ++i) {
+    if (walked[i].is_sample()) usual_for(i).learn(walked[i].shares);
+  }
+  for (std::size_t i = 0; i < walked.size(); ++i) {
+    if (walked[i].unusual && !walked[i].dropped)
+      seldom_.charge(usual_for(i), columns.walked[i], walked[i].shares);
+  }
+}
+
+void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAccount& place) {
+  double rest_ns = static_cast<double>(record.duration_ns) - walked.shares.path_ns();
+  record.each_cause([&](const Cause& cause) { rest_ns -= static_cast<double>(cause.excess_ns()); });
+  window_.shares().add(walked.shares);
+  (walked.whole ? window_.shares().at(PathKind::barrier).path_ns : place.skimmed_ns) +=
+      std::max(rest_ns, 0.0);
+  if (!walked.is_sample()) return;
+  if (std::exchange(place.stale, false)) place.sample = {};
+  place.sample.add(walked.shares);
+  const Link& arrival = record.chains.front().links.front();
+  PathShare& share = place.sample.at(PathKind::op, arrival.node, arrival.op);
+  share.runs = std::max(share.runs - 1, 0.0);
+  share.path_ns =
+      std::max(share.path_ns - static_cast<double>(arrival.duration_ns), share.folded_ns);
+}
+
+void PathAccount::stand_in() {
+  for (auto& [key, place] : places_) {
+    const bool folds = std::ranges::any_of(
+        place.sample.all(), [](const PathShare& share) { return share.folded_ns > 0; });
+    PathShares& shares = window_.shares();
+    shares.add_like(place.sample, &PathShare::path_ns, std::exchange(place.unwalked_ns, 0));
+    shares.add_like(place.sample, folds ? &PathShare::folded_ns : &PathShare::path_ns,
+                    std::exchange(place.skimmed_ns, 0));
+    place.stale = true;
+  }
+}
+
+std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
+                                           std::span<const OpKind* const> ops,
+                                           std::span<Walked> walked, std::string_view barrier) {
+  std::vector<PlaceAccount*> places;
+  for (const OpKind* op : ops) places.push_back(&places_[op->key]);
+  charge_seldom_work(columns, places, walked);
+  std::vector<TotalsWindow> windows;
+  const auto count = [&](std::size_t row) {
+    window_.count(columns.first + row, columns.triggered_ns[row], columns.duration_ns(row));
+    if (!window_.full()) return;
+    stand_in();
+    windows.push_back(window_.take(barrier));
+  };
+  columns.visit(
+      0, columns.size(),
+      [&](std::size_t begin, std::size_t end) {
+        for (std::size_t row = begin; row < end; ++row) {
+          const std::uint32_t place = columns.place[row];
+          // A stored length is rounded down, by 2% on average.
+          const Nanos op_ns = std::min(columns.known_op_ns(row) + columns.known_op_ns(row) / 48,
+                                       columns.duration_ns(row));
+          PathShare& share =
+              window_.shares().at(PathKind::op, columns.ready_last[row], ops[place]->work);
+          ++share.runs;
+          share.path_ns += static_cast<double>(op_ns);
+          places[place]->unwalked_ns += static_cast<double>(columns.duration_ns(row) - op_ns);
+          count(row);
+        }
+      },
+      [&](const Record& record) {
+        const Walked& path = walked[static_cast<std::size_t>(&record - columns.walked.data())];
+        if (path.dropped) return;
+        const std::size_t row = record.generation - columns.first;
+        add_walked(record, path, *places[columns.place[row]]);
+        count(row);
+      });
+  return windows;
+}
+
+std::optional<TotalsWindow> PathAccount::finish(std::string_view barrier) {
+  stand_in();
+  if (!window_.worth_storing()) return std::nullopt;
+  return window_.take(barrier);
+}
+
+}  // namespace lastin::agent

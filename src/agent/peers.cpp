@@ -1,0 +1,53 @@
+#include "agent/peers.h"
+
+namespace lastin::agent {
+namespace {
+
+constexpr Nanos kMostSummedNs = Nanos{1} << 60;
+
+}  // namespace
+
+void Peers::add(const Question& question, Rank& rank, RunTime from, RunTime to) {
+  Peers one{.ranks = 1, .with_op = rank.has_run(question.op) ? 1U : 0U};
+  for (const LaneHistory& lane : rank.lanes()) {
+    Nanos in_calls_ns = 0;
+    // A rank that is waiting already may have done the same work just before.
+    const std::span<const Stretch> meanwhile = lane.kept(from, to);
+    const bool waiting = !meanwhile.empty() && meanwhile.front().call;
+    const RunTime since = waiting ? std::min(from, meanwhile.front().from - 1) : from;
+    for (const Stretch& stretch : lane.kept(since, to)) {
+      const Nanos length_ns = stretch.to - stretch.from;
+      if (stretch.call) {
+        in_calls_ns += std::max<Nanos>(std::min(stretch.to, to) - std::max(stretch.from, from), 0);
+      } else if (length_ns >= question.alike_ns && rank.op(stretch.op).kind->key == question.op) {
+        one.with_op = one.alike = 1;
+        one.alike_ns = length_ns;
+      }
+    }
+    one.waited_ns = std::max(one.waited_ns, in_calls_ns);
+  }
+  add(one);
+}
+
+void Peers::add(const Peers& others) {
+  ranks += others.ranks;
+  waited_ns = std::min(waited_ns + others.waited_ns, kMostSummedNs);
+  with_op += others.with_op;
+  alike += others.alike;
+  alike_ns = std::min(alike_ns + others.alike_ns, kMostSummedNs);
+}
+
+void Peers::encode(ByteWriter& out) const {
+  out.varint(ranks);
+  out.varint(waited_ns);
+  out.varint(with_op);
+  out.varint(alike);
+  out.varint(alike_ns);
+}
+
+Peers Peers::decode(ByteReader& in) {
+  const auto sum_ns = [&] { return static_cast<Nanos>(in.at_most(kMostSummedNs)); };
+  return {in.at_most(kMaxNodes), sum_ns(), in.at_most(kMaxNodes), in.at_most(kMaxNodes), sum_ns()};
+}
+
+}  // namespace lastin::agent

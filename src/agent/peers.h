@@ -1,0 +1,31 @@
+// What other ranks did while one was in a long op. They need no history to tell whether it was
+// late.
+#pragma once
+
+#include "agent/ranks.h"
+
+namespace lastin::agent {
+
+struct Peers {
+  struct Question {
+    std::uint64_t op = 0;  // Its kind's key.
+    Nanos alike_ns = 0;  // A run of it that is this long, and overlaps or led to a wait that does.
+  };
+
+  std::uint64_t ranks = 0;
+  Nanos waited_ns = 0;        // Inside long calls, summed over them.
+  std::uint64_t with_op = 0;  // Those that have ever run the op,
+  std::uint64_t alike = 0;    // those that did alike,
+  Nanos alike_ns = 0;         // and those runs' lengths, summed.
+
+  void add(const Question& question, Rank& rank, RunTime from, RunTime to);
+  void add(const Peers& others);
+  // Three quarters of those that have the op did.
+  [[nodiscard]] bool did_alike() const { return alike > 0 && 4 * (alike + 1) >= 3 * (with_op + 1); }
+  [[nodiscard]] Nanos mean_alike_ns() const { return alike_ns / static_cast<Nanos>(alike); }
+
+  void encode(ByteWriter& out) const;
+  static Peers decode(ByteReader& in);
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,203 @@
+#include "agent/process/join.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/mman.h>
+
+#include <sstream>
+
+#include "job/environment.h"
+#include "net/address.h"
+#include "net/key.h"
+#include "net/small_file.h"
+
+namespace lastin::agent {
+namespace {
+
+// A rank has left, and says why itself.
+struct Abandoned {};
+
+std::string receive_message(const Fd& socket) {
+  std::uint32_t size = 0;
+  if (!timeline::receive_all(socket.get(), &size, sizeof size)) throw Abandoned{};
+  std::string message(size, '\0');
+  if (!timeline::receive_all(socket.get(), message.data(), size)) throw Abandoned{};
+  return message;
+}
+
+AttachedRank greet(Fd socket) {
+  timeline::HelloPacket packet;
+  const ssize_t got = recvmsg(socket.get(), &packet.header, MSG_WAITALL | MSG_CMSG_CLOEXEC);
+  const cmsghdr* const control = CMSG_FIRSTHDR(&packet.header);
+  if (got == 0) throw Abandoned{};
+  if (got != sizeof packet.hello || packet.hello.version != timeline::kVersion ||
+      control == nullptr) {
+    throw BadInput("a rank's probe is of another version than lastin-agent");
+  }
+  int descriptor = -1;
+  std::memcpy(&descriptor, CMSG_DATA(control), sizeof descriptor);
+  const Fd file(descriptor);
+  void* const memory =
+      mmap(nullptr, sizeof(timeline::Segment), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  checked(memory != MAP_FAILED ? 0 : -1, "cannot map a rank's timeline");
+  madvise(memory, sizeof(timeline::Segment), MADV_DONTFORK);
+  return {packet.hello, std::move(socket), static_cast<timeline::Segment*>(memory)};
+}
+
+// A rank speaks again only when all ranks of the job have connected.
+std::vector<AttachedRank> accept_ranks(const Fd& listener) {
+  std::vector<AttachedRank> ranks;
+  while (true) {
+    std::array<pollfd, 2> sources{
+        {{listener.get(), POLLIN}, {ranks.empty() ? -1 : ranks.front().socket.get(), POLLIN}}};
+    // The rank that started this process connects at once, if it lives.
+    if (poll(sources.data(), sources.size(), ranks.empty() ? 30'000 : -1) <= 0) throw Abandoned{};
+    const bool all_connected = sources[1].revents != 0;
+    while (Fd socket{accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC)}) {
+      if (timeline::peer_is_own_user(socket.get(), geteuid()))
+        ranks.push_back(greet(std::move(socket)));
+    }
+    if (all_connected) break;
+  }
+  std::ranges::sort(ranks, {}, [](const AttachedRank& rank) { return rank.hello.rank; });
+  for (const AttachedRank& rank : ranks) {
+    std::istringstream settings(receive_message(rank.socket));
+    for (std::string name, value; &rank == ranks.data() && std::getline(settings, name, '=') &&
+                                  std::getline(settings, value, '\0');) {
+      setenv(name.c_str(), value.c_str(), 1);
+    }
+  }
+  return ranks;
+}
+
+// The ranks carry these messages by MPI. Each rank is a party, and offers its agent's address.
+class ThroughRanks final : public Parties {
+ public:
+  ThroughRanks(const std::vector<AttachedRank>& ranks, const TickClock& ticks)
+      : ranks_(ranks),
+        self_{"rank", ranks.front().hello.rank, ranks.front().hello.ranks},
+        welcome_{ticks.ticks_per_ms(), ticks.is_counter(), 0, self_.index} {}
+
+  [[nodiscard]] const Party& self() const override { return self_; }
+
+  void welcome(bool able, std::string_view offer_or_problem) {
+    welcome_.able = able ? 1 : 0;
+    ByteWriter out;
+    out.fixed(welcome_);
+    out.bytes(offer_or_problem);
+    for (const AttachedRank& rank : ranks_) timeline::send_message(rank.socket.get(), out.view());
+  }
+
+  std::map<std::uint32_t, std::string> gather(std::string mine, Deadline /*deadline*/) override {
+    welcome(true, mine);
+    std::map<std::uint32_t, std::string> offers;
+    const std::string all = self_.index == 0 ? receive_message(ranks_.front().socket) : "";
+    ByteReader in(all);
+    for (std::uint32_t rank = 0; !in.done(); ++rank)
+      offers[rank] = in.bytes(in.fixed<std::uint32_t>());
+    return offers;
+  }
+
+  std::string broadcast(std::string message, Deadline /*deadline*/) override {
+    if (self_.index != 0) return receive_message(ranks_.front().socket);
+    timeline::send_message(ranks_.front().socket.get(), message);
+    return message;
+  }
+
+ private:
+  const std::vector<AttachedRank>& ranks_;
+  Party self_;
+  timeline::Welcome welcome_;
+};
+
+// The launcher has left it in the store, so this also shows that the host shares that.
+std::string read_job_key(const RunSettings& settings) {
+  constexpr std::chrono::milliseconds kShowLimit{800};
+  const auto file = std::filesystem::path(variable(kJobDirVariable)) / kJobKeyFile;
+  if (await_file(file, kShowLimit)) return read_key_file(file);
+  throw BadInput(fmt::format(
+      "{} does not share {}; give --store a folder that all of the job's hosts can write",
+      host_name(), settings.store.string()));
+}
+
+// All but the run's nodes and their addresses. It has no socket if profiling is off.
+Membership prepare(const timeline::Hello& hello) {
+  Membership own{.self = NodeId{hello.rank},
+                 .run = new_run(variable(kRunVariable)),
+                 .settings = rank_settings(hello.one_machine != 0)};
+  if (!own.settings.profile) return own;
+  own.run.mpi = true;
+  const bool in_job = own.settings.collectors.empty();
+  if (in_job ? own.settings.store.empty() || variable(kJobDirVariable).empty()
+             : variable(kKeyFileVariable).empty()) {
+    throw BadInput(
+        "set LASTIN_COLLECTORS and LASTIN_KEY_FILE, or put `lastin mpi --` before the launcher");
+  }
+  own.key = in_job ? read_job_key(own.settings) : read_key_file(variable(kKeyFileVariable));
+  Fd socket = bind_job_socket(SOCK_DGRAM, own.settings, hello.one_machine != 0);
+  own.addresses = {address_of(socket)};
+  own.socket = socket.release();
+  return own;
+}
+
+// It may run wherever a rank or the launcher may, so the kernel finds an idle core if there is one.
+void take_cores(const std::vector<AttachedRank>& ranks) {
+  cpu_set_t cores{};
+  for (const AttachedRank& rank : ranks) CPU_OR(&cores, &cores, &rank.hello.cores);
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+std::vector<NodeId> agents_at(const std::vector<sockaddr_in>& addresses) {
+  std::map<std::pair<in_addr_t, in_port_t>, NodeId> first_at;
+  std::vector<NodeId> agent_of;
+  for (const sockaddr_in& address : addresses) {
+    const auto rank = static_cast<NodeId>(agent_of.size());
+    agent_of.push_back(
+        first_at.try_emplace({address.sin_addr.s_addr, address.sin_port}, rank).first->second);
+  }
+  return agent_of;
+}
+
+}  // namespace
+
+std::optional<Joined> join_job(Fd listener, const TickClock& ticks) try {
+  checked(fcntl(listener.get(), F_SETFL, O_NONBLOCK), "lastin-agent is started by a rank");
+  Joined joined{.ranks = accept_ranks(listener)};
+  joined.job = hold_job_open();
+  ThroughRanks parties(joined.ranks, ticks);
+  Membership& own = joined.membership;
+  std::string problem;
+  std::optional<JobCollectors> collectors;
+  try {
+    const timeline::Hello& hello = joined.ranks.front().hello;
+    own = prepare(hello);
+    collectors.emplace(own.settings, [&] {
+      return bind_job_socket(SOCK_STREAM, own.settings, hello.one_machine != 0);
+    });
+  } catch (const std::exception& error) {
+    problem = error.what();
+  }
+  if (own.socket < 0 || !collectors) return parties.welcome(false, problem), std::nullopt;
+
+  try {
+    const auto publish = [](const AddressTable& agreed) { publish_run(agreed.run); };
+    AddressTable table = agree_on_addresses(parties, {host_name(), own.addresses, 0, &*collectors},
+                                            own.settings, std::move(own.run), publish, {});
+    own.run = std::move(table.run);
+    own.run.mpi = true;
+    own.addresses = std::move(table.addresses);
+    take_cores(joined.ranks);  // Which its collectors inherit.
+    collectors->start(table.collectors, own.run.id, own.key, own.settings);
+    joined.lifeline = collectors->take_lifeline();
+  } catch (const BadInput& refusal) {
+    if (own.self == NodeId{0}) fmt::print(stderr, "lastin: not recording: {}\n", refusal.what());
+    return std::nullopt;
+  }
+  joined.agent_of = agents_at(own.addresses);
+  return joined;
+} catch (const Abandoned&) {
+  return std::nullopt;
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,53 @@
+#include "agent/process/lost_writer.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include "job/environment.h"
+#include "store/log/socket_channel.h"
+#include "store/reader/admin.h"
+
+namespace lastin::agent {
+namespace {
+
+// It is a rank's, and launchers wait until that is closed. An agent's output leads nowhere.
+void let_go_of_standard_error() { dup2(STDOUT_FILENO, STDERR_FILENO); }
+
+}  // namespace
+
+LostWriterNote::LostWriterNote(const Membership& own) {
+  if (!variable(kJobDirVariable).empty()) return;
+  own_ = own;
+  if (own.self != NodeId{0}) return;
+  std::array<int, 2> ends{};
+  checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
+  const Fd watched(ends[0]);
+  lifeline_ = Fd(ends[1]);
+  // If there is no room for another process, the run is still worth recording.
+  if (fork() != 0) return;
+  prctl(PR_SET_NAME, kNoteProcessName);
+  close_all_but({watched.get()});
+  let_go_of_standard_error();
+  if (char farewell = 0; read(watched.get(), &farewell, 1) == 0) leave();
+  _exit(0);
+}
+
+LostWriterNote::~LostWriterNote() {
+  if (lifeline_) std::ignore = write(lifeline_.get(), "", 1);
+}
+
+void LostWriterNote::leave() const try {
+  if (!own_) return;
+  let_go_of_standard_error();
+  SocketChannel channel(own_->settings.collectors, own_->key);
+  // Several agents may leave it, and only one note stands, so all use the same words. One that is
+  // itself cut off cannot tell that from a death.
+  const std::string words =
+      fmt::format("{} when contact was lost with the agent on rank 0's host", kRecordingStopped);
+  publish(channel, {own_->run, words}, own_->settings.node_timeout_ns);
+} catch (const std::exception&) {
+  return;  // Without the note, readers say that the run's root is silent.
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,31 @@
+// The agent of rank 0 is the one that closes a run's logs. If it is lost, `lastin mpi` leaves a
+// note that the run is over. In a job that preloads by hand, these do.
+#pragma once
+
+#include "job/membership.h"
+#include "net/fd.h"
+
+namespace lastin::agent {
+
+// Not the agents' name, so that it is spared when they are killed by name.
+inline constexpr const char* kNoteProcessName = "lastin-note";
+
+class LostWriterNote {
+ public:
+  // On that agent, it forks a process that leaves the note if this one dies while the object lives.
+  // So there must be no other thread yet.
+  explicit LostWriterNote(const Membership& own);
+  ~LostWriterNote();
+  LostWriterNote(const LostWriterNote&) = delete;
+  LostWriterNote& operator=(const LostWriterNote&) = delete;
+
+  // For an agent that has given that one up, whose whole host may be gone. It waits for the
+  // collectors for as long as for a node, so let the ranks go first.
+  void leave() const;
+
+ private:
+  std::optional<Membership> own_;  // Empty under a launcher.
+  Fd lifeline_;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,165 @@
+// lastin-agent: one for each host of an MPI job. The first rank there starts it, and it outlives
+// them all, so that what they have written is saved however they end.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <malloc.h>
+#include <sched.h>
+#include <sys/epoll.h>
+#include <sys/timerfd.h>
+
+#include <csignal>
+
+#include "agent/process/end_watch.h"
+#include "agent/process/join.h"
+#include "agent/process/lost_writer.h"
+#include "agent/process/machine.h"
+#include "agent/process/reach_check.h"
+#include "agent/process/stop_sampler.h"
+#include "job/launch/children.h"
+#include "job/posix_host.h"
+#include "net/turn_log.h"
+#include "timeline/short_slices.h"
+
+namespace lastin::agent {
+namespace {
+
+constexpr Nanos kBetweenMovesNs = 400 * kMilli;
+
+// Launchers end a rank's whole process group, and batch systems signal every process of a job.
+void leave_the_ranks_family() {
+  if (checked(fork(), "fork") != 0) _exit(0);
+  setsid();
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  for (const int signal : {SIGHUP, SIGINT, SIGPIPE, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ}) {
+    std::signal(signal, SIG_IGN);
+  }
+  close_all_but({timeline::kListenerDescriptor});
+  const Fd nowhere(checked(open("/dev/null", O_RDWR), "/dev/null"));
+  dup2(nowhere.get(), STDIN_FILENO);
+  dup2(nowhere.get(), STDOUT_FILENO);
+}
+
+Fd start_turn_timer() {
+  Fd timer(checked(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "timerfd"));
+  const itimerspec setting{{0, kBeatNs}, {0, until_beat_ns()}};
+  checked(timerfd_settime(timer.get(), 0, &setting, nullptr), "timerfd_settime");
+  return timer;
+}
+
+// Threads that wake at one moment stay on the cores where they fell asleep, so two that have met
+// would go on working one after the other. If some core is idle, the next wake-up finds it again.
+void leave_core(int core) {
+  cpu_set_t allowed{};
+  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return;
+  cpu_set_t others = allowed;
+  CPU_CLR(core, &others);
+  if (TurnLog::sleep_in([&] { return sched_setaffinity(0, sizeof others, &others); }) == 0) {
+    sched_setaffinity(0, sizeof allowed, &allowed);
+  }
+}
+
+void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks,
+           StopSampler& stops, ReachCheck& reach) {
+  enum Source : std::uint64_t { kDatagrams = kMaxNodes, kCoreTimer, kTurnTimer, kAlarms };
+  const Fd turns = start_turn_timer();
+  const Fd sources(checked(epoll_create1(EPOLL_CLOEXEC), "epoll"));
+  const auto watch = [&](int descriptor, std::uint64_t source) {
+    epoll_event wanted{EPOLLIN, {.u64 = source}};
+    checked(epoll_ctl(sources.get(), EPOLL_CTL_ADD, descriptor, &wanted), "epoll");
+  };
+  watch(host.socket_descriptor(), kDatagrams);
+  watch(host.timer_descriptor(), kCoreTimer);
+  watch(turns.get(), kTurnTimer);
+  watch(stops.descriptor(), kAlarms);
+  for (std::size_t i = 0; i < ranks.size(); ++i) watch(ranks[i].socket.get(), i);
+
+  EndWatch ends(ranks);
+  std::array<epoll_event, 64> ready{};
+  std::array<char, 64> ignored{};
+  LocalTime may_move_at;
+  for (host.flush(agent); !agent.stopped(); host.flush(agent)) {
+    const int count = TurnLog::sleep_in(
+        [&] { return epoll_wait(sources.get(), ready.data(), ready.size(), -1); });
+    if (count <= 0) continue;
+    const std::span events = std::span(ready).first(count);
+    ends.on_wake(std::ranges::any_of(
+        events, [](const epoll_event& event) { return event.data.u64 == kTurnTimer; }));
+    bool turn = false;
+    for (const epoll_event& event : events) {
+      const std::uint64_t source = event.data.u64;
+      if (source == kDatagrams) host.receive(agent);
+      if (source == kCoreTimer) host.expire(agent);
+      if (source == kAlarms) stops.on_ready();
+      if (source == kDatagrams || source == kCoreTimer || source == kAlarms) continue;
+      turn = true;
+      const int descriptor = source == kTurnTimer ? turns.get() : ranks[source].socket.get();
+      if (read(descriptor, ignored.data(), ignored.size()) <= 0 && source != kTurnTimer) {
+        epoll_ctl(sources.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+      }
+    }
+    if (!turn) continue;
+    if (const int core = sched_getcpu(); core == host.shippers_core() && host.now() > may_move_at) {
+      leave_core(core);
+      may_move_at = host.now() + kBetweenMovesNs;
+    }
+    host.expire_if_due(agent);
+    stops.find_alarms();
+    for (const NodeId rank : ends.take_gone()) agent.on_gone(rank);
+    agent.take_turn(ends.unseen_since());
+    reach.poll(agent);
+  }
+}
+
+void run() {
+  leave_the_ranks_family();
+  // Otherwise each turn's rows are given back to the kernel, and faulted in again.
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  mallopt(M_TRIM_THRESHOLD, 2 << 20);
+  TurnLog::publish();
+  Machine machine;
+  const HostView::Reading origin = machine.read_clocks();
+  std::optional<Joined> joined = join_job(Fd(timeline::kListenerDescriptor), machine.ticks());
+  if (!joined) return;
+  const LostWriterNote note(joined->membership);
+  timeline::ask_for_short_slices(timeline::kHelperSliceNs);
+  machine.find_own_processes({joined->membership.settings.collectors, joined->ranks.size() == 1});
+
+  const std::uint32_t fan_in = joined->membership.settings.fan_in;
+  const auto layout =
+      std::make_shared<Layout>(joined->membership.run, fan_in, agents_among(joined->agent_of));
+  ReachCheck reach(joined->membership.addresses, raw_now());
+  PosixHost host(std::move(joined->membership));
+  AgentConfig config{host.node_config(),
+                     std::make_shared<std::vector<NodeId>>(std::move(joined->agent_of)), fan_in};
+  config.node.layout = layout;
+  config.origin = origin;
+  StopSampler stops(machine.ticks());
+  for (const AttachedRank& rank : joined->ranks) {
+    const pid_t process = timeline::peer_of_socket(rank.socket.get()).pid;
+    machine.add_rank(NodeId{rank.hello.rank}, process);
+    stops.add(process, *rank.segment);
+    config.ranks.push_back({NodeId{rank.hello.rank}, rank.segment});
+  }
+  Agent agent(config, host, machine);
+  serve(agent, host, joined->ranks, stops, reach);
+  if (agent.failure() && !agent.ended_early() && agent.config().self == NodeId{0}) {
+    host.warn("recording has stopped: " + agent.failure()->sentence());
+  }
+  host.finish();
+  for (const AttachedRank& rank : joined->ranks) timeline::send_all(rank.socket.get(), "", 1);
+  joined->ranks.clear();
+  if (agent.failure() && agent.silent_peers().contains(NodeId{0})) note.leave();
+}
+
+}  // namespace
+}  // namespace lastin::agent
+
+int main() try {
+  lastin::agent::run();
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "lastin: a host's agent stops: %s\n", error.what());
+  return 1;
+}

@@ -1,0 +1,73 @@
+#include "agent/process/stop_sampler.h"
+
+#include <sys/epoll.h>
+#include <sys/timerfd.h>
+
+#include "timeline/thread_peek.h"
+
+namespace lastin::agent {
+namespace {
+
+// Of Linux 5.6, whose headers the build may lack. An older kernel refuses them, and is not sampled.
+constexpr long kPidfdOpen = 434;
+constexpr long kPidfdGetfd = 438;
+
+constexpr itimerspec kPause{{}, {0, 1'000'000}};
+
+}  // namespace
+
+StopSampler::StopSampler(const TickClock& ticks)
+    : ticks_(ticks),
+      events_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
+      rung_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
+      pause_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd")) {
+  epoll_event wanted{EPOLLIN | EPOLLET, {.fd = pause_.get()}};
+  checked(epoll_ctl(events_.get(), EPOLL_CTL_ADD, pause_.get(), &wanted), "epoll");
+  listen(EPOLL_CTL_ADD);
+}
+
+void StopSampler::listen(int operation) {
+  epoll_event wanted{EPOLLIN | EPOLLONESHOT, {.fd = rung_.get()}};
+  checked(epoll_ctl(events_.get(), operation, rung_.get(), &wanted), "epoll");
+}
+
+void StopSampler::add(pid_t process, timeline::Segment& segment) {
+  processes_.push_back({process, &segment.watched});
+}
+
+void StopSampler::find_alarms() {
+  for (Process& process : processes_) {
+    if (process.found || process.watched->alarms == 0) continue;
+    process.found = true;
+    const Fd handle(static_cast<int>(syscall(kPidfdOpen, process.id, 0)));
+    process.alarms =
+        Fd(static_cast<int>(syscall(kPidfdGetfd, handle.get(), process.watched->alarms - 1, 0)));
+    epoll_event wanted{EPOLLIN | EPOLLET, {.ptr = &process}};
+    epoll_ctl(rung_.get(), EPOLL_CTL_ADD, process.alarms.get(), &wanted);
+  }
+}
+
+void StopSampler::on_ready() {
+  epoll_event event{};
+  if (epoll_wait(events_.get(), &event, 1, 0) <= 0) return;
+  if (event.data.fd == rung_.get()) return void(timerfd_settime(pause_.get(), 0, &kPause, nullptr));
+  for (std::size_t left = processes_.size(); left > 0; --left) {
+    if (epoll_wait(rung_.get(), &event, 1, 0) <= 0) break;
+    sample(*static_cast<const Process*>(event.data.ptr));
+  }
+  listen(EPOLL_CTL_MOD);
+}
+
+void StopSampler::sample(const Process& process) const {
+  for (std::uint16_t lane = 0; lane < timeline::Watched::kThreads; ++lane) {
+    const pid_t thread = process.watched->threads[lane];
+    const timeline::ThreadPeek peek(process.id, thread);
+    if (thread == 0 || std::tolower(peek.status().state) != 't') continue;
+    if (const auto halt = peek.halt()) {
+      peek.sample(*halt, {raw(ticks_.now()), 0, lane, false, timeline::Sample::Kind::stopped},
+                  process.watched->samples);
+    }
+  }
+}
+
+}  // namespace lastin::agent

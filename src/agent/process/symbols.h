@@ -1,0 +1,58 @@
+// Turns return addresses into functions and, given debug information, lines.
+#pragma once
+
+#include <elfutils/libdwfl.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "timeline/segment_reader.h"
+
+namespace lastin::agent {
+
+// For Dwfl_Callbacks. Only a program's own files are read: the usual search may ask a server.
+int no_debug_file(Dwfl_Module*, void**, const char*, Dwarf_Addr, const char*, const char*,
+                  GElf_Word, char**);
+
+// Of one program or library. A file that cannot be read gives only offsets.
+class Symbols {
+ public:
+  explicit Symbols(const std::string& path);
+
+  // Innermost first: there are several if the call was inlined. The reference stays valid.
+  const std::vector<timeline::SourcePlace>& places(std::uint64_t return_offset);
+  // Whether the instruction that ends at this offset calls the function around `callee`, which is
+  // empty if that lies in another module.
+  enum class Call { direct, possible, other };
+  [[nodiscard]] Call call_before(std::uint64_t return_offset,
+                                 std::optional<std::uint64_t> callee) const;
+
+ private:
+  struct Function {
+    std::uint64_t begin;
+    std::uint64_t end;
+    const char* symbol;
+  };
+  struct Code {
+    std::uint64_t begin;
+    std::uint64_t end;
+    Dwarf_Die die;
+  };
+  void add_ranges(Dwarf_Die& die, std::vector<Code>& ranges) const;
+  const std::vector<Code>& inlined_in(Dwarf_Die& unit);
+  [[nodiscard]] std::string function_at(std::uint64_t offset) const;
+
+  std::string file_name_;
+  std::unique_ptr<Dwfl, void (*)(Dwfl*)> session_;
+  Dwfl_Module* module_ = nullptr;
+  // The library's own look-up scans all symbols: a millisecond each in a large program.
+  std::vector<Function> functions_;
+  // The library's own look-up needs .debug_aranges, which Clang does not write.
+  std::vector<Code> units_;
+  std::map<Dwarf_Off, std::vector<Code>> inlined_;  // By unit, outer calls first.
+  Dwarf_Addr bias_ = 0;
+  std::map<std::uint64_t, std::vector<timeline::SourcePlace>> places_;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,93 @@
+// Writes the log of an MPI program's time steps, from the generations that pass through it on their
+// way to the sink. Steps are cut from one barrier that has rank 0 as its root.
+//
+// A step's number never changes, so the first generations are held until it is clear which barrier
+// and which call to go by. The program's own marks settle that at once. A loop that was found may
+// turn out to be the set-up, so the search begins again at each call that is new, and goes on until
+// a known loop turns. What it finds gets a log of its own.
+#pragma once
+
+#include <unordered_map>
+
+#include "agent/main_loop.h"
+#include "agent/step_marks.h"
+#include "cause/step_builder.h"
+#include "record/sink.h"
+
+namespace lastin::agent {
+
+class StepRecorder final : public RecordSink {
+ public:
+  explicit StepRecorder(std::function<RecordSink&()> sink) : sink_(std::move(sink)) {}
+
+  // Ahead of the generations that follow them.
+  void add_marks(const StepMarks& marks);
+  // Call it in each turn. What was held is worked off a slice at a time, since it may be a third of
+  // a million generations, and a rank is waiting for the core.
+  void catch_up();
+
+  void open(BarrierId barrier, const BarrierInfo& info) override;
+  void append(BarrierId barrier, Record record) override;
+  void append(BarrierId barrier, RecordColumns columns) override;
+  void drop(BarrierId barrier, Generation generation, const std::string& reason) override;
+  void drop_unfinished(BarrierId barrier, const Record& record, const std::string& reason) override;
+  void close(BarrierId barrier, const std::string& failure) override;
+  void add_totals(const TotalsWindow& window) override { sink_().add_totals(window); }
+  void waiting_for(BarrierId barrier, Generation open, const NodeSet& missing) override {
+    sink_().waiting_for(barrier, open, missing);
+  }
+  void silent(const Silence& silence) override { sink_().silent(silence); }
+
+ private:
+  struct Held {
+    RecordColumns columns;
+    std::optional<std::string> dropped_after;  // The reason.
+  };
+  struct Candidate {
+    BarrierInfo info;
+    std::deque<Held> held;
+    CallHistory calls;
+    bool closed = false;
+  };
+
+  struct Loop {
+    BarrierId barrier{};
+    Label once;                          // As in MainLoop. Empty if the program marks the steps.
+    std::optional<StepBuilder> builder;  // None once it has ended, or if it is too fast for a log.
+    std::deque<Held> backlog;            // For the builder, or else only to be freed.
+    std::optional<BarrierId> open_log;
+
+    void add(const RecordColumns& columns);
+    void work_off_oldest();
+    void catch_up();
+    void end();
+  };
+
+  void observe(BarrierId barrier, const RecordColumns& columns);
+  void watch_calls(BarrierId barrier, const RecordColumns& columns);
+  void note_call(BarrierId barrier, const Label& call, Nanos end_ns);
+  void hold(Candidate& candidate, const RecordColumns& columns);
+  void forget_held();
+  void choose(bool now);
+  [[nodiscard]] std::uint64_t marked_steps_in(const Candidate& candidate) const;
+  Loop& take(BarrierId barrier, const std::optional<MainLoop>& found);
+  void begin(BarrierId barrier, const std::optional<MainLoop>& found);
+
+  std::function<RecordSink&()> sink_;
+  std::map<BarrierId, Candidate> candidates_;
+  std::size_t held_bytes_ = 0;
+  std::optional<Nanos> searching_since_ns_ = 0;
+  Nanos latest_ns_ = 0;     // The latest trigger,
+  Nanos next_look_ns_ = 0;  // and when to try to choose again.
+  StepMarks marks_;         // That no generation has followed yet.
+  bool marked_ = false;
+
+  std::unordered_map<std::uint64_t, Nanos> first_made_ns_;  // By the hash of the call.
+  Nanos newest_call_ns_ = 0;
+  Nanos last_turn_ns_ = -1;  // That a search has seen.
+  std::deque<Loop> loops_;
+  std::size_t logs_ = 0;
+  bool by_marks_ = false;  // The last loop is marked, and no other can follow.
+};
+
+}  // namespace lastin::agent

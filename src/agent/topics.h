@@ -1,0 +1,29 @@
+// The messages between agents. Each is a MessageType::adapter, and then one of these.
+#pragma once
+
+#include "arrival/post.h"
+
+namespace lastin::agent {
+
+enum class Topic : std::uint8_t {
+  fix,       // The run's time, down the tree of all agents. An empty one asks for it.
+  rows,      // Latest arrivals, up a communicator's tree.
+  bound,     // Which barrier a communicator is, down its tree.
+  claim,     // For a barrier's name, to the first agent,
+  grant,     // and back.
+  walk,      // On to the agent of the next rank,
+  walked,    // and at last to the barrier's root.
+  question,  // What a wait was for,
+  answer,    // and back.
+  totals,    // A piece of a window, to the first agent.
+  ending,    // Why the job ended early, to all.
+  marks      // Where the program says that steps begin, to the first agent.
+};
+
+inline ByteWriter& compose(Post& post, Topic topic) {
+  ByteWriter& out = post.compose(MessageType::adapter);
+  out.id(topic);
+  return out;
+}
+
+}  // namespace lastin::agent

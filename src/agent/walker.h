@@ -1,0 +1,127 @@
+// Walks a critical path backwards, from an arrival to the barrier's previous trigger. Within a host
+// that is a loop over memory. The walk moves on to another agent, with all that it has found, when
+// the path does.
+#pragma once
+
+#include "agent/path.h"
+#include "agent/survey.h"
+
+namespace lastin::agent {
+
+struct WalkId {
+  NodeId root{};
+  BarrierId barrier{};
+  Generation generation{};
+  std::uint32_t chain = 0;
+};
+
+struct Walk {
+  WalkId id;
+  RunTime since;                   // The previous trigger,
+  std::uint32_t previous_key = 0;  // and the key of its generation.
+  NodeId rank{};
+  std::uint16_t lane = 0;
+  Cursor cursor;
+  Link arrival;  // The first link, in case the rank has forgotten it.
+  // How long others are known to have waited for this path, less what has been explained.
+  Nanos waited_for_ns = 0;
+  Path path;
+  // Its generation took no longer than usual, so its calls are a fair sample of theirs.
+  bool ordinary = false;
+  // Once its chain is full, it goes on over the long stretches alone.
+  bool skims = false;
+
+  std::uint32_t stretches = 0;
+  std::uint32_t effort = 0;  // Grows with each wait that is followed.
+  Nanos unfollowed_ns = 0;   // The waits that were passed over since.
+  bool hopped =
+      false;  // It has just come to this rank, whose next stretch is listed whatever it is.
+  bool began_late = false;  // The arrival's own entries had been overwritten.
+  bool reached_start = false;
+  Followed followed;
+
+  void add_work(Link link, RunTime end) {
+    const Nanos within_ns = std::min(link.duration_ns, end - since);
+    path.add(std::move(link));
+    path.spend(PathKind::op, rank, path.latest().op, within_ns);
+  }
+  void charge(const Cause& cause) {
+    waited_for_ns -= std::min(cause.excess_ns(), waited_for_ns);
+    path.charge(cause);
+  }
+};
+
+// Without a baseline, only so much is worth a word.
+inline constexpr Nanos kFirstExcessNs = kMilli;
+
+inline Cause cause_of(CauseKind kind, const Link& link, Nanos excess_ns, Nanos typical_ns = 0) {
+  return {.kind = kind,
+          .node = link.node,
+          .peer = link.node,
+          .op = link.op,
+          .duration_ns = typical_ns + excess_ns,
+          .typical_ns = typical_ns,
+          .op_id = link.op_id};
+}
+
+class Walker {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // On the barrier's root.
+    virtual void on_walked(Walk walk) = 0;
+    // The barrier and generation that have this key, if they are known here.
+    virtual std::optional<Crossing> crossing(const Group& group, std::uint32_t key) = 0;
+  };
+
+  Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals, Surveys& surveys,
+         Placement& placement, Listener& listener);
+
+  void add(Walk walk) { queue_.push_back(std::move(walk)); }
+  // Takes a Topic::walk or Topic::walked.
+  void on_message(Topic topic, ByteReader& in);
+  // Takes each walk that was added as far as it can go for now.
+  void run();
+  [[nodiscard]] bool idle() const { return queue_.empty(); }
+
+ private:
+  // A walk, at a call that may have waited, or at a long op.
+  struct Wait {
+    Walk walk;
+    Stretch call;
+    const OpKind* op = nullptr;
+    Link work;
+    Question question;
+    RunTime released;
+    std::optional<Answer::Lead> lead;
+    bool previous = false;  // It waited for the barrier's previous generation.
+    bool forgotten = false;
+  };
+
+  [[nodiscard]] LaneHistory* lane_of(const Walk& walk);
+  void advance(Wait& wait);
+  bool step(Wait& wait);
+  bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
+  void end_work(Wait& wait, const Peers& peers);
+  bool begin_wait(Wait& wait, Rank& rank);
+  bool ask(Wait& wait);
+  bool ask_others(Wait& wait);
+  bool on_answer(Wait& wait, const Answer& answer);
+  bool look_for_absences(Wait& wait);
+  void end_wait(Wait& wait, const Answer& absences);
+  void send(Topic topic, NodeId agent, const Walk& walk);
+
+  Post& post_;
+  Ranks& ranks_;
+  const RunClock& clock_;
+  Typicals& typicals_;
+  Surveys& surveys_;
+  const Placement& placement_;
+  Listener& listener_;
+  const Group& world_;
+  std::vector<Walk> queue_;
+  std::uint64_t calls_seen_ = 0;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,120 @@
+// How a walk judges the work between two calls: against the op's baseline, and against what the
+// other ranks did meanwhile.
+#include <utility>
+
+#include "agent/activity.h"
+#include "agent/walker.h"
+
+namespace lastin::agent {
+namespace {
+
+// Shorter ops, as between the posts of a halo exchange, count as a link's wait.
+constexpr Nanos kListedOpNs = 2 * kMicro;
+
+// A rank that was kept from its core this long is named, however much the op varies.
+bool was_stalled(const LaneHistory& lane, const Stretch& work) {
+  constexpr Nanos kStallNs = 3 * kFirstExcessNs / 4;
+  if (work.to - work.from < kStallNs) return false;
+  const LostTime lost = lane.lost(work.from, work.to);
+  return lost.total_ns() - (lost.stopped ? 0 : lost.blocked_ns) >= kStallNs;
+}
+
+}  // namespace
+
+bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
+  Walk& walk = wait.walk;
+  const Nanos duration_ns = work.to - work.from;
+  const bool listed = std::exchange(walk.hopped, false) || walk.path.empty();
+  wait.op = rank.op(work.op).kind;
+  if (duration_ns < kListedOpNs && !listed) {
+    walk.path.add_wait(duration_ns);
+    return walk.path.spend(PathKind::op, rank.id(), wait.op->work, duration_ns), true;
+  }
+  wait.work = {rank.id(), wait.op->work, op_id_of(work, walk.lane), duration_ns};
+  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
+  if (baseline) wait.work.typical_ns = baseline->median_ns;
+  if (duration_ns <= (baseline ? baseline->limit_ns() : kFirstExcessNs) &&
+      !was_stalled(rank.lanes()[walk.lane], work)) {
+    return walk.add_work(std::move(wait.work), work.to), true;
+  }
+
+  wait.call = work;
+  const Nanos typical_ns = wait.work.typical_ns.value_or(0);
+  if (duration_ns - typical_ns < kFirstExcessNs) return end_work(wait, {}), true;
+  wait.question = {.about = Question::About::peers,
+                   .waiter = rank.id(),
+                   .from = work.from,
+                   .to = work.to,
+                   .awaited = {{timeline::Action::progress, 0, &world_}},
+                   .peers = {wait.op->key, (typical_ns + duration_ns) / 2}};
+  // If the ranks of this host did otherwise, the others need not be asked.
+  const Peers near = surveys_.answer(wait.question).peers;
+  const bool settled = baseline ? near.with_op > 0 && !near.did_alike()
+                                : near.ranks > 0 && 2 * near.waited_ns / near.ranks >
+                                                        static_cast<std::uint64_t>(duration_ns);
+  if (settled || world_.agents.size() == 1) return end_work(wait, near), true;
+  return ask_others(wait);
+}
+
+void Walker::end_work(Wait& wait, const Peers& peers) {
+  Walk& walk = wait.walk;
+  Link& link = wait.work;
+  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
+  Nanos ordinary_excess_ns = kFirstExcessNs / 2;
+  if (baseline) {
+    link.typical_ns = baseline->median_ns;
+    ordinary_excess_ns = baseline->limit_ns() - baseline->median_ns;
+  } else {
+    // The average rank was done that much sooner.
+    const Nanos idle_ns = peers.ranks > 0 ? peers.waited_ns / static_cast<Nanos>(peers.ranks) : 0;
+    const Nanos beyond_theirs_ns =
+        link.duration_ns - (peers.did_alike() ? peers.mean_alike_ns() : 0);
+    const Nanos sooner_ns = std::min(beyond_theirs_ns, std::max(idle_ns, walk.waited_for_ns));
+    if (sooner_ns < std::max(kFirstExcessNs, link.duration_ns / 10))
+      return walk.add_work(link, wait.call.to);
+    link.typical_ns = link.duration_ns - sooner_ns;
+  }
+
+  // What lies before the previous trigger did not lengthen this generation.
+  Nanos excess_ns =
+      std::max<Nanos>(std::min(link.duration_ns - *link.typical_ns, wait.call.to - walk.since), 0);
+  const auto take = [&](Nanos part_ns) {
+    part_ns = std::clamp<Nanos>(part_ns, 0, excess_ns);
+    excess_ns -= part_ns;
+    return part_ns;
+  };
+  Rank& rank = ranks_.find(walk.rank);
+  const LostTime lost = rank.lanes()[walk.lane].lost(wait.call.from, wait.call.to);
+  if (lost.stopped) ordinary_excess_ns = std::min(ordinary_excess_ns, kFirstExcessNs / 2);
+  const auto charge = [&](Cause cause) {
+    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
+    walk.charge(cause);
+  };
+  const Nanos ours_ns = take(lost.ours_ns);
+  const Nanos runnable_ns = take(lost.runnable_ns);
+  Nanos common_ns = 0;
+  if (baseline && peers.did_alike()) {
+    // They differ among themselves in proportion to what they all lost.
+    const Nanos theirs_ns = peers.mean_alike_ns() - *link.typical_ns;
+    common_ns = take(excess_ns < theirs_ns + theirs_ns / 4 ? excess_ns : theirs_ns);
+  }
+  link.unusual = common_ns + excess_ns > ordinary_excess_ns;
+  walk.add_work(link, wait.call.to);
+
+  if (ours_ns > 0) walk.charge(cause_of(CauseKind::profiler, link, ours_ns));
+  if (runnable_ns > 0) {
+    Cause cause = cause_of(CauseKind::relay, link, runnable_ns);
+    cause.state = ThreadState::runnable;
+    charge(cause);
+  }
+  if (link.unusual && common_ns > 0) {
+    Cause cause = cause_of(CauseKind::op, link, common_ns, *link.typical_ns);
+    cause.scope = CauseScope::all;
+    charge(cause);
+  }
+  if (excess_ns > ordinary_excess_ns) {
+    charge(cause_of(CauseKind::op, link, excess_ns, *link.typical_ns + common_ns));
+  }
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,1 @@
+lastin_component(arrival lastin_clock lastin_record)

@@ -1,0 +1,52 @@
+// How logic that does no I/O sends and receives messages.
+#pragma once
+
+#include <string_view>
+
+#include "base/bytes.h"
+#include "clock/bracket.h"
+#include "record/message.h"
+
+namespace lastin {
+
+// How a message came.
+struct Envelope {
+  NodeId from{};
+  LocalTime received;      // By the kernel's stamp, where there is one.
+  const Bracket* bracket;  // Of the edge with `from`. It lives as long as the Post.
+  bool far = false;        // From another host.
+};
+
+// Delivers each message once, and in order for each sender, receiver and lane.
+class Post {
+ public:
+  virtual ~Post() = default;
+
+  [[nodiscard]] virtual NodeId self() const = 0;
+  [[nodiscard]] virtual LocalTime now() = 0;
+  // Straight to `to`, which then becomes a peer. `to` may be this node.
+  virtual void send(NodeId to, std::string_view message) = 0;
+  // The same for upkeep, which may wait for other traffic rather than wake `to`.
+  virtual void send_lazily(NodeId to, std::string_view message) { send(to, message); }
+  // Along the world tree, for nodes that should not become peers. Only for the profiler's lane.
+  virtual void route(NodeId to, std::string_view message) = 0;
+
+  // False if an application carries the messages, and so may give them to others, or in any order.
+  [[nodiscard]] virtual bool streams() const { return true; }
+
+  // Starts a message, in a buffer that is valid until the next call.
+  ByteWriter& compose(MessageType type) {
+    draft_.clear();
+    draft_.id(type);
+    return draft_;
+  }
+
+ private:
+  ByteWriter draft_;
+};
+
+inline void encode(LocalTime time, ByteWriter& out) { out.zigzag(time.ns); }
+// What was local to the sender is a peer's time here.
+inline PeerTime decode_peer_time(ByteReader& in) { return {in.span_ns()}; }
+
+}  // namespace lastin

@@ -1,0 +1,1 @@
+lastin_component(base $<IF:$<BOOL:${LASTIN_PORTABLE}>,fmt::fmt-header-only,fmt::fmt>)

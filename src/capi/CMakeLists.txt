@@ -1,1 +1,0 @@
-lastin_component(capi lastin_runtime)

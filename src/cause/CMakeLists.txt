@@ -1,0 +1,1 @@
+lastin_component(cause lastin_arrival)

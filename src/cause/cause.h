@@ -1,0 +1,49 @@
+// Picks a generation's cause: the node and op, message or relay with the most excess over what is
+// typical, summed over a path.
+#pragma once
+
+#include <span>
+
+#include "record/path_summary.h"
+#include "record/record.h"
+
+namespace lastin {
+
+// What is known of a chain's far end beyond its links.
+struct ChainTail {
+  OpId before{};                // The op before the last walked link.
+  std::vector<Outlier> folded;  // One for each link after that. It can stand for several runs.
+  Nanos lost_ns = 0;            // The fold may hide an outlier of up to this excess.
+};
+
+// The record's chains must be whole, that of `ready_last` first, and `tails` has one for each.
+// `waited_chain` indexes the chain of `waited_on`, and `way_up` holds what that arrival met in the
+// tree. Sets the causes, if there are any, and moves their chain to the front. False if the true
+// cause may be one that a fold has lost.
+[[nodiscard]] bool choose_cause(Record& record, std::span<const ChainTail> tails,
+                                std::size_t waited_chain, const Stalls& way_up);
+
+// A pause holds up every branch on its node, and the paths of two generations can lead to it by
+// different ones. This takes it out of the causes of the later record: a node is not charged twice
+// with the same time.
+class RepeatedPauses {
+ public:
+  // For each saved record in turn.
+  void remove_from(Record& record);
+
+ private:
+  // A delay lay somewhere between two times on the root's clock.
+  struct Delay {
+    NodeId node{};
+    Nanos from_ns = 0;
+    Nanos to_ns = 0;
+    Nanos excess_ns = 0;
+  };
+
+  static std::vector<Delay> delays_of(const Cause& cause, const Record& record);
+  [[nodiscard]] Nanos charged_ns(const Delay& delay) const;
+
+  std::vector<Delay> charged_;  // The latest.
+};
+
+}  // namespace lastin

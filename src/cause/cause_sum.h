@@ -1,0 +1,31 @@
+// Sums delays by culprit: a node and op, an op on all nodes, a link, and so on. Every probe's paths
+// and a step's generations are summed by this one rule.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "record/record.h"
+
+namespace lastin {
+
+struct CauseSum {
+  Cause cause;  // Its times are sums, and the rest is of its worst run.
+  Nanos worst_ns = cause.excess_ns();
+  // For a walk that sums as it goes:
+  Link link{};         // that run, if the chain does not list it,
+  Nanos taken_ns = 0;  // and what all runs took out of the path's shares.
+};
+
+inline constexpr std::size_t kMostCulprits = 64;
+
+// Past `most`, the one with least excess is evicted and returned, which may be `runs` itself.
+std::optional<CauseSum> add_cause(std::vector<CauseSum>& sums, CauseSum runs,
+                                  std::size_t most = kMostCulprits);
+// Puts the worst first, and returns how many a generation's record lists.
+std::size_t rank_causes(std::vector<CauseSum>& sums);
+// They are in order.
+void set_causes(Record& record, std::span<const CauseSum> listed);
+
+}  // namespace lastin

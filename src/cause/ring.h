@@ -1,0 +1,103 @@
+// A node's recent ops, in fixed memory. The oldest entry makes way for the newest.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "record/path_summary.h"
+
+namespace lastin {
+
+struct Kind;
+struct RingEntry;
+
+// An overdue op that kept one of several workers from an op in the queue.
+struct Hog {
+  KindId kind{};
+  Nanos cost_ns = 0;    // How much sooner that op would have begun,
+  Nanos queued_ns = 0;  // and how long it queued in all.
+  // If it handed that worker over at last, and earlier ops have been put down to it: its excess.
+  Nanos charged_ns = 0;
+};
+
+// The unusual parts of a wait. Those of a crossed barrier's way up are kept apart, since they are
+// no part of that same barrier's later records.
+struct WaitStalls {
+  Stalls up;
+  Stalls rest;
+  // These two only in a ring.
+  std::optional<Hog> hog;
+  // If the op's late precondition only moved it back in a queue that was full either way: its link
+  // for the op that had the worker next, which that lateness did not hold up.
+  std::shared_ptr<const RingEntry> as_holder;
+};
+
+// What released an op.
+struct Release {
+  DelayedBy by = DelayedBy::start;
+  OpRef from;           // The next link. Across a barrier, the arrival that was ready last.
+  BarrierId barrier{};  // These two only if `by` is `barrier`.
+  Generation generation{};
+  std::shared_ptr<const WaitStalls> stalls;  // Mostly null.
+};
+
+struct RingEntry {
+  static constexpr Nanos kUnknown = -1;
+
+  OpId id{};
+  const Kind* kind = nullptr;
+  Nanos duration_ns = 0;
+  Nanos typical_ns = kUnknown;
+  Nanos wait_ns = 0;
+  bool unusual = false;
+  bool arrived = false;        // A walk may start here.
+  std::uint8_t far_walks = 0;  // Of barriers whose walks had crossed several others to get here.
+  Release release;
+  PathSummary summary;  // Up to and including this op.
+};
+
+class Ring {
+ public:
+  // `capacity` is a power of two. Arrivals stay for a quarter as many arrivals more, so that a
+  // flood of short ops cannot take a chain's first link away before the walk comes.
+  explicit Ring(std::size_t capacity) : capacity_(capacity) {}
+
+  void occupy_memory();
+  // The new entry has its id. The caller sets everything else.
+  RingEntry& add() {
+    const OpId id{++count_};
+    if (entries_.size() < capacity_) grow();
+    RingEntry& entry = entries_[index_of(id)];
+    prefetch(entries_.data() + (count_ & (capacity_ - 1)));
+    if (entry.arrived) keep_arrival(entry);
+    entry.id = id;
+    entry.arrived = false;
+    entry.far_walks = 0;
+    return entry;
+  }
+  // Null once it has made way.
+  RingEntry* find(OpId id);
+  [[nodiscard]] OpId newest() const { return OpId{count_}; }
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
+
+ private:
+  [[nodiscard]] std::size_t index_of(OpId id) const { return (raw(id) - 1) & (capacity_ - 1); }
+  [[nodiscard]] std::size_t arrival_capacity() const { return capacity_ / 4 + 1; }
+  // The next entry was last used a whole ring ago, and has left the cache.
+  static void prefetch(const RingEntry* entry) {
+    for (std::size_t at = 0; at <= sizeof(RingEntry); at += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(entry) + at, 1);
+    }
+  }
+  void grow();
+  void keep_arrival(RingEntry& entry);
+
+  std::size_t capacity_;
+  std::uint64_t count_ = 0;
+  std::vector<RingEntry> entries_;
+  std::vector<RingEntry> arrivals_;  // A ring too, ascending from `oldest_arrival_`.
+  std::size_t oldest_arrival_ = 0;
+};
+
+}  // namespace lastin

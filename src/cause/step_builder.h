@@ -1,0 +1,101 @@
+// Sums one barrier's generations into a record for each time step. The agent runs it on what it
+// records, and a reader on what is stored. An ordinary step is a row, and allocates nothing.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cause/step_judge.h"
+#include "record/columns.h"
+
+namespace lastin {
+
+class StepBuilder {
+ public:
+  // Is asked about each generation in turn whether it is a step's first. `site` numbers the calls
+  // from 0, in the order in which they turn up.
+  using Cut = std::function<std::optional<Generation>(std::size_t site, const Label& call,
+                                                      Generation generation, Nanos end_ns)>;
+
+  // Both are called in the steps' order, and leave no gap.
+  struct Output {
+    std::function<void(RecordColumns)> saved;
+    std::function<void(Generation first, std::uint64_t count, const std::string& reason)> dropped;
+  };
+
+  // `begins_at` is each step's Record::call.
+  StepBuilder(Label barrier, Label begins_at)
+      : barrier_(std::move(barrier)), begins_at_(std::move(begins_at)) {}
+
+  // Starts from the barrier's first generation. What is known of the usual step stays, so a pass
+  // without output, until knows_usual(), gives even the first steps something to be compared with.
+  void start(Cut cut, std::optional<Output> output);
+  [[nodiscard]] bool knows_usual() const { return usual_.full(); }
+
+  void add(const RecordColumns& columns);
+  void add_dropped(const std::string& reason);
+  // Ends the last step, without the calls at its end that no earlier step made. If the cuts are
+  // `guessed`, a last turn that left the loop before its work is no step.
+  void finish(bool guessed = false);
+
+ private:
+  // What a step's row takes from its longest generation.
+  struct Longest {
+    Nanos duration_ns = -1;
+    std::size_t site = 0;
+    Label op;
+    std::optional<Nanos> op_typical_ns;
+    Nanos op_ns = 0;
+    NodeId ready_last{};
+    Nanos margin_ns = kNoTime;
+    Nanos error_ns = 0;
+    std::vector<NodeSet::Range> ties;
+  };
+  struct Site {
+    Label call;
+    Label op;  // That was last seen to lead to it.
+    bool in_earlier_step = false;
+    std::size_t phase = 0;  // Its index in `phases_`, if the open step has it.
+  };
+  struct OpenStep {
+    Generation number{};
+    Generation first{};
+    Generation last{};
+    Nanos start_ns = 0;
+    Nanos end_ns = 0;
+    std::string dropped;
+  };
+
+  using End = std::pair<Generation, Nanos>;
+
+  std::size_t site_of(const Label& call, const Label& op);
+  // The phase to which the generation has been added, or null if it is in no step.
+  StepPhase* enter(std::size_t site, Generation generation, Nanos start_ns, Nanos end_ns);
+  void add_walked(const Record& record);
+  [[nodiscard]] bool lacks_its_work(const End& end) const;
+  void close_step();
+  void add_row(const OpenStep& step);
+  void add_record(bool grew);
+  void flush();
+
+  Label barrier_;
+  Label begins_at_;
+  Cut cut_;
+  std::optional<Output> output_;
+  std::vector<Site> sites_;
+  std::map<std::string, std::size_t, std::less<>> site_by_call_;
+  UsualStep usual_;
+  StepJudge judge_;
+
+  std::optional<OpenStep> open_;
+  std::optional<End> known_end_;  // At its latest call that earlier steps made too,
+  std::optional<End> next_end_;   // and at the call after that.
+  std::vector<StepPhase> phases_;
+  Longest longest_;
+  std::vector<Longest>
+      longest_at_ends_;  // As it was at those two ends, once the step is past them.
+  RecordColumns out_;
+  std::size_t places_from_ = 0;  // Those before it have an older usual step.
+};
+
+}  // namespace lastin

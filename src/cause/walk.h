@@ -1,0 +1,65 @@
+// The messages of a walk. It goes from node to node with the links found so far, and sends them to
+// the barrier's root as a fragment when it ends or has grown large.
+#pragma once
+
+#include "arrival/post.h"
+#include "record/path_summary.h"
+
+namespace lastin {
+
+// Which chain a walk is for.
+struct WalkId {
+  BarrierId barrier{};
+  Generation generation{};
+  std::uint8_t chain = 0;
+
+  void encode(ByteWriter& out) const;
+  static WalkId decode(ByteReader& in);
+};
+
+enum class WalkEnd : std::uint8_t {
+  not_yet,
+  whole,   // At the start, or at an earlier trigger of the same barrier.
+  held,    // At a link that an earlier generation's walk has taken.
+  folded,  // Out of ring, at the limit on length, or where many barriers' walks have been.
+};
+
+// A link whose names are still ids.
+struct WalkedLink {
+  Link link;
+  KindId kind{};
+  BarrierId barrier{};
+
+  void encode(ByteWriter& out) const;
+  static WalkedLink decode(ByteReader& in);
+};
+
+struct Walk {
+  WalkId id;
+  NodeId root{};
+  OpId next{};                // On the node that gets this message.
+  Nanos since_ns = 0;         // Where the previous generation's path ended.
+  std::size_t crossings = 0;  // Of other barriers, so far.
+  std::size_t sent = 0;       // Links that the root has been sent.
+  std::size_t found = 0;      // Those, and the ones in `links`.
+  PathSummary summary;        // Of the last link found.
+  std::string_view links;
+
+  void encode(ByteWriter& out) const;
+  static Walk decode(ByteReader& in, PathSummary& likely);
+};
+
+struct Fragment {
+  WalkId id;
+  std::size_t offset = 0;  // Of its first link, in the chain.
+  WalkEnd ending = WalkEnd::not_yet;
+  Generation held_by{};
+  OpId next{};          // The op before the last link.
+  PathSummary summary;  // Of the last link, if the ending is `held` or `folded`.
+  std::string_view links;
+
+  void encode(ByteWriter& out) const;
+  static Fragment decode(ByteReader& in, PathSummary& likely);
+};
+
+}  // namespace lastin

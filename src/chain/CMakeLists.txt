@@ -1,1 +1,0 @@
-lastin_component(chain lastin_tree)

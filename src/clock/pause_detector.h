@@ -1,0 +1,61 @@
+// Notices that this process was stopped, by a gap between the beats of lastin's own thread.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "clock/time.h"
+
+namespace lastin {
+
+class PauseDetector {
+ public:
+  // beat() must be called at least every `period_ns`.
+  PauseDetector(LocalTime now, Nanos period_ns)
+      : period_ns_(period_ns), gap_ns_(period_ns + std::min(period_ns, kLeastSureNs)), beat_(now) {}
+
+  void beat(LocalTime now) {
+    if (now - beat_ > gap_ns_) {
+      if (stops_.size() == kKeptStops) stops_.erase(stops_.begin());
+      stops_.push_back({beat_, now});
+    }
+    beat_ = now;
+  }
+
+  // How much of that window surely lay in one of the latest stops.
+  [[nodiscard]] Nanos stopped_ns(LocalTime from, LocalTime to) const {
+    Nanos sum_ns = 0;
+    for (const auto& [stopped, woke] : stops_) {
+      const LocalTime due = stopped + period_ns_;
+      if (woke - due < kLeastSureNs) continue;
+      sum_ns += std::max<Nanos>(std::min(woke, to) - std::max(due, from), 0);
+    }
+    return sum_ns;
+  }
+
+  // An application's reading thread stops too, and then gives the time of its waking for every
+  // message that came meanwhile. For one that left at `sent`: the last beat before the stop, if the
+  // process had only just woken from one at `read`. Either thread may be the first to run again,
+  // and on a busy machine the other can follow much later.
+  [[nodiscard]] std::optional<LocalTime> stopped_until(LocalTime sent, LocalTime read) const {
+    for (const auto& [stopped, woke] : stops_) {
+      const Nanos soon_ns = std::max(gap_ns_, sent < woke ? (woke - stopped) / 8 : 0);
+      if (read - stopped > gap_ns_ && read - woke < soon_ns) return stopped;
+    }
+    if (read - beat_ > gap_ns_) return beat_;
+    return std::nullopt;
+  }
+
+ private:
+  // A timer may be given 30 ms of slack.
+  static constexpr Nanos kLeastSureNs = 50 * kMilli;
+  static constexpr std::size_t kKeptStops = 16;
+
+  Nanos period_ns_;
+  Nanos gap_ns_;
+  LocalTime beat_;
+  std::vector<Interval> stops_;  // Oldest first.
+};
+
+}  // namespace lastin

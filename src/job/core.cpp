@@ -1,0 +1,154 @@
+#include "job/core.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin {
+
+Core::Core(NodeConfig config, Host& host, Nanos beat_ns)
+    : config_(std::move(config)),
+      host_(host),
+      mesh_({config_.self, config_.layout.get(), config_.incarnation, config_.profile,
+             config_.stamp_period_ns, config_.clock},
+            host, *this),
+      detector_(*config_.layout, mesh_, config_.node_timeout_ns),
+      lifecycle_(*config_.layout, mesh_, detector_, *this),
+      pauses_(host.now(), beat_ns),
+      tick_due_(host.now() + FailureDetector::kTickNs) {
+  if (config_.profile) {
+    profiler_ = std::make_unique<Profiler>(*config_.layout, config_.ring_ops, pauses_, mesh_);
+  }
+}
+
+void Core::on_datagram(std::string_view datagram, const Stamp& received) {
+  if (!stopped()) mesh_.on_datagram(datagram, received);
+}
+
+void Core::on_transmit_stamp(NodeId to, std::uint64_t stamp, const Stamp& sent) {
+  mesh_.on_transmit_stamp(to, stamp, sent);
+}
+
+void Core::on_exit_notice(const FailureReason& reason) {
+  if (!stopped()) lifecycle_.on_exit_notice(reason);
+}
+
+void Core::on_message(MessageType type, const Envelope& envelope, ByteReader& in) {
+  if (lifecycle_.on_message(type, envelope.from, in)) return;
+  if (type == MessageType::silent) {
+    detector_.on_report(envelope.from, in);
+    return report_silence();
+  }
+  const bool for_records = lane_of(type) == Lane::profiler && type != MessageType::waiting;
+  if (for_records && lifecycle_.recording_stopped()) return;
+  if (draining_ && is_work(type)) throw Malformed("work came after the run's end");
+  if (draining_ || (profiler_ && profiler_->on_message(type, in))) return;
+  receive(type, envelope, in);
+}
+
+void Core::on_broken(Lane lane, NodeId node, const std::string& how) {
+  if (lane == Lane::application) return fail(node, how);
+  lifecycle_.stop_recording(fmt::format("recording stopped when {} {}", name_of(node), how));
+}
+
+std::string Core::name_of(NodeId node) const { return fmt::format("node {}", raw(node)); }
+
+void Core::stop_recording(std::string_view how) {
+  on_broken(Lane::profiler, config_.self, std::string(how));
+}
+
+void Core::on_recording_stopped(const std::string& reason) {
+  if (!profiler_ || draining_) return;
+  profiler_->stop(reason);
+  drop_the_rest(reason);
+  if (config_.self == NodeId{0}) host_.warn(reason + "; the program goes on");
+}
+
+void Core::fail(NodeId node, std::string_view how) {
+  lifecycle_.fail(failure_reason().empty() ? FailureReason(node, how) : FailureReason());
+}
+
+void Core::start() { lifecycle_.start(); }
+
+void Core::finish() {
+  start();
+  lifecycle_.finish();
+}
+
+void Core::finish_within(Nanos limit_ns) {
+  finish();
+  finish_limit_ns_ = limit_ns;
+  finish_by_ = std::min(finish_by_, host_.now() + limit_ns);
+}
+
+Recorder& Core::add_recorder(BarrierId id, const BarrierInfo& info) {
+  return profiler_->add_recorder(id, info, config_.buffer_records, host_.sink());
+}
+
+void Core::on_start(LocalTime at) {
+  started_ = at;
+  if (config_.traces_ops) {
+    guard([&] {
+      profiler_->totals().start(at, config_.self == NodeId{0} ? &host_.sink() : nullptr);
+    });
+  }
+  on_started();
+}
+
+void Core::on_failure() {
+  guard([&] { profiler_->hurry(); });
+  on_work_done();
+}
+
+void Core::on_work_done() {
+  if (!draining_) guard([&] { profiler_->totals().finish(); });
+}
+
+bool Core::drain() {
+  if (!std::exchange(draining_, true) && profiler_) {
+    const std::string reason = failure() ? failure()->sentence() : "";
+    profiler_->close(reason);
+    close_logs(reason);
+  }
+  return host_.try_to_finish();
+}
+
+bool Core::idle() const { return started_ && !busy() && (!profiler_ || profiler_->idle()); }
+
+void Core::report_silence() {
+  if (!profiler_ || draining_ || config_.self != NodeId{0}) return;
+  if (reported_ != detector_.silence()) host_.sink().silent(reported_ = detector_.silence());
+}
+
+LocalTime Core::next_timer() const {
+  if (stopped()) return LocalTime::never();
+  return std::min({tick_due_, mesh_.next_timer(), lifecycle_.next_timer(),
+                   recording() && !draining_ ? profiler_->next_timer() : LocalTime::never()});
+}
+
+void Core::on_timer() {
+  if (stopped()) return;
+  const LocalTime now = host_.now();
+  mesh_.on_timer(now);
+  lifecycle_.on_timer(now);
+  if (!draining_) guard([&] { profiler_->on_timer(now); });
+  if (now < tick_due_) return;
+  pauses_.beat(now);
+  tick_due_ = now + FailureDetector::kTickNs;
+  if (lifecycle_.ending()) return;
+  if (detector_.tick(now)) return lifecycle_.time_out(detector_.timeout_ns());
+  if (now >= finish_by_) return lifecycle_.time_out(finish_limit_ns_);
+  if (draining_) return;
+  report_silence();
+  on_tick(now);
+}
+
+void Core::flush(std::size_t limit) {
+  if (stopped()) return;
+  for (settle(); limit > 0 && mesh_.deliver_deferred(); --limit) settle();
+  lifecycle_.review();
+  mesh_.flush(limit > 0 ? Lane::profiler : Lane::application);
+}
+
+}  // namespace lastin

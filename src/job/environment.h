@@ -1,0 +1,79 @@
+// What lastin's launchers, srun and mpirun tell a process through its environment.
+// docs/cluster.md lists the variables. A bad value is thrown as BadInput.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "job/address_table.h"
+#include "job/membership.h"
+
+namespace lastin {
+
+using Variables = std::map<std::string, std::string>;
+
+inline constexpr const char* kKeyFileVariable = "LASTIN_KEY_FILE";
+inline constexpr const char* kRunVariable = "LASTIN_RUN";
+inline constexpr const char* kJobDirVariable = "LASTIN_JOB_DIR";
+inline constexpr const char* kProgramVariable = "LASTIN_PROGRAM";
+// The loopback_id() of a launcher whose own collectors are those in the settings.
+inline constexpr const char* kLoopbackVariable = "LASTIN_COLLECTORS_ON";
+// In the job's folder, for an MPI job that starts its own collectors.
+inline constexpr const char* kJobKeyFile = "key";
+inline constexpr const char* kTransportVariable = "LASTIN_TRANSPORT";
+inline constexpr const char* kNetworkVariable = "LASTIN_NETWORK";
+inline constexpr const char* kPortsVariable = "LASTIN_PORTS";
+// Open MPI passes on to other machines only the variables that begin with this.
+inline constexpr const char* kForwardedPrefix = "OMPI_";
+
+// Its value, or else that of its name with kForwardedPrefix. Empty if neither is set.
+std::string variable(const char* name);
+std::optional<double> number_variable(const char* name, double least, double most);
+
+// A number of RunSettings, which is both a flag and a variable.
+struct NumericSetting {
+  const char* flag;
+  const char* variable;
+  const char* help;
+  double least;
+  double most;
+  bool whole;
+  double (*get)(const RunSettings&);
+  void (*set)(RunSettings&, double);
+};
+std::span<const NumericSetting> numeric_settings();
+
+Variables to_variables(const RunSettings& settings);
+RunSettings settings_from_environment();
+
+// A process's place in a job of one of job/launchers.h.
+struct Rank {
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+  bool one_machine = true;
+  std::string job;  // The same on all ranks, and not on those of another job. May be empty.
+};
+std::optional<Rank> launched_rank();
+
+// Leaves out the launcher's own collectors unless the whole job runs beside them. Throws BadInput
+// if a job over several machines has been given collectors on loopback.
+RunSettings rank_settings(bool one_machine);
+
+// Every socket on which a job of srun or mpirun listens comes from here. Its address is
+// $LASTIN_LISTEN, or else loopback on one machine, that on the settings' network, or the host's
+// name.
+Fd bind_job_socket(int type, const RunSettings& settings, bool one_machine);
+
+// Rank 0 calls this, so that a launcher around the job, if there is one, can tell readers how the
+// run ended. It never throws.
+void publish_run(const RunInfo& run) noexcept;
+// While the result is open, such a launcher waits a few seconds before it stops its collectors.
+Fd hold_job_open();
+void await_job_holders(const std::filesystem::path& job_dir);
+std::vector<RunInfo> published_runs(const std::filesystem::path& job_dir);
+
+}  // namespace lastin

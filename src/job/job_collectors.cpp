@@ -1,0 +1,127 @@
+#include "job/job_collectors.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "job/environment.h"
+#include "net/address.h"
+#include "net/small_file.h"
+#include "store/log/channel.h"
+#include "store/log/job_folder.h"
+
+namespace lastin {
+namespace {
+
+constexpr int kKeyDescriptor = kJobListenerDescriptor + 1;
+
+std::string unusable(const std::filesystem::path& store, const std::string& why) {
+  return fmt::format(
+      "cannot keep a store in {}: {}; give --store a folder that all of the job's hosts can write",
+      store.string(), why);
+}
+
+std::vector<char*> null_ended(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
+}
+
+// The process leaves this one's family at once, so that a program never meets it in wait().
+void spawn_collector(std::vector<std::string> words, const std::string& key, const Fd& listener,
+                     const Fd& lifeline) {
+  const Fd key_file(checked(memfd_create("key", MFD_CLOEXEC), "memfd_create"));
+  write_all(key_file, key, "write");
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  // Through copies, since one of them may be in another's place.
+  std::vector<Fd> copies;
+  for (const auto& [from, to] :
+       {std::pair(lifeline.get(), STDIN_FILENO), std::pair(listener.get(), kJobListenerDescriptor),
+        std::pair(key_file.get(), kKeyDescriptor)}) {
+    const Fd& copy = copies.emplace_back(fcntl(from, F_DUPFD_CLOEXEC, kKeyDescriptor + 1));
+    posix_spawn_file_actions_adddup2(&files, copy.get(), to);
+  }
+  pid_t child = 0;
+  const int error =
+      posix_spawnp(&child, words[0].c_str(), &files, nullptr, null_ended(words).data(), environ);
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) throw std::system_error(error, std::generic_category(), words[0]);
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+}  // namespace
+
+void say_store_is_unusable(const std::filesystem::path& store, const std::string& why) {
+  std::fprintf(stderr, "lastin: not recording: %s\n", unusable(store, why).c_str());
+}
+
+JobCollectors::JobCollectors(const RunSettings& settings, Listen listen)
+    : store_(settings.store), listen_(std::move(listen)) {
+  if (settings.profile && settings.collectors.empty()) listeners_.push_back(listen_());
+}
+
+std::string JobCollectors::offer() const {
+  return listeners_.empty() ? "" : to_string(address_of(listeners_.front()));
+}
+
+std::vector<std::string> JobCollectors::choose(const RunInfo& run,
+                                               const std::vector<std::string>& offers) try {
+  if (listeners_.empty()) return {};
+  std::vector<std::string> chosen;
+  const std::size_t hosts = offers.size();
+  // Far apart, and from the last, since the first has the root of most barriers.
+  for (std::size_t i = 0; i < std::min(hosts, kReplicas); ++i) {
+    chosen.push_back(offers[hosts - 1 - i * std::max<std::size_t>(hosts / kReplicas, 1)]);
+  }
+  while (chosen.size() < kReplicas) {
+    chosen.push_back(to_string(address_of(listeners_.emplace_back(listen_()))));
+  }
+  JobFolder::of(store_, run.id).make({{run}, hosts == 2 ? kTwinSlots : 0});
+  if (hosts == 1) {
+    std::fputs(
+        "lastin: the job has one host, which writes all three copies; a fault of that host, or of "
+        "its way to the store, can take saved records\n",
+        stderr);
+  }
+  return chosen;
+} catch (const std::system_error& failure) {
+  if (run.mpi) throw BadInput(unusable(store_, failure.code().message()));
+  say_store_is_unusable(store_, failure.code().message());
+  return {};
+}
+
+void JobCollectors::start(const std::vector<std::string>& chosen, RunId run, const std::string& key,
+                          RunSettings& settings) try {
+  const std::vector<Fd> listeners = std::exchange(listeners_, {});
+  if (listeners.empty()) return;
+  settings.collectors = chosen;
+  settings.profile = !chosen.empty();
+  Fd far_end;
+  for (const Fd& listener : listeners) {
+    const std::string address = to_string(address_of(listener));
+    if (std::ranges::count(chosen, address) == 0) continue;
+    if (!lifeline_) {
+      std::array<int, 2> ends{};
+      checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
+      far_end = Fd(ends[0]);
+      lifeline_ = Fd(ends[1]);
+    }
+    spawn_collector(
+        {settings.program, "collector", "--in-job", "--data", JobFolder::of(store_, run).dir,
+         "--listen", address, "--collectors", fmt::to_string(fmt::join(chosen, ",")), "--key-file",
+         fmt::format("/proc/self/fd/{}", kKeyDescriptor)},
+        key, listener, far_end);
+  }
+} catch (const std::system_error& failure) {
+  std::fprintf(stderr, "lastin: %s cannot start its collector: %s; set %s to the path of lastin\n",
+               host_name().c_str(), failure.what(), kProgramVariable);
+}
+
+}  // namespace lastin

@@ -1,0 +1,1 @@
+lastin_component(launch lastin_job lastin_store)

@@ -1,0 +1,158 @@
+#include "job/launch/children.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <cstring>
+#include <sstream>
+
+#include "base/error.h"
+
+namespace lastin {
+namespace {
+
+// The launcher's death closes the lifeline. A parent-death signal alone would miss the children's
+// own children, such as a program under a wrapper script.
+[[noreturn]] void guard(int lifeline) {
+  setpgid(0, 0);
+  prctl(PR_SET_NAME, "lastin-guard");
+  sigset_t all;
+  sigfillset(&all);
+  sigprocmask(SIG_BLOCK, &all, nullptr);
+  dup2(lifeline, STDIN_FILENO);
+  close(STDOUT_FILENO);
+  close(STDERR_FILENO);
+  close_all_but({});
+  char unused = 0;
+  [[maybe_unused]] const ssize_t count = read(STDIN_FILENO, &unused, 1);
+  kill(0, SIGTERM);
+  kill(0, SIGCONT);
+  sleep(1);
+  kill(0, SIGKILL);
+  _exit(0);
+}
+
+Termination ending_of(int status) {
+  if (WIFEXITED(status)) {
+    return {WEXITSTATUS(status), fmt::format("exited with status {}", WEXITSTATUS(status))};
+  }
+  const int signal = WTERMSIG(status);
+  return {kSignalledStatus + signal,
+          fmt::format("was killed by signal {} ({})", signal, strsignal(signal))};
+}
+
+}  // namespace
+
+Children::Children(int death_signal) : death_signal_(death_signal) {
+  std::array<int, 2> ends{};
+  checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
+  const Fd watched(ends[0]);
+  lifeline_ = Fd(ends[1]);
+  guardian_ = signals_.fork();
+  if (guardian_ == 0) guard(watched.get());
+  setpgid(guardian_, guardian_);
+}
+
+Children::~Children() {
+  signal(SIGKILL);
+  for (const Child& child : children_) {
+    if (child.pid != 0) waitpid(child.pid, nullptr, 0);
+  }
+  waitpid(guardian_, nullptr, 0);
+}
+
+void Children::start(const std::function<void()>& body) {
+  const pid_t launcher = getpid();
+  const pid_t pid = signals_.fork();
+  if (pid == 0) run_child(body, launcher);
+  // Both sides do this, since either may run first.
+  setpgid(pid, guardian_);
+  children_.push_back({pid});
+  ++alive_;
+}
+
+void Children::run_child(const std::function<void()>& body, pid_t launcher) {
+  setpgid(0, guardian_);
+  prctl(PR_SET_PDEATHSIG, death_signal_);
+  if (getppid() != launcher) _exit(1);
+  // Reading the terminal from this group would stop the process.
+  if (!children_.empty() || isatty(STDIN_FILENO) != 0) {
+    dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  }
+  try {
+    body();
+    _exit(0);
+  } catch (const std::exception& error) {
+    const int status = dynamic_cast<const BadInput*>(&error) != nullptr ? 2 : 1;
+    if (!thrown_->claimed.exchange(true)) {
+      std::string_view(describe(error)).copy(thrown_->text.data(), thrown_->text.size() - 1);
+      thrown_->status = status;
+    }
+    _exit(status);
+  }
+}
+
+std::optional<Termination> Children::thrown() const {
+  if (thrown_->status == 0) return std::nullopt;
+  return Termination{thrown_->status, thrown_->text.data()};
+}
+
+// One by one, since the launcher has other children, and these may have left the group.
+std::vector<Children::Exit> Children::reap(pid_t first) {
+  std::vector<Exit> exits;
+  if (const auto found = std::ranges::find(children_, first, &Child::pid);
+      found != children_.end()) {
+    check_on(*found, exits);
+  }
+  for (Child& child : children_) check_on(child, exits);
+  return exits;
+}
+
+void Children::check_on(Child& child, std::vector<Exit>& exits) {
+  int status = 0;
+  if (child.pid == 0 || waitpid(child.pid, &status, WNOHANG | WUNTRACED | WCONTINUED) <= 0) return;
+  child.stopped = WIFSTOPPED(status);
+  if (child.stopped || WIFCONTINUED(status)) return;
+  exits.push_back({static_cast<std::size_t>(&child - children_.data()), ending_of(status)});
+  child.pid = 0;
+  --alive_;
+}
+
+void Children::signal(int signal) const {
+  kill(-guardian_, signal);
+  for (const Child& child : children_) {
+    if (child.pid != 0 && getpgid(child.pid) == child.pid) kill(-child.pid, signal);
+  }
+}
+
+bool Children::any_running() const {
+  return std::ranges::any_of(children_,
+                             [](const Child& child) { return child.pid != 0 && !child.stopped; });
+}
+
+void check_program(const std::string& name) {
+  const bool searched = name.find('/') == std::string::npos;
+  std::istringstream folders(searched ? variable("PATH") : ".");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const auto path = std::filesystem::path(folder) / name;
+    if (access(path.c_str(), X_OK) == 0 && !is_directory(path)) return;
+  }
+  throw BadInput(fmt::format("{} is not a program{}; give the path of one, such as ./model", name,
+                             searched ? " in $PATH" : ""));
+}
+
+void exec(const std::vector<std::string>& command, const Variables& variables) {
+  for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
+  std::vector<char*> words;
+  words.reserve(command.size() + 1);
+  for (const std::string& word : command) words.push_back(const_cast<char*>(word.c_str()));
+  words.push_back(nullptr);
+  execvp(words.front(), words.data());
+  throw BadInput(fmt::format("cannot run {}: {}; give the path of a program", command.front(),
+                             std::strerror(errno)));
+}
+
+}  // namespace lastin

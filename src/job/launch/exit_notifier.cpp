@@ -1,0 +1,61 @@
+#include "job/launch/exit_notifier.h"
+
+#include <thread>
+
+#include "job/exit_notice.h"
+
+namespace lastin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A node may exit because another failed. That one's own word, with the true cause, goes first.
+constexpr auto kFailureDelay = 100ms;
+// Nodes that have finished well end at slightly different times.
+constexpr auto kCleanDelay = 3s;
+constexpr auto kRepeat = 200ms;
+constexpr int kLastRepeats = 3;
+
+}  // namespace
+
+void ExitNotifier::exited(NodeId node, const Children::Exit& exit) {
+  file_.read_into(failure_, informed_);
+  // Survivors exit with an error because of the first failure. One that is killed unawares has not.
+  const bool killed = exit.ending.status > kSignalledStatus && !exit.signalled_by_launcher;
+  if (exit.ending.status != 0 && (failure_.empty() || (killed && !informed_.contains(node)))) {
+    failure_.add({node, exit.ending.how});
+  }
+  if (failure_.empty()) return left(NodeSet::of_range(node, node), exit.ending.how);
+  due_ = std::min(due_, Clock::now() + kFailureDelay);
+}
+
+void ExitNotifier::left(const NodeSet& nodes, std::string_view how) {
+  if (!departure_.empty()) return;
+  departure_ = {nodes, how};
+  due_ = std::min(due_, Clock::now() + kCleanDelay);
+}
+
+void ExitNotifier::tick() {
+  if (Clock::now() >= due_) send();
+}
+
+void ExitNotifier::flush() {
+  if (failure_.empty()) return;
+  for (int repeat = 0; repeat < kLastRepeats; ++repeat) {
+    std::this_thread::sleep_until(due_);
+    send();
+  }
+}
+
+// To every node, since the dead one may have held the tree together.
+void ExitNotifier::send() {
+  file_.read_into(failure_, informed_);
+  send_exit_notice(key_, table_.run.id, table_.addresses, failure_.empty() ? departure_ : failure_);
+  due_ = Clock::now() + kRepeat;
+}
+
+std::string ExitNotifier::sentence() const {
+  return failure_.empty() ? "" : failure_.explain(Layout(table_.run, 0)).sentence();
+}
+
+}  // namespace lastin

@@ -1,0 +1,46 @@
+// Works out why a run failed from what its nodes say and how they exit, and tells the nodes that
+// are left, so that they fail rather than wait.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include "job/address_table.h"
+#include "job/failure_file.h"
+#include "job/launch/children.h"
+
+namespace lastin {
+
+class ExitNotifier {
+ public:
+  // Both must outlive it.
+  ExitNotifier(const AddressTable& table, const std::string& key) : table_(table), key_(key) {}
+
+  // For the nodes to inherit.
+  [[nodiscard]] int failure_file() const { return file_.descriptor(); }
+  void exited(NodeId node, const Children::Exit& exit);
+  // These may have finished well, so they are told of only if the run goes on for seconds without.
+  void left(const NodeSet& nodes, std::string_view how);
+  // Sends the notice, again and again, when it is due.
+  void tick();
+  // For a launcher that is about to exit while nodes elsewhere may not have heard. Blocks briefly.
+  void flush();
+  // Empty if nothing is known to have failed.
+  [[nodiscard]] std::string sentence() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void send();
+
+  const AddressTable& table_;
+  const std::string& key_;
+  FailureFile file_;
+  FailureReason failure_;
+  NodeSet informed_;  // Those that knew of a failure before they exited.
+  FailureReason departure_;
+  Clock::time_point due_ = Clock::time_point::max();
+};
+
+}  // namespace lastin

@@ -1,0 +1,96 @@
+#include "job/launch/launch.h"
+
+#include <fmt/format.h>
+
+#include "job/bootstrap_descriptors.h"
+#include "job/launch/exit_notifier.h"
+
+namespace lastin {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+Launch::Launch(RecordingOptions recording, PlacementOptions placement, std::uint32_t nodes,
+               std::uint64_t job_hash)
+    : placement_(std::move(placement), nodes, recording),
+      setup_(std::move(recording), placement_.party().count > 1),
+      collectors_(settings(), [this] { return placement_.listen(); }),
+      start_by_(Clock::now() + std::chrono::nanoseconds(settings().node_timeout_ns)),
+      hosts_(placement_.meet(key(), start_by_)),
+      table_(agree_on_addresses(
+          hosts_, placement_.offer(job_hash, collectors_), settings(), setup_.new_run(),
+          [&](const AddressTable& table) { setup_.begin(table.run); }, start_by_ + 2s)) {
+  collectors_.start(table_.collectors, table_.run.id, key(), setup_.settings());
+}
+
+Termination Launch::run(const Body& body, const std::function<void()>& tick, int wake_fd) {
+  const NodeRange local = placement_.local_nodes();
+  const auto node_at = [&](std::size_t index) { return static_cast<NodeId>(local.first + index); };
+  ExitNotifier notifier(table_, key());
+  Supervision supervision{.wake_fd = wake_fd, .grace_ns = placement_.options().grace_ns};
+  supervision.blame = [&](const Children::Exit& /*first*/) { return notifier.sentence(); };
+  supervision.exited = [&](const Children::Exit& exit) {
+    notifier.exited(node_at(exit.index), exit);
+  };
+  supervision.tick = [&] {
+    if (const auto host = hosts_.departed()) {
+      const NodeRange gone = placement_.nodes_of(*host);
+      notifier.left(NodeSet::of_range(NodeId{gone.first}, NodeId{gone.last}),
+                    fmt::format("is gone, with the launcher of host {}", *host));
+    }
+    notifier.tick();
+    tick();
+  };
+
+  Termination ending;
+  try {
+    Children children(SIGKILL);
+    for (std::uint32_t node = local.first; node <= local.last; ++node) {
+      const Fd socket = placement_.take_socket(node);
+      children.start([&] {
+        body({NodeId{node}, table_.run, table_.addresses, socket.get(), key(), settings(),
+              notifier.failure_file()});
+      });
+    }
+    ending = supervise(children, supervision);
+  } catch (const std::exception& error) {
+    ending = {1, describe(error)};
+  }
+  collectors_.take_lifeline();
+  if (placement_.party().count > 1) notifier.flush();
+  // Nodes may also exit with 0 and leave their logs open. But other hosts' may still be writing.
+  std::string note = ending.status != 0 ? ending.how : notifier.sentence();
+  if (note.empty() && placement_.party().count == 1) note = kNodesExited;
+  if (!note.empty()) setup_.leave_note(table_.run, note);
+  return ending;
+}
+
+std::map<std::uint32_t, std::string> Launch::collect(std::string report) {
+  return hosts_.gather(std::move(report), Clock::now() + 5s);
+}
+
+Termination run_program(const RecordingOptions& recording, const PlacementOptions& placement,
+                        std::uint32_t nodes, const std::vector<std::string>& command) {
+  check_program(command.front());
+  // Hosts may run different programs, as the parts of a coupled model do.
+  Launch launch(recording, placement, nodes, 0);
+  const BootstrapDescriptors bootstrap(launch.address_table(), launch.key());
+  const Variables settings = to_variables(launch.settings());
+  if (launch.settings().profile && isatty(STDERR_FILENO) != 0) {
+    fmt::print(stderr, "lastin: recording {} nodes; `lastin status` shows how they are doing\n",
+               nodes);
+  }
+  Termination ending = launch.run([&](const Membership& node) {
+    Variables variables = bootstrap.hand_over(node);
+    variables.insert(settings.begin(), settings.end());
+    exec(command, variables);
+  });
+  if (ending.status == 0 && !bootstrap.used()) {
+    ending.how =
+        "nothing was recorded, since no node made a lastin::Runtime; for an MPI program use "
+        "`lastin mpi`";
+  }
+  return ending;
+}
+
+}  // namespace lastin

@@ -1,0 +1,65 @@
+#include "job/launch/run_setup.h"
+
+#include <fmt/format.h>
+
+#include "job/address_table.h"
+#include "net/address.h"
+#include "net/key.h"
+
+namespace lastin {
+
+RunSetup::RunSetup(RecordingOptions options, bool several_launchers)
+    : options_(std::move(options)) {
+  // Several must agree on whether they record, so they leave the folder to the first's choice.
+  if (settings().profile && !several_launchers) settings().profile = make_folder();
+  if (settings().profile) {
+    settings().program = std::filesystem::read_symlink("/proc/self/exe");
+    recording_.emplace(options_.store, "/proc/self/exe",
+                       several_launchers ? Recording::Scope::job : Recording::Scope::any);
+    settings().collectors = recording_->collectors();
+    settings().store = recording_->folder();
+    key_ = recording_->key();
+  } else {
+    key_ = options_.store.key_file.empty() ? random_key() : read_key_file(options_.store.key_file);
+  }
+}
+
+bool RunSetup::make_folder() {
+  const std::filesystem::path& dir = options_.store.dir;
+  if (!options_.store.collectors.empty() || dir.empty()) return true;
+  std::error_code failure;
+  std::filesystem::create_directories(dir, failure);
+  if (!failure && access(dir.c_str(), W_OK | X_OK) != 0) failure = {errno, std::generic_category()};
+  if (!failure) return true;
+  if (options_.must_record) {
+    throw BadInput(fmt::format("cannot keep a store in {}: {}; choose another folder with --store",
+                               std::filesystem::absolute(dir).string(), failure.message()));
+  }
+  say_store_is_unusable(dir, failure.message());
+  return false;
+}
+
+RunInfo RunSetup::new_run() const { return lastin::new_run(options_.name); }
+
+Variables RunSetup::job_variables() {
+  Variables variables = to_variables(settings());
+  variables[kRunVariable] = options_.name;
+  if (recording_) {
+    recording_->check_name(new_run().name);
+    variables[kKeyFileVariable] = recording_->key_file();
+    variables[kLoopbackVariable] = settings().store.empty() ? "" : loopback_id();
+  } else if (!options_.store.key_file.empty()) {
+    variables[kKeyFileVariable] = std::filesystem::absolute(options_.store.key_file);
+  }
+  return variables;
+}
+
+void RunSetup::begin(const RunInfo& run) {
+  if (recording_) recording_->begin(run);
+}
+
+bool RunSetup::leave_note(const RunInfo& run, const std::string& how) {
+  return !recording_ || recording_->leave_note(run, how);
+}
+
+}  // namespace lastin

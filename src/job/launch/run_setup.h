@@ -1,0 +1,51 @@
+// What every recording command does first and last: readies the collectors and the key, enters
+// the run, and leaves a note if it dies.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "job/launch/children.h"
+#include "job/membership.h"
+#include "store/reader/store.h"
+
+namespace lastin {
+
+struct RecordingOptions {
+  StoreAddress store;
+  std::string name;  // Empty for one made from the time.
+  RunSettings settings;
+  // If the store's folder cannot be made, an application runs on unrecorded. A workload does not.
+  bool must_record = false;
+};
+
+// With profiling off it touches no store.
+class RunSetup {
+ public:
+  // Throws BadInput.
+  explicit RunSetup(RecordingOptions options, bool several_launchers = false);
+
+  // With the collectors filled in, unless the run must start its own.
+  [[nodiscard]] const RunSettings& settings() const { return options_.settings; }
+  RunSettings& settings() { return options_.settings; }
+  [[nodiscard]] const std::string& key() const { return key_; }
+  // The run's id, name and start. The caller adds its nodes and hosts.
+  [[nodiscard]] RunInfo new_run() const;
+  // For a job whose rank 0 makes the run. Throws BadInput if the name is taken.
+  [[nodiscard]] Variables job_variables();
+
+  // Throws BadInput if the name is taken.
+  void begin(const RunInfo& run);
+  // `how` it ended, as in "node 5 was killed by signal 9". Never throws. False if the store is
+  // silent.
+  bool leave_note(const RunInfo& run, const std::string& how);
+
+ private:
+  bool make_folder();
+
+  RecordingOptions options_;
+  std::optional<Recording> recording_;
+  std::string key_;
+};
+
+}  // namespace lastin

@@ -1,1 +1,0 @@
-lastin_component(launch lastin_net lastin_service)

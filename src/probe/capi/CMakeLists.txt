@@ -1,0 +1,1 @@
+lastin_component(capi lastin_tasks)

@@ -1,0 +1,58 @@
+// Hosts a ForeignNode in a real process: its sockets, its lock, and a thread for the profiler's own
+// messages. Thread-safe. Once the run has failed, calls throw std::runtime_error with the reason.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "job/posix_host.h"
+#include "probe/capi/foreign_node.h"
+#include "probe/tasks/poller.h"
+
+namespace lastin {
+
+class ForeignHost {
+ public:
+  explicit ForeignHost(Membership membership);
+
+  [[nodiscard]] const NodeConfig& config() const { return node_.config(); }
+
+  // Gives `action` sole use of the node.
+  template <class Action>
+  void with_node(const Action& action) {
+    const std::lock_guard held(mutex_);
+    throw_if_failed();
+    try {
+      action(node_);
+    } catch (const Malformed& error) {
+      // Part of it may have been taken in, so that no later answer could be trusted.
+      node_.fail(config().self, std::string("was handed a damaged record: ") + error.what());
+    } catch (const std::bad_alloc& error) {
+      give_up(error);
+    }
+    flush();
+    throw_if_failed();
+  }
+  void start();
+  // Must be called once, last. `failure` may be null.
+  void finish(const char* failure);
+
+ private:
+  void flush();
+  void throw_if_failed() const;
+  // The node may be half changed, so that no later generation could be accounted for.
+  void give_up(const std::exception& error);
+  void serve();
+
+  PosixHost host_;
+  ForeignNode node_;
+  Poller poller_;
+
+  std::mutex mutex_;  // Guards the host, the node and the two below.
+  std::condition_variable changed_;
+  std::optional<std::string> broken_;  // Why the thread gave up.
+  std::thread thread_;
+};
+
+}  // namespace lastin

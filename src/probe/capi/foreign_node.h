@@ -1,0 +1,42 @@
+// A node whose ops and messages are another runtime's, as a state machine (see Core). Its own calls
+// need profiling on. Misuse throws std::invalid_argument, and a damaged record Malformed.
+#pragma once
+
+#include "probe/capi/foreign_barrier.h"
+#include "probe/tasks/barrier_table.h"
+
+namespace lastin {
+
+class ForeignNode final : public Core {
+ public:
+  static constexpr Nanos kPauseBeatNs = 10 * kMilli;
+
+  ForeignNode(NodeConfig config, Host& host);
+
+  void begin_op(const Kind& kind, std::uint32_t worker);
+  // Returns the op's end.
+  Origin report_op(Kind& kind, const Origin& after, std::uint32_t worker, LocalTime began,
+                   LocalTime ended);
+  // Leaves the message's record with the piggyback.
+  void send(const Origin& after);
+  Origin receive(std::string_view record, std::optional<LocalTime> received);
+  // Refuses a time that cannot be a reading of this node's clock during the run.
+  LocalTime checked_time(Nanos time_ns, std::string_view name);
+
+  ForeignBarrier& barrier(BarrierId id) { return barriers_[id]; }
+  Piggyback& piggyback() { return piggyback_; }
+
+ private:
+  void receive(MessageType type, const Envelope& envelope, ByteReader& in) override;
+  void on_started() override {}
+  void on_tick(LocalTime /*now*/) override { barriers_.on_tick(); }
+  void settle() override {}
+  [[nodiscard]] bool busy() const override { return false; }
+
+  Piggyback piggyback_;
+  BarrierTable<ForeignBarrier, Piggyback> barriers_{*this, piggyback_};
+  PathSummary likely_summary_;
+  LocalTime known_past_;  // A reading of the clock, which spares checked_time() some others.
+};
+
+}  // namespace lastin

@@ -1,0 +1,42 @@
+// The post of a node whose application has its own transport. Messages on the application's path
+// become records for it to carry, and the rest go by lastin's own connections.
+#pragma once
+
+#include <optional>
+
+#include "clock/pause_detector.h"
+#include "lastin/lastin.h"
+#include "net/mesh.h"
+
+namespace lastin {
+
+class Piggyback final : public Post {
+ public:
+  struct Parcel {
+    Envelope envelope;
+    ByteReader body;  // From after the message's type.
+  };
+
+  Piggyback(Mesh& mesh, std::uint32_t nodes, const PauseDetector& pauses)
+      : mesh_(mesh), nodes_(nodes), pauses_(pauses) {}
+
+  [[nodiscard]] NodeId self() const override { return mesh_.self(); }
+  [[nodiscard]] LocalTime now() override { return mesh_.now(); }
+  void send(NodeId to, std::string_view message) override;
+  void route(NodeId to, std::string_view message) override { mesh_.route(to, message); }
+  [[nodiscard]] bool streams() const override { return false; }
+
+  // The latest mail, arrival or trigger that was sent. `record` may be null.
+  void collect(lastin_record* record) const;
+  // Throws std::invalid_argument unless the record holds a message of that type. The parcel points
+  // into it.
+  Parcel open(std::string_view record, MessageType type, std::optional<LocalTime> received);
+
+ private:
+  Mesh& mesh_;
+  std::uint32_t nodes_;
+  const PauseDetector& pauses_;
+  ByteWriter record_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,253 @@
+#include "probe/mpi/agent_link.h"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <sys/utsname.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <climits>
+#include <csignal>
+#include <cstdio>
+
+namespace lastin::mpi {
+namespace {
+
+using timeline::mixed;
+
+constexpr timeval kHandshakeLimit{30, 0};
+constexpr int kConnectTries = 2'000;  // A millisecond apart.
+
+// NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
+int agent = -1;
+ino_t agent_inode = 0;
+pid_t agent_process = 0;  // Zero if this process cannot see it.
+// NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
+
+ino_t inode_of(int file) {
+  struct stat status {};
+  return fstat(file, &status) == 0 ? status.st_ino : 0;
+}
+// A program may close all its files, and get the same number for another.
+bool connected() { return agent >= 0 && inode_of(agent) == agent_inode; }
+
+std::uint64_t hash_of_namespace(const char* link) {
+  std::array<char, 64> name{};
+  return readlink(link, name.data(), name.size() - 1) < 0 ? 0 : timeline::hash_bytes(name.data());
+}
+
+// It has no name, so it is private, and gone with the last process that has it. Its size is sealed,
+// so that the agent cannot be made to fault.
+int make_segment() {
+  rlimit largest{};
+  getrlimit(RLIMIT_FSIZE, &largest);
+  if (largest.rlim_cur < sizeof(timeline::Segment)) return errno = EFBIG, -1;  // Else a signal.
+  const int file = memfd_create("lastin-timeline", MFD_CLOEXEC | MFD_ALLOW_SEALING);
+  if (file < 0) return -1;
+  void* memory = MAP_FAILED;
+  if (ftruncate(file, sizeof(timeline::Segment)) == 0 &&
+      fcntl(file, F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) == 0) {
+    memory = mmap(nullptr, sizeof(timeline::Segment), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  }
+  if (memory == MAP_FAILED) return close(file), -1;
+  process.segment = static_cast<timeline::Segment*>(memory);
+  // Otherwise the first laps of the rings take a page fault in every few hundred calls.
+  std::memset(memory, 0, offsetof(timeline::Segment, lanes) + sizeof(timeline::Lane));
+  return file;
+}
+
+// The agent lies beside the probe. It leaves this process's family at once, so that the program
+// never meets it in wait().
+bool start_agent(int listener) {
+  Dl_info own{};
+  dladdr(&agent, &own);
+  const std::string_view probe = own.dli_fname;
+  std::array<char, PATH_MAX> path{};
+  std::snprintf(path.data(), path.size(), "%.*s%s", static_cast<int>(probe.rfind('/') + 1),
+                probe.data(), timeline::kAgentProgram);
+
+  std::size_t count = 0;
+  while (environ[count] != nullptr) ++count;
+  const Buffer<char*> variables(count);
+  std::copy_if(environ, environ + variables.span().size(), variables.data(),
+               [](std::string_view entry) {
+                 return !entry.starts_with("LD_PRELOAD=") && !timeline::is_setting(entry);
+               });
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  // Through a copy, since a file that is put in its own place may stay closed on exec.
+  const int copy = fcntl(listener, F_DUPFD_CLOEXEC, timeline::kListenerDescriptor + 1);
+  posix_spawn_file_actions_adddup2(&files, copy, timeline::kListenerDescriptor);
+  // For other agents on this machine, which share out lastin's CPU time among their ranks.
+  std::array<char, 16> process{};
+  std::snprintf(process.data(), process.size(), "%d", getpid());
+  std::array<char*, 3> arguments{path.data(), process.data()};
+  pid_t child = 0;
+  const int error =
+      posix_spawn(&child, path.data(), &files, nullptr, arguments.data(), variables.data());
+  posix_spawn_file_actions_destroy(&files);
+  close(copy);
+  while (error == 0 && waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
+  errno = error;
+  return error == 0;
+}
+
+// Waits for the agent's next message. The kernel gives its sender in this process's namespace.
+void note_sender() {
+  char first = 0;
+  iovec part{&first, sizeof first};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
+  msghdr header{nullptr, 0, &part, 1, control.data(), control.size(), 0};
+  if (recvmsg(agent, &header, MSG_PEEK) <= 0 || CMSG_FIRSTHDR(&header) == nullptr) return;
+  ucred sender{};
+  std::memcpy(&sender, CMSG_DATA(CMSG_FIRSTHDR(&header)), sizeof sender);
+  agent_process = sender.pid;
+}
+
+// The name is abstract, so it belongs to one network namespace and leaves nothing behind.
+bool connect_to_agent(std::uint64_t host) {
+  sockaddr_un address{AF_UNIX, {}};
+  std::snprintf(&address.sun_path[1], sizeof address.sun_path - 1, "lastin-%016llx",
+                static_cast<unsigned long long>(host));
+  const auto* name = reinterpret_cast<const sockaddr*>(&address);
+  const int listener = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const bool served = bind(listener, name, sizeof address) == 0
+                          ? listen(listener, SOMAXCONN) == 0 && start_agent(listener)
+                          : errno == EADDRINUSE;
+  close(listener);
+  if (!served) return false;
+
+  agent = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  agent_inode = inode_of(agent);
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    setsockopt(agent, SOL_SOCKET, option, &kHandshakeLimit, sizeof kHandshakeLimit);
+  }
+  // The rank that won the name may not be listening yet.
+  int tries = 0;
+  while (connect(agent, name, sizeof address) != 0 && ++tries < kConnectTries) usleep(1'000);
+  const int on = 1;
+  setsockopt(agent, SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
+  if (tries < kConnectTries && timeline::peer_is_own_user(agent, geteuid())) return true;
+  detach();
+  return false;
+}
+
+}  // namespace
+
+std::int64_t System::read_ns(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+timeline::Switches System::switches() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return {usage.ru_nvcsw, usage.ru_nivcsw, timeline::tag_of_core(sched_getcpu())};
+}
+
+void System::wake_agent() {
+  const int saved = errno;
+  if (connected()) send(agent, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  errno = saved;
+}
+
+const char* setting(const char* name) {
+  std::array<char, 64> forwarded{};
+  std::snprintf(forwarded.data(), forwarded.size(), "OMPI_%s", name);
+  const char* value = std::getenv(name);
+  if (value == nullptr) value = std::getenv(forwarded.data());
+  return value != nullptr ? value : "";
+}
+
+// Virtual machines cloned while running share a boot id.
+std::uint64_t network_identity() {
+  std::array<char, 64> boot{};
+  const int file = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
+  if (read(file, boot.data(), boot.size() - 1) < 0) boot = {};
+  close(file);
+  utsname names{};
+  uname(&names);
+  return mixed(mixed(timeline::hash_bytes(boot.data()), timeline::hash_bytes(names.nodename)),
+               hash_of_namespace("/proc/self/ns/net"));
+}
+
+const char* attach(std::uint64_t job, timeline::Hello hello) {
+  const int segment = make_segment();
+  if (segment < 0) return "cannot make its timeline";
+  cpu_set_t launcher{};
+  sched_getaffinity(0, sizeof hello.cores, &hello.cores);
+  sched_getaffinity(getppid(), sizeof launcher, &launcher);
+  CPU_OR(&hello.cores, &hello.cores, &launcher);
+
+  // A host's processes read one clock. One that cannot join the others is a host of its own.
+  const std::uint64_t host =
+      mixed(mixed(job, network_identity()), hash_of_namespace("/proc/self/ns/time"));
+  const bool alone = std::string_view(setting("LASTIN_TRANSPORT")) == "udp";
+  bool attached = (!alone && connect_to_agent(host)) || connect_to_agent(mixed(host, hello.rank));
+  if (attached) {
+    timeline::HelloPacket packet{hello};
+    cmsghdr* const control = CMSG_FIRSTHDR(&packet.header);
+    *control = {CMSG_LEN(sizeof segment), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
+    attached = sendmsg(agent, &packet.header, MSG_NOSIGNAL) == sizeof hello;
+  }
+  close(segment);
+  return attached ? nullptr : "cannot start lastin-agent, which lies beside the preloaded library";
+}
+
+bool send_to_agent(std::string_view message) { return timeline::send_message(agent, message); }
+
+void send_settings() {
+  const auto each = [](auto take) {
+    for (char** entry = environ; *entry != nullptr; ++entry) {
+      if (timeline::is_setting(*entry)) take(std::span(*entry, std::strlen(*entry) + 1));
+    }
+  };
+  std::uint32_t size = 0;
+  each([&](std::span<char> entry) { size += entry.size(); });
+  timeline::send_all(agent, &size, sizeof size);
+  each([](std::span<char> entry) { timeline::send_all(agent, entry.data(), entry.size()); });
+}
+
+Buffer<char> receive_from_agent() {
+  if (agent_process == 0) note_sender();
+  std::uint32_t size = 0;
+  if (!timeline::receive_all(agent, &size, sizeof size)) return Buffer<char>(0);
+  Buffer<char> message(size);
+  if (!timeline::receive_all(agent, message.data(), message.span().size())) return Buffer<char>(0);
+  return message;
+}
+
+AgentEnd await_agent(int limit_ms) {
+  if (!connected()) return AgentEnd::orderly;
+  System::wake_agent();
+  const std::int64_t until_ms = System::read_ns(CLOCK_MONOTONIC) / 1'000'000 + limit_ms;
+  pollfd closing{agent, POLLRDHUP, 0};
+  while (poll(&closing, 1, limit_ms) < 0 && errno == EINTR) {
+    limit_ms = static_cast<int>(
+        std::max<std::int64_t>(0, until_ms - System::read_ns(CLOCK_MONOTONIC) / 1'000'000));
+  }
+  if (closing.revents == 0) return AgentEnd::hung;
+  char farewell = 0;
+  return recv(agent, &farewell, 1, MSG_DONTWAIT) > 0 ? AgentEnd::orderly : AgentEnd::died;
+}
+
+void kill_agent() {
+  // While its socket is open, the number is still its own.
+  if (agent_process > 0 && await_agent(0) == AgentEnd::hung) kill(agent_process, SIGKILL);
+}
+
+void detach() {
+  if (connected()) close(agent);
+  agent = -1;
+}
+
+}  // namespace lastin::mpi

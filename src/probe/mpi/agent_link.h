@@ -1,0 +1,29 @@
+// A rank's segment, and its connection to its host's agent (timeline/handshake.h).
+#pragma once
+
+#include "probe/mpi/process.h"
+
+namespace lastin::mpi {
+
+// One of the LASTIN_ variables, also as Open MPI passes it on. Empty if it is not set.
+const char* setting(const char* name);
+
+// A hash that is the same for processes that share a loopback interface.
+std::uint64_t network_identity();
+
+// Makes the segment, and hands it to the agent of this host and `job`, which the first rank to get
+// here starts. Returns null, or else what failed, with the reason in errno.
+const char* attach(std::uint64_t job, timeline::Hello hello);
+
+// These give false or nothing if the agent has gone, or is silent for many seconds.
+bool send_to_agent(std::string_view message);
+void send_settings();
+Buffer<char> receive_from_agent();
+
+enum class AgentEnd : std::uint8_t { orderly, died, hung };
+// Tells the agent that the segment's ending has changed, and waits that long at most for it to go.
+AgentEnd await_agent(int limit_ms);
+void kill_agent();
+void detach();
+
+}  // namespace lastin::mpi

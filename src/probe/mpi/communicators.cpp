@@ -1,0 +1,156 @@
+#include "probe/mpi/communicators.h"
+
+#include <numeric>
+
+namespace lastin::mpi {
+namespace {
+
+using timeline::mixed;
+using timeline::Origin;
+using Ranks = Buffer<std::uint32_t>;
+
+std::uint64_t hash_of(std::span<const std::uint32_t> ranks) {
+  return std::accumulate(ranks.begin(), ranks.end(), std::uint64_t{1}, mixed);
+}
+
+// Empty if any of the group is outside the world, as after MPI_Comm_spawn.
+Ranks world_ranks(int (*group_of)(MPI_Comm, MPI_Group*), MPI_Comm comm) {
+  MPI_Group group{};
+  MPI_Group world{};
+  group_of(comm, &group);
+  PMPI_Comm_group(MPI_COMM_WORLD, &world);
+  int size = 0;
+  PMPI_Group_size(group, &size);
+  const Buffer<int> ranks(size);
+  Ranks translated(ranks.span().size());
+  std::iota(ranks.span().begin(), ranks.span().end(), 0);
+  PMPI_Group_translate_ranks(group, static_cast<int>(translated.span().size()), ranks.data(), world,
+                             reinterpret_cast<int*>(translated.data()));
+  PMPI_Group_free(&group);
+  PMPI_Group_free(&world);
+  if (std::ranges::count(translated.span(), MPI_UNDEFINED) > 0) return Ranks(0);
+  return translated;
+}
+
+}  // namespace
+
+Communicator* Communicators::add(std::uint64_t handle, const Communicator& communicator) {
+  freed(handle);  // One that was freed from inside another call has not been seen to go.
+  Communicator** place = by_handle_.insert(handle);
+  Communicator* made = place != nullptr ? Buffer<Communicator>(0).release() : nullptr;
+  if (made == nullptr) return process.give_up(), nullptr;
+  *made = communicator;
+  last_handle_ = handle;
+  return last_ = *place = made;
+}
+
+void Communicators::announce(std::uint64_t handle, Communicator communicator, const Birth& birth,
+                             timeline::Change::Creation creation) {
+  if (first_free_slot_ != 0) {
+    communicator.slot = first_free_slot_;
+    first_free_slot_ = next_free_slot_[first_free_slot_];
+  } else {
+    communicator.slot = ++slots_;
+  }
+  if (communicator.slot == 0 || communicator.members == 0) return process.give_up();
+  if (add(handle, communicator) == nullptr) return;
+  creation.id = communicator.id;
+  creation.tag = birth.tag;
+  creation.members = communicator.members;
+  creation.op = birth.op;
+  creation.origin = birth.origin;
+  process.writer->created(communicator.slot, birth.ticks, creation);
+}
+
+// Sorts them.
+timeline::GroupIndex Communicators::group_of(std::span<std::uint32_t> ranks) {
+  std::ranges::sort(ranks);
+  timeline::GroupIndex* group = groups_.insert(hash_of(ranks));
+  const Lock lock(process.notes_mutex);
+  if (group != nullptr && *group == 0) *group = process.writer->add_group(ranks);
+  return group != nullptr ? *group : 0;
+}
+
+Peers Communicators::peers_of(std::span<const std::uint32_t> ranks) {
+  Peers peers{static_cast<std::uint32_t>(ranks.size()), ranks[0],
+              ranks[ranks.size() > 1 ? 1 : 0] - ranks[0]};
+  std::uint32_t rank = 0;
+  while (rank < peers.size && peers.at(rank) == ranks[rank]) ++rank;
+  if (rank == peers.size) return peers;
+  const std::uint32_t** kept = listed_.insert(hash_of(ranks));
+  if (kept != nullptr && *kept == nullptr) {
+    Ranks copy(ranks.size());
+    std::copy_n(ranks.begin(), copy.span().size(), copy.data());
+    *kept = copy.release();
+  }
+  if (kept == nullptr || *kept == nullptr) return {};
+  peers.listed = *kept;
+  return peers;
+}
+
+void Communicators::add_world(std::uint32_t ranks, const Birth& birth) {
+  const Ranks all(ranks);
+  std::iota(all.span().begin(), all.span().end(), 0U);
+  announce(bits_of(MPI_COMM_WORLD), {mixed(1, 1), {ranks, 0, 1}, group_of(all.span())}, birth, {});
+}
+
+void Communicators::created(Communicator* parent, MPI_Comm made, const Birth& birth) {
+  // Ranks that get no communicator from the call must count it too.
+  timeline::Change::Creation creation{};
+  if (parent != nullptr) creation = {.ordinal = parent->children++, .parent = parent->slot};
+  if (made == MPI_COMM_NULL) return;
+  // MPI_Comm_idup's result may not be used yet.
+  if (birth.origin == Origin::dup) {
+    const Communicator copy{mixed(parent->id, creation.ordinal), parent->peers, parent->members,
+                            parent->inter};
+    return announce(bits_of(made), copy, birth, creation);
+  }
+
+  int inter = 0;
+  PMPI_Comm_test_inter(made, &inter);
+  const Ranks local = world_ranks(PMPI_Comm_group, made);
+  const Ranks remote = inter != 0 ? world_ranks(PMPI_Comm_remote_group, made) : Ranks(0);
+  const Ranks all(local.span().size() + remote.span().size());
+  if (all.span().empty() || local.span().empty() || (inter != 0 && remote.span().empty())) {
+    return freed(bits_of(made));
+  }
+  std::ranges::copy(remote.span(), std::ranges::copy(local.span(), all.data()).out);
+  Communicator communicator{.peers = peers_of(inter != 0 ? remote.span() : local.span()),
+                            .inter = inter != 0};
+  communicator.members = group_of(all.span());
+  creation.own_side = group_of(local.span());
+  std::uint64_t stem = parent != nullptr ? parent->id : 0;
+  if (parent == nullptr) {
+    std::ranges::sort(remote.span());
+    stem = mixed(hash_of(local.span()) + hash_of(remote.span()), birth.tag);
+    std::uint32_t* count = made_from_groups_.insert(stem);
+    if (count == nullptr) return process.give_up();
+    creation.ordinal = (*count)++;
+  }
+  communicator.id = mixed(mixed(stem, creation.ordinal), all.span().front() + 1);
+  announce(bits_of(made), communicator, birth, creation);
+}
+
+void Communicators::opened(const Communicator& parent, std::uint64_t handle) {
+  add(handle, {mixed(~parent.id, parent.collectives), parent.peers, parent.members});
+}
+
+void Communicators::freed(std::uint64_t handle) {
+  Communicator** found = by_handle_.find(handle);
+  if (found == nullptr || *found == nullptr) return;
+  release(**found);
+  *found = nullptr;
+  look_up(handle);
+}
+
+void Communicators::release(Communicator& communicator) {
+  if (--communicator.holders > 0) return;
+  if (communicator.slot != 0) {
+    process.writer->freed(communicator.slot, process.system.ticks(), communicator.generations);
+    next_free_slot_[communicator.slot] = first_free_slot_;
+    first_free_slot_ = communicator.slot;
+  }
+  std::free(&communicator);
+}
+
+}  // namespace lastin::mpi

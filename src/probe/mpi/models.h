@@ -1,0 +1,286 @@
+// How the wrapper of each kind of call in calls.def runs it. `What` is from posts.h.
+//
+// A model's run() calls `real`, once, and returns its result. Numbers are positions of arguments.
+// A model with is_common(), which it may take from its `What`, accepts a Usual for its Caller.
+#pragma once
+
+#include "probe/mpi/session.h"
+#include "probe/mpi/thread.h"
+
+namespace lastin::mpi {
+
+using timeline::Origin;
+
+template <class What>
+Plan plan_of(auto... args) {
+  const Lock lock = lock_calls();
+  return What::plan(args...);
+}
+
+template <class What>
+Plan enter(Thread& thread, const auto& caller, auto... args) {
+  const auto op = thread.op_ending_at(caller);
+  const Lock lock = lock_calls(caller);
+  Plan plan = What::plan(args...);
+  thread.enter(op, plan);
+  return plan;
+}
+
+// A stale entry would pass for the new request's, so without memory the recording ends.
+inline Pending* place_of(auto handle) {
+  Pending* const place = pending.insert(bits_of(handle));
+  if (place == nullptr) process.give_up();
+  return place;
+}
+inline void keep(auto handle, const Plan& plan, bool persistent = false) {
+  const Lock lock = lock_calls();
+  if (Pending* const place = place_of(handle)) *place = {false, persistent, persistent, {}, plan};
+  if (persistent && plan.collective != nullptr) ++plan.collective->holders;
+  if (plan.peers.size != 0) process.any_wildcard.store(true, std::memory_order_relaxed);
+}
+inline void keep_message(auto handle, Post message, const auto& caller) {
+  const Lock lock = lock_calls(caller);
+  Pending* const place = place_of(handle);
+  if (place == nullptr) return;
+  place->is_message = true;
+  place->persistent = place->spent = false;
+  place->message = message;
+}
+
+template <class What>
+struct Blocking : What {
+  static int run(Thread& thread, const auto& caller, auto real, auto... args) {
+    const Plan plan = enter<What>(thread, caller, args...);
+    const int result = real(args...);
+    thread.leave(plan, plan.synchronises && result == MPI_SUCCESS);
+    return result;
+  }
+};
+
+// Ends a call that is not meant to wait, though it can: for a connection, or for room in a queue.
+inline void leave_if_it_waited(Thread& thread, const Plan& plan) {
+  if (!thread.lane().returned()) return thread.lane().pass();
+  thread.await(plan);
+  thread.lane().leave();
+}
+
+// The last argument of these two returns a request.
+template <class What>
+struct Started {
+  static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
+    const Plan plan = enter<What>(thread, caller, args...);
+    const int result = real(args...);
+    if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
+    leave_if_it_waited(thread, plan);
+    return result;
+  }
+};
+// The same for a message. Posting one waits for nobody, so the clock is not read a second time.
+template <class What>
+struct Posted : What {
+  static int run(Thread& thread, const auto& caller, auto real, auto... args) {
+    const Plan plan = enter<What>(thread, caller, args...);
+    const int result = real(args...);
+    if (likely(result == MPI_SUCCESS)) {
+      plan.peers.size == 0 ? keep_message(*last_arg(args...), plan.posts[0], caller)
+                           : keep(*last_arg(args...), plan);
+    }
+    thread.lane().pass();
+    return result;
+  }
+};
+template <class What>
+struct Persistent {
+  // Making a persistent collective is a collective itself.
+  struct Making {
+    static Plan plan(auto... args) { return {.collective = What::plan(args...).collective}; }
+  };
+  static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
+    const int result = Blocking<Making>::run(thread, caller, real, args...);
+    if (result == MPI_SUCCESS) keep(*last_arg(args...), plan_of<What>(args...), true);
+    return result;
+  }
+};
+
+// The last argument returns a status, which says whom a wildcard matched. `Message`, if given,
+// returns a matched message.
+template <class What, std::size_t Message = 0>
+struct WithStatus : What {
+  static int run(Thread& thread, const auto& caller, auto real, auto... args) {
+    MPI_Status own{};
+    MPI_Status*& status = last_arg(args...);
+    if (status == MPI_STATUS_IGNORE) status = &own;
+    Plan plan = enter<What>(thread, caller, args...);
+    const int result = real(args...);
+    if (result == MPI_SUCCESS) resolve(plan, *status);
+    if constexpr (Message != 0) {
+      if (result == MPI_SUCCESS) keep(*arg<Message>(args...), plan);
+    }
+    thread.leave(plan);
+    return result;
+  }
+};
+
+// A run of polls has ended, and the call that ended it has returned.
+inline void end_polls(Thread& thread, const Caller& caller, const Plan& plan) {
+  thread.lane().enter_after_polls(thread.op_ending_at(caller), {});
+  if (thread.lane().returned_from_polls()) thread.await(plan);
+  thread.lane().leave();
+}
+
+// The last argument says whether it succeeded.
+template <class What>
+struct Polled {
+  static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
+    thread.lane().poll();
+    const int result = real(args...);
+    if (result != MPI_SUCCESS || *last_arg(args...) == 0) return result;
+    end_polls(thread, caller, plan_of<What>(args...));
+    return result;
+  }
+};
+
+template <class What, std::size_t Message = 0>
+struct PolledProbe {
+  static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
+    MPI_Status own{};
+    MPI_Status*& status = last_arg(args...);
+    if (status == MPI_STATUS_IGNORE) status = &own;
+    thread.lane().poll();
+    const int result = real(args...);
+    if (result != MPI_SUCCESS || *arg<3>(args...) == 0) return result;
+    Plan plan = plan_of<What>(args...);
+    resolve(plan, *status);
+    if constexpr (Message != 0) keep(*arg<Message>(args...), plan);
+    end_polls(thread, caller, plan);
+    return result;
+  }
+};
+
+inline void note_created(Thread& thread, Communicator* parent, MPI_Comm made, Origin origin,
+                         int tag = 0) {
+  const Lock lock = lock_calls();
+  const std::uint64_t began = process.system.ticks();
+  if (parent == nullptr && origin < Origin::group) return communicators.freed(bits_of(made));
+  communicators.created(parent, made, {origin, thread.lane().op(), began, tag});
+  thread.lane().own_time_since(began);
+}
+
+// The parent is the first argument of these two.
+template <Origin How, std::size_t Made>
+struct Create {
+  static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
+    const Plan plan = enter<Collective<0>>(thread, caller, args...);
+    const int result = real(args...);
+    thread.leave(plan);
+    note_created(thread, plan.collective,
+                 result == MPI_SUCCESS ? *arg<Made>(args...) : MPI_COMM_NULL, How);
+    return result;
+  }
+};
+template <std::size_t Made>
+struct StartedDup {
+  static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
+    const int result = Started<Collective<0>>::run(thread, caller, real, args...);
+    Communicator* const parent = plan_of<Collective<0>>(args...).collective;
+    note_created(thread, parent, result == MPI_SUCCESS ? *arg<Made>(args...) : MPI_COMM_NULL,
+                 Origin::dup);
+    return result;
+  }
+};
+
+// The last argument returns it. Who takes part is known only then, so all such calls share a key.
+template <Origin How, std::size_t Tag = 0>
+struct CreateFromGroups {
+  static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
+    Plan plan{{Post{Action::collective, 0, timeline::kNoGeneration}}};
+    thread.lane().enter(thread.op_ending_at(caller), plan.posts[0]);
+    const int result = real(args...);
+    MPI_Comm made = result == MPI_SUCCESS ? *last_arg(args...) : MPI_COMM_NULL;
+    int tag = 0;
+    if constexpr (Tag != 0) tag = arg<Tag>(args...);
+    note_created(thread, nullptr, made, How, tag);
+    const Communicator* followed = plan_of<Collective<0>>(made).collective;
+    plan.posts[0].group = followed != nullptr ? followed->members : 0;
+    thread.leave(followed != nullptr ? plan : Plan{});
+    return result;
+  }
+};
+
+// The last argument returns a window or a file.
+template <std::size_t Comm>
+struct Open {
+  static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
+    const Plan plan = enter<Collective<Comm>>(thread, caller, args...);
+    const int result = real(args...);
+    thread.leave(plan);
+    if (result != MPI_SUCCESS) return result;
+    const Lock lock = lock_calls();
+    const std::uint64_t handle = bits_of(*last_arg(args...));
+    communicators.freed(handle);
+    if (plan.collective != nullptr) communicators.opened(*plan.collective, handle);
+    return result;
+  }
+};
+
+// A communicator, a window or a file.
+struct Free {
+  static int run(Thread& thread, const Caller& caller, auto real, auto* handle) {
+    if (handle == nullptr || bits_of(*handle) == bits_of(MPI_COMM_WORLD)) return real(handle);
+    const Plan plan = enter<Collective<0>>(thread, caller, *handle);
+    {
+      // Noted first: once it is free, another thread can be given the same handle.
+      const Lock lock = lock_calls();
+      communicators.freed(bits_of(*handle));
+    }
+    const int result = real(handle);
+    thread.leave(plan);
+    return result;
+  }
+};
+
+// Fortran pads its strings with blanks, and MPI does not count them in a name.
+constexpr std::string_view unpadded(std::string_view name) {
+  return {name.data(), name.find_last_not_of(' ') + 1};
+}
+
+struct SetName {
+  static int run(Thread& /*thread*/, const Caller& /*caller*/, auto real, MPI_Comm comm,
+                 const char* name) {
+    const int result = real(comm, name);
+    const Lock lock = lock_calls();
+    const Communicator* named = result == MPI_SUCCESS ? communicators.find(comm) : nullptr;
+    if (named != nullptr)
+      process.writer->named(named->slot, process.system.ticks(), unpadded(name));
+    return result;
+  }
+};
+
+// These run whether or not calls are being recorded.
+struct Init {
+  static int always(auto real, auto... args) {
+    const int result = real(args...);
+    if (result == MPI_SUCCESS) begin_session();
+    return result;
+  }
+};
+struct Finalize {
+  static int always(auto real) {
+    end_session();
+    return real();
+  }
+};
+struct EndOfSession {
+  static int always(auto real, auto... args) {
+    report_if_worldless();
+    return real(args...);
+  }
+};
+struct Abort {
+  static int always(auto real, MPI_Comm comm, int code) {
+    abort_session(code);
+    return real(comm, code);
+  }
+};
+
+}  // namespace lastin::mpi

@@ -1,0 +1,39 @@
+// What a probe uses of the MPI library, besides the functions that it wraps. The build includes
+// this before each of a probe's sources, and a symbol that is missing here fails the link.
+//
+// They are weak so that the probe loads beside a library of any name, also one that the program
+// opened privately. slots.h says who binds them.
+#pragma once
+
+#pragma weak PMPI_Allreduce
+#pragma weak PMPI_Barrier
+#pragma weak PMPI_Bcast
+#pragma weak PMPI_Comm_get_errhandler
+#pragma weak PMPI_Comm_get_parent
+#pragma weak PMPI_Comm_group
+#pragma weak PMPI_Comm_rank
+#pragma weak PMPI_Comm_remote_group
+#pragma weak PMPI_Comm_set_errhandler
+#pragma weak PMPI_Comm_size
+#pragma weak PMPI_Comm_test_inter
+#pragma weak PMPI_Errhandler_free
+#pragma weak PMPI_Gather
+#pragma weak PMPI_Gatherv
+#pragma weak PMPI_Group_free
+#pragma weak PMPI_Group_size
+#pragma weak PMPI_Group_translate_ranks
+#pragma weak PMPI_Initialized
+#pragma weak PMPI_Lookup_name
+#pragma weak PMPI_Publish_name
+#pragma weak PMPI_Query_thread
+#pragma weak ompi_mpi_byte
+#pragma weak ompi_mpi_comm_null
+#pragma weak ompi_mpi_comm_self
+#pragma weak ompi_mpi_comm_world
+#pragma weak ompi_mpi_errors_return
+#pragma weak ompi_mpi_info_null
+#pragma weak ompi_mpi_int
+#pragma weak ompi_mpi_op_max
+#pragma weak ompi_mpi_op_min
+#pragma weak ompi_mpi_op_sum
+#pragma weak ompi_request_null

@@ -1,0 +1,198 @@
+#include "probe/mpi/session.h"
+
+#include <mpi.h>
+#include <sys/random.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <numeric>
+
+#include "probe/mpi/agent_link.h"
+#include "probe/mpi/roll_call.h"
+#include "probe/mpi/thread.h"
+#include "probe/watch/watchdog.h"
+
+namespace lastin::mpi {
+namespace {
+
+using timeline::Ending;
+
+constexpr int kFinalizeLimitMs = 10'000;
+// The agent outlives the ranks, unless a batch system ends it with them. In this time it saves
+// what they have written.
+constexpr int kExitLimitMs = 500;
+
+// The same on all ranks.
+bool world_joined = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+std::string_view text_of(const Buffer<char>& bytes) { return {bytes.data(), bytes.span().size()}; }
+
+struct World {
+  World() {
+    PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    PMPI_Comm_size(MPI_COMM_WORLD, &size);
+  }
+
+  // The lowest rank for which `condition` holds, or else the world's size.
+  [[nodiscard]] int first_with(bool condition) const {
+    int first = condition ? rank : size;
+    PMPI_Allreduce(MPI_IN_PLACE, &first, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
+    return first;
+  }
+  // Whether all are able. The first that is not says why, if it has anything to say.
+  [[nodiscard]] bool all(bool able, std::string_view problem, const char* detail = "") const {
+    const int first = first_with(!able);
+    if (first == rank && !problem.empty()) {
+      std::fprintf(stderr, "lastin: not recording: rank %d: %.*s%s%s\n", rank,
+                   static_cast<int>(problem.size()), problem.data(), *detail != 0 ? ": " : "",
+                   detail);
+    }
+    return first == size;
+  }
+
+  // On rank 0, everyone's as messages in a row.
+  [[nodiscard]] Buffer<char> gather(std::string_view mine) const {
+    const Buffer<char> framed(sizeof(int) + mine.size());
+    const int own = static_cast<int>(mine.size());
+    std::memcpy(framed.data(), &own, sizeof own);
+    std::memcpy(framed.data() + sizeof own, mine.data(), mine.size());
+    const int length = static_cast<int>(framed.span().size());
+    const Buffer<int> lengths(rank == 0 ? size : 0);
+    const Buffer<int> places(lengths.span().size() + 1);
+    PMPI_Gather(&length, 1, MPI_INT, lengths.data(), 1, MPI_INT, 0, MPI_COMM_WORLD);
+    std::partial_sum(lengths.span().begin(), lengths.span().end(), places.data() + 1);
+    Buffer<char> all(places.span().back());
+    PMPI_Gatherv(framed.data(), length, MPI_BYTE, all.data(), lengths.data(), places.data(),
+                 MPI_BYTE, 0, MPI_COMM_WORLD);
+    return all;
+  }
+  [[nodiscard]] Buffer<char> broadcast(std::string_view first_ranks) const {
+    int length = static_cast<int>(first_ranks.size());
+    PMPI_Bcast(&length, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    Buffer<char> message(length);
+    if (rank == 0) std::ranges::copy(first_ranks, message.data());
+    PMPI_Bcast(message.data(), length, MPI_BYTE, 0, MPI_COMM_WORLD);
+    return message;
+  }
+
+  int rank = 0;
+  int size = 0;
+};
+
+// Ranks carry their agents' words to each other, without reading them.
+bool join(const World& world) {
+  std::array<std::uint64_t, 2> first_rank{0, network_identity()};  // The job, and its place.
+  if (getrandom(first_rank.data(), sizeof first_rank[0], 0) < 0) first_rank[0] = getpid();
+  PMPI_Bcast(first_rank.data(), sizeof first_rank, MPI_BYTE, 0, MPI_COMM_WORLD);
+  const bool one_machine = world.first_with(first_rank[1] != network_identity()) == world.size;
+  const char* problem = attach(first_rank[0], {.rank = static_cast<std::uint32_t>(world.rank),
+                                               .ranks = static_cast<std::uint32_t>(world.size),
+                                               .one_machine = one_machine ? 1U : 0U});
+  if (!world.all(problem == nullptr, problem != nullptr ? problem : "", std::strerror(errno))) {
+    return false;
+  }
+
+  constexpr std::string_view kSilent = "its agent did not answer";
+  send_settings();
+  const Buffer<char> reply = receive_from_agent();
+  timeline::Welcome welcome;
+  std::string_view offer = kSilent;
+  if (reply.span().size() >= sizeof welcome) {
+    std::memcpy(&welcome, reply.data(), sizeof welcome);
+    offer = {reply.data() + sizeof welcome, reply.span().size() - sizeof welcome};
+  }
+  if (!world.all(welcome.able != 0, offer)) return false;
+
+  const Buffer<char> offers = world.gather(offer);
+  const bool asked = world.rank == 0 && send_to_agent(text_of(offers));
+  const Buffer<char> verdict =
+      world.broadcast(text_of(asked ? receive_from_agent() : Buffer<char>(0)));
+  const bool leads = world.rank != 0 && welcome.leader == static_cast<std::uint32_t>(world.rank);
+  if (!world.all(!verdict.span().empty() && (!leads || send_to_agent(text_of(verdict))), kSilent)) {
+    return false;
+  }
+  process.system = System(welcome);
+  return verdict.span().front() ==
+         0;  // It begins with a refusal, which rank 0's agent has printed.
+}
+
+AgentEnd leave(Ending how, int limit_ms) {
+  watch::stop_watchdog();
+  if (!process.recording.exchange(false)) return AgentEnd::orderly;
+  process.segment->ending = how;
+  return await_agent(limit_ms);
+}
+
+[[gnu::destructor]] void at_exit() { leave(Ending::exited, kExitLimitMs); }
+
+}  // namespace
+
+void begin_session() {
+  MPI_Comm spawner{};
+  PMPI_Comm_get_parent(&spawner);
+  const World world;
+  if (spawner != MPI_COMM_NULL || !all_ranks_have_lastin(world.rank, world.size)) return;
+  world_joined = join(world);
+  if (!world_joined) return detach();
+
+  int threading = MPI_THREAD_MULTIPLE;
+  PMPI_Query_thread(&threading);
+  process.concurrent = threading == MPI_THREAD_MULTIPLE;
+  process.writer.emplace(*process.segment);
+  Thread::prepare();
+  pthread_atfork(nullptr, nullptr, [] {
+    process.recording = false;
+    detach();
+  });
+  process.recording = true;
+  communicators.add_world(world.size,
+                          {timeline::Origin::world, timeline::kOtherOps, process.system.ticks()});
+  Thread::for_call(nullptr);
+}
+
+void end_session() {
+  if (!world_joined) return;
+  world_joined = false;
+  const World world;
+  // The agents' time limit must not run while other ranks are still at work.
+  const bool recorded = world.first_with(process.any_generation) < world.size;
+  if (!recorded && world.rank == 0) {
+    std::fprintf(stderr,
+                 "lastin: no generation was recorded, since the program made no collective that "
+                 "waits for all ranks, such as MPI_Allreduce or MPI_Barrier; mpi4py makes its "
+                 "lower-case allreduce of messages, so use Allreduce, or add a Barrier to each "
+                 "step\n");
+  }
+  if (process.recording) communicators.free_all();
+  const AgentEnd end = leave(Ending::finalized, kFinalizeLimitMs);
+  // All ranks wait here. One that left now with an error would have the launcher kill an agent that
+  // is still saving.
+  if (world.first_with(end != AgentEnd::orderly) == world.rank) {
+    std::fprintf(stderr, "lastin: recording has stopped: the agent on rank %d's host %s\n",
+                 world.rank, end == AgentEnd::died ? "died" : "hung, and is killed");
+  }
+  // It shares a rank's standard error, and launchers wait until that is closed.
+  if (end == AgentEnd::hung) kill_agent();
+  detach();
+#ifdef MPICH
+  // MPICH 4.0 over TCP often hangs if one rank finalises while another is still in a collective.
+  usleep(50'000);
+#endif
+}
+
+void abort_session(int code) {
+  if (process.segment != nullptr) process.segment->abort_code = code;
+  leave(Ending::aborted, kExitLimitMs);
+}
+
+void report_if_worldless() {
+  static std::atomic<bool> reported = false;
+  int initialised = 0;
+  PMPI_Initialized(&initialised);
+  if (initialised != 0 || reported.exchange(true) || !is_first_rank()) return;
+  std::fprintf(stderr,
+               "lastin: not recording: the program used an MPI_Session, and never MPI_Init, whose "
+               "MPI_COMM_WORLD lastin needs\n");
+}
+
+}  // namespace lastin::mpi

@@ -1,0 +1,150 @@
+// One application thread's recording: a clock reading and a few stores at each end of a call.
+#pragma once
+
+#include "probe/mpi/call_sites.h"
+#include "probe/mpi/posts.h"
+#include "probe/watch/deadline.h"
+
+namespace lastin::mpi {
+
+// Stands for the Caller of a call that needs no look-up, lock or check, and so no function call
+// before MPI's own. Its arguments can then stay in their registers.
+struct Usual {
+  timeline::OpIndex op;
+  std::uint64_t ticks;
+};
+
+inline Lock lock_calls(const Caller& /*caller*/) { return lock_calls(); }
+inline Lock lock_calls(const Usual& /*usual*/) { return Lock(process.calls_mutex, false); }
+
+class Thread {
+ public:
+  using Lane = timeline::LaneWriter<System, watch::Deadline>;
+
+  Thread(timeline::Lane& lane, std::uint16_t index)
+      : lane_(*process.segment, lane, process.system), sites_(index), index_(index) {}
+
+  // Null if this call is not to be recorded: recording is off, or MPI made the call itself.
+  static Thread* for_call(const std::uintptr_t* stack) {
+    if (!process.recording.load(std::memory_order_acquire)) return nullptr;
+    Thread* thread = own_ != nullptr ? own_ : take();
+    return thread != nullptr && !thread->inside(stack) ? thread : nullptr;
+  }
+  // Null unless this call is to be recorded, and is a usual one.
+  static Thread* for_usual_call(const Caller& caller, Usual& usual);
+  static void prepare();
+
+  // Around each wrapper, with its caller's stack pointer and then with null.
+  void set_inside(const std::uintptr_t* stack) {
+    inside_ = stack;
+    if (stack != nullptr) return_address_ = stack[-1];
+  }
+
+  Lane& lane() { return lane_; }
+  timeline::OpIndex op_ending_at(const Caller& caller) {
+    return sites_.expects(caller) ? sites_.take_expected() : find_op(caller);
+  }
+  static Usual op_ending_at(const Usual& usual) { return usual; }
+
+  // Begins a call, and what it plans. These are called under lock_calls().
+  void enter(timeline::OpIndex op, Plan& plan) {
+    lane_.enter(op, number(plan));
+    post(plan, 1);
+  }
+  void enter(const Usual& usual, Plan& plan) {
+    lane_.enter_as_usual(usual.op, usual.ticks, number(plan));
+    post(plan, 1);
+  }
+  // Begins something more in the same call.
+  void start(Plan& plan) {
+    number(plan);
+    post(plan, 0);
+  }
+  // Begins a call that only waits for requests.
+  void enter_wait(const Caller& caller) {
+    const timeline::OpIndex op = op_ending_at(caller);
+    lane_.polled_just_now() ? lane_.enter_after_polls(op, {}) : lane_.enter(op, {});
+  }
+  void enter_wait(const Usual& usual) { lane_.enter_as_usual(usual.op, usual.ticks, {}); }
+
+  void await(const Plan& plan) {
+    plan.each_post([&](int /*place*/, Post post, Role role) {
+      if (post.action != Action::none && role != Role::posted) lane_.await(post);
+    });
+  }
+  // Ends a call that may have waited for `plan`.
+  void leave(const Plan& plan, bool synchronised = false) {
+    if (lane_.returned()) await(plan);
+    lane_.leave(synchronised);
+  }
+
+  void cross_region_edge(std::string_view name, const std::uintptr_t* stack);
+  // Valid until the next call. Null if there is no memory.
+  void* scratch(std::size_t bytes) { return bytes <= scratch_bytes_ ? scratch_ : grow(bytes); }
+
+ private:
+  static Thread* take();
+  timeline::OpIndex find_op(const Caller& caller);
+  void* grow(std::size_t bytes);
+
+  // An error handler may throw or jump out of a wrapper, whose frame is then gone.
+  [[nodiscard]] bool inside(const std::uintptr_t* stack) const {
+    return stack < inside_ && inside_[-1] == return_address_;
+  }
+
+  // Returns what the call's first entry posts. Whole copies would keep the plan out of registers.
+  static Post number(Plan& plan) {
+    Post& first = plan.posts[0];
+    if (Communicator* const group = plan.collective) {
+      first.action = Action::collective;
+      first.group = group->members;
+      first.key = plan.generation ? timeline::generation_key(group->id, group->generations)
+                                  : signal(group, ++group->collectives).key;
+    }
+    return plan.roles[0] != Role::awaited ? Post{first.action, first.group, first.key} : Post{};
+  }
+  void post(const Plan& plan, int first) {
+    plan.each_post([&](int place, Post post, Role role) {
+      if (place >= first && post.action != Action::none && role != Role::awaited) lane_.post(post);
+    });
+    if (Communicator* const group = plan.collective; plan.generation && group != nullptr) {
+      process.segment->arrivals.push(lane_.arrival(group->slot, group->generations++));
+      process.any_generation = true;
+    }
+  }
+
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
+  static inline constinit thread_local Thread* own_ [[gnu::tls_model("initial-exec")]] = nullptr;
+
+  const std::uintptr_t* inside_ = nullptr;
+  std::uintptr_t return_address_ = 0;
+  void* scratch_ = nullptr;
+  std::size_t scratch_bytes_ = 0;
+  Lane lane_;
+  CallSites sites_;
+  std::uint16_t index_;
+  Thread* next_unused_ = nullptr;
+};
+
+// The first lane's Thread lies at a fixed address. Work between two calls empties the cache, and
+// each pointer on the way to it would be one more miss.
+// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
+alignas(Thread) inline constinit std::array<std::byte, sizeof(Thread)> first_thread{};
+
+inline Thread* Thread::for_usual_call(const Caller& caller, Usual& usual) {
+  auto* const thread = reinterpret_cast<Thread*>(first_thread.data());
+  if (!likely(process.usual_thread.load(std::memory_order_relaxed) == __builtin_thread_pointer()) ||
+      !likely(process.recording.load(std::memory_order_relaxed)) ||
+      !likely(thread->inside_ == nullptr) || !thread->sites_.expects(caller)) {
+    return nullptr;
+  }
+  usual = {thread->sites_.expected(), System::quick_ticks()};
+  if (!thread->lane_.is_usual(usual.op, usual.ticks)) {
+    thread->lane_.will_enter_at(usual.ticks);
+    return nullptr;
+  }
+  thread->sites_.take_expected();
+  return thread;
+}
+
+}  // namespace lastin::mpi

@@ -1,0 +1,61 @@
+#include "probe/tasks/barrier.h"
+
+#include <fmt/format.h>
+
+namespace lastin {
+
+struct BarrierState::Arrival final : Effect {
+  BarrierState* barrier = nullptr;
+  Generation generation{};
+  Values values;
+
+  EventPtr perform() override { return barrier->perform(*this); }
+};
+
+void BarrierState::arrive(Generation generation, std::span<const double> values,
+                          const EventPtr& after) {
+  check_arrival(generation, values.size());
+  auto arrival = std::make_shared<Arrival>();
+  arrival->barrier = this;
+  arrival->generation = generation;
+  arrival->values.count = values.size();
+  std::ranges::copy(values, arrival->values.numbers.begin());
+  scheduler_.issue(std::move(arrival), raw(id()), after);
+}
+
+EventPtr BarrierState::perform(const Arrival& arrival) {
+  if (arrival.generation >= open() && arrival.generation - open() >= kMaxOpen) {
+    core().fail(core().config().self,
+                fmt::format("arrived at generation {} of \"{}\" while {} was open: wait for a "
+                            "trigger, so as to stay fewer than {} ahead",
+                            raw(arrival.generation), name(), raw(open()), kMaxOpen));
+    return nullptr;
+  }
+  if (!count(arrival.generation, arrival.values, arrival.origin, arrival.precondition)) {
+    core().fail(core().config().self, fmt::format("arrived too often at generation {} of \"{}\"",
+                                                  raw(arrival.generation), name()));
+  }
+  if (arrival.generation < open() + kMaxAhead) return nullptr;
+  return triggered(Generation{raw(arrival.generation) - kMaxAhead});
+}
+
+EventPtr BarrierState::triggered(Generation generation) {
+  if (generation < open()) return nullptr;
+  subscribe(shape().tree->members());
+  EventPtr& event = awaited_[generation];
+  if (!event) event = scheduler_.make_event();
+  return event;
+}
+
+void BarrierState::on_trigger(const Trigger& trigger) {
+  Profiler* const profiler = core().profiler();
+  while (!awaited_.empty() && awaited_.begin()->first <= trigger.generation) {
+    Origin origin{.at = trigger.at};
+    if (profiler != nullptr)
+      core().attempt([&] { origin = profiler->tracer().origin_of(id(), trigger); });
+    scheduler_.release(awaited_.begin()->second, origin);
+    awaited_.erase(awaited_.begin());
+  }
+}
+
+}  // namespace lastin

@@ -1,0 +1,35 @@
+// A barrier of lastin's own runtime: arrivals wait for events, and triggers release them.
+#pragma once
+
+#include <map>
+
+#include "probe/tasks/barrier_endpoint.h"
+#include "probe/tasks/scheduler.h"
+
+namespace lastin {
+
+class BarrierState final : public BarrierEndpoint {
+ public:
+  // How far an op may arrive ahead of the barrier before it is slowed down.
+  static constexpr std::uint64_t kMaxAhead = 4'096;
+  // The program's own thread cannot be slowed down, so an arrival this far ahead fails the run.
+  static constexpr std::uint64_t kMaxOpen = 1U << 20;
+
+  BarrierState(BarrierId id, Core& core, Scheduler& scheduler)
+      : BarrierEndpoint(id, core, core.mesh()), scheduler_(scheduler) {}
+
+  // Misuse throws std::invalid_argument.
+  void arrive(Generation generation, std::span<const double> values, const EventPtr& after);
+  EventPtr triggered(Generation generation);
+
+ private:
+  struct Arrival;
+
+  EventPtr perform(const Arrival& arrival);
+  void on_trigger(const Trigger& trigger) override;
+
+  Scheduler& scheduler_;
+  std::map<Generation, EventPtr> awaited_;
+};
+
+}  // namespace lastin

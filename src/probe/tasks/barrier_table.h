@@ -1,0 +1,53 @@
+// The barriers that one node has made, or has been sent messages about.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+#include <stdexcept>
+
+#include "probe/tasks/barrier_endpoint.h"
+
+namespace lastin {
+
+// `State` is a BarrierEndpoint, made from its id, the core and `Link`. References stay valid.
+template <class State, class Link>
+class BarrierTable {
+ public:
+  static constexpr std::size_t kMax = 16'384;
+
+  BarrierTable(Core& core, Link& link) : core_(core), link_(link) {}
+
+  // Throws std::invalid_argument if it is new and there is no room.
+  State& operator[](BarrierId id) {
+    if (State* state = find_or_add(id)) return *state;
+    throw std::invalid_argument(fmt::format("a node may have {} barriers: {}", kMax, kRemedy));
+  }
+
+  // Takes a message from before its barrier id.
+  void on_message(MessageType type, const Envelope& envelope, ByteReader& in) {
+    if (State* state = find_or_add(in.fixed<BarrierId>())) {
+      return state->on_message(type, envelope, in);
+    }
+    if (lane_of(type) == Lane::profiler) throw Malformed("it names a barrier too many");
+    core_.fail(core_.config().self, fmt::format("serves more than {} barriers: {}", kMax, kRemedy));
+  }
+
+  void on_tick() {
+    for (auto& [id, state] : states_) state.on_tick();
+  }
+
+ private:
+  static constexpr const char* kRemedy = "use one barrier's generations for the steps";
+
+  State* find_or_add(BarrierId id) {
+    if (states_.size() == kMax && !states_.contains(id)) return nullptr;
+    return &states_.try_emplace(id, id, core_, link_).first->second;
+  }
+
+  Core& core_;
+  Link& link_;
+  std::map<BarrierId, State> states_;
+};
+
+}  // namespace lastin

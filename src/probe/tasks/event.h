@@ -1,0 +1,60 @@
+// The insides of events, and of the ops and effects that wait for them.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cause/tracer.h"
+
+namespace lastin {
+
+struct EventState;
+using EventPtr = std::shared_ptr<EventState>;
+
+// A count of things awaited. What happens when it reaches zero depends on the role.
+struct EventState {
+  enum class Role : std::uint8_t {
+    plain,   // It triggers.
+    task,    // It becomes ready to run, and then waits again as a plain event.
+    effect,  // It is carried out.
+  };
+
+  EventState() = default;
+  EventState(const EventState&) = delete;
+  EventState& operator=(const EventState&) = delete;
+  // Frees a long line of waiters, as a failed run leaves behind, without deep recursion.
+  ~EventState();
+
+  Role role = Role::plain;
+  std::atomic<bool> triggered = false;  // Read without the node's lock.
+  bool by_mail = false;                 // A message alone may be enough to release it.
+  std::uint32_t awaited = 0;
+  EventId id{};
+  EventId precondition{};  // The event that it waited for.
+  Origin origin;           // Of the latest thing awaited. Kept only with profiling on.
+  std::vector<EventPtr> waiters;
+  std::string payload;
+};
+
+struct Task : EventState {
+  const char* name = nullptr;
+  Kind* kind = nullptr;  // Null with profiling off.
+  std::function<void()> body;
+  int order = 0;
+  std::vector<EventPtr> issued;  // By the body. Each awaits its return.
+  std::string error;             // What the body threw.
+  std::size_t worker = 0;
+  LocalTime began;
+};
+
+// A send or an arrival.
+struct Effect : EventState {
+  virtual ~Effect() = default;
+  // `origin` is the end of a local op. Returns an event if the issuer should slow down until then.
+  virtual EventPtr perform() = 0;
+};
+
+}  // namespace lastin

@@ -1,0 +1,142 @@
+#include "probe/tasks/mail.h"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+constexpr std::uint64_t kUnclaimedBytes = std::uint64_t{8} << 20;
+constexpr std::uint64_t kCreditBytes = kUnclaimedBytes / 4;
+constexpr std::uint64_t kBytesPerEvent = 400;
+
+}  // namespace
+
+struct Mail::Letter final : Effect {
+  Mail* mail = nullptr;
+  NodeId to{};
+  std::uint64_t tag = 0;
+
+  EventPtr perform() override { return mail->post(*this); }
+};
+
+void Mail::send(NodeId to, std::uint64_t tag, std::string_view payload, const EventPtr& after) {
+  Account& account = accounts_[to];
+  if (!Scheduler::in_body() &&
+      account.unclaimed_bytes + account.unsent_bytes + payload.size() > kMaxOutsideBytes) {
+    throw std::length_error(
+        fmt::format("node {} has not yet asked for {} MiB of this node's mail: wait until it has, "
+                    "or send from ops, which are slowed down instead",
+                    raw(to), kMaxOutsideBytes >> 20));
+  }
+  account.unsent_bytes += payload.size();
+  auto letter = std::make_shared<Letter>();
+  letter->mail = this;
+  letter->to = to;
+  letter->tag = tag;
+  letter->payload = payload;
+  scheduler_.issue(std::move(letter), kSendCall, after);
+}
+
+EventPtr Mail::post(const Letter& letter) {
+  Mesh& mesh = core_.mesh();
+  Account& account = accounts_[letter.to];
+  const bool full = account.unclaimed_bytes > kUnclaimedBytes;
+  account.unsent_bytes -= letter.payload.size();
+  account.unclaimed_bytes += letter.payload.size() + kBytesPerEvent;
+  if (letter.to == mesh.self()) {
+    Origin origin = letter.origin;
+    origin.release.by = DelayedBy::event;
+    deliver({letter.to, letter.tag}, letter.payload, origin, full);
+  } else {
+    ByteWriter& out = mesh.compose(MessageType::mail);
+    out.varint(letter.tag);
+    out.u8(full ? 1 : 0);
+    out.text(letter.payload);
+    if (core_.profiler() != nullptr) encode_sender(letter.origin, account.sent, out);
+    mesh.send(letter.to, out.view());
+  }
+  if (!full) return nullptr;
+  EventPtr room = scheduler_.make_event();
+  room->origin = letter.origin;
+  return account.held.emplace(letter.tag, std::move(room))->second;
+}
+
+void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
+  const std::uint64_t tag = in.varint();
+  const bool sender_held = in.u8() != 0;
+  const std::string_view payload = in.text();
+  Origin origin;
+  if (core_.profiler() != nullptr) {
+    origin = decode_sender(envelope, accounts_[envelope.from].received, in,
+                           core_.profiler()->tracer().likely_summary());
+  }
+  deliver({envelope.from, tag}, payload, origin, sender_held);
+}
+
+void Mail::deliver(Address address, std::string_view payload, const Origin& origin,
+                   bool sender_held) {
+  const auto first = unmatched_.lower_bound(address);
+  EventPtr event;
+  if (first != unmatched_.end() && first->first == address && first->second.event->awaited > 0) {
+    event = std::move(first->second.event);
+    unmatched_.erase(first);
+    claimed(address, payload.size(), sender_held);
+  } else {
+    event = scheduler_.make_event();
+    unmatched_.emplace(address, Unmatched{event, sender_held});
+  }
+  event->payload = payload;
+  scheduler_.release(event, origin);
+}
+
+EventPtr Mail::receive(NodeId from, std::uint64_t tag) {
+  const Address address{from, tag};
+  const auto first = unmatched_.lower_bound(address);
+  if (first == unmatched_.end() || first->first != address || first->second.event->awaited > 0) {
+    EventPtr event = scheduler_.make_event();
+    event->by_mail = true;
+    unmatched_.emplace(address, Unmatched{event});
+    return event;
+  }
+  Unmatched message = std::move(first->second);
+  unmatched_.erase(first);
+  claimed(address, message.event->payload.size(), message.sender_held);
+  return std::move(message.event);
+}
+
+void Mail::claimed(Address address, std::size_t payload_bytes, bool sender_held) {
+  const auto [from, tag] = address;
+  Account& account = accounts_[from];
+  account.uncredited_bytes += payload_bytes + kBytesPerEvent;
+  if (account.uncredited_bytes < kCreditBytes && !sender_held) return;
+  ByteWriter& out = core_.mesh().compose(MessageType::credit);
+  out.varint(std::exchange(account.uncredited_bytes, 0));
+  out.u8(sender_held ? 1 : 0);
+  out.varint(tag);
+  core_.mesh().send(from, out.view());
+}
+
+void Mail::on_credit(NodeId from, ByteReader& in) {
+  Account& account = accounts_[from];
+  account.unclaimed_bytes -= in.at_most(account.unclaimed_bytes);
+  const bool sender_held = in.u8() != 0;
+  const std::uint64_t tag = in.varint();
+  // The sending op counts as done only now, and so does an arrival that waits for it.
+  const auto release = [&](const EventPtr& room) {
+    if (core_.profiler() != nullptr) room->origin.put_off(core_.host().now());
+    scheduler_.release(room, room->origin);
+  };
+  if (account.unclaimed_bytes <= kUnclaimedBytes) {
+    for (const auto& [any_tag, event] : account.held) release(event);
+    account.held.clear();
+  } else if (const auto oldest = account.held.lower_bound(tag);
+             sender_held && oldest != account.held.end() && oldest->first == tag) {
+    release(oldest->second);
+    account.held.erase(oldest);
+  }
+}
+
+}  // namespace lastin

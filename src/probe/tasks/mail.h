@@ -1,0 +1,58 @@
+// Remote events: messages with a payload, matched to receivers by sender and tag.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "probe/tasks/scheduler.h"
+
+namespace lastin {
+
+class Mail {
+ public:
+  static constexpr std::size_t kMaxPayloadBytes = std::size_t{16} << 20;
+
+  // Only ops can be held back: blocking the program's own thread would deadlock two nodes that both
+  // send before they receive. So past this much for one receiver, its sends are refused.
+  static constexpr std::uint64_t kMaxOutsideBytes = std::uint64_t{256} << 20;
+
+  Mail(Core& core, Scheduler& scheduler) : core_(core), scheduler_(scheduler) {}
+
+  // Throws std::length_error past that limit.
+  void send(NodeId to, std::uint64_t tag, std::string_view payload, const EventPtr& after);
+  EventPtr receive(NodeId from, std::uint64_t tag);
+
+  void on_mail(const Envelope& envelope, ByteReader& in);
+  void on_credit(NodeId from, ByteReader& in);
+
+ private:
+  struct Letter;
+  using Address = std::pair<NodeId, std::uint64_t>;
+  // Limits what a sender can pile up on a receiver that does not ask for it.
+  struct Account {
+    std::uint64_t unclaimed_bytes = 0;   // Sent there.
+    std::uint64_t unsent_bytes = 0;      // Payloads for there that wait for an event.
+    std::uint64_t uncredited_bytes = 0;  // Claimed from there.
+    // By tag, the senders that wait for room, or for their own message to be claimed. Without the
+    // latter, one op's backlog could stop another that the receiver needs in order to catch up.
+    std::multimap<std::uint64_t, EventPtr> held;
+    PathSummaryStream sent;
+    PathSummaryStream received;
+  };
+  struct Unmatched {
+    EventPtr event;
+    bool sender_held = false;
+  };
+
+  EventPtr post(const Letter& letter);
+  void deliver(Address address, std::string_view payload, const Origin& origin, bool sender_held);
+  void claimed(Address address, std::size_t payload_bytes, bool sender_held);
+
+  Core& core_;
+  Scheduler& scheduler_;
+  // For each address, either receivers that wait or messages that do, oldest first.
+  std::multimap<Address, Unmatched> unmatched_;
+  std::unordered_map<NodeId, Account> accounts_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,24 @@
+#include "probe/tasks/node.h"
+
+namespace lastin {
+
+Node::Node(NodeConfig config, Host& host)
+    : Core(std::move(config), host), scheduler_(*this), mail_(*this, scheduler_) {}
+
+void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
+  if (type == MessageType::mail) {
+    mail_.on_mail(envelope, in);
+  } else if (type == MessageType::credit) {
+    mail_.on_credit(envelope.from, in);
+  } else {
+    barriers_.on_message(type, envelope, in);
+  }
+  // Now, so that ops become ready in the order of the messages that release them.
+  settle();
+}
+
+void Node::settle() {
+  if (!failure()) scheduler_.settle();
+}
+
+}  // namespace lastin

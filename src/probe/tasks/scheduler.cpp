@@ -1,0 +1,217 @@
+#include "probe/tasks/scheduler.h"
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+
+#include <algorithm>
+#include <exception>
+#include <numeric>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+thread_local Task* running = nullptr;  // NOLINT(*-non-const-global-variables)
+
+}  // namespace
+
+EventState::~EventState() {
+  while (!waiters.empty()) {
+    const EventPtr waiter = std::move(waiters.back());
+    waiters.pop_back();
+    if (waiter.use_count() > 1) continue;
+    std::ranges::move(waiter->waiters, std::back_inserter(waiters));
+    waiter->waiters.clear();
+  }
+}
+
+Scheduler::Scheduler(Core& core)
+    : core_(core),
+      tracer_(core.profiler() != nullptr ? &core.profiler()->tracer() : nullptr),
+      start_(make_event()),
+      workers_(core.config().workers),
+      free_(workers_.size()) {
+  std::iota(free_.begin(), free_.end(), 0);
+  if (tracer_ != nullptr) tracer_->end_on(workers_.size() - 1);  // So as not to allocate later.
+}
+
+EventPtr Scheduler::make_event() {
+  auto event = std::make_shared<EventState>();
+  event->id = EventId{++events_};
+  event->awaited = 1;
+  return event;
+}
+
+void Scheduler::on_started() {
+  if (tracer_ != nullptr) own_thread_.emplace(*tracer_, *core_.started());
+  release(start_, {.at = *core_.started()});
+}
+
+void Scheduler::release(const EventPtr& event, const Origin& origin) {
+  if (tracer_ != nullptr && origin.at >= event->origin.at) event->origin = origin;
+  if (--event->awaited == 0) due_.push_back(event);
+}
+
+void Scheduler::await(const EventPtr& waiter, const EventPtr& event) {
+  if (!event) return;
+  if (!event->triggered.load(std::memory_order_relaxed)) {
+    ++waiter->awaited;
+    waiter->by_mail = waiter->role != EventState::Role::task && (waiter->by_mail || event->by_mail);
+    event->waiters.push_back(waiter);
+  } else if (tracer_ != nullptr && event->origin.at >= waiter->origin.at) {
+    waiter->origin = event->origin;
+  }
+}
+
+void Scheduler::before_wait() {
+  if (own_thread_) core_.attempt([&] { own_thread_->call(kWaitCall, false, core_.host().now()); });
+}
+
+void Scheduler::after_wait(const EventState& event) {
+  if (own_thread_) own_thread_->resume(event.origin, core_.host().now());
+}
+
+void Scheduler::await_issuer(const EventPtr& waiter, std::uint64_t subject) {
+  ++waiter->awaited;
+  if (running != nullptr) return running->issued.push_back(waiter);
+  await(waiter, start_);
+  // An effect that still waits for an event will follow that instead.
+  const bool needs_op = waiter->role == EventState::Role::effect && waiter->awaited == 1;
+  if (own_thread_) core_.attempt([&] { own_thread_->call(subject, needs_op, core_.host().now()); });
+  release(waiter, own_thread_ ? own_thread_->origin() : untraced_);
+}
+
+EventPtr Scheduler::spawn(const char* name, Kind* kind, const EventPtr& after,
+                          std::function<void()> body, int order) {
+  auto task = std::make_shared<Task>();
+  task->role = EventState::Role::task;
+  task->id = EventId{++events_};
+  task->precondition = after ? after->id : EventId{};
+  task->name = name;
+  task->kind = kind;
+  task->body = std::move(body);
+  task->order = order;
+  ++unfinished_ops_;
+  EventPtr event = std::move(task);
+  await(event, after);
+  await_issuer(event, kind != nullptr ? raw(kind->id) : 0);
+  return event;
+}
+
+void Scheduler::issue(std::shared_ptr<Effect> effect, std::uint64_t subject,
+                      const EventPtr& after) {
+  const EventPtr event = std::move(effect);
+  event->role = EventState::Role::effect;
+  event->precondition = after ? after->id : running != nullptr ? running->precondition : EventId{};
+  await(event, after);
+  if (event->by_mail) core_.change_duties(1);
+  await_issuer(event, subject);
+}
+
+EventPtr Scheduler::perform(Effect& effect) {
+  if (effect.by_mail) core_.change_duties(-1);
+  if (tracer_ != nullptr && !effect.origin.ends_op())
+    core_.attempt([&] { effect.origin = tracer_->as_op(effect.origin, core_.mesh()); });
+  return effect.perform();
+}
+
+void Scheduler::trigger(EventState& event) {
+  event.triggered.store(true, std::memory_order_release);
+  if (own_thread_) own_thread_->notice(event.origin);
+  for (const EventPtr& waiter : event.waiters) release(waiter, event.origin);
+  event.waiters.clear();
+}
+
+void Scheduler::settle() {
+  if (due_.empty()) return;
+  for (std::size_t next = 0; next < due_.size(); ++next) {  // NOLINT(modernize-loop-convert): grows
+    EventPtr event = std::move(due_[next]);
+    if (event->role == EventState::Role::plain) {
+      trigger(*event);
+    } else if (event->role == EventState::Role::effect) {
+      perform(static_cast<Effect&>(*event));
+    } else {
+      auto task = std::static_pointer_cast<Task>(std::move(event));
+      const auto place = std::ranges::upper_bound(released_, task->order, {}, &Task::order);
+      released_.insert(place, std::move(task));
+    }
+  }
+  due_.clear();
+  std::ranges::move(released_, std::back_inserter(ready_));
+  released_.clear();
+}
+
+Task* Scheduler::begin_op() {
+  if (!has_ready()) return nullptr;
+  Task* task = ready_.front().get();
+  task->worker = free_.front();
+  free_.erase(free_.begin());
+  workers_[task->worker] = std::move(ready_.front());
+  ready_.pop_front();
+  if (tracer_ == nullptr) return task;
+  task->began = core_.host().rough_now();
+  if (workers_.size() > 1)
+    core_.guard([&] { tracer_->begin_on(task->worker, *task->kind, task->began); });
+  return task;
+}
+
+bool Scheduler::in_body() { return running != nullptr; }
+
+void Scheduler::enter_body(Task& task) { running = &task; }
+
+void Scheduler::note_exception(Task& task) {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    task.error = fmt::format("failed: op \"{}\" threw: {}", task.name, describe(error));
+  } catch (...) {
+    task.error = fmt::format("failed: op \"{}\" threw", task.name);
+  }
+}
+
+void Scheduler::leave_body(Task& task) {
+  task.body = nullptr;
+  running = nullptr;
+}
+
+const Origin& Scheduler::end_on(std::size_t worker, DelayedBy by) {
+  if (tracer_ == nullptr) return untraced_;
+  Origin& end = tracer_->end_on(worker);
+  end.release.by = by;
+  return end;
+}
+
+void Scheduler::announce_end(Task& task, LocalTime ended) {
+  if (!task.error.empty()) return core_.fail_op(task.error);
+  if (tracer_ != nullptr) {
+    core_.attempt([&] {
+      tracer_->record_on(task.worker, *task.kind, task.origin, std::min(task.began, ended), ended);
+    });
+  }
+  task.role = EventState::Role::plain;
+  task.awaited = 1;
+  for (EventPtr& issued : task.issued) {
+    if (issued->role != EventState::Role::effect || issued->awaited > 1) continue;
+    if (tracer_ != nullptr) issued->origin = end_on(task.worker, DelayedBy::event);
+    await(workers_[task.worker], perform(static_cast<Effect&>(*issued)));
+    issued = nullptr;
+  }
+}
+
+void Scheduler::retire(Task& task) {
+  const EventPtr done = std::move(workers_[task.worker]);
+  free_.push_back(task.worker);
+  --unfinished_ops_;
+  if (!task.error.empty()) return;
+  for (const EventPtr& issued : task.issued) {
+    if (issued) release(issued, end_on(task.worker, DelayedBy::spawn));
+  }
+  task.issued.clear();
+  // Last, so that an op which this one both spawned and precedes is put down to the event.
+  if (done.use_count() > 1 || !done->waiters.empty())
+    release(done, end_on(task.worker, DelayedBy::event));
+  settle();
+}
+
+}  // namespace lastin

@@ -1,0 +1,90 @@
+// One node's events and ops: what waits for what, and which op runs next.
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "cause/own_thread.h"
+#include "job/core.h"
+#include "probe/tasks/event.h"
+
+namespace lastin {
+
+class Scheduler {
+ public:
+  explicit Scheduler(Core& core);
+
+  // An event that waits for one call of release().
+  EventPtr make_event();
+  // Nothing that waits is affected until settle(), so this is safe to call from anywhere.
+  void release(const EventPtr& event, const Origin& origin);
+  void settle();
+
+  [[nodiscard]] const EventPtr& start_event() const { return start_; }
+  void on_started();
+
+  // A null event has triggered. Inside a body, spawn() and issue() also wait for it to return.
+  template <class Handle>
+  EventPtr merge(std::span<const Handle> handles, EventPtr Handle::*event) {
+    EventPtr merged = make_event();
+    for (const Handle& handle : handles) await(merged, handle.*event);
+    if (--merged->awaited == 0) trigger(*merged);
+    return merged;
+  }
+  EventPtr spawn(const char* name, Kind* kind, const EventPtr& after, std::function<void()> body,
+                 int order);
+  // `subject` is as in OwnThread.
+  void issue(std::shared_ptr<Effect> effect, std::uint64_t subject, const EventPtr& after);
+  // A thread of the program's own is about to wait for an event, or has just done so.
+  void before_wait();
+  void after_wait(const EventState& event);
+
+  [[nodiscard]] bool has_ready() const { return !ready_.empty() && !free_.empty(); }
+  [[nodiscard]] bool busy() const { return !ready_.empty() || free_.size() < workers_.size(); }
+  Task* begin_op();
+  // Needs no lock. Returns what `clock.now()` read when the body returned. Nothing comes between
+  // the two, since a single cold page there would blur the op's end by a microsecond.
+  template <class Clock>
+  static LocalTime run_body(Task& task, Clock& clock) {
+    enter_body(task);
+    try {
+      if (task.body) task.body();
+    } catch (...) {
+      note_exception(task);
+    }
+    const LocalTime ended = clock.now();
+    leave_body(task);
+    return ended;
+  }
+  [[nodiscard]] static bool in_body();
+  // An op ends in two steps. Between them its sends and arrivals can leave, and messages that came
+  // while it ran can be read, so that the ops which those release go first.
+  void announce_end(Task& task, LocalTime ended);
+  void retire(Task& task);
+  [[nodiscard]] std::size_t unfinished_ops() const { return unfinished_ops_; }
+
+ private:
+  static void enter_body(Task& task);
+  static void note_exception(Task& task);
+  static void leave_body(Task& task);
+  void await(const EventPtr& waiter, const EventPtr& event);
+  void await_issuer(const EventPtr& waiter, std::uint64_t subject);
+  const Origin& end_on(std::size_t worker, DelayedBy by);
+  void trigger(EventState& event);
+  EventPtr perform(Effect& effect);
+
+  Core& core_;
+  Tracer* tracer_;  // Null with profiling off.
+  std::uint64_t events_ = 0;
+  std::size_t unfinished_ops_ = 0;
+  EventPtr start_;
+  std::vector<EventPtr> due_;
+  std::vector<std::shared_ptr<Task>> released_;
+  std::deque<std::shared_ptr<Task>> ready_;
+  std::vector<EventPtr> workers_;        // The op that each has.
+  std::vector<std::size_t> free_;        // The longest free first.
+  std::optional<OwnThread> own_thread_;  // With profiling on, once the run has started.
+  const Origin untraced_;
+};
+
+}  // namespace lastin

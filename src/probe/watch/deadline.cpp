@@ -1,0 +1,125 @@
+#include "probe/watch/deadline.h"
+
+#include <cerrno>
+#include <utility>
+
+#include "probe/watch/sampler.h"
+
+namespace lastin::watch {
+namespace {
+
+constexpr std::uint64_t kLongMs = 2;  // And so often the alarm is pushed back.
+// A running thread is sampled at the next tick, up to 4 ms later, and a delay of 10 ms must last.
+constexpr std::uint64_t kGraceUs = 2'500;
+// Moving a timer that is due before the kernel's next tick costs several times as much.
+constexpr std::uint64_t kPushedGraceUs = 4'100;
+constexpr std::uint8_t kRunsRemembered = 0b1111;
+constexpr std::uint8_t kLastTwoRuns = 0b11;
+// So many long runs, each soon after the last.
+constexpr std::uint8_t kRunsToAHabit = 16;
+constexpr std::uint64_t kHabitLapsesMs = 1'000;
+constexpr std::uint8_t kHabit = 0x80;
+// A sleep early in a long stretch is over before that is overdue, so the next one is looked for.
+constexpr std::uint64_t kSleepToBeWaryMs = 5;
+constexpr std::uint8_t kWaryRuns = 128;
+
+struct History {
+  std::uint64_t lapses_at_ticks;
+  std::array<std::uint16_t, 2> long_lengths;  // The latest, packed.
+  std::uint8_t long_runs;
+  std::uint8_t wary_runs;
+
+  // The lesser, so that one delay does not hide the next.
+  [[nodiscard]] std::uint64_t long_ticks() const {
+    return timeline::unpack_ticks(std::min(long_lengths[0], long_lengths[1]));
+  }
+};
+
+// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
+constinit std::array<History, Progress::kStretches> histories{};
+
+}  // namespace
+
+void Deadline::watch(std::uint16_t lane) {
+  if (ticks_per_ms_ != 0 || !add_thread(lane, progress_)) return;
+  lane_ = lane;
+  ticks_per_ms_ = ticks_per_ms();
+  turn_at_ticks_ = push_at_ticks_ = 0;
+}
+
+void Deadline::release() {
+  if (ticks_per_ms_ != 0) remove_thread(lane_);
+  ticks_per_ms_ = 0;
+}
+
+void Deadline::turn(std::uint16_t stretch, std::uint64_t ticks, std::uint64_t ended_ticks) {
+  if (ticks_per_ms_ == 0) return void(turn_at_ticks_ = ~std::uint64_t{0});
+  learn(ticks, ended_ticks);
+  const std::uint8_t runs = were_long_[stretch];
+  History& history = histories[stretch];
+  const std::uint64_t grace_ticks = kGraceUs * ticks_per_ms_ / 1'000;
+  if (stretch % 2 != 0 && runs != 0) {
+    expect(ticks, 0, 0);  // Where a call waits is known.
+  } else if ((runs & kLastTwoRuns) == kLastTwoRuns) {
+    const std::uint64_t due_in_ticks = history.long_ticks() + grace_ticks;
+    const bool wary = history.wary_runs > 0;
+    history.wary_runs -= wary ? 1 : 0;
+    expect(ticks, due_in_ticks, wary ? grace_ticks : due_in_ticks);
+  } else {
+    if ((runs & kHabit) != 0 && ticks < history.lapses_at_ticks && over_budget(ticks)) {
+      wanted_ticks_ = std::max(wanted_ticks_, history.long_ticks());
+      if (wanted_ticks_ > allowed_ticks_) push_at_ticks_ = 0;
+    }
+    // The program may have blocked the signal since the last push.
+    if ((runs & kRunsRemembered) != 0 && ticks < push_at_ticks_) on_progress(lane_);
+    push_back(ticks);
+  }
+  if (runs != 0) turn_at_ticks_ = 0;  // To learn how long it takes this time.
+}
+
+void Deadline::learn(std::uint64_t ticks, std::uint64_t ended_ticks) {
+  const std::uint16_t stretch = progress_.stretch.load(std::memory_order_relaxed);
+  const bool was_long = ended_ticks >= kLongMs * ticks_per_ms_;
+  const bool slept = std::exchange(blocked_ticks_, 0) >= kSleepToBeWaryMs * ticks_per_ms_;
+  std::uint8_t& runs = were_long_[stretch];
+  if (runs == 0 && !was_long) return;
+  History& history = histories[stretch];
+  if (ticks >= history.lapses_at_ticks) history.long_runs = 0;
+  const bool habit = history.long_runs == kRunsToAHabit && !progress_.in_call();
+  runs = ((runs << 1 | (was_long ? 1 : 0)) & kRunsRemembered) | (habit ? kHabit : 0);
+  if (!was_long) return;
+  wanted_ticks_ = 0;
+  if (slept && ended_ticks >= history.long_ticks() + kSleepToBeWaryMs * ticks_per_ms_ &&
+      history.long_ticks() > 0) {
+    history.wary_runs = kWaryRuns;
+  }
+  history.long_lengths = {timeline::pack_ticks(ended_ticks), history.long_lengths[0]};
+  history.lapses_at_ticks = ticks + kHabitLapsesMs * ticks_per_ms_;
+  if (history.long_runs < kRunsToAHabit) ++history.long_runs;
+}
+
+void Deadline::push_back(std::uint64_t ticks) {
+  if (ticks >= push_at_ticks_ && ticks_per_ms_ != 0) {
+    allowed_ticks_ = std::exchange(wanted_ticks_, 0);
+    const std::uint64_t due_in_ticks =
+        allowed_ticks_ + (1'000 * kLongMs + kPushedGraceUs) * ticks_per_ms_ / 1'000;
+    expect(ticks, due_in_ticks, due_in_ticks);
+    // On the same ticks in all ranks, so that ranks in step pay for it together.
+    const std::uint64_t period_ticks = kLongMs * ticks_per_ms_;
+    push_at_ticks_ = ticks - ticks % period_ticks + period_ticks;
+  }
+  turn_at_ticks_ = push_at_ticks_;
+}
+
+void Deadline::expect(std::uint64_t ticks, std::uint64_t due_in_ticks,
+                      std::uint64_t ring_in_ticks) {
+  progress_.due_ticks.store(ticks + due_in_ticks, std::memory_order_relaxed);
+  progress_.serial.store(progress_.serial + 1, std::memory_order_release);
+  const int saved = errno;
+  set_alarm(lane_, ring_in_ticks);
+  on_progress(lane_);
+  errno = saved;
+  push_at_ticks_ = 0;
+}
+
+}  // namespace lastin::watch

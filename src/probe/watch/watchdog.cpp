@@ -1,0 +1,148 @@
+#include "probe/watch/watchdog.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/timerfd.h>
+
+#include <cerrno>
+#include <csignal>
+
+#include "probe/watch/sampler.h"
+#include "timeline/short_slices.h"
+
+namespace lastin::watch {
+namespace {
+
+using timeline::Watched;
+
+constexpr std::uint64_t kWatchdogSliceNs = 100'000;
+// Looks are this far apart, or a part of the time that the stretch has been overdue.
+constexpr std::uint64_t kLookEveryMs = 3;
+constexpr std::uint64_t kOverdueToALook = 3;
+constexpr std::uint64_t kTicksToOneSpent = 2'000;
+constexpr std::uint64_t kSavedUpMs = 8;
+constexpr std::uint64_t kLooksToADelay = 12;  // Given back for each that the agent wanted.
+constexpr std::uint64_t kWakingUs = 30;       // What a look costs beyond its own time.
+
+struct Alarm {
+  std::atomic<int> timer = 0;  // Its descriptor, plus 1.
+  std::atomic<const Progress*> progress = nullptr;
+};
+
+struct Watchdog {
+  Setup setup;
+  int alarms = -1;
+  std::atomic<bool> running = false;
+  std::array<Alarm, Watched::kThreads> by_lane{};
+  std::atomic<std::uint64_t> paid_until_ticks = 0;  // When the looks so far will have been earned.
+  std::atomic<std::uint32_t> wanted_seen = 0;
+};
+constinit Watchdog watchdog;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+// Returns in how long to look again, or 0 for never.
+std::uint64_t look(std::uint16_t lane, const Progress& progress) {
+  if (progress.in_call()) return cancel_samples(lane), 0;
+  const std::uint64_t ms = watchdog.setup.ticks_per_ms;
+  const std::uint64_t now = watchdog.setup.ticks();
+  const std::uint64_t due = progress.due_ticks;
+  // The alarm's clock and the ticks do not quite agree.
+  if (now + ms < due) return sample_if_blocked(lane), std::min(kLookEveryMs * ms, due - now);
+  sample_overdue(lane, progress);
+  // It may have lost the core meanwhile.
+  const std::uint64_t spent = std::min(watchdog.setup.ticks() - now, ms) + kWakingUs * ms / 1'000;
+  const std::uint32_t wanted = watchdog.setup.shared->wanted;
+  const std::uint64_t refund =
+      (wanted - watchdog.wanted_seen) * kLooksToADelay * spent * kTicksToOneSpent;
+  watchdog.wanted_seen = wanted;
+  const std::uint64_t owed = std::max(watchdog.paid_until_ticks.load(), now) - now;
+  watchdog.paid_until_ticks = now + owed - std::min(owed, refund) + spent * kTicksToOneSpent;
+  return std::max(kLookEveryMs * ms, (now - std::min(now, due)) / kOverdueToALook);
+}
+
+void* run_watchdog(void* /*unused*/) {
+  pthread_setname_np(pthread_self(), "lastin-watchdog");
+  timeline::ask_for_short_slices(kWatchdogSliceNs);
+  while (watchdog.running) {
+    epoll_event rung{};
+    if (epoll_wait(watchdog.alarms, &rung, 1, -1) < 0) {
+      // With all signals blocked, only a stop interrupts it. Else the program closed the file.
+      if (errno != EINTR) break;
+      watchdog.setup.shared->continued.push(watchdog.setup.ticks());
+      continue;
+    }
+    const auto lane = static_cast<std::uint16_t>(rung.data.u32 % Watched::kThreads);
+    const Progress* const progress = watchdog.by_lane[lane].progress;
+    if (progress == nullptr || !watchdog.running) continue;
+    const std::uint32_t serial = progress->serial;
+    const std::uint64_t again_in_ticks = look(lane, *progress);
+    if (again_in_ticks != 0 && progress->serial == serial) set_alarm(lane, again_in_ticks);
+  }
+  for (std::uint16_t lane = 0; lane < Watched::kThreads; ++lane) cancel_samples(lane);
+  watchdog.running = false;
+  return nullptr;
+}
+
+}  // namespace
+
+void start_watchdog(const Setup& setup) {
+  watchdog.setup = setup;
+  watchdog.alarms = epoll_create1(EPOLL_CLOEXEC);
+  if (watchdog.alarms < 0) return;
+  prepare_sampler(watchdog.setup);
+  pthread_atfork(nullptr, nullptr, [] { watchdog.running = false; });
+  sigset_t all;
+  sigset_t programs;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &programs);
+  watchdog.running = true;
+  if (pthread_t thread{}; pthread_create(&thread, nullptr, run_watchdog, nullptr) == 0) {
+    pthread_detach(thread);
+    setup.shared->alarms = watchdog.alarms + 1;
+  } else {
+    watchdog.running = false;
+  }
+  pthread_sigmask(SIG_SETMASK, &programs, nullptr);
+}
+
+void stop_watchdog() {
+  if (watchdog.running.exchange(false)) set_alarm(0, 1);
+}
+
+bool add_thread(std::uint16_t lane, const Progress& progress) {
+  if (!watchdog.running || lane >= Watched::kThreads) return false;
+  Alarm& alarm = watchdog.by_lane[lane];
+  if (alarm.timer == 0) {
+    // It is never read, so that no file of the program's is, should that get its number.
+    const int timer = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC);
+    if (timer < 0) return false;
+    epoll_event wanted{EPOLLIN | EPOLLET, {.u32 = lane}};
+    epoll_ctl(watchdog.alarms, EPOLL_CTL_ADD, timer, &wanted);
+    alarm.timer = timer + 1;
+  }
+  watchdog.setup.shared->threads[lane] = static_cast<std::int32_t>(syscall(SYS_gettid));
+  alarm.progress = &progress;
+  return true;
+}
+
+void remove_thread(std::uint16_t lane) {
+  watchdog.by_lane[lane].progress = nullptr;
+  watchdog.setup.shared->threads[lane] = 0;
+}
+
+void set_alarm(std::uint16_t lane, std::uint64_t in_ticks) {
+  const std::uint64_t ms = watchdog.setup.ticks_per_ms;
+  const std::uint64_t in_us = (1'000 * in_ticks + ms - 1) / ms;
+  const itimerspec setting{
+      {}, {static_cast<time_t>(in_us / 1'000'000), static_cast<long>(in_us % 1'000'000 * 1'000)}};
+  timerfd_settime(watchdog.by_lane[lane].timer - 1, 0, &setting, nullptr);
+}
+
+bool over_budget(std::uint64_t ticks) {
+  if (watchdog.setup.shared->wanted != watchdog.wanted_seen) return false;  // A refund is due.
+  return watchdog.paid_until_ticks.load(std::memory_order_relaxed) >
+         ticks + kSavedUpMs * watchdog.setup.ticks_per_ms * kTicksToOneSpent;
+}
+
+std::uint64_t ticks_per_ms() { return watchdog.setup.ticks_per_ms; }
+
+}  // namespace lastin::watch

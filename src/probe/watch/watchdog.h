@@ -1,0 +1,33 @@
+// A process's watchdog: a thread that sleeps until another is overdue, and then samples its stack.
+// It also notes when the process is continued after a stop. It serves any probe, and needs only
+// libc. Where the system refuses it something there are no samples, and nothing else changes.
+#pragma once
+
+#include "probe/watch/deadline.h"
+
+namespace lastin::watch {
+
+struct Setup {
+  timeline::Watched* shared = nullptr;
+  std::uint64_t (*ticks)() = nullptr;  // Safe in a signal handler.
+  std::uint64_t ticks_per_ms = 0;
+  // For an interpreter, if any. The first is called on the watchdog when the process's first thread
+  // is to be sampled, and the second on that thread if it is running, in a signal handler.
+  void (*on_look)(const timeline::Sample::Header&, const Progress&) = nullptr;
+  void (*on_signal)() = nullptr;
+};
+
+// Once in a process. The child of a fork has no watchdog, and must set no alarm.
+void start_watchdog(const Setup& setup);
+void stop_watchdog();
+
+// For Deadline. `progress` is never destroyed. False if the calling thread cannot be watched.
+bool add_thread(std::uint16_t lane, const Progress& progress);
+void remove_thread(std::uint16_t lane);
+// 0 turns it off.
+void set_alarm(std::uint16_t lane, std::uint64_t in_ticks);
+std::uint64_t ticks_per_ms();
+// Whether samples that the agent had no use for have taken a two-thousandth of the time.
+bool over_budget(std::uint64_t ticks);
+
+}  // namespace lastin::watch

@@ -1,0 +1,157 @@
+// `profile --by op`.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "query/profile.h"
+#include "query/standing.h"
+#include "query/sweep.h"
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+// One row for each op, and one for each other kind.
+PathShare& profile_row(PathShares& rows, PathKind kind, const Label& op) {
+  return rows.at(kind, {}, kind == PathKind::op ? op : Label());
+}
+
+void add_scaled(PathShares& rows, const PathShares& part, double to_ns) {
+  const double whole_ns = part.path_ns();
+  for (const PathShare& share : part.all()) {
+    PathShare& row = profile_row(rows, share.kind, share.op);
+    row.runs += share.runs;
+    if (whole_ns > 0) row.path_ns += share.path_ns * (to_ns / whole_ns);
+  }
+}
+
+// How much of an op's excess as a cause may be what some node usually needs: never the worst
+// delay's, and less of the rest if the op was seldom a cause. But where a node is known to be slow,
+// each of its causes holds that slowness, however seldom jitter lifts it over the threshold.
+double habitual_excess_ns(const Tallies& tallies, const Standing& standing, const PathShare& row,
+                          std::uint64_t saved) {
+  const auto tally = std::ranges::find_if(tallies.ops, [&](const OpTally& one) {
+    return one.kind == CauseKind::op && one.op == row.op;
+  });
+  if (tally == tallies.ops.end() || tally->blame.steps < 2) return 0;
+  double slowness_ns = 0;
+  for (const StandingExcess& slow : standing.in_all_runs) {
+    if (slow.op != row.op) continue;
+    const auto node = std::ranges::find(tallies.nodes, slow.node, &NodeTally::node);
+    if (node == tallies.nodes.end()) continue;
+    const auto causes = static_cast<double>(std::min(node->blame.steps, tally->blame.steps));
+    slowness_ns += causes * slow.excess_ns / slow.runs;
+  }
+  const auto steps = static_cast<double>(tally->blame.steps);
+  const double chances = std::min(std::max(row.runs, 1.0), static_cast<double>(saved));
+  const auto lesser_ns = static_cast<double>(tally->blame.excess_ns - tally->blame.worst.excess_ns);
+  return std::max(slowness_ns,
+                  lesser_ns * steps / (steps - 1) * std::min(2 * steps / chances, 1.0));
+}
+
+}  // namespace
+
+std::string profile_row_text(const Json& row, std::string_view node_word) {
+  const std::string kind = text_of(row["kind"]);
+  if (kind == word(PathKind::message)) return "(messages)";
+  if (kind == word(PathKind::scheduling)) return "(between ops)";
+  if (kind == word(PathKind::folded)) return "(not followed)";
+  if (kind != word(PathKind::barrier)) return op_row_text(kind, text_of(row["op"]), node_word);
+  return node_word == kRank ? "(collectives)" : "(barriers)";
+}
+
+Listing<Json> profile_by_op(const Source& source, Range range) {
+  const Window window = resolve(source, range);
+  const RunTotals run_totals(source);
+  return {op_rows(source, run_totals, window.settled),
+          window.doubt.empty() ? run_totals.doubt() : window.doubt};
+}
+
+std::vector<Json> op_rows(const Source& source, const RunTotals& run_totals, Span settled) {
+  Listing<Json> result;
+  const CriticalPath path(source, run_totals, settled);
+  const auto elapsed_ns = static_cast<double>(path.period().length_ns());
+
+  const SpanSums sum =
+      sum_span(path.source(), path.span(), Detail::without_chains, SummaryPart::cells_and_ops);
+  PathShares caused;
+  for (const OpTally& tally : sum.tallies.ops) {
+    if (tally.blame.excess_ns <= 0) continue;
+    profile_row(caused, path_kind(tally.kind), tally.op).path_ns +=
+        static_cast<double>(tally.blame.excess_ns);
+  }
+  PathShares rest;
+  path.each_window([&](const TotalsWindow& one) {
+    std::vector<PathShare> sums(one.ops.size());
+    for (const PathTotals& row : one.path->rows) {
+      sums[row.op].runs += static_cast<double>(row.runs);
+      sums[row.op].path_ns += static_cast<double>(row.path_ns);
+    }
+    for (std::size_t op = 0; op < sums.size(); ++op) {
+      PathShare& row = profile_row(rest, one.path->kinds[op], one.ops[op]);
+      row.runs += sums[op].runs;
+      row.path_ns += sums[op].path_ns;
+    }
+  });
+  // The windows know how much of the time the causes did not take. In a pipeline, that can be more
+  // than their excess leaves, since they can lie before their generation began.
+  const double saved_ns = std::clamp(static_cast<double>(sum.steps.total_ns), 0.0, elapsed_ns);
+  const double caused_ns = std::clamp(saved_ns - rest.path_ns(), 0.0, caused.path_ns());
+  PathShares rows;
+  add_scaled(rows, caused, caused_ns);
+  PathShares only_caused = rows;
+  add_scaled(rows, rest, saved_ns - caused_ns);
+  rows.at(PathKind::folded).path_ns += elapsed_ns - rows.path_ns();
+
+  Standing standing = std::move(find_standing(run_totals, {&path, 1}).front());
+  const auto members = std::max(static_cast<double>(source.log.info.members.size()), 1.0);
+  std::vector<PathShare> sorted = rows.all();
+  std::ranges::stable_sort(sorted, std::greater(), &PathShare::path_ns);
+  for (const PathShare& row : sorted) {
+    if (row.path_ns < 1) break;
+    const bool op = row.kind == PathKind::op;
+    double noise_ns = only_caused.at(row.kind, {}, row.op).path_ns;
+    double imbalance_ns = 0;
+    if (op) {
+      // A node that is slow in every step is a cause in every step, and yet that is no noise.
+      const double usual_ns = std::max(standing.imbalance_ns[row.op.hash()], 0.0);
+      const double caused_part_ns = standing.caused_imbalance_ns[row.op.hash()];
+      const double habitual_ns =
+          std::min({usual_ns + caused_part_ns, noise_ns,
+                    habitual_excess_ns(sum.tallies, standing, row, sum.steps.saved)});
+      noise_ns -= habitual_ns;
+      imbalance_ns = std::min(usual_ns + std::min(habitual_ns, caused_part_ns) * (1 - 1 / members),
+                              std::max(row.path_ns - noise_ns, 0.0));
+    }
+    result.items.push_back(
+        {{"run", source.run->name},
+         {"barrier", source.barrier()},
+         {"kind", word(row.kind)},
+         {"op", op ? Json(row.op.name()) : Json()},
+         {"source", text_or_null(row.op.source())},
+         {"runs", op ? Json(std::llround(row.runs)) : Json()},
+         {"path_ns", std::llround(row.path_ns)},
+         {"share", row.path_ns / elapsed_ns},
+         {"imbalance_ns", run_totals.has_nodes() ? Json(std::llround(imbalance_ns)) : Json()},
+         {"noise_ns", std::llround(noise_ns)},
+         {"elapsed_ns", path.period().length_ns()}});
+  }
+  return std::move(result.items);
+}
+
+std::string profile_by_op_text(const std::vector<Json>& rows, std::string_view node_word) {
+  if (rows.empty()) return "No generation is saved.\n";
+  Table table({">share", ">on the path", ">imbalance", "op", "source"});
+  for (const Json& row : rows) {
+    const Json& imbalance_ns = row["imbalance_ns"];
+    table.row({fmt::format("{:.1f}%", 100 * row["share"].get<double>()), time_text(row["path_ns"]),
+               row["op"].is_null()      ? "-"
+               : imbalance_ns.is_null() ? "?"
+                                        : time_text(imbalance_ns),
+               profile_row_text(row, node_word), text_of(row["source"])});
+  }
+  return fmt::format("Elapsed: {}\n{}", time_text(rows.front()["elapsed_ns"]), table.str());
+}
+
+}  // namespace lastin::query

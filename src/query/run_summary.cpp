@@ -1,0 +1,90 @@
+#include "query/run_summary.h"
+
+#include <fmt/format.h>
+
+#include "query/escape.h"
+#include "query/message_loop.h"
+#include "query/profile.h"
+#include "query/step_source.h"
+#include "query/step_words.h"
+#include "query/sweep.h"
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+constexpr std::size_t kSummaryNameColumns = 56;
+// Less than this share of the run is OS noise, which some node always has most of.
+constexpr double kLeastCulpritShare = 0.01;
+
+std::string time_line(const Source& source, const SpanSums& sum) {
+  const std::string_view noun = node_word(*source.run);
+  std::string text = fmt::format(
+      "{} took {}",
+      source.reads_as_steps()
+          ? count_text(sum.steps.saved, "step")
+          : fmt::format("{} of {}", count_text(sum.steps.saved, "generation"), source.barrier()),
+      time_text(sum.steps.total_ns));
+  const Json summary = profile_summary(source, {}).items.at(0);
+  if (summary["parallel_efficiency"].is_number()) {
+    text += fmt::format("; {}s worked for {:.0f}% of that, and load balance was {:.0f}%", noun,
+                        100 * summary["parallel_efficiency"].get<double>(),
+                        100 * summary["load_balance"].get<double>());
+  }
+  return text;
+}
+
+std::string largest_part_line(const Source& source, const Json& part) {
+  const std::string name = profile_row_text(part, node_word(*source.run));
+  return fmt::format("the largest part, {:.0f}%, went to {}", 100 * part["share"].get<double>(),
+                     last_columns(name, kSummaryNameColumns));
+}
+
+std::string culprit_line(const Source& source) {
+  const std::string_view noun = node_word(*source.run);
+  const Ranking nodes = top({&source, 1}, {.by = By::node, .limit = 1});
+  if (nodes.items.empty() || nodes.items[0]["share"] < kLeastCulpritShare) {
+    return fmt::format("no {} cost as much as 1% of the time", noun);
+  }
+  const Json& worst = nodes.items[0];
+  return fmt::format("the worst culprit is {} {}, which cost up to {} ({:.1f}%)", noun,
+                     text_of(worst["node"]), time_text(worst["lost_ns"]),
+                     100 * worst["share"].get<double>());
+}
+
+}  // namespace
+
+void write_run_summary(Reader& reader, std::string_view run, std::string_view flags,
+                       const Write& write) {
+  const auto line = [&](const std::string& text) { write("lastin: " + printable(text) + '\n'); };
+  const Source source = open_main_barrier(reader, run, "");
+  const Span settled = resolve(source, {}).settled;
+  const SpanSums sum = sum_span(source, settled, Detail::without_chains);
+  if (sum.steps.saved == 0) return;
+  line(time_line(source, sum));
+  if (const std::string other = other_loop_text(source); !other.empty()) line(other);
+  const std::vector<Json> parts = profile_by_op(source, {}).items;
+  if (const std::uint64_t turns = message_loop_turns(source, settled, parts); turns > 0) {
+    line(message_loop_text("each", turns));
+  }
+  line(largest_part_line(source, parts.at(0)));
+  line(culprit_line(source));
+
+  // The first has the program's start in it.
+  const Span later{settled.from + (settled.size() > 1 ? 1 : 0), settled.end};
+  const std::vector<RankedStep> slowest = worst_steps(source, later, {}, 1);
+  if (slowest.empty()) return;
+  const Record& record = slowest[0].record;
+  const std::string_view unit = source.reads_as_steps() ? "step" : "generation";
+  std::string text = fmt::format("the slowest {} is {}, at {} ({})", unit, raw(record.generation),
+                                 time_text(record.duration_ns), change_text(slowest[0].score_ns));
+  if (record.cause && record.cause->excess_ns() >= slowest[0].score_ns / 10) {
+    text += ": " + last_columns(cause_text(Culprit::of(*record.cause), node_word(*source.run)),
+                                kSummaryNameColumns);
+  }
+  line(text);
+  line(fmt::format("for more: lastin why {} {} {}", shell_word(source.barrier()),
+                   raw(record.generation), flags));
+}
+
+}  // namespace lastin::query

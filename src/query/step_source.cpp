@@ -1,0 +1,180 @@
+#include "query/step_source.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "cause/step_builder.h"
+#include "query/step_count.h"
+#include "query/sweep.h"
+
+namespace lastin::query {
+namespace {
+
+// Between two looks at whether enough has been read.
+constexpr std::uint64_t kGenerationsAtOnce = 32'768;
+
+StepBuilder::Cut cut_at_text(const StepChoice& choice, StepCount& count) {
+  return [&choice, &count, holds = std::vector<std::optional<bool>>()](
+             std::size_t site, const Label& call, Generation generation, Nanos /*end_ns*/) mutable {
+    if (site >= holds.size()) holds.resize(site + 1);
+    std::optional<bool>& known = holds[site];
+    if (!known) known = call.name().find(choice.at) != std::string_view::npos;
+    return *known && generation >= choice.from ? count.begin_step(generation) : std::nullopt;
+  };
+}
+
+// Returns whether it got to the end.
+bool feed(StepBuilder& builder, StepCount& count, Reader& reader, const Progress& barrier,
+          Generation from, const std::function<bool()>& enough) {
+  for (Generation next = std::max(barrier.log.info.first, from); next < barrier.end;) {
+    if (count.lost() || enough()) return false;
+    reader.read(barrier.log, next, std::min(next + kGenerationsAtOnce, barrier.end),
+                [&](const Entry& entry) {
+                  next = entry.end();
+                  if (entry.kind != EntryKind::dropped)
+                    return builder.add(decode_entry(entry, Detail::with_chains));
+                  count.add_dropped({entry.first, entry.end()});
+                  builder.add_dropped(entry.bytes);
+                });
+  }
+  return true;
+}
+
+std::string uncounted_text(const Progress& barrier, Span gap) {
+  return fmt::format(
+      "generations {} to {} of {} were dropped, so the steps among them cannot be counted, and the "
+      "numbers of later ones are not known; --first-generation {} counts anew from there, and "
+      "--first-step N numbers the first",
+      raw(gap.from), raw(gap.last()), barrier.log.info.name, raw(gap.end));
+}
+
+CutSteps cut(Reader& reader, const Progress& barrier, const std::optional<Source>& recorded,
+             const StepChoice& choice, std::optional<Generation> last) {
+  CutSteps steps{barrier};
+  Progress& progress = steps.progress;
+  progress.log.info.name = kStepsLog;
+  progress.end = progress.log.info.first = choice.first;
+  progress.saved = progress.dropped = progress.pending = 0;
+  const auto keep = [&](Entry entry) {
+    (entry.kind == EntryKind::dropped ? progress.dropped : progress.saved) += entry.count;
+    progress.end = entry.end();
+    steps.entries.push_back(std::move(entry));
+  };
+  const auto keep_saved = [&](const RecordColumns& columns) {
+    keep({EntryKind::batch, columns.first, columns.size(), encode_columns(columns)});
+  };
+  const auto keep_dropped = [&](Generation first, std::uint64_t count, const std::string& reason) {
+    keep({EntryKind::dropped, first, count, reason});
+  };
+
+  StepBuilder builder(Label(barrier.log.info.name), Label(choice.at));
+  StepCount count(barrier, recorded, choice.first);
+  StepCount trial = count;
+  builder.start(cut_at_text(choice, trial), std::nullopt);
+  feed(builder, trial, reader, barrier, choice.from, [&] { return builder.knows_usual(); });
+  builder.start(cut_at_text(choice, count), StepBuilder::Output{keep_saved, keep_dropped});
+  const bool read_all = feed(builder, count, reader, barrier, choice.from,
+                             [&] { return last && progress.end > *last; });
+  if (count.lost() || (read_all && barrier.over)) builder.finish();
+  // A barrier with dropped generations may have no such collective at all.
+  if (const std::optional<Span>& gap = count.gap();
+      gap && (count.lost() || !steps.entries.empty())) {
+    progress.doubt = uncounted_text(barrier, *gap);
+    if (steps.entries.empty()) throw Unsure(progress.doubt);
+  }
+  return steps;
+}
+
+std::optional<Step> step_at_end(const Source& source, Span span, Direction from) {
+  const std::optional<Record> record = nearest_saved(source, span, from);
+  return record ? record->step : std::nullopt;
+}
+
+std::vector<RecordedLoop> longest_first(Reader& reader, const std::shared_ptr<const RunInfo>& run,
+                                        const std::vector<Progress>& logs) {
+  std::vector<RecordedLoop> loops;
+  for (const Progress& log : logs) {
+    RecordedLoop& loop = loops.emplace_back(RecordedLoop{{&reader, run, log.log}});
+    if (logs.size() == 1) break;
+    const Span settled{log.log.info.first, log.end};
+    loop.steps = settled.size();
+    const std::optional<Record> first = nearest_saved(loop.source, settled, Direction::forward);
+    const std::optional<Record> last = nearest_saved(loop.source, settled, Direction::back);
+    if (first && last) loop.lasted_ns = add_times(last->triggered_ns, -first->triggered_ns);
+    if (last) loop.lasted_ns = add_times(loop.lasted_ns, last->duration_ns);
+  }
+  std::ranges::stable_sort(loops, std::greater(), &RecordedLoop::lasted_ns);
+  return loops;
+}
+
+}  // namespace
+
+std::vector<RecordedLoop> rival_loops(Reader& reader, const std::shared_ptr<const RunInfo>& run) {
+  const std::vector<Progress> logs = reader.steps(run->id).items;
+  return logs.size() > 1 ? longest_first(reader, run, logs) : std::vector<RecordedLoop>();
+}
+
+std::optional<Source> find_steps(Reader& reader, const std::shared_ptr<const RunInfo>& run,
+                                 std::string_view name) {
+  const Listing<Progress> barriers = reader.barriers(run->id);
+  for (const Progress& barrier : barriers.items) {
+    if (barrier.log.info.name == (name.empty() ? kStep : name))
+      return Source{&reader, run, barrier.log};
+  }
+  Listing<Progress> steps = reader.steps(run->id);
+  std::erase_if(steps.items, [&](const Progress& log) {
+    return !name.empty() && Source{.log = log.log}.barrier() != name;
+  });
+  if (!steps.items.empty()) return longest_first(reader, run, steps.items).front().source;
+  if (!steps.doubt.empty()) throw Unsure(steps.doubt);
+  return std::nullopt;
+}
+
+void refuse_steps(Reader& reader, const RunInfo& run) {
+  constexpr std::string_view kAdvice =
+      "name the collective that begins a step with --step-at TEXT, or call lastin_step(n) in the "
+      "program; `lastin barriers` lists what can be read without steps";
+  const std::vector<Progress> barriers = reader.barriers(run.id).items;
+  if (!std::ranges::all_of(barriers, &Progress::over)) {
+    throw NoStepsYet(fmt::format(
+        "no time-step loop has been found in run {} so far, which takes 5 to 60 s of it; or {}",
+        run.name, kAdvice));
+  }
+  throw NotFound(fmt::format("no time-step loop was found in run {}; {}", run.name, kAdvice));
+}
+
+Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
+                 std::optional<Generation> last) {
+  const auto info = std::make_shared<const RunInfo>(reader.find_run(run).info);
+  if (!info->mpi) throw BadInput("--step-at is for MPI programs; name one of this run's barriers");
+  if (choice.at.empty()) throw BadInput("--step-at is empty; give a part of a call path");
+  Listing<Progress> barriers = reader.barriers(info->id);
+  if (!barriers.doubt.empty()) throw Unsure(barriers.doubt);
+  std::ranges::stable_sort(barriers.items, std::greater(), [](const Progress& barrier) {
+    return std::pair(barrier.log.info.members.size(), barrier.saved);
+  });
+  const std::optional<Source> recorded = find_steps(reader, info);
+  for (const Progress& barrier : barriers.items) {
+    auto steps = std::make_shared<const CutSteps>(cut(reader, barrier, recorded, choice, last));
+    if (!steps->entries.empty()) return {&reader, info, steps->progress.log, steps};
+  }
+  throw NotFound(fmt::format(
+      "no step of run {} begins at a collective whose call path holds '{}'; `lastin list BARRIER "
+      "--json` gives each generation's as `call`",
+      info->name, choice.at));
+}
+
+Stretch generations_of(const Source& source, Range range) {
+  if (!source.log.holds_steps()) return {source, range};
+  const Span settled = resolve(source, range).settled;
+  const std::optional<Step> first = step_at_end(source, settled, Direction::forward);
+  const std::optional<Step> last = step_at_end(source, settled, Direction::back);
+  if (!first || !last) return {source, range};
+  return {{source.reader, source.run,
+           source.reader->find_barrier({*source.run, {}, source.run->name}, first->barrier.name())},
+          {first->first, last->last}};
+}
+
+}  // namespace lastin::query

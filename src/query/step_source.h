@@ -1,0 +1,49 @@
+// An MPI program's time steps, which read like a barrier called `step`.
+#pragma once
+
+#include "query/source.h"
+
+namespace lastin::query {
+
+// The run has no steps so far, but may yet have.
+class NoStepsYet : public NotFound {
+  using NotFound::NotFound;
+};
+
+// A loop whose steps were recorded.
+struct RecordedLoop {
+  Source source;
+  std::uint64_t steps = 0;
+  Nanos lasted_ns = 0;
+};
+// The one that lasted longest first. Empty unless there are several.
+std::vector<RecordedLoop> rival_loops(Reader& reader, const std::shared_ptr<const RunInfo>& run);
+
+// The recorded steps of that name, or with none those of the loop that lasted longest. A
+// communicator that has the name, or with none the name `step`, is taken in their place.
+std::optional<Source> find_steps(Reader& reader, const std::shared_ptr<const RunInfo>& run,
+                                 std::string_view name = {});
+// Throws NotFound, which says how to name a loop.
+[[noreturn]] void refuse_steps(Reader& reader, const RunInfo& run);
+
+// A reader's own choice: a step begins at each collective whose call path holds the text.
+struct StepChoice {
+  std::string at;
+  Generation first{1};
+  Generation from{};  // Earlier generations are passed over.
+};
+
+// Reads the generations from the first on, and at least to the end of step `last`. Takes the
+// barrier with most members, of those that have such a collective. Where dropped generations end
+// the count, the steps end too, and their progress has a `doubt`.
+Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
+                 std::optional<Generation> last);
+
+struct Stretch {
+  Source source;
+  Range range;
+};
+// The generations that a range of steps is made of. A barrier's own range stays as it is.
+Stretch generations_of(const Source& source, Range range);
+
+}  // namespace lastin::query

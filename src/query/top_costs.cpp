@@ -1,0 +1,367 @@
+// `top --by node`, `host` and `op`: the causes' excess, each delay once, and the standing excess.
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "query/repeats.h"
+#include "query/standing.h"
+#include "query/step_source.h"
+#include "query/sweep.h"
+#include "query/top.h"
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+// A node, a host, or an op: the other parts stay empty.
+struct Who {
+  NodeId node{};
+  std::string name;
+  CauseKind kind = CauseKind::op;
+  std::string source;
+  bool operator<(const Who& other) const {
+    return std::tie(node, kind, name, source) <
+           std::tie(other.node, other.kind, other.name, other.source);
+  }
+};
+
+struct Cost {
+  Nanos lost_ns = 0;
+  std::uint64_t steps = 0;
+  // The barrier that it cost most: generations of different barriers do not compare.
+  const Source* source = nullptr;
+  Blame blame;
+  std::uint64_t saved = 0;
+  Nanos total_ns = 0;
+  Nanos standing_ns = 0;
+  Nanos drift_ns = 0;
+  bool usual = false;                   // Those two are most of it.
+  std::optional<StandingExcess> drift;  // If that is the largest part.
+  Nanos drift_in_causes_ns = 0;
+  Nanos shadow_ns = 0;
+  Nanos all_standing_ns = 0;
+
+  [[nodiscard]] Nanos gain_ns() const { return std::max<Nanos>(lost_ns - shadow_ns, 0); }
+};
+
+Who who_is(const Source& source, NodeId node, By by) {
+  return by == By::node ? Who{node} : Who{{}, std::string(source.host_of(node))};
+}
+
+Who who_is(CauseKind kind, const Label& op) {
+  if (kind != CauseKind::op) return {.kind = kind};
+  return {{}, std::string(op.name()), kind, std::string(op.source())};
+}
+
+std::map<Who, Blame> blames(const Source& source, const Tallies& tallies, By by) {
+  std::map<Who, Blame> all;
+  if (by == By::op) {
+    for (const OpTally& tally : tallies.ops) {
+      if (tally.blame.steps > 0) all[who_is(tally.kind, tally.op)] = tally.blame;
+    }
+    return all;
+  }
+  for (const NodeTally& tally : tallies.nodes)
+    all[who_is(source, tally.node, by)].merge(tally.blame);
+  return all;
+}
+
+// The excess of the causes that no node is charged for.
+Nanos uncharged_ns(const Tallies& tallies) {
+  Nanos sum_ns = 0;
+  for (const OpTally& tally : tallies.ops) sum_ns = add_times(sum_ns, tally.blame.excess_ns);
+  for (const NodeTally& tally : tallies.nodes) sum_ns = add_times(sum_ns, -tally.blame.excess_ns);
+  return sum_ns;
+}
+
+// A node that is always slow is often hidden in the jitter, and then has a standing excess too:
+// with that, a quarter of the steps is enough. A short spell counts as one-off.
+std::string_view pattern(const Cost& cost) {
+  const Blame& blame = cost.blame;
+  const std::uint64_t saved = cost.saved;
+  const std::uint64_t quarters = cost.standing_ns > cost.lost_ns / 8 ? 1 : 3;
+  const std::uint64_t spread = blame.last - blame.first + 1;
+  if (blame.steps >= 10 && 4 * blame.steps >= quarters * saved && 2 * spread >= saved)
+    return "always";
+  const bool one_spell = spread <= 2 * blame.steps && 10 * blame.steps <= saved;
+  return blame.steps == 1 || one_spell ? "one-off" : "recurring";
+}
+
+std::string_view usual_pattern(const Cost& cost) {
+  if (cost.drift_ns > cost.standing_ns) return "drift";
+  return 2 * (cost.blame.last - cost.blame.first + 1) >= cost.saved ? "always" : "recurring";
+}
+
+Json cost_json(const Who& who, const Cost& cost, By by) {
+  const Source& source = *cost.source;
+  Json row = {{"run", source.run->name}};
+  if (by == By::node) {
+    row["node"] = who.node;
+    row["gain_ns"] = cost.gain_ns();
+    row["all_standing_ns"] = cost.all_standing_ns;
+    row["host"] = text_or_null(source.host_of(who.node));
+  } else if (by == By::host) {
+    const auto host = std::ranges::find(source.run->hosts, who.name, &HostInfo::name);
+    row["host"] = text_or_null(who.name);
+    row["nodes"] = host == source.run->hosts.end() ? "" : host->nodes.to_string();
+  } else {
+    row["kind"] = word(who.kind);
+    row["op"] = who.kind == CauseKind::op ? Json(who.name) : Json();
+    row["source"] = text_or_null(who.source);
+  }
+  const Blame& blame = cost.blame;
+  Json worst = {{"generation", blame.worst_at}};
+  worst.update(culprit_json(blame.worst));
+  if (cost.drift) {
+    worst["early_ns"] = std::llround(cost.drift->early_ns);
+    worst["late_ns"] = std::llround(cost.drift->late_ns);
+  }
+  const double share =
+      static_cast<double>(blame.excess_ns) / static_cast<double>(std::max<Nanos>(cost.total_ns, 1));
+  row.update({{"lost_ns", cost.lost_ns},
+              {"steps", cost.steps},
+              {"barrier", source.barrier()},
+              {"of_steps", cost.saved},
+              {"share", std::min(share, 1.0)},
+              {"pattern", cost.usual ? usual_pattern(cost) : pattern(cost)},
+              {"first", blame.first},
+              {"last", blame.last},
+              {"worst", std::move(worst)},
+              {"usual", cost.usual},
+              {"standing_ns", cost.standing_ns},
+              {"drift_ns", cost.drift_ns},
+              {"drift_in_causes_ns", cost.drift_in_causes_ns}});
+  return row;
+}
+
+struct BarrierSums {
+  const Source* source = nullptr;
+  Span span;
+  Cell steps;
+};
+
+struct Charge {
+  const BarrierSums* barrier = nullptr;
+  StandingExcess excess;
+  CauseKind kind = CauseKind::op;
+};
+
+// The part of `to` that is as `part` is of `whole`: steps in place of generations.
+Span in_proportion(Span part, Span whole, Span to) {
+  const double scale = static_cast<double>(to.size()) /
+                       static_cast<double>(std::max<std::uint64_t>(whole.size(), 1));
+  const auto place = [&](Generation at) {
+    return scale * static_cast<double>(std::clamp(at, whole.from, whole.end) - whole.from);
+  };
+  return {to.from + static_cast<std::uint64_t>(place(part.from)),
+          to.from + static_cast<std::uint64_t>(std::ceil(place(part.end)))};
+}
+
+// A slow node holds up several barriers with the same runs, so each op's excess counts for the
+// barrier that it cost most. Barriers are taken widest first, as those see most of the paths.
+// `widest` gets what was found for the first.
+std::vector<Charge> standing_charges(std::vector<BarrierSums>& barriers, Standing& widest,
+                                     std::string& doubt) {
+  constexpr std::size_t kMostBarriers = 8;
+  if (barriers.empty()) return {};
+  const RunTotals totals(*barriers.front().source);
+  if (doubt.empty()) doubt = totals.doubt();
+  if (!totals.has_nodes()) return {};
+  std::ranges::stable_sort(barriers, std::greater(), [](const BarrierSums& one) {
+    return static_cast<double>(one.source->log.info.members.size()) * std::log1p(one.steps.saved);
+  });
+  std::vector<CriticalPath> paths;
+  for (const BarrierSums& one :
+       std::span(barriers).first(std::min(barriers.size(), kMostBarriers))) {
+    paths.emplace_back(*one.source, totals, one.span);
+  }
+  std::map<std::pair<Who, std::optional<NodeId>>, Charge> largest;
+  for (const BarrierSums* barrier = barriers.data();
+       Standing & standing : find_standing(totals, paths)) {
+    const Span generations = paths[static_cast<std::size_t>(barrier - barriers.data())].span();
+    for (StandingExcess& excess : standing.excesses) {
+      excess.span = in_proportion(excess.span, generations, barrier->span);
+      Charge& charge = largest[{who_is(CauseKind::op, excess.op),
+                                excess.drift ? std::nullopt : std::optional(excess.node)}];
+      if (excess.excess_ns > charge.excess.excess_ns) charge = {barrier, std::move(excess)};
+    }
+    if (barrier++ == barriers.data()) widest = std::move(standing);
+  }
+  std::vector<Charge> charges;
+  charges.reserve(largest.size());
+  for (auto& [key, charge] : largest) charges.push_back(std::move(charge));
+  return charges;
+}
+
+// A step's causes are what set it apart from the usual step. So they leave out a delay that is in
+// every step, which its generations' causes have, and take in some of the standing excess.
+void add_generations_causes(const BarrierSums& steps, By by,
+                            std::map<Who, std::vector<Charge>>& charged) {
+  if (steps.span.empty()) return;
+  const auto [source, range] = generations_of(*steps.source, {steps.span.from, steps.span.last()});
+  const Span span = resolve(source, range).settled;
+  const SpanSums sum = sum_span(source, span, Detail::without_chains);
+  for (const auto& [who, blame] : blames(source, sum.tallies, by)) {
+    const Culprit& worst = blame.worst;
+    charged[who].push_back({&steps,
+                            {worst.op, worst.node, worst.scope, false,
+                             static_cast<double>(blame.excess_ns), static_cast<double>(blame.steps),
+                             in_proportion({blame.first, blame.last + 1}, span, steps.span)},
+                            worst.kind});
+  }
+}
+
+// The cost has `known_ns` of the charges already.
+void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
+  const auto& [barrier, largest, kind] = *std::ranges::max_element(
+      charges, {}, [](const Charge& one) { return one.excess.excess_ns; });
+  double all_ns = 0;
+  double drift_ns = 0;
+  double runs = 0;
+  for (const Charge& charge : charges) {
+    all_ns += charge.excess.excess_ns;
+    drift_ns += charge.excess.drift ? charge.excess.excess_ns : 0;
+    runs += charge.excess.op == largest.op ? charge.excess.runs : 0;
+  }
+  const Nanos sum_ns = std::max<Nanos>(std::llround(all_ns) - known_ns, 0);
+  cost.drift_ns = std::min<Nanos>(std::llround(drift_ns), sum_ns);
+  cost.standing_ns = sum_ns - cost.drift_ns;
+  cost.usual = sum_ns > cost.lost_ns;
+  cost.lost_ns = add_times(cost.lost_ns, sum_ns);
+  if (!cost.usual) {
+    cost.blame.excess_ns = add_times(cost.blame.excess_ns, sum_ns);
+    return;
+  }
+  if (largest.drift && cost.drift_ns > cost.standing_ns) cost.drift = largest;
+  const Span span = largest.span.within(barrier->span);
+  cost.steps =
+      std::max(cost.steps, std::min<std::uint64_t>(std::llround(std::ceil(runs)), span.size()));
+  cost.source = barrier->source;
+  cost.saved = barrier->steps.saved;
+  cost.total_ns = barrier->steps.total_ns;
+  const Culprit mean{kind, largest.node, largest.op,
+                     std::llround(largest.excess_ns / std::max(largest.runs, 1.0)), largest.scope};
+  cost.blame = {cost.steps, cost.lost_ns, mean, largest.drift ? span.last() : span.from,
+                span.from,  span.last()};
+}
+
+using CostRow = std::pair<Who, Cost>;
+
+// The costliest node may have another close behind it. Then one that it pays more to mend goes
+// first, unless it is a trifle beside those that it would pass, which must be mended together.
+void promote_best_gain(std::vector<CostRow>& rows) {
+  constexpr Nanos kTriflePart = 16;
+  const auto best =
+      std::ranges::max_element(rows, {}, [](const CostRow& row) { return row.second.gain_ns(); });
+  if (best == rows.end()) return;
+  const Nanos gain_ns = best->second.gain_ns();
+  Nanos passed_ns = 0;
+  for (auto row = rows.begin(); row != best; ++row)
+    passed_ns = add_times(passed_ns, row->second.lost_ns);
+  if (gain_ns - gain_ns / 20 > rows.front().second.gain_ns() && gain_ns > passed_ns / kTriflePart)
+    std::rotate(rows.begin(), best, best + 1);
+}
+
+// Fills in the costs' `all_standing_ns`, and returns Ranking::hidden_leader.
+Json add_all_standing(const Standing& standing, std::map<Who, Cost>& costs) {
+  struct Sum {
+    Nanos all_ns = 0;
+    const StandingExcess* largest = nullptr;
+  };
+  std::map<NodeId, Sum> sums;
+  for (const StandingExcess& part : standing.in_all_runs) {
+    Sum& sum = sums[part.node];
+    sum.all_ns = add_times(sum.all_ns, std::llround(part.excess_ns));
+    if (sum.largest == nullptr || part.excess_ns > sum.largest->excess_ns) sum.largest = &part;
+    if (const auto found = costs.find({part.node}); found != costs.end())
+      found->second.all_standing_ns = sum.all_ns;
+  }
+  if (sums.empty()) return {};
+  const auto& [node, sum] =
+      *std::ranges::max_element(sums, {}, [](const auto& one) { return one.second.all_ns; });
+  const Nanos lost_ns = costs.contains({node}) ? costs.at({node}).lost_ns : 0;
+  if (lost_ns > sum.all_ns / 2) return {};
+  return {{"node", node},
+          {"all_standing_ns", sum.all_ns},
+          {"lost_ns", lost_ns},
+          {"op", sum.largest->op.name()},
+          {"excess_ns", std::llround(sum.largest->excess_ns / sum.largest->runs)}};
+}
+
+}  // namespace
+
+Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
+  Ranking result;
+  std::vector<Span> spans;
+  std::vector<BarrierSums> barriers;
+  std::map<Who, Cost> costs;
+  for (const Source& source : sources) {
+    const Window window = resolve(source, options.range);
+    if (result.doubt.empty()) result.doubt = window.doubt;
+    const SpanSums sum = sum_span(source, window.settled, Detail::without_chains);
+    spans.push_back(window.settled);
+    barriers.push_back({&source, window.settled, sum.steps});
+    result.uncharged_ns = add_times(result.uncharged_ns, uncharged_ns(sum.tallies));
+    for (const auto& [who, blame] : blames(source, sum.tallies, options.by)) {
+      Cost& cost = costs[who];
+      if (cost.source == nullptr || blame.excess_ns > cost.blame.excess_ns) {
+        cost = {cost.lost_ns, cost.steps, &source, blame, sum.steps.saved, sum.steps.total_ns};
+      }
+      cost.lost_ns = add_times(cost.lost_ns, blame.excess_ns);
+      cost.steps += blame.steps;
+    }
+  }
+  find_repeats(sources, spans, [&](const Culprit& repeat) {
+    const bool charged = is_charged_to_node(repeat.kind, repeat.scope);
+    if (!charged) result.uncharged_ns = add_times(result.uncharged_ns, -repeat.excess_ns);
+    if (!charged && options.by != By::op) return;
+    Cost& cost = costs.at(options.by == By::op ? who_is(repeat.kind, repeat.op)
+                                               : who_is(sources[0], repeat.node, options.by));
+    cost.lost_ns = add_times(cost.lost_ns, -repeat.excess_ns);
+  });
+  std::map<Who, std::vector<Charge>> charged;
+  Standing widest;
+  for (Charge& charge : standing_charges(barriers, widest, result.doubt)) {
+    const StandingExcess& excess = charge.excess;
+    if (excess.scope == CauseScope::all) {
+      result.uncharged_ns = add_times(result.uncharged_ns, std::llround(excess.excess_ns));
+      if (options.by != By::op) continue;
+    }
+    const Who who = options.by == By::op ? who_is(CauseKind::op, excess.op)
+                                         : who_is(sources[0], excess.node, options.by);
+    charged[who].push_back(std::move(charge));
+  }
+  const bool of_steps = sources.size() == 1 && sources[0].log.holds_steps();
+  if (of_steps) add_generations_causes(barriers[0], options.by, charged);
+  for (const auto& [who, charges] : charged) {
+    Cost cost = costs.contains(who) ? costs[who] : Cost{};
+    add_charges(cost, charges, of_steps ? cost.lost_ns : 0);
+    if (cost.source != nullptr) costs[who] = cost;
+  }
+  for (const StandingExcess& part : widest.drift_in_causes) {
+    const auto found = costs.find(options.by == By::op ? who_is(CauseKind::op, part.op)
+                                                       : who_is(sources[0], part.node, options.by));
+    if (found == costs.end()) continue;
+    Cost& cost = found->second;
+    const Nanos part_ns = std::min<Nanos>(cost.lost_ns, std::llround(part.excess_ns));
+    cost.drift_in_causes_ns += part_ns;
+    cost.lost_ns -= part_ns;
+    cost.blame.excess_ns -= std::min(cost.blame.excess_ns, part_ns);
+  }
+  if (options.by == By::node) result.hidden_leader = add_all_standing(widest, costs);
+  std::vector<CostRow> rows(costs.begin(), costs.end());
+  std::ranges::stable_sort(rows, std::greater(),
+                           [](const auto& row) { return row.second.lost_ns; });
+  if (options.by == By::node) {
+    for (auto& [who, cost] : rows) {
+      if (raw(who.node) < widest.shadows_ns.size())
+        cost.shadow_ns = std::llround(widest.shadows_ns[raw(who.node)]);
+    }
+    promote_best_gain(rows);
+  }
+  rows.resize(std::min(rows.size(), options.limit));
+  for (const auto& [who, cost] : rows) result.items.push_back(cost_json(who, cost, options.by));
+  return result;
+}
+
+}  // namespace lastin::query

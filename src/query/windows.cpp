@@ -1,0 +1,200 @@
+#include "query/windows.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "query/step_source.h"
+#include "query/sweep.h"
+
+namespace lastin::query {
+namespace {
+
+// About 20 ms of reading.
+constexpr std::uint64_t kMostRecordsRead = 32'768;
+// Where there are no totals, each of a breakdown's columns would read as many.
+constexpr std::uint64_t kMostUnsummarised = 4096;
+
+Span span_in(const TotalsWindow& window) {
+  return {window.path->first, window.path->first + window.path->generations};
+}
+
+PathShares shares_of(const TotalsWindow& window) {
+  PathShares shares;
+  for (const PathTotals& row : window.path->rows) {
+    PathShare& share = shares.at(window.path->kinds[row.op], row.node, window.ops[row.op]);
+    share.runs += static_cast<double>(row.runs);
+    share.path_ns += static_cast<double>(row.path_ns);
+    share.folded_ns += static_cast<double>(row.folded_ns);
+  }
+  return shares;
+}
+
+// Under MPI a link is an op or a call. `known` tells which, or else its name does.
+PathShares::LinkKind link_kinds(const Source& source, const PathShares& known) {
+  if (!source.run->mpi) return {};
+  std::unordered_map<std::uint64_t, PathKind> kinds;
+  for (const PathShare& share : known.all()) kinds.emplace(share.op.hash(), share.kind);
+  return [kinds = std::move(kinds)](const Label& op) {
+    if (const auto found = kinds.find(op.hash()); found != kinds.end()) return found->second;
+    return is_mpi_call(op) ? PathKind::message : PathKind::op;
+  };
+}
+
+// What lay between the links of some generations from all over the span.
+PathShares sample_waits(const Source& source, Span span) {
+  constexpr std::uint64_t kStretches = 16;
+  constexpr std::uint64_t kStretchGenerations = 64;
+  const PathShares::LinkKind mpi_kind = link_kinds(source, {});
+  PathShares sample;
+  const Sweep sweep{
+      .level = kEntriesOnly, .detail = Detail::with_chains, .saved = [&](const Record& record) {
+        const auto folded_ns = static_cast<double>(sample.add_chain(record, mpi_kind));
+        sample.at(PathKind::folded).path_ns += folded_ns;
+      }};
+  for (std::uint64_t stretch = 0; stretch < kStretches; ++stretch) {
+    const Generation from = span.from + span.size() / (2 * kStretches) * (2 * stretch + 1);
+    sweep.run(source, span.within({from, from + kStretchGenerations}));
+  }
+  PathShares waits;
+  for (const PathShare& share : sample.all()) {
+    if (share.op == Label()) waits.at(share.kind).path_ns += share.path_ns;
+  }
+  return waits;
+}
+
+// For a run with no totals. Summaries have each op's time on the path, though not its nodes, and a
+// sample divides what that leaves of `rest_ns`.
+PathShares summarised_shares(const Source& source, Span span, const Tallies& tallies,
+                             double rest_ns) {
+  const PathShares::LinkKind mpi_kind = link_kinds(source, {});
+  PathShares shares;
+  for (const OpTally& tally : tallies.ops) {
+    if (tally.kind != CauseKind::op) continue;
+    PathShare& share = shares.at(mpi_kind ? mpi_kind(tally.op) : PathKind::op, {}, tally.op);
+    share.runs = static_cast<double>(tally.path_runs);
+    share.path_ns = std::max(
+        static_cast<double>(tally.path_ns) - static_cast<double>(tally.blame.excess_ns), 0.0);
+  }
+  shares.add_like(sample_waits(source, span), &PathShare::path_ns, rest_ns - shares.path_ns());
+  return shares;
+}
+
+}  // namespace
+
+Period period_of(const Source& source, Span settled) {
+  const std::optional<Record> first = nearest_saved(source, settled, Direction::forward);
+  if (!first) return {};
+  return {first->triggered_ns - first->duration_ns,
+          nearest_saved(source, settled, Direction::back).value().triggered_ns};
+}
+
+RunTotals::RunTotals(const Source& source) {
+  const Listing<Progress> logs = source.reader->totals(source.run->id);
+  doubt_ = logs.doubt;
+  for (const Progress& progress : logs.items) {
+    if (doubt_.empty()) doubt_ = progress.doubt;
+    source.reader->read(progress.log, Generation{}, progress.end, [&](const Entry& entry) {
+      if (entry.kind != EntryKind::totals) return;
+      const TotalsWindow head = decode_totals_head(entry.bytes);
+      (head.path ? of_paths_[head.path->barrier] : of_nodes_).push_back({head, entry.bytes});
+    });
+  }
+}
+
+void RunTotals::each_of_nodes(std::initializer_list<Period> periods, const TakeWindow& take) const {
+  for (const Piece& piece : of_nodes_) {
+    const auto overlaps = [&](Period one) { return Period::of(piece.head).share_in(one) > 0; };
+    if (std::ranges::any_of(periods, overlaps)) take(decode_totals(piece.bytes));
+  }
+}
+
+CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span settled)
+    : source_(source), has_nodes_(totals.has_nodes()) {
+  if (source.log.holds_steps() && !settled.empty()) {
+    const Stretch stretch = generations_of(source, {settled.from, settled.last()});
+    source_ = stretch.source;
+    settled = resolve(source_, stretch.range).settled;
+  }
+  span_ = settled;
+  period_ = period_of(source_, settled);
+  std::span<const Piece> stored;
+  if (const auto found = totals.of_paths_.find(source_.barrier());
+      found != totals.of_paths_.end()) {
+    stored = found->second;
+  }
+  for (const Piece& piece : stored) {
+    const Span span = span_in(piece.head);
+    if (span.from < settled.from || span.end > settled.end) continue;
+    fill_in({settled.from, span.from}, stored);
+    inside_.push_back(&piece);
+    settled.from = span.end;
+  }
+  fill_in(settled, stored);
+}
+
+void CriticalPath::fill_in(Span span, std::span<const Piece> stored) {
+  if (span.empty()) return;
+  // The windows that overlap it, or else the nearest.
+  PathShares like;
+  const auto first = std::ranges::partition_point(
+      stored, [&](const Piece& piece) { return span_in(piece.head).end <= span.from; });
+  for (auto piece = first == stored.end() && !stored.empty() ? first - 1 : first;
+       piece != stored.end() && (like.all().empty() || piece->head.path->first < span.end);
+       ++piece) {
+    like.add(shares_of(decode_totals(piece->bytes)));
+  }
+  const bool summarised = like.all().empty();
+  // The nodes' totals are held against the path's nodes, which summaries do not have.
+  const std::uint64_t most = !summarised  ? kMostRecordsRead
+                             : has_nodes_ ? UINT64_MAX
+                                          : kMostUnsummarised;
+  if (span.size() <= most) return read_records(span, like);
+
+  const Period period = period_of(source_, span);
+  const SpanSums sum =
+      sum_span(source_, span, summarised ? Detail::with_chains : Detail::without_chains,
+               SummaryPart::cells_and_ops);
+  auto rest_ns = static_cast<double>(sum.steps.total_ns);
+  for (const OpTally& tally : sum.tallies.ops)
+    rest_ns -= static_cast<double>(tally.blame.excess_ns);
+  if (summarised) like = summarised_shares(source_, span, sum.tallies, rest_ns);
+  PathWindow window(span.from, 1);
+  const double scale = std::max(rest_ns, 0.0) / std::max(like.path_ns(), 1.0);
+  for (const PathShare& share : like.all()) {
+    window.shares().at(share.kind, share.node, share.op) = {share.kind,
+                                                            share.node,
+                                                            share.op,
+                                                            scale * share.runs,
+                                                            scale * share.path_ns,
+                                                            scale * share.folded_ns};
+  }
+  window.count(span.last(), period.to_ns, period.length_ns());
+  around_.push_back(window.take(source_.barrier()));
+}
+
+void CriticalPath::read_records(Span span, const PathShares& like) {
+  const PathShares::LinkKind mpi_kind = link_kinds(source_, like);
+  PathWindow window(span.from, source_.log.info.members.size());
+  double folded_ns = 0;
+  bool open = false;
+  const auto end_window = [&] {
+    window.shares().add_like(like, &PathShare::folded_ns, std::exchange(folded_ns, 0));
+    around_.push_back(window.take(source_.barrier()));
+  };
+  const Sweep sweep{
+      .level = kEntriesOnly, .detail = Detail::with_chains, .saved = [&](const Record& record) {
+        folded_ns += static_cast<double>(window.shares().add_chain(record, mpi_kind));
+        window.count(record.generation, record.triggered_ns, record.duration_ns);
+        open = !window.full();
+        if (!open) end_window();
+      }};
+  sweep.run(source_, span);
+  if (open) end_window();
+}
+
+void CriticalPath::each_window(const TakeWindow& take) const {
+  for (const Piece* piece : inside_) take(decode_totals(piece->bytes));
+  std::ranges::for_each(around_, take);
+}
+
+}  // namespace lastin::query

@@ -1,0 +1,89 @@
+// Reads a run's windows of totals (record/totals.h) for some generations.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "query/source.h"
+#include "record/path_shares.h"
+
+namespace lastin::query {
+
+// Since the run's start.
+struct Period {
+  Nanos from_ns = 0;
+  Nanos to_ns = 0;
+
+  static Period of(const TotalsWindow& window) { return {window.from_ns, window.to_ns}; }
+  [[nodiscard]] Nanos length_ns() const { return std::max<Nanos>(to_ns - from_ns, 0); }
+  [[nodiscard]] Period within(Period other) const {
+    return {std::max(from_ns, other.from_ns), std::min(to_ns, other.to_ns)};
+  }
+  // How much of it lies in the other, from 0 to 1.
+  [[nodiscard]] double share_in(Period other) const {
+    return static_cast<double>(within(other).length_ns()) /
+           static_cast<double>(std::max<Nanos>(length_ns(), 1));
+  }
+};
+
+// From the start of the span's first saved generation to the trigger of its last.
+Period period_of(const Source& source, Span settled);
+
+// Of an MPI run's link: it is time inside a call, and no op of the program's.
+inline bool is_mpi_call(const Label& op) { return op.name().starts_with("MPI_"); }
+
+using TakeWindow = std::function<void(const TotalsWindow&)>;
+
+// Holds them encoded, which takes about as much memory as they do on one disk.
+class RunTotals {
+ public:
+  explicit RunTotals(const Source& source);
+
+  [[nodiscard]] const std::string& doubt() const { return doubt_; }
+  [[nodiscard]] bool has_nodes() const { return !of_nodes_.empty(); }
+  // The windows of nodes' ops that overlap any of the periods.
+  void each_of_nodes(std::initializer_list<Period> periods, const TakeWindow& take) const;
+
+ private:
+  friend class CriticalPath;
+
+  struct Piece {
+    TotalsWindow head;
+    std::string bytes;
+  };
+
+  std::vector<Piece> of_nodes_;
+  std::map<std::string, std::vector<Piece>, std::less<>> of_paths_;  // By barrier, in order.
+  std::string doubt_;
+};
+
+// What the critical path of some generations was made of, but for their causes' excess. It comes
+// from the stored windows that lie inside the span, and around those from the records. Only where
+// the records are too many does a stored window stand for them in proportion, or in a run with no
+// totals their summaries. Those put every op on node 0.
+class CriticalPath {
+ public:
+  // The totals must outlive it. For steps, it is the path of the generations that they are made of.
+  CriticalPath(const Source& source, const RunTotals& totals, Span settled);
+
+  [[nodiscard]] const Source& source() const { return source_; }
+  [[nodiscard]] Span span() const { return span_; }
+  [[nodiscard]] Period period() const { return period_; }
+  // In no order. Each has a `path`.
+  void each_window(const TakeWindow& take) const;
+
+ private:
+  using Piece = RunTotals::Piece;
+
+  void fill_in(Span span, std::span<const Piece> stored);
+  void read_records(Span span, const PathShares& like);
+
+  Source source_;
+  bool has_nodes_;
+  Span span_;
+  Period period_;
+  std::vector<const Piece*> inside_;
+  std::vector<TotalsWindow> around_;
+};
+
+}  // namespace lastin::query

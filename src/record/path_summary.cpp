@@ -1,0 +1,308 @@
+#include "record/path_summary.h"
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <numeric>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+using Length = std::uint16_t;
+// A start among outliers younger than this may not be known here yet.
+constexpr Nanos kYoungNs = 500 * kMilli;
+// With more starts than this to tell apart, runs are summed across them too,
+constexpr std::ptrdiff_t kFewStarts = 4;
+// if taking them to be evenly spread then misplaces no more than this many.
+constexpr double kMisplacedRuns = 8;
+constexpr std::uint32_t kMaxRuns = 1U << 30;
+constexpr Nanos kMaxExcessNs = Nanos{1} << 58;
+
+void encode_position(const PathPosition& position, ByteWriter& out) {
+  out.varint(position.depth);
+  out.zigzag(position.at_ns);
+  out.zigzag(position.excess_ns);
+}
+
+PathPosition decode_position(ByteReader& in) { return {in.varint(), in.span_ns(), in.span_ns()}; }
+
+Nanos excess_after_ns(const Outlier& outlier, Nanos at_ns) {
+  return outlier.end.at_ns > at_ns ? outlier.after(at_ns).total_excess_ns() : 0;
+}
+
+// Whether `have` is at least `need` at each start in [from_ns, end_ns). Neither may rise with time,
+// so most starts need no look.
+bool covers(const auto& have, const auto& need, const GenerationStarts& starts, Nanos from_ns,
+            Nanos end_ns) {
+  const auto start = starts.lower_bound(from_ns);
+  if (start == starts.end() || *start >= end_ns || have(end_ns - 1) >= need(*start)) return true;
+  const Nanos middle_ns = std::midpoint(*start + 1, end_ns);
+  return have(*start) >= need(*start) && covers(have, need, starts, *start + 1, middle_ns) &&
+         covers(have, need, starts, middle_ns, end_ns);
+}
+
+Outlier sum_of(const Outlier& earlier, Outlier later) {
+  later.earlier_runs = std::min(later.earlier_runs + earlier.earlier_runs + 1, kMaxRuns);
+  later.earlier_excess_ns += earlier.total_excess_ns();
+  later.span_ns = std::max(later.span_ns, later.end.at_ns - earlier.end.at_ns + earlier.span_ns);
+  return later;
+}
+
+bool can_sum(const Outlier& earlier, const Outlier& later, const GenerationStarts& starts) {
+  if (earlier.kind != later.kind || earlier.what.kind != later.what.kind ||
+      earlier.what.node != later.what.node || earlier.what.peer != later.what.peer) {
+    return false;
+  }
+  // A run that stands out stays by itself, so that a chain can show it.
+  const auto mean_ns = [](const Outlier& one) {
+    return one.total_excess_ns() / (one.earlier_runs + 1);
+  };
+  if (mean_ns(earlier) > 2 * mean_ns(later) || mean_ns(later) > 2 * mean_ns(earlier)) return false;
+
+  const Outlier sum = sum_of(earlier, later);
+  const Nanos first_ns = sum.end.at_ns - sum.span_ns;
+  auto start = starts.lower_bound(first_ns);
+  if (start == starts.end() || *start >= later.end.at_ns) return true;
+  if (std::ranges::advance(start, kFewStarts, starts.end()); start == starts.end()) return false;
+  const auto gap_ns = static_cast<double>(later.end.at_ns - later.span_ns - earlier.end.at_ns);
+  if ((sum.earlier_runs + 1) * gap_ns > kMisplacedRuns * static_cast<double>(sum.span_ns)) {
+    return false;
+  }
+  // No generation's share of the sum may be less than it had of either part.
+  return covers([&](Nanos at_ns) { return excess_after_ns(sum, at_ns); },
+                [&](Nanos at_ns) {
+                  return std::max(excess_after_ns(earlier, at_ns), excess_after_ns(later, at_ns));
+                },
+                starts, first_ns, sum.end.at_ns);
+}
+
+bool sum_two(std::vector<Outlier>& list, const GenerationStarts& starts) {
+  for (auto later = list.begin(); later != list.end(); ++later) {
+    // A chain that folds here shows the newest link's own outliers, which must not count twice.
+    if (later->end.depth + 1 >= list.back().end.depth) break;
+    const auto earlier = std::find_if(
+        list.begin(), later, [&](const Outlier& one) { return can_sum(one, *later, starts); });
+    if (earlier == later) continue;
+    *later = sum_of(*earlier, *later);
+    list.erase(earlier);
+    return true;
+  }
+  return false;
+}
+
+// Whether it is the largest since some start.
+bool needed(const Outlier& outlier, const std::vector<Outlier>& list,
+            const GenerationStarts& starts) {
+  const auto own_ns = [&](Nanos at_ns) { return excess_after_ns(outlier, at_ns); };
+  const auto others_ns = [&](Nanos at_ns) {
+    Nanos most_ns = 0;
+    for (const Outlier& other : list) {
+      if (&other != &outlier) most_ns = std::max(most_ns, excess_after_ns(other, at_ns));
+    }
+    return most_ns;
+  };
+  const auto inside = starts.lower_bound(outlier.end.at_ns - outlier.span_ns);
+  const Nanos from_ns = inside == starts.begin() ? -1 : *std::prev(inside);
+  return !covers(others_ns, own_ns, starts, from_ns, outlier.end.at_ns);
+}
+
+// Whether it would be needed if a generation had begun just before it.
+bool may_be_needed(const Outlier& outlier, const std::vector<Outlier>& list,
+                   const GenerationStarts& starts) {
+  if (!starts.some_come_late || list.back().end.at_ns - outlier.end.at_ns > kYoungNs) return false;
+  return std::ranges::none_of(list, [&](const Outlier& other) {
+    return &other != &outlier &&
+           excess_after_ns(other, outlier.end.at_ns - 1) >= outlier.total_excess_ns();
+  });
+}
+
+}  // namespace
+
+void encode(const Stall& stall, ByteWriter& out) {
+  out.id(stall.kind);
+  out.id(stall.node);
+  out.id(stall.peer);
+  out.zigzag(stall.duration_ns);
+  out.zigzag(stall.typical_ns);
+}
+
+Stall decode_stall(ByteReader& in) {
+  return {in.id(CauseKind::relay), in.node(), in.node(), in.span_ns(), in.span_ns()};
+}
+
+void Stalls::add(const Stall& stall) {
+  const auto rival = std::ranges::find(stalls_, stall.kind, &Stall::kind);
+  if (rival == stalls_.end()) {
+    stalls_.push_back(stall);
+  } else if (excess_ns(stall) > excess_ns(*rival)) {
+    *rival = stall;
+  }
+}
+
+void Stalls::add(const Stalls& others) {
+  for (const Stall& stall : others.stalls_) add(stall);
+}
+
+void Stalls::encode(ByteWriter& out) const {
+  out.varint(stalls_.size());
+  for (const Stall& stall : stalls_) lastin::encode(stall, out);
+}
+
+Stalls Stalls::decode(ByteReader& in) {
+  Stalls stalls;
+  for (std::size_t left = in.count(); left > 0; --left) stalls.add(decode_stall(in));
+  return stalls;
+}
+
+std::string_view PathSummary::encoded() const {
+  if (!outliers_) return {};
+  return {outliers_.get() + sizeof(Length),
+          ByteReader({outliers_.get(), sizeof(Length)}).fixed<Length>()};
+}
+
+void PathSummary::set_encoded(std::string_view bytes) {
+  const auto length = static_cast<Length>(bytes.size());
+  auto copy = std::make_shared_for_overwrite<char[]>(sizeof length + length);
+  std::memcpy(copy.get(), &length, sizeof length);
+  std::ranges::copy(bytes, copy.get() + sizeof length);
+  outliers_ = std::move(copy);
+}
+
+Outlier Outlier::after(Nanos at_ns) const {
+  Outlier part = *this;
+  if (end.at_ns - span_ns > at_ns || earlier_runs == 0) return part;
+  part.span_ns = end.at_ns - at_ns - 1;
+  const double share = static_cast<double>(part.span_ns) / static_cast<double>(span_ns);
+  part.earlier_runs = static_cast<std::uint32_t>(earlier_runs * share);
+  part.earlier_excess_ns = earlier_excess_ns / earlier_runs * part.earlier_runs;
+  return part;
+}
+
+void PathSummary::Contents::encode(ByteWriter& out) const {
+  out.clear();
+  out.zigzag(lost_ns);
+  out.zigzag(lost_at_ns);
+  PathPosition previous;
+  for (const Outlier& one : outliers) {
+    lastin::encode(one.what, out);
+    if (one.what.kind == CauseKind::op) out.fixed(one.kind);
+    out.id(one.op);
+    out.varint(one.end.depth - previous.depth);
+    out.zigzag(one.end.at_ns - previous.at_ns);
+    previous = one.end;
+    out.varint(one.earlier_runs);
+    if (one.earlier_runs == 0) continue;
+    out.zigzag(one.earlier_excess_ns);
+    out.zigzag(one.span_ns);
+  }
+}
+
+PathSummary::Contents PathSummary::contents() const try {
+  if (encoded().empty()) return {};
+  ByteReader in(encoded());
+  Contents all{{}, in.span_ns(), in.span_ns()};
+  all.outliers.reserve(kMaxOutliers + 1);
+  for (PathPosition position; !in.done() && all.outliers.size() < kMaxOutliers;) {
+    Outlier& one = all.outliers.emplace_back(Outlier{decode_stall(in)});
+    if (one.what.kind == CauseKind::op) one.kind = in.fixed<KindId>();
+    one.op = in.id<OpId>();
+    one.end = position = {position.depth + in.varint(), position.at_ns + in.span_ns()};
+    one.earlier_runs = static_cast<std::uint32_t>(in.at_most(kMaxRuns));
+    if (one.earlier_runs == 0) continue;
+    one.earlier_excess_ns = in.span_ns();
+    one.span_ns = in.span_ns();
+  }
+  return all;
+} catch (const Malformed&) {
+  // A peer's nonsense must not fail the op that happens to look at it.
+  return {};
+}
+
+// The largest always stays, for barriers that have yet to trigger. Beyond the needed ones, a sum
+// that keeps growing outlasts a single delay of its size, which ages. So a node that is a little
+// slow in every step comes to outweigh what it should.
+void PathSummary::Contents::shrink(const GenerationStarts& starts) {
+  if (sum_two(outliers, starts)) return;
+  const Outlier* largest = &*std::ranges::max_element(outliers, {}, &Outlier::total_excess_ns);
+  const auto worth = [&](const Outlier& one) {
+    const auto excess = static_cast<double>(one.total_excess_ns());
+    const Nanos age_ns = outliers.back().end.at_ns - one.end.at_ns + one.span_ns;
+    return std::pair(&one == largest                        ? 3
+                     : needed(one, outliers, starts)        ? 2
+                     : may_be_needed(one, outliers, starts) ? 1
+                                                            : 0,
+                     excess * excess / static_cast<double>(std::abs(age_ns) + kYoungNs));
+  };
+  auto least = outliers.begin();
+  auto least_worth = worth(*least);
+  for (auto one = std::next(least); std::next(one) != outliers.end(); ++one) {
+    if (const auto own = worth(*one); own < least_worth) {
+      least = one;
+      least_worth = own;
+    }
+  }
+  if (least_worth.first > 0) {
+    lost_ns = std::max(lost_ns, least->total_excess_ns());
+    lost_at_ns = std::max(lost_at_ns, least->end.at_ns);
+  }
+  outliers.erase(least);
+}
+
+Nanos PathSummary::lost_after_ns(Nanos at_ns) const {
+  const Contents all = contents();
+  const auto as_large = [&](const Outlier& one) {
+    return excess_after_ns(one, at_ns) >= all.lost_ns;
+  };
+  return all.lost_at_ns <= at_ns || std::ranges::any_of(all.outliers, as_large) ? 0 : all.lost_ns;
+}
+
+void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts) {
+  end.excess_ns = std::min(end.excess_ns + excess_ns(outlier.what), kMaxExcessNs);
+  Contents all = contents();
+  all.outliers.push_back(outlier);
+  // The generations that needed what was lost have ended.
+  const bool stale = !starts.empty() && *starts.begin() >= all.lost_at_ns;
+  if (excess_ns(outlier.what) >= all.lost_ns || stale) {
+    all.lost_ns = all.lost_at_ns = 0;
+  }
+  if (all.outliers.size() > kMaxOutliers) all.shrink(starts);
+  ByteWriter out;
+  out.fixed(std::array<char, kMaxBytes>{});  // Only makes room, in one allocation instead of four.
+  for (all.encode(out); out.size() > kMaxBytes; all.encode(out)) all.shrink(starts);
+  set_encoded(out.view());
+}
+
+// The outliers' length is written plus one, which leaves zero to mean "as before" in a stream.
+void PathSummary::encode(ByteWriter& out) const {
+  encode_position(end, out);
+  out.varint(encoded().size() + 1);
+  out.bytes(encoded());
+}
+
+PathSummary PathSummary::decode(ByteReader& in, PathSummary& likely) {
+  return PathSummaryStream().decode(in, likely);
+}
+
+void PathSummaryStream::encode(const PathSummary& summary, ByteWriter& out) {
+  if (!std::exchange(whole_, false) &&
+      (summary.shares_outliers(previous_) || summary.encoded() == previous_.encoded())) {
+    encode_position(summary.end, out);
+    out.varint(0);
+  } else {
+    summary.encode(out);
+    previous_ = summary;
+  }
+}
+
+PathSummary PathSummaryStream::decode(ByteReader& in, PathSummary& likely) {
+  previous_.end = decode_position(in);
+  if (const std::uint64_t length = in.at_most(PathSummary::kMaxBytes + 1); length > 0) {
+    const std::string_view bytes = in.bytes(length - 1);
+    if (bytes != likely.encoded()) likely.set_encoded(bytes);
+    previous_.outliers_ = likely.outliers_;
+  }
+  return previous_;
+}
+
+}  // namespace lastin

@@ -1,0 +1,127 @@
+// What each link carries forward about the path behind it, so that a cause outlives the rings.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "record/record.h"
+
+namespace lastin {
+
+struct OpRef {
+  NodeId node{};
+  OpId op{};
+  bool operator==(const OpRef&) const = default;
+};
+
+constexpr Nanos excess_ns(const Stall& stall) { return stall.duration_ns - stall.typical_ns; }
+void encode(const Stall& stall, ByteWriter& out);
+Stall decode_stall(ByteReader& in);
+
+// The worst relay and the worst message on a stretch of path. Nearly always empty.
+class Stalls {
+ public:
+  void add(const Stall& stall);
+  void add(const Stalls& others);
+  [[nodiscard]] const std::vector<Stall>& all() const { return stalls_; }
+  void encode(ByteWriter& out) const;
+  static Stalls decode(ByteReader& in);
+
+ private:
+  std::vector<Stall> stalls_;
+};
+
+// A place on a path: how many ops, how much time, and how much of that beyond the typical, lie
+// between the run's start and it.
+struct PathPosition {
+  std::uint64_t depth = 0;
+  Nanos at_ns = 0;
+  Nanos excess_ns = 0;
+};
+
+// Something on a path that took unusually long, or several like runs of it.
+struct Outlier {
+  Stall what;        // The latest run. An op is a Stall of kind `op` here.
+  KindId kind{};     // Zero unless it is an op.
+  OpId op{};         // For a wait, the op before it.
+  PathPosition end;  // Without `excess_ns`.
+  std::uint32_t earlier_runs = 0;
+  Nanos earlier_excess_ns = 0;
+  Nanos span_ns = 0;  // From the end of the earliest run to `end`.
+
+  [[nodiscard]] Nanos total_excess_ns() const { return excess_ns(what) + earlier_excess_ns; }
+  // Leaves out the runs up to `at_ns`, taking them to be evenly spread. It must end after that.
+  [[nodiscard]] Outlier after(Nanos at_ns) const;
+};
+
+// Where on the path each barrier's open generation began.
+struct GenerationStarts : std::multiset<Nanos> {
+  using multiset::multiset;
+  // This node hears of some only after a while, so any recent place may be a start too.
+  bool some_come_late = false;
+};
+
+// A path's outliers, in bounded space. Like runs of one culprit are summed, and the largest outlier
+// since each generation start is kept. If those alone are too many, the summary says what it lost.
+class PathSummary {
+ public:
+  static constexpr std::size_t kMaxOutliers = 8;
+  static constexpr std::size_t kMaxBytes = 310;  // Of the outliers. The C API has room for no more.
+
+  PathPosition end;
+
+  // Oldest first. It decodes them, which few ops need: most only pass the bytes on.
+  [[nodiscard]] std::vector<Outlier> outliers() const { return contents().outliers; }
+  // Not zero if something after `at_ns` was evicted that is larger than all that is kept there.
+  // Then it bounds that excess.
+  [[nodiscard]] Nanos lost_after_ns(Nanos at_ns) const;
+  void add(const Outlier& outlier, const GenerationStarts& starts);
+
+  void encode(ByteWriter& out) const;
+  // Shares the outliers of `likely` if they are the same, as they mostly are, and else updates it.
+  static PathSummary decode(ByteReader& in, PathSummary& likely);
+  // A quick test: true means the same outliers, false means nothing.
+  [[nodiscard]] bool shares_outliers(const PathSummary& other) const {
+    return outliers_ == other.outliers_;
+  }
+
+ private:
+  friend class PathSummaryStream;
+
+  struct Contents {
+    std::vector<Outlier> outliers;
+    Nanos lost_ns = 0;     // The largest outlier that a generation needed and that was evicted,
+    Nanos lost_at_ns = 0;  // and where the latest such ended.
+
+    void shrink(const GenerationStarts& starts);
+    void encode(ByteWriter& out) const;
+  };
+
+  [[nodiscard]] Contents contents() const;
+  [[nodiscard]] std::string_view encoded() const;
+  void set_encoded(std::string_view bytes);
+
+  // The length of the encoding, then the encoding. Every entry of a ring may have its own.
+  std::shared_ptr<const char[]> outliers_;
+};
+
+// One end of an ordered, lossless stream of summaries. Outliers are most of a message and seldom
+// change, so they are left out while they are those of the previous summary. Each summary must be
+// decoded.
+class PathSummaryStream {
+ public:
+  void encode(const PathSummary& summary, ByteWriter& out);
+  // The next summary goes whole, for a receiver that may not have had the previous one.
+  void restart() { whole_ = true; }
+  // Also takes what PathSummary::encode wrote.
+  PathSummary decode(ByteReader& in, PathSummary& likely);
+
+ private:
+  PathSummary previous_;
+  bool whole_ = false;
+};
+
+}  // namespace lastin

@@ -1,1 +1,0 @@
-lastin_component(shipper lastin_store lastin_net Threads::Threads)

@@ -1,0 +1,299 @@
+#include "store/collector/append_disk.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "net/small_file.h"
+#include "store/log/checksum.h"
+
+namespace lastin {
+namespace {
+
+enum class FrameKind : std::uint8_t { changes, index };
+enum class Change : std::uint8_t { put, erase };
+
+// Its length, checksum and kind.
+constexpr std::uint64_t kFrameHeadBytes = 4 + 8 + 1;
+// A cold reader reads the last index and all after it. This keeps indexes to a 16th of the file.
+constexpr std::uint64_t kLeastBytesBetweenIndexes = 128U << 10;
+constexpr std::uint64_t kBytesAnIndexByte = 16;
+constexpr std::uint64_t kLeastReadBytes = 256U << 10;
+constexpr std::string_view kHeaderPlace = "lastin rows";
+
+std::string frame_of(FrameKind kind, std::string_view body, std::uint64_t at) {
+  const std::string sealed =
+      with_checksum(std::to_string(at), std::string(1, static_cast<char>(kind)).append(body));
+  ByteWriter out;
+  out.fixed(static_cast<std::uint32_t>(sealed.size()));
+  return out.str() + sealed;
+}
+
+ino_t inode_of(const Fd& file) {
+  struct stat status {};
+  return fstat(file.get(), &status) == 0 ? status.st_ino : 0;
+}
+
+}  // namespace
+
+// The file as it is at one moment.
+class AppendDisk::Frames {
+ public:
+  struct Frame {
+    std::uint64_t end = 0;          // As its length has it.
+    std::optional<FrameKind> kind;  // Nothing unless it is whole.
+    std::string_view body;          // Valid until the next call.
+  };
+
+  explicit Frames(AppendDisk& disk) : disk_(disk) {
+    struct stat status {};
+    if (fstat(disk.file_.get(), &status) != 0) disk.fail("read");
+    size_ = static_cast<std::uint64_t>(status.st_size);
+  }
+
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+
+  // Where the header says that the last index is, or else 0.
+  std::uint64_t last_index() {
+    const std::string header = disk_.read_file({0, kHeaderBytes});
+    const auto bytes = without_checksum(kHeaderPlace, header);
+    return bytes ? ByteReader(*bytes).fixed<std::uint64_t>() : 0;
+  }
+
+  Frame at(std::uint64_t start) {
+    const std::string_view length = bytes(start, 4);
+    if (length.empty()) return {size_};
+    const std::uint64_t size = ByteReader(length).fixed<std::uint32_t>();
+    const auto whole = without_checksum(std::to_string(start), bytes(start + 4, size));
+    if (!whole) return {start + 4 + size};
+    ByteReader in(*whole);
+    return {start + 4 + size, in.id(FrameKind::index), in.rest()};
+  }
+
+ private:
+  // Empty if the file ends first.
+  std::string_view bytes(std::uint64_t start, std::uint64_t count) {
+    if (start > size_ || count > size_ - start) return {};
+    if (start < read_at_ || start + count > read_at_ + read_.size()) {
+      read_ = disk_.read_file({start, std::min(std::max(count, kLeastReadBytes), size_ - start)});
+      read_at_ = start;
+    }
+    return read_.size() < count ? "" : std::string_view(read_).substr(start - read_at_, count);
+  }
+
+  AppendDisk& disk_;
+  std::uint64_t size_ = 0;
+  std::uint64_t read_at_ = 0;
+  std::string read_;
+};
+
+AppendDisk::AppendDisk(std::filesystem::path file, Access access) : path_(std::move(file)) {
+  open_file(access == Access::write ? O_RDWR : O_RDONLY);
+  take_frames();
+  if (access == Access::read) return;
+  // After a failed sync, the kernel may take the last frame for written although it is not.
+  if (ftruncate(file_.get(), static_cast<off_t>(end_)) != 0) fail("write");
+  write_synced(read_file({last_at_, end_ - last_at_}), last_at_);
+}
+
+// NFS promises what others have written only to an open() that comes later.
+void AppendDisk::open_file(int flags) {
+  look_afresh(path_);
+  file_ = Fd(open(path_.c_str(), flags | O_CLOEXEC));
+  if (!file_) fail("open");
+}
+
+bool AppendDisk::refresh() {
+  const Fd before = std::move(file_);
+  open_file(O_RDONLY);
+  if (inode_of(before) == inode_of(file_)) return take_frames();
+  // A repair has replaced it.
+  roll_back();
+  places_.clear();
+  end_ = kHeaderBytes;
+  take_frames();
+  return true;
+}
+
+bool AppendDisk::take_frames() {
+  Frames frames(*this);
+  if (frames.size() <= end_) return false;
+  const std::uint64_t before = end_;
+  const std::uint64_t index = frames.last_index();
+  std::uint64_t at = index > end_ && frames.at(index).kind == FrameKind::index ? index : end_;
+  Frames::Frame frame;
+  try {
+    for (; (frame = frames.at(at)).kind; at = end_ = frame.end) {
+      roll_back();
+      last_at_ = at;
+      if (frame.kind == FrameKind::changes) take_changes(frame.body, at + kFrameHeadBytes);
+      if (frame.kind == FrameKind::index) take_index(frame.body, at);
+    }
+    // Each commit is synced before the next begins, so only the last can be torn.
+    if (frames.at(frame.end).kind == FrameKind::changes) throw Malformed("a frame is not whole");
+  } catch (const Malformed& failure) {
+    throw DiskCorrupt(
+        fmt::format("{} is damaged at byte {}: {}", path_.string(), at, failure.what()));
+  }
+  // On its collector's host a frame shows before it is synced, and a reader vouches for it.
+  if (end_ != before && fdatasync(file_.get()) != 0 && errno != EINVAL && errno != EROFS) {
+    fail("sync");
+  }
+  return end_ != before;
+}
+
+void AppendDisk::take_changes(std::string_view body, std::uint64_t at) {
+  for (ByteReader in(body); !in.done();) {
+    const Change change = in.id(Change::erase);
+    const std::string_view key = in.text();
+    const std::string_view other = in.text();
+    if (change == Change::put) {
+      const auto offset = static_cast<std::uint64_t>(other.data() - body.data());
+      places_[std::string(key)] = {at + offset, other.size()};
+    } else if (key < other) {
+      places_.erase(places_.lower_bound(key), places_.lower_bound(other));
+    }
+  }
+}
+
+void AppendDisk::take_index(std::string_view body, std::uint64_t at) {
+  places_.clear();
+  std::string key;
+  for (ByteReader in(body); !in.done();) {
+    key.resize(in.at_most(key.size()));
+    key += in.text();
+    const std::uint64_t value_at = in.at_most(at);
+    places_.emplace_hint(places_.end(), key, Place{value_at, in.at_most(at - value_at)});
+  }
+}
+
+std::string AppendDisk::index() const {
+  ByteWriter out;
+  std::string_view previous;
+  for (const auto& [key, place] : places_) {
+    const auto shared =
+        static_cast<std::size_t>(std::ranges::mismatch(key, previous).in1 - key.begin());
+    out.varint(shared);
+    out.text(std::string_view(key).substr(shared));
+    out.varint(place.at);
+    out.varint(place.size);
+    previous = key;
+  }
+  return out.str();
+}
+
+std::string AppendDisk::read_file(Place place) {
+  std::string bytes(place.size, '\0');
+  std::size_t done = 0;
+  while (done < bytes.size()) {
+    const ssize_t count =
+        pread(file_.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(place.at + done));
+    if (count < 0) fail("read");
+    if (count == 0) break;
+    done += static_cast<std::size_t>(count);
+  }
+  bytes.resize(done);
+  return bytes;
+}
+
+std::string AppendDisk::value_at(Place place) {
+  if (place.at < end_ + kFrameHeadBytes) return read_file(place);
+  return std::string(changes_.view().substr(place.at - end_ - kFrameHeadBytes, place.size));
+}
+
+std::optional<std::string> AppendDisk::get(std::string_view key) {
+  const auto found = places_.find(key);
+  return found == places_.end() ? std::nullopt : std::optional(value_at(found->second));
+}
+
+std::optional<Row> AppendDisk::last(std::string_view from, std::string_view end) {
+  auto row = places_.lower_bound(end);
+  if (row == places_.begin() || (--row)->first < from) return std::nullopt;
+  return Row{row->first, value_at(row->second)};
+}
+
+std::vector<Row> AppendDisk::scan(std::string_view from, std::string_view end) {
+  std::vector<Row> rows;
+  for (auto row = places_.lower_bound(from); row != places_.end() && row->first < end; ++row) {
+    rows.push_back({row->first, value_at(row->second)});
+  }
+  return rows;
+}
+
+void AppendDisk::put(std::string_view key, std::string_view value) {
+  changes_.id(Change::put);
+  changes_.text(key);
+  changes_.text(value);
+  std::string own(key);
+  undo_.emplace_back(places_.extract(own), own);
+  places_[std::move(own)] = {end_ + kFrameHeadBytes + changes_.size() - value.size(), value.size()};
+}
+
+void AppendDisk::erase(std::string_view from, std::string_view end) {
+  const std::size_t before = undo_.size();
+  for (auto row = places_.lower_bound(from); row != places_.end() && row->first < end;) {
+    std::string key = row->first;
+    undo_.emplace_back(places_.extract(row++), std::move(key));
+  }
+  if (undo_.size() == before) return;
+  changes_.id(Change::erase);
+  changes_.text(from);
+  changes_.text(end);
+}
+
+void AppendDisk::commit() try {
+  if (changes_.size() == 0) return;
+  std::string frames = frame_of(FrameKind::changes, changes_.view(), end_);
+  const std::uint64_t index_at = end_ + frames.size();
+  const bool indexed = index_at >= std::max(index_due_, kLeastBytesBetweenIndexes);
+  if (indexed) {
+    const std::string body = index();
+    frames += frame_of(FrameKind::index, body, index_at);
+    index_due_ = index_at + std::max(kLeastBytesBetweenIndexes, kBytesAnIndexByte * body.size());
+  }
+  write_synced(frames, end_);
+  // What is synced to a file that has lost its name is no copy.
+  if (struct stat named{}; stat(path_.c_str(), &named) != 0 || named.st_ino != inode_of(file_)) {
+    throw DiskFailure(fmt::format("cannot find {} any more", path_.string()));
+  }
+  end_ += frames.size();
+  changes_.clear();
+  undo_.clear();
+  if (!indexed) return;
+  // Only a short cut, so it waits for the next sync.
+  ByteWriter header;
+  header.fixed(index_at);
+  write_file(with_checksum(kHeaderPlace, header.view()), 0);
+} catch (const DiskFailure& failure) {
+  throw DiskCorrupt(failure.what());
+}
+
+void AppendDisk::roll_back() noexcept {
+  for (; !undo_.empty(); undo_.pop_back()) {
+    places_.erase(undo_.back().second);
+    places_.insert(std::move(undo_.back().first));
+  }
+  changes_.clear();
+}
+
+void AppendDisk::write_file(std::string_view bytes, std::uint64_t at) {
+  while (!bytes.empty()) {
+    const ssize_t count = pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(at));
+    if (count < 0) fail("write");
+    bytes.remove_prefix(static_cast<std::size_t>(count));
+    at += static_cast<std::uint64_t>(count);
+  }
+}
+
+void AppendDisk::write_synced(std::string_view bytes, std::uint64_t at) {
+  write_file(bytes, at);
+  if (fdatasync(file_.get()) != 0) fail("sync");
+}
+
+void AppendDisk::fail(const char* doing) const {
+  throw DiskFailure(fmt::format("cannot {} {}: {}", doing, path_.string(), std::strerror(errno)));
+}
+
+}  // namespace lastin

@@ -1,0 +1,73 @@
+// A Disk in one file that only grows, for file systems that several machines share. It takes no
+// lock and maps nothing. Each commit is one checksummed frame, so a reader on another machine, who
+// may see any prefix of the file, sees the disk as it was after some commit.
+//
+// The keys are kept in memory. Space is never used again, so it suits one run and not a standing
+// collector.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/bytes.h"
+#include "net/fd.h"
+#include "store/collector/disk.h"
+
+namespace lastin {
+
+class AppendDisk final : public Disk {
+ public:
+  // The file must exist, and only one process may ever write it. One that reads may make changes
+  // too, which stay in its memory: it must not commit them. Throws DiskFailure.
+  AppendDisk(std::filesystem::path file, Access access);
+  // An empty one with no file, for such changes.
+  AppendDisk() = default;
+
+  // Changes in memory are rolled back if there is anything new.
+  bool refresh() override;
+
+  std::optional<std::string> get(std::string_view key) override;
+  std::optional<Row> last(std::string_view from, std::string_view end) override;
+  std::vector<Row> scan(std::string_view from, std::string_view end) override;
+  std::uint64_t size_bytes() override { return end_; }
+  void put(std::string_view key, std::string_view value) override;
+  void erase(std::string_view from, std::string_view end) override;
+  // After a failure the frame may yet be whole in the file, where readers find it. So this throws
+  // DiskCorrupt, and only a disk that is opened anew may go on.
+  void commit() override;
+  void roll_back() noexcept override;
+
+ private:
+  struct Place {
+    std::uint64_t at = 0;  // From end_ on, it is in changes_.
+    std::uint64_t size = 0;
+  };
+  using Places = std::map<std::string, Place, std::less<>>;
+  class Frames;
+
+  void open_file(int flags);
+  bool take_frames();
+  void take_changes(std::string_view body, std::uint64_t at);
+  void take_index(std::string_view body, std::uint64_t at);
+  [[nodiscard]] std::string index() const;
+  // Less, if the file ends first.
+  std::string read_file(Place place);
+  std::string value_at(Place place);
+  void write_file(std::string_view bytes, std::uint64_t at);
+  void write_synced(std::string_view bytes, std::uint64_t at);
+  [[noreturn]] void fail(const char* doing) const;
+
+  static constexpr std::uint64_t kHeaderBytes = 16;
+
+  std::filesystem::path path_;
+  Fd file_;
+  Places places_;
+  std::uint64_t end_ = kHeaderBytes;  // Of the last whole frame,
+  std::uint64_t last_at_ = end_;      // and its start.
+  std::uint64_t index_due_ = 0;
+  ByteWriter changes_;
+  // What the changes have replaced, and the keys that they have put, in order.
+  std::vector<std::pair<Places::node_type, std::string>> undo_;
+};
+
+}  // namespace lastin

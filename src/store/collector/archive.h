@@ -1,0 +1,104 @@
+// What one collector keeps, as checksummed rows on a Disk. It holds no state of its own, and its
+// writes wait for the disk's commit. Any call may throw DiskFailure.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "store/collector/disk.h"
+#include "store/log/protocol.h"
+
+namespace lastin {
+
+// Whether a reply should leave with what it has, so that a slow disk is not taken for a frozen one.
+using Overdue = std::function<bool()>;
+
+inline constexpr std::uint32_t kFormatVersion = 2;
+
+// The problem in the answers from a disk that has the loss mark.
+inline constexpr const char* kLostRows = "its disk was damaged, and it has not caught up since";
+
+struct Identity {
+  std::uint32_t format = kFormatVersion;
+  Slot slot{};
+  std::uint32_t slots = 0;
+  std::string host;
+  bool operator==(const Identity&) const = default;
+};
+
+struct Replica {
+  Log log;
+  Extent extent;
+  Generation packed_to{};         // The entries from here on are in small rows,
+  std::uint64_t loose_bytes = 0;  // which hold this much.
+  Generation summarised_to{};
+  static Replica empty(const Log& log);
+  bool operator==(const Replica&) const = default;
+};
+
+template <class Item>
+struct Scan {
+  std::vector<Item> items;
+  bool damaged = false;  // Some rows could not be read.
+};
+
+class Archive {
+ public:
+  explicit Archive(Disk& disk) : disk_(disk) {}
+
+  // Nothing if it is absent or damaged. Throws BadInput if a later version of lastin wrote it.
+  std::optional<Identity> identity();
+  void put(const Identity& identity);
+
+  // The mark that damage has taken rows from this disk, and that it has not caught up from all its
+  // peers since. Until then it may once have had anything that it lacks.
+  bool has_loss_mark();
+  void set_loss_mark(bool marked);
+
+  // Runs come without their hosts, which are many and seldom needed.
+  Scan<RunFacts> runs(std::optional<RunId> only = {});
+  std::optional<std::vector<HostInfo>> hosts(RunId run);
+  void put(const RunFacts& run);
+  void put_hosts(const RunInfo& run);
+  // Takes a deleted run's hosts and logs out of the catalogue. Its own row stays, as the mark.
+  void erase_logs(RunId run);
+  // Erases about a megabyte of its entries and summaries. Returns whether there were any.
+  bool erase_some(RunId run);
+
+  Scan<Replica> replicas(std::optional<RunId> of = {});
+  Scan<Replica> replica(LogId log);
+  void put(const Replica& replica);
+  // As Reply::orphans.
+  std::vector<LogId> orphans();
+  // Removes the rows that make runs() and replicas() report damage.
+  void erase_damaged_catalogue();
+
+  // The entries that overlap [from, end), until `budget_bytes`, which they are taken from, is used
+  // or the reply is `overdue`.
+  Slice read(const Replica& replica, Generation from, Generation end, std::size_t& budget_bytes,
+             const Overdue& overdue = {});
+  Slice read(const Replica& replica, Generation from, Generation end);
+  // The entries must continue the replica. The caller then puts the changed replica.
+  void append(Replica& replica, std::span<const Entry> entries);
+  // Appends too, but keeps the rows that lie past the extent, and extends it over those that
+  // follow.
+  void reclaim(Replica& replica, std::span<const Entry> entries);
+  // Stores again those of a peer's entries that cannot be read here, and gives their number.
+  std::size_t mend(const Replica& replica, std::span<const Entry> entries);
+
+  // Nothing if it is absent or damaged.
+  std::optional<std::string> summary(LogId log, Block block);
+  void put(LogId log, const StoredSummary& summary);
+
+ private:
+  // The undamaged row that holds the generation, or else nothing.
+  std::vector<Entry> row_holding(LogId log, Generation generation);
+  void put_packed(LogId log, std::span<const Entry> entries);
+
+  Disk& disk_;
+};
+
+// Answers a query (is_query), leaving the state for the caller to fill in.
+Reply answer(Archive archive, const Request& query, const Overdue& overdue = {});
+
+}  // namespace lastin

@@ -1,0 +1,282 @@
+#include "store/collector/collector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+constexpr std::size_t kMaxSuspects = 4096;
+constexpr std::size_t kMaxHeartbeats = 65'536;
+constexpr Nanos kHeartbeatExpiry = 10 * kSecond;
+constexpr Nanos kPauseAfterDiskFailure = 500 * kMilli;
+
+}  // namespace
+
+Collector::Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTime now,
+                     std::uint64_t twins)
+    : disk_(disk),
+      self_(std::move(self)),
+      index_(disk, self_.slot),
+      peers_(index_, self_, incarnation, twins),
+      maintenance_(index_, now),
+      state_(peers_.state()) {
+  const std::optional<Identity> stored = index_.archive().identity();
+  if (stored && (stored->slot != self_.slot || stored->slots != self_.slots)) {
+    throw BadInput(fmt::format(
+        "the data belongs to collector {} of {}, but --collectors makes this one {} of {}; keep "
+        "the list's length and order, or use an empty folder",
+        raw(stored->slot) + 1, stored->slots, raw(self_.slot) + 1, self_.slots));
+  }
+  identity_stored_ = stored == self_;
+}
+
+template <class Work>
+bool Collector::transact(Work work) {
+  try {
+    const bool written = work();
+    if (!identity_stored_) index_.archive().put(self_);
+    if (index_.commit(written || !identity_stored_)) {
+      ++counts_.syncs;
+      identity_stored_ = true;
+      problem_.clear();
+    }
+    return true;
+  } catch (const DiskCorrupt&) {
+    throw;
+  } catch (const DiskFailure& failure) {
+    index_.roll_back();
+    ++counts_.disk_failures;
+    problem_ = failure.what();
+    return false;
+  }
+}
+
+std::vector<Reply> Collector::serve(std::span<const Request> requests, LocalTime now) {
+  for (const Request& request : requests) {
+    if (const auto* peer = std::get_if<Changes>(&request)) {
+      peers_.note(peer->asker, peer->incarnation);
+    }
+    const auto* write = std::get_if<Write>(&request);
+    if (write != nullptr && write->heartbeat && heartbeats_.size() < kMaxHeartbeats) {
+      heartbeats_[{write->heartbeat->run, write->heartbeat->node}] = {*write->heartbeat, now};
+    }
+  }
+  // Before the sync, so that no query shows what it stores together with a replaced incarnation.
+  share_state();
+  const bool stored = transact([&] {
+    for (const Request& request : requests) {
+      const auto* write = std::get_if<Write>(&request);
+      if (write == nullptr) continue;
+      for (const RunFacts& run : write->runs) index_.stage(run);
+      for (const Parcel& parcel : write->parcels) {
+        const Slot last = std::ranges::max(parcel.log.replicas);
+        if (raw(last) < self_.slots && !index_.stage(parcel.log, parcel.entries)) peers_.hurry();
+      }
+    }
+    return false;
+  });
+  std::vector<Reply> replies;
+  for (const Request& request : requests) {
+    replies.push_back(reply_to(request, now));
+    if (!stored && std::holds_alternative<Write>(request)) replies.back().problem = problem_;
+  }
+  return replies;
+}
+
+Reply Collector::reply_to(const Request& request, LocalTime now) {
+  Reply reply{peers_.state()};
+  try {
+    if (const auto* write = std::get_if<Write>(&request)) {
+      for (const Parcel& parcel : write->parcels) {
+        const Replica* replica = index_.find(parcel.log.id);
+        if (replica == nullptr || replica->log != parcel.log) continue;
+        reply.slices.push_back({replica->log, replica->extent});
+      }
+    } else if (const auto* changes = std::get_if<Changes>(&request)) {
+      const bool same_life = changes->asked == reply.state.incarnations[raw(self_.slot)];
+      index_.changes(changes->asker, same_life ? changes->after : 0, reply);
+    } else {
+      for (const auto& [who, heard] : heartbeats_) {
+        reply.heartbeats.push_back({heard.first, now - heard.second});
+      }
+      reply.problem = problem_;
+      reply.health = health();
+    }
+  } catch (const DiskCorrupt&) {
+    throw;
+  } catch (const DiskFailure& failure) {
+    reply.problem = failure.what();
+  }
+  return reply;
+}
+
+Health Collector::health() {
+  Health health = counts_;
+  health.runs = static_cast<std::uint64_t>(
+      std::ranges::count_if(index_.runs(), [](const auto& run) { return !run.second.deleted; }));
+  health.logs = index_.replicas().size();
+  health.disk_bytes = disk_.size_bytes();
+  health.logs_behind = peers_.logs_behind();
+  health.damaged_spots = damage_.spots().size();
+  health.generations_stored = index_.generations_stored();
+  return health;
+}
+
+// What is absent counts only if this collector was sure before it looked. What is present counts
+// with the incarnations known after it looked, since only later ones are bound to be given it.
+Reply Collector::query(const Request& request, Disk& view, const Overdue& overdue) {
+  std::unique_lock lock(mutex_);
+  CollectorState state = state_;
+  const bool marked = marked_;
+  lock.unlock();
+  const ReplicaIndex::Least least = index_.least_for(request);
+  view.refresh();
+  Reply reply = answer(Archive(view), request, overdue);
+  if (reply.problem.empty() &&
+      (reply.runs.size() < least.runs || reply.slices.size() < least.slices)) {
+    reply.problem = "its catalogue is damaged";
+  }
+
+  lock.lock();
+  state.caught_up = state.caught_up &&
+                    state.incarnations[raw(self_.slot)] == state_.incarnations[raw(self_.slot)];
+  state.incarnations = state_.incarnations;
+  reply.state = std::move(state);
+  const auto suspect = [&](LogId log, Generation at) {
+    if (suspects_.size() < kMaxSuspects) suspects_.emplace(log, at);
+  };
+  for (const Slice& slice : reply.slices) {
+    if (slice.damaged_at) suspect(slice.log.id, *slice.damaged_at);
+  }
+  if (!reply.problem.empty()) {
+    suspect_catalogue_ = true;
+    if (const auto* read = std::get_if<Read>(&request)) {
+      for (const ReadRange& want : read->ranges) suspect(want.log, want.from);
+    }
+  } else if (marked) {
+    reply.problem = kLostRows;
+  }
+  return reply;
+}
+
+std::optional<Request> Collector::ask(Slot peer, LocalTime now) {
+  std::optional<Request> request = peers_.ask(peer, damage_.spots(), now);
+  share_state();
+  return request;
+}
+
+void Collector::on_reply(Slot peer, const Reply& reply, LocalTime now) {
+  const bool stored = transact([&] {
+    const std::uint64_t repaired_before = counts_.entries_repaired;
+    for (const RunFacts& run : reply.runs) index_.stage(run);
+    for (const Slice& slice : reply.slices) {
+      const Replica* replica = index_.find(slice.log.id);
+      if (replica != nullptr && damage_.first_in(slice.log.id)) {
+        counts_.entries_repaired += index_.archive().mend(*replica, slice.entries);
+      }
+      index_.stage(slice.log, slice.entries);
+    }
+    return counts_.entries_repaired != repaired_before;
+  });
+  if (stored) {
+    for (const Slice& slice : reply.slices) admit_loss(slice, now);
+    peers_.on_reply(peer, reply, now);
+    for (const Slice& slice : reply.slices) review_damage(reply, slice, now);
+    if (index_.has_loss_mark() && peers_.state().sure_of_all()) {
+      index_.stage_caught_up();
+      transact([] { return false; });
+    }
+  } else {
+    peers_.on_failure(peer, false, now);
+  }
+  share_state();
+}
+
+// The entry may have been saved on just these two. To stop before it would be to say it never was.
+void Collector::admit_loss(const Slice& theirs, LocalTime now) {
+  const LogId log = theirs.log.id;
+  const Replica* replica = index_.find(log);
+  if (!index_.has_loss_mark() || replica == nullptr || theirs.damaged_at != replica->extent.end) {
+    return;
+  }
+  const bool admitted = transact([&] {
+    index_.stage_extent(log, theirs.extent);
+    index_.stage(theirs.log, {});  // Its own rows may go further still.
+    return false;
+  });
+  if (admitted) maintenance_.scrub_again(*index_.find(log), *theirs.damaged_at, now);
+}
+
+void Collector::review_damage(const Reply& reply, const Slice& slice, LocalTime now) {
+  const LogId log = slice.log.id;
+  const Replica* replica = index_.find(log);
+  if (replica == nullptr) return;
+  if (!slice.entries.empty()) {
+    const auto at = damage_.forget(log, slice.entries.front().first, slice.entries.back().end());
+    if (at) maintenance_.scrub_again(*replica, *at, now);
+  }
+  const std::optional<Extent> shorter = damage_.hopeless(reply, slice);
+  if (!shorter) return;
+  // To take back entries is to come back with an old disk, so it takes a new incarnation.
+  peers_.renew({});
+  share_state();
+  const bool shortened = transact([&] {
+    index_.stage_extent(log, *shorter);
+    return false;
+  });
+  if (shortened) damage_.forget(log, shorter->end, Generation{~0ULL});
+}
+
+void Collector::on_failure(Slot peer, LocalTime now) {
+  peers_.on_failure(peer, true, now);
+  share_state();
+}
+
+void Collector::maintain(const Maintenance::Clock& clock) {
+  const LocalTime now = clock();
+  if (now < maintain_after_) return;
+  std::erase_if(heartbeats_, [&](const auto& heartbeat) {
+    return now - heartbeat.second.second > kHeartbeatExpiry;
+  });
+  damage_.forget_deleted(index_);
+  std::unique_lock lock(mutex_);
+  const std::set<Spot> suspects = std::exchange(suspects_, {});
+  const bool suspect_catalogue = std::exchange(suspect_catalogue_, false);
+  lock.unlock();
+
+  const bool done = transact([&] {
+    if (suspect_catalogue) index_.mend_catalogue();
+    for (const auto& [log, from] : suspects) {
+      const Replica* replica = index_.find(log);
+      if (replica == nullptr) continue;
+      const Slice slice = index_.archive().read(*replica, from, replica->extent.end);
+      if (slice.damaged_at) damage_.add(log, *slice.damaged_at);
+    }
+    return now >= maintenance_.due() && maintenance_.step(clock, damage_);
+  });
+  if (done) return;
+  maintenance_.start_over();
+  maintain_after_ = now + kPauseAfterDiskFailure;
+}
+
+LocalTime Collector::due() const {
+  return std::min(peers_.due(), std::max(maintenance_.due(), maintain_after_));
+}
+
+bool Collector::is_complete() const {
+  const auto closed = [](const auto& log) { return log.second.extent.closing.has_value(); };
+  return peers_.state().sure_of_all() && !index_.replicas().empty() &&
+         std::ranges::all_of(index_.replicas(), closed) &&
+         peers_.all_have_closed(index_.replicas().size());
+}
+
+void Collector::share_state() {
+  const std::lock_guard lock(mutex_);
+  state_ = peers_.state();
+  marked_ = index_.has_loss_mark();
+}
+
+}  // namespace lastin

@@ -1,0 +1,78 @@
+// One collector, as a state machine: time, messages and the disk are handed in. One thread drives
+// it, but query() may be called from any, so that reads do not wait for syncs.
+//
+// A failing disk makes it refuse writes and say why. DiskCorrupt is passed on: the caller should
+// repair the disk and start a new collector.
+#pragma once
+
+#include "store/collector/maintenance.h"
+#include "store/collector/peers.h"
+
+namespace lastin {
+
+class Collector {
+ public:
+  // `incarnation` should exceed all earlier ones of this slot, as the time of day does; if it does
+  // not, peers set that right. Throws BadInput if the disk belongs to another slot.
+  // `twins` is as in CollectorState.
+  Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTime now,
+            std::uint64_t twins = 0);
+
+  // Takes anything but queries. All the writes share one sync.
+  std::vector<Reply> serve(std::span<const Request> requests, LocalTime now);
+  // `view` is the same disk, opened for the calling thread.
+  Reply query(const Request& request, Disk& view, const Overdue& overdue = {});
+
+  // Each request that ask() gives must end in on_reply() or on_failure().
+  std::optional<Request> ask(Slot peer, LocalTime now);
+  void on_reply(Slot peer, const Reply& reply, LocalTime now);
+  void on_failure(Slot peer, LocalTime now);
+
+  // Call it, and ask() for each peer, at due() and after anything else.
+  void maintain(const Maintenance::Clock& clock);
+  // Leaves the disk to requests until then. Each call replaces the last.
+  void defer_maintenance(LocalTime until) { maintain_after_ = until; }
+  [[nodiscard]] LocalTime due() const;
+  // There are summaries to make or deleted runs to erase, and the disk takes writes.
+  [[nodiscard]] bool has_maintenance() const {
+    return index_.has_maintenance() && problem_.empty();
+  }
+
+  // For one of three that is about to end: it holds logs, all of them closed, and no peer needs
+  // them from it.
+  [[nodiscard]] bool is_complete() const;
+  [[nodiscard]] bool is_mpi(RunId run) const { return index_.is_mpi(run); }
+  void ask_peers_now() { peers_.hurry(); }
+
+ private:
+  // Runs `work`, which stages changes and says if it wrote rows itself, and commits them.
+  template <class Work>
+  bool transact(Work work);
+  Reply reply_to(const Request& request, LocalTime now);
+  Health health();
+  // Takes the peer's extent if that reaches past an entry that damage may have taken from both.
+  void admit_loss(const Slice& theirs, LocalTime now);
+  // Once a slice of a peer's reply has been stored.
+  void review_damage(const Reply& reply, const Slice& slice, LocalTime now);
+  void share_state();
+
+  Disk& disk_;
+  Identity self_;
+  bool identity_stored_ = false;
+  ReplicaIndex index_;
+  Peers peers_;
+  Maintenance maintenance_;
+  Damage damage_;
+  std::map<std::pair<RunId, NodeId>, std::pair<Heartbeat, LocalTime>> heartbeats_;
+  Health counts_;
+  std::string problem_;  // Why the last attempt to sync failed, if it did.
+  LocalTime maintain_after_;
+
+  std::mutex mutex_;  // Guards the rest, which queries share.
+  CollectorState state_;
+  std::set<Spot> suspects_;
+  bool suspect_catalogue_ = false;
+  bool marked_ = index_.has_loss_mark();
+};
+
+}  // namespace lastin

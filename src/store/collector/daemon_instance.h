@@ -1,0 +1,70 @@
+// One incarnation of a collector process. One thread, in run(), owns the state machine and the
+// writing side of the disk. Connections' threads answer queries themselves, and queue all else
+// for it, so that whatever arrives during one sync shares the next.
+#pragma once
+
+#include <condition_variable>
+
+#include "net/stream_server.h"
+#include "store/collector/collector.h"
+#include "store/collector/daemon.h"
+#include "store/log/socket_channel.h"
+
+namespace lastin {
+
+class Daemon::Instance {
+ public:
+  explicit Instance(const Daemon& daemon);
+  ~Instance();
+
+  // Throws DiskCorrupt.
+  void run();
+  void wake() const { channel_.wake(); }
+  std::pair<Reply, std::uint64_t> last_inspection();
+
+ private:
+  [[nodiscard]] std::unique_ptr<Disk> open_disk(Disk::Access access) const;
+  [[nodiscard]] bool has_outlived_its_job();
+  [[nodiscard]] bool can_wait(const Request& request) const;
+  std::string handle(std::string_view message);
+  Reply query(const Request& request);
+  void look_for_mpi_job(const Request& request);
+  // Gives whether there was anything.
+  bool serve_queue();
+  void maintain();
+  // Gives whether it has caught up.
+  bool inspect();
+  void start_check();
+  void check_at_start();
+  void check_structure(const Health& health);
+  void log_change(std::string& last, const std::string& now) const;
+
+  const Daemon& daemon_;
+  std::unique_ptr<Disk> disk_;
+  SocketChannel channel_;
+  LocalTime opened_at_ = channel_.now();
+  Collector collector_;
+  std::vector<std::string> peer_troubles_;
+  std::string own_state_;
+  std::atomic<bool> ended_ = false;
+  std::future<void> check_;  // Of the structure, on a thread of its own.
+  std::optional<std::uint64_t> troubles_when_checked_ = 0;  // Nothing if a check is owed.
+  LocalTime next_check_;
+  LocalTime on_beat_until_;
+  std::atomic<RunId> on_beat_for_{};          // The MPI job that wrote last.
+  std::atomic<bool> stores_on_beat_ = false;  // One of its writes is waiting for the next.
+  LocalTime written_at_;
+  LocalTime ask_peers_at_;
+  std::atomic<bool> unreadable_ = false;
+
+  std::mutex mutex_;  // Guards this group.
+  std::vector<Request> requests_;
+  std::vector<std::promise<Reply>> promises_;
+  std::vector<std::unique_ptr<Disk>> views_;  // Idle; each is opened on its first use.
+  std::condition_variable view_returned_;
+  Reply inspection_;
+
+  StreamServer server_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,44 @@
+#include "store/collector/damage.h"
+
+namespace lastin {
+
+// Past the bound, the scrub that follows each repair finds the rest.
+void Damage::add(LogId log, Generation at) {
+  constexpr std::size_t kMaxSpots = 65'536;
+  if (spots_.size() < kMaxSpots || !first_in(log)) spots_.emplace(log, at);
+}
+
+std::optional<Generation> Damage::first_in(LogId log) const {
+  const auto spot = spots_.lower_bound({log, Generation{0}});
+  return spot != spots_.end() && spot->first == log ? std::optional(spot->second) : std::nullopt;
+}
+
+std::optional<Generation> Damage::forget(LogId log, Generation from, Generation end) {
+  const auto first = spots_.lower_bound({log, from});
+  if (first == spots_.end() || *first >= Spot(log, end)) return std::nullopt;
+  const Generation at = first->second;
+  spots_.erase(first, spots_.lower_bound({log, end}));
+  peers_.erase(log);
+  return at;
+}
+
+void Damage::forget_deleted(const ReplicaIndex& index) {
+  std::erase_if(spots_, [&](const Spot& spot) { return index.find(spot.first) == nullptr; });
+  std::erase_if(peers_, [&](const auto& log) { return index.find(log.first) == nullptr; });
+}
+
+std::optional<Extent> Damage::hopeless(const Reply& reply, const Slice& theirs) {
+  const std::optional<Generation> at = first_in(theirs.log.id);
+  if (!at) return std::nullopt;
+  std::map<Slot, Extent>& extents = peers_[theirs.log.id];
+  extents[reply.state.slot] = theirs.extent;
+  if (!reply.problem.empty()) extents.erase(reply.state.slot);
+  if (extents.size() < kReplicas - 1) return std::nullopt;
+  const Extent& one = extents.begin()->second;
+  const Extent& other = extents.rbegin()->second;
+  const Extent& further = one.end < other.end ? other : one;
+  // If it ends sooner, the peers are yet to fetch the whole entries before the damage.
+  return further.end == *at ? std::optional(further) : std::nullopt;
+}
+
+}  // namespace lastin

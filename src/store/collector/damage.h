@@ -1,0 +1,30 @@
+// The places where a collector's entries cannot be read, and what becomes of them.
+#pragma once
+
+#include "store/collector/replica_index.h"
+
+namespace lastin {
+
+// A generation whose entry cannot be read.
+using Spot = std::pair<LogId, Generation>;
+
+class Damage {
+ public:
+  void add(LogId log, Generation at);
+  [[nodiscard]] const std::set<Spot>& spots() const { return spots_; }
+  [[nodiscard]] std::optional<Generation> first_in(LogId log) const;
+  // Forgets the spots in [from, end), and gives the first of them.
+  std::optional<Generation> forget(LogId log, Generation from, Generation end);
+  void forget_deleted(const ReplicaIndex& index);
+
+  // Notes how far a peer's replica goes. If neither peer has the log's first damaged entry, then
+  // it was never saved and cannot be repaired, and this gives the extent that ends before it.
+  // A peer with a problem may have had the entry, and so does not count.
+  std::optional<Extent> hopeless(const Reply& reply, const Slice& theirs);
+
+ private:
+  std::set<Spot> spots_;
+  std::map<LogId, std::map<Slot, Extent>> peers_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,81 @@
+#include "store/collector/folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+
+#include "base/error.h"
+#include "net/address.h"
+#include "store/collector/sqlite_disk.h"
+#include "store/log/channel.h"
+
+namespace lastin {
+
+std::vector<std::string> StoreFolder::addresses() const {
+  std::ifstream file(address_file());
+  return {std::istream_iterator<std::string>(file), std::istream_iterator<std::string>()};
+}
+
+bool StoreFolder::has_disks() const {
+  return std::ranges::any_of(all_slots(kReplicas),
+                             [&](Slot slot) { return SqliteDisk::exists_in(collector(slot)); });
+}
+
+bool StoreFolder::suits_local_collectors() const {
+  constexpr unsigned kZfsMagic = 0x2fc12fc1;
+  constexpr std::array<unsigned, 7> kLocal{
+      EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+      OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC,     kZfsMagic};
+  struct statfs system {};
+  if (statfs(dir.c_str(), &system) != 0 ||
+      std::ranges::count(kLocal, static_cast<unsigned>(system.f_type)) == 0) {
+    return false;
+  }
+  // A container may forbid what the file system can do.
+  std::string name = dir / "trial-XXXXXX";
+  const Fd trial(mkostemp(name.data(), O_CLOEXEC));
+  struct flock whole = {.l_type = F_RDLCK};
+  void* const mapped = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, trial.get(), 0);
+  const bool works = mapped != MAP_FAILED && munmap(mapped, 1) == 0 &&
+                     flock(trial.get(), LOCK_SH) == 0 && fcntl(trial.get(), F_SETLK, &whole) == 0;
+  unlink(name.c_str());
+  return works;
+}
+
+std::string StoreFolder::this_machine() {
+  return fmt::format("{} {} {}\n", boot_id(), host_name(), loopback_id());
+}
+
+bool StoreFolder::has_other_loopback() const {
+  std::string word;
+  return std::ifstream(machine_file()) >> word >> word >> word && word != loopback_id();
+}
+
+void StoreFolder::refuse_if_used_elsewhere() const {
+  std::string boot;
+  std::string host;
+  if (!(std::ifstream(machine_file()) >> boot >> host) || boot == boot_id()) return;
+  // This only asks. Taking the lock would make two readers take each other for a launcher.
+  const Fd launchers(open(launcher_lock().c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock held = {.l_type = F_WRLCK};
+  if (fcntl(launchers.get(), F_OFD_GETLK, &held) != 0 || held.l_type == F_UNLCK) return;
+  throw BadInput(fmt::format(
+      "{0} is being recorded into on {1}, and a --store serves one machine at a time; run this on "
+      "{1}, wait for that run to end, or use standing --collectors",
+      dir.string(), host));
+}
+
+Fd lock_path(const std::filesystem::path& path, int operation) {
+  Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || flock(file.get(), operation) != 0) return {};
+  return file;
+}
+
+}  // namespace lastin

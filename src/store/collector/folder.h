@@ -1,0 +1,48 @@
+// The files of a one-machine store (--store DIR), and the lock on any collector's folder.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/fd.h"
+#include "store/log/log.h"
+
+namespace lastin {
+
+struct StoreFolder {
+  std::filesystem::path dir;
+
+  [[nodiscard]] std::filesystem::path collector(Slot slot) const {
+    return dir / ("collector-" + std::to_string(raw(slot)));
+  }
+  [[nodiscard]] std::filesystem::path key_file() const { return dir / "key"; }
+  // Lists the addresses that the collectors last had, one a line.
+  [[nodiscard]] std::filesystem::path address_file() const { return dir / "collectors"; }
+  // Empty if the file is missing.
+  [[nodiscard]] std::vector<std::string> addresses() const;
+
+  // Whether any of the three has been made.
+  [[nodiscard]] bool has_disks() const;
+  // Whether collectors of this machine can have the disks. SQLite needs locks and shared mappings,
+  // and hides its commits from other machines, so the folder must be on a local file system.
+  [[nodiscard]] bool suits_local_collectors() const;
+
+  // Each launcher that records here holds two shared locks on it: flock()'s, by which the first
+  // knows that it is the first, and fcntl()'s, which readers can ask about.
+  [[nodiscard]] std::filesystem::path launcher_lock() const { return dir / "launchers"; }
+  // Holds what this_machine() gave for the latest of them.
+  [[nodiscard]] std::filesystem::path machine_file() const { return dir / "machine"; }
+  static std::string this_machine();
+  // That launcher's collectors listen on a loopback network that is not this process's.
+  [[nodiscard]] bool has_other_loopback() const;
+  // Throws BadInput while a launcher on another machine records here. On a network's file system,
+  // SQLite's shared memory and the locks on folders do not reach from one machine to the next.
+  void refuse_if_used_elsewhere() const;
+};
+
+// Locks a file or folder with flock(), and gives nothing if that fails. The lock lasts as long as
+// the result, or the process.
+Fd lock_path(const std::filesystem::path& path, int operation);
+
+}  // namespace lastin

@@ -1,0 +1,86 @@
+#include "store/collector/in_job.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <csignal>
+#include <thread>
+
+#include "net/address.h"
+#include "net/waker.h"
+#include "store/collector/disk.h"
+#include "store/log/job_folder.h"
+
+namespace lastin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Its folder was made a moment ago on another host, and may take a while to show here.
+constexpr auto kQuietFailure = 700ms;
+constexpr auto kRetryPause = 100ms;
+
+void discard(int descriptor) {
+  dup2(Fd(open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), descriptor);
+}
+
+// On a thread of its own, so that writers never wait for the status file.
+void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended) {
+  std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
+  for (bool ready = false; watched[0].revents == 0;) {
+    poll(watched.data(), watched.size(), ready ? 1000 : 50);
+    if (watched[1].revents != 0) {
+      watched[1] = {-1, 0, 0};
+      discard(STDERR_FILENO);  // A launcher waits for all who hold it.
+      daemon.release();
+    }
+    const Reply inspection = daemon.last_inspection().first;
+    ready = ready || inspection.state.sure_of_all() || !inspection.heartbeats.empty();
+    if (inspection.health && watched[0].revents == 0) folder.show_status(inspection);
+  }
+  folder.withdraw_status(daemon.slot());
+}
+
+void serve_through_failures(Daemon& daemon) {
+  const auto start = std::chrono::steady_clock::now();
+  for (bool said = false;; std::this_thread::sleep_for(said ? 10 * kRetryPause : kRetryPause)) {
+    try {
+      return daemon.run();
+    } catch (const DiskFailure& failure) {
+      const auto tried = std::chrono::steady_clock::now() - start;
+      if (daemon.released() && tried >= kQuietFailure) return;
+      if (said || tried < kQuietFailure) continue;
+      said = true;
+      std::fprintf(stderr,
+                   "lastin: the collector on %s %s; --store must be a folder with free space that "
+                   "all of the job's hosts share\n",
+                   host_name().c_str(), failure.what());
+    }
+  }
+}
+
+}  // namespace
+
+void run_in_job(DaemonConfig config) {
+  // Launchers end a rank's whole process group, and at a time limit every process of the job is
+  // signalled while the last records are yet to come.
+  for (const int signal : {SIGHUP, SIGINT, SIGPIPE, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ}) {
+    std::signal(signal, SIG_IGN);
+  }
+  if (checked(fork(), "fork") != 0) _exit(0);
+  setsid();
+  discard(STDOUT_FILENO);
+  close_all_but({kJobListenerDescriptor});
+
+  const JobFolder folder{config.dir};
+  Daemon daemon(std::move(config), Fd(kJobListenerDescriptor));
+  const Waker ended;
+  const std::jthread watcher([&](const std::stop_token& stop) {
+    const std::stop_callback wake(stop, [&] { ended.wake(); });
+    show_status_until_released(daemon, folder, ended);
+  });
+  serve_through_failures(daemon);
+}
+
+}  // namespace lastin

@@ -1,0 +1,13 @@
+// A collector that a job has started for itself (job/job_collectors.h).
+#pragma once
+
+#include "store/collector/daemon.h"
+
+namespace lastin {
+
+// Leaves the caller's family, and serves on the socket at kJobListenerDescriptor until standard
+// input has ended and no more records are coming. `config.dir` is the job's folder. Standard error
+// is the job's, so it says only that its file cannot be written, once.
+void run_in_job(DaemonConfig config);
+
+}  // namespace lastin

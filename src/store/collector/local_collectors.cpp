@@ -1,0 +1,128 @@
+#include "store/collector/local_collectors.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <sys/file.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <chrono>
+#include <csignal>
+#include <thread>
+
+#include "net/address.h"
+#include "net/key.h"
+#include "net/small_file.h"
+#include "store/log/channel.h"
+
+namespace lastin {
+namespace {
+
+namespace fs = std::filesystem;
+
+void replace_file(const fs::path& path, const std::string& text, mode_t mode) {
+  const fs::path draft = fs::path(path) += ".new";
+  const Fd file(
+      checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), "open"));
+  write_all(file, text, "write");
+  fs::rename(draft, path);
+}
+
+// A collector can listen on the port all the same, since this socket does not.
+Fd reserve_port() {
+  Fd socket(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  const int on = 1;
+  const sockaddr_in any_port = loopback();
+  checked(bind(socket.get(), reinterpret_cast<const sockaddr*>(&any_port), sizeof any_port),
+          "bind");
+  setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  return socket;
+}
+
+pid_t spawn(const fs::path& program, std::vector<std::string> words, const fs::path& log) {
+  std::vector<char*> argv;
+  argv.reserve(words.size() + 1);
+  for (std::string& word : words) argv.push_back(word.data());
+  argv.push_back(nullptr);
+  const Fd output(
+      checked(open(log.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0666), "open"));
+  const pid_t parent = getpid();
+  const pid_t child = checked(fork(), "fork");
+  if (child != 0) {
+    setpgid(child, child);
+    return child;
+  }
+  // Whatever a collector has acknowledged is synced, so it may be killed at any moment.
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})
+    dup2(output.get(), standard);
+  close_all_but({});
+  // At a time limit every process of the job gets this, and the last records are yet to come.
+  std::signal(SIGTERM, SIG_IGN);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  execv(program.c_str(), argv.data());
+  _exit(1);
+}
+
+}  // namespace
+
+LocalCollectors::LocalCollectors(const StoreFolder& folder, const fs::path& program) try {
+  join(folder);
+  const fs::path executable = fs::canonical(program);
+  for (const Slot slot : all_slots(kReplicas)) {
+    const fs::path dir = folder.collector(slot);
+    children_.push_back(
+        spawn(executable,
+              {executable, "collector", "--data", dir, "--listen", addresses_[raw(slot)],
+               "--collectors", fmt::format("{}", fmt::join(addresses_, ",")), "--key-file",
+               folder.key_file(), "--standby"},
+              dir / "log"));
+  }
+} catch (const std::system_error& failure) {
+  throw BadInput(fmt::format("cannot keep a store in {}: {}; choose another folder with --store",
+                             folder.dir.string(), failure.code().message()));
+}
+
+void LocalCollectors::join(const StoreFolder& folder) {
+  for (const Slot slot : all_slots(kReplicas)) fs::create_directories(folder.collector(slot));
+  const Fd one_at_a_time = lock_path(folder.dir, LOCK_EX);
+  const fs::path launchers = folder.launcher_lock();
+  membership_ = Fd(checked(open(launchers.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666), "open"));
+  addresses_ = folder.addresses();
+  const bool first = flock(membership_.get(), LOCK_EX | LOCK_NB) == 0;
+  if (first) replace_file(folder.machine_file(), StoreFolder::this_machine(), 0666);
+  if (folder.has_other_loopback()) {
+    throw BadInput(fmt::format("{} is being recorded into from another machine or container",
+                               folder.dir.string()));
+  }
+  if (first || addresses_.size() != kReplicas) {
+    addresses_.clear();
+    while (addresses_.size() < kReplicas) {
+      addresses_.push_back(to_string(address_of(reserved_.emplace_back(reserve_port()))));
+    }
+    replace_file(folder.address_file(), fmt::format("{}\n", fmt::join(addresses_, "\n")), 0666);
+    // The key guards only the collectors' ports, so it need not outlast them.
+    replace_file(folder.key_file(), random_key() + "\n", 0600);
+  }
+  checked(flock(membership_.get(), LOCK_SH), "flock");
+  struct flock shown = {.l_type = F_RDLCK};
+  checked(fcntl(membership_.get(), F_OFD_SETLK, &shown), "fcntl");
+  folder.refuse_if_used_elsewhere();
+}
+
+LocalCollectors::~LocalCollectors() {
+  using namespace std::chrono_literals;
+  for (const pid_t child : children_) kill(child, SIGINT);
+  const auto deadline = std::chrono::steady_clock::now() + 500ms;
+  for (const pid_t child : children_) {
+    while (waitpid(child, nullptr, WNOHANG) == 0) {
+      if (std::chrono::steady_clock::now() >= deadline) kill(child, SIGKILL);
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+}
+
+}  // namespace lastin

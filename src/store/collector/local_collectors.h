@@ -1,0 +1,33 @@
+// The three collector processes of a one-machine store.
+//
+// Each launcher starts three. Where another launcher's collector has the folder's lock, the new one
+// waits for it, and takes over at the same address when that one ends.
+#pragma once
+
+#include <sys/types.h>
+
+#include "store/collector/folder.h"
+
+namespace lastin {
+
+class LocalCollectors {
+ public:
+  // Makes the store if need be. Throws BadInput if the folder cannot be used.
+  LocalCollectors(const StoreFolder& folder, const std::filesystem::path& program);
+  // Gives them half a second to end in good order.
+  ~LocalCollectors();
+  LocalCollectors(const LocalCollectors&) = delete;
+  LocalCollectors& operator=(const LocalCollectors&) = delete;
+
+  [[nodiscard]] const std::vector<std::string>& addresses() const { return addresses_; }
+
+ private:
+  void join(const StoreFolder& folder);
+
+  Fd membership_;             // A lock that all the folder's launchers share.
+  std::vector<Fd> reserved_;  // Bound, so that nothing else takes the ports.
+  std::vector<std::string> addresses_;
+  std::vector<pid_t> children_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,64 @@
+// A collector's dealings with the others: it notes their incarnations, asks each what has changed,
+// and fetches what it lacks. The same loop catches up after a start and mends gaps later.
+#pragma once
+
+#include "clock/time.h"
+#include "store/collector/damage.h"
+
+namespace lastin {
+
+class Peers {
+ public:
+  Peers(const ReplicaIndex& index, const Identity& self, Incarnation incarnation,
+        std::uint64_t twins);
+
+  [[nodiscard]] const CollectorState& state() const { return state_; }
+  [[nodiscard]] std::size_t logs_behind() const;
+  // Whether each peer has closed as many logs, or has stopped answering.
+  [[nodiscard]] bool all_have_closed(std::size_t logs) const;
+
+  // A peer has introduced itself.
+  void note(Slot slot, Incarnation incarnation);
+  // Starts catching up again, as an incarnation later than `after`.
+  void renew(Incarnation after);
+  // A writer is ahead of this collector, so fetch without the usual pause.
+  void hurry();
+
+  // The next request for that peer, if one is due. `damage` is fetched too.
+  std::optional<Request> ask(Slot slot, const std::set<Spot>& damage, LocalTime now);
+  // Call it once the reply's contents have been committed.
+  void on_reply(Slot slot, const Reply& reply, LocalTime now);
+  // The peer did not answer, or its answer could not be stored.
+  void on_failure(Slot slot, bool its_fault, LocalTime now);
+  [[nodiscard]] LocalTime due() const;
+
+ private:
+  struct Peer {
+    Incarnation listed_by{};  // The incarnation that the next three describe.
+    std::uint64_t cursor = 0;
+    bool listed = false;                // Its changes have been read to their end, and
+    std::map<LogId, Generation> ahead;  // these logs went further there.
+    std::set<LogId> closed;
+    std::optional<Request> asked;
+    bool fetch_next = false;
+    bool hurried = false;
+    bool excused = false;  // It cannot help now, so catching up does not wait for it.
+    bool late = false;     // What it was asked was not answered by `late_at`.
+    LocalTime late_at;
+    LocalTime due;
+  };
+
+  std::vector<ReadRange> ranges(Slot slot, const std::set<Spot>& damage);
+  void on_changes(Peer& peer, const Reply& reply, LocalTime now);
+  void on_entries(Peer& peer, const Read& read, const Reply& reply, LocalTime now);
+  void review();
+  [[nodiscard]] bool heard(std::size_t slot) const { return (state_.heard >> slot & 1) != 0; }
+  Incarnation& own() { return state_.incarnations[raw(state_.slot)]; }
+
+  const ReplicaIndex& index_;
+  CollectorState state_;
+  std::vector<Peer> peers_;
+  bool damaged_ = false;  // Some entries are waiting for repair.
+};
+
+}  // namespace lastin

@@ -1,0 +1,82 @@
+// A Disk in one SQLite file with a write-ahead log, so that other threads and processes can read
+// it while its collector writes.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <span>
+
+#include "store/collector/disk.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace lastin {
+
+inline constexpr const char* kDataFile = "store.db";
+
+// It throws DiskCorrupt only on evidence of damage. Any other error is a plain DiskFailure.
+class SqliteDisk final : public Disk {
+ public:
+  // `dir` is the collector's folder. To write, hold its lock (store/collector/folder.h). Throws
+  // DiskFailure.
+  SqliteDisk(const std::filesystem::path& dir, Access access);
+  // Another file of that folder.
+  SqliteDisk(const std::filesystem::path& dir, std::string_view file, Access access);
+  ~SqliteDisk() override;
+
+  static bool exists_in(const std::filesystem::path& dir);
+  // Reads the file in order, leaving the disk mostly free. A check reads it page by page and cannot
+  // be stopped, which without this takes minutes on a slow disk. Returns false if it was cancelled.
+  bool read_into_cache(const std::atomic<bool>& cancelled);
+  // Reads the whole file, and throws DiskCorrupt if the engine's own structure is damaged.
+  void check_structure();
+  // Copies the rows that can be reached and pass their checksums, and commits now and then.
+  void copy_whole_rows(Disk& into);
+  // Afterwards the main file alone holds all that was committed.
+  void empty_log();
+  // The file has been replaced or removed since it was opened.
+  [[nodiscard]] bool moved() const;
+
+  std::optional<std::string> get(std::string_view key) override;
+  std::optional<Row> last(std::string_view from, std::string_view end) override;
+  std::vector<Row> scan(std::string_view from, std::string_view end) override;
+  std::uint64_t size_bytes() override;
+  void put(std::string_view key, std::string_view value) override;
+  void erase(std::string_view from, std::string_view end) override;
+  void commit() override;
+  void roll_back() noexcept override;
+
+ private:
+  struct Close {
+    void operator()(sqlite3* db) const;
+    void operator()(sqlite3_stmt* statement) const;
+  };
+  using Statement = std::unique_ptr<sqlite3_stmt, Close>;
+
+  void check(int status) const;
+  bool read_bytes(std::span<unsigned char> into, std::int64_t at);
+  void check_header();
+  void prepare_to_write();
+  void execute(const char* sql);
+  Statement prepare(const char* sql);
+  std::vector<Row> run(const Statement& statement, std::initializer_list<std::string_view> values);
+  void begin();
+  static int after_commit(void* self, sqlite3* db, const char* name, int log_pages);
+  void copy_whole_rows(const char* select, Disk& into);
+
+  std::filesystem::path path_;
+  Access access_;
+  std::chrono::steady_clock::time_point checkpointed_at_;
+  std::unique_ptr<sqlite3, Close> db_;
+  Statement get_;
+  Statement last_;
+  Statement scan_;
+  Statement put_;
+  Statement put_in_catalogue_;
+  Statement erase_;
+};
+
+}  // namespace lastin

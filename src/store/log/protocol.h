@@ -1,0 +1,155 @@
+// What writers, readers and collectors ask a collector, and what it replies. A caller has one
+// request under way with each collector, and any request may safely be repeated.
+#pragma once
+
+#include <variant>
+
+#include "store/log/log.h"
+
+namespace lastin {
+
+inline constexpr std::uint8_t kProtocolVersion = 2;
+// A message stops taking entries or summaries once it holds this much.
+inline constexpr std::size_t kCarryBytes = 1U << 20;
+
+// Grows at each start of a collector. Zero means that none is known.
+enum class Incarnation : std::uint64_t {};
+
+// What a collector's word is worth. Every reply carries one.
+struct CollectorState {
+  Slot slot{};
+  std::vector<Incarnation> incarnations;  // By slot: its own, and the latest seen of the others.
+  bool caught_up = false;                 // Until then, only its peers may use its replies.
+  std::uint64_t heard = 0;                // A bit for each slot that it has caught up from.
+  std::string host;
+  // In a job on two hosts, a bit for each of the two slots that share one. They count as one copy.
+  std::uint64_t twins = 0;
+
+  // Whether a copy here and a copy there are two copies. If each knows the other's present
+  // incarnation, then either one's successor must catch up on what both had.
+  [[nodiscard]] bool counts_with(const CollectorState& other) const;
+  // Whether its "I don't have that" counts, for one log or for every log.
+  [[nodiscard]] bool sure_of(const Log& log) const;
+  [[nodiscard]] bool sure_of_all() const;
+  // Nothing can be saved without it, since the other two are twins.
+  [[nodiscard]] bool is_needed() const { return twins != 0 && (twins >> raw(slot) & 1) == 0; }
+};
+
+struct Parcel {
+  Log log;
+  std::vector<Entry> entries;  // Consecutive. Those that do not continue the replica are ignored.
+};
+
+struct Waiting {
+  BarrierId barrier{};
+  Generation open{};
+  NodeSet missing;
+};
+
+// A writer's sign of life. Collectors keep it in memory only.
+struct Heartbeat {
+  RunId run{};
+  NodeId node{};
+  std::vector<Waiting> waiting;
+  Silence silent;
+};
+
+// Replied to after a sync, with each parcel's extent. A collector takes a new log only if it has
+// the run or is given it here.
+struct Write {
+  std::vector<RunFacts> runs;
+  std::vector<Parcel> parcels;
+  std::optional<Heartbeat> heartbeat;
+};
+
+struct ReadRange {
+  LogId log;
+  Generation from{};
+  Generation end{};
+};
+
+// Gives each wanted log that the collector has, its run, and entries that overlap the range.
+struct Read {
+  std::vector<ReadRange> ranges;
+};
+
+// Gives every run without its hosts, or else one run with its hosts and logs.
+struct List {
+  std::optional<RunId> run;
+  bool orphans = false;  // Those of all runs too, which takes a look at each log's entries.
+};
+
+inline constexpr std::uint64_t kMaxSummariesAsked = 256;
+struct Summaries {
+  LogId log;
+  Block first;
+  std::uint64_t count = 0;
+};
+
+// From a peer: gives the runs, and the logs that the two share, that have changed since `after`.
+struct Changes {
+  Slot asker{};
+  Incarnation incarnation{};  // The asker's, which is noted before anything is served.
+  Incarnation asked{};        // The one whose changes `after` counts.
+  std::uint64_t after = 0;
+};
+
+// Gives heartbeats and health.
+struct Inspect {};
+
+using Request = std::variant<Write, Read, List, Summaries, Changes, Inspect>;
+
+struct Slice {
+  Log log;
+  Extent extent;
+  std::vector<Entry> entries;
+  std::optional<Generation> damaged_at;  // The entries stop here because the next is damaged.
+};
+
+struct HeardHeartbeat {
+  Heartbeat heartbeat;
+  Nanos age_ns = 0;
+};
+
+struct Health {
+  std::uint64_t runs = 0;
+  std::uint64_t logs = 0;
+  std::uint64_t disk_bytes = 0;
+  std::uint64_t logs_behind = 0;    // A peer has more of them.
+  std::uint64_t damaged_spots = 0;  // Found, and not yet repaired.
+  // The rest count from the collector's start.
+  std::uint64_t generations_stored = 0;
+  std::uint64_t entries_repaired = 0;
+  std::uint64_t syncs = 0;
+  std::uint64_t disk_failures = 0;
+};
+
+struct Reply {
+  CollectorState state;
+  // The disk has failed, or damage hides what it holds: whatever is absent here proves nothing.
+  std::string problem;
+  std::vector<RunFacts> runs;
+  std::vector<Slice> slices;
+  std::vector<StoredSummary> summaries;
+  // For Changes, the next `after`. For Summaries, how many blocks were looked at.
+  std::uint64_t cursor = 0;
+  bool more = false;  // There are changes past the cursor.
+  std::vector<HeardHeartbeat> heartbeats;
+  std::optional<Health> health;
+  // Logs that have entries here, though the row of the log or of its run is gone.
+  std::vector<LogId> orphans;
+
+  [[nodiscard]] const Slice* find(LogId log) const;
+  [[nodiscard]] bool shows_damage() const;
+};
+
+// Whether a disk alone can answer it.
+bool is_query(const Request& request);
+
+std::string encode(const Request& request);
+std::string encode(const Reply& reply);
+// Safe on any bytes: they throw Malformed.
+Request decode_request(std::string_view bytes);
+Reply decode_reply(std::string_view bytes);
+
+}  // namespace lastin

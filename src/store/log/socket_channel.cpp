@@ -1,0 +1,173 @@
+#include "store/log/socket_channel.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <thread>
+
+#include "clock/beat.h"
+#include "net/address.h"
+#include "net/turn_log.h"
+
+namespace lastin {
+namespace {
+
+constexpr std::size_t kMaxReplyBytes = 256U << 20;
+// Both count from the last byte that moved. They are short, because TCP's own retries would keep
+// a connection silent long after a broken network has been mended.
+constexpr Nanos kConnectLimit = kSecond;
+constexpr Nanos kReplyLimit = 3 * kSecond;
+constexpr Nanos kBetweenPackets = 200 * kMilli;
+constexpr Nanos kBetweenLookups = 5 * kSecond;
+constexpr Nanos kLookupPause = kMilli;
+
+}  // namespace
+
+std::string host_of(const std::string& collector) {
+  return collector.substr(0, collector.find(':'));
+}
+
+void check_collectors(const std::vector<std::string>& collectors) {
+  if (collectors.size() < kReplicas || collectors.size() > kMaxSlots) {
+    throw BadInput(fmt::format("--collectors names {}; give {} to {}, as HOST:PORT,HOST:PORT,...",
+                               collectors.size(), kReplicas, kMaxSlots));
+  }
+  for (const std::string& collector : collectors) {
+    const std::size_t colon = collector.find(':');
+    const char* const end = collector.data() + collector.size();
+    std::uint16_t port = 0;
+    if (colon == 0 || colon == std::string::npos ||
+        std::from_chars(&collector[colon + 1], end, port).ptr != end || port == 0) {
+      throw BadInput(
+          fmt::format("\"{}\" in --collectors is no address; give HOST:PORT", collector));
+    }
+    if (std::ranges::count(collectors, collector) > 1) {
+      throw BadInput(fmt::format("--collectors names {} twice; give each once", collector));
+    }
+  }
+}
+
+SocketChannel::SocketChannel(const std::vector<std::string>& collectors, std::string key)
+    : key_(std::move(key)), calls_(collectors.size()) {
+  for (const std::string& collector : collectors) links_.push_back({collector});
+}
+
+std::string SocketChannel::name(Slot slot) const { return links_[raw(slot)].name; }
+
+LocalTime SocketChannel::steady_now() {
+  return {std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count()};
+}
+
+void SocketChannel::send(Slot slot, const Request& request) {
+  const bool connected = links_[raw(slot)].stream.has_value();
+  calls_[raw(slot)] = Call{.request = encode(request),
+                           .deadline = now() + (connected ? kReplyLimit : kConnectLimit)};
+}
+
+// A name server may hang, so names are looked up aside, and again now and then while they fail.
+bool SocketChannel::look_up(Link& link) {
+  if (in_addr number{}; inet_pton(AF_INET, host_of(link.name).c_str(), &number) == 1) {
+    link.address = resolve(link.name);
+    return true;
+  }
+  if (!link.lookup.valid() && now() >= link.next_lookup) {
+    std::packaged_task task([name = link.name] { return resolve(name); });
+    link.lookup = task.get_future();
+    link.next_lookup = now() + kBetweenLookups;
+    std::thread(std::move(task)).detach();
+  }
+  if (link.lookup.valid() &&
+      link.lookup.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+    link.address = link.lookup.get();
+  }
+  if (!link.address && !link.lookup.valid()) throw StreamError("its host cannot be found");
+  return link.address.has_value();
+}
+
+std::optional<Reply> SocketChannel::advance(Slot slot) {
+  Link& link = links_[raw(slot)];
+  Call& call = *calls_[raw(slot)];
+  if (!link.stream && look_up(link)) {
+    link.stream = Stream::connect(*link.address, key_, kMaxReplyBytes);
+  }
+  if (link.stream && (call.ready || now() >= call.deadline)) {
+    const bool awaits_reply = call.sent && link.stream->greeted();
+    if (!std::exchange(call.sent, true)) link.stream->send(call.request);
+    const std::uint64_t moved = link.stream->bytes_moved();
+    if (const auto message = link.stream->pump()) return decode_reply(*message);
+    if (link.stream->bytes_moved() != moved && link.stream->greeted()) {
+      call.deadline = now() + kReplyLimit;
+      if (awaits_reply) call.receiving_until = now() + kBetweenPackets;
+    }
+  }
+  if (now() >= call.deadline) throw StreamError("no answer");
+  return std::nullopt;
+}
+
+void SocketChannel::check_state(Slot slot, const CollectorState& state) {
+  if (state.incarnations.size() != slots()) {
+    throw StreamRefused(fmt::format("it is one of {} collectors; name them all in --collectors",
+                                    state.incarnations.size()));
+  }
+  if (state.slot == slot) return;
+  // A call that is under way in the other slot starts again, on the link that it should have had.
+  links_[raw(state.slot)].stream.reset();
+  std::swap(links_[raw(slot)], links_[raw(state.slot)]);
+  links_[raw(state.slot)].stream.reset();
+  if (auto& other = calls_[raw(state.slot)]) other->sent = false, other->ready = true;
+}
+
+std::optional<Outcome> SocketChannel::outcome_of(Slot slot) {
+  Outcome outcome{slot};
+  try {
+    outcome.reply = advance(slot);
+    if (!outcome.reply) return std::nullopt;
+    check_state(slot, outcome.reply->state);
+    if (outcome.reply->state.slot == slot) return outcome;
+    outcome.error = "its place in --collectors differs from its own list's";
+  } catch (const StreamRefused& refusal) {
+    outcome.error = refusal.what();
+    outcome.refused = true;
+  } catch (const std::exception& failure) {
+    outcome.error = failure.what();
+  }
+  outcome.reply.reset();
+  links_[raw(slot)].stream.reset();
+  return outcome;
+}
+
+std::vector<Outcome> SocketChannel::wait(LocalTime deadline) {
+  if (on_beat_) deadline = now() + until_beat_ns(std::clamp<Nanos>(deadline - now(), 0, kSecond));
+  for (bool woken = false;;) {
+    std::vector<Outcome> outcomes;
+    for (const Slot slot : all_slots(slots())) {
+      std::optional<Outcome> outcome = busy(slot) ? outcome_of(slot) : std::nullopt;
+      if (!outcome) continue;
+      calls_[raw(slot)].reset();
+      outcomes.push_back(std::move(*outcome));
+    }
+    if (!outcomes.empty() || woken) return outcomes;
+
+    LocalTime until = deadline;
+    std::vector<pollfd> watched(slots(), {-1, 0, 0});
+    for (std::size_t slot = 0; slot < slots(); ++slot) {
+      if (!calls_[slot]) continue;
+      const std::optional<Stream>& stream = links_[slot].stream;
+      if (stream) watched[slot] = {stream->fd(), stream->events(), 0};
+      until = std::min(until, stream ? calls_[slot]->deadline : now() + kLookupPause);
+    }
+    watched.push_back(waker_.watch());
+    const Nanos length_ns = std::clamp<Nanos>(until - now(), 0, 3600 * kSecond);
+    const timespec timeout{length_ns / kSecond, length_ns % kSecond};
+    TurnLog::sleep_in([&] { return ppoll(watched.data(), watched.size(), &timeout, nullptr); });
+    for (std::size_t slot = 0; slot < slots(); ++slot) {
+      if (calls_[slot]) calls_[slot]->ready = watched[slot].fd < 0 || watched[slot].revents != 0;
+    }
+    if (watched.back().revents != 0) waker_.clear();
+    woken = watched.back().revents != 0 || now() >= deadline;
+  }
+}
+
+}  // namespace lastin

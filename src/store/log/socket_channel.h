@@ -1,0 +1,73 @@
+// A Channel over TCP. It connects when there is something to send, and never blocks outside wait().
+#pragma once
+
+#include <netinet/in.h>
+
+#include <future>
+
+#include "net/stream.h"
+#include "net/waker.h"
+#include "store/log/channel.h"
+
+namespace lastin {
+
+inline constexpr std::size_t kMaxRequestBytes = 16U << 20;
+
+// Throws BadInput unless these are 3 to 64 different HOST:PORT.
+void check_collectors(const std::vector<std::string>& collectors);
+std::string host_of(const std::string& collector);
+
+class SocketChannel : public Channel {
+ public:
+  // Collectors know their slots, so a list in another order is put right as they answer.
+  SocketChannel(const std::vector<std::string>& collectors, std::string key);
+
+  [[nodiscard]] std::size_t slots() const override { return links_.size(); }
+  [[nodiscard]] std::string name(Slot slot) const override;
+  LocalTime now() override { return steady_now(); }
+  void send(Slot slot, const Request& request) override;
+  [[nodiscard]] bool busy(Slot slot) const override { return calls_[raw(slot)].has_value(); }
+  [[nodiscard]] bool connected(Slot slot) const override {
+    const std::optional<Stream>& stream = links_[raw(slot)].stream;
+    return stream && stream->greeted();
+  }
+  [[nodiscard]] bool receiving(Slot slot) override {
+    return busy(slot) && now() < calls_[raw(slot)]->receiving_until;
+  }
+  std::vector<Outcome> wait(LocalTime deadline) override;
+
+  // While this is set, wait() lasts from its deadline on to the next beat (clock/beat.h).
+  void keep_beat(bool on) { on_beat_ = on; }
+  // Ends a wait() early. Any thread may call it.
+  void wake() const { waker_.wake(); }
+  static LocalTime steady_now();
+
+ private:
+  struct Link {
+    std::string name;
+    std::optional<sockaddr_in> address;
+    std::future<sockaddr_in> lookup;
+    LocalTime next_lookup;
+    std::optional<Stream> stream;
+  };
+  struct Call {
+    std::string request;
+    bool sent = false;
+    bool ready = true;  // Its socket is worth trying.
+    LocalTime deadline;
+    LocalTime receiving_until;
+  };
+
+  bool look_up(Link& link);
+  std::optional<Reply> advance(Slot slot);
+  void check_state(Slot slot, const CollectorState& state);
+  std::optional<Outcome> outcome_of(Slot slot);
+
+  std::string key_;
+  std::vector<Link> links_;
+  std::vector<std::optional<Call>> calls_;
+  Waker waker_;
+  bool on_beat_ = false;
+};
+
+}  // namespace lastin

@@ -1,0 +1,1 @@
+lastin_component(reader lastin_collector)

@@ -1,0 +1,26 @@
+// Changes to the catalogue, and delivery of what a run left undelivered.
+#pragma once
+
+#include "store/log/channel.h"
+#include "store/writer/outbox.h"
+
+namespace lastin {
+
+// Throws BadInput if a collector that answers within the limit has a run of that name, other than
+// `own`.
+void refuse_taken_name(Channel& channel, const std::string& name, std::optional<RunId> own,
+                       Nanos limit_ns);
+
+// Gives the facts to the collectors, which pass them on. Returns an empty string once two have
+// them, or else, at the limit, what is wrong.
+std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns);
+
+// Removes the run's records for good, and frees its name. Throws BadInput if it is still
+// recording, or Unsure.
+void delete_run(Channel& channel, const RunInfo& run);
+
+// Returns once all of a spool file's entries are on two collectors, or throws Unsure when the
+// collectors have stopped taking them.
+Delivery recover(Channel& channel, const Write& spool);
+
+}  // namespace lastin

@@ -1,0 +1,152 @@
+#include "store/reader/catalogue.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace lastin {
+namespace {
+
+constexpr std::size_t kNearMatches = 5;
+
+bool whole(const Poll& poll) {
+  const auto unsure = [](const Poll::Voter& voter) {
+    return !voter.reply || !voter.reply->state.sure_of_all() || !voter.reply->problem.empty();
+  };
+  return std::ranges::count_if(poll.voters(), unsure) <= 1;
+}
+
+std::size_t edit_distance(std::string_view a, std::string_view b) {
+  std::vector<std::size_t> row(b.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char letter : a) {
+    std::size_t diagonal = row[0]++;
+    for (std::size_t j = 1; j <= b.size(); ++j) {
+      const std::size_t replaced = diagonal + (letter == b[j - 1] ? 0 : 1);
+      diagonal = row[j];
+      row[j] = std::min({replaced, row[j] + 1, row[j - 1] + 1});
+    }
+  }
+  return row.back();
+}
+
+std::string nearest(std::string_view wanted, const std::vector<std::string>& names) {
+  wanted = wanted.substr(0, kMaxNameBytes);
+  std::vector<std::pair<std::size_t, std::string_view>> ranked;
+  ranked.reserve(names.size());
+  for (const std::string& name : names) {
+    ranked.emplace_back(name.find(wanted) != name.npos ? 0 : edit_distance(wanted, name), name);
+  }
+  std::ranges::sort(ranked);
+  std::vector<std::string_view> best;
+  for (const auto& [distance, name] : ranked) {
+    if (best.size() < kNearMatches) best.push_back(name);
+  }
+  return fmt::format("the nearest {}: {}", best.size() == 1 ? "is" : "are", fmt::join(best, ", "));
+}
+
+std::string full_name(const RunInfo& run) { return run.name + "@" + to_hex(run.id); }
+
+}  // namespace
+
+Catalogue catalogue_so_far(const Poll& poll) {
+  Catalogue catalogue;
+  for (const Poll::Voter& voter : poll.voters()) {
+    if (!voter.reply) continue;
+    for (const RunFacts& run : voter.reply->runs) {
+      RunFacts& merged = catalogue.runs.try_emplace(run.info.id, run).first->second;
+      merged.merge(run);
+      if (merged.info.hosts.empty()) merged.info.hosts = run.info.hosts;
+    }
+    for (const Slice& slice : voter.reply->slices) {
+      catalogue.logs.try_emplace(slice.log.id, slice.log);
+    }
+  }
+  for (const Poll::Voter& voter : poll.voters()) {
+    if (!voter.reply) continue;
+    std::map<LogId, const Slice*> held;
+    for (const Slice& slice : voter.reply->slices) held[slice.log.id] = &slice;
+    for (auto& [id, quorum] : catalogue.logs) quorum.add(*voter.reply, held[id]);
+  }
+  if (!whole(poll)) catalogue.doubt = poll.doubt("what the store holds");
+  return catalogue;
+}
+
+Catalogue read_catalogue(Channel& channel, std::optional<RunId> run, Nanos grace_ns) {
+  Poll poll(channel, List{run}, all_slots(channel.slots()));
+  poll.until([&] { return whole(poll); });
+  poll.hear_all(grace_ns);
+  return catalogue_so_far(poll);
+}
+
+Catalogue search_catalogue(Channel& channel, RunId run,
+                           const std::function<bool(const Reply&)>& has_it) {
+  Poll poll(channel, List{run}, all_slots(channel.slots()));
+  const auto found = [&](const Poll::Voter& voter) { return voter.reply && has_it(*voter.reply); };
+  poll.until([&] { return std::ranges::any_of(poll.voters(), found) || whole(poll); });
+  return catalogue_so_far(poll);
+}
+
+std::set<LogId> find_nameless(Channel& channel) {
+  Poll poll(channel, List{.orphans = true}, all_slots(channel.slots()));
+  poll.hear_all(kLongWait);
+  std::set<LogId> logs;
+  for (const Poll::Voter& voter : poll.voters()) {
+    if (voter.reply) logs.insert(voter.reply->orphans.begin(), voter.reply->orphans.end());
+  }
+  std::erase_if(logs, [&](LogId log) {
+    const Catalogue known = read_catalogue(channel, log.run, kLongWait);
+    const auto run = known.runs.find(log.run);
+    return run != known.runs.end() && (run->second.deleted || known.logs.contains(log));
+  });
+  return logs;
+}
+
+Listing<Run> list_runs(const Catalogue& catalogue) {
+  Listing<Run> runs{{}, catalogue.doubt};
+  std::map<std::string_view, std::size_t> uses;
+  for (const auto& [id, run] : catalogue.runs) uses[run.info.name] += run.deleted ? 0 : 1;
+  for (const auto& [id, run] : catalogue.runs) {
+    if (run.deleted) continue;
+    const bool shared = uses[run.info.name] > 1;
+    runs.items.push_back({run.info, run.note, shared ? full_name(run.info) : run.info.name});
+  }
+  std::ranges::stable_sort(runs.items, {}, [](const Run& run) { return run.info.started_unix_ns; });
+  return runs;
+}
+
+Run choose_run(const Listing<Run>& runs, std::string_view selector) {
+  if (selector.empty() && !runs.items.empty()) return runs.items.back();
+  std::vector<std::string> all;
+  std::vector<std::string> sharing;
+  for (const Run& run : runs.items) {
+    if (selector == run.selector || selector == full_name(run.info)) return run;
+    all.push_back(run.selector);
+    if (selector == run.info.name) sharing.push_back(run.selector);
+  }
+  if (!sharing.empty()) {
+    throw BadInput(fmt::format("{} runs are named {}; choose with --run {}", sharing.size(),
+                               selector, fmt::join(sharing, " or ")));
+  }
+  if (!runs.doubt.empty()) throw Unsure(runs.doubt);
+  if (all.empty()) throw NotFound("the store has no runs; record one with `lastin run`");
+  throw NotFound(fmt::format("no run is named {}; {}", selector.substr(0, kMaxNameBytes),
+                             nearest(selector, all)));
+}
+
+Log choose_barrier(const Catalogue& catalogue, const Run& run, std::string_view name) {
+  std::vector<std::string> all;
+  for (const auto& [id, quorum] : catalogue.logs) {
+    if (!quorum.log().is_barrier()) continue;
+    if (quorum.log().info.name == name) return quorum.log();
+    all.push_back(quorum.log().info.name);
+  }
+  if (!catalogue.doubt.empty()) throw Unsure(catalogue.doubt);
+  throw NotFound(
+      fmt::format("run {} has no barrier named {}; {}", run.selector, name.substr(0, kMaxNameBytes),
+                  all.empty() ? "none of its barriers has reached the store" : nearest(name, all)));
+}
+
+}  // namespace lastin

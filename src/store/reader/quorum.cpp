@@ -1,0 +1,67 @@
+#include "store/reader/quorum.h"
+
+#include <algorithm>
+
+namespace lastin {
+
+void Quorum::add(const Reply& reply, const Slice* slice) {
+  if (!log_.lives_on(reply.state.slot)) return;
+  for (const RunFacts& run : reply.runs) {
+    if (run.info.id == log_.id.run) run_.merge(run);
+  }
+  Copy added{reply.state, {}, reply.state.sure_of(log_) && reply.problem.empty()};
+  if (slice != nullptr && slice->log == log_) added.extent = slice->extent;
+  std::erase_if(copies_, [&](const Copy& old) { return old.state.slot == added.state.slot; });
+
+  const auto lower_ceiling = [&](Generation to) { ceiling_ = std::min(ceiling_.value_or(to), to); };
+  if (added.sure && added.state.is_needed()) lower_ceiling(end_of(added));
+  for (const Copy& other : copies_) {
+    if (added.sure && other.sure) lower_ceiling(std::max(end_of(added), end_of(other)));
+    if (added.extent && other.extent && added.state.counts_with(other.state)) {
+      const Extent& both = added.extent->end < other.extent->end ? *added.extent : *other.extent;
+      if (!final_ || both.end > final_->end) final_ = both;
+    }
+  }
+  copies_.push_back(std::move(added));
+  std::ranges::stable_sort(copies_, std::greater(), [&](const Copy& copy) { return end_of(copy); });
+}
+
+Generation Quorum::top() const {
+  return copies_.empty() ? final_end() : std::max(final_end(), end_of(copies_[0]));
+}
+
+bool Quorum::in_doubt() const {
+  return !(final_ && final_->closing) && !(ceiling_ && *ceiling_ <= final_end());
+}
+
+Progress Quorum::progress() const {
+  const Extent extent = final_.value_or(Extent{log_.info.first});
+  Progress progress{log_, extent.generations_end()};
+  progress.dropped = extent.dropped;
+  progress.saved = progress.end - log_.info.first - extent.dropped;
+  progress.closed = extent.closing.has_value();
+  progress.over = progress.closed || run_.note || run_.deleted;
+  const std::string note = run_.deleted ? "it was deleted" : run_.note.value_or("");
+  if (progress.over && extent.closing != "") {
+    const std::string closing = extent.closing.value_or("");
+    if (tells_of_failure(closing) || tells_of_failure(note)) {
+      progress.failure = tells_of_failure(closing) ? closing : note;
+    } else if (progress.closed || note.starts_with(kRecordingStopped)) {
+      progress.incomplete = progress.closed ? closing : note;
+    } else {
+      progress.incomplete = note + ", but the last records did not reach the store";
+    }
+  }
+  std::set<std::string_view> hosts;
+  for (const Copy& copy : copies_) {
+    if (!copy.extent) continue;
+    const Generation end = std::max(progress.end, copy.extent->generations_end());
+    progress.pending = std::max(progress.pending, end - progress.end);
+    hosts.insert(copy.state.host);
+    ++progress.copies;
+  }
+  progress.hosts = static_cast<std::uint32_t>(hosts.size());
+  return progress;
+}
+
+}  // namespace lastin

@@ -1,0 +1,180 @@
+#include "store/reader/reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "store/reader/catalogue.h"
+#include "store/reader/replicas.h"
+
+namespace lastin {
+namespace {
+
+constexpr Nanos kFollowPause = 50 * kMilli;
+// For the last collector's answer, which only the count of copies needs.
+constexpr Nanos kGrace = 50 * kMilli;
+constexpr std::size_t kMaxRemembered = 4096;
+
+}  // namespace
+
+struct Reader::State {
+  Connect connect;
+  std::mutex mutex;
+  std::vector<std::unique_ptr<Channel>> idle;
+  std::map<LogId, Generation> final_to;  // Before this, any one replica's word will do.
+
+  // A channel, for one thread until the result is destroyed.
+  auto lease() {
+    const auto give_back = [this](Channel* channel) {
+      const std::lock_guard lock(mutex);
+      idle.emplace_back(channel);
+    };
+    std::unique_ptr<Channel, decltype(give_back)> leased(nullptr, give_back);
+    if (const std::lock_guard lock(mutex); !idle.empty()) {
+      leased.reset(idle.back().release());
+      idle.pop_back();
+    }
+    if (!leased) leased.reset(connect().release());
+    return leased;
+  }
+
+  Progress remember(Progress progress) {
+    const std::lock_guard lock(mutex);
+    if (final_to.size() >= kMaxRemembered) final_to.clear();
+    Generation& end = final_to[progress.log.id];
+    end = std::max(end, progress.end);
+    return progress;
+  }
+
+  bool known_final(LogId log, Generation generation) {
+    const std::lock_guard lock(mutex);
+    const auto found = final_to.find(log);
+    return found != final_to.end() && generation < found->second;
+  }
+};
+
+std::string Progress::pending_reason() const {
+  if (!doubt.empty()) throw Unsure(doubt);
+  if (!over) return "it has not been triggered yet, or its record is on its way";
+  if (!incomplete.empty()) return fmt::format("the recording ends before it: {}", incomplete);
+  if (closed && failure.empty()) return "the run ended before it";
+  if (closed) return fmt::format("the run ended before it: {}", failure);
+  return fmt::format("the run ended before it was saved: {}", failure);
+}
+
+Reader::Reader(Connect connect) : state_(std::make_unique<State>()) {
+  state_->connect = std::move(connect);
+}
+
+Reader::~Reader() = default;
+
+Listing<Run> Reader::runs() { return list_runs(read_catalogue(*state_->lease(), std::nullopt)); }
+
+Run Reader::find_run(std::string_view selector) {
+  const Listing<Run> all = runs();
+  // A newer run may be hidden, and an answer about the wrong run is a wrong answer.
+  if (selector.empty() && !all.doubt.empty()) {
+    throw Unsure(all.doubt + ", or name the run with --run");
+  }
+  Run run = choose_run(all, selector);
+  // Answers name hosts and must be the same bytes every time, so if the first replies lack them,
+  // the last collector is waited for.
+  const auto has_hosts = [](const Reply& reply) {
+    return !reply.runs.empty() && !reply.runs[0].info.hosts.empty();
+  };
+  const auto channel = state_->lease();
+  Catalogue details = search_catalogue(*channel, run.info.id, has_hosts);
+  if (details.runs.empty() || details.runs.begin()->second.info.hosts.empty()) {
+    details = read_catalogue(*channel, run.info.id, 4 * kSecond);
+  }
+  if (details.runs.empty()) throw Unsure("no collector that holds the run answers; try again");
+  run.info.hosts = details.runs.begin()->second.info.hosts;
+  return run;
+}
+
+Listing<Progress> Reader::logs(RunId run, bool (Log::*wanted)() const) {
+  const auto channel = state_->lease();
+  const Catalogue catalogue = read_catalogue(*channel, run, kGrace);
+  Listing<Progress> barriers{{}, catalogue.doubt};
+  for (const auto& [id, quorum] : catalogue.logs) {
+    if (!(quorum.log().*wanted)()) continue;
+    Progress progress = quorum.progress();
+    if (quorum.final_end() < quorum.top() && quorum.copies().size() > 1) {
+      progress = survey(*channel, quorum.log());
+      progress.copies = quorum.progress().copies;
+      progress.hosts = quorum.progress().hosts;
+    } else if (quorum.in_doubt()) {
+      progress.doubt = catalogue.doubt;
+    }
+    barriers.items.push_back(state_->remember(std::move(progress)));
+  }
+  std::ranges::sort(barriers.items, {}, [](const Progress& p) { return p.log.info.name; });
+  return barriers;
+}
+
+Log Reader::find_barrier(const Run& run, std::string_view name) {
+  const auto has_it = [&](const Reply& reply) {
+    return std::ranges::any_of(reply.slices,
+                               [&](const Slice& s) { return s.log.info.name == name; });
+  };
+  return choose_barrier(search_catalogue(*state_->lease(), run.info.id, has_it), run, name);
+}
+
+Progress Reader::progress(const Log& log) {
+  return state_->remember(survey(*state_->lease(), log));
+}
+
+Progress Reader::wait_for(const Log& log, Generation generation, Nanos timeout_ns) {
+  const auto channel = state_->lease();
+  for (const LocalTime start = channel->now();;) {
+    Progress progress = state_->remember(survey(*channel, log));
+    const LocalTime asked = channel->now();
+    const bool over = progress.over && progress.doubt.empty();
+    if (generation < progress.end || over || asked - start >= timeout_ns) return progress;
+    const LocalTime again = asked + std::min(kFollowPause, timeout_ns - (asked - start));
+    while (channel->now() < again) channel->wait(again);
+  }
+}
+
+std::optional<Entry> Reader::entry(const Log& log, Generation generation) {
+  if (generation < log.info.first) {
+    throw BadInput(fmt::format("barrier {} starts at generation {}; ask for that or a later one",
+                               log.info.name, raw(log.info.first)));
+  }
+  const auto channel = state_->lease();
+  if (!state_->known_final(log.id, generation)) {
+    const Progress progress = state_->remember(survey(*channel, log, generation));
+    if (generation >= progress.end) {
+      if (!progress.doubt.empty()) throw Unsure(progress.doubt);
+      return std::nullopt;
+    }
+  }
+  return std::move(fetch(*channel, log, generation, generation + 1)[0]);
+}
+
+void Reader::read(const Log& log, Generation from, Generation end, const Visit& visit) {
+  for (from = std::max(from, log.info.first); from < end;) {
+    const std::vector<Entry> entries = fetch(*state_->lease(), log, from, end);
+    for (const Entry& entry : entries) {
+      if (entry.kind == EntryKind::closing) return;
+      visit(entry);
+      from = entry.end();
+    }
+  }
+}
+
+std::vector<StoredSummary> Reader::summaries(const Log& log, Block first, std::uint64_t count) {
+  const auto channel = state_->lease();
+  std::vector<StoredSummary> found;
+  while (count > 0) {
+    std::optional<Reply> reply = fetch(*channel, log, Summaries{log.id, first, count});
+    if (!reply) break;
+    std::ranges::move(reply->summaries, std::back_inserter(found));
+    first.index += reply->cursor;
+    count -= std::min(count, reply->cursor);
+  }
+  return found;
+}
+
+}  // namespace lastin

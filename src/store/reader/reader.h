@@ -1,0 +1,105 @@
+// Reads a store. Whatever it returns as saved or dropped is on two collectors' disks, so it is
+// final. Any number of threads may call at once, and no lock is held during a callback.
+//
+// Where too few collectors answer to tell "not there" from "not seen", calls throw Unsure, or say
+// so in their result if a partial answer is of use. Show that much, then end with Unsure.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "store/log/log.h"
+
+namespace lastin {
+
+class Channel;
+
+// No run or barrier has the name. The message lists near matches.
+class NotFound : public BadInput {
+  using BadInput::BadInput;
+};
+
+struct Run {
+  RunInfo info;                     // runs() leaves out the hosts; find_run() has them.
+  std::optional<std::string> note;  // Left by the launcher: the run is over, and why.
+  std::string selector;             // NAME, or NAME@ID if another run has the name too.
+};
+
+// How far a barrier's log has got. Generations from log.info.first up to `end` are final.
+struct Progress {
+  Log log;
+  Generation end{};  // Exclusive.
+  std::uint64_t saved = 0;
+  std::uint64_t dropped = 0;
+  std::uint64_t pending = 0;  // From `end` on: on one collector, and no second would take them.
+  bool closed = false;        // The writer has said that nothing follows `end`.
+  bool over = false;          // Closed, or the launcher has left its note: stop following.
+  std::string failure;        // Why the application stopped early, if it did.
+  std::string incomplete;     // Otherwise why the log may lack generations that did trigger.
+  // Empty if `end` is surely pending. Otherwise the message for Unsure: more may be saved.
+  std::string doubt;
+  std::uint32_t copies = 0;  // The collectors that were seen to hold the log,
+  std::uint32_t hosts = 0;   // and how many hosts they are on.
+
+  // Why a generation from `end` on is pending. Throws Unsure if there is doubt.
+  [[nodiscard]] std::string pending_reason() const;
+};
+
+template <class Item>
+struct Listing {
+  std::vector<Item> items;
+  std::string doubt;  // Empty if the list is surely whole. Otherwise the message for Unsure.
+};
+
+class Reader {
+ public:
+  // Called whenever more calls are under way at once than ever before.
+  using Connect = std::function<std::unique_ptr<Channel>()>;
+  // Entries in order, without a gap, never a closing one. Throw to stop early.
+  using Visit = std::function<void(const Entry&)>;
+
+  explicit Reader(Connect connect);
+  ~Reader();
+  Reader(const Reader&) = delete;
+  Reader& operator=(const Reader&) = delete;
+
+  // Oldest first.
+  Listing<Run> runs();
+  // Takes NAME, NAME@ID, or nothing for the newest. Throws NotFound, BadInput if the name fits
+  // several runs, or Unsure.
+  Run find_run(std::string_view selector);
+
+  // By name.
+  Listing<Progress> barriers(RunId run) { return logs(run, &Log::is_barrier); }
+  // The logs of its totals, for read().
+  Listing<Progress> totals(RunId run) { return logs(run, &Log::holds_totals); }
+  // The logs of its time steps: one for each loop, in their order.
+  Listing<Progress> steps(RunId run) { return logs(run, &Log::holds_steps); }
+  // Throws NotFound or Unsure. The result never goes out of date, so it may be kept.
+  Log find_barrier(const Run& run, std::string_view name);
+  Progress progress(const Log& log);
+  // For following: returns once `generation` is final or the run is over, or else at the timeout.
+  Progress wait_for(const Log& log, Generation generation, Nanos timeout_ns);
+
+  // The batch or dropped range that holds the generation, or nothing if it is pending; progress()
+  // then gives the reason. Throws Unsure, or BadInput if it lies before the barrier's first.
+  std::optional<Entry> entry(const Log& log, Generation generation);
+  // Streams, in bounded memory, the entries that overlap [from, end). The first and the last may
+  // reach outside it. `end` is at most a Progress::end. Throws Unsure if no replica can give one.
+  void read(const Log& log, Generation from, Generation end, const Visit& visit);
+  // The stored summaries among `count` blocks from `first`, in order. Missing ones are left out.
+  // Ask only for blocks that end before a Progress::end, or at it.
+  std::vector<StoredSummary> summaries(const Log& log, Block first, std::uint64_t count);
+
+ private:
+  Listing<Progress> logs(RunId run, bool (Log::*wanted)() const);
+
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lastin

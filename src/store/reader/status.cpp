@@ -1,0 +1,115 @@
+#include "store/reader/status.h"
+
+#include <algorithm>
+
+#include "store/reader/catalogue.h"
+#include "store/writer/writer.h"
+
+namespace lastin {
+namespace {
+
+constexpr Nanos kInspectLimit = 500 * kMilli;
+
+// Unlike a Poll, this wants the word of collectors that are catching up.
+std::vector<CollectorStatus> inspect(Channel& channel) {
+  std::vector<CollectorStatus> collectors;
+  std::set<Slot> unasked;
+  std::set<Slot> asked;
+  for (const Slot slot : all_slots(channel.slots())) {
+    collectors.push_back({channel.name(slot), std::nullopt, "no answer"});
+    unasked.insert(slot);
+  }
+  const LocalTime start = channel.now();
+  const auto given_up = [&](Slot slot) { return channel.given_up_at.contains(slot); };
+  while (!(unasked.empty() && asked.empty())) {
+    const bool hopeless =
+        std::ranges::all_of(unasked, given_up) && std::ranges::all_of(asked, given_up);
+    const LocalTime deadline = start + (hopeless ? kInspectLimit / 5 : kInspectLimit);
+    if (channel.now() >= deadline) break;
+    std::erase_if(unasked, [&](Slot slot) {
+      if (channel.busy(slot)) return false;
+      channel.send(slot, Inspect{});
+      return asked.insert(slot).second;
+    });
+    for (Outcome& outcome : channel.wait(deadline)) {
+      if (asked.erase(outcome.slot) == 0) continue;
+      collectors[raw(outcome.slot)] = {channel.name(outcome.slot), std::move(outcome.reply),
+                                       outcome.error};
+    }
+  }
+  unasked.merge(asked);
+  for (const Slot slot : unasked) {
+    if (channel.connected(slot)) collectors[raw(slot)].error = kSlowToAnswer;
+  }
+  return collectors;
+}
+
+using Heartbeats = std::map<std::pair<RunId, NodeId>, const HeardHeartbeat*>;
+
+Heartbeats latest_heartbeats(const std::vector<CollectorStatus>& collectors) {
+  Heartbeats latest;
+  for (const CollectorStatus& collector : collectors) {
+    if (!collector.reply) continue;
+    for (const HeardHeartbeat& heard : collector.reply->heartbeats) {
+      const HeardHeartbeat*& best = latest[{heard.heartbeat.run, heard.heartbeat.node}];
+      if (best == nullptr || heard.age_ns < best->age_ns) best = &heard;
+    }
+  }
+  return latest;
+}
+
+void judge(BarrierStatus& barrier, const Heartbeats& heartbeats,
+           const std::vector<CollectorStatus>& collectors) {
+  const Log& log = barrier.log;
+  const auto first = heartbeats.find({log.id.run, NodeId{0}});
+  if (first != heartbeats.end() && first->second->age_ns < kSilence) {
+    barrier.silence = first->second->heartbeat.silent;
+  }
+  const auto root = heartbeats.find({log.id.run, log.info.root});
+  if (root != heartbeats.end()) barrier.heard_ns = root->second->age_ns;
+  if (!barrier.heard_ns || *barrier.heard_ns >= kSilence) {
+    const auto answers = [&](Slot slot) { return collectors.at(raw(slot)).reply.has_value(); };
+    if (std::ranges::count_if(log.replicas, answers) >= 2) {
+      barrier.state = BarrierStatus::State::root_silent;
+    }
+    return;
+  }
+  barrier.state = BarrierStatus::State::running;
+  for (const Waiting& waiting : root->second->heartbeat.waiting) {
+    if (waiting.barrier != log.id.barrier) continue;
+    barrier.state = BarrierStatus::State::waiting;
+    barrier.open = waiting.open;
+    barrier.missing = waiting.missing;
+  }
+}
+
+}  // namespace
+
+Status read_status(Channel& channel, std::optional<RunId> only) {
+  Status status;
+  const Listing<Run> runs = list_runs(read_catalogue(channel, std::nullopt));
+  status.doubt = runs.doubt;
+  for (const Run& run : runs.items) {
+    if (run.note || (only && run.info.id != *only)) continue;
+    Poll poll(channel, List{run.info.id}, all_slots(channel.slots()));
+    const bool heard = poll.hear_most();
+    Catalogue catalogue = catalogue_so_far(poll);
+    if (!heard) status.doubt = catalogue.doubt;
+    for (const auto& [id, quorum] : catalogue.logs) {
+      const auto closed = [](const Quorum::Copy& copy) {
+        return copy.extent && copy.extent->closing;
+      };
+      if (!quorum.log().is_barrier() || std::ranges::any_of(quorum.copies(), closed)) continue;
+      status.barriers.push_back({.run = run.selector,
+                                 .log = quorum.log(),
+                                 .saved_to = quorum.progress().end,
+                                 .run_info = catalogue.runs[run.info.id].info});
+    }
+  }
+  status.collectors = inspect(channel);
+  const Heartbeats heartbeats = latest_heartbeats(status.collectors);
+  for (BarrierStatus& barrier : status.barriers) judge(barrier, heartbeats, status.collectors);
+  return status;
+}
+
+}  // namespace lastin

@@ -1,0 +1,112 @@
+#include "store/reader/store_channel.h"
+
+namespace lastin {
+namespace {
+
+constexpr std::size_t kMostOpenJobs = 4;
+
+// A reader's request is about one run at most.
+std::optional<RunId> run_of(const Request& request) {
+  if (const auto* list = std::get_if<List>(&request)) return list->run;
+  if (const auto* some = std::get_if<Summaries>(&request)) return some->log.run;
+  if (const auto* read = std::get_if<Read>(&request)) return read->ranges.at(0).log.run;
+  const auto* write = std::get_if<Write>(&request);
+  if (write == nullptr) return std::nullopt;
+  if (!write->runs.empty()) return write->runs[0].info.id;
+  return write->parcels.empty() ? std::nullopt : std::optional(write->parcels[0].log.id.run);
+}
+
+}  // namespace
+
+std::string StoreChannel::name(Slot slot) const {
+  return named_ ? named_->disk(slot).string() : disks_.name(slot);
+}
+
+bool StoreChannel::busy(Slot slot) const {
+  return std::ranges::count(ready_, slot, &Outcome::slot) > 0 || disks_.busy(slot);
+}
+
+JobStore* StoreChannel::job_of(const Request& request) {
+  const std::optional<RunId> run = run_of(request);
+  if (!run) return nullptr;
+  named_ = JobFolder::of(folder_.dir, *run);
+  if (!jobs_.contains(*run)) {
+    if (!named_->exists()) return named_.reset(), nullptr;
+    if (jobs_.size() >= kMostOpenJobs) jobs_.clear();
+  }
+  return &jobs_.try_emplace(*run, *named_).first->second;
+}
+
+Outcome StoreChannel::ask(JobStore& job, Slot slot, const Request& request) const try {
+  const auto* write = std::get_if<Write>(&request);
+  if (write == nullptr) return {slot, job.query(slot, request)};
+  if (role_ == Role::reader && !write->parcels.empty() && !job.may_have_lost_a_copy()) {
+    return {slot, {}, "it has not been given those records"};
+  }
+  return {slot, job.write(slot, *write)};
+} catch (const BadInput&) {
+  throw;
+} catch (const std::runtime_error& failure) {
+  return {slot, {}, failure.what()};
+}
+
+StoreChannel::Share StoreChannel::share_of_jobs(Slot slot, const Request& request) {
+  Share share;
+  std::int64_t newest_ns = 0;
+  for (const JobFolder& job : JobFolder::all_in(folder_.dir)) {
+    const std::optional<Manifest> manifest = job.manifest();
+    if (std::holds_alternative<List>(request)) {
+      std::vector runs =
+          manifest ? std::vector{manifest->run} : JobStore(job).query(slot, request).runs;
+      std::ranges::move(runs, std::back_inserter(share.runs));
+    } else if (manifest && !manifest->run.deleted) {
+      // Collectors are shown for the newest job, and heartbeats for all.
+      std::optional<Reply> status = manifest->run.note ? std::nullopt : job.status(slot);
+      const std::int64_t started_ns = manifest->run.info.started_unix_ns;
+      if (!status) continue;
+      if (started_ns > newest_ns) {
+        std::swap(status, share.inspection);
+        newest_ns = started_ns;
+        named_ = job;
+      }
+      if (status && share.inspection) {
+        std::ranges::move(status->heartbeats, std::back_inserter(share.inspection->heartbeats));
+      }
+    }
+  }
+  return share;
+}
+
+void StoreChannel::send(Slot slot, const Request& request) {
+  if (JobStore* job = job_of(request)) return ready_.push_back(ask(*job, slot, request));
+  const bool about_all = !run_of(request) && !std::holds_alternative<Write>(request);
+  shares_[raw(slot)] = about_all ? share_of_jobs(slot, request) : Share{};
+  if (folder_.has_disks() || (std::holds_alternative<Write>(request) && run_of(request))) {
+    return disks_.send(slot, request);
+  }
+  // Disks that were never made have lost nothing.
+  ready_.push_back(std::holds_alternative<Inspect>(request)
+                       ? Outcome{slot, {}, std::string(kNotRunning)}
+                       : Outcome{slot, Reply{disk_state(slot, true, "")}});
+}
+
+std::vector<Outcome> StoreChannel::wait(LocalTime deadline) {
+  std::ranges::move(disks_.wait(ready_.empty() ? deadline : LocalTime{}),
+                    std::back_inserter(ready_));
+  for (Outcome& outcome : ready_) {
+    Share share = std::exchange(shares_[raw(outcome.slot)], {});
+    if (!outcome.reply && !share.runs.empty()) {
+      outcome.reply = {disk_state(outcome.slot, false, ""), std::exchange(outcome.error, "")};
+    }
+    if (outcome.reply) std::ranges::move(share.runs, std::back_inserter(outcome.reply->runs));
+    if (!share.inspection) continue;
+    if (outcome.reply) {
+      std::ranges::move(outcome.reply->heartbeats,
+                        std::back_inserter(share.inspection->heartbeats));
+    }
+    outcome = {outcome.slot, std::move(share.inspection)};
+  }
+  return std::exchange(ready_, {});
+}
+
+}  // namespace lastin

@@ -1,0 +1,1 @@
+lastin_component(writer lastin_log)

@@ -1,0 +1,69 @@
+#include "store/writer/inbox.h"
+
+#include <utility>
+
+namespace lastin {
+
+bool Inbox::overflows(BarrierId barrier, Generation first, std::uint64_t count) {
+  if (size() < most_records_) return false;
+  if (!overflow_.contains(barrier)) {
+    calls_.emplace_back(barrier, Dropped{first, 0, "records came faster than they were sent"});
+    overflow_.emplace(barrier, calls_.size() - 1);
+  }
+  auto& range = std::get<Dropped>(calls_[overflow_[barrier]].second);
+  range.count = first + count - range.first;
+  return true;
+}
+
+void Inbox::append(BarrierId barrier, Record&& record) {
+  if (!overflows(barrier, record.generation)) calls_.emplace_back(barrier, std::move(record));
+}
+
+void Inbox::append_columns(BarrierId barrier, RecordColumns&& columns) {
+  spent_.clear();
+  // A buffer below the default counts every generation, as the writer's does.
+  const std::size_t rows_a_record = most_records_ < kDefaultBufferRecords ? 1 : 16;
+  const std::size_t records = columns.walked.size() + columns.size() / rows_a_record;
+  if (columns.size() == 0 || overflows(barrier, columns.first, columns.size())) return;
+  calls_.emplace_back(barrier, std::move(columns));
+  in_columns_ += records;
+}
+
+void Inbox::drop(BarrierId barrier, Generation generation, const std::string& reason) {
+  if (!overflows(barrier, generation)) calls_.emplace_back(barrier, Dropped{generation, 1, reason});
+}
+
+void Inbox::add_totals(TotalsWindow&& window) {
+  constexpr std::size_t kMostRows = 1U << 20;
+  if (totals_rows_ >= kMostRows) return;
+  totals_rows_ += window.rows.size() + 1;
+  totals_.push_back(std::move(window));
+}
+
+void Inbox::empty_into(Writer& writer) {
+  for (const auto& [barrier, waiting] : waiting_) writer.waiting_for(waiting);
+  if (silent_) writer.silent(*silent_);
+  for (auto& [barrier, what] : calls_) {
+    if (auto* record = std::get_if<Record>(&what)) {
+      writer.append(barrier, std::move(*record));
+    } else if (auto* columns = std::get_if<RecordColumns>(&what)) {
+      RecordColumns copy = spent_.emplace_back(std::move(*columns));
+      writer.append_columns(barrier, copy);
+    } else if (const auto* dropped = std::get_if<Dropped>(&what)) {
+      writer.drop(barrier, dropped->first, dropped->count, dropped->reason);
+    } else if (const auto* info = std::get_if<BarrierInfo>(&what)) {
+      writer.open(barrier, *info);
+    } else {
+      writer.close(barrier, std::get<std::string>(what));
+    }
+  }
+  totals_rows_ = 0;
+  for (TotalsWindow& window : std::exchange(totals_, {})) writer.add_totals(std::move(window));
+  calls_.clear();
+  in_columns_ = 0;
+  overflow_.clear();
+  waiting_.clear();
+  silent_.reset();
+}
+
+}  // namespace lastin

@@ -1,0 +1,44 @@
+// Takes a process's records to the collectors, on a thread of its own. An error of its own, such as
+// a lack of memory, reaches no caller: it says so, and marks the rest as dropped.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "record/sink.h"
+#include "store/writer/outbox.h"
+
+namespace lastin {
+
+struct ShipperConfig {
+  RunInfo run;
+  NodeId node{};
+  std::vector<std::string> collectors;  // HOST:PORT, in slot order.
+  std::string key;                      // The secret itself.
+  std::size_t buffer_records = kDefaultBufferRecords;
+  std::filesystem::path spool_dir;  // Where finish() leaves a file for `lastin recover`.
+  // The most records in a batch. A producer that outruns time lowers it to store as a real run
+  // does.
+  std::size_t batch_records = kBatchRecords;
+};
+
+class Shipper : public RecordSink {
+ public:
+  // Waits two seconds at most for confirmations, then leaves the rest in a file and says so on
+  // standard error. Call it after the last close(): a barrier still open is marked incomplete.
+  virtual Delivery finish() = 0;
+  // Starts the same without waiting. True once finish() would return at once.
+  virtual bool try_to_finish() = 0;
+  // For producers that are not an application, such as the simulator: blocks while a buffer is
+  // over half full and collectors are taking records. After it, finish() too waits while they are.
+  virtual void wait_for_room() = 0;
+  // Where its thread last worked on the beat (clock/beat.h), or -1.
+  [[nodiscard]] virtual int core() const = 0;
+};
+
+// Returns at once, whether or not a collector answers.
+std::unique_ptr<Shipper> start_shipper(ShipperConfig config);
+
+}  // namespace lastin

@@ -1,0 +1,42 @@
+#include "store/writer/spool_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "net/fd.h"
+#include "net/small_file.h"
+#include "store/writer/spool.h"
+
+namespace lastin {
+namespace {
+
+std::filesystem::path write_new(const std::filesystem::path& dir, const std::string& name,
+                                std::string_view bytes) {
+  std::filesystem::create_directories(dir);
+  std::filesystem::path path = std::filesystem::canonical(dir) / name;
+  const Fd file(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
+  try {
+    write_all(file, bytes, "write");
+    checked(fsync(file.get()), "fsync");
+  } catch (const std::system_error&) {
+    unlink(path.c_str());
+    throw;
+  }
+  sync_names(path);
+  return path;
+}
+
+}  // namespace
+
+std::filesystem::path write_spool_file(const std::filesystem::path& dir, NodeId node, Write spool) {
+  const std::string name =
+      fmt::format("lastin-{}-{}.undelivered", to_hex(spool.runs.at(0).info.id), raw(node));
+  const std::string bytes = encode_spool(std::move(spool));
+  try {
+    return write_new(dir.empty() ? "." : dir, name, bytes);
+  } catch (const std::system_error&) {
+    return write_new(std::filesystem::temp_directory_path(), name, bytes);
+  }
+}
+
+}  // namespace lastin

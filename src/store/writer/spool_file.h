@@ -1,0 +1,14 @@
+// Puts what a writer could not deliver on the application's own disk.
+#pragma once
+
+#include <filesystem>
+
+#include "store/log/protocol.h"
+
+namespace lastin {
+
+// Writes and syncs a new file in `dir`, or failing that in the temporary folder, and gives its
+// absolute path. Throws std::system_error if neither takes it.
+std::filesystem::path write_spool_file(const std::filesystem::path& dir, NodeId node, Write spool);
+
+}  // namespace lastin

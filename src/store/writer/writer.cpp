@@ -1,0 +1,296 @@
+#include "store/writer/writer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+constexpr Nanos kRetryPause = 50 * kMilli;
+// Barriers take turns when there is more to send than fits, and none gets all of a request.
+constexpr std::size_t kParcelBytes = kCarryBytes / 2;
+// A heartbeat lists every barrier that waits, and with many barriers that list changes all the
+// time.
+constexpr Nanos kLeastHeartbeatPause = 100 * kMilli;
+constexpr std::size_t kMaxParcels = 4096;
+
+std::optional<std::size_t> replica_on(const Log& log, Slot slot) {
+  const auto found = std::ranges::find(log.replicas, slot);
+  if (found == log.replicas.end()) return std::nullopt;
+  return found - log.replicas.begin();
+}
+
+}  // namespace
+
+Writer::Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records,
+               std::size_t batch_records)
+    : run_{std::move(run)},
+      heartbeat_(Heartbeat{run_.info.id, node}),
+      hosts_(std::move(hosts)),
+      buffer_records_(std::max<std::size_t>(buffer_records, 1)),
+      batch_records_(batch_records),
+      peers_(hosts_.size()) {}
+
+Writer::Writer(const Write& spool, std::size_t slots) : run_(spool.runs.at(0)), peers_(slots) {
+  for (const Parcel& parcel : spool.parcels) {
+    for (const Slot slot : parcel.log.replicas) {
+      if (raw(slot) >= slots) {
+        throw BadInput(
+            fmt::format("the records belong to a store of more than {} collectors; "
+                        "give the --collectors that the run had",
+                        slots));
+      }
+      peers_[raw(slot)].used = true;
+    }
+    logs_.emplace(parcel.log.id.barrier, Outgoing{Outbox(parcel.log, parcel.entries)});
+  }
+}
+
+Outbox* Writer::find(BarrierId barrier) {
+  logs_.insert(quiet_logs_.extract(barrier));
+  const auto found = logs_.find(barrier);
+  return found == logs_.end() ? nullptr : &found->second.outbox;
+}
+
+void Writer::open(BarrierId barrier, const BarrierInfo& info) {
+  if (opened_.contains(barrier)) return;
+  const LogId id{run_.info.id, barrier};
+  const Log log{id, info, place(id, hosts_)};
+  for (const Slot slot : log.replicas) peers_[raw(slot)].used = true;
+  logs_.emplace(barrier, Outgoing{Outbox(log, buffer_records_, batch_records_)});
+  if (stopped_) find(barrier)->stop(*stopped_);
+  opened_.insert(barrier);
+}
+
+void Writer::append(BarrierId barrier, Record record) {
+  if (Outbox* outbox = find(barrier)) outbox->append(std::move(record));
+}
+
+void Writer::append_columns(BarrierId barrier, RecordColumns& columns) {
+  if (Outbox* outbox = find(barrier)) outbox->append(columns);
+}
+
+void Writer::drop(BarrierId barrier, Generation first, std::uint64_t count,
+                  const std::string& reason) {
+  if (Outbox* outbox = find(barrier)) outbox->drop(first, count, reason);
+}
+
+void Writer::close(BarrierId barrier, const std::string& failure) {
+  if (Outbox* outbox = find(barrier)) outbox->close(failure);
+  waiting_for({barrier});
+}
+
+void Writer::add_totals(TotalsWindow window) {
+  if (stopped_) return;
+  const BarrierInfo info = totals_log_of(heartbeat_->node);
+  // Not the hash of the name, which a program could give to a barrier.
+  const BarrierId id{~hash_name(info.name)};
+  open(id, info);
+  for (std::string& piece : encode_totals(std::move(window))) {
+    if (Outbox* outbox = find(id)) outbox->append_totals(std::move(piece));
+  }
+}
+
+void Writer::waiting_for(const Waiting& waiting) {
+  if (!waiting.missing.empty()) {
+    waiting_[waiting.barrier] = waiting;
+  } else if (waiting_.erase(waiting.barrier) == 0) {
+    return;
+  }
+  heartbeat_soon();
+}
+
+void Writer::silent(const Silence& silence) {
+  if (silence == heartbeat_->silent) return;
+  heartbeat_->silent = silence;
+  // This node may be the root of nothing.
+  for (std::size_t slot = 0; slot < kReplicas; ++slot) peers_[slot].used = true;
+  heartbeat_soon();
+}
+
+void Writer::heartbeat_soon() {
+  for (Peer& peer : peers_) {
+    peer.heartbeat_due =
+        std::min(peer.heartbeat_due, peer.heartbeat_sent_at + kLeastHeartbeatPause);
+  }
+}
+
+void Writer::seal() {
+  for (auto& [barrier, log] : logs_) log.outbox.seal();
+}
+
+void Writer::stop(const std::string& reason) {
+  stopped_ = reason;
+  logs_.merge(quiet_logs_);
+  for (auto& [barrier, log] : logs_) log.outbox.stop(reason);
+}
+
+void Writer::close_all() {
+  const std::string text = fmt::format("{} before the barrier's end", kRecordingStopped);
+  logs_.merge(quiet_logs_);
+  for (auto& [barrier, log] : logs_) {
+    log.outbox.close(log.outbox.log().holds_totals() ? "" : text);
+  }
+}
+
+std::vector<Parcel> Writer::parcels_for(Slot slot) {
+  Peer& peer = peers_[raw(slot)];
+  std::vector<Parcel> parcels;
+  std::size_t bytes = 0;
+  auto next = logs_.upper_bound(peer.served_last);
+  for (std::size_t turn = 0; turn < logs_.size(); ++turn, ++next) {
+    if (bytes >= kCarryBytes || parcels.size() >= kMaxParcels) break;
+    if (next == logs_.end()) next = logs_.begin();
+    const auto& [outbox, acked] = next->second;
+    const std::optional<std::size_t> replica = replica_on(outbox.log(), slot);
+    if (!replica || acked[*replica] >= outbox.due()) continue;
+    const Generation from = acked[*replica].value_or(outbox.oldest());
+    // One entry is enough to show a collector that it must first fetch from its peers.
+    const std::size_t budget = from < outbox.oldest() ? 1 : kParcelBytes;
+    parcels.push_back({outbox.log(), outbox.entries(from, budget)});
+    for (const Entry& entry : parcels.back().entries) bytes += entry.bytes.size();
+    peer.served_last = next->first;
+  }
+  return parcels;
+}
+
+std::optional<Request> Writer::ask(Slot slot, LocalTime now) {
+  Peer& peer = peers_[raw(slot)];
+  if (!peer.used || peer.busy || now < peer.not_before) return std::nullopt;
+  peer.not_before = {};
+  Write write;
+  if (!peer.failing) write.parcels = parcels_for(slot);
+  if (write.parcels.empty() && now < peer.heartbeat_due) return std::nullopt;
+  if (!peer.failing && !peer.has_run) write.runs.push_back(run_);
+  // It rides along once it is half due.
+  if (now >= peer.heartbeat_due || now >= peer.heartbeat_sent_at + kHeartbeatPeriod / 2) {
+    write.heartbeat = heartbeat_;
+    for (const auto& [barrier, waiting] : waiting_) write.heartbeat->waiting.push_back(waiting);
+    peer.heartbeat_sent_at = now;
+    peer.heartbeat_due = now + kHeartbeatPeriod;
+  }
+  peer.busy = true;
+  peer.sent_run = !write.runs.empty();
+  peer.sent_parcels = !write.parcels.empty();
+  return write;
+}
+
+void Writer::on_reply(Slot slot, const Reply& reply, LocalTime now) {
+  if (!reply.state.caught_up) return on_failure(slot, now);
+  Peer& peer = peers_[raw(slot)];
+  peer.busy = false;
+  // What one incarnation acknowledged stays good with all that it learns later, but not beyond it.
+  if (peer.state && peer.state->incarnations[raw(slot)] != reply.state.incarnations[raw(slot)]) {
+    peer.has_run = false;
+    logs_.merge(quiet_logs_);
+    for (auto& [barrier, log] : logs_) {
+      if (const auto replica = replica_on(log.outbox.log(), slot)) log.acked[*replica].reset();
+    }
+  }
+  peer.state = reply.state;
+  peer.has_run = peer.has_run || (peer.sent_run && reply.problem.empty());
+
+  bool advanced = false;
+  for (const Slice& slice : reply.slices) {
+    const auto log = logs_.find(slice.log.id.barrier);
+    if (log == logs_.end() || slice.log != log->second.outbox.log()) continue;
+    if (const auto replica = replica_on(slice.log, slot)) {
+      advanced = advanced || log->second.acked[*replica] < slice.extent.end;
+      log->second.acked[*replica] = slice.extent.end;
+    }
+  }
+  if (advanced) advanced_at_ = now;
+  if (!reply.problem.empty()) return on_failure(slot, now + kHeartbeatPeriod / 2);
+  if (std::exchange(peer.failing, false)) logs_.merge(quiet_logs_);
+  if (peer.sent_parcels && !advanced) peer.not_before = now + kRetryPause;
+  review();
+  // Two acknowledgements that do not count together may do so once each has met the other.
+  for (Peer& other : peers_) {
+    if (&other == &peer || !other.state || peer.state->counts_with(*other.state)) continue;
+    for (Peer* one : {&peer, &other}) {
+      if (!settled()) one->heartbeat_due = std::min(one->heartbeat_due, now + kHeartbeatPeriod / 2);
+    }
+  }
+}
+
+void Writer::on_failure(Slot slot, LocalTime now) {
+  Peer& peer = peers_[raw(slot)];
+  peer.busy = false;
+  peer.failing = true;
+  peer.not_before = peer.heartbeat_due = now + kRetryPause;
+  review();
+}
+
+void Writer::review() {
+  for (auto log = logs_.begin(); log != logs_.end();) {
+    auto& [outbox, acked] = log->second;
+    Generation everywhere = outbox.sealed();
+    bool known_everywhere = true;
+    for (std::size_t one = 0; one < kReplicas; ++one) {
+      const std::size_t other = (one + 1) % kReplicas;
+      const Peer& peer = peers_[raw(outbox.log().replicas[one])];
+      if (acked[one] && acked[other] &&
+          peer.state->counts_with(*peers_[raw(outbox.log().replicas[other])].state)) {
+        outbox.confirm(std::min(*acked[one], *acked[other]));
+      }
+      if (peer.failing) continue;
+      everywhere = std::min(everywhere, acked[one].value_or(Generation{0}));
+      known_everywhere = known_everywhere && acked[one];
+    }
+    outbox.release(everywhere);
+    if (outbox.closed() && outbox.settled() && outbox.oldest() == outbox.sealed()) {
+      outbox.add_to(retired_);
+      log = logs_.erase(log);
+    } else if (known_everywhere && outbox.settled() && outbox.empty()) {
+      quiet_logs_.insert(logs_.extract(log++));
+    } else {
+      ++log;
+    }
+  }
+}
+
+LocalTime Writer::due() const {
+  LocalTime due = LocalTime::never();
+  for (const Peer& peer : peers_) {
+    if (!peer.used || peer.busy) continue;
+    due = std::min(due, peer.not_before != LocalTime{} ? peer.not_before : peer.heartbeat_due);
+  }
+  return due;
+}
+
+std::optional<Generation> Writer::confirmed(BarrierId barrier) const {
+  const auto& logs = logs_.contains(barrier) ? logs_ : quiet_logs_;
+  const auto found = logs.find(barrier);
+  if (found == logs.end()) return std::nullopt;
+  Delivery delivery;
+  found->second.outbox.add_to(delivery);
+  return found->second.outbox.log().info.first + (delivery.saved + delivery.dropped);
+}
+
+bool Writer::settled() const {
+  return std::ranges::all_of(logs_, [](const auto& log) { return log.second.outbox.settled(); });
+}
+
+bool Writer::crowded() const {
+  return std::ranges::any_of(logs_, [](const auto& log) { return log.second.outbox.crowded(); });
+}
+
+Delivery Writer::delivery() const {
+  Delivery delivery = retired_;
+  for (const auto& [barrier, log] : logs_) log.outbox.add_to(delivery);
+  for (const auto& [barrier, log] : quiet_logs_) log.outbox.add_to(delivery);
+  return delivery;
+}
+
+Write Writer::spool() const {
+  Write write{{run_}};
+  for (const auto& [barrier, log] : logs_) {
+    if (log.outbox.settled()) continue;
+    write.parcels.push_back({log.outbox.log(), log.outbox.entries(Generation{0}, SIZE_MAX)});
+  }
+  return write;
+}
+
+}  // namespace lastin

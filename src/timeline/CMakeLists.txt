@@ -1,0 +1,1 @@
+lastin_component(timeline lastin_base)

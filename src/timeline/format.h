@@ -1,0 +1,221 @@
+// The timeline: what a process writes down about its calls, in memory that it shares with its
+// host's agent. Each process has a segment of its own, which is empty if all zeros.
+//
+// This header needs no C++ runtime, since it is compiled into probes.
+#pragma once
+
+#include <algorithm>
+
+#include "timeline/ring.h"
+#include "timeline/samples.h"
+
+namespace lastin::timeline {
+
+// Raised with any change here or in handshake.h.
+inline constexpr std::uint32_t kVersion = 2;
+
+// Adds to a hash of a sequence.
+constexpr std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
+  hash = (hash ^ hash >> 29) * 0xbf58476d1ce4e5b9 + more;
+  return (hash ^ hash >> 32) * 0x94d049bb133111eb;
+}
+
+// A length in ticks, in 16 bits and to 0.2%: those of a double, from the exponent's seventh down.
+// Order is kept. The conversion is exact, so it raises none of the program's floating-point flags.
+constexpr std::uint16_t pack_ticks(std::uint64_t ticks) {
+  const auto length = static_cast<double>(static_cast<std::int64_t>(ticks + 2));
+  return static_cast<std::uint16_t>(std::bit_cast<std::uint64_t>(length) >> 43);
+}
+constexpr std::uint64_t unpack_ticks(std::uint16_t packed) {
+  return ((std::uint64_t{packed} % 512 + 512) << std::min(packed / 512, 48) >> 8) - 2;
+}
+
+// These index a process's tables, and count from 1.
+using SiteIndex = std::uint16_t;   // A call and the stack that made it.
+using OpIndex = std::uint16_t;     // One thread's work between two sites.
+using GroupIndex = std::uint16_t;  // A set of ranks.
+inline constexpr std::uint32_t kMaxIndexes = 1U << 14;
+// Stands for all ops that did not fit.
+inline constexpr OpIndex kOtherOps = 1;
+
+enum class Action : std::uint8_t {
+  none,
+  send,
+  receive,
+  collective,  // Any call that others wait for by a common key.
+  progress,    // Only awaited: the peer has to be running inside the library.
+  own,         // Only awaited: no other rank has a part in it, but calls on one file take turns.
+  leave,       // The call returned.
+  start        // The thread's first entry.
+};
+
+// A message's key is its peer's world rank and 12 bits of its tag.
+inline constexpr std::uint32_t kAnyPeer = (1U << 20) - 1;  // Of the post's group.
+inline constexpr std::uint32_t kAnyTag = (1U << 12) - 1;
+constexpr std::uint32_t message_key(std::uint32_t peer, std::uint32_t tag) {
+  return peer << 12 | tag;
+}
+constexpr std::uint32_t peer_of(std::uint32_t key) { return key >> 12; }
+constexpr std::uint32_t tag_of(std::uint32_t key) { return key & kAnyTag; }
+
+// Set in the key of every collective that is no generation.
+inline constexpr std::uint32_t kNoGeneration = 1U << 31;
+// The key of a communicator's generation, from which the low bits of its number can be had back.
+constexpr std::uint32_t generation_key(std::uint64_t communicator, std::uint64_t generation) {
+  return static_cast<std::uint32_t>((communicator >> 32) + generation) & ~kNoGeneration;
+}
+
+// The key of a `leave`, if no member can leave that collective before all have entered it.
+inline constexpr std::uint32_t kSynchronised = 1;
+
+// The key of a call's own work on a file: the file's, and in its low bits the magnitude of a count.
+inline constexpr std::uint32_t kMagnitudes = 128;
+constexpr std::uint32_t own_key(std::uint32_t file, std::uint64_t count) {
+  return file - file % kMagnitudes + static_cast<std::uint32_t>(std::bit_width(count));
+}
+
+// Something that a call sets going, or waits for the end of.
+struct Post {
+  Action action = Action::none;
+  GroupIndex group = 0;
+  std::uint32_t key = 0;
+  bool operator==(const Post&) const = default;
+};
+
+// A call is an entry with an op, which is the work that ends there, and those up to the next such:
+// further posts, then what it awaited if it was long, then `leave` unless it was brief.
+struct Entry {
+  std::uint64_t ticks;
+  std::uint32_t key;
+  std::uint32_t op : 14;
+  std::uint32_t group : 14;
+  std::uint32_t action : 3;
+  std::uint32_t awaited : 1;
+
+  [[nodiscard]] Post post() const {
+    return {static_cast<Action>(action), static_cast<GroupIndex>(group), key};
+  }
+};
+
+enum class MarkKind : std::uint8_t {
+  // A long stretch, which the agent keeps after the entries have been overwritten.
+  work,
+  call,
+  // Some of the interval was not spent on the program.
+  blocked,    // It slept, or was stopped.
+  preempted,  // Another thread had its core.
+  stolen,     // The hypervisor had it.
+  probe
+};
+
+// A core, as far as a byte can tell them apart.
+enum class CoreTag : std::uint8_t { unknown };
+constexpr CoreTag tag_of_core(int core) {
+  return core < 0 ? CoreTag::unknown : static_cast<CoreTag>(core % 255 + 1);
+}
+
+struct Mark {
+  std::uint64_t to_ticks;
+  std::uint64_t from_ticks;
+  std::uint64_t amount;  // For a stretch, the position of its call's first entry. Else ticks lost.
+  OpIndex op;
+  MarkKind kind;
+  CoreTag core;         // Unknown if the thread has moved.
+  std::uint32_t turns;  // How often it was preempted.
+};
+
+// One thread's calls.
+struct Lane {
+  alignas(64) std::atomic<std::uint64_t> seen;  // The head of `entries` when the agent last looked.
+  Ring<Mark, 12> marks;
+  Ring<Entry, 16> entries;
+};
+
+// One op's totals, and its latest lengths, from which the agent learns what is typical.
+struct alignas(64) OpTotals {
+  static constexpr std::size_t kRecent = 16;
+
+  std::atomic<std::uint64_t> runs;
+  std::atomic<std::uint64_t> work_ticks;
+  std::atomic<std::uint64_t> call_ticks;  // In the call that ends it.
+  std::array<std::atomic<std::uint16_t>, kRecent> recent;
+  struct Ends {
+    SiteIndex from;
+    SiteIndex to;
+    SiteIndex region;  // The site that began the innermost region around it, if any.
+    std::uint16_t lane;
+  };
+  std::atomic<Ends> ends;
+};
+
+// An entry into a generation. With no op, it announces a Change, which fills the next items.
+struct Arrival {
+  std::uint64_t ticks : 48;    // The low bits.
+  std::uint64_t work : 16;     // The op's length, packed.
+  std::uint32_t generation;    // The low bits.
+  std::uint16_t communicator;  // A slot, which is used again once that is freed.
+  OpIndex op;
+};
+
+// How a communicator was made. The last two are not collective over a parent.
+enum class Origin : std::uint8_t { dup, split, create, cart, graph, merge, group, inter, world };
+
+struct Change {
+  enum class Kind : std::uint8_t { created, named, freed };
+  struct Creation {
+    std::uint64_t id;       // The same on all members, and never used again.
+    std::uint32_t ordinal;  // Among the parent's children, or those made from the same groups.
+    std::int32_t tag;
+    std::uint16_t parent;
+    GroupIndex members;
+    GroupIndex own_side;  // Differs from `members` for an inter-communicator.
+    OpIndex op;           // Ends at the call that made it.
+    Origin origin;
+    std::array<std::uint8_t, 7> unused;
+  };
+  using Name = std::array<char, 128>;  // Ends at a zero, if there is one.
+};
+
+// Nothing after a lost change can be understood, so the latest outlive the ring of arrivals.
+struct ChangeCopy {
+  std::uint64_t position;  // In that ring.
+  std::array<Arrival, 1 + sizeof(Change::Name) / sizeof(Arrival)> items;
+};
+
+// Notes describe what the indexes stand for. Each is its kind, its length in 16 bits, and then:
+enum class NoteKind : std::uint8_t {
+  module,  // The path of a program or library. These count from 1 too.
+  site,    // Texts for the call and the region. Then frames, innermost first: a module, and an
+           // offset in 64 bits, or else module 0, texts for function and file, and a 32-bit line.
+  group,   // Pairs of a first and a last world rank, in 32 bits each.
+  more     // More of the group before.
+};         // A text is its length in 8 bits, and its bytes.
+
+// A call of lastin_step().
+struct StepMark {
+  std::uint64_t ticks;
+  std::uint64_t step;
+};
+
+enum class Ending : std::uint32_t { running, finalized, exited, aborted, out_of_room };
+
+struct Segment {
+  static constexpr std::uint32_t kLanes = 32;
+  static constexpr std::uint32_t kNoteBytes = 8U << 20;
+
+  std::atomic<Ending> ending;
+  std::atomic<std::int32_t> abort_code;
+  std::atomic<std::uint32_t> lanes_used;
+  std::atomic<std::uint32_t> ops_used;  // The highest index.
+  std::atomic<std::uint32_t> note_bytes;
+  Ring<ChangeCopy, 8> changes;  // Each is written here first.
+
+  Ring<Arrival, 16> arrivals;
+  Ring<StepMark, 14> step_marks;
+  std::array<Lane, kLanes> lanes;
+  std::array<OpTotals, kMaxIndexes> ops;
+  std::array<char, kNoteBytes> notes;
+  Watched watched;
+};
+
+}  // namespace lastin::timeline

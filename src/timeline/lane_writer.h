@@ -1,0 +1,289 @@
+// Writes one thread's lane. The usual path is a clock reading and a few stores.
+#pragma once
+
+#include <span>
+#include <utility>
+
+#include "base/likely.h"
+#include "timeline/format.h"
+
+namespace lastin::timeline {
+
+// How often a thread has left its core.
+struct Switches {
+  std::int64_t voluntary = 0;
+  std::int64_t forced = 0;
+  CoreTag core = CoreTag::unknown;  // Where it is now.
+};
+
+// What a lane's thread tells whoever looks out for stretches that are overdue (probe/watch).
+struct Unwatched {
+  static bool is_steady(OpIndex /*op*/, bool /*call*/, std::uint64_t /*ticks*/) { return true; }
+  void go_on(OpIndex /*op*/, bool /*call*/) {}
+  void begin(OpIndex /*op*/, bool /*call*/, std::uint64_t /*ticks*/, std::uint64_t /*ended*/) {}
+  void polled(std::uint64_t /*ticks*/) {}
+  void blocked(std::uint64_t /*ticks*/) {}
+};
+
+// `System` gives ticks(), ticks_per_ms(), and for the calling thread cpu_ns() and switches().
+// Its wake_agent() must not block.
+template <class System, class Watch = Unwatched>
+class LaneWriter {
+ public:
+  LaneWriter(Segment& segment, Lane& lane, System system)
+      : lane_(&lane),
+        totals_(segment.ops.data()),
+        brief_ticks_(system.ticks_per_ms() / 200),
+        doubted_ticks_(kDoubtedExcess * brief_ticks_),
+        system_(system),
+        ticks_per_ms_(system.ticks_per_ms()),
+        long_ticks_(std::bit_floor(ticks_per_ms_ / 2)) {}
+
+  // On the thread that takes the lane.
+  void start() {
+    cpu_ns_ = system_.cpu_ns();
+    switches_ = system_.switches();
+    left_ = checked_ = system_.ticks();
+    check_due_ = left_;
+    first_poll_ = last_poll_ = 0;
+    push(left_, 0, {Action::start});
+  }
+
+  // `op` ends, and a call begins. If the probe has slow work to do first, a collective still counts
+  // from when the program called it, so that lastin makes no rank the last. A message counts from
+  // when it is really posted, which is what its peer waits for.
+  void enter(OpIndex op, Post post) {
+    std::uint64_t ticks = entering_ != 0 ? entering_ : system_.ticks();
+    if (ticks >= check_due_) [[unlikely]] {
+      const std::uint64_t called = called_ != 0 ? called_ : ticks;
+      const std::uint64_t checked = check(ticks);
+      ticks = post.action == Action::collective ? called : checked;
+    }
+    enter_at(ticks, op, post);
+  }
+  // Whether that would come to no more than enter_as_usual(), which calls no function.
+  [[nodiscard]] bool is_usual(OpIndex op, std::uint64_t ticks) const {
+    return likely(ticks < check_due_) && likely(ticks - left_ < doubted_ticks_) &&
+           likely(last_poll_ == 0) && watch_.is_steady(op, true, ticks);
+  }
+  void enter_as_usual(OpIndex op, std::uint64_t ticks, Post post) {
+    append(op, ticks, post);
+    watch_.go_on(op, true);
+  }
+  // Or else enter() comes next, and is to take this reading: a later one would make the rank late.
+  void will_enter_at(std::uint64_t ticks) { entering_ = ticks; }
+  // The same as enter(), for a call that may end a run of fruitless polls, which is then part of
+  // it.
+  void enter_after_polls(OpIndex op, Post post) {
+    if (last_poll_ == 0) return enter(op, post);
+    poll();
+    enter_at(first_poll_, op, post);
+  }
+  void post(Post post) { push(entered_, 0, post); }
+
+  // A run of polls is one wait, and writes nothing until one succeeds. Over a millisecond on the
+  // CPU between two, if that outlasts the run so far, is taken to be work, and starts a new run.
+  void poll() {
+    const std::uint64_t lost_before = lost_ticks_;
+    const std::uint64_t ticks = now();
+    const std::uint64_t lost = std::min(lost_ticks_ - lost_before, ticks - last_poll_);
+    const std::uint64_t worked = ticks - last_poll_ - lost;
+    if (last_poll_ == 0 || worked > std::max(ticks_per_ms_, last_poll_ - first_poll_)) {
+      first_poll_ = ticks;
+    }
+    last_poll_ = ticks;
+    watch_.polled(ticks);
+  }
+  [[nodiscard]] bool polled_just_now() const {
+    return last_poll_ != 0 && system_.ticks() - last_poll_ < 4 * brief_ticks_;
+  }
+
+  // The call has returned. If this says that it was long enough to have waited, tell await() for
+  // what. Then call leave().
+  [[nodiscard]] bool returned() {
+    left_ = now();
+    return left_ - entered_ >= brief_ticks_;
+  }
+  // Programs poll while they work too, and a message that ends a short run of polls says nothing
+  // about who was behind.
+  [[nodiscard]] bool returned_from_polls() {
+    return returned() && left_ - entered_ >= ticks_per_ms_ / 4;
+  }
+  void await(Post post) { push(left_, 0, post, true); }
+  void leave(bool synchronised = false) {
+    const std::uint64_t ticks = left_;
+    const std::uint64_t call_ticks = ticks - entered_;
+    const OpIndex op = op_;
+    add(totals_[op].call_ticks, call_ticks);
+    push(ticks, 0, {Action::leave, 0, synchronised ? kSynchronised : 0});
+    if (call_ticks >= doubted_ticks_) [[unlikely]] {
+      review(MarkKind::call, entered_, ticks);
+    }
+    watch_.begin(op, false, ticks, call_ticks);
+  }
+  // In place of leave(), for a call that did not wait: its time counts as the next op's.
+  void pass() {
+    left_ = entered_;
+    watch_.begin(op_, false, left_, 0);
+  }
+
+  // The probe has been at some slow work of its own since then.
+  void own_time_since(std::uint64_t ticks, bool about_to_enter = false) {
+    const std::uint64_t until = system_.ticks();
+    if (until - ticks < brief_ticks_ / 2) return;
+    mark(MarkKind::probe, ticks, until, until - ticks);
+    if (!about_to_enter) return;
+    called_ = ticks;
+    check_due_ = 0;
+  }
+
+  // Between enter() and returned().
+  [[nodiscard]] Arrival arrival(std::uint16_t communicator, std::uint64_t generation) const {
+    return {entered_, pack_ticks(entered_ - left_), static_cast<std::uint32_t>(generation),
+            communicator, op_};
+  }
+  [[nodiscard]] OpIndex op() const { return op_; }
+  Watch& watch() { return watch_; }
+
+ private:
+  // A stretch may hide a loss if it is so many times brief_ticks_ longer than its mean.
+  static constexpr std::uint64_t kDoubtedExcess = 8;
+  // So that what is lost in lesser pieces does not pile up, and pass for one loss.
+  static constexpr std::uint64_t kMostChecksSpared = 8;
+
+  static void add(std::atomic<std::uint64_t>& total, std::uint64_t ticks) {
+    total.store(total.load(std::memory_order_relaxed) + ticks, std::memory_order_relaxed);
+  }
+
+  std::uint64_t push(std::uint64_t ticks, OpIndex op, Post post, bool awaited = false) {
+    return lane_->entries.push(
+        {ticks, post.key, op, post.group, static_cast<std::uint32_t>(post.action), awaited});
+  }
+
+  void append(OpIndex op, std::uint64_t ticks, Post post) {
+    const std::uint64_t work_ticks = ticks - left_;
+    entered_ = ticks;
+    op_ = op;
+    position_ = push(ticks, op, post);
+
+    OpTotals& totals = totals_[op];
+    __builtin_prefetch(&totals + 1, 1);
+    const std::uint64_t runs = totals.runs.load(std::memory_order_relaxed);
+    totals.recent[runs % OpTotals::kRecent].store(pack_ticks(work_ticks),
+                                                  std::memory_order_relaxed);
+    add(totals.work_ticks, work_ticks);
+    totals.runs.store(runs + 1, std::memory_order_release);
+  }
+
+  void enter_at(std::uint64_t ticks, OpIndex op, Post post) {
+    ticks = std::max(ticks, left_);
+    entering_ = first_poll_ = last_poll_ = 0;
+    append(op, ticks, post);
+    if (ticks - left_ >= doubted_ticks_) review(MarkKind::work, left_, ticks);
+    watch_.begin(op, true, ticks, ticks - left_);
+  }
+
+  // A stretch of doubted_ticks_ or more has ended, and is in its op's totals.
+  [[gnu::noinline]] void review(MarkKind kind, std::uint64_t from_ticks, std::uint64_t to_ticks) {
+    const OpTotals& totals = totals_[op_];
+    const std::uint64_t ticks = to_ticks - from_ticks;
+    const auto& total = kind == MarkKind::call ? totals.call_ticks : totals.work_ticks;
+    const std::uint64_t earlier_ticks = total.load(std::memory_order_relaxed) - ticks;
+    const std::uint64_t earlier_runs = totals.runs.load(std::memory_order_relaxed) - 1;
+    doubted_ |= (ticks - doubted_ticks_) * earlier_runs >= earlier_ticks;
+    if (ticks >= long_ticks_) mark(kind, from_ticks, to_ticks, position_);
+  }
+
+  std::uint64_t now() {
+    const std::uint64_t ticks = system_.ticks();
+    if (ticks < check_due_) [[likely]] {
+      return ticks;
+    }
+    return check(ticks);
+  }
+
+  [[gnu::noinline]] void mark(MarkKind kind, std::uint64_t from_ticks, std::uint64_t to_ticks,
+                              std::uint64_t amount, std::int64_t turns = 0,
+                              CoreTag core = CoreTag::unknown) {
+    lane_->marks.push(
+        {to_ticks, from_ticks, amount, op_, kind, core, static_cast<std::uint32_t>(turns)});
+  }
+
+  // The pause detector: time that has passed, and is not on the thread's CPU clock. Checks fall on
+  // the same ticks in all ranks, so that ranks in step pay for them together, and every long
+  // stretch ends in one. Reading the CPU clock is where the kernel notices that a time slice is
+  // over, so what is lost from `began` on is marked apart, and the time is read last.
+  // That reading costs a solver several microseconds, and is spared while all goes as usual.
+  [[gnu::noinline]] std::uint64_t check(std::uint64_t began) {
+    const std::uint64_t seen = lane_->seen.load(std::memory_order_relaxed);
+    if (lane_->entries.head() - seen > decltype(Lane::entries)::kSize / 4 && woke_at_ != seen) {
+      woke_at_ = seen;
+      system_.wake_agent();
+    }
+    called_ = 0;
+    const std::uint64_t stretch_began = std::max(left_, entered_);
+    const bool doubted = std::exchange(doubted_, false) || began - stretch_began >= long_ticks_;
+    if (!doubted && (began ^ checked_) < kMostChecksSpared * long_ticks_) {
+      as_usual_until_ = stretch_began;
+      check_due_ = (began | (long_ticks_ - 1)) + 1;
+      return began;
+    }
+    const std::int64_t cpu_ns = system_.cpu_ns();
+    const std::uint64_t ticks = system_.ticks();
+    const auto ran_us = static_cast<std::uint64_t>(cpu_ns - cpu_ns_) / 1'000;
+    const std::uint64_t ran_ticks = ran_us * ticks_per_ms_ / 1'000;
+    const std::uint64_t since = checked_;
+    cpu_ns_ = cpu_ns;
+    checked_ = ticks;
+    check_due_ = (ticks | (long_ticks_ - 1)) + 1;
+    // The two clocks' rates agree to a part in a thousand.
+    if (ticks - since < ran_ticks + ran_ticks / 1'000 + 2 * brief_ticks_) return ticks;
+
+    const Switches switches = system_.switches();
+    const MarkKind kind = switches.voluntary != switches_.voluntary ? MarkKind::blocked
+                          : switches.forced != switches_.forced     ? MarkKind::preempted
+                                                                    : MarkKind::stolen;
+    const std::int64_t turns = switches.forced - switches_.forced;
+    const CoreTag core = switches.core == switches_.core ? switches.core : CoreTag::unknown;
+    switches_ = switches;
+    const std::uint64_t from = std::max(since, as_usual_until_);
+    const std::uint64_t lost = std::min(ticks - since - ran_ticks, ticks - from);
+    const std::uint64_t here = ticks - began < 4 * brief_ticks_ ? 0 : std::min(lost, ticks - began);
+    lost_ticks_ += lost;
+    if (kind == MarkKind::blocked) watch_.blocked(lost);
+    if (lost - here >= brief_ticks_) {
+      mark(kind, from, here > 0 ? began : ticks, lost - here, turns, core);
+    }
+    if (here > 0) mark(kind, began, ticks, here, 0, core);
+    return system_.ticks();
+  }
+
+  // What every call uses comes first, to share cache lines.
+  Lane* lane_;
+  OpTotals* totals_;
+  std::uint64_t brief_ticks_;  // 5 us.
+  std::uint64_t doubted_ticks_;
+  std::uint64_t check_due_ = 0;
+  std::uint64_t entered_ = 0;
+  std::uint64_t left_ = 0;
+  std::uint64_t position_ = 0;  // Of the latest call's first entry.
+  std::uint64_t last_poll_ = 0;
+  OpIndex op_ = kOtherOps;
+  bool doubted_ = false;  // Some stretch since the last check may hide a loss.
+  System system_;
+  Watch watch_;
+
+  std::uint64_t ticks_per_ms_;
+  std::uint64_t long_ticks_;  // A power of two, from 0.25 to 0.5 ms.
+  std::uint64_t called_ = 0;  // When the program made the call that a slow look-up has held up.
+  std::uint64_t entering_ = 0;
+  std::uint64_t first_poll_ = 0;
+  std::uint64_t checked_ = 0;
+  std::uint64_t as_usual_until_ = 0;
+  std::int64_t cpu_ns_ = 0;
+  std::uint64_t lost_ticks_ = 0;
+  Switches switches_;
+  std::uint64_t woke_at_ = ~std::uint64_t{0};
+};
+
+}  // namespace lastin::timeline

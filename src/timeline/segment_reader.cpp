@@ -1,0 +1,175 @@
+#include "timeline/segment_reader.h"
+
+#include <utility>
+
+namespace lastin::timeline {
+namespace {
+
+// Twenty minutes of a solver. A head that is further on than this is taken for damage.
+constexpr std::uint64_t kMostSkipped = std::uint64_t{1} << 26;
+
+std::string short_text(ByteReader& in) { return std::string(in.bytes(in.u8())); }
+
+// An arrival holds the low bits of its time, which is a little before the present.
+std::uint64_t widened(const Arrival& arrival, std::uint64_t now_ticks) {
+  const auto age = static_cast<std::int64_t>((now_ticks - arrival.ticks) << 16) >> 16;
+  return now_ticks - static_cast<std::uint64_t>(std::max<std::int64_t>(age, 0));
+}
+
+}  // namespace
+
+void SegmentReader::read_notes() {
+  const std::uint32_t written = segment_->note_bytes.load(std::memory_order_acquire);
+  if (written > Segment::kNoteBytes || written < notes_read_) throw Malformed("notes are damaged");
+  ByteReader in({segment_->notes.data() + notes_read_, written - notes_read_});
+  while (!in.done()) {
+    const auto kind = static_cast<NoteKind>(in.u8());
+    const Span span{notes_read_ + 3, in.fixed<std::uint16_t>()};
+    in.bytes(span.size);
+    notes_read_ = span.begin + span.size;
+    if (kind == NoteKind::module) modules_.push_back(span);
+    if (kind == NoteKind::site) sites_.push_back(span);
+    if (kind == NoteKind::group) groups_.emplace_back();
+    if (kind >= NoteKind::group && !groups_.empty()) groups_.back().push_back(span);
+  }
+}
+
+std::string SegmentReader::note(const std::vector<Span>& notes, std::size_t index) {
+  if (index - 1 >= notes.size()) throw Malformed("a note is missing");
+  return {segment_->notes.data() + notes[index - 1].begin, notes[index - 1].size};
+}
+
+Site SegmentReader::site(SiteIndex index) {
+  read_notes();
+  const std::string bytes = note(sites_, index);
+  ByteReader in(bytes);
+  return {short_text(in), short_text(in), frames(in.rest())};
+}
+
+std::vector<Frame> SegmentReader::frames(std::string_view bytes) {
+  std::vector<Frame> frames;
+  for (ByteReader in(bytes); !in.done();) {
+    if (const auto module = in.fixed<std::uint16_t>()) {
+      frames.emplace_back(ReturnAddress{note(modules_, module), in.fixed<std::uint64_t>()});
+    } else {
+      frames.emplace_back(SourcePlace{short_text(in), short_text(in), in.fixed<std::int32_t>()});
+    }
+  }
+  return frames;
+}
+
+NodeSet SegmentReader::group(GroupIndex index, std::uint32_t ranks) {
+  read_notes();
+  if (index - std::size_t{1} >= groups_.size()) throw Malformed("a group is missing");
+  const std::vector<Span>& parts = groups_[index - 1];
+  NodeSet group;
+  for (std::size_t part = 1; part <= parts.size(); ++part) {
+    const std::string bytes = note(parts, part);
+    for (ByteReader in(bytes); !in.done();) {
+      const auto range = in.fixed<NodeSet::Range>();
+      if (range.first > range.last || range.last >= ranks) throw Malformed("a group is damaged");
+      group.add(range);
+    }
+  }
+  if (group.empty()) throw Malformed("a group is empty");
+  return group;
+}
+
+bool SegmentReader::read_arrivals(std::uint64_t now_ticks, Listener& listener) {
+  const auto& ring = segment_->arrivals;
+  for (const std::uint64_t first = arrivals_read_; arrivals_read_ < arrivals_head_;) {
+    if (arrivals_read_ - first >= kBatch) return true;
+    std::size_t used = 0;
+    if (const Arrival next = ring.at(arrivals_read_); next.op != 0) {
+      used = read_run(next, now_ticks, listener);
+    } else {
+      decltype(ChangeCopy::items) items{next};
+      const std::size_t count = std::min(arrivals_head_ - arrivals_read_, items.size());
+      for (std::size_t i = 1; i < count; ++i) items[i] = ring.at(arrivals_read_ + i);
+      if (!ring.lapped(arrivals_read_))
+        used = read_change({items.data(), count}, now_ticks, listener);
+    }
+    arrivals_read_ += used;
+    if (used > 0) continue;
+    if (!ring.lapped(arrivals_read_)) break;  // The rest of a change is not written yet.
+    skip_overwritten(now_ticks, listener);
+  }
+  return false;
+}
+
+// How many it took, or none if they were overwritten meanwhile.
+std::size_t SegmentReader::read_run(Arrival first, std::uint64_t now_ticks, Listener& listener) {
+  // NOLINTBEGIN(cppcoreguidelines-pro-type-member-init)
+  std::array<std::uint64_t, kBatch> ticks;
+  std::array<Arrivals::Work, kBatch> work;
+  // NOLINTEND(cppcoreguidelines-pro-type-member-init)
+  // Generation and communicator are compared as one number.
+  const auto place_of = [](const Arrival& arrival) {
+    return std::bit_cast<std::array<std::uint64_t, 2>>(arrival)[1] << 16;
+  };
+  static_assert(std::endian::native == std::endian::little && offsetof(Arrival, op) == 14);
+  std::uint64_t place = place_of(first);
+  const std::uint64_t until_wrap = (std::uint64_t{1} << 32) - first.generation;
+  const std::size_t count = segment_->arrivals.read(
+      arrivals_read_, std::min({arrivals_head_ - arrivals_read_, kBatch, until_wrap}),
+      [&](std::size_t i, Arrival arrival) {
+        ticks[i] = widened(arrival, now_ticks);
+        work[i] = {static_cast<std::uint16_t>(arrival.work), arrival.op};
+        return arrival.op != 0 && place_of(arrival) == std::exchange(place, place + (1U << 16));
+      });
+  if (count == 0 || segment_->arrivals.lapped(arrivals_read_)) return 0;
+  listener.on_arrivals(
+      {first.communicator, first.generation, {ticks.data(), count}, {work.data(), count}});
+  return count;
+}
+
+void SegmentReader::skip_overwritten(std::uint64_t now_ticks, Listener& listener) {
+  const auto& ring = segment_->arrivals;
+  const std::uint64_t behind = ring.head() - arrivals_read_;
+  const auto give_up = [] {
+    throw std::runtime_error("its timeline was overwritten before it could be read");
+  };
+  if (behind > kMostSkipped) give_up();
+  const std::uint64_t lost = behind - decltype(Segment::arrivals)::kSize / 2;
+  arrivals_read_ += lost;
+  skipped_ += lost;
+  while (changes_read_ < segment_->changes.head()) {
+    const ChangeCopy copy = segment_->changes.at(changes_read_);
+    if (segment_->changes.lapped(changes_read_)) give_up();
+    if (copy.position >= arrivals_read_) break;
+    const std::uint64_t end = copy.position + read_change(copy.items, now_ticks, listener);
+    arrivals_read_ = std::max(arrivals_read_, end);
+  }
+}
+
+// How many items it took, or none if they are too few.
+std::size_t SegmentReader::read_change(std::span<const Arrival> items, std::uint64_t now_ticks,
+                                       Listener& listener) {
+  const Arrival& header = items.front();
+  const auto deliver = [&]<class Details>(Details details, auto tell) -> std::size_t {
+    constexpr std::size_t kItems = 1 + sizeof details / sizeof header;
+    if (items.size() < kItems) return 0;
+    std::memcpy(&details, &items[1], sizeof details);
+    ++changes_read_;
+    tell(details);
+    return kItems;
+  };
+  const std::uint64_t ticks = widened(header, now_ticks);
+  switch (static_cast<Change::Kind>(std::min(header.generation, 255U))) {
+    case Change::Kind::created:
+      return deliver(Change::Creation{}, [&](const Change::Creation& creation) {
+        listener.on_created(header.communicator, ticks, creation);
+      });
+    case Change::Kind::named:
+      return deliver(Change::Name{}, [&](const Change::Name& name) {
+        listener.on_named(header.communicator, {name.begin(), std::ranges::find(name, '\0')});
+      });
+    case Change::Kind::freed:
+      return deliver(std::array<std::uint64_t, 2>{}, [&](const auto& counts) {
+        listener.on_freed(header.communicator, ticks, counts[0]);
+      });
+  }
+  throw Malformed("an arrival is damaged");
+}
+
+}  // namespace lastin::timeline

@@ -1,0 +1,95 @@
+// Looks at a thread through /proc, of which that thread notices nothing. A process may always look
+// at its own; at another's, only where it could trace it. It needs no C++ runtime.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <optional>
+
+#include "timeline/samples.h"
+
+namespace lastin::timeline {
+
+// Fills in the stack, as far as it is mapped. It is safe in a signal handler.
+inline void copy_stack(pid_t process, Sample& sample) {
+  iovec to{sample.bytes.data(), sample.bytes.size()};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  iovec from{reinterpret_cast<void*>(sample.registers[Sample::kStackPointer]), to.iov_len};
+  const long size = syscall(SYS_process_vm_readv, process, &to, 1, &from, 1, 0);
+  sample.header.size = size > 0 ? static_cast<std::uint32_t>(size) : 0;
+}
+
+class ThreadPeek {
+ public:
+  ThreadPeek(pid_t process, pid_t thread) : process_(process), thread_(thread) {}
+
+  struct Status {
+    char state = 0;                     // As `ps` shows it, or 0 if the thread has gone.
+    std::uint64_t blocked_signals = 0;  // Of the first 31.
+  };
+  [[nodiscard]] Status status() const {
+    constexpr int kFieldsBeforeBlocked = 30;  // From the end of the name.
+    const Text text = read_file("stat");
+    const char* field = std::strrchr(text.data(), ')');
+    if (field == nullptr) return {};
+    const char state = field[2];
+    for (int i = 0; i < kFieldsBeforeBlocked && field != nullptr; ++i) {
+      field = std::strchr(field + 1, ' ');
+    }
+    return field != nullptr ? Status{state, std::strtoull(field, nullptr, 10)} : Status{};
+  }
+
+  // Where a thread that is blocked or stopped left the program.
+  struct Halt {
+    long call = -1;  // The system call, if any.
+    std::uint64_t stack = 0;
+    std::uint64_t code = 0;
+    bool operator==(const Halt&) const = default;
+  };
+  [[nodiscard]] std::optional<Halt> halt() const {
+    Text text = read_file("syscall");
+    char* const code = std::strrchr(text.data(), ' ');
+    if (code == nullptr) return std::nullopt;  // "running"
+    *code = '\0';
+    const char* const stack = std::strrchr(text.data(), ' ');
+    if (stack == nullptr) return std::nullopt;
+    return Halt{std::strtol(text.data(), nullptr, 10), std::strtoull(stack, nullptr, 16),
+                std::strtoull(code + 1, nullptr, 16)};
+  }
+
+  // The sample is void if the thread moved while its stack was copied.
+  void sample(const Halt& where, Sample::Header header, SampleRing& ring) const {
+    ring.add([&](Sample& sample) {
+      sample.header = header;
+      sample.registers[Sample::kStackPointer] = where.stack;
+      sample.registers[Sample::kProgramCounter] = where.code;
+      copy_stack(process_, sample);
+      if (halt() != where) sample.header.kind = Sample::Kind::none;
+    });
+  }
+
+ private:
+  using Text = std::array<char, 1'024>;
+
+  [[nodiscard]] Text read_file(const char* name) const {
+    std::array<char, 64> path{};
+    std::snprintf(path.data(), path.size(), "/proc/%d/task/%d/%s", process_, thread_, name);
+    Text text{};
+    const int file = open(path.data(), O_RDONLY | O_CLOEXEC);
+    if (file < 0) return text;
+    if (read(file, text.data(), text.size() - 1) < 0) text = {};
+    close(file);
+    return text;
+  }
+
+  pid_t process_;
+  pid_t thread_;
+};
+
+}  // namespace lastin::timeline

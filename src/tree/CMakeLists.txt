@@ -1,1 +1,0 @@
-lastin_component(tree lastin_clock)

@@ -1,0 +1,72 @@
+#include "agent/path.h"
+
+#include <map>
+
+#include "support/property.h"
+
+namespace lastin::agent {
+namespace {
+
+Path sent(const Path& path) {
+  ByteWriter out;
+  path.encode(out);
+  ByteReader in(out.view());
+  return Path::decode(in);
+}
+
+RC_GTEST_PROP(Path, KeepsAllTimeAndLeadsToEachCauseHoweverItIsFoldedOrSent, ()) {
+  const auto most_links = between<std::uint32_t>(1, 12);
+  const auto count = between<std::uint32_t>(1, 40);
+  Path path(most_links);
+  Nanos total_ns = 0;
+  std::map<NodeId, Nanos> excess_ns;
+  for (std::uint32_t i = 0; i < count; ++i) {
+    const Link link{NodeId{between<std::uint32_t>(0, 5)}, Label("op"), OpId{i + 1},
+                    between(kMicro, kMilli)};
+    const Nanos wait_ns = up_to(kMilli);
+    path.add(link);
+    path.add_wait(wait_ns);
+    total_ns += link.duration_ns + wait_ns;
+    if (one_in(3)) {
+      path.charge({.node = link.node,
+                   .peer = link.node,
+                   .op = link.op,
+                   .duration_ns = link.duration_ns,
+                   .op_id = link.op_id});
+      excess_ns[link.node] += link.duration_ns;
+    }
+    if (one_in(20)) path.add_gap(kMilli), total_ns += kMilli;
+    if (one_in(3)) path = sent(path);
+  }
+  const bool whole = count <= most_links && path.gaps_ns() == 0;
+  const auto [chain, causes, shares] = std::move(path).finish();
+
+  RC_ASSERT(chain.fold.has_value() != whole);
+  const Fold fold = chain.fold.value_or(Fold{});
+  RC_ASSERT(chain.links.size() + fold.links == count);
+  for (const Link& link : chain.links) total_ns -= link.duration_ns + link.wait_ns;
+  RC_ASSERT(total_ns == fold.total_ns);
+  RC_ASSERT(causes.empty() == excess_ns.empty());
+  for (const auto& [node, sum_ns] : excess_ns) RC_ASSERT(sum_ns <= causes.front().excess_ns());
+  for (const Cause& cause : causes) {
+    RC_ASSERT(cause.excess_ns() == excess_ns[cause.node]);
+    RC_ASSERT(raw(chain.links.at(cause.link.value()).op_id) == raw(cause.op_id));
+  }
+}
+
+TEST(Path, ListsAFoldedRunOnceThoughItHoldsTwoCauses) {
+  Path path(1);
+  path.add({NodeId{0}, Label("first"), OpId{1}, kMilli});
+  path.add({NodeId{1}, Label("slow"), OpId{2}, 4 * kMilli});
+  for (const CauseKind kind : {CauseKind::op, CauseKind::profiler}) {
+    path.charge({.kind = kind, .node = NodeId{1}, .op = Label("slow"), .duration_ns = kMilli});
+  }
+  const Path::Found found = std::move(path).finish();
+  ASSERT_EQ(found.chain.links.size(), 2U);
+  EXPECT_EQ(found.chain.links[1].stalls.size(), 1U);
+  ASSERT_EQ(found.causes.size(), 2U);
+  for (const Cause& cause : found.causes) EXPECT_EQ(cause.link, 1U);
+}
+
+}  // namespace
+}  // namespace lastin::agent

@@ -1,0 +1,1 @@
+lastin_test(arrival lastin_arrival test_support)

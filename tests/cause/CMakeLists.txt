@@ -1,0 +1,1 @@
+lastin_test(cause lastin_cause test_support)

@@ -1,0 +1,65 @@
+#include "cause/walker.h"
+
+#include <gtest/gtest.h>
+
+#include "cause/assembly.h"
+#include "cause/tracer.h"
+#include "support/fake_post.h"
+
+namespace lastin {
+namespace {
+
+class Walks : public testing::Test {
+ protected:
+  // Adds the next op, released by the op `after`, or by the start if that is zero.
+  void add(std::uint64_t after) {
+    const Origin origin{{after == 0 ? DelayedBy::start : DelayedBy::event, {{}, OpId{after}}}, {}};
+    tracer_.record(tracer_.kind("op"), origin, {}, {});
+  }
+  // How a walk from that op ends, and after how many links.
+  std::pair<WalkEnd, std::size_t> walk(std::uint64_t generation, std::uint8_t chain,
+                                       std::uint64_t from) {
+    ByteWriter out;
+    Walk{{BarrierId{1}, Generation{generation}, chain}, {}, OpId{from}}.encode(out);
+    ByteReader in(out.view());
+    walker_.on_walk(in);
+    const Sorting::Letter letter = sorting_.take();
+    ByteReader body = letter.body();
+    PathSummary likely;
+    const Fragment fragment = Fragment::decode(body, likely);
+    Assembly assembly;
+    assembly.add(fragment, names_);
+    return {fragment.ending, assembly.take().links.size()};
+  }
+
+ private:
+  Sorting sorting_;
+  FakePost post_{{}, sorting_};
+  Tree world_ = tree_of(1, 1);
+  Typicals typicals_{world_, post_};
+  Names names_{post_};
+  GenerationStarts starts_;
+  Tracer tracer_{8, typicals_, names_, starts_, {}};
+  Walker walker_{tracer_.ring(), starts_, post_};
+};
+
+TEST_F(Walks, OfOneGenerationShareLinksAndLaterOnesStopAtThem) {
+  for (std::uint64_t after = 0; after < 5; ++after) add(after);
+  EXPECT_EQ(walk(0, 0, 3), std::pair(WalkEnd::whole, 3UL));
+  EXPECT_EQ(walk(0, 1, 3), std::pair(WalkEnd::whole, 3UL));
+  EXPECT_EQ(walk(1, 0, 5), std::pair(WalkEnd::held, 2UL));
+}
+
+TEST_F(Walks, FoldWhereTheRingEnds) {
+  for (std::uint64_t after = 0; after < 20; ++after) add(after);
+  EXPECT_EQ(walk(0, 0, 20), std::pair(WalkEnd::folded, 8UL));
+}
+
+TEST_F(Walks, DoNotGoRoundALoop) {
+  add(2);
+  add(1);
+  EXPECT_EQ(walk(0, 0, 2), std::pair(WalkEnd::folded, 2UL));
+}
+
+}  // namespace
+}  // namespace lastin

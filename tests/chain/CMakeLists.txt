@@ -1,1 +1,0 @@
-lastin_test(chain lastin_chain test_support)

@@ -1,0 +1,61 @@
+"""The only tests that may not run, when, and why. Any other skip is a failure.
+
+As a program, it prints those that are left out here. With --whole it fails if the machine is why.
+"""
+
+import fnmatch
+import functools
+import os
+import subprocess
+import sys
+
+SANITIZED = "under a sanitizer"
+NO_ROOT = "without root"
+NO_NAMESPACES = "where user namespaces are forbidden"
+
+# A pattern matches FILE::FUNCTION, or "calls NAME" for a helper that the test's body calls.
+LEFT_OUT = {
+    SANITIZED: {
+        # CMakeLists.txt has no test for a file that is left out whole.
+        "test_mpi_causes.py::test_mpi4py": "Python is not built with the sanitizer",
+        "test_mpi_cost.py::*": "it counts the instructions of an ordinary build",
+        "test_mpi_states.py::test_python*": "Python is not built with the sanitizer",
+        "test_replay.py::test_a_node_writes_no_log_*": "sanitizers hold on to freed memory",
+        "test_replay.py::test_memory_cap_*": "sanitizers reserve terabytes of address space",
+        "test_transport.py::test_arrivals_half_*": "its checks blur an op's end by more than that",
+        "test_install.py::*": "a sanitized build is not for installing",
+    },
+    NO_ROOT: {
+        "test_serve.py::test_another_user_*": "it acts as a second user",
+    },
+    NO_NAMESPACES: {
+        "calls two_machines": "each machine is a network namespace",
+        "test_sites.py::*": "each machine is a network namespace",
+        "calls cluster": "each machine is a network namespace",
+        "test_history.py::test_real_processes": "each machine is a network namespace",
+        "test_transport.py::test_a_node_in_another_*": "it runs a node in a user namespace",
+        "test_serve.py::test_nobody_is_the_owner_*": "it serves from a user namespace",
+    },
+}
+
+
+@functools.cache
+def conditions():
+    probe = subprocess.run(["unshare", "--map-root-user", "--net", "true"], capture_output=True)
+    holds = {SANITIZED: os.environ.get("LASTIN_SANITIZER"), NO_ROOT: os.geteuid() != 0,
+             NO_NAMESPACES: probe.returncode != 0}
+    return [condition for condition in LEFT_OUT if holds[condition]]
+
+
+def is_left_out(item):
+    names = [f"{item.path.name}::{item.originalname}",
+             *(f"calls {name}" for name in item.function.__code__.co_names)]
+    return any(fnmatch.filter(names, pattern)
+               for condition in conditions() for pattern in LEFT_OUT[condition])
+
+
+if __name__ == "__main__":
+    for condition in conditions():
+        for pattern, reason in LEFT_OUT[condition].items():
+            print(f"Left out {condition}: {pattern}, since {reason}")
+    sys.exit("--whole" in sys.argv and bool(set(conditions()) - {SANITIZED}))

@@ -1,0 +1,54 @@
+"""Under MPI, what `top`, `profile` and `why` charge is within a fifth of what it truly cost."""
+
+import pytest
+
+from bench.mpi import jobs
+from mpi_programs import RANKS, build, record, sanitizer_options  # noqa: F401
+from test_accounts import costs, profile
+
+
+@pytest.fixture
+def cost_ns_of(lastin, build):  # noqa: F811
+    program = build(jobs.OPENMPI, "accounts.c")
+    return lambda fault: int(record(lastin, jobs.OPENMPI, RANKS, program, fault).stdout)
+
+
+@pytest.mark.parametrize("fault, rank", [("spread", 1), ("output", 0)])
+def test_a_rank_is_charged_what_it_cost(lastin, cost_ns_of, fault, rank):
+    cost_ns = cost_ns_of(fault)
+    charged_ns = costs(lastin, "node")
+    assert charged_ns.pop(rank) == pytest.approx(cost_ns, rel=0.2)
+    assert sum(charged_ns.values()) < cost_ns / 5
+
+
+def test_a_rare_phase_of_all_ranks_leads_the_profile(lastin, cost_ns_of):
+    cost_ns = cost_ns_of("remesh")
+    name, row = next(iter(profile(lastin).items()))
+    assert "remesh" in name and row["path_ns"] == pytest.approx(cost_ns, rel=0.2)
+    assert max(costs(lastin, "node").values(), default=0) < cost_ns / 5
+
+
+def test_drift_on_all_ranks_leads_the_ranking(lastin, cost_ns_of):
+    cost_ns = cost_ns_of("creep")
+    name, charged_ns = next(iter(costs(lastin, "op").items()))
+    assert "couple" in name and charged_ns == pytest.approx(cost_ns, rel=0.2)
+
+
+def test_it_says_when_its_steps_hold_a_loop_with_no_collective(lastin, build):  # noqa: F811
+    ended = record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "steps.c"), "seldom_agrees")
+    assert "6 steps took" in ended.stderr and "turns of a loop with no collective" in ended.stderr
+    assert any("turns of a loop with no collective" in lastin.run("why", "step", step).stdout
+               for step in range(2, 7))
+
+
+def test_output_of_many_short_ops_is_one_cause(lastin, build):  # noqa: F811
+    record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "steps.c"), "output")
+    for number in 40, 80, 120:
+        [step] = lastin.json("why", "step", number)
+        output = {cause["scope"]: cause for cause in step["causes"]
+                  if cause["op"] == "write_fields (seldom run)"}
+        assert output["all"]["excess_ns"] > 0.8 * 200 * 300_000
+        assert output["node"]["excess_ns"] > 0.8 * 300 * 300_000 and output["node"]["node"] == 0
+        assert "unexplained" not in lastin.run("why", "step", number).stdout
+        rows = profile(lastin, "--from", number, "--to", number)
+        assert any("physics" in name and row["path_ns"] > 1_900_000 for name, row in rows.items())

@@ -1,0 +1,51 @@
+"""What recording costs, in instructions, which a busy machine does not change.
+
+At 50,000 generations a second, 1% of the time is about 500 instructions a generation. Each limit is
+up to a fifth above what GCC 12 gives. docs/benchmarks.md has the times.
+"""
+
+import re
+import subprocess
+
+from bench.mpi import jobs
+from bench.product import BUILD, ROOT
+from mpi_programs import counts, record
+
+
+def callgrind(output, *flags):
+    return ["valgrind", "--quiet", "--tool=callgrind", f"--callgrind-out-file={output}",
+            "--compress-strings=no", *flags]
+
+
+def own_instructions(output, function):
+    """Of the functions that match, without those that they call."""
+    bodies = re.findall(rf"^fn=.*{function}.*\n((?:.+\n)*)", output.read_text(), re.MULTILINE)
+    own = re.sub(r"^calls=.*\n.*\n", "", "".join(bodies), flags=re.MULTILINE)
+    return sum(map(int, re.findall(r"^[-+*\d]+ (\d+)$", own, re.MULTILINE)))
+
+
+def test_the_wrappers_of_a_solver(lastin, tmp_path):
+    solver = jobs.OPENMPI.build(ROOT / "bench" / "mpi" / "cg.c", tmp_path)
+    iterations = 2_000
+    record(lastin, jobs.OPENMPI, 1, *callgrind(tmp_path / "counts"), solver, 1, 8, iterations)
+    assert counts(lastin)["world"] > 2 * iterations
+    calls = 7 * iterations
+    assert 50 < own_instructions(tmp_path / "counts", "wrapper<") / calls < 262
+
+
+def test_the_edges_of_regions(lastin, tmp_path):
+    program = jobs.OPENMPI.build(jobs.PROGRAMS / "timers.c", tmp_path)
+    record(lastin, jobs.OPENMPI, 1, *callgrind(tmp_path / "counts"), program)
+    edges = 12 * counts(lastin)["world"]
+    assert 50 < own_instructions(tmp_path / "counts", "(?:region_|CallSites::)") / edges < 300
+
+
+def test_the_agent_of_a_solver(tmp_path):
+    parts = ("take_turn(*>)", "settle()")
+    turns = [f"--toggle-collect=lastin::agent::Agent::{name}" for name in parts]
+    subprocess.run([*callgrind(tmp_path / "counts", *turns), BUILD / "bin" / "agent_test",
+                    "--gtest_filter=AgentCost.OfASolverOnANoisyMachine"], check=True)
+    for one_of_each in ("SegmentReader::read_run", "Walker::run"):
+        assert own_instructions(tmp_path / "counts", one_of_each) > 0
+    [total] = re.findall(r"^totals: (\d+)", (tmp_path / "counts").read_text(), re.MULTILINE)
+    assert 100 < int(total) / 50_000 < 1_850

@@ -1,0 +1,74 @@
+// A model whose time goes where its argument says. It sleeps, so that it needs no core of its own.
+// Rank 0 prints how many nanoseconds the phase of interest cost, by the ranks' own clocks.
+#include <mpi.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+static int rank;
+static int ranks;
+static double cost_s;
+static volatile int phases;  // Counted last, so that no phase leaves the stack by a tail call.
+
+static void __attribute__((noinline)) agree(void) {
+  double value = 1;
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
+}
+
+static void __attribute__((noinline)) exchange(void) {
+  double value = 0;
+  MPI_Sendrecv_replace(&value, 1, MPI_DOUBLE, (rank + 1) % ranks, 0, (rank + ranks - 1) % ranks, 0,
+                       MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+
+static void spend(int usual_us, int more_us) {
+  const double began_s = MPI_Wtime();
+  usleep(usual_us + more_us);
+  cost_s += MPI_Wtime() - began_s - usual_us * 1e-6;
+}
+
+static void __attribute__((noinline)) remesh(void) {
+  spend(0, 100000);
+  agree();
+  ++phases;
+}
+
+static void __attribute__((noinline)) write_history(void) {
+  if (rank == 0) spend(0, 200000);
+  agree();
+}
+
+static void __attribute__((noinline)) couple(int step) {
+  spend(5000, step < 150 ? 0 : 100 * (step - 150));
+  exchange();
+  ++phases;
+}
+
+// More links than a chain lists.
+static void __attribute__((noinline)) sweep(void) {
+  for (int i = 0; i < 40; ++i) {
+    spend(200, rank == 1 ? 400 : 0);
+    exchange();
+  }
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+  const char* const fault = argv[1];
+  for (int step = 0; step < (strcmp(fault, "creep") == 0 ? 400 : 100); ++step) {
+    if (strcmp(fault, "remesh") == 0 && step % 10 == 9) remesh();
+    if (strcmp(fault, "output") == 0 && step % 25 == 24) write_history();
+    if (strcmp(fault, "creep") == 0) couple(step);
+    if (strcmp(fault, "spread") == 0) sweep();
+    usleep(2000);
+    agree();
+  }
+  double most_s = 0;
+  double least_s = 0;
+  MPI_Reduce(&cost_s, &most_s, 1, MPI_DOUBLE, MPI_MAX, 0, MPI_COMM_WORLD);
+  MPI_Reduce(&cost_s, &least_s, 1, MPI_DOUBLE, MPI_MIN, 0, MPI_COMM_WORLD);
+  if (rank == 0) printf("%.0f\n", (most_s - (strcmp(fault, "spread") == 0 ? least_s : 0)) * 1e9);
+  return MPI_Finalize();
+}

@@ -1,0 +1,89 @@
+/* Time-step loops of several shapes: steps SHAPE. Steps count from 1. */
+#include <lastin/regions.h>
+#include <mpi.h>
+#include <string.h>
+#include <unistd.h>
+
+enum { kSteps = 120, kFaultyStep = 70, kFaultUs = 300000 };
+
+static int rank;
+static MPI_Comm model;
+
+#define ROUTINE static __attribute__((noinline, optimize("no-optimize-sibling-calls"))) void
+
+ROUTINE global_max(void) {
+  double value = rank;
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_MAX, model);
+}
+
+ROUTINE write_restart(int step) {
+  if (step == kFaultyStep && rank == 1) usleep(kFaultUs);
+}
+
+ROUTINE physics(int step) {
+  usleep(2000);
+  write_restart(step);
+  global_max();
+}
+
+ROUTINE solve(int step) {
+  const int iterations = step == 40 ? 200 : 9 + step % 3;
+  for (int i = 0; i < iterations; i++) {
+    usleep(200);
+    global_max();
+  }
+}
+
+ROUTINE regrid(void) {
+  MPI_Barrier(model);
+  usleep(100000);
+  MPI_Barrier(model);
+}
+
+ROUTINE pack_record(void) {
+  usleep(300);
+  MPI_Sendrecv_replace(&(int){0}, 1, MPI_INT, 1 - rank, 0, 1 - rank, 0, model, MPI_STATUS_IGNORE);
+}
+
+ROUTINE write_record(void) {
+  int record = 0;
+  if (rank == 1) MPI_Ssend(&record, 1, MPI_INT, 0, 0, model);
+  if (rank == 1) return;
+  MPI_Recv(&record, 1, MPI_INT, 1, 0, model, MPI_STATUS_IGNORE);
+  usleep(300);
+}
+
+/* No record is slow, and there are more than a chain lists. */
+ROUTINE write_fields(void) {
+  for (int i = 0; i < 200; i++) pack_record();
+  for (int i = 0; i < 300; i++) write_record();
+}
+
+ROUTINE exchange(void) {
+  MPI_Sendrecv_replace(&(int){0}, 1, MPI_INT, 1 - rank, 0, 1 - rank, 0, model, MPI_STATUS_IGNORE);
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  const char* shape = argv[1];
+  model = MPI_COMM_WORLD;
+  if (!strcmp(shape, "solver") || !strcmp(shape, "named")) MPI_Comm_dup(MPI_COMM_WORLD, &model);
+  if (!strcmp(shape, "named")) MPI_Comm_set_name(model, "step");
+  MPI_Barrier(MPI_COMM_WORLD);
+  for (int step = 1; step <= kSteps && strcmp(shape, "no_loop"); step++) {
+    if (!strcmp(shape, "marked") && rank == 1) lastin_step(1000 + step);
+    if (!strcmp(shape, "output") && step % 40 == 0) write_fields();
+    if (!strcmp(shape, "output")) exchange();
+    if (!strcmp(shape, "seldom_agrees") && step % 20 != 0) {
+      usleep(2000);
+      exchange();
+      continue;
+    }
+    physics(step);
+    if (!strcmp(shape, "solver") || !strcmp(shape, "marked")) solve(step);
+    if (!strcmp(shape, "regrid") && step % 5 == 0) regrid();
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Finalize();
+}

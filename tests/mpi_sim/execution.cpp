@@ -1,0 +1,132 @@
+#include "mpi_sim/execution.h"
+
+#include <algorithm>
+
+namespace lastin::mpi_sim {
+namespace {
+
+constexpr Nanos kShortestCallNs = 200;
+
+std::uint32_t part_index(const Split& split, std::uint32_t rank, std::uint32_t ranks) {
+  return split.strided ? rank % split.parts
+                       : static_cast<std::uint32_t>(std::uint64_t{rank} * split.parts / ranks);
+}
+
+Nanos delay_ns(const Delay* delay, DelayKind first, DelayKind last) {
+  return delay != nullptr && first <= delay->kind && delay->kind <= last ? delay->length_ns : 0;
+}
+
+}  // namespace
+
+Execution::Execution(Scenario scenario, std::uint32_t jittered)
+    : scenario_(std::move(scenario)),
+      random_(sim::Random(scenario_.conditions.seed).fork("execution")),
+      delays_(scenario_.calls()),
+      visits_(std::size_t{scenario_.calls()} * scenario_.ranks) {
+  std::vector<Split> splits{{}};
+  splits.insert(splits.end(), scenario_.splits.begin(), scenario_.splits.end());
+  for (const Split& split : splits) {
+    std::vector<Part>& parts = parts_.emplace_back(split.parts);
+    for (std::uint32_t rank = 0; rank < scenario_.ranks; ++rank) {
+      parts[part_index(split, rank, scenario_.ranks)].push_back(rank);
+    }
+  }
+  for (const Delay& delay : scenario_.delays) delays_.at(delay.call) = &delay;
+
+  for (std::uint32_t call = 0; call < scenario_.calls(); ++call) {
+    const Nanos work_ns = scenario_.statement(call).work_ns;
+    const auto jitter_ns = static_cast<Nanos>(static_cast<double>(work_ns) * scenario_.jitter);
+    for (std::uint32_t rank = 0; rank < scenario_.ranks; ++rank) {
+      edit(call, rank).entered =
+          (call == 0 ? SimTime{} : visit(call - 1, rank).left) + work_ns +
+          (rank < jittered ? random_.up_to(jitter_ns) : -scenario_.fabric_ns / 4) +
+          delay_ns(delay(call, rank), DelayKind::extra_work, DelayKind::preempted_at_work);
+    }
+    run(call);
+  }
+}
+
+const Part& Execution::part_of(std::uint32_t communicator, std::uint32_t rank) const {
+  if (communicator == 0) return parts_[0][0];
+  const Split& split = scenario_.splits[communicator - 1];
+  return parts_[communicator][part_index(split, rank, scenario_.ranks)];
+}
+
+const Delay* Execution::delay(std::uint32_t call, std::uint32_t rank) const {
+  return delays_[call] != nullptr && delays_[call]->rank == rank ? delays_[call] : nullptr;
+}
+
+Span Execution::span(const Delay& delay) const {
+  const Visit& own = visit(delay.call, delay.rank);
+  const SimTime to = delay.kind == DelayKind::stopped_entering  ? own.entered + delay.length_ns
+                     : delay.kind == DelayKind::stopped_leaving ? own.left
+                                                                : own.entered;
+  return {to - delay.length_ns, to};
+}
+
+Execution::Release Execution::done(std::uint32_t call, std::uint32_t rank) const {
+  constexpr DelayKind kEntering = DelayKind::stopped_entering;
+  return {visit(call, rank).entered + delay_ns(delay(call, rank), kEntering, kEntering), rank,
+          call};
+}
+
+void Execution::leave(std::uint32_t call, std::uint32_t rank, std::optional<Release> awaited) {
+  Release release = done(call, rank);
+  release.at = release.at + kShortestCallNs;
+  if (awaited) {
+    awaited->at = awaited->at + scenario_.fabric_ns + random_.up_to(scenario_.fabric_ns / 4);
+    release = std::max(release, *awaited);
+  }
+  constexpr DelayKind kLeaving = DelayKind::stopped_leaving;
+  Visit& own = edit(call, rank);
+  own = {own.entered, release.at + delay_ns(delay(call, rank), kLeaving, kLeaving), release.rank,
+         release.call};
+  end_ = std::max(end_, own.left);
+}
+
+void Execution::run_collective(std::uint32_t call, const Part& part) {
+  const Statement& statement = scenario_.statement(call);
+  const std::uint32_t root = part[statement.distance % part.size()];
+  Release latest;
+  for (const std::uint32_t rank : part) {
+    latest = std::max(latest, done(statement.verb == Verb::wait ? started_ : call, rank));
+  }
+  for (const std::uint32_t rank : part) {
+    std::optional<Release> awaited = latest;
+    if (statement.verb == Verb::bcast) awaited = done(call, root);
+    if (statement.verb == (rank == root ? Verb::bcast : Verb::reduce)) awaited.reset();
+    leave(call, rank, awaited);
+  }
+}
+
+void Execution::run(std::uint32_t call) {
+  const Statement& statement = scenario_.statement(call);
+  const std::uint32_t ranks = scenario_.ranks;
+  const auto each_rank = [&](auto awaited) {
+    for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+      leave(call, rank,
+            awaited((rank + ranks - statement.distance) % ranks,
+                    (rank + statement.distance) % ranks));
+    }
+  };
+  switch (statement.verb) {
+    case Verb::iallreduce:
+    case Verb::post:
+      started_ = call;
+      [[fallthrough]];
+    case Verb::free:
+      return each_rank([](auto...) { return std::nullopt; });
+    case Verb::sendrecv:
+      return each_rank([&](std::uint32_t back, auto) { return done(call, back); });
+    case Verb::waitall:
+      return each_rank([&](std::uint32_t back, std::uint32_t on) {
+        return std::max(done(started_, back), done(started_, on));
+      });
+    default:
+      for (const Part& part : parts_[statement.verb == Verb::split ? 0 : statement.communicator]) {
+        run_collective(call, part);
+      }
+  }
+}
+
+}  // namespace lastin::mpi_sim

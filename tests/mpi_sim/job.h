@@ -1,0 +1,64 @@
+// The production agents of an MPI job in virtual time, reading what its scripted ranks write.
+#pragma once
+
+#include <functional>
+
+#include "agent/agent.h"
+#include "mpi_sim/scripted_probe.h"
+#include "mpi_sim/segments.h"
+#include "sim/simulated_host.h"
+
+namespace lastin::mpi_sim {
+
+// A rank that ends before the scenario's SIGTERM. If it is still `running`, it has vanished.
+struct RankEnd {
+  std::uint32_t rank = 0;
+  SimTime at;
+  timeline::Ending how = timeline::Ending::running;
+};
+
+struct JobOptions {
+  sim::Observer* observer = nullptr;
+  // Gives what is sent in place of each datagram.
+  std::function<std::vector<std::string>(std::string_view)> meddle;
+  // Called after a rank has written more, and before its agent reads that.
+  std::function<void(std::uint32_t rank, timeline::Segment&)> on_written;
+  // Makes a job of this many hosts, of `ranks_per_host` each, out of few timelines. The first ranks
+  // of the execution are each host's first rank, and the rest stand in for every host's others.
+  std::uint32_t cloned_hosts = 0;
+  std::vector<RankEnd> ends;  // In order of time. Each wakes its agent.
+};
+
+class Job {
+ public:
+  // `execution` and `sink` must outlive this.
+  Job(const Execution& execution, RecordSink& sink, JobOptions options = {});
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  ~Job();
+
+  // Runs all that happens before `limit`. True if every agent has then stopped or died.
+  bool run_until(SimTime limit);
+  // The same, for as long as the program and the longest drain take.
+  bool finish() { return run_until(execution_.end() + 20 * kSecond); }
+
+  // What the first agent's clock says, which records' times are on.
+  [[nodiscard]] Nanos run_time_ns(SimTime time) const;
+  [[nodiscard]] const sim::SimulatedHost& host(NodeId agent) const;
+  [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
+
+ private:
+  class AgentHost;
+
+  const Execution& execution_;
+  JobOptions options_;
+  Scenario placement_;
+  Segments segments_;
+  sim::World world_;
+  std::deque<ScriptedProbe> probes_;
+  std::vector<std::unique_ptr<AgentHost>> hosts_;
+  std::size_t running_ = 0;
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace lastin::mpi_sim

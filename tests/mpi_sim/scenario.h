@@ -1,0 +1,105 @@
+// A simulated MPI job: the program that all its ranks run, where they are, and what goes wrong.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/conditions.h"
+
+namespace lastin::mpi_sim {
+
+using sim::SimTime;
+
+// How MPI_Comm_split divides the world. With one part it is MPI_Comm_dup.
+struct Split {
+  std::uint32_t parts = 1;
+  bool strided = false;  // Else each part is a block of neighbours.
+  std::string name;      // For MPI_Comm_set_name.
+};
+
+enum class Verb : std::uint8_t {
+  allreduce,
+  iallreduce,
+  wait,  // For the latest iallreduce.
+  reduce,
+  bcast,
+  sendrecv,  // To the rank `distance` further on, and from the one as far back.
+  post,      // MPI_Startall, of a send and a receive for each of those two,
+  waitall,   // and the wait for the latest.
+  split,
+  free
+};
+
+// Some work, and the call that ends it.
+struct Statement {
+  Verb verb = Verb::allreduce;
+  Nanos work_ns = 0;
+  std::uint32_t communicator = 0;  // The world, or else one more than an index of `splits`.
+  std::uint32_t distance = 1;      // For a rooted collective, the root's place among the members.
+};
+
+enum class DelayKind : std::uint8_t {
+  extra_work,
+  stopped_at_work,
+  preempted_at_work,
+  stopped_entering,  // Inside the call, before it has done its part, so that its peers wait.
+  stopped_leaving
+};
+
+struct Delay {
+  std::uint32_t call = 0;  // Counts the statements that a rank has run.
+  std::uint32_t rank = 0;
+  DelayKind kind = DelayKind::extra_work;
+  Nanos length_ns = 0;
+};
+
+struct Scenario {
+  std::uint32_t ranks = 2;
+  std::uint32_t ranks_per_host = 1;
+  bool round_robin = false;
+  std::uint32_t fan_in = 0;
+
+  std::vector<Split> splits;
+  std::vector<Statement> prologue;
+  std::vector<Statement> step;
+  std::uint32_t steps = 1;
+  double jitter = 0.05;            // Work takes up to this share longer.
+  Nanos fabric_ns = 3 * kMicro;    // No call returns sooner after its release.
+  bool synchronising = true;       // Its allreduces are of a kind that brackets clocks.
+  std::vector<Delay> delays;       // One to a call at most.
+  std::optional<SimTime> sigterm;  // Ends all ranks.
+
+  // Of the agents, whose faults name them by their lowest ranks. Ranks begin at time zero.
+  sim::Conditions conditions{.links = {.latency_ns = 10 * kMicro}};
+
+  [[nodiscard]] std::uint32_t hosts() const { return (ranks - 1) / ranks_per_host + 1; }
+  [[nodiscard]] std::uint32_t host_of(std::uint32_t rank) const {
+    return round_robin ? rank % hosts() : rank / ranks_per_host;
+  }
+  [[nodiscard]] NodeId agent(std::uint32_t host) const {
+    return NodeId{round_robin ? host : host * ranks_per_host};
+  }
+  [[nodiscard]] std::uint32_t calls() const {
+    return static_cast<std::uint32_t>(prologue.size() + steps * step.size());
+  }
+  // The place in the program of a call, counting through the prologue and one step.
+  [[nodiscard]] std::uint32_t site_of(std::uint32_t call) const {
+    const auto once = static_cast<std::uint32_t>(prologue.size());
+    return call < once ? call : once + (call - once) % static_cast<std::uint32_t>(step.size());
+  }
+  [[nodiscard]] const Statement& statement(std::uint32_t call) const {
+    return call < prologue.size() ? prologue[call] : step[site_of(call) - prologue.size()];
+  }
+};
+
+enum class Weather : std::uint8_t {
+  calm,    // Skewed clocks and uneven links.
+  rough,   // Also lost datagrams, and agents that are paused or cut off for a while.
+  deadly,  // Also an agent that dies or stays cut off, or SIGTERM for all ranks.
+};
+
+// A random program with delays, of about `visits` calls over all its ranks.
+Scenario random_scenario(std::uint64_t seed, std::uint32_t ranks, std::uint64_t visits, Weather);
+std::string describe(const Scenario& scenario);
+
+}  // namespace lastin::mpi_sim

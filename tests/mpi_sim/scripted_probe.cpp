@@ -1,0 +1,170 @@
+#include "mpi_sim/scripted_probe.h"
+
+namespace lastin::mpi_sim {
+namespace {
+
+using timeline::Action;
+using timeline::mixed;
+using timeline::Origin;
+using timeline::Post;
+
+constexpr std::array kCalls{"MPI_Allreduce",  "MPI_Iallreduce", "MPI_Wait",     "MPI_Reduce",
+                            "MPI_Bcast",      "MPI_Sendrecv",   "MPI_Startall", "MPI_Waitall",
+                            "MPI_Comm_split", "MPI_Comm_free"};
+
+std::uint16_t slot_of(std::uint32_t communicator) {
+  return static_cast<std::uint16_t>(communicator + 1);
+}
+
+}  // namespace
+
+std::string function_of(std::uint32_t site) { return "part" + std::to_string(site) + "_"; }
+
+ScriptedProbe::ScriptedProbe(const Execution& execution, std::uint32_t rank, const Part& world,
+                             const sim::NodeClock& clock, timeline::Segment& segment)
+    : execution_(execution),
+      rank_(rank),
+      clock_(clock),
+      segment_(segment),
+      ticks_(ticks_at(clock, {})),
+      writer_(segment),
+      lane_(segment, segment.lanes[0], {this}),
+      communicators_(execution.scenario().splits.size() + 1) {
+  const Scenario& scenario = execution.scenario();
+  ops_.resize(scenario.prologue.size() + scenario.step.size() + 1);
+  timeline::Note note;
+  for (std::uint32_t site = 0; site + 1 < ops_.size(); ++site, note.clear()) {
+    note.text(kCalls.at(raw(scenario.statement(site).verb)));
+    note.text("");
+    note.fixed(std::uint16_t{0});
+    note.text(function_of(site));
+    note.text("model.f90");
+    note.fixed(site + 1);
+    writer_.add_site(note);
+  }
+  communicators_[0] = {.id = mixed(1, 1), .group = writer_.add_group(world)};
+}
+
+SimTime ScriptedProbe::next() const {
+  if (!communicators_[0].live) return call_ == 0 ? SimTime{} : SimTime::never();
+  // MPI_Finalize waits for all ranks.
+  if (call_ == execution_.scenario().calls()) return execution_.end();
+  const Visit& visit = execution_.visit(call_, rank_);
+  return inside_ ? visit.left : visit.entered;
+}
+
+SimTime ScriptedProbe::play_until(SimTime time) {
+  const Scenario& scenario = execution_.scenario();
+  time = std::min(time, scenario.sigterm.value_or(time));
+  for (SimTime at = next(); at <= time; at = next()) {
+    ticks_ = ticks_at(clock_, at);
+    if (Communicator& world = communicators_[0]; !world.live) {
+      world.live = true;
+      writer_.created(slot_of(0), ticks_,
+                      {.id = world.id,
+                       .members = world.group,
+                       .op = timeline::kOtherOps,
+                       .origin = Origin::world});
+      segment_.lanes_used = 1;
+      lane_.start();
+    } else if (call_ == scenario.calls()) {
+      for (std::uint32_t index = 0; index < communicators_.size(); ++index) release(index);
+      segment_.ending = timeline::Ending::finalized;
+    } else {
+      lose_core(inside_);
+      inside_ ? leave() : enter();
+      inside_ = !inside_;
+    }
+  }
+  return next();
+}
+
+timeline::OpIndex ScriptedProbe::op() {
+  const Scenario& scenario = execution_.scenario();
+  const auto to = static_cast<timeline::SiteIndex>(scenario.site_of(call_) + 1);
+  const auto from =
+      static_cast<timeline::SiteIndex>(call_ == 0 ? 0 : scenario.site_of(call_ - 1) + 1);
+  timeline::OpIndex& op = from < to ? ops_[to - 1] : ops_.back();
+  if (op == 0) op = writer_.add_op({from, to, 0, 0});
+  return op;
+}
+
+void ScriptedProbe::lose_core(bool inside) {
+  const Delay* const delay = execution_.delay(call_, rank_);
+  if (delay == nullptr || delay->kind == DelayKind::extra_work) return;
+  if (inside != (delay->kind >= DelayKind::stopped_entering)) return;
+  const Span span = execution_.span(*delay);
+  lost_ns_ += clock_.local(span.to) - clock_.local(span.from);
+  ++(delay->kind == DelayKind::preempted_at_work ? switches_.forced : switches_.voluntary);
+}
+
+void ScriptedProbe::plan(const Statement& statement) {
+  Communicator& on = communicators_[statement.verb == Verb::split ? 0 : statement.communicator];
+  const std::uint32_t ranks = execution_.scenario().ranks;
+  const auto shift = [&](std::uint32_t distance) {
+    const auto key = [&](std::uint32_t peer) { return timeline::message_key(peer % ranks, 7); };
+    posts_.push_back({Action::receive, on.group, key(rank_ + ranks - distance)});
+    posts_.push_back({Action::send, on.group, key(rank_ + distance)});
+  };
+  posts_.clear();
+  if (statement.verb == Verb::allreduce || statement.verb == Verb::iallreduce) {
+    posts_.push_back(
+        {Action::collective, on.group, timeline::generation_key(on.id, on.generations)});
+  } else if (statement.verb == Verb::sendrecv || statement.verb == Verb::post) {
+    shift(statement.distance);
+    if (statement.verb == Verb::post) shift(ranks - statement.distance);
+  } else {
+    const auto key = static_cast<std::uint32_t>(mixed(on.id, ++on.collectives));
+    posts_.push_back({Action::collective, on.group, key | timeline::kNoGeneration});
+  }
+}
+
+void ScriptedProbe::enter() {
+  const Statement& statement = execution_.scenario().statement(call_);
+  if (statement.verb == Verb::wait || statement.verb == Verb::waitall) return lane_.enter(op(), {});
+  plan(statement);
+  lane_.enter(op(), posts_.front());
+  for (const Post& post : std::span(posts_).subspan(1)) lane_.post(post);
+  if (statement.verb == Verb::free) release(statement.communicator);
+  if (statement.verb == Verb::allreduce || statement.verb == Verb::iallreduce) {
+    segment_.arrivals.push(lane_.arrival(slot_of(statement.communicator),
+                                         communicators_[statement.communicator].generations++));
+  }
+}
+
+void ScriptedProbe::leave() {
+  const Statement& statement = execution_.scenario().statement(call_++);
+  if (lane_.returned()) {
+    for (const Post& post : posts_) lane_.await(post);
+  } else if (statement.verb == Verb::iallreduce || statement.verb == Verb::post) {
+    return lane_.pass();
+  }
+  lane_.leave(statement.verb == Verb::allreduce && execution_.scenario().synchronising);
+  if (statement.verb == Verb::split) create(statement.communicator);
+}
+
+void ScriptedProbe::create(std::uint32_t index) {
+  const Split& split = execution_.scenario().splits[index - 1];
+  const Part& part = execution_.part_of(index, rank_);
+  const Communicator& world = communicators_[0];
+  Communicator& made = communicators_[index];
+  if (made.group == 0) made.group = split.parts == 1 ? world.group : writer_.add_group(part);
+  made = {mixed(mixed(world.id, children_), part.front() + 1), made.group, 0, 0, true};
+  writer_.created(slot_of(index), ticks_,
+                  {.id = made.id,
+                   .ordinal = children_++,
+                   .parent = slot_of(0),
+                   .members = made.group,
+                   .own_side = made.group,
+                   .op = lane_.op(),
+                   .origin = split.parts == 1 ? Origin::dup : Origin::split});
+  if (!split.name.empty()) writer_.named(slot_of(index), ticks_, split.name);
+}
+
+void ScriptedProbe::release(std::uint32_t index) {
+  Communicator& freed = communicators_[index];
+  if (freed.live) writer_.freed(slot_of(index), ticks_, freed.generations);
+  freed.live = false;
+}
+
+}  // namespace lastin::mpi_sim

@@ -1,0 +1,1 @@
+lastin_test(op_names lastin_agent)

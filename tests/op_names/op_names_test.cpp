@@ -1,0 +1,87 @@
+#include "agent/op_names.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "agent/function_names.h"
+#include "base/ids.h"
+
+namespace lastin::agent {
+namespace {
+
+// `path` is outermost first.
+SiteName site(const char* call, const std::vector<std::pair<std::string, int>>& path) {
+  SiteName name{hash_name(call), call};
+  for (const auto& [function, line] : path) {
+    name.frames.push_back({{function, line > 0 ? function + ".f90" : "", line}});
+    name.identity = timeline::mixed(name.identity, hash_name(function) + line);
+  }
+  std::ranges::reverse(name.frames);
+  return name;
+}
+
+Label between(const SiteName& from, const SiteName& to) { return work_label(&from, to); }
+
+TEST(OpNames, LeadWithTheFunctionInWhichTheStacksPart) {
+  EXPECT_EQ(between(site("MPI_Wait", {{"run", 9}, {"step", 20}, {"advect", 5}, {"halo", 7}}),
+                    site("MPI_Send", {{"step", 31}, {"mix", 2}, {"mix_tile", 80}, {"halo", 3}})),
+            Label("step:20-31 (advect to mix_tile > halo)", "step.f90:31"));
+}
+
+TEST(OpNames, AHelperAtBothEndsIsNotWhatRan) {
+  EXPECT_EQ(between(site("MPI_Wait", {{"step", 20}, {"advect", 5}, {"halo", 7}}),
+                    site("MPI_Send", {{"step", 20}, {"advect", 90}, {"halo", 3}})),
+            Label("advect:5-90 (halo to halo)", "advect.f90:90"));
+}
+
+TEST(OpNames, CallsInOneFunctionAreTheEnds) {
+  EXPECT_EQ(between(site("MPI_Irecv", {{"step", 2}, {"halo", 3}}),
+                    site("MPI_Wait", {{"step", 2}, {"halo", 7}}))
+                .name(),
+            "halo:3-7 (MPI_Irecv to MPI_Wait)");
+}
+
+TEST(OpNames, LoopsStartsAndCodeWithoutLines) {
+  const SiteName sum = site("MPI_Allreduce", {{"main", 23}, {"solver", 12}});
+  EXPECT_EQ(between(sum, sum).name(), "loop around main:23 > solver:12");
+  EXPECT_EQ(work_label(nullptr, sum).name(), "main:23 (start to solver)");
+  EXPECT_EQ(call_label(sum), Label("MPI_Allreduce in main:23 > solver:12", "solver.f90:12"));
+  EXPECT_EQ(between(site("MPI_Wait", {{"run", 0}, {"forward", 0}}),
+                    site("MPI_Send", {{"run", 0}, {"reverse", 0}})),
+            Label("run (forward to reverse)"));
+}
+
+TEST(OpNames, FitTheStore) {
+  const auto deep = [](char letter) {
+    std::vector<std::pair<std::string, int>> path{{std::string(300, 'm'), 2'000'000'000 + letter}};
+    for (char i = 0; i < 9; ++i) path.emplace_back(std::string(300, char(letter + i)), 1'000'000);
+    return site("MPI_Neighbor_alltoallw_init", path);
+  };
+  for (const Label& label :
+       {between(deep('a'), deep('b')), between(deep('a'), deep('a')), call_label(deep('a'))}) {
+    EXPECT_LE(label.name().size(), kMaxNameBytes);
+    EXPECT_LE(label.source().size(), kMaxNameBytes);
+  }
+}
+
+TEST(FunctionNames, AreThoseOfTheSourceWithEveryCompiler) {
+  for (const char* symbol :
+       {"__ocean_MOD_step", "__ocean_MOD_step.constprop.0", "__ocean_MOD_step._omp_fn.1",
+        "ocean_mp_step_", "ocean_mp_run_IP_step_", "_QMoceanPstep", "_QMoceanFrunPstep",
+        "_QMoceanSpartPstep", "step$ocean_", "step$run$ocean_", "step$ocean__cray$mt$p0001",
+        "_ZN2ns5ocean4stepEi.isra.0"}) {
+    EXPECT_EQ(plain_function_name(symbol), "ocean::step") << symbol;
+  }
+  for (const char* symbol :
+       {"step", "step_", "_QPstep", "_QFPstep", "step@@V1", "_Z4stepv", "__step_mod_MOD_step"}) {
+    EXPECT_EQ(plain_function_name(symbol), "step") << symbol;
+  }
+  EXPECT_EQ(plain_function_name("MAIN__"), "MAIN");
+  EXPECT_EQ(plain_function_name("_QQmain"), "MAIN");
+  EXPECT_EQ(plain_function_name("big_mp_add"), "big_mp_add");
+  EXPECT_EQ(plain_function_name(".omp_outlined."), ".omp_outlined.");
+}
+
+}  // namespace
+}  // namespace lastin::agent

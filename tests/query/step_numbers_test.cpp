@@ -1,0 +1,262 @@
+// Made-up programs, through the recorder of steps into a real store, and the numbers that their
+// steps are read by.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "agent/step_recorder.h"
+#include "query/catalog.h"
+#include "query/compare.h"
+#include "query/explain.h"
+#include "query/profile.h"
+#include "query/run_summary.h"
+#include "query/step_source.h"
+#include "store/reader/store.h"
+#include "store/writer/shipper.h"
+
+namespace lastin::query {
+namespace {
+
+constexpr std::string_view kSetUp = "main:4 > relax:6 > MPI_Allreduce";
+
+// Drops what comes while the collectors are `down`, as a writer with full buffers does.
+class Outage final : public RecordSink {
+ public:
+  void open(BarrierId barrier, const BarrierInfo& info) override { shipper->open(barrier, info); }
+  void append(BarrierId barrier, Record record) override {
+    if (down) return drop(barrier, record.generation, "the collectors were down");
+    shipper->wait_for_room();
+    shipper->append(barrier, std::move(record));
+  }
+  void drop(BarrierId barrier, Generation generation, const std::string& reason) override {
+    shipper->drop(barrier, generation, reason);
+  }
+  void close(BarrierId barrier, const std::string& failure) override {
+    shipper->close(barrier, failure);
+  }
+  void waiting_for(BarrierId /*barrier*/, Generation /*open*/,
+                   const NodeSet& /*missing*/) override {}
+  void silent(const Silence& /*silence*/) override {}
+
+  std::unique_ptr<Shipper> shipper;
+  bool down = false;
+};
+
+class StepNumbers : public testing::Test {
+ protected:
+  enum class Fate : std::uint8_t { saved, unstored, unwalked, overwritten };
+
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(folder_.data()), nullptr);
+    const RunInfo run{RunId{7}, "model", 1, 2, {{"h", NodeSet::of_range({}, NodeId{1})}}, true};
+    recording_.emplace(StoreAddress{folder_},
+                       std::filesystem::path(FILL_SOLVER).replace_filename("lastin"));
+    recording_->begin(run);
+    sink_.shipper = start_shipper({run, {}, recording_->collectors(), recording_->key()});
+    recorder_.open(kWorld, {"world", run.hosts[0].nodes});
+    call("main:2 > MPI_Barrier", kMilli);
+  }
+  void TearDown() override {
+    reader.reset();
+    sink_.shipper.reset();
+    recording_.reset();
+    std::filesystem::remove_all(folder_);
+  }
+
+  void call(std::string_view path, Nanos work_ns, Fate fate = Fate::saved) {
+    const Record record{.generation = std::exchange(next, next + 1),
+                        .triggered_ns = now_ns_ += work_ns,
+                        .duration_ns = work_ns,
+                        .ready_last = NodeId{path == kSetUp ? 1U : 0U},
+                        .call = Label(path)};
+    sink_.down = fate == Fate::unstored;
+    if (fate == Fate::overwritten) {
+      recorder_.drop(kWorld, record.generation, std::string(kOverwritten));
+    } else if (fate == Fate::unwalked) {
+      recorder_.drop_unfinished(kWorld, record, "its path was overwritten");
+    } else {
+      recorder_.append(kWorld, record);
+    }
+    recorder_.catch_up();
+  }
+  // 200 steps, of which 101 to 130 meet that fate.
+  void run_model(Fate fate) {
+    for (std::uint64_t n = 1; n <= 200; ++n) {
+      const Fate its = n > 100 && n <= 130 ? fate : Fate::saved;
+      firsts[n] = next;
+      call("main:8 > cfl:3 > MPI_Allreduce", 100 * kMilli, its);
+      call("main:9 > halo:5 > MPI_Barrier", kMilli, its);
+      if (n % 5 == 0) call("main:12 > output:4 > MPI_Allgather", kMilli, its);
+    }
+    end();
+  }
+  void turn(std::string_view path, int turns, Nanos each_ns) {
+    for (int n = 0; n < turns; ++n) call(path, each_ns);
+  }
+  // Steps with a solver, of which the 70th is slow.
+  void run_steps(std::uint64_t first, std::uint64_t last, std::uint64_t marked_from = 0) {
+    for (std::uint64_t n = first; n <= last; ++n) {
+      if (marked_from > 0)
+        recorder_.add_marks({{Generation{marked_from + n}, agent::RunTime{now_ns_ + 1}}});
+      firsts[n] = next;
+      call("main:8 > cfl:3 > MPI_Allreduce", (n == 70 ? 400 : 100) * kMilli);
+      turn("main:9 > solve:4 > MPI_Allreduce", 9 + static_cast<int>(n % 3), 20 * kMicro);
+    }
+  }
+  void end() {
+    call("main:20 > MPI_Barrier", kMilli);
+    recorder_.close(kWorld, "");
+    ASSERT_EQ(sink_.shipper->finish().undelivered, 0U);
+    reader = open_store({folder_});
+  }
+
+  Source named(const StepChoice& choice) { return cut_steps(*reader, "", choice, std::nullopt); }
+  Source recorded(std::string_view name = "step") { return open_barrier(*reader, "", name); }
+  static Generation first_of(const Source& steps, std::uint64_t number) {
+    return why(steps, Generation{number}).record.step.value().first;
+  }
+  static std::string words_on(const Source& steps, std::uint64_t number) {
+    try {
+      return explain(steps, why(steps, Generation{number})).headline;
+    } catch (const Unsure& doubt) {
+      return std::string("Unsure: ") + doubt.what();
+    }
+  }
+
+  std::unique_ptr<Reader> reader;
+  Generation next{};
+  std::map<std::uint64_t, Generation> firsts;  // Of the model's own steps.
+
+ private:
+  static constexpr BarrierId kWorld{1};
+  std::string folder_ = testing::TempDir() + "lastin-steps-XXXXXX";
+  std::optional<Recording> recording_;
+  Outage sink_;
+  agent::StepRecorder recorder_{[this]() -> RecordSink& { return sink_; }};
+  Nanos now_ns_ = 0;
+};
+
+TEST_F(StepNumbers, RecordedStepsCarryAReadersCountOverDroppedGenerations) {
+  run_model(Fate::unstored);
+  const Source steps = named({"halo", Generation{1001}});
+  EXPECT_EQ(first_of(steps, 1099), firsts[99] + 1);
+  EXPECT_EQ(why(steps, Generation{1115}).state, State::dropped);
+  EXPECT_EQ(first_of(steps, 1131), firsts[131] + 1);
+  EXPECT_EQ(steps.progress().end, Generation{1201});
+  EXPECT_EQ(steps.progress().doubt, "");
+}
+
+TEST_F(StepNumbers, StepsThatNobodyCountedHaveNoNumberUntilAReaderGivesOne) {
+  run_model(Fate::unstored);
+  const Source steps = named({"output"});
+  EXPECT_EQ(first_of(steps, 19), firsts[95] + 2);
+  EXPECT_EQ(why(steps, Generation{20}).state, State::dropped);
+  const std::string words = words_on(steps, 21);
+  EXPECT_TRUE(words.starts_with(fmt::format("Unsure: generations {} to {} of world were dropped",
+                                            raw(firsts[101]), raw(firsts[131]) - 1)))
+      << words;
+  EXPECT_NE(words.find(fmt::format("--first-generation {} ", raw(firsts[131]))), words.npos);
+  EXPECT_EQ(first_of(named({"output", Generation{27}, firsts[131]}), 30), firsts[150] + 2);
+  EXPECT_THROW(named({"output", Generation{1}, firsts[101]}), Unsure);
+  EXPECT_THROW(named({"chemistry"}), NotFound);
+}
+
+TEST_F(StepNumbers, GenerationsThatCouldNotBeWalkedAreCounted) {
+  run_model(Fate::unwalked);
+  for (const Source& steps : {recorded(), named({"cfl"})}) {
+    EXPECT_EQ(why(steps, Generation{115}).state, State::dropped);
+    EXPECT_EQ(first_of(steps, 131), firsts[131]);
+    EXPECT_EQ(words_on(steps, 150).find("may be higher"), std::string::npos);
+  }
+}
+
+TEST_F(StepNumbers, AfterGenerationsThatTheAgentNeverSawNoNumberIsTrusted) {
+  run_model(Fate::overwritten);
+  EXPECT_EQ(words_on(recorded(), 99).find("may be higher"), std::string::npos);
+  EXPECT_NE(words_on(recorded(), 150).find("may be higher: lastin lost generations in step 100"),
+            std::string::npos);
+  EXPECT_TRUE(words_on(named({"cfl"}), 150).starts_with("Unsure"));
+}
+
+TEST_F(StepNumbers, TheLoopAfterALongSetUpHasItsOwnStepsAndIsTheDefault) {
+  turn(kSetUp, 500, 20 * kMilli);
+  run_steps(1, 200);
+  end();
+  const Source main = open_main_barrier(*reader, "", "");
+  ASSERT_EQ(main.barrier(), "step2");
+  EXPECT_EQ(main.progress().saved, 200U);
+  EXPECT_TRUE(main.progress().closed);
+  for (const auto& [number, first] : firsts) EXPECT_EQ(first_of(recorded("step2"), number), first);
+  EXPECT_TRUE(words_on(main, 70).starts_with("Step 70 of step2 took 400 ms, 300 ms more"));
+  EXPECT_EQ(runs(*reader, "").items.at(0)["loops"], Json({"step2", "step"}));
+
+  EXPECT_EQ(compare_all(std::vector{recorded()}, std::vector{main}, 1, {}).items.size(), 1U);
+
+  EXPECT_EQ(recorded().progress().saved, 500U);
+  EXPECT_EQ(why(recorded(), Generation{500}).record.duration_ns, 20 * kMilli);
+  EXPECT_EQ(why(recorded(), Generation{500}).record.ready_last, NodeId{1});
+  for (const std::uint64_t number : {70, 600}) {
+    EXPECT_NE(words_on(recorded(), number)
+                  .find("a later loop, of 200 steps in 20.3 s, is read as `step2`"),
+              std::string::npos)
+        << words_on(recorded(), number);
+  }
+}
+
+TEST_F(StepNumbers, AShortLoopAfterTheSetUpIsNamedAtTheEnd) {
+  turn(kSetUp, 500, 20 * kMilli);
+  run_steps(1, 20);
+  end();
+  EXPECT_EQ(recorded("step2").progress().saved, 20U);
+  std::string lines;
+  write_run_summary(*reader, "", "", [&](std::string_view text) { lines += text; });
+  EXPECT_NE(lines.find("lastin: a later loop, of 20 steps"), std::string::npos) << lines;
+}
+
+TEST_F(StepNumbers, MarksNumberTheLoopAfterASetUp) {
+  turn(kSetUp, 500, 20 * kMilli);
+  run_steps(1, 100, 1000);
+  end();
+  EXPECT_EQ(first_of(recorded("step2"), 1001), firsts[1]);
+  EXPECT_EQ(recorded("step2").progress().end, Generation{1101});
+}
+
+TEST_F(StepNumbers, MarksComeTooLateInALoopThatHasItsNumbers) {
+  run_steps(1, 100);
+  run_steps(101, 150, 1000);
+  call("main:12 > output:4 > MPI_Allgather", kMilli);
+  run_steps(151, 200, 1000);
+  end();
+  EXPECT_EQ(first_of(recorded(), 200), firsts[200]);
+  EXPECT_THROW(recorded("step2"), NotFound);
+}
+
+TEST_F(StepNumbers, ASetUpThatIsTooFastForStepsLeavesTheNameToTheMainLoop) {
+  turn(kSetUp, 30'000, 5 * kMicro);
+  run_steps(1, 100);
+  end();
+  EXPECT_EQ(first_of(recorded(), 70), firsts[70]);
+}
+
+TEST_F(StepNumbers, ALongOutputChangesNeitherTheNumbersNorTheDefault) {
+  for (const std::uint64_t first : {1, 101, 201}) {
+    run_steps(first, first + 99);
+    turn("main:12 > output:4 > MPI_Allgather", 300, 100 * kMilli);
+  }
+  end();
+  const Source main = open_main_barrier(*reader, "", "");
+  ASSERT_EQ(main.barrier(), "step");
+  for (const auto& [number, first] : firsts) EXPECT_EQ(first_of(main, number), first);
+  EXPECT_THROW(recorded("step3"), NotFound);
+}
+
+TEST_F(StepNumbers, ABriefLoopAtTheEndGivesNoSteps) {
+  run_steps(1, 200);
+  turn("main:12 > output:4 > MPI_Allgather", 100, kMilli);
+  end();
+  EXPECT_EQ(recorded().progress().saved, 200U);
+  EXPECT_THROW(recorded("step2"), NotFound);
+}
+
+}  // namespace
+}  // namespace lastin::query

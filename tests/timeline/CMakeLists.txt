@@ -1,0 +1,1 @@
+lastin_test(timeline lastin_timeline test_support Threads::Threads)

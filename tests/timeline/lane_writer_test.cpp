@@ -1,0 +1,108 @@
+#include "timeline/lane_writer.h"
+
+#include <gtest/gtest.h>
+
+#include "mpi_sim/segments.h"
+
+namespace lastin::timeline {
+namespace {
+
+constexpr std::uint64_t kTicksPerUs = 1'000;
+
+struct Machine {
+  std::uint64_t ticks = 1'000'000;
+  std::int64_t cpu_ns = 0;
+  int system_calls = 0;
+  CoreTag core = tag_of_core(0);
+};
+
+struct CountingSystem {
+  [[nodiscard]] std::uint64_t ticks() const { return machine->ticks; }
+  static std::uint64_t ticks_per_ms() { return 1'000 * kTicksPerUs; }
+  [[nodiscard]] std::int64_t cpu_ns() const { return ++machine->system_calls, machine->cpu_ns; }
+  [[nodiscard]] Switches switches() const {
+    return ++machine->system_calls, Switches{.core = machine->core};
+  }
+  static void wake_agent() {}
+
+  Machine* machine;
+};
+
+class LaneWriterTest : public testing::Test {
+ protected:
+  LaneWriterTest() { writer.start(); }
+
+  void spend(std::uint64_t ran_us, std::uint64_t lost_us = 0) {
+    machine.ticks += (ran_us + lost_us) * kTicksPerUs;
+    machine.cpu_ns += static_cast<std::int64_t>(1'000 * ran_us);
+  }
+  void iterate(int times, std::uint64_t work_us, std::uint64_t lost_us = 0) {
+    for (int i = 0; i < times; ++i) {
+      spend(work_us, lost_us);
+      writer.enter(kOtherOps, {});
+      spend(3);
+      std::ignore = writer.returned();
+      writer.leave();
+    }
+  }
+
+  mpi_sim::Segments memory{1};
+  Machine machine;
+  LaneWriter<CountingSystem> writer{memory[0], memory[0].lanes[0], {&machine}};
+};
+
+TEST_F(LaneWriterTest, ASteadyProgramMakesFewSystemCalls) {
+  iterate(50'000, 17);
+  EXPECT_LE(machine.system_calls, 500) << "in one second";
+}
+
+TEST_F(LaneWriterTest, ALossNamesTheCoreUnlessTheThreadHasMoved) {
+  const auto core_of_loss = [&] {
+    const auto& marks = memory[0].lanes[0].marks;
+    const std::uint64_t position = marks.head();
+    iterate(1, 17, 2'000);
+    EXPECT_EQ(marks.at(position).kind, MarkKind::stolen);
+    return marks.at(position).core;
+  };
+  EXPECT_EQ(core_of_loss(), tag_of_core(0));
+  machine.core = tag_of_core(7);
+  EXPECT_EQ(core_of_loss(), CoreTag::unknown);
+  EXPECT_EQ(core_of_loss(), tag_of_core(7));
+}
+
+TEST_F(LaneWriterTest, ACallThatIsNotUsualStillCountsFromItsFirstReading) {
+  iterate(10, 17);
+  spend(17);
+  EXPECT_TRUE(writer.is_usual(kOtherOps, machine.ticks));
+  spend(100);
+  const std::uint64_t called = machine.ticks;
+  ASSERT_FALSE(writer.is_usual(kOtherOps, called));
+  writer.will_enter_at(called);
+  spend(0, 100);
+  writer.enter(kOtherOps, {Action::collective});
+  EXPECT_EQ(writer.arrival(1, 0).ticks, called);
+
+  writer.pass();
+  writer.enter(kOtherOps, {Action::collective});
+  EXPECT_EQ(writer.arrival(1, 1).ticks, machine.ticks);
+}
+
+TEST_F(LaneWriterTest, ALossOfAFewInterruptsIsStillMarkedWhereItFell) {
+  const auto& marks = memory[0].lanes[0].marks;
+  for (std::uint64_t loss = 0; loss < 200; ++loss) {
+    iterate(301, 17);
+    const std::uint64_t began = machine.ticks;
+    iterate(1, 17, 50);
+    const std::uint64_t ended = machine.ticks;
+    iterate(30, 17);
+    ASSERT_EQ(marks.head(), loss + 1);
+    const Mark mark = marks.at(loss);
+    EXPECT_EQ(mark.amount, 50 * kTicksPerUs);
+    EXPECT_LE(mark.from_ticks, began);
+    EXPECT_GE(mark.to_ticks, ended - 3 * kTicksPerUs);
+    EXPECT_LT(mark.to_ticks - mark.from_ticks, 700 * kTicksPerUs);
+  }
+}
+
+}  // namespace
+}  // namespace lastin::timeline

@@ -1,1 +1,0 @@
-lastin_test(tree lastin_tree test_support)

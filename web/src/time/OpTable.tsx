@@ -1,0 +1,98 @@
+// The critical path by op. All its rows add up to the elapsed time.
+import { useContext } from "react";
+import { OpTime } from "../api";
+import { Who } from "../culprits/Who";
+import { count, duration, percent } from "../format";
+import { limitOf, More, StepWord } from "../parts";
+import { rangeOf, viewLink, ViewProps } from "../place";
+
+const PART_OF: Partial<Record<OpTime["kind"], string>> = {
+  op: "work",
+  message: "messages",
+  barrier: "messages",
+  relay: "noise",
+};
+
+function Bar({ row, most_ns }: { row: OpTime; most_ns: number }): JSX.Element {
+  const noise = row.kind === "op" ? row.noise_ns : 0;
+  const imbalance = row.imbalance_ns ?? 0;
+  const piece = (part: string, ns: number): JSX.Element => (
+    <div className={part} style={{ flex: ns / row.path_ns }} />
+  );
+  return (
+    <div className="share pieces" style={{ width: `${(100 * row.path_ns) / most_ns}%` }}>
+      {piece(PART_OF[row.kind] ?? "other", row.path_ns - noise - imbalance)}
+      {piece("imbalance", imbalance)}
+      {piece("noise", noise)}
+    </div>
+  );
+}
+
+export function OpTable(props: ViewProps & { rows: readonly OpTime[] }): JSX.Element {
+  const { place, route, run, rows } = props;
+  const word = useContext(StepWord);
+  const limit = limitOf(route, 12);
+  const others = {
+    message: "messages",
+    barrier: run?.mpi ? "collectives" : "barriers",
+    scheduling: "between ops",
+    folded: "not followed",
+  };
+  const name = (row: OpTime): JSX.Element | string => {
+    const { kind } = row;
+    if (kind === "message" || kind === "barrier" || kind === "scheduling" || kind === "folded")
+      return others[kind];
+    return <Who who={{ ...row, kind }} />;
+  };
+  return (
+    <>
+      <table className="ops">
+        <thead>
+          <tr>
+            <th>Op</th>
+            <th className="figure">Share</th>
+            <th className="bar" />
+            <th className="figure">On the path</th>
+            <th className="figure">Runs</th>
+            <th className="figure">Imbalance</th>
+            <th className="figure">Delays</th>
+          </tr>
+        </thead>
+        <tbody>
+          {rows.slice(0, limit).map((row, index) => (
+            <tr key={index}>
+              <td className="words">{name(row)}</td>
+              <td className="figure">{percent(row.share)}</td>
+              <td className="bar">
+                <Bar row={row} most_ns={rows[0]?.path_ns ?? 1} />
+              </td>
+              <td className="figure">{duration(row.path_ns)}</td>
+              <td className="figure soft">{row.runs !== null && count(row.runs)}</td>
+              <td className="figure">
+                {row.kind === "op" &&
+                  (row.imbalance_ns === null
+                    ? "not known"
+                    : row.imbalance_ns > 0 && duration(row.imbalance_ns))}
+              </td>
+              <td className="figure">
+                {row.noise_ns > 0 && (
+                  <a
+                    title={`The ${word}s that it delayed`}
+                    href={viewLink("steps", place, {
+                      kind: row.kind,
+                      op: row.op,
+                      ...rangeOf(route),
+                    })}
+                  >
+                    {duration(row.noise_ns)}
+                  </a>
+                )}
+              </td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      <More route={route} limit={limit} shown={Math.min(rows.length, limit)} of={rows.length} />
+    </>
+  );
+}
