@@ -1,6 +1,7 @@
-// Delays of many kinds, each in a function of its own, on the last rank and in every fifth step.
+// Delays of many kinds, each in a function of its own, on the last rank and in every fifth step,
+// unless EVERY says otherwise.
 //
-//   states KIND STEPS [DELAY_MS]
+//   states KIND STEPS [DELAY_MS [EVERY]]
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
@@ -15,6 +16,8 @@
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
+
+#include "step_clocks.h"
 
 #define KEPT __attribute__((noinline))
 // So that the call before it keeps its caller's frame.
@@ -146,7 +149,10 @@ int main(int argc, char** argv) {
                {"neighbour", in_neighbour, 0.001}, {"early_sleep", in_sleep, 0.02}};
   size_t kind = 0;
   while (strcmp(kinds[kind].name, argv[1]) != 0) ++kind;
+  const long steps = strtol(argv[2], NULL, 10);
   if (argc > 3) delay_s = strtod(argv[3], NULL) / 1000;
+  const long every = argc > 4 ? strtol(argv[4], NULL, 10) : kDelayEvery;
+  start_clocks(steps);
   if (kinds[kind].delay == in_write || kinds[kind].delay == in_stop) {
     start_other_end(kinds[kind].delay == in_stop);
   }
@@ -157,11 +163,16 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   if (rank == ranks - 1 && kinds[kind].delay == in_neighbour) start_neighbours();
-  for (long step = 0; step < strtol(argv[2], NULL, 10); ++step) {
-    if (rank == ranks - 1 && step >= kFirstDelay && step % kDelayEvery == 0) kinds[kind].delay();
+  for (long step = 0; step < steps; ++step) {
+    if (rank == ranks - 1 && step >= kFirstDelay && (step - kFirstDelay) % every == 0) {
+      kinds[kind].delay();
+    }
     physics(kinds[kind].physics_s);
+    mark(step, kArrived);
     MPI_Barrier(MPI_COMM_WORLD);
+    mark(step, kLeft);
   }
   MPI_Finalize();
+  write_clocks(rank, steps);
   return 0;
 }
