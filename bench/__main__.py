@@ -9,7 +9,8 @@ from bench import product
 from examples.corrin import corrin
 
 MODULES = ["causes", "indirect", "accuracy", "overhead", "barrier", "costs", "reading", "viewer",
-           "collectors", "mpi.causes", "mpi.waits", "mpi.stalls", "mpi.stops", "mpi.overhead"]
+           "slow_clients", "collectors", "mpi.causes", "mpi.waits", "mpi.stalls", "mpi.stops",
+           "mpi.overhead"]
 
 
 def module(name: str, *flags: object) -> list[object]:

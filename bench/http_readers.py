@@ -3,9 +3,13 @@
 import itertools
 import json
 import random
+import resource
+import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -44,6 +48,37 @@ class Client:
         self.connection.request("GET", path)
         response = self.connection.getresponse()
         return sum(piece.count(b"\n") for piece in iter(lambda: response.read(1 << 20), b""))
+
+
+@dataclass(frozen=True)
+class Crowd:
+    """Clients that each send these bytes, and then neither send nor read."""
+
+    count: int
+    sent: bytes
+
+    @contextmanager
+    def connected(self, address: str, server_pid: int) -> Iterator[list[socket.socket]]:
+        """Oldest first. The server is held to the usual limit on open files."""
+        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        resource.prlimit(server_pid, resource.RLIMIT_NOFILE, (1024, 1024))
+        host, port = address.split(":")
+        with ExitStack() as stack:
+            clients = []
+            for _ in range(self.count):
+                clients.append(stack.enter_context(socket.create_connection((host, int(port)), 60)))
+                clients[-1].sendall(self.sent)
+            yield clients
+
+
+ASK_FOR_SCRIPT = b"GET /app.js HTTP/1.1\r\nHost: localhost\r\n\r\n"
+CROWDS = {
+    "200 idle": Crowd(200, b""),
+    "3000 idle": Crowd(3000, b""),
+    "3000 unfinished": Crowd(3000, b"GET /api/runs HTTP/1.1\r\nHost: loc"),
+    "1000 that never read": Crowd(1000, ASK_FOR_SCRIPT * 40),
+}
 
 
 def popular_keys(generations: int) -> list[int]:

@@ -2,9 +2,10 @@
 
 import contextlib
 import io
+import itertools
 import json
 import re
-import resource
+import select
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -14,13 +15,16 @@ import pandas
 import psutil
 import pytest
 import requests
+from bench.http_readers import ASK_FOR_SCRIPT, CROWDS
 from conftest import BUILD, LASTIN, ROOT, Lastin, wait_until
-from live_run import SANITIZED, start_collectors
+from live_run import start_collectors
 from standing import Collectors
 from viewing import DELAY, MARKUP, ODD_BARRIER, ODD_OPS, in_a_row, record, ring, serve, start_server
 
 STEP = "api/runs/night/barriers/step"
 NOBODY = 65534
+# As docs/http-api.md promises.
+MAX_WAITING, MAX_UNSENT_BYTES = 512, 32 << 20
 
 
 @pytest.fixture(scope="module")
@@ -212,23 +216,48 @@ def test_nobody_is_the_owner_where_users_cannot_be_told_apart(store):
     get(f"{printed['url']}api/runs", token=printed["token"])
 
 
-@pytest.mark.parametrize("count, sent", [
-    (200, b""), (3000, b""), (3000, b"GET /api/runs HTTP/1.1\r\nHost: loc"),
-    (1000, b"GET /app.js HTTP/1.1\r\nHost: localhost\r\n\r\n" * 40),
-], ids=["200 idle", "3000 idle", "3000 unfinished", "1000 that never read"])
-def test_idle_and_slow_clients_block_nobody(store, count, sent):
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+def held_open(server, clients):
+    """How many of them the server has not closed, by the kernel's account of its descriptors."""
+    peers = {one.raddr for one in psutil.Process(server.pid).connections("tcp4")}
+    return sum(client.getsockname() in peers for client in clients)
+
+
+@pytest.mark.parametrize("crowd", CROWDS.values(), ids=CROWDS)
+def test_idle_and_slow_clients_block_nobody(store, crowd):
+    """A server that gives each client a thread could answer only after it had given up on them, or
+    had made more threads. bench.slow_clients has the time and the memory."""
     process, link = serve(store)
-    resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (1024, 1024))
+    script_bytes = len(get(f"{link}app.js").content)
+    room = MAX_UNSENT_BYTES // script_bytes if ASK_FOR_SCRIPT in crowd.sent else MAX_WAITING
     address = f"{link}api/runs/large/barriers/step/generations?to=30000"
-    with contextlib.ExitStack() as stack:
-        download = stack.enter_context(requests.get(address, stream=True))
-        for _ in range(count):
-            stack.enter_context(connect(link)).sendall(sent)
-        assert requests.get(f"{link}{STEP}/generations/1", timeout=10).status_code == 200
-        assert download.text.count("\n") == 30_001
-        assert SANITIZED or psutil.Process(process.pid).memory_info().rss < 256e6
+    with (requests.get(address, stream=True, timeout=60) as download,
+          crowd.connected(urlsplit(link).netloc, process.pid) as clients, connect(link) as healthy):
+        healthy.sendall(f"GET /{STEP}/generations/1 HTTP/1.0\r\nHost: localhost\r\n\r\n".encode())
+        # A download that is left unread for 30 s is ended, however slow the build.
+        lines, taken = download.iter_lines(), 0
+        answer = select.poll()
+        answer.register(healthy, select.POLLIN)
+        while not answer.poll(10_000):
+            taken += len(list(itertools.islice(lines, 2000)))
+            assert taken < 30_000, "the healthy client got no answer"
+        assert healthy.makefile("rb").read().split()[1] == b"200"
+        # The healthy client and the download may each have taken a place.
+        assert held_open(process, clients) >= min(crowd.count, room - 2)
+        assert psutil.Process(process.pid).num_threads() < crowd.count
+        assert taken + len(list(lines)) == 30_001
+        wait_until(lambda: held_open(process, clients) <= room, what="the bound on waiting clients")
+
+
+def test_no_answer_is_made_while_earlier_ones_are_unread(lastin):
+    """So a client that never reads holds one answer, however many it has asked for."""
+    record(lastin, "earlier", ring(), "--simulate")
+    link = serve(lastin)[1]
+    with connect(link) as client:
+        client.sendall(ASK_FOR_SCRIPT * 40 + b"GET /api/runs HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        record(lastin, "later", ring(), "--simulate")
+        wait_until(lambda: len(get(f"{link}api/runs").json()["rows"]) == 2)
+        answers = client.makefile("rb").read().split(b"HTTP/1.1 200 OK\r\n")[1:]
+    assert len(answers) == 41 and b'"later"' in answers[-1]
 
 
 def test_a_token_file_as_an_editor_saves_it(store):
