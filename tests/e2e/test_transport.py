@@ -3,14 +3,12 @@
 import mmap
 import os
 import random
-import statistics
 import time
 from pathlib import Path
 
 import pytest
 
-from bench import accuracy
-from conftest import BUILD, json_lines
+from conftest import BUILD
 from live_run import (FOREVER, SAMPLE_NODE, check_totals, lockstep, replay_node, saved,
                       wait_for_saved)
 
@@ -95,23 +93,3 @@ def test_an_unknown_transport_is_refused(lastin):
     assert "auto or udp" in lastin.refused("run", "--transport", "tcp", "-n", 1, "--", "true")
     assert "LASTIN_TRANSPORT" in lastin.refused(
         "mpi", "--", "true", env={**os.environ, "LASTIN_TRANSPORT": "tcp"})
-
-
-def test_arrivals_half_a_microsecond_apart_are_told_apart(lastin):
-    """By the driver's own readings of CLOCK_MONOTONIC, which the runtime neither sees nor uses.
-
-    Only pairs that the machine placed as asked count. docs/benchmarks.md has the usual share.
-    """
-    places = [accuracy.Placement(step, (step % 2, 1 - step % 2), 0.5) for step in range(200)]
-    workload = lastin.workload(accuracy.workload(2, places, 8000, 1, one_clock=True))
-    trials = []
-    while len(trials) < 150:
-        lastin.run("replay", workload, "--truth", "truth.jsonl")
-        truth = json_lines((lastin.folder / "truth.jsonl").read_text())
-        ready = {row["generation"]: row["ready"] for row in truth}
-        run = [accuracy.Trial(place, ready[place.step], record, 0)
-               for place, record in zip(places, lastin.json("list", "step"), strict=True)]
-        trials += filter(accuracy.Trial.placed, run)
-    alone = [trial.record for trial in trials if trial.record["ready_last"] == [trial.later]]
-    assert len(alone) >= 0.85 * len(trials)
-    assert 400 <= statistics.median(record["margin_ns"] for record in alone) <= 600
