@@ -10,9 +10,10 @@ from bench.mpi import jobs, truth
 from live_run import start_collectors, two_machines
 from mpi_programs import (  # noqa: F401
     RANKS, SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
+from rates import RATE_99, Trial, Verdict, check_rate
 
-STEPS = 120
-TRIES = 8
+# The first job has enough delays to pass with a few void, and each further one makes up for a miss.
+FIRST_DELAYS, MORE_DELAYS = (27, 27) if SANITIZER else (520, 140)
 # MPICH's handles, statuses and constants differ, but what follows the wrappers is the same.
 CASES = [(jobs.OPENMPI, scenario) for scenario in truth.SCENARIOS] + [
     (jobs.MPICH, scenario) for scenario in (
@@ -20,68 +21,95 @@ CASES = [(jobs.OPENMPI, scenario) for scenario in truth.SCENARIOS] + [
         "full_queue")]
 
 
-def calm_only(cases):
-    assert cases, "the machine stalled every step, so nothing could be judged; free some cores"
-    return cases
+def judge(step, answer, op, fits):
+    """`fits` says whether the rest of a record that names the delay is as it should be."""
+    verdict, field = Verdict.RIGHT, None
+    if step.last_is_wrong(answer):
+        verdict, field = Verdict.WRONG, "last"
+    elif step.cause_is_wrong(answer):
+        verdict, field = Verdict.WRONG, "cause"
+    elif step.culprit is None:
+        verdict = Verdict.VOID
+    elif not step.last_is_right(answer):
+        verdict, field = Verdict.MISS, "last"
+    elif not step.cause_is_right(answer, op):
+        verdict, field = Verdict.MISS, "cause"
+    elif step.delay_is_the_answer and not fits(answer):
+        verdict, field = Verdict.MISS, fits.__name__
+    return Trial(verdict, (field, step, answer))
 
 
-def check_delays(lastin, library, *command):
-    """Steps that the machine stalled too, by the program's own clock, may have another cause.
-    If that leaves under a quarter to judge, the job is run again, before any record is read."""
-    prefix = lastin.folder / "truth"
-    for _ in range(TRIES):
-        record(lastin, library, RANKS, *command, STEPS, prefix)
-        steps = truth.delayed_steps(prefix, RANKS)
-        if 4 * sum(step.calm for step in steps) >= len(steps):
-            break
-    return check_records(saved(lastin), steps)
+def check_delays(lastin, run, ahead_ns=(0,) * RANKS, op="physics", fits=bool, least_steps=0):
+    """`run(steps, prefix)` runs a job, and gives its records."""
+    sizes = itertools.chain([FIRST_DELAYS], itertools.repeat(MORE_DELAYS))
+    prefixes = (lastin.folder / f"truth{job}" for job in itertools.count())
+
+    def run_job():
+        steps, prefix = max(truth.steps_for(next(sizes)), least_steps), next(prefixes)
+        records = run(steps, prefix)
+        assert len(records) == steps
+        assert all(one["waited_on"] is None for one in records)
+        return [judge(step, records[step.generation], op, fits)
+                for step in truth.delayed_steps(prefix, ahead_ns)]
+
+    check_rate(RATE_99, run_job)
 
 
-def check_records(records, steps):
-    assert len(records) == STEPS
-    assert all(one["waited_on"] is None for one in records)
-    calm = calm_only([step for step in steps if step.calm])
-    for step in calm:
-        assert step.last_is_right(records[step.generation]), (step, records[step.generation])
-        assert step.cause_is_right(records[step.generation]), (step, records[step.generation])
-    return [records[step.generation] for step in calm]
+def job_of(lastin, library, ranks, *command):
+    def run(steps, prefix):
+        record(lastin, library, ranks, *command, steps, prefix)
+        return saved(lastin)
+
+    return run
 
 
 @pytest.mark.parametrize("library, scenario", CASES[::4] if SANITIZER else CASES,
                          ids=lambda value: getattr(value, "name", value))
 def test_c(lastin, build, library, scenario):  # noqa: F811
-    cause = check_delays(lastin, library, build(library, "delays.c"), scenario)[0]["cause"]
-    # An op's source is where the stacks at its two ends part, which may be in the scenario itself.
-    assert re.search(r"/(delays\.c|corners\.h):\d+$", cause["source"]), cause
-    assert scenario != "regions" or cause["op"] == "physics région"
+    def source_and_name(answer):
+        """An op's source is where the stacks at its two ends part, perhaps in the scenario."""
+        cause = answer["cause"]
+        return (re.search(r"/(delays\.c|corners\.h):\d+$", cause["source"])
+                and (scenario != "regions" or cause["op"] == "physics région"))
+
+    check_delays(lastin, job_of(lastin, library, RANKS, build(library, "delays.c"), scenario),
+                 fits=source_and_name)
 
 
 @each_library
 @pytest.mark.parametrize("binding", jobs.BINDINGS)
 def test_fortran(lastin, build, library, binding):  # noqa: F811
-    records = check_delays(lastin, library, build(library, "delays.F90", f"-DBINDING_{binding}"))
-    cause = records[0]["cause"]
-    assert "global_sum" in cause["op"] and "delays.F90:" in cause["source"]
-    assert any(link["op"] == "mixing" for one in records for link in one["chain"])
-    pairs = {"pair": STEPS} if RANKS == 2 else {"pair.rank0": STEPS, "pair.rank2": STEPS}
-    assert counts(lastin) == {"world": STEPS, **pairs}
-    crossed = {link["crossed"]["barrier"] for one in records for link in one["chain"]
-               if "crossed" in link}
-    assert crossed & pairs.keys()
+    job = job_of(lastin, library, RANKS, build(library, "delays.F90", f"-DBINDING_{binding}"))
+    pairs = {"pair"} if RANKS == 2 else {"pair.rank0", "pair.rank2"}
+
+    def run(steps, prefix):
+        records = job(steps, prefix)
+        links = [link for one in records for link in one["chain"]]
+        assert any(link["op"] == "mixing" for link in links)
+        assert counts(lastin) == dict.fromkeys({"world", *pairs}, steps)
+        assert pairs & {link["crossed"]["barrier"] for link in links if "crossed" in link}
+        return records
+
+    def source_and_name(answer):
+        return "global_sum" in answer["cause"]["op"] and "delays.F90:" in answer["cause"]["source"]
+
+    check_delays(lastin, run, fits=source_and_name)
 
 
 def test_mpi4py(lastin):
-    check_delays(lastin, jobs.OPENMPI, "/usr/bin/python3", jobs.PROGRAMS / "delays.py")
+    check_delays(lastin, job_of(lastin, jobs.OPENMPI, RANKS, "/usr/bin/python3",
+                                jobs.PROGRAMS / "delays.py"))
 
 
 def test_with_no_core_to_spare(lastin, build):  # noqa: F811
-    prefix = lastin.folder / "truth"
     first, second = sorted(os.sched_getaffinity(0))[:2]
-    lastin.run("mpi", "--", "taskset", "-c", f"{first},{second}", *mpirun(
-        jobs.OPENMPI, 2, build(jobs.OPENMPI, "delays.c"), "blocking", 400, prefix))
-    records = saved(lastin)
-    assert len(records) == 400
-    check_records(records[:STEPS], truth.delayed_steps(prefix, 2)[:20])
+
+    def run(steps, prefix):
+        lastin.run("mpi", "--", "taskset", "-c", f"{first},{second}", *mpirun(
+            jobs.OPENMPI, 2, build(jobs.OPENMPI, "delays.c"), "blocking", steps, prefix))
+        return saved(lastin)
+
+    check_delays(lastin, run, ahead_ns=(0, 0), least_steps=400)
 
 
 def test_two_hosts_whose_clocks_are_an_hour_apart(lastin, build):  # noqa: F811
@@ -96,32 +124,30 @@ exec env -i PATH="$PATH" HOME="$PWD" ASAN_OPTIONS="$ASAN_OPTIONS" TSAN_OPTIONS="
     sh -c "hostname localhost; $*"
 """)
     shell.chmod(0o700)
-    prefix = lastin.folder / "truth"
     half = RANKS // 2
-    program = [build(jobs.OPENMPI, "delays.c"), "subcommunicator", STEPS, prefix]
-    near.run("mpi", *store, "--", *jobs.OPENMPI.launcher(), "--mca", "plm_rsh_agent", shell,
-             "-x", "HOME", "--host", near.address, "-n", half, *program, ":",
-             "--host", far.address, "-n", half, *program)
-    for rank in range(half, RANKS):
-        file = lastin.folder / f"truth.{rank}"
-        rows = (line.split(" ", 1) for line in file.read_text().splitlines())
-        file.write_text("".join(f"{int(ns) - 3600 * 10**9} {rest}\n" for ns, rest in rows))
-    records = near.json("list", "world", "--chains", *store)
-    assert {one["state"] for one in records} == {"saved"}
-    causes = [one["cause"] for one in check_records(records, truth.delayed_steps(prefix, RANKS))]
-    assert all((cause["host"] == "localhost") == (cause["node"] >= half) for cause in causes)
+
+    def run(steps, prefix):
+        program = [build(jobs.OPENMPI, "delays.c"), "subcommunicator", steps, prefix]
+        near.run("mpi", *store, "--", *jobs.OPENMPI.launcher(), "--mca", "plm_rsh_agent", shell,
+                 "-x", "HOME", "--host", near.address, "-n", half, *program, ":",
+                 "--host", far.address, "-n", half, *program)
+        records = near.json("list", "world", "--chains", *store)
+        assert {one["state"] for one in records} == {"saved"}
+        for cause in filter(None, (one["cause"] for one in records)):
+            assert (cause["host"] == "localhost") == (cause["node"] >= half), cause
+        return records
+
+    check_delays(lastin, run, ahead_ns=[0] * half + [3600 * 10**9] * half)
 
 
 @each_library
 def test_time_inside_a_call_is_that_call(lastin, build, library):  # noqa: F811
-    prefix = lastin.folder / "truth"
-    record(lastin, library, 2, build(library, "delays.c"), "inside_call", 200, prefix)
-    records = saved(lastin)
-    steps = truth.delayed_steps(prefix, 2)
-    # A library may leave the sum to one of the two ranks.
-    for step in calm_only([one for one in steps if one.calm and one.duration_ns > truth.DELAY_NS]):
-        cause = records[step.generation]["cause"]
-        assert cause["node"] == step.slow and cause["op"].startswith("MPI_Allreduce in "), cause
+    """A library may leave the sum to one of the two ranks, and the other then has no delay."""
+    def name(answer):
+        return answer["cause"]["op"].startswith("MPI_Allreduce in ")
+
+    job = job_of(lastin, library, 2, build(library, "delays.c"), "inside_call")
+    check_delays(lastin, job, ahead_ns=(0, 0), op="MPI_Allreduce", fits=name, least_steps=200)
 
 
 @each_library
@@ -129,27 +155,36 @@ def test_a_stopped_rank_is_named(lastin, build, library):  # noqa: F811
     """Time inside a collective belongs to the next generation."""
     record(lastin, library, RANKS, build(library, "edges.c"), "stopped")
     records = saved(lastin)
-    pairs = [records[generation:generation + 2] for generation in (60, 120, 180, 240)]
-    # A pair that took much longer than the stop has met something worse.
-    for pair in calm_only([pair for pair in pairs if sum(g["duration_ns"] for g in pair) < 90e6]):
-        causes = [one["cause"] for one in pair if one["cause"]]
-        assert any(cause["node"] == 1 and cause["excess_ns"] > 25e6 for cause in causes), causes
+    for generation in 60, 120, 180, 240:
+        causes = [one["cause"] for one in records[generation:generation + 2] if one["cause"]]
+        assert any(cause["node"] == 1 and cause["excess_ns"] > 25e6 for cause in causes), (
+            generation, causes)
+
+
+def share_felt(lastin, step, late, delay_ns):
+    """The share of its delay by which a rank was behind all others, which may have been stalled."""
+    ready_ns = {int(file.suffix[1:]): int(file.read_text().split()[step])
+                for file in lastin.folder.glob("times.*")}
+    return min(1, (ready_ns.pop(late) - max(ready_ns.values())) / delay_ns)
 
 
 def test_a_rank_stopped_before_its_first_call_is_named(lastin, build):  # noqa: F811
     record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "edges.c"), "stopped_at_once")
     cause = saved(lastin)[0]["cause"]
     assert cause and (cause["kind"], cause["node"]) == ("op", 1), cause
-    assert cause["excess_ns"] > 45e6, cause
+    assert cause["excess_ns"] > 45e6 * share_felt(lastin, 0, 1, 50e6), cause
 
 
 def test_a_wildcard_whose_status_is_unset_leads_no_chain_astray(lastin, build):  # noqa: F811
     """From the delay on, the path goes once down the line of ranks."""
-    for one in check_delays(lastin, jobs.MPICH, build(jobs.MPICH, "delays.c"), "unknown_source"):
-        cause = one["cause"]
-        nodes = (link["node"] for link in reversed(one["chain"][:cause["link"] + 1]))
+    def chain(answer):
+        cause = answer["cause"]
+        nodes = (link["node"] for link in reversed(answer["chain"][:cause["link"] + 1]))
         line = [(cause["node"] + hop) % RANKS for hop in range(RANKS)]
-        assert [node for node, _ in itertools.groupby(nodes)] == line, one
+        return [node for node, _ in itertools.groupby(nodes)] == line
+
+    program = build(jobs.MPICH, "delays.c")
+    check_delays(lastin, job_of(lastin, jobs.MPICH, RANKS, program, "unknown_source"), fits=chain)
 
 
 def test_a_cause_older_than_the_rings(lastin, build):  # noqa: F811
@@ -162,8 +197,10 @@ def test_a_cause_older_than_the_rings(lastin, build):  # noqa: F811
 def test_a_delay_ahead_of_a_long_chain_of_halos(lastin, build):  # noqa: F811
     record(lastin, jobs.OPENMPI, RANKS, build(jobs.OPENMPI, "edges.c"), "long_halos")
     for step, answer in list(enumerate(saved(lastin)))[4:]:
+        least_ns = 15e6 * share_felt(lastin, step, step % RANKS, 29.8e6)
         assert any(cause["kind"] == "op" and cause["node"] == step % RANKS
-                   and cause["excess_ns"] > 15e6 for cause in answer["causes"]), answer["causes"]
+                   and cause["excess_ns"] > least_ns for cause in answer["causes"]), (
+            step, least_ns, answer["causes"])
 
 
 def test_stretches_of_a_region_are_told_apart_through_a_models_timers(lastin, build):  # noqa: F811

@@ -74,7 +74,8 @@ static void busy_polls(void) {
   int taken = 0;
   if (hop == 1) {
     for (int i = 0; i < kMessages; ++i) {
-      for (const long long began = now_ns(); now_ns() - began < kApartNs;) continue;
+      for (const long long began = end_lap(); now_ns() - began < kApartNs;) continue;
+      end_lap_of(kApartNs, 0);
       MPI_Send(NULL, 0, MPI_INT, slow, 4, MPI_COMM_WORLD);
     }
   }
@@ -83,12 +84,12 @@ static void busy_polls(void) {
   for (int failures = 0, flag = 0; hop == 0 && taken < kMessages; failures += !flag) {
     MPI_Iprobe(after, 4, MPI_COMM_WORLD, &flag, MPI_STATUS_IGNORE);
     if (!flag) continue;
-    if (now_ns() - polling_ns > 5 * kApartNs) spoilt_ns += 5000000;
+    if (now_ns() - polling_ns > 5 * kApartNs) made_up = 1;
     MPI_Recv(NULL, 0, MPI_INT, after, 4, MPI_COMM_WORLD, MPI_STATUS_IGNORE), ++taken;
     polling_ns = now_ns();
     if (failures > 200) break;
   }
-  if (hop == 0) usleep(kMessages * kApartNs / 1000 + 1000);
+  if (hop == 0) nap(kMessages * kApartNs / 1000 + 1000, 0);
   for (; hop == 0 && taken < kMessages; ++taken) {
     MPI_Recv(NULL, 0, MPI_INT, after, 4, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
@@ -107,14 +108,14 @@ static void full_queue(void) {
   for (int i = 0; hop == 0 && i < kMessages; ++i) {
     MPI_Recv(NULL, 0, MPI_INT, after, 4, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
-  if (hop == 1) usleep(1000);
+  if (hop == 1) nap(1000, 0);
 }
 
 static void replace(void) {
   physics();
   MPI_Sendrecv_replace(&other, 1, MPI_DOUBLE, after, 1, hop > 0 ? MPI_ANY_SOURCE : MPI_PROC_NULL,
                        MPI_ANY_TAG, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-  if (hop == 1) usleep(300);
+  if (hop == 1) nap(300, 0);
 }
 
 /* The root is named in three ways. Even and odd ranks are the two groups. */
@@ -122,7 +123,7 @@ static void inter_root(void) {
   physics();
   const int root = hop == 0 ? MPI_ROOT : hop % 2 == 0 ? MPI_PROC_NULL : slow / 2;
   MPI_Bcast(&other, 1, MPI_DOUBLE, root, bridge);
-  if (hop % 2 == 1) usleep(300);
+  if (hop % 2 == 1) nap(300, 0);
 }
 
 static void started_dup(void) {
@@ -131,7 +132,7 @@ static void started_dup(void) {
   physics();
   MPI_Comm_idup(pairs, &copy, &request);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
-  if (hop > 0) usleep(300);
+  if (hop > 0) nap(300, 0);
   MPI_Comm_free(&copy);
 }
 

@@ -1,7 +1,7 @@
 ! delays STEPS TRUTH_PREFIX: as delays.c, in each of MPI's three Fortran bindings. The delay passes
 ! through non-blocking messages and a sub-communicator.
 module model
-  use, intrinsic :: iso_c_binding, only: c_int
+  use, intrinsic :: iso_c_binding, only: c_int, c_long
 #if defined(BINDING_mpi_f08)
   use mpi_f08
 #elif defined(BINDING_mpi)
@@ -23,23 +23,61 @@ module model
       import :: c_int
       integer(c_int), value :: microseconds
     end subroutine
+    subroutine clock_gettime(clock, time) bind(c)
+      import :: c_int, c_long
+      integer(c_int), value :: clock
+      integer(c_long) :: time(2)
+    end subroutine
   end interface
+  integer(c_int), parameter :: monotonic = 1, thread_cpu = 3
   integer :: rank, ranks, ierror
-  integer(8) :: arrived
+  integer :: laps = 0
+  integer(8) :: arrived, wall = 0, cpu = 0, losses(4, 2**17)
   double precision :: total(1) = 0
 
 contains
+  integer(8) function read_ns(clock)
+    integer(c_int), intent(in) :: clock
+    integer(c_long) :: time(2)
+    call clock_gettime(clock, time)
+    read_ns = time(1) * 1000000000_8 + time(2)
+  end function
+
+  ! As in losses.h. With no usual length, a lap loses its time off the core.
+  subroutine end_lap(usual_us, delay_us)
+    integer, intent(in), optional :: usual_us, delay_us
+    integer(8) :: began, cpu_before
+    began = wall
+    cpu_before = cpu
+    cpu = read_ns(thread_cpu)
+    wall = read_ns(monotonic)
+    if (began == 0) return
+    laps = laps + 1
+    losses(:, laps) = [began, wall, wall - began - (cpu - cpu_before), 0_8]
+    if (.not. present(usual_us)) return
+    losses(3:, laps) = [wall - began - 1000 * usual_us, merge(1_8, 0_8, delay_us > 0)]
+  end subroutine
+
+  subroutine nap(usual_us, delay_us)
+    integer, intent(in) :: usual_us, delay_us
+    call end_lap()
+    call usleep(usual_us + delay_us)
+    call end_lap(usual_us, delay_us)
+  end subroutine
+
   subroutine global_sum(comm)
     COMM, intent(in) :: comm
-    call system_clock(arrived)
+    call end_lap()
+    arrived = read_ns(monotonic)
     call MPI_Allreduce(MPI_IN_PLACE, total, 1, MPI_DOUBLE_PRECISION, MPI_SUM, comm, ierror)
+    call end_lap()
     total = total / ranks + rank * 0.1d0
   end subroutine
 
   subroutine physics(delayed, pairs)
     logical, intent(in) :: delayed
     COMM, intent(in) :: pairs
-    call usleep(merge(5300, 300, delayed))
+    call nap(300, merge(5000, 0, delayed))
     call global_sum(pairs)
     total = total + 1
   end subroutine
@@ -52,7 +90,7 @@ contains
                    1, MPI_COMM_WORLD, requests(1), ierror)
     call MPI_Waitall(1, requests, MPI_STATUSES_IGNORE, ierror)
     call lastin_region_begin('mixing   ')
-    call usleep(100)
+    call nap(100, 0)
     call lastin_region_end()
     call MPI_Send(total, 1, MPI_DOUBLE_PRECISION, &
                   merge(mod(rank + 1, ranks), MPI_PROC_NULL, hop < ranks - 1), 1, MPI_COMM_WORLD, &
@@ -65,8 +103,7 @@ program delays
   implicit none
   COMM :: pairs
   character(4096) :: word, path
-  integer :: step, steps, slow, truth, counts
-  integer(8) :: ran, queued
+  integer :: step, steps, slow, truth
   logical :: delayed
 
   call get_command_argument(1, word)
@@ -80,17 +117,18 @@ program delays
   write (path, '(a, ".", i0)') trim(word), rank
   open (newunit=truth, file=path)
   do step = 0, steps - 1
-    slow = mod(step / 4 * 7 + step / 32, ranks)
-    delayed = step >= 40 .and. mod(step, 4) == 0 .and. rank == slow
+    slow = mod(step / 3 * 7 + step / 24, ranks)
+    delayed = step >= 40 .and. mod(step - 40, 3) == 0 .and. rank == slow
     call physics(delayed, pairs)
     ! The line of messages starts at the slow rank's partner, so the path crosses their sum.
     call pass_on(mod(rank + ranks - ieor(slow, 1), ranks))
     call global_sum(MPI_COMM_WORLD)
-    open (newunit=counts, file='/proc/thread-self/schedstat', action='read')
-    read (counts, *) ran, queued
-    close (counts)
-    write (truth, '(3(i0, 1x))') arrived, merge(1, 0, delayed), queued
+    write (truth, '(3(i0, 1x))') arrived, wall, 0
+    call end_lap(0, 0)
   end do
+  close (truth)
+  open (newunit=truth, file=trim(path) // '.lost')
+  write (truth, '(4(i0, 1x))') losses(:, :laps)
   close (truth)
   if (rank == 0) print '(z16)', total
   call MPI_Finalize(ierror)

@@ -1,76 +1,52 @@
 /* delays SCENARIO STEPS [TRUTH_PREFIX]
  *
- * Each step ends in an allreduce over the world. In every fourth step from the 40th, one rank is
+ * Each step ends in an allreduce over the world. In every third step from the 40th, one rank is
  * 5 ms slower in `physics`, and the scenario decides how that reaches the last rank to arrive.
- * Each rank writes TRUTH_PREFIX.RANK: for each step, when it arrived on the machine's clock,
- * whether it was the delayed one, how long it has had to queue for a core so far, and when it
- * entered and left each of the step's sums. */
+ * Each rank writes its losses, as losses.h says, and TRUTH_PREFIX.RANK: for each step, when it
+ * arrived on the machine's clock, when it left, whether it made up for a delay by waiting less, and
+ * when it entered and left each of the step's sums. */
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <time.h>
-#include <unistd.h>
 
 #include "lastin/regions.h"
+#include "losses.h"
 
-enum { kLarge = 1 << 17 };
+enum { kLarge = 1 << 17, kFirstDelayed = 40, kStepsApart = 3, kDelayUs = 5000 };
 
 static int rank, size, step, slow, hop; /* `hop` counts ranks onwards from the slow one. */
 static int before, after;               /* Neighbours in a line that starts at the slow rank. */
 static double value, other, large_out[kLarge], large_in[kLarge];
 static long long marks[8];
 static int marked;
-static long long spoilt_ns; /* Counts as queueing, so that the step is not judged. */
-static long long napped_ns; /* As asked for. */
+static int turn; /* It changes with each delay. */
+static int made_up;
 static MPI_Comm pairs, shifted, half, bridge;
 
-static long long read_ns(clockid_t clock) {
-  struct timespec now;
-  clock_gettime(clock, &now);
-  return now.tv_sec * 1000000000LL + now.tv_nsec;
+static int delay_us(void) {
+  const int due = step >= kFirstDelayed && (step - kFirstDelayed) % kStepsApart == 0;
+  return due && rank == slow ? kDelayUs : 0;
 }
-
-static long long now_ns(void) { return read_ns(CLOCK_MONOTONIC); }
-
-#define usleep(us) (napped_ns += 1000LL * (us), usleep(us))
-
-/* Time that a hypervisor takes, or a late end of a sleep, is in no count of queueing. */
-static void notice_stall(void) {
-  static long long idle_before_ns;
-  const long long idle_ns = now_ns() - read_ns(CLOCK_PROCESS_CPUTIME_ID) - napped_ns;
-  if (step > 0 && idle_ns - idle_before_ns > 2500000) spoilt_ns += idle_ns - idle_before_ns;
-  idle_before_ns = idle_ns;
-}
-
-static long long queued_ns(void) {
-  long long queued = 0;
-  FILE* counts = fopen("/proc/thread-self/schedstat", "r");
-  if (counts == NULL || fscanf(counts, "%*d %lld", &queued) != 1) abort();
-  fclose(counts);
-  return queued + spoilt_ns;
-}
-
-static int delayed(void) { return step >= 40 && step % 4 == 0 && rank == slow; }
 
 /* A helper of the kind that models hide MPI in. */
 __attribute__((noinline)) static void global_sum(MPI_Comm comm) {
-  marks[marked++] = now_ns();
+  marks[marked++] = end_lap();
   MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm);
-  marks[marked++] = now_ns();
+  marks[marked++] = end_lap();
   value = value / size + rank * 0.1;
 }
 
 /* The empty send ends the stretch here, whatever the scenario does next. */
 __attribute__((noinline)) static void physics(void) {
-  usleep(delayed() ? 5300 : 300);
+  nap(300, delay_us());
   MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, MPI_COMM_WORLD);
   value += 1;
 }
 
 /* Makes each rank down the line later than the one before. */
-static void settle(void) { usleep(100); }
+static void settle(void) { nap(100, 0); }
 
 static void direct(void) { physics(); }
 
@@ -110,14 +86,14 @@ static void sendrecv(void) {
   for (int round = 0; round < 2; ++round) {
     MPI_Sendrecv(&value, 1, MPI_DOUBLE, after, 1, &other, 1, MPI_DOUBLE, before, 1, MPI_COMM_WORLD,
                  MPI_STATUS_IGNORE);
-    if (hop == round + 1) usleep(300);
+    if (hop == round + 1) nap(300, 0);
   }
 }
 
 /* Every way to complete a request, in turn. */
 static void complete(MPI_Request* requests) {
   int flag = 0, index, count = 0, indexes[2];
-  switch (step / 4 % 8) {
+  switch (turn % 8) {
     case 0:
       MPI_Wait(&requests[1], MPI_STATUS_IGNORE);
       break;
@@ -172,11 +148,11 @@ static void probe(void) {
   MPI_Message message;
   int flag = 0;
   physics();
-  if (step / 4 % 3 == 0) {
+  if (turn % 3 == 0) {
     MPI_Mprobe(before, 1, MPI_COMM_WORLD, &message, MPI_STATUS_IGNORE);
     MPI_Mrecv(&other, 1, MPI_DOUBLE, &message, MPI_STATUS_IGNORE);
   } else {
-    if (step / 4 % 3 == 1) MPI_Probe(before, MPI_ANY_TAG, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (turn % 3 == 1) MPI_Probe(before, MPI_ANY_TAG, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     while (!flag) MPI_Iprobe(before, 1, MPI_COMM_WORLD, &flag, MPI_STATUS_IGNORE);
     MPI_Recv(&other, 1, MPI_DOUBLE, before, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
@@ -197,7 +173,7 @@ static void no_progress(void) {
   MPI_Request request;
   MPI_Irecv(large_in, kLarge, MPI_DOUBLE, after, 1, MPI_COMM_WORLD, &request);
   if (hop == 0) physics();
-  if (hop > 0) usleep(200);
+  if (hop > 0) nap(200, 0);
   MPI_Send(large_out, kLarge, MPI_DOUBLE, before, 1, MPI_COMM_WORLD);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
   if (hop > 0) physics();
@@ -206,10 +182,10 @@ static void no_progress(void) {
 static void rooted(void) {
   const int root = (slow + 1) % size;
   physics();
-  if (step / 4 % 2 == 0) MPI_Bcast(&other, 1, MPI_DOUBLE, slow, MPI_COMM_WORLD);
+  if (turn % 2 == 0) MPI_Bcast(&other, 1, MPI_DOUBLE, slow, MPI_COMM_WORLD);
   MPI_Reduce(&value, &other, 1, MPI_DOUBLE, MPI_SUM, root, MPI_COMM_WORLD);
   MPI_Bcast(&other, 1, MPI_DOUBLE, root, MPI_COMM_WORLD);
-  if (hop == size - 1) usleep(300);
+  if (hop == size - 1) nap(300, 0);
 }
 
 static void subcommunicator(void) {
@@ -217,39 +193,46 @@ static void subcommunicator(void) {
   global_sum(pairs);
   settle();
   global_sum(shifted);
-  if (hop > 0) usleep(300);
+  if (hop > 0) nap(300, 0);
 }
 
 static void intercommunicator(void) {
   physics();
   MPI_Barrier(bridge);
-  if (hop % 2 == 1) usleep(300);
+  if (hop % 2 == 1) nap(300, 0);
 }
 
 static void started_collective(void) {
   MPI_Request request;
-  if (step / 4 % 2 == 0) physics();
+  if (turn % 2 == 0) physics();
   MPI_Iallreduce(&value, &other, 1, MPI_DOUBLE, MPI_SUM, pairs, &request);
-  if (step / 4 % 2 == 1) physics();
+  if (turn % 2 == 1) physics();
   MPI_Wait(&request, MPI_STATUS_IGNORE);
-  if (hop > 0) usleep(300);
+  if (hop > 0) nap(300, 0);
 }
 
-static void* chatter(void* unused) {
+static void* chatter(void* loss) {
+  const struct Clocks began = read_clocks();
   double out = rank, in;
   for (int i = 0; i < 20; ++i) {
     MPI_Sendrecv(&out, 1, MPI_DOUBLE, (rank + 1) % size, 9, &in, 1, MPI_DOUBLE,
                  (rank + size - 1) % size, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
-  return unused;
+  *(struct Loss*)loss = off_core(began, read_clocks());
+  return NULL;
 }
 
 /* A new thread in each step sends beside the main one. */
 static void threads(void) {
   pthread_t thread;
-  pthread_create(&thread, NULL, chatter, NULL);
+  struct Loss loss;
+  pthread_create(&thread, NULL, chatter, &loss);
+  end_lap_of(0, 0);
   blocking();
+  end_lap();
   pthread_join(thread, NULL);
+  end_lap_of(0, 0);
+  note_loss(loss);
 }
 
 static void regions(void) {
@@ -264,7 +247,7 @@ static void regions(void) {
 static void slow_sum(void* in, void* out, int* count, MPI_Datatype* type) {
   (void)count, (void)type;
   *(double*)out += *(double*)in;
-  if (delayed()) usleep(5000);
+  if (delay_us() > 0) nap(0, delay_us());
 }
 
 /* The time goes inside a call, with nobody to wait for. */
@@ -335,19 +318,21 @@ int main(int argc, char** argv) {
   FILE* truth = fopen(argc > 3 ? path : "/dev/null", "w");
   setvbuf(truth, malloc(1 << 22), _IOFBF, 1 << 22);
   for (step = 0; step < atoi(argv[2]); ++step) {
-    slow = (int)((unsigned)(step / 4) * 2654435761U / 7 % (unsigned)size);
+    turn = step / kStepsApart;
+    slow = (int)((unsigned)turn * 2654435761U / 7 % (unsigned)size);
     hop = (rank + size - slow) % size;
     before = hop == 0 ? MPI_PROC_NULL : (rank + size - 1) % size;
     after = hop == size - 1 ? MPI_PROC_NULL : (rank + 1) % size;
     scenario();
     global_sum(MPI_COMM_WORLD);
-    notice_stall();
-    fprintf(truth, "%lld %d %lld", marks[marked - 2], delayed(), queued_ns());
+    fprintf(truth, "%lld %lld %d", marks[marked - 2], marks[marked - 1], made_up);
     for (int i = 0; i < marked; ++i) fprintf(truth, " %lld", marks[i]);
     fputc('\n', truth);
-    marked = 0;
+    marked = made_up = 0;
+    end_lap_of(0, 0);
   }
   fclose(truth);
+  if (argc > 3) write_losses(argv[3], rank);
   if (rank == 0) printf("%a\n", value);
   return MPI_Finalize();
 }

@@ -7,28 +7,48 @@ from mpi4py import MPI
 
 world = MPI.COMM_WORLD
 rank, size = world.rank, world.size
+losses = []
+lap_start = time.thread_time_ns(), time.monotonic_ns()
+
+
+def end_lap(usual_us=None, delay_us=0):
+    """As in losses.h. With no usual length, a lap loses its time off the core."""
+    global lap_start
+    cpu_before, began = lap_start
+    lap_start = cpu, now = time.thread_time_ns(), time.monotonic_ns()
+    usual = cpu - cpu_before if usual_us is None else 1000 * usual_us
+    losses.append(f"{began} {now} {now - began - usual} {int(delay_us > 0)}\n")
+    return time.monotonic_ns()
+
+
+def nap(usual_us, delay_us=0):
+    end_lap()
+    time.sleep((usual_us + delay_us) / 1e6)
+    end_lap(usual_us, delay_us)
 
 
 def physics(delayed):
-    time.sleep(0.0053 if delayed else 0.0003)
+    nap(300, 5000 if delayed else 0)
     world.send(None, MPI.PROC_NULL)
 
 
 with open(f"{sys.argv[2]}.{rank}", "w", buffering=1 << 22) as truth:
     total = 0.0
     for step in range(int(sys.argv[1])):
-        slow = (step // 4 * 7 + step // 32) % size
+        slow = (step // 3 * 7 + step // 24) % size
         hop = (rank - slow) % size
-        delayed = step >= 40 and step % 4 == 0 and rank == slow
+        delayed = step >= 40 and (step - 40) % 3 == 0 and rank == slow
         physics(delayed)
         if hop > 0:
             total += world.recv()
-        time.sleep(0.0001)
+        nap(100)
         if hop < size - 1:
             world.send(total / 3 + rank, (rank + 1) % size)
-        arrived = time.monotonic_ns()
+        arrived = end_lap()
         world.Barrier()
-        with open("/proc/thread-self/schedstat") as counts:
-            print(arrived, int(delayed), counts.read().split()[1], file=truth)
+        print(arrived, end_lap(), 0, file=truth)
+        end_lap(0)
+with open(f"{sys.argv[2]}.{rank}.lost", "w") as file:
+    file.writelines(losses)
 if rank == 0:
     print(total.hex())

@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
+#include <time.h>
 #include <unistd.h>
 
 static int rank, size;
@@ -20,6 +21,22 @@ static void steps(int count) {
     usleep(500);
     MPI_Barrier(MPI_COMM_WORLD);
   }
+}
+
+static long long now_ns(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1000000000LL + now.tv_nsec;
+}
+
+/* When this rank was done with its first work in each step, which shows how late it really was. */
+static void write_times(const long long* times_ns, int count) {
+  char path[32];
+  snprintf(path, sizeof path, "times.%d", rank);
+  FILE* file = fopen(path, "w");
+  if (file == NULL) abort();
+  for (int i = 0; i < count; ++i) fprintf(file, "%lld\n", times_ns[i]);
+  fclose(file);
 }
 
 static void work(int work_us) {
@@ -221,6 +238,14 @@ static void stopped(int waker) {
   }
 }
 
+static void stopped_at_once(int waker) {
+  if (rank == 1) stop(getpid(), waker);
+  usleep(500);
+  const long long ready_ns = now_ns();
+  MPI_Barrier(MPI_COMM_WORLD);
+  write_times(&ready_ns, 1);
+}
+
 static void* continue_pair(void* pids) {
   usleep(500000);
   for (int each = 1; each <= 2; ++each) kill(((pid_t*)pids)[each], SIGCONT);
@@ -266,8 +291,10 @@ static void seldom(void) {
 
 /* Each rank in turn is 30 ms late, ahead of more halo exchanges than a ring holds. */
 static void long_halos(void) {
+  long long ready_ns[8];
   for (int step = 0; step < 8; ++step) {
     usleep(step >= 4 && rank == step % size ? 30000 : 200);
+    ready_ns[step] = now_ns();
     for (int round = 0; round < 15000; ++round) {
       MPI_Request requests[4];
       for (int side = 0; side < 2; ++side) {
@@ -280,6 +307,7 @@ static void long_halos(void) {
     }
     MPI_Barrier(MPI_COMM_WORLD);
   }
+  write_times(ready_ns, 8);
 }
 
 /* What an optimiser makes of a loop with a rare branch. */
@@ -336,10 +364,7 @@ int main(int argc, char** argv) {
   if (IS("many_communicators")) many_communicators();
   if (IS("stopped")) stopped(waker);
   if (IS("stopped_together")) stopped_together();
-  if (IS("stopped_at_once")) {
-    if (rank == 1) stop(getpid(), waker);
-    steps(1);
-  }
+  if (IS("stopped_at_once")) stopped_at_once(waker);
   if (IS("communicator_per_step")) communicator_per_step(atoi(argv[2]), atoi(argv[3]));
   if (IS("sudden_end")) sudden_end(argv[2]);
   if (IS("scribble")) scribble((unsigned)atoi(argv[2]));
