@@ -24,21 +24,58 @@ class Step:
     end_ns: int  # On CLOCK_MONOTONIC.
     length_ns: int
     lost_ns: list[int]  # Off its core, by rank.
+    injected_ns: list[int]  # For how long the program's own delay or hog ran, by rank.
+    queued_ns: list[int]  # The part of `lost_ns` in which another thread had the core.
+    # A stall between the program's clock reading and its call shows in the next step's `lost_ns`.
+    next_lost_ns: list[int]
     record: Json
 
     @property
     def calm(self) -> bool:
         return max(self.lost_ns) < CALM_NS
 
+    @property
+    def cause(self) -> Json:
+        return self.record.get("cause") or {"kind": "unknown"}
+
+    @property
+    def late_ns(self) -> list[int]:
+        """All that each rank lost, with the delay. A hog's time is in `lost_ns` already."""
+        return [lost_ns + self.injected_ns[rank] * (rank == self.delayed)
+                for rank, lost_ns in enumerate(self.lost_ns)]
+
     def verdict(self, culprit: int) -> str:
         """The culprit is outdone if the rank that is named did lose that much time."""
-        cause = self.record.get("cause")
-        if not cause or cause["kind"] == "unknown":
+        cause = self.cause
+        if cause["kind"] == "unknown":
             return UNKNOWN
         if cause["node"] == culprit:
             return RIGHT
-        lost_ns = self.lost_ns[cause["node"]]
-        return OUTDONE if lost_ns >= max(CALM_NS, cause["excess_ns"] / 2) else WRONG
+        late_ns = self.late_ns[cause["node"]]
+        return OUTDONE if late_ns >= max(CALM_NS, cause["excess_ns"] / 2) else WRONG
+
+    def unexplained_ns(self, work_ns: int) -> int:
+        """It may be any rank's, since a stall of the machine can count as CPU time."""
+        return max(0, self.length_ns - work_ns - max(self.late_ns))
+
+    def names_a_healthy_rank(self, work_ns: int = 0) -> bool:
+        """One that lost under half of what it is charged."""
+        if self.cause["kind"] in ("unknown", "profiler"):
+            return False
+        rank = self.cause["node"]
+        late_ns = self.late_ns[rank] + self.next_lost_ns[rank] + self.unexplained_ns(work_ns)
+        return bool(late_ns < self.cause["excess_ns"] / 2)
+
+    def machine_ns(self, rank: int, work_ns: int) -> int:
+        """What the rank may have lost to no thread at all: neither to lastin nor to a hog."""
+        return max(0, self.lost_ns[rank] - self.queued_ns[rank]) + self.unexplained_ns(work_ns)
+
+    def culprit(self) -> int | None:
+        """The rank that lost twice as much of this step as all others, and most of the step."""
+        late_ns = [min(one, self.length_ns) for one in self.late_ns]
+        most_ns = max(late_ns)
+        alone = most_ns >= 2 * (sum(late_ns) - most_ns) and 2 * most_ns > self.length_ns
+        return late_ns.index(most_ns) if alone else None
 
     def stalled(self, work_ns: int) -> int | None:
         """The rank that alone lost 1 ms or more, if the step was that much longer."""
@@ -70,14 +107,16 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
     for record in product.generations("world", "--store", folder / "lastin-data"):
         assert record["state"] == "saved", record
         if line := lines.pop(record["generation"], None):
-            generation, delayed, last, end_ns, length_ns, *lost_ns = map(int, line[1:])
+            generation, delayed, last, end_ns, length_ns, *columns = map(int, line[1:])
+            lost_ns, injected_ns, queued_ns = (columns[at * ranks:][:ranks] for at in range(3))
+            next_lost_ns = list(map(int, lines.get(generation + 1, [])[6:][:ranks])) or [0] * ranks
             # A stall between the program's clock reading and its call is in the generation before.
             early = record["duration_ns"] < length_ns / 2 < previous["duration_ns"]
             if early and steps and steps[-1].record is previous:
                 both = [one + other for one, other in zip(steps[-1].lost_ns, lost_ns)]
                 steps[-1] = replace(steps[-1], lost_ns=both)
             steps.append(Step(line[0], generation, delayed, last, end_ns, length_ns, lost_ns,
-                              previous if early else record))
+                              injected_ns, queued_ns, next_lost_ns, previous if early else record))
         previous = record
     assert not lines, "some steps have no record"
     return steps

@@ -5,6 +5,7 @@ import argparse
 import itertools
 import sys
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
 from bench import product
@@ -17,13 +18,20 @@ def stalled_steps(steps: list[own_clock.Step], work_us: int) -> list[tuple[own_c
     return [(step, rank) for step, rank in found if rank is not None]
 
 
-def shares_by_kind(folder: Path) -> dict[str, float]:
-    """How much of the run in that folder's store is put on each kind of cause."""
+def shares_by_kind(folder: Path, steps: Sequence[own_clock.Step] = (),
+                   work_us: int = 0) -> dict[str, float]:
+    """How much of the run in that folder's store is put on each kind of cause. An op's share leaves
+    out the machine's stalls in `steps`, which lastin cannot tell from the op."""
     first, *records = product.generations("world", "--store", folder / "lastin-data")
     length_ns = records[-1]["triggered_ns"] - first["triggered_ns"]
     shares: dict[str, float] = defaultdict(float)
-    for cause in (cause for record in records for cause in record["causes"]):
-        shares[cause["kind"]] += cause["excess_ns"] / length_ns
+    step_of = {step.record["generation"]: step for step in steps}
+    for record in records:
+        for cause in record["causes"]:
+            excess_ns = cause["excess_ns"]
+            if cause["kind"] == "op" and (step := step_of.get(record["generation"])):
+                excess_ns -= min(excess_ns, step.machine_ns(cause["node"], 1_000 * work_us))
+            shares[cause["kind"]] += excess_ns / length_ns
     return shares
 
 
@@ -50,7 +58,7 @@ def main(arguments: list[str]) -> bool:
         for step, rank in steps:
             if step.verdict(rank) != own_clock.RIGHT:
                 print(step.verdict(rank), how, options.ranks, transport, step, file=sys.stderr)
-        ours = sum((step.record["cause"] or {}).get("kind") == "profiler" for step, _ in steps)
+        ours = sum(step.cause["kind"] == "profiler" for step, _ in steps)
         table.row(transport, f"{how} {stall_us / 1e3:g} ms" if stall_us else how, work_us,
                   len(steps), *(counts[one] for one in own_clock.VERDICTS), ours, f"{share:.2%}")
         sound &= counts[own_clock.RIGHT] >= 0.99 * len(steps) and (stall_us > 0 or share < 0.01)

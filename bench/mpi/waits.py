@@ -18,7 +18,7 @@ def main(arguments: list[str]) -> bool:
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--library", action="append", choices=[x.name for x in jobs.INSTALLED])
     parser.add_argument("--transport", action="append", choices=("auto", "udp"))
-    parser.add_argument("--rows", default="", help="a prefix of family/name")
+    parser.add_argument("--rows", default="*", help="a shell pattern for family/name")
     options = parser.parse_args(arguments)
 
     counts: dict[str, Counter[str]] = {}
@@ -28,7 +28,7 @@ def main(arguments: list[str]) -> bool:
             options.transport or ("auto", "udp")):
         with product.scratch() as folder:
             program = library.build(jobs.PROGRAMS / "waits.c", folder)
-            steps = own_clock.run(library, ranks, transport, folder, program, options.rounds, 1,
+            steps = own_clock.run(library, ranks, transport, folder, program, options.rounds,
                                   options.rows)
         for step in (one for one in steps if one.delayed >= 0):
             verdict = step.verdict(step.delayed)

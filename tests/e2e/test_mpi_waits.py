@@ -1,22 +1,39 @@
 """On a full node, whoever was delayed or stalled is named, and not a rank that waited for it.
 The programs' own clocks are the judge."""
 
+import itertools
 import math
+import random
 import re
 import subprocess
-from collections import Counter
+from dataclasses import replace
 
 import pytest
 
 from bench.mpi import jobs, own_clock, stalls
 from conftest import ROOT
 from mpi_programs import RANKS, SANITIZER, build, sanitizer_options  # noqa: F401
+from rates import RATE_95, RATE_99, Trial, Verdict, check_no_wrong_answer, check_rate
 
-# A delay beside which a rank lost its core is repeated, this often at most.
-TRIES = 10
+# Of each row of waits.def.
+VARIANTS = 4
+DELAYS_OF_ONE_CALL = 220
 # They cannot wait for a rank of the job, or have tests of their own.
 NO_ROW = re.compile(
     "MPI_(Init_thread|Abort|Grequest_start|Comm_(set_name|accept|connect|join|spawn.*)|Session_.*)")
+
+
+@pytest.fixture
+def run_job(lastin):
+    """Each job leaves its store in a folder of its own."""
+    folders = (lastin.folder / f"job-{number}" for number in itertools.count())
+
+    def run(library, transport, *program):
+        folder = next(folders)
+        folder.mkdir()
+        return own_clock.run(library, RANKS, transport, folder, *program)
+
+    return run
 
 
 def check(steps):
@@ -35,21 +52,60 @@ def jobs_to_run():
             yield pytest.param(library, "udp", wide, id=f"{library.name}-an agent a rank")
 
 
+def judge_delay(step):
+    culprit = step.culprit()
+    if step.names_a_healthy_rank():
+        return Trial(Verdict.WRONG, ("cause.node", step))
+    if culprit is None:
+        return Trial(Verdict.VOID, step)
+    if step.verdict(culprit) != own_clock.RIGHT:
+        return Trial(Verdict.MISS, ("cause.node", step))
+    only_delayed = 2 * step.lost_ns[culprit] < step.injected_ns[culprit]
+    if only_delayed and step.cause["kind"] != "op":
+        return Trial(Verdict.MISS, ("cause.kind", step))
+    return Trial(Verdict.RIGHT, step)
+
+
 @pytest.mark.parametrize("library, transport, flags", jobs_to_run())
-def test_the_delayed_rank_is_named(lastin, build, library, transport, flags):  # noqa: F811
-    steps = own_clock.run(library, RANKS, transport, lastin.folder,
-                          build(library, "waits.c", *flags), 4 // RANKS, TRIES)
-    calm = [step for step in steps if step.delayed >= 0 and step.calm]
-    if SANITIZER:  # There some collective file calls take longer than the delay of 5 ms.
-        calm = [step for step in calm if step.length_ns < 10_000_000 or "/File_" not in step.label]
-    # Time in these waits spoils a step. If it were spent on the delayed rank, it would each try.
-    spoilt = Counter((step.label, step.delayed) for step in steps
-                     if step.label.startswith("own_files/File_i") and not step.calm)
-    assert SANITIZER or max(spoilt.values(), default=0) < TRIES, spoilt
-    rows = {step.label for step in steps if step.delayed >= 0}
-    assert len({step.label for step in calm}) > 0.8 * len(rows), "free some cores"
-    assert sum(step.last != step.delayed for step in calm) > 100, "free some cores"
-    check([(step, step.delayed) for step in calm])
+def test_the_delayed_rank_is_named(run_job, build, library, transport, flags):  # noqa: F811
+    """The calls are too many for a test of the rate each. So they take one together, and then each
+    call that had a miss in it takes its own, which begins with the trials that it has had."""
+    def delays(count, rows):
+        program = build(library, "waits.c", *flags)
+        steps = run_job(library, transport, program, count // RANKS, rows)
+        return [step for step in steps if step.delayed >= 0]
+
+    seen = []
+
+    def every_call():
+        steps = delays(VARIANTS, "*")
+        seen.extend(steps)
+        # The test may pass before the job's last trial, and must not leave out the last rows.
+        random.Random(0).shuffle(steps)
+        return map(judge_delay, steps)
+
+    check_rate(RATE_99, every_call)
+    judged = [step for step in seen if step.culprit() == step.delayed]
+    rows = {step.label for step in seen}
+    assert len({step.label for step in judged}) > 0.8 * len(rows), "free some cores"
+    assert sum(step.last != step.delayed for step in judged) > 100, "free some cores"
+    if SANITIZER:
+        return
+
+    def jobs_of(row):
+        yield [step for step in seen if step.label == row]
+        while True:
+            yield delays(DELAYS_OF_ONE_CALL, row)
+
+    for row in {step.label for step in judged if judge_delay(step).verdict is Verdict.MISS}:
+        own = jobs_of(row)
+        check_rate(RATE_99, lambda: (replace(judge_delay(step), case=row) for step in next(own)))
+
+    # Time in these waits counts as lost. If it were spent on the delayed rank, all would be void.
+    aside = delays(10 * VARIANTS, "own_files/File_i*")
+    check_no_wrong_answer([judge_delay(step) for step in aside])
+    assert ({(step.label, step.delayed) for step in aside if step.culprit() == step.delayed}
+            == {(step.label, step.delayed) for step in aside})
 
 
 def test_every_wrapped_call_has_a_row():
@@ -81,19 +137,41 @@ def test_a_rank_that_loses_its_core_is_named(
     check(steps)
 
 
-def test_a_hog_is_not_taken_for_lastin(lastin, build):  # noqa: F811
-    """Nor for the op that it interrupts. lastin's turns are too short to lose a rank 3 ms."""
-    steps = own_clock.run(jobs.OPENMPI, RANKS, "auto", lastin.folder,
-                          build(jobs.OPENMPI, "stalls.c"), "hog", 2_000, 8_000, 40)
-    # stalls.c starts no hog in its first 80 ms of work, which are 40 of these steps.
-    steps = [step for step in steps if step.generation >= 40]
-    kinds = [(step.record["cause"] or {}).get("kind")
-             for step, rank in stalls.stalled_steps(steps, 2_000) if step.lost_ns[rank] > 3_000_000]
-    assert "op" not in kinds and kinds.count("relay") > (0 if SANITIZER else 0.8 * len(kinds))
+def check_no_healthy_rank_is_named(steps, work_us):
+    check_no_wrong_answer([
+        Trial(Verdict.WRONG, ("cause.node", step)) for step in steps
+        if step.cause.get("excess_ns", 0) >= own_clock.CALM_NS
+        and step.names_a_healthy_rank(1_000 * work_us)])
+
+
+def judge_hog(step, work_ns):
+    """The step is the hog's if all other lost time comes to a third of its excess at most."""
+    rank = step.stalled(work_ns)
+    if rank is None:
+        return Trial(Verdict.VOID, step)
+    least_ns, most_ns = sorted([step.lost_ns[rank], step.length_ns - work_ns])
+    if most_ns - step.injected_ns[rank] > least_ns / 3:
+        return Trial(Verdict.VOID, step)
+    if step.cause["kind"] in ("op", "profiler"):
+        return Trial(Verdict.WRONG, ("cause.kind", step))
+    right = step.verdict(rank) == own_clock.RIGHT and step.cause["kind"] == "relay"
+    return Trial(Verdict.RIGHT if right else Verdict.MISS, ("cause", step))
+
+
+def test_a_hog_is_not_taken_for_lastin(run_job, build):  # noqa: F811
+    """Nor for the op that it interrupts."""
+    def hogs():
+        program = build(jobs.OPENMPI, "stalls.c")
+        steps = run_job(jobs.OPENMPI, "auto", program, "hog", 2_000, 8_000, 40)
+        check_no_healthy_rank_is_named(steps, 2_000)
+        return [judge_hog(step, 2_000_000) for step in steps if max(step.injected_ns) > 3_000_000]
+
+    check_rate(RATE_95, hogs)
 
 
 def test_a_balanced_program_is_not_blamed(lastin, build):  # noqa: F811
-    own_clock.run(jobs.OPENMPI, RANKS, "auto", lastin.folder, build(jobs.OPENMPI, "stalls.c"),
-                  "none", 20, 0, 100)
-    shares = stalls.shares_by_kind(lastin.folder)
+    steps = own_clock.run(jobs.OPENMPI, RANKS, "auto", lastin.folder,
+                          build(jobs.OPENMPI, "stalls.c"), "none", 20, 0, 100)
+    check_no_healthy_rank_is_named(steps, 20)
+    shares = stalls.shares_by_kind(lastin.folder, steps, 20)
     assert shares["op"] < 0.01 and shares["profiler"] > 0, shares

@@ -2,21 +2,29 @@
  *
  * Rank 0 prints a line for each step that has a label or took over 0.5 ms: the label, the
  * generation, the rank that was delayed on purpose or -1, the last rank, the step's end and length,
- * and how much of the time since its previous arrival each rank spent off its core, or in
- * interrupts. Times are in ns. */
+ * and three figures for each rank about the time since its previous arrival. First come the times
+ * that the ranks spent off their cores or in interrupts, then those for which the program's own
+ * delay or hog ran there, and then those for which they were queued behind another thread. Times
+ * are in ns. */
 #pragma once
 
+#include <fcntl.h>
 #include <mpi.h>
 #include <sched.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <time.h>
+#include <unistd.h>
 
-enum { kMostRanks = 64, kMicro = 1000, kMilli = 1000000 };
+enum { kMostRanks = 64, kMicro = 1000, kMilli = 1000000, kGapNs = 20 * kMicro };
+enum { kArrival, kLost, kInjected, kQueued, kColumns };
 
 static int world_rank, size;
 static cpu_set_t own_core;
+static int schedstat;
 static long long interrupted_ns; /* In this step's work. An interrupt is on the CPU clock. */
+/* So far. A program whose hog is another process points this at memory that they share. */
+static volatile long long* injected_ns = &(long long){0};
 
 static long long read_ns(clockid_t clock) {
   struct timespec now;
@@ -28,7 +36,7 @@ static long long read_ns(clockid_t clock) {
 static void spin(long long length_ns) {
   for (long long before_ns = read_ns(CLOCK_MONOTONIC), now_ns; length_ns > 0; before_ns = now_ns) {
     now_ns = read_ns(CLOCK_MONOTONIC);
-    if (now_ns - before_ns < 20 * kMicro) {
+    if (now_ns - before_ns < kGapNs) {
       length_ns -= now_ns - before_ns;
     } else {
       interrupted_ns += now_ns - before_ns;
@@ -49,36 +57,62 @@ static void begin_steps(void) {
   CPU_ZERO(&own_core);
   CPU_SET(core, &own_core);
   sched_setaffinity(0, sizeof own_core, &own_core);
+  schedstat = open("/proc/thread-self/schedstat", O_RDONLY);
   static char lines[1 << 24];
   setvbuf(stdout, lines, _IOFBF, sizeof lines);
 }
 
+static long long read_queued_ns(void) {
+  char text[64] = "";
+  char* after_run_time = text;
+  if (pread(schedstat, text, sizeof text - 1, 0) > 0) strtoll(text, &after_run_time, 10);
+  return strtoll(after_run_time, NULL, 10);
+}
+
+static void read_clocks(long long* now) {
+  const long long cpu_ns = read_ns(CLOCK_THREAD_CPUTIME_ID);
+  now[kArrival] = read_ns(CLOCK_MONOTONIC);
+  now[kLost] = now[kArrival] - cpu_ns;
+  now[kInjected] = *injected_ns;
+}
+
 /* Returns the most that any rank lost. */
 static long long end_step(const char* label, int delayed) {
-  static long long generation, triggered_ns, off_core_ns;
-  long long all[kMostRanks][2] = {{0}};
-  const long long cpu_ns = read_ns(CLOCK_THREAD_CPUTIME_ID);
-  all[world_rank][0] = read_ns(CLOCK_MONOTONIC);
-  all[world_rank][1] = all[world_rank][0] - cpu_ns - off_core_ns;
-  off_core_ns += all[world_rank][1];
-  if (interrupted_ns > all[world_rank][1]) all[world_rank][1] = interrupted_ns;
+  static long long generation, triggered_ns, before[kColumns];
+  long long all[kMostRanks][kColumns] = {{0}};
+  long long* const own = all[world_rank];
+  long long now[kColumns] = {[kQueued] = before[kQueued]};
+  read_clocks(now);
+  /* The file takes too long to read in every step. */
+  if (now[kLost] - before[kLost] > kGapNs) {
+    now[kQueued] = read_queued_ns();
+    read_clocks(now);
+  }
+  own[kArrival] = now[kArrival];
+  for (int column = kLost; column < kColumns; ++column) {
+    own[column] = now[column] - before[column];
+    before[column] = now[column];
+  }
+  if (interrupted_ns > own[kLost]) own[kLost] = interrupted_ns;
   interrupted_ns = 0;
-  MPI_Allreduce(MPI_IN_PLACE, all, 2 * size, MPI_LONG_LONG, MPI_SUM, MPI_COMM_WORLD);
+  MPI_Allreduce(MPI_IN_PLACE, all, kColumns * size, MPI_LONG_LONG, MPI_SUM, MPI_COMM_WORLD);
 
   int last = 0;
   long long most_lost_ns = 0;
   for (int rank = 0; rank < size; ++rank) {
-    if (all[rank][0] > all[last][0]) last = rank;
-    if (all[rank][1] > most_lost_ns) most_lost_ns = all[rank][1];
+    if (all[rank][kArrival] > all[last][kArrival]) last = rank;
+    if (all[rank][kLost] > most_lost_ns) most_lost_ns = all[rank][kLost];
   }
-  const long long length_ns = all[last][0] - triggered_ns;
+  const long long length_ns = all[last][kArrival] - triggered_ns;
   if (world_rank == 0 && generation > 0 && (label != NULL || length_ns > kMilli / 2)) {
     printf("%s %lld %d %d %lld %lld", label != NULL ? label : "-", generation, delayed, last,
-           all[last][0], length_ns);
-    for (int rank = 0; rank < size; ++rank) printf(" %lld", all[rank][1]);
+           all[last][kArrival], length_ns);
+    for (int column = kLost; column < kColumns; ++column) {
+      for (int rank = 0; rank < size; ++rank) printf(" %lld", all[rank][column]);
+    }
     putchar('\n');
   }
-  triggered_ns = all[last][0];
+  triggered_ns = all[last][kArrival];
   ++generation;
   return most_lost_ns;
 }

@@ -5,17 +5,21 @@
  * stall finds the rank waiting in the sum, since it has skipped its work. */
 #include <signal.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include "own_clock.h"
 
-enum { kApartNs = 20 * kMilli };
+enum { kApartNs = 20 * kMilli, kBiteNs = 50 * kMicro };
 
 static void disturb(const char* how, long long length_ns, int orders) {
   for (char order; read(orders, &order, 1) == 1;) {
     usleep(300);
     if (strcmp(how, "hog") == 0) {
-      spin(length_ns);
+      for (long long spun_ns = 0; spun_ns < length_ns; spun_ns += kBiteNs) {
+        spin(kBiteNs);
+        *injected_ns += kBiteNs;
+      }
     } else {
       kill(getppid(), SIGSTOP);
       usleep((useconds_t)(length_ns / kMicro));
@@ -29,6 +33,9 @@ int main(int argc, char** argv) {
   int orders[2];
   if (argc < 5 || pipe(orders) != 0) return 2;
   const long long work_ns = atoll(argv[2]) * kMicro;
+  injected_ns =
+      mmap(NULL, sizeof *injected_ns, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (injected_ns == MAP_FAILED) return 1;
   const pid_t child = fork();
   if (child == 0) close(orders[1]), disturb(argv[1], atoll(argv[3]) * kMicro, orders[0]);
   begin_steps();

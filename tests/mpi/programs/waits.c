@@ -1,10 +1,10 @@
-/* waits ROUNDS TRIES [PREFIX]
+/* waits ROUNDS [PATTERN]
  *
- * Goes through the rows of waits.def, or those whose "family/name" has that prefix. In each round,
- * each rank in turn is 5 ms slower in `physics`. The others work a little more after the row's
- * calls, so one that waited there is the last to end the step. A delay is repeated, up to TRIES
- * times, until no rank has lost its core beside it. With -DWIDE the large-count calls are used. */
-#include <string.h>
+ * Goes through the rows of waits.def, or those whose "family/name" fits that shell pattern. In each
+ * round, each rank in turn is 5 ms slower in `physics`. The others work a little more after the
+ * row's calls, so one that waited there is the last to end the step. With -DWIDE the large-count
+ * calls are used. */
+#include <fnmatch.h>
 
 #include "own_clock.h"
 
@@ -42,7 +42,14 @@ static MPI_Offset offset;
 static MPI_Win windows[2], win, created;
 static void* base;
 
-static void physics(void) { spin(100 * kMicro + (late && me == slow ? kDelayNs : 0)); }
+/* Runs the statement, whose time on the core is the delay if this rank is to be late. */
+#define DELAY(...)                                               \
+  const int is_late = late && me == slow;                        \
+  if (is_late) *injected_ns -= read_ns(CLOCK_THREAD_CPUTIME_ID); \
+  __VA_ARGS__;                                                   \
+  if (is_late) *injected_ns += read_ns(CLOCK_THREAD_CPUTIME_ID)
+
+static void physics(void) { DELAY(spin(100 * kMicro + (is_late ? kDelayNs : 0))); }
 
 static void physics_if(int now) {
   if (now) physics();
@@ -121,33 +128,24 @@ static void choose(int turn) {
   }
 }
 
-/* Returns whether it was calm. */
-static int run_step(size_t row, int delayed) {
+static void run_step(size_t row, int delayed) {
   late = delayed;
   kRows[row].run();
   if (me != slow) spin(200 * kMicro);
-  return end_step(late ? kRows[row].label : NULL, late ? size - 1 - slow : -1) < kMilli;
+  end_step(late ? kRows[row].label : NULL, late ? size - 1 - slow : -1);
 }
 
 int main(int argc, char** argv) {
-  if (argc < 3) return 2;
-  const char* prefix = argc > 3 ? argv[3] : "";
+  if (argc < 2) return 2;
+  const char* pattern = argc > 2 ? argv[2] : "*";
   begin_steps();
   set_up();
   for (size_t row = 0; row < sizeof kRows / sizeof *kRows; ++row) {
-    if (strncmp(kRows[row].label, prefix, strlen(prefix)) != 0) continue;
+    if (fnmatch(pattern, kRows[row].label, 0) != 0) continue;
     for (int turn = 0; turn < atoi(argv[1]) * size; ++turn) {
       choose(turn);
-      /* If no plain step was calm either, the library sleeps in these calls. */
-      for (int tries = atoi(argv[2]); tries > 0; --tries) {
-        int calm = 0, calm_steps = 0;
-        /* From one place, or the delayed steps would have a baseline of their own. */
-        for (int step = 0; step <= kPlainSteps; ++step) {
-          calm = run_step(row, step == kPlainSteps);
-          calm_steps += calm;
-        }
-        if (calm || calm_steps == 0) break;
-      }
+      /* From one place, or the delayed steps would have a baseline of their own. */
+      for (int step = 0; step <= kPlainSteps; ++step) run_step(row, step == kPlainSteps);
     }
   }
   fflush(stdout);
