@@ -80,3 +80,19 @@ are up to 5% by themselves, and lastin's own threads hold some rank's core 6.5% 
 Two lines in ROMS's `wclock_on` and `wclock_off` turn its timers into regions, and 450 rows of `profile` into 50. At first every ordinary step then had a
 cause, such as a corrector that "took 2.3 ms and usually takes 124 us". A region's edge was known only by its name and its return address, which was the
 same for all timers. So all stretches of a region between two halo exchanges shared one baseline. An edge is now known by its whole stack, as a call of MPI is.
+
+## Finding a stop by the model's own step number
+
+ROMS prints line N when step N is done. So a rank that is held while N - 1 is the last line is held in step N, and no record is needed to know that.
+Each rank in turn was stopped for 50 ms at a random moment, with lastin on the ranks' eight cores and other work on the machine. Then `lastin why step N` was asked.
+
+| Input | Runs | Stops | The cause of step N | Its excess | The others |
+| --- | --- | --- | --- | --- | --- |
+| Small | 6 | 288 | 286 | 47 to 60 ms | Two were the cause of step N + 1 |
+| Large, for 120 steps and for 60 | 2 | 32 | 31 | 39 to 70 ms | One was a further cause of step N |
+
+- The results kept their bits in all eight runs: every value in the four files, and every printed line of energies. No generation was dropped.
+- Each of the 317 had the state `stopped`.
+- lastin's step numbers are the model's, with no offset. But lastin begins a step at `diag`'s first allreduce, and the model prints its line after the sixth.
+  A rank that is stopped between the two is in the model's step N and in lastin's N + 1. Both stops that were named a step later fell at that edge.
+- The further cause fell in a step that wrote output and took 1.9 s more than usual. The output led, as it should. The stop was the sixth cause, summed with that rank's other pauses.
