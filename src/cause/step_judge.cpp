@@ -68,8 +68,12 @@ Nanos StepJudge::charge_long_ops(const Grown& grown, Nanos left_ns, std::vector<
     Cause& op = runs.cause;
     if (op.duration_ns <= grown.usual.duration_ns) break;
     Nanos part_ns = op.duration_ns;
+    Nanos margin_ns = record.margin_ns.value_or(0);
     record.each_cause([&](const Cause& known) {
-      if (known.op == op.op) part_ns -= known.excess_ns();
+      if (known.op != op.op) return;
+      part_ns -= known.excess_ns();
+      if (known.scope == CauseScope::node && known.node == record.ready_last)
+        margin_ns -= known.excess_ns();
     });
     part_ns = std::min(part_ns, left_ns);
     if (part_ns <= least_ns) continue;
@@ -77,8 +81,7 @@ Nanos StepJudge::charge_long_ops(const Grown& grown, Nanos left_ns, std::vector<
 
     if (op.runs >= kManyRuns && grown.usual.runs > 0) {
       std::optional<CauseScope> scope = scope_by_other_runs(record.chains.front(), op, part_ns);
-      if (op.node == record.ready_last && 2 * record.margin_ns.value_or(0) > part_ns)
-        scope = CauseScope::node;
+      if (op.node == record.ready_last && 2 * margin_ns > part_ns) scope = CauseScope::node;
       if (!scope) continue;
       op.scope = *scope;
       op.typical_ns = op.duration_ns - part_ns;
@@ -86,7 +89,7 @@ Nanos StepJudge::charge_long_ops(const Grown& grown, Nanos left_ns, std::vector<
       continue;
     }
     // The others are known to have waited for the arrival's own op, by its margin.
-    Nanos own_ns = std::clamp<Nanos>(record.margin_ns.value_or(0), 0, part_ns);
+    Nanos own_ns = std::clamp<Nanos>(margin_ns, 0, part_ns);
     const bool like_the_arrival =
         op.op == record.chains.front().links.front().op && 2 * runs.worst_ns < op.duration_ns;
     if ((op.link != 0U && !like_the_arrival) || op.node != record.ready_last) {
