@@ -45,3 +45,17 @@ communicator with rank 0 gets none.
 | The review of missing arrivals gave a barrier to each communicator whose rows were merely on their way | A communicator made in each step fell into many barriers | Reviewing only the earliest of a kind |
 | Ties were listed beside the subtree that stood for them | 55 stored bytes a generation on 32 hosts | Listing 8 at most in a short generation, or else only the subtree: 6 bytes |
 | A rank whose ring was set back simply stopped arriving | Half the generations, and a clean end | Ending as incomplete if any member is ahead of another |
+
+## The first estimate
+
+On a real full node, over UDP, a rank lost 2.5 ms in generation 59 and was last. The record had no cause, and a bound of 1.6 ms. In 70
+more such jobs no bound was over 86 us, so I looked for ways to get that bound in the simulator.
+
+| Way | Seen as | Mended by |
+| --- | --- | --- |
+| All six first round trips are lopsided by 3.2 ms, so the first estimate is off by 1.6 ms, and is worked off at 1% | Of 1,920 early delays of 1.5 to 3 ms, 171 had no cause, and 227 an `unknown` one. The generation looked 1.6 ms shorter than it was. | Collectives now bracket the first estimate too: they used to need a knot to convert ticks. While the error is over 250 us, an agent waits up to 80 ms for them. All 1,920 are named. |
+| Agents take 1.6 s to find each other. The first line between knots reaches back to the origin, and has that end's error. | A true estimate, with a bound of 1.6 ms on the first 40 ms of the run | Knots at halving distances before the first reading: under 100 us |
+
+My first guess was a missing baseline, since without one an op must have kept the others waiting for 1 ms. It was half right: with a
+baseline, 60 of those delays were lost all the same. But it showed that a stall of 2.5 ms in an op of 100 ms with no baseline had no cause,
+on any clock. A stall that the rank measured itself now counts without the others' word.

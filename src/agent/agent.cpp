@@ -54,14 +54,17 @@ void Agent::ask_for_fix() {
   mesh().send(parent.value(), compose(mesh(), Topic::fix).view());
 }
 
+void Agent::read_sync_calls() {
+  // With one host there is nothing to compare.
+  if (config().layout->world().members().size() == 1) return;
+  std::vector<timeline::SyncCall> calls;
+  timeline::read_sync_calls(ranks_.all().front().reader().segment().lanes[0], calls);
+  clock_.on_sync_calls(calls, ranks_.host().read_clocks());
+}
+
 void Agent::send_fix(std::optional<NodeId> only_to) {
   if (!clock_.known() || !started()) return;
-  // With one host there is nothing to compare.
-  std::vector<timeline::SyncCall> calls;
-  if (config().layout->world().members().size() > 1) {
-    timeline::read_sync_calls(ranks_.all().front().reader().segment().lanes[0], calls);
-  }
-  clock_.on_sync_calls(calls);
+  if (config().self == NodeId{0}) read_sync_calls();
   ByteWriter& out = compose(mesh(), Topic::fix);
   clock_.encode_fix(mesh().now(), out);
   for (const NodeId child : config().layout->world().children(config().self)) {
@@ -180,6 +183,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
   if (topic == Topic::fix) {
     if (in.done()) return send_fix(envelope.from);
     clock_.on_fix(*envelope.bracket, in);
+    read_sync_calls();
     return clock_.known() ? send_fix() : ask_for_fix();
   }
   if (!has_read_) return void(early_.emplace_back(envelope.from, whole));

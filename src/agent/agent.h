@@ -53,6 +53,7 @@ class Agent final : public Core, Walker::Listener {
   void read_timelines();
   void send_totals(TotalsWindow window);
   void send_marks(const StepMarks& marks);
+  void read_sync_calls();
   void send_fix(std::optional<NodeId> only_to = {});
   void ask_for_fix();
   void spread_early_ends(NodeId from);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "arrival/post.h"
+#include "clock/beat.h"
 
 namespace lastin::agent {
 namespace {
@@ -13,7 +14,11 @@ constexpr std::size_t kMaxKnots = 8'192;
 constexpr Nanos kUselessFixNs = kSecond;
 // A sender that loses its core makes one round trip lopsided. A slow link makes all of them wide.
 constexpr Nanos kGoodEdgeNs = 25 * kMicro;
-constexpr std::uint32_t kMostFixesAwaited = 6;
+constexpr std::uint32_t kFixesAwaited = 6;
+// A larger error can hide a delay that must be named. It is worth waiting until the program's first
+// collectives have narrowed it.
+constexpr Nanos kTolerableErrorNs = 250 * kMicro;
+constexpr Nanos kLongestWaitForFixesNs = 2 * kBeatNs;
 constexpr Nanos kLongestRunNs = Nanos{1} << 56;
 constexpr Nanos kLineRoundingNs = 4;
 constexpr std::size_t kMostSyncs = 64;
@@ -68,17 +73,24 @@ void RunClock::on_fix(const Bracket& edge, ByteReader& in) {
   bracket_.outbound(run.earliest, PeerTime{here.latest.ns});
   // If the second has reset the bracket, this gives it both sides again.
   bracket_.inbound(PeerTime{here.earliest.ns}, run.latest);
-  fixed_ = fixed_ || here.error_ns() <= kGoodEdgeNs || ++fixes_ >= kMostFixesAwaited;
+  if (fixed_) return;
+  if (fixes_++ == 0) first_fix_ = here.latest;
+  const bool worth_waiting = place(here.latest).bounds.error_ns() > kTolerableErrorNs &&
+                             here.latest - first_fix_ < kLongestWaitForFixesNs;
+  fixed_ = here.error_ns() <= kGoodEdgeNs || (fixes_ >= kFixesAwaited && !worth_waiting);
 }
 
-// Only as far from the last reading as the rate of ticks has been measured over.
-std::optional<LocalTime> RunClock::local_time(std::uint64_t ticks) const {
-  if (knots_.empty() || ticks - origin_.ticks > 2 * (horizon_ticks() - origin_.ticks)) return {};
-  const auto since = static_cast<double>(static_cast<std::int64_t>(ticks - horizon_ticks()));
-  return advanced_ + static_cast<Nanos>(since * ns_per_tick_);
+double RunClock::ns_per_tick_until(HostView::Reading now) const {
+  return static_cast<double>(now.time - origin_.time) /
+         static_cast<double>(std::max<std::uint64_t>(now.ticks - origin_.ticks, 1));
 }
 
-void RunClock::on_sync_calls(std::span<const timeline::SyncCall> calls) {
+void RunClock::on_sync_calls(std::span<const timeline::SyncCall> calls, HostView::Reading now) {
+  const double ns_per_tick = ns_per_tick_until(now);
+  const auto local_time = [&](std::uint64_t ticks) -> std::optional<LocalTime> {
+    if (ticks < origin_.ticks || ticks > now.ticks) return {};
+    return now.time - static_cast<Nanos>(static_cast<double>(now.ticks - ticks) * ns_per_tick);
+  };
   if (first_agent_) syncs_.clear();
   for (const timeline::SyncCall& call : calls) {
     const std::optional<LocalTime> entered = local_time(call.entered_ticks);
@@ -103,12 +115,23 @@ void RunClock::on_sync_calls(std::span<const timeline::SyncCall> calls) {
 }
 
 void RunClock::advance(HostView::Reading now) {
-  if (knots_.empty()) knots_.push_back({origin_.ticks, {place(origin_.time).estimate.ns}});
+  if (knots_.empty()) {
+    knots_.push_back({origin_.ticks, {place(origin_.time).estimate.ns}});
+    // A line has the error of its worse end, which grows with the time since the origin. So a long
+    // start-up, in which no rank wrote, must not share one with the first generations.
+    for (int halvings = 1; (now.time - origin_.time) >> halvings > kBeatNs; ++halvings) {
+      add_knot({now.ticks - ((now.ticks - origin_.ticks) >> halvings),
+                now.time - ((now.time - origin_.time) >> halvings)});
+    }
+  }
+  add_knot(now);
+}
+
+void RunClock::add_knot(HostView::Reading now) {
   Knot& last = knots_.back();
   if (now.ticks <= last.ticks && knots_.size() > 1) return;
   now.ticks = std::max(now.ticks, last.ticks + 1);
-  ns_per_tick_ =
-      static_cast<double>(now.time - origin_.time) / static_cast<double>(now.ticks - origin_.ticks);
+  ns_per_tick_ = ns_per_tick_until(now);
 
   // A better estimate is worked in slowly, so that durations stay true to a hundredth.
   const Nanos elapsed_ns = std::max<Nanos>(now.time - advanced_, 0);

@@ -28,10 +28,10 @@ class RunClock {
   // A fix, for children. Needs known().
   void encode_fix(LocalTime now, ByteWriter& out) const;
   void on_fix(const Bracket& edge, ByteReader& in);
-  // Takes some local ranks' latest calls: on the first agent for its next fix, and on the others to
-  // compare with the last one.
-  void on_sync_calls(std::span<const timeline::SyncCall> calls);
-  // The first estimate can only be mended slowly, so a few more fixes are awaited after a poor one.
+  // Takes some local ranks' latest calls, up to `now`: on the first agent for its next fix, and on
+  // the others to compare with the last one.
+  void on_sync_calls(std::span<const timeline::SyncCall> calls, HostView::Reading now);
+  // The first estimate can only be mended slowly, so more fixes are awaited after a poor one.
   [[nodiscard]] bool known() const { return first_agent_ || fixed_; }
 
   // The run's times between which these surely lie. They need not have been reached.
@@ -81,13 +81,15 @@ class RunClock {
   }
   void find_knot(std::uint64_t ticks) const;
   [[nodiscard]] Stamp place(LocalTime time) const;
-  [[nodiscard]] std::optional<LocalTime> local_time(std::uint64_t ticks) const;
+  [[nodiscard]] double ns_per_tick_until(HostView::Reading now) const;
+  void add_knot(HostView::Reading now);
   void thin();
 
   HostView::Reading origin_;
   bool first_agent_;
   bool fixed_ = false;
   std::uint32_t fixes_ = 0;
+  LocalTime first_fix_;
   // Its peer is this host, and its local clock the run's.
   Bracket bracket_;
   std::vector<Sync> syncs_;

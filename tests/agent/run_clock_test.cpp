@@ -45,7 +45,7 @@ RC_GTEST_PROP(RunClock, BoundsHoldTwoLevelsDownAndTimesNeverMove, ()) {
                                       host->ticks(met_ns - up_to(kMilli)),
                                       host->ticks(met_ns + up_to(kMilli))};
         if (host != &first) host->hear(host == &middle ? first : middle, now_ns);
-        host->run.on_sync_calls({&call, 1});
+        host->run.on_sync_calls({&call, 1}, host->reading(now_ns));
       }
     } else if (turn == 0 || one_in(2)) {
       middle.hear(first, now_ns);
@@ -100,7 +100,25 @@ int fixes_awaited(Nanos first_trip_ns, Nanos later_trips_ns) {
 TEST(RunClock, ALopsidedFirstRoundTripIsNotBuiltOn) {
   EXPECT_EQ(fixes_awaited(20 * kMicro, 20 * kMicro), 1);
   EXPECT_EQ(fixes_awaited(3 * kMilli, 20 * kMicro), 2);
-  EXPECT_EQ(fixes_awaited(3 * kMilli, 3 * kMilli), 6);
+  EXPECT_EQ(fixes_awaited(200 * kMicro, 200 * kMicro), 6);
+  EXPECT_EQ(fixes_awaited(3 * kMilli, 3 * kMilli), 28);  // For two beats.
+}
+
+// Agents may take seconds to find each other, over which nothing is known of their clocks' rates.
+TEST(RunClock, ASlowStartUpDoesNotWidenTheFirstGenerationsBounds) {
+  constexpr Nanos kMetNs = 1'600 * kMilli;
+  const RunClock first({0, {0}}, true);
+  RunClock other({0, {0}}, false);
+  Bracket edge;
+  edge.outbound({kMetNs}, {kMetNs});
+  edge.inbound({kMetNs}, {kMetNs});
+  ByteWriter out;
+  first.encode_fix({kMetNs}, out);
+  ByteReader in(out.view());
+  other.on_fix(edge, in);
+  other.advance({kMetNs + 40 * kMilli, {kMetNs + 40 * kMilli}});
+  EXPECT_LT(other.error_ns(kMetNs + kMilli), 100 * kMicro);
+  EXPECT_GT(other.error_ns(kMilli), 1'500 * kMicro);
 }
 
 TEST(RunClock, AFixOverAnEdgeWithoutARoundTripIsOfNoUse) {
