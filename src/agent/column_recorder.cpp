@@ -224,6 +224,7 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
   std::uint32_t& chains = batch.walks.emplace_back(Walks{.usual = &usual}).chains;
   const auto start = [&](const Contender& from) {
     walker.add({.id = {placement_.self(), id_, record.generation, chains++},
+                .triggered = row.last.time,
                 .since = previous_,
                 .previous_key = previous_key_,
                 .rank = from.rank,

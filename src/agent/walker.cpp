@@ -24,6 +24,17 @@ constexpr std::size_t kRanksToAnEffort = 4;
 constexpr Nanos kWorthMessagesNs = 25 * kMicro;
 constexpr std::uint32_t kMostEffort = 1U << 18;
 
+// A record is saved within a second, however many hosts its path visits and however slowly they
+// answer. So after this long a walk asks only about stretches with ever more excess,
+constexpr Nanos kAskingFreelyNs = 200 * kMilli;
+constexpr Nanos kAskingToDoubleNs = 50 * kMilli;
+// but always about one that is this part of its generation, of which there can be only few.
+constexpr Nanos kAlwaysAskedOneIn = 8;
+// An answer that a cut or a paused agent held up says nothing of the next.
+constexpr Nanos kLongestCountedAnswerNs = 50 * kMilli;
+// Each agent may hold new walks back for a while, which must not add up over a walk's hops.
+constexpr Nanos kOldestHeldNs = 200 * kMilli;
+
 constexpr std::size_t kWalksAtOnce = 32;
 constexpr std::size_t kWalksKeptRoomFor = 256;
 constexpr int kApproaches = 3;
@@ -76,6 +87,13 @@ const Answer::Pause* sole_pause(const Answer& answer, Nanos window_ns) {
 }
 
 }  // namespace
+
+bool Walk::may_ask_about(Nanos excess_ns) const {
+  if (asking_ns < kAskingFreelyNs) return true;
+  const Nanos doublings = std::min<Nanos>((asking_ns - kAskingFreelyNs) / kAskingToDoubleNs, 32);
+  return excess_ns >=
+         std::min(kFirstExcessNs << doublings, (triggered - since) / kAlwaysAskedOneIn);
+}
 
 Walker::Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals,
                Surveys& surveys, Placement& placement, Listener& listener)
@@ -184,15 +202,18 @@ bool Walker::begin_wait(Wait& wait, Rank& rank) {
         wait.previous || (post.action == Action::collective && post.key == walk.previous_key);
   }
   // Even what it waited for was overwritten before it could be noted, so it may be any rank.
-  if (wait.forgotten && call.awaited.empty()) {
-    question.awaited.push_back({Action::progress, 0, &world_});
+  const bool for_anybody = wait.forgotten && call.awaited.empty();
+  if (for_anybody) question.awaited.push_back({Action::progress, 0, &world_});
+  if (question.awaited.empty() || (wait.previous && question.awaited.size() == 1)) {
     return look_for_absences(wait);
   }
-  if (question.awaited.empty() || is_own(call) || (wait.previous && question.awaited.size() == 1)) {
-    return look_for_absences(wait);
-  }
-
   const Nanos length_ns = call.to - wait.released;
+  if (walk.asking_ns >= kAskingFreelyNs && !surveys_.is_local(question)) {
+    const Nanos excess_ns = length_ns - rank.lanes()[walk.lane].mean_ns(call);
+    if (!walk.may_ask_about(excess_ns)) return pass_over(wait, excess_ns), true;
+  }
+  if (for_anybody || is_own(call)) return look_for_absences(wait);
+
   walk.unfollowed_ns += length_ns;
   if (walk.unfollowed_ns < threshold_ns(walk.effort) || walk.effort > kMostEffort ||
       (walk.unfollowed_ns < kWorthMessagesNs && !surveys_.is_local(question))) {
@@ -204,6 +225,17 @@ bool Walker::begin_wait(Wait& wait, Rank& rank) {
   question.about = About::posts;
   question.aim = call.to - rank.lanes()[walk.lane].lost(call.from, call.to).sure_ns;
   return ask(wait);
+}
+
+// There is no time to find out whom the call waited for, so the walk stays on its rank.
+void Walker::pass_over(Wait& wait, Nanos excess_ns) {
+  Walk& walk = wait.walk;
+  const Nanos length_ns = wait.call.to - wait.released;
+  const Link link{walk.rank, wait.op->call, op_id_of(wait.call, walk.lane), length_ns};
+  const bool late = excess_ns >= kFirstExcessNs;
+  late ? walk.path.add(link) : walk.path.add_wait(length_ns);
+  walk.path.spend(PathKind::folded, walk.rank, {}, length_ns);
+  if (late) walk.charge(cause_of(CauseKind::unknown, link, excess_ns, length_ns - excess_ns));
 }
 
 bool Walker::ask(Wait& wait) {
@@ -225,7 +257,9 @@ bool Walker::ask(Wait& wait) {
 bool Walker::ask_others(Wait& wait) {
   wait.walk.effort += kEffortOfMessages;
   const auto parked = std::make_shared<Wait>(std::move(wait));
-  surveys_.ask(parked->question, parked->call, [this, parked](const Answer& answer) {
+  const LocalTime asked = post_.now();
+  surveys_.ask(parked->question, parked->call, [this, parked, asked](const Answer& answer) {
+    parked->walk.asking_ns += std::min(post_.now() - asked, kLongestCountedAnswerNs);
     if (on_answer(*parked, answer)) advance(*parked);
   });
   return false;
@@ -342,6 +376,7 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   out.fixed(walk.id.barrier);
   out.id(walk.id.generation);
   out.varint(walk.id.chain);
+  encode(walk.triggered, out);
   encode(walk.since, out);
   out.varint(walk.previous_key);
   out.id(walk.rank);
@@ -353,6 +388,7 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   out.varint(std::min<std::uint64_t>(walk.stretches + walk.path.shares(), ~0U));
   out.varint(walk.effort);
   out.varint(walk.unfollowed_ns);
+  out.varint(walk.asking_ns);
   for (const bool flag :
        {walk.ordinary, walk.skims, walk.hopped, walk.began_late, walk.reached_start})
     out.u8(flag ? 1 : 0);
@@ -373,6 +409,7 @@ void Walker::on_message(Topic topic, ByteReader& in) {
   const auto length = [&] { return static_cast<Nanos>(in.at_most(Nanos{1} << 57)); };
   Walk walk{{placement_.read_agent(in), in.fixed<BarrierId>(), in.id<Generation>(), word()},
             decode_run_time(in),
+            decode_run_time(in),
             word(),
             placement_.read_rank(in),
             static_cast<std::uint16_t>(in.at_most(0xffff)),
@@ -381,6 +418,7 @@ void Walker::on_message(Topic topic, ByteReader& in) {
   walk.stretches = word();
   walk.effort = word();
   walk.unfollowed_ns = length();
+  walk.asking_ns = length();
   for (bool* flag :
        {&walk.ordinary, &walk.skims, &walk.hopped, &walk.began_late, &walk.reached_start})
     *flag = in.u8() != 0;
@@ -390,7 +428,11 @@ void Walker::on_message(Topic topic, ByteReader& in) {
     const std::string_view name = in.bytes(in.at_most(kMaxNameBytes));
     walk.arrival = {walk.rank, Label(name, in.bytes(in.at_most(kMaxNameBytes))), {}, length()};
   }
-  if (topic == Topic::walk) return add(std::move(walk));
+  if (topic == Topic::walk) {
+    if (clock_.horizon() - walk.triggered <= kOldestHeldNs) return add(std::move(walk));
+    Wait wait{std::move(walk)};
+    return advance(wait);
+  }
   if (walk.path.empty()) throw Malformed("a walk came back with no link");
   listener_.on_walked(std::move(walk));
 }

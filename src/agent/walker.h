@@ -17,6 +17,7 @@ struct WalkId {
 
 struct Walk {
   WalkId id;
+  RunTime triggered;
   RunTime since;                   // The previous trigger,
   std::uint32_t previous_key = 0;  // and the key of its generation.
   NodeId rank{};
@@ -34,12 +35,15 @@ struct Walk {
   std::uint32_t stretches = 0;
   std::uint32_t effort = 0;  // Grows with each wait that is followed.
   Nanos unfollowed_ns = 0;   // The waits that were passed over since.
+  Nanos asking_ns = 0;       // How long it has waited for other agents' answers.
   bool hopped =
       false;  // It has just come to this rank, whose next stretch is listed whatever it is.
   bool began_late = false;  // The arrival's own entries had been overwritten.
   bool reached_start = false;
   Followed followed;
 
+  // Whether there is still time to ask other agents about a stretch with that excess.
+  [[nodiscard]] bool may_ask_about(Nanos excess_ns) const;
   void add_work(Link link, RunTime end) {
     const Nanos within_ns = std::min(link.duration_ns, end - since);
     path.add(std::move(link));
@@ -105,6 +109,7 @@ class Walker {
   bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
   void end_work(Wait& wait, const Peers& peers);
   bool begin_wait(Wait& wait, Rank& rank);
+  static void pass_over(Wait& wait, Nanos excess_ns);
   bool ask(Wait& wait);
   bool ask_others(Wait& wait);
   bool on_answer(Wait& wait, const Answer& answer);

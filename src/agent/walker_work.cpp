@@ -11,12 +11,14 @@ namespace {
 // Shorter ops, as between the posts of a halo exchange, count as a link's wait.
 constexpr Nanos kListedOpNs = 2 * kMicro;
 
-// A rank that was kept from its core this long is named, however much the op varies.
-bool was_stalled(const LaneHistory& lane, const Stretch& work) {
-  constexpr Nanos kStallNs = 3 * kFirstExcessNs / 4;
-  if (work.to - work.from < kStallNs) return false;
+// How long the rank was kept from its core, if that is enough to name it however much the op
+// varies. Otherwise zero.
+Nanos stall_ns(const LaneHistory& lane, const Stretch& work) {
+  constexpr Nanos kLeastStallNs = 3 * kFirstExcessNs / 4;
+  if (work.to - work.from < kLeastStallNs) return 0;
   const LostTime lost = lane.lost(work.from, work.to);
-  return lost.total_ns() - (lost.stopped ? 0 : lost.blocked_ns) >= kStallNs;
+  const Nanos kept_off_ns = lost.total_ns() - (lost.stopped ? 0 : lost.blocked_ns);
+  return kept_off_ns >= kLeastStallNs ? kept_off_ns : 0;
 }
 
 }  // namespace
@@ -34,7 +36,7 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
   const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
   if (baseline) wait.work.typical_ns = baseline->median_ns;
   if (duration_ns <= (baseline ? baseline->limit_ns() : kFirstExcessNs) &&
-      !was_stalled(rank.lanes()[walk.lane], work)) {
+      stall_ns(rank.lanes()[walk.lane], work) == 0) {
     return walk.add_work(std::move(wait.work), work.to), true;
   }
 
@@ -53,13 +55,19 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
                                 : near.ranks > 0 && 2 * near.waited_ns / near.ranks >
                                                         static_cast<std::uint64_t>(duration_ns);
   if (settled || world_.agents.size() == 1) return end_work(wait, near), true;
-  return ask_others(wait);
+  if (walk.may_ask_about(duration_ns - typical_ns)) return ask_others(wait);
+  // All ranks may have done alike, so this one is not charged.
+  walk.add_work(wait.work, work.to);
+  if (baseline)
+    walk.charge(cause_of(CauseKind::unknown, wait.work, duration_ns - typical_ns, typical_ns));
+  return true;
 }
 
 void Walker::end_work(Wait& wait, const Peers& peers) {
   Walk& walk = wait.walk;
   Link& link = wait.work;
   const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
+  Rank& rank = ranks_.find(walk.rank);
   Nanos ordinary_excess_ns = kFirstExcessNs / 2;
   if (baseline) {
     link.typical_ns = baseline->median_ns;
@@ -70,9 +78,12 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     const Nanos beyond_theirs_ns =
         link.duration_ns - (peers.did_alike() ? peers.mean_alike_ns() : 0);
     const Nanos sooner_ns = std::min(beyond_theirs_ns, std::max(idle_ns, walk.waited_for_ns));
-    if (sooner_ns < std::max(kFirstExcessNs, link.duration_ns / 10))
-      return walk.add_work(link, wait.call.to);
-    link.typical_ns = link.duration_ns - sooner_ns;
+    const bool stands_out = sooner_ns >= std::max(kFirstExcessNs, link.duration_ns / 10);
+    // The rank's own clocks show this, however far off the hosts' are.
+    const Nanos stalled_ns =
+        std::min(beyond_theirs_ns, stall_ns(rank.lanes()[walk.lane], wait.call));
+    if (!stands_out && stalled_ns < kFirstExcessNs / 2) return walk.add_work(link, wait.call.to);
+    link.typical_ns = link.duration_ns - std::max(stands_out ? sooner_ns : 0, stalled_ns);
   }
 
   // What lies before the previous trigger did not lengthen this generation.
@@ -83,7 +94,6 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     excess_ns -= part_ns;
     return part_ns;
   };
-  Rank& rank = ranks_.find(walk.rank);
   const LostTime lost = rank.lanes()[walk.lane].lost(wait.call.from, wait.call.to);
   if (lost.stopped) ordinary_excess_ns = std::min(ordinary_excess_ns, kFirstExcessNs / 2);
   const auto charge = [&](Cause cause) {

@@ -1,7 +1,7 @@
 // Whole simulated jobs. For a longer search: LASTIN_SEEDS=N agent_test, or sim_mpi_sweep.
 #include <gmock/gmock.h>
 
-#include "mpi_sim/judge.h"
+#include "mpi_sim/sound_job.h"
 #include "support/seeds.h"
 
 namespace lastin::mpi_sim {
@@ -18,20 +18,6 @@ Scenario solver(std::uint32_t steps, Nanos work_ns = 20 * kMicro) {
   scenario.conditions.clocks = {kSecond, 500, 1};
   return scenario;
 }
-
-// A job that has run, and in which nothing was wrong.
-struct SoundJob {
-  explicit SoundJob(const Scenario& scenario) : execution(scenario), job(execution, ledger) {
-    EXPECT_TRUE(job.finish());
-    findings = judge(execution, job, ledger);
-    EXPECT_THAT(findings.complaints, IsEmpty());
-  }
-
-  Execution execution;
-  Ledger ledger;
-  Job job;
-  Findings findings;
-};
 
 class RandomJob : public testing::TestWithParam<Weather> {};
 

@@ -1,0 +1,92 @@
+// Walks between agents: how long they may take, and what they find early in a run.
+#include <gmock/gmock.h>
+
+#include "mpi_sim/sound_job.h"
+
+namespace lastin::mpi_sim {
+namespace {
+
+// Four hosts of one rank. A second communicator is used after each `sums` of the world's.
+Scenario rare_communicator(std::uint32_t sums, std::uint32_t steps) {
+  Scenario scenario{.ranks = 4, .splits = {{1}}, .prologue = {{Verb::split, kMilli, 1}}};
+  scenario.step.assign(sums, {Verb::allreduce, 600 * kMicro});
+  scenario.step.push_back({Verb::allreduce, 600 * kMicro, 1});
+  scenario.steps = steps;
+  scenario.jitter = 0.8;
+  return scenario;
+}
+
+// The longest time from a trigger of that communicator until its root hands the record over.
+Nanos longest_lag_ns(const Scenario& scenario) {
+  const Execution execution(scenario);
+  Ledger ledger;
+  Job job(execution, ledger);
+  const BarrierId rare{hash_name("world.dup0")};
+  Nanos longest_ns = 0;
+  std::size_t seen = 0;
+  bool ended = false;
+  for (SimTime now; !ended && now < execution.end() + 20 * kSecond; now = now + 10 * kMilli) {
+    ended = job.run_until(now);
+    if (!ledger.logs().contains(rare)) continue;
+    for (const auto& records = ledger.logs().at(rare).records; seen < records.size(); ++seen) {
+      longest_ns = std::max(longest_ns, job.run_time_ns(now) - records[seen].triggered_ns);
+    }
+  }
+  const Findings findings = judge(execution, job, ledger);
+  EXPECT_THAT(findings.complaints, testing::IsEmpty());
+  EXPECT_GT(seen, 0);
+  EXPECT_EQ(findings.named, findings.held_up);
+  EXPECT_GE(findings.held_up, 2 * scenario.delays.size());
+  return longest_ns;
+}
+
+// The rest of the promised second is for the store.
+constexpr Nanos kLongestLagNs = 700 * kMilli;
+
+// On full nodes an agent may wait milliseconds for a core at each message.
+TEST(AgentWalk, OneThatCrossesManyGenerationsOnSlowLinksIsSoonOverAndFindsItsDelay) {
+  for (const Nanos latency_ns : {500 * kMicro, 5 * kMilli}) {
+    Scenario scenario = rare_communicator(1'000, 8);
+    scenario.conditions.links.latency_ns = latency_ns;
+    // At the far ends of their generations.
+    scenario.delays = {{6'020, 2, DelayKind::extra_work, 30 * kMilli},
+                       {7'020, 1, DelayKind::stopped_at_work, 30 * kMilli}};
+    EXPECT_LT(longest_lag_ns(scenario), kLongestLagNs) << latency_ns;
+  }
+}
+
+// An agent holds walks back while a name is being granted, or a new op has no baseline.
+TEST(AgentWalk, OneIsNotHeldBackAnewOnEachHost) {
+  Scenario scenario = rare_communicator(20, 1);
+  const std::vector<Statement> round = std::exchange(scenario.step, {{Verb::allreduce, kMilli}});
+  for (std::uint32_t made = 2; made < 80; ++made) {
+    scenario.splits.push_back({4, false, "part" + std::to_string(made)});
+    scenario.prologue.push_back({Verb::split, kMilli, made});
+    scenario.prologue.insert(scenario.prologue.end(), round.begin(), round.end());
+  }
+  EXPECT_LT(longest_lag_ns(scenario), kLongestLagNs);
+}
+
+// A lopsided link puts a host's first estimate of the time off by 1.6 ms, which is most of a delay.
+TEST(AgentWalk, AnEarlyDelayIsNamedAfterPoorFirstRoundTrips) {
+  for (std::uint32_t setting = 0; setting < 2 * 4 * 4 * 5; ++setting) {
+    const std::uint32_t steps = setting % 2 == 0 ? 4 : 70;  // Too few for a baseline, or enough.
+    const NodeId lopsided{setting / 2 % 4};
+    Scenario scenario{.ranks = 4, .step = {{Verb::allreduce, 20 * kMicro}}, .steps = steps};
+    scenario.conditions.faults = {
+        {sim::FaultKind::slow, lopsided, {}, {-kSecond}, {kSecond}, 3'200 * kMicro}};
+    scenario.delays = {
+        {steps - 2, setting / 8 % 4, static_cast<DelayKind>(setting / 32), 1'800 * kMicro}};
+    EXPECT_EQ(SoundJob(scenario).findings.named, 1) << setting;
+  }
+}
+
+// It is far less than a tenth of the op, which would otherwise pass for jitter.
+TEST(AgentWalk, AStallIsNamedInALongOpWithNoBaseline) {
+  Scenario scenario{.ranks = 4, .step = {{Verb::allreduce, 100 * kMilli}}, .jitter = 0};
+  scenario.delays = {{0, 2, DelayKind::preempted_at_work, 2'500 * kMicro}};
+  EXPECT_EQ(SoundJob(scenario).findings.named, 1);
+}
+
+}  // namespace
+}  // namespace lastin::mpi_sim
