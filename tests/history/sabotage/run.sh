@@ -28,7 +28,7 @@ for patch in "${patches[@]}"; do
   test=$(named Test)
   if [[ $test ]]; then
     /usr/bin/python3 -B -m pytest -q -x --basetemp "$history" "$test" >"$history.txt" || true
-    verdict='^E .*assert'
+    verdict='^E .*[Aa]ssert'
   else
     /usr/bin/python3 -B -m tests.history.scenarios "$(named Schedule)" "$history"
     /usr/bin/python3 -B -m tests.history.check "$history" >"$history.txt" || true
