@@ -20,9 +20,15 @@ set_tests_properties(e2e_collector_faults e2e_collector_outages e2e_history e2e_
 set_tests_properties(e2e_history PROPERTIES PROCESSORS 12)
 # A thousand processes would stall the tests beside them.
 set_tests_properties(e2e_full_size PROPERTIES RUN_SERIAL ON)
-# They judge only the steps in which no rank waited for a core, and fail if there are none.
-set_tests_properties(e2e_mpi_causes e2e_mpi_waits PROPERTIES RUN_SERIAL ON)
-# It holds costs against the ranks' own clocks, which also count what other tests take.
-set_tests_properties(e2e_mpi_accounts PROPERTIES RUN_SERIAL ON)
-# Its samples must be taken within a few milliseconds.
-set_tests_properties(e2e_mpi_states PROPERTIES RUN_SERIAL ON)
+
+# These judge time. They begin when all others are over, each on eight cores of its own, of which
+# its jobs leave half idle.
+set(timed e2e_mpi_accounts e2e_mpi_causes e2e_mpi_states e2e_mpi_waits)
+get_directory_property(folders DIRECTORY ${PROJECT_SOURCE_DIR} SUBDIRECTORIES)
+foreach(folder IN LISTS folders)
+  get_directory_property(tests DIRECTORY ${folder} TESTS)
+  list(APPEND untimed ${tests})
+endforeach()
+list(REMOVE_ITEM untimed ${timed})
+set_tests_properties(${timed} PROPERTIES DEPENDS "${untimed}" PROCESSORS 8)
+set_property(TEST ${timed} APPEND PROPERTY ENVIRONMENT LASTIN_OWN_CORES=8)

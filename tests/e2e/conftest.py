@@ -57,14 +57,11 @@ def wait_until(probe, timeout_s=30, what="the condition"):
 _claims = []
 
 
-def _claim(port):
-    """Whether the port is free. If so, other tests leave it alone until this process ends."""
+def _claim(thing):
+    """Whether no other test has it. If so, they leave it alone until this process ends."""
     name = socket.socket(socket.AF_UNIX)
     try:
-        name.bind(f"\0lastin-test-port-{port}")
-        for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
-            with socket.socket(type=kind) as probe:
-                probe.bind(("127.0.0.1", port))
+        name.bind(f"\0lastin-test-{thing}")
     except OSError:
         name.close()
         return False
@@ -72,9 +69,32 @@ def _claim(port):
     return True
 
 
+def _claim_port(port):
+    if not _claim(f"port-{port}"):
+        return False
+    try:
+        for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
+            with socket.socket(type=kind) as probe:
+                probe.bind(("127.0.0.1", port))
+    except OSError:
+        _claims.pop().close()
+        return False
+    return True
+
+
 def free_ports(count):
     """Loopback ports below those that the kernel hands out, so they stay free during an outage."""
-    return list(itertools.islice(filter(_claim, range(20_000, 32_768)), count))
+    return list(itertools.islice(filter(_claim_port, range(20_000, 32_768)), count))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_cores():
+    """CMakeLists.txt asks this for tests that judge time. Debian's ctest cannot pin by itself."""
+    if count := min(int(os.environ.get("LASTIN_OWN_CORES", 0)), CORES):
+        blocks = list(zip(*[iter(sorted(os.sched_getaffinity(0)))] * count))
+        os.sched_setaffinity(0, wait_until(
+            lambda: next((block for block in blocks if _claim(f"cores-{block}")), None),
+            600, "cores that no other test has"))
 
 
 def json_lines(text):
