@@ -44,7 +44,10 @@ class Step:
 
     @property
     def delay_is_the_answer(self) -> bool:
-        return not self.made_up and 2 * max(self.most_lost_ns) <= self.delay_ns
+        """No stall was half as long, or a somewhat longer one was hidden behind the delay."""
+        hidden = self.excess_ns <= 1.25 * self.delay_ns
+        rival_ns = (0.8 if hidden else 0.5) * self.delay_ns
+        return not self.made_up and max(self.most_lost_ns) <= rival_ns
 
     @property
     def culprit(self) -> int | None:
