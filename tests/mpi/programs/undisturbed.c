@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/select.h>
 #include <sys/time.h>
 #include <time.h>
@@ -45,6 +46,8 @@ __attribute__((noinline)) void nap_often(double seconds) {
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
+  // The usual slack of 50 us would make the naps as long as the work between them.
+  require(prctl(PR_SET_TIMERSLACK, 15000UL) == 0, "prctl");
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   sigset_t urgent;
