@@ -35,8 +35,8 @@ Pairs 0.5 us apart in which the later node stood alone, in runs that took turns 
 | The counter is read inline at the return (8 nodes, 4 ms steps; not kept) | 93.3 to 96.3% | 93.2 to 97.5% |
 | The driver prefetches its return address (2 nodes, 8 ms steps; kept) | 93 to 95% | 98.7 to 99% |
 
-That mends the placing of the arrivals, not the profiler: a program's op still ends when it has returned. `test_transport.py` holds the
-share to 85%, since it was 94% on a machine with five times its cores' load. Under AddressSanitizer it is 69%, so the test is left out there.
+That mends the placing of the arrivals, not the profiler: a program's op still ends when it has returned. The test first held the
+share to 85%, since it was 94% on a machine with five times its cores' load. It now runs alone, in `test_full_size.py`, and holds 95%. Under AddressSanitizer it is 69%, so the test is left out there.
 
 The price is at gap 0: brackets used to report both nodes, and now only about half of such pairs are within the default `--tie-us` of 0.1.
 Widening each ready time by the lag would bring those ties back, but a window that holds nearly all of them is itself over 0.5 us.
