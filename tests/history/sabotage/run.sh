@@ -13,8 +13,8 @@ mapfile -t patches < <(realpath "$@")
 cd "$scratch"
 cmake --preset release >/dev/null
 mkdir -p build/sabotage
-targets=(lastin_cli lastin-agent lastin-mpi lastin-for-openmpi history_witness history_lossy_disk
-  lastin-regions sample_node shared_fs)
+targets=(lastin_cli lastin-agent lastin-mpi lastin-for-openmpi lastin-for-mpich history_witness
+  history_lossy_disk lastin-regions fill_night sample_node shared_fs)
 named() { sed -n "s/^$1: //p" "$patch"; }
 missed=0
 for patch in "${patches[@]}"; do
