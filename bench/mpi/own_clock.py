@@ -13,6 +13,8 @@ from bench.product import Json
 VERDICTS = RIGHT, OUTDONE, UNKNOWN, WRONG = "Right", "Outdone", "Unknown", "Wrong"
 # Losses below this are no rival to a delay of milliseconds.
 CALM_NS = 1_000_000
+# A shorter step without a label is printed only for the sake of the one before it.
+SHORTEST_NS = 500_000
 
 
 @dataclass(frozen=True)
@@ -51,7 +53,7 @@ class Step:
             return UNKNOWN
         if cause["node"] == culprit:
             return RIGHT
-        late_ns = self.late_ns[cause["node"]]
+        late_ns = self.late_ns[cause["node"]] + self.next_lost_ns[cause["node"]]
         return OUTDONE if late_ns >= max(CALM_NS, cause["excess_ns"] / 2) else WRONG
 
     def unexplained_ns(self, work_ns: int) -> int:
@@ -106,15 +108,16 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
     previous: Json = {"duration_ns": 0}
     for record in product.generations("world", "--store", folder / "lastin-data"):
         assert record["state"] == "saved", record
-        if line := lines.pop(record["generation"], None):
+        line = lines.pop(record["generation"], None)
+        if line and (line[0] != "-" or int(line[5]) > SHORTEST_NS):
             generation, delayed, last, end_ns, length_ns, *columns = map(int, line[1:])
             lost_ns, injected_ns, queued_ns = (columns[at * ranks:][:ranks] for at in range(3))
             next_lost_ns = list(map(int, lines.get(generation + 1, [])[6:][:ranks])) or [0] * ranks
             # A stall between the program's clock reading and its call is in the generation before.
             early = record["duration_ns"] < length_ns / 2 < previous["duration_ns"]
             if early and steps and steps[-1].record is previous:
-                both = [one + other for one, other in zip(steps[-1].lost_ns, lost_ns)]
-                steps[-1] = replace(steps[-1], lost_ns=both)
+                lost_ns = [one + other for one, other in zip(steps[-1].lost_ns, lost_ns)]
+                steps[-1] = replace(steps[-1], lost_ns=lost_ns)
             steps.append(Step(line[0], generation, delayed, last, end_ns, length_ns, lost_ns,
                               injected_ns, queued_ns, next_lost_ns, previous if early else record))
         previous = record

@@ -1,11 +1,11 @@
 /* Steps that end in a sum over the world, and what the program's own clocks say about them.
  *
- * Rank 0 prints a line for each step that has a label or took over 0.5 ms: the label, the
- * generation, the rank that was delayed on purpose or -1, the last rank, the step's end and length,
- * and three figures for each rank about the time since its previous arrival. First come the times
- * that the ranks spent off their cores or in interrupts, then those for which the program's own
- * delay or hog ran there, and then those for which they were queued behind another thread. Times
- * are in ns. */
+ * Rank 0 prints a line for each step that has a label, took over 0.5 ms or lost a rank that much:
+ * the label, the generation, the rank that was delayed on purpose or -1, the last rank, the step's
+ * end and length, and three figures for each rank about the time since its previous arrival. First
+ * come the times that the ranks spent off their cores or in interrupts, then those for which the
+ * program's own delay or hog ran there, and then those for which they were queued behind another
+ * thread. Times are in ns. */
 #pragma once
 
 #include <fcntl.h>
@@ -104,7 +104,8 @@ static long long end_step(const char* label, int delayed) {
     if (all[rank][kLost] > most_lost_ns) most_lost_ns = all[rank][kLost];
   }
   const long long length_ns = all[last][kArrival] - triggered_ns;
-  if (world_rank == 0 && generation > 0 && (label != NULL || length_ns > kMilli / 2)) {
+  const int notable = label != NULL || length_ns > kMilli / 2 || most_lost_ns > kMilli / 2;
+  if (world_rank == 0 && generation > 0 && notable) {
     printf("%s %lld %d %d %lld %lld", label != NULL ? label : "-", generation, delayed, last,
            all[last][kArrival], length_ns);
     for (int column = kLost; column < kColumns; ++column) {
