@@ -68,3 +68,9 @@ The first guess was that a look found the signal blocked by our own handler, whi
 On ROMS, `main3d:319-334 (set_depth to step3d_uv_tile > mp_exchange3d)` replaced 200 characters that ended in the halo helper.
 Resolving its sites took 46 ms in all, and at most 1.6 ms for one address. Each unit's inlined calls are now listed once, and each site
 resolved once for a host. While new ops appear, some fourteen of the agent's turns still take 2 to 5 ms, walks included.
+
+## The sampler of stopped ranks has a thread
+
+It used to be one more source in the agent's loop. A stop of 12 ms that fell in a long turn then had no stack: in sanitizer builds one stack was
+lost in about half the jobs, and sometimes 3 to 7 in a row, which failed the test of stops in 2 runs of 16 on three cores. The agent was on
+the CPU throughout, probably reading symbols. With a thread that only sleeps in `epoll_wait`, 1 of 2,400 was lost, with a hog on one core.

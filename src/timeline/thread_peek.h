@@ -14,10 +14,13 @@
 
 #include "timeline/samples.h"
 
+// A reader may be at the sample that is overwritten, and learns of that from SampleRing::holds().
+#define LASTIN_FILLS_SAMPLE __attribute__((no_sanitize("thread")))
+
 namespace lastin::timeline {
 
 // Fills in the stack, as far as it is mapped. It is safe in a signal handler.
-inline void copy_stack(pid_t process, Sample& sample) {
+LASTIN_FILLS_SAMPLE inline void copy_stack(pid_t process, Sample& sample) {
   iovec to{sample.bytes.data(), sample.bytes.size()};
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   iovec from{reinterpret_cast<void*>(sample.registers[Sample::kStackPointer]), to.iov_len};
@@ -65,7 +68,7 @@ class ThreadPeek {
 
   // The sample is void if the thread moved while its stack was copied.
   void sample(const Halt& where, Sample::Header header, SampleRing& ring) const {
-    ring.add([&](Sample& sample) {
+    ring.add([&](Sample& sample) LASTIN_FILLS_SAMPLE {
       sample.header = header;
       sample.registers[Sample::kStackPointer] = where.stack;
       sample.registers[Sample::kProgramCounter] = where.code;

@@ -62,7 +62,7 @@ void leave_core(int core) {
 
 void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks,
            StopSampler& stops, ReachCheck& reach) {
-  enum Source : std::uint64_t { kDatagrams = kMaxNodes, kCoreTimer, kTurnTimer, kAlarms };
+  enum Source : std::uint64_t { kDatagrams = kMaxNodes, kCoreTimer, kTurnTimer };
   const Fd turns = start_turn_timer();
   const Fd sources(checked(epoll_create1(EPOLL_CLOEXEC), "epoll"));
   const auto watch = [&](int descriptor, std::uint64_t source) {
@@ -72,7 +72,6 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   watch(host.socket_descriptor(), kDatagrams);
   watch(host.timer_descriptor(), kCoreTimer);
   watch(turns.get(), kTurnTimer);
-  watch(stops.descriptor(), kAlarms);
   for (std::size_t i = 0; i < ranks.size(); ++i) watch(ranks[i].socket.get(), i);
 
   EndWatch ends(ranks);
@@ -91,8 +90,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
       const std::uint64_t source = event.data.u64;
       if (source == kDatagrams) host.receive(agent);
       if (source == kCoreTimer) host.expire(agent);
-      if (source == kAlarms) stops.on_ready();
-      if (source == kDatagrams || source == kCoreTimer || source == kAlarms) continue;
+      if (source == kDatagrams || source == kCoreTimer) continue;
       turn = true;
       const int descriptor = source == kTurnTimer ? turns.get() : ranks[source].socket.get();
       if (read(descriptor, ignored.data(), ignored.size()) <= 0 && source != kTurnTimer) {
@@ -135,11 +133,10 @@ void run() {
                      std::make_shared<std::vector<NodeId>>(std::move(joined->agent_of)), fan_in};
   config.node.layout = layout;
   config.origin = origin;
-  StopSampler stops(machine.ticks());
+  StopSampler stops(machine.ticks(), joined->ranks);
   for (const AttachedRank& rank : joined->ranks) {
     const pid_t process = timeline::peer_of_socket(rank.socket.get()).pid;
     machine.add_rank(NodeId{rank.hello.rank}, process);
-    stops.add(process, *rank.segment);
     config.ranks.push_back({NodeId{rank.hello.rank}, rank.segment});
   }
   Agent agent(config, host, machine);

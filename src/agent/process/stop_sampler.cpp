@@ -1,6 +1,7 @@
 #include "agent/process/stop_sampler.h"
 
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
 #include "timeline/thread_peek.h"
@@ -16,23 +17,26 @@ constexpr itimerspec kPause{{}, {0, 1'000'000}};
 
 }  // namespace
 
-StopSampler::StopSampler(const TickClock& ticks)
+StopSampler::StopSampler(const TickClock& ticks, const std::vector<AttachedRank>& ranks)
     : ticks_(ticks),
       events_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
       rung_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
-      pause_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd")) {
-  epoll_event wanted{EPOLLIN | EPOLLET, {.fd = pause_.get()}};
-  checked(epoll_ctl(events_.get(), EPOLL_CTL_ADD, pause_.get(), &wanted), "epoll");
+      pause_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd")),
+      end_(checked(eventfd(0, EFD_CLOEXEC), "eventfd")) {
+  for (const AttachedRank& rank : ranks) {
+    processes_.push_back({timeline::peer_of_socket(rank.socket.get()).pid, &rank.segment->watched});
+  }
+  for (const int descriptor : {pause_.get(), end_.get()}) {
+    epoll_event wanted{EPOLLIN | EPOLLET, {.fd = descriptor}};
+    checked(epoll_ctl(events_.get(), EPOLL_CTL_ADD, descriptor, &wanted), "epoll");
+  }
   listen(EPOLL_CTL_ADD);
+  thread_ = std::jthread([this](const std::stop_token& token) { serve(token); });
 }
 
 void StopSampler::listen(int operation) {
   epoll_event wanted{EPOLLIN | EPOLLONESHOT, {.fd = rung_.get()}};
   checked(epoll_ctl(events_.get(), operation, rung_.get(), &wanted), "epoll");
-}
-
-void StopSampler::add(pid_t process, timeline::Segment& segment) {
-  processes_.push_back({process, &segment.watched});
 }
 
 void StopSampler::find_alarms() {
@@ -47,15 +51,19 @@ void StopSampler::find_alarms() {
   }
 }
 
-void StopSampler::on_ready() {
-  epoll_event event{};
-  if (epoll_wait(events_.get(), &event, 1, 0) <= 0) return;
-  if (event.data.fd == rung_.get()) return void(timerfd_settime(pause_.get(), 0, &kPause, nullptr));
-  for (std::size_t left = processes_.size(); left > 0; --left) {
-    if (epoll_wait(rung_.get(), &event, 1, 0) <= 0) break;
-    sample(*static_cast<const Process*>(event.data.ptr));
+void StopSampler::serve(const std::stop_token& token) {
+  const std::stop_callback on_end(token, [&] { eventfd_write(end_.get(), 1); });
+  while (!token.stop_requested()) {
+    epoll_event event{};
+    if (epoll_wait(events_.get(), &event, 1, -1) <= 0) continue;
+    if (event.data.fd == rung_.get()) timerfd_settime(pause_.get(), 0, &kPause, nullptr);
+    if (event.data.fd != pause_.get()) continue;
+    for (std::size_t left = processes_.size(); left > 0; --left) {
+      if (epoll_wait(rung_.get(), &event, 1, 0) <= 0) break;
+      sample(*static_cast<const Process*>(event.data.ptr));
+    }
+    listen(EPOLL_CTL_MOD);
   }
-  listen(EPOLL_CTL_MOD);
 }
 
 void StopSampler::sample(const Process& process) const {

@@ -1,10 +1,14 @@
 // Samples the ranks that are stopped, whose own watchdogs are then stopped too. That shows in an
 // alarm that has rung and is not answered. It needs leave to trace a rank, though it never does;
 // without that, a stop is known and its stack is not.
+//
+// It has a thread of its own, since a turn in which the agent reads symbols outlasts many a stop.
 #pragma once
 
+#include <thread>
 #include <vector>
 
+#include "agent/process/join.h"
 #include "clock/ticks.h"
 #include "net/fd.h"
 #include "timeline/format.h"
@@ -13,16 +17,10 @@ namespace lastin::agent {
 
 class StopSampler {
  public:
-  explicit StopSampler(const TickClock& ticks);
+  StopSampler(const TickClock& ticks, const std::vector<AttachedRank>& ranks);
 
-  // All before the first find_alarms().
-  void add(pid_t process, timeline::Segment& segment);
   // Takes up the alarms of the ranks that have started their watchdogs since.
   void find_alarms();
-
-  // Call on_ready() when this is readable.
-  [[nodiscard]] int descriptor() const { return events_.get(); }
-  void on_ready();
 
  private:
   struct Process {
@@ -33,13 +31,16 @@ class StopSampler {
   };
 
   void listen(int operation);
+  void serve(const std::stop_token& token);
   void sample(const Process& process) const;
 
   const TickClock& ticks_;
-  Fd events_;  // The two below.
+  Fd events_;  // The three below.
   Fd rung_;    // All ranks' alarms.
   Fd pause_;   // In which a watchdog that runs answers its alarm.
+  Fd end_;
   std::vector<Process> processes_;
+  std::jthread thread_;
 };
 
 }  // namespace lastin::agent
