@@ -116,8 +116,8 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
             # A stall between the program's clock reading and its call is in the generation before.
             early = record["duration_ns"] < length_ns / 2 < previous["duration_ns"]
             if early and steps and steps[-1].record is previous:
-                lost_ns = [one + other for one, other in zip(steps[-1].lost_ns, lost_ns)]
-                steps[-1] = replace(steps[-1], lost_ns=lost_ns)
+                both = [one + other for one, other in zip(steps[-1].lost_ns, lost_ns)]
+                steps[-1] = replace(steps[-1], lost_ns=both)
             steps.append(Step(line[0], generation, delayed, last, end_ns, length_ns, lost_ns,
                               injected_ns, queued_ns, next_lost_ns, previous if early else record))
         previous = record

@@ -103,14 +103,19 @@ def delayed_steps(prefix: Path, ahead_ns: Sequence[int]) -> list[Step]:
         for delay in own.delays:
             number = bisect.bisect_left(earliest, delay.to_ns)
             began_ns, ended_ns = earliest[number - 1], earliest[number]
+            excess_ns = ended_ns - latest[number - 1] - usual_ns
+            most_lost_ns = [one.most_ns(began_ns, latest[number]) for one in losses]
+            # A stall inside a call can count as CPU time. It may then be any rank's.
+            if excess_ns - delay.lost_ns - sum(most_lost_ns) > LONG_INTERRUPT_NS:
+                most_lost_ns = [ns + excess_ns for ns in most_lost_ns]
             steps.append(Step(
                 number, slow, delay.lost_ns, made_up=rows[number][slow][2] == "1",
-                excess_ns=ended_ns - latest[number - 1] - usual_ns,
+                excess_ns=excess_ns,
                 behind_ns=[ended_ns - ns for ns in arrived[number]],
                 lost_in_sum_ns=[one.most_ns(ns, latest[number])
                                 for one, ns in zip(losses, arrived[number])],
                 sum_was_prompt=latest[number] - ended_ns <= 2 * sum_ns,
-                most_lost_ns=[one.most_ns(began_ns, latest[number]) for one in losses],
+                most_lost_ns=most_lost_ns,
                 stall_ns=[one.surely_ns(latest[number - 1], ns)
                           for one, ns in zip(losses, arrived[number])]))
     return sorted(steps, key=lambda step: step.generation)

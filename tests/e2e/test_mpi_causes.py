@@ -69,7 +69,7 @@ def test_c(lastin, build, library, scenario):  # noqa: F811
     def source_and_name(answer):
         """An op's source is where the stacks at its two ends part, perhaps in the scenario."""
         cause = answer["cause"]
-        return (re.search(r"/(delays\.c|corners\.h):\d+$", cause["source"])
+        return (re.search(r"/(delays\.c|corners\.h):\d+$", cause["source"] or "")
                 and (scenario != "regions" or cause["op"] == "physics région"))
 
     check_delays(lastin, job_of(lastin, library, RANKS, build(library, "delays.c"), scenario),
@@ -91,7 +91,8 @@ def test_fortran(lastin, build, library, binding):  # noqa: F811
         return records
 
     def source_and_name(answer):
-        return "global_sum" in answer["cause"]["op"] and "delays.F90:" in answer["cause"]["source"]
+        cause = answer["cause"]
+        return "global_sum" in cause["op"] and "delays.F90:" in (cause["source"] or "")
 
     check_delays(lastin, run, fits=source_and_name)
 
@@ -161,18 +162,11 @@ def test_a_stopped_rank_is_named(lastin, build, library):  # noqa: F811
             generation, causes)
 
 
-def share_felt(lastin, step, late, delay_ns):
-    """The share of its delay by which a rank was behind all others, which may have been stalled."""
-    ready_ns = {int(file.suffix[1:]): int(file.read_text().split()[step])
-                for file in lastin.folder.glob("times.*")}
-    return min(1, (ready_ns.pop(late) - max(ready_ns.values())) / delay_ns)
-
-
 def test_a_rank_stopped_before_its_first_call_is_named(lastin, build):  # noqa: F811
     record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "edges.c"), "stopped_at_once")
     cause = saved(lastin)[0]["cause"]
     assert cause and (cause["kind"], cause["node"]) == ("op", 1), cause
-    assert cause["excess_ns"] > 45e6 * share_felt(lastin, 0, 1, 50e6), cause
+    assert cause["excess_ns"] > 45e6, cause
 
 
 def test_a_wildcard_whose_status_is_unset_leads_no_chain_astray(lastin, build):  # noqa: F811
@@ -192,6 +186,13 @@ def test_a_cause_older_than_the_rings(lastin, build):  # noqa: F811
     answer = saved(lastin)[1]
     assert answer["fold"]["links"] > 0
     assert answer["cause"]["node"] == 1 and answer["cause"]["excess_ns"] > 90e6, answer["cause"]
+
+
+def share_felt(lastin, step, late, delay_ns):
+    """The share of its delay by which a rank was behind all others, which may have been stalled."""
+    ready_ns = {int(file.suffix[1:]): int(file.read_text().split()[step])
+                for file in lastin.folder.glob("times.*")}
+    return min(1, (ready_ns.pop(late) - max(ready_ns.values())) / delay_ns)
 
 
 def test_a_delay_ahead_of_a_long_chain_of_halos(lastin, build):  # noqa: F811

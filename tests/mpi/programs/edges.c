@@ -238,14 +238,6 @@ static void stopped(int waker) {
   }
 }
 
-static void stopped_at_once(int waker) {
-  if (rank == 1) stop(getpid(), waker);
-  usleep(500);
-  const long long ready_ns = now_ns();
-  MPI_Barrier(MPI_COMM_WORLD);
-  write_times(&ready_ns, 1);
-}
-
 static void* continue_pair(void* pids) {
   usleep(500000);
   for (int each = 1; each <= 2; ++each) kill(((pid_t*)pids)[each], SIGCONT);
@@ -364,7 +356,10 @@ int main(int argc, char** argv) {
   if (IS("many_communicators")) many_communicators();
   if (IS("stopped")) stopped(waker);
   if (IS("stopped_together")) stopped_together();
-  if (IS("stopped_at_once")) stopped_at_once(waker);
+  if (IS("stopped_at_once")) {
+    if (rank == 1) stop(getpid(), waker);
+    steps(1);
+  }
   if (IS("communicator_per_step")) communicator_per_step(atoi(argv[2]), atoi(argv[3]));
   if (IS("sudden_end")) sudden_end(argv[2]);
   if (IS("scribble")) scribble((unsigned)atoi(argv[2]));

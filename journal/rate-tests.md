@@ -1,0 +1,47 @@
+# Testing rates on a machine that stalls
+
+## The problem
+
+None of five whole runs of `.ci/run` was known to be green. Three of their failures were the fault of a test:
+
+| Test | Its rule | Why a good product failed |
+| --- | --- | --- |
+| The OpenMP thread that was waited for | At most 1 miss in 20 | At a true rate of 97.5% that fails one gate in four, over three builds. |
+| Slow clients block nobody | An answer within 10 s | It took 6 to 7 s under ThreadSanitizer on an idle machine. |
+| A hog is not taken for lastin | The injected hog is the cause | The machine itself stalled a rank for 12.5 ms. |
+
+Other tests hid the same weakness by running a job again until enough steps were calm, and judged calm by `schedstat`, which does not see
+a hypervisor's steal.
+
+## What replaced them
+
+A witness in each program, and one sequential test (`tests/e2e/rates.py`). Each replacement catches patches in `tests/history/sabotage/`:
+19 in all. A model that had written none of them checked each against its old form.
+
+| File | Trials in the release build | Misses | Wrong | Takes |
+| --- | --- | --- | --- | --- |
+| `test_mpi_causes.py`, three runs | 72,326, and 274 void | 3 | 0 | 285 s |
+| `test_mpi_waits.py`, delays | 19,240, and 344 void | 1 | 0 | 72 s |
+| The same, hogs | 1,370, and 27 void | 0 | 0 | |
+| `test_mpi_states.py` | 125 a case | 1% or less on five cores, and 2.8% for two cases on two | 0 | 135 s |
+
+These files and `test_mpi_accounts.py` used to run one after another. They now run side by side, each on eight cores of its own.
+
+A test for each of 200 waiting calls would take 100,000 trials. Pooling them would hide a call that always misses, as the old rule did. So
+they take one test together, and a call that had a miss then takes its own.
+
+## What failed on the way
+
+- A witness that counts only time off the core fails a good product, since a stall can count as CPU time. Imitated by a spinning signal
+  handler, that failed 5 cases of 6, one of them as a wrong answer. A step with over 1 ms that no rank's clocks explain is now void.
+- The limit of a stop before the first call was scaled by how late the other rank was. Nothing showed the old limit to be wrong (60 of 60
+  runs), and it is a fault test, so it is back.
+- ctest's `PROCESSOR_AFFINITY` does nothing in Debian's build. Tests claim their cores as they claim ports.
+- Running the test of stops many times found a fault in the product ([overdue-ops.md](overdue-ops.md)).
+
+## Still to do
+
+- There are three witnesses (`own_clock.h`, `losses.h`, `step_clocks.h`), where one might serve.
+- `own_clock.py` takes from the record's durations whether a stall fell just before a call.
+- `test_corrins_delays_are_found` has no witness, and two tests in `test_mpi_edges.py` still hold claims of speed.
+- `dropped_only_past_the_buffer` allows one second on the wall clock, where the other checks go through `History.elapsed`.
