@@ -43,5 +43,6 @@ they take one test together, and a call that had a miss then takes its own.
 
 - There are three witnesses (`own_clock.h`, `losses.h`, `step_clocks.h`), where one might serve.
 - `own_clock.py` takes from the record's durations whether a stall fell just before a call.
-- `test_corrins_delays_are_found` has no witness, and two tests in `test_mpi_edges.py` still hold claims of speed.
+- `test_corrins_delays_are_found` has no witness, and `test_mpi_pace.py` still holds claims of speed. One of those failed beside other
+  tests on eight cores: at 170,000 new communicators a second the rings last 56 ms, and a lost creation stops the recording.
 - `dropped_only_past_the_buffer` allows one second on the wall clock, where the other checks go through `History.elapsed`.

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import select
 import shutil
 import signal
 import time
@@ -13,39 +12,10 @@ import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import BUILD, LASTIN, free_ports, wait_until
+from edge_jobs import agent_of, edges, rank_process, wait_for_saved  # noqa: F401
 from mpi_programs import (  # noqa: F401
     SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
 from standing import Collectors
-
-
-@pytest.fixture
-def edges(build):  # noqa: F811
-    return lambda library=OPENMPI: build(library, "edges.c")
-
-
-def rank_process(launcher, rank):
-    children = psutil.Process(launcher.pid).children(recursive=True)
-    return next(child for child in children if child.name() == "edges"
-                and child.environ()["OMPI_COMM_WORLD_RANK"] == str(rank))
-
-
-def agent_of(rank):
-    """It is no child of the rank's, but has its timeline."""
-    def timelines(process):
-        with open(f"/proc/{process.pid}/maps") as maps:
-            return {line.split()[4] for line in maps if "lastin-timeline" in line}
-
-    own = timelines(rank)
-    for process in psutil.process_iter(["name"]):
-        with contextlib.suppress(OSError):
-            if process.info["name"] == "lastin-agent" and own <= timelines(process):
-                return process
-    raise AssertionError("the rank has no agent")
-
-
-def wait_for_saved(lastin, count):
-    wait_until(lambda: lastin.run("list", "world", "--json", status=None).stdout.count(
-        '"saved"') >= count, what=f"{count} saved generations")
 
 
 @each_library
@@ -223,14 +193,6 @@ def test_a_time_limit_loses_no_finished_generation(lastin, edges, whom):
 
 
 @pytest.mark.parametrize("transport", ["auto", "udp"])
-def test_four_times_a_solvers_rate_drops_none(lastin, edges, transport, monkeypatch):
-    monkeypatch.setenv("LASTIN_TRANSPORT", transport)
-    count = 50_000 if SANITIZER else 500_000
-    record(lastin, OPENMPI, 2, edges(), "burst", count, 20 if SANITIZER else 5)
-    assert counts(lastin) == {"world": count}
-
-
-@pytest.mark.parametrize("transport", ["auto", "udp"])
 def test_nothing_but_barriers_leaves_none_unaccounted(lastin, edges, transport, monkeypatch):
     """At millions a second the rings last milliseconds, and the ranks must not wait for them."""
     monkeypatch.setenv("LASTIN_TRANSPORT", transport)
@@ -244,32 +206,6 @@ def test_nothing_but_barriers_leaves_none_unaccounted(lastin, edges, transport, 
 def test_a_run_without_a_generation_says_why(lastin, edges):
     done = record(lastin, OPENMPI, 2, edges(), "steps", 0)
     assert done.stderr.count("no generation was recorded") == 1
-
-
-def test_a_communicator_made_in_every_step(lastin, edges):
-    """One barrier, flat memory, and one delay charged once, though two barriers waited for it."""
-    steps = 20_000 if SANITIZER else 100_000
-    # ThreadSanitizer slows the agent tenfold and MPI not at all, so the program is slowed to match.
-    work_us = 150 if SANITIZER == "thread" else 0
-    job = lastin.start(
-        "mpi", "--", *mpirun(OPENMPI, 2, edges(), "communicator_per_step", steps, work_us))
-    wait_for_saved(lastin, 1)
-    agent = agent_of(rank_process(job, 0))
-    agent_bytes = []
-    with contextlib.suppress(psutil.Error):
-        while not select.select([job.stdout], [], [], 0.05)[0]:
-            memory = agent.memory_info()
-            agent_bytes.append(memory.rss - memory.shared)
-    peaks_kb = [int(word) for word in job.stdout.readline().split()]
-    assert job.wait(timeout=60 if SANITIZER else 5) == 0
-    assert SANITIZER or max(agent_bytes) < 30e6, agent_bytes
-    assert counts(lastin) == {"world": steps, "world.dup0": steps}
-    assert SANITIZER or peaks_kb[1] - peaks_kb[0] < 1_000, peaks_kb
-    delay = lastin.json("why", "world.dup0", steps - 10)[0]["cause"]
-    assert delay["node"] == 1 and 490e6 < delay["excess_ns"] < 600e6
-    lost_ns = [row["lost_ns"] for row in lastin.json("top", "--by", "op")
-               if row["op"] == delay["op"]]
-    assert lost_ns and lost_ns[0] < 1.9 * delay["excess_ns"]
 
 
 def test_collectors_that_are_down_cost_only_seconds(lastin, edges):

@@ -1,0 +1,39 @@
+"""Jobs of tests/mpi/programs/edges.c, and their processes."""
+
+import contextlib
+
+import psutil
+import pytest
+
+from bench.mpi.jobs import OPENMPI
+from conftest import wait_until
+
+
+@pytest.fixture
+def edges(build):
+    return lambda library=OPENMPI: build(library, "edges.c")
+
+
+def rank_process(launcher, rank):
+    children = psutil.Process(launcher.pid).children(recursive=True)
+    return next(child for child in children if child.name() == "edges"
+                and child.environ()["OMPI_COMM_WORLD_RANK"] == str(rank))
+
+
+def agent_of(rank):
+    """It is no child of the rank's, but has its timeline."""
+    def timelines(process):
+        with open(f"/proc/{process.pid}/maps") as maps:
+            return {line.split()[4] for line in maps if "lastin-timeline" in line}
+
+    own = timelines(rank)
+    for process in psutil.process_iter(["name"]):
+        with contextlib.suppress(OSError):
+            if process.info["name"] == "lastin-agent" and own <= timelines(process):
+                return process
+    raise AssertionError("the rank has no agent")
+
+
+def wait_for_saved(lastin, count):
+    wait_until(lambda: lastin.run("list", "world", "--json", status=None).stdout.count(
+        '"saved"') >= count, what=f"{count} saved generations")
