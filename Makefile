@@ -33,6 +33,7 @@ $(BUILDS): build-%:
 
 test: build-release
 	scripts/run-tests.sh build --preset release
+	@/usr/bin/python3 -B tests/e2e/known_issues.py
 
 # The store's tests again, on conda-forge's current SQLite. It needs micromamba.
 test-sqlite: build-release

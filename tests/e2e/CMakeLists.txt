@@ -3,10 +3,15 @@
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 if(LASTIN_SANITIZER) # left_out.py says why.
   list(FILTER files EXCLUDE REGEX "/test_(install|mpi_cost).py$")
+else()
+  file(GLOB known CONFIGURE_DEPENDS known/test_*.py)
+  list(APPEND files ${known})
 endif()
 foreach(file IN LISTS files)
   cmake_path(GET file STEM stem)
-  string(REPLACE "test_" "e2e_" name ${stem})
+  cmake_path(GET file PARENT_PATH folder)
+  cmake_path(GET folder FILENAME kind)
+  string(REPLACE "test_" "${kind}_" name ${stem})
   add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m pytest -q --tb=short --durations=5 ${file})
   set_tests_properties(
     ${name} PROPERTIES LABELS e2e PROCESSORS 4 ENVIRONMENT

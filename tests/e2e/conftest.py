@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known_issues import is_known_issue
 from left_out import is_left_out
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -36,8 +37,10 @@ def fail_if_skipped(report):
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
-def pytest_runtest_makereport():
-    fail_if_skipped((yield).get_result())
+def pytest_runtest_makereport(item, call):
+    report = (yield).get_result()
+    if not (call.when == "call" and call.excinfo and is_known_issue(item, call.excinfo.value)):
+        fail_if_skipped(report)
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -17,6 +17,7 @@ NO_NAMESPACES = "where user namespaces are forbidden"
 LEFT_OUT = {
     SANITIZED: {
         # CMakeLists.txt has no test for a file that is left out whole.
+        "known/*": "a known issue shows in the release build",
         "test_mpi_causes.py::test_mpi4py": "Python is not built with the sanitizer",
         "test_mpi_cost.py::*": "it counts the instructions of an ordinary build",
         "test_mpi_states.py::test_python*": "Python is not built with the sanitizer",

@@ -1,9 +1,13 @@
-"""A test that does not run is a failure, in each of the three frameworks."""
+"""A test that does not run is a failure, in each of the three frameworks. So is one that is
+expected to fail, unless it is a known issue of the README."""
 
 import fnmatch
 import re
+import runpy
+import shutil
 import sys
 
+import known_issues
 import pytest
 from conftest import ROOT
 from left_out import LEFT_OUT
@@ -31,6 +35,34 @@ def test_pytest(lastin, source, passes):
     status = status_of(lastin, "env", f"PYTHONPATH={E2E}:{ROOT}", sys.executable, "-B", "-m",
                        "pytest", "-p", "conftest")
     assert (status == 0) == passes
+
+
+@pytest.mark.parametrize("folder, mark, body, passes", [
+    ("known", "known_issue('a')", "with promised(): assert False", True),
+    ("known", "known_issue('a', always=False)", "with promised(): assert True", True),
+    ("known", "known_issue('a')", "with promised(): assert True", False),
+    ("known", "known_issue('a', always=False)", "assert False", False),
+    ("known", "known_issue('a', always=False)", "with promised(): {}['a']", False),
+    ("known", "known_issue('a', always=False)", "pytest.skip('no')", False),
+    ("known", "known_issue('a', always=False)", "pytest.xfail('no')", False),
+    ("known", "pytest.mark.xfail", "with promised(): assert False", False),
+    (".", "known_issue('a')", "with promised(): assert False", False),
+])
+def test_only_the_promise_of_a_known_issue_may_fail(lastin, folder, mark, body, passes):
+    tests = lastin.folder / "tests" / "e2e"
+    (tests / "known").mkdir(parents=True)
+    for name in "conftest.py", "known_issues.py", "left_out.py":
+        shutil.copy(E2E / name, tests)
+    (tests / folder / "test_a.py").write_text(
+        f"import pytest\nfrom known_issues import *\n@{mark}\ndef test_a():\n  {body}")
+    assert (status_of(lastin, sys.executable, "-B", "-m", "pytest", tests) == 0) == passes
+
+
+def test_each_known_issue_has_a_line_and_a_test(monkeypatch):
+    monkeypatch.syspath_prepend(known_issues.FOLDER)
+    for file in known_issues.FOLDER.glob("test_*.py"):
+        runpy.run_path(file)
+    assert known_issues.marked == known_issues.listed()
 
 
 @pytest.mark.parametrize("output, properties, passes", [
