@@ -29,7 +29,7 @@ install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS PATTERN __pycach
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/lastin)
 install(EXPORT lastin NAMESPACE lastin:: FILE lastinConfig.cmake DESTINATION ${package_dir})
-write_basic_package_version_file(lastinConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(lastinConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/lastinConfigVersion.cmake DESTINATION ${package_dir})
 
 cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_INCLUDEDIR BASE_DIRECTORY ${CMAKE_INSTALL_FULL_LIBDIR}

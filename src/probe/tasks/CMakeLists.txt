@@ -9,5 +9,6 @@ add_library(lastin::lastin ALIAS lastin)
 set(exports ${PROJECT_SOURCE_DIR}/cmake/exports.map)
 target_compile_features(lastin PUBLIC cxx_std_20)
 target_link_options(lastin PRIVATE LINKER:--version-script=${exports},--as-needed)
+# The soname changes only when linked programs need a rebuild.
 set_target_properties(lastin PROPERTIES LINK_DEPENDS ${exports} VERSION ${PROJECT_VERSION}
-                                        SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+                                        SOVERSION 0.1)
