@@ -11,6 +11,7 @@
 #include "store/collector/daemon.h"
 #include "store/collector/disk.h"
 #include "store/collector/in_job.h"
+#include "store/collector/local_collectors.h"
 
 namespace lastin::cli {
 namespace {
@@ -28,6 +29,7 @@ int run_collector(CollectorOptions options) {
   mallopt(M_MMAP_THRESHOLD, 1 << 20);
   mallopt(M_TRIM_THRESHOLD, 4 << 20);
   if (options.in_job) return run_in_job(std::move(options.daemon)), 0;
+  const bool standby = options.daemon.standby;
   Daemon daemon(std::move(options.daemon));
 
   // A limit on file size is then an error like a full disk, and a closed log no error at all.
@@ -35,14 +37,15 @@ int run_collector(CollectorOptions options) {
   std::signal(SIGPIPE, SIG_IGN);
   sigset_t stops;
   sigemptyset(&stops);
-  sigaddset(&stops, SIGINT);
+  sigaddset(&stops, kLaunchersStop);
   struct sigaction inherited {};
   sigaction(SIGTERM, nullptr, &inherited);
   if (inherited.sa_handler != SIG_IGN) sigaddset(&stops, SIGTERM);
+  if (inherited.sa_handler != SIG_IGN || !standby) sigaddset(&stops, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stops, nullptr);
   const std::jthread watcher([&](const std::stop_token& ended) {
-    const std::stop_callback release(ended,
-                                     [self = pthread_self()] { pthread_kill(self, SIGINT); });
+    const std::stop_callback release(
+        ended, [self = pthread_self()] { pthread_kill(self, kLaunchersStop); });
     int received = 0;
     sigwait(&stops, &received);
     daemon.stop();

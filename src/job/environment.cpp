@@ -75,11 +75,7 @@ std::string job_name(bool by_local_hydra) {
 
 }  // namespace
 
-std::string variable(const char* name) {
-  const char* value = std::getenv(name);
-  if (value == nullptr) value = std::getenv((kForwardedPrefix + std::string(name)).c_str());
-  return value != nullptr ? value : "";
-}
+std::string variable(const char* name) { return job_variable(name); }
 
 std::optional<double> number_variable(const char* name, double least, double most) {
   const std::string text = variable(name);

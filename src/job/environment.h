@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "job/address_table.h"
+#include "job/launchers.h"
 #include "job/membership.h"
 
 namespace lastin {
@@ -18,7 +19,6 @@ using Variables = std::map<std::string, std::string>;
 
 inline constexpr const char* kKeyFileVariable = "LASTIN_KEY_FILE";
 inline constexpr const char* kRunVariable = "LASTIN_RUN";
-inline constexpr const char* kJobDirVariable = "LASTIN_JOB_DIR";
 inline constexpr const char* kProgramVariable = "LASTIN_PROGRAM";
 // The loopback_id() of a launcher whose own collectors are those in the settings.
 inline constexpr const char* kLoopbackVariable = "LASTIN_COLLECTORS_ON";
@@ -27,10 +27,8 @@ inline constexpr const char* kJobKeyFile = "key";
 inline constexpr const char* kTransportVariable = "LASTIN_TRANSPORT";
 inline constexpr const char* kNetworkVariable = "LASTIN_NETWORK";
 inline constexpr const char* kPortsVariable = "LASTIN_PORTS";
-// Open MPI passes on to other machines only the variables that begin with this.
-inline constexpr const char* kForwardedPrefix = "OMPI_";
 
-// Its value, or else that of its name with kForwardedPrefix. Empty if neither is set.
+// As job_variable().
 std::string variable(const char* name);
 std::optional<double> number_variable(const char* name, double least, double most);
 

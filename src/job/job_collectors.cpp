@@ -8,8 +8,10 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstdio>
 
+#include "base/start.h"
 #include "job/environment.h"
 #include "net/address.h"
 #include "net/small_file.h"
@@ -35,7 +37,7 @@ std::vector<char*> null_ended(std::vector<std::string>& words) {
 
 // The process leaves this one's family at once, so that a program never meets it in wait().
 void spawn_collector(std::vector<std::string> words, const std::string& key, const Fd& listener,
-                     const Fd& lifeline) {
+                     const Fd& lifeline, const Fd& messages) {
   const Fd key_file(checked(memfd_create("key", MFD_CLOEXEC), "memfd_create"));
   write_all(key_file, key, "write");
   posix_spawn_file_actions_t files;
@@ -43,7 +45,8 @@ void spawn_collector(std::vector<std::string> words, const std::string& key, con
   // Through copies, since one of them may be in another's place.
   std::vector<Fd> copies;
   for (const auto& [from, to] :
-       {std::pair(lifeline.get(), STDIN_FILENO), std::pair(listener.get(), kJobListenerDescriptor),
+       {std::pair(lifeline.get(), STDIN_FILENO), std::pair(messages.get(), STDOUT_FILENO),
+        std::pair(messages.get(), STDERR_FILENO), std::pair(listener.get(), kJobListenerDescriptor),
         std::pair(key_file.get(), kKeyDescriptor)}) {
     const Fd& copy = copies.emplace_back(fcntl(from, F_DUPFD_CLOEXEC, kKeyDescriptor + 1));
     posix_spawn_file_actions_adddup2(&files, copy.get(), to);
@@ -104,6 +107,7 @@ void JobCollectors::start(const std::vector<std::string>& chosen, RunId run, con
   settings.collectors = chosen;
   settings.profile = !chosen.empty();
   Fd far_end;
+  Fd messages;
   for (const Fd& listener : listeners) {
     const std::string address = to_string(address_of(listener));
     if (std::ranges::count(chosen, address) == 0) continue;
@@ -112,16 +116,31 @@ void JobCollectors::start(const std::vector<std::string>& chosen, RunId run, con
       checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
       far_end = Fd(ends[0]);
       lifeline_ = Fd(ends[1]);
+      checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
+      messages_ = Fd(ends[0]);
+      messages = Fd(ends[1]);
     }
     spawn_collector(
         {settings.program, "collector", "--in-job", "--data", JobFolder::of(store_, run).dir,
          "--listen", address, "--collectors", fmt::to_string(fmt::join(chosen, ",")), "--key-file",
          fmt::format("/proc/self/fd/{}", kKeyDescriptor)},
-        key, listener, far_end);
+        key, listener, far_end, messages);
   }
 } catch (const std::system_error& failure) {
   std::fprintf(stderr, "lastin: %s cannot start its collector: %s; set %s to the path of lastin\n",
                host_name().c_str(), failure.what(), kProgramVariable);
+}
+
+void JobCollectors::pass_on_messages() try {
+  if (!messages_) return;
+  start_thread([from = std::move(messages_)] {
+    std::array<char, PIPE_BUF> text{};
+    for (ssize_t size = 0; (size = read(from.get(), text.data(), text.size())) > 0;) {
+      if (write(STDERR_FILENO, text.data(), size) < 0) return;
+    }
+  }).detach();
+} catch (const std::system_error&) {
+  // `lastin status` still shows a collector that fails.
 }
 
 }  // namespace lastin

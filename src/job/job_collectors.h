@@ -31,6 +31,10 @@ class JobCollectors {
   void start(const std::vector<std::string>& chosen, RunId run, const std::string& key,
              RunSettings& settings);
 
+  // Copies what they say to standard error, on a thread, so call it after this process's forks.
+  // They do not hold that file themselves, since a job does not end until all have closed it.
+  void pass_on_messages();
+
   // The collectors last until this is closed, and then for as long as records may still come.
   Fd take_lifeline() { return std::move(lifeline_); }
 
@@ -39,6 +43,7 @@ class JobCollectors {
   Listen listen_;
   std::vector<Fd> listeners_;
   Fd lifeline_;
+  Fd messages_;
 };
 
 // The line that tells the user why there is no recording.

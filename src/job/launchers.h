@@ -4,9 +4,34 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdio>
 #include <cstdlib>
+#include <string_view>
 
 namespace lastin {
+
+inline constexpr const char* kJobDirVariable = "LASTIN_JOB_DIR";
+// Open MPI passes on to other machines only the variables that begin with this.
+inline constexpr const char* kForwardedPrefix = "OMPI_";
+
+// The variable, or its copy with that prefix, or "". Where only the copies have come from lastin's
+// launcher they go first, since the plain names are then those of the host's login shell.
+inline const char* job_variable(const char* name) {
+  const auto copy_of = [](const char* plain) {
+    std::array<char, 64> prefixed{};
+    std::snprintf(prefixed.data(), prefixed.size(), "%s%s", kForwardedPrefix, plain);
+    return std::getenv(prefixed.data());
+  };
+  const char* const plain = std::getenv(name);
+  const char* const copy = copy_of(name);
+  if (plain == nullptr || copy == nullptr)
+    return plain != nullptr ? plain : copy != nullptr ? copy : "";
+  const char* const dir = std::getenv(kJobDirVariable);
+  const char* const launchers_dir = copy_of(kJobDirVariable);
+  const bool only_copies =
+      launchers_dir != nullptr && (dir == nullptr || std::string_view(dir) != launchers_dir);
+  return only_copies ? copy : plain;
+}
 
 struct Launcher {
   const char* name;

@@ -116,6 +116,7 @@ Membership join_job(const Rank& rank) {
       deadline);
   const WiderCores for_collectors;
   collectors.start(table.collectors, table.run.id, key, settings);
+  collectors.pass_on_messages();
   collectors.take_lifeline().release();  // It closes when this process ends.
   return {NodeId{rank.index}, std::move(table.run), std::move(table.addresses),
           socket.release(),   std::move(key),       std::move(settings)};

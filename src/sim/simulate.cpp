@@ -56,6 +56,7 @@ ReplayOutcome simulate(const Workload& workload, const RecordingOptions& recordi
                            [] { return bind_socket(SOCK_STREAM, loopback(), "free a port"); });
   collectors.start(collectors.choose(run, {collectors.offer()}), run.id, setup.key(),
                    setup.settings());
+  collectors.pass_on_messages();
   // One writer stands in for those of all roots.
   std::unique_ptr<Shipper> shipper;
   if (const RunSettings& settings = setup.settings(); settings.profile) {

@@ -31,7 +31,8 @@ def family(launcher):
 
 def replay_node(launcher, node):
     def find():
-        return [one for one in family(launcher) if one.name() == f"lastin-n{node}"]
+        with contextlib.suppress(psutil.NoSuchProcess):  # Some children are short-lived.
+            return [one for one in family(launcher) if one.name() == f"lastin-n{node}"]
 
     return wait_until(find, what=f"a process for node {node}")[0]
 

@@ -189,6 +189,7 @@ std::optional<Joined> join_job(Fd listener, const TickClock& ticks) try {
     own.addresses = std::move(table.addresses);
     take_cores(joined.ranks);  // Which its collectors inherit.
     collectors->start(table.collectors, own.run.id, own.key, own.settings);
+    collectors->pass_on_messages();
     joined.lifeline = collectors->take_lifeline();
   } catch (const BadInput& refusal) {
     if (own.self == NodeId{0}) fmt::print(stderr, "lastin: not recording: {}\n", refusal.what());

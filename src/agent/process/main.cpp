@@ -7,14 +7,13 @@
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 
-#include <csignal>
-
 #include "agent/process/end_watch.h"
 #include "agent/process/join.h"
 #include "agent/process/lost_writer.h"
 #include "agent/process/machine.h"
 #include "agent/process/reach_check.h"
 #include "agent/process/stop_sampler.h"
+#include "base/start.h"
 #include "job/launch/children.h"
 #include "job/posix_host.h"
 #include "net/turn_log.h"
@@ -27,14 +26,9 @@ constexpr Nanos kBetweenMovesNs = 400 * kMilli;
 
 // Launchers end a rank's whole process group, and batch systems signal every process of a job.
 void leave_the_ranks_family() {
+  ignore_job_signals();
   if (checked(fork(), "fork") != 0) _exit(0);
   setsid();
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  for (const int signal : {SIGHUP, SIGINT, SIGPIPE, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ}) {
-    std::signal(signal, SIG_IGN);
-  }
   close_all_but({timeline::kListenerDescriptor});
   const Fd nowhere(checked(open("/dev/null", O_RDWR), "/dev/null"));
   dup2(nowhere.get(), STDIN_FILENO);

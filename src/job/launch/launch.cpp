@@ -52,6 +52,7 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
               notifier.failure_file()});
       });
     }
+    collectors_.pass_on_messages();
     ending = supervise(children, supervision);
   } catch (const std::exception& error) {
     ending = {1, describe(error)};

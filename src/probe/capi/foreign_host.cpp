@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "base/start.h"
+
 namespace lastin {
 
 ForeignHost::ForeignHost(Membership membership)
@@ -10,7 +12,7 @@ ForeignHost::ForeignHost(Membership membership)
       poller_(host_.socket_descriptor(), host_.timer_descriptor()) {
   node_.guard([&] { node_.profiler()->occupy_memory(); });
   flush();
-  thread_ = std::thread([this] { serve(); });
+  thread_ = start_thread([this] { serve(); });
 }
 
 void ForeignHost::flush() {

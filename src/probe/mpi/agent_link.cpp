@@ -17,6 +17,8 @@
 #include <csignal>
 #include <cstdio>
 
+#include "job/launchers.h"
+
 namespace lastin::mpi {
 namespace {
 
@@ -159,13 +161,7 @@ void System::wake_agent() {
   errno = saved;
 }
 
-const char* setting(const char* name) {
-  std::array<char, 64> forwarded{};
-  std::snprintf(forwarded.data(), forwarded.size(), "OMPI_%s", name);
-  const char* value = std::getenv(name);
-  if (value == nullptr) value = std::getenv(forwarded.data());
-  return value != nullptr ? value : "";
-}
+const char* setting(const char* name) { return job_variable(name); }
 
 // Virtual machines cloned while running share a boot id.
 std::uint64_t network_identity() {

@@ -13,6 +13,7 @@
 #include "probe/tasks/listener.h"
 #include "probe/tasks/node.h"
 #include "probe/tasks/occupied_heap.h"
+#include "probe/tasks/program_signals.h"
 
 namespace lastin {
 namespace {
@@ -48,8 +49,10 @@ class ThreadedProcess final : public Process {
     node_.guard([&] { node_.profiler()->occupy_memory(); });
     host_.flush(node_);
     try {
-      threads_.emplace_back([this] { keep_background(); });
-      for (std::uint32_t i = 0; i < workers; ++i) threads_.emplace_back([this] { work(); });
+      threads_.reserve(workers + 1);
+      threads_.push_back(start_thread([this] { keep_background(); }));
+      for (std::uint32_t i = 0; i < workers; ++i)
+        threads_.push_back(start_thread([this] { work(); }));
     } catch (const std::exception& error) {
       abandon(fmt::format("could not start: {}", describe(error)));
       throw;
@@ -61,6 +64,7 @@ class ThreadedProcess final : public Process {
 
   Node& enter() override {
     lock();
+    if (!Scheduler::in_body()) signals_.note();
     return node_;
   }
 
@@ -76,6 +80,7 @@ class ThreadedProcess final : public Process {
 
   void wait(EventState& event) override {
     lock();
+    signals_.note();
     awaited_.push_back(&event);
     listener_.program_waits(has_ops());
     // After a failure too, so that the error names all that failed, and the records are safe.
@@ -185,10 +190,14 @@ class ThreadedProcess final : public Process {
     const NodeConfig& config = node_.config();
     const OccupiedHeap heap(config.profile ? kRingHeapBytes / config.workers : 0);
     lock();
-    while (!node_.stopped()) {
+    for (ProgramSignals::Version mask = 0; !node_.stopped();) {
       if (Task* task = node_.begin_op()) {
+        signals_.lend(mask);
         run(*task);
-      } else if (worker_may_listen()) {
+        continue;
+      }
+      ProgramSignals::take_back(mask);
+      if (worker_may_listen()) {
         listen(Who::worker);
       } else {
         if (listener_.vacant()) {
@@ -273,6 +282,7 @@ class ThreadedProcess final : public Process {
   std::vector<const EventState*> awaited_;
   std::size_t sleepers_ = 0;
   LocalTime deferred_done_;
+  ProgramSignals signals_;
 
   std::once_flag joined_;
   Delivery delivery_;

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <csignal>
 
+#include "base/start.h"
 #include "probe/watch/sampler.h"
 #include "timeline/short_slices.h"
 
@@ -90,10 +91,7 @@ void start_watchdog(const Setup& setup) {
   if (watchdog.alarms < 0) return;
   prepare_sampler(watchdog.setup);
   pthread_atfork(nullptr, nullptr, [] { watchdog.running = false; });
-  sigset_t all;
-  sigset_t programs;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &programs);
+  const SignalsBlocked inherited;
   watchdog.running = true;
   if (pthread_t thread{}; pthread_create(&thread, nullptr, run_watchdog, nullptr) == 0) {
     pthread_detach(thread);
@@ -101,7 +99,6 @@ void start_watchdog(const Setup& setup) {
   } else {
     watchdog.running = false;
   }
-  pthread_sigmask(SIG_SETMASK, &programs, nullptr);
 }
 
 void stop_watchdog() {

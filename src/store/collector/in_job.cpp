@@ -1,12 +1,11 @@
 #include "store/collector/in_job.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 
-#include <csignal>
 #include <thread>
 
+#include "base/start.h"
 #include "net/address.h"
 #include "net/waker.h"
 #include "store/collector/disk.h"
@@ -21,10 +20,6 @@ using namespace std::chrono_literals;
 constexpr auto kQuietFailure = 700ms;
 constexpr auto kRetryPause = 100ms;
 
-void discard(int descriptor) {
-  dup2(Fd(open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), descriptor);
-}
-
 // On a thread of its own, so that writers never wait for the status file.
 void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended) {
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
@@ -32,7 +27,6 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
     poll(watched.data(), watched.size(), ready ? 1000 : 50);
     if (watched[1].revents != 0) {
       watched[1] = {-1, 0, 0};
-      discard(STDERR_FILENO);  // A launcher waits for all who hold it.
       daemon.release();
     }
     const Reply inspection = daemon.last_inspection().first;
@@ -63,14 +57,10 @@ void serve_through_failures(Daemon& daemon) {
 }  // namespace
 
 void run_in_job(DaemonConfig config) {
-  // Launchers end a rank's whole process group, and at a time limit every process of the job is
-  // signalled while the last records are yet to come.
-  for (const int signal : {SIGHUP, SIGINT, SIGPIPE, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ}) {
-    std::signal(signal, SIG_IGN);
-  }
+  ignore_job_signals();
+  // Launchers end a rank's whole process group.
   if (checked(fork(), "fork") != 0) _exit(0);
   setsid();
-  discard(STDOUT_FILENO);
   close_all_but({kJobListenerDescriptor});
 
   const JobFolder folder{config.dir};

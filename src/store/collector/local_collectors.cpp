@@ -5,15 +5,18 @@
 #include <fmt/ranges.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <chrono>
 #include <csignal>
 #include <thread>
 
+#include "base/start.h"
 #include "net/address.h"
 #include "net/key.h"
 #include "net/small_file.h"
+#include "store/collector/sqlite_disk.h"
 #include "store/log/channel.h"
 
 namespace lastin {
@@ -40,6 +43,16 @@ Fd reserve_port() {
   return socket;
 }
 
+// A group may share the folder, but the disks and the key are those of the user who made them.
+void refuse_if_anothers(const StoreFolder& folder, const fs::path& file, int use) {
+  struct stat status {};
+  if (stat(file.c_str(), &status) == 0 && status.st_uid != geteuid() &&
+      access(file.c_str(), use) != 0) {
+    throw BadInput(fmt::format("the collectors of {} are another user's; give another --store",
+                               folder.dir.string()));
+  }
+}
+
 pid_t spawn(const fs::path& program, std::vector<std::string> words, const fs::path& log) {
   std::vector<char*> argv;
   argv.reserve(words.size() + 1);
@@ -58,11 +71,7 @@ pid_t spawn(const fs::path& program, std::vector<std::string> words, const fs::p
   for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})
     dup2(output.get(), standard);
   close_all_but({});
-  // At a time limit every process of the job gets this, and the last records are yet to come.
-  std::signal(SIGTERM, SIG_IGN);
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
+  ignore_job_signals();
   execv(program.c_str(), argv.data());
   _exit(1);
 }
@@ -87,6 +96,9 @@ LocalCollectors::LocalCollectors(const StoreFolder& folder, const fs::path& prog
 }
 
 void LocalCollectors::join(const StoreFolder& folder) {
+  for (const Slot slot : all_slots(kReplicas)) {
+    refuse_if_anothers(folder, folder.collector(slot) / kDataFile, W_OK);
+  }
   for (const Slot slot : all_slots(kReplicas)) fs::create_directories(folder.collector(slot));
   const Fd one_at_a_time = lock_path(folder.dir, LOCK_EX);
   const fs::path launchers = folder.launcher_lock();
@@ -107,6 +119,7 @@ void LocalCollectors::join(const StoreFolder& folder) {
     // The key guards only the collectors' ports, so it need not outlast them.
     replace_file(folder.key_file(), random_key() + "\n", 0600);
   }
+  refuse_if_anothers(folder, folder.key_file(), R_OK);
   checked(flock(membership_.get(), LOCK_SH), "flock");
   struct flock shown = {.l_type = F_RDLCK};
   checked(fcntl(membership_.get(), F_OFD_SETLK, &shown), "fcntl");
@@ -115,11 +128,13 @@ void LocalCollectors::join(const StoreFolder& folder) {
 
 LocalCollectors::~LocalCollectors() {
   using namespace std::chrono_literals;
-  for (const pid_t child : children_) kill(child, SIGINT);
+  for (const pid_t child : children_) kill(child, kLaunchersStop);
   const auto deadline = std::chrono::steady_clock::now() + 500ms;
   for (const pid_t child : children_) {
     while (waitpid(child, nullptr, WNOHANG) == 0) {
-      if (std::chrono::steady_clock::now() >= deadline) kill(child, SIGKILL);
+      const auto late = std::chrono::steady_clock::now() - deadline;
+      if (late >= 0ms) kill(child, SIGKILL);
+      if (late >= 500ms) break;  // On a frozen disk not even that ends it.
       std::this_thread::sleep_for(1ms);
     }
   }

@@ -6,9 +6,14 @@
 
 #include <sys/types.h>
 
+#include <csignal>
+
 #include "store/collector/folder.h"
 
 namespace lastin {
+
+// Ends one in good order. It ignores the usual signals, since those are meant for the job.
+inline constexpr int kLaunchersStop = SIGPWR;
 
 class LocalCollectors {
  public:

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <thread>
 
+#include "base/start.h"
 #include "clock/beat.h"
 #include "net/address.h"
 #include "net/turn_log.h"
@@ -76,7 +77,7 @@ bool SocketChannel::look_up(Link& link) {
     std::packaged_task task([name = link.name] { return resolve(name); });
     link.lookup = task.get_future();
     link.next_lookup = now() + kBetweenLookups;
-    std::thread(std::move(task)).detach();
+    start_thread(std::move(task)).detach();
   }
   if (link.lookup.valid() &&
       link.lookup.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {

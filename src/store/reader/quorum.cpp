@@ -42,7 +42,8 @@ Progress Quorum::progress() const {
   progress.closed = extent.closing.has_value();
   progress.over = progress.closed || run_.note || run_.deleted;
   const std::string note = run_.deleted ? "it was deleted" : run_.note.value_or("");
-  if (progress.over && extent.closing != "") {
+  // A job can still fail after its last barrier.
+  if (progress.over && (extent.closing != "" || tells_of_failure(run_.note.value_or("")))) {
     const std::string closing = extent.closing.value_or("");
     if (tells_of_failure(closing) || tells_of_failure(note)) {
       progress.failure = tells_of_failure(closing) ? closing : note;

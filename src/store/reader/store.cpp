@@ -51,12 +51,13 @@ struct Recording::State {
   std::string key;
 
   bool may_use_local_collectors(const std::filesystem::path& program, Scope scope) try {
+    if (scope == Scope::job) return false;
     std::error_code failure;
     std::filesystem::create_directories(folder.dir, failure);
-    if (scope == Scope::any && folder.suits_local_collectors()) local.emplace(folder, program);
+    if (folder.suits_local_collectors()) local.emplace(folder, program);
     return local.has_value();
   } catch (const BadInput&) {
-    return false;  // Another machine has the disks. A job's own collectors need nothing of them.
+    return false;  // Another machine or user has the disks. A job's own collectors need none.
   }
 
   [[nodiscard]] std::unique_ptr<Channel> channel() const {

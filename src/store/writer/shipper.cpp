@@ -9,10 +9,10 @@
 #include <atomic>
 #include <cctype>
 #include <condition_variable>
-#include <csignal>
 #include <mutex>
 #include <thread>
 
+#include "base/start.h"
 #include "clock/beat.h"
 #include "store/log/exchange.h"
 #include "store/log/socket_channel.h"
@@ -69,20 +69,14 @@ class ThreadedShipper final : public Shipper {
         channel_(config.collectors, std::move(config.key)),
         inbox_(std::max(config.buffer_records, kLeastInboxRecords)),
         taken_(inbox_) {
-    // The application's signals are none of this thread's business.
-    sigset_t all;
-    sigset_t before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before);
     try {
-      thread_ = std::thread([this] {
+      thread_ = start_thread([this] {
         pthread_setname_np(pthread_self(), "lastin-ship");
         run();
       });
     } catch (const std::exception& error) {
       fail(error.what());
     }
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
   }
   ~ThreadedShipper() override { finish(); }
 
