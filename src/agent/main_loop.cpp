@@ -144,11 +144,14 @@ class CallHistory::Search {
             median_of(std::move(turns_ns)), median_of(std::move(between_ns))};
   }
 
+  // It is made less often than `inner`, so going outwards comes to an end.
   [[nodiscard]] const CallSite* loop_around(const CallSite& inner) const {
     const CallSite* varying = nullptr;
     for (const CallSite& outer : sites_) {
+      // Medians alone would put each of two calls around the other, in the order A A B B.
+      if (outer.at.size() < kLeastTurns || 5 * outer.at.size() > 4 * inner.at.size()) continue;
       const Runs runs = runs_of(inner, outer);
-      if (outer.at.size() < kLeastTurns || runs.median < 2) continue;
+      if (runs.median < 2) continue;
       if (runs.vary) {
         if (varying == nullptr) varying = &outer;
         continue;

@@ -27,8 +27,6 @@ constexpr std::size_t kRowsForLink = 16;
 constexpr std::size_t kMostCandidates = 256;
 constexpr std::size_t kMostMarks = std::size_t{1} << 18;
 constexpr std::uint64_t kMarkedStepsToChoose = 8;
-// Each step that is skipped is dropped, so a number that is further ahead is ignored.
-constexpr std::uint64_t kMostSkippedSteps = 100'000;
 
 Nanos turn_ns(const MainLoop& loop) { return loop.covers_ns / static_cast<Nanos>(loop.steps); }
 
@@ -76,7 +74,6 @@ StepBuilder::Cut cut_at_marks(StepMarks& marks) {
     for (; !marks.empty() && marks.begin()->second.ns <= end_ns; marks.erase(marks.begin())) {
       if (marks.begin()->first > latest) step = marks.begin()->first;
     }
-    if (step && latest && *step - *latest > kMostSkippedSteps) return std::optional<Generation>();
     if (step) latest = step;
     return step;
   };
@@ -111,7 +108,12 @@ void StepRecorder::append(BarrierId barrier, RecordColumns columns) {
 }
 
 void StepRecorder::drop(BarrierId barrier, Generation generation, const std::string& reason) {
-  sink_().drop(barrier, generation, reason);
+  drop_range(barrier, generation, 1, reason);
+}
+
+void StepRecorder::drop_range(BarrierId barrier, Generation first, std::uint64_t count,
+                              const std::string& reason) {
+  sink_().drop_range(barrier, first, count, reason);
   const auto found = candidates_.find(barrier);
   if (found == candidates_.end()) return;
   if (!found->second.held.empty()) found->second.held.back().dropped_after = reason;
@@ -324,8 +326,7 @@ void StepRecorder::begin(BarrierId barrier, const std::optional<MainLoop>& found
         sink_().append(log, std::move(steps));
       },
       [this, log_from](Generation first, std::uint64_t count, const std::string& reason) {
-        const BarrierId log = log_from(first);
-        for (std::uint64_t i = 0; i < count; ++i) sink_().drop(log, first + i, reason);
+        sink_().drop_range(log_from(first), first, count, reason);
       }};
   builder.start(found ? cut_at(*found) : cut_at_marks(marks_), output);
   loop.catch_up();

@@ -30,6 +30,8 @@ class StepRecorder final : public RecordSink {
   void append(BarrierId barrier, Record record) override;
   void append(BarrierId barrier, RecordColumns columns) override;
   void drop(BarrierId barrier, Generation generation, const std::string& reason) override;
+  void drop_range(BarrierId barrier, Generation first, std::uint64_t count,
+                  const std::string& reason) override;
   void drop_unfinished(BarrierId barrier, const Record& record, const std::string& reason) override;
   void close(BarrierId barrier, const std::string& failure) override;
   void add_totals(const TotalsWindow& window) override { sink_().add_totals(window); }

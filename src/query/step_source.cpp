@@ -8,6 +8,7 @@
 #include "cause/step_builder.h"
 #include "query/step_count.h"
 #include "query/sweep.h"
+#include "record/batch_builder.h"
 
 namespace lastin::query {
 namespace {
@@ -62,8 +63,14 @@ CutSteps cut(Reader& reader, const Progress& barrier, const std::optional<Source
     progress.end = entry.end();
     steps.entries.push_back(std::move(entry));
   };
-  const auto keep_saved = [&](const RecordColumns& columns) {
-    keep({EntryKind::batch, columns.first, columns.size(), encode_columns(columns)});
+  // The steps of one call may be more than a batch can hold, or in a form that it cannot.
+  const auto keep_saved = [&](RecordColumns columns) {
+    BatchBuilder batch(kBatchRecords);
+    for (std::size_t row = 0; row < columns.size(); batch.clear()) {
+      row = batch.add(columns, row, columns.size());
+      const RecordColumns& part = batch.columns();
+      keep({EntryKind::batch, part.first, part.size(), encode_columns(part)});
+    }
   };
   const auto keep_dropped = [&](Generation first, std::uint64_t count, const std::string& reason) {
     keep({EntryKind::dropped, first, count, reason});

@@ -29,11 +29,17 @@ void sweep_level(const Sweep& sweep, const Source& source, Span span, int level)
   if (level == kEntriesOnly) return sweep_entries(sweep, source, span);
   const std::uint64_t size = Block::size_at(level);
   const std::uint64_t end = raw(span.end) / size;
-  for (std::uint64_t index = (raw(span.from) + size - 1) / size; index < end;
-       index += kSummariesAtOnce) {
+  for (std::uint64_t index = (raw(span.from) + size - 1) / size; index < end;) {
     const Block first{static_cast<std::uint8_t>(level), index};
-    for (const StoredSummary& stored :
-         source.summaries(first, std::min(kSummariesAtOnce, end - index))) {
+    const std::vector<StoredSummary> found =
+        source.summaries(first, std::min(kSummariesAtOnce, end - index));
+    index += kSummariesAtOnce;
+    // Step numbers may jump by billions, and the gap has no summaries.
+    if (found.empty() && index < end && source.log.holds_steps() && !source.cut) {
+      if (const auto entry = source.entry(first.first()))
+        index = std::max(index, raw(entry->end()) / size);
+    }
+    for (const StoredSummary& stored : found) {
       sweep_level(sweep, source, {span.from, stored.block.first()}, level - 1);
       const Summary summary = Summary::decode(stored.bytes, sweep.part);
       if (summary.block != stored.block) throw Malformed("a summary is stored in the wrong place");

@@ -73,6 +73,11 @@ class RecordSink {
   }
   // The generation triggered, but its record could not be completed.
   virtual void drop(BarrierId barrier, Generation generation, const std::string& reason) = 0;
+  // The same for `count` in a row, which may be billions.
+  virtual void drop_range(BarrierId barrier, Generation first, std::uint64_t count,
+                          const std::string& reason) {
+    for (std::uint64_t i = 0; i < count; ++i) drop(barrier, first + i, reason);
+  }
   // The same, where its call and its times are known.
   virtual void drop_unfinished(BarrierId barrier, const Record& record, const std::string& reason) {
     drop(barrier, record.generation, reason);

@@ -141,6 +141,7 @@ bool Maintenance::scrub_some(const Clock& clock, Damage& damage) {
       const Entry& entry = passed == block ? slice.entries.front() : last;
       wrote = mend_summaries(*replica, passed, entry, damage) || wrote;
     }
+    if (is_long_gap(last)) from = last.end();
     if (clock() - now >= kStepLimit) break;
   }
   scrub_due_ = now + std::max(kScrubPause, (1 + kScrubPauseFactor) * (clock() - now));

@@ -14,13 +14,22 @@ bool ends_parent(Block block) {
   return block.level + 1 < kSummaryLevels && block.parent().last() == block.last();
 }
 
+bool lies_in_long_gap(Block block, const Entry& entry) {
+  return is_long_gap(entry) && entry.first <= block.first() && entry.end() > block.last();
+}
+
 }  // namespace
 
 bool is_large(const Entry& entry) {
   return entry.kind == EntryKind::batch && entry.count > kBatchRecords;
 }
 
+bool is_long_gap(const Entry& entry) {
+  return entry.kind == EntryKind::dropped && entry.count >= Block::size_at(1);
+}
+
 bool Summariser::has_written(Archive archive, LogId log, Block block, const Entry& entry) {
+  if (lies_in_long_gap(block, entry)) return true;
   if (!is_large(entry) && !archive.summary(log, block)) return false;
   while (ends_parent(block)) {
     block = block.parent();
@@ -110,6 +119,11 @@ void Summariser::add_entry(Archive& archive, const Replica& replica, std::int64_
   ahead_.pop_front();
   large_batches_ = is_large(entry);
   if (large_batches_ && block.level == 0 && draft_->covered() == 0) return end_block(replica);
+  if (block.level == 0 && lies_in_long_gap(block, entry)) {
+    block_.index = Block::holding(entry.end(), 0).index - 1;
+    --work;
+    return end_level_0(replica);
+  }
   if (entry.kind == EntryKind::dropped) {
     draft_->add_dropped(drafted_to_, entry.first + (entry.count - 1));
   } else if (entry.kind == EntryKind::batch) {

@@ -3,7 +3,7 @@
 // where one is missing. They are all written at the end, so that they share a sync.
 //
 // Where generations come in thousands to a batch, a summary of level 0 would cost more bytes and
-// time than its rows, so there is none.
+// time than its rows, so there is none. Nor is there inside a long range of dropped ones.
 #pragma once
 
 #include <deque>
@@ -18,6 +18,8 @@ inline constexpr std::int64_t kSummaryWorkAStep = 8192;
 
 // Whether it is a batch of columns from a solver.
 bool is_large(const Entry& entry);
+// Step numbers may jump by billions, and a summary of each block between would fill the disk.
+bool is_long_gap(const Entry& entry);
 
 class Summariser {
  public:

@@ -29,8 +29,10 @@ void Inbox::append_columns(BarrierId barrier, RecordColumns&& columns) {
   in_columns_ += records;
 }
 
-void Inbox::drop(BarrierId barrier, Generation generation, const std::string& reason) {
-  if (!overflows(barrier, generation)) calls_.emplace_back(barrier, Dropped{generation, 1, reason});
+void Inbox::drop(BarrierId barrier, Generation first, std::uint64_t count,
+                 const std::string& reason) {
+  if (!overflows(barrier, first, count))
+    calls_.emplace_back(barrier, Dropped{first, count, reason});
 }
 
 void Inbox::add_totals(TotalsWindow&& window) {

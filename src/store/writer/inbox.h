@@ -16,7 +16,7 @@ class Inbox {
   void open(BarrierId barrier, const BarrierInfo& info) { calls_.emplace_back(barrier, info); }
   void append(BarrierId barrier, Record&& record);
   void append_columns(BarrierId barrier, RecordColumns&& columns);
-  void drop(BarrierId barrier, Generation generation, const std::string& reason);
+  void drop(BarrierId barrier, Generation first, std::uint64_t count, const std::string& reason);
   void close(BarrierId barrier, const std::string& failure) {
     calls_.emplace_back(barrier, failure);
   }

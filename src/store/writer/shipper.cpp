@@ -90,7 +90,11 @@ class ThreadedShipper final : public Shipper {
     hand_over([&] { inbox_.append_columns(barrier, std::move(columns)); });
   }
   void drop(BarrierId barrier, Generation generation, const std::string& reason) override {
-    hand_over([&] { inbox_.drop(barrier, generation, reason); });
+    drop_range(barrier, generation, 1, reason);
+  }
+  void drop_range(BarrierId barrier, Generation first, std::uint64_t count,
+                  const std::string& reason) override {
+    hand_over([&] { inbox_.drop(barrier, first, count, reason); });
   }
   void close(BarrierId barrier, const std::string& failure) override {
     hand_over([&] { inbox_.close(barrier, failure); });
