@@ -51,7 +51,7 @@ bool Combiner::arrive(Generation generation, const OwnArrival& arrival) {
   if (judge_ != nullptr) {
     const OpRef self{post_.self(), arrival.op};
     if (!open->own || arrival.ready >= open->own->ready.estimate) {
-      open->own = {self, Stamp::exactly(arrival.ready)};
+      open->own = {self, {arrival.ready, {arrival.ready - arrival.doubt_ns, arrival.ready}}};
       open->own_summary = arrival.summary;
     }
     if (arrival.ready >= open->completed) {
@@ -206,6 +206,11 @@ void Combiner::retire(Generation generation) {
   if (auto old = slots_.extract(generation); old && old.mapped().passed) {
     spare_ = std::move(old);
   }
+}
+
+std::optional<Candidate> Combiner::own_latest(Generation generation) const {
+  const auto found = slots_.find(generation);
+  return found == slots_.end() ? std::nullopt : found->second.own;
 }
 
 bool Combiner::awaits(Generation generation, NodeId child) const {

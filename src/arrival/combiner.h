@@ -32,6 +32,7 @@ struct OwnArrival {
   LocalTime ready;
   Nanos since_start_ns = 0;
   PathSummary summary;
+  Nanos doubt_ns = 0;  // It may have been ready so much sooner.
 };
 
 class Combiner {
@@ -64,6 +65,8 @@ class Combiner {
 
   [[nodiscard]] const BarrierShape& shape() const { return shape_; }
   [[nodiscard]] const std::vector<NodeId>& children() const { return children_; }
+  // This node's latest arrival there so far, with profiling on.
+  [[nodiscard]] std::optional<Candidate> own_latest(Generation generation) const;
   [[nodiscard]] bool awaits(Generation generation, NodeId child) const;
   // This node and its children, as far as they have not arrived.
   [[nodiscard]] std::vector<NodeId> missing(Generation generation) const;

@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "arrival/holdups.h"
 #include "base/bytes.h"
 #include "clock/bracket.h"
 #include "record/message.h"
@@ -12,9 +13,15 @@ namespace lastin {
 // How a message came.
 struct Envelope {
   NodeId from{};
-  LocalTime received;      // By the kernel's stamp, where there is one.
-  const Bracket* bracket;  // Of the edge with `from`. It lives as long as the Post.
-  bool far = false;        // From another host.
+  LocalTime received;                // By the kernel's stamp, where there is one.
+  const Bracket* bracket;            // Of the edge with `from`. It lives as long as the Post.
+  bool far = false;                  // From another host.
+  const Holdups* holdups = nullptr;  // Of that edge too, if lastin carried the message.
+
+  // The part of the message's way for which this node kept it from coming.
+  [[nodiscard]] Nanos held_up_ns(Nanos transit_ns) const {
+    return holdups != nullptr ? holdups->within_ns(transit_ns, received) : 0;
+  }
 };
 
 // Delivers each message once, and in order for each sender, receiver and lane.

@@ -44,6 +44,7 @@ void Assembly::add(const Fragment& fragment, Names& names) {
   for (ByteReader in(fragment.links); !in.done(); ++index) {
     if (index == kMaxWalkedLinks) throw Malformed("a chain is too long");
     WalkedLink walked = WalkedLink::decode(in);
+    if (may_be_a_cause(walked.link)) extras().tail.kinds.emplace_back(index, walked.kind);
     if (index == links_.size()) {
       links_.push_back(std::move(walked.link));
     } else {
@@ -152,6 +153,7 @@ bool Assembly::name(Names& names) {
 ChainTail Assembly::take_tail() {
   ChainTail tail = extras_ ? std::move(extras_->tail) : ChainTail{};
   tail.before = before_;
+  std::ranges::sort(tail.kinds);
   return tail;
 }
 

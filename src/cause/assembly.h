@@ -54,7 +54,8 @@ class Assembly {
     KindId kind{};
     BarrierId barrier{};
   };
-  // What a chain needs only if it ends early, or has a name that the root has yet to learn.
+  // What a chain needs only if it ends early, may have a cause, or has a name that the root has yet
+  // to learn.
   struct Extras {
     std::vector<Unnamed> unnamed;
     Generation held_by{};

@@ -3,17 +3,27 @@
 #pragma once
 
 #include <span>
+#include <utility>
 
 #include "record/path_summary.h"
 #include "record/record.h"
 
 namespace lastin {
 
-// What is known of a chain's far end beyond its links.
+// An op with no typical duration is held against other nodes' runs from this length up.
+inline constexpr Nanos kLeastJudgedNs = kMilli;
+
+constexpr bool may_be_a_cause(const Link& link) {
+  return link.unusual || (!link.typical_ns && link.duration_ns >= kLeastJudgedNs);
+}
+
+// What is known of a chain beyond its links, most of it of the far end.
 struct ChainTail {
   OpId before{};                // The op before the last walked link.
   std::vector<Outlier> folded;  // One for each link after that. It can stand for several runs.
   Nanos lost_ns = 0;            // The fold may hide an outlier of up to this excess.
+  // By index, the kinds of the walked links that may be a cause.
+  std::vector<std::pair<std::size_t, KindId>> kinds;
 };
 
 // The record's chains must be whole, that of `ready_last` first, and `tails` has one for each.

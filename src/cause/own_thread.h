@@ -1,6 +1,8 @@
-// Puts the program's own thread on the path: each stretch between two of its calls is an op
+// Puts the program's own threads on the path: each stretch between two calls of one thread is an op
 // "(main)".
 #pragma once
+
+#include <list>
 
 #include "cause/tracer.h"
 
@@ -11,36 +13,54 @@ namespace lastin {
 inline constexpr std::uint64_t kSendCall = hash_name("send");
 inline constexpr std::uint64_t kWaitCall = hash_name("wait");
 
+// Calls are about the thread that makes them. A thread that waits for events has a path of its own.
+// One that never has is taken to be a helper, which goes on from where the latest that waited is.
 class OwnThread {
  public:
   OwnThread(Tracer& tracer, LocalTime start)
-      : tracer_(tracer), origin_{.at = start}, since_(start) {}
+      : tracer_(tracer), threads_{{.origin = {.at = start}, .since = start}} {}
 
-  // The thread makes a call, whose origin is then `origin()`. A very short stretch only adds to the
-  // wait of the next link, unless the call needs an op to start a chain at.
-  void call(std::uint64_t subject, bool needs_op, LocalTime now);
+  // The thread makes a call, whose origin this returns. A very short stretch only adds to the wait
+  // of the next link, unless the call needs an op to start a chain at.
+  const Origin& call(std::uint64_t subject, bool needs_op, LocalTime now);
   // The thread goes on after waiting for `event`.
   void resume(const Origin& event, LocalTime now);
-  // For each event of the node, in case the thread waits for it by means of its own.
-  void notice(const Origin& event) {
-    if (event.summary.end.excess_ns > origin_.summary.end.excess_ns) delayed_ = event;
+  // For each event of the node, in case a thread waits for it by means of its own.
+  void notice(const Origin& event, bool polled) {
+    if (event.summary.end.excess_ns > leader_->origin.summary.end.excess_ns) delayed_ = event;
+    if (polled) polled_ = event;
   }
-  [[nodiscard]] const Origin& origin() const { return origin_; }
 
  private:
   // Further pairs of calls share one typical duration.
   static constexpr std::size_t kMaxPlaces = 128;
+  // Past this, a thread is forgotten, and is new at its next call.
+  static constexpr std::size_t kMaxThreads = 256;
 
-  Kind& kind_of(std::uint64_t subject);
-  [[nodiscard]] bool only_waited(const Kind& kind, LocalTime now) const;
+  struct Thread {
+    std::uint64_t serial = 0;  // Zero until a thread has called.
+    bool waits = false;
+    std::uint64_t previous_subject = 0;
+    Origin origin;
+    LocalTime since;  // When the current stretch began.
+
+    void go_on(const Origin& event, LocalTime now) {
+      if (event.at >= origin.at) origin = event;
+      since = now;
+    }
+  };
+
+  Thread& caller();
+  Kind& kind_of(Thread& thread, std::uint64_t subject);
+  [[nodiscard]] bool only_waited(const Thread& thread, const Kind& kind, LocalTime now) const;
 
   Tracer& tracer_;
   const Label label_{"(main)"};
   std::unordered_map<std::uint64_t, Kind*> places_;
-  std::uint64_t previous_subject_ = 0;
-  Origin origin_;
-  LocalTime since_;  // When the current stretch began.
-  Origin delayed_;   // The latest event with more excess behind it than the thread has.
+  std::list<Thread> threads_;           // The latest caller first.
+  Thread* leader_ = &threads_.front();  // The latest that waited, or else the first that called.
+  Origin delayed_;  // The latest event with more excess behind it than the leader has,
+  Origin polled_;   // and the latest that a thread had asked for too soon.
 };
 
 }  // namespace lastin

@@ -3,143 +3,116 @@
 #include <algorithm>
 #include <utility>
 
-#include "cause/tracer.h"
-
 namespace lastin {
 namespace {
 
-// Asking wakes the peers. Less than this is asked about only if it recurs, and then now and again.
-constexpr Nanos kAskedExcessNs = kMilli;
-constexpr std::size_t kMostSuspects = 4;
-constexpr std::size_t kSpreadPeers = 6;
+// Of one record's links with no baseline, the longest.
+constexpr std::size_t kMostJudgedLinks = 128;
+constexpr std::size_t kSpreadPeers = 7;
+// If fewer of those run the op, it is some other nodes' work, and many more are asked:
+constexpr std::size_t kEnoughRunners = 3;
+constexpr std::size_t kSearchedNodes = 256;
+constexpr std::size_t kSearchedNeighbours = 16;  // On each side.
+// for one op this often at most, and for one record so many in all.
+constexpr Nanos kSearchPeriodNs = kSecond;
+constexpr std::size_t kMostSearchedNodes = 2'048;
 // For so long an answer stands for the same op's like runs.
 constexpr Nanos kAnswerLifeNs = 250 * kMilli;
-constexpr std::size_t kMostRecentOps = 64;
+constexpr std::size_t kMostRecentOps = 256;
 
-Nanos suspected_ns(const Link& link) {
-  return link.unusual || !link.typical_ns ? link.duration_ns - link.typical_ns.value_or(0) : 0;
+// Up to `count` from all over `among`, beginning `shift` places after `node`, and its `near`
+// neighbours on each side.
+NodeSet spread_over(const NodeSet& among, NodeId node, std::size_t count, std::size_t near,
+                    std::size_t shift = 0) {
+  const std::vector<NodeId> nodes = among.nodes();
+  if (nodes.size() <= count) return among;
+  const auto place =
+      static_cast<std::size_t>(std::ranges::lower_bound(nodes, node) - nodes.begin());
+  NodeSet picked;
+  const auto pick = [&](std::size_t offset) { picked.add(nodes[(place + offset) % nodes.size()]); };
+  for (std::size_t i = 0; i < count; ++i) pick(shift + i * nodes.size() / count);
+  for (std::size_t i = 1; i <= near; ++i) {
+    pick(i);
+    pick(nodes.size() - i);
+  }
+  return picked;
 }
 
-// With this one, three quarters of them lost at least half as much.
-bool did_alike(const Link& link, const std::vector<Nanos>& peers_ns) {
-  const auto alike = static_cast<std::size_t>(std::ranges::count_if(peers_ns, [&](Nanos peer_ns) {
-    return link.typical_ns && peer_ns >= (*link.typical_ns + link.duration_ns) / 2;
-  }));
-  return alike > 0 && 4 * (alike + 1) >= 3 * (peers_ns.size() + 1);
-}
+NodeSet only(NodeId node) { return NodeSet::of_range(node, node); }
 
 }  // namespace
 
-// The answer is the run of that op which overlaps the suspect's most, on the paths' common time.
-void answer_peer_question(Ring& ring, Post& post, ByteReader& in) {
-  const NodeId root = in.node();
-  const auto kind = in.fixed<KindId>();
-  const Nanos from_ns = in.span_ns();
-  const Nanos to_ns = in.span_ns();
-  Nanos overlap_ns = 0;
-  Nanos duration_ns = -1;
-  for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
-    const Nanos end_ns = entry->summary.end.at_ns;
-    if (entry->kind == nullptr || entry->kind->id != kind) continue;
-    if (end_ns <= from_ns) break;
-    const Nanos own_ns = std::min(end_ns, to_ns) - std::max(end_ns - entry->duration_ns, from_ns);
-    if (own_ns > overlap_ns)
-      std::tie(overlap_ns, duration_ns) = std::pair(own_ns, entry->duration_ns);
-  }
-  ByteWriter& out = post.compose(MessageType::peer_answer);
-  out.bytes(in.rest());
-  out.zigzag(duration_ns);
-  post.route(root, out.view());
+// With this one, three quarters of them lost at least half as much.
+bool PeerCheck::Inquiry::alike() const {
+  if (!suspect.typical_ns) return false;
+  const Nanos half_ns = *suspect.typical_ns + suspect.excess_ns() / 2;
+  const auto slow = static_cast<std::size_t>(
+      std::ranges::count_if(peers_ns, [&](Nanos peer_ns) { return peer_ns >= half_ns; }));
+  return slow > 0 && 4 * (slow + 1) >= 3 * (peers_ns.size() + 1);
 }
 
-// Some from all over the barrier, and two neighbours, for an op that few nodes run.
-NodeSet PeerCheck::peers_of(NodeId node) const {
-  const std::vector<NodeId> members = members_.nodes();
-  const auto place =
-      static_cast<std::size_t>(std::ranges::lower_bound(members, node) - members.begin());
-  NodeSet peers;
-  const auto add = [&](std::size_t offset) {
-    if (const NodeId peer = members[(place + offset) % members.size()]; peer != node)
-      peers.add(peer);
-  };
-  for (std::size_t i = 0; i <= kSpreadPeers; ++i) add(i * members.size() / (kSpreadPeers + 1));
-  add(1);
-  add(members.size() - 1);
-  return peers;
-}
-
-void PeerCheck::ask(const Record& record, Nanos path_end_ns) {
-  generation_ = record.generation;
-  suspects_.clear();
-  const auto suspect = [](const Link& link) {
-    return link.unusual || suspected_ns(link) >= kAskedExcessNs;
-  };
-  const std::vector<Link>& links = record.chains.front().links;
-  for (const Link& link : links) {
-    const bool known =
-        std::ranges::any_of(suspects_, [&](const Suspect& one) { return one.link.op == link.op; });
-    if (suspect(link) && !known && suspects_.size() < kMostSuspects) {
-      ask_about(link, path_end_ns, record.triggered_ns);
-    }
-    if (link.delayed_by == DelayedBy::folded) break;
-    path_end_ns -= link.duration_ns + link.wait_ns;
-  }
-}
-
-void PeerCheck::ask_about(const Link& link, Nanos end_ns, Nanos triggered_ns) {
-  Suspect& suspect = suspects_.emplace_back(Suspect{link});
-  if (link.typical_ns) {
-    if (recent_.size() >= kMostRecentOps) recent_.clear();
-    Recent& recent = recent_[link.op.hash()];
-    const bool small = suspected_ns(link) < kAskedExcessNs;
-    const bool recurs =
-        triggered_ns < std::exchange(recent.seen_until_ns, triggered_ns + kAnswerLifeNs);
-    const bool like = recent.alike
-                          ? std::abs(link.duration_ns - recent.duration_ns) < suspected_ns(link) / 4
-                          : small || recent.node == link.node;
-    if (triggered_ns < recent.until_ns && like) {
-      if (recent.alike) suspect.peers_ns = recent.peers_ns;
+void PeerCheck::list_suspects(const Chain& chain, const ChainTail& tail, Nanos end_ns) {
+  const auto list = [&](const Link& link, KindId kind, Nanos at_ns) {
+    const OpRef run{link.node, link.op_id};
+    // Chains share their far ends.
+    if (!link.typical_ns &&
+        std::ranges::any_of(suspects_, [&](const Suspect& one) { return one.run == run; })) {
       return;
     }
-    if (small && !recurs) return;
+    suspects_.push_back(
+        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0}});
+  };
+  const std::size_t walked = chain.links.size() - tail.folded.size();
+  auto kind = tail.kinds.begin();
+  for (std::size_t i = 0; i < walked && kind != tail.kinds.end(); ++i) {
+    const Link& link = chain.links[i];
+    if (kind->first == i) list(link, (kind++)->second, end_ns);
+    // Bounded, since a damaged message can hold any times.
+    end_ns = std::clamp<Nanos>(end_ns - link.duration_ns - link.wait_ns, 0, Nanos{1} << 60);
   }
-  suspect.asked = true;
-  for (const NodeId peer : peers_of(link.node).nodes()) {
-    ByteWriter& out = post_.compose(MessageType::peer_question);
-    out.id(post_.self());
-    out.fixed(kind_id(link.op.name()));
-    out.zigzag(end_ns - link.duration_ns);
-    out.zigzag(end_ns);
-    out.fixed(barrier_);
-    out.id(generation_);
-    out.varint(suspects_.size() - 1);
-    post_.route(peer, out.view());
-    ++unanswered_;
+  for (std::size_t i = 0; i < tail.folded.size(); ++i) {
+    const Outlier& outlier = tail.folded[i];
+    if (outlier.what.kind != CauseKind::op) continue;
+    list(chain.links[walked + i], outlier.kind, outlier.end.at_ns);
   }
 }
 
-void PeerCheck::on_answer(ByteReader& in) {
-  if (in.id<Generation>() != generation_ || unanswered_ == 0) return;
-  Suspect& suspect = suspects_[in.at_most(suspects_.size() - 1)];
-  if (const Nanos duration_ns = in.span_ns(); duration_ns >= 0)
-    suspect.peers_ns.push_back(duration_ns);
-  --unanswered_;
+void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail> tails,
+                                Nanos path_end_ns) {
+  generation_ = record.generation;
+  triggered_ns_ = record.triggered_ns;
+  suspects_.clear();
+  inquiries_.clear();
+  searched_nodes_ = 0;
+  for (std::size_t i = 0; i < record.chains.size(); ++i) {
+    const NodeId head = record.chains[i].links.front().node;
+    // The chain of a mere tie holds no cause.
+    if (i == 0 || head == record.waited_on.value().node) {
+      list_suspects(record.chains[i], tails[i], path_end_ns);
+    }
+  }
+  std::vector<const Suspect*> unjudged;
+  for (const Suspect& suspect : suspects_) {
+    if (!suspect.typical_ns) unjudged.push_back(&suspect);
+  }
+  std::ranges::stable_sort(unjudged, std::greater{}, &Suspect::excess_ns);
+  unjudged.resize(std::min(unjudged.size(), kMostJudgedLinks));
+  for (const Suspect* suspect : unjudged) inquire(*suspect);
 }
 
 void PeerCheck::judge_links(Record& record) const {
-  for (const Suspect& suspect : suspects_) {
-    if (suspect.link.typical_ns || suspect.peers_ns.empty()) continue;
-    std::vector<Nanos> peers_ns = suspect.peers_ns;
+  for (const Inquiry& inquiry : inquiries_) {
+    if (inquiry.peers_ns.empty()) continue;
+    std::vector<Nanos> peers_ns = inquiry.peers_ns;
     std::ranges::sort(peers_ns);
     const Nanos typical_ns = peers_ns[(peers_ns.size() - 1) / 2];
     // So few runs say little about jitter.
     const Nanos ordinary_ns =
-        std::max({kAskedExcessNs, typical_ns / 5, 4 * (typical_ns - peers_ns.front())});
-    if (suspect.link.duration_ns - typical_ns <= ordinary_ns) continue;
+        std::max({kLeastJudgedNs, typical_ns / 5, 4 * (typical_ns - peers_ns.front())});
+    if (inquiry.suspect.question.duration_ns - typical_ns <= ordinary_ns) continue;
     for (Chain& chain : record.chains) {
       for (Link& link : chain.links) {
-        if (link.node != suspect.link.node || link.op_id != suspect.link.op_id || link.typical_ns)
-          continue;
+        if (link.typical_ns || !inquiry.suspect.is(link)) continue;
         link.typical_ns = typical_ns;
         link.unusual = true;
       }
@@ -147,14 +120,107 @@ void PeerCheck::judge_links(Record& record) const {
   }
 }
 
+void PeerCheck::ask_about_causes(const Record& record, bool behind) {
+  record.each_cause([&](const Cause& cause) {
+    if (cause.kind != CauseKind::op || !cause.link) return;
+    const Link& link = record.chains.front().links[*cause.link];
+    const auto suspect =
+        std::ranges::find_if(suspects_, [&](const Suspect& one) { return one.is(link); });
+    // One without a baseline is a cause because its peers were quicker.
+    if (suspect != suspects_.end() && suspect->typical_ns) ask_about_cause(*suspect, behind);
+  });
+}
+
+PeerCheck::Recent& PeerCheck::recent_of(const Suspect& suspect) {
+  const KindId kind = suspect.question.kind;
+  if (recent_.size() >= kMostRecentOps && !recent_.contains(kind)) recent_.clear();
+  return recent_[kind];
+}
+
+// Asking wakes the peers. So a small excess is asked about only if it recurs, and then now and
+// again.
+void PeerCheck::ask_about_cause(const Suspect& suspect, bool behind) {
+  Recent& recent = recent_of(suspect);
+  const Nanos excess_ns = suspect.excess_ns();
+  const bool small = excess_ns < kLeastJudgedNs;
+  const bool recurs =
+      triggered_ns_ < std::exchange(recent.seen_until_ns, triggered_ns_ + kAnswerLifeNs);
+  const bool like =
+      recent.alike ? std::abs(excess_ns - recent.excess_ns) < excess_ns / 4
+                   : small || (recent.node == suspect.run.node && excess_ns / 2 < recent.excess_ns);
+  if ((small || behind) && like && triggered_ns_ < recent.until_ns) {
+    if (recent.alike) inquiries_.push_back({suspect, recent.peers_ns});
+  } else if (!small || recurs) {
+    inquire(suspect);
+  }
+}
+
+void PeerCheck::inquire(const Suspect& suspect) {
+  const NodeId node = suspect.run.node;
+  NodeSet peers = spread_over(members_.contains(node) ? members_ : world_, node, kSpreadPeers, 1);
+  peers.add(recent_of(suspect).runners);
+  inquiries_.push_back({.suspect = suspect, .asked = only(node)});
+  send(inquiries_.size() - 1, peers);
+  if (inquiries_.back().awaited.empty()) search(inquiries_.size() - 1);
+}
+
+// In a large run each search takes other nodes, and what earlier ones found is kept.
+void PeerCheck::search(std::size_t inquiry) {
+  Inquiry& open = inquiries_[inquiry];
+  Recent& recent = recent_of(open.suspect);
+  if (triggered_ns_ < recent.next_search_ns || searched_nodes_ >= kMostSearchedNodes) return;
+  open.searched = true;
+  const std::size_t before = unanswered_;
+  send(inquiry, spread_over(world_, open.suspect.run.node, kSearchedNodes, kSearchedNeighbours,
+                            searches_++));
+  searched_nodes_ += unanswered_ - before;
+}
+
+void PeerCheck::send(std::size_t inquiry, const NodeSet& peers) {
+  Inquiry& open = inquiries_[inquiry];
+  open.awaited = peers.without(open.asked);
+  open.asked.add(peers);
+  for (const NodeId peer : open.awaited.nodes()) {
+    ByteWriter& out = post_.compose(MessageType::peer_question);
+    out.id(post_.self());
+    open.suspect.question.encode(out);
+    out.fixed(barrier_);
+    out.id(generation_);
+    out.varint(inquiry);
+    post_.route(peer, out.view());
+    ++unanswered_;
+  }
+}
+
+void PeerCheck::on_answer(ByteReader& in) {
+  if (in.id<Generation>() != generation_ || unanswered_ == 0) return;
+  const std::size_t inquiry = in.at_most(inquiries_.size() - 1);
+  Inquiry& open = inquiries_[inquiry];
+  const PeerAnswer answer = PeerAnswer::decode(in);
+  if (!open.awaited.contains(answer.peer)) return;
+  open.awaited = open.awaited.without(only(answer.peer));
+  --unanswered_;
+  if (answer.runs_it) open.runners.add(answer.peer);
+  if (answer.duration_ns) open.peers_ns.push_back(*answer.duration_ns);
+  if (open.awaited.empty() && !open.searched && open.runners.size() < kEnoughRunners) {
+    search(inquiry);
+  }
+}
+
+void PeerCheck::give_up() {
+  if (std::exchange(unanswered_, 0) == 0) return;
+  for (Inquiry& inquiry : inquiries_) inquiry.awaited = {};
+}
+
 void PeerCheck::set_scopes(Record& record) {
-  for (Suspect& suspect : suspects_) {
-    const Link& link = suspect.link;
-    const bool alike = did_alike(link, suspect.peers_ns);
+  for (Inquiry& inquiry : inquiries_) {
+    const Suspect& suspect = inquiry.suspect;
+    const bool alike = inquiry.alike();
     const auto set_scope = [&](Cause& cause) {
       // A node that lost twice as much as the slowest of its peers has a delay of its own.
-      const Nanos theirs_ns = std::ranges::max(suspect.peers_ns) - *link.typical_ns;
-      if (cause.kind == CauseKind::op && cause.op == link.op &&
+      const Nanos theirs_ns = std::ranges::max(inquiry.peers_ns) - suspect.typical_ns.value_or(0);
+      if (cause.kind == CauseKind::op && cause.link &&
+          suspect.is(record.chains.front().links[*cause.link]) &&
           cause.excess_ns() / cause.runs <= 2 * theirs_ns) {
         cause.scope = CauseScope::all;
       }
@@ -163,13 +229,19 @@ void PeerCheck::set_scopes(Record& record) {
       set_scope(*record.cause);
       std::ranges::for_each(record.other_causes, set_scope);
     }
-    if (!suspect.asked || !link.typical_ns) continue;
-    recent_[link.op.hash()] = {record.triggered_ns + kAnswerLifeNs,
-                               record.triggered_ns + kAnswerLifeNs,
-                               link.node,
-                               alike,
-                               link.duration_ns,
-                               std::move(suspect.peers_ns)};
+    if (inquiry.asked.empty()) continue;
+    Recent& recent = recent_of(suspect);
+    if (inquiry.searched) {
+      inquiry.runners.add(suspect.run.node);
+      recent.runners = spread_over(inquiry.runners, suspect.run.node, kSpreadPeers, 0);
+      recent.next_search_ns = triggered_ns_ + kSearchPeriodNs;
+    }
+    if (!suspect.typical_ns) continue;
+    recent.until_ns = triggered_ns_ + kAnswerLifeNs;
+    recent.node = suspect.run.node;
+    recent.alike = alike;
+    recent.excess_ns = suspect.excess_ns();
+    recent.peers_ns = std::move(inquiry.peers_ns);
   }
 }
 

@@ -2,60 +2,89 @@
 // history, so a first or rare run can be judged, and they tell when all nodes did alike.
 #pragma once
 
+#include <span>
 #include <unordered_map>
 
-#include "arrival/post.h"
-#include "cause/ring.h"
-#include "record/record.h"
+#include "cause/cause.h"
+#include "cause/peer_answer.h"
 
 namespace lastin {
 
-// On a peer: answers from its ring.
-void answer_peer_question(Ring& ring, Post& post, ByteReader& in);
-
-// On a barrier's root, for one record at a time.
+// On a barrier's root, for one record at a time. Mostly it asks nobody.
 class PeerCheck {
  public:
-  PeerCheck(BarrierId barrier, NodeSet members, Post& post)
-      : barrier_(barrier), members_(std::move(members)), post_(post) {}
+  // `world` must outlive it.
+  PeerCheck(BarrierId barrier, NodeSet members, const NodeSet& world, Post& post)
+      : barrier_(barrier), members_(std::move(members)), world_(world), post_(post) {}
 
-  // For a record with its chains, whose first arrival lies at `path_end_ns`. Mostly it asks nobody.
-  void ask(const Record& record, Nanos path_end_ns);
+  // These four in turn, the second and the last once no answer is awaited. First, for a record
+  // with its chains, whose first arrival lies at `path_end_ns`: about the links with no baseline.
+  void ask_about_links(const Record& record, std::span<const ChainTail> tails, Nanos path_end_ns);
+  void judge_links(Record& record) const;
+  // Once the causes are chosen. For a record that is `behind`, the answers about a recent, like run
+  // will do.
+  void ask_about_causes(const Record& record, bool behind);
+  void set_scopes(Record& record);
+
   // Takes an answer, after its barrier's id.
   void on_answer(ByteReader& in);
   [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0; }
-  void give_up() { unanswered_ = 0; }
-
-  // Before the causes are chosen: judges the links that had no baseline.
-  void judge_links(Record& record) const;
-  // After that.
-  void set_scopes(Record& record);
+  void give_up();
 
  private:
+  // A link that may be a cause.
   struct Suspect {
-    Link link;
-    std::vector<Nanos> peers_ns;
-    bool asked = false;  // Otherwise those are of an earlier run.
+    OpRef run;
+    std::optional<Nanos> typical_ns;
+    PeerQuestion question;
+
+    [[nodiscard]] bool is(const Link& link) const {
+      return run == OpRef{link.node, link.op_id} && question.duration_ns == link.duration_ns;
+    }
+    [[nodiscard]] Nanos excess_ns() const { return question.duration_ns - typical_ns.value_or(0); }
   };
+  struct Inquiry {
+    Suspect suspect;
+    std::vector<Nanos> peers_ns;
+    NodeSet asked;  // Empty if those are of an earlier run.
+    NodeSet awaited;
+    NodeSet runners;  // Those who answered that they run the op.
+    bool searched = false;
+
+    [[nodiscard]] bool alike() const;
+  };
+  // What was last learnt about a kind of op.
   struct Recent {
     Nanos seen_until_ns = 0;  // Until then, another unusual run recurs.
     Nanos until_ns = 0;       // And the answers stand.
     NodeId node{};
     bool alike = false;
-    Nanos duration_ns = 0;
+    Nanos excess_ns = 0;
     std::vector<Nanos> peers_ns;
+    NodeSet runners;  // A few, if they had to be searched for.
+    Nanos next_search_ns = 0;
   };
 
-  void ask_about(const Link& link, Nanos end_ns, Nanos triggered_ns);
-  [[nodiscard]] NodeSet peers_of(NodeId node) const;
+  void list_suspects(const Chain& chain, const ChainTail& tail, Nanos end_ns);
+  Recent& recent_of(const Suspect& suspect);
+  void ask_about_cause(const Suspect& suspect, bool behind);
+  void inquire(const Suspect& suspect);
+  void search(std::size_t inquiry);
+  void send(std::size_t inquiry, const NodeSet& peers);
 
   BarrierId barrier_;
   NodeSet members_;
+  const NodeSet& world_;
   Post& post_;
+  std::unordered_map<KindId, Recent> recent_;
+  std::size_t searches_ = 0;
+  // Of the current record.
   Generation generation_{};
+  Nanos triggered_ns_ = 0;
   std::vector<Suspect> suspects_;
+  std::vector<Inquiry> inquiries_;
   std::size_t unanswered_ = 0;
-  std::unordered_map<std::uint64_t, Recent> recent_;  // By label.
+  std::size_t searched_nodes_ = 0;
 };
 
 }  // namespace lastin

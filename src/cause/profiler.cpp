@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cause/peer_answer.h"
+
 namespace lastin {
 
 Profiler::Profiler(const Layout& layout, std::size_t ring_ops, const PauseDetector& pauses,
@@ -55,7 +57,7 @@ bool Profiler::on_message(MessageType type, ByteReader& in) {
       totals_.on_message(in);
       return true;
     case MessageType::peer_question:
-      answer_peer_question(tracer_.ring(), shared_.post, in);
+      answer_peer_question(tracer_, shared_.post, in);
       return true;
     case MessageType::peer_answer:
       recorder_of(in.fixed<BarrierId>()).on_peer_answer(in);

@@ -16,8 +16,13 @@ constexpr std::size_t kBatchGenerations = 256;
 constexpr std::size_t kMostHeldLinks = 4'096;
 constexpr std::size_t kFewestHeldLinks = 32;
 constexpr std::size_t kAllHeldLinks = 32'768;
-// A peer that is stopped or cut off holds a record up for no longer.
-constexpr Nanos kPeerTimeoutNs = 100 * kMilli;
+// A peer that is stopped or cut off holds a record up for no longer. One that is in a long op may
+// read its socket only at its next tick.
+constexpr Nanos kPeerTimeoutNs = 300 * kMilli;
+// Records wait for their answers one after the other. Once they are this far behind, they wait
+// less.
+constexpr Nanos kBehindNs = 200 * kMilli;
+constexpr Nanos kHurriedPeerTimeoutNs = 100 * kMilli;
 constexpr std::uint64_t kUsualEvery = 8;
 // A solver's generations take less time than finding their median does.
 constexpr Nanos kLeastUsualPeriodNs = kMilli;
@@ -34,7 +39,7 @@ Recorder::Recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity, 
       owed_(info.first),
       name_(info.name),
       window_(info.first, info.members.size()),
-      peers_(id, info.members, shared.post),
+      peers_(id, info.members, shared.layout.world().members(), shared.post),
       senders_(id, shared.layout, shared.post) {
   sink_.open(id_, info);
 }
@@ -195,9 +200,17 @@ void Recorder::take_chains(Draft& draft) {
     record.chains.push_back(chain.take());
   }
   record.waited_on.value().op = record.chains[draft.waited_chain].links.front().op;
-  peers_.ask(record, draft.path_end_ns);
+  peers_.ask_about_links(record, tails_, draft.path_end_ns);
+  await_peers(draft);
+}
+
+bool Recorder::behind(const Draft& draft) {
+  return shared_.post.now() - draft.triggered > kBehindNs;
+}
+
+void Recorder::await_peers(const Draft& draft) {
   if (!peers_.awaits_answers()) return;
-  answers_due_ = shared_.post.now() + kPeerTimeoutNs;
+  answers_due_ = shared_.post.now() + (behind(draft) ? kHurriedPeerTimeoutNs : kPeerTimeoutNs);
   shared_.answers_due = std::min(shared_.answers_due, answers_due_);
 }
 
@@ -210,15 +223,18 @@ bool Recorder::conclude(Draft& draft) {
     drop("its cause had left the rings, and too many other delays had to be kept");
     return true;
   }
-  peers_.set_scopes(record);
   draft.has_causes = true;
+  if (record.cause) peers_.ask_about_causes(record, behind(draft));
+  await_peers(draft);
   senders_.ask(record, draft.way_up, draft.triggered);
   return hand_over(record);
 }
 
 bool Recorder::hand_over(Record& record) {
   // A sender is waited for as a walk is, since without its answer the wrong thing may be blamed.
-  if (senders_.awaits_answers() && !closed_) return false;
+  if (closed_) peers_.give_up();
+  if (peers_.awaits_answers() || (senders_.awaits_answers() && !closed_)) return false;
+  peers_.set_scopes(record);
   repeated_pauses_.remove_from(record);
   held_.add(record,
             std::clamp(kAllHeldLinks / shared_.recorders, kFewestHeldLinks, kMostHeldLinks));

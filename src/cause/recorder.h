@@ -84,6 +84,8 @@ class Recorder {
   std::optional<Nanos> usual_ns(Nanos duration_ns);
   bool finish(Draft& draft);
   void take_chains(Draft& draft);
+  bool behind(const Draft& draft);
+  void await_peers(const Draft& draft);
   bool conclude(Draft& draft);
   bool hand_over(Record& record);
   void account_for(const Record& record);

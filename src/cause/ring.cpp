@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace lastin {
 
@@ -21,6 +22,8 @@ void Ring::occupy_memory() {
 void Ring::keep_arrival(RingEntry& entry) {
   const std::size_t room = arrival_capacity();
   if (arrivals_.size() < room) {
+    const auto oldest = static_cast<std::ptrdiff_t>(std::exchange(oldest_arrival_, 0));
+    std::ranges::rotate(arrivals_, arrivals_.begin() + oldest);
     arrivals_.reserve(room);
     arrivals_.push_back(std::move(entry));
     return;

@@ -1,6 +1,8 @@
 // A node's recent ops, in fixed memory. The oldest entry makes way for the newest.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -51,8 +53,8 @@ struct RingEntry {
   Nanos typical_ns = kUnknown;
   Nanos wait_ns = 0;
   bool unusual = false;
-  bool arrived = false;        // A walk may start here.
   std::uint8_t far_walks = 0;  // Of barriers whose walks had crossed several others to get here.
+  std::uint32_t arrived = 0;   // The generations whose walks may start here.
   Release release;
   PathSummary summary;  // Up to and including this op.
 };
@@ -70,12 +72,15 @@ class Ring {
     if (entries_.size() < capacity_) grow();
     RingEntry& entry = entries_[index_of(id)];
     prefetch(entries_.data() + (count_ & (capacity_ - 1)));
-    if (entry.arrived) keep_arrival(entry);
+    if (entry.arrived > 0) keep_arrival(entry);
     entry.id = id;
-    entry.arrived = false;
+    entry.arrived = 0;
     entry.far_walks = 0;
     return entry;
   }
+  // This node has arrived at that many more generations that have yet to trigger, or fewer. Each
+  // one's arrival stays until then, and for as long again.
+  void count_open(std::int64_t change) { most_open_ = std::max(most_open_, open_ += change); }
   // Null once it has made way.
   RingEntry* find(OpId id);
   [[nodiscard]] OpId newest() const { return OpId{count_}; }
@@ -83,7 +88,10 @@ class Ring {
 
  private:
   [[nodiscard]] std::size_t index_of(OpId id) const { return (raw(id) - 1) & (capacity_ - 1); }
-  [[nodiscard]] std::size_t arrival_capacity() const { return capacity_ / 4 + 1; }
+  [[nodiscard]] std::size_t arrival_capacity() const {
+    const std::size_t least = capacity_ / 4 + 1;
+    return least * std::bit_ceil(1 + 2 * static_cast<std::size_t>(most_open_) / least);
+  }
   // The next entry was last used a whole ring ago, and has left the cache.
   static void prefetch(const RingEntry* entry) {
     for (std::size_t at = 0; at <= sizeof(RingEntry); at += 64) {
@@ -98,6 +106,8 @@ class Ring {
   std::vector<RingEntry> entries_;
   std::vector<RingEntry> arrivals_;  // A ring too, ascending from `oldest_arrival_`.
   std::size_t oldest_arrival_ = 0;
+  std::int64_t open_ = 0;
+  std::int64_t most_open_ = 0;
 };
 
 }  // namespace lastin

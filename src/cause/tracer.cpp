@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cause/cause.h"
+
 namespace lastin {
 
 void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out) {
@@ -13,11 +15,14 @@ void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out
 
 Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream, ByteReader& in,
                      PathSummary& likely) {
-  return {{DelayedBy::message, {envelope.from, in.id<OpId>()}},
+  const auto sender = in.id<OpId>();
+  const Nanos transit_ns = envelope.bracket->transit_ns(decode_peer_time(in), envelope.received);
+  return {{DelayedBy::message, {envelope.from, sender}},
           envelope.received,
-          envelope.bracket->transit_ns(decode_peer_time(in), envelope.received),
+          transit_ns,
           stream.decode(in, likely),
-          envelope.far};
+          envelope.far,
+          envelope.held_up_ns(transit_ns)};
 }
 
 Tracer::Tracer(std::size_t ring_ops, Typicals& typicals, Names& names,
@@ -32,6 +37,11 @@ Kind& Tracer::kind(KindId id, const Label& label) {
   const auto [entry, fresh] = kinds_.try_emplace(id, id, label, typicals_, self_);
   if (fresh) names_.define(raw(id), label);
   return entry->second;
+}
+
+const Kind* Tracer::find_kind(KindId id) const {
+  const auto found = kinds_.find(id);
+  return found == kinds_.end() ? nullptr : &found->second;
 }
 
 Kind& Tracer::unjudged(std::string_view name) {
@@ -67,8 +77,9 @@ Origin Tracer::origin_of(BarrierId barrier, const Trigger& trigger) {
   return origin;
 }
 
-Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended) {
-  const RingEntry& entry = add_link(kind, ready, nullptr, {}, began, ended);
+Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
+                      Nanos polled_ns) {
+  const RingEntry& entry = add_link(kind, ready, nullptr, {}, began, ended, polled_ns);
   return {{DelayedBy::event, {self_, entry.id}}, ended, 0, entry.summary};
 }
 
@@ -98,10 +109,11 @@ void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, Loca
 // An op that queued has two branches, whose paths mostly part not far back. So the difference of
 // their excess is what happened on one alone.
 const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
-                                  std::optional<Hog> hog, LocalTime began, LocalTime ended) {
+                                  std::optional<Hog> hog, LocalTime began, LocalTime ended,
+                                  Nanos polled_ns) {
   Stalls stalls;
   if (ready.release.by == DelayedBy::message) {
-    kind.waits.carried({ready.release.from.node, ready.at, nullptr, ready.far}, ready.elapsed_ns,
+    kind.waits.carried(ready.release.from.node, ready.far, ready.elapsed_ns, ready.held_up_ns,
                        stalls);
   }
   const Nanos ready_excess_ns = ready.summary.end.excess_ns;
@@ -115,8 +127,8 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
   if (queued) {
     const Nanos lead_ns = ready_excess_ns - before.end.excess_ns;
     // What the kind's previous run had seen is no reason for this one to be late.
-    const Nanos late_ns = std::min(lead_ns, std::max<Nanos>(news_ns, 0)) +
-                          (stalls.all().empty() ? 0 : excess_ns(stalls.all().front()));
+    Nanos late_ns = std::min(lead_ns, std::max<Nanos>(news_ns, 0));
+    for (const Stall& stall : stalls.all()) late_ns += excess_ns(stall);
     // The precondition is to blame if without its excess the op would have had the worker first.
     by_worker = late_ns <= 0 || ready.at - late_ns > holder->began;
     if (hog && (!by_worker || hog->cost_ns <= std::max(late_ns, -lead_ns - hog->charged_ns)))
@@ -151,7 +163,13 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
     holder->as_holder.reset();
   }
   if (!kind.judged) return entry;
-  typicals_.add(kind.durations, entry.duration_ns);
+  kind.has_run = true;
+  if (entry.unusual && entry.duration_ns - entry.typical_ns >= kLeastJudgedNs) {
+    if (long_runs_.size() == kMostLongRuns) long_runs_.pop_front();
+    const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
+    long_runs_.push_back({what, kind.id, entry.id, entry.summary.end});
+  }
+  typicals_.add(kind.durations, entry.duration_ns + polled_ns);
   const bool had_op = holder != nullptr && holder->end.release.from.op != OpId{};
   ++kind.totals.runs;
   kind.totals.work_ns += std::max<Nanos>(entry.duration_ns, 0);
@@ -209,8 +227,10 @@ void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingE
   entry.release.stalls = std::make_shared<WaitStalls>(std::move(all));
 }
 
-void Tracer::arrived(OpId op) {
-  if (RingEntry* entry = ring_.find(op)) entry->arrived = true;
+void Tracer::arrived(OpId op, std::optional<OpId> instead) {
+  if (RingEntry* entry = ring_.find(op)) ++entry->arrived;
+  if (!instead) return ring_.count_open(1);
+  if (RingEntry* entry = ring_.find(*instead)) --entry->arrived;
 }
 
 }  // namespace lastin

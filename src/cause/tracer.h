@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <unordered_map>
 
@@ -31,7 +32,10 @@ struct Kind {
   WaitJudge waits;
   Nanos previous_excess_ns = 0;      // On the path to its previous run's precondition.
   std::array<Nanos, 2> queued_ns{};  // Of its latest runs that met no hog.
-  OpTotals totals;                   // Since they were last taken.
+  // Where on the path its first and latest runs ended that were too short to get a link.
+  std::optional<std::pair<Nanos, Nanos>> unlinked_ns;
+  bool has_run = false;
+  OpTotals totals;  // Since they were last taken.
   Label label;
 };
 
@@ -43,6 +47,7 @@ struct Origin {
   PathSummary summary;   // Up to the end of `release.from`, with the stalls since.
   // If a message brought it: how that came, apart from the time and the bracket.
   bool far = false;
+  Nanos held_up_ns = 0;  // By this node.
 
   [[nodiscard]] bool ends_op() const {
     return release.by == DelayedBy::event || release.by == DelayedBy::spawn;
@@ -62,6 +67,8 @@ Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream, ByteRe
 
 class Tracer {
  public:
+  static constexpr std::size_t kMostLongRuns = 256;
+
   Tracer(std::size_t ring_ops, Typicals& typicals, Names& names, const GenerationStarts& starts,
          NodeId self);
 
@@ -72,8 +79,13 @@ class Tracer {
   // A kind for stretches of work that have no typical duration.
   Kind& unjudged(std::string_view name);
 
-  // Adds an op that `ready` released to the ring, and returns its end as an origin.
-  Origin record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended);
+  // Null if this node has no such kind.
+  [[nodiscard]] const Kind* find_kind(KindId id) const;
+
+  // Adds an op that `ready` released to the ring, and returns its end as an origin. The kind's
+  // typical duration takes in the `polled_ns` before it too.
+  Origin record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
+                Nanos polled_ns = 0);
   // Optional, and of use only with several workers: tells of an op that may keep one to itself.
   void begin_on(std::size_t worker, const Kind& kind, LocalTime now) {
     worker_log_.begin(worker, kind.id, kind.durations.baseline(), now);
@@ -90,8 +102,8 @@ class Tracer {
   // A chain starts at, and a message comes from, an op of this node. So unless `origin` is the end
   // of one, this adds an empty op after it.
   Origin as_op(Origin origin, Post& post);
-  // The op is an arrival at the barrier.
-  void arrived(OpId op);
+  // The op is this node's latest arrival at a generation. `instead` was so far, if any was.
+  void arrived(OpId op, std::optional<OpId> instead);
   // Adds stalls that end where the summary does, and followed the op `before`.
   void add_outliers(const Stalls& stalls, OpId before, PathSummary& summary) const;
   // The origin of whatever waits for a trigger.
@@ -106,6 +118,8 @@ class Tracer {
   PathSummary& likely_summary() { return likely_summary_; }
   Typicals& typicals() { return typicals_; }
   Ring& ring() { return ring_; }
+  // The latest runs that lost a millisecond or more, oldest first. They outlast the ring.
+  [[nodiscard]] const std::deque<Outlier>& long_runs() const { return long_runs_; }
 
  private:
   // The op that last had a worker.
@@ -118,7 +132,7 @@ class Tracer {
 
   // `holder` is null if the op needed no worker.
   const RingEntry& add_link(Kind& kind, const Origin& ready, Holder* holder, std::optional<Hog> hog,
-                            LocalTime began, LocalTime ended);
+                            LocalTime began, LocalTime ended, Nanos polled_ns = 0);
   // Sets all but the id. `stalls` are those of the wait.
   void fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
             const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began, LocalTime ended);
@@ -133,6 +147,7 @@ class Tracer {
   std::unordered_map<KindId, Kind> kinds_;
   std::vector<Holder> holders_;
   WorkerLog worker_log_;
+  std::deque<Outlier> long_runs_;
   std::optional<LocalTime> last_end_;
 };
 

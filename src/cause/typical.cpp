@@ -174,18 +174,30 @@ WaitJudge::WaitJudge(Typicals& typicals, std::uint64_t subject, NodeId self)
       near_(typicals.series(subject ^ hash_name("carried within a host"))),
       far_(typicals.series(subject ^ hash_name("carried between hosts"))) {}
 
-void WaitJudge::carried(const Envelope& envelope, Nanos duration_ns, Stalls& stalls) {
-  Series& series = envelope.far ? far_ : near_;
+void WaitJudge::carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_ns,
+                        Stalls& stalls) {
+  Series& series = far ? far_ : near_;
   typicals_.add(series, duration_ns);
-  if (duration_ns <= kFloorNs) return;
-  judge(series, {CauseKind::message, envelope.from, self_, duration_ns}, stalls);
+  if (duration_ns <= kFloorNs || !unusual(series, duration_ns)) return;
+  // What a receiver usually takes to acknowledge is part of the typical transit.
+  const Nanos own_ns =
+      std::min(held_up_ns, duration_ns - series.baseline().value_or(Baseline{}).median_ns);
+  if (own_ns > kFloorNs) {
+    stalls.add({CauseKind::relay, self_, self_, own_ns});
+    duration_ns -= own_ns;
+  }
+  judge(series, {CauseKind::message, from, self_, duration_ns}, stalls);
+}
+
+bool WaitJudge::unusual(const Series& series, Nanos duration_ns) {
+  const Baseline baseline = series.baseline().value_or(Baseline{});
+  const Nanos floor_ns = series.baseline() ? kFloorNs : kUnknownWaitFloorNs;
+  return duration_ns > baseline.limit_ns(std::max(floor_ns, baseline.median_ns / 2));
 }
 
 void WaitJudge::judge(const Series& series, Stall stall, Stalls& stalls) {
-  const Baseline baseline = series.baseline().value_or(Baseline{});
-  const Nanos floor_ns = series.baseline() ? kFloorNs : kUnknownWaitFloorNs;
-  if (stall.duration_ns <= baseline.limit_ns(std::max(floor_ns, baseline.median_ns / 2))) return;
-  stall.typical_ns = baseline.median_ns;
+  if (!unusual(series, stall.duration_ns)) return;
+  stall.typical_ns = series.baseline().value_or(Baseline{}).median_ns;
   stalls.add(stall);
 }
 

@@ -125,12 +125,17 @@ class WaitJudge final : public Judge {
     if (duration_ns > kFloorNs)
       judge(holds_, {CauseKind::relay, self_, self_, duration_ns}, stalls);
   }
-  void carried(const Envelope& envelope, Nanos duration_ns, Stalls& stalls) override;
+  void carried(const Envelope& envelope, Nanos duration_ns, Stalls& stalls) override {
+    carried(envelope.from, envelope.far, duration_ns, envelope.held_up_ns(duration_ns), stalls);
+  }
+  // For `held_up_ns` of that time, this node kept the message from coming.
+  void carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_ns, Stalls& stalls);
 
  private:
   // Waking an idle core can take 100 us on a healthy machine.
   static constexpr Nanos kFloorNs = 250 * kMicro;
 
+  static bool unusual(const Series& series, Nanos duration_ns);
   static void judge(const Series& series, Stall stall, Stalls& stalls);
 
   Typicals& typicals_;

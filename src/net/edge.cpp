@@ -91,9 +91,7 @@ void Edge::owe_ack(std::size_t bytes, LocalTime received) {
   unacked_bytes_ += bytes;
   ++unacked_datagrams_;
   ack_due_ = std::min(ack_due_, received + kAckDelayNs);
-  if (unacked_bytes_ >= kWindowBytes / 4 || unacked_datagrams_ >= kWindowDatagrams / 4) {
-    owes_datagram_ = true;
-  }
+  if (holds_much()) owes_datagram_ = true;
 }
 
 LocalTime Edge::next_timer() const {

@@ -1,6 +1,9 @@
 // One node's end of its connection with one peer: what to send and when, and what was heard.
 #pragma once
 
+#include <utility>
+
+#include "arrival/holdups.h"
 #include "net/pairing.h"
 #include "record/message.h"
 
@@ -41,6 +44,12 @@ class Edge {
   // until the next call.
   void fill(Datagram& datagram, LocalTime now, Lane last = Lane::profiler);
 
+  // Call once the datagrams have left, since a pause may come between fill() and that.
+  template <class Clock>
+  void on_transmitted(Clock& clock) {
+    if (holding_since_) holdups_.add({*std::exchange(holding_since_, std::nullopt), clock.now()});
+  }
+
   // For each datagram: this first, and then accept() for each lane.
   void on_header(const Datagram& datagram, const Stamp& received);
   // Calls `deliver(message, received)` for each message that is now complete, and returns whether
@@ -54,6 +63,7 @@ class Edge {
     owe_ack(state.chunk->bytes.size(), received);
     const bool fresh = in_[raw(lane)].accept(*state.chunk, received, deliver);
     owes_datagram_ = owes_datagram_ || !fresh;
+    if (fresh && lane == Lane::application && holds_much()) holding_since_ = received;
     return fresh && state.chunk->overdue;
   }
 
@@ -62,6 +72,7 @@ class Edge {
 
   [[nodiscard]] const EdgeConfig& config() const { return config_; }
   [[nodiscard]] const Bracket& bracket() const { return pairing_.bracket(); }
+  [[nodiscard]] const Holdups& holdups() const { return holdups_; }
   Pairing& pairing() { return pairing_; }
   [[nodiscard]] bool watched() const { return watched_; }
   [[nodiscard]] bool settled(Lane lane) const { return out_[raw(lane)].settled(); }
@@ -74,6 +85,9 @@ class Edge {
 
  private:
   void owe_ack(std::size_t bytes, LocalTime received);
+  [[nodiscard]] bool holds_much() const {
+    return unacked_bytes_ >= kWindowBytes / 4 || unacked_datagrams_ >= kWindowDatagrams / 4;
+  }
 
   EdgeConfig config_;
   std::array<Outflow, kLanes> out_;
@@ -90,6 +104,9 @@ class Edge {
   std::uint64_t peer_serial_ = 0;  // The highest that has come.
   std::size_t unacked_bytes_ = 0;
   std::size_t unacked_datagrams_ = 0;
+  std::optional<LocalTime>
+      holding_since_;  // The latest bytes came, of much that is unacknowledged.
+  Holdups holdups_;
   LocalTime ack_due_ = LocalTime::never();
   LocalTime heard_;
   LocalTime unheard_since_ = LocalTime::never();  // By the peer, as its latest datagram says.

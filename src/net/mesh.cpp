@@ -146,6 +146,7 @@ void Mesh::flush(Lane last) {
       datagram_.clear();
       datagram.encode(datagram_);
       wire_.transmit(datagram.to, datagram_.view(), datagram.stamped ? datagram.sent->number : 0);
+      edge.on_transmitted(*this);
     }
     if (time && edge.bulky()) bulky_until_ = *time + kBulkyNs;
     peer->listed = edge.can_send();
@@ -180,7 +181,7 @@ void Mesh::on_datagram(std::string_view bytes, const Stamp& received) {
     const auto take = [&](std::string_view message, LocalTime at) {
       contain(lane, from, [&] {
         check_lane(message, lane);
-        const Envelope envelope{from, at, &edge.bracket(), edge.config().far};
+        const Envelope envelope{from, at, &edge.bracket(), edge.config().far, &edge.holdups()};
         lane == Lane::application ? deliver(message, envelope) : deferred_.push(message, envelope);
       });
     };

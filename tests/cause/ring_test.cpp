@@ -13,10 +13,10 @@ RC_GTEST_PROP(Ring, KeepsRecentOpsAndOlderArrivals, ()) {
   for (auto left = between(0, 500); left > 0; --left) {
     RingEntry& entry = ring.add();
     RC_ASSERT(raw(entry.id) == arrived.size());
-    RC_ASSERT(!entry.arrived);
+    RC_ASSERT(entry.arrived == 0U);
     entry.duration_ns = static_cast<Nanos>(3 * raw(entry.id));
-    entry.arrived = one_in(arrival_odds);
-    arrived.push_back(entry.arrived);
+    entry.arrived = one_in(arrival_odds) ? 1 : 0;
+    arrived.push_back(entry.arrived > 0);
   }
 
   RC_ASSERT(ring.find(OpId{}) == nullptr && ring.find(OpId{arrived.size()}) == nullptr);

@@ -1,43 +1,34 @@
 """Tests that take the whole machine. ctest runs nothing beside this file."""
 
-import statistics
-
-from bench import accuracy
-from conftest import CORES, json_lines, wait_until
+from conftest import BUILD, CORES, json_lines, wait_until
 from live_run import SAMPLE_NODE, SANITIZED, check_totals, saved
-from rates import RATE_95, Trial, Verdict, check_rate
+
+RETURN_NS = 2000  # How long an op may take to return, by docs/answers.md.
+TIE_NS = 100
 
 
-def test_arrivals_half_a_microsecond_apart_are_told_apart(lastin):
-    """By the driver's own readings of CLOCK_MONOTONIC, which the runtime neither sees nor uses.
+def test_ends_on_one_clock_are_a_tie_within_the_time_to_return_and_told_apart_beyond(lastin):
+    """Each op's end lies between a reading in its body and one after the runtime has left it.
 
-    A pair that the machine placed further apart is too easy to count, and a closer one is void.
-    The driver reads before its op returns, so it cannot prove the other node a wrong answer.
-    """
-    places = [accuracy.Placement(step, (step % 2, 1 - step % 2), 0.5) for step in range(200)]
-    workload = lastin.workload(accuracy.workload(2, places, 4000, 1, one_clock=True))
-    margins_ns = []
+    Every pair is judged by what those prove, so a stall of the machine can only cost a pair."""
+    judged = {"tie": 0, "apart": 0}
 
     def run_job():
-        lastin.run("replay", workload, "--truth", "truth.jsonl")
-        truth = json_lines((lastin.folder / "truth.jsonl").read_text())
-        ready = {row["generation"]: row["ready"] for row in truth}
-        trials = []
-        for place, record in zip(places, lastin.json("list", "step"), strict=True):
-            pair = accuracy.Trial(place, ready[place.step], record, 0)
-            evidence = {"truth": pair.ready, "ready_last": record["ready_last"]}
-            if not pair.placed():
-                if pair.ready[0][1] - pair.ready[1][1] < 1000 * place.gap_us:
-                    trials.append(Trial(Verdict.VOID, evidence))
-            elif record["ready_last"] == [pair.later]:
-                trials.append(Trial(Verdict.RIGHT, evidence))
-                margins_ns.append(record["margin_ns"])
-            else:
-                trials.append(Trial(Verdict.MISS, evidence))
-        return trials
+        lastin.run("run", "-n", 2, "--", BUILD / "bin" / "placed_ends")
+        logs = [json_lines((lastin.folder / f"ends-{node}").read_text()) for node in range(2)]
+        for *ends, record in zip(*logs, lastin.json("list", "step"), strict=True):
+            evidence = ends, record["ready_last"]
+            for node, ((from_ns, to_ns), (other_from_ns, other_to_ns)) in enumerate(
+                    [ends, ends[::-1]]):
+                if other_to_ns - from_ns <= RETURN_NS + TIE_NS:
+                    assert node in record["ready_last"], evidence
+                    judged["tie"] += other_from_ns - from_ns > 5 * TIE_NS
+                elif other_from_ns - to_ns > RETURN_NS + TIE_NS:
+                    assert record["ready_last"] == [1 - node], evidence
+                    judged["apart"] += other_from_ns - to_ns < RETURN_NS + 5 * TIE_NS
+        return SANITIZED or min(judged.values()) >= 10
 
-    check_rate(RATE_95, lambda: wait_until(run_job, 120, "a pair placed as asked"))
-    assert 400 <= statistics.median(margins_ns) <= 600
+    wait_until(run_job, 120, "pairs on both sides of the limit")
 
 
 def test_run_starts_many_nodes_and_records_them(lastin):

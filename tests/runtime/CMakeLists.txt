@@ -1,1 +1,5 @@
 lastin_test(runtime lastin_tasks test_support)
+
+# A node of a run, which tests/e2e/test_full_size.py starts.
+add_executable(placed_ends programs/placed_ends.cpp)
+target_link_libraries(placed_ends PRIVATE lastin)

@@ -1,107 +1,12 @@
 // Cases that a workload file cannot express, as programs on the public API.
 #include <fmt/format.h>
 
-#include <deque>
+#include <thread>
 
-#include "scenario.h"
+#include "program.h"
 
 namespace lastin::oracle {
 namespace {
-
-constexpr std::uint32_t kNodes = 20;
-constexpr std::uint32_t kMembers = 14;
-
-class Program : public Scenario {
- protected:
-  Program() : simulation_(config(), &ledger_) {
-    for (std::uint32_t node = 0; node < kNodes; ++node) {
-      runtimes_.emplace_back(simulation_.machine(NodeId{node}));
-    }
-  }
-
-  static sim::SimulationConfig config() {
-    const Json workload = calm(R"({"nodes": 20, "steps": 1, "ops": [{"name": "x", "us": 1}]})");
-    return sim::configure(parse_workload(workload.dump()), {}, 2 * kMicro);
-  }
-
-  // An op that takes `length_ns` and up to 1% more, and whose body is `body`.
-  Event spend(std::uint32_t node, std::string_view name, const Event& after, Nanos length_ns,
-              const std::function<void()>& body = {}) {
-    length_ns += random_.up_to(length_ns / 100);
-    return runtimes_[node].spawn(runtimes_[node].op(name), after, [=, this] {
-      if (body) body();
-      simulation_.machine(NodeId{node})->spend(length_ns);
-    });
-  }
-
-  // A member's whole program: `count` steps of one op.
-  void step_through(std::uint32_t node, const Barrier& barrier, const Event& after,
-                    std::uint64_t generation, std::uint64_t count, Nanos length_ns) {
-    if (count == 0) return;
-    spend(node, "work", after, length_ns, [=, this] {
-      barrier.arrive(generation);
-      step_through(node, barrier, barrier.triggered(generation), generation + 1, count - 1,
-                   length_ns);
-    });
-  }
-
-  // Reads the winner of each generation as it triggers.
-  void watch(std::uint32_t node, const Barrier& barrier, std::uint64_t generation,
-             std::uint64_t count) {
-    if (count == 0) return;
-    spend(node, "watch", barrier.triggered(generation), 0, [=, this] {
-      winners_[node].push_back(barrier.winner(generation));
-      watch(node, barrier, generation + 1, count - 1);
-    });
-  }
-
-  void run_to_the_end() {
-    for (Runtime& runtime : runtimes_) runtime.finish();
-    ASSERT_TRUE(simulation_.run_until({600 * kSecond}));
-    EXPECT_THAT(ledger_.complaints, testing::IsEmpty());
-  }
-
-  // Each node from `first_node` on saw exactly the winners that the records hold.
-  void expect_winners(std::uint32_t first_node, std::uint64_t count) {
-    const std::vector<Record>& records = ledger_.log("step").records;
-    ASSERT_EQ(records.size(), count);
-    for (std::uint32_t node = first_node; node < kNodes; ++node) {
-      ASSERT_EQ(winners_[node].size(), count) << "node " << node;
-      ASSERT_TRUE(winners_[node] == winners_.back()) << "node " << node;
-    }
-    for (std::uint64_t index = 0; index < count; ++index) {
-      const Winner& winner = winners_.back()[index];
-      const WaitedOn& saved = records[index].waited_on.value();
-      ASSERT_TRUE(winner.known);
-      ASSERT_EQ(
-          std::tuple(winner.node, winner.op_id, winner.precondition, winner.ready_ns),
-          std::tuple(raw(saved.node), raw(saved.op_id), raw(saved.precondition), saved.ready_ns));
-      ASSERT_EQ(winner.ready_last.at(0), raw(records[index].ready_last));
-      ASSERT_TRUE(winner.more_ties || winner.ready_last.size() == records[index].ties.size() + 1);
-    }
-  }
-
-  // What the program's own threads do, as they cannot block here.
-  void pass(Nanos length_ns) { simulation_.run_until(simulation_.now() + length_ns); }
-  void poll(const std::vector<Event>& events) {
-    while (!std::ranges::all_of(events, &Event::triggered)) pass(5 * kMicro);
-  }
-  std::vector<Barrier> start_all() {
-    std::vector<Barrier> barriers;
-    std::vector<Event> started;
-    for (Runtime& runtime : runtimes_) barriers.push_back(runtime.barrier("step"));
-    for (Runtime& runtime : runtimes_) started.push_back(runtime.start());
-    poll(started);
-    return barriers;
-  }
-
-  Ledger ledger_;
-  sim::Simulation simulation_;
-  std::deque<Runtime> runtimes_;
-  std::array<std::vector<Winner>, kNodes> winners_;
-  sim::Random random_{GetParam()};
-  BarrierOptions options_{.members = {{0, kMembers - 1}}};
-};
 
 TEST_P(Program, AllSubscribersGetTheSameWinnersAsGenerationsPass2To32) {
   options_.first_generation = (std::uint64_t{1} << 32) - 50;
@@ -217,6 +122,32 @@ TEST_P(Program, TheOwnThreadIsTheCauseWhenItIsSlowButNotWhenItOnlyWaited) {
   EXPECT_FALSE(records.at(kSlowOp + 1).cause) << describe(records.at(kSlowOp + 1));
   ASSERT_TRUE(blames(records.at(kSlowThread), CauseKind::op, culprit, "(main)"));
   EXPECT_NEAR(records.at(kSlowThread).cause.value().excess_ns(), 30e6, 0.2e6);
+}
+
+// A second thread of each node spawns an op of its own now and then, which nothing waits for.
+TEST_P(Program, ASecondThreadDoesNotHideTheDelayOfTheFirst) {
+  const std::vector<Barrier> barriers = start_all();
+  const std::uint32_t culprit = pick(0, kNodes - 1);
+  constexpr std::uint64_t kSlow = 60;
+  for (std::uint64_t step = 0; step <= kSlow; ++step) {
+    std::vector<Event> triggers;
+    for (std::uint32_t turn = 1; turn <= kNodes; ++turn) {
+      const std::uint32_t node = (culprit + turn) % kNodes;
+      for (int nap = 0; node == culprit && step == kSlow && nap < 20; ++nap) {
+        pass(10 * kMilli);
+        std::jthread([&] { spend(node, "log", {}, 0); });
+      }
+      barriers[node].arrive(step, spend(node, "work", {}, kMilli));
+      triggers.push_back(barriers[node].triggered(step));
+    }
+    poll(triggers);
+  }
+  run_to_the_end();
+  const Record& record = ledger_.log("step").records.at(kSlow);
+  ASSERT_TRUE(blames(record, CauseKind::op, culprit, "(main)"));
+  EXPECT_NEAR(record.cause.value().excess_ns(), 200e6, 1e6);
+  for (const Link& link : record.chains.at(0).links) EXPECT_NE(link.op.name(), "log");
+  EXPECT_EQ(record.chains.at(0).links.at(1).duration_ns / (10 * kMilli), 20);
 }
 
 TEST_P(Program, ARecorderThatRunsOutOfMemoryDropsTheRestAndTheProgramGoesOn) {

@@ -39,7 +39,8 @@ void ForeignBarrier::arrive(Generation generation, const Origin& after, EventId 
     refuse(fmt::format("generation {} is too far past {}, whose trigger was not reported here",
                        raw(generation), raw(open())));
   }
-  if (!count(generation, {}, core().profiler()->tracer().as_op(after, piggyback_), precondition)) {
+  if (!count(generation, {}, core().profiler()->tracer().as_op(after, piggyback_), precondition,
+             kReturnNs)) {
     refuse(fmt::format("generation {} has all {} arrivals of this node already", raw(generation),
                        shape().arrivals_per_node));
   }

@@ -3,6 +3,7 @@
 
 #include <exception>
 
+#include "clock/ticks.h"
 #include "lastin/lastin.hpp"
 #include "probe/tasks/executor.h"
 #include "probe/tasks/naming.h"
@@ -40,6 +41,10 @@ void throw_if_failed(const Held& node) {
       failure->sentence());
 }
 
+bool has_happened(const EventPtr& event) {
+  return !event || event->triggered.load(std::memory_order_acquire);
+}
+
 void refuse_in_body(std::string_view call) {
   if (Scheduler::in_body()) {
     throw std::logic_error(fmt::format("an op cannot call {}(): spawn another op instead", call));
@@ -49,7 +54,9 @@ void refuse_in_body(std::string_view call) {
 }  // namespace
 
 bool Event::triggered() const {
-  return !state_ || state_->triggered.load(std::memory_order_acquire);
+  if (has_happened(state_)) return true;
+  if (!Scheduler::in_body()) state_->polled.store(true, std::memory_order_relaxed);
+  return false;
 }
 
 std::span<const std::byte> Event::payload() const {
@@ -59,8 +66,9 @@ std::span<const std::byte> Event::payload() const {
 
 void Barrier::arrive(std::uint64_t generation, const Event& after,
                      std::span<const double> values) const {
+  const auto called = Scheduler::in_body() ? std::nullopt : std::optional(raw_now());
   const Held node(*executor_);
-  state_->arrive(Generation{generation}, values, after.state_);
+  state_->arrive(Generation{generation}, values, after.state_, called);
 }
 
 Event Barrier::triggered(std::uint64_t generation) const {
@@ -183,7 +191,7 @@ Event Runtime::receive(std::uint32_t from, std::uint64_t tag) {
 
 void Runtime::wait(const Event& event) {
   refuse_in_body("wait");
-  if (event.triggered()) return;
+  if (has_happened(event.state_)) return;
   {
     const Held node(*executor_);
     node->start();
@@ -191,7 +199,7 @@ void Runtime::wait(const Event& event) {
   }
   executor_->wait(*event.state_);
   const Held node(*executor_);
-  if (!event.triggered()) throw_if_failed(node);
+  if (!has_happened(event.state_)) throw_if_failed(node);
   node->scheduler().after_wait(*event.state_);
 }
 

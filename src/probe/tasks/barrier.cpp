@@ -2,25 +2,31 @@
 
 #include <fmt/format.h>
 
+#include "clock/ticks.h"
+
 namespace lastin {
 
 struct BarrierState::Arrival final : Effect {
   BarrierState* barrier = nullptr;
   Generation generation{};
   Values values;
+  Nanos call_ns = 0;  // From the program's call until the time that its origin has, at most.
 
   EventPtr perform() override { return barrier->perform(*this); }
 };
 
 void BarrierState::arrive(Generation generation, std::span<const double> values,
-                          const EventPtr& after) {
+                          const EventPtr& after, std::optional<LocalTime> called) {
   check_arrival(generation, values.size());
   auto arrival = std::make_shared<Arrival>();
   arrival->barrier = this;
   arrival->generation = generation;
   arrival->values.count = values.size();
   std::ranges::copy(values, arrival->values.numbers.begin());
-  scheduler_.issue(std::move(arrival), raw(id()), after);
+  scheduler_.issue(arrival, raw(id()), after);
+  if (called && arrival->awaited == 0 && scheduler_.return_ns() > 0) {
+    arrival->call_ns = raw_now() - *called;
+  }
 }
 
 EventPtr BarrierState::perform(const Arrival& arrival) {
@@ -31,7 +37,8 @@ EventPtr BarrierState::perform(const Arrival& arrival) {
                             raw(arrival.generation), name(), raw(open()), kMaxOpen));
     return nullptr;
   }
-  if (!count(arrival.generation, arrival.values, arrival.origin, arrival.precondition)) {
+  if (!count(arrival.generation, arrival.values, arrival.origin, arrival.precondition,
+             scheduler_.return_ns() + arrival.call_ns)) {
     core().fail(core().config().self, fmt::format("arrived too often at generation {} of \"{}\"",
                                                   raw(arrival.generation), name()));
   }

@@ -18,8 +18,10 @@ class BarrierState final : public BarrierEndpoint {
   BarrierState(BarrierId id, Core& core, Scheduler& scheduler)
       : BarrierEndpoint(id, core, core.mesh()), scheduler_(scheduler) {}
 
-  // Misuse throws std::invalid_argument.
-  void arrive(Generation generation, std::span<const double> values, const EventPtr& after);
+  // Misuse throws std::invalid_argument. A thread of the program's own gives the time of its call,
+  // by raw_now(), since it may have had to wait for the node.
+  void arrive(Generation generation, std::span<const double> values, const EventPtr& after,
+              std::optional<LocalTime> called);
   EventPtr triggered(Generation generation);
 
  private:

@@ -100,13 +100,22 @@ void BarrierEndpoint::check_arrival(Generation generation, std::size_t values) c
 }
 
 bool BarrierEndpoint::count(Generation generation, const Values& values, const Origin& end,
-                            EventId precondition) {
+                            EventId precondition, Nanos doubt_ns) {
   furthest_arrival_ = std::max(furthest_arrival_.value_or(generation), generation);
   review_duty();
   if (!judge_) return combiner_->arrive(generation, {values});
-  core_.profiler()->tracer().arrived(end.release.from.op);
-  return combiner_->arrive(generation, {values, end.release.from.op, precondition, end.at,
-                                        end.at - *core_.started(), end.summary});
+  const OpId op = end.release.from.op;
+  const std::optional<Candidate> latest = combiner_->own_latest(generation);
+  if (!combiner_->arrive(generation, {values, op, precondition, end.at, end.at - *core_.started(),
+                                      end.summary, doubt_ns})) {
+    return false;
+  }
+  // Only a node's latest arrival can head a chain.
+  if (!latest || end.at >= latest->ready.estimate) {
+    core_.profiler()->tracer().arrived(op,
+                                       latest ? std::optional(latest->arrival.op) : std::nullopt);
+  }
+  return true;
 }
 
 Generation BarrierEndpoint::open() const {
@@ -196,6 +205,9 @@ void BarrierEndpoint::on_tie_overflow(Generation generation, const NodeSet& node
 void BarrierEndpoint::deliver(const Trigger& trigger) {
   relay_.pass_on(trigger);
   core_.guard([&] { core_.profiler()->start_table().set(id_, trigger.descent.summary.end.at_ns); });
+  if (judge_ && combiner_ && shape_->arrivals_per_node > 0) {
+    core_.profiler()->tracer().ring().count_open(-1);
+  }
   start_announced_ = false;
   if (recorder_ != nullptr && (quiet_ticks_ >= kSlowTicks || trigger.generation == shape_->first))
     announce_start();

@@ -11,6 +11,9 @@
 
 namespace lastin {
 
+// A clock is read only after an op has returned, which on cold caches takes up to this long.
+inline constexpr Nanos kReturnNs = 2 * kMicro;
+
 class BarrierEndpoint : Combiner::Listener {
  public:
   // Arrivals and triggers go by `post`, which may be the core's mesh.
@@ -30,8 +33,10 @@ class BarrierEndpoint : Combiner::Listener {
 
   // Throws std::invalid_argument unless this node may arrive there with that many values.
   void check_arrival(Generation generation, std::size_t values) const;
-  // `end` is that of a local op. False if this node has already made all its arrivals there.
-  bool count(Generation generation, const Values& values, const Origin& end, EventId precondition);
+  // `end` is that of a local op, which may have come up to `doubt_ns` sooner. False if this node
+  // has already made all its arrivals there.
+  bool count(Generation generation, const Values& values, const Origin& end, EventId precondition,
+             Nanos doubt_ns);
   // Has a node that is no member sent the triggers.
   void subscribe(const NodeSet& members);
 

@@ -87,6 +87,10 @@ void Mail::deliver(Address address, std::string_view payload, const Origin& orig
   } else {
     event = scheduler_.make_event();
     unmatched_.emplace(address, Unmatched{event, sender_held});
+    // The sender may be held only for mail that has been claimed, and must hear of that.
+    Account& account = accounts_[address.first];
+    if (sender_held) ++account.holding;
+    if (sender_held && account.uncredited_bytes > 0) give_credit(address, false);
   }
   event->payload = payload;
   scheduler_.release(event, origin);
@@ -103,15 +107,23 @@ EventPtr Mail::receive(NodeId from, std::uint64_t tag) {
   }
   Unmatched message = std::move(first->second);
   unmatched_.erase(first);
+  if (message.sender_held) --accounts_[from].holding;
   claimed(address, message.event->payload.size(), message.sender_held);
   return std::move(message.event);
 }
 
 void Mail::claimed(Address address, std::size_t payload_bytes, bool sender_held) {
+  Account& account = accounts_[address.first];
+  account.uncredited_bytes += payload_bytes + kBytesPerEvent;
+  // Credit goes in lumps only while no sender can be waiting for it.
+  if (account.uncredited_bytes >= kCreditBytes || sender_held || account.holding > 0) {
+    give_credit(address, sender_held);
+  }
+}
+
+void Mail::give_credit(Address address, bool sender_held) {
   const auto [from, tag] = address;
   Account& account = accounts_[from];
-  account.uncredited_bytes += payload_bytes + kBytesPerEvent;
-  if (account.uncredited_bytes < kCreditBytes && !sender_held) return;
   ByteWriter& out = core_.mesh().compose(MessageType::credit);
   out.varint(std::exchange(account.uncredited_bytes, 0));
   out.u8(sender_held ? 1 : 0);

@@ -33,6 +33,7 @@ class Mail {
     std::uint64_t unclaimed_bytes = 0;   // Sent there.
     std::uint64_t unsent_bytes = 0;      // Payloads for there that wait for an event.
     std::uint64_t uncredited_bytes = 0;  // Claimed from there.
+    std::size_t holding = 0;             // Unclaimed messages from there that held their senders.
     // By tag, the senders that wait for room, or for their own message to be claimed. Without the
     // latter, one op's backlog could stop another that the receiver needs in order to catch up.
     std::multimap<std::uint64_t, EventPtr> held;
@@ -47,6 +48,7 @@ class Mail {
   EventPtr post(const Letter& letter);
   void deliver(Address address, std::string_view payload, const Origin& origin, bool sender_held);
   void claimed(Address address, std::size_t payload_bytes, bool sender_held);
+  void give_credit(Address address, bool sender_held);
 
   Core& core_;
   Scheduler& scheduler_;

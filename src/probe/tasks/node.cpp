@@ -2,8 +2,8 @@
 
 namespace lastin {
 
-Node::Node(NodeConfig config, Host& host)
-    : Core(std::move(config), host), scheduler_(*this), mail_(*this, scheduler_) {}
+Node::Node(NodeConfig config, Host& host, Nanos return_ns)
+    : Core(std::move(config), host), scheduler_(*this, return_ns), mail_(*this, scheduler_) {}
 
 void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
   if (type == MessageType::mail) {

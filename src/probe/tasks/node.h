@@ -11,7 +11,8 @@ namespace lastin {
 
 class Node final : public Core {
  public:
-  Node(NodeConfig config, Host& host);
+  // `return_ns` is how much later than an op's end the host may read its clock.
+  Node(NodeConfig config, Host& host, Nanos return_ns = 0);
 
   [[nodiscard]] bool has_ready_op() const { return !failure() && scheduler_.has_ready(); }
   // The next ready op, if a worker is free. It starts now.

@@ -44,7 +44,7 @@ class ThreadedProcess final : public Process {
  public:
   ThreadedProcess(Membership membership, std::uint32_t workers, ClockSkew skew)
       : host_(std::move(membership), skew),
-        node_(with_workers(host_.node_config(), workers), host_),
+        node_(with_workers(host_.node_config(), workers), host_, kReturnNs),
         listener_(host_, workers) {
     node_.guard([&] { node_.profiler()->occupy_memory(); });
     host_.flush(node_);

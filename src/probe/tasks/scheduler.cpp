@@ -26,8 +26,9 @@ EventState::~EventState() {
   }
 }
 
-Scheduler::Scheduler(Core& core)
+Scheduler::Scheduler(Core& core, Nanos return_ns)
     : core_(core),
+      return_ns_(return_ns),
       tracer_(core.profiler() != nullptr ? &core.profiler()->tracer() : nullptr),
       start_(make_event()),
       workers_(core.config().workers),
@@ -69,7 +70,7 @@ void Scheduler::before_wait() {
 }
 
 void Scheduler::after_wait(const EventState& event) {
-  if (own_thread_) own_thread_->resume(event.origin, core_.host().now());
+  if (own_thread_) core_.attempt([&] { own_thread_->resume(event.origin, core_.host().now()); });
 }
 
 void Scheduler::await_issuer(const EventPtr& waiter, std::uint64_t subject) {
@@ -78,8 +79,11 @@ void Scheduler::await_issuer(const EventPtr& waiter, std::uint64_t subject) {
   await(waiter, start_);
   // An effect that still waits for an event will follow that instead.
   const bool needs_op = waiter->role == EventState::Role::effect && waiter->awaited == 1;
-  if (own_thread_) core_.attempt([&] { own_thread_->call(subject, needs_op, core_.host().now()); });
-  release(waiter, own_thread_ ? own_thread_->origin() : untraced_);
+  const Origin* origin = &untraced_;
+  if (own_thread_) {
+    core_.attempt([&] { origin = &own_thread_->call(subject, needs_op, core_.host().now()); });
+  }
+  release(waiter, *origin);
 }
 
 EventPtr Scheduler::spawn(const char* name, Kind* kind, const EventPtr& after,
@@ -118,7 +122,7 @@ EventPtr Scheduler::perform(Effect& effect) {
 
 void Scheduler::trigger(EventState& event) {
   event.triggered.store(true, std::memory_order_release);
-  if (own_thread_) own_thread_->notice(event.origin);
+  if (own_thread_) own_thread_->notice(event.origin, event.polled.load(std::memory_order_relaxed));
   for (const EventPtr& waiter : event.waiters) release(waiter, event.origin);
   event.waiters.clear();
 }

@@ -12,7 +12,10 @@ namespace lastin {
 
 class Scheduler {
  public:
-  explicit Scheduler(Core& core);
+  Scheduler(Core& core, Nanos return_ns);
+
+  // As in Node. It is zero in virtual time.
+  [[nodiscard]] Nanos return_ns() const { return return_ns_; }
 
   // An event that waits for one call of release().
   EventPtr make_event();
@@ -74,6 +77,7 @@ class Scheduler {
   EventPtr perform(Effect& effect);
 
   Core& core_;
+  Nanos return_ns_;
   Tracer* tracer_;  // Null with profiling off.
   std::uint64_t events_ = 0;
   std::size_t unfinished_ops_ = 0;

@@ -1,0 +1,104 @@
+// Much mail, and many arrivals: who is held back, who is blamed, and what is kept.
+#include "program.h"
+
+namespace lastin::oracle {
+namespace {
+
+// Node 2 is stopped before a long message to it leaves, or at some point of its way.
+class PausedReceiver : public Program {
+ protected:
+  static constexpr sim::SimTime kSent{kSecond};
+
+  PausedReceiver() : Program(paused()) {}
+
+  static sim::SimulationConfig paused() {
+    sim::SimulationConfig chosen = config();
+    chosen.conditions.links.latency_ns = 50 * kMicro;
+    const sim::SimTime from = kSent + (static_cast<Nanos>(GetParam() % 4) * 130 - 100) * kMicro;
+    chosen.conditions.faults = {{.node = NodeId{2}, .from = from, .until = from + 60 * kMilli}};
+    return chosen;
+  }
+
+  void expect_blamed(int letters, std::size_t bytes) {
+    const Barrier step = runtimes_[2].barrier("alone", {.members = {{2, 2}}});
+    start_all();
+    Event last;
+    for (int letter = 0; letter < letters; ++letter) last = runtimes_[2].receive(1, 0);
+    step.arrive(0, spend(2, "unpack", last, 0));
+    simulation_.run_until(kSent);
+    for (int letter = 0; letter < letters; ++letter) {
+      runtimes_[1].send(2, 0, std::vector<std::byte>(bytes));
+      pass(2 * kMicro);
+    }
+    run_to_the_end();
+    const Record& record = ledger_.log("alone").records.at(0);
+    ASSERT_TRUE(blames(record, CauseKind::relay, 2));
+    EXPECT_NEAR(record.cause.value().excess_ns(), 60e6, 1e6);
+    EXPECT_THAT(record.other_causes, testing::IsEmpty());
+  }
+};
+
+TEST_P(PausedReceiver, IsBlamedForALongMessage) { expect_blamed(1, 1 << 20); }
+TEST_P(PausedReceiver, IsBlamedForManyShortMessages) { expect_blamed(400, 8); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PausedReceiver, seeds(4));
+
+class Flow : public Program {};
+
+// Each step's mail is just under the limit, and is asked for only once its sender is done.
+TEST_P(Flow, MailThatWasAskedForNeverHoldsASenderBack) {
+  constexpr std::uint64_t kSteps = 3;
+  const Barrier sender = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
+  const Barrier receiver = runtimes_[1].barrier("pair", {.members = {{0, 1}}});
+  start_all();
+  const std::vector<std::byte> block(64 << 10);
+  Event taken;
+  for (std::uint64_t step = 0; step < kSteps; ++step) {
+    sender.arrive(step, spend(0, "send", taken, 0, [&] {
+                    for (int i = 0; i < 127; ++i) runtimes_[0].send(1, 0, block);
+                  }));
+    taken = runtimes_[0].receive(1, 1);
+    receiver.arrive(step);
+    spend(1, "take", receiver.triggered(step), kMilli, [&] {
+      for (int i = 0; i < 127; ++i) runtimes_[1].receive(0, 0);
+      runtimes_[1].send(0, 1);
+    });
+  }
+  run_to_the_end();
+  EXPECT_EQ(ledger_.log("pair").records.size(), kSteps);
+}
+
+TEST_P(Flow, ThousandsOfArrivalsAGenerationAreAllSaved) {
+  constexpr std::uint32_t kTiles = 3'000;
+  const Barrier tiles = runtimes_[0].barrier("tiles", {{{0, 0}}, kTiles});
+  start_all();
+  for (std::uint64_t step = 0; step < 6; ++step) {
+    for (std::uint32_t tile = 0; tile < kTiles; ++tile)
+      tiles.arrive(step, spend(0, "tile", {}, 100));
+  }
+  run_to_the_end();
+  EXPECT_EQ(ledger_.log("tiles").records.size(), 6U);
+}
+
+TEST_P(Flow, ArrivalsAreKeptHoweverManyGenerationsAreOpen) {
+  constexpr std::uint64_t kOpen = 11'000;
+  const Barrier behind = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
+  const Barrier ahead = runtimes_[1].barrier("pair", {.members = {{0, 1}}});
+  start_all();
+  // Node 1 is last in all but the first, which holds them up.
+  for (std::uint64_t step = 1; step < kOpen; ++step) behind.arrive(step);
+  pass(kMilli);
+  for (std::uint64_t step = 0; step < kOpen; ++step) {
+    ahead.arrive(step);
+    pass(kMicro);
+  }
+  pass(kMilli);
+  behind.arrive(0);
+  run_to_the_end();
+  EXPECT_EQ(ledger_.log("pair").records.size(), kOpen);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Flow, seeds(1));
+
+}  // namespace
+}  // namespace lastin::oracle

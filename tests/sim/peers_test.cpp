@@ -1,0 +1,153 @@
+// A node is charged only for what its peers did not do alike.
+#include "program.h"
+
+namespace lastin::oracle {
+namespace {
+
+testing::AssertionResult has_scope(const Record& record, CauseScope scope, std::string_view op) {
+  if (record.cause && record.cause->scope == scope && record.cause->op.name() == op) {
+    return testing::AssertionSuccess();
+  }
+  return testing::AssertionFailure() << describe(record);
+}
+
+class Peers : public Scenario {
+ protected:
+  static void delay_all(Json& workload, std::string_view op, NodeRange nodes, std::uint64_t step,
+                        double us) {
+    for (std::uint32_t node = nodes.first; node <= nodes.last; ++node) {
+      workload["delays"].push_back(delay(op, node, step, us));
+    }
+  }
+};
+
+TEST_P(Peers, AreAskedAboutTheCauseHoweverManyOpsFollowIt) {
+  Json workload = calm(R"({"nodes": 4, "steps": 35, "barriers": {"step": "all"}, "ops": [
+    {"name": "first", "us": 2000, "after": [{"barrier": "step", "lag": 1}]}]})");
+  workload["delays"] = {delay("first", 2, 0, 5'000)};
+  delay_all(workload, "first", {0, 3}, 30, 400'000);
+  for (int op = 0; op < 30; ++op) {
+    const std::string name = "op" + std::to_string(op);
+    workload["ops"].push_back(
+        {{"name", name}, {"us", 10'000}, {"after", {{{"op", workload["ops"].back()["name"]}}}}});
+    delay_all(workload, name, {0, 3}, 30, 10'000);
+  }
+  workload["ops"].back()["arrive"] = "step";
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_TRUE(blames(trial.records().at(0), CauseKind::op, 2, "first"));
+  EXPECT_TRUE(has_scope(trial.records().at(30), CauseScope::all, "first"));
+  for (const Cause& cause : trial.records().at(30).other_causes) {
+    EXPECT_EQ(cause.scope, CauseScope::all);
+  }
+}
+
+TEST_P(Peers, AreAskedAgainInTheNextStep) {
+  for (const double own_us : {10'000, 100'000}) {
+    Json workload = calm(R"({"nodes": 4, "steps": 230, "barriers": {"step": "all"}, "ops": [
+      {"name": "work", "us": 5000, "jitter_us": 50, "after": [{"barrier": "step", "lag": 1}],
+       "arrive": "step"}]})");
+    workload["delays"] = {delay("work", 2, kSettled - 1, own_us), delay("work", 2, kSettled, 5'000),
+                          delay("work", 1, kSettled + 1, 100'000)};
+    delay_all(workload, "work", {0, 3}, kSettled, 100'000);
+    Trial trial(workload);
+    expect_sound(trial);
+    EXPECT_TRUE(has_scope(trial.records().at(kSettled - 1), CauseScope::node, "work"));
+    EXPECT_TRUE(has_scope(trial.records().at(kSettled), CauseScope::all, "work"));
+    EXPECT_TRUE(has_scope(trial.records().at(kSettled + 1), CauseScope::node, "work"));
+  }
+}
+
+TEST_P(Peers, AreTheNodesThatRunTheOpAndNotTheBarriersMembers) {
+  Json workload = calm(R"({"nodes": 40, "steps": 50, "groups": {"ocean": [0, 35], "air": [36, 39]},
+    "barriers": {"step": "ocean", "air": "air"}, "ops": [
+    {"name": "radiation", "on": "air", "us": 10000, "arrive": "air",
+     "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "advect", "on": "ocean", "us": 5000, "arrive": "step", "after": [{"barrier": "air"}]}]})");
+  workload["delays"] = {delay("radiation", 38, 0, 200'000), delay("radiation", 39, 45, 200'000),
+                        delay("radiation", 38, 45, 190'000)};
+  delay_all(workload, "radiation", {36, 39}, 40, 400'000);
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_TRUE(blames(trial.records().at(0), CauseKind::op, 38, "radiation"));
+  EXPECT_TRUE(has_scope(trial.records().at(40), CauseScope::all, "radiation"));
+  EXPECT_TRUE(has_scope(trial.records().at(45), CauseScope::node, "radiation"));
+}
+
+TEST_P(Peers, AnswerForARunThatHasLeftTheRings) {
+  Json workload = calm(R"({"nodes": 3, "steps": 18001, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 100, "after": [{"op": "work", "offset": 1, "lag": 1}]},
+    {"name": "check", "every": 9000, "us": 10, "after": [{"op": "work"}], "arrive": "step"}]})");
+  delay_all(workload, "work", {0, 2}, 500, 20'000);
+  workload["delays"].push_back(delay("work", 1, 9'500, 20'000));
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_TRUE(has_scope(trial.records().at(1), CauseScope::all, "work"));
+  EXPECT_TRUE(has_scope(trial.records().at(2), CauseScope::node, "work"));
+}
+
+TEST_P(Peers, DidAlikeOnlyIfAnOpKeptAWorkerThereToo) {
+  for (const bool on_all : {false, true}) {
+    Json workload = calm(R"({"nodes": 4, "steps": 70, "workers": 2, "barriers": {"step": "all"},
+      "ops": [{"name": "io", "us": 15000, "after": [{"barrier": "step", "lag": 1}]},
+      {"name": "a", "us": 10000, "after": [{"barrier": "step", "lag": 1}]},
+      {"name": "b", "us": 10000, "after": [{"barrier": "step", "lag": 1}]},
+      {"name": "c", "us": 10000, "after": [{"barrier": "step", "lag": 1}]},
+      {"name": "end", "us": 100, "arrive": "step", "after": [{"op": "a"}, {"op": "b"}, {"op": "c"}]}]})");
+    delay_all(workload, "io", on_all ? NodeRange{0, 3} : NodeRange{2, 2}, 40, 400'000);
+    Trial trial(workload);
+    expect_sound(trial);
+    for (std::uint64_t step = 41; step < 50; ++step) {
+      EXPECT_TRUE(
+          has_scope(trial.records().at(step), on_all ? CauseScope::all : CauseScope::node, "io"));
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Peers, seeds(1));
+
+class PeersOfAProgram : public Program {};
+
+TEST_P(PeersOfAProgram, JudgeTheOwnThreadToo) {
+  const std::vector<Barrier> barriers = start_all();
+  const std::uint32_t culprit = pick(0, kNodes - 1);
+  for (std::uint64_t step = 0; step <= 60; ++step) {
+    if (step == 60) pass(200 * kMilli);
+    std::vector<Event> triggers;
+    for (std::uint32_t turn = 1; turn <= kNodes; ++turn) {
+      const std::uint32_t node = (culprit + turn) % kNodes;
+      if (node == culprit && step == 0) pass(200 * kMilli);
+      barriers[node].arrive(step, spend(node, "work", {}, kMilli));
+      triggers.push_back(barriers[node].triggered(step));
+    }
+    poll(triggers);
+  }
+  run_to_the_end();
+  const std::vector<Record>& records = ledger_.log("step").records;
+  EXPECT_TRUE(blames(records.at(0), CauseKind::op, culprit, "(main)"));
+  EXPECT_FALSE(records.at(1).cause) << describe(records.at(1));
+  EXPECT_TRUE(has_scope(records.at(60), CauseScope::all, "(main)"));
+}
+
+TEST_P(PeersOfAProgram, AreFoundWhereFewAndScatteredNodesRunTheOp) {
+  const std::vector<Barrier> barriers = start_all();
+  for (std::uint32_t node = 0; node < kNodes; ++node) {
+    Event go;
+    for (std::uint64_t step = 0; step <= 30; ++step) {
+      const bool slow = step == 30 || (step == 0 && node == 3);
+      if (node == 3 || node == 7 || node == 13)
+        go = spend(node, "write", go, (slow ? 90 : 5) * kMilli);
+      barriers[node].arrive(step, go);
+      go = barriers[node].triggered(step);
+    }
+  }
+  run_to_the_end();
+  const std::vector<Record>& records = ledger_.log("step").records;
+  EXPECT_TRUE(blames(records.at(0), CauseKind::op, 3, "write"));
+  EXPECT_TRUE(has_scope(records.at(30), CauseScope::all, "write"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PeersOfAProgram, seeds(1));
+
+}  // namespace
+}  // namespace lastin::oracle
