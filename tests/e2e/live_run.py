@@ -8,6 +8,7 @@ import psutil
 from conftest import BUILD, LASTIN, free_ports, json_lines, wait_until
 
 SAMPLE_NODE = BUILD / "bin" / "sample_node"
+RETURN_NS = 3000  # What every ready time allows for its op to return, by docs/answers.md.
 SANITIZED = bool(os.environ.get("LASTIN_SANITIZER"))
 FOREVER = 10**9
 

@@ -1,9 +1,8 @@
 """Tests that take the whole machine. ctest runs nothing beside this file."""
 
 from conftest import BUILD, CORES, json_lines, wait_until
-from live_run import SAMPLE_NODE, SANITIZED, check_totals, saved
+from live_run import RETURN_NS, SAMPLE_NODE, SANITIZED, check_totals, saved
 
-RETURN_NS = 2000  # How long an op may take to return, by docs/answers.md.
 TIE_NS = 100
 
 

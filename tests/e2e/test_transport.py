@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from conftest import BUILD
-from live_run import (FOREVER, SAMPLE_NODE, check_totals, lockstep, replay_node, saved,
+from live_run import (FOREVER, RETURN_NS, SAMPLE_NODE, check_totals, lockstep, replay_node, saved,
                       wait_for_saved)
 
 STEPS = 60
@@ -19,7 +19,7 @@ def bracketed(lastin):
     """For each node that was ready last, whether its time had to be moved to the root's clock."""
     rows = lastin.json("list", "step")
     assert [row["state"] for row in rows] == ["saved"] * STEPS
-    return {(row["ready_last"][0], row["error_ns"] > 0) for row in rows[10:]}
+    return {(row["ready_last"][0], row["error_ns"] > RETURN_NS) for row in rows[10:]}
 
 
 @pytest.mark.parametrize("flags, more, expected", [

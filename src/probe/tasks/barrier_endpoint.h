@@ -12,7 +12,7 @@
 namespace lastin {
 
 // A clock is read only after an op has returned, which on cold caches takes up to this long.
-inline constexpr Nanos kReturnNs = 2 * kMicro;
+inline constexpr Nanos kReturnNs = 3 * kMicro;
 
 class BarrierEndpoint : Combiner::Listener {
  public:

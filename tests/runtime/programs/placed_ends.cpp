@@ -1,4 +1,4 @@
-// Two nodes end an op 0 to 4 us apart in each step. Each writes to the file ends-NODE, for each
+// Two nodes end an op 0 to 5 us apart in each step. Each writes to the file ends-NODE, for each
 // step, two readings of the clock between which its op ended.
 #include <ctime>
 #include <fstream>
@@ -37,7 +37,7 @@ int main() {
     const auto here_ns = static_cast<double>(now_ns());
     meet.arrive(n, {}, {&here_ns, 1});
     runtime.wait(meet.triggered(n));
-    const auto gap_ns = static_cast<std::int64_t>(n % 2 == runtime.node() ? n / 2 % 40 * 100 : 0);
+    const auto gap_ns = static_cast<std::int64_t>(n % 2 == runtime.node() ? n / 2 % 50 * 100 : 0);
     const auto until_ns = static_cast<std::int64_t>(meet.values(n)[0]) + kLeadNs + gap_ns;
     // The runtime frees a body once it has taken the op to be over.
     std::shared_ptr<End> end(&ends[n], [](End* over) { over->to_ns = now_ns(); });
