@@ -44,7 +44,8 @@ Delivery ship_solver(const SolverOptions& options) {
     shipper.open(steps_id, {std::string(kStepsLog), solver.barrier_info().members});
     steps.start(
         [each, seen = std::uint64_t{0}](std::size_t, const Label&, Generation, Nanos) mutable {
-          return seen++ % each == 0 ? std::optional(Generation{(seen - 1) / each}) : std::nullopt;
+          const StepBuilder::Begin begin{Generation{seen / each}};
+          return seen++ % each == 0 ? std::optional(begin) : std::nullopt;
         },
         StepBuilder::Output{
             [&](RecordColumns made) { shipper.append(steps_id, std::move(made)); }});

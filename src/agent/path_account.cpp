@@ -3,21 +3,51 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/main_loop.h"
+
 namespace lastin::agent {
+
+// Tells a solver from steps as main_loop.h does. Null unless it is one.
+const UsualPath* PathAccount::learn_lead_in(const Record& record, const Walked& walked,
+                                            PlaceAccount& place, std::uint64_t call_before) {
+  const std::uint64_t calls = calls_[call_before];
+  LeadIn& lead_in = place.lead_ins.try_emplace(call_before, LeadIn{calls - 1}).first->second;
+  const std::uint64_t interval =
+      record.generation - std::exchange(lead_in.latest, record.generation);
+  if (std::exchange(lead_in.interval, interval) != interval && lead_in.count > 1) ++lead_in.uneven;
+  ++lead_in.count;
+  if (walked.whole) lead_in.usual.learn(walked.shares);
+  if (lead_in.count < 2 || 4 * lead_in.count < 3 * (calls - lead_in.calls_before)) return nullptr;
+  const Nanos turn_ns = record.usual_ns.value_or(0);
+  const bool short_turns =
+      turn_ns < kShortTurnNs && 4 * record.duration_ns > turn_ns * static_cast<Nanos>(interval);
+  return short_turns || 4 * lead_in.uneven > lead_in.count ? &lead_in.usual : nullptr;
+}
 
 // First all are learnt from, so that a run's first generations are judged too.
 void PathAccount::charge_seldom_work(RecordColumns& columns, std::span<PlaceAccount* const> places,
                                      std::span<Walked> walked) {
-  const auto usual_for = [&](std::size_t i) -> UsualPath& {
-    return places[columns.place[columns.walked[i].generation - columns.first]]->usual;
+  const auto row_of = [&](std::size_t i) { return columns.walked[i].generation - columns.first; };
+  for (std::size_t i = 0; i < walked.size(); ++i) {
+    if (walked[i].is_sample()) places[columns.place[row_of(i)]]->usual.learn(walked[i].shares);
+  }
+  std::vector<std::uint64_t*> counts;
+  counts.reserve(columns.places.size());
+  for (const Place& place : columns.places) counts.push_back(&calls_[place.call.hash()]);
+  std::size_t counted = 0;
+  const auto count_until = [&](std::size_t row) {
+    for (; counted < row; ++counted) ++*counts[columns.place[counted]];
+    if (row > 0) last_call_ = columns.places[columns.place[row - 1]].call.hash();
   };
   for (std::size_t i = 0; i < walked.size(); ++i) {
-    if (walked[i].is_sample()) usual_for(i).learn(walked[i].shares);
+    if (!walked[i].unusual || walked[i].dropped) continue;
+    count_until(row_of(i));
+    Record& record = columns.walked[i];
+    PlaceAccount& place = *places[columns.place[row_of(i)]];
+    const UsualPath* lead_in = learn_lead_in(record, walked[i], place, last_call_);
+    seldom_.charge(lead_in != nullptr ? *lead_in : place.usual, record, walked[i].shares);
   }
-  for (std::size_t i = 0; i < walked.size(); ++i) {
-    if (walked[i].unusual && !walked[i].dropped)
-      seldom_.charge(usual_for(i), columns.walked[i], walked[i].shares);
-  }
+  count_until(columns.size());
 }
 
 void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAccount& place) {

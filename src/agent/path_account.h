@@ -32,6 +32,16 @@ class PathAccount {
   std::optional<TotalsWindow> finish(std::string_view barrier);
 
  private:
+  // The long generations of a place that follow one call. If they are the first iterations of a
+  // solver, what they hold is the rest of the step, and no seldom work.
+  struct LeadIn {
+    std::uint64_t calls_before = 0;  // How often that call had been made before the first.
+    std::uint64_t count = 0;
+    std::uint64_t uneven = 0;  // Those that came after another number of generations than the last.
+    std::uint64_t interval = 0;
+    Generation latest{};
+    UsualPath usual;
+  };
   struct PlaceAccount {
     PathShares sample;   // Without the op that arrived, which every row has.
     bool stale = false;  // The sample is of an earlier window.
@@ -39,8 +49,11 @@ class PathAccount {
     double unwalked_ns = 0;
     double skimmed_ns = 0;
     UsualPath usual;
+    std::map<std::uint64_t, LeadIn> lead_ins;  // By the hash of the call before.
   };
 
+  const UsualPath* learn_lead_in(const Record& record, const Walked& walked, PlaceAccount& place,
+                                 std::uint64_t call_before);
   void charge_seldom_work(RecordColumns& columns, std::span<PlaceAccount* const> places,
                           std::span<Walked> walked);
   void add_walked(const Record& record, const Walked& walked, PlaceAccount& place);
@@ -49,6 +62,8 @@ class PathAccount {
   PathWindow window_;
   SeldomWork seldom_;
   std::map<std::uint64_t, PlaceAccount> places_;  // By the op's key.
+  std::map<std::uint64_t, std::uint64_t> calls_;  // How often each was made, by its hash.
+  std::uint64_t last_call_ = 0;
 };
 
 }  // namespace lastin::agent

@@ -61,7 +61,8 @@ StepBuilder::Cut cut_at(const MainLoop& loop) {
     std::optional<Generation> step;
     if (armed && (role->begins || role->once)) step = std::exchange(next, next + 1);
     armed = role->once || (armed && !step);
-    return loop.at_top ? std::exchange(due, step) : step;
+    if (loop.at_top) std::swap(due, step);
+    return step ? std::optional(StepBuilder::Begin{*step}) : std::nullopt;
   };
 }
 
@@ -75,7 +76,7 @@ StepBuilder::Cut cut_at_marks(StepMarks& marks) {
       if (marks.begin()->first > latest) step = marks.begin()->first;
     }
     if (step) latest = step;
-    return step;
+    return step ? std::optional(StepBuilder::Begin{*step}) : std::nullopt;
   };
 }
 

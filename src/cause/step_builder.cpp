@@ -24,57 +24,128 @@ void StepBuilder::start(Cut cut, std::optional<Output> output) {
   for (Site& site : sites_) site.in_earlier_step = false;
 }
 
-std::size_t StepBuilder::site_of(const Label& call, const Label& op) {
+std::size_t StepBuilder::site_of(const Label& call) {
   auto found = site_by_call_.find(call.name());
   if (found == site_by_call_.end()) {
     found = site_by_call_.emplace(call.name(), sites_.size()).first;
-    sites_.push_back({call, op});
+    sites_.push_back({call});
   }
   return found->second;
 }
 
-StepPhase* StepBuilder::enter(std::size_t site, Generation generation, Nanos start_ns,
-                              Nanos end_ns) {
-  if (const std::optional<Generation> number = cut_(site, sites_[site].call, generation, end_ns)) {
-    if (open_) close_step();
-    if (open_ && output_ && *number > open_->number + 1) {
-      flush();
-      output_->dropped(open_->number + 1, *number - open_->number - 1,
-                       open_->dropped.empty()
-                           ? "the program did not mark it, or made no collective in it"
-                           : "it lies among dropped generations, or next to them");
+void StepBuilder::add_generation(Piece piece) {
+  if (const auto begin =
+          cut_(piece.site, sites_[piece.site].call, piece.generation, piece.end_ns)) {
+    if (begin->at_ns) {
+      Piece before = piece;
+      before.site = site_of(mark_call_);
+      before.end_ns = piece.start_ns =
+          std::max(piece.start_ns, std::min(*begin->at_ns, piece.end_ns));
+      // An op may run across the mark, so either side may hold the generation's causes.
+      const Nanos before_ns = before.end_ns - before.start_ns;
+      const Nanos after_ns = piece.end_ns - piece.start_ns;
+      if (std::min(before_ns, after_ns) < kLeastStepExcessNs || !usual_.duration_ns())
+        (before_ns <= after_ns ? before : piece).walked = nullptr;
+      if (open_) add_piece(before);
+      last_site_ = before.site;
     }
-    open_ = {*number, generation, generation, start_ns};
-    known_end_.reset();
-    next_end_.reset();
-    phases_.clear();
-    longest_.duration_ns = -1;
+    begin_step(begin->number, piece);
   }
-  if (!open_) return nullptr;
-  open_->last = generation;
-  open_->end_ns = end_ns;
-  if (sites_[site].in_earlier_step) {
-    known_end_ = {generation, end_ns};
-    next_end_.reset();
-    longest_at_ends_.clear();
-  } else {
-    if (!next_end_) next_end_ = {generation, end_ns};
-    if (longest_at_ends_.size() < 2) longest_at_ends_.push_back(longest_);
+  if (open_) {
+    open_->last = piece.generation;
+    if (sites_[piece.site].in_earlier_step) {
+      known_end_ = {piece.generation, piece.end_ns};
+      next_end_.reset();
+      longest_at_ends_.clear();
+    } else {
+      if (!next_end_) next_end_ = {piece.generation, piece.end_ns};
+      if (longest_at_ends_.size() < 2) longest_at_ends_.push_back(longest_);
+    }
+    add_piece(piece);
   }
-  std::size_t& index = sites_[site].phase;
-  if (index >= phases_.size() || phases_[index].site != site) {
+  last_site_ = piece.site;
+}
+
+void StepBuilder::begin_step(Generation number, const Piece& first) {
+  if (open_) close_step();
+  if (open_ && output_ && number > open_->number + 1) {
+    flush();
+    output_->dropped(open_->number + 1, number - open_->number - 1,
+                     open_->dropped.empty()
+                         ? "the program did not mark it, or made no collective in it"
+                         : "it lies among dropped generations, or next to them");
+  }
+  open_ = {number, first.generation, first.generation, first.start_ns};
+  known_end_.reset();
+  next_end_.reset();
+  phases_.clear();
+  legs_.clear();
+  longest_.duration_ns = -1;
+}
+
+StepLeg& StepBuilder::leg_of(const Piece& piece) {
+  std::vector<Site::Leg>& known = sites_[piece.site].legs;
+  const auto found = std::ranges::find(known, last_site_, &Site::Leg::after);
+  Site::Leg& leg =
+      found != known.end() ? *found : known.emplace_back(Site::Leg{last_site_, legs_known_++});
+  if (leg.index >= legs_.size() || legs_[leg.index].number != leg.number) {
+    leg.index = legs_.size();
+    legs_.push_back({leg.number, piece.site, piece.generation});
+  }
+  return legs_[leg.index];
+}
+
+void StepBuilder::add_piece(const Piece& piece) {
+  const Nanos duration_ns = piece.end_ns - piece.start_ns;
+  const Nanos op_ns = std::min(piece.op_ns, duration_ns);
+  open_->end_ns = piece.end_ns;
+  std::size_t& index = sites_[piece.site].phase;
+  if (index >= phases_.size() || phases_[index].site != piece.site) {
     index = phases_.size();
-    phases_.push_back({site, generation});
+    phases_.push_back({piece.site, piece.generation});
   }
   ++phases_[index].runs;
-  phases_[index].duration_ns += end_ns - start_ns;
-  return &phases_[index];
+  phases_[index].duration_ns += duration_ns;
+
+  StepLeg& leg = leg_of(piece);
+  ++leg.runs;
+  leg.duration_ns += duration_ns;
+  if (!leg.op.is_copy_of(*piece.op)) leg.op = *piece.op;
+  if (usual_.part(piece.site).runs == 0) {
+    StepJudge::add_seldom(leg, piece.ready_last,
+                          std::max<Nanos>(std::min(piece.margin_ns, duration_ns), 0), op_ns,
+                          piece.walked);
+  }
+  if (const Record* record = piece.walked) {
+    const bool longest = duration_ns > leg.longest_ns;
+    if (longest) {
+      if (output_) leg.longest = std::make_shared<const Record>(*record);
+      leg.longest_ns = duration_ns;
+      for (CauseSum& known : leg.causes) known.cause.link.reset();
+    }
+    record->each_cause([&](Cause cause) {
+      if (output_) judge_.learn(cause);
+      if (!longest) cause.link.reset();
+      add_cause(leg.causes, {cause});
+    });
+  }
+
+  if (duration_ns <= longest_.duration_ns) return;
+  longest_.duration_ns = duration_ns;
+  longest_.leg = leg.number;
+  if (!longest_.op.is_copy_of(*piece.op)) longest_.op = *piece.op;
+  longest_.op_typical_ns = piece.op_typical_ns;
+  longest_.op_ns = piece.op_ns;
+  longest_.ready_last = piece.ready_last;
+  longest_.margin_ns = piece.margin_ns;
+  longest_.error_ns = piece.error_ns;
+  longest_.ties.assign(piece.ties.begin(), piece.ties.end());
 }
 
 void StepBuilder::add(const RecordColumns& columns) {
   std::vector<std::size_t> sites;
   sites.reserve(columns.places.size());
-  for (const Place& place : columns.places) sites.push_back(site_of(place.call, place.op));
+  for (const Place& place : columns.places) sites.push_back(site_of(place.call));
   std::span<const NodeSet::Range> later_ties = columns.ties;
   const auto ties_of = [&](std::size_t row) {
     const auto own = later_ties.first(columns.tie_ranges.empty() ? 0 : columns.tie_ranges[row]);
@@ -82,23 +153,11 @@ void StepBuilder::add(const RecordColumns& columns) {
     return own;
   };
   const auto add_ordinary = [&](std::size_t row) {
-    const std::span<const NodeSet::Range> ties = ties_of(row);
     const Place& place = columns.places[columns.place[row]];
-    const std::size_t site = sites[columns.place[row]];
-    const StepPhase* phase =
-        enter(site, columns.first + row, columns.start_ns(row), columns.triggered_ns[row]);
-    if (phase == nullptr) return;
-    if (!sites_[site].op.is_copy_of(place.op)) sites_[site].op = place.op;
-    if (columns.duration_ns(row) <= longest_.duration_ns) return;
-    longest_.duration_ns = columns.duration_ns(row);
-    longest_.site = site;
-    if (!longest_.op.is_copy_of(place.op)) longest_.op = place.op;
-    longest_.op_typical_ns = place.op_typical_ns;
-    longest_.op_ns = columns.known_op_ns(row);
-    longest_.ready_last = columns.ready_last[row];
-    longest_.margin_ns = columns.margin_ns[row];
-    longest_.error_ns = columns.error_ns[row];
-    longest_.ties.assign(ties.begin(), ties.end());
+    add_generation({sites[columns.place[row]], columns.first + row, columns.start_ns(row),
+                    columns.triggered_ns[row], &place.op, place.op_typical_ns,
+                    columns.known_op_ns(row), columns.ready_last[row], columns.margin_ns[row],
+                    columns.error_ns[row], ties_of(row)});
   };
   columns.visit(
       0, columns.size(),
@@ -115,29 +174,10 @@ void StepBuilder::add(const RecordColumns& columns) {
 void StepBuilder::add_walked(const Record& record) {
   const bool linked = !record.chains.empty() && !record.chains.front().links.empty();
   const Link arrival = linked ? record.chains.front().links.front() : Link();
-  const std::size_t site = site_of(record.call, arrival.op);
-  StepPhase* phase =
-      enter(site, record.generation, record.triggered_ns - record.duration_ns, record.triggered_ns);
-  if (phase == nullptr || !output_) return;
-  if (phase->longest == nullptr || record.duration_ns > phase->longest->duration_ns) {
-    phase->longest = std::make_shared<const Record>(record);
-    for (CauseSum& known : phase->causes) known.cause.link.reset();
-  }
-  record.each_cause([&](Cause cause) {
-    judge_.learn(cause);
-    if (phase->longest->generation != record.generation) cause.link.reset();
-    add_cause(phase->causes, {cause});
-  });
-  if (record.duration_ns <= longest_.duration_ns) return;
-  longest_ = {record.duration_ns,
-              site,
-              arrival.op,
-              arrival.typical_ns,
-              arrival.duration_ns,
-              record.ready_last,
-              record.margin_ns.value_or(kNoTime),
-              record.error_ns,
-              record.ties.ranges()};
+  add_generation({site_of(record.call), record.generation, record.triggered_ns - record.duration_ns,
+                  record.triggered_ns, &arrival.op, arrival.typical_ns, arrival.duration_ns,
+                  record.ready_last, record.margin_ns.value_or(kNoTime), record.error_ns,
+                  record.ties.ranges(), &record});
 }
 
 void StepBuilder::add_dropped(const std::string& reason) {
@@ -169,9 +209,11 @@ void StepBuilder::finish(bool guessed) {
     std::tie(open_->last, open_->end_ns) = *known_end_;
     const std::size_t end = known_end_ == next_end_ ? 1 : 0;
     if (end < longest_at_ends_.size()) longest_ = longest_at_ends_[end];
-    std::erase_if(phases_, [&](const StepPhase& phase) {
-      return !sites_[phase.site].in_earlier_step && phase.first > open_->last;
-    });
+    const auto is_after = [&](const auto& part) {
+      return !sites_[part.site].in_earlier_step && part.first > open_->last;
+    };
+    std::erase_if(phases_, is_after);
+    std::erase_if(legs_, is_after);
   }
   close_step();
   open_.reset();
@@ -188,15 +230,14 @@ void StepBuilder::close_step() {
   }
   if (output_) {
     add_row(*open_);
-    const Nanos usual_ns = usual_.duration_ns().value_or(duration_ns);
-    const bool grew = duration_ns - usual_ns > std::max(usual_ns / 10, kLeastStepExcessNs);
-    const auto tells_more = [&](const StepPhase& phase) {
-      return !phase.causes.empty() || (phase.longest && phase.longest->duration_ns >= kMilli);
+    const bool grew = StepJudge::grew(duration_ns, usual_.duration_ns().value_or(duration_ns));
+    const auto tells_more = [&](const StepLeg& leg) {
+      return !leg.causes.empty() || leg.longest_ns >= kMilli;
     };
-    if (grew || std::ranges::any_of(phases_, tells_more)) add_record(grew);
+    if (grew || std::ranges::any_of(legs_, tells_more)) add_record(grew);
   }
   const std::uint64_t version = usual_.version();
-  usual_.learn(phases_, duration_ns);
+  usual_.learn(phases_, duration_ns, legs_);
   if (usual_.version() != version) places_from_ = out_.places.size();
 }
 
@@ -225,50 +266,37 @@ void StepBuilder::add_record(bool grew) {
   Record record = std::move(out_.records(out_.size() - 1, out_.size()).front());
   Step& step = record.step.value();
   const Nanos excess_ns = record.duration_ns - record.usual_ns.value_or(record.duration_ns);
-  // The chain is that of the phase with the worst cause, or else of the longest generation.
-  const StepPhase* lead = nullptr;
-  Nanos worst_ns = 0;
-  std::vector<std::vector<CauseSum>> by_phase;
-  Nanos growth_ns = 0;
-  for (const StepPhase& phase : phases_)
-    growth_ns += std::max<Nanos>(phase.duration_ns - usual_.part(phase.site).duration_ns, 0);
-  const double moved_share = grew && growth_ns > excess_ns ? 1 - static_cast<double>(excess_ns) /
-                                                                     static_cast<double>(growth_ns)
-                                                           : 0;
   for (const StepPhase& phase : phases_) {
-    StepJudge::Grown grown{&phase, usual_.part(phase.site), sites_[phase.site].op};
-    grown.moved_ns = static_cast<Nanos>(moved_share * static_cast<double>(grown.excess_ns()));
-    const bool judged = grew && grown.excess_ns() > 0;
-    by_phase.push_back(judged ? judge_.causes_of(grown, record.ready_last) : phase.causes);
-    if (judged && grown.excess_ns() >= excess_ns / kListedPhasePart) {
-      step.grown.push_back({sites_[phase.site].call, phase.runs, grown.usual.runs,
-                            phase.duration_ns, grown.usual.duration_ns});
-    }
-    if (worst_ns == 0 && phase.site == longest_.site) lead = &phase;
-    for (const CauseSum& known : by_phase.back()) {
-      if (known.cause.excess_ns() <= worst_ns) continue;
-      worst_ns = known.cause.excess_ns();
-      lead = &phase;
+    const UsualStep::Part usual = usual_.part(phase.site);
+    const Nanos more_ns = phase.duration_ns - usual.duration_ns;
+    if (grew && more_ns > 0 && more_ns >= excess_ns / kListedPhasePart) {
+      step.grown.push_back(
+          {sites_[phase.site].call, phase.runs, usual.runs, phase.duration_ns, usual.duration_ns});
     }
   }
   std::ranges::stable_sort(step.grown, std::greater(),
                            [](const Phase& phase) { return phase.duration_ns - phase.usual_ns; });
   step.grown.resize(std::min(step.grown.size(), kMostGrownPhases));
 
-  std::vector<CauseSum> causes;
-  for (std::size_t i = 0; i < phases_.size(); ++i) {
-    for (CauseSum& known : by_phase[i]) {
-      if (&phases_[i] != lead) known.cause.link.reset();
-      add_cause(causes, std::move(known));
+  StepJudge::Verdict verdict =
+      judge_.judge({usual_, phases_, legs_, record.duration_ns, record.ready_last});
+  std::vector<CauseSum>& causes = verdict.causes;
+  causes.resize(std::min(causes.size(), kMostStepCauses));
+  const Nanos least_ns = causes.empty() ? 0 : causes[0].cause.excess_ns() / kNegligibleStepCause;
+  std::erase_if(causes, [&](const CauseSum& one) { return one.cause.excess_ns() < least_ns; });
+  set_causes(record, causes);
+  // The chain is that of the leg with the worst cause, or else of the longest generation.
+  const auto longest = std::ranges::find(legs_, longest_.leg, &StepLeg::number);
+  const StepLeg* lead =
+      verdict.lead == nullptr && longest != legs_.end() ? &*longest : verdict.lead;
+  if (lead != nullptr) {
+    const Label& call = sites_[lead->site].call;
+    if (call != mark_call_) {
+      step.waited_in = call;
+    } else if (lead->longest != nullptr) {
+      step.waited_in = lead->longest->call;
     }
   }
-  rank_causes(causes);
-  causes.resize(std::min(causes.size(), kMostStepCauses));
-  std::erase_if(causes, [&](const CauseSum& one) {
-    return one.cause.excess_ns() < worst_ns / kNegligibleStepCause;
-  });
-  set_causes(record, causes);
-  if (lead != nullptr) step.waited_in = sites_[lead->site].call;
   if (lead != nullptr && lead->longest != nullptr && !lead->longest->chains.empty()) {
     const Record& from = *lead->longest;
     std::tie(record.ready_last, record.ties, record.error_ns, record.margin_ns) =

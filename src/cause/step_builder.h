@@ -12,10 +12,15 @@ namespace lastin {
 
 class StepBuilder {
  public:
+  struct Begin {
+    Generation number{};
+    // If it begins inside the generation, whose time until then belongs to the step before.
+    std::optional<Nanos> at_ns;
+  };
   // Is asked about each generation in turn whether it is a step's first. `site` numbers the calls
   // from 0, in the order in which they turn up.
-  using Cut = std::function<std::optional<Generation>(std::size_t site, const Label& call,
-                                                      Generation generation, Nanos end_ns)>;
+  using Cut = std::function<std::optional<Begin>(std::size_t site, const Label& call,
+                                                 Generation generation, Nanos end_ns)>;
 
   // Both are called in the steps' order, and leave no gap.
   struct Output {
@@ -39,10 +44,25 @@ class StepBuilder {
   void finish(bool guessed = false);
 
  private:
+  // A generation, or the part of one that lies on one side of a mark.
+  struct Piece {
+    std::size_t site = 0;
+    Generation generation{};
+    Nanos start_ns = 0;
+    Nanos end_ns = 0;
+    const Label* op = nullptr;
+    std::optional<Nanos> op_typical_ns;
+    Nanos op_ns = 0;
+    NodeId ready_last{};
+    Nanos margin_ns = kNoTime;
+    Nanos error_ns = 0;
+    std::span<const NodeSet::Range> ties;
+    const Record* walked = nullptr;
+  };
   // What a step's row takes from its longest generation.
   struct Longest {
     Nanos duration_ns = -1;
-    std::size_t site = 0;
+    std::size_t leg = 0;
     Label op;
     std::optional<Nanos> op_typical_ns;
     Nanos op_ns = 0;
@@ -53,9 +73,14 @@ class StepBuilder {
   };
   struct Site {
     Label call;
-    Label op;  // That was last seen to lead to it.
     bool in_earlier_step = false;
     std::size_t phase = 0;  // Its index in `phases_`, if the open step has it.
+    struct Leg {
+      std::size_t after = 0;  // The site before.
+      std::size_t number = 0;
+      std::size_t index = 0;  // In `legs_`, likewise.
+    };
+    std::vector<Leg> legs;
   };
   struct OpenStep {
     Generation number{};
@@ -68,10 +93,12 @@ class StepBuilder {
 
   using End = std::pair<Generation, Nanos>;
 
-  std::size_t site_of(const Label& call, const Label& op);
-  // The phase to which the generation has been added, or null if it is in no step.
-  StepPhase* enter(std::size_t site, Generation generation, Nanos start_ns, Nanos end_ns);
+  std::size_t site_of(const Label& call);
   void add_walked(const Record& record);
+  void add_generation(Piece piece);
+  void begin_step(Generation number, const Piece& first);
+  StepLeg& leg_of(const Piece& piece);
+  void add_piece(const Piece& piece);
   [[nodiscard]] bool lacks_its_work(const End& end) const;
   void close_step();
   void add_row(const OpenStep& step);
@@ -80,6 +107,7 @@ class StepBuilder {
 
   Label barrier_;
   Label begins_at_;
+  Label mark_call_{"lastin_step"};
   Cut cut_;
   std::optional<Output> output_;
   std::vector<Site> sites_;
@@ -91,6 +119,9 @@ class StepBuilder {
   std::optional<End> known_end_;  // At its latest call that earlier steps made too,
   std::optional<End> next_end_;   // and at the call after that.
   std::vector<StepPhase> phases_;
+  std::vector<StepLeg> legs_;
+  std::size_t legs_known_ = 0;
+  std::size_t last_site_ = 0;
   Longest longest_;
   std::vector<Longest>
       longest_at_ends_;  // As it was at those two ends, once the step is past them.

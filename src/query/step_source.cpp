@@ -22,7 +22,9 @@ StepBuilder::Cut cut_at_text(const StepChoice& choice, StepCount& count) {
     if (site >= holds.size()) holds.resize(site + 1);
     std::optional<bool>& known = holds[site];
     if (!known) known = call.name().find(choice.at) != std::string_view::npos;
-    return *known && generation >= choice.from ? count.begin_step(generation) : std::nullopt;
+    const auto number =
+        *known && generation >= choice.from ? count.begin_step(generation) : std::nullopt;
+    return number ? std::optional(StepBuilder::Begin{*number}) : std::nullopt;
   };
 }
 

@@ -17,15 +17,19 @@ TEST(StepJudge, ANodesPartOfASeldomRunOpIsChargedOnce) {
     Record record{.duration_ns = regrid.duration_ns, .ready_last = regrid.node};
     record.margin_ns = 2 * kMilli;
     record.chains = {Chain{{regrid}}};
-    StepPhase phase{.runs = 1, .duration_ns = record.duration_ns};
+    const StepPhase phase{.runs = 1, .duration_ns = record.duration_ns};
+    StepLeg leg{.runs = 1, .duration_ns = record.duration_ns};
     if (found_by_its_walk) {
       record.cause = late;
-      phase.causes = {{late}};
+      leg.causes = {{late}};
     }
-    phase.longest = std::make_shared<const Record>(record);
+    leg.longest = std::make_shared<const Record>(record);
+    UsualStep usual;
+    for (int step = 0; step < 3; ++step) usual.learn({}, 0);
 
     std::map<CauseScope, Nanos> charged_ns;
-    for (const CauseSum& sum : StepJudge().causes_of({&phase}, regrid.node))
+    const StepJudge::Facts step{usual, {&phase, 1}, {&leg, 1}, record.duration_ns, regrid.node};
+    for (const CauseSum& sum : StepJudge().judge(step).causes)
       charged_ns[sum.cause.scope] += sum.cause.excess_ns();
     EXPECT_EQ(charged_ns[CauseScope::node], 2 * kMilli) << found_by_its_walk;
     EXPECT_EQ(charged_ns[CauseScope::all], 40 * kMilli) << found_by_its_walk;

@@ -1,0 +1,98 @@
+// A step is held against the usual step.
+#include "steps_fixture.h"
+
+namespace lastin::agent {
+namespace {
+
+constexpr std::string_view kSolve = "main:9 > solve:4 > MPI_Allreduce";
+
+Link run_of(std::string_view op, Nanos length_ns, std::uint32_t rank = 0) {
+  return {NodeId{rank}, Label(op), OpId{1}, length_ns};
+}
+
+Cause excess_in(const Link& run, Nanos typical_ns, CauseScope scope = CauseScope::node) {
+  return {.node = run.node,
+          .peer = run.node,
+          .op = run.op,
+          .duration_ns = run.duration_ns,
+          .typical_ns = typical_ns,
+          .link = 0,
+          .scope = scope};
+}
+
+Nanos charged_in_all_ns(const Record& step) {
+  Nanos sum_ns = 0;
+  step.each_cause([&](const Cause& cause) { sum_ns += cause.excess_ns(); });
+  return sum_ns;
+}
+
+// From step 140 on, its generation calls the physics a cause, as one does once it has samples.
+TEST_F(StepsTest, WorkThatEveryStepHasIsNoCauseAndHidesNone) {
+  const Link physics = run_of("physics", 40 * kMilli);
+  const Link late = run_of("iteration", 25 * kMilli + 200 * kMicro, 1);
+  for (int n = 1; n <= 200; ++n) {
+    call(kCfl, 10 * kMicro);
+    walk(kSolve, physics,
+         n < 140 ? std::vector<Cause>() : std::vector{excess_in(physics, 0, CauseScope::all)});
+    for (int i = 1; i < 30; ++i) {
+      n == 150 && i == 10 ? walk(kSolve, late, {excess_in(late, 200 * kMicro)})
+                          : call(kSolve, 200 * kMicro);
+    }
+  }
+  ASSERT_EQ(end(), 200U);
+  for (const Record& one : kept.steps) {
+    EXPECT_EQ(one.cause.has_value(), raw(one.generation) == 150) << raw(one.generation);
+    EXPECT_LE(charged_in_all_ns(one), std::max<Nanos>(beyond_usual_ns(one), 0));
+  }
+  const Cause cause = step(150).cause.value();
+  EXPECT_EQ(std::tuple(cause.op, cause.node, cause.scope),
+            std::tuple(late.op, late.node, CauseScope::node));
+  EXPECT_GT(cause.excess_ns(), 24 * kMilli);
+  EXPECT_EQ(step(150).chains.at(0).links.at(cause.link.value()), late);
+}
+
+TEST_F(StepsTest, ARankThatIsSlowInEveryStepIsNotTheCauseOfASlowOne) {
+  const Link always = run_of("physics", 15 * kMilli, 2);
+  const Link late = run_of("mixing", 4 * kMilli, 1);
+  for (int n = 1; n <= 100; ++n) {
+    walk(kCfl, always, {excess_in(always, 5 * kMilli)});
+    n == 80 ? walk(kSolve, late, {excess_in(late, kMilli)}) : call(kSolve, kMilli);
+  }
+  ASSERT_EQ(end(), 100U);
+  EXPECT_EQ(step(80).cause.value().node, late.node);
+  EXPECT_TRUE(step(80).other_causes.empty());
+}
+
+TEST_F(StepsTest, ALongerSolveNamesTheOpThatRanMoreOften) {
+  for (int n = 1; n <= 100; ++n) {
+    call(kCfl, 10 * kMicro);
+    walk(kSolve, run_of("physics", 12 * kMilli));
+    for (int i = 1; i < (n == 60 ? 100 : 5 + n % 2); ++i)
+      walk(kSolve, run_of("iteration", 2 * kMilli));
+  }
+  ASSERT_EQ(end(), 100U);
+  EXPECT_EQ(step(60).cause.value().op.name(), "iteration");
+  EXPECT_EQ(step(60).cause.value().runs, 99U);
+  EXPECT_GT(step(60).cause.value().excess_ns(), beyond_usual_ns(step(60)) * 9 / 10);
+  EXPECT_TRUE(step(60).other_causes.empty());
+}
+
+TEST_F(StepsTest, AllRanksDidAlikeInARareLoopOnlyIfItsRowsShowThat) {
+  constexpr Nanos kRoundNs = 600 * kMicro;
+  for (int n = 1; n <= 400; ++n) {
+    call(kCfl, 5 * kMilli);
+    for (int field = 0; n % 100 == 50 && field < 80; ++field) {
+      // Rank 1 alone, all alike, and then one whose neighbours wait for it before the last op.
+      row("main:12 > diagnose:4 > MPI_Allreduce", kRoundNs, NodeId{1},
+          n < 200 ? kRoundNs - kMicro : kMicro, n == 50 ? kRoundNs - 2 * kMicro : kMicro);
+    }
+  }
+  ASSERT_EQ(end(), 400U);
+  EXPECT_TRUE(step(50).cause.value().charged_to_node());
+  EXPECT_EQ(step(50).cause.value().node, NodeId{1});
+  EXPECT_EQ(step(150).cause.value().scope, CauseScope::all);
+  EXPECT_EQ(step(250).cause.value().kind, CauseKind::unknown);
+}
+
+}  // namespace
+}  // namespace lastin::agent
