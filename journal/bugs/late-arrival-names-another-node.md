@@ -1,0 +1,13 @@
+# A combiner that arrives late is not named as last
+
+Open. Found by a model testing 1593be0.
+
+**How it showed.** The root called `lastin_arrive` 200 ms after its op had ended, as a runtime does whose arrivals are
+queued. The barrier waited on it. The record had `last: [2]`, `waited_on` node 2 and the verdict `clear`, though its
+cause was the root's `relay`. A leaf that does the same is in `last`, with the verdict `transit`.
+
+**Cause,** as read in the code. `Combiner::arrive` orders the node's own arrival by the end of its op, and its
+children's by when they came.
+
+**Test.** `test_a_root_that_arrives_long_after_its_op_is_the_one_that_was_waited_on` in
+`tests/e2e/known/test_c_api_and_launch.py`.
