@@ -27,15 +27,20 @@ def url(store):
     return serve(store)[1]
 
 
-def test_three_clicks_from_the_overview_to_the_injected_cause(page, url):
-    page.open(url)
+@pytest.mark.parametrize("run", ["night", "exact"])
+def test_three_clicks_from_the_overview_to_the_injected_cause(page, url, store, run):
+    page.open(url, *([] if run == "night" else ["overview"]), run=run)
     page.click("nav a", "Who cost the most")
     page.shows("h1", "Who cost the most")
     page.click("table.blame tbody a")
     page.shows("h1", f"node {DELAY['node']}")
     page.click("table.steps tbody tr")
     page.shows_the_injected_cause()
-    assert page.texts(".waterfall line.message")
+    # On real processes the delayed node can itself be last, and then no message is on the path.
+    [step] = store.json("why", "step", DELAY["step"], "--run", run)
+    messages = [link for link in step["chain"] if link["delayed_by"] == "message"]
+    assert messages or (run == "night" and step["chain"][0]["node"] == DELAY["node"])
+    assert len(page.texts(".waterfall line.message")) == len(messages)
 
 
 def test_a_click_before_the_address_has_named_its_run_is_not_undone(page, url):

@@ -133,6 +133,14 @@ def had_a_head_start(ranks, generation, slow, delay_ns):
     return max(left) - left[slow] > delay_ns
 
 
+def outdone_by_stalls(record, off_core_ns, delay_ns):
+    """Whether one rank is charged as much for lost cores, and by its own clocks did lose that."""
+    rank = record["cause"]["node"] if record["cause"] else None
+    stalls_ns = sum(one["excess_ns"] for one in record["causes"]
+                    if one["node"] == rank and one["kind"] in ("profiler", "relay"))
+    return stalls_ns > 0.9 * delay_ns and off_core_ns[rank] > 0.9 * stalls_ns
+
+
 def delayed_ranks_are_the_cause(history):
     named, head_starts = [], []
     for answer, record, ranks in called(history):
@@ -147,6 +155,8 @@ def delayed_ranks_are_the_cause(history):
             shifted = any(one["kind"] == "op" and one["node"] != slow and is_charged(one)
                           and one["excess_ns"] > max(delays) / 2 for one in record["causes"])
             explained = right or max(cause["excess_ns"], listed) > 0.9 * max(delays) \
+                or not shifted and outdone_by_stalls(
+                    record, column(ranks, "off_core_ns", answer.generation), max(delays)) \
                 or history.drowns(answer.key, answer.generation, max(delays)) \
                 and (not shifted or passes_for_jitter(record, slow, max(delays)))
             head_start = not explained and not shifted \

@@ -20,9 +20,9 @@ enum {
 };
 
 // The call began between the first two times, but one that blocks has no second. `left_ns` is 0
-// until the sum has come.
+// until the sum has come. `off_core_ns` is since the call before, in steps with a delay.
 typedef struct {
-  int64_t earliest_ns, latest_ns, left_ns, delay_ns;
+  int64_t earliest_ns, latest_ns, left_ns, delay_ns, off_core_ns;
   double sum;
 } Call;
 
@@ -33,6 +33,13 @@ static int64_t now_ns(void) {
   struct timespec time;
   clock_gettime(CLOCK_REALTIME, &time);
   return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+
+// Only differences mean anything.
+static int64_t off_core_ns(void) {
+  struct timespec cpu;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu);
+  return now_ns() - (cpu.tv_sec * 1000000000 + cpu.tv_nsec);
 }
 
 static const char* own_file(const char* suffix) {
@@ -98,7 +105,7 @@ int main(int argc, char** argv) {
   Call* side_calls = map_calls("side.calls");
 
   unsigned dice = (unsigned)rank;
-  for (int n = 0, stop = 0; !stop && n < kMostCalls; ++n) {
+  for (int n = 0, stop = 0; !stop && n + 1 < kMostCalls; ++n) {
     const int phase = n % kPeriod;
     if (n == 10) {
       note("node", argv[2]);
@@ -117,6 +124,11 @@ int main(int argc, char** argv) {
     MPI_Sendrecv(&own, 1, MPI_DOUBLE, (rank + 1) % ranks, 0, &halo, 1, MPI_DOUBLE,
                  (rank + ranks - 1) % ranks, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     work(rand_r(&dice) % work_ns);
+    if (n % kDelayEvery == kDelayEvery - 1) {
+      world_calls[n + 1].off_core_ns = -off_core_ns();
+    } else if (n % kDelayEvery == 0 && n > 0) {
+      world_calls[n].off_core_ns += off_core_ns();
+    }
     stop = reduce(&world_calls[n], own + halo / 7, stop, MPI_COMM_WORLD, n % 4 != 3);
     if (n % kSideEvery == 0) {
       reduce(&side_calls[n / kSideEvery], own, 0, side, 1);
