@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <system_error>
 
+#include "cli/decimal.h"
 #include "query/profile.h"
 
 namespace lastin::cli {
@@ -73,6 +74,7 @@ void add_range_options(CLI::App& command, query::Range& range) {
 void add_limit_option(CLI::App& command, std::uint64_t& limit, const std::string& help) {
   command.add_option("--limit", limit, help)
       ->type_name("N")
+      ->transform(without_leading_zeros)
       ->check(CLI::Range(std::uint64_t{1}, query::kMaxTopRows).description(""))
       ->capture_default_str();
 }

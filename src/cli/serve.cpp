@@ -53,6 +53,7 @@ int run_viewer(const ServeOptions& options) {
   // Otherwise each of the server's threads gets a heap of its own, and keeps its largest answer's
   // room.
   mallopt(M_ARENA_MAX, serve::kMaxQueries + serve::kMaxDownloads);
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
 
   const Reader::Connect store = connect_to(options.store);
   // With its id, so that the link never opens a later run of the same name.

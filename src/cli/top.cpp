@@ -1,6 +1,7 @@
 #include "query/top.h"
 
 #include "cli/commands.h"
+#include "cli/decimal.h"
 #include "cli/reading.h"
 #include "query/words.h"
 
@@ -23,7 +24,8 @@ Action define_top(CLI::App& command) {
       .add_option_function<std::uint32_t>(
           "--node,--rank", [&filter](std::uint32_t node) { filter.node = NodeId{node}; },
           "Only steps that this node was a cause of, by its excess")
-      ->type_name("N");
+      ->type_name("N")
+      ->transform(without_leading_zeros);
   command.add_option("--host", filter.host, "The same for a host")->type_name("NAME");
   command.add_option("--op", filter.op, "The same for an op")->type_name("NAME");
   command

@@ -27,8 +27,8 @@ Action define_why(CLI::App& command) {
     flags->range.to = flags->generation;
     const query::Source source = flags->source();
     if (flags->at) {
-      flags->generation = query::generation_at(
-          source, query::parse_time_in_run(*flags->at, source.run->started_unix_ns));
+      flags->generation =
+          query::generation_at(source, query::parse_time_in_run(*flags->at, source));
     }
     const query::Answer answer = query::why(source, flags->generation.value());
     const query::Links links = flags->all ? query::Links::all : query::Links::that_matter;

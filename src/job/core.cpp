@@ -90,7 +90,9 @@ void Core::on_start(LocalTime at) {
   started_ = at;
   if (config_.traces_ops) {
     guard([&] {
-      profiler_->totals().start(at, config_.self == NodeId{0} ? &host_.sink() : nullptr);
+      RecordSink* const sink = config_.self == NodeId{0} ? &host_.sink() : nullptr;
+      if (sink != nullptr) sink->add_totals(TotalsWindow::of_set_up(host_.since_launch_ns()));
+      profiler_->totals().start(at, sink);
     });
   }
   on_started();

@@ -32,6 +32,8 @@ class Host : public Wire {
   virtual LocalTime rough_now() { return now(); }
   // Called only when profiling, and only on node 0 and on barriers' roots.
   virtual RecordSink& sink() = 0;
+  // Since the run's launch, by the time of day.
+  virtual Nanos since_launch_ns() { return 0; }
   // One line for the user.
   virtual void warn(std::string_view /*line*/) {}
   // The sink has had its last record. True once the process could be killed without losing one.

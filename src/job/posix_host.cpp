@@ -167,6 +167,11 @@ void PosixHost::warn(std::string_view line) {
   std::fprintf(stderr, "lastin: %.*s\n", static_cast<int>(line.size()), line.data());
 }
 
+Nanos PosixHost::since_launch_ns() {
+  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  return std::max<Nanos>(now.count() - membership_.run.started_unix_ns, 0);
+}
+
 RecordSink& PosixHost::sink() {
   if (!shipper_) {
     const RunSettings& settings = membership_.settings;

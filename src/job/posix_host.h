@@ -56,6 +56,7 @@ class PosixHost final : public Host {
   LocalTime rough_now() override { return clock_.local(ticks_.rough_now().ns); }
   void transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) override;
   RecordSink& sink() override;
+  Nanos since_launch_ns() override;
   void warn(std::string_view line) override;
   bool try_to_finish() override { return !shipper_ || shipper_->try_to_finish(); }
 

@@ -5,11 +5,16 @@
 
 namespace lastin::query {
 
-// Since the run's start. `text` is "+90m" (or h, s, ms), or in local time "14:30", "14:30:05" or
-// "2027-01-06T14:30:05", which may end in Z for UTC. A time of day is the first from the start on.
-Nanos parse_time_in_run(std::string_view text, std::int64_t started_unix_ns);
+// From the run's launch to its start(), from which records count their times. Empty if the store
+// does not say. Throws Unsure if it may.
+std::optional<Nanos> set_up_ns(Reader& reader, const RunInfo& run);
 
-// The first saved one that ended after that time. Throws BadInput if there is none.
+// Since the run's start. `text` is "+90m" (or h, s, ms), or "14:30", "14:30:05" or
+// "2027-01-06T14:30:05" in the local zone of the launch, or with a Z at the end in UTC. A time of
+// day is the first from the launch on.
+Nanos parse_time_in_run(std::string_view text, const Source& source);
+
+// Throws BadInput if it is after the last saved one, or any of several that were dropped.
 Generation generation_at(const Source& source, Nanos time_ns);
 
 }  // namespace lastin::query

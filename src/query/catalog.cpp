@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "clock/calendar.h"
+#include "query/at_time.h"
 #include "query/step_source.h"
 #include "query/words.h"
 
@@ -56,6 +57,16 @@ std::string state_table(const std::vector<Json>& rows, std::vector<std::string> 
   return table.str();
 }
 
+Json set_up_json(Reader& reader, const RunInfo& run, std::string& doubt) {
+  try {
+    const std::optional<Nanos> found = doubt.empty() ? set_up_ns(reader, run) : std::nullopt;
+    return found ? Json(*found) : Json();
+  } catch (const Unsure& error) {
+    doubt = error.what();
+    return {};
+  }
+}
+
 std::string size_heading(const std::vector<Json>& rows) {
   return std::ranges::all_of(rows, [](const Json& row) { return row["mpi"] == true; }) ? ">ranks"
                                                                                        : ">nodes";
@@ -85,6 +96,7 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
         {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(run.info.started_unix_ns / kSecond))},
         {"started_unix_ns", run.info.started_unix_ns},
         {"utc_offset_s", local_calendar(run.info.started_unix_ns / kSecond).tm_gmtoff},
+        {"set_up_ns", set_up_json(reader, run.info, result.doubt)},
         {"nodes", run.info.nodes},
         {"mpi", run.info.mpi}};
     row.update(state_json(run, logs.items));

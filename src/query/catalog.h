@@ -7,7 +7,7 @@
 namespace lastin::query {
 
 // Oldest first, each {run, id, selector, started (ISO 8601, UTC), started_unix_ns,
-// utc_offset_s (of the reader's local time at that moment), nodes,
+// utc_offset_s (of the reader's local time at that moment), set_up_ns (at_time.h), nodes,
 // state: "open"|"ended"|"incomplete"|"failed", note, saved, dropped, pending, copies, hosts,
 // barriers: [name]}.
 // An open run has not said that it is over. `copies` and `hosts` are the fewest of any barrier.

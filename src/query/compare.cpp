@@ -7,7 +7,8 @@
 #include <regex>
 
 #include "query/escape.h"
-#include "query/step_source.h"
+#include "query/path_rows.h"
+#include "query/profile.h"
 #include "query/sweep.h"
 #include "query/top.h"
 #include "query/words.h"
@@ -18,9 +19,13 @@ namespace {
 // One op or node in both runs: index 0 is before, and 1 after.
 struct Times {
   std::array<Nanos, 2> total_ns{};
-  std::array<std::uint64_t, 2> runs{};
-  std::string name;
+  std::array<double, 2> runs{};
+  std::array<std::string, 2> names;
   std::string source;
+
+  [[nodiscard]] const std::string& name(std::size_t side) const {
+    return names.at(names.at(side).empty() ? 1 - side : side);
+  }
 };
 
 Nanos mean_ns(Nanos total_ns, std::uint64_t count) {
@@ -40,14 +45,8 @@ class Comparison {
   Json add_run(const Source& source, Range range, std::size_t side) {
     const Window window = resolve(source, range);
     if (doubt_.empty()) doubt_ = window.doubt;
-    SpanSums sum = sum_span(source, window.settled, Detail::with_chains);
-    if (source.log.holds_steps() && sum.steps.saved > 0) {
-      // A step's record holds only one of its generations' chains.
-      const Stretch whole = generations_of(source, range);
-      sum.tallies =
-          sum_span(whole.source, resolve(whole.source, whole.range).settled, Detail::with_chains)
-              .tallies;
-    }
+    const SpanSums sum =
+        sum_span(source, window.settled, Detail::without_chains, SummaryPart::cells_and_ops);
     saved_.at(side) = sum.steps.saved;
     if (sum.steps.saved == 0) {
       if (!doubt_.empty()) throw Unsure(doubt_);
@@ -55,19 +54,8 @@ class Comparison {
                                  source.run->name, source.barrier(),
                                  range.from || range.to ? " in that range" : ""));
     }
-    for (const NodeTally& tally : sum.tallies.nodes) {
-      nodes_[tally.node].total_ns.at(side) = tally.blame.excess_ns;
-    }
-    for (const OpTally& tally : sum.tallies.ops) {
-      Times& times = ops_[{tally.kind, across_builds_ ? without_lines(tally.op.name())
-                                                      : std::string(tally.op.name())}];
-      times.name = tally.op.name();
-      times.total_ns.at(side) =
-          add_times(times.total_ns.at(side),
-                    tally.kind == CauseKind::op ? tally.path_ns : tally.blame.excess_ns);
-      times.runs.at(side) += tally.path_runs;
-      times.source = tally.op.source();
-    }
+    add_nodes(source, window.settled, side);
+    add_ops(source, window.settled, sum.steps.total_ns, side);
     return {{"run", source.run->name},
             {"from", window.settled.from},
             {"to", window.settled.last()},
@@ -83,7 +71,8 @@ class Comparison {
     for (const auto* op : most_changed(ops_, limit)) {
       const auto& [key, times] = *op;
       Json row = {{"kind", word(key.first)},
-                  {"op", key.first == CauseKind::op ? Json(times.name) : Json()},
+                  {"op", key.first == PathKind::op ? Json(times.name(1)) : Json()},
+                  {"before_op", key.first == PathKind::op ? Json(times.name(0)) : Json()},
                   {"source", text_or_null(times.source)}};
       row.update(times_json(times));
       row["before_run_ns"] = one_run_json(times, 0);
@@ -104,6 +93,32 @@ class Comparison {
   }
 
  private:
+  void add_nodes(const Source& source, Span settled, std::size_t side) {
+    const TopOptions all{
+        .by = By::node, .range = {settled.from, settled.last()}, .limit = kMaxNodes};
+    const Ranking ranking = top_costs({&source, 1}, all);
+    if (doubt_.empty()) doubt_ = ranking.doubt;
+    for (const Json& row : ranking.items)
+      nodes_[row["node"].get<NodeId>()].total_ns.at(side) = row["lost_ns"].get<Nanos>();
+  }
+
+  // A step can be dropped although some of its generations are saved, so those are scaled to it.
+  void add_ops(const Source& source, Span settled, Nanos saved_ns, std::size_t side) {
+    const RunTotals totals(source);
+    const PathShares rows = rows_of(CriticalPath(source, totals, settled)).all;
+    const double scale = static_cast<double>(saved_ns) / std::max(rows.path_ns(), 1.0);
+    for (const PathShare& row : rows.all()) {
+      if (row.path_ns < 1) continue;
+      Times& times = ops_[{
+          row.kind, across_builds_ ? without_lines(row.op.name()) : std::string(row.op.name())}];
+      times.names.at(side) = row.op.name();
+      times.source = row.op.source();
+      times.total_ns.at(side) =
+          add_times(times.total_ns.at(side), std::llround(scale * row.path_ns));
+      if (row.kind == PathKind::op) times.runs.at(side) += scale * row.runs;
+    }
+  }
+
   [[nodiscard]] Nanos each_step_ns(const Times& times, std::size_t side) const {
     return mean_ns(times.total_ns.at(side), saved_.at(side));
   }
@@ -116,8 +131,9 @@ class Comparison {
             {"change_ns", change_ns(times)}};
   }
   static Json one_run_json(const Times& times, std::size_t side) {
-    const std::uint64_t runs = times.runs.at(side);
-    return runs == 0 ? Json() : Json(mean_ns(times.total_ns.at(side), runs));
+    const double runs = times.runs.at(side);
+    return runs <= 0 ? Json()
+                     : Json(std::llround(static_cast<double>(times.total_ns.at(side)) / runs));
   }
 
   template <class Map>
@@ -136,7 +152,7 @@ class Comparison {
 
   bool across_builds_;
   std::array<std::uint64_t, 2> saved_{};
-  std::map<std::pair<CauseKind, std::string>, Times> ops_;
+  std::map<std::pair<PathKind, std::string>, Times> ops_;
   std::map<NodeId, Times> nodes_;
   std::string doubt_;
 };
@@ -163,10 +179,11 @@ Json compare(const Source& before, const Source& after, std::uint64_t limit,
 Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
                           std::uint64_t limit, const Windows& windows) {
   Listing<Json> result;
-  const auto has_saved = [&](const Source& source) {
-    const Window window = resolve(source, {});
+  const auto has_saved = [&](const Source& source, Range range) {
+    if (range.to && *range.to < source.log.info.first && range.from <= range.to) return false;
+    const Window window = resolve(source, range);
     if (result.doubt.empty()) result.doubt = window.doubt;
-    return window.progress.saved > 0;
+    return nearest_saved(source, window.settled, Direction::forward).has_value();
   };
   for (const Source& earlier : before) {
     // The main loop may be `step` in one run, and `step2` in one whose set-up took longer.
@@ -174,13 +191,17 @@ Listing<Json> compare_all(std::span<const Source> before, std::span<const Source
       return one.barrier() == earlier.barrier() ||
              (one.log.holds_steps() && earlier.log.holds_steps());
     });
-    if (later != after.end() && has_saved(earlier) && has_saved(*later)) {
+    if (later != after.end() && has_saved(earlier, windows.before) &&
+        has_saved(*later, windows.after)) {
       result.items.push_back(compare(earlier, *later, limit, windows));
     }
   }
   if (result.items.empty() && result.doubt.empty()) {
-    throw BadInput(
-        "the runs share no barrier with saved generations; see `lastin barriers --run NAME`");
+    const bool ranged =
+        windows.before.from || windows.before.to || windows.after.from || windows.after.to;
+    throw BadInput(fmt::format(
+        "the runs share no barrier with saved generations{}; see `lastin barriers --run NAME`",
+        ranged ? " in that range" : ""));
   }
   return result;
 }
@@ -202,8 +223,8 @@ std::string compare_text(const Json& comparison, std::string_view node_word) {
 
   Table ops({"op", ">before", ">after", ">change", ">one run before", ">after"});
   for (const Json& row : comparison["ops"]) {
-    ops.row({op_row_text(text_of(row["kind"]), text_of(row["op"]), node_word),
-             time_text(row["before_ns"]), time_text(row["after_ns"]), change_text(row["change_ns"]),
+    ops.row({profile_row_text(row, node_word), time_text(row["before_ns"]),
+             time_text(row["after_ns"]), change_text(row["change_ns"]),
              run_cell(row["before_run_ns"]), run_cell(row["after_run_ns"])});
   }
   text += "\n\nOps, by their time on the critical path in a mean generation:\n" + ops.str("  ");

@@ -17,12 +17,13 @@ struct Windows {
 // lengths compare. Each list holds the `limit` rows that changed most, from worse to better.
 //
 // {barrier, doubt, before and after: {run, from, to, saved, mean_step_ns, slow_steps}, change_ns,
-//  ops: [{kind, op, source, before_ns, after_ns, change_ns, before_run_ns, after_run_ns}],
+//  ops: [{kind, op, before_op, source, before_ns, after_ns, change_ns, before_run_ns,
+//  after_run_ns}],
 //  nodes: [{node, host, before_ns, after_ns, change_ns}]}
 //
-// An op's time is all that it took on the critical path, so an op that became slower everywhere
-// shows although it is never unusual; *_run_ns is the mean of one run there, or null. A node's
-// time, and that of messages and relays, is the excess that they caused.
+// The ops' rows are those of `profile`, so an op that became slower everywhere shows although it is
+// never unusual; *_run_ns is the mean of one run there, or null. A node's time is what `top`
+// charges.
 Json compare(const Source& before, const Source& after, std::uint64_t limit,
              const Windows& windows = {});
 

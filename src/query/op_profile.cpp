@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "query/path_rows.h"
 #include "query/profile.h"
 #include "query/standing.h"
 #include "query/sweep.h"
@@ -11,20 +12,6 @@
 
 namespace lastin::query {
 namespace {
-
-// One row for each op, and one for each other kind.
-PathShare& profile_row(PathShares& rows, PathKind kind, const Label& op) {
-  return rows.at(kind, {}, kind == PathKind::op ? op : Label());
-}
-
-void add_scaled(PathShares& rows, const PathShares& part, double to_ns) {
-  const double whole_ns = part.path_ns();
-  for (const PathShare& share : part.all()) {
-    PathShare& row = profile_row(rows, share.kind, share.op);
-    row.runs += share.runs;
-    if (whole_ns > 0) row.path_ns += share.path_ns * (to_ns / whole_ns);
-  }
-}
 
 // How much of an op's excess as a cause may be what some node usually needs: never the worst
 // delay's, and less of the rest if the op was seldom a cause. But where a node is known to be slow,
@@ -73,38 +60,12 @@ std::vector<Json> op_rows(const Source& source, const RunTotals& run_totals, Spa
   const CriticalPath path(source, run_totals, settled);
   const auto elapsed_ns = static_cast<double>(path.period().length_ns());
 
-  const SpanSums sum =
-      sum_span(path.source(), path.span(), Detail::without_chains, SummaryPart::cells_and_ops);
-  PathShares caused;
-  for (const OpTally& tally : sum.tallies.ops) {
-    if (tally.blame.excess_ns <= 0) continue;
-    profile_row(caused, path_kind(tally.kind), tally.op).path_ns +=
-        static_cast<double>(tally.blame.excess_ns);
-  }
-  PathShares rest;
-  path.each_window([&](const TotalsWindow& one) {
-    std::vector<PathShare> sums(one.ops.size());
-    for (const PathTotals& row : one.path->rows) {
-      sums[row.op].runs += static_cast<double>(row.runs);
-      sums[row.op].path_ns += static_cast<double>(row.path_ns);
-    }
-    for (std::size_t op = 0; op < sums.size(); ++op) {
-      PathShare& row = profile_row(rest, one.path->kinds[op], one.ops[op]);
-      row.runs += sums[op].runs;
-      row.path_ns += sums[op].path_ns;
-    }
-  });
-  // The windows know how much of the time the causes did not take. In a pipeline, that can be more
-  // than their excess leaves, since they can lie before their generation began.
-  const double saved_ns = std::clamp(static_cast<double>(sum.steps.total_ns), 0.0, elapsed_ns);
-  const double caused_ns = std::clamp(saved_ns - rest.path_ns(), 0.0, caused.path_ns());
-  PathShares rows;
-  add_scaled(rows, caused, caused_ns);
-  PathShares only_caused = rows;
-  add_scaled(rows, rest, saved_ns - caused_ns);
+  auto [sum, rows, only_caused] = rows_of(path);
   rows.at(PathKind::folded).path_ns += elapsed_ns - rows.path_ns();
 
-  Standing standing = std::move(find_standing(run_totals, {&path, 1}).front());
+  Standing standing;
+  find_standing(run_totals, {&path, 1},
+                [&](std::size_t, Standing found) { standing = std::move(found); });
   const auto members = std::max(static_cast<double>(source.log.info.members.size()), 1.0);
   std::vector<PathShare> sorted = rows.all();
   std::ranges::stable_sort(sorted, std::greater(), &PathShare::path_ns);

@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
+#include "query/node_times.h"
+#include "query/path_rows.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
 #include "query/windows.h"
@@ -14,56 +17,67 @@
 namespace lastin::query {
 namespace {
 
-// Of one node, or of a host's together. Times from totals are fractions of windows.
-struct NodeUse {
+// Of one node, or of a host's together.
+struct NodeUse : NodeTimes {
   std::uint64_t last = 0;
-  Nanos path_ns = 0;
-  double work_ns = 0;
-  double wait_ns = 0;
-  double off_cpu_ns = 0;
-  Nanos covered_ns = 0;
+  double path_ns = 0;
 
-  void add(const NodeUse& other) {
+  void merge(const NodeUse& other) {
+    add(other);
     last += other.last;
-    path_ns = add_times(path_ns, other.path_ns);
-    work_ns += other.work_ns;
-    wait_ns += other.wait_ns;
-    off_cpu_ns += other.off_cpu_ns;
-    covered_ns = add_times(covered_ns, other.covered_ns);
+    path_ns += other.path_ns;
   }
 };
-
-void add_window(std::vector<NodeUse>& uses, const TotalsWindow& window, Period period) {
-  const Period inside = Period::of(window).within(period);
-  const double share = Period::of(window).share_in(period);
-  std::vector<bool> seen(uses.size());
-  for (const OpTotals& row : window.rows) {
-    if (raw(row.node) >= uses.size()) continue;
-    uses[raw(row.node)].add({.work_ns = share * static_cast<double>(row.work_ns),
-                             .wait_ns = share * static_cast<double>(row.wait_ns),
-                             .off_cpu_ns = share * static_cast<double>(row.off_cpu_ns),
-                             .covered_ns = seen[raw(row.node)] ? 0 : inside.length_ns()});
-    seen[raw(row.node)] = true;
-  }
-}
 
 // Indexed by node, up to the barrier's last member.
 std::vector<NodeUse> uses_in(const Source& source, const RunTotals& totals, Period period) {
   const auto& members = source.log.info.members.ranges();
-  std::vector<NodeUse> uses(members.empty() ? 0 : members.back().last + 1);
-  totals.each_of_nodes({period},
-                       [&](const TotalsWindow& window) { add_window(uses, window, period); });
+  std::vector<NodeUse> uses;
+  for (const NodeTimes& times :
+       node_times(totals, members.empty() ? 0 : members.back().last + 1, period)) {
+    uses.push_back({times});
+  }
   return uses;
+}
+
+void each_op_row(const CriticalPath& path, std::size_t nodes, auto take) {
+  path.each_window([&](const TotalsWindow& window) {
+    for (const PathTotals& row : window.path->rows) {
+      if (window.path->kinds[row.op] == PathKind::op && raw(row.node) < nodes) take(row);
+    }
+  });
 }
 
 // The part of the nodes' time on the path that chains do not list.
 void add_folded(std::vector<NodeUse>& uses, const CriticalPath& path) {
-  path.each_window([&](const TotalsWindow& window) {
-    for (const PathTotals& row : window.path->rows) {
-      if (window.path->kinds[row.op] != PathKind::op || raw(row.node) >= uses.size()) continue;
-      uses[raw(row.node)].add({.path_ns = row.folded_ns});
-    }
+  each_op_row(path, uses.size(), [&](const PathTotals& row) {
+    uses[raw(row.node)].path_ns += static_cast<double>(row.folded_ns);
   });
+}
+
+// In a pipeline chains are longer than their generations, so their links add up to more than the
+// path. Then its time is shared out as the windows have it, if they know the nodes.
+void fit_into_path(std::vector<NodeUse>& uses, const CriticalPath& path, bool has_nodes) {
+  const auto sum_ns = [&] {
+    return std::transform_reduce(uses.begin(), uses.end(), 0.0, std::plus(),
+                                 std::mem_fn(&NodeUse::path_ns));
+  };
+  const PathRows rows = rows_of(path);
+  double path_ns = 0;
+  for (const PathShare& row : rows.all.all()) {
+    // A rank's links take in its calls.
+    if (row.kind == PathKind::op || path.source().run->mpi) path_ns += row.path_ns;
+  }
+  if (sum_ns() <= path_ns) return;
+  constexpr double kRounding = 1.01;
+  if (has_nodes && sum_ns() > kRounding * path_ns) {
+    for (NodeUse& use : uses) use.path_ns = 0;
+    each_op_row(path, uses.size(), [&](const PathTotals& row) {
+      uses[raw(row.node)].path_ns += static_cast<double>(row.path_ns + row.caused_ns);
+    });
+  }
+  const double scale = std::min(path_ns / std::max(sum_ns(), 1.0), 1.0);
+  for (NodeUse& use : uses) use.path_ns *= scale;
 }
 
 std::vector<PathTally> paths_in(const Source& steps, Span of_steps) {
@@ -85,7 +99,7 @@ Json use_json(Json row, const NodeUse& use, const RunInfo& run) {
     return use.covered_ns == 0 ? Json() : Json(std::llround(time_ns));
   };
   row.update({{"last", use.last},
-              {"path_ns", use.path_ns},
+              {"path_ns", std::llround(use.path_ns)},
               {"work_ns", known(use.work_ns)},
               {"wait_ns", known(use.wait_ns)},
               {"off_cpu_ns", run.mpi ? known(use.off_cpu_ns) : Json()},
@@ -119,17 +133,20 @@ Listing<Json> profile(const Source& source, By by, Range range) {
   const RunTotals totals(source);
   Listing<Json> result{.doubt = window.doubt.empty() ? totals.doubt() : window.doubt};
   std::vector<NodeUse> uses = uses_in(source, totals, period_of(source, window.settled));
-  if (source.run->mpi) add_folded(uses, CriticalPath(source, totals, window.settled));
+  const CriticalPath path(source, totals, window.settled);
+  if (source.run->mpi) add_folded(uses, path);
   for (const PathTally& tally : paths_in(source, window.settled)) {
-    if (raw(tally.node) < uses.size()) uses[raw(tally.node)].add({tally.last, tally.path_ns});
+    if (raw(tally.node) < uses.size())
+      uses[raw(tally.node)].merge({{}, tally.last, static_cast<double>(tally.path_ns)});
   }
+  fit_into_path(uses, path, totals.has_nodes());
   const Json start = {{"run", source.run->name}, {"barrier", source.barrier()}};
   std::map<std::string_view, std::pair<NodeSet, NodeUse>> hosts;
   for (const NodeId node : source.log.info.members.nodes()) {
     if (by == By::host) {
       auto& [nodes, use] = hosts[source.host_of(node)];
       nodes.add(node);
-      use.add(uses[raw(node)]);
+      use.merge(uses[raw(node)]);
       continue;
     }
     Json row = start;

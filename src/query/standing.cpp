@@ -134,16 +134,20 @@ class OpJudge {
     for (std::size_t slice = 0; slice < spans.size(); ++slice) peers_.push_back(peers_in(slice));
   }
 
-  void judge(Standing& standing, std::vector<NodeLoad>& loads) {
+  // Of the nodes that are never on the path, only `members`, or all if that is null.
+  void judge(Standing& standing, std::vector<NodeLoad>& loads, const NodeSet* members) {
     double& imbalance_ns = standing.imbalance_ns[table_.op.hash()];
     double& caused_ns = standing.caused_imbalance_ns[table_.op.hash()];
     for (std::size_t node = 0; node < nodes_; ++node) {
+      bool on_path = false;
       for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
         const RunSums& sums = at(slice, node);
         if (!has_run(sums)) continue;
         imbalance_ns += sums.path_runs * (sums.usual_ns() - peers_[slice].mean_ns);
         caused_ns += sums.path_runs * (sums.mean_ns() - sums.usual_ns());
+        on_path = on_path || sums.path_runs > 0;
       }
+      if (!on_path && members != nullptr && !members->contains(static_cast<NodeId>(node))) continue;
       const bool slow = is_slow(node);
       if (slow) keep(slowness_of(node), standing.excesses);
       keep(usual_surplus_of(node), standing.in_all_runs);
@@ -452,9 +456,9 @@ std::vector<double> sum_shadows(std::span<NodeLoad> loads, std::size_t nodes,
 
 }  // namespace
 
-std::vector<Standing> find_standing(const RunTotals& totals, std::span<const CriticalPath> paths) {
-  std::vector<Standing> found(paths.size());
-  if (paths.empty() || !totals.has_nodes()) return found;
+void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
+                   const std::function<void(std::size_t, Standing)>& take) {
+  if (paths.empty() || !totals.has_nodes()) return;
   Period period = paths.front().period();
   for (const CriticalPath& path : paths) {
     period = {std::min(period.from_ns, path.period().from_ns),
@@ -463,7 +467,7 @@ std::vector<Standing> find_standing(const RunTotals& totals, std::span<const Cri
   const std::size_t nodes = std::clamp(paths.front().source().run->nodes, 1U, kMaxNodes);
   OpTables tables =
       tables_for(paths, std::clamp<std::size_t>(kMostCells / 4 / nodes, 4, kMostJudgedOps));
-  if (tables.empty()) return found;
+  if (tables.empty()) return;
   const Slices slices(period,
                       std::clamp<std::size_t>(kMostCells / nodes / tables.size(), 1, kMostSlices));
   for (auto& [hash, table] : tables) table.cells.resize(slices.size() * nodes);
@@ -492,11 +496,13 @@ std::vector<Standing> find_standing(const RunTotals& totals, std::span<const Cri
     const std::vector<Span> spans = add_path(tables, slices, paths[i]);
     const double least_ns = kLeastShare * static_cast<double>(paths[i].period().length_ns());
     std::vector<NodeLoad> loads = all_work;
+    const NodeSet& members = paths[i].source().log.info.members;
+    Standing found;
     for (const auto& [hash, table] : tables)
-      OpJudge(table, nodes, spans, least_ns).judge(found[i], loads);
-    found[i].shadows_ns = sum_shadows(loads, nodes, paths[i].source().log.info.members);
+      OpJudge(table, nodes, spans, least_ns).judge(found, loads, i == 0 ? nullptr : &members);
+    found.shadows_ns = sum_shadows(loads, nodes, members);
+    take(i, std::move(found));
   }
-  return found;
 }
 
 }  // namespace lastin::query

@@ -35,7 +35,9 @@ struct Standing {
   std::unordered_map<std::uint64_t, double> caused_imbalance_ns;
 };
 
-// One for each path.
-std::vector<Standing> find_standing(const RunTotals& totals, std::span<const CriticalPath> paths);
+// Calls `take` for each path in turn, by its index, unless the totals have nothing on its ops.
+// After the first, only the barrier's members and the nodes on its path are judged.
+void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
+                   const std::function<void(std::size_t, Standing)>& take);
 
 }  // namespace lastin::query

@@ -29,7 +29,8 @@ void sweep_level(const Sweep& sweep, const Source& source, Span span, int level)
   if (level == kEntriesOnly) return sweep_entries(sweep, source, span);
   const std::uint64_t size = Block::size_at(level);
   const std::uint64_t end = raw(span.end) / size;
-  for (std::uint64_t index = (raw(span.from) + size - 1) / size; index < end;) {
+  std::uint64_t index = raw(span.from) / size + (raw(span.from) % size != 0 ? 1 : 0);
+  while (index < end) {
     const Block first{static_cast<std::uint8_t>(level), index};
     const std::vector<StoredSummary> found =
         source.summaries(first, std::min(kSummariesAtOnce, end - index));

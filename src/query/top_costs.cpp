@@ -3,8 +3,9 @@
 #include <cmath>
 #include <map>
 
+#include "query/host_steps.h"
 #include "query/repeats.h"
-#include "query/standing.h"
+#include "query/standing_charges.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
 #include "query/top.h"
@@ -53,7 +54,7 @@ Who who_is(CauseKind kind, const Label& op) {
   return {{}, std::string(op.name()), kind, std::string(op.source())};
 }
 
-std::map<Who, Blame> blames(const Source& source, const Tallies& tallies, By by) {
+std::map<Who, Blame> blames(const Source& source, Span span, const Tallies& tallies, By by) {
   std::map<Who, Blame> all;
   if (by == By::op) {
     for (const OpTally& tally : tallies.ops) {
@@ -63,6 +64,10 @@ std::map<Who, Blame> blames(const Source& source, const Tallies& tallies, By by)
   }
   for (const NodeTally& tally : tallies.nodes)
     all[who_is(source, tally.node, by)].merge(tally.blame);
+  if (all.size() < tallies.nodes.size()) {
+    for (const auto& [host, steps] : steps_by_host(source, span))
+      all.at({{}, std::string(host)}).steps = steps;
+  }
   return all;
 }
 
@@ -134,65 +139,6 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
   return row;
 }
 
-struct BarrierSums {
-  const Source* source = nullptr;
-  Span span;
-  Cell steps;
-};
-
-struct Charge {
-  const BarrierSums* barrier = nullptr;
-  StandingExcess excess;
-  CauseKind kind = CauseKind::op;
-};
-
-// The part of `to` that is as `part` is of `whole`: steps in place of generations.
-Span in_proportion(Span part, Span whole, Span to) {
-  const double scale = static_cast<double>(to.size()) /
-                       static_cast<double>(std::max<std::uint64_t>(whole.size(), 1));
-  const auto place = [&](Generation at) {
-    return scale * static_cast<double>(std::clamp(at, whole.from, whole.end) - whole.from);
-  };
-  return {to.from + static_cast<std::uint64_t>(place(part.from)),
-          to.from + static_cast<std::uint64_t>(std::ceil(place(part.end)))};
-}
-
-// A slow node holds up several barriers with the same runs, so each op's excess counts for the
-// barrier that it cost most. Barriers are taken widest first, as those see most of the paths.
-// `widest` gets what was found for the first.
-std::vector<Charge> standing_charges(std::vector<BarrierSums>& barriers, Standing& widest,
-                                     std::string& doubt) {
-  constexpr std::size_t kMostBarriers = 8;
-  if (barriers.empty()) return {};
-  const RunTotals totals(*barriers.front().source);
-  if (doubt.empty()) doubt = totals.doubt();
-  if (!totals.has_nodes()) return {};
-  std::ranges::stable_sort(barriers, std::greater(), [](const BarrierSums& one) {
-    return static_cast<double>(one.source->log.info.members.size()) * std::log1p(one.steps.saved);
-  });
-  std::vector<CriticalPath> paths;
-  for (const BarrierSums& one :
-       std::span(barriers).first(std::min(barriers.size(), kMostBarriers))) {
-    paths.emplace_back(*one.source, totals, one.span);
-  }
-  std::map<std::pair<Who, std::optional<NodeId>>, Charge> largest;
-  for (const BarrierSums* barrier = barriers.data();
-       Standing & standing : find_standing(totals, paths)) {
-    const Span generations = paths[static_cast<std::size_t>(barrier - barriers.data())].span();
-    for (StandingExcess& excess : standing.excesses) {
-      excess.span = in_proportion(excess.span, generations, barrier->span);
-      Charge& charge = largest[{who_is(CauseKind::op, excess.op),
-                                excess.drift ? std::nullopt : std::optional(excess.node)}];
-      if (excess.excess_ns > charge.excess.excess_ns) charge = {barrier, std::move(excess)};
-    }
-    if (barrier++ == barriers.data()) widest = std::move(standing);
-  }
-  std::vector<Charge> charges;
-  charges.reserve(largest.size());
-  for (auto& [key, charge] : largest) charges.push_back(std::move(charge));
-  return charges;
-}
-
 // A step's causes are what set it apart from the usual step. So they leave out a delay that is in
 // every step, which its generations' causes have, and take in some of the standing excess.
 void add_generations_causes(const BarrierSums& steps, By by,
@@ -201,7 +147,7 @@ void add_generations_causes(const BarrierSums& steps, By by,
   const auto [source, range] = generations_of(*steps.source, {steps.span.from, steps.span.last()});
   const Span span = resolve(source, range).settled;
   const SpanSums sum = sum_span(source, span, Detail::without_chains);
-  for (const auto& [who, blame] : blames(source, sum.tallies, by)) {
+  for (const auto& [who, blame] : blames(source, span, sum.tallies, by)) {
     const Culprit& worst = blame.worst;
     charged[who].push_back({&steps,
                             {worst.op, worst.node, worst.scope, false,
@@ -235,7 +181,8 @@ void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns)
   if (largest.drift && cost.drift_ns > cost.standing_ns) cost.drift = largest;
   const Span span = largest.span.within(barrier->span);
   cost.steps =
-      std::max(cost.steps, std::min<std::uint64_t>(std::llround(std::ceil(runs)), span.size()));
+      std::max(cost.steps, std::min<std::uint64_t>(std::llround(std::ceil(runs)),
+                                                   std::min(span.size(), barrier->steps.saved)));
   cost.source = barrier->source;
   cost.saved = barrier->steps.saved;
   cost.total_ns = barrier->steps.total_ns;
@@ -302,7 +249,7 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
     spans.push_back(window.settled);
     barriers.push_back({&source, window.settled, sum.steps});
     result.uncharged_ns = add_times(result.uncharged_ns, uncharged_ns(sum.tallies));
-    for (const auto& [who, blame] : blames(source, sum.tallies, options.by)) {
+    for (const auto& [who, blame] : blames(source, window.settled, sum.tallies, options.by)) {
       Cost& cost = costs[who];
       if (cost.source == nullptr || blame.excess_ns > cost.blame.excess_ns) {
         cost = {cost.lost_ns, cost.steps, &source, blame, sum.steps.saved, sum.steps.total_ns};
@@ -320,8 +267,8 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
     cost.lost_ns = add_times(cost.lost_ns, -repeat.excess_ns);
   });
   std::map<Who, std::vector<Charge>> charged;
-  Standing widest;
-  for (Charge& charge : standing_charges(barriers, widest, result.doubt)) {
+  Standing of_nodes;
+  for (Charge& charge : standing_charges(barriers, of_nodes, result.doubt)) {
     const StandingExcess& excess = charge.excess;
     if (excess.scope == CauseScope::all) {
       result.uncharged_ns = add_times(result.uncharged_ns, std::llround(excess.excess_ns));
@@ -338,7 +285,7 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
     add_charges(cost, charges, of_steps ? cost.lost_ns : 0);
     if (cost.source != nullptr) costs[who] = cost;
   }
-  for (const StandingExcess& part : widest.drift_in_causes) {
+  for (const StandingExcess& part : of_nodes.drift_in_causes) {
     const auto found = costs.find(options.by == By::op ? who_is(CauseKind::op, part.op)
                                                        : who_is(sources[0], part.node, options.by));
     if (found == costs.end()) continue;
@@ -348,14 +295,14 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
     cost.lost_ns -= part_ns;
     cost.blame.excess_ns -= std::min(cost.blame.excess_ns, part_ns);
   }
-  if (options.by == By::node) result.hidden_leader = add_all_standing(widest, costs);
+  if (options.by == By::node) result.hidden_leader = add_all_standing(of_nodes, costs);
   std::vector<CostRow> rows(costs.begin(), costs.end());
   std::ranges::stable_sort(rows, std::greater(),
                            [](const auto& row) { return row.second.lost_ns; });
   if (options.by == By::node) {
     for (auto& [who, cost] : rows) {
-      if (raw(who.node) < widest.shadows_ns.size())
-        cost.shadow_ns = std::llround(widest.shadows_ns[raw(who.node)]);
+      if (raw(who.node) < of_nodes.shadows_ns.size())
+        cost.shadow_ns = std::llround(of_nodes.shadows_ns[raw(who.node)]);
     }
     promote_best_gain(rows);
   }

@@ -108,6 +108,16 @@ void RunTotals::each_of_nodes(std::initializer_list<Period> periods, const TakeW
   }
 }
 
+void RunTotals::each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) const {
+  std::vector<const Piece*> pieces;
+  for (const Piece& piece : of_nodes_) {
+    if (piece.head.to_ns > after_ns) pieces.push_back(&piece);
+  }
+  std::ranges::stable_sort(pieces, std::greater(),
+                           [](const Piece* piece) { return piece->head.from_ns; });
+  for (const Piece* piece : pieces) take(decode_totals(piece->bytes));
+}
+
 CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span settled)
     : source_(source), has_nodes_(totals.has_nodes()) {
   if (source.log.holds_steps() && !settled.empty()) {

@@ -43,6 +43,8 @@ class RunTotals {
   [[nodiscard]] bool has_nodes() const { return !of_nodes_.empty(); }
   // The windows of nodes' ops that overlap any of the periods.
   void each_of_nodes(std::initializer_list<Period> periods, const TakeWindow& take) const;
+  // Those that end after that time, the latest first.
+  void each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) const;
 
  private:
   friend class CriticalPath;

@@ -71,6 +71,15 @@ struct TotalsWindow {
   };
   std::optional<Path> path;
   bool operator==(const TotalsWindow&) const = default;
+
+  // Node 0's first window, but under MPI. It is as long as the time from the launch to the run's
+  // start, and is stored as the path of no generations.
+  static TotalsWindow of_set_up(Nanos length_ns) {
+    return {.to_ns = length_ns,
+            .ops = {Label()},
+            .path = Path{.kinds = {PathKind::folded}, .rows = {PathTotals{}}}};
+  }
+  [[nodiscard]] bool is_set_up() const { return path && path->barrier.empty(); }
 };
 
 // Where to end the window that starts at `from_ns`, if the whole run has `rows` pairs of a node and

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <sstream>
@@ -110,7 +111,7 @@ Response at_time(const Call& call) {
   const auto time = call.text("time");
   if (!time) throw BadInput("name the time, as in ?time=14:30");
   const auto source = call.source();
-  const Nanos time_ns = query::parse_time_in_run(*time, source.run->started_unix_ns);
+  const Nanos time_ns = query::parse_time_in_run(*time, source);
   const Generation found = query::generation_at(source, time_ns);
   const query::Period period = query::period_of(source, {found, found + 1});
   return json({{"generation", found}, {"from_ns", period.from_ns}, {"to_ns", period.to_ns}});
@@ -226,6 +227,12 @@ const Route& find_route(const Request& request) {
   throw HttpError(404, "no such route: start from /api/runs, or see docs/http-api.md");
 }
 
+bool reads_totals(const Route& route, const Call& call) {
+  const std::string_view last = route.path.back();
+  return last == "top" ? call.text("by").value_or("step") != "step"
+                       : last == "profile" || last == "breakdown" || last == "compare";
+}
+
 // A misspelt `from` would otherwise give an answer about the whole run.
 void check_parameters(const Route& route, const Request& request) {
   for (const auto& [name, value] : request.query) {
@@ -242,10 +249,16 @@ void check_parameters(const Route& route, const Request& request) {
 Response Api::answer(const Request& request) {
   const Route& route = find_route(request);
   check_parameters(route, request);
-  const std::unique_lock querying(std::ranges::count(route.path, "G") > 0 ? lookups_ : queries_);
+  const Call call{sources_, request};
+  const bool large = reads_totals(route, call);
+  const std::unique_lock querying(large                                     ? totals_
+                                  : std::ranges::count(route.path, "G") > 0 ? lookups_
+                                                                            : queries_);
   Response response;
   try {
-    response = route.answer({sources_, request});
+    response = route.answer(call);
+    // Each thread has a heap of its own, which would keep that room.
+    if (large) malloc_trim(0);
   } catch (const NotFound& error) {
     throw HttpError(404, error.what());
   }

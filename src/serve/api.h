@@ -10,6 +10,7 @@ namespace lastin::serve {
 
 // These bound the server's memory. A query past its bound waits its turn, since queries are short.
 // Those about one generation have as many places again, so that they never wait behind rankings.
+// Those that read a run's totals can take 100 MB, and go one at a time.
 // A download may last minutes, so one too many is refused.
 inline constexpr int kMaxQueries = 12;
 inline constexpr int kMaxDownloads = 12;
@@ -24,6 +25,7 @@ class Api {
  private:
   Sources sources_;
   Places queries_{kMaxQueries};
+  Places totals_{1};
   Places lookups_{kMaxQueries};
   Places downloads_{kMaxDownloads};
 };

@@ -73,6 +73,12 @@ def test_a_row_of_top_leads_to_its_steps(night):
     assert steps[0]["generation"] == worst["worst"]["generation"]
 
 
+def test_a_number_with_leading_zeros_is_decimal(night):
+    rows = night.json("top", "--node", "010", "--limit", "010")
+    assert rows and rows == night.json("top", "--node", 10, "--limit", 10)
+    assert len(night.json("top", "--limit", "010")) == 10
+
+
 def test_csv_agrees_with_json(night):
     table = list(csv.DictReader(io.StringIO(night.run("export", "step", "--format", "csv").stdout)))
     for cells, row in zip(table, night.json("list", "step"), strict=True):

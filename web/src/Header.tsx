@@ -124,10 +124,11 @@ function GoToStep({ place, range }: { place: Place; range: Range }): JSX.Element
 }
 
 function ReportOf({ run }: { run: Run }): JSX.Element {
+  const launch = { ...run, set_up_ns: 0 };
   return (
     <span className="soft">
       report on <b>{visible(run.run)}</b>: {count(run.nodes, run.mpi ? "rank" : "node")} from{" "}
-      {timeOfDay(run, 0)} on {dayAndZone(run, 0)}
+      {timeOfDay(launch, 0)} on {dayAndZone(launch, 0)}
       {run.state === "open" && ", written before the run ended"}
     </span>
   );

@@ -17,6 +17,7 @@ export interface Run {
   started: string;
   started_unix_ns: number;
   utc_offset_s: number;
+  set_up_ns: number | null;
   nodes: number;
   state: "open" | "ended" | "incomplete" | "failed";
   mpi: boolean;
@@ -262,7 +263,7 @@ export interface Comparison {
   before: Side;
   after: Side;
   change_ns: number | null;
-  ops: (Change & { kind: CauseKind; op: string | null; source: string | null })[];
+  ops: (Change & Pick<OpTime, "kind" | "op" | "source"> & { before_op: string | null })[];
   nodes: (Change & { node: number; host: string | null })[];
 }
 

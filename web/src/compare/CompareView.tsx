@@ -1,7 +1,7 @@
 // Two runs side by side: which ops and nodes got worse.
 import { useContext, useEffect } from "react";
-import { api, barriersOf, Change, Comparison, Side } from "../api";
-import { filterOf, Subject, Who } from "../culprits/Who";
+import { api, barriersOf, Comparison, Side } from "../api";
+import { filterOf, PathPart, Who } from "../culprits/Who";
 import { useAnswer } from "../fetching";
 import { count, duration, percent, signed } from "../format";
 import { Choice, runOptions } from "../Header";
@@ -22,8 +22,10 @@ import { changed, redirect, Route } from "../route";
 // A change of less than this share of a step is not coloured, or noise would look like news.
 const NEGLIGIBLE = 0.001;
 
+type Row = Comparison["ops" | "nodes"][number];
+
 function ChangeTable(props: {
-  rows: readonly (Change & Subject)[];
+  rows: readonly Row[];
   before: Place;
   after: Place;
   route: Route;
@@ -39,13 +41,18 @@ function ChangeTable(props: {
   const sizes = [...comparison.ops, ...comparison.nodes].map((row) => Math.abs(row.change_ns));
   const most = Math.max(1, 10 * least, ...sizes);
   // An op's figure is all its time on the critical path, whether or not that was unusual.
-  const stepsOf = (row: Subject, place: Place): string =>
-    viewLink("steps", place, {
-      ...filterOf(row),
-      on_path: row.kind === "op" ? 1 : null,
+  const stepsOf = (row: Row, place: Place): string => {
+    if (!("kind" in row)) return viewLink("steps", place, { ...filterOf(row), ...rangeOf(route) });
+    const { kind } = row;
+    if (kind === "message" || kind === "barrier" || kind === "scheduling" || kind === "folded")
+      return viewLink("time", place, rangeOf(route));
+    return viewLink("steps", place, {
+      ...filterOf({ kind, op: place === before ? row.before_op : row.op }),
+      on_path: kind === "op" ? 1 : null,
       ...rangeOf(route),
     });
-  const figure = (row: Subject, place: Place, ns: number): JSX.Element => (
+  };
+  const figure = (row: Row, place: Place, ns: number): JSX.Element => (
     <td className="figure">{ns > 0 ? <a href={stepsOf(row, place)}>{duration(ns)}</a> : "0"}</td>
   );
   return (
@@ -67,7 +74,11 @@ function ChangeTable(props: {
             return (
               <LeadingRow key={index} to={whereWorse}>
                 <td className="words">
-                  <Who who={row} href={whereWorse} />
+                  {"kind" in row ? (
+                    <PathPart row={row} href={whereWorse} />
+                  ) : (
+                    <Who who={row} href={whereWorse} />
+                  )}
                 </td>
                 {figure(row, before, row.before_ns)}
                 {figure(row, after, row.after_ns)}

@@ -1,6 +1,6 @@
 // Names a node, a host or an op, and picks out the steps that it delayed.
 import { useContext } from "react";
-import { Blamed } from "../api";
+import { Blamed, OpTime } from "../api";
 import { Name, NodeWord, opName, Source } from "../parts";
 import { Fields } from "../route";
 
@@ -42,4 +42,24 @@ export function Who({
       )}
     </>
   );
+}
+
+/** A row of the critical path, which need not be anything that can be a cause. */
+export function PathPart({
+  row,
+  href,
+}: {
+  row: Pick<OpTime, "kind" | "op" | "source">;
+  href?: string;
+}): JSX.Element {
+  const { kind } = row;
+  const others = {
+    message: "messages",
+    barrier: useContext(NodeWord) === "rank" ? "collectives" : "barriers",
+    scheduling: "between ops",
+    folded: "not followed",
+  };
+  if (kind === "message" || kind === "barrier" || kind === "scheduling" || kind === "folded")
+    return <>{others[kind]}</>;
+  return <Who who={{ ...row, kind }} href={href} />;
 }

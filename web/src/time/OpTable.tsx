@@ -1,7 +1,7 @@
 // The critical path by op. All its rows add up to the elapsed time.
 import { useContext } from "react";
 import { OpTime } from "../api";
-import { Who } from "../culprits/Who";
+import { PathPart } from "../culprits/Who";
 import { count, duration, percent } from "../format";
 import { limitOf, More, StepWord } from "../parts";
 import { rangeOf, viewLink, ViewProps } from "../place";
@@ -29,21 +29,9 @@ function Bar({ row, most_ns }: { row: OpTime; most_ns: number }): JSX.Element {
 }
 
 export function OpTable(props: ViewProps & { rows: readonly OpTime[] }): JSX.Element {
-  const { place, route, run, rows } = props;
+  const { place, route, rows } = props;
   const word = useContext(StepWord);
   const limit = limitOf(route, 12);
-  const others = {
-    message: "messages",
-    barrier: run?.mpi ? "collectives" : "barriers",
-    scheduling: "between ops",
-    folded: "not followed",
-  };
-  const name = (row: OpTime): JSX.Element | string => {
-    const { kind } = row;
-    if (kind === "message" || kind === "barrier" || kind === "scheduling" || kind === "folded")
-      return others[kind];
-    return <Who who={{ ...row, kind }} />;
-  };
   return (
     <>
       <table className="ops">
@@ -61,7 +49,7 @@ export function OpTable(props: ViewProps & { rows: readonly OpTime[] }): JSX.Ele
         <tbody>
           {rows.slice(0, limit).map((row, index) => (
             <tr key={index}>
-              <td className="words">{name(row)}</td>
+              <td className="words"><PathPart row={row} /></td>
               <td className="figure">{percent(row.share)}</td>
               <td className="bar">
                 <Bar row={row} most_ns={rows[0]?.path_ns ?? 1} />

@@ -1,0 +1,22 @@
+// How long each node worked and waited in a period, from the run's totals.
+#pragma once
+
+#include "query/windows.h"
+
+namespace lastin::query {
+
+// Summed over a node's workers, but for `covered_ns`: how much of the period has totals.
+struct NodeTimes {
+  double work_ns = 0;
+  double wait_ns = 0;
+  double off_cpu_ns = 0;
+  Nanos covered_ns = 0;
+
+  void add(const NodeTimes& other, double share = 1);
+};
+
+// By node. A run of an op, or a wait, is booked in the window in which it ends. So what a window
+// holds beyond its length is moved back to before it.
+std::vector<NodeTimes> node_times(const RunTotals& totals, std::size_t nodes, Period period);
+
+}  // namespace lastin::query
