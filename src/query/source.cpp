@@ -12,7 +12,7 @@ namespace lastin::query {
 namespace {
 
 // Leaves room to count past the end of a range.
-constexpr std::uint64_t kLargestGeneration = 1ULL << 63;
+constexpr std::uint64_t kLargestGeneration = UINT64_MAX - 1;
 
 }  // namespace
 
@@ -106,7 +106,7 @@ Generation parse_generation(std::string_view text, std::string_view what) {
   std::uint64_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error != std::errc() || end != text.end() || value > kLargestGeneration) {
-    throw BadInput(fmt::format("{} is '{}'; give a whole number from 0 to 2^63", what, text));
+    throw BadInput(fmt::format("{} is '{}'; give a whole number from 0 to 2^64 - 2", what, text));
   }
   return Generation{value};
 }

@@ -9,6 +9,7 @@ import select
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import quote, urlsplit
 
 import pandas
@@ -302,3 +303,23 @@ def test_a_profile_is_the_same_from_the_command_and_the_route(lastin):
     assert requests.get(route, {"summary": "true", "from": 5000}).json()["rows"] == summary
     assert requests.get(route, {"by": "step"}).status_code == 400
     assert requests.get(route).json()["rows"] == lastin.json("profile")
+
+
+def test_rankings_of_a_large_run_share_one_querys_memory(lastin):
+    lastin.run("replay", "--simulate", lastin.workload({
+        "nodes": 512, "steps": 12, "barriers": {"step": "all"},
+        "ops": [{"name": "op0", "us": 2_000_000, "after": [{"barrier": "step", "lag": 1}]},
+                *({"name": f"op{at}", "us": 2_000_000, "after": [{"op": f"op{at - 1}"}]}
+                  for at in range(1, 9)),
+                {"name": "end", "after": [{"op": "op8"}], "arrive": "step"}]}))
+    server, url = serve(lastin)
+
+    def peak_kb_after(readers):
+        with ThreadPoolExecutor(readers) as pool:
+            address = f"{url}api/runs/{lastin.json('runs')[0]['run']}/barriers/step/top"
+            assert len(set(pool.map(lambda _: get(address, by="node").text,
+                                    range(3 * readers)))) == 1
+        status = Path(f"/proc/{server.pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0])
+
+    assert 2 * peak_kb_after(1) > peak_kb_after(12)
