@@ -97,7 +97,7 @@ static void exchange(lastin_event* event) {
 static void meet(lastin_event* event) {
   lastin_record record = {0};
   if (self != 0) {
-    if (due("late-arrival")) take(MAIL); /* So that it surely arrives after the root's op. */
+    if (due("late-arrival")) take(TREE); /* So that it surely arrives after the root's op. */
     check(lastin_arrive(barrier, step, event, 0));
     check(lastin_pass_up(barrier, step, &record));
     post(0, TREE, &record);
@@ -106,7 +106,7 @@ static void meet(lastin_event* event) {
     return;
   }
   for (uint32_t child = 1; child < NODES && due("late-arrival"); ++child) {
-    post(child, MAIL, &record);
+    post(child, TREE, &record);
   }
   if (!due("late-arrival")) check(lastin_arrive(barrier, step, event, 0));
   for (uint32_t child = 1; child < NODES; ++child) {
