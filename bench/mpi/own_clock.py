@@ -69,8 +69,10 @@ class Step:
         return bool(late_ns < self.cause["excess_ns"] / 2)
 
     def machine_ns(self, rank: int, work_ns: int) -> int:
-        """What the rank may have lost to no thread at all: neither to lastin nor to a hog."""
-        return max(0, self.lost_ns[rank] - self.queued_ns[rank]) + self.unexplained_ns(work_ns)
+        """What the rank may have lost to no thread at all: neither to lastin nor to a hog. In a
+        short step that is only what its own clocks saw, since the rest may be the probe's."""
+        unseen_ns = self.unexplained_ns(work_ns) if self.length_ns > SHORTEST_NS else 0
+        return max(0, self.lost_ns[rank] - self.queued_ns[rank]) + unseen_ns
 
     def culprit(self) -> int | None:
         """The rank that lost twice as much of this step as all others, and most of the step."""
@@ -93,7 +95,7 @@ def cores_for(ranks: int) -> list[int]:
 
 
 def run(library: Library, ranks: int, transport: str, folder: Path, *program: object,
-        tracer: Sequence[object] = ()) -> list[Step]:
+        tracer: Sequence[object] = (), shortest_ns: int = SHORTEST_NS) -> list[Step]:
     """The ranks, agents and collectors get as many cores as there are ranks. The store is left in
     `folder`."""
     cores = ",".join(map(str, cores_for(ranks)))
@@ -109,7 +111,7 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
     for record in product.generations("world", "--store", folder / "lastin-data"):
         assert record["state"] == "saved", record
         line = lines.pop(record["generation"], None)
-        if line and (line[0] != "-" or int(line[5]) > SHORTEST_NS):
+        if line and (line[0] != "-" or int(line[5]) > shortest_ns):
             generation, delayed, last, end_ns, length_ns, *columns = map(int, line[1:])
             lost_ns, injected_ns, queued_ns = (columns[at * ranks:][:ranks] for at in range(3))
             next_lost_ns = list(map(int, lines.get(generation + 1, [])[6:][:ranks])) or [0] * ranks

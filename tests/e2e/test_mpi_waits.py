@@ -171,7 +171,8 @@ def test_a_hog_is_not_taken_for_lastin(run_job, build):  # noqa: F811
 
 def test_a_balanced_program_is_not_blamed(lastin, build):  # noqa: F811
     steps = own_clock.run(jobs.OPENMPI, RANKS, "auto", lastin.folder,
-                          build(jobs.OPENMPI, "stalls.c"), "none", 20, 0, 100)
-    check_no_healthy_rank_is_named(steps, 20)
+                          build(jobs.OPENMPI, "stalls.c"), "none", 20, 0, 100, shortest_ns=0)
+    check_no_healthy_rank_is_named(
+        [step for step in steps if step.length_ns > own_clock.SHORTEST_NS], 20)
     shares = stalls.shares_by_kind(lastin.folder, steps, 20)
     assert shares["op"] < 0.01 and shares["profiler"] > 0, shares

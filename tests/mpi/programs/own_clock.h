@@ -22,6 +22,7 @@ enum { kArrival, kLost, kInjected, kQueued, kColumns };
 static int world_rank, size;
 static cpu_set_t own_core;
 static int schedstat;
+static long long notable_loss_ns = kMilli / 2; /* A program may want lesser ones printed too. */
 static long long interrupted_ns; /* In this step's work. An interrupt is on the CPU clock. */
 /* So far. A program whose hog is another process points this at memory that they share. */
 static volatile long long* injected_ns = &(long long){0};
@@ -104,7 +105,7 @@ static long long end_step(const char* label, int delayed) {
     if (all[rank][kLost] > most_lost_ns) most_lost_ns = all[rank][kLost];
   }
   const long long length_ns = all[last][kArrival] - triggered_ns;
-  const int notable = label != NULL || length_ns > kMilli / 2 || most_lost_ns > kMilli / 2;
+  const int notable = label != NULL || length_ns > kMilli / 2 || most_lost_ns > notable_loss_ns;
   if (world_rank == 0 && generation > 0 && notable) {
     printf("%s %lld %d %d %lld %lld", label != NULL ? label : "-", generation, delayed, last,
            all[last][kArrival], length_ns);
