@@ -102,6 +102,24 @@ class LaneHistory {
     return found;
   }
 
+  // The longest run of a work op that overlaps a window, or zero. It reads the entries, so it finds
+  // those that are too short to be kept.
+  [[nodiscard]] Nanos longest_run_ns(RunTime from, RunTime to, auto is_op) const {
+    constexpr std::uint64_t kMostRead = 256;
+    const std::uint64_t from_ticks = clock_->ticks_at(from);
+    const std::uint64_t end = std::min(first_after(clock_->ticks_at(to)) + 1, head_);
+    std::uint64_t longest = 0;
+    for (std::uint64_t position = end; position > 1 && end - position < kMostRead;) {
+      const std::optional<timeline::Entry> entry = at(--position);
+      if (!entry || entry->ticks <= from_ticks) break;
+      if (entry->op == 0 || !is_op(static_cast<timeline::OpIndex>(entry->op))) continue;
+      const std::optional<timeline::Entry> before = at(position - 1);
+      if (before && before->ticks < entry->ticks)
+        longest = std::max(longest, entry->ticks - before->ticks);
+    }
+    return clock_->length_ns(longest);
+  }
+
   // The kept stretches that overlap a window.
   [[nodiscard]] std::span<const Stretch> kept(RunTime from, RunTime to) const;
   [[nodiscard]] LostTime lost(RunTime from, RunTime to) const;

@@ -8,8 +8,6 @@
 namespace lastin::agent {
 namespace {
 
-// An interrupt can take this long, and is on the CPU clock of whichever op it falls in.
-constexpr Nanos kInterruptNs = 100 * kMicro;
 constexpr std::size_t kUsualLinks = 4;
 // Sums over a path stay far from overflowing.
 constexpr Nanos kLongestNs = Nanos{1} << 50;

@@ -12,6 +12,9 @@ namespace lastin::agent {
 // Has the shares of the small ops of a walk that has changed hosts.
 inline constexpr NodeId kNoRank{kMaxNodes - 1};
 
+// An interrupt can take this long, and is on the CPU clock of whichever op it falls in.
+inline constexpr Nanos kInterruptNs = 100 * kMicro;
+
 class Path {
  public:
   Path() = default;

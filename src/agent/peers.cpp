@@ -4,6 +4,8 @@ namespace lastin::agent {
 namespace {
 
 constexpr Nanos kMostSummedNs = Nanos{1} << 60;
+// Longer stretches are surely kept.
+constexpr Nanos kLongestUnkeptNs = kMilli;
 
 }  // namespace
 
@@ -25,6 +27,21 @@ void Peers::add(const Question& question, Rank& rank, RunTime from, RunTime to) 
       }
     }
     one.waited_ns = std::max(one.waited_ns, in_calls_ns);
+    if (one.alike == 0 && question.alike_ns < kLongestUnkeptNs) {
+      const Nanos length_ns = lane.longest_run_ns(
+          std::min(since, from - (to - from)), to,
+          [&](timeline::OpIndex op) { return rank.op(op).kind->key == question.op; });
+      if (length_ns > 0) one.with_op = 1;
+      if (length_ns >= question.alike_ns) {
+        one.alike = 1;
+        one.alike_ns = length_ns;
+      }
+    }
+    if (const LostTime lost = lane.lost(from, to);
+        lost.stopped && 4 * lost.blocked_ns > to - from) {
+      one.stopped = 1;
+      one.stopped_ns = std::max(one.stopped_ns, lost.blocked_ns);
+    }
   }
   add(one);
 }
@@ -35,6 +52,8 @@ void Peers::add(const Peers& others) {
   with_op += others.with_op;
   alike += others.alike;
   alike_ns = std::min(alike_ns + others.alike_ns, kMostSummedNs);
+  stopped += others.stopped;
+  stopped_ns = std::min(stopped_ns + others.stopped_ns, kMostSummedNs);
 }
 
 void Peers::encode(ByteWriter& out) const {
@@ -43,11 +62,14 @@ void Peers::encode(ByteWriter& out) const {
   out.varint(with_op);
   out.varint(alike);
   out.varint(alike_ns);
+  out.varint(stopped);
+  out.varint(stopped_ns);
 }
 
 Peers Peers::decode(ByteReader& in) {
   const auto sum_ns = [&] { return static_cast<Nanos>(in.at_most(kMostSummedNs)); };
-  return {in.at_most(kMaxNodes), sum_ns(), in.at_most(kMaxNodes), in.at_most(kMaxNodes), sum_ns()};
+  return {in.at_most(kMaxNodes), sum_ns(), in.at_most(kMaxNodes), in.at_most(kMaxNodes), sum_ns(),
+          in.at_most(kMaxNodes), sum_ns()};
 }
 
 }  // namespace lastin::agent

@@ -25,6 +25,7 @@ struct SeldomOp {
   const SiteName* site = nullptr;
   double ranks_runs = 0;  // These two are of the rank that is being looked at.
   double ranks_ns = 0;
+  double long_ns = 0;  // In the long runs that it made in this generation.
 };
 using SeldomOps = std::map<std::uint64_t, SeldomOp>;
 
@@ -93,7 +94,8 @@ std::uint64_t recent_median_ticks(const timeline::OpTotals& totals, std::uint64_
 }
 
 // What the rank needs for as many runs of the ops as the path has. Fills in their sites.
-SeldomTime work_of(Rank& rank, SeldomOps& ops, std::vector<Match>& matches, const RunClock& clock) {
+SeldomTime work_of(Rank& rank, const Record& record, SeldomOps& ops, std::vector<Match>& matches,
+                   const RunClock& clock) {
   const auto find = [&](const Label& label) {
     const auto found = ops.find(label.hash());
     return found != ops.end() ? &found->second : nullptr;
@@ -114,12 +116,30 @@ SeldomTime work_of(Rank& rank, SeldomOps& ops, std::vector<Match>& matches, cons
     op->ranks_ns += static_cast<double>(runs) *
                     static_cast<double>(clock.length_ns(recent_median_ticks(*totals, runs)));
   }
+  // Long runs are known one by one, so what the rank took in earlier generations does not count.
+  const RunTime to{record.triggered_ns};
+  for (const LaneHistory& lane : rank.lanes()) {
+    for (const Stretch& run : lane.kept(to - record.duration_ns, to)) {
+      if (run.call || run.op >= matches.size() || matches[run.op].work == nullptr) continue;
+      const LostTime lost = lane.lost(run.from, run.to);
+      matches[run.op].work->long_ns +=
+          static_cast<double>(run.to - run.from - lost.ours_ns - lost.runnable_ns);
+    }
+  }
+  record.each_cause([&](const Cause& known) {
+    if (known.kind != CauseKind::op || !known.charged_to_node() || known.node != rank.id()) return;
+    if (SeldomOp* op = find(known.op))
+      op->long_ns = std::max(op->long_ns - static_cast<double>(known.excess_ns()), 0.0);
+  });
   SeldomTime work;
   for (const auto& [op, totals] : works) {
     if (op->ranks_runs == 0) continue;
-    work.add(rank.id(), op->label, op->runs * op->ranks_ns / op->ranks_runs, op->runs);
+    const double mean_ns = op->ranks_ns / op->ranks_runs;
+    const bool is_long = std::max(mean_ns, op->path_ns / std::max(op->runs, 1.0)) >= kLeastSeldomNs;
+    work.add(rank.id(), op->label, is_long ? op->long_ns : op->runs * mean_ns, op->runs);
     op->ranks_runs = op->ranks_ns = 0;
   }
+  for (auto& [hash, op] : ops) op.long_ns = 0;
   return work;
 }
 
@@ -240,7 +260,7 @@ void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shar
   std::map<NodeId, double> local_ns;
   for (Rank& rank : ranks_.all()) {
     if (local_ns.size() == kMostRanksLookedAt) break;
-    const SeldomTime own = work_of(rank, ops, matches, clock_);
+    const SeldomTime own = work_of(rank, record, ops, matches, clock_);
     local_ns[rank.id()] = own.sum_ns;
     if (own.sum_ns > by_rank[rank.id()].sum_ns) by_rank[rank.id()] = own;
   }

@@ -70,8 +70,8 @@ Question decode_question(ByteReader& in, Placement& placement) {
 }
 
 void encode(const Answer& answer, ByteWriter& out) {
-  out.u8((answer.some_ran ? 8 : 0) | (answer.could_end ? 4 : 0) | (answer.forgotten ? 2 : 0) |
-         (answer.lead ? 1 : 0));
+  out.u8((answer.some_stopped ? 16 : 0) | (answer.some_ran ? 8 : 0) | (answer.could_end ? 4 : 0) |
+         (answer.forgotten ? 2 : 0) | (answer.lead ? 1 : 0));
   answer.peers.encode(out);
   if (const auto& lead = answer.lead) {
     out.id(lead->rank);
@@ -96,6 +96,7 @@ Answer decode_answer(ByteReader& in, const Placement& placement, OpKinds& kinds)
   const std::uint8_t flags = in.u8();
   Answer answer{.could_end = (flags & 4) != 0,
                 .some_ran = (flags & 8) != 0,
+                .some_stopped = (flags & 16) != 0,
                 .forgotten = (flags & 2) != 0,
                 .peers = Peers::decode(in)};
   if ((flags & 1) != 0) {
@@ -166,6 +167,7 @@ void Answer::add(const Answer& other) {
   for (const Pause& pause : other.pauses) add(pause);
   could_end = could_end || other.could_end;
   some_ran = some_ran || other.some_ran;
+  some_stopped = some_stopped || other.some_stopped;
   forgotten = forgotten || other.forgotten;
   peers.add(other.peers);
 }
@@ -248,7 +250,8 @@ void Surveys::find_absence(const Question& question, const Question::Awaited& aw
   for (std::uint16_t lane = 0; lane < lanes; ++lane) {
     const LaneHistory& history = peer.lanes()[lane];
     if (lane == 0 && !answer.some_ran) {
-      answer.some_ran = !history.lost(question.from, question.to).stopped;
+      (history.lost(question.from, question.to).stopped ? answer.some_stopped : answer.some_ran) =
+          true;
     }
     for (const Stretch& stretch : history.kept(question.from, question.to)) {
       const RunTime from = std::max(stretch.from, question.from);

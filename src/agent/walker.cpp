@@ -76,6 +76,7 @@ bool is_ours(const LostTime& lost) { return 2 * lost.ours_ns > lost.total_ns(); 
 const Answer::Pause* sole_pause(const Answer& answer, Nanos window_ns) {
   const std::vector<Answer::Pause>& pauses = answer.pauses;
   if (pauses.empty()) return nullptr;
+  if (pauses[0].lost.stopped && answer.some_stopped && !answer.some_ran) return nullptr;
   if (pauses[0].role == Role::taking_turns) {
     const bool alone = pauses.size() == 1 && answer.could_end;
     return alone || pauses.back().role == Role::bystander ? pauses.data() : nullptr;
@@ -266,7 +267,7 @@ bool Walker::ask_others(Wait& wait) {
 }
 
 bool Walker::on_answer(Wait& wait, const Answer& answer) {
-  if (wait.question.about == About::peers) return end_work(wait, answer.peers), true;
+  if (wait.question.about == About::peers) return on_peers(wait, answer.peers), true;
   if (wait.question.about != About::posts) return end_wait(wait, answer), true;
   wait.forgotten = answer.forgotten;
   wait.lead = answer.lead;

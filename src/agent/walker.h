@@ -41,6 +41,14 @@ struct Walk {
   bool began_late = false;  // The arrival's own entries had been overwritten.
   bool reached_start = false;
   Followed followed;
+  // What other hosts' ranks did beside a short op, which stands for its further runs on that rank.
+  // It does not travel.
+  struct Compared {
+    const OpKind* op = nullptr;
+    NodeId rank{};
+    std::optional<Peers> peers;
+  };
+  std::vector<Compared> compared;
 
   // Whether there is still time to ask other agents about a stretch with that excess.
   [[nodiscard]] bool may_ask_about(Nanos excess_ns) const;
@@ -107,6 +115,8 @@ class Walker {
   void advance(Wait& wait);
   bool step(Wait& wait);
   bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
+  bool compare_short(Wait& wait, const Peers& near, Nanos excess_ns);
+  void on_peers(Wait& wait, const Peers& peers);
   void end_work(Wait& wait, const Peers& peers);
   bool begin_wait(Wait& wait, Rank& rank);
   static void pass_over(Wait& wait, Nanos excess_ns);

@@ -1,5 +1,6 @@
 // How a walk judges the work between two calls: against the op's baseline, and against what the
 // other ranks did meanwhile.
+#include <algorithm>
 #include <utility>
 
 #include "agent/activity.h"
@@ -19,6 +20,18 @@ Nanos stall_ns(const LaneHistory& lane, const Stretch& work) {
   const LostTime lost = lane.lost(work.from, work.to);
   const Nanos kept_off_ns = lost.total_ns() - (lost.stopped ? 0 : lost.blocked_ns);
   return kept_off_ns >= kLeastStallNs ? kept_off_ns : 0;
+}
+
+// Then they did not do alike.
+bool was_waited_for(const Walk& walk, Nanos excess_ns) {
+  return 4 * walk.waited_for_ns >= 3 * excess_ns;
+}
+
+Walk::Compared* compared_with(Walk& walk, const OpKind* op) {
+  const auto found = std::ranges::find_if(walk.compared, [&](const Walk::Compared& one) {
+    return one.op == op && one.rank == walk.rank;
+  });
+  return found != walk.compared.end() ? &*found : nullptr;
 }
 
 }  // namespace
@@ -42,7 +55,11 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
 
   wait.call = work;
   const Nanos typical_ns = wait.work.typical_ns.value_or(0);
-  if (duration_ns - typical_ns < kFirstExcessNs) return end_work(wait, {}), true;
+  const Nanos excess_ns = duration_ns - typical_ns;
+  const bool is_short = excess_ns < kFirstExcessNs;
+  // Most of these are interrupts, and there are many.
+  if (is_short && (!baseline || (excess_ns < kInterruptNs && was_waited_for(walk, excess_ns))))
+    return end_work(wait, {}), true;
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
@@ -54,13 +71,31 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
   const bool settled = baseline ? near.with_op > 0 && !near.did_alike()
                                 : near.ranks > 0 && 2 * near.waited_ns / near.ranks >
                                                         static_cast<std::uint64_t>(duration_ns);
-  if (settled || world_.agents.size() == 1) return end_work(wait, near), true;
-  if (walk.may_ask_about(duration_ns - typical_ns)) return ask_others(wait);
+  if ((settled && !near.all_stopped()) || world_.agents.size() == 1)
+    return end_work(wait, near), true;
+  if (is_short && compare_short(wait, near, excess_ns)) return true;
+  if (walk.may_ask_about(excess_ns)) return ask_others(wait);
   // All ranks may have done alike, so this one is not charged.
   walk.add_work(wait.work, work.to);
-  if (baseline)
-    walk.charge(cause_of(CauseKind::unknown, wait.work, duration_ns - typical_ns, typical_ns));
+  if (baseline) walk.charge(cause_of(CauseKind::unknown, wait.work, excess_ns, typical_ns));
   return true;
+}
+
+// False if other hosts must be asked, which a path of hundreds of such runs cannot do for each.
+bool Walker::compare_short(Wait& wait, const Peers& near, Nanos excess_ns) {
+  Walk& walk = wait.walk;
+  Walk::Compared* known = compared_with(walk, wait.op);
+  const bool first = known == nullptr;
+  if (first) known = &walk.compared.emplace_back(Walk::Compared{wait.op, walk.rank});
+  if (!near.did_alike() && was_waited_for(walk, excess_ns)) known->peers = near;
+  // One run with so little excess is charged to nobody.
+  if (!known->peers && !(first && excess_ns < kInterruptNs)) return false;
+  return end_work(wait, known->peers.value_or(near)), true;
+}
+
+void Walker::on_peers(Wait& wait, const Peers& peers) {
+  if (Walk::Compared* known = compared_with(wait.walk, wait.op)) known->peers = peers;
+  end_work(wait, peers);
 }
 
 void Walker::end_work(Wait& wait, const Peers& peers) {
@@ -103,10 +138,15 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   const Nanos ours_ns = take(lost.ours_ns);
   const Nanos runnable_ns = take(lost.runnable_ns);
   Nanos common_ns = 0;
+  if (lost.stopped && peers.all_stopped()) {
+    // The signal does not reach them all at the same moment.
+    const Nanos theirs_ns = peers.stopped_ns / static_cast<Nanos>(peers.stopped);
+    common_ns = take(std::min(lost.blocked_ns, theirs_ns + theirs_ns / 4));
+  }
   if (baseline && peers.did_alike()) {
     // They differ among themselves in proportion to what they all lost.
-    const Nanos theirs_ns = peers.mean_alike_ns() - *link.typical_ns;
-    common_ns = take(excess_ns < theirs_ns + theirs_ns / 4 ? excess_ns : theirs_ns);
+    const Nanos theirs_ns = peers.mean_alike_ns() - *link.typical_ns - common_ns;
+    common_ns += take(excess_ns < theirs_ns + theirs_ns / 4 ? excess_ns : theirs_ns);
   }
   link.unusual = common_ns + excess_ns > ordinary_excess_ns;
   walk.add_work(link, wait.call.to);
