@@ -36,8 +36,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       ranks_(config.ranks, view, clock_, kinds_, placement_),
       names_(mesh(), placement_),
       steps_([&host]() -> RecordSink& { return host.sink(); }),
-      barriers_(names_, placement_, [this]() -> RecordSink& { return steps_; },
-                config.node.buffer_records, {ranks_, clock_}),
+      barriers_(names_, placement_, kinds_, steps_, config.node.buffer_records, {ranks_, clock_}),
       communicators_(mesh(), ranks_, clock_, kinds_, placement_, barriers_, config.node.tie_ns),
       surveys_(mesh(), ranks_, clock_, kinds_, placement_),
       walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
@@ -120,11 +119,11 @@ void Agent::send_totals(TotalsWindow window) {
   }
 }
 
-void Agent::send_marks(const StepMarks& marks) {
-  if (marks.empty()) return;
-  if (config().self == NodeId{0}) return steps_.add_marks(marks);
+void Agent::send_marks(const NewMarks& made) {
+  if (made.marks.empty()) return;
+  if (config().self == NodeId{0}) return steps_.add_marks(made.marks, made.ranks);
   ByteWriter& out = compose(mesh(), Topic::marks);
-  encode_marks(marks, out);
+  encode_marks(made, out);
   mesh().route(NodeId{0}, out.view());
 }
 

@@ -52,7 +52,7 @@ class Agent final : public Core, Walker::Listener {
   bool check_endings(LocalTime unseen_since);
   void read_timelines();
   void send_totals(TotalsWindow window);
-  void send_marks(const StepMarks& marks);
+  void send_marks(const NewMarks& made);
   void read_sync_calls();
   void send_fix(std::optional<NodeId> only_to = {});
   void ask_for_fix();

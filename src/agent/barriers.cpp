@@ -26,6 +26,7 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
         first, end, [&](const auto& entry) { return entry.second->freed <= communicator.created; });
     if (vacant != end) {
       communicator.barrier = vacant_.extract(vacant).mapped();
+      steps_.made_again(communicator.barrier->recorder.id());
     } else {
       const BarrierId id{hash_name(communicator.made_name)};
       const bool world = communicator.made_name == "world";
@@ -36,11 +37,15 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
       const auto [place, added] = barriers_.emplace(id, std::move(made));
       if (!added) throw Malformed("two communicators were made alike");
       communicator.barrier = unnamed_.emplace_back(&place->second);
+      if (!world && communicator.reduction.group()->members.contains(NodeId{0}))
+        steps_.made(id, kinds_.path_of(communicator.site));
       open_named();
     }
     communicator.base = communicator.barrier->recorder.next();
   }
   ColumnRecorder& recorder = communicator.barrier->recorder;
+  for (const auto& [generation, mark] : communicator.reduction.take_marks())
+    steps_.add_entry_mark(recorder.id(), Generation{communicator.base + generation}, mark);
   active_.emplace(recorder.id(), &recorder);
   return recorder;
 }
@@ -59,7 +64,7 @@ void Barriers::on_walked(Walk walk) {
 
 void Barriers::open(Barrier& barrier, const std::string& granted) {
   const bool own = !granted.empty() && taken_.insert(granted).second;
-  barrier.recorder.open(own ? granted : barrier.made_name, sink_());
+  barrier.recorder.open(own ? granted : barrier.made_name, steps_);
 }
 
 void Barriers::open_named() {

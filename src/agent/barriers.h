@@ -9,6 +9,7 @@
 #include "agent/column_recorder.h"
 #include "agent/communicator.h"
 #include "agent/name_registry.h"
+#include "agent/step_recorder.h"
 
 namespace lastin::agent {
 
@@ -21,17 +22,18 @@ struct Barrier {
 
 class Barriers {
  public:
-  Barriers(NameRegistry& names, const Placement& placement, std::function<RecordSink&()> sink,
-           std::size_t buffer_records, SeldomWork seldom)
+  Barriers(NameRegistry& names, const Placement& placement, const OpKinds& kinds,
+           StepRecorder& steps, std::size_t buffer_records, SeldomWork seldom)
       : names_(names),
         placement_(placement),
-        sink_(std::move(sink)),
+        kinds_(kinds),
+        steps_(steps),
         buffer_records_(buffer_records),
         seldom_(seldom) {}
 
   // A name takes a moment to be granted, so it is claimed as soon as it is set.
   void on_named(const Communicator& communicator);
-  // Finds or makes its barrier, if it has none.
+  // Finds or makes its barrier, if it has none. The marks on its latest rows go ahead of them.
   ColumnRecorder& bind(Communicator& communicator);
   void on_finished(const Communicator& communicator);
   void on_walked(Walk walk);
@@ -47,7 +49,8 @@ class Barriers {
 
   NameRegistry& names_;
   const Placement& placement_;
-  std::function<RecordSink&()> sink_;
+  const OpKinds& kinds_;
+  StepRecorder& steps_;  // All records go through it.
   std::size_t buffer_records_;
   SeldomWork seldom_;
   std::map<BarrierId, Barrier> barriers_;

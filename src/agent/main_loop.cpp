@@ -34,9 +34,9 @@ Value median_of(std::vector<Value> values) {
 }
 
 // How many frames two call paths share, from the outermost.
-std::ptrdiff_t shared_frames(const CallSite& one, const CallSite& other) {
-  const std::string_view path = one.call.name();
-  return std::count(path.begin(), std::ranges::mismatch(path, other.call.name()).in1, '>');
+std::ptrdiff_t shared_frames(const Label& one, const Label& other) {
+  const std::string_view path = one.name();
+  return std::count(path.begin(), std::ranges::mismatch(path, other.name()).in1, '>');
 }
 
 std::uint64_t links_of(const Record& record) {
@@ -48,8 +48,8 @@ std::uint64_t links_of(const Record& record) {
 
 class CallHistory::Search {
  public:
-  explicit Search(const CallHistory& history)
-      : ends_ns_(history.ends_ns_), details_(history.details_) {
+  Search(const CallHistory& history, const Making* making)
+      : ends_ns_(history.ends_ns_), details_(history.details_), making_(making) {
     for (const auto& [name, site] : history.sites_) sites_.emplace_back(site);
     // A loop that reads the input may make more calls than the main one, but is soon over.
     Nanos longest_ns = 0;
@@ -66,8 +66,14 @@ class CallHistory::Search {
 
   [[nodiscard]] std::optional<MainLoop> main_loop() const {
     if (sites_.empty() || sites_[0].get().at.size() < kLeastTurns) return std::nullopt;
-    const CallSite* once = &sites_[0].get();
-    while (const CallSite* outer = loop_around(*once)) once = outer;
+    const CallSite& most_made = sites_[0];
+    const CallSite* once = &outermost(most_made);
+    // Output may have a call of its own before or after its loop, but does not come first, and has
+    // as many fields each time.
+    if (const CallSite* steady = loop_between_bursts(most_made)) {
+      if (once == &most_made || (once->at[0] > steady->at[0] && !runs_of(most_made, *once).vary))
+        once = &outermost(*steady);
+    }
 
     // The loop's body is what is called at least as often, and it starts with the earliest of that.
     const CallSite* begins = once;
@@ -98,6 +104,21 @@ class CallHistory::Search {
     return found != details_.end() ? found->second : Details{ends_ns_[at] - ends_ns_[at - 1]};
   }
 
+  // Then the first step's work may lie before the barrier's first generation.
+  [[nodiscard]] bool is_made_in_loop(const CallSite& begins, Nanos usual_ns) const {
+    // A program's start may take about as long as a shorter step by chance.
+    constexpr Nanos kLeastTellingNs = 5 * kMilli;
+    const std::ptrdiff_t shared = shared_frames(making_->call, begins.call);
+    const auto parts_sooner = [&](const CallSite& site) {
+      return site.at.size() >= kLeastTurns && shared_frames(site.call, begins.call) < shared;
+    };
+    const bool same_statement = shared > 0 && shared == shared_frames(begins.call, begins.call);
+    if (making_->again || same_statement || std::ranges::any_of(sites_, parts_sooner)) return true;
+    const Nanos off_ns = std::abs(making_->lead_in_ns - usual_ns);
+    return shared > 0 ? 2 * off_ns < usual_ns
+                      : 8 * off_ns < usual_ns && usual_ns >= kLeastTellingNs;
+  }
+
   // Whether most of a step's work comes before the call, except before the first. That one may be
   // long all the same, since everything runs for the first time, but then its path is short.
   [[nodiscard]] bool is_at_top(const CallSite& begins, const CallSite& once, Nanos turn_ns) const {
@@ -117,7 +138,9 @@ class CallHistory::Search {
     // A machine that gets busy lengthens most turns, but hardly all.
     const Nanos quick_ns = durations_ns[durations_ns.size() / 32];
     const std::uint64_t usual_links = median_of(std::move(links));
-    const Details first = details(begins.at[0]);
+    Details first = details(begins.at[0]);
+    if (begins.at[0] == 0 && making_ != nullptr && is_made_in_loop(begins, usual_ns))
+      first = {first.duration_ns + making_->lead_in_ns};
     return 4 * usual_ns > turn_ns &&
            (2 * first.duration_ns < quick_ns ||
             (first.links > 0 && usual_links >= kLongPath && 3 * first.links < 2 * usual_links));
@@ -144,6 +167,33 @@ class CallHistory::Search {
             median_of(std::move(turns_ns)), median_of(std::move(between_ns))};
   }
 
+  [[nodiscard]] const CallSite& outermost(const CallSite& inner) const {
+    const CallSite* once = &inner;
+    while (const CallSite* outer = loop_around(*once)) once = outer;
+    return *once;
+  }
+
+  // The most frequent call whose turns hold most of the time without `bursty` being made in them.
+  [[nodiscard]] const CallSite* loop_between_bursts(const CallSite& bursty) const {
+    for (const CallSite& site : sites_) {
+      if (site.at.size() < kSettledTurns) break;
+      std::size_t turns = 0;
+      std::size_t calm_turns = 0;
+      Nanos calm_ns = 0;
+      auto next = bursty.at.begin();
+      for (std::size_t i = 1; i < site.at.size() && &site != &bursty; ++i) {
+        if (site.at[i - 1] < bursty.at.front() || site.at[i] > bursty.at.back()) continue;
+        next = std::lower_bound(next, bursty.at.end(), site.at[i - 1]);
+        ++turns;
+        if (*next < site.at[i]) continue;
+        ++calm_turns;
+        calm_ns += ends_ns_[site.at[i]] - ends_ns_[site.at[i - 1]];
+      }
+      if (4 * calm_turns > 3 * turns && 2 * calm_ns > covers_ns(bursty)) return &site;
+    }
+    return nullptr;
+  }
+
   // It is made less often than `inner`, so going outwards comes to an end.
   [[nodiscard]] const CallSite* loop_around(const CallSite& inner) const {
     const CallSite* varying = nullptr;
@@ -158,7 +208,7 @@ class CallHistory::Search {
       }
       if (varying != nullptr) {
         // Output comes every so many steps, so it counts the turns of the true loop.
-        if (shared_frames(inner, outer) <= shared_frames(inner, *varying) &&
+        if (shared_frames(inner.call, outer.call) <= shared_frames(inner.call, varying->call) &&
             runs_of(*varying, outer).vary) {
           return nullptr;
         }
@@ -180,6 +230,7 @@ class CallHistory::Search {
   std::vector<std::reference_wrapper<const CallSite>> sites_;
   const std::deque<Nanos>& ends_ns_;
   const std::map<std::uint32_t, Details>& details_;
+  const Making* making_;  // Null unless the first generation counts from it.
 };
 
 CallSite& CallHistory::site_of(const Label& call) {
@@ -197,6 +248,7 @@ inline void CallHistory::add(CallSite& site, Nanos end_ns, const Details& detail
 }
 
 void CallHistory::add(const RecordColumns& columns) {
+  if (count_ == 0) from_first_ = raw(columns.first) == 0;
   std::vector<CallSite*> by_place;
   for (const Place& place : columns.places) by_place.push_back(&site_of(place.call));
   columns.visit(
@@ -211,6 +263,17 @@ void CallHistory::add(const RecordColumns& columns) {
       });
 }
 
-std::optional<MainLoop> CallHistory::main_loop() const { return Search(*this).main_loop(); }
+std::optional<MainLoop> CallHistory::main_loop(const Making& making) const {
+  return Search(*this, from_first_ && !making.call.name().empty() ? &making : nullptr).main_loop();
+}
+
+Nanos CallHistory::start_ns() const {
+  return count_ == 0 ? 0 : ends_ns_.front() - details_.at(0).duration_ns;
+}
+
+Nanos CallHistory::last_end_until(Nanos time_ns) const {
+  const auto after = std::ranges::upper_bound(ends_ns_, time_ns);
+  return after == ends_ns_.begin() ? 0 : after[-1];
+}
 
 }  // namespace lastin::agent

@@ -3,6 +3,7 @@
 // The call that is made most often, of those that go on for most of the run, belongs either to that
 // loop or to a solver inside it. It is a solver's if a rarer call breaks it into runs whose lengths
 // vary, or into runs of short turns with long work between. The same is then asked of that call.
+// A call that comes in rare bursts is output, if the time between them goes round in another loop.
 #pragma once
 
 #include <deque>
@@ -26,6 +27,13 @@ struct MainLoop {
   bool settled = false;
 };
 
+// How a barrier's communicator was made. Its first generation counts only from then.
+struct Making {
+  Label call;
+  bool again = false;    // It has been freed and made anew since.
+  Nanos lead_in_ns = 0;  // From the collective before, or the run's start.
+};
+
 // One barrier's generations, gathered as they come, so that a search need not go through them all.
 class CallHistory {
  public:
@@ -36,7 +44,10 @@ class CallHistory {
 
   void add(const RecordColumns& columns);
   // Nothing if no call is made three times.
-  [[nodiscard]] std::optional<MainLoop> main_loop() const;
+  [[nodiscard]] std::optional<MainLoop> main_loop(const Making& making = {}) const;
+  // Of the first generation. These two are zero if there is none.
+  [[nodiscard]] Nanos start_ns() const;
+  [[nodiscard]] Nanos last_end_until(Nanos time_ns) const;
 
  private:
   class Search;
@@ -52,6 +63,7 @@ class CallHistory {
   std::deque<Nanos> ends_ns_;  // By generation.
   std::uint32_t count_ = 0;    // Its size and its last, which a deque is slow to tell.
   Nanos last_end_ns_ = 0;
+  bool from_first_ = false;  // It begins with the barrier's generation 0.
   // Of those that have links, or do not begin where the one before ended.
   std::map<std::uint32_t, Details> details_;
 };

@@ -1,47 +1,98 @@
 #include "agent/step_marks.h"
 
+#include <utility>
+
 namespace lastin::agent {
 namespace {
 
-constexpr std::uint64_t kHighestStep = std::uint64_t{1} << 56;
+// An entry may be read a turn later than the marks that followed it.
+constexpr std::size_t kEarlierMarksKept = 256;
+
+// If only some ranks mark, the last one may be none of them. What it lost is then taken to lie on
+// the side of the mark that has most of their work.
+Nanos cut_ns(const EntryMark& mark, std::size_t members, Nanos start_ns, Nanos end_ns) {
+  const Nanos made_ns = stored(mark.time);
+  if (mark.ranks >= members || made_ns - start_ns <= mark.ahead_ns) return made_ns;
+  return std::max(made_ns, stored(RunTime{end_ns - mark.ahead_ns}));
+}
 
 }  // namespace
 
-StepMarks StepMarkReader::read(Ranks& ranks, const RunClock& clock) {
-  StepMarks marks;
+NewMarks StepMarkReader::read(Ranks& ranks, const RunClock& clock) {
+  NewMarks made;
   for (Rank& rank : ranks.all()) {
     const auto& ring = rank.reader().segment().step_marks;
     const std::uint64_t head = ring.head();
     if (head == 0) continue;
+    std::deque<timeline::StepMark>& own = rank.marks();
+    while (own.size() > kEarlierMarksKept) own.pop_front();
     std::uint64_t& position = positions_[rank.id()];
     if (head - position >= ring.kSize) position = head - ring.kSize / 2;
+    if (position != head) made.ranks.add(rank.id());
     for (; position != head; ++position) {
       const timeline::StepMark mark = ring.at(position);
       if (ring.lapped(position) || mark.ticks > clock.horizon_ticks()) break;
-      if (mark.step > kHighestStep || Generation{mark.step} <= highest_) continue;
-      RunTime& time = marks.try_emplace(Generation{mark.step}, RunTime::never()).first->second;
+      if (mark.step > kHighestStep || (!own.empty() && mark.step <= own.back().step)) continue;
+      own.push_back(mark);
+      if (Generation{mark.step} <= highest_) continue;
+      RunTime& time = made.marks.try_emplace(Generation{mark.step}, RunTime::never()).first->second;
       // Rounded as triggers are, or the collective that follows at once could seem to precede it.
       time = std::min(time, RunTime{stored(clock.at(mark.ticks))});
     }
   }
-  if (!marks.empty()) highest_ = marks.rbegin()->first;
-  return marks;
+  if (!made.marks.empty()) highest_ = made.marks.rbegin()->first;
+  return made;
 }
 
-void encode_marks(const StepMarks& marks, ByteWriter& out) {
-  for (const auto& [step, time] : marks) {
+void encode_marks(const NewMarks& made, ByteWriter& out) {
+  made.ranks.encode(out);
+  for (const auto& [step, time] : made.marks) {
     out.id(step);
     encode(time, out);
   }
 }
 
-StepMarks decode_marks(ByteReader& in) {
-  StepMarks marks;
+NewMarks decode_marks(ByteReader& in) {
+  NewMarks made{.ranks = NodeSet::decode(in)};
   while (!in.done()) {
     const Generation step{in.at_most(kHighestStep)};
-    marks[step] = decode_run_time(in);
+    made.marks[step] = decode_run_time(in);
   }
-  return marks;
+  return made;
+}
+
+void merge_marks(const StepMarks& more, StepMarks& marks) {
+  for (const auto& [step, time] : more) {
+    const auto next = marks.lower_bound(step);
+    if (next != marks.end() && next->second < time) continue;
+    const auto added = marks.insert_or_assign(next, step, time);
+    while (added != marks.begin() && std::prev(added)->second > time) marks.erase(std::prev(added));
+  }
+}
+
+StepBuilder::Cut cut_at_marks(StepMarks& marks, EntryMarks* entered, std::size_t members) {
+  return [&marks, entered, members, latest = std::optional<Generation>(), previous_ns = Nanos{0}](
+             std::size_t /*site*/, const Label& /*call*/, Generation generation,
+             Nanos end_ns) mutable {
+    const Nanos start_ns = std::exchange(previous_ns, end_ns);
+    std::optional<StepBuilder::Begin> begin;
+    for (; entered != nullptr && !entered->empty() && entered->begin()->first <= generation;
+         entered->erase(entered->begin())) {
+      const EntryMark& mark = entered->begin()->second;
+      if (mark.step > latest && (!begin || mark.step > begin->number))
+        begin = {mark.step, cut_ns(mark, members, start_ns, end_ns)};
+    }
+    for (; !marks.empty(); marks.erase(marks.begin())) {
+      const auto [step, time] = *marks.begin();
+      if (step <= latest) continue;
+      if (entered == nullptr ? time.ns > end_ns : !begin || step >= begin->number) break;
+      // A step that made no collective leaves its time to the next that does.
+      if (!begin) begin = {step, time.ns};
+      begin = {std::max(begin->number, step), std::min(begin->at_ns.value_or(time.ns), time.ns)};
+    }
+    if (begin) latest = begin->number;
+    return begin;
+  };
 }
 
 }  // namespace lastin::agent

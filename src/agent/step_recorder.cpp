@@ -66,29 +66,38 @@ StepBuilder::Cut cut_at(const MainLoop& loop) {
   };
 }
 
-// Uses the marks up.
-StepBuilder::Cut cut_at_marks(StepMarks& marks) {
-  return [&marks, latest = std::optional<Generation>()](std::size_t /*site*/, const Label& /*call*/,
-                                                        Generation /*generation*/,
-                                                        Nanos end_ns) mutable {
-    std::optional<Generation> step;
-    for (; !marks.empty() && marks.begin()->second.ns <= end_ns; marks.erase(marks.begin())) {
-      if (marks.begin()->first > latest) step = marks.begin()->first;
-    }
-    if (step) latest = step;
-    return step ? std::optional(StepBuilder::Begin{*step}) : std::nullopt;
-  };
-}
-
 }  // namespace
 
-void StepRecorder::add_marks(const StepMarks& marks) {
+void StepRecorder::add_marks(const StepMarks& marks, const NodeSet& ranks) {
   if (!std::exchange(marked_, true)) next_look_ns_ = 0;
-  for (const auto& [step, time] : marks) {
-    RunTime& earliest = marks_.try_emplace(step, time).first->second;
-    earliest = std::min(earliest, time);
-  }
+  markers_.add(ranks);
+  merge_marks(marks, marks_);
   while (marks_.size() > kMostMarks) marks_.erase(marks_.begin());
+}
+
+// Null for a barrier that steps will never be cut from.
+StepRecorder::Background* StepRecorder::background_of(BarrierId barrier) {
+  const bool wanted = by_marks_
+                          ? barrier == loops_.back().barrier
+                          : candidates_.size() < kMostCandidates || candidates_.contains(barrier);
+  return wanted ? &backgrounds_[barrier] : nullptr;
+}
+
+void StepRecorder::add_entry_mark(BarrierId barrier, Generation generation, const EntryMark& mark) {
+  Background* background = background_of(barrier);
+  if (background == nullptr) return;
+  EntryMarks& marks = background->marks;
+  marks.emplace_hint(marks.end(), generation, mark);
+  if (marks.size() > kMostMarks) marks.erase(marks.begin());
+}
+
+void StepRecorder::made(BarrierId barrier, Label call) {
+  if (Background* background = background_of(barrier)) background->making.call = std::move(call);
+}
+
+void StepRecorder::made_again(BarrierId barrier) {
+  const auto found = backgrounds_.find(barrier);
+  if (found != backgrounds_.end()) found->second.making.again = true;
 }
 
 void StepRecorder::open(BarrierId barrier, const BarrierInfo& info) {
@@ -166,9 +175,13 @@ void StepRecorder::observe(BarrierId barrier, const RecordColumns& columns) {
   if (!loops_.empty()) {
     // Marks in a loop that has its numbers come too late.
     const Nanos numbered_ns = searching_since_ns_ ? last_turn_ns_ : latest_ns_;
-    while (!marks_.empty() && marks_.begin()->second.ns <= numbered_ns)
-      marks_.erase(marks_.begin());
+    for (; !marks_.empty() && marks_.begin()->second.ns <= numbered_ns;
+         marks_.erase(marks_.begin()))
+      too_late_ = marks_.begin()->first;
     marked_ = !marks_.empty();
+    EntryMarks& entered = backgrounds_[barrier].marks;
+    while (!entered.empty() && entered.begin()->second.step <= too_late_)
+      entered.erase(entered.begin());
   }
   if (searching_since_ns_) hold(found->second, columns);
 }
@@ -246,6 +259,20 @@ std::uint64_t StepRecorder::marked_steps_in(const Candidate& candidate) const {
   return steps;
 }
 
+std::optional<MainLoop> StepRecorder::loop_of(BarrierId barrier) const {
+  const CallHistory& calls = candidates_.at(barrier).calls;
+  const auto found = backgrounds_.find(barrier);
+  if (found == backgrounds_.end() || found->second.making.call.name().empty())
+    return calls.main_loop();
+  Making making = found->second.making;
+  const Nanos made_ns = calls.start_ns();
+  Nanos before_ns = last_turn_ns_ <= made_ns ? std::max<Nanos>(last_turn_ns_, 0) : 0;
+  for (const auto& [other, candidate] : candidates_)
+    before_ns = std::max(before_ns, candidate.calls.last_end_until(made_ns));
+  making.lead_in_ns = made_ns - before_ns;
+  return calls.main_loop(making);
+}
+
 void StepRecorder::choose(bool now) {
   struct Option {
     BarrierId barrier{};
@@ -257,7 +284,7 @@ void StepRecorder::choose(bool now) {
   std::uint64_t most_reach = 0;
   for (const auto& [barrier, candidate] : candidates_) {
     Option option{.barrier = barrier, .members = candidate.info.members.size()};
-    if (!marked_) option.loop = candidate.calls.main_loop();
+    if (!marked_) option.loop = loop_of(barrier);
     // What is held may begin with the last turns of the loop before.
     if (option.loop && first_made_ns_.at(option.loop->once.hash()) <= last_turn_ns_) continue;
     option.reach = option.loop ? option.loop->covers_ns + 1 : marked_steps_in(candidate);
@@ -307,8 +334,14 @@ void StepRecorder::begin(BarrierId barrier, const std::optional<MainLoop>& found
   Loop& loop = take(barrier, found);
   const BarrierInfo& info = candidates_.at(barrier).info;
   StepBuilder& builder = loop.builder.emplace(Label(info.name), found ? found->begins : Label());
-  StepMarks copy = marks_;
-  builder.start(found ? cut_at(*found) : cut_at_marks(copy), std::nullopt);
+  const bool by_members = info.members.without(markers_) != info.members;
+  const auto cut = [&](StepMarks& marks, EntryMarks& entered) {
+    return found ? cut_at(*found)
+                 : cut_at_marks(marks, by_members ? &entered : nullptr, info.members.size());
+  };
+  EntryMarks& entered = backgrounds_[barrier].marks;
+  std::pair copies(marks_, entered);
+  builder.start(cut(copies.first, copies.second), std::nullopt);
   for (const Held& held : loop.backlog) {
     if (!builder.knows_usual()) builder.add(held.columns);
   }
@@ -329,7 +362,7 @@ void StepRecorder::begin(BarrierId barrier, const std::optional<MainLoop>& found
       [this, log_from](Generation first, std::uint64_t count, const std::string& reason) {
         sink_().drop_range(log_from(first), first, count, reason);
       }};
-  builder.start(found ? cut_at(*found) : cut_at_marks(marks_), output);
+  builder.start(cut(marks_, entered), output);
   loop.catch_up();
 }
 

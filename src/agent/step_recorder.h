@@ -21,7 +21,11 @@ class StepRecorder final : public RecordSink {
   explicit StepRecorder(std::function<RecordSink&()> sink) : sink_(std::move(sink)) {}
 
   // Ahead of the generations that follow them.
-  void add_marks(const StepMarks& marks);
+  void add_marks(const StepMarks& marks, const NodeSet& ranks = {});
+  void add_entry_mark(BarrierId barrier, Generation generation, const EntryMark& mark);
+  // By which call a barrier's communicator was made, and that another has taken its place.
+  void made(BarrierId barrier, Label call);
+  void made_again(BarrierId barrier);
   // Call it in each turn. What was held is worked off a slice at a time, since it may be a third of
   // a million generations, and a rank is waiting for the core.
   void catch_up();
@@ -52,6 +56,12 @@ class StepRecorder final : public RecordSink {
     bool closed = false;
   };
 
+  // Known before a barrier is opened, and kept when what is held is forgotten.
+  struct Background {
+    EntryMarks marks;  // That the steps have not used yet.
+    Making making;
+  };
+
   struct Loop {
     BarrierId barrier{};
     Label once;                          // As in MainLoop. Empty if the program marks the steps.
@@ -70,6 +80,8 @@ class StepRecorder final : public RecordSink {
   void note_call(BarrierId barrier, const Label& call, Nanos end_ns);
   void hold(Candidate& candidate, const RecordColumns& columns);
   void forget_held();
+  Background* background_of(BarrierId barrier);
+  [[nodiscard]] std::optional<MainLoop> loop_of(BarrierId barrier) const;
   void choose(bool now);
   [[nodiscard]] std::uint64_t marked_steps_in(const Candidate& candidate) const;
   Loop& take(BarrierId barrier, const std::optional<MainLoop>& found);
@@ -77,12 +89,15 @@ class StepRecorder final : public RecordSink {
 
   std::function<RecordSink&()> sink_;
   std::map<BarrierId, Candidate> candidates_;
+  std::map<BarrierId, Background> backgrounds_;
   std::size_t held_bytes_ = 0;
   std::optional<Nanos> searching_since_ns_ = 0;
   Nanos latest_ns_ = 0;     // The latest trigger,
   Nanos next_look_ns_ = 0;  // and when to try to choose again.
   StepMarks marks_;         // That no generation has followed yet.
   bool marked_ = false;
+  NodeSet markers_;
+  std::optional<Generation> too_late_;  // The highest mark in a loop that has its numbers.
 
   std::unordered_map<std::uint64_t, Nanos> first_made_ns_;  // By the hash of the call.
   Nanos newest_call_ns_ = 0;

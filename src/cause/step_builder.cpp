@@ -198,7 +198,8 @@ void StepBuilder::finish(bool guessed) {
     // With calls at the top of the loop, the last step's work ends at the first call after it.
     const Nanos usual_ns = usual_.duration_ns().value_or(0);
     const Nanos length_ns = next_end_ ? next_end_->second - open_->start_ns : 0;
-    if (4 * std::abs(length_ns - usual_ns) < usual_ns) {
+    const bool marked = next_end_ && site_by_call_.contains(mark_call_.name());
+    if (marked || 4 * std::abs(length_ns - usual_ns) < usual_ns) {
       known_end_ = next_end_;
     } else if (guessed) {
       open_.reset();
