@@ -27,10 +27,8 @@ Seen once or twice, and not followed up:
 
 Read in the code, and not tried:
 
-- A launcher that is restarted before all hosts have met is refused, with advice about the key, since its parent keeps the dead link.
 - A host whose time to wait ends before host 0's says that host 0 "left", and does not name the missing one.
 - A roll call in a folder leaves its verdict there if a rank was missing, so a requeued job of the same name would read it.
 - A node that gives itself `LASTIN_NO_NODE` while its parent counts on it sends no join, so that dispute would go unnoticed.
 - `lastin mpi` adds its library after any `LD_PRELOAD=` in the command, even in the program's own arguments.
-- A terminal's hang-up can bring two SIGHUPs, of which the second would kill the nodes with no grace.
 - SIGUSR1 to a launcher that still waits for other hosts would end it.

@@ -6,11 +6,13 @@ import os
 import pty
 import signal
 import subprocess
+import sys
 import termios
 import time
 
+import psutil
 import pytest
-from conftest import BUILD, ROOT, free_ports, wait_until
+from conftest import BUILD, LASTIN, ROOT, free_ports, wait_until
 from known_issues import known_issue, promised
 from live_run import FOREVER, SAMPLE_NODE, family, wait_for_saved
 
@@ -127,6 +129,48 @@ def test_the_job_can_ask_at_the_terminal_as_ssh_does(lastin, launcher):
         keyboard.write(b"7\n")
         with promised():
             assert status_within(run, 5) == 7
+
+
+@known_issue("hang-up-gives-no-grace", always=False)
+def test_a_node_has_its_grace_when_the_terminal_is_closed(lastin):
+    (lastin.folder / "node.py").write_text("""
+import signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+open("ready", "w")
+signal.sigtimedwait([signal.SIGHUP], 60)
+time.sleep(1)
+open("checkpoint", "w")
+""")
+    near, far = pty.openpty()
+    with open(near, "wb", buffering=0) as keyboard, open(far) as terminal:
+        lastin.spawn("bash", "--norc", "-i", stdin=terminal, stdout=terminal, stderr=terminal,
+                     env={**os.environ, "HISTFILE": ""},
+                     preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0))
+        keyboard.write(f"'{LASTIN}' run -n 1 -- '{sys.executable}' node.py\n".encode())
+        wait_until((lastin.folder / "ready").exists)
+    with promised():
+        wait_until((lastin.folder / "checkpoint").exists, 6, "the checkpoint")
+
+
+@known_issue("restarted-launcher-is-refused", always=False)
+def test_a_launcher_can_be_started_again_while_another_is_still_missing(lastin):
+    hosts = ",".join(f"127.0.0.1:{port}" for port in free_ports(3))
+    flags = ["-n", 3, "--key-file", lastin.key_file(), "--hosts", hosts, "--host-index"]
+
+    def start(index):
+        return lastin.start("run", *flags, index, "--", SAMPLE_NODE, 5)
+
+    first, stopped = start(0), start(1)
+    wait_until(lambda: any(one.status == psutil.CONN_ESTABLISHED
+                           for one in psutil.Process(stopped.pid).connections("tcp")))
+    time.sleep(0.5)
+    stopped.kill()
+    stopped.wait()
+    again = start(1)
+    time.sleep(0.5)
+    last = start(2)
+    with promised():
+        assert all(status_within(host, 10) == 0 for host in (again, first, last))
 
 
 @known_issue("blocked-sigchld-hangs-launcher")
