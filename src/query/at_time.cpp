@@ -9,6 +9,7 @@
 
 #include "clock/calendar.h"
 #include "query/sweep.h"
+#include "query/windows.h"
 #include "query/words.h"
 #include "record/totals.h"
 
@@ -84,18 +85,7 @@ Nanos parse_time_in_run(std::string_view text, const Source& source) {
 
 Generation generation_at(const Source& source, Nanos time_ns) {
   const Window window = resolve(source, {});
-  std::optional<Record> found;
-  for (Span left = window.settled; !left.empty();) {
-    const Generation middle = left.from + left.size() / 2;
-    const std::optional<Record> next =
-        nearest_saved(source, {middle, left.end}, Direction::forward);
-    if (next && next->triggered_ns <= time_ns) {
-      left.from = next->generation + 1;
-      continue;
-    }
-    if (next) found = next;
-    left.end = middle;
-  }
+  const std::optional<Record> found = first_saved_after(source, window.settled, time_ns);
   if (!found && !window.doubt.empty()) throw Unsure(window.doubt);
   if (found && found->triggered_ns - found->duration_ns <= time_ns) return found->generation;
   Span dropped{window.settled.from, found ? found->generation : window.settled.end};

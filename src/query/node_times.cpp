@@ -85,10 +85,11 @@ class Bookings {
   [[nodiscard]] NodeTimes longest(std::span<const Booked> rows) const {
     NodeTimes found;
     for (const auto [row, op] : rows) {
-      if (row->runs == 0) continue;
-      const auto others = static_cast<double>(row->runs - 1);
-      const double work_ns = static_cast<double>(row->work_ns) - others * least_.at(op).work_ns;
-      const double wait_ns = static_cast<double>(row->wait_ns) - others * least_.at(op).wait_ns;
+      // Under MPI a run is counted before the wait that follows it, maybe in an earlier window.
+      const double others = std::max(static_cast<double>(row->runs) - 1, 0.0);
+      const Run usual = others > 0 ? least_.at(op) : Run{};
+      const double work_ns = static_cast<double>(row->work_ns) - others * usual.work_ns;
+      const double wait_ns = static_cast<double>(row->wait_ns) - others * usual.wait_ns;
       if (std::max(work_ns, wait_ns) <= found.work_ns + found.wait_ns) continue;
       found = work_ns > wait_ns
                   ? NodeTimes{work_ns, 0, std::min(static_cast<double>(row->off_cpu_ns), work_ns)}

@@ -93,7 +93,7 @@ std::string_view pattern(const Cost& cost) {
 }
 
 std::string_view usual_pattern(const Cost& cost) {
-  if (cost.drift_ns > cost.standing_ns) return "drift";
+  if (cost.drift_ns > cost.standing_ns) return cost.drift ? "drift" : "recurring";
   return 2 * (cost.blame.last - cost.blame.first + 1) >= cost.saved ? "always" : "recurring";
 }
 
@@ -178,7 +178,7 @@ void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns)
     cost.blame.excess_ns = add_times(cost.blame.excess_ns, sum_ns);
     return;
   }
-  if (largest.drift && cost.drift_ns > cost.standing_ns) cost.drift = largest;
+  if (largest.drift && !largest.ended && cost.drift_ns > cost.standing_ns) cost.drift = largest;
   const Span span = largest.span.within(barrier->span);
   cost.steps =
       std::max(cost.steps, std::min<std::uint64_t>(std::llround(std::ceil(runs)),

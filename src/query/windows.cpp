@@ -88,6 +88,21 @@ Period period_of(const Source& source, Span settled) {
           nearest_saved(source, settled, Direction::back).value().triggered_ns};
 }
 
+std::optional<Record> first_saved_after(const Source& source, Span settled, Nanos time_ns) {
+  std::optional<Record> found;
+  while (!settled.empty()) {
+    const Generation middle = settled.from + settled.size() / 2;
+    std::optional<Record> next = nearest_saved(source, {middle, settled.end}, Direction::forward);
+    if (next && next->triggered_ns <= time_ns) {
+      settled.from = next->generation + 1;
+      continue;
+    }
+    if (next) found = std::move(next);
+    settled.end = middle;
+  }
+  return found;
+}
+
 RunTotals::RunTotals(const Source& source) {
   const Listing<Progress> logs = source.reader->totals(source.run->id);
   doubt_ = logs.doubt;
@@ -106,6 +121,18 @@ void RunTotals::each_of_nodes(std::initializer_list<Period> periods, const TakeW
     const auto overlaps = [&](Period one) { return Period::of(piece.head).share_in(one) > 0; };
     if (std::ranges::any_of(periods, overlaps)) take(decode_totals(piece.bytes));
   }
+}
+
+std::pair<Period, Nanos> RunTotals::windows_around(Period period) const {
+  Period covered = period;
+  Nanos longest_ns = 0;
+  for (const Piece& piece : of_nodes_) {
+    const Period window = Period::of(piece.head);
+    if (window.share_in(period) == 0) continue;
+    covered = {std::min(covered.from_ns, window.from_ns), std::max(covered.to_ns, window.to_ns)};
+    longest_ns = std::max(longest_ns, window.length_ns());
+  }
+  return {covered, longest_ns};
 }
 
 void RunTotals::each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) const {
@@ -200,6 +227,18 @@ void CriticalPath::read_records(Span span, const PathShares& like) {
       }};
   sweep.run(source_, span);
   if (open) end_window();
+}
+
+std::vector<CriticalPath> CriticalPath::beside(const RunTotals& totals, Period around) const {
+  std::vector<CriticalPath> paths;
+  if (span_.empty()) return paths;
+  const Span all = resolve(source_, {}).settled;
+  if (const auto first = first_saved_after(source_, {all.from, span_.from}, around.from_ns))
+    paths.emplace_back(source_, totals, Span{first->generation, span_.from});
+  const auto next = first_saved_after(source_, {span_.end, all.end}, around.to_ns);
+  if (const Span after{span_.end, next ? next->generation : all.end}; !after.empty())
+    paths.emplace_back(source_, totals, after);
+  return paths;
 }
 
 void CriticalPath::each_window(const TakeWindow& take) const {

@@ -29,6 +29,9 @@ struct Period {
 // From the start of the span's first saved generation to the trigger of its last.
 Period period_of(const Source& source, Span settled);
 
+// The span's first saved generation that ended after that time.
+std::optional<Record> first_saved_after(const Source& source, Span settled, Nanos time_ns);
+
 // Of an MPI run's link: it is time inside a call, and no op of the program's.
 inline bool is_mpi_call(const Label& op) { return op.name().starts_with("MPI_"); }
 
@@ -43,6 +46,8 @@ class RunTotals {
   [[nodiscard]] bool has_nodes() const { return !of_nodes_.empty(); }
   // The windows of nodes' ops that overlap any of the periods.
   void each_of_nodes(std::initializer_list<Period> periods, const TakeWindow& take) const;
+  // What those of one period cover together, and the length of the longest.
+  [[nodiscard]] std::pair<Period, Nanos> windows_around(Period period) const;
   // Those that end after that time, the latest first.
   void each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) const;
 
@@ -71,6 +76,8 @@ class CriticalPath {
   [[nodiscard]] const Source& source() const { return source_; }
   [[nodiscard]] Span span() const { return span_; }
   [[nodiscard]] Period period() const { return period_; }
+  // The paths of the barrier's other generations in a longer period: none, one or two.
+  [[nodiscard]] std::vector<CriticalPath> beside(const RunTotals& totals, Period around) const;
   // In no order. Each has a `path`.
   void each_window(const TakeWindow& take) const;
 

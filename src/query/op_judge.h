@@ -1,0 +1,52 @@
+// Judges one op's totals for standing.h: which nodes are slow at it, and whether it drifts.
+#pragma once
+
+#include <algorithm>
+
+#include "query/shadow.h"
+#include "query/standing.h"
+
+namespace lastin::query {
+
+// One node's runs of one op in one slice.
+struct RunSums {
+  float runs = 0;
+  float work_ns = 0;
+  float surplus_ns = 0;  // Beyond as many runs of the median node.
+  float path_runs = 0;
+  float path_ns = 0;
+  float caused_ns = 0;
+
+  [[nodiscard]] double mean_ns() const { return work_ns / runs; }
+  [[nodiscard]] double usual_ns() const { return std::max(work_ns - caused_ns, 0.0F) / runs; }
+};
+
+struct OpTable {
+  Label op;
+  std::vector<RunSums> cells;  // By slice, and then by node.
+  double spread_weight = 0;
+  double weighted_spread_ns = 0;
+  bool ran_at_start = false;
+};
+
+// A sliver of a window says nothing about a slice.
+inline bool has_run(const RunSums& sums) { return sums.runs > 0.05; }
+
+inline double lower_median(std::span<double> values) {
+  const auto lower = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, lower);
+  return *lower;
+}
+
+struct JudgedPath {
+  std::span<const Span> spans;  // The generations of each slice.
+  double least_ns = 0;          // A lesser excess is left out.
+  // Of the nodes that are never on the path only these are judged, or all if it is null.
+  const NodeSet* members = nullptr;
+};
+
+// Adds to `standing`, and to `loads`, which are laid out as the table's cells are.
+void judge_op(const OpTable& table, const JudgedPath& path, Standing& standing,
+              std::vector<NodeLoad>& loads);
+
+}  // namespace lastin::query
