@@ -2,7 +2,7 @@
 
 With `--from` and `--to`, a delay just outside the range can put the wrong node first in `top`.
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -17,8 +17,12 @@ The 30 whole runs gave none. The viewer's zoomed tables come from the same code.
 In `src/query/standing.cpp` a node's work is that of whole slices, which are a second long and longer in a long run, but
 its `caused_ns` is only that of the range. A cause outside the range is thus work that nothing explains, and
 `shadow.cpp` takes it for a hidden rival.
-No fix has confirmed this.
+
+## Fix
+
+For a range, slices are as long as the windows of totals that it touches, and the causes of the generations beside it are taken out of
+the nodes' usual time too. A delay beside the range that held nobody up still passes for a rival.
 
 ## Test
 
-`test_a_delay_outside_the_range_changes_no_ranking` in `tests/e2e/known/test_reading_commands.py`.
+`test_a_delay_outside_the_range_changes_no_ranking` in `tests/e2e/test_spells_and_ranges.py`.

@@ -2,7 +2,7 @@
 
 `top` reports a slowdown that has ended as drift, with a last time that no run took.
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -14,8 +14,11 @@ run. If the slowdown lasts to the end, the figures are right.
 
 `add_drift` in `src/query/standing.cpp` takes `late_ns` from the last slice that was slower at all, which is the one in
 which the slowdown ended.
-No fix has confirmed this.
+
+## Fix
+
+If the op's last slice is within a twentieth of its early time, the row is `recurring` and has no early and late times. Its cost stays.
 
 ## Test
 
-`test_a_slowdown_that_ended_is_given_no_false_last_time` in `tests/e2e/known/test_reading_commands.py`.
+`test_a_slowdown_that_ended_is_given_no_false_last_time` in `tests/e2e/test_spells_and_ranges.py`.

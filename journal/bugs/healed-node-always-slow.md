@@ -2,7 +2,7 @@
 
 `top` calls a node that was slow for a short spell "always slow", and charges it in ranges where it was healthy.
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -16,8 +16,12 @@ too.
 In `src/query/standing.cpp`, one slice is enough for `is_slow`, and the run's first two seconds are among the slices of
 every range. `slowness_of` then sums the positive half of the jitter of all slices, which also stretches the span that
 decides the pattern.
-No fix has confirmed this.
+
+## Fix
+
+`op_judge.cpp` finds a node's slow spells by binary segmentation, and charges only those. If the slices between them are three standard
+errors slow together, all count.
 
 ## Test
 
-`test_a_node_that_was_slow_at_first_is_not_always_slow` in `tests/e2e/known/test_reading_commands.py`.
+`test_a_node_that_was_slow_at_first_is_not_always_slow` in `tests/e2e/test_spells_and_ranges.py`.

@@ -2,7 +2,7 @@
 
 After a set-up of over 2 s, `top` shows no drift in a late range.
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -14,8 +14,11 @@ without the set-up, and 117 ms with it.
 
 `find_standing` in `src/query/standing.cpp` reads the totals of the run's first two seconds (`kRunStart`) and of the
 range. An op that first ran later has its early time taken from the range itself.
-No fix has confirmed this.
+
+## Fix
+
+An op that did not run in the first two seconds gets its own first two seconds from the part of the run that the range skips.
 
 ## Test
 
-`test_drift_shows_in_a_late_range_after_a_long_set_up` in `tests/e2e/known/test_reading_commands.py`.
+`test_drift_shows_in_a_late_range_after_a_long_set_up` in `tests/e2e/test_spells_and_ranges.py`.

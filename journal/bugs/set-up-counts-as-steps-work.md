@@ -2,7 +2,7 @@
 
 A long set-up counts as work of the first steps, so `profile` and the job's last lines give a wrong load balance.
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ Rank 0 reads input for 3.1 s, and then two ranks make 300 equal steps in 3.2 s. 
 Read from the figures: a run of an op is booked whole in the window of totals in which it ends, and `add_window` in
 `src/query/profile.cpp` shares that window out by time. A long stall in the middle of a run does the same to the steps
 after it.
-No fix has confirmed this.
+
+## Fix
+
+As for [work-exceeds-elapsed](work-exceeds-elapsed.md). The first form of that fix passed over rows with no runs, and so missed the
+waiting ranks: under MPI a run is counted as its call begins, and the wait when the call ends.
 
 ## Test
 
-`test_the_steps_profile_leaves_out_the_set_up` in `tests/e2e/known/test_reading_commands.py`.
+`test_the_steps_profile_leaves_out_the_set_up` in `tests/e2e/test_spells_and_ranges.py`.

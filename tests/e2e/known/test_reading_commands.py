@@ -10,96 +10,21 @@ from urllib.parse import urljoin
 import pytest
 from selenium.webdriver import ActionChains
 
-from bench.mpi import jobs
 from browsing import browser, page  # noqa: F401
 from conftest import json_lines, wait_until
 from known_issues import known_issue, promised
 from live_run import FOREVER, lockstep, wait_for_saved
-from mpi_programs import build, mpirun  # noqa: F401
+from mpi_programs import build  # noqa: F401
+from run_shapes import delay, model  # noqa: F401
 from standing import Collectors
 from viewing import serve
 
 MS = 1_000_000
 
 
-@pytest.fixture
-def model(build):  # noqa: F811
-    """The arguments that record a shape of the model, as a run of that name."""
-    program = build(jobs.OPENMPI, "phases_of_a_run.c")
-    return lambda shape, ranks=2: [
-        "mpi", "--run", shape, "--", *mpirun(jobs.OPENMPI, ranks, program, shape)]
-
-
-def simulate(lastin, nodes, steps, delays, jitter_us=100, set_up_us=0):
-    """Steps of 10 ms, in virtual time so that the machine's load changes no figure."""
-    workload = lockstep(nodes, steps, us=10_000, delays=delays)
-    workload["ops"][0]["jitter_us"] = jitter_us
-    if set_up_us:
-        workload["ops"][0]["after"].append({"op": "set_up"})
-        workload["ops"].append({"name": "set_up", "us": set_up_us, "every": steps})
-    lastin.run("replay", lastin.workload(workload), "--simulate")
-
-
-def delay(node, step, us):
-    return {"op": "work", "node": node, "step": step, "us": us}
-
-
 def get(url, route):
     with urllib.request.urlopen(urljoin(url, f"api/runs/{route}")) as answer:
         return json.load(answer)
-
-
-@known_issue("set-up-counts-as-steps-work")
-def test_the_steps_profile_leaves_out_the_set_up(lastin, model):
-    lastin.run(*model("reads_input"))
-    [summary] = lastin.json("profile", "--summary")
-    ranks = lastin.json("profile", "--by", "rank")
-    assert summary["barrier"] == "step"
-    with promised():
-        assert max(row["work_ns"] for row in ranks) <= 1.05 * summary["elapsed_ns"]
-        assert summary["load_balance"] > 0.9
-
-
-@known_issue("healed-node-always-slow")
-def test_a_node_that_was_slow_at_first_is_not_always_slow(lastin):
-    simulate(lastin, 8, 6000, [delay(3, [0, 99], 1000)], jitter_us=1000)
-    [whole] = lastin.json("top", "--by", "node")
-    later = lastin.json("top", "--by", "node", "--from", 3000)
-    assert whole["node"] == 3
-    with promised():
-        assert whole["pattern"] != "always"
-        assert later == []
-
-
-@known_issue("delay-outside-range-misranks")
-def test_a_delay_outside_the_range_changes_no_ranking(lastin):
-    inside = [delay(1, 130, 200_000), delay(2, 135, 40_000)]
-    simulate(lastin, 8, 400, [*inside, delay(5, 110, 300_000)])
-    rows = lastin.json("top", "--by", "node", "--from", 120, "--to", 140)
-    assert {row["node"] for row in rows} >= {1, 2}
-    with promised():
-        assert rows[0]["node"] == 1
-        assert rows[0]["gain_ns"] == pytest.approx(200 * MS, rel=0.1)
-
-
-@known_issue("late-range-hides-drift")
-def test_drift_shows_in_a_late_range_after_a_long_set_up(lastin):
-    slower = [delay(node, [1000, 3999], 5000) for node in range(4)]
-    simulate(lastin, 4, 4000, slower, set_up_us=3_000_000)
-    assert lastin.json("top", "--by", "op")[0]["pattern"] == "drift"
-    late = lastin.json("top", "--by", "op", "--from", 3000)
-    with promised():
-        assert [row["op"] for row in late] == ["work"]
-        assert late[0]["lost_ns"] == pytest.approx(1000 * 5 * MS, rel=0.1)
-
-
-@known_issue("ended-slowdown-reads-as-drift")
-def test_a_slowdown_that_ended_is_given_no_false_last_time(lastin):
-    simulate(lastin, 8, 6000, [delay(node, [1000, 3999], 5000) for node in range(8)])
-    [row] = lastin.json("top", "--by", "op")
-    assert row["lost_ns"] == pytest.approx(3000 * 5 * MS, rel=0.1)
-    with promised():
-        assert row["worst"].get("late_ns", 10 * MS) == pytest.approx(10 * MS, rel=0.05)
 
 
 @known_issue("step-at-usual-from-the-end")
