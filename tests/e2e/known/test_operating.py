@@ -1,0 +1,251 @@
+"""Open bugs in the store and in the operator's tools: delete, verify, repair and copying."""
+
+import contextlib
+import os
+import shutil
+import signal
+import sqlite3
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+import psutil
+import pytest
+from conftest import BUILD, LASTIN, free_ports, json_lines, wait_until
+from known_issues import known_issue, promised
+from live_run import Machine, lockstep, saved, wait_for_saved
+from standing import Collectors
+from viewing import serve
+
+STORE = "lastin-data"
+
+
+def start_job(lastin, name, hosts, steps=50):
+    """A launcher for each host, so that the run has its collectors inside the job."""
+    workload = lastin.workload(lockstep(hosts, steps), f"{name}.json")
+    places = ",".join(f"127.0.0.1:{port}" for port in free_ports(hosts))
+    key = lastin.key_file(f"{name}.key")
+    return [lastin.spawn("unshare", "--map-root-user", "--uts", "sh", "-c",
+                         'hostname "$0" && exec "$@"', f"n{index}", LASTIN, "replay", workload,
+                         "--run", name, "--key-file", key, "--hosts", places, "--host-index", index)
+            for index in range(hosts)]
+
+
+def folder_of(lastin, name):
+    [run] = [run for run in lastin.json("runs", status=None) if run["run"] == name]
+    return lastin.folder / STORE / f"job-{run['id']}"
+
+
+def collectors_of(folder):
+    return [one for one in psutil.process_iter(["cmdline"])
+            if {"--in-job", str(folder)} <= set(one.info["cmdline"] or ())]
+
+
+def record_job(lastin, name, hosts):
+    """Returns the folder of a run of 50 steps, which has ended with three whole copies."""
+    for launcher in start_job(lastin, name, hosts):
+        assert launcher.wait(60) == 0, launcher.stderr.read()
+    folder = folder_of(lastin, name)
+    wait_until(lambda: not collectors_of(folder), what="the collectors' end")
+    lastin.run("verify", "--repair", "--run", name)
+    assert saved(lastin, "--run", name) == 50
+    return folder
+
+
+def end_job(launchers, folder):
+    """A job's collectors leave its process groups."""
+    for launcher in launchers:
+        os.killpg(launcher.pid, signal.SIGKILL)
+    for collector in collectors_of(folder):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            collector.kill()
+
+
+def holds_soon(probe, seconds=5):
+    with contextlib.suppress(AssertionError):
+        return wait_until(probe, seconds)
+
+
+@known_issue("delete-removes-a-paused-run")
+def test_delete_refuses_a_run_that_is_suspended(lastin):
+    launcher = lastin.start("replay", lastin.workload(lockstep(2, 1_000_000)), "--run", "night")
+    wait_for_saved(lastin, 1)
+    launcher.send_signal(signal.SIGTSTP)
+    wait_until(lambda: "is silent" in lastin.run("status", status=None).stdout, what="the pause")
+    deletion = lastin.run("delete", "--run", "night", status=None)
+    launcher.send_signal(signal.SIGCONT)
+    with promised():
+        assert deletion.returncode != 0, deletion.stdout
+        assert saved(lastin, "--run", "night") > 0
+
+
+class SmallDisks(Machine):
+    """A mount namespace, in which each collector's folder is a file system of its own."""
+
+    def __init__(self, lastin, folders):
+        self._lastin = lastin
+        mounts = "".join(f"mkdir {one}; mount -t tmpfs -o size=32m own {one}; " for one in folders)
+        holder = lastin.spawn("unshare", "--map-root-user", "--mount", "sh", "-ec",
+                              mounts + "echo made; exec sleep 3600")
+        assert holder.stdout.readline(), holder.stderr.read()
+        self._enter = ["nsenter", "--target", str(holder.pid), "--mount", "--user",
+                       "--preserve-credentials", "env", f"--chdir={lastin.folder}"]
+        self._root = Path(f"/proc/{holder.pid}/root{lastin.folder}")
+
+    def free_bytes(self, folder):
+        return shutil.disk_usage(self._root / folder).free
+
+    def leave_free(self, folder, size):
+        (self._root / folder / "other").write_bytes(bytes(self.free_bytes(folder) - size))
+
+
+@known_issue("nearly-full-disk-never-freed")
+def test_collectors_with_little_room_can_delete_a_run(lastin):
+    folders = [f"collector{slot}" for slot in range(3)]
+    disks = SmallDisks(lastin, folders)
+    collectors = Collectors(lastin, places=[(disks, "127.0.0.1")] * 3).start().ready()
+    fill = lastin.spawn(BUILD / "bin" / "fill_night", "--generations", 100_000, *collectors.flags)
+    assert fill.wait(60) == 0
+    collectors.whole_again()
+    collectors.kill(number=signal.SIGTERM)
+    for folder in folders:
+        disks.leave_free(folder, 2 << 20)
+    collectors.start().ready()
+    lastin.run("delete", "--run", "night", *collectors.flags)
+
+    def states():
+        rows = lastin.json("status", *collectors.flags, status=None)
+        return [row["state"] for row in rows]
+
+    holds_soon(lambda: "failing" in states(), 3)  # The erasing follows the answer.
+    with promised():
+        assert holds_soon(lambda: states() == ["up"] * 3), states()
+
+
+@known_issue("verify-misses-a-lost-disk")
+def test_verify_notices_that_an_idle_collectors_folder_is_gone(lastin):
+    collectors = Collectors(lastin).start().ready()
+    lastin.run("replay", lastin.workload(lockstep(2, 50)), *collectors.flags)
+    # After this nothing is left to write.
+    collectors.kill(number=signal.SIGTERM)
+    collectors.start().ready().whole_again()
+    collectors.wipe(0)
+    verified = lastin.run("verify", *collectors.flags, status=None)
+    with promised():
+        assert verified.returncode != 0 or collectors.folder(0).exists(), verified.stdout
+
+
+@known_issue("two-host-job-needs-a-writer")
+def test_a_read_only_job_of_two_hosts_reads_without_one_file(lastin):
+    folder = record_job(lastin, "night", hosts=2)
+    folder.chmod(0o555)
+
+    def read():
+        # Root may write anywhere until it gives that up.
+        as_user = ["setpriv", "--bounding-set", "-dac_override"] if os.geteuid() == 0 else []
+        return lastin.spawn(*as_user, LASTIN, "list", "step", "--json").communicate()
+
+    before = read()
+    assert len(json_lines(before[0])) == 50
+    folder.chmod(0o755)
+    (folder / "collector-0.rows").unlink()
+    folder.chmod(0o555)
+    after = read()
+    folder.chmod(0o755)
+    with promised():
+        assert after == before
+
+
+@known_issue("job-collector-never-mends")
+def test_a_jobs_collector_that_loses_its_file_catches_up(lastin):
+    launchers = start_job(lastin, "night", hosts=3, steps=1_000_000)
+    wait_for_saved(lastin, 1)
+    wait_until(lambda: lastin.run("verify", status=None).returncode == 0, what="three copies")
+    folder = folder_of(lastin, "night")
+    try:
+        (folder / "collector-0.rows").unlink()
+        wait_for_saved(lastin, saved(lastin) + 100)
+        with promised():
+            assert holds_soon(lambda: lastin.run("verify", status=None).returncode == 0)
+    finally:
+        end_job(launchers, folder)
+
+
+@known_issue("copied-store-needs-locks")
+def test_a_store_reads_the_same_on_a_file_system_without_locks(lastin):
+    lastin.run("replay", lastin.workload(lockstep(2, 50)))
+    before = lastin.run("list", "step", "--json").stdout
+    shutil.copytree(lastin.folder / STORE, lastin.folder / "shared-fs" / "store")
+    time.sleep(0.5)  # It shows new files late.
+    reader = lastin.start("list", "step", "--json", "--store", "shared-fs/store",
+                          env={**os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libshared_fs.so")})
+    after = None
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        after = reader.communicate(timeout=8)
+    with promised():
+        assert after == (before, "")
+
+
+def damage_hosts(disk):
+    with contextlib.closing(sqlite3.connect(f"file:{disk}?immutable=1", uri=True)) as db:
+        [value] = [value for key, value in db.execute("SELECT * FROM rows") if key[:1] == b"H"]
+    data = disk.read_bytes()
+    assert value in data
+    disk.write_bytes(data.replace(value, value[:-1] + bytes([value[-1] ^ 1])))
+
+
+@known_issue("verify-skips-host-names")
+@pytest.mark.parametrize("copies", [1, 3])
+def test_damage_to_a_runs_host_names_is_noticed(lastin, copies):
+    delay = {"op": "work", "node": 1, "step": 40, "us": 50_000}
+    lastin.run("replay", "--simulate", lastin.workload(lockstep(2, 50, delays=[delay])))
+    lastin.run("verify", "--repair")
+    before = lastin.json("why", "step", 40)
+    assert before[0]["cause"]["host"]
+    for slot in range(copies):
+        damage_hosts(lastin.folder / STORE / f"collector-{slot}" / "store.db")
+    after = lastin.run("why", "step", 40, "--json", status=None)
+    with promised():
+        assert after.returncode == 3 or json_lines(after.stdout) == before
+        assert lastin.run("verify", status=None).returncode == 1
+
+
+@known_issue("repair-stops-at-one-job")
+def test_repair_goes_on_past_a_job_that_it_cannot_mend(lastin):
+    launchers = start_job(lastin, "live", hosts=3, steps=1_000_000)
+    wait_for_saved(lastin, 1)
+    live = folder_of(lastin, "live")
+    try:
+        lost = record_job(lastin, "ended", hosts=3) / "collector-1.rows"
+        lost.unlink()
+        collectors_of(live)[0].kill()
+        wait_for_saved(lastin, saved(lastin, "--run", "live") + 100, "--run", "live")
+        repair = lastin.run("verify", "--repair", status=None)
+        with promised():
+            assert lost.exists(), repair.stderr
+    finally:
+        end_job(launchers, live)
+
+
+@known_issue("serve-keeps-a-deleted-job")
+def test_a_deleted_jobs_space_is_freed_while_the_viewer_runs(lastin):
+    folder = record_job(lastin, "night", hosts=3)
+    server, url = serve(lastin)
+
+    def runs():
+        with urllib.request.urlopen(url.partition("?")[0].rstrip("/") + "/api/runs") as reply:
+            return json_lines(reply.read().decode())[0]["rows"]
+
+    def held():
+        names = []
+        for link in Path(f"/proc/{server.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                names.append(os.readlink(link))
+        return [name for name in names if name.startswith(f"{folder}/")]
+
+    assert len(runs()) == 1
+    lastin.run("delete", "--run", "night")
+    assert runs() == []
+    with promised():
+        assert holds_soon(lambda: runs() == [] and not held()), held()
