@@ -87,7 +87,8 @@ lastin_status lastin_report_op(lastin_node* node, lastin_op* op, const lastin_ev
 
 #define LASTIN_MAX_RECORD_BYTES 636u
 
-/* Send the first `size` bytes, unchanged and once. Make a record just before sending it. */
+/* Send the first `size` bytes, unchanged and once. Make a record just before sending it. One that
+ * comes changed or cut short ends the profiling, with LASTIN_FAILED. */
 typedef struct lastin_record {
   uint32_t size;
   unsigned char bytes[LASTIN_MAX_RECORD_BYTES];

@@ -36,6 +36,7 @@ struct Attribution {
   Completer waited_on;
   Standings standings;
   PathSummary summary;  // That of the first of the standings.
+  LocalTime completed;  // When its latest part came to this node.
 };
 
 // What every subscriber learns. Its encoding is passed on and kept unchanged.

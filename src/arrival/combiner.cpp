@@ -134,6 +134,7 @@ void Combiner::pass_on(Generation generation, Slot& slot) {
   LocalTime now;
   if (attribution != nullptr) {
     slot.latest_arrival.finish(tie_ns_, attribution->standings, slot.tie_overflow);
+    attribution->completed = slot.completed;
     now = post_.now();
     // A root that waits for an earlier generation is not sitting on this one.
     const Nanos held_ns = now - std::max(slot.completed, triggered_);

@@ -4,6 +4,12 @@
 
 namespace lastin {
 
+namespace {
+
+constexpr Nanos kLongAgoNs = Nanos{1} << 56;
+
+}  // namespace
+
 Relay::Relay(BarrierId id, std::size_t kept, Post& post, Judge* judge)
     : id_(id), kept_(kept), post_(post), judge_(judge) {}
 
@@ -20,6 +26,12 @@ std::string_view Relay::compose(Generation generation, std::string_view outcome,
     descent.down.encode(out);
     if (!post_.streams()) downstream_.restart();
     downstream_.encode(descent.summary, out);
+    if (descent.late_ns > 0 || descent.held_by) out.zigzag(descent.late_ns);
+    if (descent.held_by) {
+      out.id(descent.held_by->generation);
+      out.id(descent.held_by->ready_last.node);
+      out.id(descent.held_by->ready_last.op);
+    }
   }
   return out.view();
 }
@@ -31,6 +43,8 @@ Trigger Relay::decode(const Envelope& envelope, ByteReader& in) {
     const Nanos transit_ns = envelope.bracket->transit_ns(decode_peer_time(in), envelope.received);
     trigger.descent = {in.span_ns() + transit_ns, Stalls::decode(in), Stalls::decode(in),
                        upstream_.decode(in, likely_summary_)};
+    if (!in.done()) trigger.descent.late_ns = std::max<Nanos>(in.span_ns(), 0);
+    if (!in.done()) trigger.descent.held_by = {{in.id<Generation>(), {in.node(), in.id<OpId>()}}};
     judge_->carried(envelope, transit_ns, trigger.descent.down);
   }
   return trigger;
@@ -51,6 +65,8 @@ void Relay::pass_on(const Trigger& trigger) {
 
   if (!latest_) oldest_ = trigger.generation;
   latest_ = trigger.generation;
+  latest_descent_ = trigger.descent;
+  latest_at_ = trigger.at;
   likely_summary_ = trigger.descent.summary;
   page_.text(trigger.outcome);
   if ((trigger.generation - oldest_) % kPerPage == kPerPage - 1) {
@@ -66,13 +82,15 @@ void Relay::pass_on(const Trigger& trigger) {
 void Relay::add_listener(NodeId node) {
   if (std::ranges::count(listeners_, node) > 0) return;
   listeners_.push_back(node);
-  // Old triggers have lost their own descents. The latest summary keeps the path's place in time.
-  const Descent descent{.summary = likely_summary_};
   const LocalTime now = post_.now();
+  Descent latest = latest_descent_;
+  latest.late_ns = std::min(latest.late_ns + (now - latest_at_), kLongAgoNs);
+  // Older triggers have lost their own descents, so no chain may take them for what released an op.
+  const Descent older{.summary = latest.summary, .late_ns = kLongAgoNs};
   Generation generation = oldest_;
   const auto resend = [&](std::string_view page) {
     for (ByteReader in(page); !in.done(); ++generation) {
-      post_.send(node, compose(generation, in.text(), descent, now));
+      post_.send(node, compose(generation, in.text(), generation == latest_ ? latest : older, now));
     }
   };
   downstream_.restart();

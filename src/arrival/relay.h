@@ -14,10 +14,18 @@ namespace lastin {
 
 // How a trigger got here from the arrival that was ready last.
 struct Descent {
+  struct Earlier {
+    Generation generation{};
+    OpRef ready_last;
+  };
+
   Nanos elapsed_ns = 0;
   Stalls up;            // These delayed the generation itself,
   Stalls down;          // and these delay whatever waits for it.
   PathSummary summary;  // Up to the arrival, with the outliers of the way up.
+  // If it was complete and waited for an earlier generation. All the above is then of that one.
+  std::optional<Earlier> held_by;
+  Nanos late_ns = 0;  // It would have come so much sooner, had this node subscribed in time.
 };
 
 struct Trigger {
@@ -60,6 +68,8 @@ class Relay {
   Generation oldest_{};
   std::deque<std::string> full_pages_;
   ByteWriter page_;
+  Descent latest_descent_;
+  LocalTime latest_at_;
   PathSummary likely_summary_;
   PathSummaryStream upstream_;
   PathSummaryStream downstream_;

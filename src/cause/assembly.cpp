@@ -44,7 +44,9 @@ void Assembly::add(const Fragment& fragment, Names& names) {
   for (ByteReader in(fragment.links); !in.done(); ++index) {
     if (index == kMaxWalkedLinks) throw Malformed("a chain is too long");
     WalkedLink walked = WalkedLink::decode(in);
-    if (may_be_a_cause(walked.link)) extras().tail.kinds.emplace_back(index, walked.kind);
+    if (walked.occasional || may_be_a_cause(walked.link)) {
+      extras().tail.notable.push_back({index, walked.kind, walked.occasional});
+    }
     if (index == links_.size()) {
       links_.push_back(std::move(walked.link));
     } else {
@@ -153,7 +155,7 @@ bool Assembly::name(Names& names) {
 ChainTail Assembly::take_tail() {
   ChainTail tail = extras_ ? std::move(extras_->tail) : ChainTail{};
   tail.before = before_;
-  std::ranges::sort(tail.kinds);
+  std::ranges::sort(tail.notable, {}, &ChainTail::Notable::link);
   return tail;
 }
 

@@ -12,6 +12,7 @@ namespace {
 constexpr Nanos kDecisiveStallNs = kMilli;
 // A later path reaches a pause within a few generations, or not at all.
 constexpr std::ptrdiff_t kDelaysKept = 32;
+constexpr std::ptrdiff_t kHogsKept = 4'096;
 
 void add_delay(std::vector<CauseSum>& sums, const Outlier& delay, const Label& op,
                std::optional<std::uint32_t> link) {
@@ -100,7 +101,8 @@ std::vector<RepeatedPauses::Delay> RepeatedPauses::delays_of(const Cause& cause,
     if (cause.kind == CauseKind::op && link.unusual && link.node == cause.node &&
         link.op == cause.op) {
       const Stall run{.duration_ns = link.duration_ns, .typical_ns = link.typical_ns.value_or(0)};
-      delays.push_back({cause.node, began_ns, ended_ns, excess_ns(run)});
+      delays.push_back(
+          {cause.node, began_ns, ended_ns, excess_ns(run), link.typical_ns == 0, link.op});
     }
     for (const Stall& stall : link.stalls) {
       if (stall.kind != cause.kind || stall.node != cause.node) continue;
@@ -121,24 +123,45 @@ Nanos RepeatedPauses::charged_ns(const Delay& delay) const {
   return std::max<Nanos>(std::min(sum_ns, delay.excess_ns), 0);
 }
 
+Nanos RepeatedPauses::charged_as_hog_ns(const Delay& delay) const {
+  Nanos sum_ns = 0;
+  for (auto hog = hogs_.rbegin(); !delay.hog && hog != hogs_.rend() && hog->to_ns > delay.from_ns;
+       ++hog) {
+    if (hog->node != delay.node || hog->op != delay.op) continue;
+    sum_ns += std::max<Nanos>(
+        std::min(hog->to_ns, delay.to_ns) - std::max(hog->from_ns, delay.from_ns), 0);
+  }
+  return std::max<Nanos>(std::min(sum_ns, delay.excess_ns), 0);
+}
+
 void RepeatedPauses::remove_from(Record& record) {
   if (!record.cause) return;
   std::vector<CauseSum> kept;
   std::vector<Delay> fresh;
+  std::vector<Delay> hogs;
   record.each_cause([&](Cause cause) {
-    if (!cause.charged_to_node()) return kept.push_back({cause});
+    const bool op = cause.kind == CauseKind::op;
+    if (!op && !cause.charged_to_node()) return kept.push_back({cause});
     const std::vector<Delay> delays = delays_of(cause, record);
     Nanos repeated_ns = 0;
-    for (const Delay& delay : delays) repeated_ns += charged_ns(delay);
-    if (repeated_ns > cause.excess_ns() - cause.excess_ns() / 10) return;
-    // An op that ran much longer than the pause was slow by itself, and its cause is its links.
-    if (cause.kind != CauseKind::op) cause.duration_ns -= repeated_ns;
-    fresh.insert(fresh.end(), delays.begin(), delays.end());
+    Nanos hog_ns = 0;
+    for (const Delay& delay : delays) {
+      if (cause.charged_to_node()) repeated_ns += charged_ns(delay);
+      if (op) hog_ns += charged_as_hog_ns(delay);
+    }
+    if (std::max(repeated_ns, hog_ns) > cause.excess_ns() - cause.excess_ns() / 10) return;
+    // An op that ran much longer than a pause was slow by itself.
+    cause.duration_ns -= op ? hog_ns : repeated_ns;
+    if (cause.charged_to_node()) fresh.insert(fresh.end(), delays.begin(), delays.end());
+    std::ranges::copy_if(delays, std::back_inserter(hogs), &Delay::hog);
     kept.push_back({cause});
   });
   charged_.insert(charged_.end(), fresh.begin(), fresh.end());
   if (std::ssize(charged_) > kDelaysKept)
     charged_.erase(charged_.begin(), charged_.end() - kDelaysKept);
+  std::ranges::sort(hogs, {}, &Delay::to_ns);
+  hogs_.insert(hogs_.end(), hogs.begin(), hogs.end());
+  if (std::ssize(hogs_) > 2 * kHogsKept) hogs_.erase(hogs_.begin(), hogs_.end() - kHogsKept);
 
   std::ranges::stable_sort(kept, std::greater{}, &CauseSum::worst_ns);
   record.cause.reset();

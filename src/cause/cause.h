@@ -3,7 +3,6 @@
 #pragma once
 
 #include <span>
-#include <utility>
 
 #include "record/path_summary.h"
 #include "record/record.h"
@@ -19,11 +18,17 @@ constexpr bool may_be_a_cause(const Link& link) {
 
 // What is known of a chain beyond its links, most of it of the far end.
 struct ChainTail {
-  OpId before{};                // The op before the last walked link.
-  std::vector<Outlier> folded;  // One for each link after that. It can stand for several runs.
-  Nanos lost_ns = 0;            // The fold may hide an outlier of up to this excess.
-  // By index, the kinds of the walked links that may be a cause.
-  std::vector<std::pair<std::size_t, KindId>> kinds;
+  // A walked link that may be a cause.
+  struct Notable {
+    std::size_t link = 0;
+    KindId kind{};
+    bool occasional = false;  // As in WalkedLink.
+  };
+
+  OpId before{};                 // The op before the last walked link.
+  std::vector<Outlier> folded;   // One for each link after that. It can stand for several runs.
+  Nanos lost_ns = 0;             // The fold may hide an outlier of up to this excess.
+  std::vector<Notable> notable;  // In order.
 };
 
 // The record's chains must be whole, that of `ready_last` first, and `tails` has one for each.
@@ -35,7 +40,7 @@ struct ChainTail {
 
 // A pause holds up every branch on its node, and the paths of two generations can lead to it by
 // different ones. This takes it out of the causes of the later record: a node is not charged twice
-// with the same time.
+// with the same time. Nor is an op that kept a worker, when a later generation waits for its end.
 class RepeatedPauses {
  public:
   // For each saved record in turn.
@@ -48,12 +53,17 @@ class RepeatedPauses {
     Nanos from_ns = 0;
     Nanos to_ns = 0;
     Nanos excess_ns = 0;
+    bool hog = false;  // It is what an op cost another, by keeping a worker.
+    Label op;
   };
 
   static std::vector<Delay> delays_of(const Cause& cause, const Record& record);
   [[nodiscard]] Nanos charged_ns(const Delay& delay) const;
+  [[nodiscard]] Nanos charged_as_hog_ns(const Delay& delay) const;
 
-  std::vector<Delay> charged_;  // The latest.
+  // The latest. An op can keep its worker for many generations.
+  std::vector<Delay> charged_;
+  std::vector<Delay> hogs_;
 };
 
 }  // namespace lastin

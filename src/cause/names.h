@@ -20,6 +20,8 @@ class Names {
   explicit Names(Post& post) : post_(post) {}
 
   void define(std::uint64_t id, const Label& label) { labels_.try_emplace(id, label); }
+  // The id must have been defined here.
+  [[nodiscard]] const Label& defined(std::uint64_t id) const { return labels_.at(id); }
   // Null while `knower`, a node that has defined the id, is being asked. The result is valid
   // until the next on_name().
   const Label* find(std::uint64_t id, NodeId knower);

@@ -1,5 +1,7 @@
 #include "cause/own_thread.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <atomic>
 #include <bit>
@@ -7,6 +9,7 @@
 namespace lastin {
 namespace {
 
+constexpr std::string_view kName = "(main)";
 constexpr Nanos kLeastLinkNs = 20 * kMicro;
 
 // Unlike a thread's id, it is never used again.
@@ -32,18 +35,40 @@ OwnThread::Thread& OwnThread::caller() {
   }
   Thread& thread = threads_.front();
   if (!thread.waits && thread.since < leader_->since) {
-    thread = {serial, false, leader_->previous_subject, leader_->origin, leader_->since};
+    thread = {serial, false, leader_->place, leader_->origin, leader_->since};
   }
   return thread;
 }
 
+std::string_view OwnThread::name_of(std::uint64_t subject) const {
+  switch (subject) {
+    case 0:
+      return "start";
+    case kSendCall:
+      return "send";
+    case kWaitCall:
+      return "wait";
+    case kReceiveCall:
+      return "receive";
+    default:
+      return tracer_.names().defined(subject).name().substr(0, kMaxNameBytes / 3);
+  }
+}
+
+// The label's source tells the places apart, since totals are held against those of the same label.
 Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
-  std::uint64_t place = std::rotl(thread.previous_subject, 1) ^ subject;
-  // Whether wait() has to block is a matter of chance, which must not change the next place.
-  if (subject != kWaitCall) thread.previous_subject = subject;
+  const Place from = thread.place;
+  if (subject == kWaitCall) {
+    thread.place.waited = true;
+  } else if (subject != kReceiveCall) {
+    thread.place = {subject};
+  }
+  const std::uint64_t place = std::rotl(from.subject ^ (from.waited ? kWaitCall : 0), 1) ^ subject;
   if (const auto found = places_.find(place); found != places_.end()) return *found->second;
-  if (places_.size() >= kMaxPlaces) place = 0;
-  Kind& kind = tracer_.kind(KindId{hash_name(label_.name()) ^ place}, label_);
+  if (places_.size() >= kMaxPlaces) return tracer_.kind(kName);
+  const Label label(kName, fmt::format("after {}{}, before {}", name_of(from.subject),
+                                       from.waited ? " and wait" : "", name_of(subject)));
+  Kind& kind = tracer_.kind(KindId{hash_name(kName) ^ place}, label);
   places_.emplace(place, &kind);
   return kind;
 }
@@ -81,6 +106,8 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
     const Nanos at_ns = origin.summary.end.at_ns + origin.elapsed_ns;
     kind.unlinked_ns = {kind.unlinked_ns ? kind.unlinked_ns->first : at_ns, at_ns};
     kind.has_run = true;
+    ++kind.totals.runs;
+    kind.totals.work_ns += now - thread.since;
   }
   thread.since = now;
   return origin;

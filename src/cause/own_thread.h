@@ -12,6 +12,8 @@ namespace lastin {
 // subject: the kind of op that it spawns, the barrier that it arrives at, or one of these.
 inline constexpr std::uint64_t kSendCall = hash_name("send");
 inline constexpr std::uint64_t kWaitCall = hash_name("wait");
+// This one ends a stretch only by chance, and so does not change the next place.
+inline constexpr std::uint64_t kReceiveCall = hash_name("receive");
 
 // Calls are about the thread that makes them. A thread that waits for events has a path of its own.
 // One that never has is taken to be a helper, which goes on from where the latest that waited is.
@@ -37,10 +39,15 @@ class OwnThread {
   // Past this, a thread is forgotten, and is new at its next call.
   static constexpr std::size_t kMaxThreads = 256;
 
+  // Where a stretch begins.
+  struct Place {
+    std::uint64_t subject = 0;
+    bool waited = false;  // Since that call.
+  };
   struct Thread {
     std::uint64_t serial = 0;  // Zero until a thread has called.
     bool waits = false;
-    std::uint64_t previous_subject = 0;
+    Place place;
     Origin origin;
     LocalTime since;  // When the current stretch began.
 
@@ -51,11 +58,11 @@ class OwnThread {
   };
 
   Thread& caller();
+  [[nodiscard]] std::string_view name_of(std::uint64_t subject) const;
   Kind& kind_of(Thread& thread, std::uint64_t subject);
   [[nodiscard]] bool only_waited(const Thread& thread, const Kind& kind, LocalTime now) const;
 
   Tracer& tracer_;
-  const Label label_{"(main)"};
   std::unordered_map<std::uint64_t, Kind*> places_;
   std::list<Thread> threads_;           // The latest caller first.
   Thread* leader_ = &threads_.front();  // The latest that waited, or else the first that called.

@@ -38,35 +38,71 @@ NodeSet spread_over(const NodeSet& among, NodeId node, std::size_t count, std::s
   return picked;
 }
 
+// How much longer than usual the generation took, less the excess on that chain.
+Nanos unexplained_ns(const Record& record, const Chain& chain) {
+  Nanos left_ns = record.usual_ns ? record.duration_ns - *record.usual_ns : 0;
+  // Bounded, since a damaged message can hold any times.
+  const auto take = [&](Nanos ns) {
+    left_ns = std::max<Nanos>(left_ns - std::max<Nanos>(ns, 0), 0);
+  };
+  for (const Link& link : chain.links) {
+    if (link.unusual) take(link.duration_ns - link.typical_ns.value_or(0));
+    for (const Stall& stall : link.stalls) take(excess_ns(stall));
+  }
+  return left_ns;
+}
+
 NodeSet only(NodeId node) { return NodeSet::of_range(node, node); }
 
 }  // namespace
 
 // With this one, three quarters of them lost at least half as much.
 bool PeerCheck::Inquiry::alike() const {
-  if (!suspect.typical_ns) return false;
+  if (!suspect.typical_ns || suspect.occasional) return false;
   const Nanos half_ns = *suspect.typical_ns + suspect.excess_ns() / 2;
   const auto slow = static_cast<std::size_t>(
       std::ranges::count_if(peers_ns, [&](Nanos peer_ns) { return peer_ns >= half_ns; }));
   return slow > 0 && 4 * (slow + 1) >= 3 * (peers_ns.size() + 1);
 }
 
-void PeerCheck::list_suspects(const Chain& chain, const ChainTail& tail, Nanos end_ns) {
-  const auto list = [&](const Link& link, KindId kind, Nanos at_ns) {
+std::optional<Nanos> PeerCheck::Inquiry::exceeded_ns() const {
+  // What most nodes do now and then is part of the program's rhythm.
+  if (suspect.occasional && 2 * (peers_ns.size() + 1) <= asked.size()) return 0;
+  if (suspect.typical_ns || peers_ns.empty()) return std::nullopt;
+  std::vector<Nanos> sorted_ns = peers_ns;
+  std::ranges::sort(sorted_ns);
+  const Nanos typical_ns = sorted_ns[(sorted_ns.size() - 1) / 2];
+  // So few runs say little about jitter.
+  const Nanos ordinary_ns =
+      std::max({kLeastJudgedNs, typical_ns / 5, 4 * (typical_ns - sorted_ns.front())});
+  if (suspect.question.duration_ns - typical_ns <= ordinary_ns) return std::nullopt;
+  return typical_ns;
+}
+
+void PeerCheck::list_suspects(const Record& record, std::size_t index, const ChainTail& tail,
+                              Nanos end_ns) {
+  const Chain& chain = record.chains[index];
+  const auto list = [&](const Link& link, KindId kind, Nanos at_ns, bool occasional = false) {
     const OpRef run{link.node, link.op_id};
+    occasional =
+        occasional && !link.unusual && unexplained_ns(record, chain) >= link.duration_ns / 2;
+    if (!occasional && !may_be_a_cause(link)) return;
     // Chains share their far ends.
-    if (!link.typical_ns &&
+    if (!link.unusual &&
         std::ranges::any_of(suspects_, [&](const Suspect& one) { return one.run == run; })) {
       return;
     }
     suspects_.push_back(
-        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0}});
+        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0}, occasional});
   };
   const std::size_t walked = chain.links.size() - tail.folded.size();
-  auto kind = tail.kinds.begin();
-  for (std::size_t i = 0; i < walked && kind != tail.kinds.end(); ++i) {
+  auto notable = tail.notable.begin();
+  for (std::size_t i = 0; i < walked && notable != tail.notable.end(); ++i) {
     const Link& link = chain.links[i];
-    if (kind->first == i) list(link, (kind++)->second, end_ns);
+    if (notable->link == i) {
+      list(link, notable->kind, end_ns, notable->occasional);
+      ++notable;
+    }
     // Bounded, since a damaged message can hold any times.
     end_ns = std::clamp<Nanos>(end_ns - link.duration_ns - link.wait_ns, 0, Nanos{1} << 60);
   }
@@ -88,12 +124,12 @@ void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail>
     const NodeId head = record.chains[i].links.front().node;
     // The chain of a mere tie holds no cause.
     if (i == 0 || head == record.waited_on.value().node) {
-      list_suspects(record.chains[i], tails[i], path_end_ns);
+      list_suspects(record, i, tails[i], path_end_ns);
     }
   }
   std::vector<const Suspect*> unjudged;
   for (const Suspect& suspect : suspects_) {
-    if (!suspect.typical_ns) unjudged.push_back(&suspect);
+    if (!suspect.typical_ns || suspect.occasional) unjudged.push_back(&suspect);
   }
   std::ranges::stable_sort(unjudged, std::greater{}, &Suspect::excess_ns);
   unjudged.resize(std::min(unjudged.size(), kMostJudgedLinks));
@@ -102,17 +138,11 @@ void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail>
 
 void PeerCheck::judge_links(Record& record) const {
   for (const Inquiry& inquiry : inquiries_) {
-    if (inquiry.peers_ns.empty()) continue;
-    std::vector<Nanos> peers_ns = inquiry.peers_ns;
-    std::ranges::sort(peers_ns);
-    const Nanos typical_ns = peers_ns[(peers_ns.size() - 1) / 2];
-    // So few runs say little about jitter.
-    const Nanos ordinary_ns =
-        std::max({kLeastJudgedNs, typical_ns / 5, 4 * (typical_ns - peers_ns.front())});
-    if (inquiry.suspect.question.duration_ns - typical_ns <= ordinary_ns) continue;
+    const std::optional<Nanos> typical_ns = inquiry.exceeded_ns();
+    if (!typical_ns) continue;
     for (Chain& chain : record.chains) {
       for (Link& link : chain.links) {
-        if (link.typical_ns || !inquiry.suspect.is(link)) continue;
+        if (link.unusual || !inquiry.suspect.is(link)) continue;
         link.typical_ns = typical_ns;
         link.unusual = true;
       }
@@ -127,7 +157,8 @@ void PeerCheck::ask_about_causes(const Record& record, bool behind) {
     const auto suspect =
         std::ranges::find_if(suspects_, [&](const Suspect& one) { return one.is(link); });
     // One without a baseline is a cause because its peers were quicker.
-    if (suspect != suspects_.end() && suspect->typical_ns) ask_about_cause(*suspect, behind);
+    if (suspect != suspects_.end() && suspect->typical_ns && !suspect->occasional)
+      ask_about_cause(*suspect, behind);
   });
 }
 
@@ -236,7 +267,7 @@ void PeerCheck::set_scopes(Record& record) {
       recent.runners = spread_over(inquiry.runners, suspect.run.node, kSpreadPeers, 0);
       recent.next_search_ns = triggered_ns_ + kSearchPeriodNs;
     }
-    if (!suspect.typical_ns) continue;
+    if (!suspect.typical_ns || suspect.occasional) continue;
     recent.until_ns = triggered_ns_ + kAnswerLifeNs;
     recent.node = suspect.run.node;
     recent.alike = alike;

@@ -37,6 +37,8 @@ class PeerCheck {
     OpRef run;
     std::optional<Nanos> typical_ns;
     PeerQuestion question;
+    // The generation was slow since it ran at all.
+    bool occasional = false;
 
     [[nodiscard]] bool is(const Link& link) const {
       return run == OpRef{link.node, link.op_id} && question.duration_ns == link.duration_ns;
@@ -52,6 +54,8 @@ class PeerCheck {
     bool searched = false;
 
     [[nodiscard]] bool alike() const;
+    // What the run should have taken, if by the answers it took unusually long.
+    [[nodiscard]] std::optional<Nanos> exceeded_ns() const;
   };
   // What was last learnt about a kind of op.
   struct Recent {
@@ -65,7 +69,7 @@ class PeerCheck {
     Nanos next_search_ns = 0;
   };
 
-  void list_suspects(const Chain& chain, const ChainTail& tail, Nanos end_ns);
+  void list_suspects(const Record& record, std::size_t chain, const ChainTail& tail, Nanos end_ns);
   Recent& recent_of(const Suspect& suspect);
   void ask_about_cause(const Suspect& suspect, bool behind);
   void inquire(const Suspect& suspect);

@@ -63,9 +63,10 @@ void Tracer::add_outliers(const Stalls& stalls, OpId before, PathSummary& summar
 Origin Tracer::origin_of(BarrierId barrier, const Trigger& trigger) {
   const Descent& descent = trigger.descent;
   likely_summary_ = descent.summary;
-  Origin origin{{DelayedBy::barrier, BarrierOutcome::decode(trigger.outcome).ready_last, barrier,
-                 trigger.generation},
-                trigger.at,
+  const auto [generation, ready_last] = descent.held_by.value_or(
+      Descent::Earlier{trigger.generation, BarrierOutcome::decode(trigger.outcome).ready_last});
+  Origin origin{{DelayedBy::barrier, ready_last, barrier, generation},
+                trigger.at - descent.late_ns,
                 descent.elapsed_ns,
                 descent.summary};
   if (!descent.up.all().empty() || !descent.down.all().empty()) {
@@ -106,6 +107,17 @@ void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, Loca
   end.at = ended;
 }
 
+Nanos Tracer::news_ns(Kind& kind, Nanos excess_ns) const {
+  if (excess_ns == kind.seen_excess_ns && excess_ns == kind.previous_excess_ns) return 0;
+  // A node that hears of no trigger takes each run for a generation.
+  if (starts_.empty() || *starts_.rbegin() != kind.previous_start_ns) {
+    kind.seen_excess_ns = kind.previous_excess_ns;
+  }
+  kind.previous_excess_ns = excess_ns;
+  kind.previous_start_ns = starts_.empty() ? 0 : *starts_.rbegin();
+  return excess_ns - kind.seen_excess_ns;
+}
+
 // An op that queued has two branches, whose paths mostly part not far back. So the difference of
 // their excess is what happened on one alone.
 const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
@@ -117,7 +129,7 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
                        stalls);
   }
   const Nanos ready_excess_ns = ready.summary.end.excess_ns;
-  const Nanos news_ns = ready_excess_ns - std::exchange(kind.previous_excess_ns, ready_excess_ns);
+  const Nanos new_excess_ns = news_ns(kind, ready_excess_ns);
   const bool queued = holder != nullptr && holder->end.at > ready.at;
   bool by_worker = false;
   bool only_reordered = false;
@@ -126,8 +138,8 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
                                                   : holder->end.summary;
   if (queued) {
     const Nanos lead_ns = ready_excess_ns - before.end.excess_ns;
-    // What the kind's previous run had seen is no reason for this one to be late.
-    Nanos late_ns = std::min(lead_ns, std::max<Nanos>(news_ns, 0));
+    // What the kind had seen in an earlier generation is no reason for this one to be late.
+    Nanos late_ns = std::min(lead_ns, std::max<Nanos>(new_excess_ns, 0));
     for (const Stall& stall : stalls.all()) late_ns += excess_ns(stall);
     // The precondition is to blame if without its excess the op would have had the worker first.
     by_worker = late_ns <= 0 || ready.at - late_ns > holder->began;

@@ -30,7 +30,11 @@ struct Kind {
   bool judged = true;  // False for stretches of work that have no typical duration.
   Series& durations;
   WaitJudge waits;
-  Nanos previous_excess_ns = 0;      // On the path to its previous run's precondition.
+  // On the path to the precondition of its previous run, and of its last run before the latest
+  // trigger. The first was found when the latest generation began at `previous_start_ns`.
+  Nanos previous_excess_ns = 0;
+  Nanos seen_excess_ns = 0;
+  Nanos previous_start_ns = 0;
   std::array<Nanos, 2> queued_ns{};  // Of its latest runs that met no hog.
   // Where on the path its first and latest runs ended that were too short to get a link.
   std::optional<std::pair<Nanos, Nanos>> unlinked_ns;
@@ -116,6 +120,7 @@ class Tracer {
 
   // For decoding mail, whose outliers are mostly those of the latest trigger or mail.
   PathSummary& likely_summary() { return likely_summary_; }
+  [[nodiscard]] const Names& names() const { return names_; }
   Typicals& typicals() { return typicals_; }
   Ring& ring() { return ring_; }
   // The latest runs that lost a millisecond or more, oldest first. They outlast the ring.
@@ -130,6 +135,8 @@ class Tracer {
     std::shared_ptr<const RingEntry> as_holder;  // See WaitStalls.
   };
 
+  // How much of `excess_ns` the kind's runs had not seen when the latest generation began.
+  Nanos news_ns(Kind& kind, Nanos excess_ns) const;
   // `holder` is null if the op needed no worker.
   const RingEntry& add_link(Kind& kind, const Origin& ready, Holder* holder, std::optional<Hog> hog,
                             LocalTime began, LocalTime ended, Nanos polled_ns = 0);

@@ -19,7 +19,7 @@ void WalkedLink::encode(ByteWriter& out) const {
   out.id(link.op_id);
   out.zigzag(link.duration_ns);
   out.zigzag(link.typical_ns.value_or(-1));
-  out.u8(link.unusual ? 1 : 0);
+  out.u8((link.unusual ? 1 : 0) | (occasional ? 2 : 0));
   out.id(link.delayed_by);
   out.zigzag(link.wait_ns);
   if (link.crossed) {
@@ -38,7 +38,9 @@ WalkedLink WalkedLink::decode(ByteReader& in) {
   link.op_id = in.id<OpId>();
   link.duration_ns = in.span_ns();
   if (const Nanos typical_ns = in.span_ns(); typical_ns >= 0) link.typical_ns = typical_ns;
-  link.unusual = in.u8() != 0 && link.typical_ns;
+  const std::uint8_t flags = in.u8();
+  link.unusual = (flags & 1) != 0 && link.typical_ns;
+  walked.occasional = (flags & 2) != 0;
   link.delayed_by = in.id(DelayedBy::start);
   link.wait_ns = in.span_ns();
   if (link.delayed_by == DelayedBy::barrier) {

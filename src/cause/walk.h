@@ -29,6 +29,7 @@ struct WalkedLink {
   Link link;
   KindId kind{};
   BarrierId barrier{};
+  bool occasional = false;  // It held up the next op's worker for long, and seldom runs.
 
   void encode(ByteWriter& out) const;
   static WalkedLink decode(ByteReader& in);

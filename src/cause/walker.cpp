@@ -1,5 +1,6 @@
 #include "cause/walker.h"
 
+#include "cause/cause.h"
 #include "cause/tracer.h"
 
 namespace lastin {
@@ -14,6 +15,8 @@ constexpr std::size_t kFarCrossings = 3;
 constexpr std::uint8_t kMaxFarWalks = 4;
 // A walk folds at its first crossing if this node has seen more barriers than this on its path.
 constexpr std::ptrdiff_t kManyBarriers = 32;
+// An op runs only now and then if its node has made this many steps without it.
+constexpr std::size_t kOccasionalSteps = 8;
 
 bool ends_walk_of(BarrierId barrier, const Release& release) {
   return release.by == DelayedBy::start ||
@@ -44,7 +47,20 @@ bool Walker::may_pass(const Walk& walk, RingEntry& entry) const {
   return true;
 }
 
-void Walker::add_links(const RingEntry& entry, bool ends_walk, Walk& walk) {
+bool Walker::is_occasional(const RingEntry& holder, const Kind& queued) const {
+  if (holder.duration_ns < kLeastJudgedNs) return false;
+  std::size_t arrivals = 0;
+  std::size_t runs = 0;
+  for (std::uint64_t id = raw(holder.id) - 1; std::min(arrivals, runs) < kOccasionalSteps; --id) {
+    const RingEntry* entry = ring_.find(OpId{id});
+    if (entry == nullptr || entry->kind == holder.kind) return false;
+    arrivals += entry->arrived;
+    runs += entry->kind == &queued ? 1 : 0;
+  }
+  return true;
+}
+
+void Walker::add_links(const RingEntry& entry, const Kind* queued, bool ends_walk, Walk& walk) {
   const Release& release = entry.release;
   WalkedLink walked{{.node = post_.self(),
                      .op_id = entry.id,
@@ -53,7 +69,8 @@ void Walker::add_links(const RingEntry& entry, bool ends_walk, Walk& walk) {
                      .delayed_by = release.by,
                      .wait_ns = entry.wait_ns},
                     entry.kind->id,
-                    release.barrier};
+                    release.barrier,
+                    queued != nullptr && is_occasional(entry, *queued)};
   Link& link = walked.link;
   if (entry.typical_ns != RingEntry::kUnknown) {
     link.typical_ns = entry.typical_ns;
@@ -72,6 +89,7 @@ void Walker::add_links(const RingEntry& entry, bool ends_walk, Walk& walk) {
     --walk.summary.end.depth;
     walk.summary.end.at_ns -= link.duration_ns + link.wait_ns;
     walked.kind = hog.kind;
+    walked.occasional = false;
     link = {link.node, {},   entry.id,   hog.cost_ns,
             0,         true, release.by, std::max<Nanos>(entry.wait_ns - hog.queued_ns, 0)};
   }
@@ -101,7 +119,7 @@ void Walker::on_walk(ByteReader& in) {
   Walk walk = Walk::decode(in, likely_summary_);
   links_.clear();
   links_.bytes(walk.links);
-  for (bool by_worker = false;;) {
+  for (const Kind* queued = nullptr;;) {
     RingEntry* entry = ring_.find(walk.next);
     if (entry == nullptr || walk.found + links_of(*entry) > kMaxWalkedLinks) {
       return report(walk, WalkEnd::folded);
@@ -120,11 +138,11 @@ void Walker::on_walk(ByteReader& in) {
     }
     const WaitStalls* stalls = entry->release.stalls.get();
     const RingEntry& link =
-        by_worker && stalls != nullptr && stalls->as_holder ? *stalls->as_holder : *entry;
+        queued != nullptr && stalls != nullptr && stalls->as_holder ? *stalls->as_holder : *entry;
     const Release& release = link.release;
-    by_worker = release.by == DelayedBy::worker;
     const bool ends_walk = ends_walk_of(walk.id.barrier, release);
-    add_links(link, ends_walk, walk);
+    add_links(link, queued, ends_walk, walk);
+    queued = release.by == DelayedBy::worker ? link.kind : nullptr;
     if (ends_walk) return report(walk, WalkEnd::whole);
     if (release.from.node == post_.self()) continue;
     if (links_.size() > kCarriedBytes) report(walk, WalkEnd::not_yet);

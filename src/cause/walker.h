@@ -28,7 +28,9 @@ class Walker {
   // A fresh one unless this generation or an earlier one has taken the link.
   Mark& mark_of(const WalkId& walk, OpId op);
   [[nodiscard]] bool may_pass(const Walk& walk, RingEntry& entry) const;
-  void add_links(const RingEntry& entry, bool ends_walk, Walk& walk);
+  [[nodiscard]] bool is_occasional(const RingEntry& holder, const Kind& queued) const;
+  // `queued` is the kind of the op that waited for its worker, if one did.
+  void add_links(const RingEntry& entry, const Kind* queued, bool ends_walk, Walk& walk);
   void report(Walk& walk, WalkEnd ending, Generation held_by = {});
 
   Ring& ring_;

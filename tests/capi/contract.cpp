@@ -149,13 +149,12 @@ TEST_F(Contract, WrongCallsOnABarrierLoseNothing) {
   EXPECT_EQ(winner.ready_last_count, 1);
 }
 
-TEST_F(Contract, EveryTruncationOfAMessagesRecordIsRefused) {
+// Damage ends the profiling, so tests/runtime/damaged_record_test.cpp has that.
+TEST_F(Contract, AnEmptyRecordIsRefused) {
   lastin_record record;
   lastin_event event;
   EXPECT_OK(lastin_send(node, nullptr, &record));
-  for (std::size_t size = 0; size < record.size; ++size) {
-    EXPECT_INVALID(lastin_receive(node, record.bytes, size, 0, &event), "not a record");
-  }
+  EXPECT_INVALID(lastin_receive(node, record.bytes, 0, 0, &event), "not a record");
   EXPECT_INVALID(lastin_receive(node, nullptr, 9, 0, &event), "`bytes` is null");
   EXPECT_OK(lastin_receive(node, record.bytes, record.size, LASTIN_TIME_UNKNOWN, &event));
 }

@@ -12,8 +12,20 @@ bool measured_as(Nanos true_ns, Nanos measured_ns, Nanos slack_ns = 0) {
   return std::abs(measured_ns - true_ns) <= true_ns / 2'000 + 2 + slack_ns;
 }
 
+// What the earlier records charged the cause's op on its node for keeping a worker, at most.
+Nanos charged_as_hog_ns(const Cause& cause, std::span<const Record> earlier) {
+  Nanos sum_ns = 0;
+  for (const Record& record : earlier) {
+    for (const Link& link : record.chains.at(0).links) {
+      if (link.typical_ns == 0 && link.node == cause.node && link.op == cause.op)
+        sum_ns += link.duration_ns;
+    }
+  }
+  return sum_ns;
+}
+
 // A fold's link can stand for more runs than its own.
-bool sums_up(const Cause& cause, const Chain& chain) {
+bool sums_up(const Cause& cause, const Chain& chain, std::span<const Record> earlier) {
   Nanos duration_ns = 0;
   std::uint32_t runs = 0;
   for (const Link& link : chain.links) {
@@ -21,15 +33,18 @@ bool sums_up(const Cause& cause, const Chain& chain) {
     duration_ns += link.duration_ns;
     ++runs;
   }
-  if (chain.fold && cause.runs > runs) return cause.duration_ns > duration_ns;
-  return cause.runs == runs && cause.duration_ns == duration_ns;
+  const bool has_more = chain.fold && cause.runs > runs;
+  if (!has_more && cause.runs != runs) return false;
+  if (cause.duration_ns >= duration_ns) return has_more == (cause.duration_ns > duration_ns);
+  return duration_ns - cause.duration_ns <= charged_as_hog_ns(cause, earlier);
 }
 
 bool same_run(const Link& a, const Link& b) { return a.node == b.node && a.op_id == b.op_id; }
 
 }  // namespace
 
-void ChainJudge::judge(std::uint32_t barrier, const Record& record, Complaints& complaints) const {
+void ChainJudge::judge(std::uint32_t barrier, const Record& record, std::span<const Record> earlier,
+                       Complaints& complaints) const {
   for (const Chain& chain : record.chains) {
     const std::string wrong = judge_chain(barrier, record, chain);
     if (!wrong.empty()) complaints.push_back(wrong);
@@ -50,7 +65,7 @@ void ChainJudge::judge(std::uint32_t barrier, const Record& record, Complaints& 
     const Cause& cause = *record.cause;
     const std::size_t index = cause.link.value_or(links.size());
     if (index >= links.size() || links[index].node != cause.node || links[index].op != cause.op ||
-        !links[index].unusual || !sums_up(cause, record.chains[0])) {
+        !links[index].unusual || !sums_up(cause, record.chains[0], earlier)) {
       complaints.emplace_back("the cause is not the link that it points to");
     }
   }

@@ -18,7 +18,8 @@ class ChainJudge {
   ChainJudge(const Workload& workload, const History& history, std::optional<Nanos> transit_ns)
       : workload_(workload), history_(history), transit_ns_(transit_ns) {}
 
-  void judge(std::uint32_t barrier, const Record& record, Complaints& complaints) const;
+  void judge(std::uint32_t barrier, const Record& record, std::span<const Record> earlier,
+             Complaints& complaints) const;
 
  private:
   // These return what is wrong, or an empty string.

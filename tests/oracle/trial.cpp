@@ -88,7 +88,7 @@ void Trial::judge_log(std::uint32_t barrier, Findings& findings) const {
   const ChainJudge chains(workload_, history_, longest_transit_ns(config_.conditions));
   for (const Record& record : log.records) {
     Complaints complaints;
-    chains.judge(barrier, record, complaints);
+    chains.judge(barrier, record, {log.records.data(), &record}, complaints);
     judge_ready_last(barrier, record, complaints);
     judge_intervals(barrier, record, complaints, findings);
     judge_waited_on(barrier, record, complaints);

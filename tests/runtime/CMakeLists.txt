@@ -1,4 +1,4 @@
-lastin_test(runtime lastin_tasks test_support)
+lastin_test(runtime lastin_capi lastin_oracle test_support)
 
 # A node of a run, which tests/e2e/test_full_size.py starts.
 add_executable(placed_ends programs/placed_ends.cpp)

@@ -68,6 +68,67 @@ TEST_P(Flow, MailThatWasAskedForNeverHoldsASenderBack) {
   EXPECT_EQ(ledger_.log("pair").records.size(), kSteps);
 }
 
+TEST_P(Flow, ASenderThatIsHeldBackLeadsToWhatKeptTheReceiverFromAsking) {
+  constexpr std::uint64_t kSteps = 40;
+  const Barrier shipped = runtimes_[0].barrier("shipped", {.members = {{0, 0}}});
+  start_all();
+  const std::vector<std::byte> block(2 << 20);
+  Event go;
+  for (std::uint64_t step = 0; step < kSteps; ++step) {
+    shipped.arrive(step,
+                   spend(0, "ship", go, 20 * kMilli, [&] { runtimes_[0].send(1, 0, block); }));
+    go = shipped.triggered(step);
+  }
+  const std::function<void(std::uint64_t)> write = [&](std::uint64_t step) {
+    spend(1, "write", runtimes_[1].receive(0, 0), step == 30 ? kSecond : kMilli, [&, step] {
+      if (step + 1 < kSteps) spend(1, "ask", {}, 0, [&, step] { write(step + 1); });
+    });
+  };
+  write(0);
+  run_to_the_end();
+  EXPECT_TRUE(blames(std::ranges::max(ledger_.log("shipped").records, {}, &Record::duration_ns),
+                     CauseKind::op, 1, "write"));
+}
+
+// Each op spawns the next, and so waits for no event that could be held back.
+class Runaway : public Program {
+ protected:
+  void run_ahead(int count, const std::function<void()>& body) {
+    spend(0, "produce", {}, kMicro, [=, this] {
+      body();
+      if (++runs_ < count) run_ahead(count, body);
+    });
+  }
+  void expect_mail_bounded(bool after_an_op) {
+    start_all();
+    const std::vector<std::byte> block(8 << 20);
+    run_ahead(13, [&] {
+      runtimes_[0].send(1, 0, block, after_an_op ? spend(0, "check", {}, 0) : Event());
+    });
+    pass(100 * kMilli);
+    EXPECT_LE(runs_, 11);
+    for (int letter = 0; letter < 13; ++letter) spend(1, "take", runtimes_[1].receive(0, 0), 0);
+    run_to_the_end();
+    EXPECT_EQ(runs_, 13);
+  }
+
+  int runs_ = 0;
+};
+
+TEST_P(Runaway, OpsThatSendAreHeldBack) { expect_mail_bounded(false); }
+TEST_P(Runaway, OpsThatSendAfterAnEventAreHeldBack) { expect_mail_bounded(true); }
+
+TEST_P(Runaway, OpsThatArriveAreHeldBack) {
+  const Barrier pair = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
+  runtimes_[1].barrier("pair", {.members = {{0, 1}}});
+  start_all();
+  run_ahead(100, [&] { pair.arrive(1'000ULL * runs_); });
+  pass(100 * kMilli);
+  EXPECT_EQ(runs_, 68);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Runaway, seeds(1));
+
 TEST_P(Flow, ThousandsOfArrivalsAGenerationAreAllSaved) {
   constexpr std::uint32_t kTiles = 3'000;
   const Barrier tiles = runtimes_[0].barrier("tiles", {{{0, 0}}, kTiles});

@@ -150,6 +150,19 @@ TEST_P(Program, ASecondThreadDoesNotHideTheDelayOfTheFirst) {
   EXPECT_EQ(record.chains.at(0).links.at(1).duration_ns / (10 * kMilli), 20);
 }
 
+// Totals are compared by label, so a node that makes fewer short calls must not seem slower.
+TEST_P(Program, EachPlaceOfTheOwnThreadHasItsOwnLabel) {
+  const std::vector<Barrier> barriers = start_all();
+  pass(kMilli);
+  runtimes_[0].send(1, 0);
+  pass(kMilli);
+  for (std::uint32_t node = kNodes; node-- > 0; pass(100 * kMicro)) barriers[node].arrive(0);
+  run_to_the_end();
+  const std::vector<Link>& links = ledger_.log("step").records.at(0).chains.at(0).links;
+  EXPECT_EQ(links.at(0).op, Label("(main)", "after send, before step"));
+  EXPECT_EQ(links.at(1).op, Label("(main)", "after start, before send"));
+}
+
 TEST_P(Program, ARecorderThatRunsOutOfMemoryDropsTheRestAndTheProgramGoesOn) {
   // Once for the record, and then for the first attempts to drop it.
   ledger_.fail_at(Generation{40}, 3);

@@ -58,13 +58,8 @@ void ForeignNode::send(const Origin& after) {
 
 Origin ForeignNode::receive(std::string_view record, std::optional<LocalTime> received) {
   auto [envelope, body] = piggyback_.open(record, MessageType::mail, received);
-  try {
-    PathSummaryStream alone;
-    return decode_sender(envelope, alone, body, likely_summary_);
-  } catch (const Malformed&) {
-    throw std::invalid_argument(
-        fmt::format("{} bytes are not a record, but a part", record.size()));
-  }
+  PathSummaryStream alone;
+  return decode_sender(envelope, alone, body, likely_summary_);
 }
 
 void ForeignNode::receive(MessageType type, const Envelope& envelope, ByteReader& in) {

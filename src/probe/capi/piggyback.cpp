@@ -1,4 +1,5 @@
-// A record is the wire version, the sender, the time on its clock, and then the message.
+// A record is a checksum and the length of the rest, which is the wire version, the sender, the
+// time on its clock, and then the message.
 #include "probe/capi/piggyback.h"
 
 #include <fmt/format.h>
@@ -23,6 +24,21 @@ const char* maker_of(MessageType type) {
   }
 }
 
+constexpr std::size_t kSealBytes = sizeof(std::uint32_t) + sizeof(std::uint16_t);
+
+std::uint32_t checksum_of(std::string_view bytes) {
+  const std::uint64_t hash = hash_name(bytes);
+  return static_cast<std::uint32_t>(hash ^ hash >> 32);
+}
+
+std::string_view unseal(std::string_view record) {
+  ByteReader in(record);
+  const auto checksum = in.fixed<std::uint32_t>();
+  const std::string_view rest = in.bytes(in.fixed<std::uint16_t>());
+  if (checksum != checksum_of(rest)) throw Malformed("its checksum is wrong");
+  return rest;
+}
+
 }  // namespace
 
 void Piggyback::send(NodeId to, std::string_view message) {
@@ -38,20 +54,29 @@ void Piggyback::send(NodeId to, std::string_view message) {
 
 void Piggyback::collect(lastin_record* record) const {
   if (record == nullptr) return;
-  if (record_.size() > sizeof record->bytes) throw std::runtime_error("a record is too large");
-  record->size = static_cast<std::uint32_t>(record_.size());
-  std::memcpy(record->bytes, record_.view().data(), record_.size());
+  const std::size_t size = kSealBytes + record_.size();
+  if (size > sizeof record->bytes) throw std::runtime_error("a record is too large");
+  const std::uint32_t checksum = checksum_of(record_.view());
+  const auto length = static_cast<std::uint16_t>(record_.size());
+  record->size = static_cast<std::uint32_t>(size);
+  std::memcpy(record->bytes, &checksum, sizeof checksum);
+  std::memcpy(record->bytes + sizeof checksum, &length, sizeof length);
+  std::memcpy(record->bytes + kSealBytes, record_.view().data(), length);
 }
 
 Piggyback::Parcel Piggyback::open(std::string_view record, MessageType type,
-                                  std::optional<LocalTime> received) try {
-  ByteReader in(record);
-  const bool same_version = in.u8() == kWireVersion;
+                                  std::optional<LocalTime> received) {
+  const auto refuse = [&] {
+    throw std::invalid_argument(
+        fmt::format("these {} bytes are not a record from {}", record.size(), maker_of(type)));
+  };
+  // A call that failed leaves an empty one.
+  if (record.empty() || record.size() > LASTIN_MAX_RECORD_BYTES) refuse();
+  ByteReader in(unseal(record));
+  if (in.u8() != kWireVersion) throw Malformed("it is of another version");
   const NodeId from = in.id(NodeId{nodes_ - 1});
   const PeerTime sent = decode_peer_time(in);
-  if (!same_version || in.id<MessageType>() != type || record.size() > LASTIN_MAX_RECORD_BYTES) {
-    throw Malformed("");
-  }
+  if (in.id<MessageType>() != type) refuse();
   Envelope envelope = mesh_.heard_elsewhere(from, sent);
   if (received) {
     // After a stop, it lay unread since it was sent or since that began, whichever was later.
@@ -60,9 +85,6 @@ Piggyback::Parcel Piggyback::open(std::string_view record, MessageType type,
     envelope.received = stopped ? std::min(std::max(left, *stopped), *received) : *received;
   }
   return {envelope, in};
-} catch (const Malformed&) {
-  throw std::invalid_argument(
-      fmt::format("these {} bytes are not a record from {}", record.size(), maker_of(type)));
 }
 
 }  // namespace lastin

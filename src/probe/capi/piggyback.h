@@ -28,8 +28,8 @@ class Piggyback final : public Post {
 
   // The latest mail, arrival or trigger that was sent. `record` may be null.
   void collect(lastin_record* record) const;
-  // Throws std::invalid_argument unless the record holds a message of that type. The parcel points
-  // into it.
+  // Throws Malformed if the record is damaged, and std::invalid_argument if it is empty or holds
+  // another type of message. The parcel points into it.
   Parcel open(std::string_view record, MessageType type, std::optional<LocalTime> received);
 
  private:

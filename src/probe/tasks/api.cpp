@@ -55,7 +55,7 @@ void refuse_in_body(std::string_view call) {
 
 bool Event::triggered() const {
   if (has_happened(state_)) return true;
-  if (!Scheduler::in_body()) state_->polled.store(true, std::memory_order_relaxed);
+  if (!state_->polled.exchange(true, std::memory_order_relaxed)) expect_polling();
   return false;
 }
 
@@ -164,6 +164,7 @@ Event Runtime::start() {
 
 Event Runtime::spawn(Op op, const Event& after, std::function<void()> body, int order) {
   const Held node(*executor_);
+  if (!Scheduler::in_body() && has_happened(after.state_)) executor_->catch_up();
   return Event(node->scheduler().spawn(op.name_, op.kind_, after.state_, std::move(body), order));
 }
 
@@ -191,11 +192,13 @@ Event Runtime::receive(std::uint32_t from, std::uint64_t tag) {
 
 void Runtime::wait(const Event& event) {
   refuse_in_body("wait");
-  if (has_happened(event.state_)) return;
+  if (!event.state_) return;
   {
     const Held node(*executor_);
-    node->start();
+    // Whether it has to block is a matter of chance, which must not change what a stretch is.
     node->scheduler().before_wait();
+    if (has_happened(event.state_)) return node->scheduler().after_wait(*event.state_);
+    node->start();
   }
   executor_->wait(*event.state_);
   const Held node(*executor_);

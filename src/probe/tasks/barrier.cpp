@@ -13,6 +13,7 @@ struct BarrierState::Arrival final : Effect {
   Nanos call_ns = 0;  // From the program's call until the time that its origin has, at most.
 
   EventPtr perform() override { return barrier->perform(*this); }
+  EventPtr brake() override { return barrier->brake(); }
 };
 
 void BarrierState::arrive(Generation generation, std::span<const double> values,
@@ -44,6 +45,12 @@ EventPtr BarrierState::perform(const Arrival& arrival) {
   }
   if (arrival.generation < open() + kMaxAhead) return nullptr;
   return triggered(Generation{raw(arrival.generation) - kMaxAhead});
+}
+
+EventPtr BarrierState::brake() {
+  const Generation furthest = furthest_arrival().value_or(open());
+  if (furthest < open() || furthest - open() < kFarAhead) return nullptr;
+  return triggered(Generation{raw(furthest) - kFarAhead});
 }
 
 EventPtr BarrierState::triggered(Generation generation) {

@@ -187,7 +187,7 @@ void BarrierEndpoint::on_complete(Generation generation, const Values& values,
     core_.attempt([&] {
       core_.profiler()->tracer().add_outliers(way_up, last.arrival.op, attribution->summary);
     });
-    trigger.descent = {now - last.ready.estimate, way_up, {}, attribution->summary};
+    trigger.descent = descent_of(generation, *attribution, now);
     if (recorder_ != nullptr) {
       core_.attempt([&] { recorder_->add(*attribution, now - *core_.started(), now); });
     }
@@ -196,6 +196,26 @@ void BarrierEndpoint::on_complete(Generation generation, const Values& values,
     }
   }
   deliver(trigger);
+}
+
+// Generations trigger in order, so one that was complete before an earlier one was released by
+// that.
+Descent BarrierEndpoint::descent_of(Generation generation, const Attribution& attribution,
+                                    LocalTime now) {
+  const Candidate& last = attribution.standings.listed.front();
+  const Stalls& way_up = attribution.waited_on.stalls;
+  if (attribution.completed >= completion_.at) {
+    completion_ = {attribution.completed,
+                   last.ready.estimate,
+                   {0, way_up, {}, attribution.summary, {{generation, last.arrival}}}};
+    return {now - last.ready.estimate, way_up, {}, attribution.summary};
+  }
+  Descent descent = completion_.descent;
+  descent.elapsed_ns = now - completion_.ready;
+  for (const Stall& stall : way_up.all()) {
+    if (stall.kind == CauseKind::relay && stall.node == post_.self()) descent.down.add(stall);
+  }
+  return descent;
 }
 
 void BarrierEndpoint::on_tie_overflow(Generation generation, const NodeSet& nodes) {

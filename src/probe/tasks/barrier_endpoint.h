@@ -42,6 +42,7 @@ class BarrierEndpoint : Combiner::Listener {
 
   // The oldest generation that has not triggered here.
   [[nodiscard]] Generation open() const;
+  [[nodiscard]] std::optional<Generation> furthest_arrival() const { return furthest_arrival_; }
   [[nodiscard]] BarrierId id() const { return id_; }
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] const BarrierShape& shape() const { return *shape_; }
@@ -57,10 +58,18 @@ class BarrierEndpoint : Combiner::Listener {
     std::string bytes;
   };
 
+  // The generation whose last part came last, of those that have triggered.
+  struct Completion {
+    LocalTime at{std::numeric_limits<Nanos>::min()};
+    LocalTime ready;
+    Descent descent;
+  };
+
   void on_member_message(MessageType type, const Envelope& envelope, ByteReader& in);
   void on_complete(Generation generation, const Values& values, Attribution* attribution,
                    LocalTime now) final;
   void on_tie_overflow(Generation generation, const NodeSet& nodes) final;
+  Descent descent_of(Generation generation, const Attribution& attribution, LocalTime now);
   void deliver(const Trigger& trigger);
   void announce_start();
   void review_duty();
@@ -86,6 +95,7 @@ class BarrierEndpoint : Combiner::Listener {
   int quiet_ticks_ = 0;
   // At the root, with profiling on.
   Recorder* recorder_ = nullptr;
+  Completion completion_;
   bool reported_waiting_ = false;
   bool start_announced_ = false;
 };

@@ -51,11 +51,14 @@ struct Task : EventState {
   LocalTime began;
 };
 
-// A send or an arrival.
+// A send, a credit or an arrival.
 struct Effect : EventState {
   virtual ~Effect() = default;
   // `origin` is the end of a local op. Returns an event if the issuer should slow down until then.
   virtual EventPtr perform() = 0;
+  // Asked once, as the op that issued it ends. Returns an event if the node is so far ahead that
+  // the ops which that one spawned must wait too, and even if the effect itself still waits.
+  virtual EventPtr brake() { return nullptr; }
 };
 
 }  // namespace lastin

@@ -14,6 +14,8 @@ class Executor {
   virtual Node& enter() = 0;
   // Ends that. The executor then flushes the node, and sees to its ready ops and its timer.
   virtual void leave() = 0;
+  // Between those two: takes in the messages that have come, so that what they release goes first.
+  virtual void catch_up() {}
   // Blocks until the event has triggered or the run has failed.
   virtual void wait(EventState& event) = 0;
   // Called after Node::finish(): blocks until the node has stopped. One that cannot block, such

@@ -9,6 +9,9 @@ namespace lastin {
 namespace {
 
 constexpr std::uint64_t kUnclaimedBytes = std::uint64_t{8} << 20;
+// From here on the ops that a sender spawns wait too. Not sooner, since they may be the very ones
+// that ask for another node's mail.
+constexpr std::uint64_t kFarUnclaimedBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kCreditBytes = kUnclaimedBytes / 4;
 constexpr std::uint64_t kBytesPerEvent = 400;
 
@@ -18,8 +21,22 @@ struct Mail::Letter final : Effect {
   Mail* mail = nullptr;
   NodeId to{};
   std::uint64_t tag = 0;
+  EventPtr room;  // If its sender has been braked.
 
   EventPtr perform() override { return mail->post(*this); }
+  EventPtr brake() override { return mail->brake(*this); }
+};
+
+// For a sender that may be held, whose chain goes on at whatever asked for its mail.
+struct Mail::Credit final : Effect {
+  Mail* mail = nullptr;
+  Address address;
+  bool sender_held = false;
+
+  EventPtr perform() override {
+    mail->give_credit(address, sender_held, &origin);
+    return nullptr;
+  }
 };
 
 void Mail::send(NodeId to, std::uint64_t tag, std::string_view payload, const EventPtr& after) {
@@ -59,9 +76,16 @@ EventPtr Mail::post(const Letter& letter) {
     mesh.send(letter.to, out.view());
   }
   if (!full) return nullptr;
-  EventPtr room = scheduler_.make_event();
+  EventPtr room = letter.room && letter.room->awaited > 0 ? letter.room : scheduler_.make_event();
   room->origin = letter.origin;
   return account.held.emplace(letter.tag, std::move(room))->second;
+}
+
+EventPtr Mail::brake(Letter& letter) {
+  Account& account = accounts_[letter.to];
+  if (account.unclaimed_bytes <= kFarUnclaimedBytes) return nullptr;
+  std::erase_if(account.braked, [](const EventPtr& room) { return room->awaited == 0; });
+  return account.braked.emplace_back(letter.room = scheduler_.make_event());
 }
 
 void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
@@ -83,7 +107,7 @@ void Mail::deliver(Address address, std::string_view payload, const Origin& orig
   if (first != unmatched_.end() && first->first == address && first->second.event->awaited > 0) {
     event = std::move(first->second.event);
     unmatched_.erase(first);
-    claimed(address, payload.size(), sender_held);
+    if (claimed(address.first, payload.size(), sender_held)) give_credit(address, sender_held);
   } else {
     event = scheduler_.make_event();
     unmatched_.emplace(address, Unmatched{event, sender_held});
@@ -107,48 +131,66 @@ EventPtr Mail::receive(NodeId from, std::uint64_t tag) {
   }
   Unmatched message = std::move(first->second);
   unmatched_.erase(first);
-  if (message.sender_held) --accounts_[from].holding;
-  claimed(address, message.event->payload.size(), message.sender_held);
+  std::size_t& holding = accounts_[from].holding;
+  const bool awaited = holding > 0;
+  if (message.sender_held) --holding;
+  const bool due = claimed(from, message.event->payload.size(), message.sender_held);
+  if (awaited) {
+    auto credit = std::make_shared<Credit>();
+    credit->mail = this;
+    credit->address = address;
+    credit->sender_held = message.sender_held;
+    scheduler_.issue(std::move(credit), kReceiveCall, nullptr);
+  } else if (due) {
+    give_credit(address, false);
+  }
   return std::move(message.event);
 }
 
-void Mail::claimed(Address address, std::size_t payload_bytes, bool sender_held) {
-  Account& account = accounts_[address.first];
+bool Mail::claimed(NodeId from, std::size_t payload_bytes, bool sender_held) {
+  Account& account = accounts_[from];
   account.uncredited_bytes += payload_bytes + kBytesPerEvent;
   // Credit goes in lumps only while no sender can be waiting for it.
-  if (account.uncredited_bytes >= kCreditBytes || sender_held || account.holding > 0) {
-    give_credit(address, sender_held);
-  }
+  return account.uncredited_bytes >= kCreditBytes || sender_held || account.holding > 0;
 }
 
-void Mail::give_credit(Address address, bool sender_held) {
+void Mail::give_credit(Address address, bool sender_held, const Origin* claim) {
   const auto [from, tag] = address;
   Account& account = accounts_[from];
+  if (account.uncredited_bytes == 0 && !sender_held) return;
   ByteWriter& out = core_.mesh().compose(MessageType::credit);
   out.varint(std::exchange(account.uncredited_bytes, 0));
   out.u8(sender_held ? 1 : 0);
   out.varint(tag);
+  if (claim != nullptr && core_.profiler() != nullptr) encode_sender(*claim, account.sent, out);
   core_.mesh().send(from, out.view());
 }
 
-void Mail::on_credit(NodeId from, ByteReader& in) {
-  Account& account = accounts_[from];
+void Mail::on_credit(const Envelope& envelope, ByteReader& in) {
+  Account& account = accounts_[envelope.from];
   account.unclaimed_bytes -= in.at_most(account.unclaimed_bytes);
   const bool sender_held = in.u8() != 0;
   const std::uint64_t tag = in.varint();
-  // The sending op counts as done only now, and so does an arrival that waits for it.
-  const auto release = [&](const EventPtr& room) {
-    if (core_.profiler() != nullptr) room->origin.put_off(core_.host().now());
-    scheduler_.release(room, room->origin);
-  };
+  std::optional<Origin> claim;
+  if (!in.done() && core_.profiler() != nullptr) {
+    claim =
+        decode_sender(envelope, account.received, in, core_.profiler()->tracer().likely_summary());
+  }
   if (account.unclaimed_bytes <= kUnclaimedBytes) {
-    for (const auto& [any_tag, event] : account.held) release(event);
-    account.held.clear();
+    for (const auto& [any_tag, room] : std::exchange(account.held, {})) make_room(room, claim);
+    for (const EventPtr& room : std::exchange(account.braked, {})) make_room(room, claim);
   } else if (const auto oldest = account.held.lower_bound(tag);
              sender_held && oldest != account.held.end() && oldest->first == tag) {
-    release(oldest->second);
+    make_room(oldest->second, claim);
     account.held.erase(oldest);
   }
+}
+
+// The sending op counts as done only now, and so does an arrival that waits for it.
+void Mail::make_room(const EventPtr& room, const std::optional<Origin>& claim) {
+  if (room->awaited == 0) return;
+  if (!claim && room->origin.ends_op()) room->origin.put_off(core_.host().now());
+  scheduler_.release(room, claim ? *claim : room->origin);
 }
 
 }  // namespace lastin

@@ -23,10 +23,11 @@ class Mail {
   EventPtr receive(NodeId from, std::uint64_t tag);
 
   void on_mail(const Envelope& envelope, ByteReader& in);
-  void on_credit(NodeId from, ByteReader& in);
+  void on_credit(const Envelope& envelope, ByteReader& in);
 
  private:
   struct Letter;
+  struct Credit;
   using Address = std::pair<NodeId, std::uint64_t>;
   // Limits what a sender can pile up on a receiver that does not ask for it.
   struct Account {
@@ -37,6 +38,8 @@ class Mail {
     // By tag, the senders that wait for room, or for their own message to be claimed. Without the
     // latter, one op's backlog could stop another that the receiver needs in order to catch up.
     std::multimap<std::uint64_t, EventPtr> held;
+    std::vector<EventPtr>
+        braked;  // Senders that wait for room, perhaps before their message has left.
     PathSummaryStream sent;
     PathSummaryStream received;
   };
@@ -46,9 +49,13 @@ class Mail {
   };
 
   EventPtr post(const Letter& letter);
+  EventPtr brake(Letter& letter);
+  // `claim` is what made room, if that was an op or a call on the receiver.
+  void make_room(const EventPtr& room, const std::optional<Origin>& claim);
   void deliver(Address address, std::string_view payload, const Origin& origin, bool sender_held);
-  void claimed(Address address, std::size_t payload_bytes, bool sender_held);
-  void give_credit(Address address, bool sender_held);
+  // Whether credit is now due.
+  bool claimed(NodeId from, std::size_t payload_bytes, bool sender_held);
+  void give_credit(Address address, bool sender_held, const Origin* claim = nullptr);
 
   Core& core_;
   Scheduler& scheduler_;

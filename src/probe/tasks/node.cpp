@@ -9,7 +9,7 @@ void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
   if (type == MessageType::mail) {
     mail_.on_mail(envelope, in);
   } else if (type == MessageType::credit) {
-    mail_.on_credit(envelope.from, in);
+    mail_.on_credit(envelope, in);
   } else {
     barriers_.on_message(type, envelope, in);
   }

@@ -24,6 +24,8 @@ constexpr int kLockSpins = 2'000;
 constexpr std::size_t kDeferredAtOnce = 8;
 // A node that is never idle delivers them between ops, this often at most.
 constexpr Nanos kDeferredPeriodNs = 2 * kMilli;
+// A burst of spawns looks at the socket this often, which is about how long a message takes.
+constexpr Nanos kCatchUpPeriodNs = 10 * kMicro;
 // About what the outliers of a ring's entries come to, if some op is unusual in every step.
 constexpr std::size_t kRingHeapBytes = std::size_t{640} << 10;
 
@@ -40,6 +42,20 @@ void report(const Stranded& stranded) {
              stranded.ops, raw(stranded.first));
 }
 
+class ThreadedProcess;
+
+// An Event does not know its node, and may outlive it.
+struct Unpolled {
+  std::mutex mutex;
+  std::vector<ThreadedProcess*> processes;
+
+  // Never freed, since a Runtime may be static too.
+  static Unpolled& all() {
+    static auto* const only = new Unpolled;  // NOLINT(*-non-const-global-variables)
+    return *only;
+  }
+};
+
 class ThreadedProcess final : public Process {
  public:
   ThreadedProcess(Membership membership, std::uint32_t workers, ClockSkew skew)
@@ -53,6 +69,8 @@ class ThreadedProcess final : public Process {
       threads_.push_back(start_thread([this] { keep_background(); }));
       for (std::uint32_t i = 0; i < workers; ++i)
         threads_.push_back(start_thread([this] { work(); }));
+      const std::lock_guard held(Unpolled::all().mutex);
+      Unpolled::all().processes.push_back(this);
     } catch (const std::exception& error) {
       abandon(fmt::format("could not start: {}", describe(error)));
       throw;
@@ -60,7 +78,20 @@ class ThreadedProcess final : public Process {
   }
   ThreadedProcess(const ThreadedProcess&) = delete;
   ThreadedProcess& operator=(const ThreadedProcess&) = delete;
-  ~ThreadedProcess() override { abandon("failed: it left without finishing"); }
+  ~ThreadedProcess() override {
+    {
+      const std::lock_guard held(Unpolled::all().mutex);
+      std::erase(Unpolled::all().processes, this);
+    }
+    abandon("failed: it left without finishing");
+  }
+
+  void expect_polling() {
+    lock();
+    polled_ = true;
+    if (!node_.stopped()) hand_over();
+    mutex_.unlock();
+  }
 
   Node& enter() override {
     lock();
@@ -76,6 +107,14 @@ class ThreadedProcess final : public Process {
       hand_over();
     }
     mutex_.unlock();
+  }
+
+  void catch_up() override {
+    if (!listener_.vacant() || !has_peers_ || !has_ops()) return;
+    if (const LocalTime now = host_.rough_now(); now - caught_up_ > kCatchUpPeriodNs) {
+      caught_up_ = now;
+      host_.receive(node_);
+    }
   }
 
   void wait(EventState& event) override {
@@ -144,7 +183,7 @@ class ThreadedProcess final : public Process {
     return listener_.vacant() && (!listener_.left_to_program() || has_ops());
   }
   [[nodiscard]] bool needs_listener() const {
-    return node_.on_call() || std::ranges::any_of(awaited_, &EventState::by_mail);
+    return polled_ || node_.on_call() || std::ranges::any_of(awaited_, &EventState::by_mail);
   }
 
   [[nodiscard]] bool wants_stand_in() const {
@@ -282,6 +321,8 @@ class ThreadedProcess final : public Process {
   std::vector<const EventState*> awaited_;
   std::size_t sleepers_ = 0;
   LocalTime deferred_done_;
+  LocalTime caught_up_{std::numeric_limits<Nanos>::min() / 2};
+  bool polled_ = false;
   ProgramSignals signals_;
 
   std::once_flag joined_;
@@ -290,6 +331,12 @@ class ThreadedProcess final : public Process {
 };
 
 }  // namespace
+
+void expect_polling() {
+  const std::lock_guard held(Unpolled::all().mutex);
+  for (ThreadedProcess* process : Unpolled::all().processes) process->expect_polling();
+  Unpolled::all().processes.clear();
+}
 
 std::shared_ptr<Process> start_process(Membership membership, std::uint32_t workers,
                                        ClockSkew skew) {

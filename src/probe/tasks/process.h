@@ -17,6 +17,10 @@ class Process : public Executor {
   [[nodiscard]] virtual Delivery delivery() const = 0;
 };
 
+// The program asks whether an event has triggered, and may never wait for it. From then on, the
+// nodes of this process always have a thread that listens. No node's lock may be held.
+void expect_polling();
+
 std::shared_ptr<Process> start_process(Membership membership, std::uint32_t workers,
                                        ClockSkew skew = {});
 

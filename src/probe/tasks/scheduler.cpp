@@ -186,6 +186,15 @@ const Origin& Scheduler::end_on(std::size_t worker, DelayedBy by) {
   return end;
 }
 
+void Scheduler::hold_back(Task& task, const EventPtr& until, bool effect_waits) {
+  await(workers_[task.worker], until);
+  for (const EventPtr& issued : task.issued) {
+    if (!issued || issued->role != EventState::Role::task) continue;
+    // The effect may need that op, and the event the effect.
+    if (!effect_waits || issued->waiters.empty()) await(issued, until);
+  }
+}
+
 void Scheduler::announce_end(Task& task, LocalTime ended) {
   if (!task.error.empty()) return core_.fail_op(task.error);
   if (tracer_ != nullptr) {
@@ -196,7 +205,10 @@ void Scheduler::announce_end(Task& task, LocalTime ended) {
   task.role = EventState::Role::plain;
   task.awaited = 1;
   for (EventPtr& issued : task.issued) {
-    if (issued->role != EventState::Role::effect || issued->awaited > 1) continue;
+    if (issued->role != EventState::Role::effect) continue;
+    const bool waits = issued->awaited > 1;
+    if (const EventPtr until = static_cast<Effect&>(*issued).brake()) hold_back(task, until, waits);
+    if (waits) continue;
     if (tracer_ != nullptr) issued->origin = end_on(task.worker, DelayedBy::event);
     await(workers_[task.worker], perform(static_cast<Effect&>(*issued)));
     issued = nullptr;
