@@ -99,7 +99,7 @@ void Agent::read_timelines() {
   has_read_ = stirred_ = true;
   // Ahead of the rows that follow them.
   send_marks(mark_reader_.read(ranks_, clock_));
-  communicators_.read();
+  communicators_.read(walker_);
   // Ranks whose rings fill fast ask for further turns, which baselines have no need of.
   if (const LocalTime now = mesh().now(); now >= sample_due_ || now < settled_) {
     sample_due_ = now + 3 * kTurnEveryNs / 4;

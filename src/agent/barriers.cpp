@@ -12,8 +12,15 @@ std::uint64_t key_of(const Communicator& communicator) {
 
 }  // namespace
 
-void Barriers::on_named(const Communicator& communicator) {
-  if (communicator.own_name.empty() || communicator.barrier != nullptr) return;
+void Barriers::on_named(Communicator& communicator) {
+  // It was bound only so that `status` could say who is missing from its first generation.
+  if (communicator.barrier != nullptr && communicator.barrier->key != key_of(communicator)) {
+    communicator.barrier->recorder.waiting_for({});
+    vacant_.emplace(communicator.barrier->key, communicator.barrier);
+    communicator.barrier = nullptr;
+    ++communicator.barriers_left;
+  }
+  if (communicator.own_name.empty()) return;
   names_.claim(key_of(communicator), communicator.own_name,
                communicator.reduction.group()->local.front());
 }
@@ -28,12 +35,16 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
       communicator.barrier = vacant_.extract(vacant).mapped();
       steps_.made_again(communicator.barrier->recorder.id());
     } else {
-      const BarrierId id{hash_name(communicator.made_name)};
+      const std::string name =
+          communicator.barriers_left == 0
+              ? communicator.made_name
+              : joined_name(communicator.made_name, std::to_string(communicator.barriers_left));
+      const BarrierId id{hash_name(name)};
       const bool world = communicator.made_name == "world";
       Barrier made{{id, *communicator.reduction.group(), placement_,
                     world ? RunTime{} : communicator.created, buffer_records_, seldom_},
                    key,
-                   communicator.made_name};
+                   name};
       const auto [place, added] = barriers_.emplace(id, std::move(made));
       if (!added) throw Malformed("two communicators were made alike");
       communicator.barrier = unnamed_.emplace_back(&place->second);
@@ -44,10 +55,16 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
     communicator.base = communicator.barrier->recorder.next();
   }
   ColumnRecorder& recorder = communicator.barrier->recorder;
-  for (const auto& [generation, mark] : communicator.reduction.take_marks())
-    steps_.add_entry_mark(recorder.id(), Generation{communicator.base + generation}, mark);
   active_.emplace(recorder.id(), &recorder);
   return recorder;
+}
+
+void Barriers::pass_marks(Communicator& part, const Communicator& whole) {
+  for (const auto& [generation, mark] : part.reduction.take_marks()) {
+    if (const std::optional<std::uint64_t> number = part.number_of(generation)) {
+      steps_.add_entry_mark(whole.barrier->recorder.id(), Generation{whole.base + *number}, mark);
+    }
+  }
 }
 
 void Barriers::on_finished(const Communicator& communicator) {

@@ -31,10 +31,14 @@ class Barriers {
         buffer_records_(buffer_records),
         seldom_(seldom) {}
 
-  // A name takes a moment to be granted, so it is claimed as soon as it is set.
-  void on_named(const Communicator& communicator);
-  // Finds or makes its barrier, if it has none. The marks on its latest rows go ahead of them.
+  // A name takes a moment to be granted, so it is claimed as soon as it is set. Call this only
+  // before the lowest member's first generation.
+  void on_named(Communicator& communicator);
+  // Finds or makes its barrier, if it has none.
   ColumnRecorder& bind(Communicator& communicator);
+  // Those on its latest rows, ahead of them. `whole` is bound, and is `part` unless that is one of
+  // its persistent collectives.
+  void pass_marks(Communicator& part, const Communicator& whole);
   void on_finished(const Communicator& communicator);
   void on_walked(Walk walk);
 

@@ -21,6 +21,9 @@ constexpr Nanos kSavedUpNs = 2 * kSecond;
 constexpr Nanos kSampleAgeNs = 2 * kSecond;
 constexpr std::size_t kTiesWalked = 2;
 constexpr Nanos kSlowNs = kMilli;
+// A busy machine can keep an agent from its core for longer than a fast program's entries last. Its
+// generations are saved all the same, with their last ranks. Beyond this, the agent was stopped.
+constexpr Nanos kLongestLateTurnNs = 2 * kSecond;
 
 // A place's baseline learns from its first generations, and then from a sample.
 constexpr std::uint64_t kAllLearnt = 256;
@@ -265,7 +268,7 @@ void ColumnRecorder::on_walked(Walk walk) {
   const Nanos slow_ns = record.usual_ns ? record.duration_ns - *record.usual_ns : 0;
   const Nanos unexplained_ns = std::min(slow_ns - walk.path.explained_ns(), walk.path.gaps_ns());
   if (walk.id.chain == 0 && followed.unusual && 2 * unexplained_ns > slow_ns) {
-    if (walk.began_late) {
+    if (walk.began_late && slow_ns >= kSlowNs && previous_ - walk.triggered > kLongestLateTurnNs) {
       batch->dropped[generation] = "its path was overwritten before it could be walked";
     }
     walk.path.charge({CauseKind::unknown, walk.rank, walk.rank, Label("(folded)"), unexplained_ns});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/reduction.h"
+#include "agent/strands.h"
 #include "arrival/missing_arrivals.h"
 
 namespace lastin::agent {
@@ -23,6 +24,7 @@ struct Communicator {
 
   // Of the lowest member here.
   std::string own_name;    // From MPI_Comm_set_name.
+  bool entered = false;    // It has had a generation, which settles that name.
   std::uint64_t site = 0;  // Of the call that made it.
   RunTime created;
   RunTime freed = RunTime::never();
@@ -30,13 +32,28 @@ struct Communicator {
   // Its generation 0 is that barrier's `base`. The root decides, and tells the others.
   std::optional<Label> barrier_name;
   std::uint64_t base = 0;
-  Barrier* barrier = nullptr;  // On the root.
+  Barrier* barrier = nullptr;       // On the root.
+  std::uint32_t barriers_left = 0;  // For a new name, before its first generation.
+
+  // A persistent collective is followed as a communicator, and recorded as part of its own.
+  std::optional<std::uint64_t> whole;  // That one's id.
+  bool has_parts = false;
+  std::shared_ptr<Strand> strand;    // On the root, if either of those holds.
+  std::shared_ptr<Strands> strands;  // A whole and its parts share them.
 
   // For `lastin status`.
   std::optional<std::uint64_t> open_at_review;
   std::optional<MissingArrivals> missing;
 
-  [[nodiscard]] bool finished() const { return generations == reduction.open() && unfreed == 0; }
+  // Among the generations of the whole, if that is known here.
+  [[nodiscard]] std::optional<std::uint64_t> number_of(std::uint64_t generation) const {
+    if (strand) return strand->number_of(generation);
+    return whole || has_parts ? std::nullopt : std::optional(generation);
+  }
+  [[nodiscard]] bool finished() const {
+    return generations == reduction.open() && unfreed == 0 &&
+           (whole || !strands || strands->idle());
+  }
 };
 
 }  // namespace lastin::agent

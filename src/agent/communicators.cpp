@@ -17,6 +17,8 @@ constexpr std::uint64_t kMostBacklog = 4'000'000;
 constexpr std::size_t kKeptRetired = 2'048;
 constexpr std::size_t kMostSearchedForCrossing = 4'096;
 constexpr std::size_t kWorthReducing = 128;
+// After a late turn there can be tens of thousands, which must not all be held at once.
+constexpr std::size_t kMostStirred = 2'048;
 constexpr std::size_t kMostSpareRows = 32'768;
 
 std::pair<std::uint32_t, std::uint64_t> place_of(std::uint64_t id) {
@@ -26,6 +28,7 @@ std::pair<std::uint32_t, std::uint64_t> place_of(std::uint64_t id) {
 std::string made_name(const timeline::Change::Creation& creation, const Communicator* parent,
                       Rank& rank) {
   if (creation.origin == Origin::world) return "world";
+  if (creation.origin == Origin::persistent) return {};
   if (creation.origin > Origin::world) throw Malformed("a communicator has no known origin");
   const char* word = kOriginWords.at(raw(creation.origin));
   const NodeSet& members = rank.group(creation.members).members;
@@ -59,6 +62,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     const auto missed = static_cast<std::uint32_t>(arrivals.first - column.end());
     if (missed != 0) skip(column, missed);
     column.add(arrivals);
+    if (leads(*slot.communicator)) on_entered(slot);
     Reduction& reduction = slot.communicator->reduction;
     if (arrivals.ticks.size() >= kWorthReducing && reduction.group()->local.back() == rank_.id()) {
       filled_ = &reduction;
@@ -91,6 +95,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
       throw Malformed("a communicator was made twice");
     }
     slots_[index] = {&made, &made.reduction.column(rank_.id())};
+    if (creation.origin == Origin::persistent) add_part(live(creation.parent), made);
     if (!leads(made)) return;
     made.site = rank_.op(creation.op).kind->site;
     made.created = owner_.clock_.at(ticks);
@@ -101,6 +106,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   void on_named(std::uint16_t index, std::string_view name) override {
     Communicator& named = *live(index).communicator;
     if (!leads(named) || named.reduction.group()->parent || named.made_name == "world") return;
+    if (named.entered || named.whole) return;
     named.own_name = name;
     owner_.barriers_.on_named(named);
   }
@@ -110,7 +116,10 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     slots_[index] = {};
     Communicator& freed = *slot.communicator;
     if (generations != slot.column->end()) skip(*slot.column, generations - slot.column->end());
-    if (leads(freed)) freed.freed = owner_.clock_.at(ticks);
+    if (leads(freed)) {
+      freed.freed = owner_.clock_.at(ticks);
+      if (generations > 0) on_entered(slot);
+    }
     freed.generations = generations;
     --freed.unfreed;
     owner_.stir(freed);
@@ -125,6 +134,31 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
   [[nodiscard]] bool leads(const Communicator& communicator) const {
     return communicator.reduction.group()->local.front() == rank_.id();
+  }
+  // These two are for the lowest member here.
+  void on_entered(const Slot& slot) const {
+    Communicator& entered = *slot.communicator;
+    if (entered.strands) entered.strands->on_entered(entered.strand, slot.column->end());
+    if (!std::exchange(entered.entered, true)) owner_.whole_of(entered).entered = true;
+  }
+  static void add_strand(const Slot& parent, Communicator& part) {
+    Communicator& whole = *parent.communicator;
+    if (!whole.strands) {
+      whole.strand = std::make_shared<Strand>(whole.id, whole.reduction.open());
+      whole.strands = std::make_shared<Strands>(whole.reduction.open());
+      whole.strands->on_entered(whole.strand, parent.column->end());
+    }
+    part.strand = std::make_shared<Strand>(part.id, 0);
+    part.strands = whole.strands;
+  }
+  void add_part(const Slot& parent, Communicator& part) const {
+    Communicator& whole = *parent.communicator;
+    if (whole.whole || &whole == &part || whole.reduction.group() != part.reduction.group()) {
+      throw Malformed("a persistent collective is not its communicator's");
+    }
+    whole.has_parts = true;
+    part.whole = whole.id;
+    if (leads(part) && !part.reduction.group()->parent) add_strand(parent, part);
   }
   void skip(Column& column, std::uint64_t missed) const {
     if (missed > rank_.reader().skipped()) throw Malformed("generations are out of order");
@@ -148,8 +182,9 @@ Communicators::Communicators(Post& post, Ranks& ranks, const RunClock& clock, Op
       tie_ns_(tie_ns) {}
 
 // A little of each rank in turn, so that columns are reduced while they are still in the cache.
-void Communicators::read() {
+void Communicators::read(Walker& walker) {
   for (bool more = true; std::exchange(more, false);) {
+    if (stirred_.size() >= kMostStirred) advance(walker);
     for (Rank& rank : ranks_.all()) {
       try {
         Reader reader(*this, rank);
@@ -168,6 +203,12 @@ void Communicators::read() {
 Communicator* Communicators::find(std::uint64_t id) {
   const auto found = all_.find(place_of(id));
   return found != all_.end() && found->second.serial != 0 ? &found->second : nullptr;
+}
+
+Communicator& Communicators::whole_of(Communicator& communicator) {
+  Communicator* const whole = communicator.whole ? find(*communicator.whole) : &communicator;
+  if (whole == nullptr) throw Malformed("a persistent collective outlived its communicator");
+  return *whole;
 }
 
 void Communicators::stir(Communicator& communicator) {
@@ -200,9 +241,16 @@ void Communicators::tell_children(const Communicator& communicator) {
 void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walker) {
   const std::optional<NodeId> parent = communicator.reduction.group()->parent;
   if (!parent) {
-    ColumnRecorder& recorder = barriers_.bind(communicator);
-    if (!communicator.barrier_name) unnamed_.insert(communicator.id);
-    return recorder.add(rows, communicator.id, communicator.base, walker);
+    Communicator& whole = whole_of(communicator);
+    ColumnRecorder& recorder = barriers_.bind(whole);
+    barriers_.pass_marks(communicator, whole);
+    if (!whole.barrier_name) unnamed_.insert(whole.id);
+    if (!communicator.strands) return recorder.add(rows, whole.id, whole.base, walker);
+    communicator.strand->add(std::move(rows));
+    communicator.strands->pass_on([&](const Rows& next, std::uint64_t id, std::uint64_t shift) {
+      recorder.add(next, id, whole.base + shift, walker);
+    });
+    return retire_if_finished(whole);
   }
   do {
     ByteWriter& out = compose(post_, Topic::rows);
@@ -210,6 +258,12 @@ void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walk
     rows.drop_before(rows.encode_some(out));
     post_.send(*parent, out.view());
   } while (!rows.rows.empty());
+}
+
+void Communicators::retire_if_finished(Communicator& communicator) {
+  if (!communicator.finished() || std::exchange(communicator.retired, true)) return;
+  retired_.push_back(&communicator);
+  barriers_.on_finished(communicator);
 }
 
 void Communicators::advance(Walker& walker) {
@@ -226,10 +280,7 @@ void Communicators::advance(Walker& walker) {
     if (communicator->reduction.backlog() > kMostBacklog) {
       throw std::runtime_error("some ranks' collectives are millions ahead of the others' reports");
     }
-    if (communicator->finished() && !std::exchange(communicator->retired, true)) {
-      retired_.push_back(communicator);
-      barriers_.on_finished(*communicator);
-    }
+    retire_if_finished(*communicator);
   }
   for (; retired_.size() > kKeptRetired; retired_.pop_front()) {
     all_.erase(place_of(retired_.front()->id));
@@ -259,7 +310,7 @@ void Communicators::report_missing(Communicator& communicator, const NodeSet& si
                                    reduction.awaited_children(), silent_ranks);
   // A generation is open once somebody has entered it.
   if (missing && *missing != reduction.group()->members) {
-    barriers_.bind(communicator).waiting_for(*missing);
+    barriers_.bind(whole_of(communicator)).waiting_for(*missing);
   }
 }
 
@@ -288,18 +339,28 @@ bool Communicators::any_ahead() const {
       all_, [](const auto& entry) { return entry.second.reduction.backlog() > 0; });
 }
 
+std::optional<Crossing> Communicators::crossing_at(const Communicator& communicator,
+                                                   std::uint64_t generation) const {
+  const auto found = all_.find(place_of(communicator.whole.value_or(communicator.id)));
+  if (found == all_.end()) return std::nullopt;
+  const Communicator& whole = found->second;
+  const std::optional<std::uint64_t> number = communicator.number_of(generation);
+  if (!whole.barrier_name || !number) return std::nullopt;
+  return Crossing{*whole.barrier_name, Generation{whole.base + *number}};
+}
+
 std::optional<Crossing> Communicators::crossing(const Group& group, std::uint32_t key) const {
   // Keys count on from the first and wrap round, so it is nearly always the nearest below.
   auto entry = all_.upper_bound({key, ~std::uint64_t{0}});
   for (std::size_t left = std::min(all_.size(), kMostSearchedForCrossing); left > 0; --left) {
     entry = std::prev(entry == all_.begin() ? all_.end() : entry);
     const Communicator& communicator = entry->second;
-    if (communicator.reduction.group() != &group || !communicator.barrier_name) continue;
+    if (communicator.reduction.group() != &group) continue;
     const std::uint64_t entered = communicator.reduction.entered_here();
     const std::uint32_t back =
         (timeline::generation_key(communicator.id, entered) - key) & ~timeline::kNoGeneration;
     if (back == 0 || back > std::min(entered, kMostBacklog)) continue;
-    return Crossing{*communicator.barrier_name, Generation{communicator.base + entered - back}};
+    return crossing_at(communicator, entered - back);
   }
   return std::nullopt;
 }

@@ -12,7 +12,7 @@ class Communicators {
                 Placement& placement, Barriers& barriers, Nanos tie_ns);
 
   // Up to the ranks' last refresh.
-  void read();
+  void read(Walker& walker);
   // Takes a Topic::rows or Topic::bound.
   void on_message(Topic topic, NodeId from, ByteReader& in);
   // Takes a MessageType::waiting.
@@ -35,6 +35,11 @@ class Communicators {
 
   // Null until a rank here has made it, and once it has been forgotten.
   Communicator* find(std::uint64_t id);
+  // Itself, unless it is a persistent collective.
+  Communicator& whole_of(Communicator& communicator);
+  void retire_if_finished(Communicator& communicator);
+  [[nodiscard]] std::optional<Crossing> crossing_at(const Communicator& communicator,
+                                                    std::uint64_t generation) const;
   void stir(Communicator& communicator);
   void pass_on(Communicator& communicator, Rows& rows, Walker& walker);
   void tell_children(const Communicator& communicator);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "record/sink.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -45,7 +47,7 @@ void NameRegistry::on_claim(ByteReader& in) {
 }
 
 bool NameRegistry::take(const std::string& name) {
-  const bool ours = name == "world" || name.starts_with("world.");
+  const bool ours = name == "world" || name.starts_with("world.") || name.starts_with(kStepsLog);
   return !ours && taken_.size() < kMaxNames && taken_.insert(name).second;
 }
 

@@ -8,11 +8,12 @@
 
 #include "timeline/ring.h"
 #include "timeline/samples.h"
+#include "timeline/spill.h"
 
 namespace lastin::timeline {
 
 // Raised with any change here or in handshake.h.
-inline constexpr std::uint32_t kVersion = 2;
+inline constexpr std::uint32_t kVersion = 3;
 
 // Adds to a hash of a sequence.
 constexpr std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
@@ -157,8 +158,21 @@ struct Arrival {
   OpIndex op;
 };
 
-// How a communicator was made. The last two are not collective over a parent.
-enum class Origin : std::uint8_t { dup, split, create, cart, graph, merge, group, inter, world };
+// How a communicator was made.
+enum class Origin : std::uint8_t {
+  dup,
+  split,
+  create,
+  cart,
+  graph,
+  merge,
+  group,  // These three are not collective over a parent.
+  inter,
+  world,
+  // One persistent collective of the parent's. Members may start those in different orders, so each
+  // counts its generations by itself, and the agent puts them among the parent's.
+  persistent
+};
 
 struct Change {
   enum class Kind : std::uint8_t { created, named, freed };
@@ -210,12 +224,14 @@ struct Segment {
   std::atomic<std::uint32_t> note_bytes;
   Ring<ChangeCopy, 8> changes;  // Each is written here first.
 
+  alignas(64) std::atomic<std::uint64_t> arrivals_read;  // By the agent.
   Ring<Arrival, 16> arrivals;
   Ring<StepMark, 14> step_marks;
   std::array<Lane, kLanes> lanes;
   std::array<OpTotals, kMaxIndexes> ops;
   std::array<char, kNoteBytes> notes;
   Watched watched;
+  Spill<Arrival> spill;
 };
 
 }  // namespace lastin::timeline

@@ -31,6 +31,8 @@ constexpr bool is_setting(std::string_view variable) {
 }
 // Where the agent finds its listening socket.
 inline constexpr int kListenerDescriptor = 3;
+// And a pipe that closes when the process that started it, whose standard error it has, is gone.
+inline constexpr int kStarterDescriptor = 4;
 
 struct Hello {
   std::uint32_t version = kVersion;

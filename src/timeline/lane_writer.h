@@ -25,8 +25,8 @@ struct Unwatched {
   void blocked(std::uint64_t /*ticks*/) {}
 };
 
-// `System` gives ticks(), ticks_per_ms(), and for the calling thread cpu_ns() and switches().
-// Its wake_agent() must not block.
+// `System` gives ticks(), ticks_per_ms(), and for the calling thread cpu_ns(), switches() and
+// queued_ns(), which is slow. Its wake_agent() must not block.
 template <class System, class Watch = Unwatched>
 class LaneWriter {
  public:
@@ -40,13 +40,12 @@ class LaneWriter {
         long_ticks_(std::bit_floor(ticks_per_ms_ / 2)) {}
 
   // On the thread that takes the lane.
-  void start() {
-    cpu_ns_ = system_.cpu_ns();
-    switches_ = system_.switches();
-    left_ = checked_ = system_.ticks();
-    check_due_ = left_;
-    first_poll_ = last_poll_ = 0;
-    push(left_, 0, {Action::start});
+  void start() { start(system_.ticks(), system_.cpu_ns(), system_.switches()); }
+  // The same for a new thread, whose first op is to count from `ticks`. It can have lost time
+  // only since it was born.
+  void start_from(std::uint64_t ticks, std::uint64_t born_by_ticks) {
+    start(std::max({ticks, left_, entered_}), 0, {});
+    checked_ = std::max(checked_, born_by_ticks);
   }
 
   // `op` ends, and a call begins. If the probe has slow work to do first, a collective still counts
@@ -127,6 +126,16 @@ class LaneWriter {
     watch_.begin(op_, false, left_, 0);
   }
 
+  // Whether the latest call has been entered, and not left.
+  [[nodiscard]] bool in_call() const { return left_ < entered_; }
+  // Leaves it, if so, since the program is running again.
+  void interrupt() {
+    if (!in_call()) return;
+    const Post post = lane_->entries.at(position_).post();
+    if (returned() && post.action != Action::none) await(post);
+    leave();
+  }
+
   // The probe has been at some slow work of its own since then.
   void own_time_since(std::uint64_t ticks, bool about_to_enter = false) {
     const std::uint64_t until = system_.ticks();
@@ -153,6 +162,16 @@ class LaneWriter {
 
   static void add(std::atomic<std::uint64_t>& total, std::uint64_t ticks) {
     total.store(total.load(std::memory_order_relaxed) + ticks, std::memory_order_relaxed);
+  }
+
+  void start(std::uint64_t ticks, std::int64_t cpu_ns, Switches switches) {
+    cpu_ns_ = cpu_ns;
+    switches_ = switches;
+    queued_ns_ = system_.queued_ns();
+    lost_when_queued_ = lost_ticks_;
+    left_ = checked_ = check_due_ = ticks;
+    first_poll_ = last_poll_ = 0;
+    push(ticks, 0, {Action::start});
   }
 
   std::uint64_t push(std::uint64_t ticks, OpIndex op, Post post, bool awaited = false) {
@@ -240,9 +259,9 @@ class LaneWriter {
     if (ticks - since < ran_ticks + ran_ticks / 1'000 + 2 * brief_ticks_) return ticks;
 
     const Switches switches = system_.switches();
-    const MarkKind kind = switches.voluntary != switches_.voluntary ? MarkKind::blocked
-                          : switches.forced != switches_.forced     ? MarkKind::preempted
-                                                                    : MarkKind::stolen;
+    MarkKind kind = switches.voluntary != switches_.voluntary ? MarkKind::blocked
+                    : switches.forced != switches_.forced     ? MarkKind::preempted
+                                                              : MarkKind::stolen;
     const std::int64_t turns = switches.forced - switches_.forced;
     const CoreTag core = switches.core == switches_.core ? switches.core : CoreTag::unknown;
     switches_ = switches;
@@ -250,12 +269,25 @@ class LaneWriter {
     const std::uint64_t lost = std::min(ticks - since - ran_ticks, ticks - from);
     const std::uint64_t here = ticks - began < 4 * brief_ticks_ ? 0 : std::min(lost, ticks - began);
     lost_ticks_ += lost;
+    if (kind == MarkKind::blocked && lost >= ticks_per_ms_ && was_queued_for(lost)) {
+      kind = MarkKind::preempted;
+    }
     if (kind == MarkKind::blocked) watch_.blocked(lost);
     if (lost - here >= brief_ticks_) {
       mark(kind, from, here > 0 ? began : ticks, lost - here, turns, core);
     }
     if (here > 0) mark(kind, began, ticks, here, 0, core);
     return system_.ticks();
+  }
+
+  // A moment's sleep says nothing of a long loss. The other losses since the last reading may all
+  // have been spent in the queue too.
+  bool was_queued_for(std::uint64_t lost) {
+    const std::int64_t before_ns = std::exchange(queued_ns_, system_.queued_ns());
+    const auto queued_us =
+        static_cast<std::uint64_t>(std::max<std::int64_t>(queued_ns_ - before_ns, 0)) / 1'000;
+    const std::uint64_t all_lost = lost_ticks_ - std::exchange(lost_when_queued_, lost_ticks_);
+    return queued_us * ticks_per_ms_ / 1'000 > all_lost - lost / 10;
   }
 
   // What every call uses comes first, to share cache lines.
@@ -282,6 +314,8 @@ class LaneWriter {
   std::uint64_t as_usual_until_ = 0;
   std::int64_t cpu_ns_ = 0;
   std::uint64_t lost_ticks_ = 0;
+  std::int64_t queued_ns_ = 0;
+  std::uint64_t lost_when_queued_ = 0;  // `lost_ticks_` at that reading.
   Switches switches_;
   std::uint64_t woke_at_ = ~std::uint64_t{0};
 };

@@ -32,6 +32,10 @@ class Ring {
     return position;
   }
 
+  // The items in between are never written.
+  void skip_to(std::uint64_t position) { head_.store(position, std::memory_order_release); }
+  [[nodiscard]] void* place_of(std::uint64_t position) { return &slots_[position % kSize]; }
+
   // If any word has been overwritten, so has the first.
   [[nodiscard]] Item at(std::uint64_t position) const { return load(slots_[position % kSize]); }
 

@@ -77,28 +77,38 @@ NodeSet SegmentReader::group(GroupIndex index, std::uint32_t ranks) {
 
 bool SegmentReader::read_arrivals(std::uint64_t now_ticks, Listener& listener) {
   const auto& ring = segment_->arrivals;
-  for (const std::uint64_t first = arrivals_read_; arrivals_read_ < arrivals_head_;) {
-    if (arrivals_read_ - first >= kBatch) return true;
-    std::size_t used = 0;
-    if (const Arrival next = ring.at(arrivals_read_); next.op != 0) {
-      used = read_run(next, now_ticks, listener);
-    } else {
-      decltype(ChangeCopy::items) items{next};
-      const std::size_t count = std::min(arrivals_head_ - arrivals_read_, items.size());
-      for (std::size_t i = 1; i < count; ++i) items[i] = ring.at(arrivals_read_ + i);
-      if (!ring.lapped(arrivals_read_))
-        used = read_change({items.data(), count}, now_ticks, listener);
+  auto& spill = segment_->spill;
+  const std::uint64_t first = arrivals_read_;
+  while (arrivals_read_ < arrivals_head_ && arrivals_read_ - first < kBatch) {
+    std::size_t used = read_some(ring, arrivals_head_, now_ticks, listener);
+    if (used == 0 && !ring.lapped(arrivals_read_)) break;  // A change is not all written yet.
+    if (used == 0 && spill.holds(arrivals_read_)) {
+      used = read_some(spill.items(), std::min(arrivals_head_, spill.items().head()), now_ticks,
+                       listener);
     }
     arrivals_read_ += used;
-    if (used > 0) continue;
-    if (!ring.lapped(arrivals_read_)) break;  // The rest of a change is not written yet.
-    skip_overwritten(now_ticks, listener);
+    if (used == 0) skip_overwritten(now_ticks, listener);
   }
-  return false;
+  segment_->arrivals_read.store(arrivals_read_, std::memory_order_release);
+  spill.release(first, arrivals_read_);
+  return arrivals_read_ < arrivals_head_ && arrivals_read_ - first >= kBatch;
 }
 
-// How many it took, or none if they were overwritten meanwhile.
-std::size_t SegmentReader::read_run(Arrival first, std::uint64_t now_ticks, Listener& listener) {
+// These two return how many items before `end` they took, or none if those are overwritten.
+std::size_t SegmentReader::read_some(const auto& ring, std::uint64_t end, std::uint64_t now_ticks,
+                                     Listener& listener) {
+  const Arrival next = ring.at(arrivals_read_);
+  if (end <= arrivals_read_ || ring.lapped(arrivals_read_)) return 0;
+  if (next.op != 0) return read_run(ring, end, next, now_ticks, listener);
+  decltype(ChangeCopy::items) items{next};
+  const std::size_t count = std::min(end - arrivals_read_, items.size());
+  for (std::size_t i = 1; i < count; ++i) items[i] = ring.at(arrivals_read_ + i);
+  return ring.lapped(arrivals_read_) ? 0 : read_change({items.data(), count}, now_ticks, listener);
+}
+
+[[gnu::noinline]] std::size_t SegmentReader::read_run(const auto& ring, std::uint64_t end,
+                                                      Arrival first, std::uint64_t now_ticks,
+                                                      Listener& listener) {
   // NOLINTBEGIN(cppcoreguidelines-pro-type-member-init)
   std::array<std::uint64_t, kBatch> ticks;
   std::array<Arrivals::Work, kBatch> work;
@@ -110,14 +120,14 @@ std::size_t SegmentReader::read_run(Arrival first, std::uint64_t now_ticks, List
   static_assert(std::endian::native == std::endian::little && offsetof(Arrival, op) == 14);
   std::uint64_t place = place_of(first);
   const std::uint64_t until_wrap = (std::uint64_t{1} << 32) - first.generation;
-  const std::size_t count = segment_->arrivals.read(
-      arrivals_read_, std::min({arrivals_head_ - arrivals_read_, kBatch, until_wrap}),
+  const std::size_t count = ring.read(
+      arrivals_read_, std::min({end - arrivals_read_, kBatch, until_wrap}),
       [&](std::size_t i, Arrival arrival) {
         ticks[i] = widened(arrival, now_ticks);
         work[i] = {static_cast<std::uint16_t>(arrival.work), arrival.op};
         return arrival.op != 0 && place_of(arrival) == std::exchange(place, place + (1U << 16));
       });
-  if (count == 0 || segment_->arrivals.lapped(arrivals_read_)) return 0;
+  if (count == 0 || ring.lapped(arrivals_read_)) return 0;
   listener.on_arrivals(
       {first.communicator, first.generation, {ticks.data(), count}, {work.data(), count}});
   return count;

@@ -67,8 +67,9 @@ class SegmentReader {
   // Fixes how far the arrivals will be read. Call it before reading the clock for `now_ticks`.
   void snapshot() { arrivals_head_ = segment_->arrivals.head(); }
   // Tells the listener of the next few hundred, in order, and returns whether there may be more.
-  // Arrivals that have been overwritten are skipped, and counted in skipped(). If hundreds of
-  // changes were among them, it throws std::runtime_error, since nothing later can be understood.
+  // Arrivals that are overwritten, and not spilt, are skipped and counted in skipped(). If hundreds
+  // of changes were among them, it throws std::runtime_error, since nothing later can be
+  // understood.
   [[nodiscard]] bool read_arrivals(std::uint64_t now_ticks, Listener& listener);
   [[nodiscard]] std::uint64_t skipped() const { return skipped_; }
 
@@ -80,7 +81,10 @@ class SegmentReader {
     std::uint32_t size;
   };
 
-  std::size_t read_run(Arrival first, std::uint64_t now_ticks, Listener& listener);
+  std::size_t read_some(const auto& ring, std::uint64_t end, std::uint64_t now_ticks,
+                        Listener& listener);
+  std::size_t read_run(const auto& ring, std::uint64_t end, Arrival first, std::uint64_t now_ticks,
+                       Listener& listener);
   void skip_overwritten(std::uint64_t now_ticks, Listener& listener);
   std::size_t read_change(std::span<const Arrival> items, std::uint64_t now_ticks,
                           Listener& listener);

@@ -54,11 +54,16 @@ class SegmentWriter {
   explicit SegmentWriter(Segment& segment) : segment_(&segment) { add_op({}); }
 
   // These return the new index, or 0 if there is no room.
-  std::uint16_t add_module(const Note& note) { return add(NoteKind::module, note, modules_); }
+  std::uint16_t add_module(std::string_view path) {
+    note_.clear();
+    note_.bytes(path);
+    return add(NoteKind::module, note_, modules_);
+  }
   SiteIndex add_site(const Note& note) { return add(NoteKind::site, note, sites_); }
   // `ranks` ascend.
   GroupIndex add_group(std::span<const std::uint32_t> ranks) {
-    Note note;
+    Note& note = note_;
+    note.clear();
     std::uint16_t uncounted = 0;
     GroupIndex group = 0;
     for (std::size_t first = 0, end = 1; first < ranks.size(); first = end++) {
@@ -108,6 +113,7 @@ class SegmentWriter {
 
   template <class Details>
   void change(Change::Kind kind, std::uint16_t slot, std::uint64_t ticks, const Details& details) {
+    segment_->spill.take_from(segment_->arrivals, segment_->arrivals_read);
     ChangeCopy copy{segment_->arrivals.head(),
                     {{{ticks, 0, static_cast<std::uint32_t>(kind), slot, 0}}}};
     std::memcpy(&copy.items[1], &details, sizeof details);
@@ -123,6 +129,7 @@ class SegmentWriter {
   std::uint16_t sites_ = 0;
   std::uint16_t groups_ = 0;
   OpIndex ops_ = 0;
+  Note note_;  // Not on the stack, which may be a small one of the program's.
 };
 
 }  // namespace lastin::timeline

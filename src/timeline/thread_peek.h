@@ -35,17 +35,22 @@ class ThreadPeek {
   struct Status {
     char state = 0;                     // As `ps` shows it, or 0 if the thread has gone.
     std::uint64_t blocked_signals = 0;  // Of the first 31.
+    std::int64_t born_jiffies = 0;      // Since the boot, in units of _SC_CLK_TCK.
   };
   [[nodiscard]] Status status() const {
-    constexpr int kFieldsBeforeBlocked = 30;  // From the end of the name.
+    constexpr int kFieldsBeforeBirth = 20;  // From the end of the name.
+    constexpr int kFieldsBeforeBlocked = 30;
     const Text text = read_file("stat");
     const char* field = std::strrchr(text.data(), ')');
     if (field == nullptr) return {};
-    const char state = field[2];
-    for (int i = 0; i < kFieldsBeforeBlocked && field != nullptr; ++i) {
+    Status status{field[2]};
+    for (int i = 1; i <= kFieldsBeforeBlocked; ++i) {
       field = std::strchr(field + 1, ' ');
+      if (field == nullptr) return {};
+      if (i == kFieldsBeforeBirth) status.born_jiffies = std::strtoll(field, nullptr, 10);
     }
-    return field != nullptr ? Status{state, std::strtoull(field, nullptr, 10)} : Status{};
+    status.blocked_signals = std::strtoull(field, nullptr, 10);
+    return status;
   }
 
   // Where a thread that is blocked or stopped left the program.

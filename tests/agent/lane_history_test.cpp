@@ -82,6 +82,7 @@ struct SlicedThread {
     clocks->away_ns += clocks->slice_ns;
     return clocks->now_ns - clocks->away_ns;
   }
+  static std::int64_t queued_ns() { return 0; }
   [[nodiscard]] timeline::Switches switches() const { return {0, clocks->away_ns / kMilli}; }
   static void wake_agent() {}
 };

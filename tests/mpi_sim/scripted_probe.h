@@ -36,6 +36,7 @@ class ScriptedProbe {
     [[nodiscard]] std::int64_t cpu_ns() const {
       return static_cast<Nanos>(ticks() / kTicksPerNs) - probe->lost_ns_;
     }
+    static std::int64_t queued_ns() { return 0; }
     [[nodiscard]] timeline::Switches switches() const { return probe->switches_; }
     static void wake_agent() {}
   };

@@ -1,4 +1,5 @@
-// Empty segments in private memory, of which only the pages that are written take room.
+// Empty segments in private memory, of which only the pages that are written take room. A spill
+// needs shared memory.
 #pragma once
 
 #include <sys/mman.h>
@@ -11,10 +12,10 @@ namespace lastin::mpi_sim {
 
 class Segments {
  public:
-  explicit Segments(std::size_t count)
+  explicit Segments(std::size_t count, int sharing = MAP_PRIVATE)
       : bytes_(count * sizeof(timeline::Segment)),
         memory_(mmap(nullptr, bytes_, PROT_READ | PROT_WRITE,
-                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
+                     sharing | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
     if (memory_ == MAP_FAILED) throw std::bad_alloc();
     madvise(memory_, bytes_, MADV_NOHUGEPAGE);
   }

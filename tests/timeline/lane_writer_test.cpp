@@ -12,6 +12,8 @@ constexpr std::uint64_t kTicksPerUs = 1'000;
 struct Machine {
   std::uint64_t ticks = 1'000'000;
   std::int64_t cpu_ns = 0;
+  std::int64_t queued_ns = 0;
+  std::int64_t sleeps = 0;
   int system_calls = 0;
   CoreTag core = tag_of_core(0);
 };
@@ -21,7 +23,10 @@ struct CountingSystem {
   static std::uint64_t ticks_per_ms() { return 1'000 * kTicksPerUs; }
   [[nodiscard]] std::int64_t cpu_ns() const { return ++machine->system_calls, machine->cpu_ns; }
   [[nodiscard]] Switches switches() const {
-    return ++machine->system_calls, Switches{.core = machine->core};
+    return ++machine->system_calls, Switches{.voluntary = machine->sleeps, .core = machine->core};
+  }
+  [[nodiscard]] std::int64_t queued_ns() const {
+    return ++machine->system_calls, machine->queued_ns;
   }
   static void wake_agent() {}
 
@@ -68,6 +73,21 @@ TEST_F(LaneWriterTest, ALossNamesTheCoreUnlessTheThreadHasMoved) {
   machine.core = tag_of_core(7);
   EXPECT_EQ(core_of_loss(), CoreTag::unknown);
   EXPECT_EQ(core_of_loss(), tag_of_core(7));
+}
+
+TEST_F(LaneWriterTest, AMomentsSleepDoesNotMakeAWaitForTheCoreBlocked) {
+  const auto kind_of_loss = [&](int sleeps, std::int64_t queued_us) {
+    const auto& marks = memory[0].lanes[0].marks;
+    const std::uint64_t position = marks.head();
+    machine.sleeps += sleeps;
+    machine.queued_ns += 1'000 * queued_us;
+    iterate(1, 17, 28'000);
+    return marks.at(position).kind;
+  };
+  EXPECT_EQ(kind_of_loss(1, 27'900), MarkKind::preempted);
+  EXPECT_EQ(kind_of_loss(1, 100), MarkKind::blocked);
+  kind_of_loss(0, 28'000);
+  EXPECT_EQ(kind_of_loss(1, 0), MarkKind::blocked) << "that wait was an earlier loss";
 }
 
 TEST_F(LaneWriterTest, ACallThatIsNotUsualStillCountsFromItsFirstReading) {

@@ -35,7 +35,7 @@ struct Pipe final : SegmentReader::Listener {
     seen.push_back("freed " + std::to_string(generations));
   }
 
-  mpi_sim::Segments memory{1};
+  mpi_sim::Segments memory{1, MAP_SHARED};
   Segment& segment = memory[0];
   SegmentWriter writer{segment};
   SegmentReader reader{segment};
@@ -116,6 +116,22 @@ TEST(SegmentReader, GivesUpIfTooManyChangesWereOverwritten) {
   }
   for (std::uint32_t generation = 0; generation < kArrivals; ++generation) pipe.arrive(generation);
   EXPECT_THROW(pipe.read(), std::runtime_error);
+}
+
+TEST(SegmentReader, LosesNothingOfARankThatMakesCommunicatorsWhileItIsLate) {
+  Pipe pipe;
+  for (const std::uint32_t steps : {30'000, 100, 20'000}) {
+    for (std::uint32_t step = 0; step < steps; ++step) {
+      pipe.writer.created(1, pipe.ticks, {.id = step});
+      pipe.written.push_back("created " + std::to_string(step));
+      pipe.arrive(0);
+      pipe.writer.freed(1, pipe.ticks, 1);
+      pipe.written.emplace_back("freed 1");
+    }
+    pipe.read();
+  }
+  EXPECT_TRUE(pipe.seen == pipe.written);
+  EXPECT_EQ(pipe.reader.skipped(), 0);
 }
 
 RC_GTEST_PROP(SegmentReader, GivesBackGroupsOfAnySize, ()) {

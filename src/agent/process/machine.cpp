@@ -9,6 +9,7 @@
 #include <sstream>
 #include <utility>
 
+#include "agent/process/error_relay.h"
 #include "agent/process/lost_writer.h"
 #include "agent/process/scheduler_times.h"
 #include "timeline/handshake.h"
@@ -73,8 +74,8 @@ void Machine::find_own_processes(const Helpers& helpers) {
     const pid_t pid = std::atoi(entry.path().filename().c_str());  // NOLINT(cert-err34-c)
     std::string name;
     if (pid <= 0 || pid == getpid() || !(std::ifstream(entry.path() / "comm") >> name)) continue;
-    // It has its agent's command line, and only sleeps.
-    if (name == kNoteProcessName) continue;
+    // These have their agent's command line, and only sleep.
+    if (name == kNoteProcessName || name == kRelayProcessName) continue;
     // One that has other cores to run on takes nothing from these ranks.
     cpu_set_t either{};
     if (sched_getaffinity(pid, sizeof either, &either) != 0) continue;
@@ -118,7 +119,11 @@ Nanos Machine::own_cpu_ns() {
 }
 
 Symbols& Machine::symbols(const std::string& path) {
-  return modules_.try_emplace(path, path).first->second;
+  const auto replaced = [&] {
+    return std::ranges::any_of(processes_,
+                               [&](const auto& rank) { return is_replaced(rank.second, path); });
+  };
+  return modules_.try_emplace(path, path, replaced).first->second;
 }
 
 const std::vector<timeline::SourcePlace>& Machine::places(const timeline::ReturnAddress& address) {

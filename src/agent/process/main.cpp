@@ -8,6 +8,7 @@
 #include <sys/timerfd.h>
 
 #include "agent/process/end_watch.h"
+#include "agent/process/error_relay.h"
 #include "agent/process/join.h"
 #include "agent/process/lost_writer.h"
 #include "agent/process/machine.h"
@@ -29,7 +30,7 @@ void leave_the_ranks_family() {
   ignore_job_signals();
   if (checked(fork(), "fork") != 0) _exit(0);
   setsid();
-  close_all_but({timeline::kListenerDescriptor});
+  close_all_but({timeline::kListenerDescriptor, timeline::kStarterDescriptor});
   const Fd nowhere(checked(open("/dev/null", O_RDWR), "/dev/null"));
   dup2(nowhere.get(), STDIN_FILENO);
   dup2(nowhere.get(), STDOUT_FILENO);
@@ -106,6 +107,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
 
 void run() {
   leave_the_ranks_family();
+  relay_standard_error(Fd(timeline::kStarterDescriptor));
   // Otherwise each turn's rows are given back to the kernel, and faulted in again.
   mallopt(M_MMAP_THRESHOLD, 1 << 20);
   mallopt(M_TRIM_THRESHOLD, 2 << 20);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
+#include <fstream>
 
 #include "agent/function_names.h"
 
@@ -14,6 +15,8 @@ namespace lastin::agent {
 namespace {
 
 constexpr Dwfl_Callbacks kCallbacks{.find_debuginfo = no_debug_file};
+// What the kernel puts after the path of a mapped file that is no longer there.
+constexpr std::string_view kDeletedMark = " (deleted)";
 
 Dwarf_Word number(Dwarf_Die& die, unsigned name) {
   Dwarf_Attribute attribute;
@@ -78,14 +81,29 @@ int no_debug_file(Dwfl_Module*, void**, const char*, Dwarf_Addr, const char*, co
   return -1;
 }
 
-Symbols::Symbols(const std::string& path)
+bool is_replaced(pid_t process, const std::string& path) {
+  const std::string deleted = fmt::format(" {}{}", path, kDeletedMark);
+  std::ifstream maps(fmt::format("/proc/{}/maps", process));
+  for (std::string line; std::getline(maps, line);) {
+    if (line.ends_with(deleted)) return true;
+  }
+  return false;
+}
+
+Symbols::Symbols(const std::string& path, const std::function<bool()>& replaced)
     : file_name_(std::filesystem::path(path).filename()),
       session_(dwfl_begin(&kCallbacks), dwfl_end) {
+  if (file_name_.ends_with(kDeletedMark))
+    file_name_.resize(file_name_.size() - kDeletedMark.size());
   // Opening anything else could block.
   std::error_code missing;
   if (!std::filesystem::is_regular_file(path, missing)) return;
   module_ = dwfl_report_elf(session_.get(), path.c_str(), path.c_str(), -1, 0, true);
   dwfl_report_end(session_.get(), nullptr, nullptr);
+  if (replaced()) {
+    module_ = nullptr;
+    return;
+  }
   const int count = dwfl_module_getsymtab(module_);
   for (int i = 1; i < count; ++i) {
     GElf_Sym symbol;

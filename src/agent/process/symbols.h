@@ -3,6 +3,7 @@
 
 #include <elfutils/libdwfl.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -15,10 +16,14 @@ namespace lastin::agent {
 int no_debug_file(Dwfl_Module*, void**, const char*, Dwarf_Addr, const char*, const char*,
                   GElf_Word, char**);
 
+// Whether the file that the process has loaded from this path has been deleted or replaced.
+bool is_replaced(pid_t process, const std::string& path);
+
 // Of one program or library. A file that cannot be read gives only offsets.
 class Symbols {
  public:
-  explicit Symbols(const std::string& path);
+  // `replaced` is asked once the file is open, since another's symbols would give wrong names.
+  Symbols(const std::string& path, const std::function<bool()>& replaced);
 
   // Innermost first: there are several if the call was inlined. The reference stays valid.
   const std::vector<timeline::SourcePlace>& places(std::uint64_t return_offset);

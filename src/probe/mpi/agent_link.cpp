@@ -68,6 +68,8 @@ int make_segment() {
 // The agent lies beside the probe. It leaves this process's family at once, so that the program
 // never meets it in wait().
 bool start_agent(int listener) {
+  std::array<int, 2> lifeline{};  // This process keeps its end for good.
+  if (pipe2(lifeline.data(), O_CLOEXEC) != 0) return false;
   Dl_info own{};
   dladdr(&agent, &own);
   const std::string_view probe = own.dli_fname;
@@ -84,9 +86,14 @@ bool start_agent(int listener) {
                });
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
-  // Through a copy, since a file that is put in its own place may stay closed on exec.
-  const int copy = fcntl(listener, F_DUPFD_CLOEXEC, timeline::kListenerDescriptor + 1);
-  posix_spawn_file_actions_adddup2(&files, copy, timeline::kListenerDescriptor);
+  // Through copies, since a file that is put in its own place may stay closed on exec.
+  const auto pass_on = [&](int file, int place) {
+    const int copy = fcntl(file, F_DUPFD_CLOEXEC, timeline::kStarterDescriptor + 1);
+    posix_spawn_file_actions_adddup2(&files, copy, place);
+    return copy;
+  };
+  const std::array copies{pass_on(listener, timeline::kListenerDescriptor),
+                          pass_on(lifeline[0], timeline::kStarterDescriptor)};
   // For other agents on this machine, which share out lastin's CPU time among their ranks.
   std::array<char, 16> process{};
   std::snprintf(process.data(), process.size(), "%d", getpid());
@@ -95,7 +102,7 @@ bool start_agent(int listener) {
   const int error =
       posix_spawn(&child, path.data(), &files, nullptr, arguments.data(), variables.data());
   posix_spawn_file_actions_destroy(&files);
-  close(copy);
+  for (const int file : {copies[0], copies[1], lifeline[0]}) close(file);
   while (error == 0 && waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
   errno = error;
   return error == 0;
@@ -153,6 +160,17 @@ timeline::Switches System::switches() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
   return {usage.ru_nvcsw, usage.ru_nivcsw, timeline::tag_of_core(sched_getcpu())};
+}
+
+std::int64_t System::queued_ns() {
+  const int saved = errno;
+  std::array<char, 64> text{};
+  const int file = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
+  const char* const second =
+      read(file, text.data(), text.size() - 1) > 0 ? std::strchr(text.data(), ' ') : nullptr;
+  close(file);
+  errno = saved;
+  return second != nullptr ? std::strtoll(second, nullptr, 10) : 0;
 }
 
 void System::wake_agent() {

@@ -1,15 +1,13 @@
 #include "probe/mpi/call_sites.h"
 
-#include <dlfcn.h>
-#include <link.h>
-#include <unistd.h>
 #include <unwind.h>
 
 #include <algorithm>
 #include <climits>
 #include <utility>
 
-#include "probe/mpi/python_stack.h"
+#include "probe/mpi/loaded_code.h"
+#include "probe/mpi/python_frames.h"
 
 namespace lastin::mpi {
 namespace {
@@ -23,68 +21,14 @@ using timeline::SiteIndex;
 constexpr std::size_t kMaxFullSites = timeline::kMaxIndexes - 1'024;
 constexpr std::size_t kOpsInPool = 256;
 
-// NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables): under `notes_mutex`.
+// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): under `notes_mutex`.
 constinit FlatMap<SiteIndex> sites;
-constinit FlatMap<std::uint16_t> modules;
-constinit FlatMap<bool> layers;  // By load address.
-// NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
-struct Code {
-  std::string_view file;  // Empty for the program itself.
-  std::uintptr_t base = 0;
-  bool known = false;
-};
-
-// Not dladdr, which searches the file's symbols too.
-Code code_at(std::uintptr_t address) {
-  Code code{.base = address};
-  dl_iterate_phdr(
-      [](dl_phdr_info* object, std::size_t, void* wanted) {
-        Code& found = *static_cast<Code*>(wanted);
-        for (const ElfW(Phdr) & part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-          if (part.p_type == PT_LOAD &&
-              found.base - object->dlpi_addr - part.p_vaddr < part.p_memsz) {
-            found = {object->dlpi_name, object->dlpi_addr, true};
-            return 1;
-          }
-        }
-        return 0;
-      },
-      &code);
-  return code;
-}
-
-bool contains(std::string_view text, std::string_view part) {
-  return text.find(part) != std::string_view::npos;
-}
-
-bool in_mpi_layer(const Code& code, std::uintptr_t address) {
-  {
-    const Lock lock(process.notes_mutex);
-    if (const bool* known = layers.find(code.base)) return *known;
-  }
-  const bool layer = CallSites::is_mpi_layer(address);
-  const Lock lock(process.notes_mutex);
-  if (bool* kept = layers.insert(code.base)) *kept = layer;
-  return layer;
-}
-
-void add_frame(Note& site, const Code& code, std::uintptr_t address) {
-  const Lock lock(process.notes_mutex);
-  std::uint16_t* module = modules.insert(timeline::hash_bytes(code.file));
-  if (module == nullptr || !code.known) return;
-  if (*module == 0) {
-    // The agent may have another working folder.
-    std::array<char, PATH_MAX> path{};
-    const bool found =
-        realpath(code.file.empty() ? "/proc/self/exe" : code.file.data(), path.data()) != nullptr;
-    Note note;
-    note.bytes(found ? path.data() : code.file);
-    *module = process.writer->add_module(note);
-  }
-  if (*module == 0) return;
-  site.fixed(*module);
-  site.fixed(std::uint64_t{address - code.base});
+void add_frame(Note& site, const Code& code) {
+  const std::uint16_t module = code.module();
+  if (module == 0) return;
+  site.fixed(module);
+  site.fixed(code.offset());
 }
 
 // Where `address` is kept by the frame that lies from `low` up to `high` and returns to it.
@@ -100,18 +44,18 @@ const std::uintptr_t* return_slot([[maybe_unused]] const std::uintptr_t* low,
 #endif
 }
 
-Note site_note(std::string_view call, std::string_view region) {
-  Note note;
+void begin_site(Note& note, std::string_view call, std::string_view region) {
+  note.clear();
   note.text(call);
   note.text(region);
-  return note;
 }
 
-SiteIndex index_of(const Note& full, const Note& brief) {
+// If the table is nearly full, the note is cut down to the other two.
+SiteIndex index_of(Note& note, std::string_view call, std::string_view region) {
   const Lock lock(process.notes_mutex);
-  const bool fits =
-      sites.size() < kMaxFullSites || sites.find(timeline::hash_bytes(full.view())) != nullptr;
-  const Note& note = fits ? full : brief;
+  if (sites.size() >= kMaxFullSites && sites.find(timeline::hash_bytes(note.view())) == nullptr) {
+    begin_site(note, call, region);
+  }
   SiteIndex* index = sites.insert(timeline::hash_bytes(note.view()));
   if (index != nullptr && *index == 0) *index = process.writer->add_site(note);
   return index != nullptr ? *index : 0;
@@ -131,19 +75,24 @@ bool CallSites::unwind(const Caller& caller, Fingerprint& stack, Note& note) {
     bool add(std::uintptr_t address, std::uintptr_t pointer) {
       const auto base = reinterpret_cast<std::uintptr_t>(stack.pointer);
       if (pointer < base) return true;  // One of our own.
-      const Code code = code_at(address);
-      if (address == 0 || contains(code.file, "/libc.so") || pointer - base > INT_MAX) return false;
+      const Code code(address);
+      if (address == 0 || code.file_contains("/libc.so") || pointer - base > INT_MAX) return false;
       const std::uintptr_t* const above = stack.pointer + (pointer - base) / sizeof base;
-      stack.offsets[words++] = static_cast<std::int32_t>(
-          return_slot(std::exchange(callee, above), above, address) - stack.pointer);
-      if (count > 0 || !in_mpi_layer(code, address)) {
-        // mpi4py and ctypes only pass on Python's calls.
-        python = python_is_loaded() && (contains(code.file, "/libffi") ||
-                                        (count == 0 && contains(code.file, "/mpi4py/")));
-        ++count;
-        if (!python) add_frame(note, code, address);
+      const std::uintptr_t* const slot = return_slot(std::exchange(callee, above), above, address);
+      // MPI and a wrapper also lie between a callback and the program's call that led to it.
+      const bool programs = !code.is_probe() && !code.in_mpi_layer();
+      if (programs || (count == 0 && words < kMaxWords - kProgramFrames)) {
+        stack.offsets[words++] = static_cast<std::int32_t>(slot - stack.pointer);
       }
-      return !python && count < kProgramFrames && words < kMaxWords;
+      if (programs) {
+        if (count == 0) code.note_as_programs();
+        // mpi4py and ctypes only pass on Python's calls.
+        python = python_frames_are_known() &&
+                 (code.file_contains("/libffi") || (count == 0 && code.file_contains("/mpi4py/")));
+        ++count;
+        if (!python) add_frame(note, code);
+      }
+      return !python && count < kProgramFrames;
     }
   } frames{stack, note};
   _Unwind_Backtrace(
@@ -172,9 +121,9 @@ const CallSites::Stack* CallSites::stack_of(const Caller& caller, std::string_vi
   Stack& stack = stacks_.data()[stacks_used_++];
   stack = {.fingerprint = {caller.stack}, .sibling = *first};
   *first = &stack;
-  Note note = site_note(caller.call, region);
-  if (unwind(caller, stack.fingerprint, note) || *caller.call == 0) {
-    stack.site = index_of(note, site_note(caller.call, region.empty() ? "" : "other regions"));
+  begin_site(note_, caller.call, region);
+  if (unwind(caller, stack.fingerprint, note_) || *caller.call == 0) {
+    stack.site = index_of(note_, caller.call, region.empty() ? "" : "other regions");
   }
   return &stack;
 }
@@ -184,10 +133,10 @@ SiteIndex CallSites::python_site(const Caller& caller, std::uint64_t digest) {
   SiteIndex* const site = python_sites_.insert(mixed(python_stack_hash(kProgramFrames), digest));
   if (site != nullptr && *site == 0) {
     Fingerprint again{caller.stack};
-    Note note = site_note(caller.call, {});
-    unwind(caller, again, note);
-    add_python_frames(note, kProgramFrames);
-    *site = index_of(note, site_note(caller.call, {}));
+    begin_site(note_, caller.call, {});
+    unwind(caller, again, note_);
+    add_python_frames(note_, kProgramFrames);
+    *site = index_of(note_, caller.call, {});
   }
   return site != nullptr ? *site : 0;
 }

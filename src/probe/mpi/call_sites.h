@@ -9,7 +9,6 @@
 #include <string_view>
 
 #include "probe/mpi/flat_map.h"
-#include "probe/mpi/preload/slots.h"
 #include "probe/mpi/process.h"
 
 namespace lastin::mpi {
@@ -25,7 +24,6 @@ struct Caller {
 class CallSites {
  public:
   static constexpr std::size_t kProgramFrames = 5;
-  static inline IsMpiLayer* is_mpi_layer = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
 
   explicit CallSites(std::uint16_t lane) : lane_(lane) {}
 
@@ -106,6 +104,7 @@ class CallSites {
   std::size_t pool_left_ = 0;
   FlatMap<Op*> ops_;
   Op start_{&start_, {}, 0, 0, timeline::kOtherOps};
+  timeline::Note note_;  // Not on the stack, which may be a small one of the program's.
 };
 
 }  // namespace lastin::mpi

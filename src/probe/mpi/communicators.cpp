@@ -1,6 +1,7 @@
 #include "probe/mpi/communicators.h"
 
 #include <numeric>
+#include <utility>
 
 namespace lastin::mpi {
 namespace {
@@ -32,34 +33,45 @@ Ranks world_ranks(int (*group_of)(MPI_Comm, MPI_Group*), MPI_Comm comm) {
   return translated;
 }
 
-}  // namespace
-
-Communicator* Communicators::add(std::uint64_t handle, const Communicator& communicator) {
-  freed(handle);  // One that was freed from inside another call has not been seen to go.
-  Communicator** place = by_handle_.insert(handle);
-  Communicator* made = place != nullptr ? Buffer<Communicator>(0).release() : nullptr;
+Communicator* copy_of(const Communicator& communicator) {
+  Communicator* const made = Buffer<Communicator>(0).release();
   if (made == nullptr) return process.give_up(), nullptr;
   *made = communicator;
-  last_handle_ = handle;
-  return last_ = *place = made;
+  return made;
 }
 
-void Communicators::announce(std::uint64_t handle, Communicator communicator, const Birth& birth,
+}  // namespace
+
+bool is_within_world(MPI_Comm inter) {
+  return !world_ranks(PMPI_Comm_group, inter).span().empty() &&
+         !world_ranks(PMPI_Comm_remote_group, inter).span().empty();
+}
+
+Communicator* Communicators::add(std::uint64_t handle, const Communicator& communicator) {
+  freed(handle);  // Another thread's call that has freed it may not have returned yet.
+  Communicator** place = by_handle_.insert(handle);
+  if (place == nullptr) return process.give_up(), nullptr;
+  last_handle_ = handle;
+  return last_ = *place = copy_of(communicator);
+}
+
+// `made` is null if there was no memory.
+void Communicators::announce(Communicator* made, const Birth& birth,
                              timeline::Change::Creation creation) {
+  if (made == nullptr) return;
   if (first_free_slot_ != 0) {
-    communicator.slot = first_free_slot_;
+    made->slot = first_free_slot_;
     first_free_slot_ = next_free_slot_[first_free_slot_];
   } else {
-    communicator.slot = ++slots_;
+    made->slot = ++slots_;
   }
-  if (communicator.slot == 0 || communicator.members == 0) return process.give_up();
-  if (add(handle, communicator) == nullptr) return;
-  creation.id = communicator.id;
+  if (made->slot == 0 || made->members == 0) return process.give_up();
+  creation.id = made->id;
   creation.tag = birth.tag;
-  creation.members = communicator.members;
+  creation.members = made->members;
   creation.op = birth.op;
   creation.origin = birth.origin;
-  process.writer->created(communicator.slot, birth.ticks, creation);
+  process.writer->created(made->slot, birth.ticks, creation);
 }
 
 // Sorts them.
@@ -91,7 +103,8 @@ Peers Communicators::peers_of(std::span<const std::uint32_t> ranks) {
 void Communicators::add_world(std::uint32_t ranks, const Birth& birth) {
   const Ranks all(ranks);
   std::iota(all.span().begin(), all.span().end(), 0U);
-  announce(bits_of(MPI_COMM_WORLD), {mixed(1, 1), {ranks, 0, 1}, group_of(all.span())}, birth, {});
+  announce(add(bits_of(MPI_COMM_WORLD), {mixed(1, 1), {ranks, 0, 1}, group_of(all.span())}), birth,
+           {});
 }
 
 void Communicators::created(Communicator* parent, MPI_Comm made, const Birth& birth) {
@@ -103,7 +116,7 @@ void Communicators::created(Communicator* parent, MPI_Comm made, const Birth& bi
   if (birth.origin == Origin::dup) {
     const Communicator copy{mixed(parent->id, creation.ordinal), parent->peers, parent->members,
                             parent->inter};
-    return announce(bits_of(made), copy, birth, creation);
+    return announce(add(bits_of(made), copy), birth, creation);
   }
 
   int inter = 0;
@@ -128,11 +141,22 @@ void Communicators::created(Communicator* parent, MPI_Comm made, const Birth& bi
     creation.ordinal = (*count)++;
   }
   communicator.id = mixed(mixed(stem, creation.ordinal), all.span().front() + 1);
-  announce(bits_of(made), communicator, birth, creation);
+  announce(add(bits_of(made), communicator), birth, creation);
 }
 
 void Communicators::opened(const Communicator& parent, std::uint64_t handle) {
   add(handle, {mixed(~parent.id, parent.collectives), parent.peers, parent.members});
+}
+
+Communicator* Communicators::persistent(Communicator& parent, bool generation, const Birth& birth) {
+  Communicator* const made = copy_of({.id = mixed(~parent.id, parent.collectives),
+                                      .peers = parent.peers,
+                                      .members = parent.members,
+                                      .inter = parent.inter,
+                                      .whole = &parent});
+  if (made != nullptr) ++parent.holders;
+  if (generation) announce(made, birth, {.parent = parent.slot});
+  return made;
 }
 
 void Communicators::freed(std::uint64_t handle) {
@@ -144,13 +168,14 @@ void Communicators::freed(std::uint64_t handle) {
 }
 
 void Communicators::release(Communicator& communicator) {
-  if (--communicator.holders > 0) return;
-  if (communicator.slot != 0) {
-    process.writer->freed(communicator.slot, process.system.ticks(), communicator.generations);
-    next_free_slot_[communicator.slot] = first_free_slot_;
-    first_free_slot_ = communicator.slot;
+  for (Communicator* next = &communicator; next != nullptr && --next->holders == 0;) {
+    if (next->slot != 0) {
+      process.writer->freed(next->slot, process.system.ticks(), next->generations);
+      next_free_slot_[next->slot] = first_free_slot_;
+      first_free_slot_ = next->slot;
+    }
+    std::free(std::exchange(next, next->whole));
   }
-  std::free(&communicator);
 }
 
 }  // namespace lastin::mpi

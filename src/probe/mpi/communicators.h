@@ -44,6 +44,7 @@ struct Communicator {
   std::uint64_t generations = 0;
   std::uint32_t collectives = 0;  // Those that are no generation.
   std::uint32_t children = 0;
+  Communicator* whole = nullptr;  // If this stands for one of that one's persistent collectives.
 };
 
 class Communicators {
@@ -52,7 +53,7 @@ class Communicators {
   struct Birth {
     timeline::Origin origin;
     timeline::OpIndex op;
-    std::uint64_t ticks;
+    std::uint64_t ticks = 0;
     int tag = 0;  // If all members must pass the same.
   };
 
@@ -70,6 +71,9 @@ class Communicators {
   void created(Communicator* parent, MPI_Comm made, const Birth& birth);
   // A window or a file, opened by the parent's latest collective.
   void opened(const Communicator& parent, std::uint64_t handle);
+  // Stands for the persistent collective that the parent's latest collective has made, until it is
+  // given to release(). Null if there is no room.
+  Communicator* persistent(Communicator& parent, bool generation, const Birth& birth);
   void freed(std::uint64_t handle);
   // Tells the agent how many generations each had, in case it has missed the last of them.
   void free_all() {
@@ -84,8 +88,7 @@ class Communicators {
     last_ = found != nullptr ? *found : nullptr;
   }
   Communicator* add(std::uint64_t handle, const Communicator& communicator);
-  void announce(std::uint64_t handle, Communicator communicator, const Birth& birth,
-                timeline::Change::Creation creation);
+  void announce(Communicator* made, const Birth& birth, timeline::Change::Creation creation);
   timeline::GroupIndex group_of(std::span<std::uint32_t> ranks);
   Peers peers_of(std::span<const std::uint32_t> ranks);
 
@@ -99,6 +102,9 @@ class Communicators {
   std::uint16_t first_free_slot_ = 0;
   std::array<std::uint16_t, 1U << 16> next_free_slot_{};
 };
+
+// Whether both of an inter-communicator's groups lie in this world. It needs no lock.
+bool is_within_world(MPI_Comm inter);
 
 inline constinit Communicators communicators;  // NOLINT(*-avoid-non-const-global-variables)
 

@@ -4,6 +4,7 @@
 // A model with is_common(), which it may take from its `What`, accepts a Usual for its Caller.
 #pragma once
 
+#include "probe/mpi/creation_tags.h"
 #include "probe/mpi/session.h"
 #include "probe/mpi/thread.h"
 
@@ -35,7 +36,6 @@ inline Pending* place_of(auto handle) {
 inline void keep(auto handle, const Plan& plan, bool persistent = false) {
   const Lock lock = lock_calls();
   if (Pending* const place = place_of(handle)) *place = {false, persistent, persistent, {}, plan};
-  if (persistent && plan.collective != nullptr) ++plan.collective->holders;
   if (plan.peers.size != 0) process.any_wildcard.store(true, std::memory_order_relaxed);
 }
 inline void keep_message(auto handle, Post message, const auto& caller) {
@@ -97,7 +97,15 @@ struct Persistent {
   };
   static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
     const int result = Blocking<Making>::run(thread, caller, real, args...);
-    if (result == MPI_SUCCESS) keep(*last_arg(args...), plan_of<What>(args...), true);
+    if (result != MPI_SUCCESS) return result;
+    Plan plan = plan_of<What>(args...);
+    if (plan.collective != nullptr) {
+      const Lock lock = lock_calls();
+      const Communicators::Birth birth{Origin::persistent, thread.lane().op(),
+                                       process.system.ticks()};
+      plan.collective = communicators.persistent(*plan.collective, plan.generation, birth);
+    }
+    keep(*last_arg(args...), plan, true);
     return result;
   }
 };
@@ -157,52 +165,59 @@ struct PolledProbe {
   }
 };
 
-inline void note_created(Thread& thread, Communicator* parent, MPI_Comm made, Origin origin,
-                         int tag = 0) {
+// `birth` lacks its time.
+inline void note_created(Thread& thread, Communicator* parent, MPI_Comm made,
+                         Communicators::Birth birth) {
   const Lock lock = lock_calls();
-  const std::uint64_t began = process.system.ticks();
-  if (parent == nullptr && origin < Origin::group) return communicators.freed(bits_of(made));
-  communicators.created(parent, made, {origin, thread.lane().op(), began, tag});
-  thread.lane().own_time_since(began);
+  birth.ticks = process.system.ticks();
+  if (parent == nullptr && birth.origin < Origin::group) return communicators.freed(bits_of(made));
+  communicators.created(parent, made, birth);
+  thread.lane().own_time_since(birth.ticks);
 }
 
-// The parent is the first argument of these two.
+// The parent is the first argument. If one follows `Made`, it returns a request.
 template <Origin How, std::size_t Made>
 struct Create {
   static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
     const Plan plan = enter<Collective<0>>(thread, caller, args...);
-    const int result = real(args...);
-    thread.leave(plan);
+    const Communicators::Birth birth{How, thread.lane().op()};
+    int result = MPI_SUCCESS;
+    if constexpr (How == Origin::dup) {
+      result = thread.run_with_callbacks(plan, [&] { return real(args...); });
+    } else {
+      result = real(args...);
+      thread.leave(plan);
+    }
+    if constexpr (Made + 1 < sizeof...(args)) {
+      if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
+    }
     note_created(thread, plan.collective,
-                 result == MPI_SUCCESS ? *arg<Made>(args...) : MPI_COMM_NULL, How);
-    return result;
-  }
-};
-template <std::size_t Made>
-struct StartedDup {
-  static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
-    const int result = Started<Collective<0>>::run(thread, caller, real, args...);
-    Communicator* const parent = plan_of<Collective<0>>(args...).collective;
-    note_created(thread, parent, result == MPI_SUCCESS ? *arg<Made>(args...) : MPI_COMM_NULL,
-                 Origin::dup);
+                 result == MPI_SUCCESS ? *arg<Made>(args...) : MPI_COMM_NULL, birth);
     return result;
   }
 };
 
 // The last argument returns it. Who takes part is known only then, so all such calls share a key.
-template <Origin How, std::size_t Tag = 0>
+// `Tag` is from creation_tags.h.
+template <Origin How, class Tag>
 struct CreateFromGroups {
   static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
     Plan plan{{Post{Action::collective, 0, timeline::kNoGeneration}}};
     thread.lane().enter(thread.op_ending_at(caller), plan.posts[0]);
+    Communicators::Birth birth{How, thread.lane().op()};
     const int result = real(args...);
     MPI_Comm made = result == MPI_SUCCESS ? *last_arg(args...) : MPI_COMM_NULL;
-    int tag = 0;
-    if constexpr (Tag != 0) tag = arg<Tag>(args...);
-    note_created(thread, nullptr, made, How, tag);
+    if (made != MPI_COMM_NULL) birth.tag = Tag::of(args...);
+    note_created(thread, nullptr, made, birth);
     const Communicator* followed = plan_of<Collective<0>>(made).collective;
     plan.posts[0].group = followed != nullptr ? followed->members : 0;
     thread.leave(followed != nullptr ? plan : Plan{});
+    return result;
+  }
+  // The other members may still be recording, and wait for this one's part in the tag.
+  static int unrecorded(auto real, auto... args) {
+    const int result = real(args...);
+    if (result == MPI_SUCCESS && *last_arg(args...) != MPI_COMM_NULL) Tag::of(args...);
     return result;
   }
 };
@@ -228,13 +243,23 @@ struct Free {
   static int run(Thread& thread, const Caller& caller, auto real, auto* handle) {
     if (handle == nullptr || bits_of(*handle) == bits_of(MPI_COMM_WORLD)) return real(handle);
     const Plan plan = enter<Collective<0>>(thread, caller, *handle);
-    {
-      // Noted first: once it is free, another thread can be given the same handle.
-      const Lock lock = lock_calls();
-      communicators.freed(bits_of(*handle));
+    const auto freed = *handle;
+    const std::uint64_t id = plan.collective != nullptr ? plan.collective->id : 0;
+    int result = MPI_SUCCESS;
+    if constexpr (std::is_same_v<decltype(handle), MPI_File*>) {
+      result = real(handle);
+      thread.leave(plan);
+    } else {
+      result = thread.run_with_callbacks(plan, [&] { return real(handle); });
     }
-    const int result = real(handle);
-    thread.leave(plan);
+    // Only now, since callbacks may use it. But another thread may already have the same handle.
+    const Lock lock = lock_calls();
+    const Communicator* const held = communicators.find(freed);
+    if (result == MPI_SUCCESS && held != nullptr && held->id == id) {
+      const std::uint64_t began = process.system.ticks();
+      communicators.freed(bits_of(freed));
+      thread.lane().own_time_since(began);
+    }
     return result;
   }
 };
@@ -266,8 +291,10 @@ struct Init {
 };
 struct Finalize {
   static int always(auto real) {
-    end_session();
-    return real();
+    before_finalize();
+    const int result = real();
+    after_finalize();
+    return result;
   }
 };
 struct EndOfSession {

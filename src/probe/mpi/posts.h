@@ -54,6 +54,10 @@ struct Pending {
   Plan other;
 
   [[nodiscard]] Plan plan() const { return is_message ? Plan{{message}} : other; }
+  void forget() {
+    if (persistent && other.collective != nullptr) communicators.release(*other.collective);
+    *this = {};
+  }
 };
 inline constinit FlatMap<Pending> pending;  // NOLINT(*-avoid-non-const-global-variables)
 

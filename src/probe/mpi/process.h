@@ -39,6 +39,8 @@ class System {
   [[nodiscard]] std::uint64_t ticks_per_ms() const { return ticks_per_ms_; }
   static std::int64_t cpu_ns() { return read_ns(CLOCK_THREAD_CPUTIME_ID); }
   static timeline::Switches switches();
+  // How long the thread has waited for a core, or 0 if the kernel keeps no count.
+  static std::int64_t queued_ns();
   static void wake_agent();
   static std::int64_t read_ns(clockid_t clock);
 
@@ -51,6 +53,8 @@ struct Process {
   std::atomic<bool> recording = false;
   bool concurrent = false;  // Threads may be in MPI at once.
   bool any_generation = false;
+  // The same on all ranks, even if some no longer record: on one of them `concurrent` holds.
+  bool concurrent_anywhere = false;
   std::atomic<bool> any_wildcard = false;  // Some request has been for any source.
   // The thread pointer of the first lane's thread, if its calls need no lock and no slow clock.
   std::atomic<void*> usual_thread = nullptr;

@@ -40,12 +40,7 @@ struct FreeRequest {
   static int run(Thread& /*thread*/, const Caller& /*caller*/, auto real, MPI_Request* request) {
     if (request != nullptr) {
       const Lock lock = lock_calls();
-      if (Pending* const found = pending.find(bits_of(*request))) {
-        if (found->persistent && found->other.collective != nullptr) {
-          communicators.release(*found->other.collective);
-        }
-        *found = {};
-      }
+      if (Pending* const found = pending.find(bits_of(*request))) found->forget();
     }
     return real(request);
   }

@@ -6,12 +6,14 @@
 #include <mpi.h>
 
 #include <array>
+#include <cinttypes>
 #include <cstdio>
 #include <optional>
 
 #include "job/launchers.h"
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/folder_roll_call.h"
+#include "probe/mpi/hydra_job.h"
 #include "probe/mpi/wait_until.h"
 
 namespace lastin::mpi {
@@ -31,7 +33,7 @@ constexpr const char* kFolderRemedy =
 // A name that is not there is an error, which MPI 3 raises on the world and MPI 4 on the self.
 class NameService {
  public:
-  NameService() {
+  explicit NameService(std::uint64_t job) : job_(job) {
     for (auto& [comm, handler] : saved_) {
       PMPI_Comm_get_errhandler(comm, &handler);
       PMPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
@@ -46,28 +48,39 @@ class NameService {
   NameService(const NameService&) = delete;
   NameService& operator=(const NameService&) = delete;
 
-  static bool publish(const char* what, int rank, bool answer = true) {
-    return PMPI_Publish_name(name(what, rank).data(), MPI_INFO_NULL, answer ? "yes" : "no") ==
+  // False too if the name is taken.
+  bool publish(const char* what, int rank, bool answer = true) const {  // NOLINT(*-use-nodiscard)
+    return PMPI_Publish_name(name(what, rank).data(), MPI_INFO_NULL, answer ? kYes : kNo) ==
            MPI_SUCCESS;
   }
+  void withdraw(const char* what, int rank) const {
+    PMPI_Unpublish_name(name(what, rank).data(), MPI_INFO_NULL, kYes);
+  }
   // False too if it is not published in time.
-  static bool await(const char* what, int rank, int limit_ms) {
+  [[nodiscard]] bool await(const char* what, int rank, int limit_ms) const {
     std::array<char, MPI_MAX_PORT_NAME> value{};
+    const auto is = [&](std::string_view answer) { return value.data() == answer; };
+    // Hydra 4.0's name server reports success for a name that it lacks.
     const auto found = [&] {
-      return PMPI_Lookup_name(name(what, rank).data(), MPI_INFO_NULL, value.data()) == MPI_SUCCESS;
+      value = {};
+      return PMPI_Lookup_name(name(what, rank).data(), MPI_INFO_NULL, value.data()) ==
+                 MPI_SUCCESS &&
+             (is(kYes) || is(kNo));
     };
-    return wait_until(found, limit_ms) && value[0] == 'y';
+    return wait_until(found, limit_ms) && is(kYes);
   }
 
  private:
-  static std::array<char, 320> name(const char* what, int rank) {
-    const char* job = std::getenv("PMIX_NAMESPACE");  // Several jobs can share a server.
-    std::array<char, 320> text{};
-    std::snprintf(text.data(), text.size(), "lastin-%.256s-%s-%d", job != nullptr ? job : "", what,
-                  rank);
+  static constexpr const char* kYes = "yes";
+  static constexpr const char* kNo = "no";
+
+  [[nodiscard]] std::array<char, 64> name(const char* what, int rank) const {
+    std::array<char, 64> text{};
+    std::snprintf(text.data(), text.size(), "lastin-%" PRIx64 "-%s-%d", job_, what, rank);
     return text;
   }
 
+  std::uint64_t job_;
   std::array<std::pair<MPI_Comm, MPI_Errhandler>, 2> saved_{
       {{MPI_COMM_WORLD, {}}, {MPI_COMM_SELF, {}}}};
 };
@@ -76,24 +89,43 @@ void report_missing(int rank) {
   std::fprintf(stderr, "lastin: not recording: rank %d has not loaded lastin; %s\n", rank, kRemedy);
 }
 
-// Empty if there is no name service.
-std::optional<bool> call_roll(int rank, int size) {
-  const NameService errors_return;
-  if (!NameService::publish("present", rank)) return std::nullopt;
+// Empty if there is no name service, or a job that was cut short has left the same names.
+std::optional<bool> call_roll(const NameService& names, int rank, int size) {
+  if (!names.publish("present", rank)) {
+    if (rank == 0) names.publish("verdict", 0, false);  // For any that take the old name for ours.
+    return std::nullopt;
+  }
   if (rank == 0) {
     int next = 1;
-    while (next < size && NameService::await("answered", next, kPatienceMs)) ++next;
-    NameService::publish("verdict", 0, next == size);
+    while (next < size && names.await("answered", next, kPatienceMs)) ++next;
+    names.publish("verdict", 0, next == size);
     if (next < size) report_missing(next);
     return next == size;
   }
-  if (!NameService::await("present", 0, kPatienceMs)) {
+  if (!names.await("present", 0, kPatienceMs)) {
     // Of a block of ranks that have lastin, only the first speaks.
-    if (!NameService::await("present", rank - 1, 0)) report_missing(rank - 1);
+    if (!names.await("present", rank - 1, 0)) report_missing(rank - 1);
     return false;
   }
-  NameService::publish("answered", rank);
-  return NameService::await("verdict", 0, kForeverMs);
+  names.publish("answered", rank);
+  return names.await("verdict", 0, kForeverMs);
+}
+
+// Hydra's name server keeps them for good, and a later job may get the same port. In this order,
+// whatever is left if the job is killed meanwhile cannot give that one's ranks different verdicts.
+void withdraw_names(const NameService& names, int rank) {
+  PMPI_Barrier(MPI_COMM_WORLD);
+  rank == 0 ? names.withdraw("verdict", 0) : names.withdraw("answered", rank);
+  PMPI_Barrier(MPI_COMM_WORLD);
+  names.withdraw("present", rank);
+}
+
+// Several jobs can share a name service.
+std::uint64_t job_in_name_service(const Launcher* launcher, int size) {
+  const char* const space = std::getenv("PMIX_NAMESPACE");
+  const std::uint64_t job =
+      timeline::mixed(size, timeline::hash_bytes(space != nullptr ? space : ""));
+  return launcher == kHydra ? timeline::mixed(job, hydra_job()) : job;
 }
 
 bool call_roll_in_folder(int rank, int size) {
@@ -109,7 +141,7 @@ bool call_roll_in_folder(int rank, int size) {
     }
     return false;
   }
-  std::uint64_t name = size;
+  std::uint64_t name = size + hydra_job();
   for (const char* part : {told, job, step})
     name = timeline::mixed(name, timeline::hash_bytes(part));
   const char* const place = *parent != 0 ? parent : ".";
@@ -140,7 +172,10 @@ bool all_ranks_have_lastin(int rank, int size) {
   // Under other launchers a name may be accepted and yet not reach all machines.
   const Launcher* const launcher = own_launcher();
   if ((launcher == kOpenMpi || launcher == kHydra) && size <= kMaxCalledRanks) {
-    if (const std::optional<bool> verdict = call_roll(rank, size)) return *verdict;
+    const NameService names(job_in_name_service(launcher, size));
+    const std::optional<bool> verdict = call_roll(names, rank, size);
+    if (verdict == true && launcher == kHydra) withdraw_names(names, rank);
+    if (verdict) return *verdict;
   }
   return call_roll_in_folder(rank, size);
 }

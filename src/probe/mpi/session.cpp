@@ -4,10 +4,13 @@
 #include <sys/random.h>
 #include <unistd.h>
 
+#include <climits>
 #include <cstdio>
 #include <numeric>
 
 #include "probe/mpi/agent_link.h"
+#include "probe/mpi/last_meetings.h"
+#include "probe/mpi/preload/slots.h"
 #include "probe/mpi/roll_call.h"
 #include "probe/mpi/thread.h"
 #include "probe/watch/watchdog.h"
@@ -22,8 +25,17 @@ constexpr int kFinalizeLimitMs = 10'000;
 // what they have written.
 constexpr int kExitLimitMs = 500;
 
-// The same on all ranks.
-bool world_joined = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+// For ranks whose delete callbacks take longer than this one's. Then the session ends unmet.
+constexpr int kCallbacksLimitMs = 5'000;
+
+enum class Stage : std::uint8_t { apart, joined, finalizing, ended };
+
+// NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
+Stage stage = Stage::apart;
+constinit LastMeetings meetings;
+int own_rank = 0;
+bool leads_host = false;
+// NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 std::string_view text_of(const Buffer<char>& bytes) { return {bytes.data(), bytes.span().size()}; }
 
@@ -107,7 +119,8 @@ bool join(const World& world) {
   const bool asked = world.rank == 0 && send_to_agent(text_of(offers));
   const Buffer<char> verdict =
       world.broadcast(text_of(asked ? receive_from_agent() : Buffer<char>(0)));
-  const bool leads = world.rank != 0 && welcome.leader == static_cast<std::uint32_t>(world.rank);
+  leads_host = welcome.leader == static_cast<std::uint32_t>(world.rank);
+  const bool leads = world.rank != 0 && leads_host;
   if (!world.all(!verdict.span().empty() && (!leads || send_to_agent(text_of(verdict))), kSilent)) {
     return false;
   }
@@ -123,7 +136,51 @@ AgentEnd leave(Ending how, int limit_ms) {
   return await_agent(limit_ms);
 }
 
-[[gnu::destructor]] void at_exit() { leave(Ending::exited, kExitLimitMs); }
+[[gnu::destructor]] void at_exit() {
+  leave(stage == Stage::finalizing ? Ending::finalized : Ending::exited, kExitLimitMs);
+}
+
+AgentEnd finish_recording() {
+  stage = Stage::ended;
+  if (process.recording) {
+    pending.each_key([](std::uint64_t request) { pending.find(request)->forget(); });
+    communicators.free_all();
+  }
+  return leave(Ending::finalized, kFinalizeLimitMs);
+}
+
+void report_lost_agent(AgentEnd end) {
+  std::fprintf(stderr, "lastin: recording has stopped: the agent on rank %d's host %s\n", own_rank,
+               end == AgentEnd::died ? "died" : "hung, and is killed");
+}
+
+void part_from_agent(AgentEnd end) {
+  if (end == AgentEnd::hung) kill_agent();
+  detach();
+}
+
+int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/) {
+  // The agents' time limit must not run while other ranks are still at work.
+  const std::optional<int> none = meetings.least(process.any_generation ? 0 : 1, kCallbacksLimitMs);
+  if (none == 1 && own_rank == 0) {
+    std::fprintf(stderr,
+                 "lastin: no generation was recorded, since the program made no collective that "
+                 "waits for all ranks, such as MPI_Allreduce or MPI_Barrier; mpi4py makes its "
+                 "lower-case allreduce of messages, so use Allreduce, or add a Barrier to each "
+                 "step\n");
+  }
+  if (!none && LastMeetings::kSomeMayStayAway) return MPI_SUCCESS;
+  const AgentEnd end = finish_recording();
+  // All ranks wait here. One that left now with an error would have the launcher kill an agent that
+  // is still saving.
+  if (meetings.least(end != AgentEnd::orderly ? own_rank : INT_MAX,
+                     kFinalizeLimitMs + kCallbacksLimitMs) == own_rank) {
+    report_lost_agent(end);
+  }
+  part_from_agent(end);
+  meetings.finish();
+  return MPI_SUCCESS;
+}
 
 }  // namespace
 
@@ -132,12 +189,15 @@ void begin_session() {
   PMPI_Comm_get_parent(&spawner);
   const World world;
   if (spawner != MPI_COMM_NULL || !all_ranks_have_lastin(world.rank, world.size)) return;
-  world_joined = join(world);
-  if (!world_joined) return detach();
+  if (!join(world)) return detach();
+  stage = Stage::joined;
+  own_rank = world.rank;
+  meetings.prepare(end_session);
 
   int threading = MPI_THREAD_MULTIPLE;
   PMPI_Query_thread(&threading);
   process.concurrent = threading == MPI_THREAD_MULTIPLE;
+  process.concurrent_anywhere = world.first_with(process.concurrent) < world.size;
   process.writer.emplace(*process.segment);
   Thread::prepare();
   pthread_atfork(nullptr, nullptr, [] {
@@ -150,34 +210,18 @@ void begin_session() {
   Thread::for_call(nullptr);
 }
 
-void end_session() {
-  if (!world_joined) return;
-  world_joined = false;
-  const World world;
-  // The agents' time limit must not run while other ranks are still at work.
-  const bool recorded = world.first_with(process.any_generation) < world.size;
-  if (!recorded && world.rank == 0) {
-    std::fprintf(stderr,
-                 "lastin: no generation was recorded, since the program made no collective that "
-                 "waits for all ranks, such as MPI_Allreduce or MPI_Barrier; mpi4py makes its "
-                 "lower-case allreduce of messages, so use Allreduce, or add a Barrier to each "
-                 "step\n");
-  }
-  if (process.recording) communicators.free_all();
-  const AgentEnd end = leave(Ending::finalized, kFinalizeLimitMs);
-  // All ranks wait here. One that left now with an error would have the launcher kill an agent that
-  // is still saving.
-  if (world.first_with(end != AgentEnd::orderly) == world.rank) {
-    std::fprintf(stderr, "lastin: recording has stopped: the agent on rank %d's host %s\n",
-                 world.rank, end == AgentEnd::died ? "died" : "hung, and is killed");
-  }
-  // It shares a rank's standard error, and launchers wait until that is closed.
-  if (end == AgentEnd::hung) kill_agent();
-  detach();
-#ifdef MPICH
-  // MPICH 4.0 over TCP often hangs if one rank finalises while another is still in a collective.
-  usleep(50'000);
-#endif
+void before_finalize() {
+  if (stage != Stage::joined) return;
+  stage = Stage::finalizing;
+  meetings.announce();
+}
+
+void after_finalize() {
+  // The library's own last meeting has stood in for ours.
+  if (!LastMeetings::kSomeMayStayAway || stage != Stage::finalizing) return;
+  const AgentEnd end = finish_recording();
+  if (end != AgentEnd::orderly && leads_host) report_lost_agent(end);
+  part_from_agent(end);
 }
 
 void abort_session(int code) {

@@ -3,9 +3,11 @@
 #include <sys/mman.h>
 
 #include <new>
+#include <utility>
 
-#include "probe/mpi/python_stack.h"
+#include "probe/mpi/python_sampler.h"
 #include "probe/watch/watchdog.h"
+#include "timeline/thread_peek.h"
 
 namespace lastin::mpi {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 pthread_key_t thread_end;
 Thread* unused = nullptr;  // Of threads that have ended, so there are only as many as ran at once.
 std::uint32_t lanes = 0;
+std::uint64_t session_ticks = 0;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 // Past the segment's lanes, a thread's arrivals still count, but no walk sees its calls.
@@ -27,9 +30,42 @@ timeline::Lane* new_lane() {
   return lane != MAP_FAILED ? static_cast<timeline::Lane*>(lane) : nullptr;
 }
 
+std::uint64_t latest_ticks(const timeline::Lane& lane) {
+  const std::uint64_t head = lane.entries.head();
+  return head > 0 ? lane.entries.at(head - 1).ticks : 0;
+}
+
+// The kernel gives a thread's birth only to 10 ms, which would make a steady op seem to vary. So
+// its first op counts from the first thread's latest call, as if that had done the work. The birth
+// only keeps it from taking in what other threads have waited for, or leaving out what it has
+// surely done itself.
+void start_new_thread(Thread::Lane& writer, std::uint64_t now_ticks) {
+  const auto thread = static_cast<pid_t>(syscall(SYS_gettid));
+  const std::int64_t born = timeline::ThreadPeek(getpid(), thread).status().born_jiffies;
+  if (born == 0) return writer.start();
+  const auto ticks_at = [&](std::int64_t jiffies) {
+    const std::int64_t age_us =
+        System::read_ns(CLOCK_BOOTTIME) / 1'000 - jiffies * 1'000'000 / sysconf(_SC_CLK_TCK);
+    const std::uint64_t age_ticks = static_cast<std::uint64_t>(std::max<std::int64_t>(age_us, 0)) *
+                                    (process.system.ticks_per_ms() / 1'000);
+    return now_ticks - std::min(now_ticks, age_ticks);
+  };
+  const std::span used =
+      std::span(process.segment->lanes)
+          .first(std::min(process.segment->lanes_used.load(), timeline::Segment::kLanes));
+  std::uint64_t latest_of_any = 0;
+  for (const timeline::Lane& lane : used)
+    latest_of_any = std::max(latest_of_any, latest_ticks(lane));
+  const std::uint64_t born_by = ticks_at(born + 1);
+  writer.start_from(std::max({std::min(latest_ticks(process.segment->lanes[0]), born_by),
+                              std::min(latest_of_any, ticks_at(born)), session_ticks}),
+                    born_by);
+}
+
 }  // namespace
 
 void Thread::prepare() {
+  session_ticks = process.system.ticks();
   watch::start_watchdog({&process.segment->watched, [] { return process.system.ticks(); },
                          process.system.ticks_per_ms(), ask_python_for_sample, prompt_python});
   System::wake_agent();
@@ -43,7 +79,8 @@ void Thread::prepare() {
   });
 }
 
-Thread* Thread::take() {
+Thread* Thread::take(const std::uintptr_t* stack) {
+  const std::uint64_t began = process.system.ticks();
   {
     const Lock lock(process.notes_mutex);
     if (unused != nullptr) {
@@ -59,9 +96,14 @@ Thread* Thread::take() {
     }
   }
   pthread_setspecific(thread_end, own_);
-  own_->inside_ = nullptr;
+  own_->inside_ = own_->runs_callbacks_ = nullptr;
   own_->sites_.restart();
-  own_->lane_.start();
+  if (stack == nullptr) {
+    own_->lane_.start();
+  } else {
+    start_new_thread(own_->lane_, began);
+    own_->lane_.own_time_since(began);
+  }
   if (own_->index_ == 0) {
     if (!process.concurrent && process.system.has_quick_ticks()) {
       process.usual_thread = __builtin_thread_pointer();
@@ -71,6 +113,30 @@ Thread* Thread::take() {
     own_->lane_.watch().polled(process.system.ticks());
   }
   return own_;
+}
+
+bool Thread::admits(const std::uintptr_t* stack) {
+  const std::uint64_t began = process.system.ticks();
+  const Nesting::Kind kind = nesting_.of(stack, inside_);
+  // A callback that ends in a call of MPI's may have left no frame.
+  if (kind == Nesting::Kind::library && runs_callbacks_ != inside_) return false;
+  if (kind == Nesting::Kind::none) inside_ = runs_callbacks_ = nullptr;
+  lane_.interrupt();
+  lane_.own_time_since(began);
+  return true;
+}
+
+Thread::Outer Thread::suspend() {
+  return {inside_, std::exchange(runs_callbacks_, nullptr), std::exchange(scratch_, nullptr),
+          std::exchange(scratch_bytes_, 0)};
+}
+
+void Thread::resume(const Outer& outer) {
+  std::free(scratch_);
+  inside_ = outer.inside;
+  runs_callbacks_ = outer.runs_callbacks;
+  scratch_ = outer.scratch;
+  scratch_bytes_ = outer.scratch_bytes;
 }
 
 timeline::OpIndex Thread::find_op(const Caller& caller) {

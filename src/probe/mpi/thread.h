@@ -2,6 +2,7 @@
 #pragma once
 
 #include "probe/mpi/call_sites.h"
+#include "probe/mpi/nesting.h"
 #include "probe/mpi/posts.h"
 #include "probe/watch/deadline.h"
 
@@ -27,17 +28,34 @@ class Thread {
   // Null if this call is not to be recorded: recording is off, or MPI made the call itself.
   static Thread* for_call(const std::uintptr_t* stack) {
     if (!process.recording.load(std::memory_order_acquire)) return nullptr;
-    Thread* thread = own_ != nullptr ? own_ : take();
-    return thread != nullptr && !thread->inside(stack) ? thread : nullptr;
+    Thread* thread = own_ != nullptr ? own_ : take(stack);
+    if (thread == nullptr) return nullptr;
+    return likely(thread->inside_ == nullptr) || thread->admits(stack) ? thread : nullptr;
   }
   // Null unless this call is to be recorded, and is a usual one.
   static Thread* for_usual_call(const Caller& caller, Usual& usual);
   static void prepare();
 
   // Around each wrapper, with its caller's stack pointer and then with null.
-  void set_inside(const std::uintptr_t* stack) {
-    inside_ = stack;
-    if (stack != nullptr) return_address_ = stack[-1];
+  void set_inside(const std::uintptr_t* stack) { inside_ = stack; }
+  // What a wrapper has in use while one of the program's callbacks makes a call.
+  struct Outer {
+    const std::uintptr_t* inside;
+    const std::uintptr_t* runs_callbacks;
+    void* scratch;
+    std::size_t scratch_bytes;
+  };
+  // If so, these two go around the wrapper of a call that for_call() has admitted.
+  [[nodiscard]] bool in_callback() const { return inside_ != nullptr; }
+  Outer suspend();
+  void resume(const Outer& outer);
+  // Makes a call in which MPI runs attributes' callbacks, and ends it.
+  int run_with_callbacks(const Plan& plan, auto call) {
+    runs_callbacks_ = inside_;
+    const int result = call();
+    runs_callbacks_ = nullptr;
+    if (lane_.in_call()) leave(plan);
+    return result;
   }
 
   Lane& lane() { return lane_; }
@@ -83,14 +101,13 @@ class Thread {
   void* scratch(std::size_t bytes) { return bytes <= scratch_bytes_ ? scratch_ : grow(bytes); }
 
  private:
-  static Thread* take();
+  // `stack` is null inside MPI_Init.
+  static Thread* take(const std::uintptr_t* stack);
   timeline::OpIndex find_op(const Caller& caller);
   void* grow(std::size_t bytes);
 
-  // An error handler may throw or jump out of a wrapper, whose frame is then gone.
-  [[nodiscard]] bool inside(const std::uintptr_t* stack) const {
-    return stack < inside_ && inside_[-1] == return_address_;
-  }
+  // For a call that is made while another has not returned.
+  bool admits(const std::uintptr_t* stack);
 
   // Returns what the call's first entry posts. Whole copies would keep the plan out of registers.
   static Post number(Plan& plan) {
@@ -117,13 +134,14 @@ class Thread {
   static inline constinit thread_local Thread* own_ [[gnu::tls_model("initial-exec")]] = nullptr;
 
   const std::uintptr_t* inside_ = nullptr;
-  std::uintptr_t return_address_ = 0;
   void* scratch_ = nullptr;
   std::size_t scratch_bytes_ = 0;
   Lane lane_;
   CallSites sites_;
   std::uint16_t index_;
   Thread* next_unused_ = nullptr;
+  const std::uintptr_t* runs_callbacks_ = nullptr;  // The `inside_` of such a call.
+  Nesting nesting_;
 };
 
 // The first lane's Thread lies at a fixed address. Work between two calls empties the cache, and

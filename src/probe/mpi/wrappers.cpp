@@ -1,4 +1,5 @@
 // Makes a wrapper for each row of calls.def, from its model and its declaration in mpi.h.
+#include "probe/mpi/loaded_code.h"
 #include "probe/mpi/mpi4.h"
 #include "probe/mpi/preload/slots.h"
 #include "probe/mpi/request_models.h"
@@ -28,8 +29,17 @@ template <Slot Call, class Model, class... Args>
 [[gnu::flatten, gnu::noinline]] int full_wrapper(Args... args, const std::uintptr_t* stack) {
   const auto real = reinterpret_cast<int (*)(Args...)>(real_calls[Call]);
   Thread* const thread = Thread::for_call(stack);
-  if (thread == nullptr) return real(args...);
-  return run_inside<Model>(*thread, stack, Caller{kCallNames[Call], stack}, real, args...);
+  if (thread == nullptr) {
+    if constexpr (requires { Model::unrecorded(real, args...); }) {
+      return Model::unrecorded(real, args...);
+    }
+    return real(args...);
+  }
+  const Thread::Outer outer = thread->in_callback() ? thread->suspend() : Thread::Outer{};
+  const int result =
+      run_inside<Model>(*thread, stack, Caller{kCallNames[Call], stack}, real, args...);
+  if (outer.inside != nullptr) thread->resume(outer);
+  return result;
 }
 
 template <Slot Call, class Model, class... Args>
@@ -81,7 +91,7 @@ extern "C" [[gnu::visibility("default")]] Wrap lastin_mpi_wrap;
 
 void lastin_mpi_wrap(Slots& slots, IsMpiLayer* is_mpi_layer) {
   real_calls = slots;
-  CallSites::is_mpi_layer = is_mpi_layer;
+  Code::is_mpi_layer = is_mpi_layer;
 #define CALL(name, ...) \
   slots[k##name] = wrapper_like<k##name, __VA_ARGS__>(decltype(&PMPI_##name){});
 #if MPI_VERSION >= 4

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <link.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/utsname.h>
 #include <ucontext.h>
 
@@ -25,6 +26,8 @@ constexpr std::size_t kMostTimers = 512;
 // While more are at work, the overdue thread is waiting for no one in particular.
 constexpr int kMostWorkersInALook = 4;
 constexpr int kWorkerFlag = 1 << 16;
+// The program's handlers run there too, if they ask for a signal stack and it has set none.
+constexpr std::size_t kSignalStackBytes = std::size_t{1} << 20;
 
 struct Timer {
   int id;
@@ -36,6 +39,7 @@ struct LaneSignal {
   std::atomic<int> timer = 0;  // Its id plus 1, while the thread has one.
   // Only the thread knows: during a call such as ppoll, /proc shows that call's mask.
   std::atomic<bool> held = false;
+  void* stack = nullptr;  // It serves the lane's threads in turn.
 };
 
 struct Sampler {
@@ -105,7 +109,7 @@ bool own_the_signal() {
   if (action.sa_handler != SIG_DFL) return action.sa_sigaction == on_signal;
   action.sa_sigaction = on_signal;
   // A look often comes at the same tick as a sample, and must not find the signal blocked by us.
-  action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NODEFER;
+  action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NODEFER | SA_ONSTACK;
   sigfillset(&action.sa_mask);
   sigdelset(&action.sa_mask, kSignal);
   return sigaction(kSignal, &action, nullptr) == 0;
@@ -215,6 +219,27 @@ void prepare_sampler(const Setup& setup) {
   sampler.signals_are_safe =
       std::pair(major, std::strtol(minor + 1, nullptr, 10)) >= std::pair(5L, 10L);
   dl_iterate_phdr(find_openmp, nullptr);
+}
+
+void lend_signal_stack(std::uint16_t lane) {
+  stack_t stack{};
+  if (sigaltstack(nullptr, &stack) != 0 || (stack.ss_flags & SS_DISABLE) == 0) return;
+  void*& memory = sampler.lanes[lane].stack;
+  if (memory == nullptr) {
+    void* const mapped = mmap(nullptr, kSignalStackBytes, PROT_READ | PROT_WRITE,
+                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+    if (mapped == MAP_FAILED) return;
+    memory = mapped;
+  }
+  stack = {.ss_sp = memory, .ss_size = kSignalStackBytes};
+  sigaltstack(&stack, nullptr);
+}
+
+void take_back_signal_stack(std::uint16_t lane) {
+  stack_t stack{};
+  if (sigaltstack(nullptr, &stack) != 0 || stack.ss_sp != sampler.lanes[lane].stack) return;
+  stack.ss_flags = SS_DISABLE;
+  sigaltstack(&stack, nullptr);
 }
 
 void on_progress(std::uint16_t lane) {

@@ -11,6 +11,10 @@ namespace lastin::watch {
 
 // `setup` is never destroyed.
 void prepare_sampler(const Setup& setup);
+// On the lane's own thread, whose stack may be too small for a signal. One that has a signal stack
+// keeps that.
+void lend_signal_stack(std::uint16_t lane);
+void take_back_signal_stack(std::uint16_t lane);
 // On the lane's own thread, which has gone on: it is to get no signal for what is past.
 void on_progress(std::uint16_t lane);
 

@@ -117,6 +117,7 @@ bool add_thread(std::uint16_t lane, const Progress& progress) {
     alarm.timer = timer + 1;
   }
   watchdog.setup.shared->threads[lane] = static_cast<std::int32_t>(syscall(SYS_gettid));
+  lend_signal_stack(lane);
   alarm.progress = &progress;
   return true;
 }
@@ -124,6 +125,7 @@ bool add_thread(std::uint16_t lane, const Progress& progress) {
 void remove_thread(std::uint16_t lane) {
   watchdog.by_lane[lane].progress = nullptr;
   watchdog.setup.shared->threads[lane] = 0;
+  take_back_signal_stack(lane);
 }
 
 void set_alarm(std::uint16_t lane, std::uint64_t in_ticks) {

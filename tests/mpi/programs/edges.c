@@ -361,6 +361,11 @@ int main(int argc, char** argv) {
     steps(1);
   }
   if (IS("communicator_per_step")) communicator_per_step(atoi(argv[2]), atoi(argv[3]));
+  if (IS("communicators_on_cue")) {
+    hang();
+    communicator_per_step(atoi(argv[2]), 0);
+    while (access("go", F_OK) == 0) usleep(1000);
+  }
   if (IS("sudden_end")) sudden_end(argv[2]);
   if (IS("scribble")) scribble((unsigned)atoi(argv[2]));
   if (IS("endless")) endless();

@@ -29,12 +29,16 @@ int redirect_error = 0;
 bool started = false;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
+// Open MPI 4 has the persistent collectives as extensions, under MPIX_.
+bool may_be_extension(std::string_view call) { return call.ends_with("_init"); }
+
 // The slot of the call with this name or profiling name.
 std::optional<std::size_t> slot_named(const char* name) {
   if (name[0] == 'P') ++name;
-  if (std::strncmp(name, "MPI_", 4) != 0) return std::nullopt;
+  if (std::strncmp(name, "MPI", 3) != 0) return std::nullopt;
+  const char* const rest = name + (name[3] == 'X' && may_be_extension(name) ? 4 : 3);
   const auto found = std::ranges::find_if(
-      kCallNames, [&](const char* call) { return std::strcmp(call, name) == 0; });
+      kCallNames, [&](const char* call) { return std::strcmp(call + 3, rest) == 0; });
   return found != kCallNames.end() ? std::optional(found - kCallNames.begin()) : std::nullopt;
 }
 
@@ -114,9 +118,13 @@ std::uintptr_t bind_to_stub(const char* name, std::uintptr_t bound) {
                                                                             : bound;
 }
 
+// As the library has it.
 std::array<char, 64> profiling_name(const char* call) {
   std::array<char, 64> name{'P'};
   std::strncpy(&name[1], call, name.size() - 2);
+  if (library->defines(name.data()) || !may_be_extension(call)) return name;
+  name = {'P', 'M', 'P', 'I', 'X'};
+  std::strncpy(&name[5], call + 3, name.size() - 6);
   return name;
 }
 

@@ -1,0 +1,56 @@
+// What tells apart communicators that are made from the same groups. Members make them in one
+// order, unless threads make several at once. MPI then matches the calls by these arguments.
+//
+// Each has of(), which takes the arguments of a call that has made one, and gives the same on all
+// members. Call it on all of them, and not under lock_calls().
+#pragma once
+
+#include "probe/mpi/posts.h"
+
+namespace lastin::mpi {
+
+inline std::uint64_t id_of(MPI_Comm comm) {
+  const Lock lock = lock_calls();
+  const Communicator* const found = communicators.find(comm);
+  return found != nullptr ? found->id : 0;
+}
+
+// MPI_Comm_create_group.
+struct TagInParent {
+  static int of(MPI_Comm parent, MPI_Group /*group*/, int tag, MPI_Comm* /*made*/) {
+    if (!process.concurrent_anywhere || parent == MPI_COMM_WORLD) return tag;
+    return static_cast<int>(timeline::mixed(id_of(parent), tag));
+  }
+};
+
+template <std::size_t Text>
+struct TextTag {
+  static int of(auto... args) {
+    if (!process.concurrent_anywhere) return 0;
+    return static_cast<int>(timeline::hash_bytes(arg<Text>(args...)));
+  }
+};
+
+// MPI_Intercomm_create. Only the two leaders know, so each tells the other group. All members are
+// in this call, and the program does not have the communicator yet, so none of its calls can meet
+// this one.
+struct LeadersTag {
+  static int of(MPI_Comm local, int leader, MPI_Comm bridge, int other_leader, int tag,
+                const MPI_Comm* made) {
+    if (!process.concurrent_anywhere || !is_within_world(*made)) return 0;
+    int rank = 0;
+    PMPI_Comm_rank(local, &rank);
+    int own = 0;
+    if (rank == leader) {
+      PMPI_Comm_rank(bridge, &rank);
+      const std::uint64_t leaders =
+          timeline::mixed(std::min(rank, other_leader), std::max(rank, other_leader));
+      own = static_cast<int>(timeline::mixed(timeline::mixed(id_of(bridge), leaders), tag) >> 33);
+    }
+    int theirs = 0;
+    PMPI_Allreduce(&own, &theirs, 1, MPI_INT, MPI_MAX, *made);
+    return theirs;
+  }
+};
+
+}  // namespace lastin::mpi

@@ -1,0 +1,43 @@
+// The ranks' meetings inside MPI_Finalize. They are on a communicator of the probe's own, and come
+// after the program's delete callbacks, in which it may still communicate. So no call of the
+// program's can be matched with one, or be waiting behind it.
+#pragma once
+
+#include <mpi.h>
+
+#include <optional>
+
+namespace lastin::mpi {
+
+class LastMeetings {
+ public:
+  // Whether a rank may be in the library's own last meeting without having been called back: Open
+  // MPI leaves out the callbacks after one that fails. It cannot be told from a rank whose callback
+  // is slow, so waits then have a limit.
+#ifdef MPICH
+  static constexpr bool kSomeMayStayAway = false;
+#else
+  static constexpr bool kSomeMayStayAway = true;
+#endif
+
+  // On all ranks, before the program can set an attribute. MPI_Finalize will call `on_finalize`.
+  void prepare(MPI_Comm_delete_attr_function* on_finalize);
+  // Just before MPI_Finalize. It does not wait.
+  void announce();
+
+  // The rest are for `on_finalize`. This gives the least of all ranks' values, or nothing if a rank
+  // has failed or stays away. The limit runs only once all have called MPI_Finalize.
+  std::optional<int> least(int value, int limit_ms);
+  void finish();
+
+ private:
+  bool await(int limit_ms);
+
+  MPI_Comm comm_{};
+  MPI_Request request_{};
+  bool announced_ = false;
+  bool broken_ = false;
+  int value_ = 0;  // A meeting that was given up may still write here.
+};
+
+}  // namespace lastin::mpi

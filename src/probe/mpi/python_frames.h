@@ -1,0 +1,18 @@
+// Reads the calling thread's Python frames without the interpreter's lock, which the program may
+// have given up, and whose holder may be waiting for this thread.
+//
+// A thread's frames cannot change while it is in C, and they keep their code and its names alive.
+// Python's functions for this allocate, so its structures are read directly. They are known for
+// CPython 3.8 to 3.14 with that lock. Under any other there are no frames.
+#pragma once
+
+#include "timeline/segment_writer.h"
+
+namespace lastin::mpi {
+
+bool python_frames_are_known();
+// These take so many frames at most, innermost first. The hash holds within this process.
+std::uint64_t python_stack_hash(std::size_t frames);
+void add_python_frames(timeline::Note& site, std::size_t frames);
+
+}  // namespace lastin::mpi

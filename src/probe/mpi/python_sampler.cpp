@@ -1,0 +1,73 @@
+#include "probe/mpi/python_sampler.h"
+
+#include <dlfcn.h>
+
+#include "probe/mpi/process.h"
+#include "probe/mpi/python_frames.h"
+
+namespace lastin::mpi {
+namespace {
+
+template <class Signature>
+Signature* find(const char* name) {
+  return reinterpret_cast<Signature*>(dlsym(RTLD_DEFAULT, name));
+}
+
+struct Python {
+  int (*running)() = find<int()>("Py_IsInitialized");
+  int (*call_soon)(int (*)(void*), void*) = find<int(int (*)(void*), void*)>("Py_AddPendingCall");
+  void* (*interpreter)() = find<void*()>("PyInterpreterState_Main");
+  // Before 3.13, a main thread that is busy notices such a call only if it is told of a signal.
+  void (*note_signal)(void*) = find<void(void*)>("_PyEval_SignalReceived");
+};
+
+// The probe is loaded from inside MPI_Init, when Python is there.
+const Python python;  // NOLINT(cert-err58-cpp)
+
+// So many fit in a note, however long their names.
+constexpr std::size_t kSampledFrames = 7;
+
+struct SampleRequest {
+  std::atomic<bool> pending = false;
+  timeline::Sample::Header header{};
+  const watch::Progress* progress = nullptr;
+  std::uint32_t serial = 0;
+  timeline::Note frames;
+};
+// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
+constinit SampleRequest sample_request;
+
+int take_python_sample(void* /*unused*/) {
+  if (process.recording && sample_request.progress->serial == sample_request.serial) {
+    timeline::Note& frames = sample_request.frames;
+    frames.clear();
+    add_python_frames(frames, kSampledFrames);
+    process.segment->watched.samples.add([&](timeline::Sample& sample) {
+      sample.header = sample_request.header;
+      sample.header.size = static_cast<std::uint32_t>(frames.view().size());
+      std::ranges::copy(frames.view(), sample.bytes.begin());
+    });
+  }
+  sample_request.pending = false;
+  return 0;
+}
+
+}  // namespace
+
+void ask_python_for_sample(const timeline::Sample::Header& header,
+                           const watch::Progress& progress) {
+  if (!python_frames_are_known() || python.running() == 0 || sample_request.pending.exchange(true))
+    return;
+  sample_request.header = header;
+  sample_request.progress = &progress;
+  sample_request.serial = progress.serial;
+  if (python.call_soon(take_python_sample, nullptr) != 0) sample_request.pending = false;
+}
+
+void prompt_python() {
+  if (sample_request.pending && python.note_signal != nullptr && python.running() != 0) {
+    python.note_signal(python.interpreter());
+  }
+}
+
+}  // namespace lastin::mpi

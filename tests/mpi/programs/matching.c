@@ -1,0 +1,131 @@
+/* matching CASE: calls that two ranks make in different orders, or at different times. Messages fix
+ * who is last. */
+#include <mpi.h>
+#include <pthread.h>
+#include <string.h>
+#include <unistd.h>
+
+#if MPI_VERSION < 4
+#include <mpi-ext.h>
+#define MPI_Barrier_init MPIX_Barrier_init
+#endif
+
+enum { kRounds = 40 };
+static int rank;
+
+static void tell(MPI_Comm comm, int peer) { MPI_Send(NULL, 0, MPI_INT, peer, 0, comm); }
+static void hear(MPI_Comm comm, int peer) {
+  MPI_Recv(NULL, 0, MPI_INT, peer, 0, comm, MPI_STATUS_IGNORE);
+  usleep(200);
+}
+
+/* Each rank starts its own first, so is last at the other's. Then rank 0 is last at a barrier. */
+static void crossed_starts(void) {
+  MPI_Request requests[3];
+  for (int i = 0; i < 2; ++i) MPI_Barrier_init(MPI_COMM_WORLD, MPI_INFO_NULL, &requests[i]);
+  for (int round = 0; round < kRounds; ++round) {
+    MPI_Start(&requests[rank]);
+    tell(MPI_COMM_WORLD, !rank);
+    hear(MPI_COMM_WORLD, !rank);
+    if (rank == 0) hear(MPI_COMM_WORLD, 1);
+    MPI_Start(&requests[!rank]);
+    MPI_Ibarrier(MPI_COMM_WORLD, &requests[2]);
+    if (rank == 1) tell(MPI_COMM_WORLD, 0);
+    MPI_Waitall(3, requests, MPI_STATUSES_IGNORE);
+  }
+  MPI_Request_free(&requests[0]);
+}
+
+/* In each round on a new communicator, which is freed before its request. */
+static void remade_starts(void) {
+  for (int round = 0; round < kRounds; ++round) {
+    MPI_Comm comm;
+    MPI_Request request;
+    MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+    MPI_Barrier(comm);
+    MPI_Barrier_init(comm, MPI_INFO_NULL, &request);
+    MPI_Start(&request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    MPI_Request_free(&request);
+    MPI_Comm_free(&comm);
+  }
+}
+
+static struct Component {
+  MPI_Comm own, leaders;
+  int late;
+} components[2];
+
+static void* couple(void* component) {
+  const struct Component* const self = component;
+  MPI_Comm bridge;
+  MPI_Request request;
+  MPI_Intercomm_create(self->own, 0, self->leaders, !rank, self->late, &bridge);
+  MPI_Comm_set_name(bridge, self->late == 0 ? "ocean" : "ice");
+  if (rank == self->late) hear(bridge, 0);
+  MPI_Ibarrier(bridge, &request);
+  if (rank != self->late) tell(bridge, 0);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Comm_free(&bridge);
+  return NULL;
+}
+
+static void bridges_of_threads(void) {
+  pthread_t threads[2];
+  for (int i = 0; i < 2; ++i) {
+    components[i].late = i;
+    MPI_Comm_split(MPI_COMM_WORLD, rank, 0, &components[i].own);
+    MPI_Comm_dup(MPI_COMM_WORLD, &components[i].leaders);
+  }
+  for (int round = 0; round < 5 * kRounds; ++round) {
+    for (int i = 0; i < 2; ++i) pthread_create(&threads[i], NULL, couple, &components[i ^ rank]);
+    for (int i = 0; i < 2; ++i) pthread_join(threads[i], NULL);
+  }
+}
+
+static void* meet_after(void* delay_us) {
+  usleep(*(int*)delay_us);
+  MPI_Barrier(MPI_COMM_WORLD);
+  return NULL;
+}
+
+/* Each step is a new thread's. Rank 1 is late in step 30, before that thread's first call. */
+static void new_threads(void) {
+  for (int step = 0; step < kRounds; ++step) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, meet_after, &(int){rank == 1 && step == 30 ? 500000 : 2000});
+    pthread_join(thread, NULL);
+  }
+}
+
+/* Rank 0 names the first once the file "go" exists. */
+static void names(void) {
+  MPI_Comm late, renamed, reserved;
+  MPI_Comm_dup(MPI_COMM_WORLD, &late);
+  MPI_Barrier(MPI_COMM_WORLD);
+  while (rank == 0 && access("go", F_OK) != 0) usleep(1000);
+  MPI_Comm_set_name(late, "ocean");
+  MPI_Barrier(late);
+  MPI_Comm_dup(MPI_COMM_WORLD, &renamed);
+  MPI_Comm_set_name(renamed, "setup");
+  MPI_Barrier(renamed);
+  MPI_Comm_set_name(renamed, "ice");
+  MPI_Comm_dup(MPI_COMM_WORLD, &reserved);
+  MPI_Comm_set_name(reserved, "(steps) of mine");
+  MPI_Barrier(reserved);
+}
+
+int main(int argc, char** argv) {
+#define IS(name) (strcmp(argv[1], name) == 0)
+  int provided;
+  MPI_Init_thread(&argc, &argv,
+                  IS("bridges") || IS("new_threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
+                  &provided);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (IS("crossed_starts")) crossed_starts();
+  if (IS("remade_starts")) remade_starts();
+  if (IS("bridges")) bridges_of_threads();
+  if (IS("new_threads")) new_threads();
+  if (IS("names")) names();
+  return MPI_Finalize();
+}
