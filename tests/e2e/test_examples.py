@@ -75,8 +75,12 @@ def test_the_demo_explains_the_injected_step(lastin):
     assert demo.returncode == 0, err
     assert "momentum" in out.partition("$ lastin why step 170 ")[2]
     [record] = lastin.json("why", "step", 170, "--store", "demo-data")
-    for link in (record["cause"], record["chain"][-1]):
+    delayed, *before = record["chain"][record["cause"]["link"]:]
+    for link in (record["cause"], delayed):
         assert (link["op"], link["node"]) == ("momentum", 5)
+    # The program's thread can be kept from its core, and spawn the op after the step has begun.
+    assert {(link["op"], link["node"]) for link in before} == (
+        {("(main)", 5)} if delayed["delayed_by"] == "spawn" else set())
     assert "$ lastin why step 120 --run channel " in out
     [storm] = lastin.json("why", "step", 120, "--run", "channel", "--store", "demo-data")
     assert any(cause["node"] == 3 and frame["function"] == "convective_adjustment"
