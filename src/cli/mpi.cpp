@@ -30,17 +30,12 @@ std::string joined(const std::string& first, char separator, const std::string& 
 // Open MPI passes on to other hosts only what it is told to, and -x counts for just one of several
 // coupled programs. Each version ignores the other's list.
 Variables with_open_mpi_lists(const Variables& passed_on) {
-  // Version 4 refuses its public list beside -x, but not the one behind -x.
-  const char* list_4 = "OMPI_MCA_mca_base_env_list";
-  if (variable(list_4).empty()) list_4 = "OMPI_MCA_mca_base_env_list_internal";
+  const char* list_4 = "LASTIN_PASS_ON";  // See probe/mpi/preload/open_mpi_lists.cpp.
   const char* list_5 = "PMIX_MCA_pmdl_ompi_include_envars";
   Variables all = passed_on;
-  all[list_4] = variable(list_4);
   all[list_5] = joined(variable(list_5), ',', "OMPI_*,OPAL_*");  // Its default.
   for (const auto& [name, value] : passed_on) {
-    // Given a bare name, version 4 takes any = in the value for the end of another name.
-    all[list_4] = joined(all[list_4], ';', fmt::format("{}={}", name, value));
-    all[list_5] = joined(all[list_5], ',', name);
+    for (const char* list : {list_4, list_5}) all[list] = joined(all[list], ',', name);
   }
   return all;
 }
@@ -76,15 +71,15 @@ Termination record(const MpiArguments& arguments) {
   RunSetup setup(arguments.recording);
   JobResult job = run_job(setup, Meeting::through_mpi, keeping_preload(arguments.command, library),
                           with_open_mpi_lists(variables));
-  if (job.runs.empty() && job.ending.status == 0 && setup.settings().profile) {
+  if (!job.last_run && job.folder_answered && job.ending.status == 0 && setup.settings().profile) {
     job.ending.how =
         "nothing was recorded; unless a line above says why, no MPI call was intercepted: the "
         "program must link MPI as a shared library, and be started with LD_PRELOAD kept";
   }
   // The job has waited for silent collectors already. A folder can be read without them.
   const StoreAddress& store = arguments.recording.store;
-  if (!job.runs.empty() && (job.store_answered || store.collectors.empty())) {
-    print_closing_lines(store, job.runs.back());
+  if (job.last_run && (job.store_answered || store.collectors.empty())) {
+    print_closing_lines(store, *job.last_run);
   }
   return job.ending;
 }

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/error.h"
 #include "job/environment.h"
 
 namespace lastin::cli {
@@ -21,6 +22,31 @@ CLI::Option* add_number_option(CLI::App& command, const std::string& flag, doubl
   return command.add_option_function<double>(flag, check_and_set, help)
       ->type_name("X")
       ->default_str(fmt::to_string(initial));
+}
+
+// Once the flags are parsed. CLI11's own way passes over some bad values in silence, and would set
+// a variable for the store against a flag for collectors.
+void take_missing_from_variables(CLI::App& command) {
+  const auto take = [&](const char* flag, const char* name) {
+    CLI::Option& option = *command.get_option(flag);
+    const std::string value = variable(name);
+    if (option.count() > 0 || value.empty()) return;
+    try {
+      option.add_result(value)->run_callback();
+    } catch (const CLI::ParseError& error) {
+      throw BadInput(fmt::format("{} is \"{}\": {}", name, value, error.what()));
+    }
+  };
+  take("--run", kRunVariable);
+  take("--profile", kProfileVariable);
+  take("--leftover-dir", kLeftoverVariable);
+  take("--key-file", kKeyFileVariable);
+  for (const NumericSetting& one : numeric_settings()) take(one.flag, one.variable);
+  if (command.count("--store") == 0) take("--collectors", kCollectorsVariable);
+  if (command.count("--collectors") == 0) return take("--store", kStoreVariable);
+  if (command.count("--key-file") == 0) {
+    throw BadInput(fmt::format("{} needs --key-file or {}", kCollectorsVariable, kKeyFileVariable));
+  }
 }
 
 }  // namespace
@@ -132,6 +158,7 @@ void add_recording_options(CLI::App& command, std::string& name, RunSettings& se
                   "Where to leave undelivered records for `lastin recover`")
       ->check(CLI::ExistingDirectory)
       ->default_str(".");
+  command.callback([&command] { take_missing_from_variables(command); });
 }
 
 }  // namespace lastin::cli

@@ -17,7 +17,8 @@ void add_run_option(CLI::App& command, std::string& name);
 void add_json_flag(CLI::App& command, bool& json);
 // --network and --ports.
 void add_network_options(CLI::App& command, RunSettings& settings);
-// --run for a new run, --profile, --buffer-records, --tie-us and the rest of RunSettings.
+// --run for a new run, --profile, --buffer-records, --tie-us and the rest of RunSettings. Call it
+// after add_store_options(). A variable stands in for each of their flags that is not given.
 void add_recording_options(CLI::App& command, std::string& name, RunSettings& settings);
 // --hosts, --host-index, --port and --grace.
 void add_placement_options(CLI::App& command, PlacementOptions& options);

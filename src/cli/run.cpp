@@ -25,7 +25,7 @@ Termination run(const RunArguments& arguments) {
   check_program(arguments.command.front());
   RunSetup setup(arguments.recording);
   JobResult job = run_job(setup, Meeting::in_leftover_dir, arguments.command);
-  if (job.runs.empty() && job.ending.status == 0) {
+  if (!job.last_run && job.folder_answered && job.ending.status == 0) {
     job.ending.how =
         "nothing was recorded, since no node joined; give -n N, or for MPI use `lastin mpi`";
   }

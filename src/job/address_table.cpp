@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "clock/calendar.h"
@@ -44,13 +45,26 @@ void check_placement(const RunInfo& run) {
 // Collectors are left out, since machines may know them by different names.
 std::uint64_t hash_of(const Offer& offer, const RunSettings& settings, std::uint32_t parties) {
   return hash_name(fmt::format("{} {} {} {} {} {} {}", kWireVersion, offer.job_hash, parties,
-                               settings.profile, settings.collectors.size(), settings.tie_ns,
-                               settings.fan_in));
+                               settings.profile || offer.gave_up_store, settings.collectors.size(),
+                               settings.tie_ns, settings.fan_in));
+}
+
+// The first party among those whose settings are the most common, and their hash.
+std::pair<std::uint32_t, std::uint64_t> most_usual(const Entries& offers) {
+  const auto hash_in = [](const std::string& offer) {
+    return ByteReader(offer).fixed<std::uint64_t>();
+  };
+  std::unordered_map<std::uint64_t, std::size_t> counts;
+  for (const auto& [party, offer] : offers) ++counts[hash_in(offer)];
+  const auto usual = std::ranges::max_element(
+      offers, {}, [&](const auto& entry) { return counts[hash_in(entry.second)]; });
+  return {usual->first, hash_in(usual->second)};
 }
 
 AddressTable assemble(const Parties::Party& self,
-                      const std::map<std::uint32_t, std::string>& offers, std::uint64_t hash,
-                      RunInfo run, std::vector<std::string>& collector_offers) {
+                      const std::map<std::uint32_t, std::string>& offers, RunInfo run,
+                      std::vector<std::string>& collector_offers) {
+  const auto [usual, hash] = most_usual(offers);
   AddressTable table{std::move(run)};
   std::unordered_map<std::string_view, std::size_t> hosts;
   for (std::uint32_t party = 0; party < self.count; ++party) {
@@ -60,10 +74,11 @@ AddressTable assemble(const Parties::Party& self,
     }
     ByteReader in(offers.at(party));
     if (in.fixed<std::uint64_t>() != hash) {
-      throw BadInput(fmt::format(
-          "{0} {1} was started unlike {0} 0; give all the same lastin, hosts, nodes, workload and "
-          "flags",
-          self.noun, party));
+      throw BadInput(
+          fmt::format("{0} {1} was started unlike {0} {2}; give all the same lastin, hosts, nodes, "
+                      "workload and "
+                      "flags",
+                      self.noun, party, usual));
     }
     const auto [host, is_new] = hosts.emplace(in.text(), hosts.size());
     const std::string_view collector = in.text();
@@ -141,7 +156,7 @@ AddressTable agree_on_addresses(Parties& parties, const Offer& mine, const RunSe
   if (parties.self().index == 0) {
     try {
       std::vector<std::string> by_host;
-      AddressTable table = assemble(parties.self(), offers, hash, std::move(run), by_host);
+      AddressTable table = assemble(parties.self(), offers, std::move(run), by_host);
       approve(table);
       if (mine.collectors != nullptr)
         table.collectors = mine.collectors->choose(table.run, by_host);

@@ -33,6 +33,7 @@ struct Offer {
   std::vector<sockaddr_in> addresses;
   std::uint64_t job_hash = 0;  // Of whatever else must be the same everywhere.
   JobCollectors* collectors = nullptr;
+  bool gave_up_store = false;  // Profiling is off only for that, so it is off for all.
 };
 
 // Returns the same address table on every party, or throws on all. Only party 0's `run` counts, and

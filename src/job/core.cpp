@@ -30,8 +30,8 @@ void Core::on_transmit_stamp(NodeId to, std::uint64_t stamp, const Stamp& sent) 
   mesh_.on_transmit_stamp(to, stamp, sent);
 }
 
-void Core::on_exit_notice(const FailureReason& reason) {
-  if (!stopped()) lifecycle_.on_exit_notice(reason);
+void Core::on_exit_notice(const FailureReason& reason, bool clean) {
+  if (!stopped()) lifecycle_.on_exit_notice(reason, clean);
 }
 
 void Core::on_message(MessageType type, const Envelope& envelope, ByteReader& in) {

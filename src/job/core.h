@@ -21,7 +21,7 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   // The host calls these, and flush() after each batch of them.
   void on_datagram(std::string_view datagram, const Stamp& received);
   void on_transmit_stamp(NodeId to, std::uint64_t stamp, const Stamp& sent);
-  void on_exit_notice(const FailureReason& reason);
+  void on_exit_notice(const FailureReason& reason, bool clean = false);
   [[nodiscard]] LocalTime next_timer() const;
   void on_timer();
   // It delivers at most `limit` of the profiler's deferred messages, and sends their results only

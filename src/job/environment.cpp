@@ -20,10 +20,6 @@
 namespace lastin {
 namespace {
 
-constexpr const char* kCollectorsVariable = "LASTIN_COLLECTORS";
-constexpr const char* kStoreVariable = "LASTIN_STORE";
-constexpr const char* kProfileVariable = "LASTIN_PROFILE";
-constexpr const char* kLeftoverVariable = "LASTIN_LEFTOVER_DIR";
 constexpr std::string_view kRunFilePrefix = "run-";
 
 template <auto field, Nanos unit = 1>
@@ -136,6 +132,12 @@ RunSettings settings_from_environment() {
       one.set(settings, *value);
   }
   return settings;
+}
+
+std::uint64_t hash_of_shared_settings(const RunSettings& settings) {
+  std::string all = fmt::format("{} {}", settings.profile, settings.transport == Transport::udp);
+  for (const NumericSetting& one : kNumericSettings) all += fmt::format(" {}", one.get(settings));
+  return hash_name(all);
 }
 
 std::optional<Rank> launched_rank() {

@@ -19,6 +19,10 @@ using Variables = std::map<std::string, std::string>;
 
 inline constexpr const char* kKeyFileVariable = "LASTIN_KEY_FILE";
 inline constexpr const char* kRunVariable = "LASTIN_RUN";
+inline constexpr const char* kCollectorsVariable = "LASTIN_COLLECTORS";
+inline constexpr const char* kStoreVariable = "LASTIN_STORE";
+inline constexpr const char* kProfileVariable = "LASTIN_PROFILE";
+inline constexpr const char* kLeftoverVariable = "LASTIN_LEFTOVER_DIR";
 inline constexpr const char* kProgramVariable = "LASTIN_PROGRAM";
 // The loopback_id() of a launcher whose own collectors are those in the settings.
 inline constexpr const char* kLoopbackVariable = "LASTIN_COLLECTORS_ON";
@@ -47,6 +51,8 @@ std::span<const NumericSetting> numeric_settings();
 
 Variables to_variables(const RunSettings& settings);
 RunSettings settings_from_environment();
+// Of those that all hosts must give alike. Paths, networks and ports may be a host's own.
+std::uint64_t hash_of_shared_settings(const RunSettings& settings);
 
 // A process's place in a job of one of job/launchers.h.
 struct Rank {

@@ -15,10 +15,11 @@ constexpr char kNoticeMark = 0;
 }  // namespace
 
 void send_exit_notice(std::string_view key, RunId run, std::span<const sockaddr_in> survivors,
-                      const FailureReason& reason) {
+                      const ExitNotice& notice) {
   ByteWriter out;
   out.u8(kNoticeMark);
-  reason.encode(out);
+  notice.reason.encode(out);
+  out.u8(notice.clean ? 1 : 0);
   out.fixed(Signer(key, run).sign(out.view()));
   const Fd sender(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
   for (const sockaddr_in& survivor : survivors) {
@@ -27,10 +28,10 @@ void send_exit_notice(std::string_view key, RunId run, std::span<const sockaddr_
   }
 }
 
-std::optional<FailureReason> decode_exit_notice(std::string_view bytes) try {
+std::optional<ExitNotice> decode_exit_notice(std::string_view bytes) try {
   if (!bytes.starts_with(kNoticeMark)) return std::nullopt;
   ByteReader in(bytes.substr(1));
-  return FailureReason::decode(in);
+  return ExitNotice{FailureReason::decode(in), !in.done() && in.u8() != 0};
 } catch (const Malformed&) {
   return std::nullopt;
 }

@@ -103,8 +103,7 @@ void Lifecycle::answer_census() {
     out.id(tally_.stranded.first);
     mesh_.send(*parent_, out.view());
   } else if (last_census_) {
-    tell_children(mesh_.compose(MessageType::stop));
-    end(0);
+    stop();
   } else if (!suspicion_) {
     const bool delivered = std::ranges::all_of(
         tally_.work, [](const WorkCount& count) { return count.sent == count.received; });
@@ -117,6 +116,11 @@ void Lifecycle::answer_census() {
       census_pause_ns_ = std::clamp(2 * census_pause_ns_, kLeastCensusPauseNs, kMostCensusPauseNs);
     due_ = mesh_.now() + (confirming_ ? 0 : census_pause_ns_);
   }
+}
+
+void Lifecycle::stop() {
+  tell_children(mesh_.compose(MessageType::stop));
+  end(0);
 }
 
 void Lifecycle::end(Nanos linger_ns) {
@@ -184,7 +188,9 @@ void Lifecycle::stop_recording(const std::string& reason) {
   if (parent_) mesh_.send(*parent_, out.view());
 }
 
-void Lifecycle::on_exit_notice(const FailureReason& reason) {
+void Lifecycle::on_exit_notice(const FailureReason& reason, bool clean) {
+  // All work is done and this node has said its last. The word to stop is held up, or was lost.
+  if (clean && last_census_ && !untallied_) return ending() ? void() : stop();
   if (ending() || !previous_tally_ || !parent_ || !listener_.idle()) return fail(reason);
   // The node may have left because the run is over, with that news still on its way here.
   if (!std::exchange(suspicion_, reason)) due_ = mesh_.now() + kFarewellNs;
@@ -216,8 +222,7 @@ bool Lifecycle::on_message(MessageType type, NodeId from, ByteReader& in) {
     tally_.stranded.add({in.varint(), in.node()});
     --*untallied_;
   } else if (type == MessageType::stop) {
-    tell_children(mesh_.compose(MessageType::stop));
-    end(0);
+    stop();
   } else {
     stop_recording(std::string(in.text()));
   }

@@ -48,7 +48,8 @@ class Lifecycle {
   void fail(const FailureReason& reason);
   // Fails the run for what the detector has observed.
   void time_out(Nanos timeout_ns) { fail({detector_.silence(), timeout_ns}); }
-  void on_exit_notice(const FailureReason& reason);
+  // As in job/exit_notice.h.
+  void on_exit_notice(const FailureReason& reason, bool clean);
   // The first reason stands, and is told to every node. The run goes on.
   void stop_recording(const std::string& reason);
 
@@ -88,6 +89,7 @@ class Lifecycle {
   void learn(const FailureReason& reason, std::optional<NodeId> from);
   void halt();
   void tell_failure();
+  void stop();
   void end(Nanos linger_ns);
 
   const Layout& layout_;

@@ -94,7 +94,7 @@ void PosixHost::receive_from_socket(Core& core) {
   for (int batch = 0; batch < kMaxBatches; ++batch) {
     for (const auto& [bytes, stamp] : port_.receive()) {
       if (const auto notice = decode_exit_notice(bytes)) {
-        core.on_exit_notice(*notice);
+        core.on_exit_notice(notice->reason, notice->clean);
       } else if (!bytes.empty() && !shared_.on_offer(bytes)) {
         shared_.receive_before(stamp.estimate, take);
         take(bytes, stamp);

@@ -1,7 +1,6 @@
 #include "job/rendezvous.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 
 #include <thread>
 
@@ -20,10 +19,10 @@ constexpr std::size_t kMaxStrangers = 32;
 constexpr auto kGreetingLimit = 5s;
 constexpr std::string_view kLateRemedy = "check that it was started, or raise the node timeout";
 
-bool has_event(int fd, short events) {
-  pollfd watched{fd, events};
-  return poll(&watched, 1, 0) > 0;
-}
+// A party that waits for a child tells its parent so this often, until it is heard.
+constexpr auto kWaitingPeriod = 500ms;
+// No entries begin so, since party 0 is nobody's child.
+constexpr char kNewsMark = 0;
 
 }  // namespace
 
@@ -50,30 +49,61 @@ Rendezvous::Rendezvous(Party self, std::string_view key, Fd listener, const Find
     : self_(self) {
   // A key of its own, so that a collector is not taken for a party.
   const std::string own_key = "rendezvous " + std::string(key);
-  if (self.has_children()) accept_children(own_key, listener, deadline);
+  if (self.has_children()) accept_children(own_key, listener, find_parent, deadline);
   listener = Fd();
   if (self.index != 0) call_parent(own_key, find_parent, deadline);
 }
 
-void Rendezvous::accept_children(std::string_view key, const Fd& listener, Deadline deadline) {
+void Rendezvous::accept_children(std::string_view key, const Fd& listener,
+                                 const FindParent& find_parent, Deadline deadline) {
   const std::uint32_t first = self_.index * kFanOut + 1;
   const std::uint32_t end = std::min(first + kFanOut, self_.count);
   StreamAcceptor acceptor(listener, std::string(key), kMaxAddressTableBytes, kMaxStrangers);
+  std::map<std::uint32_t, std::uint32_t> awaited_by;
+  std::uint32_t told = 0;
   while (children_.size() < end - first) {
-    std::optional<Stream> caller = acceptor.accept(deadline);
+    std::optional<Stream> caller =
+        acceptor.accept(std::min(deadline, Clock::now() + kWaitingPeriod));
     if (!caller) {
       std::uint32_t missing = first;
       while (children_.contains(missing)) ++missing;
-      throw std::runtime_error(
-          fmt::format("{} {} did not join the run in time; {}", self_.noun, missing, kLateRemedy));
+      if (awaited_by.contains(missing)) missing = awaited_by[missing];
+      if (Clock::now() >= deadline) {
+        throw std::runtime_error(fmt::format("{} {} did not join the run in time; {}", self_.noun,
+                                             missing, kLateRemedy));
+      }
+      if (self_.index != 0 && missing != told && tell_parent_of(missing, key, find_parent))
+        told = missing;
+      continue;
     }
     const auto greeting = caller->receive(std::min(deadline, Clock::now() + kGreetingLimit));
-    if (!greeting || greeting->size() != sizeof self_.index) continue;
-    const auto index = ByteReader(*greeting).fixed<std::uint32_t>();
+    if (!greeting || greeting->size() < sizeof self_.index) continue;
+    ByteReader in(*greeting);
+    const auto index = in.fixed<std::uint32_t>();
+    if (in.remaining() == sizeof index) {
+      awaited_by[index] = in.fixed<std::uint32_t>();
+      caller->send("", deadline);
+    }
+    if (greeting->size() != sizeof index) continue;
     if (index < first || index >= end || children_.contains(index)) continue;
     caller->send("", deadline);
     children_.emplace(index, std::move(*caller));
   }
+}
+
+// Otherwise the parent would name this party, which calls only once all below it have come.
+bool Rendezvous::tell_parent_of(std::uint32_t missing, std::string_view key,
+                                const FindParent& find_parent) const try {
+  const auto address = find_parent();
+  if (!address) return false;
+  ByteWriter greeting;
+  greeting.fixed(self_.index);
+  greeting.fixed(missing);
+  Stream parent = Stream::connect(*address, key, kMaxAddressTableBytes);
+  parent.send(greeting.str());
+  return parent.receive(Clock::now() + kWaitingPeriod).has_value();
+} catch (const StreamError&) {
+  return false;
 }
 
 void Rendezvous::call_parent(std::string_view key, const FindParent& find_parent,
@@ -107,8 +137,14 @@ void Rendezvous::call_parent(std::string_view key, const FindParent& find_parent
 std::map<std::uint32_t, std::string> Rendezvous::gather(std::string mine, Deadline deadline) {
   Entries entries{{self_.index, std::move(mine)}};
   for (auto& [index, link] : children_) {
-    entries.merge(decode_entries(link.receive(deadline).value_or("")));
+    while (!early_.contains(index)) {
+      std::optional<std::string> message = link.receive(deadline);
+      if (message && message->starts_with(kNewsMark)) continue;
+      early_[index] = std::move(message).value_or("");
+    }
+    entries.merge(decode_entries(early_[index]));
   }
+  early_.clear();
   if (parent_) parent_->send(encode_entries(entries), deadline);
   return entries;
 }
@@ -126,12 +162,30 @@ std::string Rendezvous::broadcast(std::string message, Deadline deadline) {
   return message;
 }
 
-std::optional<std::uint32_t> Rendezvous::departed() const {
-  if (parent_ && has_event(parent_->fd(), POLLRDHUP)) return self_.parent();
-  for (const auto& [index, link] : children_) {
-    if (has_event(link.fd(), POLLRDHUP)) return index;
-  }
-  return std::nullopt;
+void Rendezvous::tell_neighbours(const std::string& news) {
+  if (parent_) parent_->send(kNewsMark + news, Clock::now());
+  for (auto& [index, link] : children_) link.send(kNewsMark + news, Clock::now());
+}
+
+std::vector<std::pair<std::uint32_t, std::string>> Rendezvous::take_news() {
+  std::vector<std::pair<std::uint32_t, std::string>> news;
+  const auto listen_to = [&](std::uint32_t index, Stream& link) {
+    if (unlinked_.contains(index)) return;
+    try {
+      while (std::optional<std::string> message = link.pump()) {
+        if (message->starts_with(kNewsMark)) {
+          news.emplace_back(index, message->substr(1));
+        } else {
+          early_[index] = std::move(*message);
+        }
+      }
+    } catch (const StreamError&) {
+      unlinked_.insert(index);
+    }
+  };
+  if (parent_) listen_to(self_.parent(), *parent_);
+  for (auto& [index, link] : children_) listen_to(index, link);
+  return news;
 }
 
 }  // namespace lastin

@@ -5,7 +5,9 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "net/stream.h"
 
@@ -52,16 +54,26 @@ class Rendezvous final : public Parties {
   [[nodiscard]] const Party& self() const override { return self_; }
   std::map<std::uint32_t, std::string> gather(std::string mine, Deadline deadline) override;
   std::string broadcast(std::string message, Deadline deadline) override;
-  // A neighbour that has closed its link, if any has.
-  [[nodiscard]] std::optional<std::uint32_t> departed() const;
+
+  // For the time after the meeting. None waits for a neighbour.
+  void tell_neighbours(const std::string& news);
+  // With the neighbour that told each.
+  std::vector<std::pair<std::uint32_t, std::string>> take_news();
+  // The neighbours whose links take_news() has found closed or broken.
+  [[nodiscard]] const std::set<std::uint32_t>& unlinked() const { return unlinked_; }
 
  private:
-  void accept_children(std::string_view key, const Fd& listener, Deadline deadline);
+  void accept_children(std::string_view key, const Fd& listener, const FindParent& find_parent,
+                       Deadline deadline);
+  bool tell_parent_of(std::uint32_t missing, std::string_view key,
+                      const FindParent& find_parent) const;
   void call_parent(std::string_view key, const FindParent& find_parent, Deadline deadline);
 
   Party self_;
   std::map<std::uint32_t, Stream> children_;
   std::optional<Stream> parent_;
+  std::set<std::uint32_t> unlinked_;
+  Entries early_;  // For gather(), found among the news.
 };
 
 }  // namespace lastin

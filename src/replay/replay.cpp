@@ -82,9 +82,10 @@ void add_up(Launch& launch, const Results& results, ReplayOutcome& outcome) {
   mine.fixed(results.times);
   const auto reports = launch.collect(mine.str());
   if (launch.local_nodes().first == 0 && reports.size() < launch.address_table().run.hosts.size()) {
-    outcome.status = 1;
+    // The run has finished, so this may only be a link that was lost.
+    outcome.status = launch.any_failed() ? 1 : 0;
     outcome.failure =
-        "not every host reported a clean end; see their own errors, and `lastin runs`";
+        "not every host reported a clean end, so the counts are not whole; see `lastin runs`";
   }
   for (const auto& [host, report] : reports) {
     ByteReader in(report);

@@ -16,7 +16,7 @@ namespace {
 
 // The launcher's death closes the lifeline. A parent-death signal alone would miss the children's
 // own children, such as a program under a wrapper script.
-[[noreturn]] void guard(int lifeline) {
+[[noreturn]] void guard(int lifeline, const Family& family) {
   setpgid(0, 0);
   prctl(PR_SET_NAME, "lastin-guard");
   sigset_t all;
@@ -28,11 +28,23 @@ namespace {
   close_all_but({});
   char unused = 0;
   [[maybe_unused]] const ssize_t count = read(STDIN_FILENO, &unused, 1);
-  kill(0, SIGTERM);
-  kill(0, SIGCONT);
+  const auto signal_all = [&](int signal) {
+    for (const pid_t member : family.members(getpid())) {
+      if (getpgid(member) != getpid()) kill(member, signal);
+    }
+    kill(0, signal);
+  };
+  signal_all(SIGTERM);
+  signal_all(SIGCONT);
   sleep(1);
-  kill(0, SIGKILL);
+  signal_all(SIGKILL);
   _exit(0);
+}
+
+std::vector<int> signals_for_the_job() {
+  std::vector<int> signals{SIGQUIT, SIGALRM, SIGURG, SIGXCPU};
+  for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) signals.push_back(signal);
+  return signals;
 }
 
 Termination ending_of(int status) {
@@ -46,20 +58,25 @@ Termination ending_of(int status) {
 
 }  // namespace
 
-Children::Children(int death_signal) : death_signal_(death_signal) {
+Children::Children(Kind kind)
+    : kind_(kind),
+      at_terminal_(kind == Kind::launcher && tcgetpgrp(STDIN_FILENO) >= 0),
+      signals_(signals_for_the_job()) {
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const Fd watched(ends[0]);
   lifeline_ = Fd(ends[1]);
   guardian_ = signals_.fork();
-  if (guardian_ == 0) guard(watched.get());
+  if (guardian_ == 0) guard(watched.get(), family_);
   setpgid(guardian_, guardian_);
 }
 
 Children::~Children() {
-  signal(SIGKILL);
+  // What a job script leaves running is its own business.
+  if (are_nodes() || alive_ > 0) signal_all(SIGKILL);
+  kill(guardian_, SIGKILL);
   for (const Child& child : children_) {
-    if (child.pid != 0) waitpid(child.pid, nullptr, 0);
+    if (child.pid != 0 && kill(child.pid, SIGKILL) == 0) waitpid(child.pid, nullptr, 0);
   }
   waitpid(guardian_, nullptr, 0);
 }
@@ -69,17 +86,19 @@ void Children::start(const std::function<void()>& body) {
   const pid_t pid = signals_.fork();
   if (pid == 0) run_child(body, launcher);
   // Both sides do this, since either may run first.
-  setpgid(pid, guardian_);
+  if (!at_terminal_) setpgid(pid, guardian_);
   children_.push_back({pid});
   ++alive_;
 }
 
 void Children::run_child(const std::function<void()>& body, pid_t launcher) {
-  setpgid(0, guardian_);
-  prctl(PR_SET_PDEATHSIG, death_signal_);
+  if (!at_terminal_) setpgid(0, guardian_);
+  family_.join();
+  // SIGTERM lets another launcher end its ranks, which may be on other machines.
+  prctl(PR_SET_PDEATHSIG, are_nodes() ? SIGKILL : SIGTERM);
   if (getppid() != launcher) _exit(1);
   // Reading the terminal from this group would stop the process.
-  if (!children_.empty() || isatty(STDIN_FILENO) != 0) {
+  if (are_nodes() && (!children_.empty() || isatty(STDIN_FILENO) != 0)) {
     dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
   }
   try {
@@ -121,10 +140,33 @@ void Children::check_on(Child& child, std::vector<Exit>& exits) {
   --alive_;
 }
 
-void Children::signal(int signal) const {
-  kill(-guardian_, signal);
+std::vector<pid_t> Children::signal_groups(int signal) const {
+  std::vector<pid_t> groups{guardian_};
   for (const Child& child : children_) {
-    if (child.pid != 0 && getpgid(child.pid) == child.pid) kill(-child.pid, signal);
+    if (child.pid != 0 && getpgid(child.pid) == child.pid) groups.push_back(child.pid);
+  }
+  for (const pid_t group : groups) kill(-group, signal);
+  return groups;
+}
+
+void Children::pass_on(const Signals::Caught& caught) const {
+  const int signal = caught.signal;
+  signal_groups(signal);
+  const bool typed =
+      caught.from_kernel && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP);
+  if (!at_terminal_ || typed) return;
+  std::vector<pid_t> all = family_.members(guardian_);
+  const pid_t child = children_.front().pid;
+  if (child != 0 && std::ranges::count(all, child) == 0) all.push_back(child);
+  for (const pid_t one : all) {
+    if (getpgid(one) == getpgrp()) kill(one, signal);
+  }
+}
+
+void Children::signal_all(int signal) const {
+  const std::vector<pid_t> groups = signal_groups(signal);
+  for (const pid_t member : family_.members(guardian_)) {
+    if (std::ranges::count(groups, getpgid(member)) == 0) kill(member, signal);
   }
 }
 

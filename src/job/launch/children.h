@@ -1,5 +1,5 @@
-// The processes that a launcher starts. They form a process group that ends with this object, or
-// with the launcher however it dies, and so do their own children.
+// The processes that a launcher starts. They and their descendants end with the launcher if that is
+// killed, and nodes also with this object.
 #pragma once
 
 #include <array>
@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "job/environment.h"
+#include "job/launch/family.h"
 #include "job/launch/shared.h"
 #include "job/launch/signals.h"
 
@@ -31,14 +32,17 @@ class Children {
     bool signalled_by_launcher = false;
   };
 
-  // A child gets `death_signal` at once if the launcher dies.
-  explicit Children(int death_signal);
+  enum class Kind : std::uint8_t {
+    nodes,    // Only the first reads the launcher's input, and only if that is no terminal.
+    launcher  // The user's, such as mpirun. It has the input and the terminal, as it would alone.
+  };
+
+  explicit Children(Kind kind);
   ~Children();
   Children(const Children&) = delete;
   Children& operator=(const Children&) = delete;
 
-  // Runs `body` in a forked process, which exits with 0 if it returns. Only the first child reads
-  // the launcher's input, and only if that is no terminal.
+  // Runs `body` in a forked process, which exits with 0 if it returns.
   void start(const std::function<void()>& body);
   // The first exception that any body threw.
   [[nodiscard]] std::optional<Termination> thrown() const;
@@ -46,7 +50,12 @@ class Children {
   Signals& signals() { return signals_; }
   // The children that have ended since the last call, `first` before the others. Does not block.
   std::vector<Exit> reap(pid_t first);
-  void signal(int signal) const;
+  // To the children and those in their process groups, unless they have it already.
+  void pass_on(const Signals::Caught& caught) const;
+  // To their other descendants too.
+  void signal_all(int signal) const;
+  [[nodiscard]] bool any_descendant() const { return !family_.members(guardian_).empty(); }
+  [[nodiscard]] bool are_nodes() const { return kind_ == Kind::nodes; }
   [[nodiscard]] std::size_t alive() const { return alive_; }
   // Whether any is alive and not stopped.
   [[nodiscard]] bool any_running() const;
@@ -65,11 +74,17 @@ class Children {
   [[noreturn]] void run_child(const std::function<void()>& body, pid_t launcher);
   void check_on(Child& child, std::vector<Exit>& exits);
 
-  int death_signal_;
+  // Those that it reached.
+  std::vector<pid_t> signal_groups(int signal) const;
+
+  Kind kind_;
+  // Only the terminal's foreground group may read it, so such a child stays in the launcher's.
+  bool at_terminal_;
+  Family family_;
   Signals signals_;
   Shared<Thrown> thrown_;
   Fd lifeline_;
-  pid_t guardian_;  // Leads the group, and ends it once the lifeline closes.
+  pid_t guardian_;  // Leads the children's group, and ends them all once the lifeline closes.
   std::vector<Child> children_;
   std::size_t alive_ = 0;
 };

@@ -20,6 +20,8 @@ constexpr int kLastRepeats = 3;
 
 void ExitNotifier::exited(NodeId node, const Children::Exit& exit) {
   file_.read_into(failure_, informed_);
+  if (exit.ending.status != 0 && !exit.signalled_by_launcher)
+    errors_.emplace_back(node, exit.ending.status);
   // Survivors exit with an error because of the first failure. One that is killed unawares has not.
   const bool killed = exit.ending.status > kSignalledStatus && !exit.signalled_by_launcher;
   if (exit.ending.status != 0 && (failure_.empty() || (killed && !informed_.contains(node)))) {
@@ -50,8 +52,22 @@ void ExitNotifier::flush() {
 // To every node, since the dead one may have held the tree together.
 void ExitNotifier::send() {
   file_.read_into(failure_, informed_);
-  send_exit_notice(key_, table_.run.id, table_.addresses, failure_.empty() ? departure_ : failure_);
+  send_exit_notice(key_, table_.run.id, table_.addresses,
+                   {failure_.empty() ? departure_ : failure_, failure_.empty()});
   due_ = Clock::now() + kRepeat;
+}
+
+bool ExitNotifier::nodes_have_failed() {
+  file_.read_into(failure_, informed_);
+  return !failure_.empty();
+}
+
+std::optional<int> ExitNotifier::status_of_failed() const {
+  const NodeSet failed = failure_.explain(Layout(table_.run, 0)).nodes;
+  for (const auto& [node, status] : errors_) {
+    if (failed.contains(node)) return status;
+  }
+  return std::nullopt;
 }
 
 std::string ExitNotifier::sentence() const {

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "job/address_table.h"
 #include "job/failure_file.h"
@@ -28,6 +29,10 @@ class ExitNotifier {
   void flush();
   // Empty if nothing is known to have failed.
   [[nodiscard]] std::string sentence() const;
+  // Whether some node has said so, or has exited with an error.
+  bool nodes_have_failed();
+  // That of the first node to exit with an error among those that sentence() names.
+  [[nodiscard]] std::optional<int> status_of_failed() const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -40,6 +45,7 @@ class ExitNotifier {
   FailureReason failure_;
   NodeSet informed_;  // Those that knew of a failure before they exited.
   FailureReason departure_;
+  std::vector<std::pair<NodeId, int>> errors_;  // Statuses that the launcher did not cause.
   Clock::time_point due_ = Clock::time_point::max();
 };
 

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/error.h"
+#include "job/launch/aside.h"
 #include "job/launch/job_dir.h"
 #include "job/launch/supervise.h"
 #include "net/key.h"
@@ -12,7 +15,7 @@ namespace {
 
 constexpr int kRenewalCheckMs = 60'000;
 
-// The store is the one folder that all hosts of an MPI job must share.
+// The store is the one folder that all hosts of an MPI job must share. Null if none can be written.
 std::unique_ptr<JobDir> make_job_dir(RunSettings& settings, Meeting meeting) {
   try {
     if (meeting == Meeting::through_mpi && !settings.store.empty()) {
@@ -22,41 +25,77 @@ std::unique_ptr<JobDir> make_job_dir(RunSettings& settings, Meeting meeting) {
     say_store_is_unusable(settings.store, failure.code().message());
     settings.profile = false;
   }
-  try {
-    return std::make_unique<JobDir>(settings.leftover_dir);
-  } catch (const std::system_error& failure) {
-    throw BadInput(fmt::format("cannot make a folder in {}: {}; give another --leftover-dir",
-                               settings.leftover_dir.string(), failure.code().message()));
+  if (meeting == Meeting::through_mpi && !settings.profile) return nullptr;
+  std::error_code none;
+  // The last serves a job on one machine.
+  for (const auto& parent :
+       {settings.leftover_dir, settings.store, std::filesystem::temp_directory_path(none)}) {
+    try {
+      if (!parent.empty()) return std::make_unique<JobDir>(parent);
+    } catch (const std::system_error&) {
+      continue;
+    }
   }
+  return nullptr;
+}
+
+// Gives the job's last run and whether the store took its note, or "" if there was none.
+std::string close_runs(RunSetup& setup, const std::string& job_dir, const Termination& ending) {
+  await_job_holders(job_dir);
+  std::vector<RunInfo> runs = published_runs(job_dir);
+  std::ranges::sort(runs, {}, &RunInfo::started_unix_ns);
+  bool answered = true;
+  for (const RunInfo& run : runs) {
+    // A script's earlier programs are not to blame for its status.
+    const bool failed = ending.status != 0 && &run == &runs.back();
+    answered = setup.leave_note(run, failed ? ending.how : kJobEnded);
+  }
+  if (runs.empty()) return "";
+  ByteWriter out;
+  out.u8(answered ? 1 : 0);
+  AddressTable{runs.back(), std::vector<sockaddr_in>(runs.back().nodes)}.encode(out);
+  return out.str();
 }
 
 }  // namespace
 
 JobResult run_job(RunSetup& setup, Meeting meeting, const std::vector<std::string>& command,
                   Variables extra) {
-  const std::unique_ptr<JobDir> made = make_job_dir(setup.settings(), meeting);
-  JobDir& dir = *made;
+  std::unique_ptr<JobDir> dir = make_job_dir(setup.settings(), meeting);
+  const std::filesystem::path store = setup.settings().store;
   extra.merge(setup.job_variables());
-  extra[kJobDirVariable] = dir.path();
+  extra[kJobDirVariable] = dir ? dir->path() : "";
   for (const auto& [name, value] : Variables(extra)) {
     if (name.starts_with("LASTIN_")) extra[kForwardedPrefix + name] = value;
   }
 
-  // SIGTERM lets that launcher end its ranks, which may be on other machines.
-  Children children(SIGTERM);
+  Children children(Children::Kind::launcher);
   children.start([&] { exec(command, extra); });
   const auto blame = [&](const Children::Exit& exit) {
-    return command.front() + " " + exit.ending.how;
+    return Termination{exit.ending.status, command.front() + " " + exit.ending.how};
   };
-  const auto renew = [&] { dir.renew(std::chrono::system_clock::now()); };
+  auto renewed = std::chrono::system_clock::now();
+  const auto renew = [&] {
+    const auto now = std::chrono::system_clock::now();
+    if (!dir || std::chrono::abs(now - renewed) < JobDir::kRenewalPeriod) return;
+    renewed = now;
+    work_aside(store, kPatienceAtEnd, [&] { return dir->renew(now), std::string(); });
+  };
   JobResult result{
       supervise(children, {.blame = blame, .tick = renew, .tick_ms = kRenewalCheckMs})};
-  await_job_holders(dir.path());
-  result.runs = published_runs(dir.path());
-  for (const RunInfo& run : result.runs) {
-    result.store_answered =
-        setup.leave_note(run, result.ending.status == 0 ? kJobEnded : result.ending.how);
+  if (!dir) return result;
+  const auto closed = work_aside(store, kPatienceAtEnd, [&] {
+    const std::unique_ptr<JobDir> removed_last = std::move(dir);
+    return close_runs(setup, removed_last->path(), result.ending);
+  });
+  if (dir) dir->disown();
+  result.folder_answered = closed.has_value();
+  if (closed && !closed->empty()) {
+    ByteReader in(*closed);
+    result.store_answered = in.u8() != 0;
+    result.last_run = AddressTable::decode(in).run;
   }
+  if (!closed) say_store_is_silent(store);
   return result;
 }
 

@@ -10,8 +10,9 @@ namespace lastin {
 
 struct JobResult {
   Termination ending;
-  std::vector<RunInfo> runs;  // Those that its ranks made known with publish_run().
+  std::optional<RunInfo> last_run;  // Of those that its ranks made known with publish_run().
   bool store_answered = true;
+  bool folder_answered = true;  // If not, it is not known whether there was a run.
 };
 
 // How the job's processes find each other. Ranks of the runtime cannot run at all without a shared

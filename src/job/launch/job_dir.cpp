@@ -67,7 +67,7 @@ JobDir::JobDir(const fs::path& parent, std::string key) : key_(std::move(key)) {
 
 JobDir::~JobDir() {
   std::error_code ignored;
-  fs::remove_all(path_, ignored);
+  if (!path_.empty()) fs::remove_all(path_, ignored);
 }
 
 void JobDir::fill() const {

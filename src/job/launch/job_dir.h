@@ -22,6 +22,8 @@ class JobDir {
   JobDir& operator=(const JobDir&) = delete;
 
   [[nodiscard]] const std::string& path() const { return path_; }
+  // Another process removes it.
+  void disown() { path_.clear(); }
   // Does nothing until a period has passed. A job that was suspended for longer than the lease gets
   // its folder and key back.
   void renew(std::chrono::system_clock::time_point now);

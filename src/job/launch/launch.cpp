@@ -4,6 +4,7 @@
 
 #include "job/bootstrap_descriptors.h"
 #include "job/launch/exit_notifier.h"
+#include "job/launch/host_watch.h"
 
 namespace lastin {
 
@@ -13,12 +14,12 @@ using Clock = std::chrono::steady_clock;
 Launch::Launch(RecordingOptions recording, PlacementOptions placement, std::uint32_t nodes,
                std::uint64_t job_hash)
     : placement_(std::move(placement), nodes, recording),
-      setup_(std::move(recording), placement_.party().count > 1),
+      setup_(std::move(recording), placement_.party()),
       collectors_(settings(), [this] { return placement_.listen(); }),
       start_by_(Clock::now() + std::chrono::nanoseconds(settings().node_timeout_ns)),
       hosts_(placement_.meet(key(), start_by_)),
       table_(agree_on_addresses(
-          hosts_, placement_.offer(job_hash, collectors_), settings(), setup_.new_run(),
+          hosts_, placement_.offer(job_hash, collectors_, settings()), settings(), setup_.new_run(),
           [&](const AddressTable& table) { setup_.begin(table.run); }, start_by_ + 2s)) {
   collectors_.start(table_.collectors, table_.run.id, key(), setup_.settings());
 }
@@ -28,23 +29,25 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   const auto node_at = [&](std::size_t index) { return static_cast<NodeId>(local.first + index); };
   ExitNotifier notifier(table_, key());
   Supervision supervision{.wake_fd = wake_fd, .grace_ns = placement_.options().grace_ns};
-  supervision.blame = [&](const Children::Exit& /*first*/) { return notifier.sentence(); };
+  HostWatch others(hosts_, placement_, table_, notifier);
+  supervision.blame = [&](const Children::Exit& first) {
+    return Termination{notifier.status_of_failed().value_or(first.ending.status),
+                       notifier.sentence()};
+  };
   supervision.exited = [&](const Children::Exit& exit) {
     notifier.exited(node_at(exit.index), exit);
+    if (exit.ending.status != 0 && !others.failure()) others.announce(supervision.blame(exit));
   };
+  supervision.failure = [&] { return others.failure(); };
   supervision.tick = [&] {
-    if (const auto host = hosts_.departed()) {
-      const NodeRange gone = placement_.nodes_of(*host);
-      notifier.left(NodeSet::of_range(NodeId{gone.first}, NodeId{gone.last}),
-                    fmt::format("is gone, with the launcher of host {}", *host));
-    }
+    others.tick();
     notifier.tick();
     tick();
   };
 
   Termination ending;
   try {
-    Children children(SIGKILL);
+    Children children(Children::Kind::nodes);
     for (std::uint32_t node = local.first; node <= local.last; ++node) {
       const Fd socket = placement_.take_socket(node);
       children.start([&] {
@@ -58,11 +61,13 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
     ending = {1, describe(error)};
   }
   collectors_.take_lifeline();
+  others.announce(ending);
   if (placement_.party().count > 1) notifier.flush();
+  any_failed_ = others.failure().has_value();
   // Nodes may also exit with 0 and leave their logs open. But other hosts' may still be writing.
   std::string note = ending.status != 0 ? ending.how : notifier.sentence();
   if (note.empty() && placement_.party().count == 1) note = kNodesExited;
-  if (!note.empty()) setup_.leave_note(table_.run, note);
+  if (!note.empty()) setup_.leave_note_aside(table_.run, note);
   return ending;
 }
 

@@ -30,6 +30,8 @@ class Launch {
       const Body& body, const std::function<void()>& tick = [] {}, int wake_fd = -1);
   // After run(). On host 0, gives every host's `report` that comes within a few seconds.
   std::map<std::uint32_t, std::string> collect(std::string report);
+  // After run(). Whether a node's process is known to have failed, on any host.
+  [[nodiscard]] bool any_failed() const { return any_failed_; }
 
  private:
   Placement placement_;
@@ -38,6 +40,7 @@ class Launch {
   Deadline start_by_;
   Rendezvous hosts_;
   AddressTable table_;
+  bool any_failed_ = false;
 };
 
 // `lastin run -n`: each node is that program.

@@ -38,6 +38,8 @@ Placement::Placement(PlacementOptions options, std::uint32_t nodes,
       party_{"host", options_.host_index,
              std::max(1U, static_cast<std::uint32_t>(options_.hosts.size()))} {
   check(recording);
+  asked_to_profile_ = recording.settings.profile;
+  settings_hash_ = hash_of_shared_settings(recording.settings);
   const std::uint32_t count = local_nodes().last - local_nodes().first + 1;
   allow_open_files(count);
   if (options_.first_port != 0 &&
@@ -99,11 +101,13 @@ sockaddr_in Placement::own_address() const {
   return is_loopback(address_of_host((party_.index + 1) % party_.count)) ? own : outward(own);
 }
 
-Offer Placement::offer(std::uint64_t job_hash, JobCollectors& collectors) const {
+Offer Placement::offer(std::uint64_t job_hash, JobCollectors& collectors,
+                       const RunSettings& settings) const {
   Offer offer{party_.count == 1 ? host_name() : options_.hosts[party_.index],
               {},
-              job_hash ^ nodes_,
-              &collectors};
+              job_hash ^ nodes_ ^ settings_hash_,
+              &collectors,
+              asked_to_profile_ && !settings.profile};
   for (const Fd& socket : sockets_) offer.addresses.push_back(address_of(socket));
   return offer;
 }

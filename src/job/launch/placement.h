@@ -30,7 +30,8 @@ class Placement {
   [[nodiscard]] const Rendezvous::Party& party() const { return party_; }
   [[nodiscard]] NodeRange nodes_of(std::uint32_t host) const;
   [[nodiscard]] NodeRange local_nodes() const { return nodes_of(party_.index); }
-  [[nodiscard]] Offer offer(std::uint64_t job_hash, JobCollectors& collectors) const;
+  [[nodiscard]] Offer offer(std::uint64_t job_hash, JobCollectors& collectors,
+                            const RunSettings& settings) const;
   // A TCP socket beside the nodes'.
   [[nodiscard]] Fd listen() const;
 
@@ -47,6 +48,8 @@ class Placement {
   std::uint32_t nodes_;
   Rendezvous::Party party_;
   PortRange ports_;
+  std::uint64_t settings_hash_ = 0;
+  bool asked_to_profile_ = false;
   Fd listener_;
   std::vector<Fd> sockets_;
 };

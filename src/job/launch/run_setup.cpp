@@ -1,17 +1,19 @@
 #include "job/launch/run_setup.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "job/address_table.h"
+#include "job/launch/aside.h"
 #include "net/address.h"
 #include "net/key.h"
 
 namespace lastin {
 
-RunSetup::RunSetup(RecordingOptions options, bool several_launchers)
+RunSetup::RunSetup(RecordingOptions options, const Rendezvous::Party& launcher)
     : options_(std::move(options)) {
-  // Several must agree on whether they record, so they leave the folder to the first's choice.
-  if (settings().profile && !several_launchers) settings().profile = make_folder();
+  const bool several_launchers = launcher.count > 1;
+  if (settings().profile && launcher.index == 0) settings().profile = make_folder();
   if (settings().profile) {
     settings().program = std::filesystem::read_symlink("/proc/self/exe");
     recording_.emplace(options_.store, "/proc/self/exe",
@@ -27,15 +29,23 @@ RunSetup::RunSetup(RecordingOptions options, bool several_launchers)
 bool RunSetup::make_folder() {
   const std::filesystem::path& dir = options_.store.dir;
   if (!options_.store.collectors.empty() || dir.empty()) return true;
-  std::error_code failure;
-  std::filesystem::create_directories(dir, failure);
-  if (!failure && access(dir.c_str(), W_OK | X_OK) != 0) failure = {errno, std::generic_category()};
-  if (!failure) return true;
+  const auto try_it = [&] {
+    std::error_code failure;
+    std::filesystem::create_directories(dir, failure);
+    if (!failure && access(dir.c_str(), W_OK | X_OK) != 0)
+      failure = {errno, std::generic_category()};
+    // One that is frozen holds up only writers.
+    const Fd trial(open(dir.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0));
+    return failure ? failure.message() : "";
+  };
+  const std::string problem =
+      work_aside(dir, kPatienceAtStart, try_it).value_or("its file system does not answer");
+  if (problem.empty()) return true;
   if (options_.must_record) {
     throw BadInput(fmt::format("cannot keep a store in {}: {}; choose another folder with --store",
-                               std::filesystem::absolute(dir).string(), failure.message()));
+                               std::filesystem::absolute(dir).string(), problem));
   }
-  say_store_is_unusable(dir, failure.message());
+  say_store_is_unusable(dir, problem);
   return false;
 }
 
@@ -56,6 +66,17 @@ Variables RunSetup::job_variables() {
 
 void RunSetup::begin(const RunInfo& run) {
   if (recording_) recording_->begin(run);
+}
+
+void RunSetup::leave_note_aside(const RunInfo& run, const std::string& how) {
+  if (!recording_) return;
+  const auto leave = [&] { return leave_note(run, how), std::string(); };
+  if (!work_aside(recording_->folder(), kPatienceAtEnd, leave))
+    say_store_is_silent(recording_->folder());
+}
+
+void say_store_is_silent(const std::filesystem::path& store) {
+  fmt::print(stderr, "lastin: {} does not answer, so the run may read as open\n", store.string());
 }
 
 bool RunSetup::leave_note(const RunInfo& run, const std::string& how) {

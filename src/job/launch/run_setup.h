@@ -7,6 +7,7 @@
 
 #include "job/launch/children.h"
 #include "job/membership.h"
+#include "job/rendezvous.h"
 #include "store/reader/store.h"
 
 namespace lastin {
@@ -22,8 +23,8 @@ struct RecordingOptions {
 // With profiling off it touches no store.
 class RunSetup {
  public:
-  // Throws BadInput.
-  explicit RunSetup(RecordingOptions options, bool several_launchers = false);
+  // Throws BadInput. Of several launchers, the first decides whether the folder can be used.
+  explicit RunSetup(RecordingOptions options, const Rendezvous::Party& launcher = {});
 
   // With the collectors filled in, unless the run must start its own.
   [[nodiscard]] const RunSettings& settings() const { return options_.settings; }
@@ -39,6 +40,8 @@ class RunSetup {
   // `how` it ended, as in "node 5 was killed by signal 9". Never throws. False if the store is
   // silent.
   bool leave_note(const RunInfo& run, const std::string& how);
+  // The same, for a process that must end even if the store's file system hangs.
+  void leave_note_aside(const RunInfo& run, const std::string& how);
 
  private:
   bool make_folder();
@@ -47,5 +50,8 @@ class RunSetup {
   std::optional<Recording> recording_;
   std::string key_;
 };
+
+// The line for a file system that did not answer at the run's end.
+void say_store_is_silent(const std::filesystem::path& store);
 
 }  // namespace lastin

@@ -5,6 +5,8 @@
 #include <array>
 #include <atomic>
 
+#include "base/start.h"
+
 namespace lastin {
 namespace {
 
@@ -12,7 +14,7 @@ std::atomic<int> caught_fd = -1;
 
 void pass_on(int signal, siginfo_t* info, void* /*context*/) {
   const int saved = errno;
-  const Signals::Caught caught{signal, info->si_pid};
+  const Signals::Caught caught{signal, info->si_pid, info->si_code == SI_KERNEL};
   // A full pipe already wakes the launcher.
   [[maybe_unused]] const ssize_t written = write(caught_fd, &caught, sizeof caught);
   errno = saved;
@@ -20,7 +22,7 @@ void pass_on(int signal, siginfo_t* info, void* /*context*/) {
 
 }  // namespace
 
-Signals::Signals() {
+Signals::Signals(std::vector<int> more) {
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "pipe");
   read_end_ = Fd(ends[0]);
@@ -30,12 +32,18 @@ Signals::Signals() {
   struct sigaction action {};
   action.sa_sigaction = pass_on;
   action.sa_flags = SA_SIGINFO | SA_RESTART;
-  for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGTSTP, SIGUSR1, SIGUSR2}) {
+  more.insert(more.end(), {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGTSTP, SIGUSR1, SIGUSR2});
+  for (const int signal : more) {
     sigaction(signal, nullptr, &before_[signal]);
-    // Under nohup, a hang-up must stay ignored.
-    if (signal != SIGHUP || before_[signal].sa_handler != SIG_IGN)
+    // Under nohup or in the background, these must stay ignored.
+    if ((signal != SIGHUP && signal != SIGQUIT) || before_[signal].sa_handler != SIG_IGN)
       sigaction(signal, &action, nullptr);
   }
+  // Whoever started the launcher may have left it blocked.
+  sigset_t child;
+  sigemptyset(&child);
+  sigaddset(&child, SIGCHLD);
+  pthread_sigmask(SIG_UNBLOCK, &child, &mask_before_);
 }
 
 std::optional<Signals::Caught> Signals::next() {
@@ -45,18 +53,18 @@ std::optional<Signals::Caught> Signals::next() {
 }
 
 pid_t Signals::fork() const {
-  // Blocked meanwhile, so that the child never runs the launcher's handler.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, &before);
-  const pid_t pid = ::fork();
-  if (pid == 0) {
-    restore();
-    // A shell starts background jobs with this ignored, but one that is passed on is meant.
-    std::signal(SIGINT, SIG_DFL);
+  pid_t pid = 0;
+  {
+    // So that the child never runs the launcher's handler.
+    const SignalsBlocked meanwhile;
+    pid = ::fork();
+    if (pid == 0) {
+      restore();
+      // A shell starts background jobs with this ignored, but one that is passed on is meant.
+      std::signal(SIGINT, SIG_DFL);
+    }
   }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (pid == 0) pthread_sigmask(SIG_SETMASK, &mask_before_, nullptr);
   return checked(pid, "cannot start a process (is `ulimit -u` too low?)");
 }
 

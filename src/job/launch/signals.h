@@ -7,6 +7,7 @@
 #include <csignal>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "net/fd.h"
 
@@ -16,10 +17,12 @@ class Signals {
  public:
   struct Caught {
     int signal;
-    pid_t from;  // For SIGCHLD, the first of the children that have changed.
+    pid_t from;                // For SIGCHLD, the first of the children that have changed.
+    bool from_kernel = false;  // As those that are typed at a terminal.
   };
 
-  Signals();
+  // A launcher adds those that mean nothing to it, but may to its job.
+  explicit Signals(std::vector<int> more = {});
   ~Signals() { restore(); }
   Signals(const Signals&) = delete;
   Signals& operator=(const Signals&) = delete;
@@ -36,6 +39,7 @@ class Signals {
   Fd read_end_;
   Fd write_end_;
   std::map<int, struct sigaction> before_;
+  sigset_t mask_before_{};
 };
 
 }  // namespace lastin

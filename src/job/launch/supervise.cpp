@@ -14,53 +14,79 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr int kEndingTickMs = 50;
+// `timeout` signals its child and then its group, so one request can come twice.
+constexpr auto kEchoLimit = 1s;
 
 class Supervisor {
  public:
   Supervisor(Children& children, const Supervision& hooks) : children_(children), hooks_(hooks) {}
 
   Termination run() {
-    while (children_.alive() > 0) {
+    while (children_.alive() > 0 || awaits_descendants()) {
       std::array<pollfd, 2> watched{{{children_.signals().fd(), POLLIN}, {hooks_.wake_fd, POLLIN}}};
       const int usual_ms = hooks_.tick ? hooks_.tick_ms : -1;
       poll(watched.data(), watched.size(), ending_.status != 0 ? kEndingTickMs : usual_ms);
       std::optional<pid_t> changed;
       while (const auto caught = children_.signals().next()) {
         if (caught->signal != SIGCHLD) {
-          on_signal(caught->signal);
+          on_signal(*caught);
         } else if (!changed) {
           changed = caught->from;
         }
       }
       if (changed) reap(*changed);
       if (hooks_.tick) hooks_.tick();
-      escalate();
+      if (const auto failure = hooks_.failure(); failure && ending_.status == 0) fail(*failure);
+      if (children_.are_nodes()) escalate();
     }
-    if (!first_failure_) return ending_;
-    // A child that was killed has said nothing, and others may have spoken since.
-    const auto thrown = children_.thrown();
-    const std::string blame = hooks_.blame(*first_failure_);
-    if (thrown && thrown->status == ending_.status && !blame.starts_with(thrown->how))
-      return *thrown;
-    return {ending_.status, blame};
+    return outcome();
   }
 
  private:
-  void on_signal(int signal) {
-    if (signal == SIGUSR1 || signal == SIGUSR2) {
-      children_.signal(signal);
-    } else if (signal == SIGTSTP) {
-      children_.signal(SIGTSTP);
-      raise(SIGSTOP);
-      children_.signal(SIGCONT);
-    } else if (asked_to_end_) {
-      children_.signal(SIGKILL);
+  [[nodiscard]] Termination outcome() const {
+    if (!failed_status_) return {};
+    if (!first_failure_)
+      return {children_.are_nodes() ? ending_.status : *failed_status_, ending_.how};
+    // A child that was killed has said nothing, and others may have spoken since.
+    const auto thrown = children_.thrown();
+    const Termination blame = hooks_.blame(*first_failure_);
+    const bool says_more =
+        thrown && thrown->status == blame.status && !blame.how.starts_with(thrown->how);
+    return says_more ? *thrown : blame;
+  }
+
+  // A wrapper script dies of the signal at once, while its program still saves its state.
+  [[nodiscard]] bool awaits_descendants() const {
+    return asked_to_end_ && Clock::now() < next_step_due_ && children_.any_descendant();
+  }
+
+  void on_signal(const Signals::Caught& caught) {
+    const int signal = caught.signal;
+    if (signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT) {
+      return on_request_to_end(caught);
+    }
+    children_.pass_on(caught);
+    if (signal != SIGTSTP) return;
+    raise(SIGSTOP);
+    children_.pass_on({SIGCONT, getpid()});
+  }
+
+  void on_request_to_end(const Signals::Caught& caught) {
+    const int signal = caught.signal;
+    const bool typed = caught.from_kernel && signal != SIGHUP;
+    if (!typed && (signal == requested_ || signal == SIGHUP) && Clock::now() < echoes_until_)
+      return;
+    requested_ = signal;
+    echoes_until_ = Clock::now() + kEchoLimit;
+    if (ending_.status == 0) {
+      ending_ = {kSignalledStatus + signal,
+                 fmt::format("the run was stopped by signal {} ({})", signal, strsignal(signal))};
+    }
+    if (!asked_to_end_) {
+      ask_to_end(caught, std::chrono::nanoseconds(hooks_.grace_ns));
     } else {
-      if (ending_.status == 0) {
-        ending_ = {kSignalledStatus + signal,
-                   fmt::format("the run was stopped by signal {} ({})", signal, strsignal(signal))};
-      }
-      ask_to_end(signal, std::chrono::nanoseconds(hooks_.grace_ns));
+      children_.pass_on(caught);
+      next_step_due_ = Clock::now();
     }
   }
 
@@ -68,25 +94,36 @@ class Supervisor {
     for (Children::Exit& exit : children_.reap(first)) {
       exit.signalled_by_launcher = asked_to_end_;
       hooks_.exited(exit);
-      if (ending_.status != 0 || exit.ending.status == 0) continue;
+      if (exit.ending.status == 0) continue;
+      failed_status_ = exit.ending.status;
+      if (first_failure_ || asked_to_end_) continue;
       first_failure_ = exit;
-      ending_ = exit.ending;
-      next_step_due_ = Clock::now() + std::chrono::nanoseconds(hooks_.grace_ns);
+      if (ending_.status == 0) fail(exit.ending);
     }
+  }
+
+  void fail(const Termination& ending) {
+    ending_ = ending;
+    next_step_due_ = Clock::now() + std::chrono::nanoseconds(hooks_.grace_ns);
   }
 
   void escalate() {
     if (ending_.status == 0) return;
     if (asked_to_end_) {
-      if (Clock::now() >= next_step_due_) children_.signal(SIGKILL);
+      if (Clock::now() >= next_step_due_) children_.signal_all(SIGKILL);
     } else if (Clock::now() >= next_step_due_ || !children_.any_running()) {
-      ask_to_end(SIGTERM, 3s);
+      ask_to_end({SIGTERM, getpid()}, 3s);
     }
   }
 
-  void ask_to_end(int signal, std::chrono::nanoseconds grace) {
-    children_.signal(signal);
-    children_.signal(SIGCONT);
+  void ask_to_end(const Signals::Caught& caught, std::chrono::nanoseconds grace) {
+    if (children_.are_nodes()) {
+      children_.signal_all(caught.signal);
+      children_.signal_all(SIGCONT);
+    } else {
+      children_.pass_on(caught);
+      children_.pass_on({SIGCONT, getpid()});
+    }
     asked_to_end_ = true;
     next_step_due_ = Clock::now() + grace;
   }
@@ -94,7 +131,10 @@ class Supervisor {
   Children& children_;
   const Supervision& hooks_;
   Termination ending_;
-  std::optional<Children::Exit> first_failure_;
+  std::optional<Children::Exit> first_failure_;  // Unless the launcher caused it.
+  std::optional<int> failed_status_;             // That of the latest child whose was not 0.
+  int requested_ = 0;
+  Clock::time_point echoes_until_;
   bool asked_to_end_ = false;
   Clock::time_point next_step_due_;
 };

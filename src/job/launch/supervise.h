@@ -8,14 +8,18 @@
 namespace lastin {
 
 struct Supervision {
-  // Says in a sentence why the first child to fail did. Called once all are gone.
-  std::function<std::string(const Children::Exit&)> blame;
+  // Gives the status, and says why in a sentence, from the first child to fail. Called once all are
+  // gone.
+  std::function<Termination(const Children::Exit&)> blame;
   std::function<void(const Children::Exit&)> exited = [](const Children::Exit&) {};
+  // One on another host, after which the children are ended as after one of their own.
+  std::function<std::optional<Termination>()> failure = [] { return std::nullopt; };
   // If set, called every `tick_ms` at least, and whenever `wake_fd` is readable.
   std::function<void()> tick;
   int tick_ms = 50;
   int wake_fd = -1;
-  // After a child has failed, the others have this long to end by themselves.
+  // After a failure or a signal, nodes and their descendants have this long to end by themselves.
+  // Another launcher is never killed, and this only limits the wait for what it leaves behind.
   Nanos grace_ns = 10 * kSecond;
 };
 

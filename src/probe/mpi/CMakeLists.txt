@@ -83,7 +83,8 @@ foreach(package IN LISTS LASTIN_MPI_PACKAGES)
 endforeach()
 
 if(probes)
-  add_library(lastin-mpi MODULE preload/loaded_object.cpp preload/preload.cpp preload/stubs.cpp)
+  add_library(lastin-mpi MODULE preload/loaded_object.cpp preload/open_mpi_lists.cpp
+                                preload/preload.cpp preload/stubs.cpp)
   runs_in_programs(lastin-mpi)
   add_dependencies(lastin-mpi lastin-agent ${probes})
 endif()

@@ -1,0 +1,70 @@
+#include "job/launch/family.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "net/small_file.h"
+
+namespace lastin {
+namespace {
+
+constexpr const char* kLauncherVariable = "LASTIN_LAUNCHER";
+
+// None if /proc is that of another namespace, whose numbers mean other processes here.
+std::vector<pid_t> all_processes() {
+  std::vector<pid_t> all;
+  std::error_code error;
+  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return all;
+  for (std::filesystem::directory_iterator entry("/proc", error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const long pid = std::strtol(entry->path().filename().c_str(), nullptr, 10);
+    if (pid > 0) all.push_back(static_cast<pid_t>(pid));
+  }
+  return all;
+}
+
+std::string file_of(pid_t process, const char* name) {
+  return get_file(fmt::format("/proc/{}/{}", process, name));
+}
+
+long number_in(const std::string& status, std::string_view field) {
+  const std::size_t place = status.find(fmt::format("\n{}:", field));
+  return place == std::string::npos ? -1
+                                    : std::strtol(&status[place + field.size() + 2], nullptr, 10);
+}
+
+bool lives(pid_t process) {
+  const std::string status = file_of(process, "status");
+  return number_in(status, "Threads") > (status.find("\nState:\tZ") != std::string::npos ? 1 : 0);
+}
+
+}  // namespace
+
+Family::Family() : launcher_(std::to_string(getpid())) {}
+
+void Family::join() const { setenv(kLauncherVariable, launcher_.c_str(), 1); }
+
+std::vector<pid_t> Family::members(pid_t group) const {
+  const std::string mark = fmt::format("{}={}", kLauncherVariable, launcher_) + '\0';
+  std::vector<pid_t> found = all_processes();
+  std::erase_if(found, [&, session = getsid(0)](pid_t one) {
+    if (one == group || one == getpid() || getsid(one) != session) return true;
+    if (getpgid(one) == group) return !lives(one);
+    return file_of(one, "environ").find(mark) == std::string::npos;
+  });
+  return found;
+}
+
+std::uint64_t tasks_of_this_user() {
+  std::uint64_t tasks = 0;
+  for (const pid_t process : all_processes()) {
+    const std::string status = file_of(process, "status");
+    if (number_in(status, "Uid") == getuid()) tasks += std::max(number_in(status, "Threads"), 0L);
+  }
+  return tasks;
+}
+
+}  // namespace lastin

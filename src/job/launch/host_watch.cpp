@@ -1,0 +1,56 @@
+#include "job/launch/host_watch.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+namespace lastin {
+
+void HostWatch::tick() {
+  for (const auto& [host, news] : hosts_.take_news()) {
+    ByteReader in(news);
+    if (const int status = in.u8(); status != 0) {
+      announce({status, std::string(in.text())});
+    } else {
+      ended_well_.insert(host);
+      tell_gone(host);
+    }
+  }
+  for (const std::uint32_t host : hosts_.unlinked()) {
+    if (lost_a_host_ || ended_well_.contains(host) || !refuses_datagrams(host)) continue;
+    lost_a_host_ = true;
+    tell_gone(host);
+  }
+  // It may have ended well after its link was lost. The nodes know.
+  if (lost_a_host_ && !failure_ && notifier_.nodes_have_failed())
+    announce({1, notifier_.sentence()});
+}
+
+void HostWatch::announce(const Termination& ending) {
+  if (failure_) return;
+  if (ending.status != 0) failure_ = ending;
+  ByteWriter out;
+  out.u8(static_cast<std::uint8_t>(ending.status));
+  out.text(ending.how);
+  hosts_.tell_neighbours(out.str());
+}
+
+void HostWatch::tell_gone(std::uint32_t host) {
+  const NodeRange gone = placement_.nodes_of(host);
+  notifier_.left(NodeSet::of_range(NodeId{gone.first}, NodeId{gone.last}),
+                 fmt::format("is gone, with the launcher of host {}", host));
+}
+
+// Nodes pass over an empty datagram. A kernel's refusal of one fails the next call.
+bool HostWatch::refuses_datagrams(std::uint32_t host) {
+  Fd& probe = probes_[host];
+  if (!probe) {
+    const sockaddr_in& node = table_.addresses[placement_.nodes_of(host).first];
+    probe = Fd(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    if (connect(probe.get(), reinterpret_cast<const sockaddr*>(&node), sizeof node) != 0) {
+      probe = Fd();
+    }
+  }
+  return send(probe.get(), "", 0, MSG_DONTWAIT) < 0 && errno == ECONNREFUSED;
+}
+
+}  // namespace lastin

@@ -1,0 +1,42 @@
+// What the launchers of a run learn from each other while it goes on. A lost link is no evidence of
+// anything, since firewalls reset idle ones: a host is gone only if its nodes' ports are closed
+// too.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "job/launch/children.h"
+#include "job/launch/exit_notifier.h"
+#include "job/launch/placement.h"
+
+namespace lastin {
+
+class HostWatch {
+ public:
+  // All must outlive it.
+  HostWatch(Rendezvous& hosts, const Placement& placement, const AddressTable& table,
+            ExitNotifier& notifier)
+      : hosts_(hosts), placement_(placement), table_(table), notifier_(notifier) {}
+
+  void tick();
+  // Tells all launchers, once, that a node has failed. Status 0 says that this host's ended well.
+  void announce(const Termination& ending);
+  // The first failure of a node's process that is known, on any host.
+  [[nodiscard]] const std::optional<Termination>& failure() const { return failure_; }
+
+ private:
+  bool refuses_datagrams(std::uint32_t host);
+  void tell_gone(std::uint32_t host);
+
+  Rendezvous& hosts_;
+  const Placement& placement_;
+  const AddressTable& table_;
+  ExitNotifier& notifier_;
+  std::map<std::uint32_t, Fd> probes_;
+  std::set<std::uint32_t> ended_well_;
+  bool lost_a_host_ = false;
+  std::optional<Termination> failure_;
+};
+
+}  // namespace lastin
