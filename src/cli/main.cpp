@@ -2,12 +2,14 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cstdio>
 #include <map>
 
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/fail.h"
+#include "cli/options.h"
 
 namespace lastin::cli {
 namespace {
@@ -15,6 +17,20 @@ namespace {
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
 constexpr int kUnsure = 3;
+
+// Last first, as CLI11 takes them.
+std::vector<std::string> words_for_parser(int argc, char** argv) {
+  std::vector<std::string> words(argv + std::min(argc, 1), argv + argc);
+  if (!words.empty() && (words.front() == "run" || words.front() == "mpi")) {
+    bool verbatim = false;
+    for (std::string& word : words) {
+      if (verbatim) word.insert(0, 1, kVerbatimMark);
+      verbatim = verbatim || word == "--";
+    }
+  }
+  std::ranges::reverse(words);
+  return words;
+}
 
 int dispatch(int argc, char** argv) {
   CLI::App app("Finds which node made each step of a parallel run late, and why.", "lastin");
@@ -27,7 +43,7 @@ int dispatch(int argc, char** argv) {
   }
 
   try {
-    app.parse(argc, argv);
+    app.parse(words_for_parser(argc, argv));
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {

@@ -1,8 +1,10 @@
 // lastin mpi: records an unmodified MPI program.
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <memory>
 #include <regex>
+#include <thread>
 
 #include "cli/closing_lines.h"
 #include "cli/commands.h"
@@ -56,8 +58,22 @@ std::vector<std::string> keeping_preload(std::vector<std::string> command,
   return command;
 }
 
+// lastin's processes and threads start first, so it is the job's that would be refused. Besides
+// these few dozen, a rank on each core brings some of both.
+bool has_room_for_processes() {
+  const rlim_t needed = 64 + 4 * std::thread::hardware_concurrency();
+  rlimit limit{};
+  getrlimit(RLIMIT_NPROC, &limit);
+  return getuid() == 0 || limit.rlim_cur == RLIM_INFINITY ||
+         tasks_of_this_user() + needed <= limit.rlim_cur;
+}
+
 Termination record(const MpiArguments& arguments) {
   check_program(arguments.command.front());
+  if (!has_room_for_processes()) {
+    fail(0, "not recording: the job may need all the processes that `ulimit -u` allows; raise it");
+    exec(arguments.command, {});
+  }
   const fs::path folder = library_folder();
   // LD_PRELOAD splits at spaces.
   const bool spaced = folder.string().find(' ') != std::string::npos;
@@ -88,12 +104,12 @@ Termination record(const MpiArguments& arguments) {
 
 Action define_mpi(CLI::App& command) {
   const auto arguments = std::make_shared<MpiArguments>();
-  command.add_option("LAUNCHER", arguments->command, "mpirun or srun and its arguments, after --")
-      ->required();
-  command.positionals_at_end();
+  add_command_option(command, "LAUNCHER", arguments->command,
+                     "mpirun or srun and its arguments, after --");
   add_store_options(command, arguments->recording.store);
   add_recording_options(command, arguments->recording.name, arguments->recording.settings);
   return [arguments] {
+    outlive_closed_pipes();
     const Termination ending = record(*arguments);
     return fail(ending.status, ending.how);
   };

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "cli/decimal.h"
 #include "job/environment.h"
 
 namespace lastin::cli {
@@ -51,6 +52,14 @@ void take_missing_from_variables(CLI::App& command) {
 
 }  // namespace
 
+void add_command_option(CLI::App& command, const std::string& name, std::vector<std::string>& words,
+                        const std::string& help) {
+  command.add_option(name, words, help)->required()->transform([](const std::string& word) {
+    return word.substr(word.starts_with(kVerbatimMark) ? 1 : 0);
+  });
+  command.positionals_at_end();
+}
+
 void add_store_options(CLI::App& command, StoreAddress& address) {
   auto* store = command
                     .add_option("--store", address.dir,
@@ -92,12 +101,14 @@ void add_placement_options(CLI::App& command, PlacementOptions& options) {
                     ->allow_extra_args(false);
   auto* index =
       command.add_option("--host-index", options.host_index, "Which of them this is, from 0")
+          ->transform(without_leading_zeros)
           ->type_name("I");
   hosts->needs(index);
   index->needs(hosts);
   command
       .add_option("--port", options.first_port,
                   "The first UDP port of this machine's nodes (default: any)")
+      ->transform(without_leading_zeros)
       ->check(CLI::Range(1, 65'535));
   add_time_option(command, "--grace", options.grace_ns, kSecond, 0, 1e6,
                   "Seconds that nodes get to exit after a failure or a signal");

@@ -10,6 +10,12 @@
 
 namespace lastin::cli {
 
+// CLI11 takes a word such as [1,2] for a list. So main() puts this before each word of a program's
+// command, and add_command_option() takes it off again.
+inline constexpr char kVerbatimMark = '\x1f';
+// The words after --, for a command that runs them.
+void add_command_option(CLI::App& command, const std::string& name, std::vector<std::string>& words,
+                        const std::string& help);
 // --store, --collectors and --key-file.
 void add_store_options(CLI::App& command, StoreAddress& address);
 // --run, for a command that reads. An empty name means the newest run.

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/decimal.h"
 #include "cli/fail.h"
 #include "cli/options.h"
 #include "job/launch/job.h"
@@ -39,15 +40,16 @@ Action define_run(CLI::App& command) {
   auto* nodes = command
                     .add_option("-n,--nodes", arguments->nodes,
                                 "Nodes in all. Leave it out if PROGRAM is srun or mpirun")
+                    ->transform(without_leading_zeros)
                     ->check(CLI::Range(1U, kMaxNodes));
-  command.add_option("PROGRAM", arguments->command, "The program and its arguments, after --")
-      ->required();
-  command.positionals_at_end();
+  add_command_option(command, "PROGRAM", arguments->command,
+                     "The program and its arguments, after --");
   add_store_options(command, arguments->recording.store);
   add_recording_options(command, arguments->recording.name, arguments->recording.settings);
   add_placement_options(command, arguments->placement);
   for (const char* flag : {"--hosts", "--port", "--grace"}) command.get_option(flag)->needs(nodes);
   return [arguments] {
+    outlive_closed_pipes();
     const Termination ending = run(*arguments);
     return fail(ending.status, ending.how);
   };

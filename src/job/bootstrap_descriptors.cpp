@@ -37,12 +37,15 @@ BootstrapDescriptors::BootstrapDescriptors(const AddressTable& table, std::strin
 }
 
 Variables BootstrapDescriptors::hand_over(const Membership& node) const {
-  for (const int kept : {node.socket, node.failure_file, file_.get()}) fcntl(kept, F_SETFD, 0);
+  // A wrapper script may take 3 to 9 for its own.
+  const auto inherited = [](int file) {
+    return std::to_string(checked(fcntl(file, F_DUPFD, 10), "cannot pass on a file"));
+  };
   return {{kNodeVariable, std::to_string(raw(node.self))},
           {kNodesVariable, std::to_string(nodes_)},
-          {kSocketVariable, std::to_string(node.socket)},
-          {kFailureVariable, std::to_string(node.failure_file)},
-          {kBootstrapVariable, std::to_string(file_.get())}};
+          {kSocketVariable, inherited(node.socket)},
+          {kFailureVariable, inherited(node.failure_file)},
+          {kBootstrapVariable, inherited(file_.get())}};
 }
 
 bool BootstrapDescriptors::used() const {

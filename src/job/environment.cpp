@@ -61,10 +61,21 @@ std::string pmi_server() {
   return std::to_string(peer.pid);
 }
 
-std::string job_name(bool by_local_hydra) {
+// Over several machines, each of those processes was told the same address of mpirun.
+std::string hydra_address(const std::string& server) {
+  std::istringstream words(get_file(fmt::format("/proc/{}/cmdline", server)));
+  std::string word;
+  while (std::getline(words, word, '\0') && word != "--control-port") continue;
+  return std::getline(words, word, '\0') ? word : "";
+}
+
+std::string job_name(bool by_hydra, bool one_machine) {
   if (std::string job = variable("LASTIN_JOB"); !job.empty()) return job;
   // Before Slurm's name, which all jobs started from one interactive shell share.
-  if (std::string server = by_local_hydra ? pmi_server() : ""; !server.empty()) return server;
+  if (std::string name = by_hydra ? pmi_server() : ""; !name.empty()) {
+    if (!one_machine) name = hydra_address(name);
+    if (!name.empty()) return name;
+  }
   const auto [job, step] = launchers_job_name();
   return *step != 0 ? fmt::format("{}.{}", job, step) : job;
 }
@@ -152,7 +163,7 @@ std::optional<Rank> launched_rank() {
   const bool one_machine =
       number(launcher->share(), 1, kMaxNodes) == (launcher->local_size != nullptr ? size : 1);
   return Rank{number(launcher->rank, 0, size - 1), size, one_machine,
-              job_name(one_machine && launcher == kHydra)};
+              job_name(launcher == kHydra, one_machine)};
 }
 
 RunSettings rank_settings(bool one_machine) {

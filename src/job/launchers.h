@@ -6,7 +6,7 @@
 #include <array>
 #include <cstdio>
 #include <cstdlib>
-#include <string_view>
+#include <cstring>
 
 namespace lastin {
 
@@ -14,23 +14,24 @@ inline constexpr const char* kJobDirVariable = "LASTIN_JOB_DIR";
 // Open MPI passes on to other machines only the variables that begin with this.
 inline constexpr const char* kForwardedPrefix = "OMPI_";
 
+// The names of the settings that lastin's launcher was given, each between commas.
+inline constexpr const char* kGivenVariable = "LASTIN_GIVEN";
+
 // The variable, or its copy with that prefix, or "". Where only the copies have come from lastin's
-// launcher they go first, since the plain names are then those of the host's login shell.
+// launcher, the plain names are those of the host's login shell, and yield to what it was given.
 inline const char* job_variable(const char* name) {
-  const auto copy_of = [](const char* plain) {
-    std::array<char, 64> prefixed{};
-    std::snprintf(prefixed.data(), prefixed.size(), "%s%s", kForwardedPrefix, plain);
-    return std::getenv(prefixed.data());
+  std::array<char, 64> text{};
+  const auto copy_of = [&](const char* plain) {
+    std::snprintf(text.data(), text.size(), "%s%s", kForwardedPrefix, plain);
+    const char* const copy = std::getenv(text.data());
+    return copy != nullptr ? copy : "";
   };
   const char* const plain = std::getenv(name);
-  const char* const copy = copy_of(name);
-  if (plain == nullptr || copy == nullptr)
-    return plain != nullptr ? plain : copy != nullptr ? copy : "";
-  const char* const dir = std::getenv(kJobDirVariable);
-  const char* const launchers_dir = copy_of(kJobDirVariable);
-  const bool only_copies =
-      launchers_dir != nullptr && (dir == nullptr || std::string_view(dir) != launchers_dir);
-  return only_copies ? copy : plain;
+  if (plain == nullptr) return copy_of(name);
+  if (std::getenv(kGivenVariable) != nullptr) return plain;
+  const char* const given = copy_of(kGivenVariable);
+  std::snprintf(text.data(), text.size(), ",%s,", name);
+  return std::strstr(given, text.data()) != nullptr ? copy_of(name) : plain;
 }
 
 struct Launcher {

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 #include <sstream>
 
 #include "base/error.h"
@@ -60,7 +61,7 @@ Termination ending_of(int status) {
 
 Children::Children(Kind kind)
     : kind_(kind),
-      at_terminal_(kind == Kind::launcher && tcgetpgrp(STDIN_FILENO) >= 0),
+      at_terminal_(static_cast<bool>(Fd(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)))),
       signals_(signals_for_the_job()) {
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
@@ -73,7 +74,7 @@ Children::Children(Kind kind)
 
 Children::~Children() {
   // What a job script leaves running is its own business.
-  if (are_nodes() || alive_ > 0) signal_all(SIGKILL);
+  if (are_nodes() || alive_ > 0) signal_all({SIGKILL});
   kill(guardian_, SIGKILL);
   for (const Child& child : children_) {
     if (child.pid != 0 && kill(child.pid, SIGKILL) == 0) waitpid(child.pid, nullptr, 0);
@@ -97,7 +98,7 @@ void Children::run_child(const std::function<void()>& body, pid_t launcher) {
   // SIGTERM lets another launcher end its ranks, which may be on other machines.
   prctl(PR_SET_PDEATHSIG, are_nodes() ? SIGKILL : SIGTERM);
   if (getppid() != launcher) _exit(1);
-  // Reading the terminal from this group would stop the process.
+  // A run in the background would stop if a node read the terminal.
   if (are_nodes() && (!children_.empty() || isatty(STDIN_FILENO) != 0)) {
     dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
   }
@@ -140,33 +141,24 @@ void Children::check_on(Child& child, std::vector<Exit>& exits) {
   --alive_;
 }
 
-std::vector<pid_t> Children::signal_groups(int signal) const {
-  std::vector<pid_t> groups{guardian_};
+void Children::pass_on(const Signals::Caught& caught) const { send(caught, false); }
+void Children::signal_all(const Signals::Caught& caught) const { send(caught, true); }
+
+// Each process gets it once, since many take a second signal for an order to give up.
+void Children::send(const Signals::Caught& caught, bool to_other_groups) const {
+  std::set<pid_t> groups{guardian_};
+  std::set<pid_t> processes;
   for (const Child& child : children_) {
-    if (child.pid != 0 && getpgid(child.pid) == child.pid) groups.push_back(child.pid);
+    if (child.pid != 0) (getpgid(child.pid) == child.pid ? groups : processes).insert(child.pid);
   }
-  for (const pid_t group : groups) kill(-group, signal);
-  return groups;
-}
-
-void Children::pass_on(const Signals::Caught& caught) const {
-  const int signal = caught.signal;
-  signal_groups(signal);
-  const bool typed =
-      caught.from_kernel && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP);
-  if (!at_terminal_ || typed) return;
-  std::vector<pid_t> all = family_.members(guardian_);
-  const pid_t child = children_.front().pid;
-  if (child != 0 && std::ranges::count(all, child) == 0) all.push_back(child);
-  for (const pid_t one : all) {
-    if (getpgid(one) == getpgrp()) kill(one, signal);
-  }
-}
-
-void Children::signal_all(int signal) const {
-  const std::vector<pid_t> groups = signal_groups(signal);
-  for (const pid_t member : family_.members(guardian_)) {
-    if (std::ranges::count(groups, getpgid(member)) == 0) kill(member, signal);
+  for (const pid_t group : groups) kill(-group, caught.signal);
+  if (!at_terminal_ && !to_other_groups) return;
+  for (const pid_t member : family_.members(guardian_)) processes.insert(member);
+  for (const pid_t process : processes) {
+    const pid_t group = getpgid(process);
+    if (group == getpgrp() ? !caught.typed : to_other_groups && !groups.contains(group)) {
+      kill(process, caught.signal);
+    }
   }
 }
 

@@ -34,7 +34,7 @@ class Children {
 
   enum class Kind : std::uint8_t {
     nodes,    // Only the first reads the launcher's input, and only if that is no terminal.
-    launcher  // The user's, such as mpirun. It has the input and the terminal, as it would alone.
+    launcher  // The user's, such as mpirun. It has the launcher's input, whatever that is.
   };
 
   explicit Children(Kind kind);
@@ -53,7 +53,7 @@ class Children {
   // To the children and those in their process groups, unless they have it already.
   void pass_on(const Signals::Caught& caught) const;
   // To their other descendants too.
-  void signal_all(int signal) const;
+  void signal_all(const Signals::Caught& caught) const;
   [[nodiscard]] bool any_descendant() const { return !family_.members(guardian_).empty(); }
   [[nodiscard]] bool are_nodes() const { return kind_ == Kind::nodes; }
   [[nodiscard]] std::size_t alive() const { return alive_; }
@@ -74,11 +74,10 @@ class Children {
   [[noreturn]] void run_child(const std::function<void()>& body, pid_t launcher);
   void check_on(Child& child, std::vector<Exit>& exits);
 
-  // Those that it reached.
-  std::vector<pid_t> signal_groups(int signal) const;
+  void send(const Signals::Caught& caught, bool to_other_groups) const;
 
   Kind kind_;
-  // Only the terminal's foreground group may read it, so such a child stays in the launcher's.
+  // Only the terminal's foreground group may use it, so children then stay in the launcher's.
   bool at_terminal_;
   Family family_;
   Signals signals_;

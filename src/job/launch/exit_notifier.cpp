@@ -22,9 +22,12 @@ void ExitNotifier::exited(NodeId node, const Children::Exit& exit) {
   file_.read_into(failure_, informed_);
   if (exit.ending.status != 0 && !exit.signalled_by_launcher)
     errors_.emplace_back(node, exit.ending.status);
-  // Survivors exit with an error because of the first failure. One that is killed unawares has not.
+  // Survivors exit with an error because of the first failure. One that is killed has not, unless
+  // it knew, and died of an exception that it did not catch or of a peer's closed socket.
   const bool killed = exit.ending.status > kSignalledStatus && !exit.signalled_by_launcher;
-  if (exit.ending.status != 0 && (failure_.empty() || (killed && !informed_.contains(node)))) {
+  const int signal = exit.ending.status - kSignalledStatus;
+  const bool follows = informed_.contains(node) && (signal == SIGABRT || signal == SIGPIPE);
+  if (exit.ending.status != 0 && (failure_.empty() || (killed && !follows))) {
     failure_.add({node, exit.ending.how});
   }
   if (failure_.empty()) return left(NodeSet::of_range(node, node), exit.ending.how);

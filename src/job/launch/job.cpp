@@ -39,6 +39,17 @@ std::unique_ptr<JobDir> make_job_dir(RunSettings& settings, Meeting meeting) {
   return nullptr;
 }
 
+// All but the defaults that nobody chose, and the program's path, which may be a host's own.
+std::string given_among(const Variables& settings) {
+  Variables defaults = to_variables({});
+  std::string names = ",";
+  for (const auto& [name, value] : settings) {
+    const bool chosen = value != defaults[name] || !variable(name.c_str()).empty();
+    if ((chosen && name != kProgramVariable) || name == kCollectorsVariable) names += name + ",";
+  }
+  return names;
+}
+
 // Gives the job's last run and whether the store took its note, or "" if there was none.
 std::string close_runs(RunSetup& setup, const std::string& job_dir, const Termination& ending) {
   await_job_holders(job_dir);
@@ -63,7 +74,9 @@ JobResult run_job(RunSetup& setup, Meeting meeting, const std::vector<std::strin
                   Variables extra) {
   std::unique_ptr<JobDir> dir = make_job_dir(setup.settings(), meeting);
   const std::filesystem::path store = setup.settings().store;
-  extra.merge(setup.job_variables());
+  Variables settings = setup.job_variables();
+  extra[kGivenVariable] = given_among(settings);
+  extra.merge(settings);
   extra[kJobDirVariable] = dir ? dir->path() : "";
   for (const auto& [name, value] : Variables(extra)) {
     if (name.starts_with("LASTIN_")) extra[kForwardedPrefix + name] = value;

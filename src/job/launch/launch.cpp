@@ -72,7 +72,12 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
 }
 
 std::map<std::uint32_t, std::string> Launch::collect(std::string report) {
-  return hosts_.gather(std::move(report), Clock::now() + 5s);
+  Entries reports = hosts_.gather(std::move(report), Clock::now() + 5s);
+  // Only now is it known that no host still writes.
+  if (reports.size() > 1 && reports.size() == placement_.party().count) {
+    setup_.leave_note_aside(table_.run, kNodesExited);
+  }
+  return reports;
 }
 
 Termination run_program(const RecordingOptions& recording, const PlacementOptions& placement,
@@ -91,6 +96,7 @@ Termination run_program(const RecordingOptions& recording, const PlacementOption
     variables.insert(settings.begin(), settings.end());
     exec(command, variables);
   });
+  if (ending.status == 0) launch.collect("");
   if (ending.status == 0 && !bootstrap.used()) {
     ending.how =
         "nothing was recorded, since no node made a lastin::Runtime; for an MPI program use "

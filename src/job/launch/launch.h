@@ -28,7 +28,8 @@ class Launch {
   // `tick` and `wake_fd` are as in Supervision.
   Termination run(
       const Body& body, const std::function<void()>& tick = [] {}, int wake_fd = -1);
-  // After run(). On host 0, gives every host's `report` that comes within a few seconds.
+  // After a run() that ended well. On host 0, gives every host's `report` that comes within a few
+  // seconds, and if all do, notes that the run is over.
   std::map<std::uint32_t, std::string> collect(std::string report);
   // After run(). Whether a node's process is known to have failed, on any host.
   [[nodiscard]] bool any_failed() const { return any_failed_; }

@@ -76,7 +76,7 @@ void RunSetup::leave_note_aside(const RunInfo& run, const std::string& how) {
 }
 
 void say_store_is_silent(const std::filesystem::path& store) {
-  fmt::print(stderr, "lastin: {} does not answer, so the run may read as open\n", store.string());
+  std::fprintf(stderr, "lastin: %s does not answer, so the run may read as open\n", store.c_str());
 }
 
 bool RunSetup::leave_note(const RunInfo& run, const std::string& how) {

@@ -14,7 +14,8 @@ std::atomic<int> caught_fd = -1;
 
 void pass_on(int signal, siginfo_t* info, void* /*context*/) {
   const int saved = errno;
-  const Signals::Caught caught{signal, info->si_pid, info->si_code == SI_KERNEL};
+  const bool has_key = signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP;
+  const Signals::Caught caught{signal, info->si_pid, has_key && info->si_code == SI_KERNEL};
   // A full pipe already wakes the launcher.
   [[maybe_unused]] const ssize_t written = write(caught_fd, &caught, sizeof caught);
   errno = saved;
@@ -70,6 +71,10 @@ pid_t Signals::fork() const {
 
 void Signals::restore() const {
   for (const auto& [signal, action] : before_) sigaction(signal, &action, nullptr);
+}
+
+void outlive_closed_pipes() {
+  if (std::signal(SIGPIPE, [](int) {}) == SIG_IGN) std::signal(SIGPIPE, SIG_IGN);
 }
 
 }  // namespace lastin

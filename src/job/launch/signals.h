@@ -17,8 +17,8 @@ class Signals {
  public:
   struct Caught {
     int signal;
-    pid_t from;                // For SIGCHLD, the first of the children that have changed.
-    bool from_kernel = false;  // As those that are typed at a terminal.
+    pid_t from = 0;      // For SIGCHLD, the first of the children that have changed.
+    bool typed = false;  // At a terminal, so that the whole process group has it.
   };
 
   // A launcher adds those that mean nothing to it, but may to its job.
@@ -41,5 +41,9 @@ class Signals {
   std::map<int, struct sigaction> before_;
   sigset_t mask_before_{};
 };
+
+// So that the job's status is given even if nobody reads the launcher's lines. Programs that it
+// starts still get SIGPIPE.
+void outlive_closed_pipes();
 
 }  // namespace lastin

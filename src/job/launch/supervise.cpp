@@ -68,13 +68,12 @@ class Supervisor {
     children_.pass_on(caught);
     if (signal != SIGTSTP) return;
     raise(SIGSTOP);
-    children_.pass_on({SIGCONT, getpid()});
+    children_.pass_on({SIGCONT});
   }
 
   void on_request_to_end(const Signals::Caught& caught) {
     const int signal = caught.signal;
-    const bool typed = caught.from_kernel && signal != SIGHUP;
-    if (!typed && (signal == requested_ || signal == SIGHUP) && Clock::now() < echoes_until_)
+    if (!caught.typed && (signal == requested_ || signal == SIGHUP) && Clock::now() < echoes_until_)
       return;
     requested_ = signal;
     echoes_until_ = Clock::now() + kEchoLimit;
@@ -110,19 +109,19 @@ class Supervisor {
   void escalate() {
     if (ending_.status == 0) return;
     if (asked_to_end_) {
-      if (Clock::now() >= next_step_due_) children_.signal_all(SIGKILL);
+      if (Clock::now() >= next_step_due_) children_.signal_all({SIGKILL});
     } else if (Clock::now() >= next_step_due_ || !children_.any_running()) {
-      ask_to_end({SIGTERM, getpid()}, 3s);
+      ask_to_end({SIGTERM}, 3s);
     }
   }
 
   void ask_to_end(const Signals::Caught& caught, std::chrono::nanoseconds grace) {
     if (children_.are_nodes()) {
-      children_.signal_all(caught.signal);
-      children_.signal_all(SIGCONT);
+      children_.signal_all(caught);
+      children_.signal_all({SIGCONT});
     } else {
       children_.pass_on(caught);
-      children_.pass_on({SIGCONT, getpid()});
+      children_.pass_on({SIGCONT});
     }
     asked_to_end_ = true;
     next_step_due_ = Clock::now() + grace;
