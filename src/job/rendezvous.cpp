@@ -1,6 +1,7 @@
 #include "job/rendezvous.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <thread>
 
@@ -23,6 +24,11 @@ constexpr std::string_view kLateRemedy = "check that it was started, or raise th
 constexpr auto kWaitingPeriod = 500ms;
 // No entries begin so, since party 0 is nobody's child.
 constexpr char kNewsMark = 0;
+
+bool has_hung_up(const Stream& link) {
+  pollfd watched{link.fd(), POLLRDHUP, 0};
+  return poll(&watched, 1, 0) > 0;
+}
 
 }  // namespace
 
@@ -85,6 +91,8 @@ void Rendezvous::accept_children(std::string_view key, const Fd& listener,
       caller->send("", deadline);
     }
     if (greeting->size() != sizeof index) continue;
+    // One that has left since may be started again.
+    std::erase_if(children_, [](const auto& child) { return has_hung_up(child.second); });
     if (index < first || index >= end || children_.contains(index)) continue;
     caller->send("", deadline);
     children_.emplace(index, std::move(*caller));

@@ -28,6 +28,7 @@ LEFT_OUT = {
         "test_install.py::*": "a sanitized build is not for installing",
     },
     NO_ROOT: {
+        "test_prefix.py::test_another_user_*": "it acts as other users",
         "test_serve.py::test_another_user_*": "it acts as a second user",
     },
     NO_NAMESPACES: {

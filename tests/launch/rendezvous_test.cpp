@@ -96,6 +96,16 @@ TEST(Rendezvous, APartyWithAnotherJobStopsThemAll) {
   }
 }
 
+TEST(Rendezvous, APartyThatIsMissingLowInTheTreeIsNamedAtItsRoot) {
+  constexpr std::uint32_t kMissing = 10;
+  Meeting meeting(12);
+  std::vector<std::future<AddressTable>> parties;
+  for (std::uint32_t i = 0; i < 12; ++i) {
+    if (i != kMissing) parties.push_back(meeting.join(i, kKey, 0, 5s));
+  }
+  EXPECT_THAT(error_of(std::move(parties.front())), HasSubstr("host 10 did not join"));
+}
+
 TEST(Rendezvous, AMissingPartyIsNamed) {
   Meeting meeting(2);
   EXPECT_THAT(error_of(meeting.join(0, kKey, 0, 50ms)), HasSubstr("host 1 did not join"));

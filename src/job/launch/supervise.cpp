@@ -73,8 +73,9 @@ class Supervisor {
 
   void on_request_to_end(const Signals::Caught& caught) {
     const int signal = caught.signal;
-    if (!caught.typed && (signal == requested_ || signal == SIGHUP) && Clock::now() < echoes_until_)
-      return;
+    // A terminal that closes can say so several times.
+    if (signal == SIGHUP && asked_to_end_ && children_.are_nodes()) return;
+    if (!caught.typed && signal == requested_ && Clock::now() < echoes_until_) return;
     requested_ = signal;
     echoes_until_ = Clock::now() + kEchoLimit;
     if (ending_.status == 0) {

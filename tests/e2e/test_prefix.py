@@ -1,0 +1,134 @@
+"""lastin is a prefix: the job keeps its arguments, files and settings, and runs wherever it can."""
+
+import os
+import resource
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from bench.mpi.jobs import MPICH, OPENMPI
+from conftest import BUILD, LASTIN, wait_until
+from live_run import SAMPLE_NODE, lockstep, start_collectors
+from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
+
+each_launcher = pytest.mark.parametrize("launcher", [["run", "-n", 1], ["mpi"]], ids=["run", "mpi"])
+PRELOAD = BUILD / "lib" / "liblastin-mpi.so"
+
+
+@each_launcher
+def test_the_program_gets_its_arguments_as_they_were_given(lastin, launcher):
+    words = ["a,b", "[64,64]", "[]", "[x]", "{}", "", "--", "\x1fx"]
+    assert lastin.run(*launcher, "--", "printf", r"%s\n", *words).stdout.split("\n")[:-1] == words
+
+
+def test_a_wrapper_script_may_use_the_descriptors_that_shells_keep_for_it(lastin):
+    wrapper = "exec " + " ".join(f"{number}>&1" for number in range(3, 10)) + '; "$0" 5'
+    lastin.run("run", "-n", 2, "--", "sh", "-c", wrapper, SAMPLE_NODE)
+
+
+def test_a_filter_of_the_jobs_output_may_finish_after_the_script(lastin):
+    lastin.run("mpi", "--", "bash", "-c", "exec > >(sleep 2; sort > log) 2>&1; echo result")
+    log = lastin.folder / "log"
+    wait_until(lambda: log.exists() and log.read_text() == "result\n", what="the output")
+
+
+def test_two_mpich_jobs_of_one_script_do_not_join_each_other(lastin):
+    # One rank of each job never comes, so neither job can begin.
+    job = ("mpirun.mpich -launcher fork -hosts 127.0.0.1,127.0.0.2 -n 2 "
+           f"""sh -c '[ $PMI_RANK != $0 ] || exec "{SAMPLE_NODE}" 5'""")
+    done = lastin.run("run", "--node-timeout", 4, "--", "sh", "-c", f"{job} 0 & {job} 1; wait",
+                      env={**os.environ, "LASTIN_LISTEN": "127.0.0.1"})
+    assert "total" not in done.stdout
+
+
+def test_a_job_that_fails_after_its_last_collective_reads_failed(lastin, build):  # noqa: F811
+    lastin.run("mpi", "--", "sh", "-c", '"$@"; "$@"; exit 3', "sh",
+               *mpirun(MPICH, 2, build(MPICH, "lockstep.c"), 5), status=3)
+    runs = sorted(lastin.json("runs"), key=lambda run: run["state"])
+    assert [run["state"] for run in runs] == ["ended", "failed"] and "status 3" in runs[1]["note"]
+
+
+@pytest.mark.parametrize("store", ["none", "off", "collectors"])
+def test_the_job_runs_from_a_folder_that_cannot_be_written(lastin, build, store):  # noqa: F811
+    flags = start_collectors(lastin) if store == "collectors" else ["--profile", "off"]
+    done = lastin.run("mpi", *flags * (store != "none"), "--",
+                      *mpirun(MPICH, 2, build(MPICH, "lockstep.c"), 5), cwd="/proc")
+    assert done.stderr.count("not recording") == (store == "none"), done.stderr
+    assert store != "collectors" or lastin.json("runs", *flags)[0]["saved"] > 0
+
+
+def remote_shell(lastin, *login_variables):
+    """In place of ssh. Like it, this passes on no variables."""
+    shell = lastin.folder / "remote-shell"
+    shell.write_text('#!/bin/sh\nshift\nexec env -i PATH="$PATH" HOME="$PWD" TMPDIR="$PWD" '
+                     'ASAN_OPTIONS="$ASAN_OPTIONS" TSAN_OPTIONS="$TSAN_OPTIONS" '
+                     f'{" ".join(login_variables)} sh -c "$*"\n')
+    shell.chmod(0o700)
+    return [*OPENMPI.launcher(), "--mca", "plm_rsh_agent", shell, "--host", "127.0.0.2", "-n", 1]
+
+
+@pytest.mark.parametrize("file, line, flags", [
+    ("tune", "-x OWN=4", ["--tune", "tune"]),
+    (".openmpi/mca-params.conf", "-x OWN=4", []),
+    (".openmpi/mca-params.conf", "mca_base_env_list = OWN=4", []),
+    ("unused", "", ["--mca", "mca_base_env_list", "OWN=4"])])
+def test_open_mpis_own_lists_of_variables_are_kept(lastin, monkeypatch, file, line, flags):
+    monkeypatch.setenv("HOME", str(lastin.folder))
+    (lastin.folder / ".openmpi").mkdir()
+    (lastin.folder / file).write_text(line + "\n")
+    done = lastin.run("mpi", "--", *remote_shell(lastin), *flags, "printenv", "OWN", "LD_PRELOAD")
+    assert done.stdout.split() == ["4", str(PRELOAD)]
+
+
+def test_a_flag_beats_the_variable_of_another_hosts_login_shell(lastin):
+    lastin.run("run", "--run", "flag", "--", *remote_shell(lastin, "LASTIN_RUN=login"),
+               SAMPLE_NODE, 5)
+    assert [run["run"] for run in lastin.json("runs")] == ["flag"]
+
+
+def test_a_variable_stands_in_for_a_flag_that_is_not_given(lastin):
+    given = {"LASTIN_TIE_US": "7", "LASTIN_NODE_TIMEOUT": "33", "LASTIN_FAN_IN": "010",
+             "LASTIN_BUFFER_RECORDS": "9", "LASTIN_RUN": "night", "LASTIN_STORE": "elsewhere"}
+    done = lastin.run("run", "-n", 1, "--buffer-records", 11, "--", "printenv", *list(given)[:4],
+                      env={**os.environ, **given})
+    assert list(map(float, done.stdout.split())) == [7, 33, 10, 11]
+    assert [run["run"] for run in lastin.json("runs", "--store", "elsewhere")] == ["night"]
+    assert "LASTIN_PROFILE" in lastin.refused(
+        "run", "-n", 1, "--", "true", env={**os.environ, "LASTIN_PROFILE": "no"})
+
+
+@pytest.fixture
+def open_folder(lastin):
+    """With a copy of lastin that any user can run."""
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        lastin.folder = Path(name)
+        lastin.folder.chmod(0o777)
+        for file in LASTIN, PRELOAD:
+            (lastin.folder / file.parent.name).mkdir()
+            shutil.copy(file, lastin.folder / file.parent.name)
+        yield
+
+
+def as_user(lastin, user, *args, **options):
+    process = lastin.spawn(lastin.folder / "bin" / "lastin", *args, user=user, group=user, umask=0,
+                           extra_groups=[], **options)
+    errors = process.communicate(timeout=120)[1]
+    return process.returncode, errors
+
+
+def test_another_user_records_into_a_groups_store(lastin, open_folder):
+    workload = lastin.workload(lockstep(2, 5))
+    for user in 64001, 64002:
+        status, errors = as_user(lastin, user, "replay", workload)
+        assert status == 0, errors
+    assert [run["saved"] for run in lastin.json("runs")] == [5, 5]
+
+
+def test_another_user_with_few_processes_to_spare_runs_the_job(lastin, open_folder):
+    status, errors = as_user(
+        lastin, 40_000 + os.getpid() % 20_000, "mpi", "--", "sh", "-c",
+        "sleep 0.1 | sleep 0.1 && exit 5",
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (3, 3)))
+    assert status == 5 and errors.count("not recording") == 1 and "ulimit -u" in errors
