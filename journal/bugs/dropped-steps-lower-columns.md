@@ -2,7 +2,7 @@
 
 In "Where the time went", a column next to dropped steps shows too short a mean step.
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -13,8 +13,11 @@ begin is a fraction of its neighbours' height, and its tip gives a step of under
 
 `column_json` in `src/query/breakdown.cpp` gives the column's own `first` and `last`, but the `from_ns` and `to_ns` of
 its saved steps. `web/src/time/Parts.tsx` divides that time by all the steps.
-No fix has confirmed this.
+
+## Fix
+
+A column reaches from its first saved step to its last, so its count and its time are of the same steps.
 
 ## Test
 
-`test_a_column_with_dropped_steps_shows_a_true_mean_step` in `tests/e2e/known/test_reading_commands.py`.
+`test_a_column_with_dropped_steps_shows_a_true_mean_step` in `tests/e2e/test_viewer_figures.py`. It uses a stored gap, so it shows the bug every time.

@@ -2,7 +2,7 @@
 
 A Perfetto trace draws an MPI step's chain at the step's end, even if it ran in an earlier phase.
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -14,8 +14,12 @@ is drawn where it ran.
 
 `Trace::chain` in `src/query/perfetto.cpp` lays a chain out backwards from the record's `triggered_ns`. A step's chain
 is that of one of its generations, and the step's record does not say when that one ended.
-No fix has confirmed this.
+
+## Fix
+
+The export finds the generation whose chain the step holds, and draws back from its trigger. That also mends stored runs.
+It costs one pass over the steps' generations. If that generation was dropped, the chain is left out.
 
 ## Test
 
-`test_a_trace_draws_a_steps_cause_where_it_ran` in `tests/e2e/known/test_reading_commands.py`.
+`test_a_trace_draws_a_steps_cause_where_it_ran` in `tests/e2e/test_viewer_loops.py`.

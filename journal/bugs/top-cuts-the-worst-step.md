@@ -2,7 +2,7 @@
 
 Beside a long op name, `top`'s table loses the number of a row's worst step, or its first digits.
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -13,8 +13,12 @@ main:77-83` for step 70. With short names the cell is whole, and JSON is right.
 
 `worst_cell` in `src/query/top_text.cpp` puts the step before the op's name, and `Table::str` shortens a cell from its
 start.
-No fix has confirmed this.
+
+## Fix
+
+A table's last cell can have a lead that is never cut. A host's list of nodes was cut in the middle of a number too, and is now cut
+between two ranges.
 
 ## Test
 
-`test_a_long_name_does_not_cost_a_row_its_worst_step` in `tests/e2e/known/test_reading_commands.py`.
+`test_a_long_name_does_not_cost_a_row_its_worst_step` in `tests/e2e/test_viewer_figures.py`.

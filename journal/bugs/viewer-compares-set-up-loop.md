@@ -2,7 +2,7 @@
 
 The viewer can compare one run's time steps with another's set-up loop.
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -14,8 +14,11 @@ the other loop. Opened from the run with the set-up, the page says that no other
 
 `compare` in `src/serve/api.cpp` opens the earlier run's barrier of the same name, and `CompareView.tsx` offers only
 runs that have that name. The command pairs the two main loops, in `compare_all`.
-No fix has confirmed this.
+
+## Fix
+
+The route and the page pair a run's main loop with the other run's, and carry its name into each link.
 
 ## Test
 
-`test_the_api_compares_the_loops_that_the_command_does` in `tests/e2e/known/test_reading_commands.py`.
+`test_the_viewer_follows_and_compares_main_loops` in `tests/e2e/test_viewer_loops.py`.

@@ -14,13 +14,17 @@ namespace {
 query::Source await_source(Reading& reading) {
   using namespace std::chrono_literals;
   const auto deadline = std::chrono::steady_clock::now() + 5s;
-  while (true) {
+  for (bool awaited = false;; awaited = true) {
     try {
       return reading.source();
     } catch (const query::NoStepsYet&) {
       std::this_thread::sleep_for(250ms);
     } catch (const NotFound&) {
       if (std::chrono::steady_clock::now() > deadline) throw;
+      std::this_thread::sleep_for(100ms);
+    } catch (const Unsure&) {
+      // A new store's disks are made one by one.
+      if (!awaited || std::chrono::steady_clock::now() > deadline) throw;
       std::this_thread::sleep_for(100ms);
     }
   }

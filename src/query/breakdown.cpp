@@ -34,6 +34,10 @@ struct TimeParts {
 };
 
 Json column_json(const Source& source, const RunTotals& totals, Span span) {
+  const std::optional<Record> first = nearest_saved(source, span, Direction::forward);
+  if (!first) return nullptr;
+  // When the dropped generations at its edges ran is not known.
+  span = {first->generation, nearest_saved(source, span, Direction::back).value().generation + 1};
   const Period period = period_of(source, span);
   if (period.length_ns() == 0) return nullptr;
   TimeParts parts;

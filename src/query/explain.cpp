@@ -18,6 +18,7 @@ namespace {
 constexpr std::size_t kShownWhole = 20;
 constexpr std::size_t kShownAtEachEnd = 3;
 constexpr std::size_t kShownForExcess = 8;
+constexpr Nanos kShownPart = 5;
 constexpr std::size_t kShownFrames = 4;
 constexpr std::size_t kShownOtherCauses = 5;
 constexpr std::string_view kUsualNotKnown =
@@ -239,9 +240,13 @@ std::string the_cause(const Source& source, const Record& record) {
   const std::string_view noun = node_word(*source.run);
   std::string text = what_took_long(source, record);
   if (!record.cause->charged_to_node()) {
-    text += record.cause->scope == CauseScope::all
-                ? fmt::format(" All {}s did alike, so none is to blame.", noun)
-                : fmt::format(" No {} is charged for it.", noun);
+    const bool part = std::ranges::any_of(record.other_causes, &Cause::charged_to_node);
+    text += record.cause->scope != CauseScope::all ? fmt::format(" No {} is charged for it.", noun)
+            : part                                 ? fmt::format(
+                                                         " All {}s did alike in that part of the delay, so no {} is charged for "
+                                                                                         "that part.",
+                                                         noun, noun)
+                   : fmt::format(" All {}s did alike, so none is to blame.", noun);
   }
   text += what_it_was_doing(*record.cause, noun);
   std::vector<std::string> others;
@@ -289,7 +294,13 @@ Nanos excess_of(const Link& link) {
   return excess_ns;
 }
 
+Nanos length_of(const Link& link) { return add_times(link.duration_ns, wait_before(link)); }
+
 }  // namespace
+
+Nanos wait_before(const Link& link) {
+  return link.delayed_by == DelayedBy::folded ? 0 : std::max<Nanos>(link.wait_ns, 0);
+}
 
 std::vector<std::string> notes_on(const Chain& chain) {
   std::vector<std::string> notes;
@@ -344,6 +355,12 @@ std::vector<std::size_t> links_to_show(const Record& record, std::size_t chain) 
                            [&](std::size_t i) { return excess_of(links[i]); });
   shown.resize(kShownForExcess);
   std::erase_if(shown, [&](std::size_t i) { return excess_of(links[i]) <= 0; });
+  // A link that is long but usual, or a long wait, has no excess.
+  Nanos chain_ns = 0;
+  for (const Link& link : links) chain_ns = add_times(chain_ns, length_of(link));
+  for (std::size_t i = 0; i < links.size(); ++i) {
+    if (length_of(links[i]) > chain_ns / kShownPart) shown.push_back(i);
+  }
   for (std::size_t i = 0; i < kShownAtEachEnd; ++i) {
     shown.insert(shown.end(), {i, links.size() - 1 - i});
   }

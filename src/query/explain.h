@@ -27,4 +27,7 @@ std::vector<std::size_t> links_to_show(const Record& record, std::size_t chain);
 // why_json)}. `last` and `cause` are empty unless the generation is saved.
 Json explain_json(const Source& source, const Answer& answer);
 
+// Nothing after `folded`, where the next link is not the one that released it.
+Nanos wait_before(const Link& link);
+
 }  // namespace lastin::query

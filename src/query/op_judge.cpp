@@ -197,6 +197,7 @@ class OpJudge {
     sum.span = sum.runs == 0 ? span : Span{sum.span.from, std::max(sum.span.end, span.end)};
     sum.excess_ns += excess_ns;
     sum.runs += runs;
+    sum.spells.push_back({span, excess_ns});
     charged_ns_[slice] += excess_ns;
   }
 

@@ -21,12 +21,13 @@ inline constexpr std::uint64_t kMaxBreakdownColumns = 64;
 //    at_ns (its time since the start), cause: null | {kind, node, op, excess_ns}}]}
 Json overview(const Source& source, Range range, std::uint64_t buckets);
 
-// The time lost to each of the worst nodes, worst first, and to all the others together:
+// The time lost to each of the worst nodes as `top` charges it, worst first, and to all the others
+// together. What is in no record's causes is spread evenly over each stretch in which it showed.
 // {run, barrier, from, to, width, doubt, columns: [{first, last}],
 //  rows: [{node, host, lost_ns, cells: [ns for each column]}], others: {nodes, lost_ns, cells}}
 Json heatmap(const Source& source, Range range, std::uint64_t columns, std::uint64_t rows);
 
-// The profile by op of each column that has a saved generation, summed into five parts:
+// The profile by op of each column, from its first saved generation to its last, in five parts:
 // {run, barrier, from, to, width, doubt, columns: [{first, last, from_ns, to_ns, work_ns,
 //  imbalance_ns (null if the run has no totals), messages_ns (barriers too), noise_ns (ops',
 //  and all stalls), other_ns}], whole (the same for the whole range, or null)}

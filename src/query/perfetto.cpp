@@ -8,6 +8,7 @@
 #include "query/escape.h"
 #include "query/generation.h"
 #include "query/output.h"
+#include "query/step_source.h"
 #include "query/sweep.h"
 #include "query/words.h"
 
@@ -34,9 +35,65 @@ struct Slice {
   Nanos length_ns = 0;
 };
 
+// Where a chain ends.
+struct ChainEnd {
+  Nanos arrived_ns = 0;
+  Nanos triggered_ns = 0;
+
+  static ChainEnd of(const Record& record) {
+    const bool stalled_in_tree =
+        record.cause && !record.cause->link && record.cause->kind != CauseKind::op;
+    return {record.triggered_ns - (stalled_in_tree ? record.cause->duration_ns : 0),
+            record.triggered_ns};
+  }
+};
+
+using StepChainEnds = std::map<Generation, ChainEnd>;
+
+const Link* arrival_of(const Record& record) {
+  return record.chains.empty() || record.chains[0].links.empty() ? nullptr
+                                                                 : record.chains[0].links.data();
+}
+
+// A step's chain is that of the longest of its generations with the same arrival. A step has no end
+// here if that one was dropped.
+StepChainEnds find_chain_ends(const Source& steps, Span settled) {
+  struct Wanted {
+    Generation step;
+    Generation first;
+    Link arrival;
+    std::pair<bool, Nanos> best{false, -1};
+  };
+  std::map<Generation, Wanted> by_last;
+  Sweep sweep{.level = kEntriesOnly, .detail = Detail::with_chains};
+  sweep.saved = [&](const Record& record) {
+    if (const Link* arrival = arrival_of(record); arrival != nullptr && record.step)
+      by_last.insert({record.step->last, {record.generation, record.step->first, *arrival}});
+  };
+  sweep.run(steps, settled);
+  StepChainEnds ends;
+  if (by_last.empty()) return ends;
+  sweep.saved = [&](const Record& record) {
+    const auto found = by_last.lower_bound(record.generation);
+    const Link* arrival = arrival_of(record);
+    if (found == by_last.end() || arrival == nullptr) return;
+    Wanted& wanted = found->second;
+    const std::pair fit(*arrival == wanted.arrival, record.duration_ns);
+    if (record.generation < wanted.first || arrival->node != wanted.arrival.node ||
+        arrival->op != wanted.arrival.op || fit <= wanted.best)
+      return;
+    wanted.best = fit;
+    ends[wanted.step] = ChainEnd::of(record);
+  };
+  const auto [generations, range] = generations_of(steps, {settled.from, settled.last()});
+  sweep.run(generations, resolve(generations, range).settled);
+  return ends;
+}
+
 class Trace {
  public:
-  Trace(const Source& source, const Write& write) : source_(source), out_(write) {
+  Trace(const Source& source, StepChainEnds ends, const Write& write)
+      : source_(source), ends_(std::move(ends)), out_(write) {
     append(out_.buffer(), R"({"displayTimeUnit":"ns","traceEvents":[)");
     name_process(kBarrierProcess, "barrier " + source.barrier());
     name_process(kTriggerProcess, "triggers");
@@ -51,7 +108,11 @@ class Trace {
               raw(record.generation), or_null(record.usual_ns), word(record.verdict()),
               nodes_text(last_nodes(record)),
               cause ? quote(cause_text(Culprit::of(*cause), node_word(*source_.run))) : "null"));
-    if (!record.chains.empty()) chain(record);
+    if (const auto end = ends_.find(record.generation); end != ends_.end()) {
+      chain(record, end->second);
+    } else if (!record.step && !record.chains.empty()) {
+      chain(record, ChainEnd::of(record));
+    }
     now_ns_ = std::max<Nanos>(record.triggered_ns, 0);
   }
 
@@ -137,11 +198,9 @@ class Trace {
                     word(link.delayed_by), link.wait_ns, quote(link.op.source()), is_cause));
   }
 
-  void chain(const Record& record) {
+  void chain(const Record& record, ChainEnd end) {
     const std::vector<Link>& links = record.chains.front().links;
-    const bool stalled_in_tree =
-        record.cause && !record.cause->link && record.cause->kind != CauseKind::op;
-    Nanos time_ns = record.triggered_ns - (stalled_in_tree ? record.cause->duration_ns : 0);
+    Nanos time_ns = end.arrived_ns;
     std::vector<Nanos> starts_ns;
     for (const Link& link : links) {
       starts_ns.push_back(time_ns - link.duration_ns);
@@ -155,12 +214,13 @@ class Trace {
       earlier = placed;
     }
     if (earlier) {
-      arrow(*earlier, slice(kTriggerProcess, record.triggered_ns, 1, "trigger", "trigger", ""),
+      arrow(*earlier, slice(kTriggerProcess, end.triggered_ns, 1, "trigger", "trigger", ""),
             "arrival");
     }
   }
 
   const Source& source_;
+  StepChainEnds ends_;
   Output out_;
   std::string_view separator_ = "\n";
   std::map<std::uint64_t, std::vector<Lane>> lanes_;
@@ -178,7 +238,9 @@ void export_perfetto(const Source& source, Range range, const Write& write) {
     throw BadInput(fmt::format("a trace holds at most {} generations, not {}; give a shorter range",
                                kMaxTraceGenerations, window.settled.size()));
   }
-  Trace trace(source, write);
+  Trace trace(source,
+              source.log.holds_steps() ? find_chain_ends(source, window.settled) : StepChainEnds(),
+              write);
   const Sweep sweep{.level = kEntriesOnly,
                     .detail = Detail::with_chains,
                     .saved = [&](const Record& record) { trace.saved(record); },

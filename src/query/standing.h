@@ -7,6 +7,11 @@
 
 namespace lastin::query {
 
+struct Spell {
+  Span span;
+  double excess_ns = 0;
+};
+
 // Of one op.
 struct StandingExcess {
   Label op;
@@ -20,6 +25,7 @@ struct StandingExcess {
   double early_ns = 0;
   double late_ns = 0;
   bool ended = false;  // By the end it took as long as at first again.
+  std::vector<Spell> spells;  // The parts of `span` in which it showed.
 };
 
 struct Standing {

@@ -118,6 +118,8 @@ std::vector<Charge> standing_charges(std::vector<BarrierSums>& barriers, Standin
     in_wider.add(members);
     for (StandingExcess& excess : standing.excesses) {
       excess.span = in_proportion(excess.span, path.span(), barrier->span);
+      for (Spell& spell : excess.spells)
+        spell.span = in_proportion(spell.span, path.span(), barrier->span);
       Charge& charge = largest[{std::string(excess.op.name()), std::string(excess.op.source()),
                                 excess.drift ? std::nullopt : std::optional(excess.node)}];
       if (excess.excess_ns > charge.excess.excess_ns) charge = {barrier, std::move(excess)};

@@ -88,7 +88,7 @@ class Search {
     record.chains.resize(1);
     const std::vector<Chain> chains = std::exchange(record.chains, {});
     for (const Link& link : chains[0].links) {
-      if (!fits(CauseKind::op, link.op)) continue;
+      if (!fits(CauseKind::op, link.op) || !fits(link.node)) continue;
       if (!record.cause) record.cause = {.node = link.node, .peer = link.node, .op = link.op};
       record.cause->duration_ns = add_times(record.cause->duration_ns, link.duration_ns);
     }

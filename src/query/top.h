@@ -1,9 +1,11 @@
 // Rankings: the slowest steps, and the nodes, hosts and ops that cost the most time.
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "query/json.h"
+#include "query/standing.h"
 #include "query/steps.h"
 
 namespace lastin::query {
@@ -29,7 +31,16 @@ struct Ranking : Listing<Json> {
   // any, does not show it. {node, all_standing_ns, lost_ns, and of its largest part op and
   // excess_ns, which is that of one run}.
   Json hidden_leader;
+  // By node, for one barrier: when it had its standing_ns and drift_ns, in proportion.
+  std::map<NodeId, std::vector<Spell>> spells;
 };
+
+// {rows, doubt, uncharged_ns}
+inline Json ranking_json(const Ranking& ranking) {
+  Json answer = rows_json(ranking);
+  answer["uncharged_ns"] = ranking.uncharged_ns;
+  return answer;
+}
 
 // Worst first, over one or more barriers of one run (open_barriers).
 //

@@ -14,6 +14,8 @@
 namespace lastin::query {
 namespace {
 
+constexpr std::uint64_t kFewestForAlways = 10;
+
 // A node, a host, or an op: the other parts stay empty.
 struct Who {
   NodeId node{};
@@ -79,6 +81,12 @@ Nanos uncharged_ns(const Tallies& tallies) {
   return sum_ns;
 }
 
+// One of its many ops may always be a little slower than its peers', and another quicker.
+bool is_trifle(const Cost& cost) {
+  constexpr Nanos kTriflePart = 500;
+  return std::max(cost.lost_ns, cost.all_standing_ns) < cost.total_ns / kTriflePart;
+}
+
 // A node that is always slow is often hidden in the jitter, and then has a standing excess too:
 // with that, a quarter of the steps is enough. A short spell counts as one-off.
 std::string_view pattern(const Cost& cost) {
@@ -86,7 +94,7 @@ std::string_view pattern(const Cost& cost) {
   const std::uint64_t saved = cost.saved;
   const std::uint64_t quarters = cost.standing_ns > cost.lost_ns / 8 ? 1 : 3;
   const std::uint64_t spread = blame.last - blame.first + 1;
-  if (blame.steps >= 10 && 4 * blame.steps >= quarters * saved && 2 * spread >= saved)
+  if (blame.steps >= kFewestForAlways && 4 * blame.steps >= quarters * saved && 2 * spread >= saved)
     return "always";
   const bool one_spell = spread <= 2 * blame.steps && 10 * blame.steps <= saved;
   return blame.steps == 1 || one_spell ? "one-off" : "recurring";
@@ -94,7 +102,9 @@ std::string_view pattern(const Cost& cost) {
 
 std::string_view usual_pattern(const Cost& cost) {
   if (cost.drift_ns > cost.standing_ns) return cost.drift ? "drift" : "recurring";
-  return 2 * (cost.blame.last - cost.blame.first + 1) >= cost.saved ? "always" : "recurring";
+  if (cost.steps <= 1) return "one-off";
+  const bool throughout = 2 * (cost.blame.last - cost.blame.first + 1) >= cost.saved;
+  return throughout && cost.saved >= kFewestForAlways && !is_trifle(cost) ? "always" : "recurring";
 }
 
 Json cost_json(const Who& who, const Cost& cost, By by) {
@@ -192,6 +202,19 @@ void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns)
                 span.from,  span.last()};
 }
 
+// Generations' causes are known only as a sum, of which the steps' causes have `known_ns`.
+std::vector<Spell> spells_of(const std::vector<Charge>& charges, Nanos known_ns) {
+  std::vector<Spell> spells;
+  for (const Charge& charge : charges) {
+    const StandingExcess& excess = charge.excess;
+    std::ranges::copy(excess.spells, std::back_inserter(spells));
+    if (excess.spells.empty())
+      spells.push_back(
+          {excess.span, std::max(excess.excess_ns - static_cast<double>(known_ns), 0.0)});
+  }
+  return spells;
+}
+
 using CostRow = std::pair<Who, Cost>;
 
 // The costliest node may have another close behind it. Then one that it pays more to mend goes
@@ -282,6 +305,8 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
   if (of_steps) add_generations_causes(barriers[0], options.by, charged);
   for (const auto& [who, charges] : charged) {
     Cost cost = costs.contains(who) ? costs[who] : Cost{};
+    if (options.by == By::node && sources.size() == 1)
+      result.spells[who.node] = spells_of(charges, of_steps ? cost.lost_ns : 0);
     add_charges(cost, charges, of_steps ? cost.lost_ns : 0);
     if (cost.source != nullptr) costs[who] = cost;
   }

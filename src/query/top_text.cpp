@@ -9,6 +9,8 @@
 namespace lastin::query {
 namespace {
 
+constexpr std::size_t kShortColumns = 24;
+
 std::string cause_cell(const Json& cause, std::string_view noun) {
   if (cause.is_null()) return "-";
   const CauseScope scope = cause["scope"] == word(CauseScope::all)    ? CauseScope::all
@@ -29,20 +31,29 @@ std::string steps_text(const std::vector<Json>& rows, std::string_view noun) {
   return table.str();
 }
 
-std::string worst_cell(const Json& row, std::string_view noun) {
+// What must stay whole, and the rest.
+std::pair<std::string, std::string> worst_cell(const Json& row, std::string_view noun) {
   const std::string cause = cause_cell(row["worst"], noun);
   if (const Json& worst = row["worst"]; worst.contains("early_ns")) {
-    return fmt::format("grew from {} to {}", time_text(worst["early_ns"]),
-                       time_text(worst["late_ns"]));
+    return {fmt::format("grew from {} to {}", time_text(worst["early_ns"]),
+                        time_text(worst["late_ns"])),
+            ""};
   }
-  if (row["usual"] == true) return fmt::format("on average: {} a run", cause);
-  return fmt::format("{} {}: {}", text_of(row["barrier"]), text_of(row["worst"]["generation"]),
-                     cause);
+  if (row["usual"] == true) return {"on average: ", cause + " a run"};
+  return {fmt::format("{} {}: ", last_columns(printable(text_of(row["barrier"])), kShortColumns),
+                      text_of(row["worst"]["generation"])),
+          cause};
+}
+
+// Cut between two ranges, since a part of a number would read as another.
+std::string nodes_cell(const std::string& nodes) {
+  if (nodes.size() <= kShortColumns) return nodes;
+  return nodes.substr(0, nodes.rfind(',', kShortColumns - 4)) + ",...";
 }
 
 std::vector<std::string> who_cells(const Json& row, By by, std::string_view noun) {
   if (by == By::node) return {text_of(row["node"]), text_of(row["host"])};
-  if (by == By::host) return {text_of(row["host"]), fmt::format("{:.24}", text_of(row["nodes"]))};
+  if (by == By::host) return {text_of(row["host"]), nodes_cell(text_of(row["nodes"]))};
   return {op_row_text(text_of(row["kind"]), text_of(row["op"]), noun), text_of(row["source"])};
 }
 
@@ -89,10 +100,11 @@ std::string top_text(const Ranking& ranking, By by, std::string_view node_word) 
                ">cost up to", ">share", ">steps", "pattern", "worst"});
   for (const Json& row : rows) {
     const std::vector<std::string> who = who_cells(row, by, node_word);
+    const auto [when, what] = worst_cell(row, node_word);
     table.row({who[0], who[1], time_text(row["lost_ns"]),
                fmt::format("{:.2f}%", 100 * row["share"].get<double>()), text_of(row["steps"]),
-               row["pattern"] == "always" ? "always slow" : text_of(row["pattern"]),
-               worst_cell(row, node_word)});
+               row["pattern"] == "always" ? "always slow" : text_of(row["pattern"]), what},
+              when);
   }
   return table.str() + (by == By::node ? gains_text(rows, node_word) : "") + uncharged + hidden;
 }

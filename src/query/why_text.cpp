@@ -88,9 +88,15 @@ std::string chain_text(const Record& record, std::size_t chain, Links links,
     if (index > next) {
       const std::size_t hidden = index - next;
       Nanos hidden_ns = 0;
-      for (; next < index; ++next) hidden_ns = add_times(hidden_ns, path.links[next].duration_ns);
-      table.remark(fmt::format("      ... {} that took {} in all", count_text(hidden, "more link"),
-                               time_text(hidden_ns)));
+      Nanos waits_ns = 0;
+      for (; next < index; ++next) {
+        hidden_ns = add_times(hidden_ns, path.links[next].duration_ns);
+        waits_ns = add_times(waits_ns, wait_before(path.links[next]));
+      }
+      table.remark(
+          fmt::format("      ... {} that took {} in all{}", count_text(hidden, "more link"),
+                      time_text(hidden_ns),
+                      waits_ns > hidden_ns / 10 ? ", and waited " + time_text(waits_ns) : ""));
     }
     const Link& link = path.links[index];
     const bool timed = link.duration_ns != 0 || !is_ordinary(record);

@@ -149,34 +149,46 @@ Table::Table(std::vector<std::string> headings) {
   rows_.push_back(std::move(headings));
 }
 
-void Table::row(std::vector<std::string> cells) {
+void Table::row(std::vector<std::string> cells, std::string_view lead) {
+  leads_.push_back(printable(lead));
   for (std::string& cell : cells) cell = printable(cell);
   rows_.push_back(std::move(cells));
 }
 
 std::string Table::str(std::string_view indent) const {
   std::vector<std::size_t> widths(to_right_.size());
-  for (const auto& cells : rows_) {
+  std::vector<std::size_t> least(widths.size(), kLeastNameColumns);
+  const auto lead_of = [&](std::size_t row, std::size_t column) -> std::string_view {
+    return column + 1 == widths.size() ? std::string_view(leads_[row]) : "";
+  };
+  for (std::size_t row = 0; row < rows_.size(); ++row) {
+    const std::vector<std::string>& cells = rows_[row];
     for (std::size_t i = 0; cells.size() > 1 && i < cells.size(); ++i) {
-      widths.at(i) = std::max(widths.at(i), columns_of(cells[i]));
+      const std::size_t lead = columns_of(lead_of(row, i));
+      widths.at(i) = std::max(widths.at(i), lead + columns_of(cells[i]));
+      least[i] = std::max(least[i], lead + std::min(columns_of(cells[i]), kLeastNameColumns));
     }
   }
   std::size_t total =
       std::reduce(widths.begin(), widths.end(), indent.size() + 2 * (widths.size() - 1));
   // The column of names keeps twice as much as any other.
   const auto claim = [&](const std::size_t& width) {
-    const bool names = names_ && &width == &widths[*names_];
-    return width <= kLeastNameColumns ? 0 : names ? width : 2 * width;
+    const auto column = static_cast<std::size_t>(&width - widths.data());
+    return width <= least[column] ? 0 : column == names_ ? width : 2 * width;
   };
   for (; names_ && total > kTerminalColumns; --total) {
     std::size_t& widest = *std::ranges::max_element(widths, {}, claim);
     if (claim(widest) > 0) --widest;
   }
   std::string text;
-  for (std::vector<std::string> cells : rows_) {
+  for (std::size_t row = 0; row < rows_.size(); ++row) {
+    std::vector<std::string> cells = rows_[row];
     text += indent;
     for (std::size_t i = 0; i < cells.size(); ++i) {
-      if (cells.size() > 1) cells[i] = last_columns(cells[i], widths[i]);
+      if (cells.size() > 1) {
+        const std::string lead(lead_of(row, i));
+        cells[i] = lead + last_columns(cells[i], widths[i] - columns_of(lead));
+      }
       const std::string gap(cells.size() > 1 ? widths[i] - columns_of(cells[i]) : 0, ' ');
       text += to_right_[i] ? gap + cells[i] : cells[i] + gap;
       text += "  ";

@@ -50,7 +50,8 @@ class Table {
   // A heading that starts with '>' is for a column that is set to the right.
   explicit Table(std::vector<std::string> headings);
 
-  void row(std::vector<std::string> cells);
+  // `lead` begins the last cell, and is never cut.
+  void row(std::vector<std::string> cells, std::string_view lead = {});
   // A line that runs across the columns.
   void remark(const std::string& text) { row({text}); }
   [[nodiscard]] std::string str(std::string_view indent = {}) const;
@@ -61,6 +62,7 @@ class Table {
   std::optional<std::size_t> names_;  // The first column that names ops.
   std::vector<bool> to_right_;
   std::vector<std::vector<std::string>> rows_;
+  std::vector<std::string> leads_{""};  // By row.
 };
 
 }  // namespace lastin::query

@@ -66,6 +66,7 @@ Response top_of(const std::vector<query::Source>& sources, const Call& call) {
   options.filter.on_path = call.flag("on_path");
   if (options.filter.on_path && !options.filter.op) throw BadInput("on_path needs an op");
   const query::Ranking found = query::top(sources, options);
+  if (options.by != query::By::step) return json(query::ranking_json(found));
   if (!found.items.empty() || !options.filter.on_path || sources.size() != 1 ||
       !sources[0].log.holds_steps())
     return rows(found);
@@ -117,14 +118,26 @@ Response at_time(const Call& call) {
   return json({{"generation", found}, {"from_ns", period.from_ns}, {"to_ns", period.to_ns}});
 }
 
+// The main loop may be `step` in one run, and `step2` in one whose set-up took longer.
+query::Source counterpart(const query::Source& source, const std::string& run, const Call& call) {
+  Reader& reader = call.sources.reader();
+  if (source.log.holds_steps()) {
+    const auto own = query::find_steps(reader, source.run);
+    const auto others =
+        query::find_steps(reader, std::make_shared<const RunInfo>(reader.find_run(run).info));
+    if (own && own->log == source.log && others && others->log.holds_steps()) return *others;
+  }
+  return call.sources.open(run, call.barrier());
+}
+
 Response compare(const Call& call) {
   const auto before = call.text("before");
   if (!before) throw BadInput("name the run to compare with, as in ?before=RUN");
   query::Windows windows{call.range(), call.range()};
   if (const auto from = call.number("before_from")) windows.before.from = Generation{*from};
   if (const auto to = call.number("before_to")) windows.before.to = Generation{*to};
-  return json(query::compare(call.sources.open(*before, call.barrier()), call.source(),
-                             call.limit(), windows));
+  const query::Source after = call.source();
+  return json(query::compare(counterpart(after, *before, call), after, call.limit(), windows));
 }
 
 Response why(const Call& call) {
@@ -229,8 +242,9 @@ const Route& find_route(const Request& request) {
 
 bool reads_totals(const Route& route, const Call& call) {
   const std::string_view last = route.path.back();
-  return last == "top" ? call.text("by").value_or("step") != "step"
-                       : last == "profile" || last == "breakdown" || last == "compare";
+  return last == "top"
+             ? call.text("by").value_or("step") != "step"
+             : last == "profile" || last == "breakdown" || last == "compare" || last == "heatmap";
 }
 
 // A misspelt `from` would otherwise give an answer about the whole run.

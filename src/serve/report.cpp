@@ -119,7 +119,7 @@ class Report {
   }
 
   Json ranking(std::string_view question, const query::TopOptions& options) {
-    Json answer = query::rows_json(query::top({&source_, 1}, options));
+    Json answer = query::ranking_json(query::top({&source_, 1}, options));
     answer["most_rows"] = options.limit;
     return add(question, std::move(answer))["rows"];
   }

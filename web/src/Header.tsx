@@ -16,6 +16,9 @@ const TABS = [
   ["compare", "Compare runs"],
 ] as const;
 
+// Perhaps with its thousands set apart.
+const STEP_NUMBER = /^(\d+|\d{1,3}([, ]\d{3})+)$/;
+
 /** Values, and what each is shown as. */
 type Options = readonly (readonly [string, string])[];
 
@@ -95,7 +98,7 @@ function GoToStep({ place, range }: { place: Place; range: Range }): JSX.Element
   const submit = async (event: FormEvent): Promise<void> => {
     event.preventDefault();
     try {
-      const generation = /^[\d, ]+$/.test(text)
+      const generation = STEP_NUMBER.test(text.trim())
         ? Number(text.replace(/\D/g, ""))
         : (await ask(api.at(place, text.trim()), () => complain(OVERDUE))).generation;
       go(stepLink(place, generation, range));

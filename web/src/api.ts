@@ -8,6 +8,8 @@ export interface Rows<Row> {
   doubt: string | null;
   /** A report holds no more of a ranking than this. */
   most_rows?: number;
+  /** Of a ranking by cost: the delays that no node is charged for. */
+  uncharged_ns?: number;
 }
 
 export interface Run {
@@ -36,6 +38,13 @@ export function loopsOf(run: Run | undefined): string[] {
 /** What can be read like a barrier: an MPI run's time steps too. */
 export function barriersOf(run: Run | undefined): string[] {
   return [...new Set([...loopsOf(run), ...(run?.barriers ?? [])])];
+}
+
+/** What is compared with a run's barrier in another run. Main loops may differ in name. */
+export function counterpart(run: Run | undefined, barrier: string, other: Run): string | undefined {
+  const main = loopsOf(other)[0];
+  if (main !== undefined && barrier === loopsOf(run)[0]) return main;
+  return barrier !== main && barriersOf(other).includes(barrier) ? barrier : undefined;
 }
 
 /** A barrier of a run that has not ended. */
@@ -97,6 +106,7 @@ export interface Overview {
   from: number | null;
   to: number | null;
   width: number;
+  live: boolean;
   usual_ns: number | null;
   saved: number;
   dropped: number;

@@ -51,10 +51,14 @@ function Views({ store, route }: { store: Rows<Run>; route: Route }): JSX.Elemen
   const barrier = route.fields.get("barrier") ?? firstBarrier(run);
 
   // "The newest run", or a bare name, may be another run by the time that a colleague opens the link.
-  const pinned = name === named && (barrier === undefined || route.fields.has("barrier"));
+  // But a live MPI run's main loop may be yet to come, so until the user chooses, the page follows.
+  const follows =
+    run?.mpi && run.state === "open" && [...route.fields.keys()].every((field) => field === "run");
+  const toPin = follows ? undefined : barrier;
+  const pinned = name === named && (toPin === undefined || route.fields.has("barrier"));
   const title = [run?.selector, barrier, route.fields.get("generation"), "lastin"];
   useEffect(() => {
-    if (!pinned) redirect(route, { run: name, barrier });
+    if (!pinned) redirect(route, { run: name, barrier: toPin });
     document.title = visible(title.filter(Boolean).join(" · "));
   });
 

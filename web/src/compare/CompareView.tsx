@@ -1,6 +1,6 @@
 // Two runs side by side: which ops and nodes got worse.
 import { useContext, useEffect } from "react";
-import { api, barriersOf, Comparison, Side } from "../api";
+import { api, Comparison, counterpart, Side } from "../api";
 import { filterOf, PathPart, Who } from "../culprits/Who";
 import { useAnswer } from "../fetching";
 import { count, duration, percent, signed } from "../format";
@@ -118,9 +118,13 @@ function headline({ before, change_ns }: Comparison, word: string): string {
   return `A ${word} took ${duration(size)} ${change_ns > 0 ? "longer" : "less"} than before, on average (${percent(size / before.mean_step_ns)}).`;
 }
 
-export function CompareView({ place, route, live, runs }: ViewProps): JSX.Element {
+export function CompareView({ place, route, live, run, runs }: ViewProps): JSX.Element {
   const word = useContext(StepWord);
-  const alike = runs.filter((run) => barriersOf(run).includes(place.barrier));
+  const alike = runs.filter((one) => counterpart(run, place.barrier, one) !== undefined);
+  const placeIn = (name: string): Place => {
+    const one = findRun(runs, name);
+    return { run: name, barrier: (one && counterpart(run, place.barrier, one)) ?? place.barrier };
+  };
   const names = alike.map(fullName);
   const named = route.fields.get("before");
   const other = findRun(runs, named);
@@ -131,7 +135,7 @@ export function CompareView({ place, route, live, runs }: ViewProps): JSX.Elemen
   const paired = before !== undefined && after !== undefined;
   const pinned = before === named;
   useEffect(() => {
-    if (paired && !pinned) redirect(route, { run: after, before });
+    if (paired && !pinned) redirect(route, { ...placeIn(after), before });
   });
   const limit = limitOf(route, 12);
   const asked = useAnswer(
@@ -144,7 +148,7 @@ export function CompareView({ place, route, live, runs }: ViewProps): JSX.Elemen
         No other run in this store has this barrier. Record one, and compare the two here.
       </p>
     );
-  const sides = { before: { ...place, run: before }, after: place, route, limit };
+  const sides = { before: placeIn(before), after: place, route, limit };
   return (
     <>
       <div className="row">
@@ -158,9 +162,9 @@ export function CompareView({ place, route, live, runs }: ViewProps): JSX.Elemen
           label="After"
           value={place.run}
           options={runOptions(alike)}
-          linkTo={(run) => changed(route, { run, before })}
+          linkTo={(name) => changed(route, { ...placeIn(name), before })}
         />
-        <a className="button" href={changed(route, { run: before, before: place.run })}>
+        <a className="button" href={changed(route, { ...sides.before, before: place.run })}>
           Swap
         </a>
         <RangeNote route={route} />

@@ -3,8 +3,10 @@ import { max } from "d3-array";
 import { useContext } from "react";
 import { Blamed } from "../api";
 import { count, duration, percent, signed } from "../format";
-import { CauseWords, LeadingRow, ShareBar, StepWord } from "../parts";
+import { CauseWords, LeadingRow, Noun, ShareBar, StepWord } from "../parts";
 import { Place, Range, stepLink, viewLink } from "../place";
+import { IS_REPORT } from "../report";
+import { Fields } from "../route";
 import { filterOf, Who } from "./Who";
 
 const PATTERNS = {
@@ -13,6 +15,24 @@ const PATTERNS = {
   recurring: "recurring",
   "one-off": "one-off",
 };
+
+/** What a ranking of nodes or hosts has no row for. */
+export function Uncharged(props: { ns?: number; place: Place; range: Range }): JSX.Element | null {
+  if (!props.ns) return null;
+  return (
+    <p className="soft small uncharged">
+      Delays of up to {duration(props.ns)} are charged to no <Noun />: see the{" "}
+      <a href={viewLink("culprits", props.place, { by: "op", ...props.range })}>ops</a>.
+    </p>
+  );
+}
+
+/** One that is slow in its usual runs is no single step's cause, but the steps waited for it. */
+function stepsFilter(row: Blamed): Fields {
+  const { kind, op } = row.worst;
+  const usualOp = row.usual && kind === "op" && op && !IS_REPORT;
+  return { ...filterOf(row), ...(usualOp && { op, on_path: 1 }) };
+}
 
 export function BlameTable(props: {
   rows: readonly Blamed[];
@@ -40,7 +60,7 @@ export function BlameTable(props: {
       </thead>
       <tbody>
         {rows.map((row, index) => {
-          const itsSteps = viewLink("steps", place, { ...filterOf(row), ...range });
+          const itsSteps = viewLink("steps", place, { ...stepsFilter(row), ...range });
           return (
             <LeadingRow key={index} to={itsSteps}>
               <td className="words">

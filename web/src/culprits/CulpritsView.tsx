@@ -3,7 +3,7 @@ import { api } from "../api";
 import { useAnswer } from "../fetching";
 import { Await, limitOf, More, Noun, RangeNote, Toggle } from "../parts";
 import { rangeOf, ViewProps } from "../place";
-import { BlameTable } from "./BlameTable";
+import { BlameTable, Uncharged } from "./BlameTable";
 import { HeatMap } from "./HeatMap";
 
 const RANKINGS = [
@@ -37,9 +37,10 @@ export function CulpritsView({ place, route, live }: ViewProps): JSX.Element {
           wins back “up to” its time, because something else may have been nearly as late.
         </p>
         <Await asked={ranking}>
-          {({ rows, most_rows }) => (
+          {({ rows, most_rows, uncharged_ns }) => (
             <>
               <BlameTable rows={rows} place={place} range={range} />
+              {by !== "op" && <Uncharged ns={uncharged_ns} place={place} range={range} />}
               <More route={route} limit={limit} shown={rows.length} most={most_rows} />
             </>
           )}

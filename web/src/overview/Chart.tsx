@@ -70,6 +70,11 @@ function Details(props: { bucket: Bucket; run: Run; unsaved: string }): JSX.Elem
   );
 }
 
+export function unsavedWords({ doubt, live }: Overview): string {
+  if (doubt) return "not known";
+  return live ? "pending: not saved yet" : "pending: past the end of the recording";
+}
+
 export interface ChartProps {
   readonly overview: Overview;
   readonly run: Run;
@@ -88,7 +93,7 @@ export function Chart({ overview, run, byClock, zoom, palette, open }: ChartProp
     [overview, run, byClock, from, to, width],
   );
   const up = useMemo(() => timeAxis(overview), [overview]);
-  const unsaved = overview.doubt ? "not known" : "pending: not saved yet";
+  const unsaved = unsavedWords(overview);
   const first = overview.buckets.find(isSaved);
   return (
     <>

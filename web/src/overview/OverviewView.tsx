@@ -2,7 +2,7 @@
 import { sum } from "d3-array";
 import { useContext, useMemo } from "react";
 import { api, Overview } from "../api";
-import { BlameTable } from "../culprits/BlameTable";
+import { BlameTable, Uncharged } from "../culprits/BlameTable";
 import { StepTable } from "../culprits/StepTable";
 import { useAnswer } from "../fetching";
 import { capital, count, duration, percent, steps } from "../format";
@@ -12,7 +12,7 @@ import { sizeOf, Window } from "../plot/window";
 import { NoSteps, useZoom } from "../plot/Zoom";
 import { IS_REPORT } from "../report";
 import { go } from "../route";
-import { Chart } from "./Chart";
+import { Chart, unsavedWords } from "./Chart";
 import { makePalette } from "./palette";
 
 const BUCKETS = 600;
@@ -23,6 +23,7 @@ const MOST_TRACED_STEPS = 100_000;
 function Figures({ overview }: { overview: Overview }): JSX.Element {
   const { saved, dropped, pending, usual_ns, doubt } = overview;
   const word = useContext(StepWord);
+  const ofMpiSteps = useContext(NodeWord) === "rank" && word === "step";
   const slow = sum(overview.buckets, (bucket) => bucket.slow);
   return (
     <div className="figures">
@@ -37,7 +38,8 @@ function Figures({ overview }: { overview: Overview }): JSX.Element {
       )}
       {saved > 0 && (
         <div>
-          <b>{count(slow)}</b>slow: over a tenth longer than their usual ({percent(slow / saved)})
+          <b>{count(slow)}</b>slow: over a tenth longer than their usual
+          {ofMpiSteps && ", and beyond the run's jitter"} ({percent(slow / saved)})
         </div>
       )}
       {dropped > 0 && (
@@ -47,7 +49,8 @@ function Figures({ overview }: { overview: Overview }): JSX.Element {
       )}
       {pending > 0 && !doubt && (
         <div>
-          <b>{count(pending)}</b>pending: not saved yet
+          <b>{count(pending)}</b>
+          {unsavedWords(overview)}
         </div>
       )}
     </div>
@@ -143,7 +146,12 @@ export function OverviewView(props: ViewProps): JSX.Element {
               </a>
             </div>
             <Await asked={nodes}>
-              {({ rows }) => <BlameTable rows={rows} place={place} range={range} brief />}
+              {({ rows, uncharged_ns }) => (
+                <>
+                  <BlameTable rows={rows} place={place} range={range} brief />
+                  <Uncharged ns={uncharged_ns} place={place} range={range} />
+                </>
+              )}
             </Await>
           </section>
         </div>

@@ -45,8 +45,9 @@ export function Plot<Item>(props: PlotProps<Item>): JSX.Element {
     setPressedAt(undefined);
     const point = pointOf(event);
     if (isDrag(pressedAt, point)) {
-      const first = across.generationAt(Math.min(point.x, pressedAt));
-      select?.(first, across.generationAt(Math.max(point.x, pressedAt)) - first);
+      // Each step that the drag touches, since a long one may be most of it.
+      const first = Math.floor(across.generationAt(Math.min(point.x, pressedAt)));
+      select?.(first, Math.ceil(across.generationAt(Math.max(point.x, pressedAt))) - first);
       return;
     }
     const item = itemAt(point);

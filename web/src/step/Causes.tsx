@@ -1,4 +1,5 @@
 // All of a step's causes, each with what its op was doing meanwhile, and where.
+import { sum } from "d3-array";
 import { useContext } from "react";
 import { Cause, isChargedToNode, SavedRecord } from "../api";
 import { count, duration, signed } from "../format";
@@ -36,7 +37,10 @@ export function Causes(props: { place: Place; record: SavedRecord }): JSX.Elemen
   const [word, stepWord] = [useContext(NodeWord), useContext(StepWord)];
   if (!record.cause) return null;
   const causes = record.causes ?? [record.cause];
-  const unexplained_ns = record.unexplained_ns ?? 0;
+  // A wait of unknown cause is unexplained too, but has a row of its own.
+  const unknown_ns = sum(causes, (cause) => (cause.kind === "unknown" ? cause.excess_ns : 0));
+  const unexplained_ns = (record.unexplained_ns ?? 0) - unknown_ns;
+  const ofStep = record.generations !== undefined;
   const most_ns = Math.max(1, unexplained_ns, ...causes.map((cause) => cause.excess_ns));
   const firstStack = causes.find((cause) => cause.stack?.length);
   return (
@@ -47,8 +51,8 @@ export function Causes(props: { place: Place; record: SavedRecord }): JSX.Elemen
           <tr>
             <th>Cause</th>
             <th>It was</th>
-            <th className="figure">Took</th>
-            <th className="figure">Usual</th>
+            <th className="figure">{ofStep ? "In this step" : "Took"}</th>
+            <th className="figure">{ofStep ? "In a usual one" : "Usual"}</th>
             <th className="figure">Delay</th>
             <th className="bar" />
           </tr>
@@ -78,7 +82,9 @@ export function Causes(props: { place: Place; record: SavedRecord }): JSX.Elemen
                 )}
               </td>
               <td className="figure">
-                {duration(cause.duration_ns)}
+                {/* With no usual time, a step's record has only what the op added. */}
+                {!(ofStep && cause.kind === "op" && cause.typical_ns === 0) &&
+                  duration(cause.duration_ns)}
                 {(cause.runs ?? 1) > 1 && (
                   <div className="soft small">{count(cause.runs ?? 1, "run")}</div>
                 )}

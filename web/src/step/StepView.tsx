@@ -116,7 +116,7 @@ function Chains({
       <div className="row">
         <h2>
           {record.generations
-            ? "The critical path of the phase that mattered most"
+            ? "The critical path of the one generation that mattered most"
             : "What the barrier waited for"}
         </h2>
         <span className="soft small">
