@@ -24,7 +24,7 @@ struct StandingExcess {
   // For drift: what a run took at first, and when it was last seen to be slower.
   double early_ns = 0;
   double late_ns = 0;
-  bool ended = false;  // By the end it took as long as at first again.
+  bool ended = false;         // By the end it took as long as at first again.
   std::vector<Spell> spells;  // The parts of `span` in which it showed.
 };
 
