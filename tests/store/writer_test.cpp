@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <random>
 
 #include "store/writer/inbox.h"
 
@@ -58,7 +59,7 @@ TEST(Writer, StepsAreNotCountedAsGenerations) {
   EXPECT_EQ(recovering.delivery().saved, 1U);
 }
 
-TEST(Writer, AnOutageKeepsTheOldestRecordsAndOneDroppedRange) {
+TEST(Writer, AnOutageKeepsTheOldestRecordsAndFewDroppedRanges) {
   Writer writer = writer_of(5);
   for (Generation generation{}; raw(generation) < 100'000; ++generation) {
     if (raw(generation) % 1000 == 999) writer.drop(kStep, generation, 1, "a node died");
@@ -67,9 +68,13 @@ TEST(Writer, AnOutageKeepsTheOldestRecordsAndOneDroppedRange) {
   }
   writer.close_all();
   const std::vector<Entry> entries = writer.spool().parcels.at(0).entries;
-  ASSERT_EQ(entries.size(), 5U + 2);
-  EXPECT_EQ(entries[5].kind, EntryKind::dropped);
-  EXPECT_EQ(entries[5].count, 100'000U - 5);
+  ASSERT_LE(entries.size(), 5U + 68);
+  for (std::size_t i = 0; i + 1 < entries.size(); ++i) {
+    EXPECT_EQ(entries[i].kind, i < 5 ? EntryKind::batch : EntryKind::dropped);
+  }
+  EXPECT_EQ(entries[5].count, 999U - 5);
+  EXPECT_EQ(entries[6].bytes, "a node died");
+  EXPECT_EQ(entries.back().first, Generation{100'000});
   EXPECT_EQ(writer.delivery().undelivered, 100'000U);
 }
 
@@ -109,6 +114,45 @@ std::uint64_t kept_in_an_outage(std::size_t buffer_records, std::uint64_t genera
     if (entry.kind == EntryKind::batch) kept += entry.count;
   }
   return kept;
+}
+
+TEST(Writer, AnOutageKeepsAFullBufferOfLongChains) {
+  constexpr std::uint64_t kRecords = 600;
+  Writer writer = writer_of(2 * kRecords);
+  std::mt19937 random(1);
+  for (Generation generation{}; raw(generation) < kRecords; ++generation) {
+    Record record{generation};
+    for (Link& link : record.chains.emplace_back(std::vector<Link>(2'000)).links) {
+      link.duration_ns = static_cast<Nanos>(random()) << 20 | random() % 1'000'000;
+      link.wait_ns = static_cast<Nanos>(random()) << 20 | random() % 1'000'000;
+      link.op_id = OpId{std::uint64_t{random()} << 20};
+    }
+    writer.append(kStep, std::move(record));
+    writer.seal();
+  }
+  writer.close_all();
+  std::size_t bytes = 0;
+  const Write spool = writer.spool();
+  for (const Entry& entry : spool.parcels.at(0).entries) {
+    EXPECT_NE(entry.kind, EntryKind::dropped);
+    bytes += entry.bytes.size();
+  }
+  EXPECT_GT(bytes, 17U << 20);
+}
+
+TEST(Inbox, DropsThatFollowAFullBufferOfRecordsKeepTheirReason) {
+  Inbox inbox(10);
+  for (Generation generation{}; raw(generation) < 50'000; ++generation) {
+    raw(generation) < 10 ? inbox.append(kStep, {generation})
+                         : inbox.drop(kStep, generation, 1, "a node did not answer");
+  }
+  Writer writer = writer_of(10);
+  inbox.empty_into(writer);
+  writer.close_all();
+  const std::vector<Entry> entries = writer.spool().parcels.at(0).entries;
+  ASSERT_EQ(entries.size(), 3U);
+  EXPECT_EQ(entries[1].count, 50'000U - 10);
+  EXPECT_EQ(entries[1].bytes, "a node did not answer");
 }
 
 TEST(Writer, ASmallBufferCountsEveryRow) { EXPECT_EQ(kept_in_an_outage(12'345, 50'000), 12'345U); }

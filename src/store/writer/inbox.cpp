@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace lastin {
+namespace {
+
+// So many ranges keep their own reason although there is no room for records.
+constexpr std::size_t kSpareDrops = 1'024;
+
+}  // namespace
 
 bool Inbox::overflows(BarrierId barrier, Generation first, std::uint64_t count) {
   if (size() < most_records_) return false;
@@ -31,8 +37,15 @@ void Inbox::append_columns(BarrierId barrier, RecordColumns&& columns) {
 
 void Inbox::drop(BarrierId barrier, Generation first, std::uint64_t count,
                  const std::string& reason) {
-  if (!overflows(barrier, first, count))
+  auto* const latest = !calls_.empty() && calls_.back().first == barrier
+                           ? std::get_if<Dropped>(&calls_.back().second)
+                           : nullptr;
+  if (latest != nullptr && latest->first + latest->count == first && latest->reason == reason) {
+    latest->count += count;
+  } else if (size() < most_records_ + kSpareDrops || !overflows(barrier, first, count)) {
     calls_.emplace_back(barrier, Dropped{first, count, reason});
+    overflow_.erase(barrier);
+  }
 }
 
 void Inbox::add_totals(TotalsWindow&& window) {

@@ -18,10 +18,13 @@ constexpr std::size_t kMaxReasonBytes = 4096;
 // Each delivery costs every replica a sync. So full batches too wait for seal(), up to this much.
 constexpr std::size_t kWaitingRecords = 4'096;
 constexpr std::size_t kWaitingBytes = 128U << 10;
+// So many ranges keep their own reason although there is no room for records.
+constexpr std::uint64_t kSpareRanges = 64;
+// A chain at its limit on length takes about this much.
+constexpr std::size_t kBytesARecord = 32U << 10;
 
-// Records with long chains fill the buffer sooner.
 std::size_t byte_bound(std::size_t buffer_records) {
-  return std::clamp<std::size_t>(buffer_records, 16'384, 1ULL << 40) * 1024;
+  return std::clamp<std::size_t>(buffer_records, 512, 1ULL << 40) * kBytesARecord;
 }
 
 }  // namespace
@@ -106,8 +109,10 @@ void Outbox::drop(Generation first, std::uint64_t count, const std::string& reas
   }
   if (count == 0) return;
   seal_batch();
-  if (!(overflowing_ && crowded())) {
-    const bool overflows = full();
+  const bool own_reason =
+      !reason.empty() && unconfirmed_weight_ < (buffer_records_ + kSpareRanges) * record_weight_;
+  if (own_reason || !(overflowing_ && crowded())) {
+    const bool overflows = !own_reason && full();
     std::string why = overflows ? fmt::format(
                                       "the collectors were down, cut off or too slow, and "
                                       "the buffer of {} records was full",
