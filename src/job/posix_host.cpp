@@ -169,7 +169,9 @@ void PosixHost::warn(std::string_view line) {
 
 Nanos PosixHost::since_launch_ns() {
   const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
-  return std::max<Nanos>(now.count() - membership_.run.started_unix_ns, 0);
+  // A wall clock may be wrong by any amount, and the store refuses a window of years.
+  constexpr Nanos kLongestNs = Nanos{1} << 56;
+  return std::clamp<Nanos>(now.count() - membership_.run.started_unix_ns, 0, kLongestNs);
 }
 
 RecordSink& PosixHost::sink() {
