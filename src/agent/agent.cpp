@@ -190,6 +190,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
   switch (topic) {
     case Topic::rows:
     case Topic::bound:
+    case Topic::laggards:
       return communicators_.on_message(topic, envelope.from, in);
     case Topic::claim:
       return names_.on_claim(in);

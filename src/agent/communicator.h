@@ -1,6 +1,7 @@
 // One communicator, from its making until it is freed, on an agent that serves some of its members.
 #pragma once
 
+#include "agent/laggards.h"
 #include "agent/reduction.h"
 #include "agent/strands.h"
 #include "arrival/missing_arrivals.h"
@@ -44,6 +45,9 @@ struct Communicator {
   // For `lastin status`.
   std::optional<std::uint64_t> open_at_review;
   std::optional<MissingArrivals> missing;
+  std::optional<std::uint64_t> awaited;  // The generation whose missing members were last told.
+  Laggards laggards;
+  bool told_laggards = false;
 
   // Among the generations of the whole, if that is known here.
   [[nodiscard]] std::optional<std::uint64_t> number_of(std::uint64_t generation) const {

@@ -218,6 +218,7 @@ void Communicators::stir(Communicator& communicator) {
 
 void Communicators::on_message(Topic topic, NodeId from, ByteReader& in) {
   const auto id = in.fixed<std::uint64_t>();
+  if (topic == Topic::laggards) return all_[place_of(id)].laggards.on_report(from, in);
   if (topic == Topic::rows) {
     Communicator& communicator = all_[place_of(id)];
     communicator.reduction.add(from, Rows::decode(in, placement_, kinds_));
@@ -263,6 +264,8 @@ void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walk
 void Communicators::retire_if_finished(Communicator& communicator) {
   if (!communicator.finished() || std::exchange(communicator.retired, true)) return;
   retired_.push_back(&communicator);
+  communicator.laggards.withdraw(communicator.id, *communicator.reduction.group(), post_);
+  tell_laggards(communicator, {});
   barriers_.on_finished(communicator);
 }
 
@@ -311,10 +314,45 @@ void Communicators::report_missing(Communicator& communicator, const NodeSet& si
   // A generation is open once somebody has entered it.
   if (missing && *missing != reduction.group()->members) {
     barriers_.bind(whole_of(communicator)).waiting_for(*missing);
+    whole_of(communicator).awaited = whole_of(communicator).reduction.open();
+    whole_of(communicator).told_laggards = false;
   }
 }
 
+void Communicators::count_collectives() {
+  for (Rank& rank : ranks_.all()) {
+    const std::vector<Slot>& slots = slots_[rank.id()];
+    for (std::size_t index = 0; index < slots.size(); ++index) {
+      Communicator* const communicator = slots[index].communicator;
+      if (communicator == nullptr || communicator->whole) continue;
+      const std::uint64_t tally =
+          rank.reader().segment().tallies.at(index).load(std::memory_order_relaxed);
+      if (timeline::is_tally_of(tally, communicator->id))
+        communicator->laggards.count(rank.id(), tally / timeline::kTallyUnit);
+    }
+  }
+}
+
+void Communicators::tell_laggards(Communicator& communicator, const NodeSet& behind) {
+  if (std::exchange(communicator.told_laggards, !behind.empty()) != !behind.empty())
+    barriers_.bind(communicator).waiting_for(behind);
+}
+
+void Communicators::report_laggards(Communicator& communicator) {
+  // Reports from below take a review for each level. To tell of a communicator that has no barrier
+  // yet makes one, which is worth it only for a longer wait.
+  constexpr std::uint32_t kPatience = 5;
+  constexpr std::uint32_t kPatienceUnbound = 20;
+  const std::uint64_t open = communicator.reduction.open();
+  const NodeSet behind =
+      communicator.laggards.review(communicator.id, *communicator.reduction.group(), post_,
+                                   communicator.unmade > 0 || communicator.open_at_review != open,
+                                   communicator.barrier != nullptr ? kPatience : kPatienceUnbound);
+  if (communicator.awaited != open) tell_laggards(communicator, behind);
+}
+
 void Communicators::review(const NodeSet& silent_ranks) {
+  count_collectives();
   std::vector<Communicator*> live;
   for (auto& [place, communicator] : all_) {
     if (communicator.serial != 0 && !communicator.retired) live.push_back(&communicator);
@@ -328,6 +366,8 @@ void Communicators::review(const NodeSet& silent_ranks) {
         first_freed
             .try_emplace({communicator->reduction.group(), communicator->site}, RunTime::never())
             .first->second;
+    if (freed <= communicator->created) communicator->open_at_review.reset();
+    if (!communicator->whole) report_laggards(*communicator);
     if (freed <= communicator->created) continue;
     freed = std::min(freed, communicator->freed);
     report_missing(*communicator, silent_ranks);

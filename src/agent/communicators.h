@@ -13,7 +13,7 @@ class Communicators {
 
   // Up to the ranks' last refresh.
   void read(Walker& walker);
-  // Takes a Topic::rows or Topic::bound.
+  // Takes a Topic::rows, Topic::bound or Topic::laggards.
   void on_message(Topic topic, NodeId from, ByteReader& in);
   // Takes a MessageType::waiting.
   void on_missing(NodeId from, ByteReader& in);
@@ -43,6 +43,9 @@ class Communicators {
   void stir(Communicator& communicator);
   void pass_on(Communicator& communicator, Rows& rows, Walker& walker);
   void tell_children(const Communicator& communicator);
+  void count_collectives();
+  void tell_laggards(Communicator& communicator, const NodeSet& behind);
+  void report_laggards(Communicator& communicator);
   void report_missing(Communicator& communicator, const NodeSet& silent_ranks);
 
   Post& post_;

@@ -17,6 +17,7 @@ enum class Topic : std::uint8_t {
   answer,    // and back.
   totals,    // A piece of a window, to the first agent.
   ending,    // Why the job ended early, to all.
+  laggards,  // Who is behind in collectives that are no generation, up a communicator's tree.
   marks      // Where the program says that steps begin, to the first agent.
 };
 

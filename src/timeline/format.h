@@ -213,6 +213,13 @@ struct StepMark {
 
 enum class Ending : std::uint32_t { running, finalized, exited, aborted, out_of_room };
 
+// A tally is how many collectives that are no generation a rank has entered, on a communicator and
+// its windows and files, in these units. Below that is a tag, since a window may outlive the slot.
+inline constexpr std::uint64_t kTallyUnit = 1U << 16;
+constexpr bool is_tally_of(std::uint64_t tally, std::uint64_t communicator) {
+  return (tally - communicator) % kTallyUnit == 0;
+}
+
 struct Segment {
   static constexpr std::uint32_t kLanes = 32;
   static constexpr std::uint32_t kNoteBytes = 8U << 20;
@@ -231,6 +238,7 @@ struct Segment {
   std::array<OpTotals, kMaxIndexes> ops;
   std::array<char, kNoteBytes> notes;
   Watched watched;
+  std::array<std::atomic<std::uint64_t>, 1U << 16> tallies;  // By a communicator's slot.
   Spill<Arrival> spill;
 };
 

@@ -86,7 +86,14 @@ class SegmentWriter {
   }
 
   void created(std::uint16_t slot, std::uint64_t ticks, const Change::Creation& creation) {
+    segment_->tallies[slot].store(creation.id % kTallyUnit, std::memory_order_relaxed);
     change(Change::Kind::created, slot, ticks, creation);
+  }
+  void tally(std::uint16_t slot, std::uint64_t communicator) {
+    std::atomic<std::uint64_t>& sum = segment_->tallies[slot];
+    const std::uint64_t before = sum.load(std::memory_order_relaxed);
+    if (is_tally_of(before, communicator))
+      sum.store(before + kTallyUnit, std::memory_order_relaxed);
   }
   void named(std::uint16_t slot, std::uint64_t ticks, std::string_view text) {
     Change::Name name{};

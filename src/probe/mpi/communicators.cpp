@@ -66,6 +66,8 @@ void Communicators::announce(Communicator* made, const Birth& birth,
     made->slot = ++slots_;
   }
   if (made->slot == 0 || made->members == 0) return process.give_up();
+  made->tally_slot = made->slot;
+  made->tally_id = made->id;
   creation.id = made->id;
   creation.tag = birth.tag;
   creation.members = made->members;
@@ -145,7 +147,11 @@ void Communicators::created(Communicator* parent, MPI_Comm made, const Birth& bi
 }
 
 void Communicators::opened(const Communicator& parent, std::uint64_t handle) {
-  add(handle, {mixed(~parent.id, parent.collectives), parent.peers, parent.members});
+  add(handle, {.id = mixed(~parent.id, parent.collectives),
+               .peers = parent.peers,
+               .members = parent.members,
+               .tally_slot = parent.tally_slot,
+               .tally_id = parent.tally_id});
 }
 
 Communicator* Communicators::persistent(Communicator& parent, bool generation, const Birth& birth) {
@@ -153,7 +159,9 @@ Communicator* Communicators::persistent(Communicator& parent, bool generation, c
                                       .peers = parent.peers,
                                       .members = parent.members,
                                       .inter = parent.inter,
-                                      .whole = &parent});
+                                      .whole = &parent,
+                                      .tally_slot = parent.tally_slot,
+                                      .tally_id = parent.tally_id});
   if (made != nullptr) ++parent.holders;
   if (generation) announce(made, birth, {.parent = parent.slot});
   return made;

@@ -45,6 +45,9 @@ struct Communicator {
   std::uint32_t collectives = 0;  // Those that are no generation.
   std::uint32_t children = 0;
   Communicator* whole = nullptr;  // If this stands for one of that one's persistent collectives.
+  // The communicator whose tally counts its `collectives`: itself, or the one it was opened on.
+  std::uint16_t tally_slot = 0;
+  std::uint64_t tally_id = 0;
 };
 
 class Communicators {

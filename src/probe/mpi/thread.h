@@ -117,6 +117,7 @@ class Thread {
       first.group = group->members;
       first.key = plan.generation ? timeline::generation_key(group->id, group->generations)
                                   : signal(group, ++group->collectives).key;
+      if (!plan.generation) process.writer->tally(group->tally_slot, group->tally_id);
     }
     return plan.roles[0] != Role::awaited ? Post{first.action, first.group, first.key} : Post{};
   }
