@@ -16,11 +16,13 @@ using std::chrono::steady_clock;
 TEST(OwnThread, ThatPollsForAMessageSoonHasIt) {
   constexpr int kRounds = 30;
   std::vector<steady_clock::duration> round_trips;
-  LocalRun{.nodes = 2}([&](Runtime& runtime) {
+  LocalRun{.nodes = 2, .mode = {.profile = false}}([&](Runtime& runtime) {
     const Barrier step = runtime.barrier("step");
     const std::uint32_t other = 1 - runtime.node();
     runtime.wait(runtime.start());
     for (int round = 0; round < kRounds; ++round) {
+      // So that node 0 has to wait, and is then left to listen for itself.
+      if (runtime.node() == 1) std::this_thread::sleep_for(std::chrono::milliseconds(2));
       step.arrive(round);
       runtime.wait(step.triggered(round));
       const Event letter = runtime.receive(other, 0);
@@ -37,7 +39,7 @@ TEST(OwnThread, ThatPollsForAMessageSoonHasIt) {
     }
   });
   std::ranges::sort(round_trips);
-  EXPECT_LT(round_trips.at(kRounds / 3), std::chrono::milliseconds(25));
+  EXPECT_LT(round_trips.at(kRounds * 2 / 3), std::chrono::milliseconds(40));
 }
 
 TEST(OwnThread, SpawnsBehindWhatAMessageHasReleasedAlready) {

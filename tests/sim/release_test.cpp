@@ -37,7 +37,7 @@ TEST_P(Releases, ATriggerFromBeforeANodeSubscribedReleasesNothing) {
   for (const std::uint32_t node : {18U, 19U}) {
     const Barrier early = runtimes_[node].barrier("early", pair);
     const Barrier output = runtimes_[node].barrier(std::to_string(node), {{{node, node}}});
-    spend(node, "prepare", {}, kSecond, [=, this] {
+    spend(node, "ask", spend(node, "prepare", {}, kSecond), 0, [=, this] {
       output.arrive(0, spend(node, "write", early.triggered(node == 18 ? 20 : 29), kMilli));
     });
     pass(2 * kSecond);
@@ -45,7 +45,7 @@ TEST_P(Releases, ATriggerFromBeforeANodeSubscribedReleasesNothing) {
   run_to_the_end();
   for (const char* name : {"18", "19"}) {
     const Record& record = ledger_.log(name).records.at(0);
-    EXPECT_EQ(record.chains.at(0).links.at(1).op.name(), "prepare") << describe(record);
+    EXPECT_EQ(record.chains.at(0).links.at(1).op.name(), "ask") << describe(record);
   }
 }
 
