@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 namespace lastin::agent {
 namespace {
@@ -44,6 +45,14 @@ std::uint64_t links_of(const Record& record) {
   return record.chains.front().links.size() + record.chains.front().fold.value_or(Fold{}).links;
 }
 
+Nanos faults_of(const Record& record) {
+  Nanos sum_ns = 0;
+  record.each_cause([&](const Cause& cause) {
+    if (cause.kind != CauseKind::op || cause.scope != CauseScope::all) sum_ns += cause.excess_ns();
+  });
+  return sum_ns;
+}
+
 }  // namespace
 
 class CallHistory::Search {
@@ -80,8 +89,11 @@ class CallHistory::Search {
     for (const CallSite& site : sites_) {
       if (site.at[0] < begins->at[0] && runs_of(site, *once).in_each) begins = &site;
     }
+    if (once == &most_made && begins == once) {
+      if (std::optional<MainLoop> around = loop_around_solves(*once)) return around;
+    }
     const Nanos turn_ns = covers_ns(*once) / static_cast<Nanos>(once->at.size() - 1);
-    const bool turning = ends_ns_.back() - ends_ns_[once->at.back()] <= 4 * turn_ns + 100 * kMilli;
+    const bool turning = is_turning(*once, turn_ns);
     const bool too_rare_to_tell = std::ranges::any_of(sites_, [&](const CallSite& site) {
       return site.at.size() < kLeastTurns && runs_of(*once, site).turn_ns < 10 * kShortTurnNs;
     });
@@ -99,12 +111,15 @@ class CallHistory::Search {
     return ends_ns_[site.at.back()] - ends_ns_[site.at.front()];
   }
 
+  [[nodiscard]] bool is_turning(const CallSite& site, Nanos turn_ns) const {
+    return ends_ns_.back() - ends_ns_[site.at.back()] <= 4 * turn_ns + 100 * kMilli;
+  }
+
   [[nodiscard]] Details details(std::uint32_t at) const {
     const auto found = details_.find(at);
     return found != details_.end() ? found->second : Details{ends_ns_[at] - ends_ns_[at - 1]};
   }
 
-  // Then the first step's work may lie before the barrier's first generation.
   [[nodiscard]] bool is_made_in_loop(const CallSite& begins, Nanos usual_ns) const {
     // A program's start may take about as long as a shorter step by chance.
     constexpr Nanos kLeastTellingNs = 5 * kMilli;
@@ -117,6 +132,13 @@ class CallHistory::Search {
     const Nanos off_ns = std::abs(making_->lead_in_ns - usual_ns);
     return shared > 0 ? 2 * off_ns < usual_ns
                       : 8 * off_ns < usual_ns && usual_ns >= kLeastTellingNs;
+  }
+
+  // What the first step may have worked before the barrier's first generation.
+  [[nodiscard]] Nanos lead_in_ns(const CallSite& begins, Nanos usual_ns) const {
+    const bool in_loop =
+        begins.at[0] == 0 && making_ != nullptr && is_made_in_loop(begins, usual_ns);
+    return in_loop ? making_->lead_in_ns : 0;
   }
 
   // Whether most of a step's work comes before the call, except before the first. That one may be
@@ -139,8 +161,8 @@ class CallHistory::Search {
     const Nanos quick_ns = durations_ns[durations_ns.size() / 32];
     const std::uint64_t usual_links = median_of(std::move(links));
     Details first = details(begins.at[0]);
-    if (begins.at[0] == 0 && making_ != nullptr && is_made_in_loop(begins, usual_ns))
-      first = {first.duration_ns + making_->lead_in_ns};
+    if (const Nanos more_ns = lead_in_ns(begins, usual_ns); more_ns > 0)
+      first = {first.duration_ns + more_ns};
     return 4 * usual_ns > turn_ns &&
            (2 * first.duration_ns < quick_ns ||
             (first.links > 0 && usual_links >= kLongPath && 3 * first.links < 2 * usual_links));
@@ -171,6 +193,49 @@ class CallHistory::Search {
     const CallSite* once = &inner;
     while (const CallSite* outer = loop_around(*once)) once = outer;
     return *once;
+  }
+
+  // For runs of short turns with long work between, where no other call tells them apart.
+  [[nodiscard]] std::optional<MainLoop> loop_around_solves(const CallSite& site) const {
+    const auto gap_ns = [&](std::size_t i) {
+      return ends_ns_[site.at[i]] - ends_ns_[site.at[i - 1]];
+    };
+    std::vector<Nanos> gaps_ns;
+    for (std::size_t i = 1; i < std::min(site.at.size(), 4 * kMostRuns); ++i)
+      gaps_ns.push_back(gap_ns(i));
+    const Nanos iteration_ns = median_of(std::exchange(gaps_ns, {}));
+    if (iteration_ns >= kShortTurnNs) return std::nullopt;
+    // Only generations of a millisecond are sure to have been walked, and so to tell of faults.
+    const Nanos long_ns = std::max(10 * iteration_ns, kMilli);
+    std::vector<std::size_t> lengths;
+    std::size_t begun = 0;
+    for (auto known = details_.upper_bound(site.at[0]); known != details_.end(); ++known) {
+      if (known->second.duration_ns - known->second.faults_ns < long_ns) continue;
+      const auto at = std::ranges::lower_bound(site.at, known->first);
+      if (at == site.at.end() || *at != known->first) continue;
+      const auto index = static_cast<std::size_t>(at - site.at.begin());
+      lengths.push_back(index - std::exchange(begun, index));
+      gaps_ns.push_back(gap_ns(index));
+    }
+    if (lengths.size() < kSettledTurns) return std::nullopt;
+    std::ranges::sort(lengths);
+    const std::size_t few = lengths[lengths.size() / 4];
+    const std::size_t many = lengths[3 * lengths.size() / 4];
+    const Nanos between_ns = median_of(std::move(gaps_ns));
+    if (few <= kMostStages || many > 2 * few || 4 * many * lengths.size() < site.at.size() ||
+        between_ns < iteration_ns * static_cast<Nanos>(few)) {
+      return std::nullopt;
+    }
+    const Details first = details(site.at[0]);
+    const Nanos turn_ns = covers_ns(site) / static_cast<Nanos>(lengths.size());
+    return MainLoop{site.call,
+                    site.call,
+                    2 * (first.duration_ns + lead_in_ns(site, between_ns)) < between_ns,
+                    lengths.size() + 1,
+                    covers_ns(site),
+                    is_turning(site, turn_ns),
+                    between_ns / 2,
+                    few == many ? few : few / 2};
   }
 
   // The most frequent call whose turns hold most of the time without `bursty` being made in them.
@@ -259,7 +324,8 @@ void CallHistory::add(const RecordColumns& columns) {
         }
       },
       [&](const Record& record) {
-        add(site_of(record.call), record.triggered_ns, {record.duration_ns, links_of(record)});
+        add(site_of(record.call), record.triggered_ns,
+            {record.duration_ns, links_of(record), faults_of(record)});
       });
 }
 

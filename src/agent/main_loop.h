@@ -25,6 +25,10 @@ struct MainLoop {
   Nanos covers_ns = 0;  // From its first step to its last.
   // It is still turning, and more of the run is unlikely to show a loop around it.
   bool settled = false;
+  // If `once` is a solver's, and the rest of the step makes no collective: a step begins when the
+  // call comes after so long, and no sooner than so many calls into the step before.
+  Nanos least_gap_ns = 0;
+  std::uint64_t least_calls = 0;
 };
 
 // How a barrier's communicator was made. Its first generation counts only from then.
@@ -54,6 +58,7 @@ class CallHistory {
   struct Details {
     Nanos duration_ns = 0;
     std::uint64_t links = 0;  // On its path, or 0 if that is not known.
+    Nanos faults_ns = 0;      // Of its duration, what is not all ranks' work.
   };
 
   CallSite& site_of(const Label& call);

@@ -52,14 +52,20 @@ StepBuilder::Cut cut_at(const MainLoop& loop) {
     bool begins = false;
   };
   return [loop, roles = std::vector<std::optional<Role>>(), armed = true, next = Generation{1},
-          due = std::optional<Generation>()](std::size_t site, const Label& call,
-                                             Generation /*generation*/, Nanos /*end_ns*/) mutable {
+          due = std::optional<Generation>(), calls = std::uint64_t{0}, once_ns = Nanos{0}](
+             std::size_t site, const Label& call, Generation /*generation*/, Nanos end_ns) mutable {
     if (site >= roles.size()) roles.resize(site + 1);
     std::optional<Role>& role = roles[site];
     if (!role) role = {call == loop.once, call == loop.begins};
     // A step that skips its first call, as one with no iteration does, begins at `once`.
     std::optional<Generation> step;
-    if (armed && (role->begins || role->once)) step = std::exchange(next, next + 1);
+    const bool in_solve = calls > 0 && loop.least_calls > 0 &&
+                          (calls < loop.least_calls || end_ns - once_ns < loop.least_gap_ns);
+    if (armed && !in_solve && (role->begins || role->once)) step = std::exchange(next, next + 1);
+    if (role->once) {
+      calls = step ? 1 : calls + 1;
+      once_ns = end_ns;
+    }
     armed = role->once || (armed && !step);
     if (loop.at_top) std::swap(due, step);
     return step ? std::optional(StepBuilder::Begin{*step}) : std::nullopt;

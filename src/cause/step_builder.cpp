@@ -237,6 +237,7 @@ void StepBuilder::close_step() {
     };
     if (grew || std::ranges::any_of(legs_, tells_more)) add_record(grew);
   }
+  if (!output_ && usual_.full()) return;
   const std::uint64_t version = usual_.version();
   usual_.learn(phases_, duration_ns, legs_);
   if (usual_.version() != version) places_from_ = out_.places.size();

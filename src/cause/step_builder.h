@@ -33,7 +33,8 @@ class StepBuilder {
       : barrier_(std::move(barrier)), begins_at_(std::move(begins_at)) {}
 
   // Starts from the barrier's first generation. What is known of the usual step stays, so a pass
-  // without output, until knows_usual(), gives even the first steps something to be compared with.
+  // without output, which learns until knows_usual(), gives even the first steps something to be
+  // compared with.
   void start(Cut cut, std::optional<Output> output);
   [[nodiscard]] bool knows_usual() const { return usual_.full(); }
 

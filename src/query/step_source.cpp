@@ -96,9 +96,11 @@ CutSteps cut(Reader& reader, const Progress& barrier, const std::optional<Source
   return steps;
 }
 
-std::optional<Step> step_at_end(const Source& source, Span span, Direction from) {
-  const std::optional<Record> record = nearest_saved(source, span, from);
-  return record ? record->step : std::nullopt;
+// A marked step begins and ends inside generations. Each counts for the side that has most of it.
+bool lies_mostly_before(const Source& generations, Generation generation, Nanos time_ns) {
+  const std::optional<Record> record = nearest_saved(
+      generations, resolve(generations, {generation, generation}).settled, Direction::forward);
+  return record && add_times(record->triggered_ns, -record->duration_ns / 2) < time_ns;
 }
 
 std::vector<RecordedLoop> longest_first(Reader& reader, const std::shared_ptr<const RunInfo>& run,
@@ -161,10 +163,14 @@ Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
   if (choice.at.empty()) throw BadInput("--step-at is empty; give a part of a call path");
   Listing<Progress> barriers = reader.barriers(info->id);
   if (!barriers.doubt.empty()) throw Unsure(barriers.doubt);
-  std::ranges::stable_sort(barriers.items, std::greater(), [](const Progress& barrier) {
-    return std::pair(barrier.log.info.members.size(), barrier.saved);
-  });
   const std::optional<Source> recorded = find_steps(reader, info);
+  // A set-up may make the loop's calls too, and on more ranks.
+  std::optional<Record> one;
+  if (recorded) one = nearest_saved(*recorded, resolve(*recorded, {}).settled, Direction::forward);
+  std::ranges::stable_sort(barriers.items, std::greater(), [&](const Progress& barrier) {
+    return std::tuple(one && one->step && one->step->barrier.name() == barrier.log.info.name,
+                      barrier.log.info.members.size(), barrier.saved);
+  });
   for (const Progress& barrier : barriers.items) {
     auto steps = std::make_shared<const CutSteps>(cut(reader, barrier, recorded, choice, last));
     if (!steps->entries.empty()) return {&reader, info, steps->progress.log, steps};
@@ -178,12 +184,20 @@ Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
 Stretch generations_of(const Source& source, Range range) {
   if (!source.log.holds_steps()) return {source, range};
   const Span settled = resolve(source, range).settled;
-  const std::optional<Step> first = step_at_end(source, settled, Direction::forward);
-  const std::optional<Step> last = step_at_end(source, settled, Direction::back);
-  if (!first || !last) return {source, range};
-  return {{source.reader, source.run,
-           source.reader->find_barrier({*source.run, {}, source.run->name}, first->barrier.name())},
-          {first->first, last->last}};
+  const std::optional<Record> first = nearest_saved(source, settled, Direction::forward);
+  const std::optional<Record> last = nearest_saved(source, settled, Direction::back);
+  if (!first || !last || !first->step || !last->step) return {source, range};
+  const Source generations{source.reader, source.run,
+                           source.reader->find_barrier({*source.run, {}, source.run->name},
+                                                       first->step->barrier.name())};
+  Generation from = first->step->first;
+  Generation to = last->step->last;
+  if (!first->step_was_found()) {
+    if (lies_mostly_before(generations, to + 1, last->triggered_ns)) ++to;
+    const Nanos start_ns = add_times(first->triggered_ns, -first->duration_ns);
+    if (from < to && lies_mostly_before(generations, from, start_ns)) ++from;
+  }
+  return {generations, {from, to}};
 }
 
 }  // namespace lastin::query

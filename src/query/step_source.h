@@ -33,8 +33,9 @@ struct StepChoice {
   Generation from{};  // Earlier generations are passed over.
 };
 
-// Reads the generations from the first on, and at least to the end of step `last`. Takes the
-// barrier with most members, of those that have such a collective. Where dropped generations end
+// Reads the generations from the first on, and at least to the end of step `last`. Of the barriers
+// that have such a collective, it takes that of the recorded steps, or else the one with most
+// members. Where dropped generations end
 // the count, the steps end too, and their progress has a `doubt`.
 Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
                  std::optional<Generation> last);

@@ -29,5 +29,70 @@ TEST(StepSearch, EndsForAnyOrderOfCalls) {
   }
 }
 
+TEST_F(StepsTest, BurstsOfOutputAreNoStepsHoweverManyCallsTheyMake) {
+  for (int n = 1; n <= 1'250; ++n) {
+    call(kCfl, 5 * kMilli);
+    if (n % 100 != 0) continue;
+    if (n > 200) call("main:11 > output:2 > MPI_Barrier", 30 * kMicro);
+    for (int field = 0; field < 150; ++field)
+      call("main:11 > output:4 > MPI_Allreduce", 30 * kMicro);
+  }
+  EXPECT_EQ(end(), 1'250U);
+}
+
+class SolverAlone : public StepsTest, public testing::WithParamInterface<std::tuple<bool, int>> {};
+
+TEST_P(SolverAlone, TheWorkBetweenItsSolvesTellsTheSteps) {
+  constexpr std::string_view kIteration = "main:9 > MPI_Allreduce";
+  const auto [work_first, variety] = GetParam();
+  const auto work = [&](Nanos length_ns) {
+    walk(kIteration, {{}, Label("work"), OpId{1}, length_ns});
+  };
+  for (int n = 1; n <= 300; ++n) {
+    n == 1 && !work_first ? call(kIteration, 10 * kMicro) : work(4 * kMilli);
+    for (int i = 1; i < 40 + n % variety; ++i)
+      n == 70 && i == 10 ? work(50 * kMilli) : call(kIteration, 10 * kMicro);
+  }
+  ASSERT_EQ(end(4 * kMilli), 300U);
+  EXPECT_GT(step(70).duration_ns, 50 * kMilli);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, SolverAlone,
+                         testing::Combine(testing::Bool(), testing::Values(1, 9)));
+
+TEST_F(StepsTest, ShortStepsThatLoseTheirCoresNowAndThenAreStillSteps) {
+  const Link held{NodeId{1}, Label("work"), OpId{1}, 4 * kMilli};
+  const Cause lost{CauseKind::relay, held.node, held.node, held.op, 3'800 * kMicro};
+  for (int n = 1; n <= 1'000; ++n)
+    n % 15 == 0 ? walk(kCfl, held, {lost}) : call(kCfl, 200 * kMicro);
+  EXPECT_EQ(end(), 1'000U);
+}
+
+// After a set-up, 100 turns of 20 ms on a communicator that `made_by` made, `lead_in_ns` into the
+// run.
+bool is_at_top(std::string_view made_by, std::string_view call, Nanos lead_in_ns,
+               bool again = false) {
+  RecordColumns columns{.previous_triggered_ns = lead_in_ns, .places = {{.call = Label(call)}}};
+  columns.resize(100);
+  for (std::size_t row = 0; row < columns.size(); ++row)
+    columns.triggered_ns[row] = columns.start_ns(row) + (row == 0 ? 5 * kMicro : 20 * kMilli);
+  CallHistory history;
+  history.add(columns);
+  return history.main_loop({Label(made_by), again, lead_in_ns}).value().at_top;
+}
+
+TEST(StepSearch, ACommunicatorThatIsMadeAfterTheFirstWorkPutsNoCallAtTheTop) {
+  EXPECT_FALSE(is_at_top("main:19 > own:9 > MPI_Comm_dup", "main:19 > MPI_Allreduce", kSecond));
+  EXPECT_FALSE(is_at_top("main:18 > MPI_Comm_dup", "main:19 > MPI_Allreduce", kSecond, true));
+  EXPECT_FALSE(is_at_top("main:18 > MPI_Comm_dup", "main:19 > MPI_Allreduce", 21 * kMilli));
+  EXPECT_FALSE(
+      is_at_top("main:9 > sum:2 > MPI_Comm_dup", "main:9 > sum:4 > MPI_Allreduce", 25 * kMilli));
+  for (const Nanos set_up_ns : {kMilli, kSecond}) {
+    EXPECT_TRUE(is_at_top("main:5 > MPI_Comm_dup", "main:19 > MPI_Allreduce", set_up_ns));
+    EXPECT_TRUE(
+        is_at_top("main:9 > run:2 > MPI_Comm_dup", "main:9 > run:6 > MPI_Allreduce", set_up_ns));
+  }
+}
+
 }  // namespace
 }  // namespace lastin::agent

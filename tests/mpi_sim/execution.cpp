@@ -34,8 +34,9 @@ Execution::Execution(Scenario scenario, std::uint32_t jittered)
   for (const Delay& delay : scenario_.delays) delays_.at(delay.call) = &delay;
 
   for (std::uint32_t call = 0; call < scenario_.calls(); ++call) {
-    const Nanos work_ns = scenario_.statement(call).work_ns;
+    Nanos work_ns = scenario_.statement(call).work_ns;
     const auto jitter_ns = static_cast<Nanos>(static_cast<double>(work_ns) * scenario_.jitter);
+    if (scenario_.common_ns.contains(call)) work_ns += scenario_.common_ns.at(call);
     for (std::uint32_t rank = 0; rank < scenario_.ranks; ++rank) {
       edit(call, rank).entered =
           (call == 0 ? SimTime{} : visit(call - 1, rank).left) + work_ns +

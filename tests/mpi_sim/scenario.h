@@ -1,6 +1,7 @@
 // A simulated MPI job: the program that all its ranks run, where they are, and what goes wrong.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -63,11 +64,12 @@ struct Scenario {
   std::vector<Statement> prologue;
   std::vector<Statement> step;
   std::uint32_t steps = 1;
-  double jitter = 0.05;            // Work takes up to this share longer.
-  Nanos fabric_ns = 3 * kMicro;    // No call returns sooner after its release.
-  bool synchronising = true;       // Its allreduces are of a kind that brackets clocks.
-  std::vector<Delay> delays;       // One to a call at most.
-  std::optional<SimTime> sigterm;  // Ends all ranks.
+  double jitter = 0.05;                      // Work takes up to this share longer.
+  Nanos fabric_ns = 3 * kMicro;              // No call returns sooner after its release.
+  bool synchronising = true;                 // Its allreduces are of a kind that brackets clocks.
+  std::vector<Delay> delays;                 // One to a call at most.
+  std::map<std::uint32_t, Nanos> common_ns;  // More work for all ranks, by the call that ends it.
+  std::optional<SimTime> sigterm;            // Ends all ranks.
 
   // Of the agents, whose faults name them by their lowest ranks. Ranks begin at time zero.
   sim::Conditions conditions{.links = {.latency_ns = 10 * kMicro}};

@@ -1,0 +1,94 @@
+"""The model's own step numbers, and causes that name no rank in error, on awkward programs."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from bench.mpi import jobs
+from conftest import wait_until
+from mpi_programs import build, counts, mpirun, record, sanitizer_options  # noqa: F401
+
+STEPS, LATE, LATE_NS = 60, 40, 400_000_000
+
+
+@pytest.fixture
+def model(lastin, build):  # noqa: F811
+    def run(shape, transport="auto", library=jobs.OPENMPI):
+        return record(lastin, library, 2, build(library, "step_shapes.c"), shape,
+                      env={**os.environ, "LASTIN_TRANSPORT": transport})
+    return run
+
+
+def charged_ns(step, rank):
+    return sum(cause["excess_ns"] for cause in step["causes"]
+               if (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", rank))
+
+
+def is_late(step):
+    return step["duration_ns"] > 0.9 * LATE_NS and charged_ns(step, 1) > LATE_NS / 2
+
+
+@pytest.mark.parametrize("shape", ["call_first", "one_marks"])
+def test_work_after_a_steps_last_collective_is_that_steps(lastin, model, shape):
+    model(shape)
+    assert is_late(lastin.json("why", "step", LATE)[0])
+    profile = lastin.json("profile", "--from", LATE, "--to", LATE)
+    assert max(row["path_ns"] for row in profile) > LATE_NS / 2
+
+
+@pytest.mark.parametrize("shape, library", [("bare", jobs.OPENMPI), ("persistent", jobs.MPICH)])
+def test_marks_keep_their_order_between_hosts_and_lower_ones_change_nothing(
+        lastin, model, shape, library):
+    model(shape, "udp", library)
+    made_of = [(step["generation"], step["generations"]["first"], step["generations"]["last"])
+               for step in lastin.json("list", "step")]
+    assert made_of == [(n, 2 * n - 2, 2 * n - 1) for n in range(1, 5 * STEPS + 1)]
+
+
+def test_step_numbers_may_jump_by_trillions(lastin, model):
+    model("far_apart")
+    assert counts(lastin) == {"world": STEPS}
+    late = LATE * 86400 + 2**44
+    assert is_late(lastin.json("why", "step", late)[0])
+    assert lastin.json("why", "step", late + 1)[0]["state"] == "dropped"
+    assert late in [row["generation"] for row in lastin.json("top")]
+    assert 1 in [row["node"] for row in lastin.json("top", "--by", "node")]
+    lastin.run("verify")
+
+
+def test_a_communicator_that_is_made_at_its_first_use_shifts_no_number(lastin, model):
+    model("lazy")
+    steps = lastin.json("list", "step")
+    assert len(steps) == STEPS and is_late(steps[LATE - 1])
+
+
+def test_a_rank_that_was_slow_once_is_not_charged_when_all_are(lastin, model):
+    model("slow_once")
+    assert is_late(lastin.json("why", "step", 20)[0])
+    [step] = lastin.json("why", "step", 40)
+    assert charged_ns(step, 1) < LATE_NS / 2 and step["cause"]["scope"] == "all"
+
+
+def test_named_steps_have_their_generations_ties(lastin, model):
+    model("call_first", "udp")
+    world = lastin.json("list", "world")
+    steps = lastin.json("list", "step", "--step-at", "agree")
+    assert [step["last"] for step in steps] == [one["last"] for one in world]
+
+
+def test_a_stop_of_the_whole_job_is_no_ranks(lastin, build):  # noqa: F811
+    program = build(jobs.OPENMPI, "step_shapes.c")
+    job = lastin.start("mpi", "--", *mpirun(jobs.OPENMPI, 2, program, "suspended"))
+    for _ in range(3):
+        pids = [int(word) for word in job.stdout.readline().split()]
+        wait_until(lambda: all(") T " in Path(f"/proc/{pid}/stat").read_text() for pid in pids),
+                   60, "both ranks to stop")
+        time.sleep(2 * LATE_NS / 1e9)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    job.communicate(timeout=120)
+    # A stop is known for one only if the rank's watchdog gets a core soon after it.
+    assert min(charged_ns(lastin.json("why", "step", n)[0], 1) for n in (40, 50, 60)) < LATE_NS
