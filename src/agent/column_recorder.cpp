@@ -317,7 +317,7 @@ void ColumnRecorder::hand_over(Batch& batch, const std::string& unwalked_reason)
   }
   const std::vector<TotalsWindow> windows =
       account_.add(columns, batch.ops, batch.followed, name_->name());
-  Generation next = columns.first + columns.size();
+  const Generation next = columns.first + columns.size();
   if (!batch.dropped.empty()) {
     for (Record& record : columns.records(0, columns.size())) {
       const auto reason = batch.dropped.find(record.generation);
@@ -328,8 +328,8 @@ void ColumnRecorder::hand_over(Batch& batch, const std::string& unwalked_reason)
     sink_->append(id_, std::move(columns));
   }
   for (const TotalsWindow& window : windows) sink_->add_totals(window);
-  const std::string reason(kOverwritten);
-  for (std::uint64_t i = 0; i < batch.lost_after; ++i, ++next) sink_->drop(id_, next, reason);
+  if (batch.lost_after > 0)
+    sink_->drop_range(id_, next, batch.lost_after, std::string(kOverwritten));
 }
 
 void ColumnRecorder::flush() {

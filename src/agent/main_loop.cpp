@@ -77,6 +77,9 @@ class CallHistory::Search {
     if (sites_.empty() || sites_[0].get().at.size() < kLeastTurns) return std::nullopt;
     const CallSite& most_made = sites_[0];
     const CallSite* once = &outermost(most_made);
+    if (once == &most_made) {
+      if (std::optional<MainLoop> around = loop_of_runs(*once)) return around;
+    }
     // Output may have a call of its own before or after its loop, but does not come first, and has
     // as many fields each time.
     if (const CallSite* steady = loop_between_bursts(most_made)) {
@@ -195,6 +198,32 @@ class CallHistory::Search {
     return *once;
   }
 
+  // For a few calls of `begins` in a row, and then as many of another.
+  [[nodiscard]] std::optional<MainLoop> loop_of_runs(const CallSite& begins) const {
+    for (const CallSite& site : sites_) {
+      const auto run = static_cast<std::size_t>(std::ranges::lower_bound(begins.at, site.at[0]) -
+                                                begins.at.begin());
+      if (run < 2 || run > kMostStages || site.at.size() + run < begins.at.size()) continue;
+      const std::size_t steps = site.at.size() / run;
+      bool in_turn = steps >= kLeastTurns;
+      for (std::size_t end = run; in_turn && end <= site.at.size(); end += run) {
+        in_turn = begins.at[end - 1] < site.at[end - run] &&
+                  (end == begins.at.size() || site.at[end - 1] < begins.at[end]);
+      }
+      if (!in_turn) continue;
+      const Nanos turn_ns = covers_ns(begins) / static_cast<Nanos>(steps);
+      return MainLoop{
+          site.call,
+          begins.call,
+          is_at_top(begins, site, turn_ns),
+          steps,
+          covers_ns(begins),
+          is_turning(site, turn_ns) && steps >= kSettledTurns && turn_ns >= kShortTurnNs,
+          true};
+    }
+    return std::nullopt;
+  }
+
   // For runs of short turns with long work between, where no other call tells them apart.
   [[nodiscard]] std::optional<MainLoop> loop_around_solves(const CallSite& site) const {
     const auto gap_ns = [&](std::size_t i) {
@@ -234,6 +263,7 @@ class CallHistory::Search {
                     lengths.size() + 1,
                     covers_ns(site),
                     is_turning(site, turn_ns),
+                    false,
                     between_ns / 2,
                     few == many ? few : few / 2};
   }

@@ -25,6 +25,7 @@ struct MainLoop {
   Nanos covers_ns = 0;  // From its first step to its last.
   // It is still turning, and more of the run is unlikely to show a loop around it.
   bool settled = false;
+  bool repeats = false;  // Each step makes `once` several times in a row, as in A A B B.
   // If `once` is a solver's, and the rest of the step makes no collective: a step begins when the
   // call comes after so long, and no sooner than so many calls into the step before.
   Nanos least_gap_ns = 0;

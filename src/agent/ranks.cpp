@@ -37,6 +37,8 @@ Rank::Op& Rank::describe(timeline::OpIndex index) {
       reader_.segment().ops[index].ends.load(std::memory_order_relaxed);
   op = {&kinds_.kind(site(ends.from), site(ends.to), site(ends.region)), ends.lane};
   kinds_run_.insert(op.kind->key);
+  if (op.kind->to != nullptr && op.kind->to->call.starts_with("MPI_Win_allocate_shared"))
+    shares_memory_ = true;
   return op;
 }
 

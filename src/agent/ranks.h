@@ -43,6 +43,8 @@ class Rank {
   const Group& group(timeline::GroupIndex index);
   // As far as its ops have been looked at.
   [[nodiscard]] bool has_run(std::uint64_t kind) const { return kinds_run_.contains(kind); }
+  // Likewise. Then it may wait for another rank by spinning on their memory.
+  [[nodiscard]] bool shares_memory() const { return shares_memory_; }
   // The highest index.
   [[nodiscard]] timeline::OpIndex ops() const;
 
@@ -53,6 +55,7 @@ class Rank {
   friend class Ranks;
 
   NodeId id_;
+  bool shares_memory_ = false;
   bool wrote_ = false;  // Since find_stopped().
   timeline::SegmentReader reader_;
   OpKinds& kinds_;

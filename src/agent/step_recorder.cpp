@@ -61,7 +61,8 @@ StepBuilder::Cut cut_at(const MainLoop& loop) {
     std::optional<Generation> step;
     const bool in_solve = calls > 0 && loop.least_calls > 0 &&
                           (calls < loop.least_calls || end_ns - once_ns < loop.least_gap_ns);
-    if (armed && !in_solve && (role->begins || role->once)) step = std::exchange(next, next + 1);
+    if (armed && !in_solve && (role->begins || (role->once && !loop.repeats)))
+      step = std::exchange(next, next + 1);
     if (role->once) {
       calls = step ? 1 : calls + 1;
       once_ns = end_ns;

@@ -116,6 +116,7 @@ class Walker {
   bool step(Wait& wait);
   bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
   bool compare_short(Wait& wait, const Peers& near, Nanos excess_ns);
+  bool may_have_spun(const Wait& wait, const Cause& common);
   void on_peers(Wait& wait, const Peers& peers);
   void end_work(Wait& wait, const Peers& peers);
   bool begin_wait(Wait& wait, Rank& rank);

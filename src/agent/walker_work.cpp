@@ -34,6 +34,13 @@ Walk::Compared* compared_with(Walk& walk, const OpKind* op) {
   return found != walk.compared.end() ? &*found : nullptr;
 }
 
+// The innermost of the program's own, or empty.
+std::string_view function_of(const Cause& cause) {
+  const auto own =
+      std::ranges::find_if(cause.stack, [](const Label& frame) { return !frame.source().empty(); });
+  return own != cause.stack.end() ? own->name() : std::string_view();
+}
+
 }  // namespace
 
 bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
@@ -98,6 +105,25 @@ void Walker::on_peers(Wait& wait, const Peers& peers) {
   end_work(wait, peers);
 }
 
+// Ranks that spin on a late one's memory take as long as it does. Only their stacks can show that
+// they did alike.
+bool Walker::may_have_spun(const Wait& wait, const Cause& common) {
+  if (!ranks_.find(common.node).shares_memory() || common.state != ThreadState::running)
+    return false;
+  if (function_of(common).empty()) return true;
+  for (Rank& peer : ranks_.all()) {
+    if (peer.id() == common.node || !peer.shares_memory() || peer.lanes().empty()) continue;
+    for (const Stretch& work : peer.lanes()[0].kept(wait.call.from, wait.call.to)) {
+      if (work.call || work.to - work.from < common.excess_ns() / 2) continue;
+      Cause theirs = cause_of(CauseKind::op, wait.work, common.excess_ns(), common.typical_ns);
+      theirs.scope = CauseScope::all;
+      describe_work(theirs, peer, 0, work, ranks_.host(), clock_);
+      if (function_of(theirs) != function_of(common)) return true;
+    }
+  }
+  return false;
+}
+
 void Walker::end_work(Wait& wait, const Peers& peers) {
   Walk& walk = wait.walk;
   Link& link = wait.work;
@@ -160,7 +186,10 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   if (link.unusual && common_ns > 0) {
     Cause cause = cause_of(CauseKind::op, link, common_ns, *link.typical_ns);
     cause.scope = CauseScope::all;
-    charge(cause);
+    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
+    walk.charge(may_have_spun(wait, cause)
+                    ? cause_of(CauseKind::unknown, link, common_ns, *link.typical_ns)
+                    : cause);
   }
   if (excess_ns > ordinary_excess_ns) {
     charge(cause_of(CauseKind::op, link, excess_ns, *link.typical_ns + common_ns));

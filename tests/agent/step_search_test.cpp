@@ -40,6 +40,20 @@ TEST_F(StepsTest, BurstsOfOutputAreNoStepsHoweverManyCallsTheyMake) {
   EXPECT_EQ(end(), 1'250U);
 }
 
+class CallsInRuns : public StepsTest, public testing::WithParamInterface<int> {};
+
+TEST_P(CallsInRuns, AreOneStepTogether) {
+  const int run = GetParam();
+  for (int n = 1; n <= 300; ++n) {
+    for (int i = 0; i < run; ++i) call(kCfl, 2 * kMilli);
+    for (int i = 0; i < run; ++i) call("main:9 > MPI_Allreduce", (n == 70 ? 50 : 5) * kMilli);
+  }
+  ASSERT_EQ(end(), 300U);
+  EXPECT_TRUE(is_slow(step(70)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, CallsInRuns, testing::Values(2, 3, 4));
+
 class SolverAlone : public StepsTest, public testing::WithParamInterface<std::tuple<bool, int>> {};
 
 TEST_P(SolverAlone, TheWorkBetweenItsSolvesTellsTheSteps) {

@@ -72,6 +72,18 @@ def test_a_rank_that_was_slow_once_is_not_charged_when_all_are(lastin, model):
     assert charged_ns(step, 1) < LATE_NS / 2 and step["cause"]["scope"] == "all"
 
 
+def test_a_region_name_in_every_step_ends_no_steps(lastin, model):
+    model("numbered_regions")
+    assert len(lastin.json("list", "step")) == 6000
+
+
+def test_a_rank_that_spins_on_a_late_ones_memory_did_not_do_alike(lastin, model):
+    model("spinning")
+    [step] = lastin.json("why", "step", LATE)
+    assert step["duration_ns"] > 0.9 * LATE_NS and charged_ns(step, 0) < LATE_NS / 2
+    assert sum(cause["excess_ns"] for cause in step["causes"] if cause["scope"] == "all") == 0
+
+
 def test_named_steps_have_their_generations_ties(lastin, model):
     model("call_first", "udp")
     world = lastin.json("list", "world")

@@ -19,6 +19,9 @@ using timeline::SiteIndex;
 
 // Past this many, new sites lose their frames, and new regions their names.
 constexpr std::size_t kMaxFullSites = timeline::kMaxIndexes - 1'024;
+// Regions lose their names past this many ops too. A name in every step would take them all, and
+// then no collective could be told from another.
+constexpr std::size_t kMostOpsForNewRegions = 3 * timeline::kMaxIndexes / 4;
 constexpr std::size_t kOpsInPool = 256;
 
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): under `notes_mutex`.
@@ -53,7 +56,10 @@ void begin_site(Note& note, std::string_view call, std::string_view region) {
 // If the table is nearly full, the note is cut down to the other two.
 SiteIndex index_of(Note& note, std::string_view call, std::string_view region) {
   const Lock lock(process.notes_mutex);
-  if (sites.size() >= kMaxFullSites && sites.find(timeline::hash_bytes(note.view())) == nullptr) {
+  const bool crowded = sites.size() >= kMaxFullSites ||
+                       (!region.empty() && process.segment->ops_used.load(
+                                               std::memory_order_relaxed) >= kMostOpsForNewRegions);
+  if (crowded && sites.find(timeline::hash_bytes(note.view())) == nullptr) {
     begin_site(note, call, region);
   }
   SiteIndex* index = sites.insert(timeline::hash_bytes(note.view()));

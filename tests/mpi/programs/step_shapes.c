@@ -112,6 +112,31 @@ ROUTINE suspended(void) {
   }
 }
 
+ROUTINE produce(volatile int* flag, int step) {
+  work(step);
+  *flag = step;
+}
+
+ROUTINE consume(const volatile int* flag, int step) {
+  while (*flag < step) continue;
+}
+
+/* Rank 0 waits for rank 1 with no call. */
+ROUTINE spinning(void) {
+  int* flag;
+  MPI_Win window;
+  MPI_Win_allocate_shared(sizeof *flag, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &flag, &window);
+  *flag = 0;
+  MPI_Win_shared_query(window, 1, &(MPI_Aint){0}, &(int){0}, &flag);
+  MPI_Win_fence(0, window);
+  for (int step = 1; step <= kSteps; step++) {
+    rank == 1 ? produce(flag, step) : consume(flag, step);
+    if (rank == 0) usleep(500);
+    agree();
+  }
+  MPI_Win_free(&window);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -123,5 +148,6 @@ int main(int argc, char** argv) {
   if (!strcmp(shape, "numbered_regions")) numbered_regions();
   if (!strcmp(shape, "slow_once")) slow_once();
   if (!strcmp(shape, "suspended")) suspended();
+  if (!strcmp(shape, "spinning")) spinning();
   MPI_Finalize();
 }
