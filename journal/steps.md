@@ -101,4 +101,4 @@ its rank most time, and one is taken out of the fold if none is listed.
 - ROMS's first step has no earlier ones to be compared with, so most of its output is unexplained.
 - A delay that is spread over many runs is a step's cause only if the chain has another rank's run to compare with. `top` has it in any case.
 - LAMMPS rebuilds its lists about every tenth step, which takes three times as long. With the steps that print, 15% are slow.
-- For a seldom op that is not the arrival's own, whether one rank ran it or all is taken from its first runs, when the walk still asked the peers.
+- For a seldom op that is not the arrival's own, and that took its usual time, whether one rank ran it or all is taken from the last run for which a walk asked the peers.
