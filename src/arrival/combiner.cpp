@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace lastin {
+namespace {
+
+// Another runtime may take this long from an op's end to its arrival, as to read its children's.
+constexpr Nanos kPromptArrivalNs = 250 * kMicro;
+
+}  // namespace
 
 Combiner::Combiner(BarrierShape shape, Nanos tie_ns, Post& post, Judge* judge, Listener& listener)
     : shape_(std::move(shape)),
@@ -27,7 +33,7 @@ Combiner::Slot& Combiner::slot(Generation generation) {
   fresh.children_left = children_.size();
   fresh.arrived.assign(children_.size(), false);
   if (shape_.values > 0) fresh.values.assign(children_.size() + 1, {});
-  fresh.completed = {std::numeric_limits<Nanos>::min()};
+  fresh.counted = fresh.completed = {std::numeric_limits<Nanos>::min()};
   fresh.own.reset();
   fresh.passed = false;
   return fresh;
@@ -54,10 +60,16 @@ bool Combiner::arrive(Generation generation, const OwnArrival& arrival) {
       open->own = {self, {arrival.ready, {arrival.ready - arrival.doubt_ns, arrival.ready}}};
       open->own_summary = arrival.summary;
     }
-    if (arrival.ready >= open->completed) {
-      open->completed = arrival.ready;
-      open->attribution.waited_on = {self, arrival.precondition, arrival.since_start_ns, self.node};
+    const LocalTime made =
+        shape_.foreign ? std::max(arrival.ready, post_.now() - kPromptArrivalNs) : arrival.ready;
+    if (made >= open->counted) {
+      open->counted = made;
+      Completer own{self, arrival.precondition, arrival.since_start_ns, self.node};
+      // The node's hold counts from the latest part, so what delayed that part still stands.
+      if (arrival.ready < open->completed) own.stalls = open->attribution.waited_on.stalls;
+      open->attribution.waited_on = std::move(own);
     }
+    open->completed = std::max(open->completed, arrival.ready);
     if (open->own_left == 0) {
       open->latest_arrival.add(*open->own);
       if (open->latest_arrival.leader().arrival.node == self.node) {
@@ -84,10 +96,13 @@ void Combiner::on_arrive(const Envelope& envelope, ByteReader& in) {
     incoming_.decode(sent, *envelope.bracket, in);
     judge_->carried(envelope, envelope.bracket->transit_ns(sent, envelope.received),
                     completer.stalls);
-    if (envelope.received >= open.completed) {
-      open.completed = envelope.received;
+    if (envelope.received >= open.counted) {
+      open.counted = envelope.received;
       open.attribution.waited_on = std::move(completer);
+    } else if (envelope.received >= open.completed) {
+      open.attribution.waited_on.stalls = completer.stalls;
     }
+    open.completed = std::max(open.completed, envelope.received);
     open.latest_arrival.add(envelope.from, incoming_);
     PathSummary summary = from_children_[child].decode(in, likely_summary_);
     if (std::ranges::count(incoming_.listed, open.latest_arrival.leader().arrival,

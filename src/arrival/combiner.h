@@ -80,6 +80,7 @@ class Combiner {
     std::vector<Values> values;  // By child, then this node's. Empty without a reduction.
     // With profiling on:
     LocalTime completed;  // When the latest part came.
+    LocalTime counted;    // The same, but with an own arrival that was made late at its call.
     std::optional<Candidate> own;
     PathSummary own_summary;
     LatestArrival latest_arrival;

@@ -79,7 +79,9 @@ def test_nodes_that_read_messages_late_are_not_taken_for_slow_messages(lastin):
     for step, (node, op, last) in delays.items():
         assert cause_of(rows[step]) == ("op", op, node)
         assert rows[step]["last"] == [last]
-    assert [link["delayed_by"] for link in rows[120]["chain"]] == ["message", "barrier"]
+    # A stall of the machine between an op and its send is a link too.
+    links = [link for link in rows[120]["chain"] if link["op"] != "(send)"]
+    assert [link["delayed_by"] for link in links] == ["message", "barrier"]
     # All five read the winner that was saved.
     assert collections.Counter(done.stdout.splitlines()) == {
         f"{row['generation']} {row['waited_on']['node']} {row['ready_last'][0]}": 5 for row in rows}

@@ -29,6 +29,14 @@ void ForeignHost::give_up(const std::exception& error) {
   node_.fail(config().self, std::string("had an error in lastin: ") + error.what());
 }
 
+bool ForeignHost::halt_if_told() {
+  host_.receive(node_);
+  flush();
+  if (node_.failure_reason().empty()) return false;
+  node_.fail(config().self, "");
+  return true;
+}
+
 void ForeignHost::serve() try {
   for (bool stopped = false; !stopped;) {
     const Poller::Ready ready = poller_.wait(ForeignNode::kPauseBeatNs / kMilli);

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <stdexcept>
 #include <thread>
 
 #include "job/posix_host.h"
@@ -30,6 +31,8 @@ class ForeignHost {
       node_.fail(config().self, std::string("was handed a damaged record: ") + error.what());
     } catch (const std::bad_alloc& error) {
       give_up(error);
+    } catch (const std::logic_error&) {
+      if (!halt_if_told()) throw;
     }
     flush();
     throw_if_failed();
@@ -43,6 +46,9 @@ class ForeignHost {
   void throw_if_failed() const;
   // The node may be half changed, so that no later generation could be accounted for.
   void give_up(const std::exception& error);
+  // A node that hears of a failure works on for a while. Its peers' records are empty by then, so
+  // what looks like misuse is that failure. False if none was heard of.
+  bool halt_if_told();
   void serve();
 
   PosixHost host_;

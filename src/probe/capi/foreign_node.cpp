@@ -7,6 +7,8 @@
 namespace lastin {
 namespace {
 
+constexpr Nanos kPromptSendNs = kMilli;
+
 std::size_t checked_worker(std::uint32_t worker) {
   if (worker < LASTIN_MAX_WORKERS) return worker;
   throw std::invalid_argument(
@@ -17,7 +19,7 @@ std::size_t checked_worker(std::uint32_t worker) {
 
 ForeignNode::ForeignNode(NodeConfig config, Host& host)
     : Core(std::move(config), host, kPauseBeatNs),
-      piggyback_(mesh(), this->config().layout->nodes(), pauses()) {}
+      piggyback_(mesh(), this->config().layout->nodes(), pauses(), this->config().clock) {}
 
 LocalTime ForeignNode::checked_time(Nanos time_ns, std::string_view name) {
   const LocalTime time{time_ns};
@@ -49,7 +51,17 @@ Origin ForeignNode::report_op(Kind& kind, const Origin& after, std::uint32_t wor
 }
 
 void ForeignNode::send(const Origin& after) {
-  const Origin end = profiler()->tracer().as_op(after, piggyback_);
+  Tracer& tracer = profiler()->tracer();
+  Origin end = tracer.as_op(after, piggyback_);
+  // A transit counts from the sender's op. So a late send is an op, whose wait is this node's.
+  if (sending_ == nullptr) sending_ = &tracer.unjudged("(send)");
+  const LocalTime now = piggyback_.now();
+  if (now - end.at > kPromptSendNs) {
+    end = tracer.record(*sending_, end, now, now);
+  } else {
+    Stalls unused;
+    sending_->waits.held(now - end.at, unused);
+  }
   ByteWriter& out = piggyback_.compose(MessageType::mail);
   PathSummaryStream alone;
   encode_sender(end, alone, out);

@@ -35,6 +35,7 @@ class ForeignNode final : public Core {
 
   Piggyback piggyback_;
   BarrierTable<ForeignBarrier, Piggyback> barriers_{*this, piggyback_};
+  Kind* sending_ = nullptr;
   PathSummary likely_summary_;
   LocalTime known_past_;  // A reading of the clock, which spares checked_time() some others.
 };

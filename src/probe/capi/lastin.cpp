@@ -2,6 +2,7 @@
 #include "lastin/lastin.h"
 
 #include <fmt/format.h>
+#include <pthread.h>
 
 #include "probe/capi/event.h"
 #include "probe/capi/foreign_host.h"
@@ -37,8 +38,21 @@ lastin_status report(lastin_status status, const char* message) noexcept {
   return status;
 }
 
+// A cancelled thread would unwind out of a half-changed node, so it is cancelled after the call.
+class CancellationPutOff {
+ public:
+  CancellationPutOff() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  ~CancellationPutOff() { pthread_setcancelstate(before_, nullptr); }
+  CancellationPutOff(const CancellationPutOff&) = delete;
+  CancellationPutOff& operator=(const CancellationPutOff&) = delete;
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
+
 template <class Action>
 lastin_status guarded(const Action& action) noexcept try {
+  const CancellationPutOff put_off;
   action();
   return LASTIN_OK;
 } catch (const std::logic_error& error) {
@@ -125,6 +139,7 @@ lastin_status lastin_start(lastin_node* node) {
 }
 
 lastin_status lastin_close(lastin_node* node, const char* failure) {
+  const CancellationPutOff put_off;  // Freeing the node closes files.
   const std::unique_ptr<lastin_node> owned(node);
   return owned ? guarded([&] { owned->host.finish(failure); }) : LASTIN_OK;
 }

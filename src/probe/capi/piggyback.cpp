@@ -1,5 +1,5 @@
 // A record is a checksum and the length of the rest, which is the wire version, the sender, the
-// time on its clock, and then the message.
+// time on its clock, and then the message. In mail, the id of that clock follows the type.
 #include "probe/capi/piggyback.h"
 
 #include <fmt/format.h>
@@ -49,6 +49,12 @@ void Piggyback::send(NodeId to, std::string_view message) {
   record_.u8(kWireVersion);
   record_.id(self());
   encode(now(), record_);
+  // Mail may be the first that two nodes exchange, and so comes before their edge knows the clocks.
+  if (static_cast<MessageType>(message.front()) == MessageType::mail) {
+    record_.bytes(message.substr(0, 1));
+    record_.fixed(clock_);
+    message.remove_prefix(1);
+  }
   record_.bytes(message);
 }
 
@@ -78,6 +84,11 @@ Piggyback::Parcel Piggyback::open(std::string_view record, MessageType type,
   const PeerTime sent = decode_peer_time(in);
   if (in.id<MessageType>() != type) refuse();
   Envelope envelope = mesh_.heard_elsewhere(from, sent);
+  if (type == MessageType::mail && in.fixed<ClockId>() == clock_ && clock_ != ClockId::own &&
+      !envelope.far) {
+    envelope.bracket = &one_clock_;
+    envelope.received = LocalTime{sent.ns};
+  }
   if (received) {
     // After a stop, it lay unread since it was sent or since that began, whichever was later.
     const LocalTime left = envelope.received;

@@ -17,8 +17,8 @@ class Piggyback final : public Post {
     ByteReader body;  // From after the message's type.
   };
 
-  Piggyback(Mesh& mesh, std::uint32_t nodes, const PauseDetector& pauses)
-      : mesh_(mesh), nodes_(nodes), pauses_(pauses) {}
+  Piggyback(Mesh& mesh, std::uint32_t nodes, const PauseDetector& pauses, ClockId clock)
+      : mesh_(mesh), nodes_(nodes), pauses_(pauses), clock_(clock) {}
 
   [[nodiscard]] NodeId self() const override { return mesh_.self(); }
   [[nodiscard]] LocalTime now() override { return mesh_.now(); }
@@ -36,6 +36,8 @@ class Piggyback final : public Post {
   Mesh& mesh_;
   std::uint32_t nodes_;
   const PauseDetector& pauses_;
+  ClockId clock_;
+  Bracket one_clock_ = Bracket::of_one_clock();
   ByteWriter record_;
 };
 

@@ -1,0 +1,37 @@
+"""Calls of the C API that come late, first, in a cancelled thread or after a failure."""
+
+import pytest
+from star_run import cause_of, odd_step, star_program, start_hosts  # noqa: F401
+
+
+def test_a_root_that_arrives_long_after_its_op_is_the_one_that_was_waited_on(lastin, star):
+    assert lastin.run("run", "-n", 3, "--", star, "late-arrival").stdout == ""
+    record = odd_step(lastin)
+    assert record["waited_on"]["node"] == 0 and 0 in record["last"]
+
+
+@pytest.mark.parametrize("delay, cause", [("slow-op", ("op", 2)), ("slow-message", ("message", 1))])
+def test_a_delay_is_found_at_the_first_message_between_two_nodes(lastin, star, delay, cause):
+    lastin.run("run", "-n", 3, "--", star, delay, "acquainted")
+    assert cause_of(odd_step(lastin)) == cause
+    lastin.run("run", "-n", 3, "--", star, delay)
+    record = odd_step(lastin)
+    assert cause_of(record) == cause and record["cause"]["excess_ns"] > 200e6
+
+
+def test_a_node_that_sends_long_after_its_op_is_blamed_and_not_the_link(lastin, star):
+    hosts = start_hosts(lastin, 3, "-n", 3, "--", star, "late-send", "acquainted")
+    assert [host.wait(60) for host in hosts] == [0] * 3
+    record = odd_step(lastin)
+    assert cause_of(record) == ("relay", 1)
+
+
+def test_a_thread_that_is_cancelled_in_a_call_does_not_abort_the_program(lastin, star):
+    done = lastin.run("run", "-n", 3, "--grace", 0, "--", star, "cancel", status=None)
+    assert done.returncode == 0, done.stderr
+
+
+def test_right_calls_are_not_invalid_after_profiling_has_failed_elsewhere(lastin, star):
+    output = lastin.run("run", "-n", 3, "--", star, "dispute").stdout
+    assert "other options" in output
+    assert "invalid" not in output
