@@ -89,20 +89,6 @@ std::string describe_nameless(Channel& channel, const Listing<Run>& runs, bool o
   return fmt::format("{}", fmt::join(losses, ", "));
 }
 
-void repair_job(const StoreFolder& store, RunId run) {
-  StoreChannel channel(store);
-  Unreachable absent;
-  std::set<Slot> flawed;
-  const Catalogue catalogue = read_catalogue(channel, run);
-  for (const auto& [id, quorum] : catalogue.logs) {
-    for (const Flaw& flaw : verify(channel, quorum.log(), absent).flaws) {
-      // Nothing says which of two whole copies is right.
-      if (flaw.kind != Flaw::Kind::different) flawed.insert(flaw.slot);
-    }
-  }
-  for (const Slot slot : flawed) rebuild_job_disk(store, run, slot);
-}
-
 int run_verify(const VerifyOptions& options) {
   const std::unique_ptr<Channel> channel = connect_to(options.store)();
   std::optional<Recording> collectors;
@@ -114,8 +100,12 @@ int run_verify(const VerifyOptions& options) {
   Unreachable absent;
   std::array<std::size_t, kFlawWords.size()> flaws{};
   for (const Run& run : runs.items) {
-    if (repairs_folder && JobFolder::of(store.dir, run.info.id).exists()) {
-      repair_job(store, run.info.id);
+    if (const JobFolder job = JobFolder::of(store.dir, run.info.id); options.store.collectors.empty() && job.exists()) {
+      if (options.repair) repair_job(store, run.info.id);
+      if (const std::optional<Manifest> manifest = job.manifest(); !manifest || manifest->damaged) {
+        fmt::print(stderr, "lastin: {} is damaged\n", query::printable(job.manifest_file().string()));
+        ++flaws[raw(Flaw::Kind::damaged)];
+      }
     }
     const Catalogue catalogue = read_catalogue(*channel, run.info.id);
     if (runs.doubt.empty()) runs.doubt = catalogue.doubt;

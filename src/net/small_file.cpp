@@ -3,9 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <cstdlib>
-#include <fstream>
-#include <sstream>
 
 namespace lastin {
 
@@ -55,11 +54,24 @@ bool await_file(const std::filesystem::path& path, std::chrono::milliseconds lim
   return true;
 }
 
-std::string get_file(const std::filesystem::path& path) {
+std::optional<std::string> read_file_if_present(const std::filesystem::path& path) {
   look_afresh(path);
-  std::ostringstream bytes;
-  bytes << std::ifstream(path, std::ios::binary).rdbuf();
-  return std::move(bytes).str();
+  const std::string what = "cannot read " + path.string();
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && (errno == ENOENT || errno == ENOTDIR)) return std::nullopt;
+  checked(file.get(), what.c_str());
+  std::string bytes;
+  std::array<char, 16'384> piece{};
+  while (const auto count = checked(read(file.get(), piece.data(), piece.size()), what.c_str())) {
+    bytes.append(piece.data(), count);
+  }
+  return bytes;
+}
+
+std::string get_file(const std::filesystem::path& path) try {
+  return read_file_if_present(path).value_or("");
+} catch (const std::system_error&) {
+  return "";
 }
 
 std::string read_from(int fd, std::size_t offset) {

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -30,7 +31,9 @@ void look_afresh(const std::filesystem::path& path);
 // For what another machine has just made. Gives whether it has shown within the limit.
 bool await_file(const std::filesystem::path& path, std::chrono::milliseconds limit);
 
-// Empty if it is not there.
+// Nothing if it is not there. Throws std::system_error if it may be, but cannot be read.
+std::optional<std::string> read_file_if_present(const std::filesystem::path& path);
+// For one who will look again: empty after any error.
 std::string get_file(const std::filesystem::path& path);
 
 // What an open file holds from `offset` on, without moving its position. Empty after any error.

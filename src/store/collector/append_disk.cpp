@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "net/small_file.h"
-#include "store/log/checksum.h"
+#include "store/collector/rows.h"
 
 namespace lastin {
 namespace {
@@ -47,7 +47,7 @@ class AppendDisk::Frames {
     std::string_view body;          // Valid until the next call.
   };
 
-  explicit Frames(AppendDisk& disk) : disk_(disk) {
+  explicit Frames(AppendDisk& disk, bool salvaging = false) : disk_(disk), salvaging_(salvaging) {
     struct stat status {};
     if (fstat(disk.file_.get(), &status) != 0) disk.fail("read");
     size_ = static_cast<std::uint64_t>(status.st_size);
@@ -72,18 +72,68 @@ class AppendDisk::Frames {
     return {start + 4 + size, in.id(FrameKind::index), in.rest()};
   }
 
- private:
+  // Whether a whole commit begins anywhere past `start`. The lengths on the way may be damaged.
+  bool has_commit_after(std::uint64_t start) {
+    for (std::string_view head; !(head = bytes(++start, kFrameHeadBytes)).empty();) {
+      if (head.back() != static_cast<char>(FrameKind::changes)) continue;
+      const std::uint64_t size = ByteReader(head).fixed<std::uint32_t>();
+      // Then its first change, which spares most places the checksum.
+      if (size <= kFrameHeadBytes - 4 || size > size_ - start - 4) continue;
+      if (begins_change(start + kFrameHeadBytes) && at(start).kind == FrameKind::changes) return true;
+    }
+    return false;
+  }
+
+  // The row that a change at `start` puts, if there is one and it is whole.
+  std::optional<std::pair<std::string, Place>> row_at(std::uint64_t start) try {
+    constexpr std::uint64_t kLongestHead = 2 + rows::kLongestKey + 10;
+    const std::string_view head = bytes(start, std::min(kLongestHead, size_ - start));
+    if (!begins_change(start) || head[0] != static_cast<char>(Change::put)) return std::nullopt;
+    ByteReader in(head.substr(1));
+    const std::string_view key_here = in.text();
+    if (!rows::is_key(key_here)) return std::nullopt;
+    std::string key(key_here);
+    const std::uint64_t size = in.varint();
+    const Place place{start + head.size() - in.rest().size(), size};
+    if (!without_checksum(key, bytes(place.at, place.size))) return std::nullopt;
+    return std::pair(std::move(key), place);
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
+
   // Empty if the file ends first.
   std::string_view bytes(std::uint64_t start, std::uint64_t count) {
     if (start > size_ || count > size_ - start) return {};
     if (start < read_at_ || start + count > read_at_ + read_.size()) {
-      read_ = disk_.read_file({start, std::min(std::max(count, kLeastReadBytes), size_ - start)});
+      read_ = read({start, std::min(std::max(count, kLeastReadBytes), size_ - start)});
       read_at_ = start;
     }
     return read_.size() < count ? "" : std::string_view(read_).substr(start - read_at_, count);
   }
 
+ private:
+  bool begins_change(std::uint64_t start) {
+    const std::string_view head = bytes(start, 2);
+    const auto byte = [&](std::size_t index) { return static_cast<std::uint8_t>(head[index]); };
+    return !head.empty() && byte(0) <= raw(Change::erase) && byte(1) > 0 &&
+           byte(1) <= 2 * rows::kLongestKey;
+  }
+
+  std::string read(Place place) {
+    constexpr std::uint64_t kBlockBytes = 4096;
+    try {
+      return disk_.read_file(place);
+    } catch (const DiskFailure&) {
+      if (!salvaging_) throw;
+    }
+    const std::uint64_t first = kBlockBytes - place.at % kBlockBytes;
+    if (place.size <= first) return std::string(place.size, '\0');
+    const std::uint64_t half = first + (place.size - first) / kBlockBytes / 2 * kBlockBytes;
+    return read({place.at, half}) + read({place.at + half, place.size - half});
+  }
+
   AppendDisk& disk_;
+  bool salvaging_;  // A block that cannot be read is taken for zeros.
   std::uint64_t size_ = 0;
   std::uint64_t read_at_ = 0;
   std::string read_;
@@ -98,6 +148,21 @@ AppendDisk::AppendDisk(std::filesystem::path file, Access access) : path_(std::m
   write_synced(read_file({last_at_, end_ - last_at_}), last_at_);
 }
 
+AppendDisk::AppendDisk(std::filesystem::path file, const Replaces& replaces) : path_(std::move(file)) {
+  open_file(O_RDONLY);
+  Frames frames(*this, true);
+  for (std::uint64_t at = kHeaderBytes; at < frames.size();) {
+    auto row = frames.row_at(at++);
+    if (!row) continue;
+    auto& [key, place] = *row;
+    for (const std::string& old : replaces(key, frames.bytes(place.at, place.size))) places_.erase(old);
+    places_[std::move(key)] = place;
+    at = place.at + place.size;
+  }
+  end_ = std::max(end_, frames.size());
+  vouch();
+}
+
 // NFS promises what others have written only to an open() that comes later.
 void AppendDisk::open_file(int flags) {
   look_afresh(path_);
@@ -108,8 +173,10 @@ void AppendDisk::open_file(int flags) {
 bool AppendDisk::refresh() {
   const Fd before = std::move(file_);
   open_file(O_RDONLY);
-  if (inode_of(before) == inode_of(file_)) return take_frames();
-  // A repair has replaced it.
+  if (inode_of(before) == inode_of(file_) && (end_ == kHeaderBytes || Frames(*this).size() >= end_)) {
+    return take_frames();
+  }
+  // A repair has replaced it, or it has been cut short.
   roll_back();
   places_.clear();
   end_ = kHeaderBytes;
@@ -119,7 +186,8 @@ bool AppendDisk::refresh() {
 
 bool AppendDisk::take_frames() {
   Frames frames(*this);
-  if (frames.size() <= end_) return false;
+  file_bytes_ = frames.size();
+  if (file_bytes_ <= end_) return false;
   const std::uint64_t before = end_;
   const std::uint64_t index = frames.last_index();
   std::uint64_t at = index > end_ && frames.at(index).kind == FrameKind::index ? index : end_;
@@ -132,16 +200,18 @@ bool AppendDisk::take_frames() {
       if (frame.kind == FrameKind::index) take_index(frame.body, at);
     }
     // Each commit is synced before the next begins, so only the last can be torn.
-    if (frames.at(frame.end).kind == FrameKind::changes) throw Malformed("a frame is not whole");
+    if (frames.has_commit_after(at)) throw Malformed("a frame is not whole");
   } catch (const Malformed& failure) {
     throw DiskCorrupt(
         fmt::format("{} is damaged at byte {}: {}", path_.string(), at, failure.what()));
   }
-  // On its collector's host a frame shows before it is synced, and a reader vouches for it.
-  if (end_ != before && fdatasync(file_.get()) != 0 && errno != EINVAL && errno != EROFS) {
-    fail("sync");
-  }
+  if (end_ != before) vouch();
   return end_ != before;
+}
+
+// On its collector's host a frame shows before it is synced, and a reader vouches for it.
+void AppendDisk::vouch() {
+  if (fdatasync(file_.get()) != 0 && errno != EINVAL && errno != EROFS) fail("sync");
 }
 
 void AppendDisk::take_changes(std::string_view body, std::uint64_t at) {

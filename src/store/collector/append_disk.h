@@ -7,6 +7,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 
 #include "base/bytes.h"
@@ -22,6 +23,15 @@ class AppendDisk final : public Disk {
   AppendDisk(std::filesystem::path file, Access access);
   // An empty one with no file, for such changes.
   AppendDisk() = default;
+
+  // Is shown a row that passes its checksum, and gives the keys of earlier ones that it replaces.
+  using Replaces = std::function<std::vector<std::string>(std::string_view key, std::string_view value)>;
+  // For a damaged file: one to read, with every whole row that the file has anywhere, in whatever
+  // frame. It reads all of the file, and cannot be refreshed. Throws DiskFailure.
+  AppendDisk(std::filesystem::path file, const Replaces& replaces);
+
+  // The file went on past its last whole frame: a commit is under way or was torn, or is damaged.
+  [[nodiscard]] bool has_loose_end() const { return file_bytes_ > end_; }
 
   // Changes in memory are rolled back if there is anything new.
   bool refresh() override;
@@ -47,6 +57,7 @@ class AppendDisk final : public Disk {
 
   void open_file(int flags);
   bool take_frames();
+  void vouch();
   void take_changes(std::string_view body, std::uint64_t at);
   void take_index(std::string_view body, std::uint64_t at);
   [[nodiscard]] std::string index() const;
@@ -64,6 +75,7 @@ class AppendDisk final : public Disk {
   Places places_;
   std::uint64_t end_ = kHeaderBytes;  // Of the last whole frame,
   std::uint64_t last_at_ = end_;      // and its start.
+  std::uint64_t file_bytes_ = 0;
   std::uint64_t index_due_ = 0;
   ByteWriter changes_;
   // What the changes have replaced, and the keys that they have put, in order.

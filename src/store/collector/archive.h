@@ -78,6 +78,8 @@ class Archive {
   Slice read(const Replica& replica, Generation from, Generation end, std::size_t& budget_bytes,
              const Overdue& overdue = {});
   Slice read(const Replica& replica, Generation from, Generation end);
+  // Where the first row past `generation` begins, or else `end`.
+  Generation next_row(LogId log, Generation generation, Generation end);
   // The entries must continue the replica. The caller then puts the changed replica.
   void append(Replica& replica, std::span<const Entry> entries);
   // Appends too, but keeps the rows that lie past the extent, and extends it over those that

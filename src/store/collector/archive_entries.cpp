@@ -68,6 +68,19 @@ Slice Archive::read(const Replica& replica, Generation from, Generation end) {
   return read(replica, from, end, budget_bytes);
 }
 
+Generation Archive::next_row(LogId log, Generation generation, Generation end) {
+  const std::string from = entry_key(log, generation + 1);
+  for (Generation empty_to = generation + 1; empty_to < end;) {
+    const Generation middle = empty_to + (end - empty_to) / 2;
+    if (disk_.last(from, entry_key(log, middle + 1))) {
+      end = middle;
+    } else {
+      empty_to = middle + 1;
+    }
+  }
+  return end;
+}
+
 void Archive::put_packed(LogId log, std::span<const Entry> entries) {
   while (!entries.empty()) {
     const bool alone = needs_no_packing(entries[0]);

@@ -46,9 +46,11 @@ bool closes(const Parcel& parcel) {
   return !parcel.entries.empty() && parcel.entries.back().kind == EntryKind::closing;
 }
 
-std::uint64_t twins_of(const JobFolder& folder) {
+std::uint64_t twins_of(const JobFolder& folder) try {
   if (const std::optional<Manifest> manifest = folder.manifest()) return manifest->twins;
   throw DiskFailure("cannot read " + folder.dir.string());
+} catch (const std::system_error& failure) {
+  throw DiskFailure(failure.what());
 }
 
 }  // namespace

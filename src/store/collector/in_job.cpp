@@ -8,7 +8,8 @@
 #include "base/start.h"
 #include "net/address.h"
 #include "net/waker.h"
-#include "store/collector/disk.h"
+#include "store/collector/append_disk.h"
+#include "store/collector/archive.h"
 #include "store/log/job_folder.h"
 
 namespace lastin {
@@ -20,9 +21,22 @@ using namespace std::chrono_literals;
 constexpr auto kQuietFailure = 700ms;
 constexpr auto kRetryPause = 100ms;
 
+// From the file itself, since the last inspection is a moment old.
+void leave_footprint(const JobFolder& folder, Slot slot, Health health) {
+  try {
+    AppendDisk disk(folder.disk(slot), Disk::Access::read);
+    health.disk_bytes = std::max(health.disk_bytes, disk.size_bytes());
+    health.logs = std::max<std::uint64_t>(health.logs, Archive(disk).replicas().items.size());
+  } catch (const std::runtime_error&) {
+    // Readers will meet the same failure.
+  }
+  folder.leave_footprint(slot, health.disk_bytes, health.logs);
+}
+
 // On a thread of its own, so that writers never wait for the status file.
 void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended) {
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
+  Health health;
   for (bool ready = false; watched[0].revents == 0;) {
     poll(watched.data(), watched.size(), ready ? 1000 : 50);
     if (watched[1].revents != 0) {
@@ -31,9 +45,10 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
     }
     const Reply inspection = daemon.last_inspection().first;
     ready = ready || inspection.state.sure_of_all() || !inspection.heartbeats.empty();
+    health = inspection.health.value_or(health);
     if (inspection.health && watched[0].revents == 0) folder.show_status(inspection);
   }
-  folder.withdraw_status(daemon.slot());
+  leave_footprint(folder, daemon.slot(), health);
 }
 
 void serve_through_failures(Daemon& daemon) {

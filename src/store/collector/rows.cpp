@@ -7,7 +7,6 @@
 namespace lastin::rows {
 namespace {
 
-constexpr std::size_t kLongestKey = 1 + 4 * 8;
 constexpr std::size_t kMaxRowBytes = 64U << 20;
 constexpr int kZstdLevel = 1;
 

@@ -1,6 +1,7 @@
 // The keys and the framing of a collector's rows (docs/store-format.md).
 #pragma once
 
+#include <algorithm>
 #include <initializer_list>
 
 #include "store/collector/disk.h"
@@ -16,6 +17,14 @@ inline constexpr char kHosts = 'H';
 inline constexpr char kLog = 'L';
 inline constexpr char kEntries = 'E';
 inline constexpr char kSummary = 'S';
+
+inline constexpr std::size_t kLongestKey = 1 + 4 * 8;
+
+// Whether it has the form of one.
+inline bool is_key(std::string_view key) {
+  constexpr std::array kTables{kIdentity, kLossMark, kRun, kHosts, kLog, kEntries, kSummary};
+  return key.size() % 8 == 1 && key.size() <= kLongestKey && std::ranges::count(kTables, key[0]) > 0;
+}
 
 // The small rows that a collector reads when it starts and meets its peers.
 inline bool in_catalogue(std::string_view key) {

@@ -141,7 +141,9 @@ void SqliteDisk::empty_log() {
 }
 
 bool SqliteDisk::exists_in(const fs::path& dir) {
-  return size_or_zero(dir / current_file(dir, Access::read)) > 0;
+  std::error_code failure;
+  const std::uint64_t size = fs::file_size(dir / current_file(dir, Access::read), failure);
+  return failure ? failure != std::errc::no_such_file_or_directory && failure != std::errc::not_a_directory : size > 0;
 }
 
 bool SqliteDisk::read_into_cache(const std::atomic<bool>& cancelled) {

@@ -27,6 +27,7 @@ class SqliteDisk final : public Disk {
   SqliteDisk(const std::filesystem::path& dir, std::string_view file, Access access);
   ~SqliteDisk() override;
 
+  // False only if it surely does not.
   static bool exists_in(const std::filesystem::path& dir);
   // Reads the file in order, leaving the disk mostly free. A check reads it page by page and cannot
   // be stopped, which without this takes minutes on a slow disk. Returns false if it was cancelled.

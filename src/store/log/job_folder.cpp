@@ -32,8 +32,12 @@ std::string file_of(Slot slot, std::string_view kind) {
 
 std::vector<fs::path> named_from(const fs::path& dir, std::string_view prefix) {
   std::vector<fs::path> found;
-  std::error_code unreadable;
-  for (const auto& entry : fs::directory_iterator(dir, unreadable)) {
+  std::error_code failure;
+  const fs::directory_iterator entries(dir, failure);
+  if (failure && failure != std::errc::no_such_file_or_directory && failure != std::errc::not_a_directory) {
+    throw std::system_error(failure, "cannot read " + dir.string());
+  }
+  for (const auto& entry : entries) {
     if (entry.path().filename().string().starts_with(prefix)) found.push_back(entry.path());
   }
   std::ranges::sort(found);
@@ -45,19 +49,59 @@ Fd open_to_write(const fs::path& path) {
 }
 
 // Unlike put_file(), it outlasts a loss of power, and whoever may read the store may read it.
-void put_durably(const fs::path& path, std::string_view kind, std::string_view bytes) {
+void put_durably(const fs::path& path, std::string_view bytes) {
   const fs::path draft = path.parent_path() / fmt::format("draft-{:x}", random_value<unsigned>());
   const std::string what = "cannot write in " + path.parent_path().string();
   const Fd file = open_to_write(draft);
   checked(file.get(), what.c_str());
-  write_all(file, with_checksum(kind, bytes), what.c_str());
-  checked(fsync(file.get()), what.c_str());
-  fs::rename(draft, path);
+  try {
+    write_all(file, bytes, what.c_str());
+    checked(fsync(file.get()), what.c_str());
+    fs::rename(draft, path);
+  } catch (const std::system_error&) {
+    unlink(draft.c_str());
+    throw;
+  }
   sync_names(path);
 }
 
 Nanos unix_now_ns() {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+struct Shown {
+  Nanos at_unix_ns = 0;  // Zero once the collector has ended.
+  Reply inspection;
+  [[nodiscard]] bool fresh() const { return at_unix_ns >= unix_now_ns() - kStatusLife; }
+};
+
+// In place, which spares the file system's metadata server a new name each second.
+void show(const fs::path& dir, const Shown& shown) {
+  ByteWriter content;
+  content.fixed(shown.at_unix_ns);
+  content.bytes(encode(shown.inspection));
+  ByteWriter out;
+  out.text(with_checksum(kStatus, content.view()));
+  const Fd file = open_to_write(dir / file_of(shown.inspection.state.slot, kStatus));
+  // If this fails, readers say that the collector has stopped.
+  [[maybe_unused]] const ssize_t written = write(file.get(), out.view().data(), out.size());
+}
+
+// A file that is still empty gives the time 1, and no health.
+std::optional<Shown> shown_in(const fs::path& file) {
+  // A read may meet a write half-way.
+  for (int tries = 3; tries > 0; --tries) {
+    const std::optional<std::string> stored = read_file_if_present(file);
+    if (!stored) break;
+    if (stored->empty()) return Shown{1};
+    try {
+      ByteReader in(without_checksum(kStatus, ByteReader(*stored).text()).value_or(""));
+      return Shown{in.fixed<Nanos>(), decode_reply(in.rest())};
+    } catch (const Malformed&) {
+      continue;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -80,25 +124,40 @@ std::vector<JobFolder> JobFolder::all_in(const fs::path& store) {
 
 bool JobFolder::exists() const {
   look_afresh(dir);
-  return access(dir.c_str(), F_OK) == 0;
+  return access(dir.c_str(), F_OK) == 0 || (errno != ENOENT && errno != ENOTDIR);
 }
 
 void JobFolder::make(const Manifest& manifest) const {
   fs::create_directories(dir);
-  for (const Slot slot : all_slots(kReplicas)) checked(open_to_write(disk(slot)).get(), "open");
+  for (const Slot slot : all_slots(kReplicas)) {
+    checked(open_to_write(dir / file_of(slot, kStatus)).get(), "open");
+    checked(open_to_write(disk(slot)).get(), "open");
+  }
   put(manifest);
 }
 
+fs::path JobFolder::manifest_file() const { return dir / kManifestFile; }
+
 std::optional<Manifest> JobFolder::manifest() const {
-  const std::string stored = get_file(dir / kManifestFile);
-  const auto bytes = without_checksum(kManifestFile, stored);
-  return bytes ? std::optional(codec::decode<Manifest>(*bytes)) : std::nullopt;
+  const std::string file = read_file_if_present(manifest_file()).value_or("");
+  const std::string_view stored = file;
+  const std::string_view first = stored.substr(0, stored.size() / 2);
+  const std::string_view second = stored.substr(first.size());
+  // Version 0.1 wrote it once.
+  for (const std::string_view copy : {first, second, stored}) {
+    const auto bytes = without_checksum(kManifestFile, copy);
+    if (!bytes) continue;
+    auto manifest = codec::decode<Manifest>(*bytes);
+    manifest.damaged = copy != stored && first != second;
+    return manifest;
+  }
+  return std::nullopt;
 }
 
+// Twice, since no other file has the note.
 void JobFolder::put(const Manifest& manifest) const {
-  Manifest small = manifest;
-  small.run.info.hosts.clear();
-  put_durably(dir / kManifestFile, kManifestFile, codec::encode(small));
+  const std::string copy = with_checksum(kManifestFile, codec::encode(manifest));
+  put_durably(manifest_file(), copy + copy);
 }
 
 void JobFolder::empty() const {
@@ -113,7 +172,7 @@ fs::path JobFolder::disk(Slot slot) const { return dir / file_of(slot, "rows"); 
 void JobFolder::add(Slot slot, const std::vector<Parcel>& parcels) const {
   const std::string bytes = encode(Write{{}, parcels});
   put_durably(dir / fmt::format("{}-{:016x}", file_of(slot, kAddition), hash_name(bytes)),
-              kAddition, bytes);
+              with_checksum(kAddition, bytes));
 }
 
 std::vector<fs::path> JobFolder::additions(Slot slot) const {
@@ -121,7 +180,7 @@ std::vector<fs::path> JobFolder::additions(Slot slot) const {
 }
 
 std::optional<std::vector<Parcel>> JobFolder::read_addition(const fs::path& file) {
-  const std::string stored = get_file(file);
+  const std::string stored = read_file_if_present(file).value_or("");
   const auto bytes = without_checksum(kAddition, stored);
   if (!bytes) return std::nullopt;
   Request request = decode_request(*bytes);
@@ -129,34 +188,26 @@ std::optional<std::vector<Parcel>> JobFolder::read_addition(const fs::path& file
   return write != nullptr ? std::optional(std::move(write->parcels)) : std::nullopt;
 }
 
-// In place, which spares the file system's metadata server a new name each second.
-void JobFolder::show_status(const Reply& inspection) const {
-  ByteWriter shown;
-  shown.fixed(unix_now_ns());
-  shown.bytes(encode(inspection));
-  ByteWriter out;
-  out.text(with_checksum(kStatus, shown.view()));
-  const Fd file = open_to_write(dir / file_of(inspection.state.slot, kStatus));
-  // If this fails, readers say that the collector has stopped.
-  [[maybe_unused]] const ssize_t written = write(file.get(), out.view().data(), out.size());
+void JobFolder::show_status(const Reply& inspection) const { show(dir, {unix_now_ns(), inspection}); }
+
+void JobFolder::leave_footprint(Slot slot, std::uint64_t bytes, std::uint64_t logs) const {
+  // Not beside the manifest of a run that has been deleted meanwhile.
+  if (access(disk(slot).c_str(), F_OK) != 0) return;
+  show(dir, {0, {.state = {slot, std::vector<Incarnation>(kReplicas)}, .health = Health{.logs = logs, .disk_bytes = bytes}}});
 }
 
-void JobFolder::withdraw_status(Slot slot) const { unlink((dir / file_of(slot, kStatus)).c_str()); }
+std::optional<Footprint> JobFolder::footprint(Slot slot) const {
+  const std::optional<Shown> shown = shown_in(dir / file_of(slot, kStatus));
+  if (!shown) return std::nullopt;
+  using Life = Footprint::Life;
+  const Life life = shown->fresh() ? Life::running : shown->at_unix_ns == 0 ? Life::ended : Life::killed;
+  const Health health = shown->inspection.health.value_or(Health{});
+  return Footprint{life, health.disk_bytes, health.logs};
+}
 
 std::optional<Reply> JobFolder::status(Slot slot) const {
-  // A read may meet a write half-way.
-  for (int tries = 3; tries > 0; --tries) {
-    const std::string stored = get_file(dir / file_of(slot, kStatus));
-    if (stored.empty()) break;
-    try {
-      ByteReader in(without_checksum(kStatus, ByteReader(stored).text()).value_or(""));
-      if (in.fixed<Nanos>() < unix_now_ns() - kStatusLife) break;
-      return decode_reply(in.rest());
-    } catch (const Malformed&) {
-      continue;
-    }
-  }
-  return std::nullopt;
+  std::optional<Shown> shown = shown_in(dir / file_of(slot, kStatus));
+  return shown && shown->fresh() ? std::optional(std::move(shown->inspection)) : std::nullopt;
 }
 
 bool JobFolder::is_running() const {

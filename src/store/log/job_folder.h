@@ -17,21 +17,34 @@ inline constexpr int kJobListenerDescriptor = 3;
 inline constexpr std::uint64_t kTwinSlots = 0b110;
 
 struct Manifest {
-  RunFacts run;             // Without its hosts.
+  RunFacts run;
   std::uint64_t twins = 0;  // As in CollectorState.
+  bool damaged = false;     // As it was read: one of the file's two copies of it is.
+};
+
+// What a collector last said of its own file, which cannot tell by itself that it was cut short.
+struct Footprint {
+  enum class Life : std::uint8_t { running, killed, ended };  // One that never started is killed.
+  Life life = Life::killed;
+  // The file has had this much at least, and exactly so if the collector has ended.
+  std::uint64_t bytes = 0;
+  std::uint64_t logs = 0;
 };
 
 struct JobFolder {
   std::filesystem::path dir;
 
   static JobFolder of(const std::filesystem::path& store, RunId run);
+  // Like all that lists or reads, it throws std::system_error if it cannot tell.
   static std::vector<JobFolder> all_in(const std::filesystem::path& store);
 
+  // False only if it surely does not.
   [[nodiscard]] bool exists() const;
   // Makes it, with an empty disk for each slot. Throws std::system_error.
   void make(const Manifest& manifest) const;
   // Nothing if it is missing or damaged.
   [[nodiscard]] std::optional<Manifest> manifest() const;
+  [[nodiscard]] std::filesystem::path manifest_file() const;
   // Throws std::system_error.
   void put(const Manifest& manifest) const;
   // Removes all but the manifest.
@@ -45,10 +58,12 @@ struct JobFolder {
   // Nothing if the file is damaged.
   static std::optional<std::vector<Parcel>> read_addition(const std::filesystem::path& file);
 
-  // A running collector shows its reply to Inspect about once a second, and withdraws it at its
-  // end.
+  // A running collector shows its reply to Inspect about once a second. At its end it leaves only
+  // its footprint there.
   void show_status(const Reply& inspection) const;
-  void withdraw_status(Slot slot) const;
+  void leave_footprint(Slot slot, std::uint64_t bytes, std::uint64_t logs) const;
+  // Nothing if the file is gone or damaged. Version 0.1 removed it at a collector's end.
+  [[nodiscard]] std::optional<Footprint> footprint(Slot slot) const;
   // Nothing unless the collector has shown one in the last few seconds.
   [[nodiscard]] std::optional<Reply> status(Slot slot) const;
   // Any of the three has.

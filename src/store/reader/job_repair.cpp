@@ -3,64 +3,118 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "net/small_file.h"
 #include "net/sodium.h"
 #include "store/collector/collector.h"
 #include "store/reader/catalogue.h"
-#include "store/reader/replicas.h"
+#include "store/reader/verify.h"
 
 namespace lastin {
 namespace {
 
 namespace fs = std::filesystem;
 
-void fill_from_copies(const fs::path& file, Channel& channel, RunId run, Slot slot) {
-  const Catalogue catalogue = read_catalogue(channel, run, kShortWait);
-  const RunFacts& facts = catalogue.runs.at(run);
-  Identity self{kFormatVersion, slot, kReplicas};
-  for (const auto& [id, quorum] : catalogue.logs) {
-    for (const Quorum::Copy& copy : quorum.copies()) {
-      if (copy.state.slot == slot) self.host = copy.state.host;
+void fill_log(ReplicaIndex& index, JobStore& job, const Slice& log) {
+  index.stage(log.log, {});
+  for (Generation from = log.log.info.first; from < log.extent.end; index.commit()) {
+    const std::vector<Entry> entries = job.entries(log, from);
+    if (entries.empty()) {
+      index.stage_extent(log.log.id, {from = job.next_row(log, from)});
+    } else {
+      index.stage(log.log, entries);
+      from = entries.back().end();
     }
   }
+  index.stage_extent(log.log.id, log.extent);
+  index.commit();
+}
+
+void fill_from_copies(const fs::path& file, JobStore& job, const JobStore::Whole& whole, Slot slot) {
   checked(Fd(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)).get(),
           file.c_str());
   AppendDisk disk(file, Disk::Access::write);
-  Collector collector(disk, self, Incarnation{}, channel.now());
-  const auto store = [&](Request write) { collector.serve({&write, 1}, channel.now()); };
-  store(Write{{facts}});
-  for (const auto& [id, quorum] : catalogue.logs) {
-    store(Write{{}, {{quorum.log()}}});
-    for (Generation from = quorum.log().info.first; from < quorum.top();) {
-      std::vector<Entry> entries = fetch(channel, quorum.log(), from, quorum.top());
-      from = entries.back().end();
-      store(Write{{}, {{quorum.log(), std::move(entries)}}});
-    }
-  }
+  const Identity self{kFormatVersion, slot, kReplicas, job.host_of(slot)};
+  ReplicaIndex index(disk, slot);
+  index.archive().put(self);
+  index.stage(whole.manifest.value().run);
+  for (const auto& [id, log] : whole.logs) fill_log(index, job, log);
+  if (!whole.sure && !job.copy(slot).problem().empty()) index.archive().set_loss_mark(true);
+  index.commit(true);
+  Collector collector(disk, self, Incarnation{}, SocketChannel::steady_now());
   while (collector.has_maintenance()) collector.maintain(SocketChannel::steady_now);
 }
 
-}  // namespace
+bool are_alike(const fs::path& one, const fs::path& other) {
+  std::ifstream first(one, std::ios::binary);
+  std::ifstream second(other, std::ios::binary);
+  using Bytes = std::istreambuf_iterator<char>;
+  return std::equal(Bytes(first), Bytes(), Bytes(second), Bytes());
+}
 
-void rebuild_job_disk(const StoreFolder& store, RunId run, Slot slot) {
-  const JobFolder job = JobFolder::of(store.dir, run);
-  if (job.is_running()) {
-    throw BadInput(fmt::format("{} is still being recorded into, and mended by its collectors",
-                               job.dir.string()));
-  }
-  const fs::path file = job.disk(slot);
+void rebuild(const JobFolder& folder, JobStore& job, const JobStore::Whole& whole, Slot slot) {
+  const fs::path file = folder.disk(slot);
   const std::string mark = fmt::format("{:08x}", random_value<unsigned>());
   const fs::path draft = fs::path(file) += ".draft-" + mark;
+  const fs::path old = fs::path(file) += ".old-" + mark;
   try {
-    StoreChannel channel(store);
-    fill_from_copies(draft, channel, run, slot);
+    fill_from_copies(draft, job, whole, slot);
   } catch (const std::exception&) {
     unlink(draft.c_str());
     throw;
   }
-  if (fs::exists(file)) fs::rename(file, fs::path(file) += ".old-" + mark);
+  // So it is when an earlier repair has already saved all that is left.
+  if (fs::exists(file) && !are_alike(file, draft)) fs::rename(file, old);
   fs::rename(draft, file);
+  folder.leave_footprint(slot, fs::file_size(file), whole.logs.size());
+  for (const fs::path& addition : job.copy(slot).damaged_additions()) {
+    fs::rename(addition, fs::path(old) += addition.extension());
+  }
   sync_names(file);
+}
+
+std::set<Slot> flawed_slots(const StoreFolder& store, RunId run) {
+  StoreChannel channel(store);
+  Unreachable absent;
+  std::set<Slot> flawed;
+  const Catalogue catalogue = read_catalogue(channel, run);
+  for (const auto& [id, quorum] : catalogue.logs) {
+    for (const Flaw& flaw : verify(channel, quorum.log(), absent).flaws) {
+      // Nothing says which of two whole copies is right.
+      if (flaw.kind != Flaw::Kind::different) flawed.insert(flaw.slot);
+    }
+  }
+  return flawed;
+}
+
+void refuse_if_running(const JobFolder& folder) {
+  if (!folder.is_running()) return;
+  throw BadInput(fmt::format("{} is still being recorded into, and mended by its collectors",
+                             folder.dir.string()));
+}
+
+void repair_manifest(const JobFolder& folder) {
+  const std::optional<Manifest> stored = folder.manifest();
+  std::optional<Manifest> manifest = stored ? stored : JobStore(folder).survey().manifest;
+  if (!manifest || !manifest->damaged) return;
+  refuse_if_running(folder);
+  if (!stored) manifest->run.note = fmt::format("{}, and damage has taken the note that said how", kRecordingStopped);
+  folder.put(*manifest);
+}
+
+}  // namespace
+
+void repair_job(const StoreFolder& store, RunId run) {
+  const JobFolder folder = JobFolder::of(store.dir, run);
+  repair_manifest(folder);
+  const std::set<Slot> flawed = flawed_slots(store, run);
+  if (flawed.empty()) return;
+  refuse_if_running(folder);
+  // It keeps the old files open, so each new one is made from all three as they were.
+  JobStore job(folder);
+  const JobStore::Whole& whole = job.survey();
+  for (const Slot slot : flawed) rebuild(folder, job, whole, slot);
 }
 
 }  // namespace lastin

@@ -5,9 +5,9 @@
 
 namespace lastin {
 
-// Gives the slot a new file with all that any copy holds, and keeps the old one beside it. Throws
-// BadInput while the job's collectors run, Unsure if no copy has some entry whole, or
-// std::runtime_error. The slot is then as it was.
-void rebuild_job_disk(const StoreFolder& store, RunId run, Slot slot);
+// Gives each slot whose copy is damaged or behind a new file with every entry that is whole in any
+// copy, and keeps the old one beside it. What is lost, or may be, stays marked as damaged. Throws
+// BadInput while the job's collectors run, or std::runtime_error. A slot is then new or as it was.
+void repair_job(const StoreFolder& store, RunId run);
 
 }  // namespace lastin

@@ -1,56 +1,141 @@
 #include "store/reader/job_store.h"
 
-#include "store/collector/replica_index.h"
+#include <fmt/format.h>
+
 #include "store/log/channel.h"
 #include "store/reader/folder_channel.h"
 
 namespace lastin {
 
-JobStore::View& JobStore::refreshed(Slot slot) {
-  View& view = views_[raw(slot)];
-  bool changed = true;
-  try {
-    if (view.disk && view.problem.empty()) {
-      changed = view.disk->refresh();
-    } else {
-      view.disk = std::make_unique<AppendDisk>(folder_.disk(slot), Disk::Access::read);
-      view.problem.clear();
-    }
-    if (view.host.empty()) view.host = Archive(*view.disk).identity().value_or(Identity{}).host;
-  } catch (const DiskFailure& failure) {
-    view.disk = std::make_unique<AppendDisk>();
-    view.problem = failure.what();
-  }
-  if (auto additions = folder_.additions(slot); changed || additions != view.additions) {
-    view.additions = std::move(additions);
-    take_additions(view, slot);
-  }
-  return view;
-}
+JobStore::JobStore(JobFolder folder)
+    : folder_(std::move(folder)), copies_{{{folder_, Slot{0}}, {folder_, Slot{1}}, {folder_, Slot{2}}}} {}
 
-// Entries have one author and never change, so it does not matter who else has stored them.
-void JobStore::take_additions(View& view, Slot slot) {
-  view.disk->roll_back();
-  std::vector<Parcel> parcels;
-  for (const std::filesystem::path& file : view.additions) {
-    std::optional<std::vector<Parcel>> added = JobFolder::read_addition(file);
-    if (added) std::ranges::move(*added, std::back_inserter(parcels));
-    if (!added) view.problem = file.string() + " is damaged";
-  }
-  if (parcels.empty()) return;
-  std::ranges::sort(parcels, {}, [](const Parcel& parcel) {
-    return parcel.entries.empty() ? Generation{} : parcel.entries.front().first;
-  });
-  ReplicaIndex index(*view.disk, slot);
-  if (manifest_) index.stage(manifest_->run);
-  for (const Parcel& parcel : parcels) index.stage(parcel.log, parcel.entries);
-  index.put_staged();
+void JobStore::refresh(Slot slot) {
+  if (copy(slot).refresh(manifest_)) whole_.reset();
 }
 
 std::uint64_t JobStore::twins() {
   if (manifest_) return manifest_->twins;
-  const auto host = [&](int slot) { return refreshed(static_cast<Slot>(slot)).host; };
+  const auto host = [&](std::size_t slot) { return copies_[slot].host(); };
   return !host(1).empty() && host(1) == host(2) && host(0) != host(1) ? kTwinSlots : 0;
+}
+
+std::string JobStore::host_of(Slot slot) {
+  if (!copy(slot).host().empty()) return copy(slot).host();
+  const std::string& next = copies_[(raw(slot) + 1) % kReplicas].host();
+  const std::string& last = copies_[(raw(slot) + 2) % kReplicas].host();
+  if (manifest_ && manifest_->run.info.hosts.size() == 1) return manifest_->run.info.hosts[0].name;
+  if (twins() == 0 && !next.empty() && next == last) return next;
+  if ((twins() >> raw(slot) & 1) == 0) return fmt::format("that of collector {}", raw(slot));
+  const std::string& twin = slot == Slot{1} ? next : last;
+  return twin.empty() ? "that of collectors 1 and 2" : twin;
+}
+
+CollectorState JobStore::state_of(Slot slot) {
+  CollectorState state = disk_state(slot, true, host_of(slot));
+  state.twins = twins();
+  return state;
+}
+
+Extent JobStore::extent_in(Slot slot, const Log& log) {
+  const std::vector<Replica> found = copy(slot).archive().replica(log.id).items;
+  return found.empty() || found[0].log != log ? Extent{log.info.first} : found[0].extent;
+}
+
+std::optional<Manifest> JobStore::manifest_from_rows() {
+  for (JobCopy& one : copies_) {
+    for (RunFacts& run : one.archive().runs().items) {
+      run.info.hosts = one.archive().hosts(run.info.id).value_or(std::vector<HostInfo>());
+      if (JobFolder::of(folder_.dir.parent_path(), run.info.id).dir != folder_.dir) continue;
+      return Manifest{std::move(run), twins(), true};
+    }
+  }
+  return std::nullopt;
+}
+
+void JobStore::gather() {
+  Whole whole{manifest_ ? manifest_ : manifest_from_rows()};
+  std::uint64_t logs_once_held = 0;
+  std::size_t sound = 0;
+  for (JobCopy& one : copies_) {
+    for (Replica& replica : one.archive().replicas().items) {
+      if (whole.manifest && replica.log.id.run != whole.manifest->run.info.id) continue;
+      const auto [known, is_new] = whole.logs.try_emplace(replica.log.id);
+      if (!is_new && known->second.extent.end >= replica.extent.end) continue;
+      known->second = {std::move(replica.log), std::move(replica.extent)};
+    }
+    logs_once_held = std::max(logs_once_held, one.footprint().value_or(Footprint{}).logs);
+    if (one.problem().empty()) sound += state_of(one.slot()).is_needed() ? 2 : 1;
+  }
+  const auto closed = [](const auto& log) { return log.second.extent.closing.has_value(); };
+  const auto has_no_nameless_log = [&](JobCopy& one) {
+    const auto named = [&](LogId log) { return whole.logs.contains(log); };
+    return one.problem().empty() || std::ranges::all_of(one.archive().orphans(), named);
+  };
+  whole.ended = whole.logs.size() >= std::max<std::uint64_t>(logs_once_held, 1) &&
+                std::ranges::all_of(whole.logs, closed) && std::ranges::all_of(copies_, has_no_nameless_log);
+  whole.sure = whole.ended || sound >= 2;
+  whole_ = std::move(whole);
+}
+
+const JobStore::Whole& JobStore::survey() {
+  if (std::optional<Manifest> manifest = folder_.manifest()) manifest_ = std::move(manifest);
+  for (const Slot slot : all_slots(kReplicas)) refresh(slot);
+  if (whole_) return *whole_;
+  gather();
+  if (std::ranges::any_of(copies_, &JobCopy::may_have_lost)) {
+    for (const auto& [id, log] : whole_->logs) make_good(log);
+  }
+  return *whole_;
+}
+
+std::vector<Entry> JobStore::entries(const Slice& log, Generation from) {
+  const Replica furthest{log.log, log.extent};
+  for (const auto archive_of : {&JobCopy::archive, &JobCopy::salvaged_archive}) {
+    for (JobCopy& one : copies_) {
+      try {
+        Slice slice = (one.*archive_of)().read(furthest, from, log.extent.end);
+        if (!slice.entries.empty()) return std::move(slice.entries);
+      } catch (const DiskFailure&) {
+        continue;  // That slot's own answers report it.
+      }
+    }
+  }
+  return {};
+}
+
+Generation JobStore::next_row(const Slice& log, Generation from) {
+  Generation next = log.extent.end;
+  for (JobCopy& one : copies_) {
+    next = one.archive().next_row(log.log.id, from, next);
+    next = one.salvaged_archive().next_row(log.log.id, from, next);
+  }
+  return next;
+}
+
+void JobStore::make_good(const Slice& log) {
+  const auto has_all = [&](Slot slot) { return extent_in(slot, log.log) == log.extent; };
+  std::optional<Slot> lacking;
+  for (const Slot holder : all_slots(kReplicas)) {
+    if (!has_all(holder)) continue;
+    for (const Slot other : all_slots(kReplicas)) {
+      if (!state_of(holder).counts_with(state_of(other))) continue;
+      if (has_all(other)) return;
+      if (copy(other).may_have_lost()) lacking = other;
+    }
+  }
+  if (!lacking) return;
+  try {
+    for (Generation from = extent_in(*lacking, log.log).end; from < log.extent.end;) {
+      std::vector<Entry> some = entries(log, from);
+      if (some.empty()) break;
+      from = some.back().end();
+      folder_.add(*lacking, {{log.log, std::move(some)}});
+    }
+  } catch (const std::system_error&) {
+    // A store that is full or read-only must not hide what was saved.
+  }
+  copy(*lacking).presume(log.log, log.extent);
 }
 
 Reply JobStore::query(Slot slot, const Request& request) {
@@ -58,43 +143,64 @@ Reply JobStore::query(Slot slot, const Request& request) {
   if (std::optional<Manifest> manifest = folder_.manifest()) manifest_ = std::move(manifest);
   if (manifest_ && manifest_->run.deleted)
     return {disk_state(slot, true, ""), "", {manifest_->run}};
-  View& view = refreshed(slot);
-  Reply reply = answer(Archive(*view.disk), request);
-  view.damaged = view.damaged || reply.shows_damage();
-  if (reply.problem.empty()) reply.problem = view.problem;
-  reply.state = disk_state(slot, view.problem.empty(), view.host);
-  reply.state.twins = twins();
-  if (!manifest_) return reply;
-  if (reply.runs.empty()) reply.runs.push_back(manifest_->run);
+  refresh(slot);
+  JobCopy& own = copy(slot);
+  if (!manifest_ || own.may_have_lost() || own.host().empty()) survey();
+  const bool lists = std::holds_alternative<List>(request);
+  Reply reply = answer(own.archive(), request);
+  if (reply.problem.empty() && !own.problem().empty() && !(lists && whole_->ended)) {
+    reply.problem = own.problem();
+  }
+  for (Slice& slice : reply.slices) {
+    if (!slice.damaged_at || !slice.entries.empty() || survey().logs.count(slice.log.id) == 0) continue;
+    // No slot may show it, though a row that was replaced still holds it.
+    slice.entries = entries(slice, *slice.damaged_at);
+    const Generation end = std::get<Read>(request).ranges.at(0).end;
+    std::erase_if(slice.entries, [&](const Entry& entry) { return entry.first >= end; });
+  }
+  reply.state = state_of(slot);
+  if (!manifest_) {
+    // A folder that is only just being made has neither the file nor any rows.
+    const bool made = whole_->manifest || std::filesystem::exists(folder_.manifest_file());
+    reply.problem = made ? folder_.manifest_file().string() + " is damaged" : "";
+    if (whole_->manifest) reply.runs = {whole_->manifest->run};
+    return reply;
+  }
+  // Collectors of version 0.1 could take rows from another job's.
+  const RunInfo& run = manifest_->run.info;
+  std::erase_if(reply.runs, [&](const RunFacts& other) { return other.info.id != run.id; });
+  if (reply.runs.empty()) reply.runs.push_back({manifest_->run});
   reply.runs[0].merge(manifest_->run);
+  if (lists && reply.runs[0].info.hosts.empty()) reply.runs[0].info.hosts = run.hosts;
   return reply;
 }
 
 Reply JobStore::write(Slot slot, const Write& write) {
-  for (const RunFacts& run : write.runs) {
-    const std::optional<Manifest> stored = folder_.manifest();
-    Manifest manifest = stored.value_or(Manifest{run});
-    if (manifest.run.merge(run) || !stored) folder_.put(manifest);
-    if (manifest.run.deleted) folder_.empty();
-  }
   Read extents;
   for (const Parcel& parcel : write.parcels) extents.ranges.push_back({parcel.log.id});
-  const Reply before = query(slot, extents);
-  const auto is_new = [&](const Parcel& parcel) {
-    const Slice* held = before.find(parcel.log.id);
-    return held == nullptr ||
-           (!parcel.entries.empty() && parcel.entries.back().end() > held->extent.end);
-  };
-  const bool deleted = manifest_ && manifest_->run.deleted;
-  if (!deleted && std::ranges::any_of(write.parcels, is_new)) folder_.add(slot, write.parcels);
+  if (!write.parcels.empty()) {
+    const Reply before = query(slot, extents);
+    const auto is_new = [&](const Parcel& parcel) {
+      const Slice* held = before.find(parcel.log.id);
+      return held == nullptr || !copy(slot).problem().empty() ||
+             (!parcel.entries.empty() && parcel.entries.back().end() > held->extent.end);
+    };
+    const bool deleted = manifest_ && manifest_->run.deleted;
+    if (!deleted && std::ranges::any_of(write.parcels, is_new)) folder_.add(slot, write.parcels);
+  }
+  // After the entries, since a note says that no more are coming.
+  for (const RunFacts& run : write.runs) {
+    const std::optional<Manifest> stored = folder_.manifest();
+    Manifest manifest = stored ? *stored : survey().manifest.value_or(Manifest{run});
+    std::vector<HostInfo>& hosts = manifest.run.info.hosts;
+    const bool gains_hosts = hosts.empty() && !run.info.hosts.empty();
+    if (gains_hosts) hosts = run.info.hosts;
+    if (manifest.run.merge(run) || gains_hosts || !stored) folder_.put(manifest);
+    if (manifest.run.deleted) folder_.empty();
+  }
   Reply reply = query(slot, extents);
   reply.problem.clear();  // What is wrong with the collector's file has not touched this write.
   return reply;
-}
-
-bool JobStore::may_have_lost_a_copy() {
-  return std::ranges::any_of(
-      views_, [](const View& view) { return view.damaged || !view.problem.empty(); });
 }
 
 }  // namespace lastin

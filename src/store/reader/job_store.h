@@ -1,41 +1,53 @@
 // Answers for the collectors of one job's folder, from its files alone. It makes no difference
 // whether they are running, or can be reached. One thread.
+//
+// An entry that no two files hold may have been saved all the same, if one that lacks it is damaged
+// or may be cut short. It is then added to that slot, and counts as saved even if that fails.
 #pragma once
 
-#include "store/collector/append_disk.h"
-#include "store/log/job_folder.h"
+#include "store/reader/job_copy.h"
 
 namespace lastin {
 
 class JobStore {
  public:
-  explicit JobStore(JobFolder folder) : folder_(std::move(folder)) {}
+  explicit JobStore(JobFolder folder);
 
-  [[nodiscard]] const JobFolder& folder() const { return folder_; }
+  // Throws std::system_error if the folder cannot be read.
   Reply query(Slot slot, const Request& request);
   // Nobody can know that a collector has ended for good, so its file is left alone: facts go into
   // the manifest, and entries into files of their own. Throws std::runtime_error.
   Reply write(Slot slot, const Write& write);
-  // Whether a copy that was once synced may have gone. If not, an entry that is in only one file
-  // has not been saved.
-  bool may_have_lost_a_copy();
+
+  // All that the three slots know together.
+  struct Whole {
+    std::optional<Manifest> manifest;  // Made from their rows, without a note, if the file is lost.
+    std::map<LogId, Slice> logs;       // Each at its furthest, without entries.
+    bool ended = false;                // Each log is closed, and none seems to be missing.
+    bool sure = false;                 // So, or enough files are sound that no more was saved.
+  };
+  const Whole& survey();
+  // After survey(): some entries from `from` on, from whichever slot has that one whole.
+  std::vector<Entry> entries(const Slice& log, Generation from);
+  // The next place at which that may give any.
+  Generation next_row(const Slice& log, Generation from);
+  JobCopy& copy(Slot slot) { return copies_[raw(slot)]; }
+  // If its files do not say, that of a slot which is known to share it, or else a name of its own.
+  std::string host_of(Slot slot);
 
  private:
-  struct View {
-    std::unique_ptr<AppendDisk> disk;
-    std::vector<std::filesystem::path> additions;  // Those that are in its memory.
-    std::string host;
-    std::string problem;  // With the collector's file, which is then taken for empty.
-    bool damaged = false;
-  };
-
-  View& refreshed(Slot slot);
+  void refresh(Slot slot);
   std::uint64_t twins();
-  void take_additions(View& view, Slot slot);
+  CollectorState state_of(Slot slot);
+  void gather();
+  [[nodiscard]] std::optional<Manifest> manifest_from_rows();
+  Extent extent_in(Slot slot, const Log& log);
+  void make_good(const Slice& log);
 
   JobFolder folder_;
   std::optional<Manifest> manifest_;
-  std::array<View, kReplicas> views_;
+  std::array<JobCopy, kReplicas> copies_;
+  std::optional<Whole> whole_;  // Until any file changes.
 };
 
 }  // namespace lastin

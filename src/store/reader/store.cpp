@@ -18,6 +18,12 @@ constexpr Nanos kLocalStartLimit = 2 * kSecond;
 constexpr Nanos kNoteLimit = 300 * kMilli;
 constexpr Nanos kDrainLimit = 3 * kSecond;
 
+bool holds_jobs(const StoreFolder& folder) try {
+  return !JobFolder::all_in(folder.dir).empty();
+} catch (const std::system_error& failure) {
+  throw Unsure(failure.what());
+}
+
 }  // namespace
 
 Reader::Connect connect_to(const StoreAddress& address) {
@@ -28,7 +34,7 @@ Reader::Connect connect_to(const StoreAddress& address) {
     };
   }
   const StoreFolder folder{address.dir};
-  const bool has_jobs = !JobFolder::all_in(folder.dir).empty();
+  const bool has_jobs = holds_jobs(folder);
   if (!has_jobs) folder.refuse_if_used_elsewhere();
   if (!has_jobs && !folder.has_disks()) {
     throw BadInput(

@@ -40,7 +40,7 @@ JobStore* StoreChannel::job_of(const Request& request) {
 Outcome StoreChannel::ask(JobStore& job, Slot slot, const Request& request) const try {
   const auto* write = std::get_if<Write>(&request);
   if (write == nullptr) return {slot, job.query(slot, request)};
-  if (role_ == Role::reader && !write->parcels.empty() && !job.may_have_lost_a_copy()) {
+  if (role_ == Role::reader && !write->parcels.empty()) {
     return {slot, {}, "it has not been given those records"};
   }
   return {slot, job.write(slot, *write)};
@@ -50,16 +50,27 @@ Outcome StoreChannel::ask(JobStore& job, Slot slot, const Request& request) cons
   return {slot, {}, failure.what()};
 }
 
-StoreChannel::Share StoreChannel::share_of_jobs(Slot slot, const Request& request) {
+void StoreChannel::list(const JobFolder& job, Slot slot, const List& request, Share& share) {
+  std::optional<Manifest> manifest = job.manifest();
+  Reply reply;
+  if (manifest) reply.runs.push_back(std::move(manifest->run));
+  if (!manifest || request.orphans) reply = JobStore(job).query(slot, request);
+  for (RunFacts& run : reply.runs) share.runs.emplace_back(std::move(run)).info.hosts.clear();
+  std::ranges::move(reply.orphans, std::back_inserter(share.orphans));
+  if (reply.runs.empty() && share.problem.empty()) share.problem = reply.problem;
+}
+
+StoreChannel::Share StoreChannel::share_of_jobs(Slot slot, const Request& request) try {
   Share share;
   std::int64_t newest_ns = 0;
   for (const JobFolder& job : JobFolder::all_in(folder_.dir)) {
-    const std::optional<Manifest> manifest = job.manifest();
-    if (std::holds_alternative<List>(request)) {
-      std::vector runs =
-          manifest ? std::vector{manifest->run} : JobStore(job).query(slot, request).runs;
-      std::ranges::move(runs, std::back_inserter(share.runs));
-    } else if (manifest && !manifest->run.deleted) {
+    try {
+      if (const auto* wanted = std::get_if<List>(&request)) {
+        list(job, slot, *wanted, share);
+        continue;
+      }
+      const std::optional<Manifest> manifest = job.manifest();
+      if (!manifest || manifest->run.deleted) continue;
       // Collectors are shown for the newest job, and heartbeats for all.
       std::optional<Reply> status = manifest->run.note ? std::nullopt : job.status(slot);
       const std::int64_t started_ns = manifest->run.info.started_unix_ns;
@@ -72,9 +83,13 @@ StoreChannel::Share StoreChannel::share_of_jobs(Slot slot, const Request& reques
       if (status && share.inspection) {
         std::ranges::move(status->heartbeats, std::back_inserter(share.inspection->heartbeats));
       }
+    } catch (const std::system_error& failure) {
+      share.problem = failure.what();
     }
   }
   return share;
+} catch (const std::system_error& failure) {
+  return {.problem = failure.what()};
 }
 
 void StoreChannel::send(Slot slot, const Request& request) {
@@ -98,7 +113,12 @@ std::vector<Outcome> StoreChannel::wait(LocalTime deadline) {
     if (!outcome.reply && !share.runs.empty()) {
       outcome.reply = {disk_state(outcome.slot, false, ""), std::exchange(outcome.error, "")};
     }
-    if (outcome.reply) std::ranges::move(share.runs, std::back_inserter(outcome.reply->runs));
+    if (outcome.reply) {
+      std::ranges::move(share.runs, std::back_inserter(outcome.reply->runs));
+      std::ranges::move(share.orphans, std::back_inserter(outcome.reply->orphans));
+      // An inspection's problem would be taken for the collector's own.
+      if (outcome.reply->problem.empty() && !outcome.reply->health) outcome.reply->problem = share.problem;
+    }
     if (!share.inspection) continue;
     if (outcome.reply) {
       std::ranges::move(outcome.reply->heartbeats,

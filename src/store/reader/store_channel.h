@@ -10,8 +10,8 @@ namespace lastin {
 
 class StoreChannel : public Channel {
  public:
-  // A job's entries are saved once two of its collectors have them, so a reader copies one only if
-  // the second copy may have been lost. One who delivers them stands in for the collectors.
+  // A job's entries are saved once two of its collectors have them, so a reader leaves copying to
+  // JobStore, which knows where a second copy may have been lost. One who delivers them stands in for the collectors.
   enum class Role : std::uint8_t { reader, deliverer };
 
   explicit StoreChannel(const StoreFolder& folder, Role role = Role::reader)
@@ -30,12 +30,14 @@ class StoreChannel : public Channel {
   // What the jobs add to an answer about the whole store.
   struct Share {
     std::vector<RunFacts> runs;
+    std::vector<LogId> orphans;
     std::optional<Reply> inspection;
     std::string problem;
   };
 
   JobStore* job_of(const Request& request);
   Outcome ask(JobStore& job, Slot slot, const Request& request) const;
+  static void list(const JobFolder& job, Slot slot, const List& request, Share& share);
   Share share_of_jobs(Slot slot, const Request& request);
 
   StoreFolder folder_;

@@ -1,0 +1,118 @@
+#include "store/reader/job_copy.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <utility>
+
+#include "store/collector/replica_index.h"
+#include "store/collector/salvage.h"
+
+namespace lastin {
+
+bool JobCopy::refresh(const std::optional<Manifest>& manifest) {
+  // Before the file, which by then has all that the footprint tells of.
+  footprint_ = folder_.footprint(slot_);
+  std::vector<std::filesystem::path> additions = folder_.additions(slot_);
+  if (!take_rows() && additions == additions_) return false;
+  additions_ = std::move(additions);
+  disk().roll_back();
+  if (host_.empty()) host_ = archive().identity().value_or(Identity{}).host;
+  take_additions(manifest);
+  return true;
+}
+
+bool JobCopy::take_rows() {
+  const bool was_harmed = !harm_.empty();
+  bool changed = true;
+  try {
+    if (frames_) {
+      changed = frames_->refresh();
+    } else {
+      frames_ = std::make_unique<AppendDisk>(folder_.disk(slot_), Disk::Access::read);
+    }
+    harm_ = find_harm(changed);
+  } catch (const DiskFailure& failure) {
+    frames_.reset();
+    harm_ = failure.what();
+  }
+  if (harm_.empty()) return changed || was_harmed;
+  return salvage_rows() || !was_harmed;
+}
+
+std::string JobCopy::find_harm(bool changed) {
+  using Life = Footprint::Life;
+  const Footprint last = footprint_.value_or(Footprint{});
+  const std::string file = folder_.disk(slot_).string();
+  if (frames_->size_bytes() < last.bytes) {
+    return fmt::format("{} is damaged or cut short at byte {} of {}", file, frames_->size_bytes(), last.bytes);
+  }
+  // A collector that runs may be in a commit, and one that has ended has said where its last was.
+  if (last.life == Life::killed && frames_->has_loose_end()) {
+    return fmt::format("{} is damaged or torn at byte {}", file, frames_->size_bytes());
+  }
+  Archive whole(*frames_);
+  if (changed) catalogue_whole_.reset();
+  if (last.life != Life::running && !catalogue_whole_) {
+    catalogue_whole_ = !whole.runs().damaged && !whole.replicas().damaged;
+  }
+  if (catalogue_whole_ == false) return fmt::format("the catalogue in {} is damaged", file);
+  return whole.has_loss_mark() ? fmt::format("{} was damaged, and may have lost records", file) : "";
+}
+
+bool JobCopy::salvage_rows() {
+  const std::filesystem::path file = folder_.disk(slot_);
+  struct stat status {};
+  stat(file.c_str(), &status);
+  const std::array<std::int64_t, 4> now{static_cast<std::int64_t>(status.st_ino), status.st_size,
+                                        status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  if (std::exchange(salvaged_from_, now) == now && salvaged_) return false;
+  try {
+    salvaged_ = salvage(file);
+  } catch (const DiskFailure&) {
+    salvaged_ = std::make_unique<AppendDisk>();  // Opening it has failed before, and is reported.
+  }
+  return true;
+}
+
+Archive JobCopy::salvaged_archive() {
+  if (harm_.empty()) salvage_rows();
+  return Archive(*salvaged_);
+}
+
+// Entries have one author and never change, so it does not matter who else has stored them.
+void JobCopy::take_additions(const std::optional<Manifest>& manifest) {
+  std::vector<Parcel> parcels;
+  damaged_additions_.clear();
+  harm_to_additions_.clear();
+  // If one cannot be read, the next call tries again.
+  std::vector<std::filesystem::path> files = std::exchange(additions_, {});
+  for (const std::filesystem::path& file : files) {
+    if (std::optional<std::vector<Parcel>> added = JobFolder::read_addition(file)) {
+      std::ranges::move(*added, std::back_inserter(parcels));
+    } else {
+      damaged_additions_.push_back(file);
+      harm_to_additions_ = file.string() + " is damaged";
+    }
+  }
+  additions_ = std::move(files);
+  if (parcels.empty() && harm_.empty()) return;
+  std::ranges::sort(parcels, {}, [](const Parcel& parcel) {
+    return parcel.entries.empty() ? Generation{} : parcel.entries.front().first;
+  });
+  // With the mark, a replica goes on over whole entries whose commit has lost the log's row.
+  if (!harm_.empty()) archive().set_loss_mark(true);
+  ReplicaIndex index(disk(), slot_);
+  if (manifest) index.stage(manifest->run);
+  for (const auto& [id, replica] : index.replicas()) index.stage(replica.log, {});
+  for (const Parcel& parcel : parcels) index.stage(parcel.log, parcel.entries);
+  index.put_staged();
+}
+
+void JobCopy::presume(const Log& log, const Extent& extent) {
+  Replica replica = Replica::empty(log);
+  replica.extent = extent;
+  archive().put(replica);
+}
+
+}  // namespace lastin
