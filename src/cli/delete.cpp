@@ -31,6 +31,10 @@ int run_delete(const DeleteOptions& options) {
   if (options.run.empty()) throw BadInput("--run is empty; name the run to delete");
   const Reader::Connect connect = connect_to(options.store);
   const RunInfo run = find_doomed(connect, options.run);
+  if (const JobFolder job = JobFolder::of(options.store.dir, run.id);
+      options.store.collectors.empty() && job.exists()) {
+    await_end_of_job(job, run);
+  }
   delete_run(*connect(), run);
   if (options.json) {
     fmt::print("{}\n", query::dump({{"run", run.name}, {"id", to_hex(run.id)}, {"deleted", true}}));

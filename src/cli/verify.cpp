@@ -14,6 +14,7 @@
 #include "query/words.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/job_repair.h"
+#include "store/reader/status.h"
 
 namespace lastin::cli {
 namespace {
@@ -74,6 +75,25 @@ VerifyResult verify_until_mended(Channel& channel, const Log& log, Unreachable& 
   return result;
 }
 
+// For as long as each goes on storing what it had missed.
+void await_catching_up(Channel& channel) {
+  constexpr Nanos kStallLimit = 20 * kSecond;
+  std::map<std::string, std::uint64_t> syncs;
+  for (LocalTime moved_at = channel.now(); channel.now() - moved_at < kStallLimit;) {
+    bool waiting = false;
+    for (const CollectorStatus& collector : inspect_collectors(channel)) {
+      const std::optional<Reply>& reply = collector.reply;
+      waiting = waiting || (reply ? !reply->state.caught_up && reply->problem.empty()
+                                  : collector.error == kSlowToAnswer);
+      if (!reply || reply->state.caught_up || !reply->health) continue;
+      if (std::exchange(syncs[collector.name], reply->health->syncs) != reply->health->syncs)
+        moved_at = channel.now();
+    }
+    if (!waiting) return;
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
+
 // Empty if all have their names. With `only`, runs that are not among `runs` do not count.
 std::string describe_nameless(Channel& channel, const Listing<Run>& runs, bool only) {
   std::set<std::string> losses;
@@ -95,15 +115,19 @@ int run_verify(const VerifyOptions& options) {
   const StoreFolder store{options.store.dir};
   const bool repairs_folder = options.repair && options.store.collectors.empty();
   if (repairs_folder && store.has_disks()) collectors.emplace(options.store);
+  if (options.repair) await_catching_up(*channel);
   Listing<Run> runs = list_runs(read_catalogue(*channel, std::nullopt));
   if (!options.run.empty()) runs.items = {choose_run(runs, options.run)};
   Unreachable absent;
   std::array<std::size_t, kFlawWords.size()> flaws{};
+  std::set<std::string> badly_placed;
   for (const Run& run : runs.items) {
-    if (const JobFolder job = JobFolder::of(store.dir, run.info.id); options.store.collectors.empty() && job.exists()) {
+    if (const JobFolder job = JobFolder::of(store.dir, run.info.id);
+        options.store.collectors.empty() && job.exists()) {
       if (options.repair) repair_job(store, run.info.id);
       if (const std::optional<Manifest> manifest = job.manifest(); !manifest || manifest->damaged) {
-        fmt::print(stderr, "lastin: {} is damaged\n", query::printable(job.manifest_file().string()));
+        fmt::print(stderr, "lastin: {} is damaged\n",
+                   query::printable(job.manifest_file().string()));
         ++flaws[raw(Flaw::Kind::damaged)];
       }
     }
@@ -113,8 +137,17 @@ int run_verify(const VerifyOptions& options) {
       const VerifyResult result =
           (options.repair ? verify_until_mended : verify)(*channel, quorum.log(), absent);
       (options.json ? print_result_json : print_result)(*channel, run, quorum.log(), result);
+      const std::vector<Quorum::Copy>& copies = quorum.copies();
+      if (!copies.empty() && is_placed_badly(quorum.log(), copies[0].state.slot_hosts))
+        badly_placed.insert(run.selector);
       for (const Flaw& flaw : result.flaws) ++flaws[raw(flaw.kind)];
     }
+  }
+  for (const std::string& run : badly_placed) {
+    fmt::print(
+        stderr,
+        "lastin: run {} has barriers whose copies share a host, though there are enough hosts\n",
+        query::printable(run));
   }
   if (const std::string lost = describe_nameless(*channel, runs, !options.run.empty());
       !lost.empty()) {

@@ -61,6 +61,8 @@ void spawn_collector(std::vector<std::string> words, const std::string& key, con
 
 }  // namespace
 
+std::string key_for_run(const std::string& key, RunId run) { return key + to_hex(run); }
+
 void say_store_is_unusable(const std::filesystem::path& store, const std::string& why) {
   std::fprintf(stderr, "lastin: not recording: %s\n", unusable(store, why).c_str());
 }

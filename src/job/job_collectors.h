@@ -46,6 +46,9 @@ class JobCollectors {
   Fd messages_;
 };
 
+// For launchers that have met by the user's key, which other jobs may have too.
+std::string key_for_run(const std::string& key, RunId run);
+
 // The line that tells the user why there is no recording.
 void say_store_is_unusable(const std::filesystem::path& store, const std::string& why);
 

@@ -12,6 +12,11 @@
 namespace lastin::query {
 namespace {
 
+// With doubt, what is seen to be saved is the least that is. But no row can say "unknown".
+bool can_be_shown(const Progress& progress) {
+  return progress.doubt.empty() || (!progress.over && progress.saved + progress.dropped > 0);
+}
+
 // The counts and state of one barrier, or of all of a run's together.
 Json state_json(const Run& run, std::span<const Progress> barriers) {
   Progress all = barriers.empty() ? Progress{} : barriers.front();
@@ -29,6 +34,8 @@ Json state_json(const Run& run, std::span<const Progress> barriers) {
   if (barriers.empty()) all.over = run.note.has_value();
   if (barriers.empty() && tells_of_failure(note)) all.failure = note;
   if (barriers.empty() && note.starts_with(kRecordingStopped)) all.incomplete = note;
+  if (barriers.empty() && run.info.mpi && note == kJobEnded)
+    all.incomplete = note + ", but no records reached the store";
   const auto [state, how] = !all.failure.empty() ? std::pair("failed", all.failure)
                             : !all.incomplete.empty()
                                 ? std::pair("incomplete", all.incomplete)
@@ -89,6 +96,9 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
       names.push_back(progress.log.info.name);
       if (result.doubt.empty()) result.doubt = progress.doubt;
     }
+    if (!std::ranges::all_of(logs.items, can_be_shown) ||
+        (logs.items.empty() && !logs.doubt.empty()))
+      continue;
     Json row = {
         {"run", run.info.name},
         {"id", to_hex(run.info.id)},
@@ -117,6 +127,7 @@ Listing<Json> barriers(Reader& reader, std::string_view run) {
   Listing<Json> result{.doubt = logs.doubt};
   for (const Progress& progress : logs.items) {
     if (result.doubt.empty()) result.doubt = progress.doubt;
+    if (!can_be_shown(progress)) continue;
     const BarrierInfo& info = progress.log.info;
     const Span known{info.first, progress.end + progress.pending};
     Json row = {{"run", found.info.name},

@@ -11,7 +11,8 @@ namespace lastin::query {
 // state: "open"|"ended"|"incomplete"|"failed", note, saved, dropped, pending, copies, hosts,
 // barriers: [name]}.
 // An open run has not said that it is over. `copies` and `hosts` are the fewest of any barrier.
-// Given NAME or NAME@ID, only the runs that it fits.
+// Given NAME or NAME@ID, only the runs that it fits. Here and below, a row is left out if doubt
+// could make it false.
 Listing<Json> runs(Reader& reader, std::string_view only = {});
 
 // By name, each {run, barrier, nodes, members ("0-47"), root, first, last (the last one known, or

@@ -75,7 +75,10 @@ void BarrierEndpoint::describe(std::string_view name, BarrierShape shape) {
       out.fixed(id_);
       out.fixed(fingerprint_);
       mesh.send(*parent, out.view());
-    } else if (judge_) {
+    } else {
+      announce_root();
+    }
+    if (tree.root() == mesh.self() && judge_) {
       core_.attempt([&] {
         recorder_ = &core_.add_recorder(id_, {name_, tree.members(), tree.root(), shape_->first});
       });
@@ -85,6 +88,26 @@ void BarrierEndpoint::describe(std::string_view name, BarrierShape shape) {
     ByteReader in(message.bytes);
     const auto take = [&] { on_member_message(message.type, message.envelope, in); };
     lane_of(message.type) == Lane::profiler ? core_.guard(take) : take();
+  }
+}
+
+// Trees with no member in common never meet, so node 0 keeps the roots' names. It is a `join`
+// with the name after the fingerprint.
+void BarrierEndpoint::announce_root() {
+  Mesh& mesh = core_.mesh();
+  if (mesh.self() == NodeId{0}) return take_root(mesh.self(), name_);
+  if (shape_->tree->members().size() == core_.config().layout->nodes()) return;
+  ByteWriter& out = mesh.compose(MessageType::join);
+  out.fixed(id_);
+  out.fixed(fingerprint_);
+  out.text(name_);
+  mesh.send(NodeId{0}, out.view());
+}
+
+void BarrierEndpoint::take_root(NodeId root, std::string_view name) {
+  if (const std::optional<NodeId> other = std::exchange(known_root_, root)) {
+    core_.fail(root, fmt::format("made barrier \"{}\" with other options than node {}", name,
+                                 raw(*other)));
   }
 }
 
@@ -151,6 +174,9 @@ void BarrierEndpoint::on_message(MessageType type, const Envelope& envelope, Byt
   } else if (type == MessageType::subscribe) {
     relay_.add_listener(envelope.from);
     subscribe(NodeSet::decode(in));
+  } else if (type == MessageType::join && in.remaining() > sizeof fingerprint_) {
+    in.fixed<std::uint64_t>();
+    take_root(envelope.from, in.text());
   } else if (shape_) {
     on_member_message(type, envelope, in);
   } else {

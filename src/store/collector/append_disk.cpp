@@ -79,7 +79,8 @@ class AppendDisk::Frames {
       const std::uint64_t size = ByteReader(head).fixed<std::uint32_t>();
       // Then its first change, which spares most places the checksum.
       if (size <= kFrameHeadBytes - 4 || size > size_ - start - 4) continue;
-      if (begins_change(start + kFrameHeadBytes) && at(start).kind == FrameKind::changes) return true;
+      if (begins_change(start + kFrameHeadBytes) && at(start).kind == FrameKind::changes)
+        return true;
     }
     return false;
   }
@@ -148,14 +149,16 @@ AppendDisk::AppendDisk(std::filesystem::path file, Access access) : path_(std::m
   write_synced(read_file({last_at_, end_ - last_at_}), last_at_);
 }
 
-AppendDisk::AppendDisk(std::filesystem::path file, const Replaces& replaces) : path_(std::move(file)) {
+AppendDisk::AppendDisk(std::filesystem::path file, const Replaces& replaces)
+    : path_(std::move(file)) {
   open_file(O_RDONLY);
   Frames frames(*this, true);
   for (std::uint64_t at = kHeaderBytes; at < frames.size();) {
     auto row = frames.row_at(at++);
     if (!row) continue;
     auto& [key, place] = *row;
-    for (const std::string& old : replaces(key, frames.bytes(place.at, place.size))) places_.erase(old);
+    for (const std::string& old : replaces(key, frames.bytes(place.at, place.size)))
+      places_.erase(old);
     places_[std::move(key)] = place;
     at = place.at + place.size;
   }
@@ -173,7 +176,8 @@ void AppendDisk::open_file(int flags) {
 bool AppendDisk::refresh() {
   const Fd before = std::move(file_);
   open_file(O_RDONLY);
-  if (inode_of(before) == inode_of(file_) && (end_ == kHeaderBytes || Frames(*this).size() >= end_)) {
+  if (inode_of(before) == inode_of(file_) &&
+      (end_ == kHeaderBytes || Frames(*this).size() >= end_)) {
     return take_frames();
   }
   // A repair has replaced it, or it has been cut short.

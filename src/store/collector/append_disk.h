@@ -25,7 +25,8 @@ class AppendDisk final : public Disk {
   AppendDisk() = default;
 
   // Is shown a row that passes its checksum, and gives the keys of earlier ones that it replaces.
-  using Replaces = std::function<std::vector<std::string>(std::string_view key, std::string_view value)>;
+  using Replaces =
+      std::function<std::vector<std::string>(std::string_view key, std::string_view value)>;
   // For a damaged file: one to read, with every whole row that the file has anywhere, in whatever
   // frame. It reads all of the file, and cannot be refreshed. Throws DiskFailure.
   AppendDisk(std::filesystem::path file, const Replaces& replaces);

@@ -85,6 +85,7 @@ class Archive {
   // Appends too, but keeps the rows that lie past the extent, and extends it over those that
   // follow.
   void reclaim(Replica& replica, std::span<const Entry> entries);
+  void erase_entries(LogId log);
   // Stores again those of a peer's entries that cannot be read here, and gives their number.
   std::size_t mend(const Replica& replica, std::span<const Entry> entries);
 

@@ -136,6 +136,10 @@ void Archive::reclaim(Replica& replica, std::span<const Entry> entries) {
   replica.loose_bytes = 0;
 }
 
+void Archive::erase_entries(LogId log) {
+  disk_.erase(entry_key(log, Generation{0}), entry_key(log, Generation{~0ULL}));
+}
+
 std::size_t Archive::mend(const Replica& replica, std::span<const Entry> entries) {
   const LogId log = replica.log.id;
   std::size_t mended = 0;

@@ -16,11 +16,11 @@ constexpr Nanos kPauseAfterDiskFailure = 500 * kMilli;
 }  // namespace
 
 Collector::Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTime now,
-                     std::uint64_t twins)
+                     std::uint64_t twins, std::vector<std::string> slot_hosts)
     : disk_(disk),
       self_(std::move(self)),
       index_(disk, self_.slot),
-      peers_(index_, self_, incarnation, twins),
+      peers_(index_, self_, incarnation, twins, std::move(slot_hosts)),
       maintenance_(index_, now),
       state_(peers_.state()) {
   const std::optional<Identity> stored = index_.archive().identity();
@@ -92,7 +92,7 @@ Reply Collector::reply_to(const Request& request, LocalTime now) {
     if (const auto* write = std::get_if<Write>(&request)) {
       for (const Parcel& parcel : write->parcels) {
         const Replica* replica = index_.find(parcel.log.id);
-        if (replica == nullptr || replica->log != parcel.log) continue;
+        if (replica == nullptr) continue;
         reply.slices.push_back({replica->log, replica->extent});
       }
     } else if (const auto* changes = std::get_if<Changes>(&request)) {
@@ -174,7 +174,7 @@ void Collector::on_reply(Slot peer, const Reply& reply, LocalTime now) {
     for (const RunFacts& run : reply.runs) index_.stage(run);
     for (const Slice& slice : reply.slices) {
       const Replica* replica = index_.find(slice.log.id);
-      if (replica != nullptr && damage_.first_in(slice.log.id)) {
+      if (replica != nullptr && replica->log == slice.log && damage_.first_in(slice.log.id)) {
         counts_.entries_repaired += index_.archive().mend(*replica, slice.entries);
       }
       index_.stage(slice.log, slice.entries);

@@ -14,9 +14,9 @@ class Collector {
  public:
   // `incarnation` should exceed all earlier ones of this slot, as the time of day does; if it does
   // not, peers set that right. Throws BadInput if the disk belongs to another slot.
-  // `twins` is as in CollectorState.
+  // `twins` and `slot_hosts` are as in CollectorState.
   Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTime now,
-            std::uint64_t twins = 0);
+            std::uint64_t twins = 0, std::vector<std::string> slot_hosts = {});
 
   // Takes anything but queries. All the writes share one sync.
   std::vector<Reply> serve(std::span<const Request> requests, LocalTime now);

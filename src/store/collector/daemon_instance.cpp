@@ -46,6 +46,18 @@ bool closes(const Parcel& parcel) {
   return !parcel.entries.empty() && parcel.entries.back().kind == EntryKind::closing;
 }
 
+// A job may find another's collector at the port that its own had.
+bool is_of_another_job(const Request& request, const std::filesystem::path& dir) {
+  const auto* write = std::get_if<Write>(&request);
+  const auto foreign = [&](RunId run) { return JobFolder::of({}, run).dir != dir.filename(); };
+  return write != nullptr &&
+         ((write->heartbeat && foreign(write->heartbeat->run)) ||
+          std::ranges::any_of(write->runs, foreign,
+                              [](const RunFacts& run) { return run.info.id; }) ||
+          std::ranges::any_of(write->parcels, foreign,
+                              [](const Parcel& one) { return one.log.id.run; }));
+}
+
 std::uint64_t twins_of(const JobFolder& folder) try {
   if (const std::optional<Manifest> manifest = folder.manifest()) return manifest->twins;
   throw DiskFailure("cannot read " + folder.dir.string());
@@ -62,7 +74,8 @@ Daemon::Instance::Instance(const Daemon& daemon)
       collector_(
           *disk_,
           {kFormatVersion, daemon.slot_, static_cast<std::uint32_t>(channel_.slots()), host_name()},
-          time_of_day(), channel_.now(), daemon.in_job_ ? twins_of({daemon.config_.dir}) : 0),
+          time_of_day(), channel_.now(), daemon.in_job_ ? twins_of({daemon.config_.dir}) : 0,
+          daemon.in_job_ ? std::vector<std::string>() : hosts_of(daemon.config_.collectors)),
       peer_troubles_(channel_.slots()),
       views_(kQueriesAtOnce),
       server_(daemon.listener_, daemon.config_.key, kMaxRequestBytes,
@@ -101,6 +114,8 @@ bool Daemon::Instance::can_wait(const Request& request) const {
 std::string Daemon::Instance::handle(std::string_view message) {
   Request request = decode_request(message);
   if (is_query(request)) return encode(query(request));
+  if (daemon_.in_job_ && is_of_another_job(request, daemon_.config_.dir))
+    throw StreamError("it is of another job");
   // Receiving has taken most of the agent's turn, so storing goes beside the next.
   if (can_wait(request)) {
     stores_on_beat_ = true;

@@ -48,6 +48,8 @@ class Disk {
   // Makes the writes so far durable, all or none. Other readers do not see them before.
   virtual void commit() = 0;
   virtual void roll_back() noexcept = 0;
+  // After commits that erased much: gives the space back now, if it can.
+  virtual void shrink() {}
 };
 
 }  // namespace lastin

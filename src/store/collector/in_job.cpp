@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <thread>
+#include <utility>
 
 #include "base/start.h"
 #include "net/address.h"
@@ -36,7 +37,7 @@ void leave_footprint(const JobFolder& folder, Slot slot, Health health) {
 // On a thread of its own, so that writers never wait for the status file.
 void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended) {
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
-  Health health;
+  std::optional<Health> health;
   for (bool ready = false; watched[0].revents == 0;) {
     poll(watched.data(), watched.size(), ready ? 1000 : 50);
     if (watched[1].revents != 0) {
@@ -45,10 +46,11 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
     }
     const Reply inspection = daemon.last_inspection().first;
     ready = ready || inspection.state.sure_of_all() || !inspection.heartbeats.empty();
-    health = inspection.health.value_or(health);
-    if (inspection.health && watched[0].revents == 0) folder.show_status(inspection);
+    if (!inspection.health || watched[0].revents != 0) continue;
+    folder.show_status(inspection);
+    if (!std::exchange(health, inspection.health)) folder.remove_footprint(daemon.slot());
   }
-  leave_footprint(folder, daemon.slot(), health);
+  leave_footprint(folder, daemon.slot(), health.value_or(Health{}));
 }
 
 void serve_through_failures(Daemon& daemon) {

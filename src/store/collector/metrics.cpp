@@ -17,7 +17,9 @@ std::string metrics_text(const Reply& inspection, std::uint64_t strangers) {
   };
   const CollectorState& state = inspection.state;
   const Health health = inspection.health.value_or(Health{});
-  const auto heard = [](const HeardHeartbeat& heartbeat) { return heartbeat.age_ns < kSilence; };
+  const auto heard = [](const HeardHeartbeat& heartbeat) {
+    return heartbeat.age_ns < kSilence && heartbeat.heartbeat.node != kLauncher;
+  };
   add("ready", state.caught_up && inspection.problem.empty() ? 1 : 0,
       "1 if the collector has caught up and its disk takes writes.");
   add("peers_unheard", state.incarnations.size() - std::popcount(state.heard),

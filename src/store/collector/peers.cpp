@@ -18,13 +18,14 @@ constexpr std::size_t kMaxRanges = 256;
 }  // namespace
 
 Peers::Peers(const ReplicaIndex& index, const Identity& self, Incarnation incarnation,
-             std::uint64_t twins)
+             std::uint64_t twins, std::vector<std::string> slot_hosts)
     : index_(index),
       state_{self.slot, std::vector<Incarnation>(self.slots),
              false,     1ULL << raw(self.slot),
              self.host, twins},
       peers_(self.slots) {
   own() = incarnation;
+  if (hosts_matter(slot_hosts)) state_.slot_hosts = std::move(slot_hosts);
   peers_[raw(self.slot)].due = LocalTime::never();
 }
 

@@ -10,7 +10,7 @@ namespace lastin {
 class Peers {
  public:
   Peers(const ReplicaIndex& index, const Identity& self, Incarnation incarnation,
-        std::uint64_t twins);
+        std::uint64_t twins, std::vector<std::string> slot_hosts);
 
   [[nodiscard]] const CollectorState& state() const { return state_; }
   [[nodiscard]] std::size_t logs_behind() const;

@@ -65,7 +65,15 @@ bool ReplicaIndex::stage(const Log& log, std::span<const Entry> entries) {
   const RunFacts* run = latest(log.id.run);
   const Replica* known = latest(log.id);
   if (run == nullptr || run->deleted || !log.lives_on(slot_)) return true;
-  if (known != nullptr && known->log != log) return true;
+  if (known != nullptr && known->log != log) {
+    // Of two rivals, only the one that two collectors have taken ever sends generations.
+    if (known->extent.generations_end() > known->log.info.first || entries.empty() ||
+        entries[0].kind == EntryKind::closing) {
+      return true;
+    }
+    archive().erase_entries(log.id);
+    known = nullptr;
+  }
   Replica replica = known != nullptr ? *known : Replica::empty(log);
 
   Extent extent = replica.extent;
@@ -159,8 +167,9 @@ void ReplicaIndex::note_change(Subject subject) {
 
 bool ReplicaIndex::erase_some() {
   for (; !unerased_.empty(); unerased_.erase(unerased_.begin())) {
-    if (archive().erase_some(*unerased_.begin())) return true;
+    if (archive().erase_some(*unerased_.begin())) return has_erased_ = true;
   }
+  if (std::exchange(has_erased_, false)) disk_.shrink();
   return false;
 }
 

@@ -28,6 +28,7 @@ class ReplicaIndex {
 
   void stage(const RunFacts& run);
   // Takes the entries that continue the replica. Returns false if they leave a gap after it.
+  // Another writer's log of the same id gives way only if it has no generation and this one has.
   bool stage(const Log& log, std::span<const Entry> entries);
   // Gives up the entries past `extent`, or takes those that it lacks before it for damaged.
   void stage_extent(LogId log, const Extent& extent);
@@ -82,6 +83,7 @@ class ReplicaIndex {
   bool stored_mark_ = false;
   std::set<LogId> unsummarised_;
   std::set<RunId> unerased_;
+  bool has_erased_ = false;                   // Since the disk was last shrunk.
   std::map<std::uint64_t, Subject> changes_;  // Each subject's latest change, by its number.
   std::map<Subject, std::uint64_t> change_numbers_;
   std::uint64_t last_change_ = 0;

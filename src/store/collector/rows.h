@@ -23,7 +23,8 @@ inline constexpr std::size_t kLongestKey = 1 + 4 * 8;
 // Whether it has the form of one.
 inline bool is_key(std::string_view key) {
   constexpr std::array kTables{kIdentity, kLossMark, kRun, kHosts, kLog, kEntries, kSummary};
-  return key.size() % 8 == 1 && key.size() <= kLongestKey && std::ranges::count(kTables, key[0]) > 0;
+  return key.size() % 8 == 1 && key.size() <= kLongestKey &&
+         std::ranges::count(kTables, key[0]) > 0;
 }
 
 // The small rows that a collector reads when it starts and meets its peers.

@@ -12,7 +12,8 @@ std::unique_ptr<AppendDisk> salvage(const std::filesystem::path& file) {
     if (key[0] != rows::kEntries) return replaced;
     const auto entries = rows::decode<std::vector<Entry>>(key, value);
     if (!entries || entries->empty()) return replaced;
-    const std::string end = rows::key(rows::kEntries, {rows::word(key, 0), rows::word(key, 1), raw(entries->back().end())});
+    const std::string end = rows::key(
+        rows::kEntries, {rows::word(key, 0), rows::word(key, 1), raw(entries->back().end())});
     for (auto row = ends.upper_bound(key); row != ends.end() && row->second <= end;) {
       replaced.push_back(row->first);
       row = ends.erase(row);

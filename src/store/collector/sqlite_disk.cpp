@@ -132,8 +132,13 @@ SqliteDisk::~SqliteDisk() {
   if (access_ == Access::read) return;
   // An empty log spares the next reader from reading it all.
   roll_back();
+  shrink();
+}
+
+void SqliteDisk::shrink() {
   sqlite3_busy_timeout(db_.get(), 50);
   sqlite3_wal_checkpoint_v2(db_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
+  sqlite3_busy_timeout(db_.get(), kBusyMs);
 }
 
 void SqliteDisk::empty_log() {
@@ -143,7 +148,9 @@ void SqliteDisk::empty_log() {
 bool SqliteDisk::exists_in(const fs::path& dir) {
   std::error_code failure;
   const std::uint64_t size = fs::file_size(dir / current_file(dir, Access::read), failure);
-  return failure ? failure != std::errc::no_such_file_or_directory && failure != std::errc::not_a_directory : size > 0;
+  return failure ? failure != std::errc::no_such_file_or_directory &&
+                       failure != std::errc::not_a_directory
+                 : size > 0;
 }
 
 bool SqliteDisk::read_into_cache(const std::atomic<bool>& cancelled) {

@@ -49,6 +49,7 @@ class SqliteDisk final : public Disk {
   void erase(std::string_view from, std::string_view end) override;
   void commit() override;
   void roll_back() noexcept override;
+  void shrink() override;
 
  private:
   struct Close {

@@ -23,6 +23,8 @@ constexpr std::string_view kFolderPrefix = "job-";
 constexpr std::string_view kManifestFile = "run";
 constexpr std::string_view kAddition = "added";
 constexpr std::string_view kStatus = "status";
+// It stands in the status file's place before the collector starts, and after it has ended.
+constexpr std::string_view kFootprint = "size";
 // It allows for a slow file system, and for the hosts' clocks to differ a little.
 constexpr Nanos kStatusLife = 4 * kSecond;
 
@@ -34,7 +36,8 @@ std::vector<fs::path> named_from(const fs::path& dir, std::string_view prefix) {
   std::vector<fs::path> found;
   std::error_code failure;
   const fs::directory_iterator entries(dir, failure);
-  if (failure && failure != std::errc::no_such_file_or_directory && failure != std::errc::not_a_directory) {
+  if (failure && failure != std::errc::no_such_file_or_directory &&
+      failure != std::errc::not_a_directory) {
     throw std::system_error(failure, "cannot read " + dir.string());
   }
   for (const auto& entry : entries) {
@@ -130,7 +133,7 @@ bool JobFolder::exists() const {
 void JobFolder::make(const Manifest& manifest) const {
   fs::create_directories(dir);
   for (const Slot slot : all_slots(kReplicas)) {
-    checked(open_to_write(dir / file_of(slot, kStatus)).get(), "open");
+    checked(open_to_write(dir / file_of(slot, kFootprint)).get(), "open");
     checked(open_to_write(disk(slot)).get(), "open");
   }
   put(manifest);
@@ -188,19 +191,36 @@ std::optional<std::vector<Parcel>> JobFolder::read_addition(const fs::path& file
   return write != nullptr ? std::optional(std::move(write->parcels)) : std::nullopt;
 }
 
-void JobFolder::show_status(const Reply& inspection) const { show(dir, {unix_now_ns(), inspection}); }
+void JobFolder::show_status(const Reply& inspection) const {
+  show(dir, {unix_now_ns(), inspection});
+}
+
+void JobFolder::remove_footprint(Slot slot) const {
+  unlink((dir / file_of(slot, kFootprint)).c_str());
+}
 
 void JobFolder::leave_footprint(Slot slot, std::uint64_t bytes, std::uint64_t logs) const {
+  const fs::path status = dir / file_of(slot, kStatus);
   // Not beside the manifest of a run that has been deleted meanwhile.
-  if (access(disk(slot).c_str(), F_OK) != 0) return;
-  show(dir, {0, {.state = {slot, std::vector<Incarnation>(kReplicas)}, .health = Health{.logs = logs, .disk_bytes = bytes}}});
+  if (access(disk(slot).c_str(), F_OK) != 0 && access(status.c_str(), F_OK) != 0) return;
+  show(dir, {0,
+             {.state = {slot, std::vector<Incarnation>(kReplicas)},
+              .health = Health{.logs = logs, .disk_bytes = bytes}}});
+  if (rename(status.c_str(), (dir / file_of(slot, kFootprint)).c_str()) != 0)
+    unlink(status.c_str());
 }
 
 std::optional<Footprint> JobFolder::footprint(Slot slot) const {
-  const std::optional<Shown> shown = shown_in(dir / file_of(slot, kStatus));
+  std::optional<Shown> shown;
+  // Either may be taking the other's place.
+  for (const std::string_view kind : {kStatus, kFootprint, kStatus}) {
+    if (!shown) shown = shown_in(dir / file_of(slot, kind));
+  }
   if (!shown) return std::nullopt;
   using Life = Footprint::Life;
-  const Life life = shown->fresh() ? Life::running : shown->at_unix_ns == 0 ? Life::ended : Life::killed;
+  const Life life = shown->fresh()           ? Life::running
+                    : shown->at_unix_ns == 0 ? Life::ended
+                                             : Life::killed;
   const Health health = shown->inspection.health.value_or(Health{});
   return Footprint{life, health.disk_bytes, health.logs};
 }

@@ -58,11 +58,13 @@ struct JobFolder {
   // Nothing if the file is damaged.
   static std::optional<std::vector<Parcel>> read_addition(const std::filesystem::path& file);
 
-  // A running collector shows its reply to Inspect about once a second. At its end it leaves only
-  // its footprint there.
+  // A running collector shows its reply to Inspect about once a second. At its end it puts its
+  // footprint in that file's place.
   void show_status(const Reply& inspection) const;
+  // After the first such reply.
+  void remove_footprint(Slot slot) const;
   void leave_footprint(Slot slot, std::uint64_t bytes, std::uint64_t logs) const;
-  // Nothing if the file is gone or damaged. Version 0.1 removed it at a collector's end.
+  // Nothing if it is gone or damaged. A collector of version 0.1 that ended left none.
   [[nodiscard]] std::optional<Footprint> footprint(Slot slot) const;
   // Nothing unless the collector has shown one in the last few seconds.
   [[nodiscard]] std::optional<Reply> status(Slot slot) const;

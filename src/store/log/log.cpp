@@ -64,6 +64,24 @@ Replicas place(LogId log, std::span<const std::string> hosts) {
   return replicas;
 }
 
+bool hosts_matter(std::span<const std::string> hosts) {
+  const std::size_t count = std::set(hosts.begin(), hosts.end()).size();
+  return count > 1 && count < hosts.size();
+}
+
+std::size_t count_hosts(const Replicas& replicas, std::span<const std::string> hosts) {
+  std::set<std::string_view> used;
+  for (const Slot slot : replicas) {
+    if (raw(slot) < hosts.size()) used.insert(hosts[raw(slot)]);
+  }
+  return used.size();
+}
+
+bool is_placed_badly(const Log& log, std::span<const std::string> hosts) {
+  return hosts.size() > kReplicas &&
+         count_hosts(log.replicas, hosts) < count_hosts(place(log.id, hosts), hosts);
+}
+
 std::string to_hex(RunId id) { return fmt::format("{:016x}", raw(id)); }
 
 }  // namespace lastin

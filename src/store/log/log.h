@@ -93,6 +93,12 @@ struct StoredSummary {
 // Hashes the log over the slots, whose hosts are given, using different hosts while any are left.
 Replicas place(LogId log, std::span<const std::string> hosts);
 
+// Whether some slots share a host and some do not, so that not any three are as good as others.
+bool hosts_matter(std::span<const std::string> hosts);
+std::size_t count_hosts(const Replicas& replicas, std::span<const std::string> hosts);
+// Whether place() would have used more of these hosts.
+bool is_placed_badly(const Log& log, std::span<const std::string> hosts);
+
 // The 16 hex digits that follow the @ in NAME@ID.
 std::string to_hex(RunId id);
 

@@ -50,14 +50,13 @@ std::string encode_message(const Message& message) {
   return out.str();
 }
 
-template <class Message>
-Message decode_message(std::string_view bytes) {
+ByteReader past_version(std::string_view bytes) {
   ByteReader in(bytes);
   if (const std::uint8_t version = in.u8(); version != kProtocolVersion) {
     throw Malformed(fmt::format("it is in protocol version {}, and this lastin speaks {}", version,
                                 kProtocolVersion));
   }
-  return codec::decode<Message>(in.rest());
+  return in;
 }
 
 }  // namespace
@@ -69,6 +68,12 @@ bool CollectorState::counts_with(const CollectorState& other) const {
   return caught_up && other.caught_up && slot != other.slot &&
          ((twins | other.twins) == 0 || is_needed() || other.is_needed()) &&
          incarnations.size() == other.incarnations.size() && agree_on(slot) && agree_on(other.slot);
+}
+
+bool CollectorState::counts_with(const CollectorState& other, const Log& log) const {
+  if (!counts_with(other)) return false;
+  return slot_hosts.empty() || slot_hosts[raw(slot)] != slot_hosts[raw(other.slot)] ||
+         count_hosts(log.replicas, slot_hosts) == 1;
 }
 
 bool CollectorState::sure_of(const Log& log) const {
@@ -96,8 +101,27 @@ bool is_query(const Request& request) {
 }
 
 std::string encode(const Request& request) { return encode_message(request); }
-std::string encode(const Reply& reply) { return encode_message(reply); }
-Request decode_request(std::string_view bytes) { return decode_message<Request>(bytes); }
-Reply decode_reply(std::string_view bytes) { return decode_message<Reply>(bytes); }
+Request decode_request(std::string_view bytes) {
+  return codec::decode<Request>(past_version(bytes).rest());
+}
+
+// The hosts come last, and only if there are any, so that other replies are as version 0.1 had
+// them.
+std::string encode(const Reply& reply) {
+  const std::vector<std::string>& hosts = reply.state.slot_hosts;
+  return encode_message(reply) + (hosts.empty() ? "" : codec::encode(hosts));
+}
+
+Reply decode_reply(std::string_view bytes) {
+  ByteReader in = past_version(bytes);
+  Reply reply;
+  codec::get(in, reply);
+  if (in.done()) return reply;
+  reply.state.slot_hosts = codec::decode<std::vector<std::string>>(in.rest());
+  if (reply.state.slot_hosts.size() != reply.state.incarnations.size()) {
+    throw Malformed("it names another number of hosts than of slots");
+  }
+  return reply;
+}
 
 }  // namespace lastin

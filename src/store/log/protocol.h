@@ -24,10 +24,14 @@ struct CollectorState {
   std::string host;
   // In a job on two hosts, a bit for each of the two slots that share one. They count as one copy.
   std::uint64_t twins = 0;
+  // Standing collectors' hosts by slot, as their own list names them. Empty unless that matters.
+  std::vector<std::string> slot_hosts;
 
   // Whether a copy here and a copy there are two copies. If each knows the other's present
   // incarnation, then either one's successor must catch up on what both had.
   [[nodiscard]] bool counts_with(const CollectorState& other) const;
+  // The same for one log, whose two copies must be on two hosts if its replicas are.
+  [[nodiscard]] bool counts_with(const CollectorState& other, const Log& log) const;
   // Whether its "I don't have that" counts, for one log or for every log.
   [[nodiscard]] bool sure_of(const Log& log) const;
   [[nodiscard]] bool sure_of_all() const;
@@ -46,6 +50,9 @@ struct Waiting {
   NodeSet missing;
 };
 
+// In a heartbeat, the run's launcher in place of a node.
+inline constexpr NodeId kLauncher{~0U};
+
 // A writer's sign of life. Collectors keep it in memory only.
 struct Heartbeat {
   RunId run{};
@@ -54,8 +61,8 @@ struct Heartbeat {
   Silence silent;
 };
 
-// Replied to after a sync, with each parcel's extent. A collector takes a new log only if it has
-// the run or is given it here.
+// Replied to after a sync, with the log that it holds for each parcel, which may be another
+// writer's. A collector takes a new log only if it has the run or is given it here.
 struct Write {
   std::vector<RunFacts> runs;
   std::vector<Parcel> parcels;

@@ -22,12 +22,20 @@ constexpr Nanos kConnectLimit = kSecond;
 constexpr Nanos kReplyLimit = 3 * kSecond;
 constexpr Nanos kBetweenPackets = 200 * kMilli;
 constexpr Nanos kBetweenLookups = 5 * kSecond;
+constexpr Nanos kBetweenProbes = 200 * kMilli;
 constexpr Nanos kLookupPause = kMilli;
 
 }  // namespace
 
 std::string host_of(const std::string& collector) {
   return collector.substr(0, collector.find(':'));
+}
+
+std::vector<std::string> hosts_of(const std::vector<std::string>& collectors) {
+  check_collectors(collectors);
+  std::vector<std::string> hosts;
+  std::ranges::transform(collectors, std::back_inserter(hosts), host_of);
+  return hosts;
 }
 
 void check_collectors(const std::vector<std::string>& collectors) {
@@ -62,6 +70,8 @@ LocalTime SocketChannel::steady_now() {
 }
 
 void SocketChannel::send(Slot slot, const Request& request) {
+  if (calls_[raw(slot)])
+    links_[raw(slot)].stream.reset();  // A probe's reply must not pass for this one's.
   const bool connected = links_[raw(slot)].stream.has_value();
   calls_[raw(slot)] = Call{.request = encode(request),
                            .deadline = now() + (connected ? kReplyLimit : kConnectLimit)};
@@ -112,12 +122,24 @@ void SocketChannel::check_state(Slot slot, const CollectorState& state) {
     throw StreamRefused(fmt::format("it is one of {} collectors; name them all in --collectors",
                                     state.incarnations.size()));
   }
+  links_[raw(slot)].placed = true;
   if (state.slot == slot) return;
+  links_[raw(state.slot)].placed = false;
   // A call that is under way in the other slot starts again, on the link that it should have had.
   links_[raw(state.slot)].stream.reset();
   std::swap(links_[raw(slot)], links_[raw(state.slot)]);
   links_[raw(state.slot)].stream.reset();
   if (auto& other = calls_[raw(state.slot)]) other->sent = false, other->ready = true;
+}
+
+void SocketChannel::probe_unplaced() {
+  for (const Slot slot : all_slots(slots())) {
+    Link& link = links_[raw(slot)];
+    if (link.placed || calls_[raw(slot)] || now() < link.next_probe) continue;
+    link.next_probe = now() + kBetweenProbes;
+    send(slot, Read{});
+    calls_[raw(slot)]->probe = true;
+  }
 }
 
 std::optional<Outcome> SocketChannel::outcome_of(Slot slot) {
@@ -143,12 +165,16 @@ std::vector<Outcome> SocketChannel::wait(LocalTime deadline) {
   if (on_beat_) deadline = now() + until_beat_ns(std::clamp<Nanos>(deadline - now(), 0, kSecond));
   for (bool woken = false;;) {
     std::vector<Outcome> outcomes;
+    bool searching = false;
     for (const Slot slot : all_slots(slots())) {
-      std::optional<Outcome> outcome = busy(slot) ? outcome_of(slot) : std::nullopt;
+      std::optional<Outcome> outcome = calls_[raw(slot)] ? outcome_of(slot) : std::nullopt;
       if (!outcome) continue;
+      if (busy(slot)) outcomes.push_back(std::move(*outcome));
       calls_[raw(slot)].reset();
-      outcomes.push_back(std::move(*outcome));
+      // With three, every caller asks them all.
+      searching = searching || (!links_[raw(slot)].placed && slots() > kReplicas);
     }
+    if (searching) probe_unplaced();
     if (!outcomes.empty() || woken) return outcomes;
 
     LocalTime until = deadline;

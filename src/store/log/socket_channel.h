@@ -16,17 +16,22 @@ inline constexpr std::size_t kMaxRequestBytes = 16U << 20;
 // Throws BadInput unless these are 3 to 64 different HOST:PORT.
 void check_collectors(const std::vector<std::string>& collectors);
 std::string host_of(const std::string& collector);
+std::vector<std::string> hosts_of(const std::vector<std::string>& collectors);
 
 class SocketChannel : public Channel {
  public:
-  // Collectors know their slots, so a list in another order is put right as they answer.
+  // Collectors know their slots, so a list in another order is put right as they answer. If
+  // one that has never answered fails, the others are asked too, since any may be the one for its
+  // slot.
   SocketChannel(const std::vector<std::string>& collectors, std::string key);
 
   [[nodiscard]] std::size_t slots() const override { return links_.size(); }
   [[nodiscard]] std::string name(Slot slot) const override;
   LocalTime now() override { return steady_now(); }
   void send(Slot slot, const Request& request) override;
-  [[nodiscard]] bool busy(Slot slot) const override { return calls_[raw(slot)].has_value(); }
+  [[nodiscard]] bool busy(Slot slot) const override {
+    return calls_[raw(slot)] && !calls_[raw(slot)]->probe;
+  }
   [[nodiscard]] bool connected(Slot slot) const override {
     const std::optional<Stream>& stream = links_[raw(slot)].stream;
     return stream && stream->greeted();
@@ -49,9 +54,12 @@ class SocketChannel : public Channel {
     std::future<sockaddr_in> lookup;
     LocalTime next_lookup;
     std::optional<Stream> stream;
+    bool placed = false;  // It has said that this is its slot.
+    LocalTime next_probe;
   };
   struct Call {
     std::string request;
+    bool probe = false;  // Only to learn the link's slot. The caller knows nothing of it.
     bool sent = false;
     bool ready = true;  // Its socket is worth trying.
     LocalTime deadline;
@@ -61,6 +69,7 @@ class SocketChannel : public Channel {
   bool look_up(Link& link);
   std::optional<Reply> advance(Slot slot);
   void check_state(Slot slot, const CollectorState& state);
+  void probe_unplaced();
   std::optional<Outcome> outcome_of(Slot slot);
 
   std::string key_;

@@ -2,12 +2,97 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "store/log/exchange.h"
 #include "store/reader/catalogue.h"
-#include "store/reader/status.h"
+#include "store/reader/folder_channel.h"
 #include "store/writer/writer.h"
 
 namespace lastin {
+namespace {
+
+// A large run takes a collector a while to erase, and an inspection waits for the disk too.
+constexpr Nanos kSlowDiskLimit = 20 * kSecond;
+
+// A writer sends again as soon as it has a reply, so however slow a disk is, it is heard by the
+// third inspection.
+constexpr int kInspections = 3;
+
+BadInput still_recording(const RunInfo& run) {
+  return BadInput(fmt::format("run {} is still recording; end it first", run.name));
+}
+
+// Whether any heartbeat of the run reaches a collector from now on. Throws Unsure.
+bool is_heard(Channel& channel, const RunInfo& run) {
+  struct Witness {
+    bool asked = false;
+    LocalTime asked_at;
+    std::optional<LocalTime> first_reply_at;
+    int replies = 0;
+    bool sure = false;
+    std::string error;
+  };
+  std::vector<Witness> witnesses(channel.slots());
+  const LocalTime start = channel.now();
+  while (std::ranges::count(witnesses, false, &Witness::sure) > 1) {
+    const auto away = [](const Witness& one) { return !one.error.empty(); };
+    if (channel.now() - start >=
+        (std::ranges::count_if(witnesses, away) > 1 ? kSilence + kShortWait : kSlowDiskLimit)) {
+      throw Unsure(
+          fmt::format("too few collectors answer to tell whether run {} is still recording; bring "
+                      "them back and ask again",
+                      run.name));
+    }
+    for (const Slot slot : all_slots(channel.slots())) {
+      Witness& witness = witnesses[raw(slot)];
+      if (channel.busy(slot) || channel.now() < witness.asked_at + kHeartbeatPeriod / 4) continue;
+      channel.send(slot, Inspect{});
+      witness.asked = true;
+      witness.asked_at = channel.now();
+    }
+    for (const Outcome& outcome : channel.wait(channel.now() + kHeartbeatPeriod / 4)) {
+      Witness& witness = witnesses[raw(outcome.slot)];
+      if (!std::exchange(witness.asked, false)) continue;
+      // A folder's collectors run for as long as any run records there.
+      if (!outcome.reply && outcome.error != kNotRunning) {
+        witness = {.asked_at = witness.asked_at, .error = outcome.error};
+        continue;
+      }
+      witness.error.clear();
+      const LocalTime since =
+          *(witness.first_reply_at = witness.first_reply_at.value_or(channel.now()));
+      const auto is_new = [&](const HeardHeartbeat& heard) {
+        return heard.heartbeat.run == run.id && heard.age_ns < channel.now() - start;
+      };
+      if (outcome.reply && std::ranges::any_of(outcome.reply->heartbeats, is_new)) return true;
+      witness.sure = ++witness.replies >= kInspections && witness.asked_at - since >= kSilence;
+    }
+  }
+  return false;
+}
+
+// A writer that no collector has answered has had to guess which slots share a host.
+Write with_true_places(Channel& channel, Write spool) {
+  if (channel.slots() == kReplicas) return spool;
+  Poll poll(channel, List{spool.runs[0].info.id}, all_slots(channel.slots()));
+  poll.hear_all(kLongWait);
+  const Catalogue catalogue = catalogue_so_far(poll);
+  const auto sure = [](const Poll::Voter& voter) {
+    return voter.reply && voter.reply->problem.empty();
+  };
+  for (Parcel& parcel : spool.parcels) {
+    if (const auto known = catalogue.logs.find(parcel.log.id); known != catalogue.logs.end()) {
+      parcel.log.replicas = known->second.log().replicas;
+    } else if (std::ranges::all_of(poll.voters(), sure)) {
+      const std::vector<std::string>& hosts = poll.voters()[0].reply->state.slot_hosts;
+      if (is_placed_badly(parcel.log, hosts)) parcel.log.replicas = place(parcel.log.id, hosts);
+    }
+  }
+  return spool;
+}
+
+}  // namespace
 
 void refuse_taken_name(Channel& channel, const std::string& name, std::optional<RunId> own,
                        Nanos limit_ns) {
@@ -22,8 +107,9 @@ void refuse_taken_name(Channel& channel, const std::string& name, std::optional<
   }
 }
 
-std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns) {
-  Poll poll(channel, Write{{run}}, all_slots(channel.slots()));
+std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns,
+                    std::vector<Parcel> parcels) {
+  Poll poll(channel, Write{{run}, std::move(parcels)}, all_slots(channel.slots()));
   const auto has_it = [](const Poll::Voter& voter) {
     return voter.reply && voter.reply->problem.empty();
   };
@@ -32,20 +118,36 @@ std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns) {
   return done ? "" : poll.doubt(fmt::format("the change to run {}", run.info.name));
 }
 
-void delete_run(Channel& channel, const RunInfo& run) {
-  // A large run takes a collector a while to erase.
-  constexpr Nanos kLimit = 20 * kSecond;
-  for (const BarrierStatus& barrier : read_status(channel, run.id).barriers) {
-    if (!barrier.root_heard()) continue;
-    throw BadInput(fmt::format("run {} is still recording; end it first", run.name));
+void await_end_of_job(const JobFolder& job, const RunInfo& run) {
+  // A killed collector's status counts for 4 s, and one that is left alone lingers for 2.4 s.
+  const LocalTime start = SocketChannel::steady_now();
+  const std::optional<Manifest> manifest = job.manifest();
+  const auto has_ended = [&](Slot slot) {
+    const std::optional<Footprint> last = job.footprint(slot);
+    // One that has not shown anything yet may be just starting.
+    return !last || last->life == Footprint::Life::ended ||
+           (last->life == Footprint::Life::killed &&
+            SocketChannel::steady_now() - start >= kSilence);
+  };
+  while (!(manifest && manifest->run.note) &&
+         !std::ranges::all_of(all_slots(kReplicas), has_ended)) {
+    if (SocketChannel::steady_now() - start >= 5 * kSecond) throw still_recording(run);
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
-  const std::string doubt = publish(channel, {run, std::nullopt, true}, kLimit);
+}
+
+void delete_run(Channel& channel, const RunInfo& run) {
+  const Catalogue catalogue = read_catalogue(channel, run.id);
+  const auto known = catalogue.runs.find(run.id);
+  if ((known == catalogue.runs.end() || !known->second.note) && is_heard(channel, run))
+    throw still_recording(run);
+  const std::string doubt = publish(channel, {run, std::nullopt, true}, kSlowDiskLimit);
   if (!doubt.empty()) throw Unsure(doubt);
 }
 
 Delivery recover(Channel& channel, const Write& spool) {
   constexpr Nanos kStallLimit = 5 * kSecond;
-  Writer writer(spool, channel.slots());
+  Writer writer(with_true_places(channel, spool), channel.slots());
   const RunInfo& run = spool.runs[0].info;
   std::map<Slot, std::string> troubles;
   std::set<Slot> refusing;
@@ -61,6 +163,10 @@ Delivery recover(Channel& channel, const Write& spool) {
       }
     }
     deadline = std::max(deadline, writer.advanced_at() + kStallLimit);
+  }
+  if (const std::vector<std::string> names = writer.take_disputed(); !names.empty()) {
+    throw BadInput(fmt::format(
+        "run {} had two barriers named {}, and the store holds the other one", run.name, names[0]));
   }
   if (writer.settled()) return writer.delivery();
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/log/channel.h"
+#include "store/log/job_folder.h"
 #include "store/writer/outbox.h"
 
 namespace lastin {
@@ -13,11 +14,17 @@ void refuse_taken_name(Channel& channel, const std::string& name, std::optional<
 
 // Gives the facts to the collectors, which pass them on. Returns an empty string once two have
 // them, or else, at the limit, what is wrong.
-std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns);
+std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns,
+                    std::vector<Parcel> parcels = {});
 
-// Removes the run's records for good, and frees its name. Throws BadInput if it is still
-// recording, or Unsure.
+// Removes the run's records for good, and frees its name. Unless it has a note, that takes
+// a second in which neither a writer nor its launcher is heard. Throws BadInput if one is, or
+// Unsure.
 void delete_run(Channel& channel, const RunInfo& run);
+
+// For a run that has collectors of its own, before delete_run(). Throws BadInput unless it has a
+// note, or they end within seconds.
+void await_end_of_job(const JobFolder& job, const RunInfo& run);
 
 // Returns once all of a spool file's entries are on two collectors, or throws Unsure when the
 // collectors have stopped taking them.

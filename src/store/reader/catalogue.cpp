@@ -47,12 +47,17 @@ std::string nearest(std::string_view wanted, const std::vector<std::string>& nam
   return fmt::format("the nearest {}: {}", best.size() == 1 ? "is" : "are", fmt::join(best, ", "));
 }
 
+std::uint64_t generations_of(const Slice& slice) {
+  return slice.extent.generations_end() - slice.log.info.first;
+}
+
 std::string full_name(const RunInfo& run) { return run.name + "@" + to_hex(run.id); }
 
 }  // namespace
 
 Catalogue catalogue_so_far(const Poll& poll) {
   Catalogue catalogue;
+  std::map<LogId, const Slice*> fullest;
   for (const Poll::Voter& voter : poll.voters()) {
     if (!voter.reply) continue;
     for (const RunFacts& run : voter.reply->runs) {
@@ -61,9 +66,12 @@ Catalogue catalogue_so_far(const Poll& poll) {
       if (merged.info.hosts.empty()) merged.info.hosts = run.info.hosts;
     }
     for (const Slice& slice : voter.reply->slices) {
-      catalogue.logs.try_emplace(slice.log.id, slice.log);
+      // A writer that lost a dispute over the name may have left its log, with no generations.
+      const Slice*& best = fullest[slice.log.id];
+      if (best == nullptr || generations_of(slice) > generations_of(*best)) best = &slice;
     }
   }
+  for (const auto& [id, slice] : fullest) catalogue.logs.emplace(id, slice->log);
   for (const Poll::Voter& voter : poll.voters()) {
     if (!voter.reply) continue;
     std::map<LogId, const Slice*> held;

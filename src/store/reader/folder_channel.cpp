@@ -27,6 +27,18 @@ bool FolderChannel::running(Slot slot) const {
   return !lock_path(folder_.collector(slot), LOCK_SH | LOCK_NB) && errno == EWOULDBLOCK;
 }
 
+// A launcher that ends at once may leave some of its three disks unmade.
+bool FolderChannel::any_disk_was_used() const try {
+  return std::ranges::any_of(all_slots(kReplicas), [&](Slot slot) {
+    if (!SqliteDisk::exists_in(folder_.collector(slot))) return false;
+    SqliteDisk disk(folder_.collector(slot), SqliteDisk::Access::read);
+    const Scan<RunFacts> runs = Archive(disk).runs();
+    return runs.damaged || !runs.items.empty() || Archive(disk).has_loss_mark();
+  });
+} catch (const DiskFailure&) {
+  return true;
+}
+
 Reply FolderChannel::read_disk(Slot slot, const Request& query) {
   View& view = views_[raw(slot)];
   Reply reply;
@@ -47,7 +59,7 @@ Reply FolderChannel::read_disk(Slot slot, const Request& query) {
   } catch (const DiskFailure& failure) {
     reply.problem = failure.what();
   }
-  reply.state = disk_state(slot, view.disk != nullptr, view.host);
+  reply.state = disk_state(slot, view.disk != nullptr || !any_disk_was_used(), view.host);
   return reply;
 }
 

@@ -35,6 +35,7 @@ class FolderChannel : public Channel {
     std::string host;
   };
 
+  [[nodiscard]] bool any_disk_was_used() const;
   Reply read_disk(Slot slot, const Request& query);
   std::optional<Reply> write_disk(Slot slot, const Request& write);
   [[nodiscard]] bool running(Slot slot) const;

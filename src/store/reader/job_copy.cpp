@@ -45,7 +45,8 @@ std::string JobCopy::find_harm(bool changed) {
   const Footprint last = footprint_.value_or(Footprint{});
   const std::string file = folder_.disk(slot_).string();
   if (frames_->size_bytes() < last.bytes) {
-    return fmt::format("{} is damaged or cut short at byte {} of {}", file, frames_->size_bytes(), last.bytes);
+    return fmt::format("{} is damaged or cut short at byte {} of {}", file, frames_->size_bytes(),
+                       last.bytes);
   }
   // A collector that runs may be in a commit, and one that has ended has said where its last was.
   if (last.life == Life::killed && frames_->has_loose_end()) {
@@ -57,7 +58,8 @@ std::string JobCopy::find_harm(bool changed) {
     catalogue_whole_ = !whole.runs().damaged && !whole.replicas().damaged;
   }
   if (catalogue_whole_ == false) return fmt::format("the catalogue in {} is damaged", file);
-  return whole.has_loss_mark() ? fmt::format("{} was damaged, and may have lost records", file) : "";
+  return whole.has_loss_mark() ? fmt::format("{} was damaged, and may have lost records", file)
+                               : "";
 }
 
 bool JobCopy::salvage_rows() {

@@ -24,10 +24,14 @@ class JobCopy {
   [[nodiscard]] const std::string& host() const { return host_; }
   [[nodiscard]] const std::optional<Footprint>& footprint() const { return footprint_; }
   // The damage that has been seen. Then whatever it lacks proves nothing.
-  [[nodiscard]] const std::string& problem() const { return harm_.empty() ? harm_to_additions_ : harm_; }
+  [[nodiscard]] const std::string& problem() const {
+    return harm_.empty() ? harm_to_additions_ : harm_;
+  }
   // Without a footprint, a file that looks whole may have been cut short.
   [[nodiscard]] bool may_have_lost() const { return !problem().empty() || !footprint_; }
-  [[nodiscard]] const std::vector<std::filesystem::path>& damaged_additions() const { return damaged_additions_; }
+  [[nodiscard]] const std::vector<std::filesystem::path>& damaged_additions() const {
+    return damaged_additions_;
+  }
 
   // Until the next change, it counts as having held the log that far.
   void presume(const Log& log, const Extent& extent);

@@ -31,7 +31,8 @@ void fill_log(ReplicaIndex& index, JobStore& job, const Slice& log) {
   index.commit();
 }
 
-void fill_from_copies(const fs::path& file, JobStore& job, const JobStore::Whole& whole, Slot slot) {
+void fill_from_copies(const fs::path& file, JobStore& job, const JobStore::Whole& whole,
+                      Slot slot) {
   checked(Fd(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)).get(),
           file.c_str());
   AppendDisk disk(file, Disk::Access::write);
@@ -99,7 +100,9 @@ void repair_manifest(const JobFolder& folder) {
   std::optional<Manifest> manifest = stored ? stored : JobStore(folder).survey().manifest;
   if (!manifest || !manifest->damaged) return;
   refuse_if_running(folder);
-  if (!stored) manifest->run.note = fmt::format("{}, and damage has taken the note that said how", kRecordingStopped);
+  if (!stored)
+    manifest->run.note =
+        fmt::format("{}, and damage has taken the note that said how", kRecordingStopped);
   folder.put(*manifest);
 }
 

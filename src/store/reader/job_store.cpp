@@ -8,7 +8,8 @@
 namespace lastin {
 
 JobStore::JobStore(JobFolder folder)
-    : folder_(std::move(folder)), copies_{{{folder_, Slot{0}}, {folder_, Slot{1}}, {folder_, Slot{2}}}} {}
+    : folder_(std::move(folder)),
+      copies_{{{folder_, Slot{0}}, {folder_, Slot{1}}, {folder_, Slot{2}}}} {}
 
 void JobStore::refresh(Slot slot) {
   if (copy(slot).refresh(manifest_)) whole_.reset();
@@ -73,7 +74,8 @@ void JobStore::gather() {
     return one.problem().empty() || std::ranges::all_of(one.archive().orphans(), named);
   };
   whole.ended = whole.logs.size() >= std::max<std::uint64_t>(logs_once_held, 1) &&
-                std::ranges::all_of(whole.logs, closed) && std::ranges::all_of(copies_, has_no_nameless_log);
+                std::ranges::all_of(whole.logs, closed) &&
+                std::ranges::all_of(copies_, has_no_nameless_log);
   whole.sure = whole.ended || sound >= 2;
   whole_ = std::move(whole);
 }
@@ -152,7 +154,8 @@ Reply JobStore::query(Slot slot, const Request& request) {
     reply.problem = own.problem();
   }
   for (Slice& slice : reply.slices) {
-    if (!slice.damaged_at || !slice.entries.empty() || survey().logs.count(slice.log.id) == 0) continue;
+    if (!slice.damaged_at || !slice.entries.empty() || survey().logs.count(slice.log.id) == 0)
+      continue;
     // No slot may show it, though a row that was replaced still holds it.
     slice.entries = entries(slice, *slice.damaged_at);
     const Generation end = std::get<Read>(request).ranges.at(0).end;

@@ -17,7 +17,7 @@ void Quorum::add(const Reply& reply, const Slice* slice) {
   if (added.sure && added.state.is_needed()) lower_ceiling(end_of(added));
   for (const Copy& other : copies_) {
     if (added.sure && other.sure) lower_ceiling(std::max(end_of(added), end_of(other)));
-    if (added.extent && other.extent && added.state.counts_with(other.state)) {
+    if (added.extent && other.extent && added.state.counts_with(other.state, log_)) {
       const Extent& both = added.extent->end < other.extent->end ? *added.extent : *other.extent;
       if (!final_ || both.end > final_->end) final_ = both;
     }
@@ -41,6 +41,8 @@ Progress Quorum::progress() const {
   progress.saved = progress.end - log_.info.first - extent.dropped;
   progress.closed = extent.closing.has_value();
   progress.over = progress.closed || run_.note || run_.deleted;
+  // What is not seen to be saved may be so all the same.
+  const bool sure = !in_doubt();
   const std::string note = run_.deleted ? "it was deleted" : run_.note.value_or("");
   // A job can still fail after its last barrier.
   if (progress.over && (extent.closing != "" || tells_of_failure(run_.note.value_or("")))) {
@@ -49,7 +51,7 @@ Progress Quorum::progress() const {
       progress.failure = tells_of_failure(closing) ? closing : note;
     } else if (progress.closed || note.starts_with(kRecordingStopped)) {
       progress.incomplete = progress.closed ? closing : note;
-    } else {
+    } else if (sure) {
       progress.incomplete = note + ", but the last records did not reach the store";
     }
   }
@@ -57,7 +59,8 @@ Progress Quorum::progress() const {
   for (const Copy& copy : copies_) {
     if (!copy.extent) continue;
     const Generation end = std::max(progress.end, copy.extent->generations_end());
-    progress.pending = std::max(progress.pending, end - progress.end);
+    if (sure) progress.pending = std::max(progress.pending, end - progress.end);
+    if (copy.extent->end < extent.end) continue;
     hosts.insert(copy.state.host);
     ++progress.copies;
   }

@@ -106,6 +106,7 @@ Listing<Progress> Reader::logs(RunId run, bool (Log::*wanted)() const) {
       progress.hosts = quorum.progress().hosts;
     } else if (quorum.in_doubt()) {
       progress.doubt = catalogue.doubt;
+      if (progress.doubt.empty()) progress = survey(*channel, quorum.log());
     }
     barriers.items.push_back(state_->remember(std::move(progress)));
   }
@@ -115,8 +116,9 @@ Listing<Progress> Reader::logs(RunId run, bool (Log::*wanted)() const) {
 
 Log Reader::find_barrier(const Run& run, std::string_view name) {
   const auto has_it = [&](const Reply& reply) {
-    return std::ranges::any_of(reply.slices,
-                               [&](const Slice& s) { return s.log.info.name == name; });
+    return std::ranges::any_of(reply.slices, [&](const Slice& s) {
+      return s.log.info.name == name && s.extent.generations_end() > s.log.info.first;
+    });
   };
   return choose_barrier(search_catalogue(*state_->lease(), run.info.id, has_it), run, name);
 }

@@ -42,7 +42,7 @@ struct Progress {
   std::string incomplete;     // Otherwise why the log may lack generations that did trigger.
   // Empty if `end` is surely pending. Otherwise the message for Unsure: more may be saved.
   std::string doubt;
-  std::uint32_t copies = 0;  // The collectors that were seen to hold the log,
+  std::uint32_t copies = 0;  // The collectors that were seen to hold the log up to `end`,
   std::uint32_t hosts = 0;   // and how many hosts they are on.
 
   // Why a generation from `end` on is pending. Throws Unsure if there is doubt.

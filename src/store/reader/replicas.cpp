@@ -53,7 +53,7 @@ class Copier {
     const Slot source = quorum_.copies()[0].state.slot;
     const Log& log = quorum_.log();
     ask(source, Read{{{log.id, from, goal_}}}, [=, this, &log](Reply read) {
-      if (read.slices.empty()) return;
+      if (read.slices.empty() || read.slices[0].log != log) return;
       Parcel parcel{log, std::move(read.slices[0].entries)};
       if (!needs_run) return write(target, from, {{}, {std::move(parcel)}});
       ask(source, List{log.id.run}, [=, this](Reply list) {
@@ -65,7 +65,7 @@ class Copier {
   void write(Slot target, Generation from, Write entries) {
     ask(target, std::move(entries), [=, this](const Reply& ack) {
       const Slice* slice = ack.find(quorum_.log().id);
-      if (slice == nullptr || slice->extent.end <= from) return;
+      if (slice == nullptr || slice->log != quorum_.log() || slice->extent.end <= from) return;
       quorum_.add(ack, slice);
       if (slice->extent.end < goal_) read(target, slice->extent.end, false);
     });
@@ -129,7 +129,8 @@ std::vector<Entry> fetch(Channel& channel, const Log& log, Generation from, Gene
   std::vector<Entry> entries;
   const bool found = poll.until([&] {
     for (Poll::Voter& voter : poll.voters()) {
-      if (!voter.reply || voter.reply->slices.empty()) continue;
+      if (!voter.reply || voter.reply->slices.empty() || voter.reply->slices[0].log != log)
+        continue;
       std::vector<Entry>& given = voter.reply->slices[0].entries;
       if (given.empty() || given[0].first > from || given[0].end() <= from) continue;
       entries = std::move(given);

@@ -85,6 +85,8 @@ void judge(BarrierStatus& barrier, const Heartbeats& heartbeats,
 
 }  // namespace
 
+std::vector<CollectorStatus> inspect_collectors(Channel& channel) { return inspect(channel); }
+
 Status read_status(Channel& channel, std::optional<RunId> only) {
   Status status;
   const Listing<Run> runs = list_runs(read_catalogue(channel, std::nullopt));

@@ -41,6 +41,9 @@ struct Status {
   std::string doubt;  // Empty if no barrier can be missing.
 };
 
+// Waits half a second at most.
+std::vector<CollectorStatus> inspect_collectors(Channel& channel);
+
 Status read_status(Channel& channel, std::optional<RunId> only = {});
 
 }  // namespace lastin

@@ -8,6 +8,8 @@
 #include "store/collector/local_collectors.h"
 #include "store/reader/admin.h"
 #include "store/reader/store_channel.h"
+#include "store/writer/spool_file.h"
+#include "store/writer/writer.h"
 
 namespace lastin {
 namespace {
@@ -55,6 +57,9 @@ struct Recording::State {
   std::vector<std::string> collectors;
   std::filesystem::path key_file;
   std::string key;
+  std::optional<RunId> begun;
+  std::unique_ptr<SocketChannel> heartbeats;
+  LocalTime heartbeat_due;
 
   bool may_use_local_collectors(const std::filesystem::path& program, Scope scope) try {
     if (scope == Scope::job) return false;
@@ -67,7 +72,8 @@ struct Recording::State {
   }
 
   [[nodiscard]] std::unique_ptr<Channel> channel() const {
-    if (!folder.dir.empty()) return std::make_unique<StoreChannel>(folder);
+    if (!folder.dir.empty())
+      return std::make_unique<StoreChannel>(folder, StoreChannel::Role::deliverer);
     return std::make_unique<SocketChannel>(collectors, key);
   }
 };
@@ -109,9 +115,28 @@ void Recording::begin(const RunInfo& run) {
   if (state_->collectors.empty()) return;
   SocketChannel sockets(state_->collectors, state_->key);
   publish(sockets, {run}, state_->local ? kLocalStartLimit : kStartLimit);
+  state_->begun = run.id;
 }
 
-bool Recording::leave_note(const RunInfo& run, const std::string& how) try {
+void Recording::keep_alive() {
+  State& state = *state_;
+  if (!state.begun) return;
+  // Not before this, since nodes are forked, and looking up a name takes a thread.
+  if (!state.heartbeats)
+    state.heartbeats = std::make_unique<SocketChannel>(state.collectors, state.key);
+  SocketChannel& channel = *state.heartbeats;
+  if (channel.now() >= state.heartbeat_due) {
+    state.heartbeat_due = channel.now() + kHeartbeatPeriod;
+    for (const Slot slot : all_slots(channel.slots())) {
+      if (!channel.busy(slot))
+        channel.send(slot, Write{.heartbeat = Heartbeat{*state.begun, kLauncher}});
+    }
+  }
+  channel.wait(channel.now());
+}
+
+bool Recording::leave_note(const RunInfo& run, const std::string& how,
+                           const std::filesystem::path& leftover_dir) try {
   // The note tells readers that nothing more is coming, and a batch job may end with this process.
   const JobFolder job = JobFolder::of(state_->folder.dir, run.id);
   const LocalTime deadline =
@@ -120,7 +145,9 @@ bool Recording::leave_note(const RunInfo& run, const std::string& how) try {
          SocketChannel::steady_now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
-  return publish(*state_->channel(), {run, how}, kNoteLimit).empty();
+  std::vector<Parcel> waiting;
+  for (Log& log : logs_in_spool_files(leftover_dir, run.id)) waiting.push_back({std::move(log)});
+  return publish(*state_->channel(), {run, how}, kNoteLimit, std::move(waiting)).empty();
 } catch (const std::exception&) {
   return false;  // Without the note, readers say that the run's roots are silent.
 }

@@ -117,7 +117,8 @@ std::vector<Outcome> StoreChannel::wait(LocalTime deadline) {
       std::ranges::move(share.runs, std::back_inserter(outcome.reply->runs));
       std::ranges::move(share.orphans, std::back_inserter(outcome.reply->orphans));
       // An inspection's problem would be taken for the collector's own.
-      if (outcome.reply->problem.empty() && !outcome.reply->health) outcome.reply->problem = share.problem;
+      if (outcome.reply->problem.empty() && !outcome.reply->health)
+        outcome.reply->problem = share.problem;
     }
     if (!share.inspection) continue;
     if (outcome.reply) {

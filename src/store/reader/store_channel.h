@@ -11,7 +11,8 @@ namespace lastin {
 class StoreChannel : public Channel {
  public:
   // A job's entries are saved once two of its collectors have them, so a reader leaves copying to
-  // JobStore, which knows where a second copy may have been lost. One who delivers them stands in for the collectors.
+  // JobStore, which knows where a second copy may have been lost. One who delivers them stands in
+  // for the collectors.
   enum class Role : std::uint8_t { reader, deliverer };
 
   explicit StoreChannel(const StoreFolder& folder, Role role = Role::reader)

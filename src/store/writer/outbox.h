@@ -39,6 +39,8 @@ class Outbox {
   // Makes entries of what has come so far.
   void seal();
 
+  // Only while no collector has been told of the log.
+  void move_to(const Replicas& replicas) { log_.replicas = replicas; }
   // Two collectors have the log up to here.
   void confirm(Generation end);
   // Forgets confirmed entries before `end`, and others too if they have become too many to keep.

@@ -36,13 +36,6 @@ constexpr Nanos kFileAfter = 300 * kMilli;
 constexpr Nanos kStalled = 3 * kSecond;
 constexpr int kLastTries = 4;
 
-std::vector<std::string> hosts_of(const std::vector<std::string>& collectors) {
-  check_collectors(collectors);
-  std::vector<std::string> hosts;
-  std::ranges::transform(collectors, std::back_inserter(hosts), host_of);
-  return hosts;
-}
-
 // So that a command which names the path can be pasted.
 std::string as_shell_word(const std::string& path) {
   if (!std::ranges::any_of(path, [](unsigned char c) {
@@ -186,6 +179,12 @@ class ThreadedShipper final : public Shipper {
     for (const Outcome& outcome : outcomes) {
       if (!outcome.refused || std::exchange(warned_, true)) continue;
       say(fmt::format("collector {}: {}", channel_.name(outcome.slot), outcome.error));
+    }
+    for (const std::string& name : writer_.take_disputed()) {
+      say(
+          fmt::format("node {} does not record barrier \"{}\", since another node is the root of "
+                      "one with that name",
+                      raw(node_), name));
     }
     return !outcomes.empty();
   }

@@ -39,4 +39,20 @@ std::filesystem::path write_spool_file(const std::filesystem::path& dir, NodeId 
   }
 }
 
+std::vector<Log> logs_in_spool_files(const std::filesystem::path& dir, RunId run) {
+  std::vector<Log> logs;
+  const std::string prefix = fmt::format("lastin-{}-", to_hex(run));
+  std::error_code unreadable;
+  for (const auto& file : std::filesystem::directory_iterator(dir, unreadable)) {
+    if (!file.path().filename().string().starts_with(prefix)) continue;
+    try {
+      Write spool = decode_spool(get_file(file.path()));
+      for (Parcel& parcel : spool.parcels) logs.push_back(std::move(parcel.log));
+    } catch (const Malformed&) {
+      continue;  // Its writer was killed in the middle.
+    }
+  }
+  return logs;
+}
+
 }  // namespace lastin

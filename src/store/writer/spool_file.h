@@ -11,4 +11,7 @@ namespace lastin {
 // absolute path. Throws std::system_error if neither takes it.
 std::filesystem::path write_spool_file(const std::filesystem::path& dir, NodeId node, Write spool);
 
+// The logs of which that run's writers have left entries in `dir`, as far as the files can be read.
+std::vector<Log> logs_in_spool_files(const std::filesystem::path& dir, RunId run);
+
 }  // namespace lastin

@@ -29,6 +29,7 @@ Writer::Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::si
     : run_{std::move(run)},
       heartbeat_(Heartbeat{run_.info.id, node}),
       hosts_(std::move(hosts)),
+      placing_(hosts_.size() > kReplicas && hosts_matter(hosts_)),
       buffer_records_(std::max<std::size_t>(buffer_records, 1)),
       batch_records_(batch_records),
       peers_(hosts_.size()) {}
@@ -44,7 +45,23 @@ Writer::Writer(const Write& spool, std::size_t slots) : run_(spool.runs.at(0)), 
       }
       peers_[raw(slot)].used = true;
     }
-    logs_.emplace(parcel.log.id.barrier, Outgoing{Outbox(parcel.log, parcel.entries)});
+    logs_.emplace(
+        parcel.log.id.barrier,
+        Outgoing{Outbox(parcel.log, parcel.entries), {}, may_have_rival(parcel.log.info)});
+  }
+}
+
+// A barrier of all nodes cannot trigger unless each agrees on its root.
+bool Writer::may_have_rival(const BarrierInfo& info) const {
+  return !info.members.empty() && info.members.size() < run_.info.nodes;
+}
+
+void Writer::place_all(const CollectorState& state) {
+  if (!state.slot_hosts.empty()) hosts_ = state.slot_hosts;
+  if (!std::exchange(placing_, false)) return;
+  for (auto& [barrier, log] : logs_) {
+    log.outbox.move_to(place(log.outbox.log().id, hosts_));
+    for (const Slot slot : log.outbox.log().replicas) peers_[raw(slot)].used = true;
   }
 }
 
@@ -59,7 +76,8 @@ void Writer::open(BarrierId barrier, const BarrierInfo& info) {
   const LogId id{run_.info.id, barrier};
   const Log log{id, info, place(id, hosts_)};
   for (const Slot slot : log.replicas) peers_[raw(slot)].used = true;
-  logs_.emplace(barrier, Outgoing{Outbox(log, buffer_records_, batch_records_)});
+  logs_.emplace(barrier,
+                Outgoing{Outbox(log, buffer_records_, batch_records_), {}, may_have_rival(info)});
   if (stopped_) find(barrier)->stop(*stopped_);
   opened_.insert(barrier);
 }
@@ -143,9 +161,14 @@ std::vector<Parcel> Writer::parcels_for(Slot slot) {
   for (std::size_t turn = 0; turn < logs_.size(); ++turn, ++next) {
     if (bytes >= kCarryBytes || parcels.size() >= kMaxParcels) break;
     if (next == logs_.end()) next = logs_.begin();
-    const auto& [outbox, acked] = next->second;
+    const auto& [outbox, acked, claiming, taken_by_rival] = next->second;
     const std::optional<std::size_t> replica = replica_on(outbox.log(), slot);
     if (!replica || acked[*replica] >= outbox.due()) continue;
+    if (claiming) {
+      if (!acked[*replica]) parcels.push_back({outbox.log()});
+      peer.served_last = next->first;
+      continue;
+    }
     const Generation from = acked[*replica].value_or(outbox.oldest());
     // One entry is enough to show a collector that it must first fetch from its peers.
     const std::size_t budget = from < outbox.oldest() ? 1 : kParcelBytes;
@@ -161,7 +184,7 @@ std::optional<Request> Writer::ask(Slot slot, LocalTime now) {
   if (!peer.used || peer.busy || now < peer.not_before) return std::nullopt;
   peer.not_before = {};
   Write write;
-  if (!peer.failing) write.parcels = parcels_for(slot);
+  if (!peer.failing && !placing_) write.parcels = parcels_for(slot);
   if (write.parcels.empty() && now < peer.heartbeat_due) return std::nullopt;
   if (!peer.failing && !peer.has_run) write.runs.push_back(run_);
   // It rides along once it is half due.
@@ -178,6 +201,7 @@ std::optional<Request> Writer::ask(Slot slot, LocalTime now) {
 }
 
 void Writer::on_reply(Slot slot, const Reply& reply, LocalTime now) {
+  place_all(reply.state);
   if (!reply.state.caught_up) return on_failure(slot, now);
   Peer& peer = peers_[raw(slot)];
   peer.busy = false;
@@ -195,8 +219,11 @@ void Writer::on_reply(Slot slot, const Reply& reply, LocalTime now) {
   bool advanced = false;
   for (const Slice& slice : reply.slices) {
     const auto log = logs_.find(slice.log.id.barrier);
-    if (log == logs_.end() || slice.log != log->second.outbox.log()) continue;
-    if (const auto replica = replica_on(slice.log, slot)) {
+    if (log == logs_.end()) continue;
+    const Log& own = log->second.outbox.log();
+    if (const auto replica = replica_on(own, slot)) {
+      log->second.taken_by_rival[*replica] = slice.log.info != own.info;
+      if (slice.log != own) continue;
       advanced = advanced || log->second.acked[*replica] < slice.extent.end;
       log->second.acked[*replica] = slice.extent.end;
     }
@@ -225,15 +252,22 @@ void Writer::on_failure(Slot slot, LocalTime now) {
 
 void Writer::review() {
   for (auto log = logs_.begin(); log != logs_.end();) {
-    auto& [outbox, acked] = log->second;
+    auto& [outbox, acked, claiming, taken_by_rival] = log->second;
+    if (std::ranges::count(taken_by_rival, true) >= 2) {
+      disputed_.push_back(outbox.log().info.name);
+      log = logs_.erase(log);
+      continue;
+    }
     Generation everywhere = outbox.sealed();
     bool known_everywhere = true;
     for (std::size_t one = 0; one < kReplicas; ++one) {
       const std::size_t other = (one + 1) % kReplicas;
       const Peer& peer = peers_[raw(outbox.log().replicas[one])];
-      if (acked[one] && acked[other] &&
-          peer.state->counts_with(*peers_[raw(outbox.log().replicas[other])].state)) {
-        outbox.confirm(std::min(*acked[one], *acked[other]));
+      if (acked[one] && acked[other]) {
+        const CollectorState& second = *peers_[raw(outbox.log().replicas[other])].state;
+        claiming = claiming && !peer.state->counts_with(second);
+        if (peer.state->counts_with(second, outbox.log()))
+          outbox.confirm(std::min(*acked[one], *acked[other]));
       }
       if (peer.failing) continue;
       everywhere = std::min(everywhere, acked[one].value_or(Generation{0}));

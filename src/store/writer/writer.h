@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "clock/time.h"
 #include "store/log/protocol.h"
@@ -17,7 +18,8 @@ inline constexpr Nanos kSilence = 3 * kHeartbeatPeriod;
 
 class Writer {
  public:
-  // `hosts` has the host of each slot.
+  // `hosts` has the collectors' hosts, in any order. If that could matter, logs are placed only
+  // once a collector has said which slot is on which.
   Writer(RunInfo run, NodeId node, std::vector<std::string> hosts, std::size_t buffer_records,
          std::size_t batch_records = kBatchRecords);
   // Sends what spool() gave. Throws BadInput if that was meant for more collectors.
@@ -58,6 +60,8 @@ class Writer {
   // Some barrier's buffer is over half full.
   [[nodiscard]] bool crowded() const;
   [[nodiscard]] Delivery delivery() const;
+  // The names of the logs that it has given up, since another writer has them. Each comes once.
+  std::vector<std::string> take_disputed() { return std::exchange(disputed_, {}); }
   // What is not known to be on two collectors, and a little more.
   [[nodiscard]] Write spool() const;
 
@@ -66,6 +70,10 @@ class Writer {
     Outbox outbox;
     // How far each replica has got, by its collector's present incarnation.
     std::array<std::optional<Generation>, kReplicas> acked;
+    // Another node may be the root of a barrier with this name and other members. So entries wait
+    // until two collectors have taken the log, which they do for one writer only.
+    bool claiming = false;
+    std::array<bool, kReplicas> taken_by_rival{};
   };
   struct Peer {
     std::optional<CollectorState> state;
@@ -84,6 +92,8 @@ class Writer {
   // For a change, so the log is no longer quiet.
   Outbox* find(BarrierId barrier);
   std::vector<Parcel> parcels_for(Slot slot);
+  [[nodiscard]] bool may_have_rival(const BarrierInfo& info) const;
+  void place_all(const CollectorState& state);
   void heartbeat_soon();
   void review();
 
@@ -91,6 +101,8 @@ class Writer {
   std::optional<Heartbeat> heartbeat_;  // Without what is in the next.
   std::map<BarrierId, Waiting> waiting_;
   std::vector<std::string> hosts_;
+  bool placing_ = false;  // Their order is not known yet.
+  std::vector<std::string> disputed_;
   std::size_t buffer_records_ = 0;
   std::size_t batch_records_ = 0;
   std::map<BarrierId, Outgoing> logs_;
