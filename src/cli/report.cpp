@@ -31,6 +31,11 @@ Action define_report(CLI::App& command) {
     umask(S_IRWXG | S_IRWXO);  // It tells what the store does, which is its owner's alone.
     std::ofstream file(path);
     if (!file) throw BadInput(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
+    // One that was there keeps its mode. A device or a pipe is none of this command's business.
+    if (std::filesystem::is_regular_file(path)) {
+      using std::filesystem::perms;
+      std::filesystem::permissions(path, perms::owner_read | perms::owner_write);
+    }
     if (!(file << html << std::flush)) {
       throw std::system_error(errno, std::generic_category(), "cannot write " + path);
     }

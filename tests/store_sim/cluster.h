@@ -48,6 +48,7 @@ class CollectorProcess : public Process {
   bool recovered();
 
   FakeDisk disk;
+  std::vector<std::string> slot_hosts;  // As its list names them, if any are shared.
 
  private:
   void step() override;

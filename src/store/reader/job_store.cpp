@@ -25,7 +25,7 @@ std::string JobStore::host_of(Slot slot) {
   if (!copy(slot).host().empty()) return copy(slot).host();
   const std::string& next = copies_[(raw(slot) + 1) % kReplicas].host();
   const std::string& last = copies_[(raw(slot) + 2) % kReplicas].host();
-  if (manifest_ && manifest_->run.info.hosts.size() == 1) return manifest_->run.info.hosts[0].name;
+  if (manifest_ && manifest_->run.info.hosts.size() == 1) return std::max(next, last);
   if (twins() == 0 && !next.empty() && next == last) return next;
   if ((twins() >> raw(slot) & 1) == 0) return fmt::format("that of collector {}", raw(slot));
   const std::string& twin = slot == Slot{1} ? next : last;

@@ -72,6 +72,10 @@ class Verifier {
     poll.within(kLagLimit, [&] { return std::ranges::none_of(poll.voters(), behind); });
     for (const Poll::Voter& voter : poll.voters()) {
       if (behind(voter)) note(voter.slot, Flaw::Kind::behind, extent_of(voter).end);
+      // Otherwise reading the entries shows it.
+      if (furthest.end == log_.info.first && voter.reply && !voter.reply->problem.empty()) {
+        note(voter.slot, Flaw::Kind::damaged, furthest.end, voter.reply->problem);
+      }
     }
     return furthest;
   }

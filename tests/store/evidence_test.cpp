@@ -1,0 +1,151 @@
+// Where copies go, who may write a log, and what it takes to delete a run or to call it incomplete.
+#include <gtest/gtest.h>
+
+#include "cluster.h"
+#include "store/reader/admin.h"
+#include "store/reader/catalogue.h"
+
+namespace lastin {
+namespace {
+
+using store_sim::WriterProcess;
+
+class Site : public store_sim::Cluster {
+ public:
+  Site(std::uint64_t seed, const std::vector<std::string>& slot_hosts)
+      : Cluster(seed, slot_hosts.size()) {
+    hosts = slot_hosts;
+    for (store_sim::CollectorProcess& collector : collectors) {
+      collector.slot_hosts = slot_hosts;
+      collector.start();
+    }
+    pass(2 * kSecond);
+  }
+
+  void pass(Nanos length_ns) { network.run(network.now() + length_ns); }
+  Reader& reader() { return reader_; }
+  std::unique_ptr<Channel> channel() { return connect(place_); }
+
+  static void record(WriterProcess& root, BarrierId barrier, const BarrierInfo& info) {
+    root.writer.open(barrier, info);
+    root.writer.drop(barrier, {}, 1, std::to_string(raw(info.root)));
+    root.writer.seal();
+    root.step();
+  }
+
+  const RunInfo run{RunId{1}, "run", 0, 4, {{"host"}}};
+
+ private:
+  store_sim::Place place_ = new_place();
+  Reader reader_{[this] { return channel(); }};
+};
+
+TEST(Evidence, CopiesAreOnThreeHostsWhateverTheOrderOfTheRunsList) {
+  const std::vector<std::string> hosts{"a", "a", "b", "b", "c", "c"};
+  Site site(1, hosts);
+  site.hosts = {"a", "b", "c", "a", "b", "c"};
+  WriterProcess& root = site.add_writer(site.run, 10);
+  for (std::uint64_t id = 0; id < 20; ++id) Site::record(root, BarrierId{id}, {std::to_string(id)});
+  site.pass(kSecond);
+  EXPECT_EQ(root.writer.delivery().dropped, 20U);
+  for (const Progress& log : site.reader().barriers(site.run.id).items) {
+    EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
+  }
+}
+
+TEST(Evidence, RecordsThatNoCollectorSawAreRecoveredOntoThreeHosts) {
+  const std::vector<std::string> hosts{"a", "a", "b", "b", "c", "c"};
+  Site site(1, hosts);
+  Writer cut_off(site.run, NodeId{0}, {"a", "b", "c", "a", "b", "c"}, 10);
+  for (std::uint64_t id = 0; id < 20; ++id) cut_off.open(BarrierId{id}, {std::to_string(id)});
+  cut_off.close_all();
+  recover(*site.channel(), cut_off.spool());
+  const std::vector<Progress> logs = site.reader().barriers(site.run.id).items;
+  EXPECT_EQ(logs.size(), 20U);
+  for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
+}
+
+TEST(Evidence, TwoCopiesOnOneOfTwoHostsAreNotSaved) {
+  Site site(1, {"a", "a", "b"});
+  site.collectors[2].die();
+  WriterProcess& root = site.add_writer(site.run, 10);
+  Site::record(root, BarrierId{1}, {"step"});
+  site.pass(kSecond);
+  EXPECT_EQ(root.writer.delivery().dropped, 0U);
+  const Log log = site.reader().find_barrier(site.reader().find_run("run"), "step");
+  EXPECT_THROW(site.reader().entry(log, {}), Unsure);
+  site.collectors[2].start();
+  site.pass(2 * kSecond);
+  EXPECT_EQ(root.writer.delivery().dropped, 1U);
+}
+
+TEST(Evidence, OfTwoRootsWithOneNameOneIsRefusedAndNoLostDiskChangesTheRecord) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed, {"a", "b", "c"});
+    for (const std::uint32_t node : {0, 2}) {
+      Site::record(site.add_writer(site.run, 10), BarrierId{1},
+                   {"row", NodeSet::of_range(NodeId{node}, NodeId{node + 1}), NodeId{node}});
+    }
+    site.pass(2 * kSecond);
+    EXPECT_EQ(site.writers[0].writer.take_disputed().size() +
+                  site.writers[1].writer.take_disputed().size(),
+              1U);
+    for (WriterProcess& root : site.writers) root.die();
+    const auto read = [&] {
+      return site.reader().entry(site.reader().find_barrier(site.reader().find_run("run"), "row"),
+                                 {});
+    };
+    const std::optional<Entry> before = read();
+    ASSERT_TRUE(before);
+    for (store_sim::CollectorProcess& collector : site.collectors) {
+      collector.die();
+      collector.disk.rows().clear();
+      collector.start();
+      site.pass(3 * kSecond);
+      EXPECT_EQ(read(), before);
+    }
+  }
+}
+
+TEST(Evidence, ALiveRunIsNotDeletedHoweverSlowTheDisksAreAndADeadOneIs) {
+  for (const Nanos sync_ns : {kMilli, 700 * kMilli, 2 * kSecond}) {
+    SCOPED_TRACE(sync_ns);
+    Site site(1, {"a", "b", "c"});
+    WriterProcess& root = site.add_writer(site.run, 10);
+    Site::record(root, BarrierId{1}, {"step"});
+    site.pass(kSecond);
+    const store_sim::Network::Deliver deliver = site.network.deliver;
+    site.network.deliver = [&](Slot slot, const Request& request, const auto& respond) {
+      site.network.after(is_query(request) ? 0 : sync_ns, [=] { deliver(slot, request, respond); });
+    };
+    for (int tries = 0; tries < 5; ++tries)
+      EXPECT_THROW(delete_run(*site.channel(), site.run), BadInput);
+    root.die();
+    site.pass(sync_ns + 10 * kMilli);
+    delete_run(*site.channel(), site.run);
+    EXPECT_TRUE(site.reader().runs().items.empty());
+  }
+}
+
+TEST(Evidence, WithTwoCollectorsAwayNothingIsDeletedOrCalledIncomplete) {
+  Site site(1, {"a", "b", "c"});
+  WriterProcess& root = site.add_writer(site.run, 10);
+  root.writer.open(BarrierId{1}, {"step"});
+  root.writer.drop(BarrierId{1}, {}, 1, "");
+  root.writer.close(BarrierId{1}, "");
+  root.step();
+  site.pass(kSecond);
+  root.die();
+  ASSERT_EQ(publish(*site.channel(), {site.run, kNodesExited}, kSecond), "");
+  site.pass(2 * kSecond);
+  for (const std::size_t slot : {0, 1}) site.collectors[slot].die();
+  const Progress progress = site.reader().barriers(site.run.id).items.at(0);
+  EXPECT_NE(progress.doubt, "");
+  EXPECT_EQ(progress.incomplete, "");
+  EXPECT_EQ(progress.pending, 0U);
+  EXPECT_THROW(delete_run(*site.channel(), {RunId{2}, "unseen"}), Unsure);
+}
+
+}  // namespace
+}  // namespace lastin

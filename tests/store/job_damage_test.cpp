@@ -1,0 +1,219 @@
+// Seeded damage to the files of a job that has saved its records.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "net/small_file.h"
+#include "store/collector/collector.h"
+#include "store/collector/rows.h"
+#include "store/reader/catalogue.h"
+#include "store/reader/job_repair.h"
+#include "store/reader/store.h"
+#include "store/reader/verify.h"
+
+namespace lastin {
+namespace {
+
+namespace fs = std::filesystem;
+
+enum class Harm : std::uint8_t { bit, block, cut, cut_between_commits, emptied, removed };
+
+class EndedJob {
+ public:
+  static constexpr std::uint64_t kEntries = 24;
+
+  // With `one_lost`, the last collector is killed after a quarter of the entries.
+  EndedJob(std::uint64_t seed, int hosts, bool one_lost) : random_(seed) {
+    run_.hosts.resize(hosts);
+    folder_.make({{run_}, hosts == 2 ? kTwinSlots : 0});
+    // The larger ones make files with indexes.
+    const std::size_t most_bytes = seed % 2 == 0 ? 400 : 12'000;
+    for (Generation first{}; entries_.size() < kEntries; ++first) {
+      Entry& entry = entries_.emplace_back(Entry{EntryKind::totals, first});
+      entry.bytes.resize(1 + random_() % most_bytes);
+      for (char& byte : entry.bytes) byte = static_cast<char>(random_());
+    }
+    entries_.push_back({EntryKind::closing, Generation{kEntries}});
+    for (const Slot slot : all_slots(kReplicas)) {
+      record(slot, std::to_string(std::min<int>(raw(slot), hosts - 1)),
+             one_lost && slot == Slot{2});
+    }
+  }
+  ~EndedJob() { fs::remove_all(store_.dir); }
+
+  void damage(Slot slot, Harm harm) {
+    const fs::path file = folder_.disk(slot);
+    std::string bytes = get_file(file);
+    const std::size_t at = random_() % bytes.size();
+    const std::vector<std::uint64_t>& commits = commits_[raw(slot)];
+    if (harm == Harm::bit) bytes[at] = static_cast<char>(bytes[at] ^ 1 << random_() % 8);
+    if (harm == Harm::block)
+      std::fill_n(&bytes[at], std::min<std::size_t>(512, bytes.size() - at), 0);
+    if (harm == Harm::cut) bytes.resize(at);
+    if (harm == Harm::cut_between_commits) bytes.resize(commits[at % (commits.size() - 1)]);
+    put_file(file, harm == Harm::emptied ? "" : bytes);
+    if (harm == Harm::removed) fs::remove(file);
+  }
+
+  // The entries that some file still has a whole row of, as well as a row that says they were
+  // stored.
+  [[nodiscard]] std::set<std::uint64_t> whole_entries() const {
+    std::set<std::uint64_t> whole;
+    std::uint64_t known_to = 0;
+    for (const Slot slot : all_slots(kReplicas)) {
+      const std::string bytes = get_file(folder_.disk(slot));
+      for (const auto& [change, row] : rows_[raw(slot)]) {
+        if (bytes.compare(std::min(row.at, bytes.size()), change.size(), change) != 0) continue;
+        known_to = std::max(known_to, row.log_end);
+        whole.insert(row.entries.begin(), row.entries.end());
+      }
+    }
+    whole.erase(whole.lower_bound(known_to), whole.end());
+    return whole;
+  }
+
+  void expect_to_read(const std::set<std::uint64_t>& whole) const {
+    const auto reader = open_store({store_.dir});
+    // Being unsure takes a while, so only some of the lost ones are asked for.
+    int lost = 0;
+    for (std::uint64_t index = kEntries; index-- > 0;) {
+      if (!whole.contains(index) && ++lost > 1) continue;
+      try {
+        EXPECT_EQ(reader->entry(log_, Generation{index}), entries_[index]) << "entry " << index;
+      } catch (const Unsure& unsure) {
+        EXPECT_FALSE(whole.contains(index)) << "entry " << index << ": " << unsure.what();
+      }
+    }
+  }
+
+  void repair() const { repair_job(store_, run_.id); }
+  [[nodiscard]] std::uint32_t good_copies() const {
+    StoreChannel channel(store_);
+    Unreachable unreachable;
+    return verify(channel, log_, unreachable).copies;
+  }
+  [[nodiscard]] Progress progress() const { return open_store({store_.dir})->progress(log_); }
+  [[nodiscard]] const JobFolder& folder() const { return folder_; }
+  [[nodiscard]] Listing<Run> runs() const { return open_store({store_.dir})->runs(); }
+
+ private:
+  struct StoredRow {
+    std::size_t at = 0;
+    std::vector<std::uint64_t> entries;
+    std::uint64_t log_end = 0;
+  };
+
+  void record(Slot slot, const std::string& host, bool killed) {
+    AppendDisk disk(folder_.disk(slot), Disk::Access::write);
+    Collector collector(disk, {kFormatVersion, slot, kReplicas, host}, {}, {});
+    for (const Entry& entry : std::span(entries_).first(killed ? kEntries / 4 : entries_.size())) {
+      const Request write = Write{{{run_}}, {{log_, {entry}}}};
+      collector.serve({&write, 1}, {});
+      commits_[raw(slot)].push_back(disk.size_bytes());
+      note_rows(slot, disk);
+    }
+    const std::string bytes = get_file(folder_.disk(slot));
+    for (auto& [change, row] : rows_[raw(slot)]) row.at = bytes.find(change);
+    if (!killed) folder_.leave_footprint(slot, disk.size_bytes(), 1);
+  }
+
+  void note_rows(Slot slot, Disk& disk) {
+    for (const Row& row : disk.scan("", "\xff")) {
+      ByteWriter change;
+      change.u8(0);
+      change.text(row.key);
+      change.text(row.value);
+      const auto [stored, is_new] = rows_[raw(slot)].try_emplace(change.str());
+      if (is_new && row.key[0] == rows::kLog) {
+        stored->second.log_end = raw(Archive(disk).replica(log_.id).items.at(0).extent.end);
+      } else if (is_new && row.key[0] == rows::kEntries) {
+        const auto entries = rows::decode<std::vector<Entry>>(row.key, row.value);
+        for (const Entry& entry : entries.value())
+          stored->second.entries.push_back(raw(entry.first));
+      }
+    }
+  }
+
+  std::mt19937_64 random_;
+  const StoreFolder store_{testing::TempDir() + "lastin-damage-" + std::to_string(getpid())};
+  RunInfo run_{RunId{7}, "run"};
+  const Log log_{{run_.id, BarrierId{1}}, totals_log_of(NodeId{0}), {Slot{0}, Slot{1}, Slot{2}}};
+  const JobFolder folder_ = JobFolder::of(store_.dir, run_.id);
+  std::vector<Entry> entries_;
+  std::array<std::vector<std::uint64_t>, kReplicas> commits_;     // The file's size after each.
+  std::array<std::map<std::string, StoredRow>, kReplicas> rows_;  // By their bytes in the file.
+};
+
+TEST(JobDamage, WhatIsWholeAnywhereIsReadBeforeAndAfterARepairAndNothingTurnsPending) {
+  const char* const more = std::getenv("LASTIN_SEEDS");
+  const std::uint64_t seeds = more != nullptr ? std::stoull(more) : 54;
+  const std::set<std::uint64_t> all = EndedJob(0, 3, false).whole_entries();
+  for (std::uint64_t seed = 0; seed < seeds; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    EndedJob job(random(), 1 + static_cast<int>(seed % 3), seed / 3 % 2 == 1);
+    const std::uint64_t first = random();
+    for (std::uint64_t copy = 0; copy <= seed / 6 % 3; ++copy) {
+      job.damage(static_cast<Slot>((first % 3 + copy) % 3), static_cast<Harm>(random() % 6));
+    }
+    const std::set<std::uint64_t> whole = job.whole_entries();
+    job.expect_to_read(whole);
+    job.repair();
+    job.expect_to_read(whole);
+    if (whole == all) {
+      EXPECT_EQ(job.good_copies(), kReplicas);
+    } else if (job.good_copies() == kReplicas) {
+      job.expect_to_read(all);
+    }
+  }
+}
+
+TEST(JobDamage, ARepairKeepsTheCountOfHosts) {
+  for (const int hosts : {1, 2, 3}) {
+    for (const Slot slot : all_slots(kReplicas)) {
+      EndedJob job(0, hosts, false);
+      job.damage(slot, Harm::removed);
+      job.repair();
+      EXPECT_EQ(job.progress().hosts, hosts);
+    }
+  }
+}
+
+TEST(JobDamage, ACollectorThatWasLostEarlyIsNoCopy) {
+  EXPECT_EQ(EndedJob(0, 3, true).progress().copies, 2U);
+}
+
+TEST(JobDamage, ADamagedAdditionIsMended) {
+  const EndedJob job(0, 3, false);
+  put_file(job.folder().dir / "collector-1.added-0", "damaged");
+  EXPECT_EQ(job.good_copies(), 2U);
+  job.repair();
+  EXPECT_EQ(job.good_copies(), 3U);
+}
+
+TEST(JobDamage, TheNoteAndTheHostsOutliveAFlippedBit) {
+  const EndedJob job(0, 3, false);
+  Manifest manifest = job.folder().manifest().value();
+  manifest.run.note = "node 1 was killed";
+  job.folder().put(manifest);
+  std::string bytes = get_file(job.folder().manifest_file());
+  bytes[20] ^= 1;
+  put_file(job.folder().manifest_file(), bytes);
+  EXPECT_EQ(job.runs().items.at(0).note, manifest.run.note);
+  EXPECT_EQ(job.folder().manifest().value().run.info.hosts.size(), 3U);
+  EXPECT_TRUE(job.folder().manifest().value().damaged);
+  job.repair();
+  EXPECT_FALSE(job.folder().manifest().value().damaged);
+}
+
+TEST(JobDamage, AFolderThatCannotBeReadPutsTheListOfRunsInDoubt) {
+  const EndedJob job(0, 3, false);
+  const fs::path loop = JobFolder::of(job.folder().dir.parent_path(), RunId{8}).dir;
+  fs::create_symlink(loop, loop);
+  const Listing<lastin::Run> runs = job.runs();
+  EXPECT_EQ(runs.items.size(), 1U);
+  EXPECT_NE(runs.doubt.find(loop.string()), std::string::npos) << runs.doubt;
+}
+
+}  // namespace
+}  // namespace lastin
