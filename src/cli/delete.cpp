@@ -19,7 +19,7 @@ struct DeleteOptions {
 
 // One that has lost its name goes by "@ID", as `verify` shows it.
 RunInfo find_doomed(const Reader::Connect& connect, const std::string& selector) try {
-  return Reader(connect).find_run(selector).info;
+  return choose_run(Reader(connect).runs(), selector).info;
 } catch (const NotFound&) {
   for (const LogId log : find_nameless(*connect())) {
     if (selector == "@" + to_hex(log.run)) return {log.run};

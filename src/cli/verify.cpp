@@ -75,6 +75,14 @@ VerifyResult verify_until_mended(Channel& channel, const Log& log, Unreachable& 
   return result;
 }
 
+Catalogue read_names(Channel& channel, RunId run, bool until_mended) {
+  for (int left = until_mended ? 10 : 0;; --left) {
+    Catalogue catalogue = read_catalogue(channel, run, kShortWait);
+    if (left == 0 || catalogue.damaged_hosts.empty()) return catalogue;
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  }
+}
+
 // For as long as each goes on storing what it had missed.
 void await_catching_up(Channel& channel) {
   constexpr Nanos kStallLimit = 20 * kSecond;
@@ -121,17 +129,29 @@ int run_verify(const VerifyOptions& options) {
   Unreachable absent;
   std::array<std::size_t, kFlawWords.size()> flaws{};
   std::set<std::string> badly_placed;
+  std::exception_ptr unmended;  // One job must not keep the later ones from their repair.
   for (const Run& run : runs.items) {
+    std::vector<std::string> damaged_names;
     if (const JobFolder job = JobFolder::of(store.dir, run.info.id);
         options.store.collectors.empty() && job.exists()) {
-      if (options.repair) repair_job(store, run.info.id);
-      if (const std::optional<Manifest> manifest = job.manifest(); !manifest || manifest->damaged) {
-        fmt::print(stderr, "lastin: {} is damaged\n",
-                   query::printable(job.manifest_file().string()));
-        ++flaws[raw(Flaw::Kind::damaged)];
+      try {
+        if (options.repair) repair_job(store, run.info.id);
+        if (const std::optional<Manifest> manifest = job.manifest();
+            !manifest || manifest->damaged) {
+          damaged_names.push_back(job.manifest_file());
+        }
+      } catch (const std::runtime_error&) {
+        if (!unmended) unmended = std::current_exception();
       }
     }
-    const Catalogue catalogue = read_catalogue(*channel, run.info.id);
+    const Catalogue catalogue = read_names(*channel, run.info.id, options.repair);
+    for (const Slot slot : catalogue.damaged_hosts) {
+      damaged_names.push_back(
+          fmt::format("the list of run {}'s hosts on {}", run.selector, channel->name(slot)));
+    }
+    for (const std::string& name : damaged_names)
+      fmt::print(stderr, "lastin: {} is damaged\n", query::printable(name));
+    flaws[raw(Flaw::Kind::damaged)] += damaged_names.size();
     if (runs.doubt.empty()) runs.doubt = catalogue.doubt;
     for (const auto& [id, quorum] : catalogue.logs) {
       const VerifyResult result =
@@ -149,6 +169,7 @@ int run_verify(const VerifyOptions& options) {
         "lastin: run {} has barriers whose copies share a host, though there are enough hosts\n",
         query::printable(run));
   }
+  if (unmended) std::rethrow_exception(unmended);
   if (const std::string lost = describe_nameless(*channel, runs, !options.run.empty());
       !lost.empty()) {
     throw std::runtime_error(fmt::format(

@@ -1,11 +1,29 @@
 #include "net/stream_server.h"
 
+#include <netinet/tcp.h>
+
+#include <utility>
+
 namespace lastin {
 namespace {
 
 constexpr std::size_t kMaxUnproved = 512;
 constexpr std::size_t kMaxClients = 8192;
 constexpr int kIdleMs = 300'000;
+
+// The kernel of a process that is only stopped answers these.
+void probe_while_idle(int socket) {
+  const int on = 1;
+  const int seconds = 2;
+  const int probes = 4;
+  setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof seconds);
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof seconds);
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPCNT, &probes, sizeof probes);
+  // They are not sent while a reply is unacknowledged.
+  const int limit_ms = 1000 * seconds * (1 + probes);
+  setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &limit_ms, sizeof limit_ms);
+}
 
 }  // namespace
 
@@ -41,11 +59,14 @@ void StreamServer::admit(Stream stream) {
 }
 
 void StreamServer::converse(Stream& stream) {
-  for (;;) {
+  Held held;
+  for (bool probing = false;;) {
     while (const std::optional<std::string> request = stream.pump())
-      stream.send(handler_(*request));
+      stream.send(handler_(*request, held));
+    if (held && !std::exchange(probing, true)) probe_while_idle(stream.fd());
     std::array watched{stop_.watch(), pollfd{stream.fd(), stream.events(), 0}};
-    if (::poll(watched.data(), watched.size(), kIdleMs) == 0 || watched[0].revents != 0) return;
+    if (::poll(watched.data(), watched.size(), held ? -1 : kIdleMs) == 0 || watched[0].revents != 0)
+      return;
   }
 }
 

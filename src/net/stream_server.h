@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <list>
+#include <memory>
 #include <thread>
 
 #include "net/stream_acceptor.h"
@@ -14,7 +15,10 @@ namespace lastin {
 class StreamServer {
  public:
   // Gives the reply. It is called from many threads; if it throws, that connection is closed.
-  using Handler = std::function<std::string(std::string_view request)>;
+  // What it puts into `held` is kept until the connection ends. That is then never closed for being
+  // idle, but only once the other end's process or host is gone.
+  using Held = std::shared_ptr<void>;
+  using Handler = std::function<std::string(std::string_view request, Held& held)>;
 
   // `listener` stays the caller's.
   StreamServer(const Fd& listener, std::string key, std::size_t max_request_bytes, Handler handler);

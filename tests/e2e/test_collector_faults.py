@@ -111,7 +111,9 @@ def test_nothing_is_lost_to_a_cut_cable_and_then_a_crash(lastin):
         yield
         far.ip("link set cable up")
 
-    places = [(near, near.address), (far, far.address), (near, near.address)]
+    # A third host, since two copies on one would not be saved.
+    near.ip("address add 10.9.0.3/24 dev cable")
+    places = [(near, near.address), (far, far.address), (near, "10.9.0.3")]
     survive(near, Collectors(near, places=places).start().ready(), cut_off)
 
 

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <cstring>
+#include <utility>
 
 #include "net/small_file.h"
 #include "store/collector/rows.h"
@@ -142,6 +143,7 @@ class AppendDisk::Frames {
 
 AppendDisk::AppendDisk(std::filesystem::path file, Access access) : path_(std::move(file)) {
   open_file(access == Access::write ? O_RDWR : O_RDONLY);
+  inode_ = inode_of(file_);
   take_frames();
   if (access == Access::read) return;
   // After a failed sync, the kernel may take the last frame for written although it is not.
@@ -174,10 +176,9 @@ void AppendDisk::open_file(int flags) {
 }
 
 bool AppendDisk::refresh() {
-  const Fd before = std::move(file_);
   open_file(O_RDONLY);
-  if (inode_of(before) == inode_of(file_) &&
-      (end_ == kHeaderBytes || Frames(*this).size() >= end_)) {
+  const ino_t before = std::exchange(inode_, inode_of(file_));
+  if (before == inode_ && (end_ == kHeaderBytes || Frames(*this).size() >= end_)) {
     return take_frames();
   }
   // A repair has replaced it, or it has been cut short.
@@ -259,6 +260,7 @@ std::string AppendDisk::index() const {
 }
 
 std::string AppendDisk::read_file(Place place) {
+  if (!file_) open_file(O_RDONLY);
   std::string bytes(place.size, '\0');
   std::size_t done = 0;
   while (done < bytes.size()) {

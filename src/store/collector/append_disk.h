@@ -36,6 +36,8 @@ class AppendDisk final : public Disk {
 
   // Changes in memory are rolled back if there is anything new.
   bool refresh() override;
+  // For one that reads. It opens the file again when it needs to.
+  void close_file() { file_ = {}; }
 
   std::optional<std::string> get(std::string_view key) override;
   std::optional<Row> last(std::string_view from, std::string_view end) override;
@@ -73,6 +75,7 @@ class AppendDisk final : public Disk {
 
   std::filesystem::path path_;
   Fd file_;
+  ino_t inode_ = 0;  // Of the file that places_ describes.
   Places places_;
   std::uint64_t end_ = kHeaderBytes;  // Of the last whole frame,
   std::uint64_t last_at_ = end_;      // and its start.

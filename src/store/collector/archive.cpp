@@ -81,6 +81,12 @@ std::optional<std::vector<HostInfo>> Archive::hosts(RunId run) {
   return codec::decode<std::vector<HostInfo>>(*bytes);
 }
 
+bool Archive::has_damaged_hosts(RunId run) {
+  const std::string key = prefix_of(rows::kHosts, run);
+  const std::optional<std::string> value = disk_.get(key);
+  return value && !without_checksum(key, *value);
+}
+
 void Archive::put(const RunFacts& run) {
   rows::put(disk_, prefix_of(rows::kRun, run.info.id), codec::encode(run));
 }
@@ -97,13 +103,13 @@ void Archive::erase_logs(RunId run) {
   }
 }
 
-bool Archive::erase_some(RunId run) {
+bool Archive::erase_some(RunId run, std::size_t most_bytes) {
   constexpr std::size_t kLeastBytesARow = 1024;
   std::size_t bytes = 0;
   for (const char table : {rows::kEntries, rows::kSummary}) {
     const std::string prefix = prefix_of(table, run);
     std::string end = rows::past(prefix);
-    while (bytes < kCarryBytes) {
+    while (bytes < most_bytes) {
       std::optional<Row> row = disk_.last(prefix, end);
       if (!row || row->key >= end || row->key < prefix) break;
       disk_.erase(row->key, end);

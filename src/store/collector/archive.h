@@ -18,6 +18,8 @@ inline constexpr std::uint32_t kFormatVersion = 2;
 // The problem in the answers from a disk that has the loss mark.
 inline constexpr const char* kLostRows = "its disk was damaged, and it has not caught up since";
 
+inline constexpr const char* kDamagedHosts = "the names of the run's hosts are damaged";
+
 struct Identity {
   std::uint32_t format = kFormatVersion;
   Slot slot{};
@@ -58,12 +60,13 @@ class Archive {
   // Runs come without their hosts, which are many and seldom needed.
   Scan<RunFacts> runs(std::optional<RunId> only = {});
   std::optional<std::vector<HostInfo>> hosts(RunId run);
+  bool has_damaged_hosts(RunId run);
   void put(const RunFacts& run);
   void put_hosts(const RunInfo& run);
   // Takes a deleted run's hosts and logs out of the catalogue. Its own row stays, as the mark.
   void erase_logs(RunId run);
-  // Erases about a megabyte of its entries and summaries. Returns whether there were any.
-  bool erase_some(RunId run);
+  // Erases about so much of its entries and summaries. Returns whether there were any.
+  bool erase_some(RunId run, std::size_t most_bytes);
 
   Scan<Replica> replicas(std::optional<RunId> of = {});
   Scan<Replica> replica(LogId log);

@@ -33,6 +33,8 @@ void answer_list(Archive& archive, const List& list, Reply& reply) {
   if (!list.run) return;
   for (RunFacts& run : reply.runs) {
     run.info.hosts = archive.hosts(run.info.id).value_or(std::vector<HostInfo>());
+    if (run.info.hosts.empty() && archive.has_damaged_hosts(run.info.id))
+      reply.problem = kDamagedHosts;
   }
   for (Replica& replica : take(archive.replicas(list.run), reply)) {
     reply.slices.push_back({std::move(replica.log), std::move(replica.extent)});

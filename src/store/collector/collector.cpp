@@ -153,6 +153,7 @@ Reply Collector::query(const Request& request, Disk& view, const Overdue& overdu
   }
   if (!reply.problem.empty()) {
     suspect_catalogue_ = true;
+    suspect_hosts_ = suspect_hosts_ || reply.problem == kDamagedHosts;
     if (const auto* read = std::get_if<Read>(&request)) {
       for (const ReadRange& want : read->ranges) suspect(want.log, want.from);
     }
@@ -245,6 +246,7 @@ void Collector::maintain(const Maintenance::Clock& clock) {
   std::unique_lock lock(mutex_);
   const std::set<Spot> suspects = std::exchange(suspects_, {});
   const bool suspect_catalogue = std::exchange(suspect_catalogue_, false);
+  if (std::exchange(suspect_hosts_, false)) peers_.list_again();
   lock.unlock();
 
   const bool done = transact([&] {

@@ -37,6 +37,9 @@ class Collector {
   [[nodiscard]] bool has_maintenance() const {
     return index_.has_maintenance() && problem_.empty();
   }
+  [[nodiscard]] bool has_failed_maintenance() const {
+    return index_.has_maintenance() && !problem_.empty();
+  }
 
   // For one of three that is about to end: it holds logs, all of them closed, and no peer needs
   // them from it.
@@ -72,6 +75,7 @@ class Collector {
   CollectorState state_;
   std::set<Spot> suspects_;
   bool suspect_catalogue_ = false;
+  bool suspect_hosts_ = false;
   bool marked_ = index_.has_loss_mark();
 };
 

@@ -79,7 +79,7 @@ Daemon::Instance::Instance(const Daemon& daemon)
       peer_troubles_(channel_.slots()),
       views_(kQueriesAtOnce),
       server_(daemon.listener_, daemon.config_.key, kMaxRequestBytes,
-              [this](std::string_view message) { return handle(message); }) {}
+              std::bind_front(&Instance::handle, this)) {}
 
 std::unique_ptr<Disk> Daemon::Instance::open_disk(Disk::Access access) const {
   const std::filesystem::path& dir = daemon_.config_.dir;
@@ -111,7 +111,17 @@ bool Daemon::Instance::can_wait(const Request& request) const {
          !write->parcels.empty() && std::ranges::none_of(write->parcels, closes);
 }
 
-std::string Daemon::Instance::handle(std::string_view message) {
+// A run that is suspended sends nothing, but keeps its connections.
+void Daemon::Instance::add_connected_runs(Reply& inspection) {
+  std::set<RunId> runs;
+  const std::lock_guard lock(mutex_);
+  for (const std::weak_ptr<RunId>& connection : connected_) {
+    if (const auto run = connection.lock()) runs.insert(*run);
+  }
+  for (const RunId run : runs) inspection.heartbeats.push_back({{run, kLauncher}});
+}
+
+std::string Daemon::Instance::handle(std::string_view message, StreamServer::Held& held) {
   Request request = decode_request(message);
   if (is_query(request)) return encode(query(request));
   if (daemon_.in_job_ && is_of_another_job(request, daemon_.config_.dir))
@@ -123,11 +133,21 @@ std::string Daemon::Instance::handle(std::string_view message) {
   }
   std::unique_lock lock(mutex_);
   if (ended_) throw StreamError("the collector is stopping");
+  if (const auto* write = std::get_if<Write>(&request);
+      write != nullptr && write->heartbeat && !held) {
+    std::erase_if(connected_, [](const auto& connection) { return connection.expired(); });
+    const auto run = std::make_shared<RunId>(write->heartbeat->run);
+    connected_.push_back(run);
+    held = run;
+  }
+  const bool inspects = std::holds_alternative<Inspect>(request);
   requests_.push_back(std::move(request));
   std::future<Reply> reply = promises_.emplace_back().get_future();
   lock.unlock();
   wake();
-  return encode(reply.get());
+  Reply given = reply.get();
+  if (inspects) add_connected_runs(given);
+  return encode(given);
 }
 
 Reply Daemon::Instance::query(const Request& request) {
@@ -146,14 +166,15 @@ Reply Daemon::Instance::query(const Request& request) {
 
   try {
     if (!view) view = open_disk(Disk::Access::read);
+    Reply reply =
+        collector_.query(request, *view, [due] { return SocketChannel::steady_now() >= due; });
+    if (reply.shows_damage()) wake();
+    return reply;
   } catch (const DiskCorrupt&) {
     unreadable_ = true;
+    wake();
     throw;
   }
-  Reply reply =
-      collector_.query(request, *view, [due] { return SocketChannel::steady_now() >= due; });
-  if (reply.shows_damage()) wake();
-  return reply;
 }
 
 // This process may share such a job's cores.

@@ -26,7 +26,8 @@ class Daemon::Instance {
   [[nodiscard]] std::unique_ptr<Disk> open_disk(Disk::Access access) const;
   [[nodiscard]] bool has_outlived_its_job();
   [[nodiscard]] bool can_wait(const Request& request) const;
-  std::string handle(std::string_view message);
+  std::string handle(std::string_view message, StreamServer::Held& held);
+  void add_connected_runs(Reply& inspection);
   Reply query(const Request& request);
   void look_for_mpi_job(const Request& request);
   // Gives whether there was anything.
@@ -63,6 +64,8 @@ class Daemon::Instance {
   std::vector<std::unique_ptr<Disk>> views_;  // Idle; each is opened on its first use.
   std::condition_variable view_returned_;
   Reply inspection_;
+  std::vector<std::weak_ptr<RunId>>
+      connected_;  // One for each connection that has brought a heartbeat.
 
   StreamServer server_;
 };

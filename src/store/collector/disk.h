@@ -48,7 +48,7 @@ class Disk {
   // Makes the writes so far durable, all or none. Other readers do not see them before.
   virtual void commit() = 0;
   virtual void roll_back() noexcept = 0;
-  // After commits that erased much: gives the space back now, if it can.
+  // Between transactions: gives back the space that it does not need, if it can.
   virtual void shrink() {}
 };
 

@@ -1,5 +1,6 @@
 #include "store/collector/in_job.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 
@@ -8,6 +9,8 @@
 
 #include "base/start.h"
 #include "net/address.h"
+#include "net/small_file.h"
+#include "net/sodium.h"
 #include "net/waker.h"
 #include "store/collector/append_disk.h"
 #include "store/collector/archive.h"
@@ -53,7 +56,36 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
   leave_footprint(folder, daemon.slot(), health.value_or(Health{}));
 }
 
-void serve_through_failures(Daemon& daemon) {
+bool is_lost_or_damaged(const std::filesystem::path& file) try {
+  if (!std::filesystem::exists(file)) return true;
+  const AppendDisk disk(file, Disk::Access::read);
+  return false;
+} catch (const DiskCorrupt&) {
+  return true;
+}
+
+// With an empty file that has the loss mark, which the collector then fills from its peers.
+bool replace_if_lost(const JobFolder& folder, Slot slot) try {
+  const std::filesystem::path file = folder.disk(slot);
+  const std::optional<Manifest> manifest = folder.manifest();
+  if (!manifest || manifest->run.deleted || !is_lost_or_damaged(file)) return false;
+  const std::filesystem::path draft = std::filesystem::path(file) += ".draft";
+  checked(Fd(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666)).get(), "open");
+  AppendDisk disk(draft, Disk::Access::write);
+  Archive(disk).set_loss_mark(true);
+  disk.commit();
+  if (std::filesystem::exists(file)) {
+    std::filesystem::rename(
+        file, std::filesystem::path(file) += fmt::format(".old-{:08x}", random_value<unsigned>()));
+  }
+  std::filesystem::rename(draft, file);
+  sync_names(file);
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+void serve_through_failures(Daemon& daemon, const JobFolder& folder) {
   const auto start = std::chrono::steady_clock::now();
   for (bool said = false;; std::this_thread::sleep_for(said ? 10 * kRetryPause : kRetryPause)) {
     try {
@@ -61,6 +93,7 @@ void serve_through_failures(Daemon& daemon) {
     } catch (const DiskFailure& failure) {
       const auto tried = std::chrono::steady_clock::now() - start;
       if (daemon.released() && tried >= kQuietFailure) return;
+      if (tried >= kQuietFailure && replace_if_lost(folder, daemon.slot())) continue;
       if (said || tried < kQuietFailure) continue;
       said = true;
       std::fprintf(stderr,
@@ -87,7 +120,7 @@ void run_in_job(DaemonConfig config) {
     const std::stop_callback wake(stop, [&] { ended.wake(); });
     show_status_until_released(daemon, folder, ended);
   });
-  serve_through_failures(daemon);
+  serve_through_failures(daemon, folder);
 }
 
 }  // namespace lastin

@@ -70,6 +70,10 @@ void Peers::hurry() {
   }
 }
 
+void Peers::list_again() {
+  for (Peer& peer : peers_) peer.cursor = 0;
+}
+
 std::vector<ReadRange> Peers::ranges(Slot slot, const std::set<Spot>& damage) {
   std::set<LogId> taken;
   for (const Peer& other : peers_) {

@@ -23,6 +23,8 @@ class Peers {
   void renew(Incarnation after);
   // A writer is ahead of this collector, so fetch without the usual pause.
   void hurry();
+  // Asks for all changes from the first, which brings each run's hosts again.
+  void list_again();
 
   // The next request for that peer, if one is due. `damage` is fetched too.
   std::optional<Request> ask(Slot slot, const std::set<Spot>& damage, LocalTime now);

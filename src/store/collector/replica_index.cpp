@@ -130,6 +130,9 @@ void ReplicaIndex::roll_back() {
   staged_mark_ = marked_;
   staged_runs_.clear();
   staged_replicas_.clear();
+  // The engine's log may be what has filled the disk.
+  disk_.shrink();
+  if (!unerased_.empty()) erase_bytes_ = std::max<std::size_t>(erase_bytes_ / 4, 1);
 }
 
 void ReplicaIndex::publish(const RunFacts& run) {
@@ -166,9 +169,11 @@ void ReplicaIndex::note_change(Subject subject) {
 }
 
 bool ReplicaIndex::erase_some() {
+  if (erase_bytes_ < kCarryBytes && has_erased_) disk_.shrink();
   for (; !unerased_.empty(); unerased_.erase(unerased_.begin())) {
-    if (archive().erase_some(*unerased_.begin())) return has_erased_ = true;
+    if (archive().erase_some(*unerased_.begin(), erase_bytes_)) return has_erased_ = true;
   }
+  erase_bytes_ = kCarryBytes;
   if (std::exchange(has_erased_, false)) disk_.shrink();
   return false;
 }

@@ -83,7 +83,9 @@ class ReplicaIndex {
   bool stored_mark_ = false;
   std::set<LogId> unsummarised_;
   std::set<RunId> unerased_;
-  bool has_erased_ = false;                   // Since the disk was last shrunk.
+  std::size_t erase_bytes_ =
+      kCarryBytes;           // At a time. It is less after a failure, as on a full disk.
+  bool has_erased_ = false;  // Since the disk was last shrunk.
   std::map<std::uint64_t, Subject> changes_;  // Each subject's latest change, by its number.
   std::map<Subject, std::uint64_t> change_numbers_;
   std::uint64_t last_change_ = 0;

@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sqlite3.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <thread>
+#include <utility>
 
 #include "net/small_file.h"
+#include "store/collector/folder.h"
 #include "store/collector/repair.h"
 #include "store/collector/rows.h"
 
@@ -29,15 +32,23 @@ std::uint64_t size_or_zero(const fs::path& path) {
   return absent ? 0 : size;
 }
 
-// SQLite reads a database through two files beside it. Collectors leave them there; if a copy has
-// lost them and they cannot be made, then nothing can be writing either.
-std::string uri_of(const fs::path& path) {
+// SQLite reads a database through locks and two files beside it. Collectors leave those there. If a
+// copy has lost them and they cannot be made, or it lies where there are no locks, then nothing can
+// be writing either.
+bool is_frozen(const fs::path& path) {
+  if (!lock_path(path.parent_path(), LOCK_SH | LOCK_NB) &&
+      (errno == ENOSYS || errno == ENOLCK || errno == EOPNOTSUPP)) {
+    return true;
+  }
+  return access(path.parent_path().c_str(), W_OK) != 0 &&
+         (access(with_suffix(path, "-wal").c_str(), R_OK) != 0 ||
+          access(with_suffix(path, "-shm").c_str(), R_OK) != 0);
+}
+
+std::string uri_of(const fs::path& path, bool frozen) {
   std::string uri = "file:";
   for (const unsigned char byte : fs::absolute(path).string()) uri += fmt::format("%{:02x}", byte);
-  const bool frozen = access(path.parent_path().c_str(), W_OK) != 0 &&
-                      size_or_zero(with_suffix(path, "-wal")) == 0 &&
-                      (access(with_suffix(path, "-wal").c_str(), R_OK) != 0 ||
-                       access(with_suffix(path, "-shm").c_str(), R_OK) != 0);
+  if (frozen && size_or_zero(with_suffix(path, "-wal")) > 0) return uri + "?vfs=unix-none";
   return frozen || path.filename() == kRepairedFile ? uri + "?immutable=1" : uri;
 }
 
@@ -65,14 +76,20 @@ SqliteDisk::SqliteDisk(const fs::path& dir, std::string_view file, Access access
     : path_(dir / file), access_(access) {
   const int mode =
       access == Access::write ? SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE : SQLITE_OPEN_READONLY;
+  const bool frozen = access == Access::read && is_frozen(path_);
   sqlite3* db = nullptr;
-  const int status = sqlite3_open_v2(uri_of(path_).c_str(), &db,
+  const int status = sqlite3_open_v2(uri_of(path_, frozen).c_str(), &db,
                                      mode | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, nullptr);
   db_.reset(db);
   check(status);
   sqlite3_busy_timeout(db, kBusyMs);
   int keep_side_files = 1;
   sqlite3_file_control(db, "main", SQLITE_FCNTL_PERSIST_WAL, &keep_side_files);
+  if (frozen) {
+    // The log's index is then kept in memory, and the log is left as it is.
+    sqlite3_db_config(db, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    execute("PRAGMA locking_mode = EXCLUSIVE");
+  }
   check_header();
   execute("PRAGMA cell_size_check = ON; PRAGMA cache_size = -512");
   if (access == Access::write) prepare_to_write();
@@ -263,8 +280,20 @@ void SqliteDisk::erase(std::string_view from, std::string_view end) {
 
 void SqliteDisk::commit() {
   if (sqlite3_get_autocommit(db_.get()) == 0) execute("COMMIT");
-  // What is synced to a file that has lost its name would be gone at the next start.
+  check_name();
+}
+
+// What is in a file that has lost its name would be gone at the next start.
+void SqliteDisk::check_name() const {
   if (moved()) throw DiskCorrupt(fmt::format("{} has been removed or replaced", path_.string()));
+}
+
+bool SqliteDisk::refresh() {
+  check_name();
+  std::error_code gone;
+  const fs::file_time_type now = fs::last_write_time(path_, gone);
+  if (std::exchange(written_at_, now) != now) sqlite3_db_release_memory(db_.get());
+  return false;
 }
 
 void SqliteDisk::roll_back() noexcept {

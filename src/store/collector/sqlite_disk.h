@@ -41,6 +41,8 @@ class SqliteDisk final : public Disk {
   // The file has been replaced or removed since it was opened.
   [[nodiscard]] bool moved() const;
 
+  // Throws DiskCorrupt if the file has moved, and forgets its cache if the file has been written.
+  bool refresh() override;
   std::optional<std::string> get(std::string_view key) override;
   std::optional<Row> last(std::string_view from, std::string_view end) override;
   std::vector<Row> scan(std::string_view from, std::string_view end) override;
@@ -61,6 +63,7 @@ class SqliteDisk final : public Disk {
   void check(int status) const;
   bool read_bytes(std::span<unsigned char> into, std::int64_t at);
   void check_header();
+  void check_name() const;
   void prepare_to_write();
   void execute(const char* sql);
   Statement prepare(const char* sql);
@@ -72,6 +75,7 @@ class SqliteDisk final : public Disk {
   std::filesystem::path path_;
   Access access_;
   std::chrono::steady_clock::time_point checkpointed_at_;
+  std::filesystem::file_time_type written_at_;
   std::unique_ptr<sqlite3, Close> db_;
   Statement get_;
   Statement last_;

@@ -50,7 +50,8 @@ struct Waiting {
   NodeSet missing;
 };
 
-// In a heartbeat, the run's launcher in place of a node.
+// In a heartbeat, in place of a node: the run's launcher, or any of its processes that is still
+// connected.
 inline constexpr NodeId kLauncher{~0U};
 
 // A writer's sign of life. Collectors keep it in memory only.

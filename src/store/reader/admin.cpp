@@ -107,9 +107,9 @@ void refuse_taken_name(Channel& channel, const std::string& name, std::optional<
   }
 }
 
-std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns,
-                    std::vector<Parcel> parcels) {
-  Poll poll(channel, Write{{run}, std::move(parcels)}, all_slots(channel.slots()));
+std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write) {
+  write.runs = {run};
+  Poll poll(channel, std::move(write), all_slots(channel.slots()));
   const auto has_it = [](const Poll::Voter& voter) {
     return voter.reply && voter.reply->problem.empty();
   };

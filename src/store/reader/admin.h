@@ -14,8 +14,8 @@ void refuse_taken_name(Channel& channel, const std::string& name, std::optional<
 
 // Gives the facts to the collectors, which pass them on. Returns an empty string once two have
 // them, or else, at the limit, what is wrong.
-std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns,
-                    std::vector<Parcel> parcels = {});
+// What `write` holds goes with them.
+std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write = {});
 
 // Removes the run's records for good, and frees its name. Unless it has a note, that takes
 // a second in which neither a writer nor its launcher is heard. Throws BadInput if one is, or

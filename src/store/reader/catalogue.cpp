@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "store/collector/archive.h"
+
 namespace lastin {
 namespace {
 
@@ -60,6 +62,7 @@ Catalogue catalogue_so_far(const Poll& poll) {
   std::map<LogId, const Slice*> fullest;
   for (const Poll::Voter& voter : poll.voters()) {
     if (!voter.reply) continue;
+    if (voter.reply->problem == kDamagedHosts) catalogue.damaged_hosts.insert(voter.slot);
     for (const RunFacts& run : voter.reply->runs) {
       RunFacts& merged = catalogue.runs.try_emplace(run.info.id, run).first->second;
       merged.merge(run);

@@ -13,7 +13,8 @@ namespace lastin {
 struct Catalogue {
   std::map<RunId, RunFacts> runs;  // Deleted ones too.
   std::map<LogId, Quorum> logs;
-  std::string doubt;  // Empty if nothing that has been saved can be missing.
+  std::set<Slot> damaged_hosts;  // Where the row with the run's hosts is.
+  std::string doubt;             // Empty if nothing that has been saved can be missing.
 };
 
 // Asks until all collectors but one are sure, since whatever is saved is on two. Then it waits up

@@ -73,7 +73,12 @@ std::optional<Reply> FolderChannel::write_disk(Slot slot, const Request& write) 
       Archive(disk).identity().value_or(Identity{kFormatVersion, slot, kReplicas, host_name()});
   Collector collector(disk, self, Incarnation{}, now());
   Reply reply = collector.serve({&write, 1}, now())[0];
-  while (collector.has_maintenance()) collector.maintain(SocketChannel::steady_now);
+  // After each failure it erases in smaller steps, which need less room.
+  for (int tries = 6; tries > 0; --tries) {
+    collector.defer_maintenance({});
+    if (collector.has_failed_maintenance()) collector.maintain(SocketChannel::steady_now);
+    while (collector.has_maintenance()) collector.maintain(SocketChannel::steady_now);
+  }
   reply.state = disk_state(slot, true, self.host);
   return reply;
 }

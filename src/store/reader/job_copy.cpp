@@ -55,7 +55,12 @@ std::string JobCopy::find_harm(bool changed) {
   Archive whole(*frames_);
   if (changed) catalogue_whole_.reset();
   if (last.life != Life::running && !catalogue_whole_) {
-    catalogue_whole_ = !whole.runs().damaged && !whole.replicas().damaged;
+    const Scan<RunFacts> runs = whole.runs();
+    const auto lacks_hosts = [&](const RunFacts& run) {
+      return whole.has_damaged_hosts(run.info.id);
+    };
+    catalogue_whole_ =
+        !runs.damaged && !whole.replicas().damaged && std::ranges::none_of(runs.items, lacks_hosts);
   }
   if (catalogue_whole_ == false) return fmt::format("the catalogue in {} is damaged", file);
   return whole.has_loss_mark() ? fmt::format("{} was damaged, and may have lost records", file)
@@ -109,6 +114,11 @@ void JobCopy::take_additions(const std::optional<Manifest>& manifest) {
   for (const auto& [id, replica] : index.replicas()) index.stage(replica.log, {});
   for (const Parcel& parcel : parcels) index.stage(parcel.log, parcel.entries);
   index.put_staged();
+}
+
+void JobCopy::close_files() {
+  if (frames_) frames_->close_file();
+  if (salvaged_) salvaged_->close_file();
 }
 
 void JobCopy::presume(const Log& log, const Extent& extent) {

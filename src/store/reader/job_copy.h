@@ -32,6 +32,7 @@ class JobCopy {
   [[nodiscard]] const std::vector<std::filesystem::path>& damaged_additions() const {
     return damaged_additions_;
   }
+  void close_files();
 
   // Until the next change, it counts as having held the log that far.
   void presume(const Log& log, const Extent& extent);

@@ -46,7 +46,6 @@ Extent JobStore::extent_in(Slot slot, const Log& log) {
 std::optional<Manifest> JobStore::manifest_from_rows() {
   for (JobCopy& one : copies_) {
     for (RunFacts& run : one.archive().runs().items) {
-      run.info.hosts = one.archive().hosts(run.info.id).value_or(std::vector<HostInfo>());
       if (JobFolder::of(folder_.dir.parent_path(), run.info.id).dir != folder_.dir) continue;
       return Manifest{std::move(run), twins(), true};
     }
@@ -64,6 +63,10 @@ void JobStore::gather() {
       const auto [known, is_new] = whole.logs.try_emplace(replica.log.id);
       if (!is_new && known->second.extent.end >= replica.extent.end) continue;
       known->second = {std::move(replica.log), std::move(replica.extent)};
+    }
+    if (whole.manifest && whole.manifest->run.info.hosts.empty()) {
+      RunInfo& run = whole.manifest->run.info;
+      run.hosts = one.archive().hosts(run.id).value_or(std::vector<HostInfo>());
     }
     logs_once_held = std::max(logs_once_held, one.footprint().value_or(Footprint{}).logs);
     if (one.problem().empty()) sound += state_of(one.slot()).is_needed() ? 2 : 1;

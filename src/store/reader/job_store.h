@@ -5,6 +5,8 @@
 // or may be cut short. It is then added to that slot, and counts as saved even if that fails.
 #pragma once
 
+#include <algorithm>
+
 #include "store/reader/job_copy.h"
 
 namespace lastin {
@@ -18,6 +20,8 @@ class JobStore {
   // Nobody can know that a collector has ended for good, so its file is left alone: facts go into
   // the manifest, and entries into files of their own. Throws std::runtime_error.
   Reply write(Slot slot, const Write& write);
+  // Until they are next needed, so that a reader that is idle holds no deleted run's space.
+  void close_files() { std::ranges::for_each(copies_, &JobCopy::close_files); }
 
   // All that the three slots know together.
   struct Whole {

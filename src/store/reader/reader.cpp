@@ -90,6 +90,11 @@ Run Reader::find_run(std::string_view selector) {
   }
   if (details.runs.empty()) throw Unsure("no collector that holds the run answers; try again");
   run.info.hosts = details.runs.begin()->second.info.hosts;
+  if (run.info.hosts.empty() && !details.damaged_hosts.empty()) {
+    throw Unsure(
+        fmt::format("the names of the hosts of run {} are damaged on every collector that answers",
+                    run.selector));
+  }
   return run;
 }
 

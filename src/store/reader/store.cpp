@@ -9,7 +9,6 @@
 #include "store/reader/admin.h"
 #include "store/reader/store_channel.h"
 #include "store/writer/spool_file.h"
-#include "store/writer/writer.h"
 
 namespace lastin {
 namespace {
@@ -57,9 +56,7 @@ struct Recording::State {
   std::vector<std::string> collectors;
   std::filesystem::path key_file;
   std::string key;
-  std::optional<RunId> begun;
-  std::unique_ptr<SocketChannel> heartbeats;
-  LocalTime heartbeat_due;
+  std::optional<SocketChannel> presence;  // Its connections show that the run is not over.
 
   bool may_use_local_collectors(const std::filesystem::path& program, Scope scope) try {
     if (scope == Scope::job) return false;
@@ -113,26 +110,9 @@ void Recording::check_name(const std::string& name) {
 void Recording::begin(const RunInfo& run) {
   refuse_taken_name(*state_->channel(), run.name, run.id, kStartLimit);
   if (state_->collectors.empty()) return;
-  SocketChannel sockets(state_->collectors, state_->key);
-  publish(sockets, {run}, state_->local ? kLocalStartLimit : kStartLimit);
-  state_->begun = run.id;
-}
-
-void Recording::keep_alive() {
-  State& state = *state_;
-  if (!state.begun) return;
-  // Not before this, since nodes are forked, and looking up a name takes a thread.
-  if (!state.heartbeats)
-    state.heartbeats = std::make_unique<SocketChannel>(state.collectors, state.key);
-  SocketChannel& channel = *state.heartbeats;
-  if (channel.now() >= state.heartbeat_due) {
-    state.heartbeat_due = channel.now() + kHeartbeatPeriod;
-    for (const Slot slot : all_slots(channel.slots())) {
-      if (!channel.busy(slot))
-        channel.send(slot, Write{.heartbeat = Heartbeat{*state.begun, kLauncher}});
-    }
-  }
-  channel.wait(channel.now());
+  state_->presence.emplace(state_->collectors, state_->key);
+  publish(*state_->presence, {run}, state_->local ? kLocalStartLimit : kStartLimit,
+          {.heartbeat = Heartbeat{run.id, kLauncher}});
 }
 
 bool Recording::leave_note(const RunInfo& run, const std::string& how,
@@ -147,7 +127,8 @@ bool Recording::leave_note(const RunInfo& run, const std::string& how,
   }
   std::vector<Parcel> waiting;
   for (Log& log : logs_in_spool_files(leftover_dir, run.id)) waiting.push_back({std::move(log)});
-  return publish(*state_->channel(), {run, how}, kNoteLimit, std::move(waiting)).empty();
+  return publish(*state_->channel(), {run, how}, kNoteLimit, {.parcels = std::move(waiting)})
+      .empty();
 } catch (const std::exception&) {
   return false;  // Without the note, readers say that the run's roots are silent.
 }

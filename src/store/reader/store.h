@@ -58,10 +58,8 @@ class Recording {
   // Throws BadInput if a run has the name. Waits half a second at most for collectors.
   void check_name(const std::string& name);
   // Checks the name, and enters the run in the catalogue, which shippers also do by themselves.
+  // It cannot be deleted then while this object lasts, unless it has a note.
   void begin(const RunInfo& run);
-  // Call it ten times a second after begin(), so that the run is not deleted before it has a
-  // writer. It never waits.
-  void keep_alive();
   // Notes that the run is over although its writers may not have said so. `how` is shown to
   // readers, as in "node 5 was killed by signal 9". It first gives a job's own collectors a few
   // seconds to end, and never throws. False if the store did not take it within 300 ms.

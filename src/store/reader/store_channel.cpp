@@ -27,7 +27,9 @@ bool StoreChannel::busy(Slot slot) const {
 }
 
 JobStore* StoreChannel::job_of(const Request& request) {
-  const std::optional<RunId> run = run_of(request);
+  std::optional<RunId> run = run_of(request);
+  // One that carries nothing only asks for the state of the collector that took the last.
+  if (std::holds_alternative<Write>(request)) run = written_ = run ? run : written_;
   if (!run) return nullptr;
   named_ = JobFolder::of(folder_.dir, *run);
   if (!jobs_.contains(*run)) {
@@ -93,7 +95,10 @@ StoreChannel::Share StoreChannel::share_of_jobs(Slot slot, const Request& reques
 }
 
 void StoreChannel::send(Slot slot, const Request& request) {
-  if (JobStore* job = job_of(request)) return ready_.push_back(ask(*job, slot, request));
+  if (JobStore* job = job_of(request)) {
+    ready_.push_back(ask(*job, slot, request));
+    return job->close_files();
+  }
   const bool about_all = !run_of(request) && !std::holds_alternative<Write>(request);
   shares_[raw(slot)] = about_all ? share_of_jobs(slot, request) : Share{};
   if (folder_.has_disks() || (std::holds_alternative<Write>(request) && run_of(request))) {

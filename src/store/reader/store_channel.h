@@ -46,6 +46,7 @@ class StoreChannel : public Channel {
   FolderChannel disks_;
   std::map<RunId, JobStore> jobs_;  // The few that were last asked about.
   std::optional<JobFolder> named_;
+  std::optional<RunId> written_;
   std::array<Share, kReplicas> shares_;  // For the requests that are under way.
   std::vector<Outcome> ready_;
 };
