@@ -15,6 +15,7 @@
 #include "job/environment.h"
 #include "net/address.h"
 #include "net/small_file.h"
+#include "net/sodium.h"
 #include "store/log/channel.h"
 #include "store/log/job_folder.h"
 
@@ -61,7 +62,9 @@ void spawn_collector(std::vector<std::string> words, const std::string& key, con
 
 }  // namespace
 
-std::string key_for_run(const std::string& key, RunId run) { return key + to_hex(run); }
+std::string key_for_run(const std::string& key, RunId run) {
+  return fmt::format("{:02x}", fmt::join(derive_key<32>(key + to_hex(run)), ""));
+}
 
 void say_store_is_unusable(const std::filesystem::path& store, const std::string& why) {
   std::fprintf(stderr, "lastin: not recording: %s\n", unusable(store, why).c_str());

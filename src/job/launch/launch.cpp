@@ -21,6 +21,7 @@ Launch::Launch(RecordingOptions recording, PlacementOptions placement, std::uint
       table_(agree_on_addresses(
           hosts_, placement_.offer(job_hash, collectors_, settings()), settings(), setup_.new_run(),
           [&](const AddressTable& table) { setup_.begin(table.run); }, start_by_ + 2s)) {
+  if (!table_.collectors.empty()) setup_.set_key(key_for_run(key(), table_.run.id));
   collectors_.start(table_.collectors, table_.run.id, key(), setup_.settings());
 }
 

@@ -80,7 +80,7 @@ void say_store_is_silent(const std::filesystem::path& store) {
 }
 
 bool RunSetup::leave_note(const RunInfo& run, const std::string& how) {
-  return !recording_ || recording_->leave_note(run, how);
+  return !recording_ || recording_->leave_note(run, how, settings().leftover_dir);
 }
 
 }  // namespace lastin

@@ -30,6 +30,7 @@ class RunSetup {
   [[nodiscard]] const RunSettings& settings() const { return options_.settings; }
   RunSettings& settings() { return options_.settings; }
   [[nodiscard]] const std::string& key() const { return key_; }
+  void set_key(std::string key) { key_ = std::move(key); }
   // The run's id, name and start. The caller adds its nodes and hosts.
   [[nodiscard]] RunInfo new_run() const;
   // For a job whose rank 0 makes the run. Throws BadInput if the name is taken.

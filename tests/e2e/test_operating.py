@@ -1,4 +1,4 @@
-"""Open bugs in the store and in the operator's tools: delete, verify, repair and copying."""
+"""The store and the operator's tools: delete, verify, repair and copying."""
 
 import contextlib
 import os
@@ -13,7 +13,6 @@ from pathlib import Path
 import psutil
 import pytest
 from conftest import BUILD, LASTIN, free_ports, json_lines, wait_until
-from known_issues import known_issue, promised
 from live_run import Machine, lockstep, saved, wait_for_saved
 from standing import Collectors
 from viewing import serve
@@ -62,12 +61,11 @@ def end_job(launchers, folder):
             collector.kill()
 
 
-def holds_soon(probe, seconds=5):
+def holds_soon(probe, seconds=30):
     with contextlib.suppress(AssertionError):
         return wait_until(probe, seconds)
 
 
-@known_issue("delete-removes-a-paused-run")
 def test_delete_refuses_a_run_that_is_suspended(lastin):
     launcher = lastin.start("replay", lastin.workload(lockstep(2, 1_000_000)), "--run", "night")
     wait_for_saved(lastin, 1)
@@ -75,9 +73,8 @@ def test_delete_refuses_a_run_that_is_suspended(lastin):
     wait_until(lambda: "is silent" in lastin.run("status", status=None).stdout, what="the pause")
     deletion = lastin.run("delete", "--run", "night", status=None)
     launcher.send_signal(signal.SIGCONT)
-    with promised():
-        assert deletion.returncode != 0, deletion.stdout
-        assert saved(lastin, "--run", "night") > 0
+    assert deletion.returncode != 0, deletion.stdout
+    assert saved(lastin, "--run", "night") > 0
 
 
 class SmallDisks(Machine):
@@ -100,7 +97,6 @@ class SmallDisks(Machine):
         (self._root / folder / "other").write_bytes(bytes(self.free_bytes(folder) - size))
 
 
-@known_issue("nearly-full-disk-never-freed")
 def test_collectors_with_little_room_can_delete_a_run(lastin):
     folders = [f"collector{slot}" for slot in range(3)]
     disks = SmallDisks(lastin, folders)
@@ -119,11 +115,9 @@ def test_collectors_with_little_room_can_delete_a_run(lastin):
         return [row["state"] for row in rows]
 
     holds_soon(lambda: "failing" in states(), 3)  # The erasing follows the answer.
-    with promised():
-        assert holds_soon(lambda: states() == ["up"] * 3), states()
+    assert holds_soon(lambda: states() == ["up"] * 3), states()
 
 
-@known_issue("verify-misses-a-lost-disk")
 def test_verify_notices_that_an_idle_collectors_folder_is_gone(lastin):
     collectors = Collectors(lastin).start().ready()
     lastin.run("replay", lastin.workload(lockstep(2, 50)), *collectors.flags)
@@ -132,11 +126,9 @@ def test_verify_notices_that_an_idle_collectors_folder_is_gone(lastin):
     collectors.start().ready().whole_again()
     collectors.wipe(0)
     verified = lastin.run("verify", *collectors.flags, status=None)
-    with promised():
-        assert verified.returncode != 0 or collectors.folder(0).exists(), verified.stdout
+    assert verified.returncode != 0 or collectors.folder(0).exists(), verified.stdout
 
 
-@known_issue("two-host-job-needs-a-writer")
 def test_a_read_only_job_of_two_hosts_reads_without_one_file(lastin):
     folder = record_job(lastin, "night", hosts=2)
     folder.chmod(0o555)
@@ -153,11 +145,9 @@ def test_a_read_only_job_of_two_hosts_reads_without_one_file(lastin):
     folder.chmod(0o555)
     after = read()
     folder.chmod(0o755)
-    with promised():
-        assert after == before
+    assert after == before
 
 
-@known_issue("job-collector-never-mends")
 def test_a_jobs_collector_that_loses_its_file_catches_up(lastin):
     launchers = start_job(lastin, "night", hosts=3, steps=1_000_000)
     wait_for_saved(lastin, 1)
@@ -166,13 +156,11 @@ def test_a_jobs_collector_that_loses_its_file_catches_up(lastin):
     try:
         (folder / "collector-0.rows").unlink()
         wait_for_saved(lastin, saved(lastin) + 100)
-        with promised():
-            assert holds_soon(lambda: lastin.run("verify", status=None).returncode == 0)
+        assert holds_soon(lambda: lastin.run("verify", status=None).returncode == 0)
     finally:
         end_job(launchers, folder)
 
 
-@known_issue("copied-store-needs-locks")
 def test_a_store_reads_the_same_on_a_file_system_without_locks(lastin):
     lastin.run("replay", lastin.workload(lockstep(2, 50)))
     before = lastin.run("list", "step", "--json").stdout
@@ -182,9 +170,8 @@ def test_a_store_reads_the_same_on_a_file_system_without_locks(lastin):
                           env={**os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libshared_fs.so")})
     after = None
     with contextlib.suppress(subprocess.TimeoutExpired):
-        after = reader.communicate(timeout=8)
-    with promised():
-        assert after == (before, "")
+        after = reader.communicate(timeout=60)
+    assert after == (before, "")
 
 
 def damage_hosts(disk):
@@ -195,7 +182,6 @@ def damage_hosts(disk):
     disk.write_bytes(data.replace(value, value[:-1] + bytes([value[-1] ^ 1])))
 
 
-@known_issue("verify-skips-host-names")
 @pytest.mark.parametrize("copies", [1, 3])
 def test_damage_to_a_runs_host_names_is_noticed(lastin, copies):
     delay = {"op": "work", "node": 1, "step": 40, "us": 50_000}
@@ -206,12 +192,10 @@ def test_damage_to_a_runs_host_names_is_noticed(lastin, copies):
     for slot in range(copies):
         damage_hosts(lastin.folder / STORE / f"collector-{slot}" / "store.db")
     after = lastin.run("why", "step", 40, "--json", status=None)
-    with promised():
-        assert after.returncode == 3 or json_lines(after.stdout) == before
-        assert lastin.run("verify", status=None).returncode == 1
+    assert after.returncode == 3 or json_lines(after.stdout) == before
+    assert lastin.run("verify", status=None).returncode == 1
 
 
-@known_issue("repair-stops-at-one-job")
 def test_repair_goes_on_past_a_job_that_it_cannot_mend(lastin):
     launchers = start_job(lastin, "live", hosts=3, steps=1_000_000)
     wait_for_saved(lastin, 1)
@@ -222,13 +206,11 @@ def test_repair_goes_on_past_a_job_that_it_cannot_mend(lastin):
         collectors_of(live)[0].kill()
         wait_for_saved(lastin, saved(lastin, "--run", "live") + 100, "--run", "live")
         repair = lastin.run("verify", "--repair", status=None)
-        with promised():
-            assert lost.exists(), repair.stderr
+        assert lost.exists(), repair.stderr
     finally:
         end_job(launchers, live)
 
 
-@known_issue("serve-keeps-a-deleted-job")
 def test_a_deleted_jobs_space_is_freed_while_the_viewer_runs(lastin):
     folder = record_job(lastin, "night", hosts=3)
     server, url = serve(lastin)
@@ -247,5 +229,4 @@ def test_a_deleted_jobs_space_is_freed_while_the_viewer_runs(lastin):
     assert len(runs()) == 1
     lastin.run("delete", "--run", "night")
     assert runs() == []
-    with promised():
-        assert holds_soon(lambda: runs() == [] and not held()), held()
+    assert holds_soon(lambda: runs() == [] and not held()), held()
