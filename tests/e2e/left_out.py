@@ -33,6 +33,7 @@ LEFT_OUT = {
     },
     NO_NAMESPACES: {
         "calls two_machines": "each machine is a network namespace",
+        "test_operating.py::*": "its hosts and disks are namespaces",
         "test_sites.py::*": "each machine is a network namespace",
         "calls cluster": "each machine is a network namespace",
         "test_history.py::test_real_processes": "each machine is a network namespace",

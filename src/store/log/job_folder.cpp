@@ -47,6 +47,11 @@ std::vector<fs::path> named_from(const fs::path& dir, std::string_view prefix) {
   return found;
 }
 
+// A shared file system may list a new file a moment before it can be opened.
+bool is_on_its_way(const fs::path& listed) {
+  return access(listed.c_str(), F_OK) != 0 && errno == ENOENT;
+}
+
 Fd open_to_write(const fs::path& path) {
   return Fd(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
 }
@@ -179,7 +184,9 @@ void JobFolder::add(Slot slot, const std::vector<Parcel>& parcels) const {
 }
 
 std::vector<fs::path> JobFolder::additions(Slot slot) const {
-  return named_from(dir, file_of(slot, kAddition));
+  std::vector<fs::path> files = named_from(dir, file_of(slot, kAddition));
+  std::erase_if(files, is_on_its_way);
+  return files;
 }
 
 std::optional<std::vector<Parcel>> JobFolder::read_addition(const fs::path& file) {
@@ -216,8 +223,11 @@ std::optional<Footprint> JobFolder::footprint(Slot slot) const {
   for (const std::string_view kind : {kStatus, kFootprint, kStatus}) {
     if (!shown) shown = shown_in(dir / file_of(slot, kind));
   }
-  if (!shown) return std::nullopt;
   using Life = Footprint::Life;
+  if (!shown) {
+    const bool coming = std::ranges::any_of(named_from(dir, file_of(slot, "")), is_on_its_way);
+    return coming ? std::optional(Footprint{Life::running}) : std::nullopt;
+  }
   const Life life = shown->fresh()           ? Life::running
                     : shown->at_unix_ns == 0 ? Life::ended
                                              : Life::killed;
