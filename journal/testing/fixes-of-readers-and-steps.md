@@ -12,7 +12,7 @@ what ce1cd5a did; later commits may have mended some of it.
 | Each of 120 unmarked steps has 8 sub-steps with a sum, a check, and a solver of exactly 20 quick sums. lastin counts 960 steps. If the solver's count varies, it counts 120. | 120 | `loop_between_bursts` takes the solver for occasional output. |
 | A model duplicates its communicator once, before a loop with its check at the top. If what came before took about half a step to a step and a half, step numbers are one too high. MPI's own start is often enough for steps of 20 ms. | Right | `is_made_in_loop` guesses from that time. |
 | `why --at 14:30` refuses a runtime run that 1593be0 recorded, however short its set-up. | It answered, late by the set-up. | Such a store does not hold the set-up's length. |
-| Only rank 0 marks, and most of a step's work follows its sum. Another rank's delay before the sum is shown in the step before. | Right. With the work before the sum and the delay after it, both builds show the next step. | `cut_ns` guesses on which side of the mark the delay lay. |
+| Only rank 0 marks, and most of a step's work follows its sum. Another rank's delay before the sum was shown in the step before, in two runs of three. | Right. With the work before the sum and the delay after it, both builds show the next step. | `cut_ns` guesses on which side of the mark the delay lay. |
 | After one stray `lastin_step(99999999)`, `list` and the CSV export print a row for every skipped number, and the Perfetto export refuses the run. The rest of the run is one step. | The list was short, and the rest was one step too. | Any jump is now taken. |
 
 ## What held
