@@ -1,6 +1,6 @@
 # `lastin mpi` kills what filters a job script's output
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 **How it showed.** A script with `exec > >(xz > log.xz)` left a whole archive alone, and one that `xz` could not read
 under `lastin mpi`. The manual says that `lastin run` ends what nodes leave running, and that a job under `lastin mpi`
@@ -9,4 +9,6 @@ has the same output as alone.
 **Cause,** as read in the code. `Children::~Children` sends SIGKILL to the whole process group as soon as the direct
 child has exited, even with 0.
 
-**Test.** `test_a_filter_of_the_jobs_output_may_finish_after_the_script` in `tests/e2e/known/test_c_api_and_launch.py`.
+**Fix.** What the user's launcher leaves running is left alone.
+
+**Test.** `test_a_filter_of_the_jobs_output_may_finish_after_the_script` in `tests/e2e/test_prefix.py`.

@@ -1,6 +1,6 @@
 # Two MPICH jobs of one script take each other's ranks
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 **How it showed.** Rank 0 of one job and rank 1 of the other made one run and exchanged payloads, with no word. With a
 `LASTIN_JOB` for each they do not.
@@ -8,4 +8,6 @@ Open. Found by a model testing 1593be0.
 **Cause,** as read in the code. `make_meeting_place` in `src/job/membership.cpp` refuses a job without a name only if
 `LASTIN_JOB_DIR` is unset, and `lastin run` always sets it.
 
-**Test.** `test_two_mpich_jobs_of_one_script_do_not_join_each_other` in `tests/e2e/known/test_c_api_and_launch.py`.
+**Fix.** Over several machines, a Hydra job is named by the address of its `mpirun`, from its proxies' command lines.
+
+**Test.** `test_two_mpich_jobs_of_one_script_do_not_join_each_other` in `tests/e2e/test_prefix.py`.

@@ -70,11 +70,19 @@ bool has_room_for_processes() {
 
 Termination record(const MpiArguments& arguments) {
   check_program(arguments.command.front());
-  if (!has_room_for_processes()) {
-    fail(0, "not recording: the job may need all the processes that `ulimit -u` allows; raise it");
+  const auto run_alone = [&](const std::string& why) {
+    fail(0, "not recording: " + why);
     exec(arguments.command, {});
+  };
+  if (!has_room_for_processes()) {
+    run_alone("the job may need all the processes that `ulimit -u` allows; raise it");
   }
   const fs::path folder = library_folder();
+  if (folder.string().find(':') != std::string::npos) {
+    run_alone(
+        fmt::format("nothing can be preloaded from {}; install lastin where the path has no colon",
+                    folder.string()));
+  }
   // LD_PRELOAD splits at spaces.
   const bool spaced = folder.string().find(' ') != std::string::npos;
   const std::string library = spaced ? fs::path(kPreloadedLibrary) : folder / kPreloadedLibrary;

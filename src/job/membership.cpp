@@ -11,6 +11,7 @@
 #include "job/bootstrap_descriptors.h"
 #include "job/environment.h"
 #include "job/job_collectors.h"
+#include "job/taken_name.h"
 #include "net/address.h"
 #include "net/key.h"
 #include "net/small_file.h"
@@ -110,10 +111,16 @@ Membership join_job(const Rank& rank) {
 
   JobCollectors collectors(
       settings, [&] { return bind_job_socket(SOCK_STREAM, settings, rank.one_machine); });
+  const auto approve = [&](const AddressTable& agreed) {
+    // A launcher has checked the name, and gives it to each program of a script.
+    if (settings.profile && !variable(kRunVariable).empty() && variable(kGivenVariable).empty()) {
+      check_own_name(agreed.run.name, settings, key);
+    }
+    publish_run(agreed.run);
+  };
   AddressTable table = agree_on_addresses(
       ranks, {host_name(), {address_of(socket)}, hash_name(rank.job), &collectors}, settings,
-      new_run(variable(kRunVariable)), [](const AddressTable& agreed) { publish_run(agreed.run); },
-      deadline);
+      new_run(variable(kRunVariable)), approve, deadline);
   const WiderCores for_collectors;
   collectors.start(table.collectors, table.run.id, key, settings);
   collectors.pass_on_messages();

@@ -132,3 +132,25 @@ def test_another_user_with_few_processes_to_spare_runs_the_job(lastin, open_fold
         "sleep 0.1 | sleep 0.1 && exit 5",
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (3, 3)))
     assert status == 5 and errors.count("not recording") == 1 and "ulimit -u" in errors
+
+
+def test_an_install_path_that_cannot_be_preloaded_is_named_and_the_job_runs(lastin):
+    for file in LASTIN, PRELOAD:
+        (lastin.folder / "a:b" / file.parent.name).mkdir(parents=True)
+        shutil.copy(file, lastin.folder / "a:b" / file.parent.name)
+    job = lastin.spawn(lastin.folder / "a:b/bin/lastin", "mpi", "--", "sh", "-c", "exit 5")
+    [line] = job.communicate(timeout=60)[1].splitlines()
+    assert job.returncode == 5 and "not recording" in line and "a:b" in line
+
+
+@pytest.mark.parametrize("standing", [True, False], ids=["collectors", "folder"])
+def test_a_taken_name_is_refused_under_a_bare_mpirun(lastin, standing):
+    flags = start_collectors(lastin) if standing else []
+    store = ({"LASTIN_COLLECTORS": flags[1], "LASTIN_KEY_FILE": str(flags[3])} if standing
+             else {"LASTIN_STORE": "lastin-data", "LASTIN_PROGRAM": str(LASTIN)})
+    for taken in False, True:
+        job = lastin.spawn(*mpirun(MPICH, 2, SAMPLE_NODE, 5),
+                           env={**os.environ, **store, "LASTIN_RUN": "night"})
+        errors = job.communicate(timeout=60)[1]
+        assert (job.returncode != 0, "already has a run named night" in errors) == (taken, taken)
+    assert [run["run"] for run in lastin.json("runs", *flags)] == ["night"]
