@@ -48,7 +48,7 @@ void Core::on_message(MessageType type, const Envelope& envelope, ByteReader& in
 }
 
 void Core::on_broken(Lane lane, NodeId node, const std::string& how) {
-  if (lane == Lane::application) return fail(node, how);
+  if (lane == Lane::application) return fail_program(node, how);
   lifecycle_.stop_recording(fmt::format("recording stopped when {} {}", name_of(node), how));
 }
 
@@ -66,6 +66,11 @@ void Core::on_recording_stopped(const std::string& reason) {
 }
 
 void Core::fail(NodeId node, std::string_view how) {
+  if (!only_profiles() || !failure_reason().empty()) return fail_program(node, how);
+  lifecycle_.fail(FailureReason::of_profiling(node, how));
+}
+
+void Core::fail_program(NodeId node, std::string_view how) {
   lifecycle_.fail(failure_reason().empty() ? FailureReason(node, how) : FailureReason());
 }
 
@@ -109,7 +114,10 @@ void Core::on_work_done() {
 
 bool Core::drain() {
   if (!std::exchange(draining_, true) && profiler_) {
-    const std::string reason = failure() ? failure()->sentence() : "";
+    std::string reason = failure() ? failure()->sentence() : "";
+    if (failure() && failure_reason().ends_only_profiling()) {
+      reason = fmt::format("{} when {}", kRecordingStopped, reason);
+    }
     profiler_->close(reason);
     close_logs(reason);
   }

@@ -39,7 +39,10 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   void finish_within(Nanos limit_ns);
   // Fails the run, for something that `node` is known to have done. `how` completes "node 5 ...".
   // If the run has failed already, this is taken for a consequence, and is not named.
+  // In another runtime only the profiling ends.
   void fail(NodeId node, std::string_view how);
+  // The same, for a failure that is the program's in any runtime.
+  void fail_program(NodeId node, std::string_view how);
   // The same for an op of this node, which is named whatever else has failed.
   void fail_op(std::string_view how) { lifecycle_.fail({config_.self, how}); }
   // For a failure of the profiler itself. Recording stops on every node, node 0 says so, and each
@@ -101,6 +104,8 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   // Once, as the run ends: closes the barriers that the subclass opened in the sink itself.
   // `failure` is empty after a clean end.
   virtual void close_logs(const std::string& /*failure*/) {}
+  // Whether the program has a runtime of its own, and so can go on without this node.
+  [[nodiscard]] virtual bool only_profiles() const { return false; }
   // What a user knows a node as.
   [[nodiscard]] virtual std::string name_of(NodeId node) const;
   // Called five times a second.

@@ -27,8 +27,15 @@ void tell_of(const NodeSet& nodes, std::string_view how, std::vector<std::string
 FailureReason::FailureReason(const NodeSet& nodes, std::string_view how)
     : failed_(nodes), accounts_{{std::string(how.substr(0, kMaxHowBytes)), nodes}} {}
 
+FailureReason FailureReason::of_profiling(NodeId node, std::string_view how) {
+  FailureReason reason(node, how);
+  reason.only_profiling_ = true;
+  return reason;
+}
+
 bool FailureReason::add(const FailureReason& other) {
   const FailureReason before = *this;
+  if (empty()) only_profiling_ = other.only_profiling_;
   failed_.add(other.failed_);
   for (const Account& account : other.accounts_) {
     const auto same = std::ranges::find(accounts_, account.how, &Account::how);
@@ -78,6 +85,7 @@ void FailureReason::encode(ByteWriter& out) const {
   }
   silence_.encode(out);
   out.zigzag(timeout_ns_);
+  out.u8(only_profiling_ ? 1 : 0);
 }
 
 FailureReason FailureReason::decode(ByteReader& in) {
@@ -89,6 +97,7 @@ FailureReason FailureReason::decode(ByteReader& in) {
   }
   reason.silence_ = Silence::decode(in);
   reason.timeout_ns_ = std::max<Nanos>(in.span_ns(), 0);
+  reason.only_profiling_ = in.u8() != 0;
   if (reason.empty()) throw Malformed("a failure has no reason");
   return reason;
 }

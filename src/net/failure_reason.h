@@ -29,6 +29,11 @@ class FailureReason {
   FailureReason(Silence silence, Nanos timeout_ns)
       : silence_(std::move(silence)), timeout_ns_(timeout_ns) {}
 
+  // A failure that ends the profiling of a program, which may well go on.
+  static FailureReason of_profiling(NodeId node, std::string_view how);
+
+  // Whether the first part that became known is such a one.
+  [[nodiscard]] bool ends_only_profiling() const { return only_profiling_; }
   // False if it held nothing new.
   bool add(const FailureReason& other);
   [[nodiscard]] bool empty() const { return failed_.empty() && timeout_ns_ == 0; }
@@ -51,6 +56,7 @@ class FailureReason {
   std::vector<Account> accounts_;  // The first few, in the order in which they became known.
   Silence silence_;
   Nanos timeout_ns_ = 0;
+  bool only_profiling_ = false;
 };
 
 }  // namespace lastin

@@ -35,3 +35,9 @@ def test_right_calls_are_not_invalid_after_profiling_has_failed_elsewhere(lastin
     output = lastin.run("run", "-n", 3, "--", star, "dispute").stdout
     assert "other options" in output
     assert "invalid" not in output
+
+
+def test_a_program_that_outlives_its_profiling_reads_incomplete(lastin, star):
+    assert "other options" in lastin.run("run", "-n", 3, "--", star, "dispute").stdout
+    [run] = lastin.json("runs")
+    assert run["state"] == "incomplete"

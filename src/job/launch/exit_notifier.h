@@ -29,6 +29,7 @@ class ExitNotifier {
   void flush();
   // Empty if nothing is known to have failed.
   [[nodiscard]] std::string sentence() const;
+  [[nodiscard]] bool only_profiling_ended() const { return failure_.ends_only_profiling(); }
   // Whether some node has said so, or has exited with an error.
   bool nodes_have_failed();
   // That of the first node to exit with an error among those that sentence() names.

@@ -67,6 +67,9 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   any_failed_ = others.failure().has_value();
   // Nodes may also exit with 0 and leave their logs open. But other hosts' may still be writing.
   std::string note = ending.status != 0 ? ending.how : notifier.sentence();
+  if (ending.status == 0 && notifier.only_profiling_ended()) {
+    note = std::string(kRecordingStopped) + " when " + note;
+  }
   if (note.empty() && placement_.party().count == 1) note = kNodesExited;
   if (!note.empty()) setup_.leave_note_aside(table_.run, note);
   return ending;

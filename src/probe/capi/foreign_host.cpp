@@ -71,7 +71,7 @@ void ForeignHost::finish(const char* failure) {
   {
     const std::lock_guard held(mutex_);
     try {
-      if (failure != nullptr) node_.fail(config().self, std::string("failed: ") + failure);
+      if (failure != nullptr) node_.fail_program(config().self, std::string("failed: ") + failure);
       node_.finish();
       flush();
     } catch (const std::exception& error) {

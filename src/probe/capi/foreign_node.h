@@ -31,6 +31,7 @@ class ForeignNode final : public Core {
   void on_started() override {}
   void on_tick(LocalTime /*now*/) override { barriers_.on_tick(); }
   void settle() override {}
+  [[nodiscard]] bool only_profiles() const override { return true; }
   [[nodiscard]] bool busy() const override { return false; }
 
   Piggyback piggyback_;

@@ -24,14 +24,6 @@ def test_a_run_is_saved_while_another_in_its_store_is_suspended(lastin):
         assert not list(lastin.folder.glob("*.undelivered")), done.stderr
 
 
-@known_issue("profiling-failure-reads-failed")
-def test_a_program_that_outlives_its_profiling_reads_incomplete(lastin, star):
-    assert "other options" in lastin.run("run", "-n", 3, "--", star, "dispute").stdout
-    [run] = lastin.json("runs")
-    with promised():
-        assert run["state"] == "incomplete"
-
-
 @known_issue("first-message-loses-the-delay")
 def test_a_delay_is_found_at_the_first_message_between_two_hosts(lastin, star):
     hosts = start_hosts(lastin, 3, "-n", 3, "--", star, "slow-op")
