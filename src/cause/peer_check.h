@@ -69,7 +69,7 @@ class PeerCheck {
     Nanos next_search_ns = 0;
   };
 
-  void list_suspects(const Record& record, std::size_t chain, const ChainTail& tail, Nanos end_ns);
+  void list_suspects(const Record& record, std::size_t index, const ChainTail& tail, Nanos end_ns);
   Recent& recent_of(const Suspect& suspect);
   void ask_about_cause(const Suspect& suspect, bool behind);
   void inquire(const Suspect& suspect);

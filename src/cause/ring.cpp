@@ -23,7 +23,7 @@ void Ring::keep_arrival(RingEntry& entry) {
   const std::size_t room = arrival_capacity();
   if (arrivals_.size() < room) {
     const auto oldest = static_cast<std::ptrdiff_t>(std::exchange(oldest_arrival_, 0));
-    std::ranges::rotate(arrivals_, arrivals_.begin() + oldest);
+    std::rotate(arrivals_.begin(), arrivals_.begin() + oldest, arrivals_.end());
     arrivals_.reserve(room);
     arrivals_.push_back(std::move(entry));
     return;

@@ -122,7 +122,8 @@ TEST(Writer, AnOutageKeepsAFullBufferOfLongChains) {
   std::mt19937 random(1);
   for (Generation generation{}; raw(generation) < kRecords; ++generation) {
     Record record{generation};
-    for (Link& link : record.chains.emplace_back(std::vector<Link>(2'000)).links) {
+    record.chains.push_back({std::vector<Link>(2'000)});
+    for (Link& link : record.chains[0].links) {
       link.duration_ns = static_cast<Nanos>(random()) << 20 | random() % 1'000'000;
       link.wait_ns = static_cast<Nanos>(random()) << 20 | random() % 1'000'000;
       link.op_id = OpId{std::uint64_t{random()} << 20};
