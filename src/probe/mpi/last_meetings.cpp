@@ -7,6 +7,22 @@
 #include "probe/mpi/process.h"
 
 namespace lastin::mpi {
+namespace {
+
+// MPICH 4 fails if the last callback of MPI_COMM_SELF does, which must stay the program's, and else
+// goes on to the world's. Its older relatives leave those out after a failure, and do not fail.
+MPI_Comm called_back_last() {
+  constexpr std::string_view kMpich = "MPICH Version:";
+  const Buffer<char> version(MPI_MAX_LIBRARY_VERSION_STRING);
+  int length = 0;
+  if (LastMeetings::kSomeMayStayAway || version.data() == nullptr) return MPI_COMM_SELF;
+  PMPI_Get_library_version(version.data(), &length);
+  const bool fails = std::string_view(version.data()).starts_with(kMpich) &&
+                     std::strtol(version.data() + kMpich.size(), nullptr, 10) >= 4;
+  return fails ? MPI_COMM_WORLD : MPI_COMM_SELF;
+}
+
+}  // namespace
 
 void LastMeetings::prepare(MPI_Comm_delete_attr_function* on_finalize) {
   PMPI_Comm_dup(MPI_COMM_WORLD, &comm_);
@@ -17,13 +33,7 @@ void LastMeetings::prepare(MPI_Comm_delete_attr_function* on_finalize) {
   };
   int key = 0;
   PMPI_Comm_create_keyval(never_copied, on_finalize, &key, nullptr);
-  // The attribute that was set first is deleted last.
-#ifdef MPICH
-  // The world's come after the self's, of which only the last one's result would count.
-  PMPI_Comm_set_attr(MPI_COMM_WORLD, key, nullptr);
-#else
-  PMPI_Comm_set_attr(MPI_COMM_SELF, key, nullptr);
-#endif
+  PMPI_Comm_set_attr(called_back_last(), key, nullptr);  // What is set first is deleted last.
   PMPI_Comm_free_keyval(&key);
 }
 

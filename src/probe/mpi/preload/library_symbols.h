@@ -24,6 +24,7 @@
 #pragma weak PMPI_Errhandler_free
 #pragma weak PMPI_Gather
 #pragma weak PMPI_Gatherv
+#pragma weak PMPI_Get_library_version
 #pragma weak PMPI_Group_free
 #pragma weak PMPI_Group_size
 #pragma weak PMPI_Group_translate_ranks
