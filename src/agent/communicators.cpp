@@ -55,8 +55,15 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   Reader(Communicators& owner, Rank& rank)
       : owner_(owner), rank_(rank), slots_(owner.slots_[rank.id()]) {}
 
-  void on_arrivals(const timeline::Arrivals& arrivals) override {
-    const Slot& slot = live(arrivals.communicator);
+  void on_arrivals(const timeline::Arrivals& read) override {
+    timeline::Arrivals arrivals = read;
+    Slot& slot = live(arrivals.communicator);
+    if (std::exchange(slot.stood_in, false) &&
+        arrivals.first + 1 == static_cast<std::uint32_t>(slot.column->end())) {
+      arrivals = {arrivals.communicator, arrivals.first + 1, arrivals.ticks.subspan(1),
+                  arrivals.work.subspan(1)};
+      if (arrivals.ticks.empty()) return;
+    }
     owner_.stir(*slot.communicator);
     Column& column = *slot.column;
     const auto missed = static_cast<std::uint32_t>(arrivals.first - column.end());
@@ -115,6 +122,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     const Slot slot = live(index);
     slots_[index] = {};
     Communicator& freed = *slot.communicator;
+    if (slot.stood_in) generations = std::max(generations, slot.column->end());
     if (generations != slot.column->end()) skip(*slot.column, generations - slot.column->end());
     if (leads(freed)) {
       freed.freed = owner_.clock_.at(ticks);
@@ -125,8 +133,21 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     owner_.stir(freed);
   }
 
+  void on_refused(std::uint16_t index, std::uint64_t generation) override {
+    Slot& slot = live(index);
+    if (generation + 1 == slot.column->end()) {
+      slot.stood_in = !slot.column->take_back_last();
+      const Communicator& refused = *slot.communicator;
+      if (!slot.stood_in && refused.strands && leads(refused)) {
+        refused.strands->take_back(*refused.strand);
+      }
+    } else if (rank_.reader().skipped() == 0) {
+      throw Malformed("a call was refused that was not made");
+    }
+  }
+
  private:
-  [[nodiscard]] const Slot& live(std::uint16_t index) const {
+  [[nodiscard]] Slot& live(std::uint16_t index) const {
     if (index >= slots_.size() || slots_[index].column == nullptr) [[unlikely]] {
       throw Malformed("a communicator is not known");
     }

@@ -30,6 +30,7 @@ class Communicators {
   struct Slot {
     Communicator* communicator = nullptr;
     Column* column = nullptr;
+    bool stood_in = false;  // A call that was refused has been reduced in place of the next.
   };
   class Reader;
 

@@ -32,6 +32,8 @@ class Column {
   [[nodiscard]] std::uint64_t end() const { return first_ + size_; }
   // Those of the next generations.
   void add(const timeline::Arrivals& arrivals);
+  // False if it has been reduced already.
+  bool take_back_last() { return size_ > 0 && size_-- > 0; }
   // It may lie beyond end().
   void drop_before(std::uint64_t generation);
 

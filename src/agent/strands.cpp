@@ -47,6 +47,14 @@ void Strands::on_entered(const std::shared_ptr<Strand>& strand, std::uint64_t en
   }
 }
 
+void Strands::take_back(Strand& strand) {
+  // If another thread has entered one since, the strand's next generation fills the place.
+  if (order_.empty() || order_.back().first.get() != &strand) return;
+  if (order_.back().second.first == order_.back().second.end) return;
+  --entered_;
+  strand.entered_ = strand.latest_.back().end = --order_.back().second.end;
+}
+
 void Strands::pass_on(const std::function<void(const Rows&, std::uint64_t, std::uint64_t)>& take) {
   for (; !order_.empty(); order_.pop_front()) {
     const auto& [strand, run] = order_.front();

@@ -51,6 +51,8 @@ class Strands {
 
   // The lowest member has entered the strand's generations before `end`.
   void on_entered(const std::shared_ptr<Strand>& strand, std::uint64_t end);
+  // Its latest entry, which was into that strand, does not count.
+  void take_back(Strand& strand);
   // Gives `take` all rows that are next in order, with their communicator and their shift.
   void pass_on(const std::function<void(const Rows&, std::uint64_t, std::uint64_t)>& take);
   [[nodiscard]] bool idle() const { return order_.empty(); }

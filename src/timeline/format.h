@@ -175,7 +175,7 @@ enum class Origin : std::uint8_t {
 };
 
 struct Change {
-  enum class Kind : std::uint8_t { created, named, freed };
+  enum class Kind : std::uint8_t { created, named, freed, refused };
   struct Creation {
     std::uint64_t id;       // The same on all members, and never used again.
     std::uint32_t ordinal;  // Among the parent's children, or those made from the same groups.

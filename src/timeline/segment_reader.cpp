@@ -178,6 +178,10 @@ std::size_t SegmentReader::read_change(std::span<const Arrival> items, std::uint
       return deliver(std::array<std::uint64_t, 2>{}, [&](const auto& counts) {
         listener.on_freed(header.communicator, ticks, counts[0]);
       });
+    case Change::Kind::refused:
+      return deliver(std::array<std::uint64_t, 2>{}, [&](const auto& counts) {
+        listener.on_refused(header.communicator, counts[0]);
+      });
   }
   throw Malformed("an arrival is damaged");
 }

@@ -103,6 +103,10 @@ class SegmentWriter {
   void freed(std::uint16_t slot, std::uint64_t ticks, std::uint64_t generations) {
     change(Change::Kind::freed, slot, ticks, std::array<std::uint64_t, 2>{generations});
   }
+  // The library has turned down the latest entry, so the next is into the same generation.
+  void refused(std::uint16_t slot, std::uint64_t ticks, std::uint64_t generation) {
+    change(Change::Kind::refused, slot, ticks, std::array<std::uint64_t, 2>{generation});
+  }
 
  private:
   std::uint16_t add(NoteKind kind, const Note& note, std::uint16_t& count) {

@@ -42,6 +42,12 @@ def test_persistent_collectives_started_in_different_orders(
     assert transport == "udp" or last == [[1], [0], [0]] * 40
 
 
+@each_library
+def test_a_collective_that_is_refused_on_one_rank_is_no_generation(lastin, build, library):
+    record(lastin, library, 2, build(library, "matching.c"), "refused")
+    assert [one["last"] for one in saved(lastin)] == [[0], [1]] * 20
+
+
 def test_persistent_collectives_of_a_remade_communicator(lastin, build):
     record(lastin, MPICH, 2, build(MPICH, "matching.c"), "remade_starts")
     assert counts(lastin) == {"world": 0, "world.dup0": 80}

@@ -34,6 +34,7 @@ struct Pipe final : SegmentReader::Listener {
   void on_freed(std::uint16_t, std::uint64_t, std::uint64_t generations) override {
     seen.push_back("freed " + std::to_string(generations));
   }
+  void on_refused(std::uint16_t, std::uint64_t) override { seen.emplace_back("refused"); }
 
   mpi_sim::Segments memory{1, MAP_SHARED};
   Segment& segment = memory[0];

@@ -167,6 +167,20 @@ Communicator* Communicators::persistent(Communicator& parent, bool generation, c
   return made;
 }
 
+bool Communicators::failed(Communicator& communicator, bool generation, int error) {
+  constexpr std::array kRefusals{MPI_ERR_ARG, MPI_ERR_BUFFER, MPI_ERR_COUNT,
+                                 MPI_ERR_OP,  MPI_ERR_ROOT,   MPI_ERR_TYPE};
+  int kind = MPI_SUCCESS;
+  PMPI_Error_class(error, &kind);
+  if (std::ranges::count(kRefusals, kind) == 0) return false;
+  if (generation) {
+    process.writer->refused(communicator.slot, process.system.ticks(), --communicator.generations);
+  } else {
+    --communicator.collectives;
+  }
+  return true;
+}
+
 void Communicators::freed(std::uint64_t handle) {
   Communicator** found = by_handle_.find(handle);
   if (found == nullptr || *found == nullptr) return;

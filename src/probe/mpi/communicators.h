@@ -77,6 +77,9 @@ class Communicators {
   // Stands for the persistent collective that the parent's latest collective has made, until it is
   // given to release(). Null if there is no room.
   Communicator* persistent(Communicator& parent, bool generation, const Birth& birth);
+  // Its latest collective has failed with `error`. One whose arguments were wrong has not begun,
+  // and the other members have no such call. Returns whether that is so.
+  static bool failed(Communicator& communicator, bool generation, int error);
   void freed(std::uint64_t handle);
   // Tells the agent how many generations each had, in case it has missed the last of them.
   void free_all() {

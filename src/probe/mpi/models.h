@@ -47,11 +47,19 @@ inline void keep_message(auto handle, Post message, const auto& caller) {
   place->message = message;
 }
 
+// Returns whether it was a collective that never began.
+inline bool note_result(const Plan& plan, int result) {
+  if (likely(result == MPI_SUCCESS) || plan.collective == nullptr) return false;
+  const Lock lock = lock_calls();
+  return Communicators::failed(*plan.collective, plan.generation, result);
+}
+
 template <class What>
 struct Blocking : What {
   static int run(Thread& thread, const auto& caller, auto real, auto... args) {
     const Plan plan = enter<What>(thread, caller, args...);
     const int result = real(args...);
+    note_result(plan, result);
     thread.leave(plan, plan.synchronises && result == MPI_SUCCESS);
     return result;
   }
@@ -71,6 +79,7 @@ struct Started {
     const Plan plan = enter<What>(thread, caller, args...);
     const int result = real(args...);
     if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
+    note_result(plan, result);
     leave_if_it_waited(thread, plan);
     return result;
   }
@@ -188,6 +197,7 @@ struct Create {
       result = real(args...);
       thread.leave(plan);
     }
+    if (note_result(plan, result)) return result;
     if constexpr (Made + 1 < sizeof...(args)) {
       if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
     }
@@ -229,6 +239,7 @@ struct Open {
     const Plan plan = enter<Collective<Comm>>(thread, caller, args...);
     const int result = real(args...);
     thread.leave(plan);
+    note_result(plan, result);
     if (result != MPI_SUCCESS) return result;
     const Lock lock = lock_calls();
     const std::uint64_t handle = bits_of(*last_arg(args...));

@@ -83,6 +83,21 @@ static void bridges_of_threads(void) {
   }
 }
 
+/* Rank 1 first tries each sum with a count that is refused. */
+static void refused_calls(void) {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  for (int round = 0, sum = 0; round < kRounds; ++round) {
+    if (rank == 1) MPI_Allreduce(MPI_IN_PLACE, &sum, -1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    if (rank == 1) tell(MPI_COMM_WORLD, 0);
+    if (rank == 0) hear(MPI_COMM_WORLD, 1);
+    MPI_Request request;
+    if (rank == round % 2) hear(MPI_COMM_WORLD, !rank);
+    MPI_Iallreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &request);
+    if (rank != round % 2) tell(MPI_COMM_WORLD, !rank);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+  }
+}
+
 static void* meet_after(void* delay_us) {
   usleep(*(int*)delay_us);
   MPI_Barrier(MPI_COMM_WORLD);
@@ -126,6 +141,7 @@ int main(int argc, char** argv) {
   if (IS("remade_starts")) remade_starts();
   if (IS("bridges")) bridges_of_threads();
   if (IS("new_threads")) new_threads();
+  if (IS("refused")) refused_calls();
   if (IS("names")) names();
   return MPI_Finalize();
 }

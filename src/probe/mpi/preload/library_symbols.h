@@ -22,6 +22,7 @@
 #pragma weak PMPI_Comm_size
 #pragma weak PMPI_Comm_test_inter
 #pragma weak PMPI_Errhandler_free
+#pragma weak PMPI_Error_class
 #pragma weak PMPI_Gather
 #pragma weak PMPI_Gatherv
 #pragma weak PMPI_Get_library_version
