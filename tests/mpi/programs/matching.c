@@ -83,11 +83,11 @@ static void bridges_of_threads(void) {
   }
 }
 
-/* Rank 1 first tries each sum with a count that is refused. */
+/* Rank 1 first tries each sum with an operation that is refused. */
 static void refused_calls(void) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   for (int round = 0, sum = 0; round < kRounds; ++round) {
-    if (rank == 1) MPI_Allreduce(MPI_IN_PLACE, &sum, -1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    if (rank == 1) MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_OP_NULL, MPI_COMM_WORLD);
     if (rank == 1) tell(MPI_COMM_WORLD, 0);
     if (rank == 0) hear(MPI_COMM_WORLD, 1);
     MPI_Request request;

@@ -1,0 +1,21 @@
+# no-roll-call-hangs
+
+Open. Found by a model testing 1593be0.
+
+## How it showed
+
+With `LASTIN_ROLL_CALL=off`, a rank without the preload hangs the job.
+
+## Cause
+
+The others meet in collectives inside `MPI_Init`, which that rank never enters. A collective cannot be withdrawn, and
+that rank's wildcard receives would take any message.
+
+## Fix
+
+None. Without a name service or a shared folder the ranks would have to find each other through the collectors, which
+needs a new protocol. [roll-call.md](../roll-call.md) has the other ways.
+
+## Test
+
+`test_without_a_roll_call_a_rank_without_the_preload_does_not_hang_the_job` in `tests/e2e/known/test_probe.py`.

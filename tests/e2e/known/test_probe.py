@@ -1,0 +1,23 @@
+"""Open bugs of the MPI probe."""
+
+import contextlib
+import subprocess
+
+from bench.mpi.jobs import OPENMPI
+from edge_jobs import edges  # noqa: F401
+from known_issues import known_issue, promised
+from mpi_programs import build, mpirun  # noqa: F401
+
+
+@known_issue("no-roll-call-hangs")
+def test_without_a_roll_call_a_rank_without_the_preload_does_not_hang_the_job(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(
+        OPENMPI, 1, "env", "LASTIN_ROLL_CALL=off", edges(), "steps", ":", "-n", 1,
+        "env", "-u", "LD_PRELOAD", edges(), "steps"))
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        job.wait(timeout=12)
+    status = job.poll()
+    job.terminate()
+    job.wait(timeout=60)
+    with promised():
+        assert status == 0
