@@ -63,8 +63,10 @@ def test_a_signal_that_comes_twice_at_once_is_one_request(lastin):
 
 def test_a_later_signal_kills_the_nodes(lastin):
     launcher, _ = start_saver(lastin, "run", "-n", 1, "--grace", 600, "--", *SAVER, 600)
-    wait_until(lambda: launcher.terminate() or launcher.poll() is not None, what="the end")
-    assert launcher.returncode == 128 + signal.SIGTERM
+    launcher.terminate()
+    assert launcher.stdout.readline() == "heard\n"
+    launcher.send_signal(signal.SIGINT)
+    assert launcher.wait(60) == 128 + signal.SIGTERM
 
 
 @pytest.mark.parametrize("args", [["run", "-n", 1], ["mpi"]], ids=["run", "mpi"])
