@@ -21,4 +21,5 @@ Ranks also answer whether a signal stopped them. A stop that all had is of all r
 
 ## What lost
 
-A frozen control group sends no signal, so it is still not told from ranks that sleep.
+Going by each rank's own watchdog alone still charged a rank in 1 stop of 18: the watchdog had not noted the signal. A
+rank that was blocked while its agent missed its turns for 250 ms now counts as stopped too.

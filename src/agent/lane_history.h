@@ -127,6 +127,9 @@ class LaneHistory {
   [[nodiscard]] bool away_at_one_go(const Stretch& call, Nanos window_ns) const {
     return 2 * lost(call.from, call.to).sure_ns >= window_ns;
   }
+  [[nodiscard]] bool wrote_since(RunTime time) const {
+    return head_ticks_ > clock_->ticks_at(time);
+  }
   // The average length of stretches like this one, on this thread.
   [[nodiscard]] Nanos mean_ns(const Stretch& stretch) const;
 

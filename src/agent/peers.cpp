@@ -9,7 +9,7 @@ constexpr Nanos kLongestUnkeptNs = kMilli;
 
 }  // namespace
 
-void Peers::add(const Question& question, Rank& rank, RunTime from, RunTime to) {
+void Peers::add(const Question& question, const Ranks& host, Rank& rank, RunTime from, RunTime to) {
   Peers one{.ranks = 1, .with_op = rank.has_run(question.op) ? 1U : 0U};
   for (const LaneHistory& lane : rank.lanes()) {
     Nanos in_calls_ns = 0;
@@ -37,11 +37,11 @@ void Peers::add(const Question& question, Rank& rank, RunTime from, RunTime to) 
         one.alike_ns = length_ns;
       }
     }
-    if (const LostTime lost = lane.lost(from, to);
-        lost.stopped && 4 * lost.blocked_ns > to - from) {
-      one.stopped = 1;
-      one.stopped_ns = std::max(one.stopped_ns, lost.blocked_ns);
-    }
+  }
+  const Nanos halted_ns = rank.lanes().empty() ? 0 : host.halted_ns(rank.lanes()[0], from, to);
+  if (4 * halted_ns > to - from) {
+    one.stopped = 1;
+    one.stopped_ns = halted_ns;
   }
   add(one);
 }

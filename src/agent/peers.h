@@ -17,10 +17,10 @@ struct Peers {
   std::uint64_t with_op = 0;  // Those that have ever run the op,
   std::uint64_t alike = 0;    // those that did alike,
   Nanos alike_ns = 0;         // and those runs' lengths, summed.
-  std::uint64_t stopped = 0;  // Those that a signal stopped for much of the time,
+  std::uint64_t stopped = 0;  // Those that were stopped for much of the time,
   Nanos stopped_ns = 0;       // and for how long, summed.
 
-  void add(const Question& question, Rank& rank, RunTime from, RunTime to);
+  void add(const Question& question, const Ranks& host, Rank& rank, RunTime from, RunTime to);
   void add(const Peers& others);
   // Three quarters of those that have the op did.
   [[nodiscard]] bool did_alike() const { return alike > 0 && 4 * (alike + 1) >= 3 * (with_op + 1); }

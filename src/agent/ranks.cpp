@@ -15,6 +15,9 @@ constexpr std::uint64_t kRunsSampledOnceKnown = 1;
 // Waking a process costs its core more than shows on its CPU clock.
 constexpr Nanos kSwitchNs = 30 * kMicro;
 constexpr double kEnoughOfALoss = 7.0 / 8;
+// Several of an agent's turns.
+constexpr Nanos kLeastAbsenceNs = 250 * kMilli;
+constexpr std::size_t kAbsencesKept = 16;
 
 template <class Item>
 Item& slot(std::vector<Item>& items, std::uint16_t index) {
@@ -86,6 +89,11 @@ void Ranks::refresh() {
   }
   churn_ += busiest;
   clock_.advance(host_.read_clocks());
+  if (const auto before = std::exchange(refreshed_, clock_.horizon());
+      before && clock_.horizon() - *before >= kLeastAbsenceNs) {
+    absences_.emplace_back(*before, clock_.horizon());
+    if (absences_.size() > kAbsencesKept) absences_.pop_front();
+  }
   for (Rank& rank : ranks_) {
     for (LaneHistory& lane : rank.lanes()) {
       for (const Stretch& stretch : lane.keep_marks(preempted_)) {
@@ -95,6 +103,19 @@ void Ranks::refresh() {
     }
   }
   claim_own_time();
+}
+
+// A rank's watchdog may miss the signal, and a frozen control group sends none.
+Nanos Ranks::halted_ns(const LaneHistory& lane, RunTime from, RunTime to) const {
+  const LostTime lost = lane.lost(from, to);
+  if (lost.stopped) return lost.blocked_ns;
+  Nanos absent_ns = 0;
+  for (const auto& [left, back] : absences_)
+    absent_ns += std::max<Nanos>(std::min(back, to) - std::max(left, from), 0);
+  if (2 * absent_ns <= to - from) return 0;
+  // One that has not woken yet has not told of its loss.
+  if (!lane.wrote_since(from + (to - from) / 2)) return absent_ns;
+  return 2 * lost.blocked_ns > absent_ns ? std::min(lost.blocked_ns, absent_ns) : 0;
 }
 
 // Each turn's CPU time can have been taken only once.

@@ -85,6 +85,8 @@ class Ranks {
   [[nodiscard]] std::uint64_t churn() const { return churn_; }
   // Those that are stopped, and have written nothing since the last call.
   NodeSet find_stopped();
+  // How long in a window a thread was stopped from outside: by a signal, or along with this agent.
+  [[nodiscard]] Nanos halted_ns(const LaneHistory& lane, RunTime from, RunTime to) const;
   // Tells the baselines of some ops' latest lengths. True if any had none yet, and soon will.
   bool sample(Typicals& typicals);
 
@@ -99,6 +101,8 @@ class Ranks {
   HostView& host_;
   RunClock& clock_;
   std::uint64_t churn_ = 0;
+  std::optional<RunTime> refreshed_;
+  std::deque<std::pair<RunTime, RunTime>> absences_;  // The latest long gaps between refreshes.
   Nanos own_cpu_ns_;
   Nanos unclaimed_ns_ = 0;
   std::vector<Loss*> preempted_;

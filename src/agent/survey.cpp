@@ -250,8 +250,8 @@ void Surveys::find_absence(const Question& question, const Question::Awaited& aw
   for (std::uint16_t lane = 0; lane < lanes; ++lane) {
     const LaneHistory& history = peer.lanes()[lane];
     if (lane == 0 && !answer.some_ran) {
-      (history.lost(question.from, question.to).stopped ? answer.some_stopped : answer.some_ran) =
-          true;
+      (ranks_.halted_ns(history, question.from, question.to) > 0 ? answer.some_stopped
+                                                                 : answer.some_ran) = true;
     }
     for (const Stretch& stretch : history.kept(question.from, question.to)) {
       const RunTime from = std::max(stretch.from, question.from);
@@ -306,7 +306,8 @@ Answer Surveys::answer(const Question& question) {
     const auto look_at = [&](NodeId peer) {
       if ((peer == question.waiter && !of_all) || !placement_.is_local(peer)) return;
       if (question.about == Question::About::peers) {
-        return answer.peers.add(question.peers, ranks_.find(peer), question.from, question.to);
+        return answer.peers.add(question.peers, ranks_, ranks_.find(peer), question.from,
+                                question.to);
       }
       of_all || question.about == Question::About::posts
           ? find_post(question, awaited, ranks_.find(peer), answer)

@@ -90,7 +90,7 @@ struct Answer {
   std::optional<Lead> lead;
   std::vector<Pause> pauses;  // The likeliest two.
   bool could_end = false;     // Some member had left the collective.
-  bool some_ran = false;      // Some peer was not stopped by a signal,
+  bool some_ran = false;      // Some peer was not stopped from outside,
   bool some_stopped = false;  // and some peer was.
   bool forgotten = false;     // Some peer's entries have been overwritten.
 

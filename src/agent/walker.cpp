@@ -76,7 +76,7 @@ bool is_ours(const LostTime& lost) { return 2 * lost.ours_ns > lost.total_ns(); 
 const Answer::Pause* sole_pause(const Answer& answer, Nanos window_ns) {
   const std::vector<Answer::Pause>& pauses = answer.pauses;
   if (pauses.empty()) return nullptr;
-  if (pauses[0].lost.stopped && answer.some_stopped && !answer.some_ran) return nullptr;
+  if (answer.some_stopped && !answer.some_ran) return nullptr;
   if (pauses[0].role == Role::taking_turns) {
     const bool alone = pauses.size() == 1 && answer.could_end;
     return alone || pauses.back().role == Role::bystander ? pauses.data() : nullptr;
@@ -296,7 +296,7 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
   Rank& rank = ranks_.find(walk.rank);
   const LaneHistory& lane = rank.lanes()[walk.lane];
   Answer found = absences;
-  if (!found.pauses.empty()) found.some_ran |= !lane.lost(wait.released, call.to).stopped;
+  if (!found.pauses.empty()) found.some_ran |= ranks_.halted_ns(lane, wait.released, call.to) == 0;
   Nanos rest_ns = call.to - wait.released;
   const auto find_pause = [&] {
     if (rest_ns <= kCallFloorNs) return sole_pause(found, rest_ns);

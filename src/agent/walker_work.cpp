@@ -164,7 +164,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   const Nanos ours_ns = take(lost.ours_ns);
   const Nanos runnable_ns = take(lost.runnable_ns);
   Nanos common_ns = 0;
-  if (lost.stopped && peers.all_stopped()) {
+  if (peers.all_stopped()) {
     // The signal does not reach them all at the same moment.
     const Nanos theirs_ns = peers.stopped_ns / static_cast<Nanos>(peers.stopped);
     common_ns = take(std::min(lost.blocked_ns, theirs_ns + theirs_ns / 4));
