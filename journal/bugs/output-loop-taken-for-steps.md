@@ -17,3 +17,8 @@ If another call's turns hold most of the time without it, the search begins ther
 ## Test
 
 `BurstsOfOutputAreNoStepsHoweverManyCallsTheyMake` in `tests/agent/step_search_test.cpp`.
+
+## What lost
+
+Passing over any call that comes once with each burst took a sub-cycle before a quick solver for the time loop, as a
+model testing the fix found. That call must now be in the burst's own routine, and come once in 40 turns or fewer.

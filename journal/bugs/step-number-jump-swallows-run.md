@@ -21,4 +21,4 @@ pass over it in one move: else a jump of billions would fill the disk.
 
 ## Cost
 
-`list step` still prints a line for each skipped number. Numbers over 2^56 are still ignored.
+`list step` gives a long gap as one line. Numbers over 2^56 are still ignored.

@@ -23,6 +23,9 @@ the collective's own statement, deeper than the loop's other calls part, or afte
 
 ## What lost
 
+Taking any lead-in of half a step to one and a half for that shifted a program with a short set-up, as a model testing
+the fix found. It must now be within an eighth, and the collective's own function must make the communicator.
+
 Always counting from the run's start would shift programs that make it early and have the call at the top. A library
 that makes it on another line than its only collective, after a long set-up with no collective, still looks like one of
 those.

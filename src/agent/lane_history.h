@@ -127,6 +127,11 @@ class LaneHistory {
   [[nodiscard]] bool away_at_one_go(const Stretch& call, Nanos window_ns) const {
     return 2 * lost(call.from, call.to).sure_ns >= window_ns;
   }
+  // Nothing once that has been overwritten.
+  [[nodiscard]] std::optional<RunTime> began() const {
+    const std::optional<timeline::Entry> first = at(0);
+    return first ? std::optional(clock_->at(first->ticks)) : std::nullopt;
+  }
   [[nodiscard]] bool wrote_since(RunTime time) const {
     return head_ticks_ > clock_->ticks_at(time);
   }

@@ -80,10 +80,8 @@ class CallHistory::Search {
     if (once == &most_made) {
       if (std::optional<MainLoop> around = loop_of_runs(*once)) return around;
     }
-    // Output may have a call of its own before or after its loop, but does not come first, and has
-    // as many fields each time.
     if (const CallSite* steady = loop_between_bursts(most_made)) {
-      if (once == &most_made || (once->at[0] > steady->at[0] && !runs_of(most_made, *once).vary))
+      if (once == &most_made || is_part_of_output(*once, most_made, *steady))
         once = &outermost(*steady);
     }
 
@@ -130,11 +128,12 @@ class CallHistory::Search {
     const auto parts_sooner = [&](const CallSite& site) {
       return site.at.size() >= kLeastTurns && shared_frames(site.call, begins.call) < shared;
     };
-    const bool same_statement = shared > 0 && shared == shared_frames(begins.call, begins.call);
+    const std::ptrdiff_t frames = shared_frames(begins.call, begins.call);
+    const bool same_statement = shared > 0 && shared == frames;
     if (making_->again || same_statement || std::ranges::any_of(sites_, parts_sooner)) return true;
-    const Nanos off_ns = std::abs(making_->lead_in_ns - usual_ns);
-    return shared > 0 ? 2 * off_ns < usual_ns
-                      : 8 * off_ns < usual_ns && usual_ns >= kLeastTellingNs;
+    // Or by the function that makes the collective, after just one step's work.
+    return shared + 1 == frames && usual_ns >= kLeastTellingNs &&
+           8 * std::abs(making_->lead_in_ns - usual_ns) < usual_ns;
   }
 
   // What the first step may have worked before the barrier's first generation.
@@ -266,6 +265,16 @@ class CallHistory::Search {
                     false,
                     between_ns / 2,
                     few == many ? few : few / 2};
+  }
+
+  // Output may make a call of its own beside its loop. A step that has a sub-cycle and a solver
+  // looks the same, but for where that call is made, and how few turns lie between.
+  [[nodiscard]] bool is_part_of_output(const CallSite& once, const CallSite& bursty,
+                                       const CallSite& steady) const {
+    constexpr std::size_t kLeastStepsBetween = 40;
+    return once.at[0] > steady.at[0] && steady.at.size() >= kLeastStepsBetween * once.at.size() &&
+           shared_frames(once.call, bursty.call) > shared_frames(once.call, steady.call) &&
+           !runs_of(bursty, once).vary;
   }
 
   // The most frequent call whose turns hold most of the time without `bursty` being made in them.

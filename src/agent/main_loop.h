@@ -36,7 +36,7 @@ struct MainLoop {
 struct Making {
   Label call;
   bool again = false;    // It has been freed and made anew since.
-  Nanos lead_in_ns = 0;  // From the collective before, or the run's start.
+  Nanos lead_in_ns = 0;  // From the collective before, or the end of MPI_Init.
 };
 
 // One barrier's generations, gathered as they come, so that a search need not go through them all.

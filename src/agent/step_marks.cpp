@@ -8,11 +8,13 @@ namespace {
 // An entry may be read a turn later than the marks that followed it.
 constexpr std::size_t kEarlierMarksKept = 256;
 
-// If only some ranks mark, the last one may be none of them. What it lost is then taken to lie on
-// the side of the mark that has most of their work.
+// If only some ranks mark, the last one may be none of them. What it lost is then taken to lie
+// after the mark, unless hardly any of their work does.
 Nanos cut_ns(const EntryMark& mark, std::size_t members, Nanos start_ns, Nanos end_ns) {
+  constexpr Nanos kHardlyAnyPart = 16;
   const Nanos made_ns = stored(mark.time);
-  if (mark.ranks >= members || made_ns - start_ns <= mark.ahead_ns) return made_ns;
+  if (mark.ranks >= members || (made_ns - start_ns) / kHardlyAnyPart <= mark.ahead_ns)
+    return made_ns;
   return std::max(made_ns, stored(RunTime{end_ns - mark.ahead_ns}));
 }
 

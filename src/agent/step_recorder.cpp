@@ -273,7 +273,7 @@ std::optional<MainLoop> StepRecorder::loop_of(BarrierId barrier) const {
     return calls.main_loop();
   Making making = found->second.making;
   const Nanos made_ns = calls.start_ns();
-  Nanos before_ns = last_turn_ns_ <= made_ns ? std::max<Nanos>(last_turn_ns_, 0) : 0;
+  Nanos before_ns = std::max(last_turn_ns_ <= made_ns ? last_turn_ns_ : 0, began_ns_);
   for (const auto& [other, candidate] : candidates_)
     before_ns = std::max(before_ns, candidate.calls.last_end_until(made_ns));
   making.lead_in_ns = made_ns - before_ns;

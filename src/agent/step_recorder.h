@@ -23,6 +23,8 @@ class StepRecorder final : public RecordSink {
   // Ahead of the generations that follow them.
   void add_marks(const StepMarks& marks, const NodeSet& ranks = {});
   void add_entry_mark(BarrierId barrier, Generation generation, const EntryMark& mark);
+  // When rank 0 left MPI_Init.
+  void began(RunTime time) { began_ns_ = time.ns; }
   // By which call a barrier's communicator was made, and that another has taken its place.
   void made(BarrierId barrier, Label call);
   void made_again(BarrierId barrier);
@@ -90,6 +92,7 @@ class StepRecorder final : public RecordSink {
   std::function<RecordSink&()> sink_;
   std::map<BarrierId, Candidate> candidates_;
   std::map<BarrierId, Background> backgrounds_;
+  Nanos began_ns_ = 0;
   std::size_t held_bytes_ = 0;
   std::optional<Nanos> searching_since_ns_ = 0;
   Nanos latest_ns_ = 0;     // The latest trigger,

@@ -71,9 +71,8 @@ void StepBuilder::begin_step(Generation number, const Piece& first) {
   if (open_ && output_ && number > open_->number + 1) {
     flush();
     output_->dropped(open_->number + 1, number - open_->number - 1,
-                     open_->dropped.empty()
-                         ? "the program did not mark it, or made no collective in it"
-                         : "it lies among dropped generations, or next to them");
+                     open_->dropped.empty() ? std::string(kNotMarked)
+                                            : "it lies among dropped generations, or next to them");
   }
   open_ = {number, first.generation, first.generation, first.start_ns};
   known_end_.reset();

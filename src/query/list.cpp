@@ -25,6 +25,12 @@ void stream(const Source& source, const ListOptions& options, const Format& form
 
   Output out(write);
   const auto unsaved = [&](Span span, State state, const std::string& reason) {
+    // Steps that are numbered by date or in seconds skip millions.
+    constexpr std::uint64_t kMostSkippedListed = 1'000;
+    if (reason == kNotMarked && span.size() > kMostSkippedListed) {
+      return format.unsaved(out.buffer(), span.from, state,
+                            fmt::format("{}, nor any step up to {}", reason, raw(span.last())));
+    }
     for (Generation g = span.from; g < span.end; ++g)
       format.unsaved(out.buffer(), g, state, reason);
   };

@@ -234,7 +234,9 @@ class Trace {
 
 void export_perfetto(const Source& source, Range range, const Write& write) {
   const Window window = resolve(source, range);
-  if (window.settled.size() > kMaxTraceGenerations) {
+  // Marked steps may skip millions of numbers.
+  const bool few_steps = source.log.holds_steps() && window.progress.saved <= kMaxTraceGenerations;
+  if (window.settled.size() > kMaxTraceGenerations && !few_steps) {
     throw BadInput(fmt::format("a trace holds at most {} generations, not {}; give a shorter range",
                                kMaxTraceGenerations, window.settled.size()));
   }

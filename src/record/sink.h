@@ -23,6 +23,10 @@ inline constexpr std::string_view kRecordingStopped = "recording stopped";
 inline constexpr std::string_view kOverwritten =
     "its arrivals were overwritten before the agent could read them";
 
+// The reason for steps whose numbers the program skipped. It is stored too.
+inline constexpr std::string_view kNotMarked =
+    "the program did not mark it, or made no collective in it";
+
 // The name of the log that holds an MPI program's time steps. Readers call it `step`, and do not
 // list it among the barriers. A later loop's has its number added, and is called `step2` and so on.
 inline constexpr std::string_view kStepsLog = "(steps)";

@@ -40,6 +40,15 @@ TEST_F(StepsTest, BurstsOfOutputAreNoStepsHoweverManyCallsTheyMake) {
   EXPECT_EQ(end(), 1'250U);
 }
 
+TEST_F(StepsTest, ASubCycleBeforeAQuickSolverIsNoTimeLoop) {
+  for (int n = 1; n <= 120; ++n) {
+    for (int i = 0; i < 8; ++i) call("main:7 > barotropic:4 > MPI_Allreduce", kMilli);
+    call(kCfl, 20 * kMicro);
+    solve(20, 20 * kMicro);
+  }
+  EXPECT_EQ(end(), 120U);
+}
+
 class CallsInRuns : public StepsTest, public testing::WithParamInterface<int> {};
 
 TEST_P(CallsInRuns, AreOneStepTogether) {
@@ -100,7 +109,9 @@ TEST(StepSearch, ACommunicatorThatIsMadeAfterTheFirstWorkPutsNoCallAtTheTop) {
   EXPECT_FALSE(is_at_top("main:18 > MPI_Comm_dup", "main:19 > MPI_Allreduce", kSecond, true));
   EXPECT_FALSE(is_at_top("main:18 > MPI_Comm_dup", "main:19 > MPI_Allreduce", 21 * kMilli));
   EXPECT_FALSE(
-      is_at_top("main:9 > sum:2 > MPI_Comm_dup", "main:9 > sum:4 > MPI_Allreduce", 25 * kMilli));
+      is_at_top("main:9 > sum:2 > MPI_Comm_dup", "main:9 > sum:4 > MPI_Allreduce", 21 * kMilli));
+  EXPECT_TRUE(is_at_top("main:9 > run:2 > init:1 > MPI_Comm_dup",
+                        "main:9 > run:6 > check:3 > MPI_Allreduce", 20 * kMilli));
   for (const Nanos set_up_ns : {kMilli, kSecond}) {
     EXPECT_TRUE(is_at_top("main:5 > MPI_Comm_dup", "main:19 > MPI_Allreduce", set_up_ns));
     EXPECT_TRUE(

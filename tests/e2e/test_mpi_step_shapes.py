@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -56,6 +57,8 @@ def test_step_numbers_may_jump_by_trillions(lastin, model):
     assert lastin.json("why", "step", late + 1)[0]["state"] == "dropped"
     assert late in [row["generation"] for row in lastin.json("top")]
     assert 1 in [row["node"] for row in lastin.json("top", "--by", "node")]
+    assert [step["state"] for step in lastin.json("list", "step")].count("saved") == STEPS
+    lastin.run("export", "step", "--format", "perfetto", stdout=subprocess.DEVNULL)
     lastin.run("verify")
 
 
