@@ -56,7 +56,7 @@ std::string status_text(const BarrierStatus& barrier) {
                           raw(barrier.log.info.root));
       break;
     case BarrierStatus::State::unknown:
-      text += "it has not ended in good order, and too few collectors run to say if it goes on";
+      text += "it has not ended, and too few collectors work to say if it goes on";
   }
   if (const NodeSet stopped = barrier.silence.stopped(); !stopped.empty()) {
     text += "; no answer from " + stopped.phrase(noun);

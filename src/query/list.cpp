@@ -42,6 +42,8 @@ void stream(const Source& source, const ListOptions& options, const Format& form
 
   append(out.buffer(), heading);
   Span left{window.all.from, options.range.to ? window.all.end : Generation{UINT64_MAX}};
+  // Only wait_for() knows whether a log that is not closed may still grow.
+  if (options.follow) progress.over = progress.closed;
   while (true) {
     sweep.run(source, left.within({left.from, progress.end}));
     left.from = std::max(left.from, progress.end);

@@ -5,6 +5,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <chrono>
 #include <sstream>
 
 #include "query/at_time.h"
@@ -25,6 +26,9 @@ namespace lastin::serve {
 namespace {
 
 using query::Json;
+
+// A shorter one cannot have filled much memory.
+constexpr std::chrono::milliseconds kLongQuery(100);
 
 Response json(const Json& value) { return {.body = query::dump(value) + '\n'}; }
 
@@ -265,14 +269,17 @@ Response Api::answer(const Request& request) {
   check_parameters(route, request);
   const Call call{sources_, request};
   const bool large = reads_totals(route, call);
-  const std::unique_lock querying(large                                     ? totals_
-                                  : std::ranges::count(route.path, "G") > 0 ? lookups_
-                                                                            : queries_);
+  const bool lists = std::ranges::count(route.path, "BARRIER") == 0;
+  const auto began = std::chrono::steady_clock::now();
+  const std::unique_lock querying(large || (lists && route.path.back() == "top") ? totals_
+                                  : route.path.back() == "barriers"              ? listings_
+                                  : std::ranges::count(route.path, "G") > 0      ? lookups_
+                                                                                 : queries_);
   Response response;
   try {
     response = route.answer(call);
     // Each thread has a heap of its own, which would keep that room.
-    if (large) malloc_trim(0);
+    if (large || std::chrono::steady_clock::now() - began > kLongQuery) malloc_trim(0);
   } catch (const NotFound& error) {
     throw HttpError(404, error.what());
   }

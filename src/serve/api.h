@@ -2,8 +2,8 @@
 // and a terminal get the same answers. docs/http-api.md describes the routes.
 #pragma once
 
+#include "base/places.h"
 #include "serve/message.h"
-#include "serve/places.h"
 #include "serve/sources.h"
 
 namespace lastin::serve {
@@ -11,6 +11,7 @@ namespace lastin::serve {
 // These bound the server's memory. A query past its bound waits its turn, since queries are short.
 // Those about one generation have as many places again, so that they never wait behind rankings.
 // Those that read a run's totals can take 100 MB, and go one at a time.
+// So few list all of a run's barriers, which may be tens of thousands.
 // A download may last minutes, so one too many is refused.
 inline constexpr int kMaxQueries = 12;
 inline constexpr int kMaxDownloads = 12;
@@ -26,6 +27,7 @@ class Api {
   Sources sources_;
   Places queries_{kMaxQueries};
   Places totals_{1};
+  Places listings_{2};
   Places lookups_{kMaxQueries};
   Places downloads_{kMaxDownloads};
 };

@@ -323,3 +323,18 @@ def test_rankings_of_a_large_run_share_one_querys_memory(lastin):
         return int(status.partition("VmHWM:")[2].split()[0])
 
     assert 2 * peak_kb_after(1) > peak_kb_after(12)
+
+
+def test_many_barriers_do_not_multiply_by_the_readers(lastin):
+    names = [f"b{index}" for index in range(5000)]
+    waits = [{"barrier": names[-1], "lag": 1}, *({"barrier": name} for name in names)]
+    lastin.run("replay", "--simulate", "--run", "many", lastin.workload({
+        "nodes": 1, "steps": 1, "barriers": dict.fromkeys(names, "all"),
+        "ops": [{"name": name, "after": [wait], "arrive": name}
+                for name, wait in zip(names, waits)]}))
+    server, url = serve(lastin)
+    with ThreadPoolExecutor(12) as pool:
+        answers = pool.map(lambda _: get(f"{url}api/runs/many/barriers").text, range(12))
+        assert len(set(answers)) == 1
+    status = Path(f"/proc/{server.pid}/status").read_text()
+    assert int(status.partition("VmHWM:")[2].split()[0]) < 128 * 1024

@@ -128,6 +128,18 @@ TEST(Evidence, ALiveRunIsNotDeletedHoweverSlowTheDisksAreAndADeadOneIs) {
   }
 }
 
+TEST(Evidence, AFollowerWaitsForARootThatOutlivesItsLaunchersNote) {
+  Site site(1, {"a", "b", "c"});
+  WriterProcess& root = site.add_writer(site.run, 10);
+  Site::record(root, BarrierId{1}, {"step"});
+  site.pass(kSecond);
+  ASSERT_EQ(publish(*site.channel(), {site.run, "mpirun was killed"}, kSecond), "");
+  const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+  EXPECT_FALSE(site.reader().wait_for(log, Generation{1}, 5 * kSecond).over);
+  root.die();
+  EXPECT_TRUE(site.reader().wait_for(log, Generation{1}, 2 * kSilence).over);
+}
+
 TEST(Evidence, WithTwoCollectorsAwayNothingIsDeletedOrCalledIncomplete) {
   Site site(1, {"a", "b", "c"});
   WriterProcess& root = site.add_writer(site.run, 10);

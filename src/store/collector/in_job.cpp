@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 
+#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -37,8 +38,32 @@ void leave_footprint(const JobFolder& folder, Slot slot, Health health) {
   folder.leave_footprint(slot, health.disk_bytes, health.logs);
 }
 
+// Why the daemon last failed. It fails again and again on a full disk, and seems well in between.
+class LastFailure {
+ public:
+  void set(const std::string& what) {
+    const std::lock_guard lock(mutex_);
+    what_ = what;
+  }
+
+  // It holds until the daemon has stored something again.
+  void add_to(Reply& inspection, Slot slot, const Health& last_health) {
+    const std::lock_guard lock(mutex_);
+    if (what_.empty() || (inspection.health && inspection.health->generations_stored > 0)) return;
+    if (!inspection.health) {
+      inspection = {.state = {slot, std::vector<Incarnation>(kReplicas)}, .health = last_health};
+    }
+    inspection.problem = what_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::string what_;
+};
+
 // On a thread of its own, so that writers never wait for the status file.
-void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended) {
+void show_status_until_released(Daemon& daemon, const JobFolder& folder, const Waker& ended,
+                                LastFailure& failure) {
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
   std::optional<Health> health;
   for (bool ready = false; watched[0].revents == 0;) {
@@ -47,8 +72,10 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
       watched[1] = {-1, 0, 0};
       daemon.release();
     }
-    const Reply inspection = daemon.last_inspection().first;
-    ready = ready || inspection.state.sure_of_all() || !inspection.heartbeats.empty();
+    Reply inspection = daemon.last_inspection().first;
+    failure.add_to(inspection, daemon.slot(), health.value_or(Health{}));
+    ready = ready || !inspection.problem.empty() || inspection.state.sure_of_all() ||
+            !inspection.heartbeats.empty();
     if (!inspection.health || watched[0].revents != 0) continue;
     folder.show_status(inspection);
     if (!std::exchange(health, inspection.health)) folder.remove_footprint(daemon.slot());
@@ -85,7 +112,7 @@ bool replace_if_lost(const JobFolder& folder, Slot slot) try {
   return false;
 }
 
-void serve_through_failures(Daemon& daemon, const JobFolder& folder) {
+void serve_through_failures(Daemon& daemon, const JobFolder& folder, LastFailure& last) {
   const auto start = std::chrono::steady_clock::now();
   for (bool said = false;; std::this_thread::sleep_for(said ? 10 * kRetryPause : kRetryPause)) {
     try {
@@ -94,6 +121,7 @@ void serve_through_failures(Daemon& daemon, const JobFolder& folder) {
       const auto tried = std::chrono::steady_clock::now() - start;
       if (daemon.released() && tried >= kQuietFailure) return;
       if (tried >= kQuietFailure && replace_if_lost(folder, daemon.slot())) continue;
+      if (tried >= kQuietFailure) last.set(failure.what());
       if (said || tried < kQuietFailure) continue;
       said = true;
       std::fprintf(stderr,
@@ -116,11 +144,12 @@ void run_in_job(DaemonConfig config) {
   const JobFolder folder{config.dir};
   Daemon daemon(std::move(config), Fd(kJobListenerDescriptor));
   const Waker ended;
+  LastFailure failure;
   const std::jthread watcher([&](const std::stop_token& stop) {
     const std::stop_callback wake(stop, [&] { ended.wake(); });
-    show_status_until_released(daemon, folder, ended);
+    show_status_until_released(daemon, folder, ended, failure);
   });
-  serve_through_failures(daemon, folder);
+  serve_through_failures(daemon, folder, failure);
 }
 
 }  // namespace lastin

@@ -103,7 +103,9 @@ struct Changes {
 };
 
 // Gives heartbeats and health.
-struct Inspect {};
+struct Inspect {
+  std::optional<RunId> run;  // Whose collectors, where a channel has several sets. It is not sent.
+};
 
 using Request = std::variant<Write, Read, List, Summaries, Changes, Inspect>;
 

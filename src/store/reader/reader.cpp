@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/places.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/replicas.h"
+#include "store/reader/status.h"
 
 namespace lastin {
 namespace {
@@ -15,11 +17,14 @@ constexpr Nanos kFollowPause = 50 * kMilli;
 // For the last collector's answer, which only the count of copies needs.
 constexpr Nanos kGrace = 50 * kMilli;
 constexpr std::size_t kMaxRemembered = 4096;
+// A run's catalogue takes 2 KB for each of its barriers.
+constexpr int kCataloguesAtOnce = 3;
 
 }  // namespace
 
 struct Reader::State {
   Connect connect;
+  Places catalogues{kCataloguesAtOnce};
   std::mutex mutex;
   std::vector<std::unique_ptr<Channel>> idle;
   std::map<LogId, Generation> final_to;  // Before this, any one replica's word will do.
@@ -83,6 +88,7 @@ Run Reader::find_run(std::string_view selector) {
   const auto has_hosts = [](const Reply& reply) {
     return !reply.runs.empty() && !reply.runs[0].info.hosts.empty();
   };
+  const std::lock_guard place(state_->catalogues);
   const auto channel = state_->lease();
   Catalogue details = search_catalogue(*channel, run.info.id, has_hosts);
   if (details.runs.empty() || details.runs.begin()->second.info.hosts.empty()) {
@@ -99,6 +105,7 @@ Run Reader::find_run(std::string_view selector) {
 }
 
 Listing<Progress> Reader::logs(RunId run, bool (Log::*wanted)() const) {
+  const std::lock_guard place(state_->catalogues);
   const auto channel = state_->lease();
   const Catalogue catalogue = read_catalogue(*channel, run, kGrace);
   Listing<Progress> barriers{{}, catalogue.doubt};
@@ -125,6 +132,7 @@ Log Reader::find_barrier(const Run& run, std::string_view name) {
       return s.log.info.name == name && s.extent.generations_end() > s.log.info.first;
     });
   };
+  const std::lock_guard place(state_->catalogues);
   return choose_barrier(search_catalogue(*state_->lease(), run.info.id, has_it), run, name);
 }
 
@@ -136,6 +144,12 @@ Progress Reader::wait_for(const Log& log, Generation generation, Nanos timeout_n
   const auto channel = state_->lease();
   for (const LocalTime start = channel->now();;) {
     Progress progress = state_->remember(survey(*channel, log));
+    // A launcher may leave its note while the root, on another host, still writes.
+    if (progress.over && !progress.closed) {
+      const bool writes = is_root_heard(*channel, log);
+      progress = state_->remember(survey(*channel, log));
+      progress.over = progress.closed || !writes;
+    }
     const LocalTime asked = channel->now();
     const bool over = progress.over && progress.doubt.empty();
     if (generation < progress.end || over || asked - start >= timeout_ns) return progress;

@@ -11,7 +11,7 @@ namespace {
 constexpr Nanos kInspectLimit = 500 * kMilli;
 
 // Unlike a Poll, this wants the word of collectors that are catching up.
-std::vector<CollectorStatus> inspect(Channel& channel) {
+std::vector<CollectorStatus> inspect(Channel& channel, std::optional<RunId> run) {
   std::vector<CollectorStatus> collectors;
   std::set<Slot> unasked;
   std::set<Slot> asked;
@@ -28,7 +28,7 @@ std::vector<CollectorStatus> inspect(Channel& channel) {
     if (channel.now() >= deadline) break;
     std::erase_if(unasked, [&](Slot slot) {
       if (channel.busy(slot)) return false;
-      channel.send(slot, Inspect{});
+      channel.send(slot, Inspect{run});
       return asked.insert(slot).second;
     });
     for (Outcome& outcome : channel.wait(deadline)) {
@@ -68,7 +68,10 @@ void judge(BarrierStatus& barrier, const Heartbeats& heartbeats,
   const auto root = heartbeats.find({log.id.run, log.info.root});
   if (root != heartbeats.end()) barrier.heard_ns = root->second->age_ns;
   if (!barrier.heard_ns || *barrier.heard_ns >= kSilence) {
-    const auto answers = [&](Slot slot) { return collectors.at(raw(slot)).reply.has_value(); };
+    const auto answers = [&](Slot slot) {
+      const std::optional<Reply>& reply = collectors.at(raw(slot)).reply;
+      return reply && (reply->problem.empty() || !reply->heartbeats.empty());
+    };
     if (std::ranges::count_if(log.replicas, answers) >= 2) {
       barrier.state = BarrierStatus::State::root_silent;
     }
@@ -85,32 +88,61 @@ void judge(BarrierStatus& barrier, const Heartbeats& heartbeats,
 
 }  // namespace
 
-std::vector<CollectorStatus> inspect_collectors(Channel& channel) { return inspect(channel); }
+std::vector<CollectorStatus> inspect_collectors(Channel& channel) {
+  return inspect(channel, std::nullopt);
+}
+
+bool is_root_heard(Channel& channel, const Log& log) {
+  const std::vector<CollectorStatus> collectors = inspect(channel, log.id.run);
+  BarrierStatus barrier{.log = log};
+  judge(barrier, latest_heartbeats(collectors), collectors);
+  return barrier.root_heard();
+}
 
 Status read_status(Channel& channel, std::optional<RunId> only) {
   Status status;
   const Listing<Run> runs = list_runs(read_catalogue(channel, std::nullopt));
   status.doubt = runs.doubt;
+  // Runs share collectors, unless a job has its own. A channel names those of the last run asked
+  // for.
+  struct Set {
+    RunId run{};
+    std::vector<std::size_t> barriers;
+  };
+  std::map<std::string, Set> sets;
   for (const Run& run : runs.items) {
     if (run.note || (only && run.info.id != *only)) continue;
     Poll poll(channel, List{run.info.id}, all_slots(channel.slots()));
     const bool heard = poll.hear_most();
     Catalogue catalogue = catalogue_so_far(poll);
     if (!heard) status.doubt = catalogue.doubt;
+    Set& set = sets.try_emplace(channel.name(Slot{}), Set{run.info.id}).first->second;
     for (const auto& [id, quorum] : catalogue.logs) {
       const auto closed = [](const Quorum::Copy& copy) {
         return copy.extent && copy.extent->closing;
       };
       if (!quorum.log().is_barrier() || std::ranges::any_of(quorum.copies(), closed)) continue;
+      set.barriers.push_back(status.barriers.size());
       status.barriers.push_back({.run = run.selector,
                                  .log = quorum.log(),
                                  .saved_to = quorum.progress().end,
                                  .run_info = catalogue.runs[run.info.id].info});
     }
   }
-  status.collectors = inspect(channel);
-  const Heartbeats heartbeats = latest_heartbeats(status.collectors);
-  for (BarrierStatus& barrier : status.barriers) judge(barrier, heartbeats, status.collectors);
+  std::vector<CollectorStatus> idle;
+  for (const auto& [name, set] : sets) {
+    std::vector<CollectorStatus> collectors = inspect(channel, set.run);
+    const Heartbeats heartbeats = latest_heartbeats(collectors);
+    for (const std::size_t index : set.barriers)
+      judge(status.barriers[index], heartbeats, collectors);
+    const auto answers = [](const CollectorStatus& one) { return one.reply.has_value(); };
+    if (std::ranges::any_of(collectors, answers) || !set.barriers.empty()) {
+      std::ranges::move(collectors, std::back_inserter(status.collectors));
+    } else {
+      idle = std::move(collectors);
+    }
+  }
+  if (status.collectors.empty()) status.collectors = sets.empty() ? inspect(channel, only) : idle;
   return status;
 }
 

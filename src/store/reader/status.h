@@ -36,13 +36,16 @@ struct BarrierStatus {
 };
 
 struct Status {
-  std::vector<CollectorStatus> collectors;
+  std::vector<CollectorStatus> collectors;  // Those of each run that has not ended.
   std::vector<BarrierStatus> barriers;
   std::string doubt;  // Empty if no barrier can be missing.
 };
 
 // Waits half a second at most.
 std::vector<CollectorStatus> inspect_collectors(Channel& channel);
+
+// Whether that log's writer has given a sign of life lately.
+bool is_root_heard(Channel& channel, const Log& log);
 
 Status read_status(Channel& channel, std::optional<RunId> only = {});
 

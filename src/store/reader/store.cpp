@@ -38,7 +38,7 @@ Reader::Connect connect_to(const StoreAddress& address) {
   const bool has_jobs = holds_jobs(folder);
   if (!has_jobs) folder.refuse_if_used_elsewhere();
   if (!has_jobs && !folder.has_disks()) {
-    throw BadInput(
+    throw NotFound(
         fmt::format("there is no store in {}; give its folder with --store, or record a "
                     "run with `lastin run`",
                     address.dir.string()));

@@ -8,12 +8,24 @@ constexpr std::size_t kMostOpenJobs = 4;
 // A reader's request is about one run at most.
 std::optional<RunId> run_of(const Request& request) {
   if (const auto* list = std::get_if<List>(&request)) return list->run;
+  if (const auto* inspect = std::get_if<Inspect>(&request)) return inspect->run;
   if (const auto* some = std::get_if<Summaries>(&request)) return some->log.run;
   if (const auto* read = std::get_if<Read>(&request)) return read->ranges.at(0).log.run;
   const auto* write = std::get_if<Write>(&request);
   if (write == nullptr) return std::nullopt;
   if (!write->runs.empty()) return write->runs[0].info.id;
   return write->parcels.empty() ? std::nullopt : std::optional(write->parcels[0].log.id.run);
+}
+
+Outcome inspect_in(const JobFolder& job, Slot slot) try {
+  if (std::optional<Reply> status = job.status(slot)) return {slot, std::move(status)};
+  const std::optional<Manifest> manifest = job.manifest();
+  const bool over = manifest && (manifest->run.note || manifest->run.deleted);
+  const std::optional<Footprint> footprint = job.footprint(slot);
+  const bool missed = !over && footprint && footprint->life != Footprint::Life::ended;
+  return {slot, {}, std::string(missed ? "it gives no sign of life" : kNotRunning)};
+} catch (const std::system_error& failure) {
+  return {slot, {}, failure.what()};
 }
 
 }  // namespace
@@ -96,7 +108,8 @@ StoreChannel::Share StoreChannel::share_of_jobs(Slot slot, const Request& reques
 
 void StoreChannel::send(Slot slot, const Request& request) {
   if (JobStore* job = job_of(request)) {
-    ready_.push_back(ask(*job, slot, request));
+    const bool inspects = std::holds_alternative<Inspect>(request);
+    ready_.push_back(inspects ? inspect_in(named_.value(), slot) : ask(*job, slot, request));
     return job->close_files();
   }
   const bool about_all = !run_of(request) && !std::holds_alternative<Write>(request);

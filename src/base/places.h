@@ -6,7 +6,7 @@
 #include <condition_variable>
 #include <mutex>
 
-namespace lastin::serve {
+namespace lastin {
 
 class Places {
  public:
@@ -35,4 +35,4 @@ class Places {
   int free_;
 };
 
-}  // namespace lastin::serve
+}  // namespace lastin
