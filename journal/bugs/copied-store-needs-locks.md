@@ -1,6 +1,6 @@
 # A copied store cannot be read on a file system without locks
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -15,8 +15,10 @@ file system needs no locks. No real Lustre or NFS was tried.
 `SqliteDisk` always opens in WAL mode, with locks and a mapped `-shm` file, unless the folder is read-only and
 lacks those files. SQLite takes `ENOLCK` for a busy database, and waits 2 s for each disk in each poll.
 
-This was read in the code, and no fix has confirmed it.
+## Fix
+
+Where the folder cannot be locked, nothing can be recording into its three disks, so they are read without locks.
 
 ## Test
 
-`test_a_store_reads_the_same_on_a_file_system_without_locks` in tests/e2e/known/test_operating.py.
+`test_a_store_reads_the_same_on_a_file_system_without_locks` in tests/e2e/test_operating.py.

@@ -1,6 +1,6 @@
 # `delete` removes a run that is suspended
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ a silent root for a dead one, though `status` itself says "paused, cut off or de
 must stay deletable, so a fix needs other evidence or a flag. By the code, a root that is cut off has the same
 effect, and so has a job's status file that looks 4 s old by the reader's clock.
 
-This was read in the code, and no fix has confirmed it.
+## Fix
+
+A collector reports each run that still has a connection open, and `delete` refuses such a run. The kernel of a
+stopped process answers TCP's probes, and a dead host is given up after 10 s. A job that is suspended together with
+its own collectors still looks killed, and so does a run that is cut off for longer.
 
 ## Test
 
-`test_delete_refuses_a_run_that_is_suspended` in tests/e2e/known/test_operating.py.
+`test_delete_refuses_a_run_that_is_suspended` in tests/e2e/test_operating.py.

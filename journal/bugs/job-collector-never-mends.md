@@ -1,6 +1,6 @@
 # A job's collector never gets over the loss of its file
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -15,8 +15,11 @@ collector's empty disk, and that every record gets three copies again.
 `serve_through_failures` in src/store/collector/in_job.cpp tries the same open once a second. By the code, a
 damaged frame after the last index does the same at the next open.
 
-This was read in the code, and no fix has confirmed it.
+## Fix
+
+The collector puts an empty file with the loss mark in its place, keeps a damaged one beside it, and catches up from
+its peers.
 
 ## Test
 
-`test_a_jobs_collector_that_loses_its_file_catches_up` in tests/e2e/known/test_operating.py.
+`test_a_jobs_collector_that_loses_its_file_catches_up` in tests/e2e/test_operating.py.

@@ -1,6 +1,6 @@
 # `delete` fills a nearly full disk, and frees nothing
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -20,8 +20,10 @@ src/store/collector/sqlite_disk.cpp makes a checkpoint only after a commit that 
 `SQLITE_FULL`. The erasing is tried again with the same full log. `FolderChannel::write_disk` stops at that
 failure and does not report it.
 
-This was read in the code, and no fix has confirmed it.
+## Fix
+
+After a failed transaction the log is emptied. Erasing then goes on in smaller steps, with a checkpoint after each.
 
 ## Test
 
-`test_collectors_with_little_room_can_delete_a_run` in tests/e2e/known/test_operating.py.
+`test_collectors_with_little_room_can_delete_a_run` in tests/e2e/test_operating.py.

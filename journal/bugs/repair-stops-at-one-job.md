@@ -1,6 +1,6 @@
 # `verify --repair` stops at the first job that it cannot mend
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -13,8 +13,10 @@ first job's collector alive, the second is mended.
 `rebuild_job_disk` throws, and the loop over runs in src/cli/verify.cpp catches nothing. By the code, a job
 with an entry that is damaged in every copy, or one in another user's folder, blocks the later ones for good.
 
-This was read in the code, and no fix has confirmed it.
+## Fix
+
+It goes on with the other runs, and ends with the first such error.
 
 ## Test
 
-`test_repair_goes_on_past_a_job_that_it_cannot_mend` in tests/e2e/known/test_operating.py.
+`test_repair_goes_on_past_a_job_that_it_cannot_mend` in tests/e2e/test_operating.py.

@@ -1,6 +1,6 @@
 # A job of two hosts cannot be read without one file, except by a writer
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -18,8 +18,12 @@ durable says how far the run was saved, even after a clean end.
 `recover` errs the other way in this state, and calls records saved that only those two files hold. By the
 code, its empty `Write` names no run, so `StoreChannel::send` answers it without the job's `twins`.
 
-This was read in the code, and no fix has confirmed it.
+## Fix
+
+A slot whose file is lost counts as having held what the others hold, whether or not a copy can be written. See
+[job-file-damage-reads-pending](job-file-damage-reads-pending.md). An empty `Write` goes to the job that took the
+last one.
 
 ## Test
 
-`test_a_read_only_job_of_two_hosts_reads_without_one_file` in tests/e2e/known/test_operating.py.
+`test_a_read_only_job_of_two_hosts_reads_without_one_file` in tests/e2e/test_operating.py.

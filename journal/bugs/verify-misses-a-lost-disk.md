@@ -1,6 +1,6 @@
 # `verify` counts a copy whose files are gone
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -14,8 +14,11 @@ Queries use connections that stay open (`views_` in src/store/collector/daemon_i
 removed file through its descriptor, and a small run from SQLite's page cache, which only a commit makes
 stale. `SqliteDisk::moved()` is asked only at a commit, and an idle collector makes none.
 
-This was read in the code, and no fix has confirmed it.
+## Fix
+
+Each query first checks that the file still has its name, and drops SQLite's cache if the file has been written. A
+collector whose file is gone starts again and catches up.
 
 ## Test
 
-`test_verify_notices_that_an_idle_collectors_folder_is_gone` in tests/e2e/known/test_operating.py.
+`test_verify_notices_that_an_idle_collectors_folder_is_gone` in tests/e2e/test_operating.py.

@@ -1,6 +1,6 @@
 # Damage to a run's host names goes unnoticed
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -13,8 +13,11 @@ one row with no host. Nothing said "damaged".
 `Archive::hosts` gives nothing for a damaged row, and `answer_list` in src/store/collector/archive_answers.cpp
 takes that for a run without hosts. Neither `verify` nor a collector's daily check reads the row.
 
-This was read in the code, and no fix has confirmed it.
+## Fix
+
+A damaged row is reported, `verify` fails, and the collector fetches it again from its peers. With no whole copy,
+reading the run gives status 3.
 
 ## Test
 
-`test_damage_to_a_runs_host_names_is_noticed` in tests/e2e/known/test_operating.py.
+`test_damage_to_a_runs_host_names_is_noticed` in tests/e2e/test_operating.py.

@@ -59,13 +59,16 @@ void StreamServer::admit(Stream stream) {
 }
 
 void StreamServer::converse(Stream& stream) {
-  Held held;
+  Caller caller{.reassure = [&] {
+    stream.send("", std::chrono::steady_clock::now() + std::chrono::seconds(1));
+  }};
   for (bool probing = false;;) {
     while (const std::optional<std::string> request = stream.pump())
-      stream.send(handler_(*request, held));
-    if (held && !std::exchange(probing, true)) probe_while_idle(stream.fd());
+      stream.send(handler_(*request, caller));
+    if (caller.held && !std::exchange(probing, true)) probe_while_idle(stream.fd());
     std::array watched{stop_.watch(), pollfd{stream.fd(), stream.events(), 0}};
-    if (::poll(watched.data(), watched.size(), held ? -1 : kIdleMs) == 0 || watched[0].revents != 0)
+    if (::poll(watched.data(), watched.size(), caller.held ? -1 : kIdleMs) == 0 ||
+        watched[0].revents != 0)
       return;
   }
 }

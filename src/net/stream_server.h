@@ -15,10 +15,14 @@ namespace lastin {
 class StreamServer {
  public:
   // Gives the reply. It is called from many threads; if it throws, that connection is closed.
-  // What it puts into `held` is kept until the connection ends. That is then never closed for being
-  // idle, but only once the other end's process or host is gone.
-  using Held = std::shared_ptr<void>;
-  using Handler = std::function<std::string(std::string_view request, Held& held)>;
+  struct Caller {
+    // What a handler puts here is kept until the connection ends. That is then never closed for
+    // being idle, but only once the other end's process or host is gone.
+    std::shared_ptr<void> held;
+    // Sends an empty message, to say that the reply is still being worked on.
+    std::function<void()> reassure;
+  };
+  using Handler = std::function<std::string(std::string_view request, Caller& caller)>;
 
   // `listener` stays the caller's.
   StreamServer(const Fd& listener, std::string key, std::size_t max_request_bytes, Handler handler);

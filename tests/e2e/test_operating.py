@@ -230,3 +230,16 @@ def test_a_deleted_jobs_space_is_freed_while_the_viewer_runs(lastin):
     lastin.run("delete", "--run", "night")
     assert runs() == []
     assert holds_soon(lambda: runs() == [] and not held()), held()
+
+
+def test_a_jobs_collectors_do_not_take_the_users_key(lastin):
+    launchers = start_job(lastin, "night", hosts=3, steps=1_000_000)
+    wait_for_saved(lastin, 1)
+    folder = folder_of(lastin, "night")
+    try:
+        words = collectors_of(folder)[0].info["cmdline"]
+        theirs = ["--collectors", words[words.index("--collectors") + 1]]
+        wait_until(lambda: "another key" in lastin.run(
+            "runs", *theirs, "--key-file", "night.key", status=None).stderr)
+    finally:
+        end_job(launchers, folder)

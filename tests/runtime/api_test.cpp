@@ -277,6 +277,16 @@ TEST(Barriers, NodesThatDisagreeFailInsteadOfHanging) {
   });
 }
 
+TEST(Barriers, TwoTreesWithOneNameFailTheRun) {
+  LocalRun{.nodes = 2}([](Runtime& runtime) {
+    const auto use = [&] {
+      runtime.barrier("row", {.members = {{runtime.node(), runtime.node()}}});
+      runtime.finish();
+    };
+    EXPECT_THAT(failure_of(use), HasSubstr("other options"));
+  });
+}
+
 TEST(Barriers, RefusesMisuse) {
   LocalRun{.nodes = 2}([](Runtime& runtime) {
     EXPECT_THROW(runtime.barrier(""), std::invalid_argument);

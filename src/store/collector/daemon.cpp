@@ -11,6 +11,7 @@
 #include "store/collector/daemon_instance.h"
 #include "store/collector/folder.h"
 #include "store/collector/metrics.h"
+#include "store/collector/read_watch.h"
 #include "store/collector/repair.h"
 #include "timeline/short_slices.h"
 
@@ -95,6 +96,7 @@ Daemon::Daemon(DaemonConfig config)
       slot_(own_slot(config_)),
       lock_(take_folder(config_)),
       listener_(take_port(config_)) {
+  ReadWatch::install();
   allow_all_files();
 }
 

@@ -5,6 +5,7 @@
 #include "clock/beat.h"
 #include "net/address.h"
 #include "store/collector/append_disk.h"
+#include "store/collector/read_watch.h"
 #include "store/collector/sqlite_disk.h"
 #include "store/log/exchange.h"
 #include "store/log/job_folder.h"
@@ -121,9 +122,18 @@ void Daemon::Instance::add_connected_runs(Reply& inspection) {
   for (const RunId run : runs) inspection.heartbeats.push_back({{run, kLauncher}});
 }
 
-std::string Daemon::Instance::handle(std::string_view message, StreamServer::Held& held) {
+std::string Daemon::Instance::handle(std::string_view message, StreamServer::Caller& caller) {
+  if (const std::uint8_t version = ByteReader(message).u8(); version != kProtocolVersion) {
+    if (last_version_.exchange(version) != version) {
+      daemon_.log_event(fmt::format(
+          "a caller speaks protocol version {}, and this lastin {}; give both the same lastin",
+          version, kProtocolVersion));
+    }
+    // Its first byte lets the caller say the same.
+    return encode(Reply{});
+  }
   Request request = decode_request(message);
-  if (is_query(request)) return encode(query(request));
+  if (is_query(request)) return encode(query(request, caller));
   if (daemon_.in_job_ && is_of_another_job(request, daemon_.config_.dir))
     throw StreamError("it is of another job");
   // Receiving has taken most of the agent's turn, so storing goes beside the next.
@@ -134,11 +144,11 @@ std::string Daemon::Instance::handle(std::string_view message, StreamServer::Hel
   std::unique_lock lock(mutex_);
   if (ended_) throw StreamError("the collector is stopping");
   if (const auto* write = std::get_if<Write>(&request);
-      write != nullptr && write->heartbeat && !held) {
+      write != nullptr && write->heartbeat && !caller.held) {
     std::erase_if(connected_, [](const auto& connection) { return connection.expired(); });
     const auto run = std::make_shared<RunId>(write->heartbeat->run);
     connected_.push_back(run);
-    held = run;
+    caller.held = run;
   }
   const bool inspects = std::holds_alternative<Inspect>(request);
   requests_.push_back(std::move(request));
@@ -150,8 +160,12 @@ std::string Daemon::Instance::handle(std::string_view message, StreamServer::Hel
   return encode(given);
 }
 
-Reply Daemon::Instance::query(const Request& request) {
+Reply Daemon::Instance::query(const Request& request, const StreamServer::Caller& caller) {
   const LocalTime due = SocketChannel::steady_now() + kReplyDue;
+  // One row can take a slow disk longer than a reader waits for a frozen one.
+  const ReadWatch watch([&] {
+    if (SocketChannel::steady_now() >= due + kReplyDue) caller.reassure();
+  });
   std::unique_lock lock(mutex_);
   view_returned_.wait(lock, [&] { return !views_.empty(); });
   std::unique_ptr<Disk> view = std::move(views_.back());

@@ -26,9 +26,9 @@ class Daemon::Instance {
   [[nodiscard]] std::unique_ptr<Disk> open_disk(Disk::Access access) const;
   [[nodiscard]] bool has_outlived_its_job();
   [[nodiscard]] bool can_wait(const Request& request) const;
-  std::string handle(std::string_view message, StreamServer::Held& held);
+  std::string handle(std::string_view message, StreamServer::Caller& caller);
   void add_connected_runs(Reply& inspection);
-  Reply query(const Request& request);
+  Reply query(const Request& request, const StreamServer::Caller& caller);
   void look_for_mpi_job(const Request& request);
   // Gives whether there was anything.
   bool serve_queue();
@@ -57,6 +57,7 @@ class Daemon::Instance {
   LocalTime written_at_;
   LocalTime ask_peers_at_;
   std::atomic<bool> unreadable_ = false;
+  std::atomic<std::uint8_t> last_version_ = kProtocolVersion;  // Of a caller that had another.
 
   std::mutex mutex_;  // Guards this group.
   std::vector<Request> requests_;

@@ -21,6 +21,7 @@ constexpr std::size_t kMaxReplyBytes = 256U << 20;
 constexpr Nanos kConnectLimit = kSecond;
 constexpr Nanos kReplyLimit = 3 * kSecond;
 constexpr Nanos kBetweenPackets = 200 * kMilli;
+constexpr Nanos kBetweenDiskReads = 700 * kMilli;
 constexpr Nanos kBetweenLookups = 5 * kSecond;
 constexpr Nanos kBetweenProbes = 200 * kMilli;
 constexpr Nanos kLookupPause = kMilli;
@@ -107,10 +108,15 @@ std::optional<Reply> SocketChannel::advance(Slot slot) {
     const bool awaits_reply = call.sent && link.stream->greeted();
     if (!std::exchange(call.sent, true)) link.stream->send(call.request);
     const std::uint64_t moved = link.stream->bytes_moved();
-    if (const auto message = link.stream->pump()) return decode_reply(*message);
+    // An empty one says that the collector's disk is slow, but at work.
+    while (const auto message = link.stream->pump()) {
+      if (!message->empty()) return decode_reply(*message);
+      call.receiving_until = now() + kBetweenDiskReads;
+    }
     if (link.stream->bytes_moved() != moved && link.stream->greeted()) {
       call.deadline = now() + kReplyLimit;
-      if (awaits_reply) call.receiving_until = now() + kBetweenPackets;
+      if (awaits_reply)
+        call.receiving_until = std::max(call.receiving_until, now() + kBetweenPackets);
     }
   }
   if (now() >= call.deadline) throw StreamError("no answer");

@@ -23,6 +23,23 @@ BadInput still_recording(const RunInfo& run) {
   return BadInput(fmt::format("run {} is still recording; end it first", run.name));
 }
 
+BadInput wrong_store(const RunInfo& run) {
+  return BadInput(
+      fmt::format("this store lacks the earlier records of run {}; give the --store or "
+                  "--collectors that the run had",
+                  run.name));
+}
+
+// Before anything is written, or the run would be left open there.
+void refuse_wrong_store(Channel& channel, const Write& spool) {
+  const auto continues = [](const Parcel& parcel) {
+    return !parcel.entries.empty() && parcel.entries[0].first > parcel.log.info.first;
+  };
+  if (std::ranges::none_of(spool.parcels, continues)) return;
+  const Catalogue catalogue = read_catalogue(channel, spool.runs[0].info.id);
+  if (catalogue.runs.empty() && catalogue.doubt.empty()) throw wrong_store(spool.runs[0].info);
+}
+
 // Whether any heartbeat of the run reaches a collector from now on. Throws Unsure.
 bool is_heard(Channel& channel, const RunInfo& run) {
   struct Witness {
@@ -147,6 +164,7 @@ void delete_run(Channel& channel, const RunInfo& run) {
 
 Delivery recover(Channel& channel, const Write& spool) {
   constexpr Nanos kStallLimit = 5 * kSecond;
+  refuse_wrong_store(channel, spool);
   Writer writer(with_true_places(channel, spool), channel.slots());
   const RunInfo& run = spool.runs[0].info;
   std::map<Slot, std::string> troubles;
@@ -175,10 +193,7 @@ Delivery recover(Channel& channel, const Write& spool) {
     throw BadInput(fmt::format("run {} has been deleted; remove this file too", run.name));
   }
   if (troubles.empty() && catalogue.doubt.empty()) {
-    throw BadInput(
-        fmt::format("this store lacks the earlier records of run {}; give the --store "
-                    "or --collectors that the run had",
-                    run.name));
+    throw wrong_store(run);
   }
   std::string all;
   for (const auto& [slot, trouble] : troubles) all += (all.empty() ? "" : "; ") + trouble;

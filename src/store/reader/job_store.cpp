@@ -157,7 +157,7 @@ Reply JobStore::query(Slot slot, const Request& request) {
     reply.problem = own.problem();
   }
   for (Slice& slice : reply.slices) {
-    if (!slice.damaged_at || !slice.entries.empty() || survey().logs.count(slice.log.id) == 0)
+    if (!slice.damaged_at || !slice.entries.empty() || !survey().logs.contains(slice.log.id))
       continue;
     // No slot may show it, though a row that was replaced still holds it.
     slice.entries = entries(slice, *slice.damaged_at);

@@ -87,9 +87,13 @@ void Poll::step(LocalTime deadline) {
     const auto voter = std::ranges::find(voters_, outcome.slot, &Voter::slot);
     if (voter != voters_.end()) take(*voter, std::move(outcome));
   }
-  if (!voters_.empty() && std::ranges::all_of(voters_, &Voter::refused)) {
-    throw BadInput(
-        fmt::format("collector {}: {}", channel_.name(voters_[0].slot), voters_[0].error));
+  // The last may be down.
+  const auto refusals = std::ranges::count(voters_, true, &Voter::refused);
+  if (refusals >=
+          std::max(std::ssize(voters_) - 1, std::min<std::ptrdiff_t>(std::ssize(voters_), 2)) &&
+      refusals > 0) {
+    const Voter& voter = *std::ranges::find(voters_, true, &Voter::refused);
+    throw BadInput(fmt::format("collector {}: {}", channel_.name(voter.slot), voter.error));
   }
 }
 

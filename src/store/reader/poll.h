@@ -38,7 +38,7 @@ class Poll {
   Poll(Channel& channel, Request request, std::span<const Slot> slots, Nanos stagger_ns = 0);
 
   // Asks, and asks again, until enough() or until more waiting seems useless, and returns
-  // enough(). If not, it gives up. Throws BadInput if every collector refuses.
+  // enough(). If not, it gives up. Throws BadInput if all collectors but one refuse.
   bool until(const Enough& enough);
   // Collectors that owe a reply are then hardly waited for by polls that follow closely, so that a
   // command waits only once.

@@ -1,0 +1,12 @@
+# `serve` says that the store is empty when it is out of descriptors
+
+Fixed. Found by a model testing 1593be0.
+
+**How it showed.** Under 1,500 requests at once, some got no runs with `doubt: null`.
+
+**Cause.** As in [unreadable-job-hidden](unreadable-job-hidden.md), with EMFILE.
+
+**Fix.** The same. Those requests now get 503. A request whose owner cannot be looked up for lack of a descriptor
+still gets 401.
+
+**Test.** `JobDamage.AFolderThatCannotBeReadPutsTheListOfRunsInDoubt` in `tests/store/job_damage_test.cpp`.

@@ -1,0 +1,124 @@
+"""What readers, writers and `delete` do where the store's first answer is not the whole truth."""
+
+import os
+import shutil
+import signal
+
+from conftest import LASTIN, free_ports, wait_until
+from live_run import SAMPLE_NODE, family, is_gone, lockstep, wait_for_saved
+from standing import RATE, Collectors, record, start_load
+
+
+def test_a_run_is_not_deleted_before_its_program_has_made_a_runtime(lastin):
+    launcher = lastin.start("run", "-n", 1, "--run", "night", "--", "sh", "-c", "echo; sleep 600")
+    launcher.stdout.readline()
+    wait_until(lambda: lastin.json("runs", status=None), what="the run")
+    assert "still recording" in lastin.refused("delete", "--run", "night")
+    children = family(launcher)
+    launcher.kill()
+    wait_until(lambda: all(map(is_gone, children)))
+    lastin.run("delete", "--run", "night")
+
+
+def test_dead_collectors_hide_no_live_ones_from_a_list_in_another_order(lastin):
+    collectors = Collectors(lastin, 6).start().ready()
+    collectors.kill(5)
+    flags = ["--collectors", ",".join(reversed(collectors.addresses)), *collectors.flags[2:]]
+    workload = lastin.workload(lockstep(2, 5))
+    for run in range(6):
+        lastin.run("replay", workload, "--run", run, *flags)
+    collectors.start(5).ready()
+    assert [row["saved"] for row in lastin.json("runs", *collectors.flags)] == [5] * 6
+
+
+def test_a_run_whose_records_all_wait_in_a_file_is_incomplete(lastin):
+    collectors = Collectors(lastin).start().ready()
+    # Only the launcher has the true list.
+    nowhere = ",".join(f"127.0.0.1:{port}" for port in free_ports(3))
+    done = lastin.run("run", "-n", 1, *collectors.flags, "--", "env",
+                      f"LASTIN_COLLECTORS={nowhere}", SAMPLE_NODE, 5)
+    assert "lastin recover" in done.stderr
+    assert [row["state"] for row in lastin.json("runs", *collectors.flags)] == ["incomplete"]
+    assert lastin.json("why", "step", 3, *collectors.flags)[0]["state"] == "pending"
+    [file] = lastin.folder.glob("*.undelivered")
+    lastin.run("recover", file, *collectors.flags)
+    [run] = lastin.json("runs", *collectors.flags)
+    assert (run["state"], run["saved"]) == ("ended", 5)
+
+
+def test_disks_that_take_seconds_for_one_row_are_waited_for(lastin):
+    collectors = Collectors(lastin)
+    for slot in collectors.slots:
+        collectors.start_on_faulty_disk(slot)
+    record(lastin, *collectors.ready().flags, generations=2000)
+    collectors.kill(number=signal.SIGTERM)
+    for slot in collectors.slots:
+        collectors.start_on_faulty_disk(slot)
+    collectors.ready().limit_disk(10)
+    assert lastin.json("why", "step", 0, *collectors.flags)[0]["state"] == "saved"
+
+
+def test_a_wrong_key_is_named_while_one_collector_is_down(lastin):
+    collectors = Collectors(lastin).start(0, 1)
+    wrong = [*collectors.flags[:3], lastin.key_file("wrong")]
+    wait_until(lambda: lastin.run("runs", *wrong, status=None).returncode == 2)
+
+
+def test_a_read_only_copy_of_a_crashed_store_opens_without_its_shm_files(lastin):
+    load = start_load(lastin)
+    wait_for_saved(lastin, RATE // 4)
+    children = family(load)
+    load.kill()
+    wait_until(lambda: all(map(is_gone, children)))
+    copy = lastin.folder / "copy"
+    shutil.copytree(lastin.folder / "lastin-data", copy, ignore=shutil.ignore_patterns("*-shm"))
+    for path in [copy, *copy.rglob("*")]:
+        path.chmod(0o555 if path.is_dir() else 0o444)
+    # Root may write anywhere until it gives that up.
+    as_user = ["setpriv", "--bounding-set", "-dac_override"] if os.geteuid() == 0 else []
+    words = ["list", "step", "--to", RATE // 4 - 1, "--json"]
+    out, err = lastin.spawn(*as_user, LASTIN, *words, "--store", copy).communicate()
+    assert not err and out == lastin.run(*words).stdout
+
+
+def test_disks_that_were_never_made_put_nothing_in_doubt(lastin):
+    lastin.run("run", "-n", 1, "--run", "unused", "--", "true")
+    store = lastin.folder / "lastin-data"
+    for slot in range(3):
+        shutil.rmtree(store / f"collector-{slot}")
+    one = Collectors(lastin)
+    one.folder = lambda slot: store / f"collector-{slot}"
+    next(line for line in one.start(0).processes[0].stderr if line.endswith(" ready\n"))
+    one.kill(0, number=signal.SIGTERM)
+    assert lastin.json("runs") == []
+
+
+def test_idle_collectors_give_a_deleted_runs_space_back(lastin):
+    collectors = Collectors(lastin).start().ready()
+    record(lastin, *collectors.flags, generations=6000)
+
+    def size():
+        return sum(path.stat().st_size for path in collectors.folder(0).glob("store.db*"))
+
+    before = size()
+    lastin.run("delete", "--run", "load", *collectors.flags)
+    wait_until(lambda: size() < before / 2, what="the files' shrinking")
+
+
+def test_repair_waits_for_a_collector_that_is_catching_up(lastin):
+    collectors = Collectors(lastin).start().ready()
+    record(lastin, *collectors.flags, generations=6000)
+    collectors.kill(1)
+    collectors.wipe(1)
+    log = collectors.start_on_faulty_disk(1, calls_a_second=80).processes[1].stderr
+    next(line for line in log if "collector 2 of 3" in line)
+    lastin.run("verify", "--repair", *collectors.flags)
+
+
+def test_a_report_that_replaces_a_file_is_its_owners_alone(lastin):
+    lastin.run("replay", lastin.workload(lockstep(2, 5)))
+    report = lastin.folder / "report.html"
+    report.touch()
+    report.chmod(0o644)
+    lastin.run("report", "--output", report)
+    assert report.stat().st_mode & 0o777 == 0o600
