@@ -12,6 +12,7 @@ namespace {
 
 // A window that holds more than this beyond its length began amid one long run or wait.
 constexpr double kLongShare = 0.125;
+constexpr double kLeastChange = 5e-4;
 // Clocks' rates differ, and the first window can hold a run from before the start.
 constexpr double kWorkersSlack = 0.05;
 
@@ -54,9 +55,12 @@ class Bookings {
     }
   }
 
-  void place(Period window, std::span<const Booked> rows, Period period, NodeTimes& times) {
-    times.covered_ns = add_times(times.covered_ns, window.within(period).length_ns());
+  void place(Period window, std::span<const Booked> rows, Period period) {
     NodeTimes rest = sum_of(rows);
+    const NodeTimes covered{.covered_ns = window.within(period).length_ns()};
+    as_booked_.add(rest, window.share_in(period));
+    as_booked_.add(covered);
+    moved_.add(covered);
     const Nanos to_ns = std::min(window.to_ns, placed_from_ns_);
     const Nanos booked_ns = std::llround((rest.work_ns + rest.wait_ns) / workers());
     Nanos from_ns = placed_from_ns_ = std::min(window.from_ns, to_ns - booked_ns);
@@ -64,10 +68,17 @@ class Bookings {
     if (workers() == 1 && early_ns > kLongShare * static_cast<double>(window.length_ns())) {
       const NodeTimes first = longest(rows);
       from_ns += std::llround(first.work_ns + first.wait_ns);
-      times.add(first, Period{placed_from_ns_, from_ns}.share_in(period));
+      moved_.add(first, Period{placed_from_ns_, from_ns}.share_in(period));
       rest.add(first, -1);
     }
-    times.add(rest, Period{from_ns, to_ns}.share_in(period));
+    moved_.add(rest, Period{from_ns, to_ns}.share_in(period));
+  }
+
+  // The moves are estimates, so figures that they hardly change stay as they were booked.
+  [[nodiscard]] NodeTimes times(Period period) const {
+    const double change_ns = std::abs(moved_.work_ns - as_booked_.work_ns) +
+                             std::abs(moved_.wait_ns - as_booked_.wait_ns);
+    return change_ns > kLeastChange * static_cast<double>(period.length_ns()) ? moved_ : as_booked_;
   }
 
  private:
@@ -99,6 +110,8 @@ class Bookings {
   }
 
   NodeTimes whole_;
+  NodeTimes as_booked_;
+  NodeTimes moved_;
   std::unordered_map<std::uint64_t, Run> least_;  // Of any window's mean, by op.
   Nanos placed_from_ns_ = std::numeric_limits<Nanos>::max();
 };
@@ -119,12 +132,14 @@ std::vector<NodeTimes> node_times(const RunTotals& totals, std::size_t nodes, Pe
       bookings[node].survey(Period::of(window), rows);
     });
   });
-  std::vector<NodeTimes> times(nodes);
   totals.each_of_nodes_backwards(period.from_ns, [&](const TotalsWindow& window) {
     each_node(window, nodes, [&](std::uint32_t node, std::span<const Booked> rows) {
-      bookings[node].place(Period::of(window), rows, period, times[node]);
+      bookings[node].place(Period::of(window), rows, period);
     });
   });
+  std::vector<NodeTimes> times(nodes);
+  std::ranges::transform(bookings, times.begin(),
+                         [&](const Bookings& one) { return one.times(period); });
   return times;
 }
 

@@ -68,9 +68,9 @@ void fit_into_path(std::vector<NodeUse>& uses, const CriticalPath& path, bool ha
     // A rank's links take in its calls.
     if (row.kind == PathKind::op || path.source().run->mpi) path_ns += row.path_ns;
   }
-  if (sum_ns() <= path_ns) return;
-  constexpr double kRounding = 1.01;
-  if (has_nodes && sum_ns() > kRounding * path_ns) {
+  // Links and windows are timed on different clocks.
+  if (sum_ns() <= std::min(1.01 * path_ns, 1.001 * rows.all.path_ns())) return;
+  if (has_nodes) {
     for (NodeUse& use : uses) use.path_ns = 0;
     each_op_row(path, uses.size(), [&](const PathTotals& row) {
       uses[raw(row.node)].path_ns += static_cast<double>(row.path_ns + row.caused_ns);
