@@ -89,11 +89,11 @@ class SegmentWriter {
     segment_->tallies[slot].store(creation.id % kTallyUnit, std::memory_order_relaxed);
     change(Change::Kind::created, slot, ticks, creation);
   }
-  void tally(std::uint16_t slot, std::uint64_t communicator) {
+  void tally(std::uint16_t slot, std::uint64_t communicator, std::int64_t calls = 1) {
     std::atomic<std::uint64_t>& sum = segment_->tallies[slot];
     const std::uint64_t before = sum.load(std::memory_order_relaxed);
     if (is_tally_of(before, communicator))
-      sum.store(before + kTallyUnit, std::memory_order_relaxed);
+      sum.store(before + static_cast<std::uint64_t>(calls) * kTallyUnit, std::memory_order_relaxed);
   }
   void named(std::uint16_t slot, std::uint64_t ticks, std::string_view text) {
     Change::Name name{};

@@ -177,6 +177,7 @@ bool Communicators::failed(Communicator& communicator, bool generation, int erro
     process.writer->refused(communicator.slot, process.system.ticks(), --communicator.generations);
   } else {
     --communicator.collectives;
+    process.writer->tally(communicator.tally_slot, communicator.tally_id, -1);
   }
   return true;
 }

@@ -19,6 +19,9 @@ int main(int argc, char** argv) {
     MPI_File_open(MPI_COMM_WORLD, "data", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
   }
   MPI_Bcast(&sum, 1, MPI_INT, 0, MPI_COMM_WORLD);
+  /* A call that is refused puts no rank ahead. */
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (rank == 2) MPI_Bcast(&sum, 1, MPI_INT, -7, MPI_COMM_WORLD);
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 2) await_file("go");
   if (file != MPI_FILE_NULL) {
