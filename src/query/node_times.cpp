@@ -42,7 +42,9 @@ NodeTimes sum_of(std::span<const Booked> rows) {
 // One node's windows. All are surveyed, and then placed from the last to the first.
 class Bookings {
  public:
-  void survey(Period window, std::span<const Booked> rows) {
+  void survey(Period window, std::span<const Booked> rows, Period period) {
+    for (const Booked& one : rows) as_booked_.add(sum_of({&one, 1}), window.share_in(period));
+    as_booked_.add({.covered_ns = window.within(period).length_ns()});
     whole_.add(sum_of(rows));
     whole_.covered_ns = add_times(whole_.covered_ns, window.length_ns());
     for (const auto [row, op] : rows) {
@@ -57,10 +59,7 @@ class Bookings {
 
   void place(Period window, std::span<const Booked> rows, Period period) {
     NodeTimes rest = sum_of(rows);
-    const NodeTimes covered{.covered_ns = window.within(period).length_ns()};
-    as_booked_.add(rest, window.share_in(period));
-    as_booked_.add(covered);
-    moved_.add(covered);
+    moved_.add({.covered_ns = window.within(period).length_ns()});
     const Nanos to_ns = std::min(window.to_ns, placed_from_ns_);
     const Nanos booked_ns = std::llround((rest.work_ns + rest.wait_ns) / workers());
     Nanos from_ns = placed_from_ns_ = std::min(window.from_ns, to_ns - booked_ns);
@@ -127,9 +126,9 @@ void NodeTimes::add(const NodeTimes& other, double share) {
 
 std::vector<NodeTimes> node_times(const RunTotals& totals, std::size_t nodes, Period period) {
   std::vector<Bookings> bookings(nodes);
-  totals.each_of_nodes_backwards(0, [&](const TotalsWindow& window) {
+  totals.each_of_nodes({{0, std::numeric_limits<Nanos>::max()}}, [&](const TotalsWindow& window) {
     each_node(window, nodes, [&](std::uint32_t node, std::span<const Booked> rows) {
-      bookings[node].survey(Period::of(window), rows);
+      bookings[node].survey(Period::of(window), rows, period);
     });
   });
   totals.each_of_nodes_backwards(period.from_ns, [&](const TotalsWindow& window) {
