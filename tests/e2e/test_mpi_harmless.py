@@ -33,6 +33,11 @@ def test_a_callback_that_fails_on_one_rank_does_not_hang_finalize(lastin, build)
     assert len(saved(lastin)) == 5
 
 
+def test_a_callback_that_is_slow_on_one_rank_loses_nothing(lastin, build):
+    record(lastin, OPENMPI, 3, build(OPENMPI, "callbacks.c"), "slow")
+    assert len(saved(lastin)) == 5
+
+
 def test_a_callback_that_fails_still_fails_mpichs_finalize(lastin, build):
     done = record(lastin, MPICH, 2, build(MPICH, "callbacks.c"), "failing", status=None, timeout=60)
     assert done.returncode != 0

@@ -27,6 +27,7 @@ constexpr int kExitLimitMs = 500;
 
 // For ranks whose delete callbacks take longer than this one's. Then the session ends unmet.
 constexpr int kCallbacksLimitMs = 5'000;
+constexpr int kSecondMeetingLimitMs = 2'000;
 
 enum class Stage : std::uint8_t { apart, joined, finalizing, ended };
 
@@ -169,15 +170,18 @@ int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/
                  "lower-case allreduce of messages, so use Allreduce, or add a Barrier to each "
                  "step\n");
   }
-  if (!none && LastMeetings::kSomeMayStayAway) return MPI_SUCCESS;
+  // A rank that has given up still does its part of that meeting, from inside the library's own.
+  if (LastMeetings::kSomeMayStayAway && !meetings.least(0, kSecondMeetingLimitMs)) {
+    return MPI_SUCCESS;
+  }
   const AgentEnd end = finish_recording();
   // All ranks wait here. One that left now with an error would have the launcher kill an agent that
   // is still saving.
-  if (meetings.least(end != AgentEnd::orderly ? own_rank : INT_MAX,
-                     kFinalizeLimitMs + kCallbacksLimitMs) == own_rank) {
-    report_lost_agent(end);
-  }
-  part_from_agent(end);
+  const std::optional<int> first_lost = meetings.least(
+      end != AgentEnd::orderly ? own_rank : INT_MAX, kFinalizeLimitMs + kCallbacksLimitMs);
+  if (first_lost == own_rank) report_lost_agent(end);
+  // If some have stayed away, the agent may only be waiting for them.
+  first_lost ? part_from_agent(end) : detach();
   meetings.finish();
   return MPI_SUCCESS;
 }

@@ -38,6 +38,12 @@ static int fail_on_one(MPI_Comm comm, int key, void* value, void* state) {
   return rank == 1 ? MPI_ERR_OTHER : MPI_SUCCESS;
 }
 
+/* Longer than the others wait for it. */
+static int dawdle_on_one(MPI_Comm comm, int key, void* value, void* state) {
+  if (rank == 0) sleep(6);
+  return MPI_SUCCESS;
+}
+
 /* A library's private duplicate. An optimiser leaves the second callback no frame. */
 static int copy_private(MPI_Comm comm, int key, void* state, void* from, void* to, int* copied) {
   *(MPI_Comm**)to = malloc(sizeof(MPI_Comm));
@@ -124,9 +130,9 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   if (IS("farewell")) farewell();
-  if (IS("failing")) {
+  if (IS("failing") || IS("slow")) {
     barriers(MPI_COMM_WORLD, 5);
-    at_finalize(fail_on_one);
+    at_finalize(IS("slow") ? dawdle_on_one : fail_on_one);
   }
   if (IS("private_copies")) private_copies();
   if (IS("private_in_each_step")) private_in_each_step();
