@@ -144,6 +144,19 @@ PathShares to_carry(const PathShares& shares) {
   return carried;
 }
 
+// It was late once and briefly, and its op has no weightier cause of the other scope.
+bool may_be_interrupt(const Cause& cause, std::span<const CauseSum> all) {
+  const auto is_brief = [](const Cause& one) {
+    return one.runs == 1 && one.excess_ns() < kInterruptNs;
+  };
+  return cause.kind == CauseKind::op && is_brief(cause) &&
+         std::ranges::none_of(all, [&](const CauseSum& sum) {
+           const Cause& other = sum.cause;
+           return other.kind == CauseKind::op && other.op == cause.op &&
+                  other.scope != cause.scope && !is_brief(other);
+         });
+}
+
 }  // namespace
 
 void Path::fold_latest() {
@@ -224,11 +237,11 @@ Path::Found Path::finish() && {
   const std::size_t listed = chain.links.size();
   const bool folded = fold_.links > 0 || gaps_ns_ > 0;
   std::vector<Cause> causes;
+  std::vector<bool> interrupts;
+  for (const CauseSum& culprit : std::span(culprits_).first(count))
+    interrupts.push_back(may_be_interrupt(culprit.cause, culprits_));
   for (CauseSum& culprit : std::span(culprits_).first(count)) {
-    if (Cause& cause = culprit.cause;
-        cause.kind == CauseKind::op && cause.runs == 1 && cause.excess_ns() < kInterruptNs) {
-      cause.kind = CauseKind::unknown;
-    }
+    if (interrupts[causes.size()]) culprit.cause.kind = CauseKind::unknown;
     causes.push_back(std::move(culprit.cause));
     if (causes.back().link < listed) continue;
     // Each cause has a copy of its run from when it was charged, with the stalls known by then.

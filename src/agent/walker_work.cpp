@@ -34,6 +34,13 @@ Walk::Compared* compared_with(Walk& walk, const OpKind* op) {
   return found != walk.compared.end() ? &*found : nullptr;
 }
 
+// A busy host slows all its ranks a little now and then. Unless that run is most of its generation,
+// it is no cause, of one rank or of all.
+bool is_common_jitter(const Walk& walk, const Link& run, Nanos common_ns) {
+  const Nanos least_ns = std::clamp(run.typical_ns.value_or(0), kInterruptNs, kFirstExcessNs / 2);
+  return common_ns < least_ns && 3 * run.duration_ns <= 2 * (walk.triggered - walk.since);
+}
+
 // The innermost of the program's own, or empty.
 std::string_view function_of(const Cause& cause) {
   const auto own =
@@ -174,7 +181,8 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     const Nanos theirs_ns = peers.mean_alike_ns() - *link.typical_ns - common_ns;
     common_ns += take(excess_ns < theirs_ns + theirs_ns / 4 ? excess_ns : theirs_ns);
   }
-  link.unusual = common_ns + excess_ns > ordinary_excess_ns;
+  const bool shared = !is_common_jitter(walk, link, common_ns);
+  link.unusual = (shared ? common_ns : 0) + excess_ns > ordinary_excess_ns;
   walk.add_work(link, wait.call.to);
 
   if (ours_ns > 0) walk.charge(cause_of(CauseKind::profiler, link, ours_ns));
@@ -183,7 +191,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     cause.state = ThreadState::runnable;
     charge(cause);
   }
-  if (link.unusual && common_ns > 0) {
+  if (link.unusual && shared && common_ns > 0) {
     Cause cause = cause_of(CauseKind::op, link, common_ns, *link.typical_ns);
     cause.scope = CauseScope::all;
     describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);

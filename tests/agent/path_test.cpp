@@ -68,5 +68,23 @@ TEST(Path, ListsAFoldedRunOnceThoughItHoldsTwoCauses) {
   for (const Cause& cause : found.causes) EXPECT_EQ(cause.link, 1U);
 }
 
+TEST(AgentPath, ABriefRunStaysItsOpsCauseBesideOneOfTheOtherScope) {
+  Path path(32);
+  for (const auto& [scope, excess_ns] :
+       {std::pair(CauseScope::all, 190 * kMicro), std::pair(CauseScope::node, 40 * kMicro)}) {
+    const Link run{NodeId{1}, Label("sweep"), OpId{1}, 400 * kMicro + excess_ns};
+    path.add(run);
+    path.charge({.node = run.node,
+                 .peer = run.node,
+                 .op = run.op,
+                 .duration_ns = run.duration_ns,
+                 .typical_ns = 400 * kMicro,
+                 .scope = scope});
+  }
+  const std::vector<Cause> causes = std::move(path).finish().causes;
+  ASSERT_EQ(causes.size(), 2U);
+  EXPECT_EQ(causes[1].kind, CauseKind::op);
+}
+
 }  // namespace
 }  // namespace lastin::agent
