@@ -97,7 +97,7 @@ class LASTIN_API Barrier {
  public:
   // Arrives once `after` has triggered. Only members arrive. An op that arrives more than 4,096
   // generations ahead of the barrier counts as done only when the barrier has caught up, and past
-  // 65,536 the ops that it spawns wait for that too. An arrival 1,048,576 generations ahead fails
+  // 65,536 so do ops of its name that it spawns. An arrival 1,048,576 generations ahead fails
   // the run.
   void arrive(std::uint64_t generation, const Event& after = {},
               std::span<const double> values = {}) const;
@@ -156,7 +156,7 @@ class LASTIN_API Runtime {
   // Once `after` has triggered, triggers receive(this node, tag) on node `to` with a copy of
   // `payload`, of at most 16 MiB. Sends and receives with one tag pair up in order. An op that
   // sends to a node with much unreceived mail counts as done only when that node has caught up,
-  // and past 64 MiB the ops that it spawns wait for that too.
+  // and past 64 MiB so do ops of its name that it spawns.
   // Outside an op, a send that would leave it over 256 MiB throws std::length_error instead.
   void send(std::uint32_t to, std::uint64_t tag, std::span<const std::byte> payload = {},
             const Event& after = {});

@@ -13,8 +13,7 @@ differs at a domain's edge.
 
 ## Fix
 
-Each place has its own label, whose source names the two calls. Short stretches count too, and `wait()` ends a stretch
-whether or not it blocks.
+Each place has its own label, whose source names the two calls. Short stretches count too. A cause still sums all places.
 
 ## Test
 
@@ -22,4 +21,9 @@ whether or not it blocks.
 
 ## Cost
 
-`profile` has a row of `(main)` for each place. `wait()` of a triggered event takes the node's lock.
+`profile` has a row of `(main)` for each place.
+
+## Tried
+
+A `wait()` that does not block also ended a stretch. Work between two waits then shared a place with empty stretches, and
+was a cause in healthy steps. A tester found that, and it was taken out.

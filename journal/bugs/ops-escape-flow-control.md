@@ -12,7 +12,8 @@ Only an op's own end was held back, and only for effects that left at once.
 
 ## Fix
 
-Past 64 MiB, or 65,536 generations, an op that sends or arrives in any way is held, and so are the ops that it spawned.
+Past 64 MiB, or 65,536 generations, an op that sends or arrives in any way is held. So is the next op of its name that it
+spawns, directly or through others.
 
 ## Test
 
@@ -20,9 +21,9 @@ Past 64 MiB, or 65,536 generations, an op that sends or arrives in any way is he
 
 ## Cost
 
-A program that sends over 64 MiB to one node, and receives only in an op that the sender spawns, now waits for ever if
-its peer does the same.
+A program hangs if over 64 MiB are asked for only after such a successor has run.
 
 ## Tried
 
+Holding every spawned op hung a tester's program, whose next op told the receiver to ask.
 Holding spawned ops from 8 MiB was rejected: that pattern is common at such sizes, and follows the manual.

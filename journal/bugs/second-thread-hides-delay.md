@@ -15,6 +15,9 @@ All threads of a node shared one stretch and one origin.
 Each thread has its own. One that never waits goes on from the thread that waited last, so that a helper which arrives
 for the step stays on the step's path.
 
+Threads that wait and use the same ops or barriers take turns on one path. With a path for each, a pool's idle time
+became a cause, as a tester found.
+
 ## Test
 
 `ASecondThreadDoesNotHideTheDelayOfTheFirst` in `tests/sim/program_test.cpp`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "cause/cause_sum.h"
 
@@ -94,15 +95,18 @@ std::vector<RepeatedPauses::Delay> RepeatedPauses::delays_of(const Cause& cause,
   if (!cause.link) return {{cause.node, at_ns, record.triggered_ns, cause.excess_ns()}};
 
   std::vector<Delay> delays;
+  OpRef queued;
   for (const Link& link : record.chains.front().links) {
+    // A hog's link has the number of the op before it.
+    const OpRef run{link.node, link.op_id};
+    const bool hog = std::exchange(queued, run) == run;
     const Nanos ended_ns = at_ns;
     const Nanos began_ns = go_back(link.duration_ns);
     go_back(link.wait_ns);
     if (cause.kind == CauseKind::op && link.unusual && link.node == cause.node &&
-        link.op == cause.op) {
-      const Stall run{.duration_ns = link.duration_ns, .typical_ns = link.typical_ns.value_or(0)};
-      delays.push_back(
-          {cause.node, began_ns, ended_ns, excess_ns(run), link.typical_ns == 0, link.op});
+        same_op(link.op, cause.op)) {
+      const Stall took{.duration_ns = link.duration_ns, .typical_ns = link.typical_ns.value_or(0)};
+      delays.push_back({cause.node, began_ns, ended_ns, excess_ns(took), hog, link.op});
     }
     for (const Stall& stall : link.stalls) {
       if (stall.kind != cause.kind || stall.node != cause.node) continue;

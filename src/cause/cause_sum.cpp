@@ -19,7 +19,7 @@ bool same_culprit(const Cause& a, const Cause& b) {
   if (a.kind != b.kind || a.scope != b.scope) return false;
   if (a.kind == CauseKind::profiler) return true;
   return (a.scope == CauseScope::all || (a.node == b.node && a.peer == b.peer)) &&
-         (a.kind == CauseKind::relay || a.kind == CauseKind::message || a.op == b.op);
+         (a.kind == CauseKind::relay || a.kind == CauseKind::message || same_op(a.op, b.op));
 }
 
 // Unsigned, since a damaged message can hold any times.

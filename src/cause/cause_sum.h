@@ -18,6 +18,13 @@ struct CauseSum {
   Nanos taken_ns = 0;  // and what all runs took out of the path's shares.
 };
 
+inline constexpr std::string_view kOwnThreadOp = "(main)";
+
+// The places of the program's own thread have a label each, and are one op.
+inline bool same_op(const Label& a, const Label& b) {
+  return a == b || (a.name() == kOwnThreadOp && b.name() == kOwnThreadOp);
+}
+
 inline constexpr std::size_t kMostCulprits = 64;
 
 // Past `most`, the one with least excess is evicted and returned, which may be `runs` itself.

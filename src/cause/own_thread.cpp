@@ -6,10 +6,11 @@
 #include <atomic>
 #include <bit>
 
+#include "cause/cause_sum.h"
+
 namespace lastin {
 namespace {
 
-constexpr std::string_view kName = "(main)";
 constexpr Nanos kLeastLinkNs = 20 * kMicro;
 
 // Unlike a thread's id, it is never used again.
@@ -21,7 +22,12 @@ std::uint64_t thread_serial() {
 
 }  // namespace
 
-OwnThread::Thread& OwnThread::caller() {
+bool OwnThread::Thread::works_with(const Thread& other) const {
+  return (subjects.empty() && other.subjects.empty()) ||
+         std::ranges::find_first_of(subjects, other.subjects) != subjects.end();
+}
+
+OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
   const std::uint64_t serial = thread_serial();
   if (leader_->serial == 0) leader_->serial = serial;
   if (const auto known = std::ranges::find(threads_, serial, &Thread::serial);
@@ -31,11 +37,24 @@ OwnThread::Thread& OwnThread::caller() {
     if (threads_.size() == kMaxThreads) {
       threads_.erase(std::prev(threads_.end(), &threads_.back() == leader_ ? 2 : 1));
     }
-    threads_.push_front({.serial = serial, .since = leader_->since - 1});
+    threads_.push_front({.serial = serial, .since = {std::numeric_limits<Nanos>::min()}});
   }
   Thread& thread = threads_.front();
-  if (!thread.waits && thread.since < leader_->since) {
-    thread = {serial, false, leader_->place, leader_->origin, leader_->since};
+  const bool named = subject != kSendCall && subject != kWaitCall && subject != kReceiveCall;
+  if (named && thread.subjects.size() < kMaxSubjects &&
+      std::ranges::count(thread.subjects, subject) == 0) {
+    thread.subjects.push_back(subject);
+  }
+  const Thread* before = thread.waits ? nullptr : leader_;
+  for (const Thread& other : threads_) {
+    if (&other == &thread || !other.waits || !other.works_with(thread)) continue;
+    before = &other;
+    break;
+  }
+  if (before != nullptr && thread.since < before->since) {
+    thread.previous_subject = before->previous_subject;
+    thread.origin = before->origin;
+    thread.since = before->since;
   }
   return thread;
 }
@@ -57,18 +76,15 @@ std::string_view OwnThread::name_of(std::uint64_t subject) const {
 
 // The label's source tells the places apart, since totals are held against those of the same label.
 Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
-  const Place from = thread.place;
-  if (subject == kWaitCall) {
-    thread.place.waited = true;
-  } else if (subject != kReceiveCall) {
-    thread.place = {subject};
-  }
-  const std::uint64_t place = std::rotl(from.subject ^ (from.waited ? kWaitCall : 0), 1) ^ subject;
+  const std::uint64_t from = thread.previous_subject;
+  // Whether these end a stretch is a matter of chance, which must not change the next place.
+  if (subject != kWaitCall && subject != kReceiveCall) thread.previous_subject = subject;
+  const std::uint64_t place = std::rotl(from, 1) ^ subject;
   if (const auto found = places_.find(place); found != places_.end()) return *found->second;
-  if (places_.size() >= kMaxPlaces) return tracer_.kind(kName);
-  const Label label(kName, fmt::format("after {}{}, before {}", name_of(from.subject),
-                                       from.waited ? " and wait" : "", name_of(subject)));
-  Kind& kind = tracer_.kind(KindId{hash_name(kName) ^ place}, label);
+  if (places_.size() >= kMaxPlaces) return tracer_.kind(kOwnThreadOp);
+  const Label label(kOwnThreadOp,
+                    fmt::format("after {}, before {}", name_of(from), name_of(subject)));
+  Kind& kind = tracer_.kind(KindId{hash_name(kOwnThreadOp) ^ place}, label);
   places_.emplace(place, &kind);
   return kind;
 }
@@ -85,7 +101,7 @@ bool OwnThread::only_waited(const Thread& thread, const Kind& kind, LocalTime no
 }
 
 const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime now) {
-  Thread& thread = caller();
+  Thread& thread = caller(subject);
   thread.waits = thread.waits || subject == kWaitCall;
   Kind& kind = kind_of(thread, subject);
   Nanos polled_ns = 0;
@@ -114,7 +130,8 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
 }
 
 void OwnThread::resume(const Origin& event, LocalTime now) {
-  leader_ = &caller();
+  leader_ =
+      &caller(event.release.by == DelayedBy::barrier ? raw(event.release.barrier) : kWaitCall);
   leader_->waits = true;
   leader_->go_on(event, now);
 }

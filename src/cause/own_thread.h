@@ -12,11 +12,11 @@ namespace lastin {
 // subject: the kind of op that it spawns, the barrier that it arrives at, or one of these.
 inline constexpr std::uint64_t kSendCall = hash_name("send");
 inline constexpr std::uint64_t kWaitCall = hash_name("wait");
-// This one ends a stretch only by chance, and so does not change the next place.
 inline constexpr std::uint64_t kReceiveCall = hash_name("receive");
 
-// Calls are about the thread that makes them. A thread that waits for events has a path of its own.
-// One that never has is taken to be a helper, which goes on from where the latest that waited is.
+// Calls are about the thread that makes them. Threads that wait, and use the same ops or barriers,
+// take turns on one path, as in a pool. One that never waits is a helper, which goes on from such a
+// thread, or else from the latest that waited, and is on no other thread's path.
 class OwnThread {
  public:
   OwnThread(Tracer& tracer, LocalTime start)
@@ -38,26 +38,24 @@ class OwnThread {
   static constexpr std::size_t kMaxPlaces = 128;
   // Past this, a thread is forgotten, and is new at its next call.
   static constexpr std::size_t kMaxThreads = 256;
+  static constexpr std::size_t kMaxSubjects = 16;
 
-  // Where a stretch begins.
-  struct Place {
-    std::uint64_t subject = 0;
-    bool waited = false;  // Since that call.
-  };
   struct Thread {
     std::uint64_t serial = 0;  // Zero until a thread has called.
     bool waits = false;
-    Place place;
+    std::vector<std::uint64_t> subjects;  // The first ops and barriers that it used.
+    std::uint64_t previous_subject = 0;
     Origin origin;
     LocalTime since;  // When the current stretch began.
 
+    [[nodiscard]] bool works_with(const Thread& other) const;
     void go_on(const Origin& event, LocalTime now) {
       if (event.at >= origin.at) origin = event;
       since = now;
     }
   };
 
-  Thread& caller();
+  Thread& caller(std::uint64_t subject);
   [[nodiscard]] std::string_view name_of(std::uint64_t subject) const;
   Kind& kind_of(Thread& thread, std::uint64_t subject);
   [[nodiscard]] bool only_waited(const Thread& thread, const Kind& kind, LocalTime now) const;

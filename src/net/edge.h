@@ -61,9 +61,14 @@ class Edge {
     if (!state.chunk) return false;
     // First, since delivering may send, and that can carry the acknowledgement.
     owe_ack(state.chunk->bytes.size(), received);
+    const std::uint64_t offset_before = in_[0].offset();
     const bool fresh = in_[raw(lane)].accept(*state.chunk, received, deliver);
     owes_datagram_ = owes_datagram_ || !fresh;
-    if (fresh && lane == Lane::application && holds_much()) holding_since_ = received;
+    // One datagram that closes a gap can free the whole window.
+    if (fresh && lane == Lane::application &&
+        (holds_much() || in_[0].offset() - offset_before >= kWindowBytes / 4)) {
+      holding_since_ = received;
+    }
     return fresh && state.chunk->overdue;
   }
 

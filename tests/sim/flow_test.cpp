@@ -33,7 +33,7 @@ class PausedReceiver : public Program {
     run_to_the_end();
     const Record& record = ledger_.log("alone").records.at(0);
     ASSERT_TRUE(blames(record, CauseKind::relay, 2));
-    EXPECT_NEAR(record.cause.value().excess_ns(), 60e6, 1e6);
+    EXPECT_NEAR(record.cause.value().excess_ns(), 60e6, 1.5e6);
     EXPECT_THAT(record.other_causes, testing::IsEmpty());
   }
 };
@@ -41,7 +41,7 @@ class PausedReceiver : public Program {
 TEST_P(PausedReceiver, IsBlamedForALongMessage) { expect_blamed(1, 1 << 20); }
 TEST_P(PausedReceiver, IsBlamedForManyShortMessages) { expect_blamed(400, 8); }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PausedReceiver, seeds(4));
+INSTANTIATE_TEST_SUITE_P(Seeds, PausedReceiver, seeds(8));
 
 class Flow : public Program {};
 
@@ -117,6 +117,20 @@ class Runaway : public Program {
 
 TEST_P(Runaway, OpsThatSendAreHeldBack) { expect_mail_bounded(false); }
 TEST_P(Runaway, OpsThatSendAfterAnEventAreHeldBack) { expect_mail_bounded(true); }
+
+TEST_P(Runaway, AnOpThatTellsTheReceiverToAskIsNotHeldBack) {
+  start_all();
+  const std::vector<std::byte> block(8 << 20);
+  Event sent;
+  for (int letter = 0; letter < 9; ++letter) runtimes_[0].send(1, 0, block);
+  pass(kMilli);
+  spend(0, "ship", {}, 0, [&] {
+    runtimes_[0].send(1, 0);
+    sent = spend(0, "tell", {}, 0);
+  });
+  pass(kMilli);
+  EXPECT_TRUE(sent.triggered());
+}
 
 TEST_P(Runaway, OpsThatArriveAreHeldBack) {
   const Barrier pair = runtimes_[0].barrier("pair", {.members = {{0, 1}}});

@@ -163,6 +163,21 @@ TEST_P(Program, EachPlaceOfTheOwnThreadHasItsOwnLabel) {
   EXPECT_EQ(links.at(1).op, Label("(main)", "after start, before send"));
 }
 
+TEST_P(Program, TheOwnThreadsPlacesAreOneCause) {
+  const std::vector<Barrier> barriers = start_all();
+  for (std::uint64_t step = 0; step <= 40; ++step) {
+    const Nanos stretch_ns = (step == 40 ? 11 : 1) * kMilli;
+    pass(stretch_ns);
+    for (Runtime& runtime : runtimes_) runtime.send(0, 0);
+    pass(stretch_ns);
+    for (const Barrier& barrier : barriers) barrier.arrive(step);
+  }
+  run_to_the_end();
+  const Record& record = ledger_.log("step").records.at(40);
+  EXPECT_NEAR(record.cause.value().excess_ns(), 20e6, 0.2e6);
+  EXPECT_THAT(record.other_causes, testing::IsEmpty());
+}
+
 TEST_P(Program, ARecorderThatRunsOutOfMemoryDropsTheRestAndTheProgramGoesOn) {
   // Once for the record, and then for the first attempts to drop it.
   ledger_.fail_at(Generation{40}, 3);

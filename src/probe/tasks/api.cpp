@@ -192,13 +192,11 @@ Event Runtime::receive(std::uint32_t from, std::uint64_t tag) {
 
 void Runtime::wait(const Event& event) {
   refuse_in_body("wait");
-  if (!event.state_) return;
+  if (has_happened(event.state_)) return;
   {
     const Held node(*executor_);
-    // Whether it has to block is a matter of chance, which must not change what a stretch is.
-    node->scheduler().before_wait();
-    if (has_happened(event.state_)) return node->scheduler().after_wait(*event.state_);
     node->start();
+    node->scheduler().before_wait();
   }
   executor_->wait(*event.state_);
   const Held node(*executor_);

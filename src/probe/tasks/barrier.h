@@ -12,7 +12,7 @@ class BarrierState final : public BarrierEndpoint {
  public:
   // How far an op may arrive ahead of the barrier before it is slowed down.
   static constexpr std::uint64_t kMaxAhead = 4'096;
-  // From here on the ops that it spawns are too, and so is one whose arrival still waits.
+  // From here on its spawned successor is too, and so is one whose arrival still waits.
   static constexpr std::uint64_t kFarAhead = 65'536;
   // The program's own thread cannot be slowed down, so an arrival this far ahead fails the run.
   static constexpr std::uint64_t kMaxOpen = 1U << 20;

@@ -95,20 +95,13 @@ void BarrierEndpoint::describe(std::string_view name, BarrierShape shape) {
 // with the name after the fingerprint.
 void BarrierEndpoint::announce_root() {
   Mesh& mesh = core_.mesh();
-  if (mesh.self() == NodeId{0}) return take_root(mesh.self(), name_);
-  if (shape_->tree->members().size() == core_.config().layout->nodes()) return;
+  const bool of_all = shape_->tree->members().size() == core_.config().layout->nodes();
+  if (of_all && mesh.self() != NodeId{0}) return;
   ByteWriter& out = mesh.compose(MessageType::join);
   out.fixed(id_);
   out.fixed(fingerprint_);
   out.text(name_);
   mesh.send(NodeId{0}, out.view());
-}
-
-void BarrierEndpoint::take_root(NodeId root, std::string_view name) {
-  if (const std::optional<NodeId> other = std::exchange(known_root_, root)) {
-    core_.fail(root, fmt::format("made barrier \"{}\" with other options than node {}", name,
-                                 raw(*other)));
-  }
 }
 
 void BarrierEndpoint::check_arrival(Generation generation, std::size_t values) const {
@@ -174,9 +167,6 @@ void BarrierEndpoint::on_message(MessageType type, const Envelope& envelope, Byt
   } else if (type == MessageType::subscribe) {
     relay_.add_listener(envelope.from);
     subscribe(NodeSet::decode(in));
-  } else if (type == MessageType::join && in.remaining() > sizeof fingerprint_) {
-    in.fixed<std::uint64_t>();
-    take_root(envelope.from, in.text());
   } else if (shape_) {
     on_member_message(type, envelope, in);
   } else {

@@ -66,7 +66,6 @@ class BarrierEndpoint : Combiner::Listener {
   };
 
   void announce_root();
-  void take_root(NodeId root, std::string_view name);
   void on_member_message(MessageType type, const Envelope& envelope, ByteReader& in);
   void on_complete(Generation generation, const Values& values, Attribution* attribution,
                    LocalTime now) final;
@@ -89,7 +88,6 @@ class BarrierEndpoint : Combiner::Listener {
   std::string name_;
   std::optional<BarrierShape> shape_;
   std::uint64_t fingerprint_ = 0;
-  std::optional<NodeId> known_root_;  // On node 0.
   std::vector<EarlyMessage> early_;
   // On members.
   std::optional<Combiner> combiner_;

@@ -26,7 +26,12 @@ class BarrierTable {
 
   // Takes a message from before its barrier id.
   void on_message(MessageType type, const Envelope& envelope, ByteReader& in) {
-    if (State* state = find_or_add(in.fixed<BarrierId>())) {
+    const auto id = in.fixed<BarrierId>();
+    if (type == MessageType::join && in.remaining() > sizeof(std::uint64_t)) {
+      in.fixed<std::uint64_t>();
+      return take_root(id, envelope.from, in.text());
+    }
+    if (State* state = find_or_add(id)) {
       return state->on_message(type, envelope, in);
     }
     if (lane_of(type) == Lane::profiler) throw Malformed("it names a barrier too many");
@@ -38,7 +43,17 @@ class BarrierTable {
   }
 
  private:
+  static constexpr std::size_t kMaxRoots = 1U << 20;  // Further ones are not compared.
   static constexpr const char* kRemedy = "use one barrier's generations for the steps";
+
+  // On node 0, which hears of the whole run's barriers, and so cannot have a State for each.
+  void take_root(BarrierId id, NodeId root, std::string_view name) {
+    if (roots_.size() == kMaxRoots && !roots_.contains(id)) return;
+    if (const auto [known, fresh] = roots_.try_emplace(id, root); !fresh) {
+      core_.fail(root, fmt::format("made barrier \"{}\" with other options than node {}", name,
+                                   raw(known->second)));
+    }
+  }
 
   State* find_or_add(BarrierId id) {
     if (states_.size() == kMax && !states_.contains(id)) return nullptr;
@@ -48,6 +63,7 @@ class BarrierTable {
   Core& core_;
   Link& link_;
   std::map<BarrierId, State> states_;
+  std::map<BarrierId, NodeId> roots_;
 };
 
 }  // namespace lastin

@@ -47,6 +47,10 @@ struct Task : EventState {
   int order = 0;
   std::vector<EventPtr> issued;  // By the body. Each awaits its return.
   std::string error;             // What the body threw.
+  // It or an op that led to it was braked. The next spawned op of that one's name waits for this.
+  EventPtr brake;
+  const char* braked_name = nullptr;
+  bool braked_effect_waits = false;
   std::size_t worker = 0;
   LocalTime began;
 };
@@ -57,7 +61,7 @@ struct Effect : EventState {
   // `origin` is the end of a local op. Returns an event if the issuer should slow down until then.
   virtual EventPtr perform() = 0;
   // Asked once, as the op that issued it ends. Returns an event if the node is so far ahead that
-  // the ops which that one spawned must wait too, and even if the effect itself still waits.
+  // the op and its spawned successor must wait, even if the effect itself still does.
   virtual EventPtr brake() { return nullptr; }
 };
 

@@ -9,8 +9,8 @@ namespace lastin {
 namespace {
 
 constexpr std::uint64_t kUnclaimedBytes = std::uint64_t{8} << 20;
-// From here on the ops that a sender spawns wait too. Not sooner, since they may be the very ones
-// that ask for another node's mail.
+// From here on a sender's spawned successor waits too. Not sooner, since that may be the very op
+// that asks for another node's mail.
 constexpr std::uint64_t kFarUnclaimedBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kCreditBytes = kUnclaimedBytes / 4;
 constexpr std::uint64_t kBytesPerEvent = 400;

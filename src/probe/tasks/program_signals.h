@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <cstring>
+#include <thread>
 
 #include "base/start.h"
 
@@ -15,8 +16,12 @@ class ProgramSignals {
   // Which mask a worker has. Zero for none of the program's.
   using Version = std::uint64_t;
 
-  // On a thread of the program, which may have changed its mask since its last call.
+  ProgramSignals() { note(); }
+
+  // The mask is that of the thread which made this, and which may have changed it since its last
+  // call. Others are mostly helpers that block everything.
   void note() {
+    if (std::this_thread::get_id() != maker_) return;
     sigset_t now{};
     pthread_sigmask(SIG_BLOCK, nullptr, &now);
     if (std::memcmp(&now, &mask_, sizeof now) == 0) return;
@@ -35,6 +40,7 @@ class ProgramSignals {
   }
 
  private:
+  std::thread::id maker_ = std::this_thread::get_id();
   sigset_t mask_{};
   Version version_ = 1;
 };

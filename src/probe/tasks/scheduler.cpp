@@ -186,12 +186,21 @@ const Origin& Scheduler::end_on(std::size_t worker, DelayedBy by) {
   return end;
 }
 
-void Scheduler::hold_back(Task& task, const EventPtr& until, bool effect_waits) {
-  await(workers_[task.worker], until);
+// Only ops of the braked one's name wait. Another may be what makes the receiver ask.
+void Scheduler::hold_back_successors(Task& task) {
+  const EventPtr brake = std::move(task.brake);
+  if (!brake || brake->triggered.load(std::memory_order_relaxed)) return;
   for (const EventPtr& issued : task.issued) {
     if (!issued || issued->role != EventState::Role::task) continue;
-    // The effect may need that op, and the event the effect.
-    if (!effect_waits || issued->waiters.empty()) await(issued, until);
+    auto& next = static_cast<Task&>(*issued);
+    // An effect that still waits may need that op, and the brake the effect.
+    if (next.name == task.braked_name && (!task.braked_effect_waits || next.waiters.empty())) {
+      await(issued, brake);
+    } else {
+      next.brake = brake;
+      next.braked_name = task.braked_name;
+      next.braked_effect_waits = task.braked_effect_waits;
+    }
   }
 }
 
@@ -207,12 +216,18 @@ void Scheduler::announce_end(Task& task, LocalTime ended) {
   for (EventPtr& issued : task.issued) {
     if (issued->role != EventState::Role::effect) continue;
     const bool waits = issued->awaited > 1;
-    if (const EventPtr until = static_cast<Effect&>(*issued).brake()) hold_back(task, until, waits);
+    if (EventPtr until = static_cast<Effect&>(*issued).brake()) {
+      await(workers_[task.worker], until);
+      task.brake = std::move(until);
+      task.braked_name = task.name;
+      task.braked_effect_waits = waits;
+    }
     if (waits) continue;
     if (tracer_ != nullptr) issued->origin = end_on(task.worker, DelayedBy::event);
     await(workers_[task.worker], perform(static_cast<Effect&>(*issued)));
     issued = nullptr;
   }
+  if (task.brake) hold_back_successors(task);
 }
 
 void Scheduler::retire(Task& task) {

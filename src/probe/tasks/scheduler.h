@@ -75,7 +75,7 @@ class Scheduler {
   const Origin& end_on(std::size_t worker, DelayedBy by);
   void trigger(EventState& event);
   EventPtr perform(Effect& effect);
-  void hold_back(Task& task, const EventPtr& until, bool effect_waits);
+  void hold_back_successors(Task& task);
 
   Core& core_;
   Nanos return_ns_;
