@@ -18,5 +18,6 @@ can be written.
 **Cost.** Three more small files for each job, and one more open for each question. A cut exactly between two
 commits of a killed collector's last second still goes unnoticed.
 
-**On the way.** Treating every file's lack as unsure would make two copies on one host saved whenever the other
+**On the way.** A killed job's torn ends were first called damage, which left a job on a full disk in doubt for good.
+Treating every file's lack as unsure would make two copies on one host saved whenever the other
 host's collector was killed. Keeping the size in the `.status` file broke scripts that wait for that file to go.

@@ -243,3 +243,12 @@ def test_a_jobs_collectors_do_not_take_the_users_key(lastin):
             "runs", *theirs, "--key-file", "night.key", status=None).stderr)
     finally:
         end_job(launchers, folder)
+
+
+def test_a_job_on_a_disk_with_no_room_at_all_can_be_deleted(lastin):
+    disks = SmallDisks(lastin, ["full"])
+    folder = record_job(lastin, "night", hosts=3)
+    assert disks.spawn("cp", "-r", folder, "full").wait() == 0
+    disks.leave_free("full", 0)
+    disks.run("delete", "--run", "night", "--store", "full")
+    assert disks.free_bytes("full") > 0

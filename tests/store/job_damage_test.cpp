@@ -183,6 +183,18 @@ TEST(JobDamage, ACollectorThatWasLostEarlyIsNoCopy) {
   EXPECT_EQ(EndedJob(0, 3, true).progress().copies, 2U);
 }
 
+TEST(JobDamage, CommitsThatWereTornWhenAllWereKilledAreNoDamage) {
+  const EndedJob job(0, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    const fs::path file = job.folder().disk(slot);
+    fs::resize_file(file, fs::file_size(file) - 5);
+    put_file(fs::path(file).replace_extension("size"), "");
+  }
+  EXPECT_EQ(job.progress().doubt, "");
+  EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
+  EXPECT_EQ(job.good_copies(), kReplicas);
+}
+
 TEST(JobDamage, ADamagedAdditionIsMended) {
   const EndedJob job(0, 3, false);
   put_file(job.folder().dir / "collector-1.added-0", "damaged");

@@ -204,6 +204,7 @@ bool AppendDisk::take_frames() {
       if (frame.kind == FrameKind::changes) take_changes(frame.body, at + kFrameHeadBytes);
       if (frame.kind == FrameKind::index) take_index(frame.body, at);
     }
+    frame_is_short_ = frame.end > file_bytes_ || file_bytes_ - at < kFrameHeadBytes;
     // Each commit is synced before the next begins, so only the last can be torn.
     if (frames.has_commit_after(at)) throw Malformed("a frame is not whole");
   } catch (const Malformed& failure) {

@@ -33,6 +33,8 @@ class AppendDisk final : public Disk {
 
   // The file went on past its last whole frame: a commit is under way or was torn, or is damaged.
   [[nodiscard]] bool has_loose_end() const { return file_bytes_ > end_; }
+  // It stops before the end that this last frame gives, as after a write that was cut short.
+  [[nodiscard]] bool ends_inside_a_frame() const { return has_loose_end() && frame_is_short_; }
 
   // Changes in memory are rolled back if there is anything new.
   bool refresh() override;
@@ -80,6 +82,7 @@ class AppendDisk final : public Disk {
   std::uint64_t end_ = kHeaderBytes;  // Of the last whole frame,
   std::uint64_t last_at_ = end_;      // and its start.
   std::uint64_t file_bytes_ = 0;
+  bool frame_is_short_ = false;
   std::uint64_t index_due_ = 0;
   ByteWriter changes_;
   // What the changes have replaced, and the keys that they have put, in order.

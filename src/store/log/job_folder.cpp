@@ -73,6 +73,20 @@ void put_durably(const fs::path& path, std::string_view bytes) {
   sync_names(path);
 }
 
+// For a full disk: a file's last block mostly has room. A reader may meet the write half-way.
+void put_in_place(const fs::path& path, std::string_view bytes) {
+  const std::string what = "cannot write " + path.string();
+  const auto size = static_cast<off_t>(bytes.size());
+  const Fd file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  // First, so that a lack of room leaves the file as it was.
+  if (const int error = file ? posix_fallocate(file.get(), 0, size) : ENOSPC; error != 0) {
+    throw std::system_error(error, std::generic_category(), what);
+  }
+  write_all(file, bytes, what.c_str());
+  checked(ftruncate(file.get(), size), what.c_str());
+  checked(fsync(file.get()), what.c_str());
+}
+
 Nanos unix_now_ns() {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
 }
@@ -165,7 +179,12 @@ std::optional<Manifest> JobFolder::manifest() const {
 // Twice, since no other file has the note.
 void JobFolder::put(const Manifest& manifest) const {
   const std::string copy = with_checksum(kManifestFile, codec::encode(manifest));
-  put_durably(manifest_file(), copy + copy);
+  try {
+    put_durably(manifest_file(), copy + copy);
+  } catch (const std::system_error& failure) {
+    if (failure.code().value() != ENOSPC && failure.code().value() != EDQUOT) throw;
+    put_in_place(manifest_file(), copy + copy);
+  }
 }
 
 void JobFolder::empty() const {

@@ -14,7 +14,8 @@ bool JobCopy::refresh(const std::optional<Manifest>& manifest) {
   // Before the file, which by then has all that the footprint tells of.
   footprint_ = folder_.footprint(slot_);
   std::vector<std::filesystem::path> additions = folder_.additions(slot_);
-  if (!take_rows() && additions == additions_) return false;
+  const bool was_torn = torn_;
+  if (!take_rows() && additions == additions_) return torn_ != was_torn;
   additions_ = std::move(additions);
   disk().roll_back();
   if (host_.empty()) host_ = archive().identity().value_or(Identity{}).host;
@@ -49,7 +50,9 @@ std::string JobCopy::find_harm(bool changed) {
                        last.bytes);
   }
   // A collector that runs may be in a commit, and one that has ended has said where its last was.
-  if (last.life == Life::killed && frames_->has_loose_end()) {
+  // A full disk, or a loss of power, tears the last commit of all three at once.
+  torn_ = last.life == Life::killed && footprint_ && frames_->ends_inside_a_frame();
+  if (last.life == Life::killed && frames_->has_loose_end() && !torn_) {
     return fmt::format("{} is damaged or torn at byte {}", file, frames_->size_bytes());
   }
   Archive whole(*frames_);

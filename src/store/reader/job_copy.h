@@ -27,8 +27,9 @@ class JobCopy {
   [[nodiscard]] const std::string& problem() const {
     return harm_.empty() ? harm_to_additions_ : harm_;
   }
-  // Without a footprint, a file that looks whole may have been cut short.
-  [[nodiscard]] bool may_have_lost() const { return !problem().empty() || !footprint_; }
+  // Without a footprint, a file that looks whole may have been cut short. So may one that looks
+  // torn.
+  [[nodiscard]] bool may_have_lost() const { return !problem().empty() || !footprint_ || torn_; }
   [[nodiscard]] const std::vector<std::filesystem::path>& damaged_additions() const {
     return damaged_additions_;
   }
@@ -52,6 +53,7 @@ class JobCopy {
   std::unique_ptr<AppendDisk> salvaged_;  // Its whole rows,
   std::array<std::int64_t, 4> salvaged_from_{};  // and what stat() said of it then.
   std::string harm_;
+  bool torn_ = false;
   std::vector<std::filesystem::path> additions_;  // Those that are in the disk's memory.
   std::vector<std::filesystem::path> damaged_additions_;
   std::string harm_to_additions_;
