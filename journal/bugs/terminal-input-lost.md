@@ -11,5 +11,8 @@ already.
 
 **Test.** `test_the_job_can_ask_at_the_terminal` in `tests/e2e/test_signals.py`.
 
+**Failed attempt.** Sharing the group whenever there was a terminal cost Open MPI's ranks their checkpoint under
+`timeout`, as a model found. It is now shared only in the foreground, and not with `timeout`.
+
 **Cost.** There, a signal that a program sends to the whole group reaches the job twice. A witness process in the group
 could not tell that from `pkill lastin`.

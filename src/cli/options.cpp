@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "cli/decimal.h"
 #include "job/environment.h"
+#include "job/launch/family.h"
 
 namespace lastin::cli {
 namespace {
@@ -28,6 +29,8 @@ CLI::Option* add_number_option(CLI::App& command, const std::string& flag, doubl
 // Once the flags are parsed. CLI11's own way passes over some bad values in silence, and would set
 // a variable for the store against a flag for collectors.
 void take_missing_from_variables(CLI::App& command) {
+  // Inside another launcher's job, they describe that one's run.
+  if (!variable(kLauncherVariable).empty()) return;
   const auto take = [&](const char* flag, const char* name) {
     CLI::Option& option = *command.get_option(flag);
     const std::string value = variable(name);
@@ -38,11 +41,13 @@ void take_missing_from_variables(CLI::App& command) {
       throw BadInput(fmt::format("{} is \"{}\": {}", name, value, error.what()));
     }
   };
-  take("--run", kRunVariable);
-  take("--profile", kProfileVariable);
-  take("--leftover-dir", kLeftoverVariable);
+  if (command.get_option_no_throw("--profile") != nullptr) {
+    take("--run", kRunVariable);
+    take("--profile", kProfileVariable);
+    take("--leftover-dir", kLeftoverVariable);
+    for (const NumericSetting& one : numeric_settings()) take(one.flag, one.variable);
+  }
   take("--key-file", kKeyFileVariable);
-  for (const NumericSetting& one : numeric_settings()) take(one.flag, one.variable);
   if (command.count("--store") == 0) take("--collectors", kCollectorsVariable);
   if (command.count("--collectors") == 0) return take("--store", kStoreVariable);
   if (command.count("--key-file") == 0) {
@@ -74,6 +79,7 @@ void add_store_options(CLI::App& command, StoreAddress& address) {
       ->allow_extra_args(false)
       ->excludes(store)
       ->needs(key);
+  command.callback([&command] { take_missing_from_variables(command); });
 }
 
 void add_run_option(CLI::App& command, std::string& name) {
@@ -169,7 +175,6 @@ void add_recording_options(CLI::App& command, std::string& name, RunSettings& se
                   "Where to leave undelivered records for `lastin recover`")
       ->check(CLI::ExistingDirectory)
       ->default_str(".");
-  command.callback([&command] { take_missing_from_variables(command); });
 }
 
 }  // namespace lastin::cli

@@ -16,15 +16,15 @@ inline constexpr char kVerbatimMark = '\x1f';
 // The words after --, for a command that runs them.
 void add_command_option(CLI::App& command, const std::string& name, std::vector<std::string>& words,
                         const std::string& help);
-// --store, --collectors and --key-file.
+// --store, --collectors and --key-file. A variable stands in for each that is not given, and for
+// those of add_recording_options().
 void add_store_options(CLI::App& command, StoreAddress& address);
 // --run, for a command that reads. An empty name means the newest run.
 void add_run_option(CLI::App& command, std::string& name);
 void add_json_flag(CLI::App& command, bool& json);
 // --network and --ports.
 void add_network_options(CLI::App& command, RunSettings& settings);
-// --run for a new run, --profile, --buffer-records, --tie-us and the rest of RunSettings. Call it
-// after add_store_options(). A variable stands in for each of their flags that is not given.
+// --run for a new run, --profile, --buffer-records, --tie-us and the rest of RunSettings.
 void add_recording_options(CLI::App& command, std::string& name, RunSettings& settings);
 // --hosts, --host-index, --port and --grace.
 void add_placement_options(CLI::App& command, PlacementOptions& options);

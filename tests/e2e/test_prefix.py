@@ -95,8 +95,14 @@ def test_a_variable_stands_in_for_a_flag_that_is_not_given(lastin):
                       env={**os.environ, **given})
     assert list(map(float, done.stdout.split())) == [7, 33, 10, 11]
     assert [run["run"] for run in lastin.json("runs", "--store", "elsewhere")] == ["night"]
+    assert len(lastin.json("runs", env={**os.environ, **given})) == 1
     assert "LASTIN_PROFILE" in lastin.refused(
         "run", "-n", 1, "--", "true", env={**os.environ, "LASTIN_PROFILE": "no"})
+
+
+def test_runs_inside_a_job_do_not_take_its_name(lastin):
+    lastin.run("run", "--run", "outer", "--", "sh", "-c", '"$@" && "$@"', "sh",
+               LASTIN, "run", "-n", 1, "--", SAMPLE_NODE, 5)
 
 
 @pytest.fixture

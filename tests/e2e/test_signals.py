@@ -104,6 +104,15 @@ def test_at_a_terminal_the_job_gets_a_signal_once(lastin, launcher, typed):
 
 
 @each_launcher
+def test_under_timeout_at_a_terminal_the_job_is_outside_the_signalled_group(lastin, launcher):
+    with at_terminal() as (_, options):
+        run = lastin.spawn("timeout", 60, LASTIN, *launcher, "--", *SAVER, 0, **options)
+        assert os.getpgid(int(run.stdout.readline())) != run.pid
+        run.terminate()
+        assert run.stdout.read() == "heard\nsaved\n"
+
+
+@each_launcher
 def test_a_launcher_that_inherits_a_blocked_sigchld_ends_with_its_job(lastin, launcher):
     done = lastin.run(
         *launcher, "--", "grep", "-E", "Sig(Blk|Ign)", "/proc/self/status", timeout=30,

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "net/small_file.h"
 
 namespace lastin {
 namespace {
@@ -48,6 +49,14 @@ std::vector<int> signals_for_the_job() {
   return signals;
 }
 
+// In the launcher's group, children would get a signal for that group twice, and many give up at
+// the second. `timeout` ends its command in that way.
+bool may_share_terminal() {
+  const Fd terminal(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  return tcgetpgrp(terminal.get()) == getpgrp() &&
+         get_file(fmt::format("/proc/{}/comm", getpgrp())) != "timeout\n";
+}
+
 Termination ending_of(int status) {
   if (WIFEXITED(status)) {
     return {WEXITSTATUS(status), fmt::format("exited with status {}", WEXITSTATUS(status))};
@@ -60,9 +69,7 @@ Termination ending_of(int status) {
 }  // namespace
 
 Children::Children(Kind kind)
-    : kind_(kind),
-      at_terminal_(static_cast<bool>(Fd(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)))),
-      signals_(signals_for_the_job()) {
+    : kind_(kind), at_terminal_(may_share_terminal()), signals_(signals_for_the_job()) {
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const Fd watched(ends[0]);
@@ -98,8 +105,10 @@ void Children::run_child(const std::function<void()>& body, pid_t launcher) {
   // SIGTERM lets another launcher end its ranks, which may be on other machines.
   prctl(PR_SET_PDEATHSIG, are_nodes() ? SIGKILL : SIGTERM);
   if (getppid() != launcher) _exit(1);
-  // A run in the background would stop if a node read the terminal.
-  if (are_nodes() && (!children_.empty() || isatty(STDIN_FILENO) != 0)) {
+  // Reading the terminal from another group, or in the background, would stop the process.
+  const bool may_read = are_nodes() ? children_.empty() && isatty(STDIN_FILENO) == 0
+                                    : at_terminal_ || tcgetpgrp(STDIN_FILENO) < 0;
+  if (!may_read) {
     dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
   }
   try {

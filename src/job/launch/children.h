@@ -34,7 +34,7 @@ class Children {
 
   enum class Kind : std::uint8_t {
     nodes,    // Only the first reads the launcher's input, and only if that is no terminal.
-    launcher  // The user's, such as mpirun. It has the launcher's input, whatever that is.
+    launcher  // The user's, such as mpirun. In the foreground it may read a terminal too.
   };
 
   explicit Children(Kind kind);

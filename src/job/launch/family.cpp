@@ -11,8 +11,6 @@
 namespace lastin {
 namespace {
 
-constexpr const char* kLauncherVariable = "LASTIN_LAUNCHER";
-
 // None if /proc is that of another namespace, whose numbers mean other processes here.
 std::vector<pid_t> all_processes() {
   std::vector<pid_t> all;

@@ -10,6 +10,9 @@
 
 namespace lastin {
 
+// Set in all that a launcher starts.
+inline constexpr const char* kLauncherVariable = "LASTIN_LAUNCHER";
+
 class Family {
  public:
   // Make it in the launcher.
