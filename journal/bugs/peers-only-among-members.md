@@ -15,6 +15,9 @@ Peers were picked among the barrier's members, none of which ran the op.
 An answer says whether the peer runs the op. If fewer than three do, up to 288 nodes of the whole run are asked, other
 ones each time, and those that run it are remembered.
 
+A peer that has not answered in time is left out until it does. Without that, a tester's paused node of another group held
+up every record, and some were dropped.
+
 ## Test
 
 `AreTheNodesThatRunTheOpAndNotTheBarriersMembers` and `AreFoundWhereFewAndScatteredNodesRunTheOp` in

@@ -209,8 +209,8 @@ void PeerCheck::search(std::size_t inquiry) {
 
 void PeerCheck::send(std::size_t inquiry, const NodeSet& peers) {
   Inquiry& open = inquiries_[inquiry];
-  open.awaited = peers.without(open.asked);
-  open.asked.add(peers);
+  open.awaited = peers.without(open.asked).without(silent_);
+  open.asked.add(open.awaited);
   for (const NodeId peer : open.awaited.nodes()) {
     ByteWriter& out = post_.compose(MessageType::peer_question);
     out.id(post_.self());
@@ -224,10 +224,12 @@ void PeerCheck::send(std::size_t inquiry, const NodeSet& peers) {
 }
 
 void PeerCheck::on_answer(ByteReader& in) {
-  if (in.id<Generation>() != generation_ || unanswered_ == 0) return;
-  const std::size_t inquiry = in.at_most(inquiries_.size() - 1);
-  Inquiry& open = inquiries_[inquiry];
+  const auto generation = in.id<Generation>();
+  const std::size_t inquiry = in.varint();
   const PeerAnswer answer = PeerAnswer::decode(in);
+  if (silent_.contains(answer.peer)) silent_ = silent_.without(only(answer.peer));
+  if (generation != generation_ || inquiry >= inquiries_.size()) return;
+  Inquiry& open = inquiries_[inquiry];
   if (!open.awaited.contains(answer.peer)) return;
   open.awaited = open.awaited.without(only(answer.peer));
   --unanswered_;
@@ -240,7 +242,7 @@ void PeerCheck::on_answer(ByteReader& in) {
 
 void PeerCheck::give_up() {
   if (std::exchange(unanswered_, 0) == 0) return;
-  for (Inquiry& inquiry : inquiries_) inquiry.awaited = {};
+  for (Inquiry& inquiry : inquiries_) silent_.add(std::exchange(inquiry.awaited, {}));
 }
 
 void PeerCheck::set_scopes(Record& record) {

@@ -82,6 +82,7 @@ class PeerCheck {
   Post& post_;
   std::unordered_map<KindId, Recent> recent_;
   std::size_t searches_ = 0;
+  NodeSet silent_;  // They owe an answer, and until it comes are not asked again.
   // Of the current record.
   Generation generation_{};
   Nanos triggered_ns_ = 0;

@@ -104,6 +104,22 @@ TEST_P(Peers, DidAlikeOnlyIfAnOpKeptAWorkerThereToo) {
   }
 }
 
+TEST_P(Peers, ThatArePausedHoldUpOneRecordOnly) {
+  Json workload = calm(R"({"nodes": 4, "steps": 1500, "groups": {"a": [0, 1], "b": [2, 3]},
+    "barriers": {"step": "a"}, "ops": [
+    {"name": "work", "us": 1000, "after": [{"op": "work", "lag": 1}, {"barrier": "step", "lag": 1}]},
+    {"name": "end", "on": "a", "us": 10, "arrive": "step", "after": [{"op": "work"}]}]})");
+  workload["simulation"]["nodes_per_host"] = 4;
+  workload["simulation"]["faults"] = {
+      {{"kind", "pause"}, {"node", 3}, {"at_us", 3e5}, {"us", 1e7}}};
+  for (int step = 100; step < 1500; step += 4) {
+    workload["delays"].push_back(delay("work", step / 4 % 2, step, 3'000));
+  }
+  Trial trial(workload);
+  trial.run_until({6 * kSecond});
+  EXPECT_EQ(trial.records().size(), 1500U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Peers, seeds(1));
 
 class PeersOfAProgram : public Program {};
