@@ -2,14 +2,14 @@
 
 A model read the changes from 1593be0 to 0aa981a in `src/store` and `src/probe/mpi`, and ran both builds as real
 processes. The test was short, and the machine heavily loaded. All four finds are regressions: 1593be0 passes each.
-They went to their fixers at once. Only the last was tried again before this page was written.
+They went to their fixers at once. Tried again, the last three pass, and the first still shows at 4eb4efc.
 
 ## Finds
 
 | What happens at 0aa981a | Passes with | Cause, as read in the code |
 | --- | --- | --- |
 | Standing collectors are on two hosts, three of them or four. With one killed, runs that had three whole copies give status 3, and new ones may save nothing. So do barriers that 1593be0 placed badly on three hosts. | One collector on each of three hosts | Readers and writers no longer count two copies on one host. |
-| A job's disk fills, and the job is killed. Its folder is then damaged for good: `runs` and `list` exit with 3, and `verify --repair` with 1, though no saved record is lost. So is such a folder of 1593be0. | Only the kill, or SIGTERM in its place | A torn last commit of a killed collector counts as harm, and all three are torn. |
+| A job's disk fills, and the job is killed. Its folder is then damaged for good: `runs` and `list` exit with 3, and `verify --repair` with 1, though no saved record is lost. So is such a folder of 1593be0. | Only the kill, or SIGTERM in its place | A torn last commit of a killed collector counts as harm, and all three are torn. 5057de2 mends it, and the next. |
 | A job whose disk is full gets SIGTERM. Its run stays `open`, where it read `failed`. | Room on the disk | The note used to get the blocks of the status files, which now stay. |
 | Under Open MPI, one rank's delete callback takes 7 s in `MPI_Finalize`. The job takes 34 s for 9, and reads `incomplete`. 949268a mends it. | 3 s, or MPICH | Ranks that had given up the meeting still completed it, so the slow one took its agent for hung. |
 
