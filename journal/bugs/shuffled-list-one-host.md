@@ -16,4 +16,6 @@ badly.
 **Cost.** Three collectors on two hosts stop saving while the lone one is away. Version 0.1 cannot read the replies
 of such a store.
 
-**On the way.** A fault test cut off the lone host and expected saving to go on. It now has three host names.
+**On the way.** At first nothing could be read while the lone collector was away. Now the two others say how far
+they have seen it hold each log. They forget that when they restart.
+A fault test cut off the lone host and expected saving to go on. It now has three host names.

@@ -79,6 +79,21 @@ TEST(Evidence, TwoCopiesOnOneOfTwoHostsAreNotSaved) {
   EXPECT_EQ(root.writer.delivery().dropped, 1U);
 }
 
+TEST(Evidence, WhatWasSavedOnTwoHostsIsReadWhileTheLoneCollectorIsAway) {
+  Site site(1, {"a", "a", "b"});
+  WriterProcess& root = site.add_writer(site.run, 10);
+  Site::record(root, BarrierId{1}, {"step"});
+  site.pass(kSecond);
+  site.collectors[2].die();
+  root.writer.drop(BarrierId{1}, Generation{1}, 1, "");
+  root.writer.seal();
+  root.step();
+  site.pass(kSecond);
+  const Log log = site.reader().find_barrier(site.reader().find_run("run"), "step");
+  EXPECT_TRUE(site.reader().entry(log, {}));
+  EXPECT_THROW(site.reader().entry(log, Generation{1}), Unsure);
+}
+
 TEST(Evidence, OfTwoRootsWithOneNameOneIsRefusedAndNoLostDiskChangesTheRecord) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(seed);

@@ -150,6 +150,9 @@ Reply Collector::query(const Request& request, Disk& view, const Overdue& overdu
   };
   for (const Slice& slice : reply.slices) {
     if (slice.damaged_at) suspect(slice.log.id, *slice.damaged_at);
+    if (const auto seen = elsewhere_.find(slice.log.id); seen != elsewhere_.end()) {
+      reply.elsewhere.push_back({seen->first, seen->second});
+    }
   }
   if (!reply.problem.empty()) {
     suspect_catalogue_ = true;
@@ -185,6 +188,7 @@ void Collector::on_reply(Slot peer, const Reply& reply, LocalTime now) {
   if (stored) {
     for (const Slice& slice : reply.slices) admit_loss(slice, now);
     peers_.on_reply(peer, reply, now);
+    note_sightings(reply);
     for (const Slice& slice : reply.slices) review_damage(reply, slice, now);
     if (index_.has_loss_mark() && peers_.state().sure_of_all()) {
       index_.stage_caught_up();
@@ -194,6 +198,22 @@ void Collector::on_reply(Slot peer, const Reply& reply, LocalTime now) {
     peers_.on_failure(peer, false, now);
   }
   share_state();
+}
+
+// So that what is saved can be read from two collectors of one host while the third is away.
+void Collector::note_sightings(const Reply& reply) {
+  const std::vector<std::string>& hosts = peers_.state().slot_hosts;
+  if (hosts.empty() || hosts.at(raw(reply.state.slot)) == hosts[raw(self_.slot)]) return;
+  const std::lock_guard lock(mutex_);
+  for (const Slice& slice : reply.slices) {
+    const Replica* replica = index_.find(slice.log.id);
+    if (replica == nullptr || replica->log != slice.log) continue;
+    Extent& seen = elsewhere_[slice.log.id];
+    if (slice.extent.end >= seen.end) seen = slice.extent;
+  }
+  if (std::ranges::any_of(reply.runs, &RunFacts::deleted)) {
+    std::erase_if(elsewhere_, [&](const auto& seen) { return index_.find(seen.first) == nullptr; });
+  }
 }
 
 // The entry may have been saved on just these two. To stop before it would be to say it never was.

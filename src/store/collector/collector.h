@@ -57,6 +57,7 @@ class Collector {
   void admit_loss(const Slice& theirs, LocalTime now);
   // Once a slice of a peer's reply has been stored.
   void review_damage(const Reply& reply, const Slice& slice, LocalTime now);
+  void note_sightings(const Reply& reply);
   void share_state();
 
   Disk& disk_;
@@ -73,6 +74,7 @@ class Collector {
 
   std::mutex mutex_;  // Guards the rest, which queries share.
   CollectorState state_;
+  std::map<LogId, Extent> elsewhere_;  // As in Reply.
   std::set<Spot> suspects_;
   bool suspect_catalogue_ = false;
   bool suspect_hosts_ = false;

@@ -140,7 +140,7 @@ void Peers::on_reply(Slot slot, const Reply& reply, LocalTime now) {
   review();
   if (std::holds_alternative<Changes>(asked) && peer.due == now + kPause && peer.ahead.empty() &&
       reply.problem.empty() && state_.sure_of_all() && reply.state.sure_of_all() &&
-      reply.state.incarnations == state_.incarnations && !damaged_) {
+      reply.state.incarnations == state_.incarnations && !damaged_ && state_.slot_hosts.empty()) {
     peer.due = now + kCalmPause;
   }
 }

@@ -25,6 +25,7 @@ auto fields(codec::Is<Changes> auto& v) {
 }
 auto fields(codec::Is<Inspect> auto& /*v*/) { return std::tie(); }
 auto fields(codec::Is<Slice> auto& v) { return std::tie(v.log, v.extent, v.entries, v.damaged_at); }
+auto fields(codec::Is<Sighting> auto& v) { return std::tie(v.log, v.extent); }
 auto fields(codec::Is<HeardHeartbeat> auto& v) { return std::tie(v.heartbeat, v.age_ns); }
 auto fields(codec::Is<Health> auto& v) {
   return std::tie(v.runs, v.logs, v.disk_bytes, v.logs_behind, v.damaged_spots,
@@ -109,7 +110,8 @@ Request decode_request(std::string_view bytes) {
 // them.
 std::string encode(const Reply& reply) {
   const std::vector<std::string>& hosts = reply.state.slot_hosts;
-  return encode_message(reply) + (hosts.empty() ? "" : codec::encode(hosts));
+  return encode_message(reply) +
+         (hosts.empty() ? "" : codec::encode(hosts) + codec::encode(reply.elsewhere));
 }
 
 Reply decode_reply(std::string_view bytes) {
@@ -117,7 +119,8 @@ Reply decode_reply(std::string_view bytes) {
   Reply reply;
   codec::get(in, reply);
   if (in.done()) return reply;
-  reply.state.slot_hosts = codec::decode<std::vector<std::string>>(in.rest());
+  codec::get(in, reply.state.slot_hosts);
+  reply.elsewhere = codec::decode<std::vector<Sighting>>(in.rest());
   if (reply.state.slot_hosts.size() != reply.state.incarnations.size()) {
     throw Malformed("it names another number of hosts than of slots");
   }

@@ -116,6 +116,11 @@ struct Slice {
   std::optional<Generation> damaged_at;  // The entries stop here because the next is damaged.
 };
 
+struct Sighting {
+  LogId log;
+  Extent extent;
+};
+
 struct HeardHeartbeat {
   Heartbeat heartbeat;
   Nanos age_ns = 0;
@@ -148,6 +153,8 @@ struct Reply {
   std::optional<Health> health;
   // Logs that have entries here, though the row of the log or of its run is gone.
   std::vector<LogId> orphans;
+  // With slot_hosts: how far a collector on another host has been seen to hold the slices' logs.
+  std::vector<Sighting> elsewhere;
 
   [[nodiscard]] const Slice* find(LogId log) const;
   [[nodiscard]] bool shows_damage() const;

@@ -30,6 +30,27 @@ BadInput wrong_store(const RunInfo& run) {
                   run.name));
 }
 
+// A writer on a channel that may still owe replies to earlier questions.
+struct LateWriter {
+  Writer& writer;
+  Channel& channel;
+  std::set<Slot> asked;
+
+  std::optional<Request> ask(Slot slot, LocalTime now) {
+    if (channel.busy(slot)) return std::nullopt;
+    std::optional<Request> request = writer.ask(slot, now);
+    if (request) asked.insert(slot);
+    return request;
+  }
+  void on_reply(Slot slot, const Reply& reply, LocalTime now) {
+    if (asked.erase(slot) > 0) writer.on_reply(slot, reply, now);
+  }
+  void on_failure(Slot slot, LocalTime now) {
+    if (asked.erase(slot) > 0) writer.on_failure(slot, now);
+  }
+  [[nodiscard]] LocalTime due() const { return std::max(writer.due(), channel.now() + kMilli); }
+};
+
 // Before anything is written, or the run would be left open there.
 void refuse_wrong_store(Channel& channel, const Write& spool) {
   const auto continues = [](const Parcel& parcel) {
@@ -166,12 +187,13 @@ Delivery recover(Channel& channel, const Write& spool) {
   constexpr Nanos kStallLimit = 5 * kSecond;
   refuse_wrong_store(channel, spool);
   Writer writer(with_true_places(channel, spool), channel.slots());
+  LateWriter late{writer, channel};
   const RunInfo& run = spool.runs[0].info;
   std::map<Slot, std::string> troubles;
   std::set<Slot> refusing;
   LocalTime deadline = channel.now() + kStallLimit;
   while (!writer.finished() && channel.now() < deadline) {
-    for (const Outcome& outcome : exchange(writer, channel, deadline)) {
+    for (const Outcome& outcome : exchange(late, channel, deadline)) {
       const std::string name = channel.name(outcome.slot);
       const std::string& trouble = outcome.reply ? outcome.reply->problem : outcome.error;
       troubles.erase(outcome.slot);

@@ -11,15 +11,22 @@ void Quorum::add(const Reply& reply, const Slice* slice) {
   }
   Copy added{reply.state, {}, reply.state.sure_of(log_) && reply.problem.empty()};
   if (slice != nullptr && slice->log == log_) added.extent = slice->extent;
+  const auto seen = std::ranges::find(reply.elsewhere, log_.id, &Sighting::log);
+  if (seen != reply.elsewhere.end()) added.elsewhere = seen->extent;
   std::erase_if(copies_, [&](const Copy& old) { return old.state.slot == added.state.slot; });
 
   const auto lower_ceiling = [&](Generation to) { ceiling_ = std::min(ceiling_.value_or(to), to); };
   if (added.sure && added.state.is_needed()) lower_ceiling(end_of(added));
   for (const Copy& other : copies_) {
     if (added.sure && other.sure) lower_ceiling(std::max(end_of(added), end_of(other)));
-    if (added.extent && other.extent && added.state.counts_with(other.state, log_)) {
-      const Extent& both = added.extent->end < other.extent->end ? *added.extent : *other.extent;
-      if (!final_ || both.end > final_->end) final_ = both;
+    if (!added.extent || !other.extent || !added.state.counts_with(other.state)) continue;
+    const Extent& both = added.extent->end < other.extent->end ? *added.extent : *other.extent;
+    const auto take = [&](const Extent& saved) {
+      if (!final_ || saved.end > final_->end) final_ = saved;
+    };
+    if (added.state.counts_with(other.state, log_)) take(both);
+    for (const std::optional<Extent>& third : {added.elsewhere, other.elsewhere}) {
+      if (third) take(third->end < both.end ? *third : both);
     }
   }
   copies_.push_back(std::move(added));

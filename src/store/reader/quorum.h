@@ -30,6 +30,7 @@ class Quorum {
     CollectorState state;
     std::optional<Extent> extent;  // Nothing if it lacks the log.
     bool sure = false;
+    std::optional<Extent> elsewhere;  // As in Reply.
   };
   // The furthest first.
   [[nodiscard]] const std::vector<Copy>& copies() const { return copies_; }
