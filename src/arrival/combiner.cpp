@@ -62,13 +62,16 @@ bool Combiner::arrive(Generation generation, const OwnArrival& arrival) {
     }
     const LocalTime made =
         shape_.foreign ? std::max(arrival.ready, post_.now() - kPromptArrivalNs) : arrival.ready;
-    if (made >= open->counted) {
-      open->counted = made;
+    // However late the call, it does not displace this node's own arrival that was ready later.
+    const bool outdone = arrival.ready < open->own->ready.estimate &&
+                         open->attribution.waited_on.arrival.node == self.node;
+    if (made >= open->counted && !outdone) {
       Completer own{self, arrival.precondition, arrival.since_start_ns, self.node};
       // The node's hold counts from the latest part, so what delayed that part still stands.
       if (arrival.ready < open->completed) own.stalls = open->attribution.waited_on.stalls;
       open->attribution.waited_on = std::move(own);
     }
+    open->counted = std::max(open->counted, made);
     open->completed = std::max(open->completed, arrival.ready);
     if (open->own_left == 0) {
       open->latest_arrival.add(*open->own);

@@ -1,8 +1,10 @@
 // What lastin.h promises about wrong calls. It runs as the only node of a run.
 #include <gmock/gmock.h>
 
+#include <chrono>
 #include <cstring>
 #include <string>
+#include <thread>
 
 #include "lastin/lastin.h"
 
@@ -132,6 +134,7 @@ TEST_F(Contract, WrongCallsOnABarrierLoseNothing) {
   const lastin_event later = run();
   EXPECT_OK(lastin_arrive(step, kFirst, &later, 22));
   EXPECT_INVALID(lastin_trigger(step, kFirst, &record, nullptr), "lacks the arrivals of node 0");
+  std::this_thread::sleep_for(std::chrono::milliseconds(1));
   EXPECT_OK(lastin_arrive(step, kFirst, &earlier, 11));
   EXPECT_INVALID(lastin_arrive(step, kFirst, &later, 0), "all 2 arrivals");
   for (int i = 0; i < 2; ++i) EXPECT_OK(lastin_arrive(step, kFirst + 1, nullptr, 0));
