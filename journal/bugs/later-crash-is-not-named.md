@@ -9,6 +9,7 @@ launcher exited with 139, and its only line blamed node 1.
 it ends.
 
 **Fix.** A node that knew of a failure is named if it is killed, unless by SIGABRT or SIGPIPE, which that failure can
-cause.
+cause. The status is that of the first failure. At first it was that of whichever named node exited first, which the test
+caught under TSan.
 
 **Test.** `test_a_node_that_is_killed_after_it_has_heard_of_a_failure_is_named` in `tests/e2e/test_signals.py`.

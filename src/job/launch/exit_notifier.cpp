@@ -20,13 +20,16 @@ constexpr int kLastRepeats = 3;
 
 void ExitNotifier::exited(NodeId node, const Children::Exit& exit) {
   file_.read_into(failure_, informed_);
-  if (exit.ending.status != 0 && !exit.signalled_by_launcher)
-    errors_.emplace_back(node, exit.ending.status);
   // Survivors exit with an error because of the first failure. One that is killed has not, unless
   // it knew, and died of an exception that it did not catch or of a peer's closed socket.
   const bool killed = exit.ending.status > kSignalledStatus && !exit.signalled_by_launcher;
   const int signal = exit.ending.status - kSignalledStatus;
   const bool follows = informed_.contains(node) && (signal == SIGABRT || signal == SIGPIPE);
+  if (exit.ending.status != 0 && !exit.signalled_by_launcher) {
+    // One that is killed after it has heard of a failure is named, but that failure came first.
+    const bool second = killed && informed_.contains(node);
+    (second ? later_errors_ : errors_).emplace_back(node, exit.ending.status);
+  }
   if (exit.ending.status != 0 && (failure_.empty() || (killed && !follows))) {
     failure_.add({node, exit.ending.how});
   }
@@ -67,8 +70,10 @@ bool ExitNotifier::nodes_have_failed() {
 
 std::optional<int> ExitNotifier::status_of_failed() const {
   const NodeSet failed = failure_.explain(Layout(table_.run, 0)).nodes;
-  for (const auto& [node, status] : errors_) {
-    if (failed.contains(node)) return status;
+  for (const auto* errors : {&errors_, &later_errors_}) {
+    for (const auto& [node, status] : *errors) {
+      if (failed.contains(node)) return status;
+    }
   }
   return std::nullopt;
 }

@@ -47,6 +47,7 @@ class ExitNotifier {
   NodeSet informed_;  // Those that knew of a failure before they exited.
   FailureReason departure_;
   std::vector<std::pair<NodeId, int>> errors_;  // Statuses that the launcher did not cause.
+  std::vector<std::pair<NodeId, int>> later_errors_;
   Clock::time_point due_ = Clock::time_point::max();
 };
 
