@@ -25,7 +25,7 @@ LEFT_OUT = {
         "test_serve.py::test_rankings_of_a_large_*": "sanitizers hold on to freed memory",
         "test_serve.py::test_many_barriers_*": "sanitizers hold on to freed memory",
         "test_replay.py::test_memory_cap_*": "sanitizers reserve terabytes of address space",
-        "test_full_size.py::test_ends_on_one_clock_*": "its checks blur an op's end by microseconds",
+        "test_full_size.py::test_ends_on_one_clock_*": "its checks blur an op's end too much",
         "test_install.py::*": "a sanitized build is not for installing",
     },
     NO_ROOT: {
