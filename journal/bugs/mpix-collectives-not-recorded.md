@@ -1,6 +1,6 @@
 # mpix-collectives-not-recorded
 
-Fixed. Found by a model testing 1593be0.
+Fixed under MPI. A barrier of the runtime with such a name still cannot be read. Found by a model testing 1593be0.
 
 ## How it showed
 

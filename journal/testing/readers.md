@@ -1,7 +1,7 @@
 # Testing the readers
 
 A model tested the reading commands, the HTTP API and the viewer at 1593be0, on two cores. It read `src/query`, `src/serve` and
-`web/src`, and tried what looked weakest. The tests of its finds are in `tests/e2e/known/test_reading_commands.py`, and each has a
+`web/src`, and tried what looked weakest. The tests of its finds moved to `tests/e2e/` with their fixes, and each has a
 file in [../bugs](../bugs). Where a test uses `--simulate`, the bug was also seen on real processes.
 
 Most finds have one of two roots. Totals are kept in windows of time, and are held against a range of steps that does not end where

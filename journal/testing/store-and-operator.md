@@ -5,7 +5,7 @@ commands on top of it, tried the likeliest breaks, and ran two checked loads.
 
 ## Found
 
-Each has a page in ../bugs and a test in tests/e2e/known/test_operating.py, and did not show with its trigger left out.
+Each has a page in ../bugs and a test, now in tests/e2e/test_operating.py, and did not show with its trigger left out.
 
 - [delete-removes-a-paused-run](../bugs/delete-removes-a-paused-run.md)
 - [nearly-full-disk-never-freed](../bugs/nearly-full-disk-never-freed.md)
