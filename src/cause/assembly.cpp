@@ -77,16 +77,71 @@ void Assembly::end(Generation generation, HeldLinks& held, PathPosition since,
   for (std::size_t i = 1; i < links_.size(); ++i) {
     if (const std::optional<Generation> holder = held.holder(links_[i])) {
       extras().continues_in = holder;
-      std::erase_if(extras().unnamed, [&](const Unnamed& unnamed) { return unnamed.link >= i; });
-      before_ = links_[i].op_id;
-      return links_.resize(i);
+      return hand_on(i);
     }
   }
   if (ending_ == WalkEnd::held && (!lost || extras().held_by > *lost)) {
     extras().continues_in = extras().held_by;
+    keep_older_outliers(extras().summary.end.at_ns);
   } else if (ending_ != WalkEnd::whole) {
     fold(since);
+    if (ending_ == WalkEnd::held) keep_older_outliers(since.at_ns);
   }
+}
+
+// Leaves the links from `first` on to an earlier record.
+void Assembly::hand_on(std::size_t first) {
+  std::vector<Unnamed>& unnamed = extras().unnamed;
+  std::vector<Link>& older = extras().older;
+  for (std::size_t i = first; i < links_.size(); ++i) {
+    if (!links_[i].unusual && links_[i].stalls.empty()) continue;
+    for (Unnamed& one : unnamed) {
+      if (!one.older && one.link == i) one = {older.size(), one.kind, {}, true};
+    }
+    Link& kept = older.emplace_back(links_[i]);
+    kept.delayed_by = DelayedBy::folded;
+    kept.crossed.reset();
+  }
+  std::erase_if(unnamed, [&](const Unnamed& one) { return !one.older && one.link >= first; });
+  if (ending_ != WalkEnd::whole) keep_older_outliers(extras().summary.end.at_ns);
+  before_ = links_[first].op_id;
+  links_.resize(first);
+}
+
+// Those up to that place on the path, which lie before the walked links.
+void Assembly::keep_older_outliers(Nanos until_ns) {
+  const PathSummary& summary = extras().summary;
+  std::vector<Outlier> outliers = summary.outliers();
+  std::ranges::reverse(outliers);
+  const auto shows = [&](const Link& link, const Stall& what) {
+    return std::ranges::count(link.stalls, what) > 0;
+  };
+  for (const Outlier& outlier : outliers) {
+    if (outlier.end.at_ns > until_ns || outlier.end.depth >= summary.end.depth ||
+        std::ranges::any_of(links_, [&](const Link& link) { return shows(link, outlier.what); })) {
+      continue;
+    }
+    keep(outlier, true);
+  }
+}
+
+void Assembly::keep(const Outlier& outlier, bool older) {
+  std::vector<Link>& links = older ? extras().older : links_;
+  const Stall& what = outlier.what;
+  Link kept{.node = what.node, .delayed_by = DelayedBy::folded};
+  if (what.kind == CauseKind::op) {
+    kept.op_id = outlier.op;
+    kept.duration_ns = what.duration_ns;
+    kept.typical_ns = what.typical_ns;
+    kept.unusual = true;
+    extras().unnamed.push_back({links.size(), outlier.kind, {}, older});
+  } else {
+    static const Label kWait("(wait)");
+    kept.op = kWait;
+    kept.wait_ns = what.duration_ns;
+    kept.stalls = {what};
+  }
+  links.push_back(std::move(kept));
 }
 
 void Assembly::fold(PathPosition since) {
@@ -112,22 +167,9 @@ void Assembly::fold(PathPosition since) {
       continue;
     }
     extras().tail.folded.push_back(outlier.after(since.at_ns));
-    Link kept{.node = what.node, .delayed_by = DelayedBy::folded};
-    if (what.kind == CauseKind::op) {
-      kept.op_id = outlier.op;
-      kept.duration_ns = what.duration_ns;
-      kept.typical_ns = what.typical_ns;
-      kept.unusual = true;
-      extras().unnamed.push_back({links_.size(), outlier.kind});
-      --links;
-    } else {
-      static const Label kWait("(wait)");
-      kept.op = kWait;
-      kept.wait_ns = what.duration_ns;
-      kept.stalls = {what};
-    }
+    keep(outlier, false);
+    if (what.kind == CauseKind::op) --links;
     total_ns -= what.duration_ns;
-    links_.push_back(std::move(kept));
   }
   extras().tail.lost_ns = summary.lost_after_ns(since.at_ns);
   extras().fold = {static_cast<std::uint64_t>(std::max<std::int64_t>(links, 0)),
@@ -135,7 +177,7 @@ void Assembly::fold(PathPosition since) {
 }
 
 bool Assembly::try_naming(const Unnamed& unnamed, Names& names) {
-  Link& link = links_[unnamed.link];
+  Link& link = (unnamed.older ? extras().older : links_)[unnamed.link];
   const auto look_up = [&](std::uint64_t id, Label& label) {
     if (!label.name().empty()) return true;
     const Label* found = names.find(id, link.node);
@@ -161,7 +203,7 @@ ChainTail Assembly::take_tail() {
 
 Chain Assembly::take() {
   if (!extras_) return {std::move(links_)};
-  return {std::move(links_), extras_->continues_in, extras_->fold};
+  return {std::move(links_), extras_->continues_in, extras_->fold, std::move(extras_->older)};
 }
 
 }  // namespace lastin

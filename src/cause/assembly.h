@@ -53,6 +53,7 @@ class Assembly {
     std::size_t link = 0;
     KindId kind{};
     BarrierId barrier{};
+    bool older = false;  // `link` counts in Chain::older.
   };
   // What a chain needs only if it ends early, may have a cause, or has a name that the root has yet
   // to learn.
@@ -62,12 +63,16 @@ class Assembly {
     PathSummary summary;
     std::optional<Generation> continues_in;
     std::optional<Fold> fold;
+    std::vector<Link> older;
     ChainTail tail;
   };
 
   Extras& extras();
   bool try_naming(const Unnamed& unnamed, Names& names);
   void fold(PathPosition since);
+  void hand_on(std::size_t first);
+  void keep_older_outliers(Nanos until_ns);
+  void keep(const Outlier& outlier, bool older);
 
   std::vector<Link> links_;
   OpId before_{};

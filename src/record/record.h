@@ -73,7 +73,12 @@ struct Chain {
   std::vector<Link> links;
   std::optional<Generation> continues_in;  // An earlier record holds the next link.
   std::optional<Fold> fold;
-  bool operator==(const Chain&) const = default;
+  // The delays in the part that earlier records hold, in case those are lost
+  // (record/lost_record.h). They are not stored, and are no part of the chain's value.
+  std::vector<Link> older;
+  bool operator==(const Chain& other) const {
+    return links == other.links && continues_in == other.continues_in && fold == other.fold;
+  }
 };
 
 struct Cause {

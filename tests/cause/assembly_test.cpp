@@ -86,6 +86,22 @@ TEST(Assembly, NeverContinuesInADroppedRecord) {
   EXPECT_TRUE(chain.fold);
 }
 
+TEST(Assembly, KeepsTheDelaysThatAnEarlierRecordHoldsInCaseThatIsLost) {
+  PathSummary summary;
+  summary.add({{CauseKind::op, NodeId{8}, NodeId{8}, 900, 10}, {}, OpId{80}, {9, 950}}, {});
+  summary.end = {11, 1'010};
+  HeldLinks none;
+  HeldLinks second;
+  second.add({.generation = Generation{6}, .chains = {{{Link{.op_id = OpId{2}}}}}}, 16);
+  for (const Chain& chain : {chain_of(WalkEnd::held, summary, none, {}),
+                             chain_of(WalkEnd::held, summary, none, Generation{4}),
+                             chain_of(WalkEnd::held, summary, second, {})}) {
+    ASSERT_EQ(chain.older.size(), 1);
+    EXPECT_EQ(chain.older[0].op_id, OpId{80});
+    EXPECT_EQ(chain.older[0].duration_ns, 900);
+  }
+}
+
 TEST(Assembly, AFoldShowsOnlyOutliersSinceThePreviousGenerationAndSumsTheRest) {
   PathSummary summary;
   summary.add({{CauseKind::op, NodeId{8}, NodeId{8}, 900, 10}, {}, OpId{80}, {9, 950}}, {});

@@ -137,6 +137,8 @@ def chains_are_whole(history):
             ended = chain and chain[-1]["delayed_by"] in ("start", "barrier", "folded")
             yield ended or end["continues_in"] is not None or end["fold"], \
                 f"{answer}: a chain breaks off: {chain}"
+            older = history.finals[answer.key].get(end["continues_in"])
+            yield not older or older.state == "saved", f"{answer}: a chain goes on in {older}"
         starts = {chain[0]["node"] for chain in chains if chain}
         first = record["ready_last"][0]
         yield {(record["waited_on"] or {"node": first})["node"], first} <= starts, \

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "record/batch.h"
 #include "store/writer/inbox.h"
 
 namespace lastin {
@@ -57,6 +58,29 @@ TEST(Writer, StepsAreNotCountedAsGenerations) {
   for (const int slot : {0, 1}) acknowledge(recovering, slot, {1, 1, 1});
   EXPECT_TRUE(recovering.settled());
   EXPECT_EQ(recovering.delivery().saved, 1U);
+}
+
+TEST(Writer, AChainThatWouldGoOnInADroppedGenerationListsItsDelaysItself) {
+  const Link delay{.node = NodeId{3}, .unusual = true, .delayed_by = DelayedBy::folded};
+  Outbox outbox({}, 4);
+  const auto append = [&](std::uint64_t generation) {
+    Chain chain{{Link{.delayed_by = DelayedBy::event}}, Generation{generation - 1}, {}, {delay}};
+    outbox.append({.generation = Generation{generation}, .chains = {std::move(chain)}});
+    outbox.seal();
+  };
+  for (const int generation : {0, 1, 2, 3, 4, 5}) append(generation);
+  outbox.confirm(Generation{4});
+  for (const int generation : {6, 7}) append(generation);
+
+  ASSERT_EQ(outbox.entries(Generation{5}, 1).at(0).kind, EntryKind::dropped);
+  const auto chain_of = [&](std::uint64_t generation) {
+    return decode_batch(outbox.entries(Generation{generation}, 1).at(0).bytes).at(0).chains.at(0);
+  };
+  EXPECT_EQ(chain_of(6).continues_in, std::nullopt);
+  EXPECT_TRUE(chain_of(6).fold);
+  EXPECT_EQ(chain_of(6).links.back(), delay);
+  EXPECT_EQ(chain_of(7).continues_in, Generation{6});
+  EXPECT_EQ(chain_of(7).links.size(), 1U);
 }
 
 TEST(Writer, AnOutageKeepsTheOldestRecordsAndFewDroppedRanges) {

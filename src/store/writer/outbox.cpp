@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "record/batch.h"
+#include "record/lost_record.h"
 
 namespace lastin {
 namespace {
@@ -78,6 +79,7 @@ bool Outbox::admits(Generation first, std::uint64_t count) {
 
 void Outbox::append(Record record) {
   if (closed_ || record.generation < next_ || !admits(record.generation, 1)) return;
+  end_chains_before(dropped_to_, record);
   batch_.add(std::move(record));
   ++next_;
   ++delivery_.undelivered;
@@ -122,7 +124,7 @@ void Outbox::drop(Generation first, std::uint64_t count, const std::string& reas
     drop_reason_ = std::move(why);
     overflowing_ = overflows;
   }
-  next_ = first + count;
+  dropped_to_ = next_ = first + count;
   delivery_.undelivered += count;
 }
 

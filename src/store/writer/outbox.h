@@ -25,7 +25,8 @@ class Outbox {
   // With entries that an earlier writer of this log had sealed.
   Outbox(Log log, const std::vector<Entry>& entries);
 
-  // Generations that were skipped count as dropped, and those given twice are ignored.
+  // Generations that were skipped count as dropped, and those given twice are ignored. No chain
+  // is left to go on in a dropped one.
   void append(Record record);
   // Takes the walked records out of `columns`. Throws std::invalid_argument as BatchBuilder does.
   void append(RecordColumns& columns);
@@ -84,7 +85,8 @@ class Outbox {
   Generation sealed_;
   Generation due_;
   Generation next_;
-  BatchBuilder batch_;  // At most one of these two holds [sealed_, next_).
+  Generation dropped_to_{};  // The end of the latest dropped range.
+  BatchBuilder batch_;       // At most one of these two holds [sealed_, next_).
   std::optional<std::string> drop_reason_;
   std::optional<std::string> stopped_;
   bool overflowing_ = false;
