@@ -144,7 +144,7 @@ class HttpServer::Loop {
       client->socket.set_option(tcp::no_delay(true), error);
       setsockopt(client->socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
                  &kKernelUnsentBytes, sizeof kKernelUnsentBytes);
-      client->from_owner = peer_is_own_user(client->socket.native_handle());
+      client->from_owner = peer_users_.is_own(client->socket.native_handle());
       read_request(client);
     });
   }
@@ -250,6 +250,7 @@ class HttpServer::Loop {
   asio::io_context io_;
   asio::io_context work_;
   tcp::acceptor acceptor_{io_};
+  PeerUsers peer_users_;
   asio::steady_timer retry_{io_};
   std::vector<std::jthread> threads_;
 };

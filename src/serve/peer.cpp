@@ -11,8 +11,6 @@
 #include <optional>
 #include <span>
 
-#include "net/fd.h"
-
 namespace lastin::serve {
 namespace {
 
@@ -39,7 +37,7 @@ void copy_address(const SocketAddress& address, std::span<__be32> host, __be16& 
 }
 
 // The kernel's entry for the socket whose addresses mirror this one's. See sock_diag(7).
-std::optional<inet_diag_msg> other_end(int socket) {
+std::optional<inet_diag_msg> other_end(const Fd& kernel, int socket) {
   SocketAddress here{};
   SocketAddress there{};
   socklen_t size = sizeof(SocketAddress);
@@ -57,7 +55,6 @@ std::optional<inet_diag_msg> other_end(int socket) {
   copy_address(there, id.idiag_src, id.idiag_sport);
   copy_address(here, id.idiag_dst, id.idiag_dport);
 
-  const Fd kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   NetlinkMessage<inet_diag_msg> reply{};
   if (send(kernel.get(), &question, sizeof question, 0) < 0 ||
       recv(kernel.get(), &reply, sizeof reply, MSG_DONTWAIT) != sizeof reply ||
@@ -79,13 +76,16 @@ bool stands_for_unmapped_users(uid_t user) {
 
 }  // namespace
 
-bool peer_is_own_user(int socket) {
-  static const bool ambiguous = stands_for_unmapped_users(geteuid());
-  const auto peer = other_end(socket);
+PeerUsers::PeerUsers()
+    : ambiguous_(stands_for_unmapped_users(geteuid())),
+      kernel_(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG)) {}
+
+bool PeerUsers::is_own(int socket) const {
+  const auto peer = other_end(kernel_, socket);
   // With no such connection the kernel gives whatever listens on that port. A socket that has been
   // closed has no inode, and reads as root's.
   return peer && peer->idiag_state != TCP_LISTEN && peer->idiag_inode != 0 &&
-         peer->idiag_uid == geteuid() && !ambiguous;
+         peer->idiag_uid == geteuid() && !ambiguous_;
 }
 
 }  // namespace lastin::serve
