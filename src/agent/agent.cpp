@@ -43,6 +43,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       totals_(ranks_, clock_, placement_) {
   // The timer is slack enough for the next turn to find the rest due.
   profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);
+  kinds_.set_first_build(config.ranks.front().program.build);
   start();
 }
 
@@ -65,6 +66,7 @@ void Agent::send_fix(std::optional<NodeId> only_to) {
   if (!clock_.known() || !started()) return;
   if (config().self == NodeId{0}) read_sync_calls();
   ByteWriter& out = compose(mesh(), Topic::fix);
+  out.fixed(kinds_.first_build());
   clock_.encode_fix(mesh().now(), out);
   for (const NodeId child : config().layout->world().children(config().self)) {
     if (only_to.value_or(child) == child) mesh().send(child, out.view());
@@ -184,6 +186,8 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
   const Topic topic = in.id(Topic::marks);
   if (topic == Topic::fix) {
     if (in.done()) return send_fix(envelope.from);
+    // No timeline is read before the first fix.
+    kinds_.set_first_build(in.fixed<std::uint64_t>());
     clock_.on_fix(*envelope.bracket, in);
     read_sync_calls();
     return clock_.known() ? send_fix() : ask_for_fix();

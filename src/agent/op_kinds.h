@@ -9,6 +9,7 @@
 
 #include "agent/host_view.h"
 #include "agent/op_names.h"
+#include "agent/program.h"
 #include "cause/typical.h"
 
 namespace lastin::agent {
@@ -28,8 +29,12 @@ class OpKinds {
  public:
   OpKinds(HostView& host, Typicals& typicals) : host_(host), typicals_(typicals) {}
 
+  // Rank 0's Program::build. It must be set before any site is named.
+  void set_first_build(std::uint64_t build) { first_build_ = build; }
+  [[nodiscard]] std::uint64_t first_build() const { return first_build_; }
+
   // The first site in a module reads its symbols.
-  const SiteName& name(const timeline::Site& site);
+  const SiteName& name(const timeline::Site& site, const Program& program = {});
   // Empty unless a rank of this host has made that call.
   [[nodiscard]] Label path_of(std::uint64_t site) const {
     const auto found = names_.find(site);
@@ -42,11 +47,12 @@ class OpKinds {
   const OpKind& decode(ByteReader& in);
 
  private:
-  const SiteName& resolve(const timeline::Site& site);
+  const SiteName& resolve(const timeline::Site& site, const Program& program);
   const OpKind& add(OpKind kind);
 
   HostView& host_;
   Typicals& typicals_;
+  std::uint64_t first_build_ = 0;
   std::unordered_map<std::uint64_t, SiteName> names_;  // By identity.
   std::unordered_map<std::uint64_t, const SiteName*> by_addresses_;
   std::unordered_map<std::uint64_t, OpKind> kinds_;

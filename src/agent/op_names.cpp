@@ -86,6 +86,38 @@ std::optional<std::pair<std::size_t, std::size_t>> parting(Frames from, Frames t
   return std::nullopt;
 }
 
+std::string source_at(const SiteName& site) {
+  std::string source = innermost_source(site.frames);
+  if (source.empty()) source = innermost_source(site.outer);
+  return !source.empty() ? source : std::string(last_bytes(site.program, kMaxNameBytes));
+}
+
+// As the program sees it.
+Frames from_outside(const SiteName& site) { return !site.outer.empty() ? site.outer : site.frames; }
+
+// Whether the program's own code ran between the two, and the inner frames do not show it.
+bool left_library(const SiteName* from, const SiteName& to) {
+  if (from == nullptr) return to.deep;
+  if (!from->deep && !to.deep) return false;
+  const Frames begins = from_outside(*from);
+  const Frames ends = from_outside(to);
+  const auto [begin, end] = std::ranges::mismatch(begins, ends, same_call);
+  return begin != begins.end() && end != ends.end() && parting(begins, ends);
+}
+
+std::string frames_text(Frames frames) {
+  std::string path;
+  for (std::size_t left = frames.size(); left > 0; --left) {
+    const Frame& frame = frames[left - 1];
+    path += last_bytes(frame.place.function, kMaxNameBytes);
+    path += frame.place.line > 0 ? fmt::format(":{}", frame.place.line)
+            : frame.offset > 0   ? fmt::format("@{:x}", frame.offset)
+                                 : "";
+    path += " > ";
+  }
+  return path;
+}
+
 }  // namespace
 
 std::string source_of(const timeline::SourcePlace& place) {
@@ -94,12 +126,13 @@ std::string source_of(const timeline::SourcePlace& place) {
 }
 
 Label work_label(const SiteName* from, const SiteName& to) {
-  const Frames ends = to.frames;
+  const bool outside = left_library(from, to);
+  const Frames ends = outside ? from_outside(to) : to.frames;
   if (ends.empty()) return Label(fmt::format("unknown code (to {})", call_of(to)));
   if (from != nullptr && from->identity == to.identity) {
-    return Label("loop around " + call_path(ends), innermost_source(ends));
+    return Label("loop around " + call_path(ends), source_at(to));
   }
-  const Frames begins = from != nullptr ? Frames(from->frames) : Frames();
+  const Frames begins = from == nullptr ? Frames() : outside ? from_outside(*from) : from->frames;
   const auto parted = parting(begins, ends);
   const auto [begin, end] = parted.value_or(std::pair(begins.size(), ends.size() - 1));
 
@@ -113,29 +146,18 @@ Label work_label(const SiteName* from, const SiteName& to) {
   const std::string reached = end == 0 ? std::string(call_of(to)) : way_down(ends.first(end));
   const std::string source = source_of(ends[end].place);
   return Label(fmt::format("{} ({} to {})", lead, left, reached),
-               !source.empty() ? source : innermost_source(ends));
+               !source.empty() ? source : source_at(to));
 }
 
-Label region_label(const SiteName& begin) {
-  return Label(begin.region, innermost_source(begin.frames));
-}
+Label region_label(const SiteName& begin) { return Label(begin.region, source_at(begin)); }
 
 Label path_label(const SiteName& site) {
-  std::string path;
-  for (std::size_t left = site.frames.size(); left > 0; --left) {
-    const Frame& frame = site.frames[left - 1];
-    path += last_bytes(frame.place.function, kMaxNameBytes);
-    path += frame.place.line > 0 ? fmt::format(":{}", frame.place.line)
-            : frame.offset > 0   ? fmt::format("@{:x}", frame.offset)
-                                 : "";
-    path += " > ";
-  }
-  return Label(path.append(call_of(site)));
+  const std::string way_in = site.deep ? frames_text(Frames(site.outer).subspan(1)) + "... > " : "";
+  return Label(fmt::format("{}{}{}", way_in, frames_text(site.frames), call_of(site)));
 }
 
 Label call_label(const SiteName& site) {
-  return Label(fmt::format("{} in {}", call_of(site), call_path(site.frames)),
-               innermost_source(site.frames));
+  return Label(fmt::format("{} in {}", call_of(site), call_path(site.frames)), source_at(site));
 }
 
 }  // namespace lastin::agent

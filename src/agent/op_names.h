@@ -6,6 +6,8 @@
 //   main3d:280-295 (step2d to step3d_uv_tile > mp_exchange3d)
 //   loop around main:23 > solver:12                             if both ends are one call
 //
+// A library may call MPI from far down. What ran between two calls into it is named by those.
+//
 // It depends on the program's code alone, so it is the same on all ranks and in every run.
 #pragma once
 
@@ -28,6 +30,13 @@ struct SiteName {
   std::string region;
   std::vector<Frame> frames;  // Innermost first. The outermost may be missing.
   Label path;                 // What path_label() gives.
+  // For a call that a library made: the library's entry point, and the program's frames that led
+  // there. Empty unless those have lines.
+  std::vector<Frame> outer;
+  bool deep = false;  // `frames` end before `outer` reaches the program.
+  // The source of code without lines, in a program other than rank 0's, which may have the same
+  // names.
+  std::string program;
 };
 
 // "file:line", or empty if it has none.

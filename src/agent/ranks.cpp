@@ -30,7 +30,7 @@ Item& slot(std::vector<Item>& items, std::uint16_t index) {
 
 const SiteName* Rank::site(timeline::SiteIndex index) {
   const SiteName*& name = slot(sites_, index);
-  if (name == nullptr && index != 0) name = &kinds_.name(reader_.site(index));
+  if (name == nullptr && index != 0) name = &kinds_.name(reader_.site(index), program_);
   return name;
 }
 

@@ -13,12 +13,17 @@ namespace lastin::agent {
 struct RankSegment {
   NodeId rank{};
   timeline::Segment* segment = nullptr;  // Outlives the agent.
+  Program program;
 };
 
 class Rank {
  public:
   Rank(const RankSegment& source, OpKinds& kinds, Placement& placement)
-      : id_(source.rank), reader_(*source.segment), kinds_(kinds), placement_(placement) {}
+      : id_(source.rank),
+        program_(source.program),
+        reader_(*source.segment),
+        kinds_(kinds),
+        placement_(placement) {}
 
   [[nodiscard]] NodeId id() const { return id_; }
   timeline::SegmentReader& reader() { return reader_; }
@@ -55,6 +60,7 @@ class Rank {
   friend class Ranks;
 
   NodeId id_;
+  Program program_;
   bool shares_memory_ = false;
   bool wrote_ = false;  // Since find_stopped().
   timeline::SegmentReader reader_;

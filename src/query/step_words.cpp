@@ -14,6 +14,11 @@ std::string call_text(const Label& call) {
   constexpr std::size_t kShownBytes = 72;
   constexpr std::string_view kBetween = " > ";
   const std::string_view path = call.name();
+  // The user knows it by the program's call into the library that made it.
+  if (const std::size_t gap = path.find(" > ... > "); gap != std::string_view::npos) {
+    return fmt::format("{} > ...{}", call_text(Label(path.substr(0, gap))),
+                       path.substr(path.rfind(kBetween)));
+  }
   std::size_t from = path.size();
   for (int shown = 0; shown < kShownCalls && from > 0; ++shown) {
     const std::size_t before = path.rfind(kBetween, from - std::min(from, kBetween.size() + 1));

@@ -38,7 +38,7 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     unplayed_ = SimTime::never();
     for (ScriptedProbe* probe : probes_) unplayed_ = std::min(unplayed_, probe->play_until(time));
     if (!job_.options_.on_written) return;
-    for (const auto& [rank, segment] : ranks_) job_.options_.on_written(raw(rank), *segment);
+    for (const auto& rank : ranks_) job_.options_.on_written(raw(rank.rank), *rank.segment);
   }
 
   void transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) override {

@@ -133,7 +133,7 @@ void run() {
   for (const AttachedRank& rank : joined->ranks) {
     const pid_t process = timeline::peer_of_socket(rank.socket.get()).pid;
     machine.add_rank(NodeId{rank.hello.rank}, process);
-    config.ranks.push_back({NodeId{rank.hello.rank}, rank.segment});
+    config.ranks.push_back({NodeId{rank.hello.rank}, rank.segment, program_of(process)});
   }
   Agent agent(config, host, machine);
   serve(agent, host, joined->ranks, stops, reach);

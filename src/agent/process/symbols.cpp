@@ -1,7 +1,9 @@
 #include "agent/process/symbols.h"
 
 #include <dwarf.h>
+#include <elfutils/libdwelf.h>
 #include <elfutils/libdwfl.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +12,8 @@
 #include <fstream>
 
 #include "agent/function_names.h"
+#include "base/ids.h"
+#include "net/fd.h"
 
 namespace lastin::agent {
 namespace {
@@ -88,6 +92,20 @@ bool is_replaced(pid_t process, const std::string& path) {
     if (line.ends_with(deleted)) return true;
   }
   return false;
+}
+
+Program program_of(pid_t process) {
+  const std::string link = fmt::format("/proc/{}/exe", process);
+  std::error_code unreadable;
+  const std::filesystem::path path = std::filesystem::read_symlink(link, unreadable);
+  const Fd file(open(link.c_str(), O_RDONLY | O_CLOEXEC));
+  elf_version(EV_CURRENT);
+  const std::unique_ptr<Elf, int (*)(Elf*)> elf(elf_begin(file.get(), ELF_C_READ_MMAP, nullptr),
+                                                elf_end);
+  const void* id = nullptr;
+  const ssize_t size = elf ? dwelf_elf_gnu_build_id(elf.get(), &id) : 0;
+  return {path, size > 0 ? hash_name({static_cast<const char*>(id), static_cast<std::size_t>(size)})
+                         : hash_name(path.filename().string())};
 }
 
 Symbols::Symbols(const std::string& path, const std::function<bool()>& replaced)

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/program.h"
 #include "timeline/segment_reader.h"
 
 namespace lastin::agent {
@@ -18,6 +19,9 @@ int no_debug_file(Dwfl_Module*, void**, const char*, Dwarf_Addr, const char*, co
 
 // Whether the file that the process has loaded from this path has been deleted or replaced.
 bool is_replaced(pid_t process, const std::string& path);
+
+// Its build is by its build id, or else by its file's name.
+Program program_of(pid_t process);
 
 // Of one program or library. A file that cannot be read gives only offsets.
 class Symbols {

@@ -23,6 +23,7 @@ constexpr std::size_t kMaxFullSites = timeline::kMaxIndexes - 1'024;
 // then no collective could be told from another.
 constexpr std::size_t kMostOpsForNewRegions = 3 * timeline::kMaxIndexes / 4;
 constexpr std::size_t kOpsInPool = 256;
+constexpr std::size_t kMostLibraryFrames = 64;
 
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): under `notes_mutex`.
 constinit FlatMap<SiteIndex> sites;
@@ -77,6 +78,20 @@ bool CallSites::unwind(const Caller& caller, Fingerprint& stack, Note& note) {
     std::size_t count = 0;
     bool python = false;
     const std::uintptr_t* callee = stack.pointer - 1;  // Where the frame before begins.
+    bool in_executable = false;                        // Some frame so far was.
+    std::uintptr_t entry = 0;                          // The last library frame that was left out.
+
+    // Whether to go on. A library can be any number of frames deep where it calls MPI.
+    bool add_outer(std::uintptr_t address, const Code& code, const std::uintptr_t* slot) {
+      if (!code.is_executable()) {
+        entry = address;
+        return !in_executable && ++count < kMostLibraryFrames;
+      }
+      if (!std::exchange(in_executable, true)) add_frame(note, Code(entry));
+      stack.offsets[words++] = static_cast<std::int32_t>(slot - stack.pointer);
+      add_frame(note, code);
+      return words < kMaxWords;
+    }
 
     bool add(std::uintptr_t address, std::uintptr_t pointer) {
       const auto base = reinterpret_cast<std::uintptr_t>(stack.pointer);
@@ -85,6 +100,7 @@ bool CallSites::unwind(const Caller& caller, Fingerprint& stack, Note& note) {
       if (address == 0 || code.file_contains("/libc.so") || pointer - base > INT_MAX) return false;
       const std::uintptr_t* const above = stack.pointer + (pointer - base) / sizeof base;
       const std::uintptr_t* const slot = return_slot(std::exchange(callee, above), above, address);
+      if (count >= kProgramFrames) return add_outer(address, code, slot);
       // MPI and a wrapper also lie between a callback and the program's call that led to it.
       const bool programs = !code.is_probe() && !code.in_mpi_layer();
       if (programs || (count == 0 && words < kMaxWords - kProgramFrames)) {
@@ -97,8 +113,11 @@ bool CallSites::unwind(const Caller& caller, Fingerprint& stack, Note& note) {
                  (code.file_contains("/libffi") || (count == 0 && code.file_contains("/mpi4py/")));
         ++count;
         if (!python) add_frame(note, code);
+        in_executable = in_executable || code.is_executable();
+        entry = address;
       }
-      return !python && count < kProgramFrames;
+      const bool goes_further = !in_executable && words < kMaxWords && !python_frames_are_known();
+      return !python && (count < kProgramFrames || goes_further);
     }
   } frames{stack, note};
   _Unwind_Backtrace(

@@ -10,6 +10,7 @@
 
 #include "probe/mpi/flat_map.h"
 #include "probe/mpi/process.h"
+#include "timeline/libraries.h"
 
 namespace lastin::mpi {
 
@@ -23,7 +24,7 @@ struct Caller {
 // One thread's view. An op is known by the sites at its two ends, and the region around it.
 class CallSites {
  public:
-  static constexpr std::size_t kProgramFrames = 5;
+  static constexpr std::size_t kProgramFrames = timeline::kInnerFrames;
 
   explicit CallSites(std::uint16_t lane) : lane_(lane) {}
 
@@ -43,7 +44,8 @@ class CallSites {
 
  private:
   static constexpr std::size_t kMaxStacks = 8'192;
-  static constexpr std::size_t kMaxWords = kProgramFrames + 3;  // The rest are for bindings.
+  static constexpr std::size_t kMaxWords =
+      kProgramFrames + 3;  // The rest are for bindings, or outer frames.
 
   // Where a stack's return addresses lie, and a digest of them and of the call.
   struct Fingerprint {

@@ -21,6 +21,7 @@ class Code {
   // Its number in the segment's notes, or 0 if it can have none.
   [[nodiscard]] std::uint16_t module() const;
 
+  [[nodiscard]] bool is_executable() const { return known_ && file_.empty(); }
   [[nodiscard]] bool is_probe() const;
   [[nodiscard]] bool in_mpi_layer() const;
   // The executable, or a library that has been noted as one from which the program calls MPI.
