@@ -306,4 +306,13 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
   }
 }
 
+std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index,
+                                            const Stretch& work, HostView& host,
+                                            const RunClock& clock) {
+  if (work.to - work.from < kLeastExcessNs) return nullptr;
+  Cause whole{.duration_ns = work.to - work.from, .scope = CauseScope::all};
+  describe_work(whole, rank, lane_index, work, host, clock);
+  return std::make_shared<const Activity>(Activity{whole.state.value(), std::move(whole.stack)});
+}
+
 }  // namespace lastin::agent

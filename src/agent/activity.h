@@ -13,6 +13,11 @@ namespace lastin::agent {
 void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Stretch& work,
                    HostView& host, const RunClock& clock);
 
+// Of the whole of `work`. Null if that is too short to tell.
+std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index,
+                                            const Stretch& work, HostView& host,
+                                            const RunClock& clock);
+
 // `cause` is time inside the call that ends `op`, in which its thread lost so much.
 void describe_call(Cause& cause, const OpKind& op, const LostTime& lost);
 

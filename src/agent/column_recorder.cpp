@@ -11,8 +11,6 @@ constexpr std::uint64_t kOneWalkedIn = 256;
 // A walked record costs as much as 200 rows, so a place that is well known is sampled by time.
 constexpr std::uint64_t kRowsToBeWellKnown = 32 * kOneWalkedIn;
 constexpr Nanos kRunNsForSample = 25 * kMilli;
-constexpr std::uint32_t kLinksIfSlow = 256;
-constexpr std::uint32_t kLinksIfOrdinary = 32;
 // A stretch takes about 60 ns to walk, so ordinary generations get 0.15% of a core for full walks,
 // and may save that up for two seconds.
 constexpr Nanos kRunNsForStretch = 40 * kMicro;
@@ -225,6 +223,9 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
   ++batch.unwalked;
   batch.followed.push_back({.unusual = usual.baseline && !ordinary});
   std::uint32_t& chains = batch.walks.emplace_back(Walks{.usual = &usual}).chains;
+  const Nanos margin_ns = std::max<Nanos>(record.margin_ns.value_or(0), 0);
+  const Nanos slow_ns =
+      std::max<Nanos>(record.duration_ns - record.usual_ns.value_or(record.duration_ns), 0);
   const auto start = [&](const Contender& from) {
     walker.add({.id = {placement_.self(), id_, record.generation, chains++},
                 .triggered = row.last.time,
@@ -234,10 +235,11 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
                 .lane = from.lane,
                 .cursor = {from.time},
                 .arrival = {from.rank, row.op->work, {}, row.op_ns},
-                .waited_for_ns = std::max<Nanos>(record.margin_ns.value_or(0), 0),
+                .waited_for_ns = margin_ns,
                 .path = Path(slow ? kLinksIfSlow : kLinksIfOrdinary, skims),
                 .ordinary = ordinary,
-                .skims = skims});
+                .skims = skims,
+                .origin = {from.lane, from.time, margin_ns, slow_ns}});
   };
   start(row.last);
   for (const Contender& tie : ties) {

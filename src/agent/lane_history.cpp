@@ -271,4 +271,22 @@ Nanos LaneHistory::mean_ns(const Stretch& stretch) const {
   return others_ns > 0 && runs > 1 ? static_cast<Nanos>(others_ns / (runs - 1)) : 0;
 }
 
+bool LaneHistory::fell_behind(RunTime from, RunTime to, Nanos lag_ns, Nanos waited_ns) const {
+  Nanos behind_ns = 0;
+  auto after = std::ranges::upper_bound(kept_, to, {}, &Stretch::to);
+  while (after != kept_.begin() && std::prev(after)->to > from && 2 * waited_ns < lag_ns) {
+    const Stretch& stretch = *--after;
+    const RunTime began = std::max(stretch.from, from);
+    const Nanos length_ns = stretch.to - began;
+    const Nanos excess_ns = std::max<Nanos>(length_ns - mean_ns(stretch), 0);
+    // A long wait can be what put it behind. Lesser ones are time in which it could catch up.
+    if (2 * (behind_ns + excess_ns - waited_ns) >= lag_ns) return excess_ns <= 4 * lag_ns;
+    const Nanos own_ns =
+        stretch.call ? std::min(lost(began, stretch.to).sure_ns, length_ns) : excess_ns;
+    behind_ns += own_ns;
+    if (stretch.call) waited_ns += length_ns - own_ns;
+  }
+  return false;
+}
+
 }  // namespace lastin::agent

@@ -137,6 +137,9 @@ class LaneHistory {
   }
   // The average length of stretches like this one, on this thread.
   [[nodiscard]] Nanos mean_ns(const Stretch& stretch) const;
+  // Whether the thread fell behind by about `lag_ns` within a window, and has waited little since.
+  // The `waited_ns` that follow the window count too.
+  [[nodiscard]] bool fell_behind(RunTime from, RunTime to, Nanos lag_ns, Nanos waited_ns) const;
 
  private:
   static constexpr std::uint64_t kMostSearched = 8'192;

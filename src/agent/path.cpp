@@ -36,6 +36,11 @@ class Encoder {
     if (value) each(*value);
   }
   template <class Value>
+  void maybe(const std::shared_ptr<const Value>& value, auto each) {
+    out_.u8(value ? 1 : 0);
+    if (value) each(*value);
+  }
+  template <class Value>
   void list(const std::vector<Value>& values, auto each) {
     out_.varint(values.size());
     for (const Value& value : values) each(value);
@@ -66,6 +71,12 @@ class Decoder {
   template <class Value>
   void maybe(std::optional<Value>& value, auto each) {
     if (in_.at_most(1) != 0) each(value.emplace());
+  }
+  template <class Value>
+  void maybe(std::shared_ptr<const Value>& value, auto each) {
+    std::optional<Value> read;
+    maybe(read, each);
+    if (read) value = std::make_shared<const Value>(*std::move(read));
   }
   template <class Value>
   void list(std::vector<Value>& values, auto each) {
@@ -104,6 +115,10 @@ void code_link(auto& coder, auto& link) {
     coder.number(crossed.generation, kAny);
   });
   coder.list(link.stalls, [&](auto& stall) { code_stall(coder, stall); });
+  coder.maybe(link.activity, [&](auto& activity) {
+    coder.number(activity.state, ThreadState::stopped);
+    coder.list(activity.stack, [&](auto& frame) { coder.label(frame); });
+  });
 }
 
 void code_culprit(auto& coder, auto& culprit) {
@@ -226,6 +241,14 @@ void Path::charge(const Cause& cause) {
 Nanos Path::explained_ns() const {
   Nanos sum_ns = 0;
   for (const CauseSum& culprit : culprits_) sum_ns += culprit.cause.excess_ns();
+  return sum_ns;
+}
+
+Nanos Path::named_ns() const {
+  Nanos sum_ns = 0;
+  for (const CauseSum& culprit : culprits_) {
+    if (culprit.cause.kind != CauseKind::unknown) sum_ns += culprit.cause.excess_ns();
+  }
   return sum_ns;
 }
 

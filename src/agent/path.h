@@ -15,6 +15,9 @@ inline constexpr NodeId kNoRank{kMaxNodes - 1};
 // An interrupt can take this long, and is on the CPU clock of whichever op it falls in.
 inline constexpr Nanos kInterruptNs = 100 * kMicro;
 
+inline constexpr std::uint32_t kLinksIfSlow = 256;
+inline constexpr std::uint32_t kLinksIfOrdinary = 32;
+
 class Path {
  public:
   Path() = default;
@@ -41,6 +44,9 @@ class Path {
   void add_gap(Nanos length_ns);
   [[nodiscard]] Nanos gaps_ns() const { return gaps_ns_; }
   [[nodiscard]] Nanos explained_ns() const;
+  // The same, without causes of kind `unknown`.
+  [[nodiscard]] Nanos named_ns() const;
+  [[nodiscard]] const Link& first() const { return links_.front(); }
 
   struct Found {
     Chain chain;

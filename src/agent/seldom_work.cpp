@@ -292,12 +292,18 @@ void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shar
   Chain& chain = record.chains.front();
   const auto add = [&](CauseScope scope, const Link& run, double time_ns) {
     if (time_ns < 1) return;
-    insert_cause(record, {.node = run.node,
-                          .peer = run.node,
-                          .op = label,
-                          .duration_ns = static_cast<Nanos>(time_ns),
-                          .link = link_like(run, chain),
-                          .scope = scope});
+    Cause cause{.node = run.node,
+                .peer = run.node,
+                .op = label,
+                .duration_ns = static_cast<Nanos>(time_ns),
+                .link = link_like(run, chain),
+                .scope = scope};
+    const Link& link = chain.links[*cause.link];
+    if (link.activity && 2 * static_cast<double>(link.duration_ns) > whole_ns) {
+      cause.state = link.activity->state;
+      cause.stack = link.activity->stack;
+    }
+    insert_cause(record, std::move(cause));
   };
   add(CauseScope::node, most.mean_run, own_ns);
   add(CauseScope::all, on_path, whole_ns - own_ns);

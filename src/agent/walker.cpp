@@ -145,7 +145,34 @@ void Walker::advance(Wait& wait) {
     if (!step(wait)) return;
   }
   if (walk.id.root != placement_.self()) return send(Topic::walked, walk.id.root, walk);
-  listener_.on_walked(std::move(walk));
+  finish(std::move(walk));
+}
+
+// On the root.
+void Walker::finish(Walk walk) {
+  if (walk.stays) {
+    auto first = first_walks_.extract(walk.id);
+    if (!first) throw Malformed("a second walk came back that was not begun");
+    const bool better = walk.path.named_ns() >= first.mapped().owed_ns;
+    return listener_.on_walked(std::move(better ? walk : first.mapped()));
+  }
+  if (walk.path.named_ns() >= walk.owed_ns) return listener_.on_walked(std::move(walk));
+  const Link& arrival = walk.path.first();
+  Wait wait{{.id = walk.id,
+             .triggered = walk.triggered,
+             .since = walk.since,
+             .previous_key = walk.previous_key,
+             .rank = arrival.node,
+             .lane = walk.origin.lane,
+             .cursor = {walk.origin.time},
+             .arrival = {arrival.node, arrival.op, {}, arrival.duration_ns},
+             .waited_for_ns = walk.origin.margin_ns,
+             .path = Path(kLinksIfSlow),
+             .origin = walk.origin,
+             .stays = true,
+             .asking_ns = walk.asking_ns}};
+  first_walks_.insert_or_assign(wait.walk.id, std::move(walk));
+  advance(wait);
 }
 
 // Takes one stretch. False if `wait` has been moved away, to go on when an answer comes.
@@ -353,6 +380,12 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
     if (rest_ns > limit_ns) walk.charge(cause);
   }
 
+  const Nanos waited_ns = wait.released - std::max(call.from, walk.since);
+  if (wait.lead && stays_on_laggard(wait, lane, waited_ns)) {
+    walk.path.add_wait(waited_ns);
+    walk.path.spend(PathKind::message, walk.rank, wait.op->call, waited_ns);
+    wait.lead.reset();
+  }
   walk.hopped = wait.lead.has_value();
   if (!wait.lead) return;
   const auto generation = std::ranges::find_if(wait.question.awaited, [](const auto& awaited) {
@@ -363,12 +396,25 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
     crossed = listener_.crossing(*generation->group, generation->key);
   }
   walk.path.released_by(crossed ? DelayedBy::barrier : DelayedBy::message, crossed);
-  walk.waited_for_ns =
-      std::max(walk.waited_for_ns, wait.released - std::max(call.from, walk.since));
+  walk.waited_for_ns = std::max(walk.waited_for_ns, waited_ns);
   walk.followed.add(walk.rank, walk.lane, call.from);
   walk.rank = wait.lead->rank;
   walk.lane = wait.lead->lane;
   walk.cursor = wait.lead->cursor;
+}
+
+// A first walk only takes note.
+bool Walker::stays_on_laggard(Wait& wait, const LaneHistory& lane, Nanos waited_ns) {
+  Walk& walk = wait.walk;
+  if (walk.ordinary || kind_of_call(wait.call) != PathKind::message) return false;
+  const Nanos named_ns = walk.path.named_ns();
+  const Nanos lag_ns = std::max(walk.waited_for_ns, walk.origin.slow_ns - named_ns);
+  if (lag_ns < kFirstExcessNs || walk.owed_ns >= named_ns + lag_ns / 2 ||
+      !lane.fell_behind(walk.since, wait.call.from, lag_ns, waited_ns)) {
+    return false;
+  }
+  if (!walk.stays) walk.owed_ns = named_ns + lag_ns / 2;
+  return walk.stays;
 }
 
 void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
@@ -390,8 +436,12 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   out.varint(walk.effort);
   out.varint(walk.unfollowed_ns);
   out.varint(walk.asking_ns);
+  out.varint(walk.origin.lane);
+  encode(walk.origin.time, out);
+  for (const Nanos time_ns : {walk.origin.margin_ns, walk.origin.slow_ns, walk.owed_ns})
+    out.varint(time_ns);
   for (const bool flag :
-       {walk.ordinary, walk.skims, walk.hopped, walk.began_late, walk.reached_start})
+       {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late, walk.reached_start})
     out.u8(flag ? 1 : 0);
   walk.followed.encode(out);
   walk.path.encode(out);
@@ -420,8 +470,11 @@ void Walker::on_message(Topic topic, ByteReader& in) {
   walk.effort = word();
   walk.unfollowed_ns = length();
   walk.asking_ns = length();
-  for (bool* flag :
-       {&walk.ordinary, &walk.skims, &walk.hopped, &walk.began_late, &walk.reached_start})
+  walk.origin = {static_cast<std::uint16_t>(in.at_most(0xffff)), decode_run_time(in), length(),
+                 length()};
+  walk.owed_ns = length();
+  for (bool* flag : {&walk.ordinary, &walk.skims, &walk.stays, &walk.hopped, &walk.began_late,
+                     &walk.reached_start})
     *flag = in.u8() != 0;
   walk.followed = Followed::decode(in);
   walk.path = Path::decode(in);
@@ -435,7 +488,7 @@ void Walker::on_message(Topic topic, ByteReader& in) {
     return advance(wait);
   }
   if (walk.path.empty()) throw Malformed("a walk came back with no link");
-  listener_.on_walked(std::move(walk));
+  finish(std::move(walk));
 }
 
 }  // namespace lastin::agent

@@ -1,7 +1,12 @@
 // Walks a critical path backwards, from an arrival to the barrier's previous trigger. Within a host
 // that is a loop over memory. The walk moves on to another agent, with all that it has found, when
 // the path does.
+//
+// Where messages come in no fixed order, any rank may end a brief wait, however far ahead it is. So
+// if a walk has left a rank that lagged, and then found nothing as large, a second one stays there.
 #pragma once
+
+#include <map>
 
 #include "agent/path.h"
 #include "agent/survey.h"
@@ -13,6 +18,7 @@ struct WalkId {
   BarrierId barrier{};
   Generation generation{};
   std::uint32_t chain = 0;
+  auto operator<=>(const WalkId&) const = default;
 };
 
 struct Walk {
@@ -31,6 +37,16 @@ struct Walk {
   bool ordinary = false;
   // Once its chain is full, it goes on over the long stretches alone.
   bool skims = false;
+  // Where it began, on the rank of its first link.
+  struct Origin {
+    std::uint16_t lane = 0;
+    RunTime time;
+    Nanos margin_ns = 0;
+    Nanos slow_ns = 0;  // By how much the generation was longer than usual, if that is known.
+  } origin;
+  bool stays = false;  // It is a second walk.
+  // Once it has left a rank that lagged: how much its causes must come to, for that to be right.
+  Nanos owed_ns = 0;
 
   std::uint32_t stretches = 0;
   std::uint32_t effort = 0;  // Grows with each wait that is followed.
@@ -113,8 +129,10 @@ class Walker {
 
   [[nodiscard]] LaneHistory* lane_of(const Walk& walk);
   void advance(Wait& wait);
+  void finish(Walk walk);
   bool step(Wait& wait);
   bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
+  void list_work(Wait& wait, const Stretch& work);
   bool compare_short(Wait& wait, const Peers& near, Nanos excess_ns);
   bool may_have_spun(const Wait& wait, const Cause& common);
   void on_peers(Wait& wait, const Peers& peers);
@@ -126,6 +144,7 @@ class Walker {
   bool on_answer(Wait& wait, const Answer& answer);
   bool look_for_absences(Wait& wait);
   void end_wait(Wait& wait, const Answer& absences);
+  static bool stays_on_laggard(Wait& wait, const LaneHistory& lane, Nanos waited_ns);
   void send(Topic topic, NodeId agent, const Walk& walk);
 
   Post& post_;
@@ -137,6 +156,7 @@ class Walker {
   Listener& listener_;
   const Group& world_;
   std::vector<Walk> queue_;
+  std::map<WalkId, Walk> first_walks_;  // Whose second ones are under way.
   std::uint64_t calls_seen_ = 0;
 };
 

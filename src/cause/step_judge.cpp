@@ -20,12 +20,17 @@ constexpr Nanos kBareCollectiveNs = 50 * kMicro;
 std::vector<CauseSum> ops_on(const Chain& chain) {
   std::vector<CauseSum> ops;
   for (std::uint32_t index = 0; const Link& link : chain.links) {
-    add_cause(ops, {{.node = link.node,
-                     .peer = link.node,
-                     .op = link.op,
-                     .duration_ns = link.duration_ns,
-                     .link = index++,
-                     .op_id = link.op_id}});
+    Cause run{.node = link.node,
+              .peer = link.node,
+              .op = link.op,
+              .duration_ns = link.duration_ns,
+              .link = index++,
+              .op_id = link.op_id};
+    if (link.activity) {
+      run.state = link.activity->state;
+      run.stack = link.activity->stack;
+    }
+    add_cause(ops, {std::move(run)});
   }
   rank_causes(ops);
   return ops;

@@ -1,6 +1,7 @@
 // What is saved about one generation of one barrier. docs/answers.md gives the meaning to users.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -45,6 +46,12 @@ struct Crossing {
   bool operator==(const Crossing&) const = default;
 };
 
+// What a thread did for most of a run, as in Cause.
+struct Activity {
+  ThreadState state = ThreadState::running;
+  std::vector<Label> stack;
+};
+
 // One run of one op on the critical path.
 struct Link {
   NodeId node{};
@@ -57,6 +64,9 @@ struct Link {
   Nanos wait_ns = 0;                // From the end of what released it to its own start.
   std::optional<Crossing> crossed;  // The trigger that released it, if delayed by a barrier.
   std::vector<Stall> stalls;        // The unusual parts of the wait. Most links have none.
+  // Of a long run under MPI that is no cause of its generation, but may be one of its step. It is
+  // not saved.
+  std::shared_ptr<const Activity> activity;
   bool operator==(const Link&) const = default;
 };
 
