@@ -44,3 +44,5 @@ was still there. Plain jobs were not tried at that size.
 
 Not built: finalising MPI first and the profiler after. The program would then hang as often as it does alone, and the barrier
 that keeps a failing rank from getting the root killed would be gone.
+
+The pause has since been replaced by [a mend of the cause](bugs/mpich-hangs-in-finalize.md).

@@ -11,5 +11,5 @@ whom.
 
 **Test.** `test_the_host_whose_settings_differ_is_named` in `tests/e2e/test_hosts.py`.
 
-**Left.** Another `--store` is not refused, since hosts may mount one folder at different paths. The collectors there
-say that it is not shared.
+Another `--store` passed at first, since hosts may mount one folder at different paths. A host that is given another path now looks there for
+the run's folder, and all stop if it does not show in 5 s: `test_a_host_that_is_given_another_store_is_named`.

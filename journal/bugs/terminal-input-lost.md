@@ -14,5 +14,7 @@ already.
 **Failed attempt.** Sharing the group whenever there was a terminal cost Open MPI's ranks their checkpoint under
 `timeout`, as a model found. It is now shared only in the foreground, and not with `timeout`.
 
-**Cost.** There, a signal that a program sends to the whole group reaches the job twice. A witness process in the group
-could not tell that from `pkill lastin`.
+There, a signal for the whole group, such as `kill %1`, still reached the job twice. One witness process in the group could not tell
+that from `pkill lastin`. Two can, one of them outside it: `test_at_a_terminal_a_signal_for_many_reaches_the_job_once`.
+
+**Cost.** Two idle processes, at a terminal only.

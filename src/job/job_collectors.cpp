@@ -3,14 +3,13 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <spawn.h>
 #include <sys/mman.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <climits>
 #include <cstdio>
 
+#include "base/spawn.h"
 #include "base/start.h"
 #include "job/environment.h"
 #include "net/address.h"
@@ -36,7 +35,6 @@ std::vector<char*> null_ended(std::vector<std::string>& words) {
   return pointers;
 }
 
-// The process leaves this one's family at once, so that a program never meets it in wait().
 void spawn_collector(std::vector<std::string> words, const std::string& key, const Fd& listener,
                      const Fd& lifeline, const Fd& messages) {
   const Fd key_file(checked(memfd_create("key", MFD_CLOEXEC), "memfd_create"));
@@ -52,12 +50,9 @@ void spawn_collector(std::vector<std::string> words, const std::string& key, con
     const Fd& copy = copies.emplace_back(fcntl(from, F_DUPFD_CLOEXEC, kKeyDescriptor + 1));
     posix_spawn_file_actions_adddup2(&files, copy.get(), to);
   }
-  pid_t child = 0;
-  const int error =
-      posix_spawnp(&child, words[0].c_str(), &files, nullptr, null_ended(words).data(), environ);
+  const int error = spawn_unnoticed(null_ended(words).data(), files, environ);
   posix_spawn_file_actions_destroy(&files);
   if (error != 0) throw std::system_error(error, std::generic_category(), words[0]);
-  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
 }  // namespace

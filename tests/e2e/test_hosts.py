@@ -132,6 +132,20 @@ def test_the_host_whose_settings_differ_is_named(lastin, odd, flags):
         assert f"host {odd} was started unlike" in host.communicate(timeout=60)[1]
 
 
+def test_a_host_that_is_given_another_store_is_named(lastin):
+    (lastin.folder / "link").symlink_to("lastin-data")
+    (lastin.folder / "other").mkdir()
+    for store, status in ("other", 2), ("link", 0):
+        hosts = addresses(2)
+        for host in [start_host(lastin, hosts, index, "-n", 2, "--run", "only",
+                                *["--store", store] * index, "--", SAMPLE_NODE, 5)
+                     for index in range(2)]:
+            errors = host.communicate(timeout=60)[1]
+            assert host.returncode == status, errors
+            assert ("host 1's --store, other, is another folder" in errors) == (status != 0)
+    assert [run["state"] for run in lastin.json("runs")] == ["ended"]
+
+
 def test_a_run_over_hosts_is_over_when_all_its_nodes_have_exited(lastin):
     assert [host.wait(60) for host in start_hosts(lastin, 2, "--", "true")] == [0, 0]
     wait_until(lambda: [run["state"] != "open" for run in lastin.json("runs")] == [True])

@@ -104,6 +104,35 @@ def test_at_a_terminal_the_job_gets_a_signal_once(lastin, launcher, typed):
 
 
 @each_launcher
+@pytest.mark.parametrize("target", ["group", "namesakes"])
+def test_at_a_terminal_a_signal_for_many_reaches_the_job_once(lastin, launcher, target):
+    with at_terminal() as (_, options):
+        run, program = start_saver(lastin, *launcher, "--", *SAVER, 0.5, **options)
+        if target == "group":
+            # Or the two could come at once, and count as one.
+            run.send_signal(signal.SIGSTOP)
+            os.killpg(run.pid, signal.SIGTERM)
+            assert run.stdout.readline() == "heard\n"
+            run.send_signal(signal.SIGCONT)
+        else:
+            for one in [*psutil.Process(run.pid).children(), run]:
+                if one != program:
+                    one.terminate()
+            assert run.stdout.readline() == "heard\n"
+        assert run.stdout.read() == "saved\n" and run.wait(30) == 0
+
+
+@pytest.mark.parametrize("args, terminal", [
+    (["run", "-n", 1], False), (["run", "-n", 1], True), (["mpi"], True)])
+def test_a_killed_launcher_takes_programs_without_its_environment_too(lastin, args, terminal):
+    with at_terminal() as (_, options):
+        launcher, program = start_saver(lastin, *args, "--", *SCRIPT, "env", "-i", "timeout", 60,
+                                        *SAVER, 60, **options if terminal else {})
+        launcher.kill()
+        wait_until(lambda: is_gone(program), what="the program's end")
+
+
+@each_launcher
 def test_under_timeout_at_a_terminal_the_job_is_outside_the_signalled_group(lastin, launcher):
     with at_terminal() as (_, options):
         run = lastin.spawn("timeout", 60, LASTIN, *launcher, "--", *SAVER, 0, **options)

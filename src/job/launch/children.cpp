@@ -49,8 +49,8 @@ std::vector<int> signals_for_the_job() {
   return signals;
 }
 
-// In the launcher's group, children would get a signal for that group twice, and many give up at
-// the second. `timeout` ends its command in that way.
+// `timeout` signals its command and then its group. In that group children would get both, and many
+// give up at the second.
 bool may_share_terminal() {
   const Fd terminal(open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   return tcgetpgrp(terminal.get()) == getpgrp() &&
@@ -70,6 +70,7 @@ Termination ending_of(int status) {
 
 Children::Children(Kind kind)
     : kind_(kind), at_terminal_(may_share_terminal()), signals_(signals_for_the_job()) {
+  if (at_terminal_) group_signals_.emplace(signals_);
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const Fd watched(ends[0]);
@@ -102,6 +103,7 @@ void Children::start(const std::function<void()>& body) {
 void Children::run_child(const std::function<void()>& body, pid_t launcher) {
   if (!at_terminal_) setpgid(0, guardian_);
   family_.join();
+  if (at_terminal_ || are_nodes()) family_.brand();
   // SIGTERM lets another launcher end its ranks, which may be on other machines.
   prctl(PR_SET_PDEATHSIG, are_nodes() ? SIGKILL : SIGTERM);
   if (getppid() != launcher) _exit(1);
@@ -122,6 +124,14 @@ void Children::run_child(const std::function<void()>& body, pid_t launcher) {
     }
     _exit(status);
   }
+}
+
+std::optional<Signals::Caught> Children::next_signal() {
+  std::optional<Signals::Caught> caught = signals_.next();
+  if (caught && caught->signal != SIGCHLD && group_signals_) {
+    caught->group_has_it |= group_signals_->reached_group(caught->signal);
+  }
+  return caught;
 }
 
 std::optional<Termination> Children::thrown() const {
@@ -165,7 +175,7 @@ void Children::send(const Signals::Caught& caught, bool to_other_groups) const {
   for (const pid_t member : family_.members(guardian_)) processes.insert(member);
   for (const pid_t process : processes) {
     const pid_t group = getpgid(process);
-    if (group == getpgrp() ? !caught.typed : to_other_groups && !groups.contains(group)) {
+    if (group == getpgrp() ? !caught.group_has_it : to_other_groups && !groups.contains(group)) {
       kill(process, caught.signal);
     }
   }

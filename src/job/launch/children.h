@@ -11,6 +11,7 @@
 
 #include "job/environment.h"
 #include "job/launch/family.h"
+#include "job/launch/group_signals.h"
 #include "job/launch/shared.h"
 #include "job/launch/signals.h"
 
@@ -47,7 +48,9 @@ class Children {
   // The first exception that any body threw.
   [[nodiscard]] std::optional<Termination> thrown() const;
 
-  Signals& signals() { return signals_; }
+  // Readable when the launcher has caught a signal. Taking one does not wait for another.
+  [[nodiscard]] int signal_fd() const { return signals_.fd(); }
+  std::optional<Signals::Caught> next_signal();
   // The children that have ended since the last call, `first` before the others. Does not block.
   std::vector<Exit> reap(pid_t first);
   // To the children and those in their process groups, unless they have it already.
@@ -81,6 +84,7 @@ class Children {
   bool at_terminal_;
   Family family_;
   Signals signals_;
+  std::optional<GroupSignals> group_signals_;  // At a terminal.
   Shared<Thrown> thrown_;
   Fd lifeline_;
   pid_t guardian_;  // Leads the children's group, and ends them all once the lifeline closes.

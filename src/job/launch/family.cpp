@@ -41,16 +41,25 @@ bool lives(pid_t process) {
 
 }  // namespace
 
-Family::Family() : launcher_(std::to_string(getpid())) {}
+Family::Family() : launcher_(getpid()) {}
 
-void Family::join() const { setenv(kLauncherVariable, launcher_.c_str(), 1); }
+void Family::join() const { setenv(kLauncherVariable, std::to_string(launcher_).c_str(), 1); }
+
+rlim_t Family::brand_value() const { return (rlim_t{1} << 40) + launcher_; }
+
+void Family::brand() const {
+  const rlimit branded{brand_value(), RLIM_INFINITY};
+  setrlimit(RLIMIT_LOCKS, &branded);
+}
 
 std::vector<pid_t> Family::members(pid_t group) const {
   const std::string mark = fmt::format("{}={}", kLauncherVariable, launcher_) + '\0';
   std::vector<pid_t> found = all_processes();
   std::erase_if(found, [&, session = getsid(0)](pid_t one) {
     if (one == group || one == getpid() || getsid(one) != session) return true;
-    if (getpgid(one) == group) return !lives(one);
+    rlimit locks{};
+    prlimit(one, RLIMIT_LOCKS, nullptr, &locks);
+    if (getpgid(one) == group || locks.rlim_cur == brand_value()) return !lives(one);
     return file_of(one, "environ").find(mark) == std::string::npos;
   });
   return found;

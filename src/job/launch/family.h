@@ -2,10 +2,10 @@
 // with process groups of their own, as `timeout` and Open MPI make them.
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/types.h>
 
 #include <cstdint>
-#include <string>
 #include <vector>
 
 namespace lastin {
@@ -19,12 +19,17 @@ class Family {
   Family();
   // In a child, before it becomes another program.
   void join() const;
+  // Likewise, so that it and its descendants are found even if they clear their environment. The
+  // brand is a huge value of `ulimit -x`, a limit that Linux ignores.
+  void brand() const;
   // The living processes of this session that are in `group`, apart from its leader, or descend
   // from one that joined. Daemons, lastin's among them, have left the session.
   [[nodiscard]] std::vector<pid_t> members(pid_t group) const;
 
  private:
-  std::string launcher_;
+  [[nodiscard]] rlim_t brand_value() const;
+
+  pid_t launcher_;
 };
 
 // The processes and threads that count towards this user's `ulimit -u`, as far as /proc shows.

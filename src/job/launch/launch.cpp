@@ -5,6 +5,7 @@
 #include "job/bootstrap_descriptors.h"
 #include "job/launch/exit_notifier.h"
 #include "job/launch/host_watch.h"
+#include "job/launch/same_store.h"
 
 namespace lastin {
 
@@ -21,7 +22,10 @@ Launch::Launch(RecordingOptions recording, PlacementOptions placement, std::uint
       table_(agree_on_addresses(
           hosts_, placement_.offer(job_hash, collectors_, settings()), settings(), setup_.new_run(),
           [&](const AddressTable& table) { setup_.begin(table.run); }, start_by_ + 2s)) {
-  if (!table_.collectors.empty()) setup_.set_key(key_for_run(key(), table_.run.id));
+  if (!table_.collectors.empty()) {
+    check_same_store(hosts_, setup_.given_folder(), table_.run.id);
+    setup_.set_key(key_for_run(key(), table_.run.id));
+  }
   collectors_.start(table_.collectors, table_.run.id, key(), setup_.settings());
 }
 

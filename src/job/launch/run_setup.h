@@ -29,6 +29,7 @@ class RunSetup {
   // With the collectors filled in, unless the run must start its own.
   [[nodiscard]] const RunSettings& settings() const { return options_.settings; }
   RunSettings& settings() { return options_.settings; }
+  [[nodiscard]] const std::filesystem::path& given_folder() const { return options_.store.dir; }
   [[nodiscard]] const std::string& key() const { return key_; }
   void set_key(std::string key) { key_ = std::move(key); }
   // The run's id, name and start. The caller adds its nodes and hosts.

@@ -18,7 +18,8 @@ class Signals {
   struct Caught {
     int signal;
     pid_t from = 0;      // For SIGCHLD, the first of the children that have changed.
-    bool typed = false;  // At a terminal, so that the whole process group has it.
+    bool typed = false;  // At a terminal.
+    bool group_has_it = typed;
   };
 
   // A launcher adds those that mean nothing to it, but may to its job.

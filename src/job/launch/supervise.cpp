@@ -23,11 +23,11 @@ class Supervisor {
 
   Termination run() {
     while (children_.alive() > 0 || awaits_descendants()) {
-      std::array<pollfd, 2> watched{{{children_.signals().fd(), POLLIN}, {hooks_.wake_fd, POLLIN}}};
+      std::array<pollfd, 2> watched{{{children_.signal_fd(), POLLIN}, {hooks_.wake_fd, POLLIN}}};
       const int usual_ms = hooks_.tick ? hooks_.tick_ms : -1;
       poll(watched.data(), watched.size(), ending_.status != 0 ? kEndingTickMs : usual_ms);
       std::optional<pid_t> changed;
-      while (const auto caught = children_.signals().next()) {
+      while (const auto caught = children_.next_signal()) {
         if (caught->signal != SIGCHLD) {
           on_signal(*caught);
         } else if (!changed) {

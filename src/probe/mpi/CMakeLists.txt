@@ -13,7 +13,7 @@ set(LASTIN_MPI_PACKAGES "ompi-c;mpich" CACHE STRING "The pkg-config names of the
 if(NOT TARGET lastin-agent OR NOT CMAKE_SYSTEM_PROCESSOR MATCHES "^(x86_64|aarch64)$")
   return()
 endif()
-file(GLOB probe_sources CONFIGURE_DEPENDS *.cpp ../watch/*.cpp)
+file(GLOB probe_sources CONFIGURE_DEPENDS *.cpp ../watch/*.cpp preload/loaded_object.cpp)
 
 # These run inside programs, launchers and shells, where no sanitizer's runtime has a place. Stubs
 # and wrappers leave the frames that call sites are found by only if they are optimised.

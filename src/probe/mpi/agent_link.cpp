@@ -4,20 +4,20 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <sys/utsname.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <climits>
 #include <csignal>
 #include <cstdio>
 
+#include "base/spawn.h"
 #include "job/launchers.h"
+#include "probe/mpi/hydra_job.h"
 
 namespace lastin::mpi {
 namespace {
@@ -65,8 +65,7 @@ int make_segment() {
   return file;
 }
 
-// The agent lies beside the probe. It leaves this process's family at once, so that the program
-// never meets it in wait().
+// The agent lies beside the probe.
 bool start_agent(int listener) {
   std::array<int, 2> lifeline{};  // This process keeps its end for good.
   if (pipe2(lifeline.data(), O_CLOEXEC) != 0) return false;
@@ -92,18 +91,17 @@ bool start_agent(int listener) {
     posix_spawn_file_actions_adddup2(&files, copy, place);
     return copy;
   };
+  const int errors = open_proxys_standard_error();
+  if (errors >= 0) posix_spawn_file_actions_adddup2(&files, errors, STDERR_FILENO);
   const std::array copies{pass_on(listener, timeline::kListenerDescriptor),
                           pass_on(lifeline[0], timeline::kStarterDescriptor)};
   // For other agents on this machine, which share out lastin's CPU time among their ranks.
   std::array<char, 16> process{};
   std::snprintf(process.data(), process.size(), "%d", getpid());
   std::array<char*, 3> arguments{path.data(), process.data()};
-  pid_t child = 0;
-  const int error =
-      posix_spawn(&child, path.data(), &files, nullptr, arguments.data(), variables.data());
+  const int error = spawn_unnoticed(arguments.data(), files, variables.data());
   posix_spawn_file_actions_destroy(&files);
-  for (const int file : {copies[0], copies[1], lifeline[0]}) close(file);
-  while (error == 0 && waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
+  for (const int file : {copies[0], copies[1], lifeline[0], errors}) close(file);
   errno = error;
   return error == 0;
 }

@@ -9,4 +9,9 @@ namespace lastin::mpi {
 // process that serves this rank cannot be seen, or does not say.
 std::uint64_t hydra_job();
 
+// For a process that outlives this rank. While a rank's own standard error is open, Hydra's proxy
+// counts the ranks that it has killed as failed, and their signal replaces the job's exit status.
+// Returns -1 under other launchers, or if either is no pipe.
+int open_proxys_standard_error();
+
 }  // namespace lastin::mpi

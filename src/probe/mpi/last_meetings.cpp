@@ -1,25 +1,27 @@
 #include "probe/mpi/last_meetings.h"
 
-#include <unistd.h>
-
 #include <utility>
 
 #include "probe/mpi/process.h"
+#include "probe/mpi/ucx_parting.h"
 
 namespace lastin::mpi {
 namespace {
 
+// The number after `prefix` in the library's account of itself, or 0 if that begins otherwise.
+long version_of(std::string_view prefix) {
+  const Buffer<char> version(MPI_MAX_LIBRARY_VERSION_STRING);
+  int length = 0;
+  if (version.data() == nullptr) return 0;
+  PMPI_Get_library_version(version.data(), &length);
+  if (!std::string_view(version.data()).starts_with(prefix)) return 0;
+  return std::strtol(version.data() + prefix.size(), nullptr, 10);
+}
+
 // MPICH 4 fails if the last callback of MPI_COMM_SELF does, which must stay the program's, and else
 // goes on to the world's. Its older relatives leave those out after a failure, and do not fail.
 MPI_Comm called_back_last() {
-  constexpr std::string_view kMpich = "MPICH Version:";
-  const Buffer<char> version(MPI_MAX_LIBRARY_VERSION_STRING);
-  int length = 0;
-  if (LastMeetings::kSomeMayStayAway || version.data() == nullptr) return MPI_COMM_SELF;
-  PMPI_Get_library_version(version.data(), &length);
-  const bool fails = std::string_view(version.data()).starts_with(kMpich) &&
-                     std::strtol(version.data() + kMpich.size(), nullptr, 10) >= 4;
-  return fails ? MPI_COMM_WORLD : MPI_COMM_SELF;
+  return version_of("MPICH Version:") >= 4 ? MPI_COMM_WORLD : MPI_COMM_SELF;
 }
 
 }  // namespace
@@ -33,8 +35,25 @@ void LastMeetings::prepare(MPI_Comm_delete_attr_function* on_finalize) {
   };
   int key = 0;
   PMPI_Comm_create_keyval(never_copied, on_finalize, &key, nullptr);
+  own_key_ = key;
   PMPI_Comm_set_attr(called_back_last(), key, nullptr);  // What is set first is deleted last.
   PMPI_Comm_free_keyval(&key);
+}
+
+// Fortran's attributes pass no wrapper, so all keys are tried. Open MPI numbers them in a row.
+bool LastMeetings::has_later_callbacks() const {
+  constexpr int kMostKeys = 1 << 16;  // Its own limit.
+  const long open_mpi = version_of("Open MPI v");
+  if (open_mpi == 0 || open_mpi > 4) return false;
+  for (int key = own_key_ + 1; key < kMostKeys; ++key) {
+    void* value = nullptr;
+    int set = 0;
+    // A key that does not exist is an error, which only this communicator is sure to return.
+    if (PMPI_Comm_get_attr(comm_, key, &value, &set) != MPI_SUCCESS) continue;
+    PMPI_Comm_get_attr(MPI_COMM_WORLD, key, &value, &set);
+    if (set != 0) return true;
+  }
+  return false;
 }
 
 void LastMeetings::announce() {
@@ -73,8 +92,7 @@ std::optional<int> LastMeetings::least(int value, int limit_ms) {
 void LastMeetings::finish() {
   if (!broken_) PMPI_Comm_free(&comm_);
 #ifdef MPICH
-  // MPICH 4.0 over TCP often hangs if one rank finalises while another is still in a collective.
-  usleep(50'000);
+  answer_peers_while_parting();
 #endif
 }
 

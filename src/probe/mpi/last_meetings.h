@@ -28,6 +28,10 @@ class LastMeetings {
   // The rest are for `on_finalize`. This gives the least of all ranks' values, or nothing if a rank
   // has failed or stays away. The limit runs only once all have called MPI_Finalize.
   std::optional<int> least(int value, int limit_ms);
+  // Whether this rank has attributes on MPI_COMM_WORLD that the library deletes after that. Open
+  // MPI 4 does so past its own last meeting, where none of ours is safe, and still lets them
+  // communicate.
+  [[nodiscard]] bool has_later_callbacks() const;
   void finish();
 
  private:
@@ -35,6 +39,7 @@ class LastMeetings {
 
   MPI_Comm comm_{};
   MPI_Request request_{};
+  int own_key_ = 0;
   bool announced_ = false;
   bool broken_ = false;
   int value_ = 0;  // A meeting that was given up may still write here.

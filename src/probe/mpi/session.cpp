@@ -36,6 +36,8 @@ Stage stage = Stage::apart;
 constinit LastMeetings meetings;
 int own_rank = 0;
 bool leads_host = false;
+bool had_no_generation = false;  // On any rank, when they met.
+bool callbacks_go_on = false;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 std::string_view text_of(const Buffer<char>& bytes) { return {bytes.data(), bytes.span().size()}; }
@@ -143,6 +145,13 @@ AgentEnd leave(Ending how, int limit_ms) {
 
 AgentEnd finish_recording() {
   stage = Stage::ended;
+  if (had_no_generation && !process.any_generation && own_rank == 0) {
+    std::fprintf(stderr,
+                 "lastin: no generation was recorded, since the program made no collective that "
+                 "waits for all ranks, such as MPI_Allreduce or MPI_Barrier; mpi4py makes its "
+                 "lower-case allreduce of messages, so use Allreduce, or add a Barrier to each "
+                 "step\n");
+  }
   if (process.recording) {
     pending.each_key([](std::uint64_t request) { pending.find(request)->forget(); });
     communicators.free_all();
@@ -162,17 +171,14 @@ void part_from_agent(AgentEnd end) {
 
 int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/) {
   // The agents' time limit must not run while other ranks are still at work.
-  const std::optional<int> none = meetings.least(process.any_generation ? 0 : 1, kCallbacksLimitMs);
-  if (none == 1 && own_rank == 0) {
-    std::fprintf(stderr,
-                 "lastin: no generation was recorded, since the program made no collective that "
-                 "waits for all ranks, such as MPI_Allreduce or MPI_Barrier; mpi4py makes its "
-                 "lower-case allreduce of messages, so use Allreduce, or add a Barrier to each "
-                 "step\n");
-  }
-  // A rank that has given up still does its part of that meeting, from inside the library's own.
-  if (LastMeetings::kSomeMayStayAway && !meetings.least(0, kSecondMeetingLimitMs)) {
-    return MPI_SUCCESS;
+  had_no_generation = meetings.least(process.any_generation ? 0 : 1, kCallbacksLimitMs) == 1;
+  if (LastMeetings::kSomeMayStayAway) {
+    // A rank that has given up still does its part of that meeting, from inside the library's own.
+    const std::optional<int> over =
+        meetings.least(meetings.has_later_callbacks() ? 0 : 1, kSecondMeetingLimitMs);
+    callbacks_go_on = over == 0;
+    if (callbacks_go_on) meetings.finish();
+    if (over != 1) return MPI_SUCCESS;
   }
   const AgentEnd end = finish_recording();
   // All ranks wait here. One that left now with an error would have the launcher kill an agent that
@@ -224,6 +230,8 @@ void after_finalize() {
   // The library's own last meeting has stood in for ours.
   if (!LastMeetings::kSomeMayStayAway || stage != Stage::finalizing) return;
   const AgentEnd end = finish_recording();
+  // The agent may only be waiting for a rank that is still in such a callback.
+  if (callbacks_go_on && end == AgentEnd::hung) return detach();
   if (end != AgentEnd::orderly && leads_host) report_lost_agent(end);
   part_from_agent(end);
 }

@@ -34,6 +34,19 @@ static void farewell(void) {
   barriers(MPI_COMM_WORLD, 3);
 }
 
+static int meet_last(MPI_Comm comm, int key, void* value, void* state) {
+  barriers(MPI_COMM_WORLD, 3);
+  return MPI_SUCCESS;
+}
+
+static void on_the_world(void) {
+  int key;
+  barriers(MPI_COMM_WORLD, 2);
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, meet_last, &key, NULL);
+  MPI_Comm_set_attr(MPI_COMM_WORLD, key, NULL);
+  MPI_Comm_free_keyval(&key);
+}
+
 static int fail_on_one(MPI_Comm comm, int key, void* value, void* state) {
   return rank == 1 ? MPI_ERR_OTHER : MPI_SUCCESS;
 }
@@ -130,6 +143,7 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   if (IS("farewell")) farewell();
+  if (IS("world")) on_the_world();
   if (IS("failing") || IS("slow")) {
     barriers(MPI_COMM_WORLD, 5);
     at_finalize(IS("slow") ? dawdle_on_one : fail_on_one);

@@ -12,6 +12,7 @@
 #pragma weak PMPI_Comm_dup
 #pragma weak PMPI_Comm_free
 #pragma weak PMPI_Comm_free_keyval
+#pragma weak PMPI_Comm_get_attr
 #pragma weak PMPI_Comm_get_errhandler
 #pragma weak PMPI_Comm_get_parent
 #pragma weak PMPI_Comm_group

@@ -1,0 +1,48 @@
+"""What lastin does in MPI_Init and MPI_Finalize changes nothing for the job."""
+
+import contextlib
+import os
+import subprocess
+
+import psutil
+import pytest
+
+from bench.mpi.jobs import MPICH, OPENMPI
+from edge_jobs import edges  # noqa: F401
+from mpi_programs import build, mpirun, record, sanitizer_options, saved  # noqa: F401
+
+
+def test_a_program_hears_of_no_child_that_it_did_not_start(lastin, build):
+    assert record(lastin, OPENMPI, 1, build(OPENMPI, "start_and_end.c")).stdout == "0"
+
+
+def test_mpich_over_tcp_ends_though_a_rank_is_late_to_part(lastin, build):
+    over_tcp = {"UCX_TLS": "tcp,self", "UCX_NET_DEVICES": "lo", "MPIR_CVAR_NOLOCAL": "1"}
+    done = record(lastin, MPICH, 8, build(MPICH, "late_parting.c", "-rdynamic"), timeout=60,
+                  env={**os.environ, **over_tcp})
+    assert done.stdout == "late\n" and len(saved(lastin)) == 1
+
+
+def test_nothing_of_lastins_holds_an_mpich_ranks_standard_error(lastin, build):
+    """Hydra would then give the status of the ranks that it kills, as it seldom does alone."""
+    job = lastin.start("mpi", "--", *mpirun(MPICH, 1, build(MPICH, "start_and_end.c"), "stay"),
+                       stdin=subprocess.PIPE)
+    rank = int(job.stdout.readline())
+    errors, holders = os.readlink(f"/proc/{rank}/fd/2"), []
+    for process in psutil.pids():
+        with contextlib.suppress(OSError):
+            holders += [process] * (os.readlink(f"/proc/{process}/fd/2") == errors)
+    job.communicate("\n", timeout=60)
+    assert holders == [rank] and job.returncode == 0 and len(saved(lastin)) == 1
+
+
+@pytest.mark.parametrize("library", [OPENMPI, MPICH], ids=lambda one: one.name)
+def test_collectives_in_a_callback_of_the_world_are_recorded(lastin, build, library):
+    record(lastin, library, 3, build(library, "callbacks.c"), "world", timeout=60)
+    assert len(saved(lastin)) == 5
+
+
+def test_under_mpirun_the_roll_is_called_even_if_no_folder_is_shared(lastin, edges):
+    done = record(lastin, OPENMPI, 1, "env", "LASTIN_ROLL_CALL=off", edges(), "steps", ":", "-n", 1,
+                  "env", "-u", "LD_PRELOAD", edges(), "steps", timeout=60)
+    assert "rank 1 has not loaded lastin" in done.stderr
