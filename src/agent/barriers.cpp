@@ -47,10 +47,10 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
                    name};
       const auto [place, added] = barriers_.emplace(id, std::move(made));
       if (!added) throw Malformed("two communicators were made alike");
-      communicator.barrier = unnamed_.emplace_back(&place->second);
+      communicator.barrier = &place->second;
       if (!world && communicator.reduction.group()->members.contains(NodeId{0}))
         steps_.made(id, kinds_.path_of(communicator.site));
-      open_named();
+      if (!open_if_named(place->second)) unnamed_.push_back(&place->second);
     }
     communicator.base = communicator.barrier->recorder.next();
   }
@@ -73,10 +73,15 @@ void Barriers::on_finished(const Communicator& communicator) {
   vacant_.emplace(communicator.barrier->key, communicator.barrier);
 }
 
-void Barriers::on_walked(Walk walk) {
-  const auto found = barriers_.find(walk.id.barrier);
+ColumnRecorder& Barriers::walked(BarrierId barrier) {
+  const auto found = barriers_.find(barrier);
   if (found == barriers_.end()) throw Malformed("a walk came back for no barrier");
-  found->second.recorder.on_walked(std::move(walk));
+  return found->second.recorder;
+}
+
+void Barriers::on_walked(Walk walk) {
+  ColumnRecorder& recorder = walked(walk.id.barrier);
+  recorder.on_walked(std::move(walk));
 }
 
 void Barriers::open(Barrier& barrier, const std::string& granted) {
@@ -84,12 +89,14 @@ void Barriers::open(Barrier& barrier, const std::string& granted) {
   barrier.recorder.open(own ? granted : barrier.made_name, steps_);
 }
 
+bool Barriers::open_if_named(Barrier& barrier) {
+  const std::optional<std::string> granted = names_.granted(barrier.key);
+  if (granted) open(barrier, *granted);
+  return granted.has_value();
+}
+
 void Barriers::open_named() {
-  std::erase_if(unnamed_, [&](Barrier* barrier) {
-    const std::optional<std::string> granted = names_.granted(barrier->key);
-    if (granted) open(*barrier, *granted);
-    return granted.has_value();
-  });
+  std::erase_if(unnamed_, [&](Barrier* barrier) { return open_if_named(*barrier); });
 }
 
 void Barriers::flush() {

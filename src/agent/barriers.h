@@ -41,6 +41,7 @@ class Barriers {
   void pass_marks(Communicator& part, const Communicator& whole);
   void on_finished(const Communicator& communicator);
   void on_walked(Walk walk);
+  [[nodiscard]] const NodeSet& members(BarrierId barrier) { return walked(barrier).members(); }
 
   // Opens the barriers whose names have been granted.
   void open_named();
@@ -49,7 +50,9 @@ class Barriers {
   void close(const std::string& failure);
 
  private:
+  ColumnRecorder& walked(BarrierId barrier);
   void open(Barrier& barrier, const std::string& granted);
+  bool open_if_named(Barrier& barrier);
 
   NameRegistry& names_;
   const Placement& placement_;

@@ -167,6 +167,7 @@ void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint
           triggered >= usual.sample_due) {
         start_walks(row, ties, usual, batch, walker);
       }
+      usual.began = previous_;
       ++next_;
     }
     previous_ = triggered;
@@ -227,19 +228,20 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
   const Nanos slow_ns =
       std::max<Nanos>(record.duration_ns - record.usual_ns.value_or(record.duration_ns), 0);
   const auto start = [&](const Contender& from) {
-    walker.add({.id = {placement_.self(), id_, record.generation, chains++},
-                .triggered = row.last.time,
-                .since = previous_,
-                .previous_key = previous_key_,
-                .rank = from.rank,
-                .lane = from.lane,
-                .cursor = {from.time},
-                .arrival = {from.rank, row.op->work, {}, row.op_ns},
-                .waited_for_ns = margin_ns,
-                .path = Path(slow ? kLinksIfSlow : kLinksIfOrdinary, skims),
-                .ordinary = ordinary,
-                .skims = skims,
-                .origin = {from.lane, from.time, margin_ns, slow_ns}});
+    walker.add(
+        {.id = {placement_.self(), id_, record.generation, chains++},
+         .triggered = row.last.time,
+         .since = previous_,
+         .previous_key = previous_key_,
+         .rank = from.rank,
+         .lane = from.lane,
+         .cursor = {from.time},
+         .arrival = {from.rank, row.op->work, {}, row.op_ns},
+         .waited_for_ns = margin_ns,
+         .path = Path(slow ? kLinksIfSlow : kLinksIfOrdinary, skims),
+         .ordinary = ordinary,
+         .skims = skims,
+         .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began.value_or(previous_)}});
   };
   start(row.last);
   for (const Contender& tie : ties) {

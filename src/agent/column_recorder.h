@@ -18,6 +18,7 @@ class ColumnRecorder {
                  std::size_t buffer_records, SeldomWork seldom);
 
   [[nodiscard]] BarrierId id() const { return id_; }
+  [[nodiscard]] const NodeSet& members() const { return group_.members; }
   // Nothing goes to the sink until the barrier has a name.
   void open(const std::string& name, RecordSink& sink);
   [[nodiscard]] const std::optional<Label>& name() const { return name_; }
@@ -41,7 +42,8 @@ class ColumnRecorder {
     Nanos limit_ns = 0;  // Up to this, a generation needs no walk.
     std::uint64_t rows = 0;
     std::uint64_t samples = 0;
-    std::uint32_t stretches = 0;  // On the last path that was walked in full.
+    std::uint32_t stretches = 0;   // On the last path that was walked in full.
+    std::optional<RunTime> began;  // The latest of its generations.
     RunTime learn_due;
     RunTime sample_due;               // From then on, the next generation is walked in full.
     std::uint64_t batch = 0;          // In which it is listed,

@@ -90,6 +90,8 @@ std::span<const Stretch> LaneHistory::keep_marks(std::vector<Loss*>& preempted) 
 void LaneHistory::read_awaited(Stretch& call) const {
   call.awaited.clear();
   call.synchronised = false;
+  const std::optional<Entry> first = at(call.position);
+  call.entered_collective = first && first->post().action == Action::collective;
   for (std::uint64_t position = call.position + 1; call.awaited.size() < kMostAwaited; ++position) {
     const std::optional<Entry> entry = at(position);
     if (!entry || entry->op != 0) return;

@@ -24,6 +24,7 @@ struct Stretch {
   bool call = false;
   std::vector<timeline::Post> awaited;
   bool synchronised = false;  // It is a blocking collective that ends only once all have entered.
+  bool entered_collective = false;  // A brief call does not say what it awaited.
 };
 
 // A moment between two stretches. Without a position, only the kept ones lie before it.

@@ -201,10 +201,11 @@ void Path::add_gap(Nanos length_ns) {
 void Path::spend(PathKind kind, NodeId node, const Label& op, Nanos time_ns) {
   spent_ns_ = 0;
   if (skims_ && folded()) return;
-  spent_ns_ = std::max<Nanos>(time_ns, 0);
+  spent_ns_ = std::max<Nanos>(std::min(time_ns, within_ns_.value_or(time_ns)), 0);
+  if (within_ns_) *within_ns_ -= spent_ns_;
   PathShare& share = shares_.at(kind, node, op);
   spent_share_ = static_cast<std::size_t>(&share - shares_.all().data());
-  ++share.runs;
+  if (!within_ns_ || spent_ns_ > 0) ++share.runs;
   share.path_ns += static_cast<double>(spent_ns_);
   if (folded()) share.folded_ns += static_cast<double>(spent_ns_);
 }
@@ -218,7 +219,28 @@ void Path::give_back(const CauseSum& culprit) {
   if (op && cause.charged_to_node()) share.caused_ns -= static_cast<double>(culprit.taken_ns);
 }
 
+// For the stretch last spent, from the shares that were reached last.
+void Path::borrow(Nanos wanted_ns) {
+  for (std::size_t i = shares_.all().size(); i-- > 0 && wanted_ns > 0;) {
+    if (i == spent_share_) continue;
+    const auto share_at = [&](std::size_t index) -> PathShare& {
+      const PathShare& listed = shares_.all()[index];
+      return shares_.at(listed.kind, listed.node, listed.op);
+    };
+    PathShare& lender = share_at(i);
+    const Nanos lent_ns = std::clamp<Nanos>(static_cast<Nanos>(lender.path_ns), 0, wanted_ns);
+    lender.path_ns -= static_cast<double>(lent_ns);
+    lender.folded_ns = std::min(lender.folded_ns, lender.path_ns);
+    PathShare& spent = share_at(spent_share_);
+    spent.path_ns += static_cast<double>(lent_ns);
+    if (folded()) spent.folded_ns += static_cast<double>(lent_ns);
+    spent_ns_ += lent_ns;
+    wanted_ns -= lent_ns;
+  }
+}
+
 void Path::charge(const Cause& cause) {
+  if (within_ns_) borrow(cause.excess_ns() - spent_ns_);
   const Nanos taken_ns = std::clamp<Nanos>(cause.excess_ns(), 0, spent_ns_);
   if (taken_ns > 0) {
     const PathShare& spent = shares_.all()[spent_share_];
@@ -329,6 +351,7 @@ void Path::code(auto& coder, auto& path) {
   coder.number(path.fold_.links, kLongestNs);
   coder.time(path.fold_.total_ns);
   coder.time(path.gaps_ns_);
+  coder.maybe(path.within_ns_, [&](auto& time_ns) { coder.time(time_ns); });
   coder.number(path.skims_, 1);
   coder.list(path.culprits_, [&](auto& culprit) { code_culprit(coder, culprit); });
 }

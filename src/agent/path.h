@@ -40,6 +40,11 @@ class Path {
   // link's stalls too.
   void charge(const Cause& cause);
 
+  // Only so much of what follows lies within the generation. A delay before that has made the
+  // generation wait for what came after it, and takes its time from there.
+  void end_generation_in(Nanos time_ns) { within_ns_ = time_ns; }
+  [[nodiscard]] bool reaches_back() const { return within_ns_.has_value(); }
+
   // A part of the path that is no longer known. From here on the chain is folded.
   void add_gap(Nanos length_ns);
   [[nodiscard]] Nanos gaps_ns() const { return gaps_ns_; }
@@ -62,12 +67,14 @@ class Path {
  private:
   static void code(auto& coder, auto& path);
   void fold_latest();
+  void borrow(Nanos wanted_ns);
   void give_back(const CauseSum& culprit);
 
   std::uint32_t most_links_ = 1;
   std::vector<Link> links_;  // Those listed, and then the latest if it is not.
   Fold fold_;
   Nanos gaps_ns_ = 0;
+  std::optional<Nanos> within_ns_;
   std::vector<CauseSum> culprits_;  // Each one's `cause.link` counts all links, listed or not.
   bool skims_ = false;
   PathShares shares_;

@@ -11,6 +11,15 @@ constexpr Nanos kLongestUnkeptNs = kMilli;
 
 void Peers::add(const Question& question, const Ranks& host, Rank& rank, RunTime from, RunTime to) {
   Peers one{.ranks = 1, .with_op = rank.has_run(question.op) ? 1U : 0U};
+  const auto take = [&](Nanos length_ns) {
+    one.with_op = 1;
+    if (length_ns < question.late_ns) return;
+    one.late = 1;
+    one.shortest_ns = one.longest_ns = std::max(one.longest_ns, length_ns);
+    if (length_ns < question.alike_ns) return;
+    one.alike = 1;
+    one.alike_ns = length_ns;
+  };
   for (const LaneHistory& lane : rank.lanes()) {
     Nanos in_calls_ns = 0;
     // A rank that is waiting already may have done the same work just before.
@@ -21,9 +30,8 @@ void Peers::add(const Question& question, const Ranks& host, Rank& rank, RunTime
       const Nanos length_ns = stretch.to - stretch.from;
       if (stretch.call) {
         in_calls_ns += std::max<Nanos>(std::min(stretch.to, to) - std::max(stretch.from, from), 0);
-      } else if (length_ns >= question.alike_ns && rank.op(stretch.op).kind->key == question.op) {
-        one.with_op = one.alike = 1;
-        one.alike_ns = length_ns;
+      } else if (length_ns >= question.late_ns && rank.op(stretch.op).kind->key == question.op) {
+        take(length_ns);
       }
     }
     one.waited_ns = std::max(one.waited_ns, in_calls_ns);
@@ -31,11 +39,7 @@ void Peers::add(const Question& question, const Ranks& host, Rank& rank, RunTime
       const Nanos length_ns = lane.longest_run_ns(
           std::min(since, from - (to - from)), to,
           [&](timeline::OpIndex op) { return rank.op(op).kind->key == question.op; });
-      if (length_ns > 0) one.with_op = 1;
-      if (length_ns >= question.alike_ns) {
-        one.alike = 1;
-        one.alike_ns = length_ns;
-      }
+      if (length_ns > 0) take(length_ns);
     }
   }
   const Nanos halted_ns = rank.lanes().empty() ? 0 : host.halted_ns(rank.lanes()[0], from, to);
@@ -54,6 +58,10 @@ void Peers::add(const Peers& others) {
   alike_ns = std::min(alike_ns + others.alike_ns, kMostSummedNs);
   stopped += others.stopped;
   stopped_ns = std::min(stopped_ns + others.stopped_ns, kMostSummedNs);
+  if (others.late == 0) return;
+  shortest_ns = late > 0 ? std::min(shortest_ns, others.shortest_ns) : others.shortest_ns;
+  longest_ns = std::max(longest_ns, others.longest_ns);
+  late += others.late;
 }
 
 void Peers::encode(ByteWriter& out) const {
@@ -64,12 +72,23 @@ void Peers::encode(ByteWriter& out) const {
   out.varint(alike_ns);
   out.varint(stopped);
   out.varint(stopped_ns);
+  out.varint(late);
+  out.varint(shortest_ns);
+  out.varint(longest_ns);
 }
 
 Peers Peers::decode(ByteReader& in) {
   const auto sum_ns = [&] { return static_cast<Nanos>(in.at_most(kMostSummedNs)); };
-  return {in.at_most(kMaxNodes), sum_ns(), in.at_most(kMaxNodes), in.at_most(kMaxNodes), sum_ns(),
-          in.at_most(kMaxNodes), sum_ns()};
+  return {in.at_most(kMaxNodes),
+          sum_ns(),
+          in.at_most(kMaxNodes),
+          in.at_most(kMaxNodes),
+          sum_ns(),
+          in.at_most(kMaxNodes),
+          sum_ns(),
+          in.at_most(kMaxNodes),
+          sum_ns(),
+          sum_ns()};
 }
 
 }  // namespace lastin::agent

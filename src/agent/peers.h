@@ -10,6 +10,7 @@ struct Peers {
   struct Question {
     std::uint64_t op = 0;  // Its kind's key.
     Nanos alike_ns = 0;  // A run of it that is this long, and overlaps or led to a wait that does.
+    Nanos late_ns = 0;   // The same for a lesser delay. It is at most the other.
   };
 
   std::uint64_t ranks = 0;
@@ -19,11 +20,15 @@ struct Peers {
   Nanos alike_ns = 0;         // and those runs' lengths, summed.
   std::uint64_t stopped = 0;  // Those that were stopped for much of the time,
   Nanos stopped_ns = 0;       // and for how long, summed.
+  std::uint64_t late = 0;     // Those that had at least the lesser delay,
+  Nanos shortest_ns = 0;      // and the least and the most that their runs took.
+  Nanos longest_ns = 0;
 
   void add(const Question& question, const Ranks& host, Rank& rank, RunTime from, RunTime to);
   void add(const Peers& others);
   // Three quarters of those that have the op did.
   [[nodiscard]] bool did_alike() const { return alike > 0 && 4 * (alike + 1) >= 3 * (with_op + 1); }
+  [[nodiscard]] bool were_late() const { return late > 0 && 4 * (late + 1) >= 3 * (with_op + 1); }
   [[nodiscard]] Nanos mean_alike_ns() const { return alike_ns / static_cast<Nanos>(alike); }
 
   // As when a batch system suspends the job.

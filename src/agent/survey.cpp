@@ -41,6 +41,7 @@ void encode(const Question& question, ByteWriter& out) {
   question.followed.encode(out);
   out.varint(question.peers.op);
   out.varint(question.peers.alike_ns);
+  out.varint(question.peers.late_ns);
 }
 
 Question decode_question(ByteReader& in, Placement& placement) {
@@ -65,7 +66,7 @@ Question decode_question(ByteReader& in, Placement& placement) {
     throw Malformed("a question is about no collective of several hosts");
   }
   question.followed = Followed::decode(in);
-  question.peers = {in.varint(), length(in)};
+  question.peers = {in.varint(), length(in), length(in)};
   return question;
 }
 

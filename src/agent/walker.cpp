@@ -65,7 +65,9 @@ PathKind kind_of_call(const Stretch& call) {
   const auto collective = [](const timeline::Post& post) {
     return post.action == Action::collective;
   };
-  return std::ranges::any_of(call.awaited, collective) ? PathKind::barrier : PathKind::message;
+  const bool of_all = call.awaited.empty() ? call.entered_collective
+                                           : std::ranges::any_of(call.awaited, collective);
+  return of_all ? PathKind::barrier : PathKind::message;
 }
 
 bool is_ours(const LostTime& lost) { return 2 * lost.ours_ns > lost.total_ns(); }
@@ -94,6 +96,28 @@ bool Walk::may_ask_about(Nanos excess_ns) const {
   const Nanos doublings = std::min<Nanos>((asking_ns - kAskingFreelyNs) / kAskingToDoubleNs, 32);
   return excess_ns >=
          std::min(kFirstExcessNs << doublings, (triggered - since) / kAlwaysAskedOneIn);
+}
+
+void Walk::charge(Cause cause) {
+  if (path.reaches_back()) {
+    if (cause.kind == CauseKind::unknown || cause.excess_ns() < kFirstExcessNs / 2) return;
+    // The rank may have had some time to spare.
+    const Nanos spare_ns = cause.excess_ns() - (origin.slow_ns - path.named_ns());
+    if (spare_ns >= cause.excess_ns()) return;
+    if (spare_ns > 0) cause.duration_ns -= spare_ns;
+  }
+  waited_for_ns -= std::min(cause.excess_ns(), waited_for_ns);
+  path.charge(cause);
+}
+
+Nanos Walk::unexplained_ns() const {
+  const Nanos left_ns = origin.slow_ns - path.named_ns();
+  return !ordinary && left_ns >= std::max(kFirstExcessNs, origin.slow_ns / 8) ? left_ns : 0;
+}
+
+bool Walk::is_over() const {
+  if (path.reaches_back() && (members.contains(rank) || unexplained_ns() == 0)) return true;
+  return cursor.time <= since && !path.empty();
 }
 
 Walker::Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals,
@@ -138,7 +162,7 @@ void Walker::run() {
 // Goes on until the walk ends, leaves this host, or has to wait for an answer.
 void Walker::advance(Wait& wait) {
   Walk& walk = wait.walk;
-  while (walk.cursor.time > walk.since || walk.path.empty()) {
+  while (!walk.is_over()) {
     if (!placement_.is_local(walk.rank)) {
       return send(Topic::walk, placement_.agent_of(walk.rank), walk);
     }
@@ -150,13 +174,18 @@ void Walker::advance(Wait& wait) {
 
 // On the root.
 void Walker::finish(Walk walk) {
-  if (walk.stays) {
+  if (walk.is_second()) {
     auto first = first_walks_.extract(walk.id);
     if (!first) throw Malformed("a second walk came back that was not begun");
     const bool better = walk.path.named_ns() >= first.mapped().owed_ns;
     return listener_.on_walked(std::move(better ? walk : first.mapped()));
   }
-  if (walk.path.named_ns() >= walk.owed_ns) return listener_.on_walked(std::move(walk));
+  const bool stays = walk.path.named_ns() < walk.owed_ns;
+  const Nanos unexplained_ns = walk.unexplained_ns();
+  const bool goes_back = unexplained_ns > 0 && walk.origin.earliest < walk.since &&
+                         !listener_.members(walk.id.barrier).contains(walk.rank);
+  if (!stays && !goes_back) return listener_.on_walked(std::move(walk));
+  if (!stays) walk.owed_ns = walk.path.named_ns() + unexplained_ns / 2;
   const Link& arrival = walk.path.first();
   Wait wait{{.id = walk.id,
              .triggered = walk.triggered,
@@ -169,7 +198,8 @@ void Walker::finish(Walk walk) {
              .waited_for_ns = walk.origin.margin_ns,
              .path = Path(kLinksIfSlow),
              .origin = walk.origin,
-             .stays = true,
+             .stays = stays,
+             .members = goes_back ? listener_.members(walk.id.barrier) : NodeSet(),
              .asking_ns = walk.asking_ns}};
   first_walks_.insert_or_assign(wait.walk.id, std::move(walk));
   advance(wait);
@@ -193,14 +223,21 @@ bool Walker::step(Wait& wait) {
     walk.add_work(walk.arrival, reached);
     return true;
   }
+  if (stretch != nullptr && stretch->from <= walk.since && !walk.members.empty() &&
+      !walk.members.contains(walk.rank) && !walk.path.reaches_back() && !walk.path.empty()) {
+    walk.path.end_generation_in(stretch->to - walk.since);
+    walk.since = walk.origin.earliest;
+  }
   if (stretch == nullptr || stretch->to <= walk.since) {
     walk.reached_start = stretch == nullptr && whole;
-    if (!walk.reached_start) walk.path.add_gap(reached - std::max(walk.since, RunTime{}));
+    if (!walk.reached_start && !walk.path.reaches_back())
+      walk.path.add_gap(reached - std::max(walk.since, RunTime{}));
     walk.cursor.time = walk.since;
     if (walk.path.empty()) walk.path.add(walk.arrival);
     return true;
   }
-  if (!whole && stretch->to < reached) walk.path.add_gap(reached - stretch->to);
+  if (!whole && stretch->to < reached && !walk.path.reaches_back())
+    walk.path.add_gap(reached - stretch->to);
   ++walk.stretches;
   if (walk.skims && walk.path.folded()) walk.cursor.position = kNoPosition;
   if (!stretch->call) return begin_work(wait, rank, *stretch);
@@ -413,7 +450,7 @@ bool Walker::stays_on_laggard(Wait& wait, const LaneHistory& lane, Nanos waited_
       !lane.fell_behind(walk.since, wait.call.from, lag_ns, waited_ns)) {
     return false;
   }
-  if (!walk.stays) walk.owed_ns = named_ns + lag_ns / 2;
+  if (!walk.is_second()) walk.owed_ns = named_ns + lag_ns / 2;
   return walk.stays;
 }
 
@@ -438,8 +475,11 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   out.varint(walk.asking_ns);
   out.varint(walk.origin.lane);
   encode(walk.origin.time, out);
-  for (const Nanos time_ns : {walk.origin.margin_ns, walk.origin.slow_ns, walk.owed_ns})
-    out.varint(time_ns);
+  out.varint(walk.origin.margin_ns);
+  out.varint(walk.origin.slow_ns);
+  encode(walk.origin.earliest, out);
+  walk.members.encode(out);
+  out.varint(walk.owed_ns);
   for (const bool flag :
        {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late, walk.reached_start})
     out.u8(flag ? 1 : 0);
@@ -471,7 +511,8 @@ void Walker::on_message(Topic topic, ByteReader& in) {
   walk.unfollowed_ns = length();
   walk.asking_ns = length();
   walk.origin = {static_cast<std::uint16_t>(in.at_most(0xffff)), decode_run_time(in), length(),
-                 length()};
+                 length(), decode_run_time(in)};
+  walk.members = NodeSet::decode(in);
   walk.owed_ns = length();
   for (bool* flag : {&walk.ordinary, &walk.skims, &walk.stays, &walk.hopped, &walk.began_late,
                      &walk.reached_start})

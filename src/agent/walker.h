@@ -4,6 +4,8 @@
 //
 // Where messages come in no fixed order, any rank may end a brief wait, however far ahead it is. So
 // if a walk has left a rank that lagged, and then found nothing as large, a second one stays there.
+// Likewise the previous trigger did not hold up a rank that is no member, such as one of a coupled
+// model. So if a walk ends on one without a cause, a second one goes further back.
 #pragma once
 
 #include <map>
@@ -43,8 +45,12 @@ struct Walk {
     RunTime time;
     Nanos margin_ns = 0;
     Nanos slow_ns = 0;  // By how much the generation was longer than usual, if that is known.
+    RunTime earliest;   // When the previous generation that ended at the same op began.
   } origin;
-  bool stays = false;  // It is a second walk.
+  // These two are of a second walk. With the barrier's members, it goes further back until it meets
+  // one.
+  bool stays = false;
+  NodeSet members;
   // Once it has left a rank that lagged: how much its causes must come to, for that to be right.
   Nanos owed_ns = 0;
 
@@ -73,10 +79,11 @@ struct Walk {
     path.add(std::move(link));
     path.spend(PathKind::op, rank, path.latest().op, within_ns);
   }
-  void charge(const Cause& cause) {
-    waited_for_ns -= std::min(cause.excess_ns(), waited_for_ns);
-    path.charge(cause);
-  }
+  void charge(Cause cause);
+  // Of the generation's time beyond the usual, if that is a good part of it. Otherwise zero.
+  [[nodiscard]] Nanos unexplained_ns() const;
+  [[nodiscard]] bool is_second() const { return stays || !members.empty(); }
+  [[nodiscard]] bool is_over() const;
 };
 
 // Without a baseline, only so much is worth a word.
@@ -97,8 +104,9 @@ class Walker {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // On the barrier's root.
+    // These two are called on the barrier's root.
     virtual void on_walked(Walk walk) = 0;
+    virtual const NodeSet& members(BarrierId barrier) = 0;
     // The barrier and generation that have this key, if they are known here.
     virtual std::optional<Crossing> crossing(const Group& group, std::uint32_t key) = 0;
   };

@@ -41,6 +41,14 @@ bool is_common_jitter(const Walk& walk, const Link& run, Nanos common_ns) {
   return common_ns < least_ns && 3 * run.duration_ns <= 2 * (walk.triggered - walk.since);
 }
 
+// Ranks differ among themselves in proportion to what they all lost. But if the others agree, a
+// run that is well beyond all of theirs is not like them.
+bool is_one_of_them(const Peers& peers, Nanos run_ns, Nanos common_ns) {
+  const Nanos least_gap_ns =
+      std::max({2 * kFirstExcessNs, common_ns / 12, 2 * (peers.longest_ns - peers.shortest_ns)});
+  return run_ns - peers.mean_alike_ns() < common_ns / 4 && run_ns - peers.longest_ns < least_gap_ns;
+}
+
 // The innermost of the program's own, or empty.
 std::string_view function_of(const Cause& cause) {
   const auto own =
@@ -74,15 +82,20 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
   // Most of these are interrupts, and there are many.
   if (is_short && (!baseline || (excess_ns < kInterruptNs && was_waited_for(walk, excess_ns))))
     return end_work(wait, {}), true;
+  const Nanos alike_ns = (typical_ns + duration_ns) / 2;
+  const Nanos late_ns = baseline
+                            ? std::clamp(baseline->limit_ns(),
+                                         std::min(typical_ns + kFirstExcessNs, alike_ns), alike_ns)
+                            : alike_ns;
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
                    .to = work.to,
                    .awaited = {{timeline::Action::progress, 0, &world_}},
-                   .peers = {wait.op->key, (typical_ns + duration_ns) / 2}};
+                   .peers = {wait.op->key, alike_ns, late_ns}};
   // If the ranks of this host did otherwise, the others need not be asked.
   const Peers near = surveys_.answer(wait.question).peers;
-  const bool settled = baseline ? near.with_op > 0 && !near.did_alike()
+  const bool settled = baseline ? near.with_op > 0 && !near.were_late()
                                 : near.ranks > 0 && 2 * near.waited_ns / near.ranks >
                                                         static_cast<std::uint64_t>(duration_ns);
   if ((settled && !near.all_stopped()) || world_.agents.size() == 1)
@@ -184,9 +197,12 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     common_ns = take(std::min(lost.blocked_ns, theirs_ns + theirs_ns / 4));
   }
   if (baseline && peers.did_alike()) {
-    // They differ among themselves in proportion to what they all lost.
     const Nanos theirs_ns = peers.mean_alike_ns() - *link.typical_ns - common_ns;
-    common_ns += take(excess_ns < theirs_ns + theirs_ns / 4 ? excess_ns : theirs_ns);
+    common_ns += take(is_one_of_them(peers, *link.typical_ns + common_ns + excess_ns, theirs_ns)
+                          ? excess_ns
+                          : theirs_ns);
+  } else if (baseline && peers.were_late()) {
+    common_ns += take(peers.shortest_ns - *link.typical_ns - common_ns);
   }
   const bool shared = !is_common_jitter(walk, link, common_ns);
   link.unusual = (shared ? common_ns : 0) + excess_ns > ordinary_excess_ns;
