@@ -101,7 +101,10 @@ class Judge {
   }
   [[nodiscard]] const Delay* worst_on_path(std::uint32_t call, std::uint32_t rank, Span) const;
   [[nodiscard]] std::string check_chain(const Record& record) const;
-  std::string check_cause(const Record& record, const Delay* worst, Span window);
+  [[nodiscard]] std::vector<const Delay*> earlier_on_path(std::uint32_t call, std::uint32_t rank,
+                                                          const Part& members, Span window) const;
+  std::string check_cause(const Record& record, const Delay* worst, Span window,
+                          std::span<const Delay* const> earlier);
   std::string check_record(const TrueBarrier& barrier, const Record& record);
 
   const Execution& execution_;
@@ -130,6 +133,25 @@ const Delay* Judge::worst_on_path(std::uint32_t call, std::uint32_t rank, Span w
   return worst;
 }
 
+// The previous trigger held up only members, so on other ranks the path goes on before it.
+std::vector<const Delay*> Judge::earlier_on_path(std::uint32_t call, std::uint32_t rank,
+                                                 const Part& members, Span window) const {
+  std::vector<const Delay*> earlier;
+  const auto is_member = [&] { return std::ranges::count(members, rank) > 0; };
+  const auto pass = [&] {
+    const Delay* const delay = execution_.delay(call, rank);
+    if (delay != nullptr && !is_member()) earlier.push_back(delay);
+  };
+  while (execution_.visit(call, rank).entered > window.from || !is_member()) {
+    pass();
+    if (call-- == 0) break;
+    pass();
+    const Visit& visit = execution_.visit(call, rank);
+    std::tie(call, rank) = std::pair(visit.released_in, visit.released_by);
+  }
+  return earlier;
+}
+
 std::string Judge::check_chain(const Record& record) const {
   if (record.chains.empty()) return "it has no chain";
   for (const Chain& chain : record.chains) {
@@ -152,11 +174,14 @@ std::string Judge::check_chain(const Record& record) const {
   return fault;
 }
 
-std::string Judge::check_cause(const Record& record, const Delay* worst, Span window) {
+std::string Judge::check_cause(const Record& record, const Delay* worst, Span window,
+                               std::span<const Delay* const> earlier) {
   const Scenario& scenario = execution_.scenario();
   const auto delayed = [&](const Cause& cause) {
     return std::ranges::any_of(scenario.delays, [&](const Delay& delay) {
-      return NodeId{delay.rank} == cause.node && execution_.span(delay).overlap_ns(window) > 0 &&
+      return NodeId{delay.rank} == cause.node &&
+             (execution_.span(delay).overlap_ns(window) > 0 ||
+              std::ranges::count(earlier, &delay) > 0) &&
              cause.op.name().find(function_of(scenario.site_of(delay.call))) != std::string::npos;
     });
   };
@@ -203,7 +228,8 @@ std::string Judge::check_record(const TrueBarrier& barrier, const Record& record
     const std::uint32_t before = barrier.calls[generation - 1];
     window.from = execution_.visit(before, last_rank(*barrier.members, before)).entered;
   }
-  const std::string fault = check_cause(record, worst_on_path(call, last, window), window);
+  const std::string fault = check_cause(record, worst_on_path(call, last, window), window,
+                                        earlier_on_path(call, last, *barrier.members, window));
   return fault.empty() ? check_chain(record) : fault;
 }
 
