@@ -55,6 +55,12 @@ def test_little_of_the_callers_stack_is_used(lastin):
     assert int(record(lastin, OPENMPI, 1, program).stdout) < 5_000
 
 
+@pytest.mark.parametrize("case", ["cancel", "small_stack", "small_stack_early", "deep_handler"])
+def test_cancelled_threads_and_signal_stacks_work_as_they_do_alone(lastin, case):
+    record(lastin, OPENMPI, 1, build_plain(lastin.folder / "task", "own_habits.c"), case, timeout=60)
+    assert len(saved(lastin)) == 30
+
+
 def test_a_stopped_agent_does_not_keep_a_failed_job_from_ending(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(MPICH, 2, edges(MPICH), "hang"))
     wait_for_saved(lastin, 20)

@@ -161,6 +161,7 @@ timeline::Switches System::switches() {
 }
 
 std::int64_t System::queued_ns() {
+  const Uncancelled meanwhile;
   const int saved = errno;
   std::array<char, 64> text{};
   const int file = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
@@ -172,6 +173,7 @@ std::int64_t System::queued_ns() {
 }
 
 void System::wake_agent() {
+  const Uncancelled meanwhile;
   const int saved = errno;
   if (connected()) send(agent, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
   errno = saved;
@@ -258,6 +260,7 @@ void kill_agent() {
 }
 
 void detach() {
+  const Uncancelled meanwhile;
   if (connected()) close(agent);
   agent = -1;
 }

@@ -18,6 +18,7 @@ constinit FlatMap<bool> programs;
 
 // The kernel's name for the file holds in any working folder, and follows a file that is replaced.
 std::uint16_t add_module_at(std::uintptr_t address, std::string_view loaders_name) {
+  const Uncancelled meanwhile;
   std::string_view path = loaders_name;
   char* line = nullptr;
   if (std::FILE* const maps = std::fopen("/proc/self/maps", "re")) {

@@ -90,6 +90,19 @@ class Lock {
   pthread_mutex_t* mutex_;
 };
 
+// For calls such as read and send. A thread that pthread_cancel ended in one would keep the probe's
+// locks, and end where it does not alone.
+class Uncancelled {
+ public:
+  Uncancelled() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  ~Uncancelled() { pthread_setcancelstate(before_, &before_); }
+  Uncancelled(const Uncancelled&) = delete;
+  Uncancelled& operator=(const Uncancelled&) = delete;
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
+
 inline Lock lock_calls() { return Lock(process.calls_mutex, process.concurrent); }
 
 // Memory from calloc that is freed with this object. It is empty if there was none.

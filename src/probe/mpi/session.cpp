@@ -133,6 +133,7 @@ bool join(const World& world) {
 }
 
 AgentEnd leave(Ending how, int limit_ms) {
+  const Uncancelled meanwhile;
   watch::stop_watchdog();
   if (!process.recording.exchange(false)) return AgentEnd::orderly;
   process.segment->ending = how;
@@ -170,6 +171,7 @@ void part_from_agent(AgentEnd end) {
 }
 
 int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/) {
+  const Uncancelled meanwhile;
   // The agents' time limit must not run while other ranks are still at work.
   had_no_generation = meetings.least(process.any_generation ? 0 : 1, kCallbacksLimitMs) == 1;
   if (LastMeetings::kSomeMayStayAway) {
@@ -195,6 +197,7 @@ int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/
 }  // namespace
 
 void begin_session() {
+  const Uncancelled meanwhile;
   MPI_Comm spawner{};
   PMPI_Comm_get_parent(&spawner);
   const World world;
@@ -227,6 +230,7 @@ void before_finalize() {
 }
 
 void after_finalize() {
+  const Uncancelled meanwhile;
   // The library's own last meeting has stood in for ours.
   if (!LastMeetings::kSomeMayStayAway || stage != Stage::finalizing) return;
   const AgentEnd end = finish_recording();

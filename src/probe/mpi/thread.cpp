@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "probe/mpi/python_sampler.h"
+#include "probe/mpi/signal_stacks.h"
 #include "probe/watch/watchdog.h"
 #include "timeline/thread_peek.h"
 
@@ -40,6 +41,7 @@ std::uint64_t latest_ticks(const timeline::Lane& lane) {
 // only keeps it from taking in what other threads have waited for, or leaving out what it has
 // surely done itself.
 void start_new_thread(Thread::Lane& writer, std::uint64_t now_ticks) {
+  const Uncancelled meanwhile;
   const auto thread = static_cast<pid_t>(syscall(SYS_gettid));
   const std::int64_t born = timeline::ThreadPeek(getpid(), thread).status().born_jiffies;
   if (born == 0) return writer.start();
@@ -66,6 +68,7 @@ void start_new_thread(Thread::Lane& writer, std::uint64_t now_ticks) {
 
 void Thread::prepare() {
   session_ticks = process.system.ticks();
+  watch_signal_stacks();
   watch::start_watchdog({&process.segment->watched, [] { return process.system.ticks(); },
                          process.system.ticks_per_ms(), ask_python_for_sample, prompt_python});
   System::wake_agent();

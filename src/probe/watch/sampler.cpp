@@ -3,7 +3,9 @@
 #include <dirent.h>
 #include <link.h>
 #include <sched.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/utsname.h>
 #include <ucontext.h>
 
@@ -26,8 +28,12 @@ constexpr std::size_t kMostTimers = 512;
 // While more are at work, the overdue thread is waiting for no one in particular.
 constexpr int kMostWorkersInALook = 4;
 constexpr int kWorkerFlag = 1 << 16;
-// The program's handlers run there too, if they ask for a signal stack and it has set none.
-constexpr std::size_t kSignalStackBytes = std::size_t{1} << 20;
+// The program's handlers run on a lent stack too, if they ask for a signal stack and it has set
+// none. So it is as large as `ulimit -s` says, within these.
+constexpr rlim_t kLeastLentBytes = rlim_t{8} << 20;
+constexpr rlim_t kMostLentBytes = rlim_t{64} << 20;
+constexpr std::size_t kGuardBytes = std::size_t{1} << 20;
+constexpr unsigned long kSignalFrameKey = 51;  // AT_MINSIGSTKSZ, which older headers lack.
 
 struct Timer {
   int id;
@@ -46,6 +52,8 @@ struct Sampler {
   const Setup* setup = nullptr;
   pid_t process = 0;
   bool signals_are_safe = false;
+  std::size_t lent_bytes = 0;
+  std::atomic<bool> any_small_stack = false;
   std::uintptr_t openmp_begin = 0;  // The runtime's code, if there is one.
   std::uintptr_t openmp_size = 0;
   std::atomic<int> workers_left = 0;
@@ -106,10 +114,12 @@ void on_signal(int /*signal*/, siginfo_t* info, void* context) {
 bool own_the_signal() {
   struct sigaction action {};
   if (!sampler.signals_are_safe || sigaction(kSignal, nullptr, &action) != 0) return false;
-  if (action.sa_handler != SIG_DFL) return action.sa_sigaction == on_signal;
+  if (action.sa_handler != SIG_DFL && action.sa_sigaction != on_signal) return false;
+  const int stack = sampler.any_small_stack ? 0 : SA_ONSTACK;
+  if (action.sa_handler != SIG_DFL && (action.sa_flags & SA_ONSTACK) == stack) return true;
   action.sa_sigaction = on_signal;
   // A look often comes at the same tick as a sample, and must not find the signal blocked by us.
-  action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NODEFER | SA_ONSTACK;
+  action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NODEFER | stack;
   sigfillset(&action.sa_mask);
   sigdelset(&action.sa_mask, kSignal);
   return sigaction(kSignal, &action, nullptr) == 0;
@@ -218,20 +228,36 @@ void prepare_sampler(const Setup& setup) {
   const long major = std::strtol(system.release, &minor, 10);
   sampler.signals_are_safe =
       std::pair(major, std::strtol(minor + 1, nullptr, 10)) >= std::pair(5L, 10L);
+  rlimit stack{};
+  getrlimit(RLIMIT_STACK, &stack);
+  sampler.lent_bytes = std::clamp(stack.rlim_cur, kLeastLentBytes, kMostLentBytes);
   dl_iterate_phdr(find_openmp, nullptr);
+}
+
+void note_signal_stack(const stack_t& stack) {
+  // Two of the kernel's frames, since signals nest, and the handler's own.
+  const std::size_t needed = 2 * std::max(getauxval(kSignalFrameKey), 4'096UL) + 8'192;
+  if ((stack.ss_flags & SS_DISABLE) != 0 || stack.ss_size >= needed) return;
+  sampler.any_small_stack = true;
+  struct sigaction action {};
+  if (sigaction(kSignal, nullptr, &action) == 0 && action.sa_sigaction == on_signal)
+    own_the_signal();
 }
 
 void lend_signal_stack(std::uint16_t lane) {
   stack_t stack{};
-  if (sigaltstack(nullptr, &stack) != 0 || (stack.ss_flags & SS_DISABLE) == 0) return;
+  if (sigaltstack(nullptr, &stack) != 0) return;
+  if ((stack.ss_flags & SS_DISABLE) == 0) return note_signal_stack(stack);
   void*& memory = sampler.lanes[lane].stack;
   if (memory == nullptr) {
-    void* const mapped = mmap(nullptr, kSignalStackBytes, PROT_READ | PROT_WRITE,
-                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+    void* const mapped = mmap(nullptr, kGuardBytes + sampler.lent_bytes, PROT_READ | PROT_WRITE,
+                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE, -1, 0);
     if (mapped == MAP_FAILED) return;
-    memory = mapped;
+    madvise(mapped, kGuardBytes + sampler.lent_bytes, MADV_NOHUGEPAGE);
+    mprotect(mapped, kGuardBytes, PROT_NONE);
+    memory = static_cast<char*>(mapped) + kGuardBytes;
   }
-  stack = {.ss_sp = memory, .ss_size = kSignalStackBytes};
+  stack = {.ss_sp = memory, .ss_size = sampler.lent_bytes};
   sigaltstack(&stack, nullptr);
 }
 

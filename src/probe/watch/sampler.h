@@ -5,6 +5,8 @@
 // Linux from 5.10 on fires only as the thread goes back to the program.
 #pragma once
 
+#include <csignal>
+
 #include "probe/watch/watchdog.h"
 
 namespace lastin::watch {
@@ -15,6 +17,9 @@ void prepare_sampler(const Setup& setup);
 // keeps that.
 void lend_signal_stack(std::uint16_t lane);
 void take_back_signal_stack(std::uint16_t lane);
+// On any thread that has that signal stack, or is about to. If it is too small, samples are taken
+// on the threads' ordinary stacks from then on.
+void note_signal_stack(const stack_t& stack);
 // On the lane's own thread, which has gone on: it is to get no signal for what is past.
 void on_progress(std::uint16_t lane);
 

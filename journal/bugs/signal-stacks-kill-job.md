@@ -1,0 +1,15 @@
+# Signal stacks killed a job, in two ways
+
+Fixed. Found by a model testing the fix of [small-stack-overflows](small-stack-overflows.md), which brought both.
+
+**How it showed.** SIGSEGV at the first late op of a program with a signal stack of 2 KB. And SIGSEGV in a handler of 3 MB with `SA_ONSTACK`, in a program
+with no signal stack.
+
+**Cause.** The sample's signal went onto any signal stack. The one that lastin lends had 1 MB, and no guard.
+
+**Fix.** The probe sees the program's calls of `sigaltstack`, and after a small one no longer asks for signal stacks. Looking at the next MPI call
+would be too late. The lent stack follows `ulimit -s`, from 8 to 64 MB, with a guard below.
+
+**Test.** `test_cancelled_threads_and_signal_stacks_work_as_they_do_alone` in `tests/e2e/test_mpi_harmless.py`.
+
+**Cost.** That much address space for each thread that calls MPI. A small stack that an OpenMP worker has set before `MPI_Init` is not seen.
