@@ -4,8 +4,6 @@
 #include <limits>
 #include <utility>
 
-#include "cause/cause_sum.h"
-
 namespace lastin {
 namespace {
 
@@ -13,7 +11,7 @@ namespace {
 constexpr Nanos kDecisiveStallNs = kMilli;
 // A later path reaches a pause within a few generations, or not at all.
 constexpr std::ptrdiff_t kDelaysKept = 32;
-constexpr std::ptrdiff_t kHogsKept = 4'096;
+constexpr std::ptrdiff_t kOpsKept = 4'096;
 
 void add_delay(std::vector<CauseSum>& sums, const Outlier& delay, const Label& op,
                std::optional<std::uint32_t> link) {
@@ -86,15 +84,23 @@ bool choose_cause(Record& record, std::span<const ChainTail> tails, std::size_t 
   return lost_ns <= (record.cause ? record.cause->excess_ns() : 0);
 }
 
-std::vector<RepeatedPauses::Delay> RepeatedPauses::delays_of(const Cause& cause,
-                                                             const Record& record) {
+void replace_causes(Record& record, std::span<const CauseSum> kept) {
+  record.cause.reset();
+  record.other_causes.clear();
+  if (!kept.empty()) return set_causes(record, kept);
+  const auto first = std::ranges::find(record.chains, record.ready_last,
+                                       [](const Chain& one) { return one.links[0].node; });
+  if (first != record.chains.end()) std::rotate(record.chains.begin(), first, first + 1);
+}
+
+std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record) {
   Nanos at_ns = std::max<Nanos>(record.triggered_ns, 0);
   // Bounded, since a damaged message can hold any times.
   const auto go_back = [&](Nanos ns) { return at_ns -= std::clamp<Nanos>(ns, 0, at_ns); };
   record.each_cause([&](const Cause& one) { go_back(one.link ? 0 : one.excess_ns()); });
   if (!cause.link) return {{cause.node, at_ns, record.triggered_ns, cause.excess_ns()}};
 
-  std::vector<Delay> delays;
+  std::vector<TimedDelay> delays;
   OpRef queued;
   for (const Link& link : record.chains.front().links) {
     // A hog's link has the number of the op before it.
@@ -106,7 +112,8 @@ std::vector<RepeatedPauses::Delay> RepeatedPauses::delays_of(const Cause& cause,
     if (cause.kind == CauseKind::op && link.unusual && link.node == cause.node &&
         same_op(link.op, cause.op)) {
       const Stall took{.duration_ns = link.duration_ns, .typical_ns = link.typical_ns.value_or(0)};
-      delays.push_back({cause.node, began_ns, ended_ns, excess_ns(took), hog, link.op});
+      delays.push_back({cause.node, began_ns, ended_ns, excess_ns(took), hog,
+                        cause.scope == CauseScope::all, link.op});
     }
     for (const Stall& stall : link.stalls) {
       if (stall.kind != cause.kind || stall.node != cause.node) continue;
@@ -116,9 +123,9 @@ std::vector<RepeatedPauses::Delay> RepeatedPauses::delays_of(const Cause& cause,
   return delays;
 }
 
-Nanos RepeatedPauses::charged_ns(const Delay& delay) const {
+Nanos RepeatedPauses::charged_ns(const TimedDelay& delay) const {
   Nanos sum_ns = 0;
-  for (const Delay& earlier : charged_) {
+  for (const TimedDelay& earlier : charged_) {
     const Nanos overlap_ns =
         std::min(earlier.to_ns, delay.to_ns) - std::max(earlier.from_ns, delay.from_ns);
     if (earlier.node != delay.node) continue;
@@ -127,53 +134,62 @@ Nanos RepeatedPauses::charged_ns(const Delay& delay) const {
   return std::max<Nanos>(std::min(sum_ns, delay.excess_ns), 0);
 }
 
-Nanos RepeatedPauses::charged_as_hog_ns(const Delay& delay) const {
-  Nanos sum_ns = 0;
-  for (auto hog = hogs_.rbegin(); !delay.hog && hog != hogs_.rend() && hog->to_ns > delay.from_ns;
-       ++hog) {
-    if (hog->node != delay.node || hog->op != delay.op) continue;
-    sum_ns += std::max<Nanos>(
-        std::min(hog->to_ns, delay.to_ns) - std::max(hog->from_ns, delay.from_ns), 0);
+Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay) const {
+  Nanos as_hog_ns = 0;
+  Nanos elsewhere_ns = 0;
+  for (auto earlier = ops_.rbegin(); earlier != ops_.rend() && earlier->to_ns > delay.from_ns;
+       ++earlier) {
+    const bool here = earlier->node == delay.node;
+    const bool same = here ? earlier->hog : earlier->alike || delay.alike;
+    if (!same || earlier->op != delay.op) continue;
+    const Nanos shared_ns = std::max<Nanos>(
+        std::min(std::min(earlier->to_ns, delay.to_ns) - std::max(earlier->from_ns, delay.from_ns),
+                 earlier->excess_ns),
+        0);
+    if (earlier->hog) {
+      as_hog_ns += shared_ns;
+    } else {
+      elsewhere_ns = std::max(elsewhere_ns, shared_ns);
+    }
   }
-  return std::max<Nanos>(std::min(sum_ns, delay.excess_ns), 0);
+  return std::max<Nanos>(std::min(as_hog_ns + elsewhere_ns, delay.excess_ns), 0);
 }
 
 void RepeatedPauses::remove_from(Record& record) {
   if (!record.cause) return;
   std::vector<CauseSum> kept;
-  std::vector<Delay> fresh;
-  std::vector<Delay> hogs;
+  std::vector<TimedDelay> fresh;
+  std::vector<TimedDelay> ops;
   record.each_cause([&](Cause cause) {
     const bool op = cause.kind == CauseKind::op;
     if (!op && !cause.charged_to_node()) return kept.push_back({cause});
-    const std::vector<Delay> delays = delays_of(cause, record);
+    const std::vector<TimedDelay> delays = delays_of(cause, record);
     Nanos repeated_ns = 0;
-    Nanos hog_ns = 0;
-    for (const Delay& delay : delays) {
+    Nanos op_ns = 0;
+    for (const TimedDelay& delay : delays) {
       if (cause.charged_to_node()) repeated_ns += charged_ns(delay);
-      if (op) hog_ns += charged_as_hog_ns(delay);
+      if (op) op_ns += charged_to_op_ns(delay);
     }
-    if (std::max(repeated_ns, hog_ns) > cause.excess_ns() - cause.excess_ns() / 10) return;
+    if (std::max(repeated_ns, op_ns) > cause.excess_ns() - cause.excess_ns() / 10) return;
     // An op that ran much longer than a pause was slow by itself.
-    cause.duration_ns -= op ? hog_ns : repeated_ns;
+    cause.duration_ns -= op ? op_ns : repeated_ns;
     if (cause.charged_to_node()) fresh.insert(fresh.end(), delays.begin(), delays.end());
-    std::ranges::copy_if(delays, std::back_inserter(hogs), &Delay::hog);
+    std::ranges::copy_if(delays, std::back_inserter(ops),
+                         [](const TimedDelay& one) { return one.hog || one.alike; });
     kept.push_back({cause});
   });
   charged_.insert(charged_.end(), fresh.begin(), fresh.end());
   if (std::ssize(charged_) > kDelaysKept)
     charged_.erase(charged_.begin(), charged_.end() - kDelaysKept);
-  std::ranges::sort(hogs, {}, &Delay::to_ns);
-  hogs_.insert(hogs_.end(), hogs.begin(), hogs.end());
-  if (std::ssize(hogs_) > 2 * kHogsKept) hogs_.erase(hogs_.begin(), hogs_.end() - kHogsKept);
+  std::ranges::sort(ops, {}, &TimedDelay::to_ns);
+  for (TimedDelay& delay : ops) {
+    ops_.insert(std::ranges::upper_bound(ops_, delay.to_ns, {}, &TimedDelay::to_ns),
+                std::move(delay));
+  }
+  if (std::ssize(ops_) > 2 * kOpsKept) ops_.erase(ops_.begin(), ops_.end() - kOpsKept);
 
   std::ranges::stable_sort(kept, std::greater{}, &CauseSum::worst_ns);
-  record.cause.reset();
-  record.other_causes.clear();
-  if (!kept.empty()) return set_causes(record, kept);
-  const auto first = std::ranges::find(record.chains, record.ready_last,
-                                       [](const Chain& one) { return one.links[0].node; });
-  if (first != record.chains.end()) std::rotate(record.chains.begin(), first, first + 1);
+  replace_causes(record, kept);
 }
 
 }  // namespace lastin

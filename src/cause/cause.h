@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "cause/cause_sum.h"
 #include "record/path_summary.h"
 #include "record/record.h"
 
@@ -38,32 +39,39 @@ struct ChainTail {
 [[nodiscard]] bool choose_cause(Record& record, std::span<const ChainTail> tails,
                                 std::size_t waited_chain, const Stalls& way_up);
 
+// Leaves the record with these of its causes. With none, the chain of `ready_last` comes first
+// again.
+void replace_causes(Record& record, std::span<const CauseSum> kept);
+
+// One run of a cause. It lay somewhere between two times on the root's clock.
+struct TimedDelay {
+  NodeId node{};
+  Nanos from_ns = 0;
+  Nanos to_ns = 0;
+  Nanos excess_ns = 0;
+  bool hog = false;    // It is what an op cost another, by keeping a worker.
+  bool alike = false;  // The other nodes had it too.
+  Label op;
+};
+
+std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record);
+
 // A pause holds up every branch on its node, and the paths of two generations can lead to it by
 // different ones. This takes it out of the causes of the later record: a node is not charged twice
-// with the same time. Nor is an op that kept a worker, when a later generation waits for its end.
+// with the same time. Nor is an op that kept a worker, when a later generation waits for its end,
+// nor one that all nodes were slow in, when a later generation's path passes another of them.
 class RepeatedPauses {
  public:
   // For each saved record in turn.
   void remove_from(Record& record);
 
  private:
-  // A delay lay somewhere between two times on the root's clock.
-  struct Delay {
-    NodeId node{};
-    Nanos from_ns = 0;
-    Nanos to_ns = 0;
-    Nanos excess_ns = 0;
-    bool hog = false;  // It is what an op cost another, by keeping a worker.
-    Label op;
-  };
-
-  static std::vector<Delay> delays_of(const Cause& cause, const Record& record);
-  [[nodiscard]] Nanos charged_ns(const Delay& delay) const;
-  [[nodiscard]] Nanos charged_as_hog_ns(const Delay& delay) const;
+  [[nodiscard]] Nanos charged_ns(const TimedDelay& delay) const;
+  [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay) const;
 
   // The latest. An op can keep its worker for many generations.
-  std::vector<Delay> charged_;
-  std::vector<Delay> hogs_;
+  std::vector<TimedDelay> charged_;
+  std::vector<TimedDelay> ops_;  // Hogs, and what all nodes did alike.
 };
 
 }  // namespace lastin

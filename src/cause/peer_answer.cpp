@@ -31,10 +31,15 @@ class ClosestRun {
   std::optional<Nanos> duration_ns_;
 };
 
-std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question) {
+std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question,
+                                LocalTime now) {
   Ring& ring = tracer.ring();
   const Nanos from_ns = question.end_ns - question.duration_ns;
   ClosestRun closest(question);
+  if (const std::optional<Outlier> run = tracer.overdue_run(kind, now)) {
+    const Nanos duration_ns = run->what.duration_ns;
+    closest.consider(run->end.at_ns - duration_ns, run->end.at_ns, duration_ns);
+  }
   bool forgotten = ring.find(OpId{1}) == nullptr;
   Nanos latest_ns = kind.unlinked_ns ? kind.unlinked_ns->second : 0;
   for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
@@ -64,10 +69,21 @@ std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQues
   return closest.duration_ns();
 }
 
-// The most that the kind cost an op which queued at about that time.
-Nanos own_hog_ns(Ring& ring, const PeerQuestion& question) {
-  const Nanos earliest_ns = ClosestRun(question).earliest_ns();
+// For how much of that time a run of the kind was overdue, or else the most that it cost an op
+// which queued at about that time.
+Nanos own_hog_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question, LocalTime now) {
   Nanos cost_ns = 0;
+  const auto consider = [&](const Outlier& run) {
+    if (run.kind != kind.id) return;
+    const Nanos from_ns =
+        std::max(run.end.at_ns - excess_ns(run.what), question.end_ns - question.duration_ns);
+    cost_ns = std::max(cost_ns, std::min(run.end.at_ns, question.end_ns) - from_ns);
+  };
+  std::ranges::for_each(tracer.long_runs(), consider);
+  if (const std::optional<Outlier> run = tracer.overdue_run(kind, now)) consider(*run);
+
+  Ring& ring = tracer.ring();
+  const Nanos earliest_ns = ClosestRun(question).earliest_ns();
   for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
     const WaitStalls* stalls = entry->release.stalls.get();
     if (stalls == nullptr || !stalls->hog || stalls->hog->kind != question.kind) continue;
@@ -114,8 +130,8 @@ void answer_peer_question(Tracer& tracer, Post& post, ByteReader& in) {
     // In virtual time an op can typically take no time at all, and its link then looks like a
     // hog's.
     const bool hog = question.hog && kind->durations.baseline().value_or(Baseline{}).median_ns > 0;
-    answer.duration_ns =
-        hog ? own_hog_ns(tracer.ring(), question) : own_run_ns(tracer, *kind, question);
+    answer.duration_ns = hog ? own_hog_ns(tracer, *kind, question, post.now())
+                             : own_run_ns(tracer, *kind, question, post.now());
   }
   ByteWriter& out = post.compose(MessageType::peer_answer);
   out.bytes(in.rest());

@@ -235,6 +235,7 @@ bool Recorder::hand_over(Record& record) {
   if (closed_) peers_.give_up();
   if (peers_.awaits_answers() || (senders_.awaits_answers() && !closed_)) return false;
   peers_.set_scopes(record);
+  absorbed_delays_.remove_from(record);
   repeated_pauses_.remove_from(record);
   held_.add(record,
             std::clamp(kAllHeldLinks / shared_.recorders, kFewestHeldLinks, kMostHeldLinks));

@@ -10,6 +10,7 @@
 
 #include "arrival/arrival.h"
 #include "arrival/layout.h"
+#include "cause/absorbed_delays.h"
 #include "cause/assembly.h"
 #include "cause/peer_check.h"
 #include "cause/sender_check.h"
@@ -108,6 +109,7 @@ class Recorder {
   HeldLinks held_;
   std::string name_;
   PathWindow window_;
+  AbsorbedDelays absorbed_delays_;
   RepeatedPauses repeated_pauses_;
   // For the first draft.
   PeerCheck peers_;

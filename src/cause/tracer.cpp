@@ -107,15 +107,13 @@ void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, Loca
   end.at = ended;
 }
 
-Nanos Tracer::news_ns(Kind& kind, Nanos excess_ns) const {
-  if (excess_ns == kind.seen_excess_ns && excess_ns == kind.previous_excess_ns) return 0;
+Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
+  if (excess_ns == seen_ns_ && excess_ns == previous_ns_) return 0;
   // A node that hears of no trigger takes each run for a generation.
-  if (starts_.empty() || *starts_.rbegin() != kind.previous_start_ns) {
-    kind.seen_excess_ns = kind.previous_excess_ns;
-  }
-  kind.previous_excess_ns = excess_ns;
-  kind.previous_start_ns = starts_.empty() ? 0 : *starts_.rbegin();
-  return excess_ns - kind.seen_excess_ns;
+  if (starts.empty() || *starts.rbegin() != previous_start_ns_) seen_ns_ = previous_ns_;
+  previous_ns_ = excess_ns;
+  previous_start_ns_ = starts.empty() ? 0 : *starts.rbegin();
+  return excess_ns - seen_ns_;
 }
 
 // An op that queued has two branches, whose paths mostly part not far back. So the difference of
@@ -129,7 +127,7 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
                        stalls);
   }
   const Nanos ready_excess_ns = ready.summary.end.excess_ns;
-  const Nanos new_excess_ns = news_ns(kind, ready_excess_ns);
+  const Nanos new_excess_ns = kind.precondition_excess.news_ns(ready_excess_ns, starts_);
   const bool queued = holder != nullptr && holder->end.at > ready.at;
   bool by_worker = false;
   bool only_reordered = false;
@@ -140,6 +138,11 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
     const Nanos lead_ns = ready_excess_ns - before.end.excess_ns;
     // What the kind had seen in an earlier generation is no reason for this one to be late.
     Nanos late_ns = std::min(lead_ns, std::max<Nanos>(new_excess_ns, 0));
+    // But another barrier may not have seen it yet. So it stays on the path, unless that would hide
+    // a newer delay.
+    const Nanos worker_news_ns = kind.worker_excess.news_ns(before.end.excess_ns, starts_);
+    if (lead_ns >= kLeastJudgedNs && starts_.size() > 1 && worker_news_ns < kLeastJudgedNs)
+      late_ns = lead_ns;
     for (const Stall& stall : stalls.all()) late_ns += excess_ns(stall);
     // The precondition is to blame if without its excess the op would have had the worker first.
     by_worker = late_ns <= 0 || ready.at - late_ns > holder->began;
@@ -211,6 +214,19 @@ void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const Path
     const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
     entry.summary.add({what, kind.id, entry.id, entry.summary.end}, starts_);
   }
+}
+
+std::optional<Outlier> Tracer::overdue_run(const Kind& kind, LocalTime now) const {
+  const std::optional<LocalTime> due = worker_log_.overdue_since(kind.id, now);
+  if (!due) return std::nullopt;
+  const Origin& latest =
+      std::ranges::max_element(holders_, {}, [](const Holder& one) { return one.end.at; })->end;
+  if (latest.release.from.op == OpId{}) return std::nullopt;
+  const Nanos typical_ns = kind.durations.baseline().value_or(Baseline{}).median_ns;
+  return Outlier{{CauseKind::op, self_, self_, typical_ns + (now - *due), typical_ns},
+                 kind.id,
+                 {},
+                 {.at_ns = latest.summary.end.at_ns + (now - latest.at)}};
 }
 
 void Tracer::take_totals(TotalsWindow& window) {

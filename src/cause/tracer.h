@@ -17,6 +17,20 @@
 
 namespace lastin {
 
+// The excess on one branch behind an op, from run to run.
+class BranchExcess {
+ public:
+  // How much of `excess_ns` its runs had not seen when the latest generation began.
+  Nanos news_ns(Nanos excess_ns, const GenerationStarts& starts);
+
+ private:
+  // At the previous run, and at the last run before the latest trigger. The first was found when
+  // the latest generation began at `previous_start_ns_`.
+  Nanos previous_ns_ = 0;
+  Nanos seen_ns_ = 0;
+  Nanos previous_start_ns_ = 0;
+};
+
 // A named kind of op, as one node knows it.
 struct Kind {
   // Kinds of one name are released alike, and share their typical waits.
@@ -30,11 +44,8 @@ struct Kind {
   bool judged = true;  // False for stretches of work that have no typical duration.
   Series& durations;
   WaitJudge waits;
-  // On the path to the precondition of its previous run, and of its last run before the latest
-  // trigger. The first was found when the latest generation began at `previous_start_ns`.
-  Nanos previous_excess_ns = 0;
-  Nanos seen_excess_ns = 0;
-  Nanos previous_start_ns = 0;
+  BranchExcess precondition_excess;
+  BranchExcess worker_excess;
   std::array<Nanos, 2> queued_ns{};  // Of its latest runs that met no hog.
   // Where on the path its first and latest runs ended that were too short to get a link.
   std::optional<std::pair<Nanos, Nanos>> unlinked_ns;
@@ -125,6 +136,8 @@ class Tracer {
   Ring& ring() { return ring_; }
   // The latest runs that lost a millisecond or more, oldest first. They outlast the ring.
   [[nodiscard]] const std::deque<Outlier>& long_runs() const { return long_runs_; }
+  // With several workers: the kind's run that is overdue and has yet to end, as if it ended now.
+  [[nodiscard]] std::optional<Outlier> overdue_run(const Kind& kind, LocalTime now) const;
 
  private:
   // The op that last had a worker.
@@ -135,8 +148,6 @@ class Tracer {
     std::shared_ptr<const RingEntry> as_holder;  // See WaitStalls.
   };
 
-  // How much of `excess_ns` the kind's runs had not seen when the latest generation began.
-  Nanos news_ns(Kind& kind, Nanos excess_ns) const;
   // `holder` is null if the op needed no worker.
   const RingEntry& add_link(Kind& kind, const Origin& ready, Holder* holder, std::optional<Hog> hog,
                             LocalTime began, LocalTime ended, Nanos polled_ns = 0);

@@ -21,6 +21,8 @@ class WorkerLog {
   // The worker's op, which had been ready since `ready`, has ended. Returns the overdue op that
   // cost it most in the queue, if any did.
   std::optional<Hog> end(std::size_t worker, LocalTime ready, LocalTime ended);
+  // When the run of that kind was due which is overdue now, if one is.
+  [[nodiscard]] std::optional<LocalTime> overdue_since(KindId kind, LocalTime now) const;
 
  private:
   static constexpr std::size_t kKeptBegins = 1'024;

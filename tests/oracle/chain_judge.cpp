@@ -12,13 +12,16 @@ bool measured_as(Nanos true_ns, Nanos measured_ns, Nanos slack_ns = 0) {
   return std::abs(measured_ns - true_ns) <= true_ns / 2'000 + 2 + slack_ns;
 }
 
-// What the earlier records charged the cause's op on its node for keeping a worker, at most.
-Nanos charged_as_hog_ns(const Cause& cause, std::span<const Record> earlier) {
+// What the earlier records charged the cause's op on its node for keeping a worker, or on others
+// for being slow alike, at most.
+Nanos charged_before_ns(const Cause& cause, std::span<const Record> earlier) {
   Nanos sum_ns = 0;
   for (const Record& record : earlier) {
     for (const Link& link : record.chains.at(0).links) {
-      if (link.typical_ns == 0 && link.node == cause.node && link.op == cause.op)
-        sum_ns += link.duration_ns;
+      bool alike = cause.scope == CauseScope::all;
+      record.each_cause([&](const Cause& one) { alike = alike || one.scope == CauseScope::all; });
+      const bool charged = link.node == cause.node ? link.typical_ns == 0 : alike && link.unusual;
+      if (charged && link.op == cause.op) sum_ns += link.duration_ns;
     }
   }
   return sum_ns;
@@ -36,7 +39,7 @@ bool sums_up(const Cause& cause, const Chain& chain, std::span<const Record> ear
   const bool has_more = chain.fold && cause.runs > runs;
   if (!has_more && cause.runs != runs) return false;
   if (cause.duration_ns >= duration_ns) return has_more == (cause.duration_ns > duration_ns);
-  return duration_ns - cause.duration_ns <= charged_as_hog_ns(cause, earlier);
+  return duration_ns - cause.duration_ns <= charged_before_ns(cause, earlier);
 }
 
 bool same_run(const Link& a, const Link& b) { return a.node == b.node && a.op_id == b.op_id; }

@@ -1,0 +1,24 @@
+// An op that was delayed on a side branch catches up later, and its path can then become the
+// barrier's without costing it anything: it hands over a worker, or ends just after the others.
+// This takes such a delay out of a record's causes.
+#pragma once
+
+#include <array>
+
+#include "record/record.h"
+
+namespace lastin {
+
+class AbsorbedDelays {
+ public:
+  // For each saved record in turn.
+  void remove_from(Record& record);
+
+ private:
+  [[nodiscard]] bool is_ordinary(Nanos duration_ns) const;
+
+  std::array<float, 64> ordinary_ns_{};  // The latest generations, less their causes.
+  std::size_t seen_ = 0;
+};
+
+}  // namespace lastin
