@@ -23,6 +23,7 @@ std::uint64_t thread_serial() {
 }  // namespace
 
 bool OwnThread::Thread::works_with(const Thread& other) const {
+  if (beside[other.slot] || other.beside[slot]) return false;
   return (subjects.empty() && other.subjects.empty()) ||
          std::ranges::find_first_of(subjects, other.subjects) != subjects.end();
 }
@@ -34,10 +35,16 @@ OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
       known != threads_.end()) {
     threads_.splice(threads_.begin(), threads_, known);
   } else {
-    if (threads_.size() == kMaxThreads) {
-      threads_.erase(std::prev(threads_.end(), &threads_.back() == leader_ ? 2 : 1));
+    std::size_t slot = threads_.size();
+    if (slot == kMaxThreads) {
+      const auto oldest = std::prev(threads_.end(), &threads_.back() == leader_ ? 2 : 1);
+      slot = oldest->slot;
+      threads_.erase(oldest);
+      blocked_.reset(slot);
+      for (Thread& other : threads_) other.beside.reset(slot);
     }
-    threads_.push_front({.serial = serial, .since = {std::numeric_limits<Nanos>::min()}});
+    threads_.push_front(
+        {.serial = serial, .slot = slot, .since = {std::numeric_limits<Nanos>::min()}});
   }
   Thread& thread = threads_.front();
   const bool named = subject != kSendCall && subject != kWaitCall && subject != kReceiveCall;
@@ -53,6 +60,7 @@ OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
   }
   if (before != nullptr && thread.since < before->since) {
     thread.previous_subject = before->previous_subject;
+    thread.waits_since = before->waits_since;
     thread.origin = before->origin;
     thread.since = before->since;
   }
@@ -77,13 +85,21 @@ std::string_view OwnThread::name_of(std::uint64_t subject) const {
 // The label's source tells the places apart, since totals are held against those of the same label.
 Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
   const std::uint64_t from = thread.previous_subject;
-  // Whether these end a stretch is a matter of chance, which must not change the next place.
-  if (subject != kWaitCall && subject != kReceiveCall) thread.previous_subject = subject;
-  const std::uint64_t place = std::rotl(from, 1) ^ subject;
+  const std::uint64_t waits = thread.waits_since;
+  // Whether a receive ends a stretch is a matter of chance, which must not change the next place.
+  if (subject == kWaitCall) {
+    thread.waits_since = std::min(waits + 1, kMaxWaits);
+  } else if (subject != kReceiveCall) {
+    thread.previous_subject = subject;
+    thread.waits_since = 0;
+  }
+  const std::uint64_t place = std::rotl(from + waits, 1) ^ subject;
   if (const auto found = places_.find(place); found != places_.end()) return *found->second;
   if (places_.size() >= kMaxPlaces) return tracer_.kind(kOwnThreadOp);
-  const Label label(kOwnThreadOp,
-                    fmt::format("after {}, before {}", name_of(from), name_of(subject)));
+  constexpr std::array<std::string_view, kMaxWaits + 1> kWaits{"", " and a wait", " and two waits",
+                                                               " and more waits"};
+  const Label label(kOwnThreadOp, fmt::format("after {}{}, before {}", name_of(from), kWaits[waits],
+                                              name_of(subject)));
   Kind& kind = tracer_.kind(KindId{hash_name(kOwnThreadOp) ^ place}, label);
   places_.emplace(place, &kind);
   return kind;
@@ -102,7 +118,13 @@ bool OwnThread::only_waited(const Thread& thread, const Kind& kind, LocalTime no
 
 const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime now) {
   Thread& thread = caller(subject);
-  thread.waits = thread.waits || subject == kWaitCall;
+  // Those that it found waiting, and that it now waits with, are not taking turns with it.
+  if (subject == kWaitCall) {
+    thread.waits = true;
+    thread.in_this_wait = thread.blocked_at_call | blocked_;
+    thread.beside |= thread.in_this_wait;
+  }
+  thread.blocked_at_call = blocked_;
   Kind& kind = kind_of(thread, subject);
   Nanos polled_ns = 0;
   if (only_waited(thread, kind, now)) {
@@ -129,10 +151,24 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
   return origin;
 }
 
+void OwnThread::wait(bool blocks, LocalTime now) {
+  call(kWaitCall, false, now);
+  const std::size_t slot = threads_.front().slot;
+  for (Thread& other : threads_) {
+    if (!blocked_[other.slot]) continue;
+    other.in_this_wait.set(slot);
+    other.beside.set(slot);
+  }
+  blocked_.set(slot, blocks);
+}
+
 void OwnThread::resume(const Origin& event, LocalTime now) {
   leader_ =
       &caller(event.release.by == DelayedBy::barrier ? raw(event.release.barrier) : kWaitCall);
   leader_->waits = true;
+  blocked_.reset(leader_->slot);
+  leader_->blocked_at_call.reset();
+  if (event.release.by == DelayedBy::barrier) leader_->beside = leader_->in_this_wait;
   leader_->go_on(event, now);
 }
 

@@ -2,6 +2,7 @@
 // "(main)".
 #pragma once
 
+#include <bitset>
 #include <list>
 
 #include "cause/tracer.h"
@@ -15,8 +16,9 @@ inline constexpr std::uint64_t kWaitCall = hash_name("wait");
 inline constexpr std::uint64_t kReceiveCall = hash_name("receive");
 
 // Calls are about the thread that makes them. Threads that wait, and use the same ops or barriers,
-// take turns on one path, as in a pool. One that never waits is a helper, which goes on from such a
-// thread, or else from the latest that waited, and is on no other thread's path.
+// take turns on one path, as in a pool, unless they wait at the same time. One that never waits is
+// a helper, which goes on from such a thread, or else from the latest that waited, and is on no
+// other thread's path.
 class OwnThread {
  public:
   OwnThread(Tracer& tracer, LocalTime start)
@@ -25,6 +27,8 @@ class OwnThread {
   // The thread makes a call, whose origin this returns. A very short stretch only adds to the wait
   // of the next link, unless the call needs an op to start a chain at.
   const Origin& call(std::uint64_t subject, bool needs_op, LocalTime now);
+  // The thread calls wait(). If that blocks, resume() follows.
+  void wait(bool blocks, LocalTime now);
   // The thread goes on after waiting for `event`.
   void resume(const Origin& event, LocalTime now);
   // For each event of the node, in case a thread waits for it by means of its own.
@@ -39,12 +43,21 @@ class OwnThread {
   // Past this, a thread is forgotten, and is new at its next call.
   static constexpr std::size_t kMaxThreads = 256;
   static constexpr std::size_t kMaxSubjects = 16;
+  // Further waits in a row end at one place.
+  static constexpr std::uint64_t kMaxWaits = 3;
+
+  using Threads = std::bitset<kMaxThreads>;  // By slot.
 
   struct Thread {
     std::uint64_t serial = 0;  // Zero until a thread has called.
+    std::size_t slot = 0;
     bool waits = false;
+    Threads blocked_at_call;              // Those that were waiting at its latest call,
+    Threads in_this_wait;                 // those that have been during its latest wait,
+    Threads beside;                       // and during any, since the one for its latest trigger.
     std::vector<std::uint64_t> subjects;  // The first ops and barriers that it used.
     std::uint64_t previous_subject = 0;
+    std::uint64_t waits_since = 0;
     Origin origin;
     LocalTime since;  // When the current stretch began.
 
@@ -62,6 +75,7 @@ class OwnThread {
 
   Tracer& tracer_;
   std::unordered_map<std::uint64_t, Kind*> places_;
+  Threads blocked_;
   std::list<Thread> threads_;           // The latest caller first.
   Thread* leader_ = &threads_.front();  // The latest that waited, or else the first that called.
   Origin delayed_;  // The latest event with more excess behind it than the leader has,

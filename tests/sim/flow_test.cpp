@@ -141,6 +141,15 @@ TEST_P(Runaway, OpsThatArriveAreHeldBack) {
   EXPECT_EQ(runs_, 68);
 }
 
+TEST_P(Runaway, AnOpIsNotHeldBackForAnotherArrivalThatIsFarAhead) {
+  const Barrier alone = runtimes_[0].barrier("alone", {.members = {{0, 0}}});
+  start_all();
+  alone.arrive(70'000);
+  const Event done = spend(0, "work", {}, kMicro, [&] { alone.arrive(0); });
+  pass(kMilli);
+  EXPECT_TRUE(done.triggered());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Runaway, seeds(1));
 
 TEST_P(Flow, ThousandsOfArrivalsAGenerationAreAllSaved) {

@@ -192,11 +192,12 @@ Event Runtime::receive(std::uint32_t from, std::uint64_t tag) {
 
 void Runtime::wait(const Event& event) {
   refuse_in_body("wait");
-  if (has_happened(event.state_)) return;
   {
     const Held node(*executor_);
+    const bool blocks = !has_happened(event.state_);
+    node->scheduler().before_wait(blocks);
+    if (!blocks) return;
     node->start();
-    node->scheduler().before_wait();
   }
   executor_->wait(*event.state_);
   const Held node(*executor_);

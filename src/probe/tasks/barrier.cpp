@@ -13,7 +13,7 @@ struct BarrierState::Arrival final : Effect {
   Nanos call_ns = 0;  // From the program's call until the time that its origin has, at most.
 
   EventPtr perform() override { return barrier->perform(*this); }
-  EventPtr brake() override { return barrier->brake(); }
+  EventPtr brake() override { return barrier->brake(generation); }
 };
 
 void BarrierState::arrive(Generation generation, std::span<const double> values,
@@ -47,8 +47,9 @@ EventPtr BarrierState::perform(const Arrival& arrival) {
   return triggered(Generation{raw(arrival.generation) - kMaxAhead});
 }
 
-EventPtr BarrierState::brake() {
-  const Generation furthest = furthest_arrival().value_or(open());
+EventPtr BarrierState::brake(Generation generation) {
+  // An arrival near the open generation is what lets the barrier catch up with the others.
+  const Generation furthest = std::min(generation, furthest_arrival().value_or(open()));
   if (furthest < open() || furthest - open() < kFarAhead) return nullptr;
   return triggered(Generation{raw(furthest) - kFarAhead});
 }

@@ -30,7 +30,7 @@ class BarrierState final : public BarrierEndpoint {
   struct Arrival;
 
   EventPtr perform(const Arrival& arrival);
-  EventPtr brake();
+  EventPtr brake(Generation generation);
   void on_trigger(const Trigger& trigger) override;
 
   Scheduler& scheduler_;

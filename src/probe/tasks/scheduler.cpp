@@ -65,8 +65,8 @@ void Scheduler::await(const EventPtr& waiter, const EventPtr& event) {
   }
 }
 
-void Scheduler::before_wait() {
-  if (own_thread_) core_.attempt([&] { own_thread_->call(kWaitCall, false, core_.host().now()); });
+void Scheduler::before_wait(bool blocks) {
+  if (own_thread_) core_.attempt([&] { own_thread_->wait(blocks, core_.host().now()); });
 }
 
 void Scheduler::after_wait(const EventState& event) {

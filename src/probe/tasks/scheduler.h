@@ -39,7 +39,7 @@ class Scheduler {
   // `subject` is as in OwnThread.
   void issue(std::shared_ptr<Effect> effect, std::uint64_t subject, const EventPtr& after);
   // A thread of the program's own is about to wait for an event, or has just done so.
-  void before_wait();
+  void before_wait(bool blocks);
   void after_wait(const EventState& event);
 
   [[nodiscard]] bool has_ready() const { return !ready_.empty() && !free_.empty(); }
