@@ -21,7 +21,11 @@ with the least; after 4 s if the communicator has no barrier yet, since that mak
 A first design took an agent that had not reported to be at zero. That would name ranks that had freed the communicator long ago.
 
 It costs one store for each such call, and a small message when the counts change during a pause. It does not cover
-`MPI_Comm_create_group`, which has no communicator to count on, or a file or window whose communicator has been freed.
+a file or window whose communicator has been freed.
+
+`MPI_Comm_create_group` and its like have no communicator to count on. Ranks count them by group, and after a wait of 2 to 3 s the first agent asks
+the group's agents, and names the missing under `world` (`src/agent/group_waits.h`). In `MPI_Intercomm_create` a rank knows only its own side, so
+nobody is named if all of the other side stay away.
 
 ## Test
 

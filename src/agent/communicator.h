@@ -47,7 +47,7 @@ struct Communicator {
   std::optional<MissingArrivals> missing;
   std::optional<std::uint64_t> awaited;  // The generation whose missing members were last told.
   Laggards laggards;
-  bool told_laggards = false;
+  NodeSet told_laggards;
 
   // Among the generations of the whole, if that is known here.
   [[nodiscard]] std::optional<std::uint64_t> number_of(std::uint64_t generation) const {

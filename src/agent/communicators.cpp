@@ -200,7 +200,8 @@ Communicators::Communicators(Post& post, Ranks& ranks, const RunClock& clock, Op
       kinds_(kinds),
       placement_(placement),
       barriers_(barriers),
-      tie_ns_(tie_ns) {}
+      tie_ns_(tie_ns),
+      group_waits_(post, ranks, placement) {}
 
 // A little of each rank in turn, so that columns are reduced while they are still in the cache.
 void Communicators::read(Walker& walker) {
@@ -239,6 +240,7 @@ void Communicators::stir(Communicator& communicator) {
 
 void Communicators::on_message(Topic topic, NodeId from, ByteReader& in) {
   const auto id = in.fixed<std::uint64_t>();
+  if (topic == Topic::laggards && id == GroupWaits::kId) return group_waits_.on_message(in);
   if (topic == Topic::laggards) return all_[place_of(id)].laggards.on_report(from, in);
   if (topic == Topic::rows) {
     Communicator& communicator = all_[place_of(id)];
@@ -336,7 +338,7 @@ void Communicators::report_missing(Communicator& communicator, const NodeSet& si
   if (missing && *missing != reduction.group()->members) {
     barriers_.bind(whole_of(communicator)).waiting_for(*missing);
     whole_of(communicator).awaited = whole_of(communicator).reduction.open();
-    whole_of(communicator).told_laggards = false;
+    whole_of(communicator).told_laggards = {};
   }
 }
 
@@ -355,7 +357,7 @@ void Communicators::count_collectives() {
 }
 
 void Communicators::tell_laggards(Communicator& communicator, const NodeSet& behind) {
-  if (std::exchange(communicator.told_laggards, !behind.empty()) != !behind.empty())
+  if (std::exchange(communicator.told_laggards, behind) != behind)
     barriers_.bind(communicator).waiting_for(behind);
 }
 
@@ -365,15 +367,17 @@ void Communicators::report_laggards(Communicator& communicator) {
   constexpr std::uint32_t kPatience = 5;
   constexpr std::uint32_t kPatienceUnbound = 20;
   const std::uint64_t open = communicator.reduction.open();
-  const NodeSet behind =
+  NodeSet behind =
       communicator.laggards.review(communicator.id, *communicator.reduction.group(), post_,
                                    communicator.unmade > 0 || communicator.open_at_review != open,
                                    communicator.barrier != nullptr ? kPatience : kPatienceUnbound);
+  if (communicator.made_name == "world") behind.add(group_waits_.missing());
   if (communicator.awaited != open) tell_laggards(communicator, behind);
 }
 
 void Communicators::review(const NodeSet& silent_ranks) {
   count_collectives();
+  group_waits_.review();
   std::vector<Communicator*> live;
   for (auto& [place, communicator] : all_) {
     if (communicator.serial != 0 && !communicator.retired) live.push_back(&communicator);

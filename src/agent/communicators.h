@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agent/barriers.h"
+#include "agent/group_waits.h"
 
 namespace lastin::agent {
 
@@ -56,6 +57,7 @@ class Communicators {
   Placement& placement_;
   Barriers& barriers_;
   Nanos tie_ns_;
+  GroupWaits group_waits_;
   std::vector<Row> spare_rows_;  // Empty. Its memory serves a solver in every turn.
   // By the key of their first generation, and then by id. A child's rows may come before the
   // making.

@@ -220,6 +220,13 @@ constexpr bool is_tally_of(std::uint64_t tally, std::uint64_t communicator) {
   return (tally - communicator) % kTallyUnit == 0;
 }
 
+// How many calls that make a communicator of one group a rank has entered, and how many it has
+// left.
+struct Forming {
+  std::atomic<std::uint32_t> entered;
+  std::atomic<std::uint32_t> left;
+};
+
 struct Segment {
   static constexpr std::uint32_t kLanes = 32;
   static constexpr std::uint32_t kNoteBytes = 8U << 20;
@@ -239,6 +246,8 @@ struct Segment {
   std::array<char, kNoteBytes> notes;
   Watched watched;
   std::array<std::atomic<std::uint64_t>, 1U << 16> tallies;  // By a communicator's slot.
+  std::atomic<GroupIndex> highest_forming;
+  std::array<Forming, 1U << 16> formings;  // By group.
   Spill<Arrival> spill;
 };
 

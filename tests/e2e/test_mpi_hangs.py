@@ -7,8 +7,8 @@ from conftest import json_lines, wait_until
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
 
 
-@pytest.mark.parametrize("call, transport",
-                         [("reduce", "udp"), ("split", "auto"), ("file", "auto")])
+@pytest.mark.parametrize("call, transport", [
+    ("reduce", "udp"), ("split", "auto"), ("file", "auto"), ("group", "udp"), ("inter", "auto")])
 def test_status_names_who_has_not_entered(lastin, build, call, transport):  # noqa: F811
     job = lastin.start("mpi", "--transport", transport, "--fan-in", 2, "--",
                        *mpirun(OPENMPI, 4, build(OPENMPI, "hangs.c"), call))

@@ -15,10 +15,8 @@ std::uint64_t hash_of(std::span<const std::uint32_t> ranks) {
 }
 
 // Empty if any of the group is outside the world, as after MPI_Comm_spawn.
-Ranks world_ranks(int (*group_of)(MPI_Comm, MPI_Group*), MPI_Comm comm) {
-  MPI_Group group{};
+Ranks world_ranks(MPI_Group group) {
   MPI_Group world{};
-  group_of(comm, &group);
   PMPI_Comm_group(MPI_COMM_WORLD, &world);
   int size = 0;
   PMPI_Group_size(group, &size);
@@ -27,10 +25,17 @@ Ranks world_ranks(int (*group_of)(MPI_Comm, MPI_Group*), MPI_Comm comm) {
   std::iota(ranks.span().begin(), ranks.span().end(), 0);
   PMPI_Group_translate_ranks(group, static_cast<int>(translated.span().size()), ranks.data(), world,
                              reinterpret_cast<int*>(translated.data()));
-  PMPI_Group_free(&group);
   PMPI_Group_free(&world);
   if (std::ranges::count(translated.span(), MPI_UNDEFINED) > 0) return Ranks(0);
   return translated;
+}
+
+Ranks world_ranks(int (*group_of)(MPI_Comm, MPI_Group*), MPI_Comm comm) {
+  MPI_Group group{};
+  group_of(comm, &group);
+  Ranks ranks = world_ranks(group);
+  PMPI_Group_free(&group);
+  return ranks;
 }
 
 Communicator* copy_of(const Communicator& communicator) {
@@ -41,6 +46,22 @@ Communicator* copy_of(const Communicator& communicator) {
 }
 
 }  // namespace
+
+Ranks makers_among(MPI_Group own, std::optional<MPI_Group> other) {
+  // These are for the program's own call to refuse.
+  const auto is_null = [](MPI_Group group) { return group == MPI_GROUP_NULL || !group; };
+  int place = MPI_UNDEFINED;
+  if (!is_null(own) && !(other && is_null(*other))) PMPI_Group_rank(own, &place);
+  if (place == MPI_UNDEFINED) return Ranks(0);
+  const Ranks first = world_ranks(own);
+  const Ranks second = other ? world_ranks(*other) : Ranks(0);
+  if (first.span().empty() || (other && second.span().empty())) return Ranks(0);
+  Ranks all(first.span().size() + second.span().size());
+  if (!all.span().empty()) {
+    std::ranges::copy(second.span(), std::ranges::copy(first.span(), all.data()).out);
+  }
+  return all;
+}
 
 bool is_within_world(MPI_Comm inter) {
   return !world_ranks(PMPI_Comm_group, inter).span().empty() &&
@@ -144,6 +165,17 @@ void Communicators::created(Communicator* parent, MPI_Comm made, const Birth& bi
   }
   communicator.id = mixed(mixed(stem, creation.ordinal), all.span().front() + 1);
   announce(add(bits_of(made), communicator), birth, creation);
+}
+
+timeline::Forming* Communicators::begin_forming(std::span<std::uint32_t> ranks) {
+  std::ranges::sort(ranks);
+  if (ranks.empty() || std::ranges::adjacent_find(ranks) != ranks.end()) return nullptr;
+  const timeline::GroupIndex group = group_of(ranks);
+  if (group == 0) return nullptr;
+  timeline::Segment& segment = *process.segment;
+  ++segment.formings[group].entered;
+  segment.highest_forming = std::max(segment.highest_forming.load(), group);
+  return &segment.formings[group];
 }
 
 void Communicators::opened(const Communicator& parent, std::uint64_t handle) {

@@ -72,6 +72,9 @@ class Communicators {
 
   // `made` may be MPI_COMM_NULL. Without a parent, it was made from groups.
   void created(Communicator* parent, MPI_Comm made, const Birth& birth);
+  // Counts a call that makes one of these world ranks, for the caller to note its end there. Null
+  // if there are none. It sorts them.
+  timeline::Forming* begin_forming(std::span<std::uint32_t> ranks);
   // A window or a file, opened by the parent's latest collective.
   void opened(const Communicator& parent, std::uint64_t handle);
   // Stands for the persistent collective that the parent's latest collective has made, until it is
@@ -109,6 +112,9 @@ class Communicators {
   std::array<std::uint16_t, 1U << 16> next_free_slot_{};
 };
 
+// The world ranks of both groups. None unless this rank is in the first, and all lie in this world.
+// It needs no lock.
+Buffer<std::uint32_t> makers_among(MPI_Group own, std::optional<MPI_Group> other = {});
 // Whether both of an inter-communicator's groups lie in this world. It needs no lock.
 bool is_within_world(MPI_Comm inter);
 

@@ -2,7 +2,8 @@
 // order, unless threads make several at once. MPI then matches the calls by these arguments.
 //
 // Each has of(), which takes the arguments of a call that has made one, and gives the same on all
-// members. Call it on all of them, and not under lock_calls().
+// members. Call it on all of them, and not under lock_calls(). Its makers() takes them before the
+// call, and gives the world ranks that are known to have to enter it.
 #pragma once
 
 #include "probe/mpi/posts.h"
@@ -17,6 +18,9 @@ inline std::uint64_t id_of(MPI_Comm comm) {
 
 // MPI_Comm_create_group.
 struct TagInParent {
+  static auto makers(MPI_Comm /*parent*/, MPI_Group group, auto... /*rest*/) {
+    return makers_among(group);
+  }
   static int of(MPI_Comm parent, MPI_Group /*group*/, int tag, MPI_Comm* /*made*/) {
     if (!process.concurrent_anywhere || parent == MPI_COMM_WORLD) return tag;
     return static_cast<int>(timeline::mixed(id_of(parent), tag));
@@ -25,6 +29,13 @@ struct TagInParent {
 
 template <std::size_t Text>
 struct TextTag {
+  static auto makers(auto... args) {
+    if constexpr (Text == 1) {
+      return makers_among(arg<0>(args...));
+    } else {
+      return makers_among(arg<0>(args...), arg<2>(args...));
+    }
+  }
   static int of(auto... args) {
     if (!process.concurrent_anywhere) return 0;
     return static_cast<int>(timeline::hash_bytes(arg<Text>(args...)));
@@ -35,6 +46,13 @@ struct TextTag {
 // in this call, and the program does not have the communicator yet, so none of its calls can meet
 // this one.
 struct LeadersTag {
+  static auto makers(MPI_Comm local, auto... /*rest*/) {
+    const Lock lock = lock_calls();
+    const Communicator* const own = communicators.find(local);
+    Buffer<std::uint32_t> ranks(own != nullptr && !own->inter ? own->peers.size : 0);
+    for (std::uint32_t i = 0; i < ranks.span().size(); ++i) ranks.data()[i] = own->peers.at(i);
+    return ranks;
+  }
   static int of(MPI_Comm local, int leader, MPI_Comm bridge, int other_leader, int tag,
                 const MPI_Comm* made) {
     if (!process.concurrent_anywhere || !is_within_world(*made)) return 0;

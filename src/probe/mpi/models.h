@@ -215,7 +215,12 @@ struct CreateFromGroups {
     Plan plan{{Post{Action::collective, 0, timeline::kNoGeneration}}};
     thread.lane().enter(thread.op_ending_at(caller), plan.posts[0]);
     Communicators::Birth birth{How, thread.lane().op()};
+    timeline::Forming* const forming = [makers = Tag::makers(args...)] {
+      const Lock lock = lock_calls();
+      return communicators.begin_forming(makers.span());
+    }();
     const int result = real(args...);
+    if (forming != nullptr) result == MPI_SUCCESS ? ++forming->left : --forming->entered;
     MPI_Comm made = result == MPI_SUCCESS ? *last_arg(args...) : MPI_COMM_NULL;
     if (made != MPI_COMM_NULL) birth.tag = Tag::of(args...);
     note_created(thread, nullptr, made, birth);

@@ -18,6 +18,8 @@ int main(int argc, char** argv) {
   if (!strcmp(argv[1], "file")) {
     MPI_File_open(MPI_COMM_WORLD, "data", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
   }
+  MPI_Comm half = MPI_COMM_NULL;
+  if (!strcmp(argv[1], "inter")) MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &half);
   MPI_Bcast(&sum, 1, MPI_INT, 0, MPI_COMM_WORLD);
   /* A call that is refused puts no rank ahead. */
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -26,6 +28,13 @@ int main(int argc, char** argv) {
   if (rank == 2) await_file("go");
   if (file != MPI_FILE_NULL) {
     MPI_File_close(&file);
+  } else if (!strcmp(argv[1], "group")) {
+    MPI_Group all, some;
+    MPI_Comm_group(MPI_COMM_WORLD, &all);
+    MPI_Group_excl(all, 1, (int[]){0}, &some);
+    if (rank != 0) MPI_Comm_create_group(MPI_COMM_WORLD, some, 0, &made);
+  } else if (half != MPI_COMM_NULL) {
+    MPI_Intercomm_create(half, 0, MPI_COMM_WORLD, rank < 2 ? 2 : 0, 0, &made);
   } else if (!strcmp(argv[1], "split")) {
     MPI_Comm_split(MPI_COMM_WORLD, 0, rank, &made);
   } else {

@@ -28,6 +28,7 @@
 #pragma weak PMPI_Gatherv
 #pragma weak PMPI_Get_library_version
 #pragma weak PMPI_Group_free
+#pragma weak PMPI_Group_rank
 #pragma weak PMPI_Group_size
 #pragma weak PMPI_Group_translate_ranks
 #pragma weak PMPI_Iallreduce
@@ -44,6 +45,7 @@
 #pragma weak ompi_mpi_comm_self
 #pragma weak ompi_mpi_comm_world
 #pragma weak ompi_mpi_errors_return
+#pragma weak ompi_mpi_group_null
 #pragma weak ompi_mpi_info_null
 #pragma weak ompi_mpi_int
 #pragma weak ompi_mpi_op_max
