@@ -3,7 +3,8 @@
  *
  * A node is a process. Every call may be made from any thread, and only lastin_open, lastin_start
  * and lastin_close wait for another node. A call that fails returns a status, leaves a message for
- * lastin_error() and empties its outputs, so a runtime may carry on regardless. With a null node or
+ * lastin_error() and empties its outputs, so a runtime may carry on regardless. Only a record is
+ * not empty after LASTIN_FAILED: it gives its receiver that status too. With a null node or
  * barrier, or with profiling off, calls succeed and do nothing, and records are empty.
  *
  * Functions may be added. These signatures and struct layouts do not change. */

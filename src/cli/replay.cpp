@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/decimal.h"
 #include "cli/fail.h"
 #include "cli/options.h"
 #include "sim/simulate.h"
@@ -89,6 +90,7 @@ Action define_replay(CLI::App& command) {
   command
       .add_option("--threads", arguments->simulation.threads,
                   "The most threads that a simulation uses (default: one a core)")
+      ->transform(without_leading_zeros)
       ->check(CLI::Range(1, 1'024))
       ->needs(simulated);
   return [arguments] { return run(*arguments); };

@@ -92,13 +92,13 @@ void Mesh::acknowledge_now(NodeId node) {
   list(owed);
 }
 
-Envelope Mesh::heard_elsewhere(NodeId from, PeerTime sent) {
+Envelope Mesh::heard_elsewhere(NodeId from, PeerTime sent, std::optional<LocalTime> left_by) {
   if (from == self()) return {from, LocalTime{sent.ns}, &own_bracket_};
   Edge& edge = peer(from).edge;
   if (!edge.watched()) watch(from);
   // The present is surely no earlier than the arrival, whatever the application says of that.
   const LocalTime time = now();
-  edge.pairing().on_heard(sent, time);
+  edge.pairing().on_heard(sent, std::min(time, left_by.value_or(time)));
   const LocalTime left = std::min(edge.bracket().to_local(sent).estimate, time);
   return {from, left, &edge.bracket(), edge.config().far};
 }

@@ -63,8 +63,9 @@ class Mesh final : public Post {
   void hurry();
   void acknowledge_now(NodeId node);
   // The envelope of a message that the application carried itself. It is taken to have come at
-  // once. The edge is watched from then on, so that its bracket has both sides.
-  Envelope heard_elsewhere(NodeId from, PeerTime sent);
+  // once. The edge is watched from then on, so that its bracket has both sides. It may be
+  // known by other means to have left by a certain time.
+  Envelope heard_elsewhere(NodeId from, PeerTime sent, std::optional<LocalTime> left_by = {});
   // The profiler's messages, and those that this node sends itself, are deferred: they wait until
   // this delivers them, so that the application need not. False if there was none.
   bool deliver_deferred();

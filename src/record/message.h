@@ -24,6 +24,7 @@ enum class MessageType : std::uint8_t {
   subscribe,
   arrive,
   trigger,
+  standstill,
   // Records in the making. The profiler lane, from here on.
   routed,
   tie_overflow,
@@ -41,6 +42,7 @@ enum class MessageType : std::uint8_t {
   samples,
   figures,
   generation_start,
+  root_clock,
   waiting,
   silent,
 };

@@ -63,6 +63,7 @@ static struct sockaddr_un address_of(uint32_t to, enum lane lane) {
 
 static void post(uint32_t to, enum lane lane, const lastin_record* record) {
   const struct sockaddr_un address = address_of(to, lane);
+  if (record->size == 0 && given("dispute")) puts("a record is empty");
   sendto(ports[lane], record, sizeof *record, 0, (const struct sockaddr*)&address, sizeof address);
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <latch>
 #include <thread>
 
 #include "support/fake_post.h"
@@ -9,27 +10,67 @@
 namespace lastin {
 namespace {
 
-TEST(OwnThreads, ThatTakeTurnsAtOneBarrierDoNotCountTheirIdleTime) {
-  Sorting sorting;
-  FakePost post({}, sorting);
-  const Tree world = tree_of(1, 1);
-  Typicals typicals(world, post);
-  Names names(post);
-  const GenerationStarts starts;
-  Tracer tracer(64, typicals, names, starts, {});
-  const std::uint64_t step = raw(barrier_id("step"));
-  names.define(step, Label("step"));
-  OwnThread own(tracer, {});
+class OwnThreads : public testing::Test {
+ protected:
+  OwnThreads() { names_.define(raw(step_), Label("step")); }
+
+  const RingEntry& call(std::uint64_t subject, Nanos at_ms) {
+    return *tracer_.ring().find(own_.call(subject, true, {at_ms * kMilli}).release.from.op);
+  }
+  void resume_at_trigger(Nanos at_ms) {
+    own_.resume({{.by = DelayedBy::barrier, .barrier = step_}, {at_ms * kMilli}}, {at_ms * kMilli});
+  }
+
+  Sorting sorting_;
+  FakePost post_{{}, sorting_};
+  Tree world_ = tree_of(1, 1);
+  Typicals typicals_{world_, post_};
+  Names names_{post_};
+  GenerationStarts starts_;
+  Tracer tracer_{64, typicals_, names_, starts_, {}};
+  BarrierId step_ = barrier_id("step");
+  OwnThread own_{tracer_, {}};
+};
+
+TEST_F(OwnThreads, ThatTakeTurnsAtOneBarrierDoNotCountTheirIdleTime) {
   const auto take_turn = [&](Nanos turn) {
-    const LocalTime now{turn * kMilli};
-    const OpId arrival = own.call(step, true, now).release.from.op;
-    EXPECT_EQ(tracer.ring().find(arrival)->duration_ns, kMilli);
-    own.call(kWaitCall, false, now);
-    own.resume({.at = now}, now);
+    EXPECT_EQ(call(raw(step_), turn).duration_ns, kMilli);
+    own_.wait(true, {turn * kMilli});
+    resume_at_trigger(turn);
   };
   take_turn(1);
   std::thread(take_turn, 2).join();
   take_turn(3);
+}
+
+// The other is a member of a team, or a logger.
+TEST_F(OwnThreads, ThatWaitForOneTriggerKeepTheirOwnStretches) {
+  call(raw(step_), 10);
+  own_.wait(true, {10 * kMilli});
+  std::latch waits(1);
+  std::latch resumed(1);
+  std::jthread other([&] {
+    own_.wait(true, {10 * kMilli});
+    resume_at_trigger(11);
+    waits.count_down();
+    resumed.wait();
+    own_.wait(true, {30 * kMilli});
+  });
+  waits.wait();
+  resume_at_trigger(11);
+  resumed.count_down();
+  other.join();
+  EXPECT_EQ(call(raw(step_), 41).duration_ns, 30 * kMilli);
+}
+
+TEST_F(OwnThreads, CompareWorkAfterAWaitOnlyWithWorkAfterAWait) {
+  call(kSendCall, 1);
+  const Kind* at_once = call(kSendCall, 2).kind;
+  own_.wait(false, {3 * kMilli});
+  const RingEntry& work = call(kSendCall, 23);
+  EXPECT_EQ(work.duration_ns, 20 * kMilli);
+  EXPECT_NE(work.kind, at_once);
+  EXPECT_EQ(work.kind->label, Label("(main)", "after send and a wait, before send"));
 }
 
 }  // namespace

@@ -19,6 +19,14 @@ def test_a_delay_is_found_at_the_first_message_between_two_nodes(lastin, star, d
     assert cause_of(record) == cause and record["cause"]["excess_ns"] > 200e6
 
 
+@pytest.mark.parametrize("delay, cause", [("slow-op", ("op", 2)), ("slow-message", ("message", 1))])
+def test_a_delay_is_found_at_the_first_message_between_two_hosts(lastin, star, delay, cause):
+    hosts = start_hosts(lastin, 3, "-n", 3, "--", star, delay)
+    assert [host.wait(60) for host in hosts] == [0] * 3
+    record = odd_step(lastin)
+    assert cause_of(record) == cause and record["cause"]["excess_ns"] > 200e6
+
+
 def test_a_node_that_sends_long_after_its_op_is_blamed_and_not_the_link(lastin, star):
     hosts = start_hosts(lastin, 3, "-n", 3, "--", star, "late-send", "acquainted")
     assert [host.wait(60) for host in hosts] == [0] * 3
@@ -35,6 +43,8 @@ def test_right_calls_are_not_invalid_after_profiling_has_failed_elsewhere(lastin
     output = lastin.run("run", "-n", 3, "--", star, "dispute").stdout
     assert "other options" in output
     assert "invalid" not in output
+    # That would be invalid if it overtook the news.
+    assert "a record is empty" not in output
 
 
 def test_a_program_that_outlives_its_profiling_reads_incomplete(lastin, star):

@@ -80,7 +80,10 @@ INSTANTIATE_TEST_SUITE_P(Datagrams, Fuzz, testing::Values(std::nullopt));
 std::vector<std::optional<MessageType>> every_type() {
   std::vector<std::optional<MessageType>> types;
   for (std::uint8_t type = 0; type <= raw(MessageType::silent); ++type) {
-    if (MessageType{type} != MessageType::adapter) types.emplace_back(MessageType{type});
+    // The C API's, and that of a run which holds an op back, do not come up in the small run.
+    constexpr std::array kUnused{MessageType::adapter, MessageType::root_clock,
+                                 MessageType::standstill};
+    if (std::ranges::count(kUnused, MessageType{type}) == 0) types.emplace_back(MessageType{type});
   }
   return types;
 }

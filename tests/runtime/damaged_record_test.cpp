@@ -36,5 +36,11 @@ TEST(CarriedRecord, EveryFlippedBitAndEveryCutIsDamage) {
   }
 }
 
+TEST(CarriedRecord, OfAFailedCallTellsOfTheFailureBeforeTheNewsDoes) {
+  Unconnected host;
+  ForeignNode node({.layout = std::make_shared<Layout>(RunInfo{.nodes = 1}, 0)}, host);
+  EXPECT_THROW(node.receive(kFailedRecord, {}), FailedElsewhere);
+}
+
 }  // namespace
 }  // namespace lastin

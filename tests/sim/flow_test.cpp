@@ -132,6 +132,23 @@ TEST_P(Runaway, AnOpThatTellsTheReceiverToAskIsNotHeldBack) {
   EXPECT_TRUE(sent.triggered());
 }
 
+TEST_P(Runaway, OpsGoOnWhenTheReceiverAsksOnlyAfterTheLastOfThem) {
+  constexpr int kLetters = 12;
+  start_all();
+  const std::vector<std::byte> block(8 << 20);
+  run_ahead(kLetters, [&] { runtimes_[0].send(1, runs_ + 1 == kLetters ? 1 : 0, block); });
+  spend(1, "take", runtimes_[1].receive(0, 1), 0, [&] {
+    for (int letter = 1; letter < kLetters; ++letter) runtimes_[1].receive(0, 0);
+  });
+  // While any node works, the receiver may only be late.
+  spend(kNodes - 1, "other", {}, 3 * kSecond);
+  for (Runtime& runtime : runtimes_) runtime.finish();
+  pass(3 * kSecond);
+  EXPECT_LT(runs_, kLetters);
+  run_to_the_end();
+  EXPECT_EQ(runs_, kLetters);
+}
+
 TEST_P(Runaway, OpsThatArriveAreHeldBack) {
   const Barrier pair = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
   runtimes_[1].barrier("pair", {.members = {{0, 1}}});

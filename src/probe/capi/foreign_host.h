@@ -24,11 +24,15 @@ class ForeignHost {
   void with_node(const Action& action) {
     const std::lock_guard held(mutex_);
     throw_if_failed();
+    if (failed_elsewhere_) throw FailedElsewhere();
     try {
       action(node_);
     } catch (const Malformed& error) {
       // Part of it may have been taken in, so that no later answer could be trusted.
       node_.fail(config().self, std::string("was handed a damaged record: ") + error.what());
+    } catch (const FailedElsewhere&) {
+      failed_elsewhere_ = true;
+      if (!halt_if_told()) throw;
     } catch (const std::bad_alloc& error) {
       give_up(error);
     } catch (const std::logic_error&) {
@@ -46,7 +50,7 @@ class ForeignHost {
   void throw_if_failed() const;
   // The node may be half changed, so that no later generation could be accounted for.
   void give_up(const std::exception& error);
-  // A node that hears of a failure works on for a while. Its peers' records are empty by then, so
+  // A node that hears of a failure works on for a while. Its peers have stopped by then, so
   // what looks like misuse is that failure. False if none was heard of.
   bool halt_if_told();
   void serve();
@@ -55,9 +59,10 @@ class ForeignHost {
   ForeignNode node_;
   Poller poller_;
 
-  std::mutex mutex_;  // Guards the host, the node and the two below.
+  std::mutex mutex_;  // Guards the host, the node and the three below.
   std::condition_variable changed_;
   std::optional<std::string> broken_;  // Why the thread gave up.
+  bool failed_elsewhere_ = false;      // A record has said so.
   std::thread thread_;
 };
 

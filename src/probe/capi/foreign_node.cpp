@@ -19,7 +19,18 @@ std::size_t checked_worker(std::uint32_t worker) {
 
 ForeignNode::ForeignNode(NodeConfig config, Host& host)
     : Core(std::move(config), host, kPauseBeatNs),
-      piggyback_(mesh(), this->config().layout->nodes(), pauses(), this->config().clock) {}
+      root_clock_(this->config().layout->world(), mesh()),
+      piggyback_(mesh(), this->config().layout->nodes(), pauses(), this->config().clock,
+                 root_clock_) {}
+
+void ForeignNode::on_started() {
+  guard([&] { root_clock_.on_started(); });
+}
+
+void ForeignNode::on_tick(LocalTime now) {
+  barriers_.on_tick();
+  guard([&] { root_clock_.on_tick(now); });
+}
 
 LocalTime ForeignNode::checked_time(Nanos time_ns, std::string_view name) {
   const LocalTime time{time_ns};
@@ -75,6 +86,7 @@ Origin ForeignNode::receive(std::string_view record, std::optional<LocalTime> re
 }
 
 void ForeignNode::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
+  if (type == MessageType::root_clock) return root_clock_.on_message(envelope, in);
   if (type != MessageType::join && type != MessageType::tie_overflow &&
       type != MessageType::waiting) {
     throw Malformed("it runs on lastin's own runtime, and this node on the C API");

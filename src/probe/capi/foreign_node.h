@@ -28,12 +28,13 @@ class ForeignNode final : public Core {
 
  private:
   void receive(MessageType type, const Envelope& envelope, ByteReader& in) override;
-  void on_started() override {}
-  void on_tick(LocalTime /*now*/) override { barriers_.on_tick(); }
+  void on_started() override;
+  void on_tick(LocalTime now) override;
   void settle() override {}
   [[nodiscard]] bool only_profiles() const override { return true; }
   [[nodiscard]] bool busy() const override { return false; }
 
+  RootClock root_clock_;
   Piggyback piggyback_;
   BarrierTable<ForeignBarrier, Piggyback> barriers_{*this, piggyback_};
   Kind* sending_ = nullptr;

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <pthread.h>
 
+#include <algorithm>
+
 #include "probe/capi/event.h"
 #include "probe/capi/foreign_host.h"
 #include "probe/tasks/naming.h"
@@ -70,11 +72,14 @@ T* required(T* pointer, std::string_view name) {
 }
 
 template <class T>
-void empty(T* output) {
+void empty(T* output, lastin_status /*status*/ = LASTIN_OK) {
   if (output != nullptr) *output = {};
 }
-void empty(lastin_record* record) {
-  if (record != nullptr) record->size = 0;
+void empty(lastin_record* record, lastin_status status) {
+  if (record == nullptr) return;
+  const std::string_view bytes = status == LASTIN_FAILED ? kFailedRecord : "";
+  record->size = static_cast<std::uint32_t>(bytes.size());
+  std::ranges::copy(bytes, record->bytes);
 }
 
 // Runs `action` on the node if the node profiles. Unless it succeeds, the outputs are emptied.
@@ -82,7 +87,7 @@ template <class Action, class... Outputs>
 lastin_status defining(lastin_node* node, const Action& action, Outputs*... outputs) {
   const bool on = node != nullptr && node->host.config().profile;
   const lastin_status status = on ? guarded([&] { node->host.with_node(action); }) : LASTIN_OK;
-  if (!on || status != LASTIN_OK) (empty(outputs), ...);
+  if (!on || status != LASTIN_OK) (empty(outputs, status), ...);
   return status;
 }
 

@@ -1,5 +1,6 @@
 // A record is a checksum and the length of the rest, which is the wire version, the sender, the
-// time on its clock, and then the message. In mail, the id of that clock follows the type.
+// time on its clock, and then the message. In mail, the id of that clock follows the type, and
+// then the latest that this time can be on the root's clock, or zero.
 #include "probe/capi/piggyback.h"
 
 #include <fmt/format.h>
@@ -48,11 +49,13 @@ void Piggyback::send(NodeId to, std::string_view message) {
   record_.clear();
   record_.u8(kWireVersion);
   record_.id(self());
-  encode(now(), record_);
+  const LocalTime time = now();
+  encode(time, record_);
   // Mail may be the first that two nodes exchange, and so comes before their edge knows the clocks.
   if (static_cast<MessageType>(message.front()) == MessageType::mail) {
     record_.bytes(message.substr(0, 1));
     record_.fixed(clock_);
+    record_.zigzag(root_clock_.latest_root_ns(time).value_or(0));
     message.remove_prefix(1);
   }
   record_.bytes(message);
@@ -76,16 +79,19 @@ Piggyback::Parcel Piggyback::open(std::string_view record, MessageType type,
     throw std::invalid_argument(
         fmt::format("these {} bytes are not a record from {}", record.size(), maker_of(type)));
   };
-  // A call that failed leaves an empty one.
+  if (record == kFailedRecord) throw FailedElsewhere();
+  // A wrong call leaves an empty one.
   if (record.empty() || record.size() > LASTIN_MAX_RECORD_BYTES) refuse();
   ByteReader in(unseal(record));
   if (in.u8() != kWireVersion) throw Malformed("it is of another version");
   const NodeId from = in.id(NodeId{nodes_ - 1});
   const PeerTime sent = decode_peer_time(in);
   if (in.id<MessageType>() != type) refuse();
-  Envelope envelope = mesh_.heard_elsewhere(from, sent);
-  if (type == MessageType::mail && in.fixed<ClockId>() == clock_ && clock_ != ClockId::own &&
-      !envelope.far) {
+  const ClockId clock = type == MessageType::mail ? in.fixed<ClockId>() : ClockId::own;
+  const Nanos root_ns = type == MessageType::mail ? in.span_ns() : 0;
+  Envelope envelope = mesh_.heard_elsewhere(
+      from, sent, root_ns != 0 ? root_clock_.latest_local(root_ns) : std::nullopt);
+  if (clock == clock_ && clock != ClockId::own && !envelope.far) {
     envelope.bracket = &one_clock_;
     envelope.received = LocalTime{sent.ns};
   }

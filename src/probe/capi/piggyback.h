@@ -3,12 +3,23 @@
 #pragma once
 
 #include <optional>
+#include <stdexcept>
 
 #include "clock/pause_detector.h"
 #include "lastin/lastin.h"
 #include "net/mesh.h"
+#include "probe/capi/root_clock.h"
 
 namespace lastin {
+
+// What a call gives for a record once profiling is over. It may overtake the news of that, and an
+// empty one would be taken for the mistake of a caller.
+inline constexpr std::string_view kFailedRecord = "failed";
+
+// Thrown for that record.
+struct FailedElsewhere : std::runtime_error {
+  FailedElsewhere() : std::runtime_error("profiling has ended on the node that made this record") {}
+};
 
 class Piggyback final : public Post {
  public:
@@ -17,8 +28,9 @@ class Piggyback final : public Post {
     ByteReader body;  // From after the message's type.
   };
 
-  Piggyback(Mesh& mesh, std::uint32_t nodes, const PauseDetector& pauses, ClockId clock)
-      : mesh_(mesh), nodes_(nodes), pauses_(pauses), clock_(clock) {}
+  Piggyback(Mesh& mesh, std::uint32_t nodes, const PauseDetector& pauses, ClockId clock,
+            const RootClock& root_clock)
+      : mesh_(mesh), nodes_(nodes), pauses_(pauses), clock_(clock), root_clock_(root_clock) {}
 
   [[nodiscard]] NodeId self() const override { return mesh_.self(); }
   [[nodiscard]] LocalTime now() override { return mesh_.now(); }
@@ -37,6 +49,7 @@ class Piggyback final : public Post {
   std::uint32_t nodes_;
   const PauseDetector& pauses_;
   ClockId clock_;
+  const RootClock& root_clock_;
   Bracket one_clock_ = Bracket::of_one_clock();
   ByteWriter record_;
 };

@@ -207,7 +207,11 @@ void Runtime::wait(const Event& event) {
 
 std::size_t Runtime::finish() {
   refuse_in_body("finish");
-  Held(*executor_)->finish();
+  {
+    const Held node(*executor_);
+    node->scheduler().expect_unseen_waits();
+    node->finish();
+  }
   executor_->join();
   const Held node(*executor_);
   throw_if_failed(node);

@@ -50,8 +50,9 @@ EventPtr BarrierState::perform(const Arrival& arrival) {
 EventPtr BarrierState::brake(Generation generation) {
   // An arrival near the open generation is what lets the barrier catch up with the others.
   const Generation furthest = std::min(generation, furthest_arrival().value_or(open()));
-  if (furthest < open() || furthest - open() < kFarAhead) return nullptr;
-  return triggered(Generation{raw(furthest) - kFarAhead});
+  const std::uint64_t far_ahead = scheduler_.allowed(kFarAhead);
+  if (furthest < open() || furthest - open() < far_ahead) return nullptr;
+  return triggered(Generation{raw(furthest) - far_ahead});
 }
 
 EventPtr BarrierState::triggered(Generation generation) {

@@ -83,7 +83,7 @@ EventPtr Mail::post(const Letter& letter) {
 
 EventPtr Mail::brake(Letter& letter) {
   Account& account = accounts_[letter.to];
-  if (account.unclaimed_bytes <= kFarUnclaimedBytes) return nullptr;
+  if (account.unclaimed_bytes <= scheduler_.allowed(kFarUnclaimedBytes)) return nullptr;
   std::erase_if(account.braked, [](const EventPtr& room) { return room->awaited == 0; });
   return account.braked.emplace_back(letter.room = scheduler_.make_event());
 }

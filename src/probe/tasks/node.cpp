@@ -10,11 +10,18 @@ void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
     mail_.on_mail(envelope, in);
   } else if (type == MessageType::credit) {
     mail_.on_credit(envelope, in);
+  } else if (type == MessageType::standstill) {
+    if (standstill_.on_message(in)) scheduler_.release_brakes();
   } else {
     barriers_.on_message(type, envelope, in);
   }
   // Now, so that ops become ready in the order of the messages that release them.
   settle();
+}
+
+void Node::on_tick(LocalTime /*now*/) {
+  barriers_.on_tick();
+  standstill_.on_tick(scheduler_.has_rested(), scheduler_.holds_back());
 }
 
 void Node::settle() {

@@ -6,6 +6,7 @@
 #include "probe/tasks/barrier_table.h"
 #include "probe/tasks/mail.h"
 #include "probe/tasks/naming.h"
+#include "probe/tasks/standstill.h"
 
 namespace lastin {
 
@@ -33,15 +34,16 @@ class Node final : public Core {
  private:
   void receive(MessageType type, const Envelope& envelope, ByteReader& in) override;
   void on_started() override { scheduler_.on_started(); }
-  void on_tick(LocalTime /*now*/) override { barriers_.on_tick(); }
+  void on_tick(LocalTime /*now*/) override;
   void settle() override;
-  [[nodiscard]] bool busy() const override { return scheduler_.busy(); }
+  [[nodiscard]] bool busy() const override { return scheduler_.busy() || scheduler_.holds_back(); }
   [[nodiscard]] std::size_t unfinished_ops() const override { return scheduler_.unfinished_ops(); }
 
   OpNames op_names_;
   Scheduler scheduler_;
   Mail mail_;
   BarrierTable<BarrierState, Scheduler> barriers_{*this, scheduler_};
+  Standstill standstill_{config().layout->world(), mesh()};
 };
 
 }  // namespace lastin

@@ -14,6 +14,9 @@ namespace {
 
 thread_local Task* running = nullptr;  // NOLINT(*-non-const-global-variables)
 
+// No machine has the memory for more, and no limit overflows.
+constexpr unsigned kMostDoublings = 24;
+
 }  // namespace
 
 EventState::~EventState() {
@@ -66,10 +69,13 @@ void Scheduler::await(const EventPtr& waiter, const EventPtr& event) {
 }
 
 void Scheduler::before_wait(bool blocks) {
+  if (blocks) ++blocked_threads_;
   if (own_thread_) core_.attempt([&] { own_thread_->wait(blocks, core_.host().now()); });
 }
 
 void Scheduler::after_wait(const EventState& event) {
+  --blocked_threads_;
+  moved_ = true;
   if (own_thread_) core_.attempt([&] { own_thread_->resume(event.origin, core_.host().now()); });
 }
 
@@ -123,7 +129,9 @@ EventPtr Scheduler::perform(Effect& effect) {
 void Scheduler::trigger(EventState& event) {
   event.triggered.store(true, std::memory_order_release);
   if (own_thread_) own_thread_->notice(event.origin, event.polled.load(std::memory_order_relaxed));
-  for (const EventPtr& waiter : event.waiters) release(waiter, event.origin);
+  for (const EventPtr& waiter : event.waiters) {
+    if (waiter->awaited > 0) release(waiter, event.origin);  // A brake may have been released.
+  }
   event.waiters.clear();
 }
 
@@ -186,6 +194,32 @@ const Origin& Scheduler::end_on(std::size_t worker, DelayedBy by) {
   return end;
 }
 
+bool Scheduler::has_rested() {
+  return !std::exchange(moved_, false) && !busy() && (blocked_threads_ > 0 || unseen_waits_);
+}
+
+// An event of its own, since `until` may mean more than that there is room.
+EventPtr Scheduler::make_brake(const EventPtr& until) {
+  if (brakes_.size() == brakes_.capacity()) {
+    std::erase_if(brakes_, [](const EventPtr& brake) { return brake->awaited == 0; });
+  }
+  const EventPtr& brake = brakes_.emplace_back(make_event());
+  until->waiters.push_back(brake);
+  return brake;
+}
+
+bool Scheduler::holds_back() const {
+  return std::ranges::any_of(brakes_, [](const EventPtr& brake) { return brake->awaited > 0; });
+}
+
+void Scheduler::release_brakes() {
+  if (!holds_back()) return;
+  doublings_ = std::min(doublings_ + 1, kMostDoublings);
+  for (const EventPtr& brake : std::exchange(brakes_, {})) {
+    if (brake->awaited > 0) release(brake, {.at = *core_.started()});
+  }
+}
+
 // Only ops of the braked one's name wait. Another may be what makes the receiver ask.
 void Scheduler::hold_back_successors(Task& task) {
   const EventPtr brake = std::move(task.brake);
@@ -216,9 +250,9 @@ void Scheduler::announce_end(Task& task, LocalTime ended) {
   for (EventPtr& issued : task.issued) {
     if (issued->role != EventState::Role::effect) continue;
     const bool waits = issued->awaited > 1;
-    if (EventPtr until = static_cast<Effect&>(*issued).brake()) {
-      await(workers_[task.worker], until);
-      task.brake = std::move(until);
+    if (const EventPtr until = static_cast<Effect&>(*issued).brake()) {
+      task.brake = make_brake(until);
+      await(workers_[task.worker], task.brake);
       task.braked_name = task.name;
       task.braked_effect_waits = waits;
     }
@@ -234,6 +268,7 @@ void Scheduler::retire(Task& task) {
   const EventPtr done = std::move(workers_[task.worker]);
   free_.push_back(task.worker);
   --unfinished_ops_;
+  moved_ = true;
   if (!task.error.empty()) return;
   for (const EventPtr& issued : task.issued) {
     if (issued) release(issued, end_on(task.worker, DelayedBy::spawn));

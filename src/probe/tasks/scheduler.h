@@ -41,6 +41,16 @@ class Scheduler {
   // A thread of the program's own is about to wait for an event, or has just done so.
   void before_wait(bool blocks);
   void after_wait(const EventState& event);
+  // The program polls or has called finish(), so it may be waiting at any time from now on.
+  void expect_unseen_waits() { unseen_waits_ = true; }
+  // Whether the program has done nothing but wait since this was last asked.
+  bool has_rested();
+
+  // Whether an op waits for a brake (see Effect).
+  [[nodiscard]] bool holds_back() const;
+  // For a run that would otherwise hang. Its ops may then go twice as far ahead.
+  void release_brakes();
+  [[nodiscard]] std::uint64_t allowed(std::uint64_t limit) const { return limit << doublings_; }
 
   [[nodiscard]] bool has_ready() const { return !ready_.empty() && !free_.empty(); }
   [[nodiscard]] bool busy() const { return !ready_.empty() || free_.size() < workers_.size(); }
@@ -75,6 +85,7 @@ class Scheduler {
   const Origin& end_on(std::size_t worker, DelayedBy by);
   void trigger(EventState& event);
   EventPtr perform(Effect& effect);
+  EventPtr make_brake(const EventPtr& until);
   void hold_back_successors(Task& task);
 
   Core& core_;
@@ -82,6 +93,11 @@ class Scheduler {
   Tracer* tracer_;  // Null with profiling off.
   std::uint64_t events_ = 0;
   std::size_t unfinished_ops_ = 0;
+  std::size_t blocked_threads_ = 0;
+  bool unseen_waits_ = false;
+  bool moved_ = false;  // An op or a thread has gone on.
+  std::vector<EventPtr> brakes_;
+  unsigned doublings_ = 0;
   EventPtr start_;
   std::vector<EventPtr> due_;
   std::vector<std::shared_ptr<Task>> released_;
