@@ -1,6 +1,6 @@
 # `delete` removes a run that is suspended
 
-Fixed. Found by a model testing 1593be0.
+Fixed, but for a job on a file system without locks. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -18,9 +18,15 @@ effect, and so has a job's status file that looks 4 s old by the reader's clock.
 ## Fix
 
 A collector reports each run that still has a connection open, and `delete` refuses such a run. The kernel of a
-stopped process answers TCP's probes, and a dead host is given up after 10 s. A job that is suspended together with
-its own collectors still looks killed, and so does a run that is cut off for longer.
+stopped process answers TCP's probes, and a dead host is given up after 10 s. A run that is cut off for longer looks killed.
+
+A job's own collectors each hold a lock on their status file, and `delete` and `verify --repair` refuse while one is held.
+They also watch that file for a change, in case its host's clock is behind.
+
+**Still open.** With no locks, or only local ones and the reader elsewhere, a suspended job leaves just the files that a killed one does,
+and a killed one must stay deletable. Why its ports are not probed is in [wholly-killed-run-stays-open](wholly-killed-run-stays-open.md).
 
 ## Test
 
-`test_delete_refuses_a_run_that_is_suspended` in tests/e2e/test_operating.py.
+`test_delete_refuses_a_run_that_is_suspended` in tests/e2e/test_operating.py, and
+`test_a_follower_ends_with_a_job_that_was_killed_whole` in tests/e2e/test_killed_jobs.py. The open part is in tests/e2e/known/test_store.py.

@@ -1,14 +1,22 @@
-# wholly-killed-run-stays-open
+# A run stays `open` if its launcher dies together with its nodes
 
-A run stays `open`, and `--follow` never ends, if its launcher dies together with its nodes.
+Fixed where there is proof of the death, and otherwise open. Found by a model testing 1593be0.
 
-Open. Found by a model testing 1593be0.
+**How it showed.** `--follow` never ended.
 
-## Cause
+**Cause.** Only a closing entry or a launcher's note ended a run. Silence cannot, since a job that is suspended or cut off is silent too.
 
-Only a closing entry or a launcher's note ends a run. Silence cannot, since a job that is suspended or cut off is silent too, and may go on.
-`status` does say that the root is silent. No fix was tried.
+**Fix.** The store gives the note `kAbandoned` on proof, and a launcher's note replaces it.
 
-## Test
+- A standing collector takes an orderly close for the kernel's word, since a live process now resets what it gives up. A proxy closes in
+  good order too, so the first heartbeat names its own address, which must be the peer's. The launcher connects again after a collector's restart.
+- A one-machine store is over while no launcher holds it. The next launcher stores those notes, since readers cannot tell while it runs.
+- A job's collector holds a lock on its status file. A free lock counts only on that machine and mount, or after that host's restart.
 
-`test_a_follower_ends_with_a_job_that_was_killed_whole` in `tests/e2e/known/test_killed_jobs.py`.
+**Still open.** A host without power looks exactly like one that is cut off, which may go on; to end its run would lose its records. A free lock
+proves nothing on another machine, since NFS and Lustre may be mounted with local locks, and drop the locks of a host that is cut off.
+Probing the collectors' ports was rejected: readers need no network to the job, and a port may be another program's by then.
+
+**Test.** `tests/e2e/test_killed_jobs.py`. The open part is in `tests/e2e/known/test_store.py`.
+
+**Cost.** Readers read up to six small files for each job that has no note. `status` still lists such a run's root as silent.

@@ -102,6 +102,12 @@ void await_catching_up(Channel& channel) {
   }
 }
 
+// Asking makes running collectors look for their spare rows.
+void await_names(Channel& channel) {
+  for (int left = 10; left > 0 && !find_nameless(channel).empty(); --left)
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+}
+
 // Empty if all have their names. With `only`, runs that are not among `runs` do not count.
 std::string describe_nameless(Channel& channel, const Listing<Run>& runs, bool only) {
   std::set<std::string> losses;
@@ -123,7 +129,10 @@ int run_verify(const VerifyOptions& options) {
   const StoreFolder store{options.store.dir};
   const bool repairs_folder = options.repair && options.store.collectors.empty();
   if (repairs_folder && store.has_disks()) collectors.emplace(options.store);
-  if (options.repair) await_catching_up(*channel);
+  if (options.repair) {
+    await_catching_up(*channel);
+    await_names(*channel);
+  }
   Listing<Run> runs = list_runs(read_catalogue(*channel, std::nullopt));
   if (!options.run.empty()) runs.items = {choose_run(runs, options.run)};
   Unreachable absent;
@@ -174,7 +183,8 @@ int run_verify(const VerifyOptions& options) {
       !lost.empty()) {
     throw std::runtime_error(fmt::format(
         "damage has taken the name of {} from every collector that answers, so its records cannot "
-        "be read; restore a collector's folder from a backup, or remove the run with `lastin "
+        "be read; run this with --repair, and if that fails, restore a collector's folder from a "
+        "backup, or remove the run with `lastin "
         "delete`",
         lost));
   }

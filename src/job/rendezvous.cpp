@@ -170,6 +170,18 @@ std::string Rendezvous::broadcast(std::string message, Deadline deadline) {
   return message;
 }
 
+std::string Rendezvous::pass_down(std::string message, Deadline deadline) {
+  // The first byte keeps it apart from news.
+  message = "." + message;
+  if (parent_) {
+    do {
+      message = parent_->receive(deadline).value_or(".");
+    } while (message.starts_with(kNewsMark));
+  }
+  for (auto& [index, link] : children_) link.send(message, deadline);
+  return message.erase(0, 1);
+}
+
 void Rendezvous::tell_neighbours(const std::string& news) {
   if (parent_) parent_->send(kNewsMark + news, Clock::now());
   for (auto& [index, link] : children_) link.send(kNewsMark + news, Clock::now());

@@ -55,6 +55,9 @@ class Rendezvous final : public Parties {
   std::map<std::uint32_t, std::string> gather(std::string mine, Deadline deadline) override;
   std::string broadcast(std::string message, Deadline deadline) override;
 
+  // After the last gather(): party 0's `message`, or "" if it does not come in time.
+  std::string pass_down(std::string message, Deadline deadline);
+
   // For the time after the meeting. None waits for a neighbour.
   void tell_neighbours(const std::string& news);
   // With the neighbour that told each.

@@ -62,6 +62,7 @@ void StreamServer::converse(Stream& stream) {
   Caller caller{.reassure = [&] {
     stream.send("", std::chrono::steady_clock::now() + std::chrono::seconds(1));
   }};
+  caller.socket = stream.fd();
   for (bool probing = false;;) {
     while (const std::optional<std::string> request = stream.pump())
       stream.send(handler_(*request, caller));

@@ -21,6 +21,7 @@ class StreamServer {
     std::shared_ptr<void> held;
     // Sends an empty message, to say that the reply is still being worked on.
     std::function<void()> reassure;
+    int socket = -1;  // It outlasts `held`.
   };
   using Handler = std::function<std::string(std::string_view request, Caller& caller)>;
 

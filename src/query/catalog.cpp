@@ -36,10 +36,10 @@ Json state_json(const Run& run, std::span<const Progress> barriers) {
   if (barriers.empty() && note.starts_with(kRecordingStopped)) all.incomplete = note;
   if (barriers.empty() && run.info.mpi && note == kJobEnded)
     all.incomplete = note + ", but no records reached the store";
-  const auto [state, how] = !all.failure.empty() ? std::pair("failed", all.failure)
-                            : !all.incomplete.empty()
-                                ? std::pair("incomplete", all.incomplete)
-                                : std::pair(all.over ? "ended" : "open", note);
+  const auto [state, how] = !all.failure.empty()      ? std::pair("failed", all.failure)
+                            : !all.incomplete.empty() ? std::pair("incomplete", all.incomplete)
+                                                      : std::pair(all.over ? "ended" : "open",
+                                                                  note == kAbandoned ? "" : note);
   return {{"saved", all.saved},       {"dropped", all.dropped}, {"pending", all.pending},
           {"copies", all.copies},     {"hosts", all.hosts},     {"state", state},
           {"note", text_or_null(how)}};

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import shutil
 import signal
 import sqlite3
@@ -252,3 +253,11 @@ def test_a_job_on_a_disk_with_no_room_at_all_can_be_deleted(lastin):
     disks.leave_free("full", 0)
     disks.run("delete", "--run", "night", "--store", "full")
     assert disks.free_bytes("full") > 0
+
+
+def test_a_store_that_is_nearly_full_is_named_at_the_start(lastin):
+    disks = SmallDisks(lastin, ["small"])
+    disks.leave_free("small", 64 << 10)
+    job = disks.start("replay", lastin.workload(lockstep(2, 1_000_000)), "--store", "small")
+    wait_until(lambda: select.select([job.stderr], [], [], 0)[0], what="a word")
+    assert "KiB free" in job.stderr.readline()

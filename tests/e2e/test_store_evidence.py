@@ -1,9 +1,11 @@
 """What readers, writers and `delete` do where the store's first answer is not the whole truth."""
 
+import copy
 import os
 import shutil
 import signal
 
+import pytest
 from conftest import LASTIN, free_ports, wait_until
 from live_run import SAMPLE_NODE, family, is_gone, lockstep, wait_for_saved
 from standing import RATE, Collectors, record, start_load
@@ -122,3 +124,44 @@ def test_a_report_that_replaces_a_file_is_its_owners_alone(lastin):
     report.chmod(0o644)
     lastin.run("report", "--output", report)
     assert report.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("cut", [0, 1])
+def test_the_barriers_of_a_host_that_is_cut_off_from_the_collectors_are_pending(lastin, cut):
+    """Each host is the root of one barrier, and has a leftover folder that the other cannot see."""
+    collectors = Collectors(lastin).start().ready()
+    nowhere = ["--collectors", ",".join(f"127.0.0.1:{port}" for port in free_ports(3))]
+    hosts = ",".join(f"127.0.0.1:{port}" for port in free_ports(2))
+    names = ["ocean", "ice"]
+    workload = lastin.workload({
+        "nodes": 2, "steps": 5, "barriers": {name: name for name in names},
+        "groups": {name: [node, node] for node, name in enumerate(names)},
+        "ops": [{"name": name, "us": 100, "on": name, "arrive": name} for name in names]})
+    jobs = []
+    for index, name in enumerate(names):
+        (lastin.folder / name).mkdir()
+        store = nowhere + collectors.flags[2:] if index == cut else collectors.flags
+        jobs.append(lastin.start("replay", workload, "--hosts", hosts, "--host-index", index,
+                                 "--leftover-dir", name, *store))
+    errors = [job.communicate(timeout=60)[1] for job in jobs]
+    assert "lastin recover" in errors[cut], errors
+    wait_until(lambda: lastin.json("runs", *collectors.flags)[0]["state"] == "incomplete")
+    assert lastin.json("why", names[cut], 3, *collectors.flags)[0]["state"] == "pending"
+
+
+def test_a_replaced_collector_that_is_back_at_its_old_address_stands_aside(lastin):
+    collectors = Collectors(lastin).start().ready()
+    old = copy.copy(collectors)
+    old.addresses, old.flags, old.processes = [*old.addresses], [*old.flags], {}
+    old.folder = lambda slot: lastin.folder / "replaced"
+    old.addresses[2] = f"127.0.0.1:{free_ports(1)[0]}"
+    old.flags[1] = ",".join(old.addresses)
+    old.start(2)
+
+    def stands_aside():
+        row = lastin.json("status", *old.flags, status=None)[2]
+        return row["state"] == "catching_up"
+
+    # Otherwise it and the true one outdo each other for ever, and each must catch up every time.
+    wait_until(lambda: all(stands_aside() for _ in range(30)), 60, "the old one's standing aside")
+    collectors.ready()

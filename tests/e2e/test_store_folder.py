@@ -114,6 +114,20 @@ def test_damage_is_reported_as_damage_and_repaired(lastin):
     assert "damaged" in lastin.refused("why", "step", 0, status=3)
 
 
+@pytest.mark.parametrize("tables", ["R", "L", "RL"])
+@pytest.mark.parametrize("harm", ["DELETE FROM rows", "UPDATE rows SET value = zeroblob(40)"])
+def test_a_run_outlives_the_rows_that_name_it_on_every_disk(lastin, tables, harm):
+    record(lastin, "--run", "night", generations=100)
+    lastin.run("verify", "--repair")
+    before = listing(lastin, "--run", "night")
+    for slot in range(3):
+        with closing(sqlite3.connect(disk(lastin, slot))) as db, db:
+            db.execute(f"{harm} WHERE instr(?, CAST(substr(key, 1, 1) AS TEXT))", [tables])
+    lastin.run("verify", status=1)
+    lastin.run("verify", "--repair")
+    assert listing(lastin, "--run", "night") == before
+
+
 @pytest.mark.parametrize("table, name", [(b"R", r"of run (@\w+) "),
                                          (b"L", r"of a barrier of run (lost) ")])
 def test_a_name_that_every_disk_has_lost_fails_verify_until_its_run_is_deleted(lastin, table, name):
@@ -124,7 +138,7 @@ def test_a_name_that_every_disk_has_lost_fails_verify_until_its_run_is_deleted(l
     record(lastin, "--run", "lost", generations=100)
     lastin.run("verify", "--repair")
     with closing(sqlite3.connect(disk(lastin, 0))) as db:
-        keys = [row for row in db.execute("SELECT key FROM rows") if row[0].startswith(table)]
+        keys = [row for row in db.execute("SELECT key FROM rows") if row[0][:1].upper() == table]
     record(lastin, "--run", "kept", generations=100)
     lose(0), lose(1)
     lastin.run("verify", "--repair")

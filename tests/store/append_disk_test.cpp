@@ -122,5 +122,26 @@ TEST_F(AppendDiskTest, AFailedCommitThatAReaderHasSeenIsKeptByTheNextWriter) {
   EXPECT_EQ(all_of(reader), "seen=1;then=2;");
 }
 
+TEST_F(AppendDiskTest, AFailedCommitIsWrittenAgainEvenIfAnIndexFollowsIt) {
+  constexpr std::uint64_t kValueBytes = 200'000;
+  const auto bytes_written = [] {
+    std::string word;
+    std::uint64_t count = 0;
+    for (std::ifstream io("/proc/thread-self/io"); io >> word >> count && word != "wchar:";) {
+    }
+    return count;
+  };
+  AppendDisk first(file_, Disk::Access::write);
+  first.put("large", std::string(kValueBytes, 'x'));
+  static int calls = 0;
+  calls = 0;
+  const auto hook = std::exchange(faulty_disk_hook, [] { return ++calls == 2 ? EIO : 0; });
+  EXPECT_THROW(first.commit(), DiskCorrupt);
+  faulty_disk_hook = hook;
+  const std::uint64_t before = bytes_written();
+  const AppendDisk second(file_, Disk::Access::write);
+  EXPECT_GT(bytes_written() - before, kValueBytes);
+}
+
 }  // namespace
 }  // namespace lastin

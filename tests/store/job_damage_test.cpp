@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
 
 #include "net/small_file.h"
 #include "store/collector/collector.h"
@@ -144,6 +145,18 @@ class EndedJob {
   std::array<std::map<std::string, StoredRow>, kReplicas> rows_;  // By their bytes in the file.
 };
 
+void expect_all_that_is_whole(const EndedJob& job, const std::set<std::uint64_t>& all) {
+  const std::set<std::uint64_t> whole = job.whole_entries();
+  job.expect_to_read(whole);
+  job.repair();
+  job.expect_to_read(whole);
+  if (whole == all) {
+    EXPECT_EQ(job.good_copies(), kReplicas);
+  } else if (job.good_copies() == kReplicas) {
+    job.expect_to_read(all);
+  }
+}
+
 TEST(JobDamage, WhatIsWholeAnywhereIsReadBeforeAndAfterARepairAndNothingTurnsPending) {
   const char* const more = std::getenv("LASTIN_SEEDS");
   const std::uint64_t seeds = more != nullptr ? std::stoull(more) : 54;
@@ -156,15 +169,34 @@ TEST(JobDamage, WhatIsWholeAnywhereIsReadBeforeAndAfterARepairAndNothingTurnsPen
     for (std::uint64_t copy = 0; copy <= seed / 6 % 3; ++copy) {
       job.damage(static_cast<Slot>((first % 3 + copy) % 3), static_cast<Harm>(random() % 6));
     }
-    const std::set<std::uint64_t> whole = job.whole_entries();
-    job.expect_to_read(whole);
-    job.repair();
-    job.expect_to_read(whole);
-    if (whole == all) {
-      EXPECT_EQ(job.good_copies(), kReplicas);
-    } else if (job.good_copies() == kReplicas) {
-      job.expect_to_read(all);
-    }
+    expect_all_that_is_whole(job, all);
+  }
+}
+
+TEST(JobDamage, BitsBlocksAndCutsEachMeetEveryShapeOfJob) {
+  const std::set<std::uint64_t> all = EndedJob(0, 3, false).whole_entries();
+  for (std::uint64_t seed = 0; seed < 54; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(~seed);
+    EndedJob job(random(), 1 + static_cast<int>(seed % 3), seed / 3 % 2 == 1);
+    const std::uint64_t first = random() % 3;
+    for (std::uint64_t copy = 0; copy <= seed / 6 % 3; ++copy)
+      job.damage(static_cast<Slot>((first + copy) % 3), static_cast<Harm>(seed / 18));
+    expect_all_that_is_whole(job, all);
+  }
+}
+
+TEST(JobDamage, ALaunchersNoteDoesNotUndoADeletion) {
+  for (int round = 0; round < 40; ++round) {
+    const EndedJob job(0, 3, false);
+    const RunInfo run = job.folder().manifest().value().run.info;
+    const auto put = [&](const RunFacts& facts) {
+      StoreChannel({job.folder().dir.parent_path()}).send(Slot{0}, Write{{facts}});
+    };
+    std::jthread launcher(put, RunFacts{run, kJobEnded});
+    put({run, std::nullopt, true});
+    launcher.join();
+    ASSERT_TRUE(job.runs().items.empty()) << round;
   }
 }
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "record/batch.h"
+#include "store/log/codec.h"
 #include "store/writer/inbox.h"
 
 namespace lastin {
@@ -81,6 +82,12 @@ TEST(Writer, AChainThatWouldGoOnInADroppedGenerationListsItsDelaysItself) {
   EXPECT_EQ(chain_of(6).links.back(), delay);
   EXPECT_EQ(chain_of(7).continues_in, Generation{6});
   EXPECT_EQ(chain_of(7).links.size(), 1U);
+}
+
+TEST(Writer, NoOutageLeavesMoreEntriesThanAFileCanList) {
+  Outbox outbox({}, 4 * codec::kMaxItems);
+  for (std::size_t piece = 0; piece <= codec::kMaxItems; ++piece) outbox.append_totals({});
+  EXPECT_LT(raw(outbox.sealed()), codec::kMaxItems);
 }
 
 TEST(Writer, AnOutageKeepsTheOldestRecordsAndFewDroppedRanges) {

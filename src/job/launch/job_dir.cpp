@@ -65,6 +65,14 @@ JobDir::JobDir(const fs::path& parent, std::string key) : key_(std::move(key)) {
   }
 }
 
+void JobDir::remove_abandoned_in(const fs::path& parent) noexcept try {
+  for (const fs::directory_entry& entry : fs::directory_iterator(parent)) {
+    if (entry.path().filename().string().starts_with(".lastin-job-")) return void(JobDir(parent));
+  }
+} catch (const std::exception&) {
+  // The next launcher tries again.
+}
+
 JobDir::~JobDir() {
   std::error_code ignored;
   if (!path_.empty()) fs::remove_all(path_, ignored);

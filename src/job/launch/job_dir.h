@@ -21,6 +21,9 @@ class JobDir {
   JobDir(const JobDir&) = delete;
   JobDir& operator=(const JobDir&) = delete;
 
+  // For a launcher that needs none of its own.
+  static void remove_abandoned_in(const std::filesystem::path& parent) noexcept;
+
   [[nodiscard]] const std::string& path() const { return path_; }
   // Another process removes it.
   void disown() { path_.clear(); }

@@ -6,6 +6,7 @@
 #include "job/launch/exit_notifier.h"
 #include "job/launch/host_watch.h"
 #include "job/launch/same_store.h"
+#include "store/log/codec.h"
 
 namespace lastin {
 
@@ -47,6 +48,7 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   supervision.tick = [&] {
     others.tick();
     notifier.tick();
+    setup_.stay_connected();
     tick();
   };
 
@@ -80,10 +82,31 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
 }
 
 std::map<std::uint32_t, std::string> Launch::collect(std::string report) {
-  Entries reports = hosts_.gather(std::move(report), Clock::now() + 5s);
+  if (placement_.party().count == 1) return {{0, std::move(report)}};
+  // A host that is cut off from the collectors has barriers that the store has never heard of.
+  ByteWriter mine;
+  codec::put(mine, setup_.undelivered_logs(table_.run.id));
+  Entries reports = hosts_.gather(mine.str() + report, Clock::now() + 5s);
+  std::map<LogId, Log> all;
+  for (auto& [host, entry] : reports) {
+    ByteReader in(entry);
+    std::vector<Log> logs;
+    codec::get(in, logs);
+    for (const Log& log : logs) all.emplace(log.id, log);
+    entry = std::string(in.rest());
+  }
+  std::vector<Log> waiting;
+  waiting.reserve(all.size());
+  for (const auto& [id, log] : all) waiting.push_back(log);
   // Only now is it known that no host still writes.
-  if (reports.size() > 1 && reports.size() == placement_.party().count) {
-    setup_.leave_note_aside(table_.run, kNodesExited);
+  const bool owes_note = reports.size() == placement_.party().count &&
+                         !setup_.leave_note_aside(table_.run, kNodesExited, waiting);
+  // Host 0 may be the one that is cut off.
+  if (setup_.has_standing_collectors()) {
+    const std::string owed = hosts_.pass_down(
+        owes_note && !waiting.empty() ? codec::encode(waiting) : "", Clock::now() + 5s);
+    if (!owed.empty() && placement_.party().index != 0)
+      setup_.leave_note_aside(table_.run, kNodesExited, codec::decode<std::vector<Log>>(owed));
   }
   return reports;
 }

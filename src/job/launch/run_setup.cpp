@@ -5,8 +5,11 @@
 
 #include "job/address_table.h"
 #include "job/launch/aside.h"
+#include "job/launch/job_dir.h"
 #include "net/address.h"
 #include "net/key.h"
+#include "store/log/codec.h"
+#include "store/writer/spool_file.h"
 
 namespace lastin {
 
@@ -36,6 +39,7 @@ bool RunSetup::make_folder() {
       failure = {errno, std::generic_category()};
     // One that is frozen holds up only writers.
     const Fd trial(open(dir.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0));
+    for (const auto& parent : {dir, settings().leftover_dir}) JobDir::remove_abandoned_in(parent);
     return failure ? failure.message() : "";
   };
   const std::string problem =
@@ -68,19 +72,35 @@ void RunSetup::begin(const RunInfo& run) {
   if (recording_) recording_->begin(run);
 }
 
-void RunSetup::leave_note_aside(const RunInfo& run, const std::string& how) {
-  if (!recording_) return;
-  const auto leave = [&] { return leave_note(run, how), std::string(); };
-  if (!work_aside(recording_->folder(), kPatienceAtEnd, leave))
-    say_store_is_silent(recording_->folder());
+void RunSetup::stay_connected() {
+  if (recording_) recording_->stay_connected();
+}
+
+bool RunSetup::leave_note_aside(const RunInfo& run, const std::string& how,
+                                const std::vector<Log>& elsewhere) {
+  if (!recording_) return true;
+  const auto leave = [&] { return std::string(leave_note(run, how, elsewhere) ? "taken" : ""); };
+  const std::optional<std::string> outcome =
+      work_aside(recording_->folder(), kPatienceAtEnd, leave);
+  if (!outcome) say_store_is_silent(recording_->folder());
+  return outcome == "taken";
+}
+
+std::vector<Log> RunSetup::undelivered_logs(RunId run) const {
+  if (!recording_) return {};
+  const std::filesystem::path& dir = settings().leftover_dir;
+  const std::optional<std::string> found =
+      work_aside(dir, kPatienceAtEnd, [&] { return codec::encode(logs_in_spool_files(dir, run)); });
+  return found ? codec::decode<std::vector<Log>>(*found) : std::vector<Log>();
 }
 
 void say_store_is_silent(const std::filesystem::path& store) {
   std::fprintf(stderr, "lastin: %s does not answer, so the run may read as open\n", store.c_str());
 }
 
-bool RunSetup::leave_note(const RunInfo& run, const std::string& how) {
-  return !recording_ || recording_->leave_note(run, how, settings().leftover_dir);
+bool RunSetup::leave_note(const RunInfo& run, const std::string& how,
+                          const std::vector<Log>& elsewhere) {
+  return !recording_ || recording_->leave_note(run, how, settings().leftover_dir, elsewhere);
 }
 
 }  // namespace lastin

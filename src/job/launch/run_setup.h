@@ -39,11 +39,20 @@ class RunSetup {
 
   // Throws BadInput if the name is taken.
   void begin(const RunInfo& run);
+  // As in Recording.
+  void stay_connected();
   // `how` it ended, as in "node 5 was killed by signal 9". Never throws. False if the store is
   // silent.
-  bool leave_note(const RunInfo& run, const std::string& how);
+  bool leave_note(const RunInfo& run, const std::string& how,
+                  const std::vector<Log>& elsewhere = {});
   // The same, for a process that must end even if the store's file system hangs.
-  void leave_note_aside(const RunInfo& run, const std::string& how);
+  bool leave_note_aside(const RunInfo& run, const std::string& how,
+                        const std::vector<Log>& elsewhere = {});
+  // Those that this host's nodes could not deliver. Other hosts may not see the files.
+  [[nodiscard]] std::vector<Log> undelivered_logs(RunId run) const;
+  [[nodiscard]] bool has_standing_collectors() const {
+    return recording_ && recording_->folder().empty();
+  }
 
  private:
   bool make_folder();

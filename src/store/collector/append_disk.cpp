@@ -146,7 +146,7 @@ AppendDisk::AppendDisk(std::filesystem::path file, Access access) : path_(std::m
   inode_ = inode_of(file_);
   take_frames();
   if (access == Access::read) return;
-  // After a failed sync, the kernel may take the last frame for written although it is not.
+  // After a failed sync, the kernel may take the last commit for written although it is not.
   if (ftruncate(file_.get(), static_cast<off_t>(end_)) != 0) fail("write");
   write_synced(read_file({last_at_, end_ - last_at_}), last_at_);
 }
@@ -200,7 +200,8 @@ bool AppendDisk::take_frames() {
   try {
     for (; (frame = frames.at(at)).kind; at = end_ = frame.end) {
       roll_back();
-      last_at_ = at;
+      // An index that the header lacks was written together with the commit before it.
+      if (frame.kind == FrameKind::changes || at == index) last_at_ = at;
       if (frame.kind == FrameKind::changes) take_changes(frame.body, at + kFrameHeadBytes);
       if (frame.kind == FrameKind::index) take_index(frame.body, at);
     }

@@ -88,7 +88,8 @@ bool Archive::has_damaged_hosts(RunId run) {
 }
 
 void Archive::put(const RunFacts& run) {
-  rows::put(disk_, prefix_of(rows::kRun, run.info.id), codec::encode(run));
+  for (const char table : {rows::kRun, rows::kSpareRun})
+    rows::put(disk_, prefix_of(table, run.info.id), codec::encode(run));
 }
 
 void Archive::put_hosts(const RunInfo& run) {
@@ -97,7 +98,7 @@ void Archive::put_hosts(const RunInfo& run) {
 }
 
 void Archive::erase_logs(RunId run) {
-  for (const char table : {rows::kHosts, rows::kLog}) {
+  for (const char table : {rows::kHosts, rows::kLog, rows::kSpareLog}) {
     const std::string prefix = prefix_of(table, run);
     disk_.erase(prefix, rows::past(prefix));
   }
@@ -128,6 +129,19 @@ Scan<Replica> Archive::replica(LogId log) { return scan<Replica>(disk_, log_key(
 
 void Archive::put(const Replica& replica) {
   rows::put(disk_, log_key(replica.log.id), codec::encode(replica));
+}
+
+void Archive::put_spare(const Log& log) {
+  rows::put(disk_, rows::key(rows::kSpareLog, {raw(log.id.run), raw(log.id.barrier)}),
+            codec::encode(log));
+}
+
+std::vector<RunFacts> Archive::spare_runs() {
+  return scan<RunFacts>(disk_, rows::key(rows::kSpareRun)).items;
+}
+
+std::vector<Log> Archive::spare_logs() {
+  return scan<Log>(disk_, rows::key(rows::kSpareLog)).items;
 }
 
 std::vector<LogId> Archive::orphans() {

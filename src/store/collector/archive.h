@@ -71,6 +71,12 @@ class Archive {
   Scan<Replica> replicas(std::optional<RunId> of = {});
   Scan<Replica> replica(LogId log);
   void put(const Replica& replica);
+  // Damage may take the catalogue's page from every disk, so each name is kept elsewhere too.
+  void put_spare(const Log& log);
+  std::vector<RunFacts> spare_runs();
+  std::vector<Log> spare_logs();
+  // Whether its rows, as they lie, are a prefix of the log with no gap or damage.
+  bool has_whole_entries(const Log& log);
   // As Reply::orphans.
   std::vector<LogId> orphans();
   // Removes the rows that make runs() and replicas() report damage.

@@ -136,6 +136,12 @@ void Archive::reclaim(Replica& replica, std::span<const Entry> entries) {
   replica.loose_bytes = 0;
 }
 
+bool Archive::has_whole_entries(const Log& log) {
+  Replica replica = Replica::empty(log);
+  reclaim(replica, {});
+  return !disk_.last(entry_key(log.id, replica.extent.end), entry_key(log.id, Generation{~0ULL}));
+}
+
 void Archive::erase_entries(LogId log) {
   disk_.erase(entry_key(log, Generation{0}), entry_key(log, Generation{~0ULL}));
 }

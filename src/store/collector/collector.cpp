@@ -31,6 +31,12 @@ Collector::Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTi
         raw(stored->slot) + 1, stored->slots, raw(self_.slot) + 1, self_.slots));
   }
   identity_stored_ = stored == self_;
+  if (!index_.has_loss_mark()) return;
+  // Before it meets its peers, after which it would be sure that it lacks them.
+  lacks_names_ = !transact([&] {
+    index_.stage_spares();
+    return false;
+  });
 }
 
 template <class Work>
@@ -57,7 +63,7 @@ bool Collector::transact(Work work) {
 std::vector<Reply> Collector::serve(std::span<const Request> requests, LocalTime now) {
   for (const Request& request : requests) {
     if (const auto* peer = std::get_if<Changes>(&request)) {
-      peers_.note(peer->asker, peer->incarnation);
+      peers_.asked_by(peer->asker, peer->incarnation);
     }
     const auto* write = std::get_if<Write>(&request);
     if (write != nullptr && write->heartbeat && heartbeats_.size() < kMaxHeartbeats) {
@@ -154,6 +160,7 @@ Reply Collector::query(const Request& request, Disk& view, const Overdue& overdu
       reply.elsewhere.push_back({seen->first, seen->second});
     }
   }
+  lacks_names_ = lacks_names_ || !reply.orphans.empty();
   if (!reply.problem.empty()) {
     suspect_catalogue_ = true;
     suspect_hosts_ = suspect_hosts_ || reply.problem == kDamagedHosts;
@@ -256,6 +263,24 @@ void Collector::on_failure(Slot peer, LocalTime now) {
   share_state();
 }
 
+void Collector::note_if_abandoned(RunId run, const std::set<NodeId>& ended) {
+  const auto known = index_.runs().find(run);
+  if (known == index_.runs().end()) return;
+  bool has_logs = false;
+  std::set<NodeId> writers;
+  for (const auto& [id, replica] : index_.replicas()) {
+    if (id.run != run) continue;
+    has_logs = true;
+    if (!replica.extent.closing) writers.insert(replica.log.info.root);
+  }
+  if (has_logs && writers.empty()) return;
+  if (!ended.contains(kLauncher) && !(has_logs && std::ranges::includes(ended, writers))) return;
+  transact([&] {
+    index_.stage({known->second.info, kAbandoned});
+    return false;
+  });
+}
+
 void Collector::maintain(const Maintenance::Clock& clock) {
   const LocalTime now = clock();
   if (now < maintain_after_) return;
@@ -266,11 +291,13 @@ void Collector::maintain(const Maintenance::Clock& clock) {
   std::unique_lock lock(mutex_);
   const std::set<Spot> suspects = std::exchange(suspects_, {});
   const bool suspect_catalogue = std::exchange(suspect_catalogue_, false);
+  const bool lacks_names = std::exchange(lacks_names_, false);
   if (std::exchange(suspect_hosts_, false)) peers_.list_again();
   lock.unlock();
 
   const bool done = transact([&] {
-    if (suspect_catalogue) index_.mend_catalogue();
+    if (suspect_catalogue || lacks_names) index_.mend_catalogue();
+    if (lacks_names) index_.stage_spares();
     for (const auto& [log, from] : suspects) {
       const Replica* replica = index_.find(log);
       if (replica == nullptr) continue;

@@ -28,6 +28,10 @@ class Collector {
   void on_reply(Slot peer, const Reply& reply, LocalTime now);
   void on_failure(Slot peer, LocalTime now);
 
+  // For a run of which no process is connected any more, and of which those nodes have ended. It
+  // gets the note kAbandoned if that is its launcher, or the writer of each log that is open.
+  void note_if_abandoned(RunId run, const std::set<NodeId>& ended);
+
   // Call it, and ask() for each peer, at due() and after anything else.
   void maintain(const Maintenance::Clock& clock);
   // Leaves the disk to requests until then. Each call replaces the last.
@@ -78,6 +82,7 @@ class Collector {
   std::set<Spot> suspects_;
   bool suspect_catalogue_ = false;
   bool suspect_hosts_ = false;
+  bool lacks_names_ = false;
   bool marked_ = index_.has_loss_mark();
 };
 

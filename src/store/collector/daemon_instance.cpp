@@ -112,16 +112,6 @@ bool Daemon::Instance::can_wait(const Request& request) const {
          !write->parcels.empty() && std::ranges::none_of(write->parcels, closes);
 }
 
-// A run that is suspended sends nothing, but keeps its connections.
-void Daemon::Instance::add_connected_runs(Reply& inspection) {
-  std::set<RunId> runs;
-  const std::lock_guard lock(mutex_);
-  for (const std::weak_ptr<RunId>& connection : connected_) {
-    if (const auto run = connection.lock()) runs.insert(*run);
-  }
-  for (const RunId run : runs) inspection.heartbeats.push_back({{run, kLauncher}});
-}
-
 std::string Daemon::Instance::handle(std::string_view message, StreamServer::Caller& caller) {
   if (const std::uint8_t version = ByteReader(message).u8(); version != kProtocolVersion) {
     if (last_version_.exchange(version) != version) {
@@ -145,10 +135,7 @@ std::string Daemon::Instance::handle(std::string_view message, StreamServer::Cal
   if (ended_) throw StreamError("the collector is stopping");
   if (const auto* write = std::get_if<Write>(&request);
       write != nullptr && write->heartbeat && !caller.held) {
-    std::erase_if(connected_, [](const auto& connection) { return connection.expired(); });
-    const auto run = std::make_shared<RunId>(write->heartbeat->run);
-    connected_.push_back(run);
-    caller.held = run;
+    caller.held = presence_.enter(*write->heartbeat, caller.socket);
   }
   const bool inspects = std::holds_alternative<Inspect>(request);
   requests_.push_back(std::move(request));
@@ -156,7 +143,10 @@ std::string Daemon::Instance::handle(std::string_view message, StreamServer::Cal
   lock.unlock();
   wake();
   Reply given = reply.get();
-  if (inspects) add_connected_runs(given);
+  if (inspects) {
+    for (const RunId run : presence_.connected_runs())
+      given.heartbeats.push_back({{run, kLauncher}});
+  }
   return encode(given);
 }
 
@@ -306,6 +296,9 @@ void Daemon::Instance::run() {
     // Between two steps of work, an application on the same core gets it back.
     if (!on_beat && collector_.has_maintenance()) std::this_thread::yield();
     if (channel_.now() >= inspect_at) {
+      for (const auto& [run, ended] : presence_.take_deserted(channel_.now())) {
+        if (!daemon_.in_job_) collector_.note_if_abandoned(run, ended);
+      }
       if (inspect() && std::exchange(starting, false)) collector_.defer_maintenance({});
       inspect_at = channel_.now() + (starting ? kInspectPeriodAtStart : kInspectPeriod);
     }

@@ -8,6 +8,7 @@
 #include "net/stream_server.h"
 #include "store/collector/collector.h"
 #include "store/collector/daemon.h"
+#include "store/collector/presence.h"
 #include "store/log/socket_channel.h"
 
 namespace lastin {
@@ -27,7 +28,6 @@ class Daemon::Instance {
   [[nodiscard]] bool has_outlived_its_job();
   [[nodiscard]] bool can_wait(const Request& request) const;
   std::string handle(std::string_view message, StreamServer::Caller& caller);
-  void add_connected_runs(Reply& inspection);
   Reply query(const Request& request, const StreamServer::Caller& caller);
   void look_for_mpi_job(const Request& request);
   // Gives whether there was anything.
@@ -65,9 +65,8 @@ class Daemon::Instance {
   std::vector<std::unique_ptr<Disk>> views_;  // Idle; each is opened on its first use.
   std::condition_variable view_returned_;
   Reply inspection_;
-  std::vector<std::weak_ptr<RunId>>
-      connected_;  // One for each connection that has brought a heartbeat.
 
+  Presence presence_;
   StreamServer server_;
 };
 

@@ -17,6 +17,27 @@
 #include "store/log/channel.h"
 
 namespace lastin {
+namespace {
+
+bool is_on_local_disk(const std::filesystem::path& dir) {
+  constexpr unsigned kZfsMagic = 0x2fc12fc1;
+  constexpr std::array<unsigned, 7> kLocal{
+      EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+      OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC,     kZfsMagic};
+  struct statfs system {};
+  return statfs(dir.c_str(), &system) == 0 &&
+         std::ranges::count(kLocal, static_cast<unsigned>(system.f_type)) > 0;
+}
+
+// This only asks. Taking the lock would make two readers take each other for a launcher.
+std::optional<bool> has_lock_on_it(const std::filesystem::path& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock held = {.l_type = F_WRLCK};
+  if (fcntl(file.get(), F_OFD_GETLK, &held) != 0) return std::nullopt;
+  return held.l_type != F_UNLCK;
+}
+
+}  // namespace
 
 std::vector<std::string> StoreFolder::addresses() const {
   std::ifstream file(address_file());
@@ -29,15 +50,7 @@ bool StoreFolder::has_disks() const {
 }
 
 bool StoreFolder::suits_local_collectors() const {
-  constexpr unsigned kZfsMagic = 0x2fc12fc1;
-  constexpr std::array<unsigned, 7> kLocal{
-      EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
-      OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC,     kZfsMagic};
-  struct statfs system {};
-  if (statfs(dir.c_str(), &system) != 0 ||
-      std::ranges::count(kLocal, static_cast<unsigned>(system.f_type)) == 0) {
-    return false;
-  }
+  if (!is_on_local_disk(dir)) return false;
   // A container may forbid what the file system can do.
   std::string name = dir / "trial-XXXXXX";
   const Fd trial(mkostemp(name.data(), O_CLOEXEC));
@@ -62,14 +75,17 @@ void StoreFolder::refuse_if_used_elsewhere() const {
   std::string boot;
   std::string host;
   if (!(std::ifstream(machine_file()) >> boot >> host) || boot == boot_id()) return;
-  // This only asks. Taking the lock would make two readers take each other for a launcher.
-  const Fd launchers(open(launcher_lock().c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock held = {.l_type = F_WRLCK};
-  if (fcntl(launchers.get(), F_OFD_GETLK, &held) != 0 || held.l_type == F_UNLCK) return;
+  if (!has_launcher()) return;
   throw BadInput(fmt::format(
       "{0} is being recorded into on {1}, and a --store serves one machine at a time; run this on "
       "{1}, wait for that run to end, or use standing --collectors",
       dir.string(), host));
+}
+
+bool StoreFolder::has_launcher() const { return has_lock_on_it(launcher_lock()).value_or(false); }
+
+bool StoreFolder::is_deserted() const {
+  return !has_lock_on_it(launcher_lock()).value_or(true) && is_on_local_disk(dir);
 }
 
 Fd lock_path(const std::filesystem::path& path, int operation) {

@@ -39,6 +39,9 @@ struct StoreFolder {
   // Throws BadInput while a launcher on another machine records here. On a network's file system,
   // SQLite's shared memory and the locks on folders do not reach from one machine to the next.
   void refuse_if_used_elsewhere() const;
+  [[nodiscard]] bool has_launcher() const;
+  // It surely has none. Then all runs on the disks are over, since the next has another key.
+  [[nodiscard]] bool is_deserted() const;
 };
 
 // Locks a file or folder with flock(), and gives nothing if that fails. The lock lasts as long as

@@ -35,7 +35,7 @@ void leave_footprint(const JobFolder& folder, Slot slot, Health health) {
   } catch (const std::runtime_error&) {
     // Readers will meet the same failure.
   }
-  folder.leave_footprint(slot, health.disk_bytes, health.logs);
+  folder.leave_footprint(slot, health.disk_bytes, health.logs, true);
 }
 
 // Why the daemon last failed. It fails again and again on a full disk, and seems well in between.
@@ -66,6 +66,7 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
                                 LastFailure& failure) {
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
   std::optional<Health> health;
+  Fd lock;
   for (bool ready = false; watched[0].revents == 0;) {
     poll(watched.data(), watched.size(), ready ? 1000 : 50);
     if (watched[1].revents != 0) {
@@ -77,7 +78,8 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
     ready = ready || !inspection.problem.empty() || inspection.state.sure_of_all() ||
             !inspection.heartbeats.empty();
     if (!inspection.health || watched[0].revents != 0) continue;
-    folder.show_status(inspection);
+    if (!health) lock = folder.lock_status(daemon.slot());
+    folder.show_status(inspection, lock);
     if (!std::exchange(health, inspection.health)) folder.remove_footprint(daemon.slot());
   }
   leave_footprint(folder, daemon.slot(), health.value_or(Health{}));

@@ -52,8 +52,18 @@ void Peers::note(Slot slot, Incarnation incarnation) {
   peers_[raw(slot)].due = {};
 }
 
+void Peers::asked_by(Slot slot, Incarnation incarnation) {
+  note(slot, incarnation);
+  if (standing_ == Standing::outdone) standing_ = Standing::called;
+}
+
 void Peers::renew(Incarnation after) {
   own() = Incarnation{raw(std::max(own(), after)) + 1};
+  standing_ = Standing::latest;
+  start_over();
+}
+
+void Peers::start_over() {
   state_.caught_up = false;
   state_.heard = 1ULL << raw(state_.slot);
   for (Peer& peer : peers_) {
@@ -125,7 +135,12 @@ void Peers::on_reply(Slot slot, const Reply& reply, LocalTime now) {
   const Incarnation theirs = reply.state.incarnations[raw(slot)];
   const Incarnation mine = reply.state.incarnations[raw(state_.slot)];
   note(slot, theirs);
-  if (mine > own()) renew(mine);  // An earlier incarnation had a faster clock.
+  if (mine > own() && standing_ != Standing::called) {
+    standing_ = Standing::outdone;
+    start_over();
+    return on_failure(slot, false, now);
+  }
+  if (mine > own()) renew(mine);
   if (theirs != peer.listed_by) peer = {.listed_by = theirs};
 
   if (const auto* read = std::get_if<Read>(&asked)) {

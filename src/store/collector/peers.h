@@ -18,7 +18,7 @@ class Peers {
   [[nodiscard]] bool all_have_closed(std::size_t logs) const;
 
   // A peer has introduced itself.
-  void note(Slot slot, Incarnation incarnation);
+  void asked_by(Slot slot, Incarnation incarnation);
   // Starts catching up again, as an incarnation later than `after`.
   void renew(Incarnation after);
   // A writer is ahead of this collector, so fetch without the usual pause.
@@ -50,6 +50,8 @@ class Peers {
     LocalTime due;
   };
 
+  void note(Slot slot, Incarnation incarnation);
+  void start_over();
   std::vector<ReadRange> ranges(Slot slot, const std::set<Spot>& damage);
   void on_changes(Peer& peer, const Reply& reply, LocalTime now);
   void on_entries(Peer& peer, const Read& read, const Reply& reply, LocalTime now);
@@ -61,6 +63,9 @@ class Peers {
   CollectorState state_;
   std::vector<Peer> peers_;
   bool damaged_ = false;  // Some entries are waiting for repair.
+  // A peer knows a later incarnation of this slot. That had a faster clock, if a peer then calls
+  // here, and otherwise it may have replaced this one at another address.
+  enum class Standing : std::uint8_t { latest, outdone, called } standing_ = Standing::latest;
 };
 
 }  // namespace lastin

@@ -75,6 +75,7 @@ bool ReplicaIndex::stage(const Log& log, std::span<const Entry> entries) {
     known = nullptr;
   }
   Replica replica = known != nullptr ? *known : Replica::empty(log);
+  if (known == nullptr) archive().put_spare(log);
 
   Extent extent = replica.extent;
   while (!entries.empty() && entries[0].first < extent.end) entries = entries.subspan(1);
@@ -91,6 +92,15 @@ bool ReplicaIndex::stage(const Log& log, std::span<const Entry> entries) {
     staged_replicas_.insert_or_assign(log.id, std::move(replica));
   }
   return count == entries.size();
+}
+
+void ReplicaIndex::stage_spares() {
+  for (const RunFacts& run : archive().spare_runs()) {
+    if (latest(run.info.id) == nullptr) stage(run);
+  }
+  for (const Log& log : archive().spare_logs()) {
+    if (latest(log.id) == nullptr && archive().has_whole_entries(log)) stage(log, {});
+  }
 }
 
 void ReplicaIndex::stage_extent(LogId log, const Extent& extent) {

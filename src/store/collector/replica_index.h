@@ -32,6 +32,9 @@ class ReplicaIndex {
   bool stage(const Log& log, std::span<const Entry> entries);
   // Gives up the entries past `extent`, or takes those that it lacks before it for damaged.
   void stage_extent(LogId log, const Extent& extent);
+  // Takes the runs and logs of which only the spare rows are left. A log whose entries are damaged
+  // too is left to the peers, since to end it there would be to call the rest pending.
+  void stage_spares();
   void stage_caught_up() { staged_mark_ = false; }
   void stage_summarised(LogId log, Generation to);
   // Writes what is staged to the disk, without a commit.

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <chrono>
 
+#include "net/address.h"
 #include "net/small_file.h"
 #include "net/sodium.h"
 #include "store/log/channel.h"
@@ -13,6 +15,17 @@
 
 namespace lastin {
 
+// What follows a collector's status in its file. Version 0.1 neither writes nor reads it.
+struct Whereabouts {
+  Nanos ended_at_unix_ns = 0;
+  // Of a collector that holds its lock: where that is sure to be seen. It may be seen elsewhere.
+  std::string host;
+  std::string boot;
+  std::uint64_t device = 0;
+};
+auto fields(codec::Is<Whereabouts> auto& v) {
+  return std::tie(v.ended_at_unix_ns, v.host, v.boot, v.device);
+}
 auto fields(codec::Is<Manifest> auto& v) { return std::tie(v.run, v.twins); }
 
 namespace {
@@ -27,6 +40,9 @@ constexpr std::string_view kStatus = "status";
 constexpr std::string_view kFootprint = "size";
 // It allows for a slow file system, and for the hosts' clocks to differ a little.
 constexpr Nanos kStatusLife = 4 * kSecond;
+constexpr std::string_view kWhereabouts = "whereabouts";
+// Past the file's content, which some file systems would refuse to others.
+constexpr off_t kLockedByte = 1 << 30;
 
 std::string file_of(Slot slot, std::string_view kind) {
   return fmt::format("collector-{}.{}", raw(slot), kind);
@@ -94,6 +110,7 @@ Nanos unix_now_ns() {
 struct Shown {
   Nanos at_unix_ns = 0;  // Zero once the collector has ended.
   Reply inspection;
+  Whereabouts whereabouts;
   [[nodiscard]] bool fresh() const { return at_unix_ns >= unix_now_ns() - kStatusLife; }
 };
 
@@ -104,9 +121,37 @@ void show(const fs::path& dir, const Shown& shown) {
   content.bytes(encode(shown.inspection));
   ByteWriter out;
   out.text(with_checksum(kStatus, content.view()));
+  out.text(with_checksum(kWhereabouts, codec::encode(shown.whereabouts)));
   const Fd file = open_to_write(dir / file_of(shown.inspection.state.slot, kStatus));
   // If this fails, readers say that the collector has stopped.
   [[maybe_unused]] const ssize_t written = write(file.get(), out.view().data(), out.size());
+}
+
+Whereabouts whereabouts_in(ByteReader& file) try {
+  return codec::decode<Whereabouts>(without_checksum(kWhereabouts, file.text()).value_or(""));
+} catch (const Malformed&) {
+  return {};
+}
+
+Whereabouts whereabouts_of(const Fd& file) {
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return {};
+  return {0, host_name(), boot_id(), status.st_dev};
+}
+
+enum class Lock : std::uint8_t { held, released, unknown };
+
+Lock lock_on(const fs::path& status, const Whereabouts& holder) {
+  if (holder.boot.empty()) return Lock::unknown;
+  const Fd file(open(status.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = {.l_type = F_RDLCK, .l_start = kLockedByte, .l_len = 1};
+  if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return Lock::unknown;
+  if (lock.l_type != F_UNLCK) return Lock::held;
+  // Some file systems keep each machine's locks, or each mount's, to itself.
+  const Whereabouts here = whereabouts_of(file);
+  const bool sure =
+      here.boot == holder.boot ? here.device == holder.device : here.host == holder.host;
+  return sure ? Lock::released : Lock::unknown;
 }
 
 // A file that is still empty gives the time 1, and no health.
@@ -117,8 +162,9 @@ std::optional<Shown> shown_in(const fs::path& file) {
     if (!stored) break;
     if (stored->empty()) return Shown{1};
     try {
-      ByteReader in(without_checksum(kStatus, ByteReader(*stored).text()).value_or(""));
-      return Shown{in.fixed<Nanos>(), decode_reply(in.rest())};
+      ByteReader whole(*stored);
+      ByteReader in(without_checksum(kStatus, whole.text()).value_or(""));
+      return Shown{in.fixed<Nanos>(), decode_reply(in.rest()), whereabouts_in(whole)};
     } catch (const Malformed&) {
       continue;
     }
@@ -217,21 +263,29 @@ std::optional<std::vector<Parcel>> JobFolder::read_addition(const fs::path& file
   return write != nullptr ? std::optional(std::move(write->parcels)) : std::nullopt;
 }
 
-void JobFolder::show_status(const Reply& inspection) const {
-  show(dir, {unix_now_ns(), inspection});
+void JobFolder::show_status(const Reply& inspection, const Fd& lock) const {
+  show(dir, {unix_now_ns(), inspection, whereabouts_of(lock)});
+}
+
+Fd JobFolder::lock_status(Slot slot) const {
+  Fd file = open_to_write(dir / file_of(slot, kStatus));
+  struct flock lock = {.l_type = F_WRLCK, .l_start = kLockedByte, .l_len = 1};
+  return fcntl(file.get(), F_OFD_SETLK, &lock) == 0 ? std::move(file) : Fd();
 }
 
 void JobFolder::remove_footprint(Slot slot) const {
   unlink((dir / file_of(slot, kFootprint)).c_str());
 }
 
-void JobFolder::leave_footprint(Slot slot, std::uint64_t bytes, std::uint64_t logs) const {
+void JobFolder::leave_footprint(Slot slot, std::uint64_t bytes, std::uint64_t logs,
+                                bool just_ended) const {
   const fs::path status = dir / file_of(slot, kStatus);
   // Not beside the manifest of a run that has been deleted meanwhile.
   if (access(disk(slot).c_str(), F_OK) != 0 && access(status.c_str(), F_OK) != 0) return;
   show(dir, {0,
              {.state = {slot, std::vector<Incarnation>(kReplicas)},
-              .health = Health{.logs = logs, .disk_bytes = bytes}}});
+              .health = Health{.logs = logs, .disk_bytes = bytes}},
+             {just_ended ? unix_now_ns() : 0}});
   if (rename(status.c_str(), (dir / file_of(slot, kFootprint)).c_str()) != 0)
     unlink(status.c_str());
 }
@@ -262,6 +316,27 @@ std::optional<Reply> JobFolder::status(Slot slot) const {
 bool JobFolder::is_running() const {
   return std::ranges::any_of(all_slots(kReplicas),
                              [&](Slot slot) { return status(slot).has_value(); });
+}
+
+bool JobFolder::is_locked(Slot slot) const {
+  const fs::path file = dir / file_of(slot, kStatus);
+  const std::optional<Shown> shown = shown_in(file);
+  return shown && lock_on(file, shown->whereabouts) == Lock::held;
+}
+
+Nanos JobFolder::shown_at_unix_ns(Slot slot) const {
+  return shown_in(dir / file_of(slot, kStatus)).value_or(Shown{}).at_unix_ns;
+}
+
+bool JobFolder::is_deserted() const {
+  return std::ranges::all_of(all_slots(kReplicas), [&](Slot slot) {
+    const fs::path file = dir / file_of(slot, kStatus);
+    if (const std::optional<Shown> shown = shown_in(file))
+      return !shown->fresh() && lock_on(file, shown->whereabouts) == Lock::released;
+    const std::optional<Shown> last = shown_in(dir / file_of(slot, kFootprint));
+    return last && last->at_unix_ns == 0 &&
+           last->whereabouts.ended_at_unix_ns < unix_now_ns() - kStatusLife;
+  });
 }
 
 }  // namespace lastin

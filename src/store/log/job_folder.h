@@ -2,10 +2,12 @@
 //
 // They need no locks and no shared mappings. Each has one author, and is either only appended to or
 // replaced whole, so a machine that sees them late sees an earlier state and never a wrong one.
+// Where there are locks, one tells a collector that is suspended from one that was killed.
 #pragma once
 
 #include <filesystem>
 
+#include "net/fd.h"
 #include "store/log/protocol.h"
 
 namespace lastin {
@@ -60,16 +62,26 @@ struct JobFolder {
 
   // A running collector shows its reply to Inspect about once a second. At its end it puts its
   // footprint in that file's place.
-  void show_status(const Reply& inspection) const;
+  // `lock` is from lock_status().
+  void show_status(const Reply& inspection, const Fd& lock = {}) const;
+  // A collector holds it for the rest of its life. Nothing if the file system has no locks.
+  [[nodiscard]] Fd lock_status(Slot slot) const;
   // After the first such reply.
   void remove_footprint(Slot slot) const;
-  void leave_footprint(Slot slot, std::uint64_t bytes, std::uint64_t logs) const;
+  void leave_footprint(Slot slot, std::uint64_t bytes, std::uint64_t logs,
+                       bool just_ended = false) const;
   // Nothing if it is gone or damaged. A collector of version 0.1 that ended left none.
   [[nodiscard]] std::optional<Footprint> footprint(Slot slot) const;
   // Nothing unless the collector has shown one in the last few seconds.
   [[nodiscard]] std::optional<Reply> status(Slot slot) const;
   // Any of the three has.
   [[nodiscard]] bool is_running() const;
+  // Its process is seen to be there, be it suspended or by a clock that is behind.
+  [[nodiscard]] bool is_locked(Slot slot) const;
+  // When its collector last showed its status, by its own clock. Zero unless it has one.
+  [[nodiscard]] Nanos shown_at_unix_ns(Slot slot) const;
+  // All three have surely ended or been killed, and a launcher has had the time to leave its note.
+  [[nodiscard]] bool is_deserted() const;
 };
 
 }  // namespace lastin

@@ -36,10 +36,10 @@ bool tells_of_failure(std::string_view text) {
 }
 
 bool RunFacts::merge(const RunFacts& other) {
-  const bool changed =
-      (!note && other.note) || (!deleted && other.deleted) || (!info.mpi && other.info.mpi);
+  const bool noted = other.note && other.note != note && !has_launchers_note();
+  const bool changed = noted || (!deleted && other.deleted) || (!info.mpi && other.info.mpi);
   info.mpi = info.mpi || other.info.mpi;
-  if (!note) note = other.note;
+  if (noted) note = other.note;
   deleted = deleted || other.deleted;
   return changed;
 }

@@ -71,6 +71,10 @@ struct Extent {
 // The notes that a launcher leaves after the application has succeeded. They are stored.
 inline constexpr const char* kJobEnded = "the job ended";
 inline constexpr const char* kNodesExited = "the nodes exited";
+// The store's own note, once it has proof that nothing more can come of a run that has none.
+// A launcher's note replaces it.
+inline constexpr const char* kAbandoned =
+    "recording stopped, and none of the run's processes was left to say why";
 // Whether a closing entry's text, or a launcher's note, says that the application failed.
 bool tells_of_failure(std::string_view text);
 
@@ -79,6 +83,7 @@ struct RunFacts {
   RunInfo info;
   std::optional<std::string> note;  // Left by the launcher: the run is over, and why.
   bool deleted = false;
+  [[nodiscard]] bool has_launchers_note() const { return note && note != kAbandoned; }
   // Takes the note, the deletion and `mpi`. Returns whether anything changed.
   bool merge(const RunFacts& other);
   bool operator==(const RunFacts&) const = default;

@@ -43,6 +43,8 @@ void check(const CollectorState& state) {
 
 namespace {
 
+constexpr BarrierId kOrigin{~0ULL};
+
 template <class Message>
 std::string encode_message(const Message& message) {
   ByteWriter out;
@@ -86,13 +88,21 @@ bool CollectorState::sure_of_all() const {
   return caught_up && static_cast<std::size_t>(std::popcount(heard)) == incarnations.size();
 }
 
+std::uint64_t Heartbeat::origin() const {
+  return !waiting.empty() && waiting.back().barrier == kOrigin ? raw(waiting.back().open) : 0;
+}
+
+void Heartbeat::set_origin(std::uint64_t origin) {
+  waiting.push_back({kOrigin, Generation{origin}});
+}
+
 const Slice* Reply::find(LogId log) const {
   const auto found = std::ranges::find(slices, log, [](const Slice& s) { return s.log.id; });
   return found == slices.end() ? nullptr : &*found;
 }
 
 bool Reply::shows_damage() const {
-  return !problem.empty() ||
+  return !problem.empty() || !orphans.empty() ||
          std::ranges::any_of(slices, [](const Slice& s) { return s.damaged_at.has_value(); });
 }
 

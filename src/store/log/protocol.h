@@ -60,6 +60,11 @@ struct Heartbeat {
   NodeId node{};
   std::vector<Waiting> waiting;
   Silence silent;
+
+  // The sender's own end of the connection, or 0. It lies among `waiting`, under an id that no
+  // barrier has, so that collectors of version 0.1 take the message.
+  [[nodiscard]] std::uint64_t origin() const;
+  void set_origin(std::uint64_t origin);
 };
 
 // Replied to after a sync, with the log that it holds for each parcel, which may be another

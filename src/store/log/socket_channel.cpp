@@ -39,6 +39,10 @@ std::vector<std::string> hosts_of(const std::vector<std::string>& collectors) {
   return hosts;
 }
 
+std::uint64_t as_origin(const sockaddr_in& address) {
+  return std::uint64_t{ntohl(address.sin_addr.s_addr)} << 16 | ntohs(address.sin_port);
+}
+
 void check_collectors(const std::vector<std::string>& collectors) {
   if (collectors.size() < kReplicas || collectors.size() > kMaxSlots) {
     throw BadInput(fmt::format("--collectors names {}; give {} to {}, as HOST:PORT,HOST:PORT,...",
@@ -70,12 +74,36 @@ LocalTime SocketChannel::steady_now() {
   return {std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count()};
 }
 
+void SocketChannel::Link::hang_up() {
+  const linger at_once{1, 0};
+  if (stream) setsockopt(stream->fd(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  stream.reset();
+}
+
+std::string SocketChannel::with_origin(Write write, const Stream& stream) {
+  sockaddr_in own{};
+  socklen_t size = sizeof own;
+  checked(getsockname(stream.fd(), reinterpret_cast<sockaddr*>(&own), &size), "getsockname");
+  if (write.heartbeat) write.heartbeat->set_origin(as_origin(own));
+  return encode(std::move(write));
+}
+
 void SocketChannel::send(Slot slot, const Request& request) {
   if (calls_[raw(slot)])
-    links_[raw(slot)].stream.reset();  // A probe's reply must not pass for this one's.
+    links_[raw(slot)].hang_up();  // A probe's reply must not pass for this one's.
   const bool connected = links_[raw(slot)].stream.has_value();
-  calls_[raw(slot)] = Call{.request = encode(request),
+  const auto* write = std::get_if<Write>(&request);
+  const bool first = !connected && write != nullptr && write->heartbeat;
+  calls_[raw(slot)] = Call{.request = first ? "" : encode(request),
+                           .first_heartbeat = first ? std::optional(*write) : std::nullopt,
                            .deadline = now() + (connected ? kReplyLimit : kConnectLimit)};
+}
+
+bool SocketChannel::keep_if_open(Slot slot) {
+  Link& link = links_[raw(slot)];
+  pollfd watched{link.stream ? link.stream->fd() : -1, POLLRDHUP, 0};
+  if (::poll(&watched, 1, 0) > 0) link.hang_up();
+  return link.stream.has_value();
 }
 
 // A name server may hang, so names are looked up aside, and again now and then while they fail.
@@ -106,7 +134,10 @@ std::optional<Reply> SocketChannel::advance(Slot slot) {
   }
   if (link.stream && (call.ready || now() >= call.deadline)) {
     const bool awaits_reply = call.sent && link.stream->greeted();
-    if (!std::exchange(call.sent, true)) link.stream->send(call.request);
+    if (!std::exchange(call.sent, true)) {
+      link.stream->send(call.first_heartbeat ? with_origin(*call.first_heartbeat, *link.stream)
+                                             : call.request);
+    }
     const std::uint64_t moved = link.stream->bytes_moved();
     // An empty one says that the collector's disk is slow, but at work.
     while (const auto message = link.stream->pump()) {
@@ -132,9 +163,9 @@ void SocketChannel::check_state(Slot slot, const CollectorState& state) {
   if (state.slot == slot) return;
   links_[raw(state.slot)].placed = false;
   // A call that is under way in the other slot starts again, on the link that it should have had.
-  links_[raw(state.slot)].stream.reset();
+  links_[raw(state.slot)].hang_up();
   std::swap(links_[raw(slot)], links_[raw(state.slot)]);
-  links_[raw(state.slot)].stream.reset();
+  links_[raw(state.slot)].hang_up();
   if (auto& other = calls_[raw(state.slot)]) other->sent = false, other->ready = true;
 }
 
@@ -163,7 +194,7 @@ std::optional<Outcome> SocketChannel::outcome_of(Slot slot) {
     outcome.error = failure.what();
   }
   outcome.reply.reset();
-  links_[raw(slot)].stream.reset();
+  links_[raw(slot)].hang_up();
   return outcome;
 }
 

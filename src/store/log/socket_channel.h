@@ -1,4 +1,7 @@
 // A Channel over TCP. It connects when there is something to send, and never blocks outside wait().
+//
+// It resets a connection that it gives up, and closes one in good order only at its own end. The
+// first heartbeat on each says where it comes from. store/collector/presence.h relies on both.
 #pragma once
 
 #include <netinet/in.h>
@@ -17,6 +20,8 @@ inline constexpr std::size_t kMaxRequestBytes = 16U << 20;
 void check_collectors(const std::vector<std::string>& collectors);
 std::string host_of(const std::string& collector);
 std::vector<std::string> hosts_of(const std::vector<std::string>& collectors);
+// For Heartbeat::origin().
+std::uint64_t as_origin(const sockaddr_in& address);
 
 class SocketChannel : public Channel {
  public:
@@ -41,6 +46,8 @@ class SocketChannel : public Channel {
   }
   std::vector<Outcome> wait(LocalTime deadline) override;
 
+  // For a slot that is not busy: whether it has a connection that the other end has not closed.
+  bool keep_if_open(Slot slot);
   // While this is set, wait() lasts from its deadline on to the next beat (clock/beat.h).
   void keep_beat(bool on) { on_beat_ = on; }
   // Ends a wait() early. Any thread may call it.
@@ -56,9 +63,11 @@ class SocketChannel : public Channel {
     std::optional<Stream> stream;
     bool placed = false;  // It has said that this is its slot.
     LocalTime next_probe;
+    void hang_up();
   };
   struct Call {
     std::string request;
+    std::optional<Write> first_heartbeat;  // The same, if it is to open a connection.
     bool probe = false;  // Only to learn the link's slot. The caller knows nothing of it.
     bool sent = false;
     bool ready = true;  // Its socket is worth trying.
@@ -67,6 +76,7 @@ class SocketChannel : public Channel {
   };
 
   bool look_up(Link& link);
+  static std::string with_origin(Write write, const Stream& stream);
   std::optional<Reply> advance(Slot slot);
   void check_state(Slot slot, const CollectorState& state);
   void probe_unplaced();

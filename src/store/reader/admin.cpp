@@ -156,28 +156,48 @@ std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write
   return done ? "" : poll.doubt(fmt::format("the change to run {}", run.info.name));
 }
 
-void await_end_of_job(const JobFolder& job, const RunInfo& run) {
-  // A killed collector's status counts for 4 s, and one that is left alone lingers for 2.4 s.
-  const LocalTime start = SocketChannel::steady_now();
-  const std::optional<Manifest> manifest = job.manifest();
-  const auto has_ended = [&](Slot slot) {
-    const std::optional<Footprint> last = job.footprint(slot);
-    // One that has not shown anything yet may be just starting.
-    return !last || last->life == Footprint::Life::ended ||
-           (last->life == Footprint::Life::killed &&
-            SocketChannel::steady_now() - start >= kSilence);
+bool job_is_alive(const JobFolder& job, Nanos patience_ns) {
+  struct Watched {
+    Nanos shown_at_unix_ns = 0;
+    LocalTime since;
   };
-  while (!(manifest && manifest->run.note) &&
-         !std::ranges::all_of(all_slots(kReplicas), has_ended)) {
-    if (SocketChannel::steady_now() - start >= 5 * kSecond) throw still_recording(run);
+  const LocalTime start = SocketChannel::steady_now();
+  std::array<Watched, kReplicas> watched{};
+  const auto has_left = [&](Slot slot) {
+    return job.footprint(slot).value_or(Footprint{}).life == Footprint::Life::ended;
+  };
+  const auto has_ended = [&](Slot slot) {
+    // Its clock may be behind, so it is also watched for a change.
+    Watched& one = watched[raw(slot)];
+    const Nanos shown_at = job.shown_at_unix_ns(slot);
+    if (one.since == LocalTime{} || shown_at != one.shown_at_unix_ns)
+      one = {shown_at, SocketChannel::steady_now()};
+    const std::optional<Footprint> last = job.footprint(slot);
+    if (!last || last->life != Footprint::Life::killed) return !last || has_left(slot);
+    // One that has not shown anything yet may be just starting, unless the job is over.
+    if (shown_at == 0 && std::ranges::any_of(all_slots(kReplicas), has_left)) return true;
+    return !job.is_locked(slot) && SocketChannel::steady_now() - one.since >= kSilence;
+  };
+  while (!job.is_deserted() &&
+         std::ranges::count_if(all_slots(kReplicas), has_ended) < std::ssize(watched)) {
+    if (SocketChannel::steady_now() - start >= patience_ns) return true;
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
+  return false;
+}
+
+void await_end_of_job(const JobFolder& job, const RunInfo& run) {
+  const std::optional<Manifest> manifest = job.manifest();
+  // A killed collector's status counts for 4 s, and one that is left alone lingers for 2.4 s.
+  if (!(manifest && manifest->run.has_launchers_note()) && job_is_alive(job, 5 * kSecond))
+    throw still_recording(run);
 }
 
 void delete_run(Channel& channel, const RunInfo& run) {
   const Catalogue catalogue = read_catalogue(channel, run.id);
   const auto known = catalogue.runs.find(run.id);
-  if ((known == catalogue.runs.end() || !known->second.note) && is_heard(channel, run))
+  if ((known == catalogue.runs.end() || !known->second.has_launchers_note()) &&
+      is_heard(channel, run))
     throw still_recording(run);
   const std::string doubt = publish(channel, {run, std::nullopt, true}, kSlowDiskLimit);
   if (!doubt.empty()) throw Unsure(doubt);

@@ -22,6 +22,10 @@ std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write
 // Unsure.
 void delete_run(Channel& channel, const RunInfo& run);
 
+// Whether any of a job's collectors is still there after that long, be it suspended. It takes over
+// a second to be sure that one was killed.
+bool job_is_alive(const JobFolder& job, Nanos patience_ns);
+
 // For a run that has collectors of its own, before delete_run(). Throws BadInput unless it has a
 // note, or they end within seconds.
 void await_end_of_job(const JobFolder& job, const RunInfo& run);

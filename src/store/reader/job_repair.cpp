@@ -8,6 +8,7 @@
 #include "net/small_file.h"
 #include "net/sodium.h"
 #include "store/collector/collector.h"
+#include "store/reader/admin.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/verify.h"
 
@@ -90,7 +91,7 @@ std::set<Slot> flawed_slots(const StoreFolder& store, RunId run) {
 }
 
 void refuse_if_running(const JobFolder& folder) {
-  if (!folder.is_running()) return;
+  if (!folder.is_running() && !job_is_alive(folder, 2 * kSecond)) return;
   throw BadInput(fmt::format("{} is still being recorded into, and mended by its collectors",
                              folder.dir.string()));
 }

@@ -146,6 +146,7 @@ void JobStore::make_good(const Slice& log) {
 Reply JobStore::query(Slot slot, const Request& request) {
   // Before the disk, so that a note that the run is over does not come without its last entries.
   if (std::optional<Manifest> manifest = folder_.manifest()) manifest_ = std::move(manifest);
+  const bool abandoned = manifest_ && !manifest_->run.note && folder_.is_deserted();
   if (manifest_ && manifest_->run.deleted)
     return {disk_state(slot, true, ""), "", {manifest_->run}};
   refresh(slot);
@@ -177,8 +178,30 @@ Reply JobStore::query(Slot slot, const Request& request) {
   std::erase_if(reply.runs, [&](const RunFacts& other) { return other.info.id != run.id; });
   if (reply.runs.empty()) reply.runs.push_back({manifest_->run});
   reply.runs[0].merge(manifest_->run);
+  if (abandoned) reply.runs[0].merge({run, kAbandoned});
   if (lists && reply.runs[0].info.hosts.empty()) reply.runs[0].info.hosts = run.hosts;
   return reply;
+}
+
+// With no locks, a note may replace a deletion that it has not seen. So each looks again
+// afterwards.
+void JobStore::add_facts(const RunFacts& run) {
+  const auto has_disks = [&] {
+    return std::ranges::any_of(all_slots(kReplicas), [&](Slot slot) {
+      return std::filesystem::exists(folder_.disk(slot));
+    });
+  };
+  const bool had_disks = has_disks();
+  const std::optional<Manifest> stored = folder_.manifest();
+  Manifest manifest = stored ? *stored : survey().manifest.value_or(Manifest{run});
+  std::vector<HostInfo>& hosts = manifest.run.info.hosts;
+  const bool gains_hosts = hosts.empty() && !run.info.hosts.empty();
+  if (gains_hosts) hosts = run.info.hosts;
+  if (manifest.run.merge(run) || gains_hosts || !stored) folder_.put(manifest);
+  if (!manifest.run.deleted && (!had_disks || has_disks())) return;
+  manifest.run.deleted = true;
+  folder_.empty();
+  if (!folder_.manifest().value_or(Manifest{}).run.deleted) folder_.put(manifest);
 }
 
 Reply JobStore::write(Slot slot, const Write& write) {
@@ -195,15 +218,7 @@ Reply JobStore::write(Slot slot, const Write& write) {
     if (!deleted && std::ranges::any_of(write.parcels, is_new)) folder_.add(slot, write.parcels);
   }
   // After the entries, since a note says that no more are coming.
-  for (const RunFacts& run : write.runs) {
-    const std::optional<Manifest> stored = folder_.manifest();
-    Manifest manifest = stored ? *stored : survey().manifest.value_or(Manifest{run});
-    std::vector<HostInfo>& hosts = manifest.run.info.hosts;
-    const bool gains_hosts = hosts.empty() && !run.info.hosts.empty();
-    if (gains_hosts) hosts = run.info.hosts;
-    if (manifest.run.merge(run) || gains_hosts || !stored) folder_.put(manifest);
-    if (manifest.run.deleted) folder_.empty();
-  }
+  for (const RunFacts& run : write.runs) add_facts(run);
   Reply reply = query(slot, extents);
   reply.problem.clear();  // What is wrong with the collector's file has not touched this write.
   return reply;

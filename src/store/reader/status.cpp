@@ -111,7 +111,7 @@ Status read_status(Channel& channel, std::optional<RunId> only) {
   };
   std::map<std::string, Set> sets;
   for (const Run& run : runs.items) {
-    if (run.note || (only && run.info.id != *only)) continue;
+    if ((run.note && run.note != kAbandoned) || (only && run.info.id != *only)) continue;
     Poll poll(channel, List{run.info.id}, all_slots(channel.slots()));
     const bool heard = poll.hear_most();
     Catalogue catalogue = catalogue_so_far(poll);

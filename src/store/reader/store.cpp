@@ -7,6 +7,7 @@
 #include "net/key.h"
 #include "store/collector/local_collectors.h"
 #include "store/reader/admin.h"
+#include "store/reader/catalogue.h"
 #include "store/reader/store_channel.h"
 #include "store/writer/spool_file.h"
 
@@ -23,6 +24,44 @@ bool holds_jobs(const StoreFolder& folder) try {
   return !JobFolder::all_in(folder.dir).empty();
 } catch (const std::system_error& failure) {
   throw Unsure(failure.what());
+}
+
+// Those that have no note, if no launcher is left to give them one.
+std::vector<RunFacts> abandoned_runs(const StoreFolder& folder) {
+  if (!folder.has_disks() || !folder.is_deserted()) return {};
+  FolderChannel disks(folder);
+  Poll poll(disks, List{}, all_slots(kReplicas));
+  poll.hear_most(kStartLimit);
+  std::vector<RunFacts> runs;
+  for (const auto& [id, run] : catalogue_so_far(poll).runs) {
+    if (!run.note && !run.deleted) runs.push_back({run.info, kAbandoned});
+  }
+  return folder.is_deserted() ? runs : std::vector<RunFacts>();
+}
+
+// The collectors would say so only in their logs, and the run only at its end.
+void say_if_nearly_full(const std::filesystem::path& dir) {
+  constexpr std::uintmax_t kLeastBytes = 2U << 20;
+  std::error_code unknown;
+  const std::uintmax_t left = std::filesystem::space(dir, unknown).available;
+  if (left >= kLeastBytes) return;
+  fmt::print(stderr,
+             "lastin: {} has only {} KiB free; make room, or the records will be left for "
+             "`lastin recover`\n",
+             dir.string(), left >> 10);
+}
+
+// The kernel of a process that is stopped takes a connection, but nothing greets it.
+bool has_suspended_collectors(const StoreFolder& folder) {
+  const std::vector<std::string> addresses = folder.addresses();
+  if (!folder.has_launcher() || folder.has_other_loopback() || addresses.size() != kReplicas)
+    return false;
+  SocketChannel channel(addresses, read_key_file(folder.key_file()));
+  Poll poll(channel, Read{}, all_slots(kReplicas));
+  const auto mute = [&](const Poll::Voter& voter) {
+    return !voter.settled && !channel.connected(voter.slot);
+  };
+  return !poll.within(kStartLimit, [&] { return std::ranges::count_if(poll.voters(), mute) < 2; });
 }
 
 }  // namespace
@@ -57,13 +96,29 @@ struct Recording::State {
   std::filesystem::path key_file;
   std::string key;
   std::optional<SocketChannel> presence;  // Its connections show that the run is not over.
+  Heartbeat heartbeat;
+  LocalTime connect_at;
+
+  void start_local_collectors(const std::filesystem::path& program) {
+    // Readers cannot tell these from live runs while any launcher has the folder.
+    const Write notes{abandoned_runs(folder)};
+    local.emplace(folder, program);
+    if (notes.runs.empty()) return;
+    SocketChannel sockets(local->addresses(), read_key_file(folder.key_file()));
+    Poll poll(sockets, notes, all_slots(kReplicas));
+    poll.within(kStartLimit, [&] {
+      return std::ranges::any_of(poll.voters(), [](auto& one) { return one.reply.has_value(); });
+    });
+  }
 
   bool may_use_local_collectors(const std::filesystem::path& program, Scope scope) try {
     if (scope == Scope::job) return false;
     std::error_code failure;
     std::filesystem::create_directories(folder.dir, failure);
-    if (folder.suits_local_collectors()) local.emplace(folder, program);
-    return local.has_value();
+    if (!folder.suits_local_collectors() || has_suspended_collectors(folder)) return false;
+    start_local_collectors(program);
+    say_if_nearly_full(folder.dir);
+    return true;
   } catch (const BadInput&) {
     return false;  // Another machine or user has the disks. A job's own collectors need none.
   }
@@ -84,7 +139,7 @@ Recording::Recording(const StoreAddress& address, const std::filesystem::path& p
       state.key = address.key_file.empty() ? random_key() : read_key_file(address.key_file);
       return;
     }
-    if (!state.local) state.local.emplace(state.folder, program);
+    if (!state.local) state.start_local_collectors(program);
     state.collectors = state.local->addresses();
     state.key_file = state.folder.key_file();
     state.key = read_key_file(state.key_file);
@@ -111,12 +166,26 @@ void Recording::begin(const RunInfo& run) {
   refuse_taken_name(*state_->channel(), run.name, run.id, kStartLimit);
   if (state_->collectors.empty()) return;
   state_->presence.emplace(state_->collectors, state_->key);
+  state_->heartbeat = {run.id, kLauncher};
   publish(*state_->presence, {run}, state_->local ? kLocalStartLimit : kStartLimit,
-          {.heartbeat = Heartbeat{run.id, kLauncher}});
+          {.heartbeat = state_->heartbeat});
+}
+
+void Recording::stay_connected() {
+  if (!state_->presence) return;
+  SocketChannel& channel = *state_->presence;
+  channel.wait({});
+  if (channel.now() < state_->connect_at) return;
+  state_->connect_at = channel.now() + kSecond;
+  for (const Slot slot : all_slots(channel.slots())) {
+    if (channel.busy(slot) || channel.keep_if_open(slot)) continue;
+    channel.send(slot, Write{.heartbeat = state_->heartbeat});
+  }
 }
 
 bool Recording::leave_note(const RunInfo& run, const std::string& how,
-                           const std::filesystem::path& leftover_dir) try {
+                           const std::filesystem::path& leftover_dir,
+                           std::vector<Log> elsewhere) try {
   // The note tells readers that nothing more is coming, and a batch job may end with this process.
   const JobFolder job = JobFolder::of(state_->folder.dir, run.id);
   const LocalTime deadline =
@@ -126,6 +195,8 @@ bool Recording::leave_note(const RunInfo& run, const std::string& how,
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   std::vector<Parcel> waiting;
+  waiting.reserve(elsewhere.size());
+  for (Log& log : elsewhere) waiting.push_back({std::move(log)});
   for (Log& log : logs_in_spool_files(leftover_dir, run.id)) waiting.push_back({std::move(log)});
   return publish(*state_->channel(), {run, how}, kNoteLimit, {.parcels = std::move(waiting)})
       .empty();

@@ -60,12 +60,16 @@ class Recording {
   // Checks the name, and enters the run in the catalogue, which shippers also do by themselves.
   // It cannot be deleted then while this object lasts, unless it has a note.
   void begin(const RunInfo& run);
+  // After begin(), now and then. It reaches the collectors that were slow or have started again,
+  // so that they can tell whether this process lives. It never blocks.
+  void stay_connected();
   // Notes that the run is over although its writers may not have said so. `how` is shown to
   // readers, as in "node 5 was killed by signal 9". It first gives a job's own collectors a few
   // seconds to end, and never throws. False if the store did not take it within 300 ms.
-  // The store also learns which logs wait in `leftover_dir` for `lastin recover`.
+  // The store also learns which logs wait for `lastin recover`: those in `leftover_dir`, and those
+  // that are `elsewhere`.
   bool leave_note(const RunInfo& run, const std::string& how,
-                  const std::filesystem::path& leftover_dir = {});
+                  const std::filesystem::path& leftover_dir = {}, std::vector<Log> elsewhere = {});
 
  private:
   struct State;

@@ -67,6 +67,7 @@ Outcome StoreChannel::ask(JobStore& job, Slot slot, const Request& request) cons
 void StoreChannel::list(const JobFolder& job, Slot slot, const List& request, Share& share) {
   std::optional<Manifest> manifest = job.manifest();
   Reply reply;
+  if (manifest && !manifest->run.note && job.is_deserted()) manifest->run.note = kAbandoned;
   if (manifest) reply.runs.push_back(std::move(manifest->run));
   if (!manifest || request.orphans) reply = JobStore(job).query(slot, request);
   for (RunFacts& run : reply.runs) share.runs.emplace_back(std::move(run)).info.hosts.clear();
@@ -115,6 +116,7 @@ void StoreChannel::send(Slot slot, const Request& request) {
   const bool about_all = !run_of(request) && !std::holds_alternative<Write>(request);
   shares_[raw(slot)] = about_all ? share_of_jobs(slot, request) : Share{};
   if (folder_.has_disks() || (std::holds_alternative<Write>(request) && run_of(request))) {
+    shares_[raw(slot)].deserted = is_query(request) && folder_.is_deserted();
     return disks_.send(slot, request);
   }
   // Disks that were never made have lost nothing.
@@ -128,6 +130,10 @@ std::vector<Outcome> StoreChannel::wait(LocalTime deadline) {
                     std::back_inserter(ready_));
   for (Outcome& outcome : ready_) {
     Share share = std::exchange(shares_[raw(outcome.slot)], {});
+    // Before the disk was read, so that it had the last entries, and after, so that no run is new.
+    if (outcome.reply && share.deserted && folder_.is_deserted()) {
+      for (RunFacts& run : outcome.reply->runs) run.merge({run.info, kAbandoned});
+    }
     if (!outcome.reply && !share.runs.empty()) {
       outcome.reply = {disk_state(outcome.slot, false, ""), std::exchange(outcome.error, "")};
     }

@@ -1,6 +1,7 @@
 // A Channel to all that a --store folder holds: the three disks of its one-machine runs, and the
 // folders of jobs that had collectors of their own. A slot stands for that slot of each of them,
-// and a request goes to the one that has its run.
+// and a request goes to the one that has its run. A run whose collectors are surely gone for good
+// is shown with the note kAbandoned.
 #pragma once
 
 #include "store/reader/folder_channel.h"
@@ -34,6 +35,7 @@ class StoreChannel : public Channel {
     std::vector<LogId> orphans;
     std::optional<Reply> inspection;
     std::string problem;
+    bool deserted = false;  // The three disks were, when they were asked.
   };
 
   JobStore* job_of(const Request& request);

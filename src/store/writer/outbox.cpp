@@ -6,6 +6,7 @@
 
 #include "record/batch.h"
 #include "record/lost_record.h"
+#include "store/log/codec.h"
 
 namespace lastin {
 namespace {
@@ -23,6 +24,8 @@ constexpr std::size_t kWaitingBytes = 128U << 10;
 constexpr std::uint64_t kSpareRanges = 64;
 // A chain at its limit on length takes about this much.
 constexpr std::size_t kBytesARecord = 32U << 10;
+// Well within what a file for `lastin recover` can list.
+constexpr std::size_t kMostEntries = codec::kMaxItems / 2;
 
 std::size_t byte_bound(std::size_t buffer_records) {
   return std::clamp<std::size_t>(buffer_records, 512, 1ULL << 40) * kBytesARecord;
@@ -58,12 +61,13 @@ std::uint64_t Outbox::room() const {
 }
 
 bool Outbox::full() const {
-  return room() == 0 || unconfirmed_bytes_ >= byte_bound(buffer_records_);
+  return room() == 0 || weights_.size() >= kMostEntries ||
+         unconfirmed_bytes_ >= byte_bound(buffer_records_);
 }
 
 bool Outbox::crowded() const {
   return unconfirmed_weight_ > buffer_records_ * record_weight_ / 2 ||
-         unconfirmed_bytes_ > byte_bound(buffer_records_) / 2;
+         weights_.size() > kMostEntries / 2 || unconfirmed_bytes_ > byte_bound(buffer_records_) / 2;
 }
 
 // Whether the first of these generations can be taken. If not, all are dropped.

@@ -1,0 +1,36 @@
+"""A job on a file system without locks, where nothing tells a killed one from a suspended one."""
+
+import contextlib
+import os
+
+from conftest import BUILD, wait_until
+from known_issues import known_issue, promised
+from whole_job import start_with_own_collectors, suspended
+
+STORE = ["--store", "shared-fs/store"]
+
+
+def start_without_locks(lastin):
+    preload = {**os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libshared_fs.so")}
+    return start_with_own_collectors(lastin, *STORE, env=preload)
+
+
+@known_issue("wholly-killed-run-stays-open")
+def test_a_job_that_was_killed_whole_is_over(lastin):
+    processes = start_without_locks(lastin)
+    with suspended(processes):
+        for process in processes:
+            process.kill()
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: lastin.json("runs", *STORE)[0]["state"] != "open", 6)
+    [run] = lastin.json("runs", *STORE)
+    with promised():
+        assert run["state"] != "open"
+
+
+@known_issue("delete-removes-a-paused-run")
+def test_delete_refuses_a_job_that_is_suspended_with_its_collectors(lastin):
+    with suspended(start_without_locks(lastin)):
+        deletion = lastin.run("delete", "--run", "night", *STORE, status=None)
+    with promised():
+        assert deletion.returncode != 0

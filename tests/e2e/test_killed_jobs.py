@@ -1,0 +1,115 @@
+"""Jobs of which no process is left to say that they ended, and those that only look so."""
+
+import contextlib
+import socket
+import subprocess
+import threading
+
+import psutil
+import pytest
+from conftest import wait_until
+from live_run import (FOREVER, SAMPLE_NODE, family, is_gone, lockstep, saved, start_collectors,
+                      wait_for_saved)
+from whole_job import start_with_own_collectors, suspended
+
+
+def state(lastin, *flags):
+    return lastin.json("runs", *flags)[0]["state"]
+
+
+def start_job(lastin, kind):
+    """Returns all its processes, and the flags that name its store."""
+    if kind == "own":
+        return start_with_own_collectors(lastin), []
+    store = start_collectors(lastin) if kind == "standing" else []
+    job = lastin.start("replay", lastin.workload(lockstep(2, FOREVER)), "--run", "night", *store)
+    wait_for_saved(lastin, 20, *store)
+    return [psutil.Process(job.pid), *family(job)], store
+
+
+@pytest.mark.parametrize("kind", ["standing", "local", "own"])
+def test_a_follower_ends_with_a_job_that_was_killed_whole(lastin, kind):
+    processes, store = start_job(lastin, kind)
+    follower = lastin.start("list", "step", "--follow", "--json", *store, stdout=subprocess.DEVNULL)
+    with suspended(processes):
+        status = 3 if kind == "local" else 2
+        assert "still recording" in lastin.refused("delete", "--run", "night", *store,
+                                                   status=status)
+        assert state(lastin, *store) == "open" and follower.poll() is None
+        for process in processes:
+            process.kill()
+    follower.wait(60)
+    wait_until(lambda: all(map(is_gone, processes)))
+    assert state(lastin, *store) == "incomplete"
+    # It stays so while another run records there.
+    lastin.start("replay", "workload.json", "--run", "later", *store)
+    wait_for_saved(lastin, 1, "--run", "later", *store)
+    wait_until(lambda: state(lastin, *store) == "incomplete")
+    lastin.run("delete", "--run", "night", *store)
+
+
+class Proxy:
+    """Passes connections on to a port, until it closes them all in good order."""
+
+    def __init__(self, address):
+        host, port = address.split(":")
+        self._target = host, int(port)
+        self._sockets = [socket.create_server(("127.0.0.1", 0))]
+        self.address = f"127.0.0.1:{self._sockets[0].getsockname()[1]}"
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def _accept(self):
+        with contextlib.suppress(OSError):
+            while True:
+                ends = [self._sockets[0].accept()[0], socket.create_connection(self._target)]
+                self._sockets += ends
+                for pair in ends, ends[::-1]:
+                    threading.Thread(target=self._pass_on, args=pair, daemon=True).start()
+
+    @staticmethod
+    def _pass_on(source, target):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                target.sendall(data)
+
+    def close(self):
+        for one in self._sockets:
+            with contextlib.suppress(OSError):
+                one.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_proxy_that_closes_its_connections_ends_no_run(lastin):
+    store = start_collectors(lastin)
+    proxies = [Proxy(address) for address in store[1].split(",")]
+    workload = lastin.workload(lockstep(2, FOREVER))
+    lastin.start("replay", workload, "--run", "cut", *store[2:],
+                 "--collectors", ",".join(proxy.address for proxy in proxies))
+    wait_for_saved(lastin, 20, *store)
+    for proxy in proxies:
+        proxy.close()
+    # This one ends later, so by its note the collectors have judged both.
+    job = lastin.start("replay", workload, "--run", "killed", *store)
+    wait_for_saved(lastin, 20, "--run", "killed", *store)
+    doomed = [psutil.Process(job.pid), *family(job)]
+    with suspended(doomed):
+        for process in doomed:
+            process.kill()
+    wait_until(lambda: lastin.json("runs", *store)[1]["state"] == "incomplete")
+    assert state(lastin, *store) == "open"
+
+
+def test_a_run_is_saved_while_another_in_its_store_is_suspended(lastin):
+    processes, _ = start_job(lastin, "local")
+    with suspended(processes):
+        lastin.run("run", "-n", 2, "--run", "second", "--", SAMPLE_NODE, 5)
+        assert not list(lastin.folder.glob("*.undelivered"))
+        assert saved(lastin, "--run", "second") == 5
+
+
+def test_a_killed_jobs_key_goes_with_the_next_run_of_any_kind(lastin):
+    job = lastin.start("run", "--", "sleep", 600)
+    [key] = wait_until(lambda: list(lastin.folder.glob(".lastin-job-*")), what="the job's folder")
+    job.kill()
+    job.wait()
+    lastin.run("run", "-n", 1, "--", SAMPLE_NODE, 1)
+    assert not key.exists()

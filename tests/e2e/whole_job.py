@@ -1,0 +1,37 @@
+"""A job together with its collectors, as a batch system suspends or kills it."""
+
+import contextlib
+
+import psutil
+from conftest import free_ports, wait_until
+from live_run import FOREVER, family, lockstep, wait_for_saved
+
+
+def start_with_own_collectors(lastin, *store, **options):
+    """Starts the run `night`, and returns all its processes once each collector has a status."""
+    hosts = ",".join(f"127.0.0.1:{port}" for port in free_ports(2))
+    flags = [lastin.workload(lockstep(2, FOREVER)), "--run", "night", "--hosts", hosts,
+             "--key-file", lastin.key_file(), *store]
+    launchers = [lastin.start("replay", *flags, "--host-index", index, **options)
+                 for index in range(2)]
+    wait_for_saved(lastin, 20, *store)
+    wait_until(lambda: [row["state"] for row in lastin.json("status", *store, status=None)
+                        if row["kind"] == "collector"] == ["up"] * 3, 60, "three collectors")
+    folder = "job-" + lastin.json("runs", *store)[0]["id"]
+    collectors = [one for one in psutil.process_iter(["cmdline"])
+                  if any(word.endswith(folder) for word in one.info["cmdline"] or [])]
+    assert len(collectors) == 3
+    return collectors + [one for launcher in launchers
+                         for one in (psutil.Process(launcher.pid), *family(launcher))]
+
+
+@contextlib.contextmanager
+def suspended(processes):
+    try:
+        for process in processes:
+            process.suspend()
+        yield
+    finally:
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.resume()
