@@ -14,8 +14,6 @@ using timeline::Sample;
 using timeline::SampleRing;
 using timeline::SourcePlace;
 
-// Less is never overdue, and may be made of losses too short to be noted.
-constexpr Nanos kLeastExcessNs = 2 * kMilli;
 // Sampling such delays is not held against a watchdog's budget.
 constexpr Nanos kWantedExcessNs = 8 * kMilli;
 constexpr Nanos kEarlierRunsWithinNs = 60 * kSecond;
@@ -253,7 +251,7 @@ bool blame_region(Cause& cause, Rank& rank, const LaneHistory& own, const Stretc
 
 void describe_call(Cause& cause, const OpKind& op, const LostTime& lost) {
   cause.state = state_of(lost, cause.excess_ns());
-  if (op.to == nullptr || cause.excess_ns() < kLeastExcessNs) return;
+  if (op.to == nullptr || cause.excess_ns() < kLeastDescribedNs) return;
   Trace trace{{{op.to->call}}};
   for (const SiteName::Frame& frame : op.to->frames) trace.places.push_back(frame.place);
   cause.stack = stack_of(&trace);
@@ -267,7 +265,7 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
     lost.runnable_ns = 0;  // That is a cause of its own.
     cause.state = state_of(lost, cause.excess_ns());
   }
-  if (cause.excess_ns() < kLeastExcessNs) return;
+  if (cause.excess_ns() < kLeastDescribedNs) return;
 
   if (cause.scope == CauseScope::node &&
       cause.excess_ns() >= std::max(kWantedExcessNs, (work.to - work.from) / 2)) {
@@ -309,7 +307,6 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
 std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index,
                                             const Stretch& work, HostView& host,
                                             const RunClock& clock) {
-  if (work.to - work.from < kLeastExcessNs) return nullptr;
   Cause whole{.duration_ns = work.to - work.from, .scope = CauseScope::all};
   describe_work(whole, rank, lane_index, work, host, clock);
   return std::make_shared<const Activity>(Activity{whole.state.value(), std::move(whole.stack)});

@@ -7,13 +7,16 @@
 
 namespace lastin::agent {
 
+// Less is never overdue, and may be made of losses too short to be noted.
+inline constexpr Nanos kLeastDescribedNs = 2 * kMilli;
+
 // `cause` is some of the excess of `work`. If it has no state yet, it is the op's own. And if the
 // thread spent that waiting for another of its rank, the cause becomes that one's region or
 // function.
 void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Stretch& work,
                    HostView& host, const RunClock& clock);
 
-// Of the whole of `work`. Null if that is too short to tell.
+// Of the whole of `work`.
 std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index,
                                             const Stretch& work, HostView& host,
                                             const RunClock& clock);

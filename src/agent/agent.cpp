@@ -100,7 +100,10 @@ void Agent::read_timelines() {
   ranks_.refresh();
   has_read_ = stirred_ = true;
   if (const std::vector<LaneHistory>& lanes = ranks_.all().front().lanes(); !lanes.empty()) {
-    if (const std::optional<RunTime> began = lanes.front().began()) steps_.began(*began);
+    if (const std::optional<RunTime> began = lanes.front().began()) {
+      steps_.began(*began);
+      barriers_.began(*began);
+    }
   }
   // Ahead of the rows that follow them.
   send_marks(mark_reader_.read(ranks_, clock_));

@@ -44,7 +44,7 @@ class Agent final : public Core, Walker::Listener {
   void on_tick(LocalTime now) override;
   void settle() override;
   [[nodiscard]] bool busy() const override;
-  void on_walked(Walk walk) override { barriers_.on_walked(std::move(walk)); }
+  void on_walked(Walk&& walk) override { barriers_.on_walked(std::move(walk)); }
   const NodeSet& members(BarrierId barrier) override { return barriers_.members(barrier); }
   std::optional<Crossing> crossing(const Group& group, std::uint32_t key) override {
     return communicators_.crossing(group, key);

@@ -55,6 +55,7 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
     communicator.base = communicator.barrier->recorder.next();
   }
   ColumnRecorder& recorder = communicator.barrier->recorder;
+  recorder.begin_by(began_);
   active_.emplace(recorder.id(), &recorder);
   return recorder;
 }
@@ -79,7 +80,7 @@ ColumnRecorder& Barriers::walked(BarrierId barrier) {
   return found->second.recorder;
 }
 
-void Barriers::on_walked(Walk walk) {
+void Barriers::on_walked(Walk&& walk) {
   ColumnRecorder& recorder = walked(walk.id.barrier);
   recorder.on_walked(std::move(walk));
 }

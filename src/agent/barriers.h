@@ -31,6 +31,8 @@ class Barriers {
         buffer_records_(buffer_records),
         seldom_(seldom) {}
 
+  // When this host's lowest rank left MPI_Init. The time before is lastin's start.
+  void began(RunTime time) { began_ = time; }
   // A name takes a moment to be granted, so it is claimed as soon as it is set. Call this only
   // before the lowest member's first generation.
   void on_named(Communicator& communicator);
@@ -40,7 +42,7 @@ class Barriers {
   // its persistent collectives.
   void pass_marks(Communicator& part, const Communicator& whole);
   void on_finished(const Communicator& communicator);
-  void on_walked(Walk walk);
+  void on_walked(Walk&& walk);
   [[nodiscard]] const NodeSet& members(BarrierId barrier) { return walked(barrier).members(); }
 
   // Opens the barriers whose names have been granted.
@@ -60,6 +62,7 @@ class Barriers {
   StepRecorder& steps_;  // All records go through it.
   std::size_t buffer_records_;
   SeldomWork seldom_;
+  RunTime began_;
   std::map<BarrierId, Barrier> barriers_;
   std::multimap<std::uint64_t, Barrier*> vacant_;  // By key.
   std::vector<Barrier*> unnamed_;

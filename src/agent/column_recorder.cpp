@@ -228,20 +228,19 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
   const Nanos slow_ns =
       std::max<Nanos>(record.duration_ns - record.usual_ns.value_or(record.duration_ns), 0);
   const auto start = [&](const Contender& from) {
-    walker.add(
-        {.id = {placement_.self(), id_, record.generation, chains++},
-         .triggered = row.last.time,
-         .since = previous_,
-         .previous_key = previous_key_,
-         .rank = from.rank,
-         .lane = from.lane,
-         .cursor = {from.time},
-         .arrival = {from.rank, row.op->work, {}, row.op_ns},
-         .waited_for_ns = margin_ns,
-         .path = Path(slow ? kLinksIfSlow : kLinksIfOrdinary, skims),
-         .ordinary = ordinary,
-         .skims = skims,
-         .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began.value_or(previous_)}});
+    walker.add({.id = {placement_.self(), id_, record.generation, chains++},
+                .triggered = row.last.time,
+                .since = previous_,
+                .previous_key = previous_key_,
+                .rank = from.rank,
+                .lane = from.lane,
+                .cursor = {from.time},
+                .arrival = {from.rank, row.op->work, {}, row.op_ns},
+                .waited_for_ns = margin_ns,
+                .path = Path(slow ? kLinksIfSlow : kLinksIfOrdinary, skims),
+                .ordinary = ordinary,
+                .skims = skims,
+                .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began}});
   };
   start(row.last);
   for (const Contender& tie : ties) {
@@ -250,7 +249,7 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
   record.chains.resize(chains);
 }
 
-void ColumnRecorder::on_walked(Walk walk) {
+void ColumnRecorder::on_walked(Walk&& walk) {
   const Generation generation = walk.id.generation;
   const auto batch = std::ranges::find_if(batches_, [&](const Batch& one) {
     return generation - one.columns.first < one.columns.size();
@@ -293,7 +292,8 @@ void ColumnRecorder::on_walked(Walk walk) {
                             std::pair(record.cause->excess_ns(), walk.id.chain))) {
     leading = walk.id.chain;
     record.cause = std::move(causes.front());
-    record.other_causes.assign(causes.begin() + 1, causes.end());
+    record.other_causes.assign(std::move_iterator(causes.begin() + 1),
+                               std::move_iterator(causes.end()));
   }
   if (leading == walk.id.chain) followed = {std::move(shares), whole, followed.unusual};
   if (--under_way > 0) return;

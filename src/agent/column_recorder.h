@@ -24,9 +24,11 @@ class ColumnRecorder {
   [[nodiscard]] const std::optional<Label>& name() const { return name_; }
   [[nodiscard]] std::uint64_t next() const { return next_; }
 
+  // Its first generation counts from no sooner than this, if it has had none.
+  void begin_by(RunTime time) { previous_ = next_ == 0 ? std::max(previous_, time) : previous_; }
   // The communicator's generation 0 is the barrier's `base`.
   void add(const Rows& rows, std::uint64_t communicator, std::uint64_t base, Walker& walker);
-  void on_walked(Walk walk);
+  void on_walked(Walk&& walk);
   // Hands over what is complete.
   void flush();
   [[nodiscard]] bool idle() const { return batches_.empty(); }
@@ -42,8 +44,8 @@ class ColumnRecorder {
     Nanos limit_ns = 0;  // Up to this, a generation needs no walk.
     std::uint64_t rows = 0;
     std::uint64_t samples = 0;
-    std::uint32_t stretches = 0;   // On the last path that was walked in full.
-    std::optional<RunTime> began;  // The latest of its generations.
+    std::uint32_t stretches = 0;  // On the last path that was walked in full.
+    RunTime began;                // The latest of its generations.
     RunTime learn_due;
     RunTime sample_due;               // From then on, the next generation is walked in full.
     std::uint64_t batch = 0;          // In which it is listed,

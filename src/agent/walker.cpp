@@ -75,11 +75,16 @@ bool is_ours(const LostTime& lost) { return 2 * lost.ours_ns > lost.total_ns(); 
 // If two ranks were off their cores alike, as when a library sleeps while it waits, neither is why.
 // Of ranks that a signal stopped, either is, unless it stopped all.
 // One that took turns may only have been waiting, unless another shows that the call could end.
-const Answer::Pause* sole_pause(const Answer& answer, Nanos window_ns) {
+// A message needs its peer, in whichever call that is.
+const Answer::Pause* sole_pause(const Answer& answer, const Stretch& call, Nanos window_ns) {
   const std::vector<Answer::Pause>& pauses = answer.pauses;
   if (pauses.empty()) return nullptr;
   if (answer.some_stopped && !answer.some_ran) return nullptr;
   if (pauses[0].role == Role::taking_turns) {
+    if (kind_of_call(call) == PathKind::message && 4 * pauses[0].lost.sure_ns < window_ns &&
+        4 * pauses.back().lost.sure_ns >= 3 * window_ns) {
+      return &pauses.back();
+    }
     const bool alone = pauses.size() == 1 && answer.could_end;
     return alone || pauses.back().role == Role::bystander ? pauses.data() : nullptr;
   }
@@ -98,26 +103,21 @@ bool Walk::may_ask_about(Nanos excess_ns) const {
          std::min(kFirstExcessNs << doublings, (triggered - since) / kAlwaysAskedOneIn);
 }
 
-void Walk::charge(Cause cause) {
-  if (path.reaches_back()) {
-    if (cause.kind == CauseKind::unknown || cause.excess_ns() < kFirstExcessNs / 2) return;
+void Walk::charge(const Cause& cause) {
+  if (!path.reaches_back()) {
+    path.charge(cause);
+  } else if (cause.kind != CauseKind::unknown && cause.excess_ns() >= kFirstExcessNs / 2) {
     // The rank may have had some time to spare.
-    const Nanos spare_ns = cause.excess_ns() - (origin.slow_ns - path.named_ns());
-    if (spare_ns >= cause.excess_ns()) return;
-    if (spare_ns > 0) cause.duration_ns -= spare_ns;
+    Cause part = cause;
+    part.duration_ns -= std::max<Nanos>(cause.excess_ns() - (origin.slow_ns - path.named_ns()), 0);
+    if (part.excess_ns() > 0) path.charge(part);
   }
   waited_for_ns -= std::min(cause.excess_ns(), waited_for_ns);
-  path.charge(cause);
 }
 
 Nanos Walk::unexplained_ns() const {
   const Nanos left_ns = origin.slow_ns - path.named_ns();
   return !ordinary && left_ns >= std::max(kFirstExcessNs, origin.slow_ns / 8) ? left_ns : 0;
-}
-
-bool Walk::is_over() const {
-  if (path.reaches_back() && (members.contains(rank) || unexplained_ns() == 0)) return true;
-  return cursor.time <= since && !path.empty();
 }
 
 Walker::Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals,
@@ -173,13 +173,14 @@ void Walker::advance(Wait& wait) {
 }
 
 // On the root.
-void Walker::finish(Walk walk) {
+void Walker::finish(Walk&& walk) {
   if (walk.is_second()) {
     auto first = first_walks_.extract(walk.id);
     if (!first) throw Malformed("a second walk came back that was not begun");
     const bool better = walk.path.named_ns() >= first.mapped().owed_ns;
     return listener_.on_walked(std::move(better ? walk : first.mapped()));
   }
+  if (walk.ordinary) return listener_.on_walked(std::move(walk));
   const bool stays = walk.path.named_ns() < walk.owed_ns;
   const Nanos unexplained_ns = walk.unexplained_ns();
   const bool goes_back = unexplained_ns > 0 && walk.origin.earliest < walk.since &&
@@ -220,7 +221,7 @@ bool Walker::step(Wait& wait) {
       (stretch == nullptr || stretch->call || (!whole && stretch->to != reached))) {
     walk.began_late = lane != nullptr;
     walk.cursor = {reached - walk.arrival.duration_ns};
-    walk.add_work(walk.arrival, reached);
+    walk.add_work(Link(walk.arrival), reached);
     return true;
   }
   if (stretch != nullptr && stretch->from <= walk.since && !walk.members.empty() &&
@@ -363,10 +364,10 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
   if (!found.pauses.empty()) found.some_ran |= ranks_.halted_ns(lane, wait.released, call.to) == 0;
   Nanos rest_ns = call.to - wait.released;
   const auto find_pause = [&] {
-    if (rest_ns <= kCallFloorNs) return sole_pause(found, rest_ns);
+    if (rest_ns <= kCallFloorNs) return sole_pause(found, call, rest_ns);
     if (const auto own = pause_in(rank, walk.lane, call, wait.released, call.to, true))
       found.add(*own);
-    return sole_pause(found, rest_ns);
+    return sole_pause(found, call, rest_ns);
   };
   const Answer::Pause* pause = find_pause();
   // Whoever queues for a lock may sleep meanwhile.

@@ -74,16 +74,19 @@ struct Walk {
 
   // Whether there is still time to ask other agents about a stretch with that excess.
   [[nodiscard]] bool may_ask_about(Nanos excess_ns) const;
-  void add_work(Link link, RunTime end) {
+  void add_work(Link&& link, RunTime end) {
     const Nanos within_ns = std::min(link.duration_ns, end - since);
     path.add(std::move(link));
     path.spend(PathKind::op, rank, path.latest().op, within_ns);
   }
-  void charge(Cause cause);
+  void charge(const Cause& cause);
   // Of the generation's time beyond the usual, if that is a good part of it. Otherwise zero.
   [[nodiscard]] Nanos unexplained_ns() const;
   [[nodiscard]] bool is_second() const { return stays || !members.empty(); }
-  [[nodiscard]] bool is_over() const;
+  [[nodiscard]] bool is_over() const {
+    if (path.reaches_back() && (members.contains(rank) || unexplained_ns() == 0)) return true;
+    return cursor.time <= since && !path.empty();
+  }
 };
 
 // Without a baseline, only so much is worth a word.
@@ -105,7 +108,7 @@ class Walker {
    public:
     virtual ~Listener() = default;
     // These two are called on the barrier's root.
-    virtual void on_walked(Walk walk) = 0;
+    virtual void on_walked(Walk&& walk) = 0;
     virtual const NodeSet& members(BarrierId barrier) = 0;
     // The barrier and generation that have this key, if they are known here.
     virtual std::optional<Crossing> crossing(const Group& group, std::uint32_t key) = 0;
@@ -114,7 +117,7 @@ class Walker {
   Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals, Surveys& surveys,
          Placement& placement, Listener& listener);
 
-  void add(Walk walk) { queue_.push_back(std::move(walk)); }
+  void add(Walk&& walk) { queue_.push_back(std::move(walk)); }
   // Takes a Topic::walk or Topic::walked.
   void on_message(Topic topic, ByteReader& in);
   // Takes each walk that was added as far as it can go for now.
@@ -137,10 +140,10 @@ class Walker {
 
   [[nodiscard]] LaneHistory* lane_of(const Walk& walk);
   void advance(Wait& wait);
-  void finish(Walk walk);
+  void finish(Walk&& walk);
   bool step(Wait& wait);
   bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
-  void list_work(Wait& wait, const Stretch& work);
+  void list_work(Walk& walk, Link&& link, const Stretch& work);
   bool compare_short(Wait& wait, const Peers& near, Nanos excess_ns);
   bool may_have_spun(const Wait& wait, const Cause& common);
   void on_peers(Wait& wait, const Peers& peers);

@@ -72,7 +72,7 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
   if (baseline) wait.work.typical_ns = baseline->median_ns;
   if (duration_ns <= (baseline ? baseline->limit_ns() : kFirstExcessNs) &&
       stall_ns(rank.lanes()[walk.lane], work) == 0) {
-    return list_work(wait, work), true;
+    return list_work(walk, std::move(wait.work), work), true;
   }
 
   wait.call = work;
@@ -103,16 +103,16 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
   if (is_short && compare_short(wait, near, excess_ns)) return true;
   if (walk.may_ask_about(excess_ns)) return ask_others(wait);
   // All ranks may have done alike, so this one is not charged.
-  list_work(wait, work);
+  list_work(walk, Link(wait.work), work);
   if (baseline) walk.charge(cause_of(CauseKind::unknown, wait.work, excess_ns, typical_ns));
   return true;
 }
 
 // A step may be slow for having this op at all, whatever its generation is charged.
-void Walker::list_work(Wait& wait, const Stretch& work) {
-  Walk& walk = wait.walk;
-  wait.work.activity = activity_in(ranks_.find(walk.rank), walk.lane, work, ranks_.host(), clock_);
-  walk.add_work(wait.work, work.to);
+void Walker::list_work(Walk& walk, Link&& link, const Stretch& work) {
+  if (link.duration_ns >= kLeastDescribedNs)
+    link.activity = activity_in(ranks_.find(walk.rank), walk.lane, work, ranks_.host(), clock_);
+  walk.add_work(std::move(link), work.to);
 }
 
 // False if other hosts must be asked, which a path of hundreds of such runs cannot do for each.
@@ -170,7 +170,8 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     // The rank's own clocks show this, however far off the hosts' are.
     const Nanos stalled_ns =
         std::min(beyond_theirs_ns, stall_ns(rank.lanes()[walk.lane], wait.call));
-    if (!stands_out && stalled_ns < kFirstExcessNs / 2) return list_work(wait, wait.call);
+    if (!stands_out && stalled_ns < kFirstExcessNs / 2)
+      return list_work(walk, Link(link), wait.call);
     link.typical_ns = link.duration_ns - std::max(stands_out ? sooner_ns : 0, stalled_ns);
   }
 
@@ -206,7 +207,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   }
   const bool shared = !is_common_jitter(walk, link, common_ns);
   link.unusual = (shared ? common_ns : 0) + excess_ns > ordinary_excess_ns;
-  list_work(wait, wait.call);
+  list_work(walk, Link(link), wait.call);
 
   if (ours_ns > 0) walk.charge(cause_of(CauseKind::profiler, link, ours_ns));
   if (runnable_ns > 0) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "query/host_steps.h"
+#include "query/more_runs.h"
 #include "query/repeats.h"
 #include "query/standing_charges.h"
 #include "query/step_source.h"
@@ -167,6 +168,23 @@ void add_generations_causes(const BarrierSums& steps, By by,
   }
 }
 
+// Returns how much of them is in no step's causes.
+Nanos add_more_runs(const BarrierSums& steps, By by, std::map<Who, std::vector<Charge>>& charged) {
+  std::map<Who, Nanos> sums_ns;
+  for (Charge& charge : more_runs_charges(steps)) {
+    const Who who = who_is(CauseKind::op, charge.excess.op);
+    sums_ns[who] += std::llround(charge.excess.excess_ns);
+    if (by == By::op) charged[who].push_back(std::move(charge));
+  }
+  if (sums_ns.empty()) return 0;
+  const SpanSums sum = sum_span(*steps.source, steps.span, Detail::without_chains);
+  std::map<Who, Blame> known = blames(*steps.source, steps.span, sum.tallies, By::op);
+  Nanos more_ns = 0;
+  for (const auto& [who, sum_ns] : sums_ns)
+    more_ns += std::max<Nanos>(sum_ns - known[who].excess_ns, 0);
+  return more_ns;
+}
+
 // The cost has `known_ns` of the charges already.
 void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
   const auto& [barrier, largest, kind] = *std::ranges::max_element(
@@ -302,7 +320,11 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
     charged[who].push_back(std::move(charge));
   }
   const bool of_steps = sources.size() == 1 && sources[0].log.holds_steps();
-  if (of_steps) add_generations_causes(barriers[0], options.by, charged);
+  if (of_steps) {
+    add_generations_causes(barriers[0], options.by, charged);
+    result.uncharged_ns =
+        add_times(result.uncharged_ns, add_more_runs(barriers[0], options.by, charged));
+  }
   for (const auto& [who, charges] : charged) {
     Cost cost = costs.contains(who) ? costs[who] : Cost{};
     if (options.by == By::node && sources.size() == 1)

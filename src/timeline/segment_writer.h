@@ -49,6 +49,20 @@ inline std::uint64_t hash_bytes(std::string_view bytes) {
   return mixed(hash, word);
 }
 
+[[gnu::noinline]] inline void spill_unread(Segment& segment) {
+  // Beyond this the agent is not late, but stopped or dead.
+  constexpr std::uint64_t kMostUnread = 8 * decltype(Segment::arrivals)::kSize;
+  const std::uint64_t read = segment.arrivals_read;
+  if (segment.arrivals.head() - read <= kMostUnread)
+    segment.spill.take_from(segment.arrivals, read);
+}
+
+inline void add_arrival(Segment& segment, const Arrival& arrival) {
+  if (segment.arrivals.push(arrival) % (decltype(Segment::arrivals)::kSize / 8) == 0) [[unlikely]] {
+    spill_unread(segment);
+  }
+}
+
 class SegmentWriter {
  public:
   explicit SegmentWriter(Segment& segment) : segment_(&segment) { add_op({}); }

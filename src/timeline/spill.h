@@ -1,4 +1,4 @@
-// A rank that makes communicators quickly fills its ring of arrivals in a twentieth of a second,
+// A rank that does nothing but collectives fills its ring of arrivals in a twentieth of a second,
 // and nothing after a lost change can be understood. So while its agent is late, it moves what that
 // has not read here, to the same positions. This takes memory only then.
 #pragma once

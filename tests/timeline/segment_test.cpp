@@ -94,6 +94,16 @@ TEST(SegmentReader, CountsTheArrivalsThatWereOverwritten) {
       std::ranges::equal(pipe.seen, std::span(pipe.written).subspan(pipe.reader.skipped())));
 }
 
+TEST(SegmentReader, LosesNoArrivalIfItIsLateBySeveralRings) {
+  Pipe pipe;
+  for (std::uint32_t generation = 0; generation < 7 * kArrivals; ++generation) {
+    add_arrival(pipe.segment, {++pipe.ticks, 0, generation, 1, 2});
+  }
+  pipe.read();
+  EXPECT_EQ(pipe.reader.skipped(), 0);
+  EXPECT_EQ(pipe.seen.size(), 7 * kArrivals);
+}
+
 TEST(SegmentReader, StillGivesTheChangesThatWereOverwritten) {
   // The second lies wherever reading may go on, and across that place too.
   for (std::uint32_t after = kArrivals / 2 - 12; after <= kArrivals / 2; ++after) {
