@@ -14,6 +14,7 @@ constexpr std::uint64_t kEarlyOneIn = 32;
 constexpr std::uint64_t kPartsLookedAt = 32;
 constexpr double kLeastLonger = 1.05;
 constexpr double kLeastOftener = 1.2;
+constexpr double kLeastShare = 0.002;
 
 // Zero if any was dropped.
 double mean_step_ns(const Source& source, Span span) {
@@ -43,6 +44,41 @@ PathShares usual_shares(const Source& source, const RunTotals& totals, Span span
   return std::move(rows.all);
 }
 
+// `spell` has `scale` times as many steps as `at_first` is of.
+std::vector<StandingExcess> further_runs(const PathShares& at_first, double scale, PathShares now,
+                                         Span spell) {
+  std::vector<StandingExcess> found;
+  double found_ns = 0;
+  double net_ns = 0;  // If the path has only moved to other ranks, their ops make up for others.
+  double calls_ns = 0;
+  const double least_ns = kLeastShare * scale * at_first.path_ns();
+  for (const PathShare& before : at_first.all()) {
+    const PathShare share = now.at(before.kind, before.node, before.op);
+    const double usual_runs = scale * before.runs;
+    if (before.kind == PathKind::message || before.kind == PathKind::barrier)
+      calls_ns += share.path_ns - scale * before.path_ns;
+    if (before.kind != PathKind::op || 2 * usual_runs < static_cast<double>(spell.size())) continue;
+    // If each run is longer too, that is drift of its own.
+    double run_ns = before.path_ns / before.runs;
+    if (share.runs > 0) run_ns = std::min(run_ns, share.path_ns / share.runs);
+    const double runs = share.runs - usual_runs;
+    net_ns += runs * run_ns;
+    if (share.runs < kLeastOftener * usual_runs || runs * run_ns <= least_ns) continue;
+    found_ns += runs * run_ns;
+    found.push_back({.op = before.op,
+                     .scope = CauseScope::all,
+                     .drift = true,
+                     .excess_ns = runs * run_ns,
+                     .runs = runs,
+                     .span = spell,
+                     .ended = true});
+  }
+  if (net_ns <= least_ns) return {};
+  for (StandingExcess& excess : found)
+    excess.excess_ns *= (std::min(net_ns, found_ns) + std::max(calls_ns, 0.0)) / found_ns;
+  return found;
+}
+
 }  // namespace
 
 std::vector<Charge> more_runs_charges(const BarrierSums& steps) {
@@ -59,39 +95,14 @@ std::vector<Charge> more_runs_charges(const BarrierSums& steps) {
   if (spells.empty()) return {};
 
   const RunTotals totals(source);
-  PathShares at_first = usual_shares(source, totals, early);
+  const PathShares at_first = usual_shares(source, totals, early);
   std::vector<Charge> charges;
   for (const Span spell : spells) {
     const double scale = static_cast<double>(spell.size()) / static_cast<double>(early.size());
-    const std::size_t first = charges.size();
-    double ops_ns = 0;
-    double calls_ns = 0;
-    for (const PathShares now = usual_shares(source, totals, spell);
-         const PathShare& share : now.all()) {
-      const PathShare before = at_first.at(share.kind, share.node, share.op);
-      const double usual_runs = scale * before.runs;
-      if (share.kind == PathKind::message || share.kind == PathKind::barrier)
-        calls_ns += share.path_ns - scale * before.path_ns;
-      if (share.kind != PathKind::op || before.runs < static_cast<double>(early.size()) / 2 ||
-          share.runs < kLeastOftener * usual_runs) {
-        continue;
-      }
-      // If each run is longer too, that is drift of its own.
-      const double run_ns = std::min(before.path_ns / before.runs, share.path_ns / share.runs);
-      const double runs = share.runs - usual_runs;
-      if (run_ns <= 0) continue;
-      ops_ns += runs * run_ns;
-      charges.push_back({&steps,
-                         {.op = share.op,
-                          .scope = CauseScope::all,
-                          .drift = true,
-                          .excess_ns = runs * run_ns,
-                          .runs = runs,
-                          .span = spell,
-                          .ended = true}});
+    for (StandingExcess& excess :
+         further_runs(at_first, scale, usual_shares(source, totals, spell), spell)) {
+      charges.push_back({&steps, std::move(excess)});
     }
-    for (Charge& charge : std::span(charges).subspan(first))
-      charge.excess.excess_ns *= 1 + std::max(calls_ns, 0.0) / ops_ns;
   }
   return charges;
 }

@@ -31,6 +31,8 @@ constexpr std::size_t kMostReportSteps = 1000;
 // More than the list of them takes, which is added last.
 constexpr std::size_t kSlowListBytes = 32 * kMostReportSteps;
 
+constexpr std::size_t kLeastBytesForSteps = 1'000'000;
+
 // The file may run its own script, and may ask no server for anything.
 constexpr std::string_view kReportPage = R"(<!doctype html>
 <html lang="en"><head><meta charset="utf-8">
@@ -71,7 +73,8 @@ class Report {
 
   std::string html() {
     add_run();
-    add_profile();
+    add("breakdown", query::breakdown(source_, {}, 48));
+    add_rows("profile?summary=true", query::profile_summary(source_, {}));
     std::vector<Generation> later;
     add_rankings(later);
     add("heatmap", query::heatmap(source_, {}, 160, kReportCulprits));
@@ -80,6 +83,8 @@ class Report {
       if (bucket["slow"] > 0) steps_.push_back(bucket["slowest"]);
     }
     steps_.insert(steps_.end(), later.begin(), later.end());
+    add_table("profile?by=op", query::profile(source_, By::op, {}));
+    add_table("profile?by=node", query::profile(source_, By::node, {}));
     add_steps();
     return fmt::format(kReportPage, page_style(), fmt::join(answers_, ",\n"), page_script());
   }
@@ -111,11 +116,13 @@ class Report {
     add_rows("runs", runs);
   }
 
-  void add_profile() {
-    add("breakdown", query::breakdown(source_, {}, 48));
-    add_rows("profile?summary=true", query::profile_summary(source_, {}));
-    add_rows("profile?by=op", query::profile(source_, By::op, {}));
-    add_rows("profile?by=node", query::profile(source_, By::node, {}));
+  // Of any number of rows. The page sums them up, so it has all or none.
+  void add_table(std::string_view question, const Listing<Json>& listing) {
+    const std::size_t room_bytes = room_bytes_;
+    add_rows(question, listing);
+    if (room_bytes_ >= kLeastBytesForSteps) return;
+    answers_.pop_back();
+    room_bytes_ = room_bytes;
   }
 
   Json ranking(std::string_view question, const query::TopOptions& options) {
