@@ -8,4 +8,4 @@ Fixed. Found by a model testing this round's fixes, which brought it.
 
 **Fix.** Wherever the probe makes such a call on a program's thread, cancellation waits (`Uncancelled`).
 
-**Test.** `test_cancelled_threads_and_signal_stacks_work_as_they_do_alone` in `tests/e2e/test_mpi_harmless.py`.
+**Test.** `test_odd_threads_and_stacks_work_as_they_do_alone` in `tests/e2e/test_mpi_harmless.py`.

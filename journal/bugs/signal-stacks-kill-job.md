@@ -10,6 +10,6 @@ with no signal stack.
 **Fix.** The probe sees the program's calls of `sigaltstack`, and after a small one no longer asks for signal stacks. Looking at the next MPI call
 would be too late. The lent stack follows `ulimit -s`, from 8 to 64 MB, with a guard below.
 
-**Test.** `test_cancelled_threads_and_signal_stacks_work_as_they_do_alone` in `tests/e2e/test_mpi_harmless.py`.
+**Test.** `test_odd_threads_and_stacks_work_as_they_do_alone` in `tests/e2e/test_mpi_harmless.py`.
 
 **Cost.** That much address space for each thread that calls MPI. A small stack that an OpenMP worker has set before `MPI_Init` is not seen.

@@ -55,10 +55,20 @@ def test_little_of_the_callers_stack_is_used(lastin):
     assert int(record(lastin, OPENMPI, 1, program).stdout) < 5_000
 
 
-@pytest.mark.parametrize("case", ["cancel", "small_stack", "small_stack_early", "deep_handler"])
-def test_cancelled_threads_and_signal_stacks_work_as_they_do_alone(lastin, case):
-    record(lastin, OPENMPI, 1, build_plain(lastin.folder / "task", "own_habits.c"), case, timeout=60)
+@pytest.mark.parametrize("case", [
+    "cancel", "small_stack", "small_stack_early", "deep_handler", "coroutine", "loaders_lock"])
+def test_odd_threads_and_stacks_work_as_they_do_alone(lastin, case):
+    program = build_plain(lastin.folder / "task", "own_habits.c", "-D_GNU_SOURCE")
+    record(lastin, OPENMPI, 1, program, case, timeout=60)
     assert len(saved(lastin)) == 30
+
+
+@pytest.mark.parametrize("case, library", [
+    ("jump", OPENMPI), ("jump", MPICH), ("slow", OPENMPI), ("group", OPENMPI), ("group", MPICH)])
+def test_a_call_that_is_refused_on_one_rank_shifts_no_generation(lastin, build, case, library):
+    record(lastin, library, 2, build(library, "refused.c"), case, timeout=60)
+    records = saved(lastin, "world.dup0" if case == "group" else "world")
+    assert [one["last"] for one in records] == [[1], [0], [1], [0]]
 
 
 def test_a_stopped_agent_does_not_keep_a_failed_job_from_ending(lastin, edges):

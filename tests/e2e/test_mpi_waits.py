@@ -20,7 +20,8 @@ VARIANTS = 4
 DELAYS_OF_ONE_CALL = 220
 # They cannot wait for a rank of the job, or have tests of their own.
 NO_ROW = re.compile(
-    "MPI_(Init_thread|Abort|Grequest_start|Comm_(set_name|accept|connect|join|spawn.*)|Session_.*)")
+    "MPI_(Init_thread|Abort|Grequest_start|Comm_(set_name|accept|connect|join|spawn.*)|Session_.*"
+    "|.*_create_errhandler)")
 
 
 @pytest.fixture

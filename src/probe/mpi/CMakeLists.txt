@@ -62,7 +62,8 @@ function(add_probe package definition)
   target_compile_options(lastin-for-${abi} PRIVATE ${flags}
     "SHELL:-include ${CMAKE_CURRENT_SOURCE_DIR}/preload/library_symbols.h")
   target_link_options(lastin-for-${abi} PRIVATE
-    LINKER:--version-script=${PROJECT_SOURCE_DIR}/cmake/exports.map)
+    LINKER:--version-script=${PROJECT_SOURCE_DIR}/cmake/exports.map
+    LINKER:--wrap=_Unwind_Find_FDE,--wrap=dl_iterate_phdr) # See unwind_lookup.cpp.
   set(probes ${probes} lastin-for-${abi} PARENT_SCOPE)
 endfunction()
 

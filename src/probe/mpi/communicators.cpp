@@ -200,8 +200,10 @@ Communicator* Communicators::persistent(Communicator& parent, bool generation, c
 }
 
 bool Communicators::failed(Communicator& communicator, bool generation, int error) {
-  constexpr std::array kRefusals{MPI_ERR_ARG, MPI_ERR_BUFFER, MPI_ERR_COUNT,
-                                 MPI_ERR_OP,  MPI_ERR_ROOT,   MPI_ERR_TYPE};
+  constexpr std::array kRefusals{MPI_ERR_ARG,   MPI_ERR_ASSERT, MPI_ERR_BUFFER,   MPI_ERR_COMM,
+                                 MPI_ERR_COUNT, MPI_ERR_DIMS,   MPI_ERR_DISP,     MPI_ERR_GROUP,
+                                 MPI_ERR_INFO,  MPI_ERR_OP,     MPI_ERR_RANK,     MPI_ERR_REQUEST,
+                                 MPI_ERR_ROOT,  MPI_ERR_SIZE,   MPI_ERR_TOPOLOGY, MPI_ERR_TYPE};
   int kind = MPI_SUCCESS;
   PMPI_Error_class(error, &kind);
   if (std::ranges::count(kRefusals, kind) == 0) return false;

@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "probe/mpi/flat_map.h"
+#include "probe/mpi/preload/loaded_object.h"
 #include "probe/mpi/process.h"
 
 namespace lastin::mpi {
@@ -40,7 +41,8 @@ std::uint16_t add_module_at(std::uintptr_t address, std::string_view loaders_nam
 
 // Not dladdr, which searches the file's symbols too.
 Code::Code(std::uintptr_t address) : address_(address) {
-  dl_iterate_phdr(
+  LoadedObject::visit_holder(
+      address,
       [](dl_phdr_info* object, std::size_t, void* wanted) {
         Code& code = *static_cast<Code*>(wanted);
         for (const ElfW(Phdr) & part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "probe/mpi/creation_tags.h"
+#include "probe/mpi/error_handlers.h"
 #include "probe/mpi/session.h"
 #include "probe/mpi/thread.h"
 
@@ -47,19 +48,13 @@ inline void keep_message(auto handle, Post message, const auto& caller) {
   place->message = message;
 }
 
-// Returns whether it was a collective that never began.
-inline bool note_result(const Plan& plan, int result) {
-  if (likely(result == MPI_SUCCESS) || plan.collective == nullptr) return false;
-  const Lock lock = lock_calls();
-  return Communicators::failed(*plan.collective, plan.generation, result);
-}
-
 template <class What>
 struct Blocking : What {
   static int run(Thread& thread, const auto& caller, auto real, auto... args) {
     const Plan plan = enter<What>(thread, caller, args...);
+    thread.before_real(plan);
     const int result = real(args...);
-    note_result(plan, result);
+    thread.after_real(plan, result);
     thread.leave(plan, plan.synchronises && result == MPI_SUCCESS);
     return result;
   }
@@ -77,9 +72,10 @@ template <class What>
 struct Started {
   static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
     const Plan plan = enter<What>(thread, caller, args...);
+    thread.before_real(plan);
     const int result = real(args...);
     if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
-    note_result(plan, result);
+    thread.after_real(plan, result);
     leave_if_it_waited(thread, plan);
     return result;
   }
@@ -191,13 +187,14 @@ struct Create {
     const Plan plan = enter<Collective<0>>(thread, caller, args...);
     const Communicators::Birth birth{How, thread.lane().op()};
     int result = MPI_SUCCESS;
+    thread.before_real(plan);
     if constexpr (How == Origin::dup) {
       result = thread.run_with_callbacks(plan, [&] { return real(args...); });
     } else {
       result = real(args...);
       thread.leave(plan);
     }
-    if (note_result(plan, result)) return result;
+    if (thread.after_real(plan, result)) return result;
     if constexpr (Made + 1 < sizeof...(args)) {
       if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
     }
@@ -242,9 +239,10 @@ template <std::size_t Comm>
 struct Open {
   static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
     const Plan plan = enter<Collective<Comm>>(thread, caller, args...);
+    thread.before_real(plan);
     const int result = real(args...);
     thread.leave(plan);
-    note_result(plan, result);
+    thread.after_real(plan, result);
     if (result != MPI_SUCCESS) return result;
     const Lock lock = lock_calls();
     const std::uint64_t handle = bits_of(*last_arg(args...));
@@ -311,6 +309,12 @@ struct Finalize {
     const int result = real();
     after_finalize();
     return result;
+  }
+};
+struct NewErrorHandler {
+  static int always(auto real, auto* handler, MPI_Errhandler* made) {
+    ErrorHandler* const stand_in = stand_in_for(reinterpret_cast<ErrorHandler*>(handler));
+    return real(reinterpret_cast<decltype(handler)>(stand_in), made);
   }
 };
 struct EndOfSession {

@@ -100,6 +100,7 @@ Thread* Thread::take(const std::uintptr_t* stack) {
   }
   pthread_setspecific(thread_end, own_);
   own_->inside_ = own_->runs_callbacks_ = nullptr;
+  own_->refusable_ = {};
   own_->sites_.restart();
   if (stack == nullptr) {
     own_->lane_.start();
@@ -124,9 +125,18 @@ bool Thread::admits(const std::uintptr_t* stack) {
   // A callback that ends in a call of MPI's may have left no frame.
   if (kind == Nesting::Kind::library && runs_callbacks_ != inside_) return false;
   if (kind == Nesting::Kind::none) inside_ = runs_callbacks_ = nullptr;
+  refusable_ = {};
   lane_.interrupt();
   lane_.own_time_since(began);
   return true;
+}
+
+bool Thread::take_back_if_refused(int error) {
+  // An error in an attribute's callback is that of some other call.
+  if (refusable_.communicator == nullptr || runs_callbacks_ != nullptr) return false;
+  const Refusable call = std::exchange(refusable_, {});
+  const Lock lock = lock_calls();
+  return Communicators::failed(*call.communicator, call.generation, error);
 }
 
 Thread::Outer Thread::suspend() {

@@ -34,6 +34,8 @@ class Thread {
   }
   // Null unless this call is to be recorded, and is a usual one.
   static Thread* for_usual_call(const Caller& caller, Usual& usual);
+  // Null if it has made no recorded call, or recording is off.
+  static Thread* of_caller() { return process.recording ? own_ : nullptr; }
   static void prepare();
 
   // Around each wrapper, with its caller's stack pointer and then with null.
@@ -57,6 +59,25 @@ class Thread {
     if (lane_.in_call()) leave(plan);
     return result;
   }
+
+  // Around the library's call for a plan that was entered. The second returns whether that was a
+  // collective that the library refused, which is then no longer counted.
+  void before_real(const Plan& plan) {
+    if (plan.collective != nullptr) refusable_ = {plan.collective, plan.generation};
+  }
+  bool after_real(const Plan& plan, int result) {
+    if (plan.collective == nullptr) return false;
+    bool refused = refusable_.taken_back;
+    if (result != MPI_SUCCESS && !refused) [[unlikely]] {
+      before_real(plan);
+      refused = take_back_if_refused(result);
+    }
+    refusable_ = {};
+    return refused;
+  }
+  // Before the program's error handler, and after it if the first returned true.
+  bool take_back_if_refused(int error);
+  void note_taken_back() { refusable_.taken_back = true; }
 
   Lane& lane() { return lane_; }
   timeline::OpIndex op_ending_at(const Caller& caller) {
@@ -141,6 +162,11 @@ class Thread {
   CallSites sites_;
   std::uint16_t index_;
   Thread* next_unused_ = nullptr;
+  struct Refusable {
+    Communicator* communicator = nullptr;
+    bool generation = false;
+    bool taken_back = false;
+  } refusable_;
   const std::uintptr_t* runs_callbacks_ = nullptr;  // The `inside_` of such a call.
   Nesting nesting_;
 };

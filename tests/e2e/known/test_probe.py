@@ -3,10 +3,10 @@
 import contextlib
 import subprocess
 
-from bench.mpi.jobs import OPENMPI
+from bench.mpi.jobs import MPICH, OPENMPI
 from edge_jobs import edges  # noqa: F401
 from known_issues import known_issue, promised
-from mpi_programs import build, mpirun  # noqa: F401
+from mpi_programs import build, mpirun, record  # noqa: F401
 
 
 @known_issue("no-roll-call-hangs")
@@ -22,3 +22,17 @@ def test_without_a_roll_call_a_rank_without_the_preload_does_not_hang_the_job(la
     job.wait(timeout=60)
     with promised():
         assert status == 0
+
+
+@known_issue("sample-cuts-stopped-call", always=False)
+def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(lastin, build):
+    cut = record(lastin, MPICH, 1, build(MPICH, "often_stopped.c")).stdout
+    with promised():
+        assert cut == "0"
+
+
+@known_issue("world-callback-failure-lost")
+def test_a_callback_of_the_world_that_fails_still_fails_mpichs_finalize(lastin, build):
+    done = record(lastin, MPICH, 2, build(MPICH, "callbacks.c"), "failing_world", status=None)
+    with promised():
+        assert done.returncode != 0

@@ -39,10 +39,10 @@ static int meet_last(MPI_Comm comm, int key, void* value, void* state) {
   return MPI_SUCCESS;
 }
 
-static void on_the_world(void) {
+static void on_the_world(MPI_Comm_delete_attr_function* callback) {
   int key;
   barriers(MPI_COMM_WORLD, 2);
-  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, meet_last, &key, NULL);
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, callback, &key, NULL);
   MPI_Comm_set_attr(MPI_COMM_WORLD, key, NULL);
   MPI_Comm_free_keyval(&key);
 }
@@ -143,7 +143,8 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   if (IS("farewell")) farewell();
-  if (IS("world")) on_the_world();
+  if (IS("world")) on_the_world(meet_last);
+  if (IS("failing_world")) on_the_world(fail_on_one);
   if (IS("failing") || IS("slow")) {
     barriers(MPI_COMM_WORLD, 5);
     at_finalize(IS("slow") ? dawdle_on_one : fail_on_one);

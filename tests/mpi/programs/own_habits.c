@@ -1,8 +1,11 @@
-/* own_habits CASE: programs that cancel threads, or have their own ideas of signal stacks. */
+/* own_habits CASE: programs with their own ideas of threads, stacks and the loader. */
+#include <link.h>
 #include <mpi.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <signal.h>
 #include <string.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 static void work(double seconds) {
@@ -29,6 +32,29 @@ static void use_much_stack(int number) {
   for (int i = sizeof buffer - 1; i >= 0; i -= 512) buffer[i] = 1;
 }
 
+static void steps(void) {
+  for (int i = 0; i < 30; ++i) {
+    work(i % 10 == 0 ? 0.05 : 0.001);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
+static ucontext_t outside, coroutine;
+/* Like the first frame of some coroutine libraries, it returns to no code. */
+static void task(void) {
+  ((void* volatile*)__builtin_frame_address(0))[1] = (void*)0xdeaddeaddead;
+  steps();
+  setcontext(&outside);
+}
+
+static sem_t locked, may_unlock;
+static int hold(struct dl_phdr_info* object, size_t size, void* unused) {
+  sem_post(&locked);
+  sem_wait(&may_unlock);
+  return 1;
+}
+static void* hold_loaders_lock(void* unused) { return dl_iterate_phdr(hold, NULL), NULL; }
+
 int main(int argc, char** argv) {
 #define IS(name) (strcmp(argv[1], name) == 0)
   static char room[2048];
@@ -45,9 +71,21 @@ int main(int argc, char** argv) {
     pthread_join(thread, NULL);
     if (calls != 20) return 1;
   }
-  for (int i = 0; i < 30; ++i) {
-    work(i % 10 == 0 ? 0.05 : 0.001);
-    MPI_Barrier(MPI_COMM_WORLD);
+  if (IS("coroutine")) {
+    static char stack[1 << 20];
+    getcontext(&coroutine);
+    coroutine.uc_stack = (stack_t){stack, 0, sizeof stack};
+    makecontext(&coroutine, task, 0);
+    swapcontext(&outside, &coroutine);
+  } else if (IS("loaders_lock")) {
+    sem_init(&locked, 0, 0), sem_init(&may_unlock, 0, 0);
+    pthread_create(&thread, NULL, hold_loaders_lock, NULL);
+    sem_wait(&locked);
+    steps();
+    sem_post(&may_unlock);
+    pthread_join(thread, NULL);
+  } else {
+    steps();
   }
   return MPI_Finalize();
 }

@@ -8,6 +8,18 @@
 #include <cstring>
 
 namespace lastin::mpi {
+
+// As glibc 2.35 declares them. With an older one the function is null.
+struct FoundObject {
+  std::uint64_t flags;
+  const Elf64_Ehdr* begin;
+  const void* end;
+  const link_map* map;
+  std::array<std::uint64_t, 12> rest;
+};
+[[gnu::weak, gnu::visibility("default")]] int find_object(
+    std::uintptr_t address, FoundObject* found) asm("_dl_find_object");
+
 namespace {
 
 std::uintptr_t page_of(std::uintptr_t address) { return address & -getauxval(AT_PAGESZ); }
@@ -47,7 +59,40 @@ LoadedObject::LoadedObject(const dl_phdr_info& info)
 }
 
 std::optional<LoadedObject> LoadedObject::holding(std::uintptr_t address) {
-  return find([&](const LoadedObject& object) { return object.segment_holding(address); });
+  struct Search {
+    std::uintptr_t address;
+    std::optional<LoadedObject> found;
+  } search{address};
+  const auto visit = [](dl_phdr_info* info, std::size_t, void* state) {
+    auto& [sought, found] = *static_cast<Search*>(state);
+    const auto holds = [offset = sought - info->dlpi_addr](const Elf64_Phdr& header) {
+      return header.p_type == PT_LOAD && offset - header.p_vaddr < header.p_memsz;
+    };
+    if (std::any_of(info->dlpi_phdr, info->dlpi_phdr + info->dlpi_phnum, holds)) {
+      found.emplace(*info);
+    }
+    return found ? 1 : 0;
+  };
+  visit_holder(address, visit, &search);
+  return search.found;
+}
+
+int LoadedObject::visit_holder(std::uintptr_t address, Visit* visit, void* state) {
+  if (find_object == nullptr) return dl_iterate_phdr(visit, state);
+  FoundObject found{};
+  if (find_object(address, &found) != 0) return 0;
+  dl_phdr_info object{found.map->l_addr, found.map->l_name};
+  if (*object.dlpi_name == '\0') {
+    object.dlpi_phdr = reinterpret_cast<const Elf64_Phdr*>(getauxval(AT_PHDR));
+    object.dlpi_phnum = getauxval(AT_PHNUM);
+  } else if (std::memcmp(found.begin, ELFMAG, SELFMAG) == 0 &&
+             found.begin->e_phoff == sizeof *found.begin) {
+    object.dlpi_phdr = reinterpret_cast<const Elf64_Phdr*>(found.begin + 1);
+    object.dlpi_phnum = found.begin->e_phnum;
+  } else {
+    return dl_iterate_phdr(visit, state);  // A tool such as patchelf has moved its headers.
+  }
+  return visit(&object, offsetof(dl_phdr_info, dlpi_adds), state);
 }
 
 std::uintptr_t LoadedObject::address_of(const char* name) const {

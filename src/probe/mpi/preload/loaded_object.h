@@ -21,7 +21,11 @@ class LoadedObject {
   // The first in the order of loading for which `test` holds.
   template <class Test>
   static std::optional<LoadedObject> find(Test test);
+  // These two do not take the loader's lock, from glibc 2.35 on. The program may hold that while it
+  // waits for the caller. The second is as dl_iterate_phdr, but may leave out all other objects.
   static std::optional<LoadedObject> holding(std::uintptr_t address);
+  using Visit = int(dl_phdr_info* object, std::size_t size, void* state);
+  static int visit_holder(std::uintptr_t address, Visit* visit, void* state);
 
   [[nodiscard]] const char* path() const { return path_; }
   [[nodiscard]] bool is_executable() const { return *path_ == '\0'; }

@@ -50,7 +50,7 @@ using Slots = std::array<void*, kSlots>;
 
 // Whether `code` is in a shared library that stands between the program and a wrapper: MPI, its
 // Fortran bindings, or another tool. The program's call site is the innermost frame that is not.
-// Any thread may ask. It takes tens of microseconds and the loader's lock, so keep the answer.
+// Any thread may ask. It takes tens of microseconds, so keep the answer.
 using IsMpiLayer = bool(std::uintptr_t code);
 
 // A probe's one export. It is given the MPI library's functions, null where that has none, and puts

@@ -1,0 +1,13 @@
+# The probe waited for the loader's lock
+
+Fixed from glibc 2.35 on. Found by a model testing this round's fixes. 1593be0 has it too.
+
+**How it showed.** One Python thread listed libraries, holding that lock and wanting Python's. Another called MPI from a new place while it held Python's.
+
+**Cause.** The probe found an address's library with `dl_iterate_phdr`. So does the unwinder in the archive.
+
+**Fix.** Both ask `_dl_find_object`, which takes no lock.
+
+**Test.** `test_odd_threads_and_stacks_work_as_they_do_alone` in `tests/e2e/test_mpi_harmless.py`.
+
+**Left.** An older glibc has no such call. Reading its list without the lock would race with `dlclose`. The lock is also still taken for a library whose headers a tool has moved.
