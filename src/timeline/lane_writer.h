@@ -168,7 +168,7 @@ class LaneWriter {
     cpu_ns_ = cpu_ns;
     switches_ = switches;
     queued_ns_ = system_.queued_ns();
-    lost_when_queued_ = lost_ticks_;
+    when_queued_ = {ticks, cpu_ns};
     left_ = checked_ = check_due_ = ticks;
     first_poll_ = last_poll_ = 0;
     push(ticks, 0, {Action::start});
@@ -280,14 +280,16 @@ class LaneWriter {
     return system_.ticks();
   }
 
-  // A moment's sleep says nothing of a long loss. The other losses since the last reading may all
-  // have been spent in the queue too.
+  // A moment's sleep says nothing of a long loss. All other time off the CPU since the last reading
+  // may have been spent in the queue too, also what was too brief to count as a loss.
   bool was_queued_for(std::uint64_t lost) {
     const std::int64_t before_ns = std::exchange(queued_ns_, system_.queued_ns());
     const auto queued_us =
         static_cast<std::uint64_t>(std::max<std::int64_t>(queued_ns_ - before_ns, 0)) / 1'000;
-    const std::uint64_t all_lost = lost_ticks_ - std::exchange(lost_when_queued_, lost_ticks_);
-    return queued_us * ticks_per_ms_ / 1'000 > all_lost - lost / 10;
+    const auto [then, cpu_then_ns] = std::exchange(when_queued_, {checked_, cpu_ns_});
+    const auto ran_us = static_cast<std::uint64_t>(cpu_ns_ - cpu_then_ns) / 1'000;
+    const std::uint64_t passed = checked_ - then;
+    return (queued_us + ran_us) * ticks_per_ms_ / 1'000 + lost / 10 > passed + passed / 1'000;
   }
 
   // What every call uses comes first, to share cache lines.
@@ -315,7 +317,7 @@ class LaneWriter {
   std::int64_t cpu_ns_ = 0;
   std::uint64_t lost_ticks_ = 0;
   std::int64_t queued_ns_ = 0;
-  std::uint64_t lost_when_queued_ = 0;  // `lost_ticks_` at that reading.
+  std::pair<std::uint64_t, std::int64_t> when_queued_;  // The ticks and CPU time at that reading.
   Switches switches_;
   std::uint64_t woke_at_ = ~std::uint64_t{0};
 };

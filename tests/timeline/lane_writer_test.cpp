@@ -90,6 +90,16 @@ TEST_F(LaneWriterTest, AMomentsSleepDoesNotMakeAWaitForTheCoreBlocked) {
   EXPECT_EQ(kind_of_loss(1, 0), MarkKind::blocked) << "that wait was an earlier loss";
 }
 
+TEST_F(LaneWriterTest, BriefWaitsForTheCoreDoNotHideALaterStop) {
+  iterate(20'000, 400, 2);
+  machine.queued_ns += 40'000'000;
+  const auto& marks = memory[0].lanes[0].marks;
+  const std::uint64_t position = marks.head();
+  ++machine.sleeps;
+  iterate(1, 17, 28'000);
+  EXPECT_EQ(marks.at(position).kind, MarkKind::blocked);
+}
+
 TEST_F(LaneWriterTest, ACallThatIsNotUsualStillCountsFromItsFirstReading) {
   iterate(10, 17);
   spend(17);
