@@ -43,7 +43,7 @@ Delivery ship_solver(const SolverOptions& options) {
   if (const std::uint64_t each = options.step_generations; each > 0) {
     shipper.open(steps_id, {std::string(kStepsLog), solver.barrier_info().members});
     steps.start(
-        [each, seen = std::uint64_t{0}](std::size_t, const Label&, Generation, Nanos) mutable {
+        [each, seen = std::uint64_t{0}](const StepBuilder::Asked&) mutable {
           const StepBuilder::Begin begin{Generation{seen / each}};
           return seen++ % each == 0 ? std::optional(begin) : std::nullopt;
         },

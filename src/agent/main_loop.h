@@ -4,10 +4,14 @@
 // loop or to a solver inside it. It is a solver's if a rarer call breaks it into runs whose lengths
 // vary, or into runs of short turns with long work between. The same is then asked of that call.
 // A call that comes in rare bursts is output, if the time between them goes round in another loop.
+//
+// Some programs with different steps make the same calls at the same times. The likelier reading
+// is taken, and the other is named.
 #pragma once
 
 #include <deque>
 #include <map>
+#include <string>
 
 #include "record/columns.h"
 
@@ -30,13 +34,18 @@ struct MainLoop {
   // call comes after so long, and no sooner than so many calls into the step before.
   Nanos least_gap_ns = 0;
   std::uint64_t least_calls = 0;
+  std::uint64_t usual_calls = 0;  // Three solves in four have at least so many.
+  std::string doubt;              // A clause that tells of another reading, if one fits as well.
 };
+
+// Says that each such call may be a step.
+std::string doubt_about(const Label& rival);
 
 // How a barrier's communicator was made. Its first generation counts only from then.
 struct Making {
-  Label call;
+  Label call;            // Empty for the world.
   bool again = false;    // It has been freed and made anew since.
-  Nanos lead_in_ns = 0;  // From the collective before, or the end of MPI_Init.
+  Nanos lead_in_ns = 0;  // From the collective before, or the end of MPI_Init. Negative if later.
 };
 
 // One barrier's generations, gathered as they come, so that a search need not go through them all.
@@ -50,6 +59,16 @@ class CallHistory {
   void add(const RecordColumns& columns);
   // Nothing if no call is made three times.
   [[nodiscard]] std::optional<MainLoop> main_loop(const Making& making = {}) const;
+  // How a loop of this barrier stands to a slower one of another.
+  struct Nesting {
+    bool inside = false;  // The slower one's turns are the steps.
+    std::string doubt;
+  };
+  [[nodiscard]] Nesting nesting(const MainLoop& own, const CallHistory& other,
+                                const MainLoop& slower) const;
+  // Whether each step goes on after its last call here, with calls of `other`'s loop.
+  [[nodiscard]] bool is_followed_by(const MainLoop& own, const CallHistory& other,
+                                    const MainLoop& theirs) const;
   // Of the first generation. These two are zero if there is none.
   [[nodiscard]] Nanos start_ns() const;
   [[nodiscard]] Nanos last_end_until(Nanos time_ns) const;
@@ -62,6 +81,7 @@ class CallHistory {
     Nanos faults_ns = 0;      // Of its duration, what is not all ranks' work.
   };
 
+  [[nodiscard]] std::vector<Nanos> turns_ns(const MainLoop& loop) const;
   CallSite& site_of(const Label& call);
   void add(CallSite& site, Nanos end_ns, const Details& details);
 

@@ -62,12 +62,15 @@ void Column::add(const timeline::Arrivals& arrivals) {
 void Column::note_marks(std::size_t from_row) {
   const std::deque<timeline::StepMark>& made = rank_->marks();
   auto next = made.begin();
-  if (marked_) next = std::ranges::upper_bound(made, *marked_, {}, &timeline::StepMark::step);
+  if (marked_) next = std::ranges::upper_bound(made, *marked_, {}, &timeline::StepMark::ticks);
   for (std::size_t row = from_row; row < size_ && next != made.end(); ++row) {
     if (next->ticks > ticks_[row]) continue;
+    const auto first = next;
     next =
         std::ranges::upper_bound(next + 1, made.end(), ticks_[row], {}, &timeline::StepMark::ticks);
-    marked_ = marks_.emplace_back(Mark{next[-1], first_ + row, ticks_[row]}).made.step;
+    marks_.push_back({*std::ranges::max_element(first, next, {}, &timeline::StepMark::step),
+                      first_ + row, ticks_[row]});
+    marked_ = next[-1].ticks;
   }
 }
 

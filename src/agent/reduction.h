@@ -50,7 +50,7 @@ class Column {
 
   Rank* rank_;
   bool notes_marks_;
-  std::optional<std::uint64_t> marked_;  // The highest step so far.
+  std::optional<std::uint64_t> marked_;  // The ticks of the latest mark so far.
   std::vector<Mark> marks_;
   std::uint64_t first_ = 0;
   std::size_t size_ = 0;

@@ -14,6 +14,7 @@ namespace {
 constexpr std::uint32_t kLeastPathSamples = 3;
 constexpr std::uint32_t kPathSamplesToHalve = 32;
 constexpr double kLeastSeldomNs = kMilli;
+constexpr double kMostlyNew = 0.9;
 // Looking at a rank takes a cache miss for each of its seldom ops.
 constexpr std::size_t kMostRanksLookedAt = 8;
 
@@ -73,6 +74,19 @@ std::vector<std::uint64_t> functions_on(const UsualPath& usual, Rank& rank) {
     }
   });
   return functions;
+}
+
+// The op that leads back into the loop also does the work of the usual op that ends there.
+void take_off_usual_work(SeldomOps& ops, const UsualPath& usual, Rank& rank, double work_ns) {
+  each_op_of(rank, [&](timeline::OpIndex /*index*/, const OpKind& kind) {
+    if (kind.to == nullptr || !usual.has(kind.work)) return;
+    for (auto& [hash, op] : ops) {
+      if (op.site != kind.to) continue;
+      const double taken_ns = std::min(work_ns, op.path_ns);
+      op.path_ns -= taken_ns;
+      work_ns -= taken_ns;
+    }
+  });
 }
 
 // The lower one, so that a stall in one of two runs does not count.
@@ -288,6 +302,8 @@ void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shar
     share.path_ns *= 1 - scale;
     share.folded_ns *= 1 - scale;
   }
+  if (scale < kMostlyNew)
+    take_off_usual_work(ops, usual, ranks_.all().front(), seldom_ns - whole_ns);
   const Label label = common_label(ops, functions_on(usual, ranks_.all().front()));
   Chain& chain = record.chains.front();
   const auto add = [&](CauseScope scope, const Link& run, double time_ns) {

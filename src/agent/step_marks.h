@@ -5,7 +5,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "agent/mark_order.h"
 #include "agent/ranks.h"
 #include "agent/rows.h"
 #include "cause/step_builder.h"
@@ -29,18 +31,40 @@ class StepMarkReader {
   NewMarks read(Ranks& ranks, const RunClock& clock);
 
  private:
-  std::map<NodeId, std::uint64_t> positions_;
-  std::optional<Generation> highest_;
+  struct Marker {
+    std::uint64_t position = 0;
+    MarkOrder order;
+  };
+
+  std::map<NodeId, Marker> markers_;
+  std::optional<Generation> highest_;  // But for leaps.
 };
 
 void encode_marks(const NewMarks& made, ByteWriter& out);
 NewMarks decode_marks(ByteReader& in);
 
-// Leaves out those that come after a higher one.
-void merge_marks(const StepMarks& more, StepMarks& marks);
+// All hosts' marks that no generation has followed yet.
+class PendingMarks {
+ public:
+  // Leaves out those that come after a higher one.
+  void add(const StepMarks& more);
+  // When a leap was made that is still on trial. No step may be cut from then on.
+  [[nodiscard]] std::optional<Nanos> unsure_from_ns() const;
+  void settle() { apply(order_.settle()); }
+
+  StepMarks marks;
+  std::set<Generation> strays;
+
+ private:
+  void apply(const MarkOrder::Verdict& verdict);
+  void merge(Generation step, RunTime time);
+
+  MarkOrder order_;
+  RunTime leapt_;
+};
 
 // Uses the marks up. `entered` is null if no member of the barrier makes any, and then their times
 // must do.
-StepBuilder::Cut cut_at_marks(StepMarks& marks, EntryMarks* entered, std::size_t members);
+StepBuilder::Cut cut_at_marks(PendingMarks& pending, EntryMarks* entered, std::size_t members);
 
 }  // namespace lastin::agent

@@ -24,8 +24,15 @@ constexpr std::size_t kHeldRowBytes = 40;
 // About a tenth of a millisecond's work. A walked generation's link counts as many rows.
 constexpr std::size_t kRowsInSlice = 4'000;
 constexpr std::size_t kRowsForLink = 16;
-constexpr std::size_t kMostCandidates = 256;
+constexpr std::size_t kCandidateBytes = 2'000;
+// More than a search can hold. Only the last before each step is needed.
+constexpr std::size_t kMostTailCalls = std::size_t{1} << 20;
+// One barrier's records come no later than this after another's of the same time.
+constexpr Nanos kLatestRecordNs = 2 * kSecond;
 constexpr std::size_t kMostMarks = std::size_t{1} << 18;
+// Of the loops on barriers of one size, so many are held against each other.
+constexpr std::size_t kMostRivals = 32;
+constexpr std::uint64_t kLeastOuterTurns = 8;
 constexpr std::uint64_t kMarkedStepsToChoose = 8;
 
 Nanos turn_ns(const MainLoop& loop) { return loop.covers_ns / static_cast<Nanos>(loop.steps); }
@@ -40,37 +47,25 @@ void each_call(const RecordColumns& columns, auto take) {
       [&](const Record& record) { take(record.call, record.triggered_ns); });
 }
 
+Nanos end_ns_of(const RecordColumns& columns) {
+  return std::max(columns.triggered_ns.back(),
+                  columns.walked.empty() ? 0 : columns.walked.back().triggered_ns);
+}
+
+std::size_t held_bytes_of(const RecordColumns& columns) {
+  std::size_t bytes =
+      sizeof columns + columns.size() * kHeldRowBytes + columns.places.size() * sizeof(Place);
+  for (const Record& record : columns.walked) {
+    bytes += sizeof record;
+    for (const Chain& chain : record.chains) bytes += chain.links.size() * sizeof(Link);
+  }
+  return bytes;
+}
+
 RecordColumns as_columns(const Record& record) {
   RecordColumns columns{.first = record.generation, .walked = {record}};
   columns.resize(1);
   return columns;
-}
-
-StepBuilder::Cut cut_at(const MainLoop& loop) {
-  struct Role {
-    bool once = false;
-    bool begins = false;
-  };
-  return [loop, roles = std::vector<std::optional<Role>>(), armed = true, next = Generation{1},
-          due = std::optional<Generation>(), calls = std::uint64_t{0}, once_ns = Nanos{0}](
-             std::size_t site, const Label& call, Generation /*generation*/, Nanos end_ns) mutable {
-    if (site >= roles.size()) roles.resize(site + 1);
-    std::optional<Role>& role = roles[site];
-    if (!role) role = {call == loop.once, call == loop.begins};
-    // A step that skips its first call, as one with no iteration does, begins at `once`.
-    std::optional<Generation> step;
-    const bool in_solve = calls > 0 && loop.least_calls > 0 &&
-                          (calls < loop.least_calls || end_ns - once_ns < loop.least_gap_ns);
-    if (armed && !in_solve && (role->begins || (role->once && !loop.repeats)))
-      step = std::exchange(next, next + 1);
-    if (role->once) {
-      calls = step ? 1 : calls + 1;
-      once_ns = end_ns;
-    }
-    armed = role->once || (armed && !step);
-    if (loop.at_top) std::swap(due, step);
-    return step ? std::optional(StepBuilder::Begin{*step}) : std::nullopt;
-  };
 }
 
 }  // namespace
@@ -78,16 +73,13 @@ StepBuilder::Cut cut_at(const MainLoop& loop) {
 void StepRecorder::add_marks(const StepMarks& marks, const NodeSet& ranks) {
   if (!std::exchange(marked_, true)) next_look_ns_ = 0;
   markers_.add(ranks);
-  merge_marks(marks, marks_);
-  while (marks_.size() > kMostMarks) marks_.erase(marks_.begin());
+  pending_.add(marks);
+  while (pending_.marks.size() > kMostMarks) pending_.marks.erase(pending_.marks.begin());
 }
 
 // Null for a barrier that steps will never be cut from.
 StepRecorder::Background* StepRecorder::background_of(BarrierId barrier) {
-  const bool wanted = by_marks_
-                          ? barrier == loops_.back().barrier
-                          : candidates_.size() < kMostCandidates || candidates_.contains(barrier);
-  return wanted ? &backgrounds_[barrier] : nullptr;
+  return !by_marks_ || barrier == loops_.back().barrier ? &backgrounds_[barrier] : nullptr;
 }
 
 void StepRecorder::add_entry_mark(BarrierId barrier, Generation generation, const EntryMark& mark) {
@@ -109,9 +101,7 @@ void StepRecorder::made_again(BarrierId barrier) {
 
 void StepRecorder::open(BarrierId barrier, const BarrierInfo& info) {
   sink_().open(barrier, info);
-  if (info.root == NodeId{0} && candidates_.size() < kMostCandidates) {
-    candidates_[barrier].info = info;
-  }
+  if (info.root == NodeId{0} && rooted_.emplace(barrier, info).second) ++open_;
 }
 
 void StepRecorder::append(BarrierId barrier, Record record) {
@@ -132,8 +122,7 @@ void StepRecorder::drop_range(BarrierId barrier, Generation first, std::uint64_t
                               const std::string& reason) {
   sink_().drop_range(barrier, first, count, reason);
   const auto found = candidates_.find(barrier);
-  if (found == candidates_.end()) return;
-  if (!found->second.held.empty()) found->second.held.back().dropped_after = reason;
+  if (found != candidates_.end()) found->second.held.back().dropped_after = reason;
   for (Loop& loop : loops_) {
     if (loop.barrier != barrier || !loop.builder) continue;
     if (loop.backlog.empty()) {
@@ -154,43 +143,40 @@ void StepRecorder::drop_unfinished(BarrierId barrier, const Record& record,
 // Barriers are closed together, but each hands over its last generations just before.
 void StepRecorder::close(BarrierId barrier, const std::string& failure) {
   sink_().close(barrier, failure);
-  const auto found = candidates_.find(barrier);
-  if (found == candidates_.end()) return;
-  found->second.closed = true;
-  if (searching_since_ns_ &&
-      std::ranges::all_of(candidates_, [](const auto& one) { return one.second.closed; })) {
-    choose(true);
-  }
+  if (!rooted_.contains(barrier)) return;
+  if (open_ == 1 || (by_marks_ && barrier == loops_.back().barrier)) pending_.settle();
+  if (--open_ == 0 && searching_since_ns_) choose(true);
   for (Loop& loop : loops_) {
-    if (!candidates_.at(loop.barrier).closed) continue;
+    if (open_ > 0 && loop.barrier != barrier) continue;
     loop.end();
     if (const auto log = std::exchange(loop.open_log, {})) sink_().close(*log, failure);
   }
 }
 
 void StepRecorder::observe(BarrierId barrier, const RecordColumns& columns) {
-  const auto found = candidates_.find(barrier);
-  if (found == candidates_.end() || columns.size() == 0) return;
+  if (!rooted_.contains(barrier) || columns.size() == 0) return;
   for (Loop& loop : loops_) {
-    if (loop.barrier == barrier) loop.add(columns);
+    if (loop.tail == barrier && loop.builder) loop.add_tail(columns);
+    if (loop.barrier != barrier) continue;
+    if (by_marks_ && loop.waiting_bytes > kMostHeldBytes) pending_.settle();
+    loop.tail_until_ns = std::max(loop.tail_until_ns, end_ns_of(columns) - kLatestRecordNs);
+    loop.add(columns, unsure_from_ns(loop));
   }
   if (by_marks_ || logs_ == kMostStepsLogs) return;
   watch_calls(barrier, columns);
-  for (const Record& record : columns.walked)
-    latest_ns_ = std::max(latest_ns_, record.triggered_ns);
-  latest_ns_ = std::max(latest_ns_, columns.triggered_ns.back());
+  latest_ns_ = std::max(latest_ns_, end_ns_of(columns));
   if (!loops_.empty()) {
     // Marks in a loop that has its numbers come too late.
     const Nanos numbered_ns = searching_since_ns_ ? last_turn_ns_ : latest_ns_;
-    for (; !marks_.empty() && marks_.begin()->second.ns <= numbered_ns;
-         marks_.erase(marks_.begin()))
-      too_late_ = marks_.begin()->first;
-    marked_ = !marks_.empty();
+    for (; !pending_.marks.empty() && pending_.marks.begin()->second.ns <= numbered_ns;
+         pending_.marks.erase(pending_.marks.begin()))
+      too_late_ = pending_.marks.begin()->first;
+    marked_ = !pending_.marks.empty();
     EntryMarks& entered = backgrounds_[barrier].marks;
     while (!entered.empty() && entered.begin()->second.step <= too_late_)
       entered.erase(entered.begin());
   }
-  if (searching_since_ns_) hold(found->second, columns);
+  if (searching_since_ns_) hold(barrier, columns);
 }
 
 // A turn matters if it ends a search or a later loop. Most batches have no such turn and no new
@@ -227,16 +213,13 @@ void StepRecorder::note_call(BarrierId barrier, const Label& call, Nanos end_ns)
   std::for_each(turned + 1, loops_.end(), std::mem_fn(&Loop::end));
 }
 
-void StepRecorder::hold(Candidate& candidate, const RecordColumns& columns) {
+void StepRecorder::hold(BarrierId barrier, const RecordColumns& columns) {
   const bool was_small = held_bytes_ < kFirstLookBytes;
+  Candidate& candidate = candidates_[barrier];
+  if (candidate.held.empty()) held_bytes_ += kCandidateBytes;
   candidate.held.push_back({columns});
   candidate.calls.add(columns);
-  held_bytes_ +=
-      sizeof columns + columns.size() * kHeldRowBytes + columns.places.size() * sizeof(Place);
-  for (const Record& record : columns.walked) {
-    held_bytes_ += sizeof record;
-    for (const Chain& chain : record.chains) held_bytes_ += chain.links.size() * sizeof(Link);
-  }
+  held_bytes_ += held_bytes_of(columns);
   if (held_bytes_ > kMostHeldBytes || (was_small && held_bytes_ >= kFirstLookBytes) ||
       latest_ns_ >= next_look_ns_) {
     const Nanos since_ns = searching_since_ns_.value();
@@ -248,50 +231,88 @@ void StepRecorder::hold(Candidate& candidate, const RecordColumns& columns) {
 }
 
 void StepRecorder::forget_held() {
-  for (auto& [barrier, candidate] : candidates_) {
-    if (!candidate.held.empty()) candidate = {candidate.info, {}, {}, candidate.closed};
-  }
+  candidates_.clear();
   held_bytes_ = 0;
 }
 
 std::uint64_t StepRecorder::marked_steps_in(const Candidate& candidate) const {
   std::uint64_t steps = 0;
-  auto mark = marks_.begin();
+  auto mark = pending_.marks.begin();
   const auto pass = [&](const Label& /*call*/, Nanos end_ns) {
     const auto before = mark;
-    while (mark != marks_.end() && mark->second.ns <= end_ns) ++mark;
+    while (mark != pending_.marks.end() && mark->second.ns <= end_ns) ++mark;
     steps += mark != before ? 1 : 0;
   };
   for (const Held& held : candidate.held) each_call(held.columns, pass);
   return steps;
 }
 
-std::optional<MainLoop> StepRecorder::loop_of(BarrierId barrier) const {
-  const CallHistory& calls = candidates_.at(barrier).calls;
+Making StepRecorder::making_of(BarrierId barrier) const {
   const auto found = backgrounds_.find(barrier);
-  if (found == backgrounds_.end() || found->second.making.call.name().empty())
-    return calls.main_loop();
-  Making making = found->second.making;
-  const Nanos made_ns = calls.start_ns();
+  Making making = found != backgrounds_.end() ? found->second.making : Making();
+  const Nanos made_ns = candidates_.at(barrier).calls.start_ns();
   Nanos before_ns = std::max(last_turn_ns_ <= made_ns ? last_turn_ns_ : 0, began_ns_);
   for (const auto& [other, candidate] : candidates_)
     before_ns = std::max(before_ns, candidate.calls.last_end_until(made_ns));
   making.lead_in_ns = made_ns - before_ns;
-  return calls.main_loop(making);
+  return making;
+}
+
+StepRecorder::Option StepRecorder::best_of(std::vector<Option> options) const {
+  // Of loops on barriers of one size, a solver's own has the short turns.
+  std::ranges::stable_sort(options, std::greater(), [](const Option& option) {
+    const auto& loop = option.loop;
+    const bool long_turns = loop && turn_ns(*loop) >= kShortTurnNs;
+    return std::tuple(option.members, long_turns, loop ? loop->steps : option.reach);
+  });
+  const Option* best = &options.front();
+  if (!best->loop) return *best;
+  // Or its turns are long too, and lie inside those of another.
+  std::string doubt;
+  const auto smaller = std::ranges::partition_point(
+      options, [&](const Option& option) { return option.members == best->members; });
+  const auto rivals = std::span(options).first(
+      std::min(static_cast<std::size_t>(smaller - options.begin()), kMostRivals));
+  for (const Option& other : rivals) {
+    const MainLoop& own = best->loop.value();
+    const MainLoop& rival = other.loop.value();
+    const CallHistory& own_calls = candidates_.at(best->barrier).calls;
+    const CallHistory& rival_calls = candidates_.at(other.barrier).calls;
+    if (5 * rival.steps <= 4 * own.steps && rival.steps >= kLeastOuterTurns) {
+      CallHistory::Nesting nesting = own_calls.nesting(own, rival_calls, rival);
+      if (nesting.inside) best = &other;
+      if (nesting.inside || doubt.empty()) doubt = std::move(nesting.doubt);
+    } else if (5 * own.steps > 4 * rival.steps && 5 * rival.steps > 4 * own.steps) {
+      // A call that each step makes once tells more than the pauses between solves.
+      if (own.least_calls > 0 && rival.least_calls == 0) best = &other;
+    } else if (5 * own.steps <= 4 * rival.steps && doubt.empty() &&
+               !rival_calls.nesting(rival, own_calls, own).inside) {
+      doubt = doubt_about(rival.once);
+    }
+  }
+  Option chosen = *best;
+  const CallHistory& calls = candidates_.at(best->barrier).calls;
+  MainLoop& loop = chosen.loop.emplace(calls.main_loop(making_of(best->barrier)).value());
+  if (!doubt.empty()) loop.doubt = std::move(doubt);
+  for (const Option& other : rivals) {
+    if (&other == best || chosen.tail) continue;
+    if (calls.is_followed_by(loop, candidates_.at(other.barrier).calls, other.loop.value())) {
+      chosen.tail = other.barrier;
+      loop.at_top = false;
+    }
+  }
+  return chosen;
 }
 
 void StepRecorder::choose(bool now) {
-  struct Option {
-    BarrierId barrier{};
-    std::optional<MainLoop> loop;
-    std::uint64_t reach = 0;  // In marked steps, or else in time.
-    std::size_t members = 0;
-  };
+  if (now) pending_.settle();
+  // The first pass over the steps would take a leap that is on trial for good.
+  if (marked_ && pending_.unsure_from_ns()) return;
   std::vector<Option> options;
   std::uint64_t most_reach = 0;
   for (const auto& [barrier, candidate] : candidates_) {
-    Option option{.barrier = barrier, .members = candidate.info.members.size()};
-    if (!marked_) option.loop = loop_of(barrier);
+    Option option{.barrier = barrier, .members = rooted_.at(barrier).members.size()};
+    if (!marked_) option.loop = candidate.calls.main_loop();
     // What is held may begin with the last turns of the loop before.
     if (option.loop && first_made_ns_.at(option.loop->once.hash()) <= last_turn_ns_) continue;
     option.reach = option.loop ? option.loop->covers_ns + 1 : marked_steps_in(candidate);
@@ -299,26 +320,21 @@ void StepRecorder::choose(bool now) {
     if (option.reach > 0) options.push_back(std::move(option));
   }
   std::erase_if(options, [&](const Option& option) { return 2 * option.reach <= most_reach; });
-  // Of loops on barriers of one size, a solver's own has the short turns.
-  const auto best = std::ranges::max_element(options, {}, [](const Option& option) {
-    const auto& loop = option.loop;
-    const bool long_turns = loop && turn_ns(*loop) >= kShortTurnNs;
-    return std::tuple(option.members, long_turns, loop ? loop->steps : option.reach);
-  });
-  if (best == options.end()) {
+  if (options.empty()) {
     if (now) forget_held();
     return;
   }
-  const auto& loop = best->loop;
+  const Option best = best_of(std::move(options));
+  const auto& loop = best.loop;
   const bool trifle = loop && !loops_.empty() && held_bytes_ <= kMostHeldBytes &&
                       loop->covers_ns < std::min(kLeastLoopNs, latest_ns_ / kLastLoopPart);
   if (loop && loop->steps > kMostFastSteps && turn_ns(*loop) < kFastTurnNs) {
     if (!now && turn_ns(*loop) >= kBareTurnNs) return;
-    take(best->barrier, loop);
+    take(best.barrier, loop);
   } else if ((now && !trifle) ||
              (loop ? loop->covers_ns >= (loop->settled ? kLeastLoopNs : kLongestDoubtNs)
-                   : best->reach >= kMarkedStepsToChoose)) {
-    begin(best->barrier, loop);
+                   : best.reach >= kMarkedStepsToChoose)) {
+    begin(best);
   }
 }
 
@@ -326,29 +342,34 @@ void StepRecorder::choose(bool now) {
 StepRecorder::Loop& StepRecorder::take(BarrierId barrier, const std::optional<MainLoop>& found) {
   if (!found) std::ranges::for_each(loops_, &Loop::end);
   by_marks_ = !found;
-  Candidate& candidate = candidates_.at(barrier);
   Loop& loop = loops_.emplace_back();
   loop.barrier = barrier;
   if (found) loop.once = found->once;
-  loop.backlog.swap(candidate.held);
-  candidate.calls = {};
+  loop.backlog.swap(candidates_.at(barrier).held);
   searching_since_ns_.reset();
   forget_held();
   return loop;
 }
 
-void StepRecorder::begin(BarrierId barrier, const std::optional<MainLoop>& found) {
+void StepRecorder::begin(const Option& chosen) {
+  const BarrierId barrier = chosen.barrier;
+  const std::optional<MainLoop>& found = chosen.loop;
+  const std::deque<Held> tail =
+      chosen.tail ? std::move(candidates_.at(*chosen.tail).held) : std::deque<Held>();
   Loop& loop = take(barrier, found);
-  const BarrierInfo& info = candidates_.at(barrier).info;
-  StepBuilder& builder = loop.builder.emplace(Label(info.name), found ? found->begins : Label());
+  loop.tail = chosen.tail;
+  for (const Held& held : tail) loop.add_tail(held.columns);
+  const BarrierInfo& info = rooted_.at(barrier);
+  StepBuilder& builder = loop.builder.emplace(
+      Label(info.name), found ? Label(found->begins.name(), found->doubt) : Label());
   const bool by_members = info.members.without(markers_) != info.members;
-  const auto cut = [&](StepMarks& marks, EntryMarks& entered) {
-    return found ? cut_at(*found)
+  const auto cut = [&](PendingMarks& marks, EntryMarks& entered, TailCalls& calls) {
+    return found ? cut_at(*found, calls)
                  : cut_at_marks(marks, by_members ? &entered : nullptr, info.members.size());
   };
   EntryMarks& entered = backgrounds_[barrier].marks;
-  std::pair copies(marks_, entered);
-  builder.start(cut(copies.first, copies.second), std::nullopt);
+  std::tuple copies(pending_, entered, loop.tail_calls);
+  builder.start(std::apply(cut, copies), std::nullopt);
   for (const Held& held : loop.backlog) {
     if (!builder.knows_usual()) builder.add(held.columns);
   }
@@ -369,18 +390,33 @@ void StepRecorder::begin(BarrierId barrier, const std::optional<MainLoop>& found
       [this, log_from](Generation first, std::uint64_t count, const std::string& reason) {
         sink_().drop_range(log_from(first), first, count, reason);
       }};
-  builder.start(cut(marks_, entered), output);
-  loop.catch_up();
+  builder.start(cut(pending_, entered, loop.tail_calls), output);
+  loop.catch_up(unsure_from_ns(loop));
 }
 
-void StepRecorder::catch_up() { std::ranges::for_each(loops_, &Loop::catch_up); }
+std::optional<Nanos> StepRecorder::unsure_from_ns(const Loop& loop) const {
+  if (loop.tail) return loop.tail_until_ns;
+  return by_marks_ ? pending_.unsure_from_ns() : std::nullopt;
+}
 
-void StepRecorder::Loop::add(const RecordColumns& columns) {
+void StepRecorder::catch_up() {
+  for (Loop& loop : loops_) loop.catch_up(unsure_from_ns(loop));
+}
+
+void StepRecorder::Loop::add(const RecordColumns& columns, std::optional<Nanos> until_ns) {
   if (!builder) return;
-  if (backlog.empty()) return builder->add(columns);
+  waiting_bytes = until_ns ? waiting_bytes + held_bytes_of(columns) : 0;
+  if (backlog.empty() && !until_ns) return builder->add(columns);
   backlog.push_back({columns});
-  work_off_oldest();
-  catch_up();
+  if (!until_ns) work_off_oldest();
+  catch_up(until_ns);
+}
+
+void StepRecorder::Loop::add_tail(const RecordColumns& columns) {
+  each_call(columns,
+            [&](const Label& call, Nanos end_ns) { tail_calls.emplace_back(call, end_ns); });
+  while (tail_calls.size() > kMostTailCalls) tail_calls.pop_front();
+  tail_until_ns = std::max(tail_until_ns, end_ns_of(columns));
 }
 
 void StepRecorder::Loop::work_off_oldest() {
@@ -390,9 +426,10 @@ void StepRecorder::Loop::work_off_oldest() {
   backlog.pop_front();
 }
 
-void StepRecorder::Loop::catch_up() {
+void StepRecorder::Loop::catch_up(std::optional<Nanos> until_ns) {
   for (std::size_t rows = 0; rows < kRowsInSlice && !backlog.empty(); work_off_oldest()) {
     const RecordColumns& oldest = backlog.front().columns;
+    if (until_ns && end_ns_of(oldest) >= *until_ns) return;
     rows += oldest.size();
     for (const Record& record : oldest.walked) {
       for (const Chain& chain : record.chains) rows += kRowsForLink * chain.links.size();

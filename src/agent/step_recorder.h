@@ -9,7 +9,7 @@
 
 #include <unordered_map>
 
-#include "agent/main_loop.h"
+#include "agent/loop_cuts.h"
 #include "agent/step_marks.h"
 #include "cause/step_builder.h"
 #include "record/sink.h"
@@ -51,11 +51,17 @@ class StepRecorder final : public RecordSink {
     RecordColumns columns;
     std::optional<std::string> dropped_after;  // The reason.
   };
+  // A barrier that has had generations since the search began.
   struct Candidate {
-    BarrierInfo info;
     std::deque<Held> held;
     CallHistory calls;
-    bool closed = false;
+  };
+  struct Option {
+    BarrierId barrier{};
+    std::optional<MainLoop> loop;
+    std::uint64_t reach = 0;  // In marked steps, or else in time.
+    std::size_t members = 0;
+    std::optional<BarrierId> tail{};  // As in Loop.
   };
 
   // Known before a barrier is opened, and kept when what is held is forgotten.
@@ -70,26 +76,37 @@ class StepRecorder final : public RecordSink {
     std::optional<StepBuilder> builder;  // None once it has ended, or if it is too fast for a log.
     std::deque<Held> backlog;            // For the builder, or else only to be freed.
     std::optional<BarrierId> open_log;
+    std::size_t waiting_bytes = 0;  // Added since it has been held up.
+    // Another barrier whose calls end each step, as a solver's with its own communicator do.
+    std::optional<BarrierId> tail;
+    TailCalls tail_calls;
+    Nanos tail_until_ns = 0;  // It has no more before then.
 
-    void add(const RecordColumns& columns);
+    // Generations from `until_ns` on stay in the backlog.
+    void add(const RecordColumns& columns, std::optional<Nanos> until_ns);
+    void add_tail(const RecordColumns& columns);
     void work_off_oldest();
-    void catch_up();
+    void catch_up(std::optional<Nanos> until_ns);
     void end();
   };
 
   void observe(BarrierId barrier, const RecordColumns& columns);
   void watch_calls(BarrierId barrier, const RecordColumns& columns);
   void note_call(BarrierId barrier, const Label& call, Nanos end_ns);
-  void hold(Candidate& candidate, const RecordColumns& columns);
+  void hold(BarrierId barrier, const RecordColumns& columns);
   void forget_held();
+  [[nodiscard]] std::optional<Nanos> unsure_from_ns(const Loop& loop) const;
   Background* background_of(BarrierId barrier);
-  [[nodiscard]] std::optional<MainLoop> loop_of(BarrierId barrier) const;
+  [[nodiscard]] Making making_of(BarrierId barrier) const;
+  [[nodiscard]] Option best_of(std::vector<Option> options) const;
   void choose(bool now);
   [[nodiscard]] std::uint64_t marked_steps_in(const Candidate& candidate) const;
   Loop& take(BarrierId barrier, const std::optional<MainLoop>& found);
-  void begin(BarrierId barrier, const std::optional<MainLoop>& found);
+  void begin(const Option& chosen);
 
   std::function<RecordSink&()> sink_;
+  std::map<BarrierId, BarrierInfo> rooted_;  // The barriers whose root is rank 0,
+  std::size_t open_ = 0;                     // and how many of them are open.
   std::map<BarrierId, Candidate> candidates_;
   std::map<BarrierId, Background> backgrounds_;
   Nanos began_ns_ = 0;
@@ -97,7 +114,7 @@ class StepRecorder final : public RecordSink {
   std::optional<Nanos> searching_since_ns_ = 0;
   Nanos latest_ns_ = 0;     // The latest trigger,
   Nanos next_look_ns_ = 0;  // and when to try to choose again.
-  StepMarks marks_;         // That no generation has followed yet.
+  PendingMarks pending_;
   bool marked_ = false;
   NodeSet markers_;
   std::optional<Generation> too_late_;  // The highest mark in a loop that has its numbers.

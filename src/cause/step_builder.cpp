@@ -14,8 +14,33 @@ constexpr std::size_t kMostGrownPhases = 4;
 constexpr Nanos kNegligibleStepCause = 100;
 // A phase is listed if it has one part in this many of the step's excess.
 constexpr Nanos kListedPhasePart = 10;
+constexpr std::string_view kUnplacedDelay =
+    "a rank that marks no steps was late across a mark, so the delay may be a neighbouring step's";
+
+// Whether a cause of one run lies, by the chain, almost wholly outside a part of its generation.
+bool lies_outside(const Record& record, const Cause& cause, Nanos from_ns, Nanos to_ns) {
+  if (to_ns - from_ns >= record.duration_ns || !cause.link || cause.runs > 1) return false;
+  if (record.chains.empty() || *cause.link >= record.chains.front().links.size()) return false;
+  const std::vector<Link>& links = record.chains.front().links;
+  Nanos end_ns = record.triggered_ns;
+  for (const Link& later : std::span(links).first(*cause.link)) {
+    if (later.delayed_by == DelayedBy::folded) return false;
+    end_ns -= later.duration_ns + later.wait_ns;
+  }
+  const Nanos length_ns = links[*cause.link].duration_ns;
+  return length_ns >= cause.excess_ns() &&
+         10 * (std::min(to_ns, end_ns) - std::max(from_ns, end_ns - length_ns)) < length_ns;
+}
 
 }  // namespace
+
+Nanos faults_of(const Record& record) {
+  Nanos sum_ns = 0;
+  record.each_cause([&](const Cause& cause) {
+    if (cause.kind != CauseKind::op || cause.scope != CauseScope::all) sum_ns += cause.excess_ns();
+  });
+  return sum_ns;
+}
 
 void StepBuilder::start(Cut cut, std::optional<Output> output) {
   cut_ = std::move(cut);
@@ -34,11 +59,12 @@ std::size_t StepBuilder::site_of(const Label& call) {
 }
 
 void StepBuilder::add_generation(Piece piece) {
-  if (const auto begin =
-          cut_(piece.site, sites_[piece.site].call, piece.generation, piece.end_ns)) {
+  if (const auto begin = cut_(
+          {piece.site, sites_[piece.site].call, piece.generation, piece.end_ns, piece.walked})) {
     if (begin->at_ns) {
       Piece before = piece;
-      before.site = site_of(mark_call_);
+      before.site = site_of(begin->after.name().empty() ? mark_call_ : begin->after);
+      splits_ = true;
       before.end_ns = piece.start_ns =
           std::max(piece.start_ns, std::min(*begin->at_ns, piece.end_ns));
       // An op may run across the mark, so either side may hold the generation's causes.
@@ -46,10 +72,14 @@ void StepBuilder::add_generation(Piece piece) {
       const Nanos after_ns = piece.end_ns - piece.start_ns;
       if (std::min(before_ns, after_ns) < kLeastStepExcessNs || !usual_.duration_ns())
         (before_ns <= after_ns ? before : piece).walked = nullptr;
-      if (open_) add_piece(before);
+      if (open_) {
+        add_piece(before);
+        open_->unplaced_ns += std::min(begin->unplaced_ns, before_ns);
+      }
       last_site_ = before.site;
     }
     begin_step(begin->number, piece);
+    open_->unplaced_ns = std::min(begin->unplaced_ns, piece.end_ns - piece.start_ns);
   }
   if (open_) {
     open_->last = piece.generation;
@@ -124,6 +154,7 @@ void StepBuilder::add_piece(const Piece& piece) {
     }
     record->each_cause([&](Cause cause) {
       if (output_) judge_.learn(cause);
+      if (lies_outside(*record, cause, piece.start_ns, piece.end_ns)) return;
       if (!longest) cause.link.reset();
       add_cause(leg.causes, {cause});
     });
@@ -197,8 +228,7 @@ void StepBuilder::finish(bool guessed) {
     // With calls at the top of the loop, the last step's work ends at the first call after it.
     const Nanos usual_ns = usual_.duration_ns().value_or(0);
     const Nanos length_ns = next_end_ ? next_end_->second - open_->start_ns : 0;
-    const bool marked = next_end_ && site_by_call_.contains(mark_call_.name());
-    if (marked || 4 * std::abs(length_ns - usual_ns) < usual_ns) {
+    if ((next_end_ && splits_) || 4 * std::abs(length_ns - usual_ns) < usual_ns) {
       known_end_ = next_end_;
     } else if (guessed) {
       open_.reset();
@@ -267,6 +297,7 @@ void StepBuilder::add_record(bool grew) {
   Record record = std::move(out_.records(out_.size() - 1, out_.size()).front());
   Step& step = record.step.value();
   const Nanos excess_ns = record.duration_ns - record.usual_ns.value_or(record.duration_ns);
+  if (grew && 2 * open_->unplaced_ns > excess_ns) record.call = Label("", kUnplacedDelay);
   for (const StepPhase& phase : phases_) {
     const UsualStep::Part usual = usual_.part(phase.site);
     const Nanos more_ns = phase.duration_ns - usual.duration_ns;

@@ -10,17 +10,28 @@
 
 namespace lastin {
 
+// Of a generation's duration, what is known not to be all ranks' work.
+Nanos faults_of(const Record& record);
+
 class StepBuilder {
  public:
   struct Begin {
     Generation number{};
     // If it begins inside the generation, whose time until then belongs to the step before.
     std::optional<Nanos> at_ns;
+    // So long did the ranks that marked it wait for one that did not, on either side of the mark.
+    Nanos unplaced_ns = 0;
+    Label after{};  // The call that ended the step before at `at_ns`, if no mark did.
   };
-  // Is asked about each generation in turn whether it is a step's first. `site` numbers the calls
-  // from 0, in the order in which they turn up.
-  using Cut = std::function<std::optional<Begin>(std::size_t site, const Label& call,
-                                                 Generation generation, Nanos end_ns)>;
+  struct Asked {
+    std::size_t site = 0;  // Numbers the calls from 0, in the order in which they turn up.
+    const Label& call;
+    Generation generation{};
+    Nanos end_ns = 0;
+    const Record* walked = nullptr;
+  };
+  // Is asked about each generation in turn whether it is a step's first.
+  using Cut = std::function<std::optional<Begin>(const Asked&)>;
 
   // Both are called in the steps' order, and leave no gap.
   struct Output {
@@ -90,6 +101,7 @@ class StepBuilder {
     Nanos start_ns = 0;
     Nanos end_ns = 0;
     std::string dropped;
+    Nanos unplaced_ns = 0;
   };
 
   using End = std::pair<Generation, Nanos>;
@@ -123,6 +135,7 @@ class StepBuilder {
   std::vector<StepLeg> legs_;
   std::size_t legs_known_ = 0;
   std::size_t last_site_ = 0;
+  bool splits_ = false;  // Steps end inside generations.
   Longest longest_;
   std::vector<Longest>
       longest_at_ends_;  // As it was at those two ends, once the step is past them.

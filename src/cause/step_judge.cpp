@@ -144,7 +144,7 @@ void StepJudge::learn(const Cause& cause) {
   if (cause.kind != CauseKind::op) return;
   if (cause.excess_ns() < kMilli || cause.excess_ns() < 4 * cause.typical_ns) return;
   if (cause.charged_to_node()) {
-    lone_.insert_or_assign(std::string(cause.op.name()), cause.node);
+    lone_.insert_or_assign(std::string(cause.op.name()), Lone{cause.node, cause.duration_ns});
   } else if (const auto lone = lone_.find(cause.op.name()); lone != lone_.end()) {
     lone_.erase(lone);
   }
@@ -172,8 +172,11 @@ Nanos StepJudge::own_part_ns(const Record& record, const CauseSum& runs, Nanos p
   // Until an op has a baseline, each long run is held against the other ranks, and this one has
   // been. After that, one that is usual for the op and was lone until then is still lone.
   const Link& worst = links[op.link.value_or(0)];
-  if (lone->second == op.node && worst.typical_ns && !worst.unusual) return part_ns;
-  if (lone->second != op.node || !worst.unusual) lone_.erase(lone);
+  // A far shorter run only shows that the long one was a delay.
+  const bool same =
+      lone->second.node == op.node && 4 * worst.duration_ns > lone->second.duration_ns;
+  if (same && worst.typical_ns && !worst.unusual) return part_ns;
+  if (lone->second.node != op.node || !worst.unusual) lone_.erase(lone);
   return 0;
 }
 
@@ -306,11 +309,20 @@ StepJudge::Verdict StepJudge::judge(const Facts& step) {
   legs.reserve(step.legs.size());
   std::map<std::size_t, Grown> by_site;
   std::vector<std::vector<CauseSum>*> lists;
+  // After output, a phase begins at another call, and takes work away from its usual legs.
+  std::map<std::size_t, Nanos> moved_ns;
+  for (const StepLeg& leg : step.legs) {
+    if (step.usual.part_like(leg).runs == 0)
+      moved_ns[leg.site] += leg.duration_ns - sum_of_excess_ns(leg.causes);
+  }
   for (const StepLeg& leg : step.legs) {
     Held& held = legs.emplace_back(Held{&leg, step.usual.part_like(leg), leg.causes});
-    for (CauseSum& known : held.causes)
-      lower_excess(known.cause, known.cause.excess_ns() - step.usual.excess_ns(leg, known.cause));
-    fit_causes({&lists.emplace_back(&held.causes), 1}, held.excess_ns());
+    const Nanos away_ns = held.extra_runs() < 0 ? moved_ns[leg.site] : 0;
+    for (CauseSum& known : held.causes) {
+      const Nanos always_ns = std::max<Nanos>(step.usual.excess_ns(leg, known.cause) - away_ns, 0);
+      lower_excess(known.cause, known.cause.excess_ns() - always_ns);
+    }
+    fit_causes({&lists.emplace_back(&held.causes), 1}, held.excess_ns() + away_ns);
     by_site[leg.site].legs.push_back(&held);
   }
   Nanos growth_ns = 0;

@@ -47,7 +47,11 @@ class StepJudge {
   static void charge_extra_runs(Grown& grown, NodeId on_path);
   static void charge_new_phase(Grown& grown, NodeId on_path);
 
-  std::map<std::string, NodeId, std::less<>> lone_;  // Ops that one rank runs while others wait.
+  struct Lone {
+    NodeId node{};
+    Nanos duration_ns = 0;
+  };
+  std::map<std::string, Lone, std::less<>> lone_;  // Ops that one rank runs while others wait.
 };
 
 }  // namespace lastin

@@ -334,6 +334,8 @@ Explanation explain(const Source& source, const Answer& answer) {
           "could not count the steps among them.",
           raw(*missed));
     }
+    if (!step_doubt(record).empty())
+      took += fmt::format(" Its number may not be the model's: {}.", step_doubt(record));
     if (const std::uint64_t turns = source.cut ? 0 : message_loop_turns(record); turns > 0) {
       took += fmt::format(" {}.", message_loop_text("It", turns));
     }

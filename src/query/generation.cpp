@@ -90,6 +90,7 @@ void step(Buffer& out, const Record& record) {
   number(out, R"(,"first":)", found.first);
   number(out, R"(,"last":)", found.last);
   append(out, is_slow(record) ? R"(},"slow":true)" : R"(},"slow":false)");
+  if (!step_doubt(record).empty()) text(out, R"(,"number_doubt":)", step_doubt(record));
   number(out, R"(,"unexplained_ns":)", unexplained_ns(record));
   array(out, R"(,"phases":)", found.grown, [&](const Phase& phase) {
     text(out, R"({"call":)", phase.call.name());

@@ -63,6 +63,10 @@ void write_run_summary(Reader& reader, std::string_view run, std::string_view fl
   if (sum.steps.saved == 0) return;
   line(time_line(source, sum));
   if (const std::string other = other_loop_text(source); !other.empty()) line(other);
+  if (const std::optional<Record> first = nearest_saved(source, settled, Direction::forward);
+      first && first->step_was_found() && !step_doubt(*first).empty()) {
+    line(fmt::format("these steps may not be the model's: {}", step_doubt(*first)));
+  }
   const std::vector<Json> parts = profile_by_op(source, {}).items;
   if (const std::uint64_t turns = message_loop_turns(source, settled, parts); turns > 0) {
     line(message_loop_text("each", turns));

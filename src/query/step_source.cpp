@@ -17,8 +17,9 @@ namespace {
 constexpr std::uint64_t kGenerationsAtOnce = 32'768;
 
 StepBuilder::Cut cut_at_text(const StepChoice& choice, StepCount& count) {
-  return [&choice, &count, holds = std::vector<std::optional<bool>>()](
-             std::size_t site, const Label& call, Generation generation, Nanos /*end_ns*/) mutable {
+  return [&choice, &count,
+          holds = std::vector<std::optional<bool>>()](const StepBuilder::Asked& asked) mutable {
+    const auto& [site, call, generation, end_ns, walked] = asked;
     if (site >= holds.size()) holds.resize(site + 1);
     std::optional<bool>& known = holds[site];
     if (!known) known = call.name().find(choice.at) != std::string_view::npos;
@@ -96,7 +97,7 @@ CutSteps cut(Reader& reader, const Progress& barrier, const std::optional<Source
   return steps;
 }
 
-// A marked step begins and ends inside generations. Each counts for the side that has most of it.
+// A step may begin and end inside generations. Each counts for the side that has most of it.
 bool lies_mostly_before(const Source& generations, Generation generation, Nanos time_ns) {
   const std::optional<Record> record = nearest_saved(
       generations, resolve(generations, {generation, generation}).settled, Direction::forward);
@@ -192,11 +193,9 @@ Stretch generations_of(const Source& source, Range range) {
                                                        first->step->barrier.name())};
   Generation from = first->step->first;
   Generation to = last->step->last;
-  if (!first->step_was_found()) {
-    if (lies_mostly_before(generations, to + 1, last->triggered_ns)) ++to;
-    const Nanos start_ns = add_times(first->triggered_ns, -first->duration_ns);
-    if (from < to && lies_mostly_before(generations, from, start_ns)) ++from;
-  }
+  if (lies_mostly_before(generations, to + 1, last->triggered_ns)) ++to;
+  const Nanos start_ns = add_times(first->triggered_ns, -first->duration_ns);
+  if (from < to && lies_mostly_before(generations, from, start_ns)) ++from;
   return {generations, {from, to}};
 }
 

@@ -14,6 +14,11 @@ std::string phases_text(const Step& step);
 Nanos unexplained_ns(const Record& record);
 // Which generations it is, and how steps were told apart.
 std::string origin_text(const Source& source, const Record& record);
+// A clause on why a step's number may not be the model's, or empty. It is stored as the
+// source of the step's call, which has no other.
+inline std::string_view step_doubt(const Record& record) {
+  return record.step ? record.call.source() : "";
+}
 
 // Where the run has another loop that may be the main one, a clause that names it. Else empty.
 std::string other_loop_text(const Source& source);

@@ -49,6 +49,55 @@ TEST_F(StepsTest, ASubCycleBeforeAQuickSolverIsNoTimeLoop) {
   EXPECT_EQ(end(), 120U);
 }
 
+TEST_F(StepsTest, StagesBeforeAStepsOtherCallAreOneStep) {
+  for (int n = 1; n <= 100; ++n) {
+    for (int stage = 0; stage < 2; ++stage) call(kCfl, (n == 70 ? 50 : 2) * kMilli);
+    call("main:9 > energy:2 > MPI_Allreduce", kMilli);
+  }
+  ASSERT_EQ(end(), 100U);
+  EXPECT_GT(step(70).duration_ns, 100 * kMilli);
+  EXPECT_TRUE(step(70).call.source().ends_with(kCfl));
+}
+
+TEST_F(StepsTest, OutputInEverySecondStepLeavesTheStepsInDoubt) {
+  constexpr std::string_view kOutput = "main:9 > write_fields:2 > MPI_Barrier";
+  for (int n = 1; n <= 100; ++n) {
+    call(kCfl, 2 * kMilli);
+    if (n % 2 == 0) call(kOutput, kMilli);
+  }
+  ASSERT_EQ(end(), 100U);
+  EXPECT_TRUE(step(70).call.source().ends_with(kOutput));
+}
+
+TEST_F(StepsTest, AFewRunsWithASolverEachAreOneLoop) {
+  for (int run = 0; run < 5; ++run) {
+    const std::string solver = "main:9 > solver" + std::to_string(run);
+    for (int i = 0; i <= run % 2; ++i) call("main:4 > plan:2 > MPI_Allreduce", kMilli);
+    for (int n = 0; n < 100; ++n) {
+      call(kCfl, 4 * kMilli);
+      for (int i = 0; i < 9 + n % 4; ++i) call(solver + ":4 > MPI_Allreduce", kMilli);
+      call(solver + ":9 > MPI_Allreduce", kMilli);
+    }
+  }
+  EXPECT_EQ(end(), 500U);
+}
+
+TEST_F(StepsTest, TheLoopsBarrierMayComeAfterManyOthers) {
+  barrier = BarrierId{1'000};
+  for (std::uint64_t id = 2; id <= raw(barrier); ++id)
+    recorder.open(BarrierId{id}, {"dup", NodeSet::of_range(NodeId{0}, NodeId{3})});
+  for (int n = 1; n <= 100; ++n) call(kCfl, 2 * kMilli);
+  for (std::uint64_t id = 1; id < raw(barrier); ++id) recorder.close(BarrierId{id}, "");
+  EXPECT_EQ(end(), 100U);
+}
+
+TEST_F(StepsTest, AfterASetUpTheLoopsEndShowsThatItsCallIsAtTheTop) {
+  for (int n = 0; n < 100; ++n) call(kCfl, (n == 0 ? 900 : n == 70 ? 50 : 8) * kMilli);
+  ASSERT_EQ(end(8 * kMilli), 100U);
+  EXPECT_TRUE(is_slow(step(70)));
+  EXPECT_EQ(step(70).call.source(), "");
+}
+
 class CallsInRuns : public StepsTest, public testing::WithParamInterface<int> {};
 
 TEST_P(CallsInRuns, AreOneStepTogether) {
@@ -93,15 +142,26 @@ TEST_F(StepsTest, ShortStepsThatLoseTheirCoresNowAndThenAreStillSteps) {
 
 // After a set-up, 100 turns of 20 ms on a communicator that `made_by` made, `lead_in_ns` into the
 // run.
-bool is_at_top(std::string_view made_by, std::string_view call, Nanos lead_in_ns,
-               bool again = false) {
+MainLoop loop_on(std::string_view made_by, std::string_view call, Nanos lead_in_ns, bool again) {
   RecordColumns columns{.previous_triggered_ns = lead_in_ns, .places = {{.call = Label(call)}}};
   columns.resize(100);
   for (std::size_t row = 0; row < columns.size(); ++row)
     columns.triggered_ns[row] = columns.start_ns(row) + (row == 0 ? 5 * kMicro : 20 * kMilli);
   CallHistory history;
   history.add(columns);
-  return history.main_loop({Label(made_by), again, lead_in_ns}).value().at_top;
+  return history.main_loop({Label(made_by), again, lead_in_ns}).value();
+}
+
+bool is_at_top(std::string_view made_by, std::string_view call, Nanos lead_in_ns,
+               bool again = false) {
+  return loop_on(made_by, call, lead_in_ns, again).at_top;
+}
+
+TEST(StepSearch, ACommunicatorThatMayHaveBeenMadeInTheFirstStepLeavesADoubt) {
+  constexpr std::string_view kSum = "main:9 > sum:4 > MPI_Allreduce";
+  EXPECT_NE(loop_on("main:9 > sum:2 > MPI_Comm_dup", kSum, kSecond, false).doubt, "");
+  EXPECT_EQ(loop_on("main:9 > sum:2 > MPI_Comm_dup", kSum, kMilli, false).doubt, "");
+  EXPECT_EQ(loop_on("main:5 > init:2 > MPI_Comm_dup", kSum, kSecond, false).doubt, "");
 }
 
 TEST(StepSearch, ACommunicatorThatIsMadeAfterTheFirstWorkPutsNoCallAtTheTop) {

@@ -41,7 +41,7 @@ class StepsKept final : public RecordSink {
 class StepsTest : public testing::Test {
  protected:
   StepsTest() {
-    recorder.open(kWorld, {"world", NodeSet::of_range(NodeId{0}, NodeId{3})});
+    recorder.open(barrier, {"world", NodeSet::of_range(NodeId{0}, NodeId{3})});
     call("main:2 > MPI_Barrier", kMilli);
   }
 
@@ -52,7 +52,7 @@ class StepsTest : public testing::Test {
     columns.resize(1);
     columns.triggered_ns[0] = now_ns += work_ns;
     columns.places.push_back({.op = Label("work"), .call = Label(path)});
-    recorder.append(kWorld, std::move(columns));
+    recorder.append(barrier, std::move(columns));
     ++next_;
   }
   void solve(std::uint64_t iterations, Nanos each_ns) {
@@ -73,7 +73,7 @@ class StepsTest : public testing::Test {
       record.cause = causes.front();
       record.other_causes.assign(causes.begin() + 1, causes.end());
     }
-    recorder.append(kWorld, std::move(record));
+    recorder.append(barrier, std::move(record));
   }
   // A generation that was not, in which the others waited for `last` by `margin_ns`.
   void row(std::string_view path, Nanos length_ns, NodeId last, Nanos op_ns, Nanos margin_ns) {
@@ -87,7 +87,7 @@ class StepsTest : public testing::Test {
                           {op_ns}};
     columns.places.push_back({.op = Label("round"), .call = Label(path)});
     now_ns += length_ns;
-    recorder.append(kWorld, std::move(columns));
+    recorder.append(barrier, std::move(columns));
   }
   // A walked generation of 100 sweeps, the first five on rank 0 and the others on rank 3.
   void sweep(Nanos first_ns, Nanos others_ns) {
@@ -99,14 +99,14 @@ class StepsTest : public testing::Test {
       record.duration_ns += record.chains[0].links.back().duration_ns;
     }
     record.triggered_ns = now_ns += record.duration_ns;
-    recorder.append(kWorld, std::move(record));
+    recorder.append(barrier, std::move(record));
   }
-  void lose_one() { recorder.drop(kWorld, std::exchange(next_, next_ + 1), "it was lost"); }
+  void lose_one() { recorder.drop(barrier, std::exchange(next_, next_ + 1), "it was lost"); }
   // Counted from 1.
   const Record& step(std::size_t number) { return kept.steps.at(number - 1); }
   std::size_t end(Nanos last_work_ns = 50 * kMilli) {
     call("main:20 > MPI_Barrier", last_work_ns);
-    recorder.close(kWorld, "");
+    recorder.close(barrier, "");
     return kept.steps.size();
   }
   // Turns of a loop that begins with three reductions. The last one's work is still to come.
@@ -118,8 +118,8 @@ class StepsTest : public testing::Test {
   }
   std::ptrdiff_t slow_steps() { return std::ranges::count_if(kept.steps, is_slow); }
 
-  static constexpr BarrierId kWorld{1};
   static constexpr std::string_view kCfl = "main:8 > cfl:3 > MPI_Allreduce";
+  BarrierId barrier{1};  // That the calls go to.
   StepsKept kept;
   StepRecorder recorder{[this]() -> RecordSink& { return kept; }};
   Nanos now_ns = 0;

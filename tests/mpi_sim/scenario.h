@@ -37,6 +37,14 @@ struct Statement {
   Nanos work_ns = 0;
   std::uint32_t communicator = 0;  // The world, or else one more than an index of `splits`.
   std::uint32_t distance = 1;      // For a rooted collective, the root's place among the members.
+  std::string function{};          // That makes the call, if its name matters.
+};
+
+// A call of lastin_step(), at the start of the work before a call or at its end.
+struct Mark {
+  std::uint64_t step = 0;
+  bool after_work = false;
+  std::optional<std::uint32_t> only_rank{};
 };
 
 enum class DelayKind : std::uint8_t {
@@ -64,6 +72,9 @@ struct Scenario {
   std::vector<Statement> prologue;
   std::vector<Statement> step;
   std::uint32_t steps = 1;
+  // Unless it is empty, the indices of `step` that are run after the prologue, instead of a loop.
+  std::vector<std::uint32_t> order;
+  std::multimap<std::uint32_t, Mark> marks;  // By the call.
   double jitter = 0.05;                      // Work takes up to this share longer.
   Nanos fabric_ns = 3 * kMicro;              // No call returns sooner after its release.
   bool synchronising = true;                 // Its allreduces are of a kind that brackets clocks.
@@ -82,11 +93,13 @@ struct Scenario {
     return NodeId{round_robin ? host : host * ranks_per_host};
   }
   [[nodiscard]] std::uint32_t calls() const {
-    return static_cast<std::uint32_t>(prologue.size() + steps * step.size());
+    return static_cast<std::uint32_t>(prologue.size() +
+                                      (order.empty() ? steps * step.size() : order.size()));
   }
   // The place in the program of a call, counting through the prologue and one step.
   [[nodiscard]] std::uint32_t site_of(std::uint32_t call) const {
     const auto once = static_cast<std::uint32_t>(prologue.size());
+    if (call >= once && !order.empty()) return once + order[call - once];
     return call < once ? call : once + (call - once) % static_cast<std::uint32_t>(step.size());
   }
   [[nodiscard]] const Statement& statement(std::uint32_t call) const {

@@ -31,13 +31,14 @@ ScriptedProbe::ScriptedProbe(const Execution& execution, std::uint32_t rank, con
       lane_(segment, segment.lanes[0], {this}),
       communicators_(execution.scenario().splits.size() + 1) {
   const Scenario& scenario = execution.scenario();
-  ops_.resize(scenario.prologue.size() + scenario.step.size() + 1);
+  std::vector<Statement> statements = scenario.prologue;
+  statements.insert(statements.end(), scenario.step.begin(), scenario.step.end());
   timeline::Note note;
-  for (std::uint32_t site = 0; site + 1 < ops_.size(); ++site, note.clear()) {
-    note.text(kCalls.at(raw(scenario.statement(site).verb)));
+  for (std::uint32_t site = 0; site < statements.size(); ++site, note.clear()) {
+    note.text(kCalls.at(raw(statements[site].verb)));
     note.text("");
     note.fixed(std::uint16_t{0});
-    note.text(function_of(site));
+    note.text(function_of(site) + statements[site].function);
     note.text("model.f90");
     note.fixed(site + 1);
     writer_.add_site(note);
@@ -67,12 +68,15 @@ SimTime ScriptedProbe::play_until(SimTime time) {
                        .origin = Origin::world});
       segment_.lanes_used = 1;
       lane_.start();
+      mark(false);
     } else if (call_ == scenario.calls()) {
       for (std::uint32_t index = 0; index < communicators_.size(); ++index) release(index);
       segment_.ending = timeline::Ending::finalized;
     } else {
       lose_core(inside_);
+      if (!inside_) mark(true);
       inside_ ? leave() : enter();
+      if (inside_) mark(false);
       inside_ = !inside_;
     }
   }
@@ -84,7 +88,7 @@ timeline::OpIndex ScriptedProbe::op() {
   const auto to = static_cast<timeline::SiteIndex>(scenario.site_of(call_) + 1);
   const auto from =
       static_cast<timeline::SiteIndex>(call_ == 0 ? 0 : scenario.site_of(call_ - 1) + 1);
-  timeline::OpIndex& op = from < to ? ops_[to - 1] : ops_.back();
+  timeline::OpIndex& op = ops_[{from, to}];
   if (op == 0) op = writer_.add_op({from, to, 0, 0});
   return op;
 }
@@ -116,6 +120,15 @@ void ScriptedProbe::plan(const Statement& statement) {
   } else {
     const auto key = static_cast<std::uint32_t>(mixed(on.id, ++on.collectives));
     posts_.push_back({Action::collective, on.group, key | timeline::kNoGeneration});
+  }
+}
+
+void ScriptedProbe::mark(bool after_work) {
+  const auto [first, end] = execution_.scenario().marks.equal_range(call_);
+  for (auto one = first; one != end; ++one) {
+    const Mark& mark = one->second;
+    if (mark.after_work == after_work && mark.only_rank.value_or(rank_) == rank_)
+      segment_.step_marks.push({after_work ? ticks_ - 1 : ticks_ + 1, mark.step});
   }
 }
 

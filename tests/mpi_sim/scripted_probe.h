@@ -52,6 +52,7 @@ class ScriptedProbe {
   timeline::OpIndex op();
   void lose_core(bool inside);
   void plan(const Statement& statement);
+  void mark(bool after_work);
   void enter();
   void leave();
   void create(std::uint32_t index);
@@ -67,8 +68,8 @@ class ScriptedProbe {
   timeline::SegmentWriter writer_;
   timeline::LaneWriter<System> lane_;
   std::vector<Communicator> communicators_;
-  std::vector<timeline::OpIndex> ops_;  // By site, and last that of the loop's way back.
-  std::vector<timeline::Post> posts_;   // Of the latest call that had any.
+  std::map<std::pair<timeline::SiteIndex, timeline::SiteIndex>, timeline::OpIndex> ops_;
+  std::vector<timeline::Post> posts_;  // Of the latest call that had any.
   std::uint32_t children_ = 0;
   std::uint32_t call_ = 0;
   bool inside_ = false;
