@@ -144,6 +144,10 @@ void Core::on_timer() {
   lifecycle_.on_timer(now);
   if (!draining_) guard([&] { profiler_->on_timer(now); });
   if (now < tick_due_) return;
+  // Time in which this node was suspended is not taken from what it has to finish in.
+  if (finish_by_ != LocalTime::never() && now > tick_due_ + kSecond) {
+    finish_by_ = finish_by_ + (now - tick_due_);
+  }
   pauses_.beat(now);
   tick_due_ = now + FailureDetector::kTickNs;
   if (lifecycle_.ending()) return;

@@ -59,6 +59,12 @@ def test_inter_communicators_that_threads_make_at_once(lastin, build):
         assert [one["last"] for one in saved(lastin, name)] == [[late]] * 200
 
 
+@pytest.mark.parametrize("case, ranks", [("overlapping", 5), ("port", 2)])
+def test_inter_communicators_are_told_apart_however_they_are_made(lastin, build, case, ranks):
+    record(lastin, OPENMPI, ranks, build(OPENMPI, "matching.c"), case)
+    assert len(saved(lastin, "ocean")) == len(saved(lastin, "ice")) == 1
+
+
 def test_a_delay_before_a_new_threads_first_call_is_the_cause(lastin, build):
     record(lastin, OPENMPI, 2, build(OPENMPI, "matching.c"), "new_threads")
     cause = saved(lastin)[30]["cause"]

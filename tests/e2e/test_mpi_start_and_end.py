@@ -3,12 +3,15 @@
 import contextlib
 import os
 import subprocess
+import time
+from pathlib import Path
 
 import psutil
 import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
-from edge_jobs import edges  # noqa: F401
+from conftest import wait_until
+from edge_jobs import agent_of, edges  # noqa: F401
 from mpi_programs import build, mpirun, record, sanitizer_options, saved  # noqa: F401
 
 
@@ -34,6 +37,24 @@ def test_nothing_of_lastins_holds_an_mpich_ranks_standard_error(lastin, build):
             holders += [process] * (os.readlink(f"/proc/{process}/fd/2") == errors)
     job.communicate("\n", timeout=60)
     assert holders == [rank] and job.returncode == 0 and len(saved(lastin)) == 1
+
+
+def test_a_job_that_is_suspended_in_finalize_keeps_its_agent(lastin, build):
+    job = lastin.start("mpi", "--", *mpirun(MPICH, 1, build(MPICH, "start_and_end.c"), "stay"),
+                       stdin=subprocess.PIPE)
+    rank = psutil.Process(int(job.stdout.readline()))
+    agent = agent_of(rank)
+    agent.suspend()
+    try:
+        print(file=job.stdin, flush=True)
+        wait_until(lambda: "poll" in Path(f"/proc/{rank.pid}/wchan").read_text(), what="its wait")
+        rank.suspend()
+        time.sleep(10.5)  # Longer than it waits for an agent.
+        rank.resume()
+        time.sleep(0.2)
+    finally:
+        agent.resume()
+    assert "hung" not in job.communicate(timeout=60)[1] and len(saved(lastin)) == 1
 
 
 @pytest.mark.parametrize("library", [OPENMPI, MPICH], ids=lambda one: one.name)

@@ -18,6 +18,7 @@
 #include "base/spawn.h"
 #include "job/launchers.h"
 #include "probe/mpi/hydra_job.h"
+#include "probe/mpi/wait_until.h"
 
 namespace lastin::mpi {
 namespace {
@@ -243,11 +244,10 @@ Buffer<char> receive_from_agent() {
 AgentEnd await_agent(int limit_ms) {
   if (!connected()) return AgentEnd::orderly;
   System::wake_agent();
-  const std::int64_t until_ms = System::read_ns(CLOCK_MONOTONIC) / 1'000'000 + limit_ms;
   pollfd closing{agent, POLLRDHUP, 0};
-  while (poll(&closing, 1, limit_ms) < 0 && errno == EINTR) {
-    limit_ms = static_cast<int>(
-        std::max<std::int64_t>(0, until_ms - System::read_ns(CLOCK_MONOTONIC) / 1'000'000));
+  Waited waited;
+  for (std::int64_t left_ms = limit_ms; left_ms >= 0; left_ms = limit_ms - 1 - waited.ms()) {
+    if (poll(&closing, 1, static_cast<int>(std::min(left_ms, Waited::kLongestGapMs))) > 0) break;
   }
   if (closing.revents == 0) return AgentEnd::hung;
   char farewell = 0;

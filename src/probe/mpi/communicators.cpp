@@ -158,7 +158,10 @@ void Communicators::created(Communicator* parent, MPI_Comm made, const Birth& bi
   std::uint64_t stem = parent != nullptr ? parent->id : 0;
   if (parent == nullptr) {
     std::ranges::sort(remote.span());
-    stem = mixed(hash_of(local.span()) + hash_of(remote.span()), birth.tag);
+    // Not their sum, which is the same for many pairs of groups.
+    const std::uint64_t own = hash_of(local.span());
+    const std::uint64_t other = hash_of(remote.span());
+    stem = mixed(mixed(std::min(own, other), std::max(own, other)), birth.tag);
     std::uint32_t* count = made_from_groups_.insert(stem);
     if (count == nullptr) return process.give_up();
     creation.ordinal = (*count)++;

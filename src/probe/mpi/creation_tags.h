@@ -16,6 +16,15 @@ inline std::uint64_t id_of(MPI_Comm comm) {
   return found != nullptr ? found->id : 0;
 }
 
+// None for an inter-communicator, or one that is not followed.
+inline Buffer<std::uint32_t> members_of(MPI_Comm comm) {
+  const Lock lock = lock_calls();
+  const Communicator* const own = communicators.find(comm);
+  Buffer<std::uint32_t> ranks(own != nullptr && !own->inter ? own->peers.size : 0);
+  for (std::uint32_t i = 0; i < ranks.span().size(); ++i) ranks.data()[i] = own->peers.at(i);
+  return ranks;
+}
+
 // MPI_Comm_create_group.
 struct TagInParent {
   static auto makers(MPI_Comm /*parent*/, MPI_Group group, auto... /*rest*/) {
@@ -46,13 +55,7 @@ struct TextTag {
 // in this call, and the program does not have the communicator yet, so none of its calls can meet
 // this one.
 struct LeadersTag {
-  static auto makers(MPI_Comm local, auto... /*rest*/) {
-    const Lock lock = lock_calls();
-    const Communicator* const own = communicators.find(local);
-    Buffer<std::uint32_t> ranks(own != nullptr && !own->inter ? own->peers.size : 0);
-    for (std::uint32_t i = 0; i < ranks.span().size(); ++i) ranks.data()[i] = own->peers.at(i);
-    return ranks;
-  }
+  static auto makers(MPI_Comm local, auto... /*rest*/) { return members_of(local); }
   static int of(MPI_Comm local, int leader, MPI_Comm bridge, int other_leader, int tag,
                 const MPI_Comm* made) {
     if (!process.concurrent_anywhere || !is_within_world(*made)) return 0;
@@ -68,6 +71,20 @@ struct LeadersTag {
     int theirs = 0;
     PMPI_Allreduce(&own, &theirs, 1, MPI_INT, MPI_MAX, *made);
     return theirs;
+  }
+};
+
+// MPI_Comm_accept and MPI_Comm_connect. A port's name differs from run to run, so the sides tell
+// each other, as above, from which communicators they call.
+struct SidesTag {
+  static auto makers(auto... args) { return members_of(arg<3>(args...)); }
+  static int of(const char* /*port*/, MPI_Info /*info*/, int /*root*/, MPI_Comm local,
+                const MPI_Comm* made) {
+    if (!process.concurrent_anywhere || !is_within_world(*made)) return 0;
+    const int own = static_cast<int>(id_of(local) >> 33);
+    int theirs = 0;
+    PMPI_Allreduce(&own, &theirs, 1, MPI_INT, MPI_MAX, *made);
+    return static_cast<int>(timeline::mixed(std::min(own, theirs), std::max(own, theirs)) >> 33);
   }
 };
 

@@ -4,6 +4,7 @@
 
 #include "probe/mpi/process.h"
 #include "probe/mpi/ucx_parting.h"
+#include "probe/mpi/wait_until.h"
 
 namespace lastin::mpi {
 namespace {
@@ -63,12 +64,11 @@ void LastMeetings::announce() {
 }
 
 bool LastMeetings::await(int limit_ms) {
-  const std::int64_t until_ns =
-      System::read_ns(CLOCK_MONOTONIC) + limit_ms * std::int64_t{1'000'000};
+  Waited waited;
   int done = 0;
   while (PMPI_Test(&request_, &done, MPI_STATUS_IGNORE) == MPI_SUCCESS) {
     if (done != 0) return true;
-    if (System::read_ns(CLOCK_MONOTONIC) > until_ns) break;
+    if (waited.ms() > limit_ms) break;
   }
   return false;
 }

@@ -1,4 +1,4 @@
-// Polling for something that other ranks do, while MPI starts.
+// Waiting for what other processes do, while MPI starts and ends.
 #pragma once
 
 #include <unistd.h>
@@ -6,18 +6,38 @@
 #include <algorithm>
 #include <cstdint>
 #include <ctime>
+#include <utility>
 
 namespace lastin::mpi {
 
-// False if the time passes first. The pauses grow, since thousands of ranks may ask one server.
-bool wait_until(auto condition, std::int64_t limit_ms) {
-  const auto now_us = [] {
+// Measures a wait, but for the time in which the waiter was suspended, as those that it waits for
+// mostly were too.
+class Waited {
+ public:
+  // Ask at least this often. A longer gap counts as no more.
+  static constexpr std::int64_t kLongestGapMs = 1'000;
+
+  std::int64_t us() {
+    const std::int64_t before_us = std::exchange(asked_us_, now_us());
+    return sum_us_ += std::min(asked_us_ - before_us, 1'000 * kLongestGapMs);
+  }
+  std::int64_t ms() { return us() / 1'000; }
+
+ private:
+  static std::int64_t now_us() {
     timespec time{};
     clock_gettime(CLOCK_MONOTONIC, &time);
     return time.tv_sec * 1'000'000 + time.tv_nsec / 1'000;
-  };
-  for (const std::int64_t began_us = now_us(); !condition();) {
-    const std::int64_t waited_us = now_us() - began_us;
+  }
+
+  std::int64_t asked_us_ = now_us();
+  std::int64_t sum_us_ = 0;
+};
+
+// False if the time passes first. The pauses grow, since thousands of ranks may ask one server.
+bool wait_until(auto condition, std::int64_t limit_ms) {
+  for (Waited waited; !condition();) {
+    const std::int64_t waited_us = waited.us();
     if (waited_us / 1'000 >= limit_ms) return false;
     usleep(static_cast<unsigned>(std::clamp<std::int64_t>(waited_us / 4, 1'000, 999'999)));
   }

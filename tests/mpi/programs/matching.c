@@ -130,18 +130,48 @@ static void names(void) {
   MPI_Barrier(reserved);
 }
 
+/* Five ranks join {0,1} to {2}, and {0,3} to {4}. */
+static void overlapping_sides(void) {
+  for (int partner = 1; partner <= 3; partner += 2) {
+    const int far = rank == partner + 1;
+    MPI_Comm side, both;
+    MPI_Comm_split(MPI_COMM_WORLD, far || rank == 0 || rank == partner ? far : MPI_UNDEFINED, 0,
+                   &side);
+    if (side == MPI_COMM_NULL) continue;
+    MPI_Intercomm_create(side, 0, MPI_COMM_WORLD, far ? 0 : partner + 1, 0, &both);
+    MPI_Comm_set_name(both, partner == 1 ? "ocean" : "ice");
+    MPI_Barrier(both);
+  }
+}
+
+static void through_a_port(void) {
+  char port[MPI_MAX_PORT_NAME];
+  MPI_Comm both, merged;
+  if (rank == 0) MPI_Open_port(MPI_INFO_NULL, port);
+  MPI_Bcast(port, sizeof port, MPI_CHAR, 0, MPI_COMM_WORLD);
+  (rank == 0 ? MPI_Comm_accept : MPI_Comm_connect)(port, MPI_INFO_NULL, 0, MPI_COMM_SELF, &both);
+  MPI_Intercomm_merge(both, rank, &merged);
+  MPI_Comm_set_name(both, "ocean");
+  MPI_Comm_set_name(merged, "ice");
+  MPI_Barrier(both);
+  MPI_Barrier(merged);
+  MPI_Comm_free(&merged);
+  MPI_Comm_disconnect(&both);
+}
+
 int main(int argc, char** argv) {
 #define IS(name) (strcmp(argv[1], name) == 0)
   int provided;
-  MPI_Init_thread(&argc, &argv,
-                  IS("bridges") || IS("new_threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE,
-                  &provided);
+  const int threads = IS("bridges") || IS("new_threads") || IS("port");
+  MPI_Init_thread(&argc, &argv, threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (IS("crossed_starts")) crossed_starts();
   if (IS("remade_starts")) remade_starts();
   if (IS("bridges")) bridges_of_threads();
   if (IS("new_threads")) new_threads();
   if (IS("refused")) refused_calls();
+  if (IS("overlapping")) overlapping_sides();
+  if (IS("port")) through_a_port();
   if (IS("names")) names();
   return MPI_Finalize();
 }
