@@ -13,12 +13,12 @@ using timeline::SourcePlace;
 // Two series each. Further ops are all one.
 constexpr std::size_t kMaxKinds = Typicals::kMaxSeries / 2;
 
-using Frames = std::vector<SiteName::Frame>;
+using SiteFrames = std::vector<SiteName::Frame>;
 
 bool has_line(const SiteName::Frame& frame) { return frame.place.line > 0; }
 
 // Returns `identity` with theirs mixed in.
-std::uint64_t finish_frames(Frames& frames, std::uint64_t identity) {
+std::uint64_t finish_frames(SiteFrames& frames, std::uint64_t identity) {
   // Fortran's own main program, which a generated main() calls.
   const auto main = std::ranges::find_if(
       frames, [](const SiteName::Frame& frame) { return frame.place.function == "MAIN"; });
