@@ -1,18 +1,35 @@
 # step-counts-of-real-programs
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
-Quantum ESPRESSO had 143 steps for 40, LAMMPS's qeq 7 for 500, and its melt 5 for 250. A loop that goes A A B counts two
-steps for one.
+Quantum ESPRESSO had 143 or 160 steps for 40, and LAMMPS's qeq 7 for 500. A loop that goes A A B counted two steps for
+one. Nothing said that the numbers were a guess. The melt's 5 for 250 is [steps-without-a-collective](steps-without-a-collective.md).
 
 ## Cause
 
-The calls do not settle it. A A B is also a step with output in every second turn, and the melt makes a collective only
-when it prints.
+Quantum ESPRESSO nests three loops on several communicators, and the one with most turns won. The qeq input has five runs
+with a solver each, which passed for five solves. A A B is also a step with output in every second turn.
 
 ## Fix
 
-None. A A B B is now one step. For the others, a rule that mends one shape breaks its twin; `lastin_step` or `--step-at`
-gives the model's numbers.
+- Loops on barriers of one size are held against each other, by the rules for two calls on one barrier.
+- A few runs of round lengths are no solves, and a call that goes on through a change of solver is preferred.
+- A A B is one step if the stages are whole, and B is light and not named like output.
+- If a first generation holds the set-up, the generation after the loop tells whether the call is at its top.
+- Where another reading fits, the steps carry a sentence on it, as the source of their call's label. No format changed.
+
+Both programs now have their own counts.
+
+## Test
+
+`tests/agent/step_search_test.cpp`, and `tests/agent/generated_models_test.cpp`, in which a wrong count without that sentence fails.
+
+## Cost
+
+Output in every second to fourth step, whose functions have no telling name, is now one step with stages, and says so.
+
+## What lost
+
+Taking a function named like a solver for one: many codes call their whole time stepper so.

@@ -34,6 +34,8 @@ constexpr std::size_t kMostMarks = std::size_t{1} << 18;
 constexpr std::size_t kMostRivals = 32;
 constexpr std::uint64_t kLeastOuterTurns = 8;
 constexpr std::uint64_t kMarkedStepsToChoose = 8;
+// Fewer may be marks after the loop's end.
+constexpr std::uint64_t kMarkedStepsToMove = 3;
 
 Nanos turn_ns(const MainLoop& loop) { return loop.covers_ns / static_cast<Nanos>(loop.steps); }
 
@@ -77,21 +79,18 @@ void StepRecorder::add_marks(const StepMarks& marks, const NodeSet& ranks) {
   while (pending_.marks.size() > kMostMarks) pending_.marks.erase(pending_.marks.begin());
 }
 
-// Null for a barrier that steps will never be cut from.
-StepRecorder::Background* StepRecorder::background_of(BarrierId barrier) {
-  return !by_marks_ || barrier == loops_.back().barrier ? &backgrounds_[barrier] : nullptr;
-}
-
 void StepRecorder::add_entry_mark(BarrierId barrier, Generation generation, const EntryMark& mark) {
-  Background* background = background_of(barrier);
-  if (background == nullptr) return;
-  EntryMarks& marks = background->marks;
+  EntryMarks& marks = backgrounds_[barrier].marks;
+  if (by_marks_ && barrier != loops_.back().barrier) {
+    while (!marks.empty() && marks.begin()->second.time.ns < followed_ns_)
+      marks.erase(marks.begin());
+  }
   marks.emplace_hint(marks.end(), generation, mark);
   if (marks.size() > kMostMarks) marks.erase(marks.begin());
 }
 
 void StepRecorder::made(BarrierId barrier, Label call) {
-  if (Background* background = background_of(barrier)) background->making.call = std::move(call);
+  backgrounds_[barrier].making.call = std::move(call);
 }
 
 void StepRecorder::made_again(BarrierId barrier) {
@@ -145,7 +144,7 @@ void StepRecorder::close(BarrierId barrier, const std::string& failure) {
   sink_().close(barrier, failure);
   if (!rooted_.contains(barrier)) return;
   if (open_ == 1 || (by_marks_ && barrier == loops_.back().barrier)) pending_.settle();
-  if (--open_ == 0 && searching_since_ns_) choose(true);
+  if (--open_ == 0 && (searching_since_ns_ || by_marks_)) choose(true);
   for (Loop& loop : loops_) {
     if (open_ > 0 && loop.barrier != barrier) continue;
     loop.end();
@@ -155,6 +154,8 @@ void StepRecorder::close(BarrierId barrier, const std::string& failure) {
 
 void StepRecorder::observe(BarrierId barrier, const RecordColumns& columns) {
   if (!rooted_.contains(barrier) || columns.size() == 0) return;
+  const bool was_marked = by_marks_;
+  if (by_marks_ && barrier == loops_.back().barrier) follow_marks(barrier, columns);
   for (Loop& loop : loops_) {
     if (loop.tail == barrier && loop.builder) loop.add_tail(columns);
     if (loop.barrier != barrier) continue;
@@ -162,9 +163,13 @@ void StepRecorder::observe(BarrierId barrier, const RecordColumns& columns) {
     loop.tail_until_ns = std::max(loop.tail_until_ns, end_ns_of(columns) - kLatestRecordNs);
     loop.add(columns, unsure_from_ns(loop));
   }
-  if (by_marks_ || logs_ == kMostStepsLogs) return;
-  watch_calls(barrier, columns);
+  if (logs_ == kMostStepsLogs) return;
   latest_ns_ = std::max(latest_ns_, end_ns_of(columns));
+  if (was_marked) {
+    if (barrier != loops_.back().barrier) hold(barrier, columns);
+    return;
+  }
+  watch_calls(barrier, columns);
   if (!loops_.empty()) {
     // Marks in a loop that has its numbers come too late.
     const Nanos numbered_ns = searching_since_ns_ ? last_turn_ns_ : latest_ns_;
@@ -218,16 +223,40 @@ void StepRecorder::hold(BarrierId barrier, const RecordColumns& columns) {
   Candidate& candidate = candidates_[barrier];
   if (candidate.held.empty()) held_bytes_ += kCandidateBytes;
   candidate.held.push_back({columns});
-  candidate.calls.add(columns);
+  if (!by_marks_) candidate.calls.add(columns);
   held_bytes_ += held_bytes_of(columns);
-  if (held_bytes_ > kMostHeldBytes || (was_small && held_bytes_ >= kFirstLookBytes) ||
+  if (held_bytes_ > kMostHeldBytes || (was_small && held_bytes_ >= kFirstLookBytes && !by_marks_) ||
       latest_ns_ >= next_look_ns_) {
-    const Nanos since_ns = searching_since_ns_.value();
+    const Nanos since_ns = searching_since_ns_.value_or(0);
     next_look_ns_ = marked_ ? latest_ns_ + 100 * kMilli
                             : std::max(latest_ns_ + (latest_ns_ - since_ns) / 4,
                                        since_ns + kLeastLoopNs + kSecond);
     choose(held_bytes_ > kMostHeldBytes);
   }
+}
+
+// For generations of the marked steps' barrier, before they are cut. The others' are held only
+// while it has none.
+void StepRecorder::follow_marks(BarrierId barrier, const RecordColumns& columns) {
+  std::optional<Nanos> first_ns;
+  each_call(columns, [&](const Label&, Nanos end_ns) { first_ns = first_ns.value_or(end_ns); });
+  std::uint64_t passed = 0;
+  for (auto mark = pending_.marks.begin();
+       mark != pending_.marks.end() && mark->second.ns < first_ns; ++mark)
+    passed += mark->second.ns > followed_ns_ ? 1 : 0;
+  if (passed > kMarkedStepsToChoose) choose(false);
+  if (barrier != loops_.back().barrier) return;
+
+  followed_ns_ = end_ns_of(columns);
+  next_look_ns_ = followed_ns_ + kLatestRecordNs;
+  for (auto& [other, candidate] : candidates_) {
+    std::deque<Held>& held = candidate.held;
+    for (; !held.empty() && end_ns_of(held.front().columns) < followed_ns_; held.pop_front())
+      held_bytes_ -= held_bytes_of(held.front().columns);
+  }
+  held_bytes_ -= kCandidateBytes * std::erase_if(candidates_, [](const auto& one) {
+                   return one.second.held.empty();
+                 });
 }
 
 void StepRecorder::forget_held() {
@@ -317,7 +346,7 @@ void StepRecorder::choose(bool now) {
     if (option.loop && first_made_ns_.at(option.loop->once.hash()) <= last_turn_ns_) continue;
     option.reach = option.loop ? option.loop->covers_ns + 1 : marked_steps_in(candidate);
     most_reach = std::max(most_reach, option.reach);
-    if (option.reach > 0) options.push_back(std::move(option));
+    if (option.reach >= (by_marks_ ? kMarkedStepsToMove : 1)) options.push_back(std::move(option));
   }
   std::erase_if(options, [&](const Option& option) { return 2 * option.reach <= most_reach; });
   if (options.empty()) {
@@ -356,6 +385,7 @@ void StepRecorder::begin(const Option& chosen) {
   const std::optional<MainLoop>& found = chosen.loop;
   const std::deque<Held> tail =
       chosen.tail ? std::move(candidates_.at(*chosen.tail).held) : std::deque<Held>();
+  const bool moves = by_marks_;
   Loop& loop = take(barrier, found);
   loop.tail = chosen.tail;
   for (const Held& held : tail) loop.add_tail(held.columns);
@@ -368,6 +398,15 @@ void StepRecorder::begin(const Option& chosen) {
                  : cut_at_marks(marks, by_members ? &entered : nullptr, info.members.size());
   };
   EntryMarks& entered = backgrounds_[barrier].marks;
+  if (moves) {
+    std::erase_if(entered, [&](const auto& one) {
+      return pending_.marks.empty() || one.second.step < pending_.marks.begin()->first;
+    });
+  }
+  if (!found) {
+    followed_ns_ = end_ns_of(loop.backlog.back().columns);
+    next_look_ns_ = followed_ns_ + kLatestRecordNs;
+  }
   std::tuple copies(pending_, entered, loop.tail_calls);
   builder.start(std::apply(cut, copies), std::nullopt);
   for (const Held& held : loop.backlog) {

@@ -4,7 +4,8 @@
 // A step's number never changes, so the first generations are held until it is clear which barrier
 // and which call to go by. The program's own marks settle that at once. A loop that was found may
 // turn out to be the set-up, so the search begins again at each call that is new, and goes on until
-// a known loop turns. What it finds gets a log of its own.
+// a known loop turns. What it finds gets a log of its own. So do marked steps that outlast the
+// generations of their barrier.
 #pragma once
 
 #include <unordered_map>
@@ -94,9 +95,9 @@ class StepRecorder final : public RecordSink {
   void watch_calls(BarrierId barrier, const RecordColumns& columns);
   void note_call(BarrierId barrier, const Label& call, Nanos end_ns);
   void hold(BarrierId barrier, const RecordColumns& columns);
+  void follow_marks(BarrierId barrier, const RecordColumns& columns);
   void forget_held();
   [[nodiscard]] std::optional<Nanos> unsure_from_ns(const Loop& loop) const;
-  Background* background_of(BarrierId barrier);
   [[nodiscard]] Making making_of(BarrierId barrier) const;
   [[nodiscard]] Option best_of(std::vector<Option> options) const;
   void choose(bool now);
@@ -124,7 +125,8 @@ class StepRecorder final : public RecordSink {
   Nanos last_turn_ns_ = -1;  // That a search has seen.
   std::deque<Loop> loops_;
   std::size_t logs_ = 0;
-  bool by_marks_ = false;  // The last loop is marked, and no other can follow.
+  bool by_marks_ = false;  // The last loop is marked, and no found one can follow.
+  Nanos followed_ns_ = 0;  // The latest trigger of its barrier.
 };
 
 }  // namespace lastin::agent

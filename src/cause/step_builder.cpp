@@ -72,6 +72,8 @@ void StepBuilder::add_generation(Piece piece) {
       const Nanos after_ns = piece.end_ns - piece.start_ns;
       if (std::min(before_ns, after_ns) < kLeastStepExcessNs || !usual_.duration_ns())
         (before_ns <= after_ns ? before : piece).walked = nullptr;
+      before.margin_ns = std::min(before.margin_ns, before_ns);
+      piece.margin_ns = std::min(piece.margin_ns, after_ns);
       if (open_) {
         add_piece(before);
         open_->unplaced_ns += std::min(begin->unplaced_ns, before_ns);
@@ -333,6 +335,8 @@ void StepBuilder::add_record(bool grew) {
     const Record& from = *lead->longest;
     std::tie(record.ready_last, record.ties, record.error_ns, record.margin_ns) =
         std::tie(from.ready_last, from.ties, from.error_ns, from.margin_ns);
+    if (record.margin_ns && lead->longest_ns < from.duration_ns)
+      record.margin_ns = std::min(*record.margin_ns, lead->longest_ns);
     record.chains = {from.chains.front()};
   }
   out_.walked.push_back(std::move(record));

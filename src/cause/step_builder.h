@@ -13,6 +13,9 @@ namespace lastin {
 // Of a generation's duration, what is known not to be all ranks' work.
 Nanos faults_of(const Record& record);
 
+// Ends the last phase of a marked step.
+inline constexpr std::string_view kMarkCall = "lastin_step";
+
 class StepBuilder {
  public:
   struct Begin {
@@ -120,7 +123,7 @@ class StepBuilder {
 
   Label barrier_;
   Label begins_at_;
-  Label mark_call_{"lastin_step"};
+  Label mark_call_{kMarkCall};
   Cut cut_;
   std::optional<Output> output_;
   std::vector<Site> sites_;

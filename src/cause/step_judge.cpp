@@ -199,6 +199,14 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held) {
     part_ns = std::min({part_ns, grown.left_ns, held.excess_ns() - sum_of_excess_ns(held.causes)});
     if (part_ns <= grown.least_ns()) continue;
 
+    // Time inside a call is no rank's work, unless it reads or writes a file.
+    if (op.op.name().starts_with("MPI_") && !op.op.name().starts_with("MPI_File")) {
+      grown.left_ns -= part_ns;
+      op.duration_ns = part_ns;
+      op.kind = CauseKind::unknown;
+      add_cause(held.causes, {op});
+      continue;
+    }
     if (op.runs >= kManyRuns && grown.usual.runs > 0) {
       grown.left_ns -= part_ns;
       std::optional<CauseScope> scope = scope_by_other_runs(record.chains.front(), op, part_ns);

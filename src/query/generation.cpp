@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "query/escape.h"
+#include "query/step_source.h"
 #include "query/step_words.h"
 #include "query/sweep.h"
 #include "query/words.h"
@@ -189,7 +190,11 @@ Answer why(const Source& source, Generation generation) {
     const Progress progress = source.progress();
     // It may have been saved between the two questions.
     if (generation < progress.end) entry = source.entry(generation);
-    if (!entry) return {State::pending, progress.pending_reason(), {generation}};
+    if (!entry) {
+      if (const auto later = marked_steps_after(source, progress.end, generation))
+        return why(*later, generation);
+      return {State::pending, progress.pending_reason(), {generation}};
+    }
   }
   if (entry->kind == EntryKind::dropped) return {State::dropped, entry->bytes, {generation}};
   const std::size_t row = generation - entry->first;

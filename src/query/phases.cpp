@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "cause/usual_step.h"
+#include "cause/step_builder.h"
 #include "query/generation.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
@@ -17,25 +17,42 @@ constexpr std::size_t kLongestOfPhase = 10;
 constexpr std::uint64_t kStepsAround = 16;
 // About 20 ms of reading.
 constexpr std::uint64_t kMostGenerationsAround = 200'000;
+constexpr std::string_view kOtherBarriersCalls = "collectives on another communicator";
 
 class PhaseReader {
  public:
   explicit PhaseReader(Source generations) : generations_(std::move(generations)) {}
 
-  // Gives each generation to `take` too, with the index of its phase.
-  std::vector<StepPhase> read(const Step& step, const auto& take) {
+  // Gives each generation to `take` too, with the index of its phase. A step that begins or ends
+  // inside a generation has only its part of that.
+  std::vector<StepPhase> read(const Record& step, const auto& take) {
+    const Generation last = step.step.value().last;
+    const Nanos start_ns = add_times(step.triggered_ns, -step.duration_ns);
     std::vector<StepPhase> phases;
     std::map<std::size_t, std::size_t> phase_of;
-    const Sweep sweep{.level = kEntriesOnly, .saved = [&](const Record& record) {
-                        const std::size_t site = site_of(record.call);
-                        const auto [at, fresh] = phase_of.try_emplace(site, phases.size());
-                        if (fresh) phases.push_back({site, record.generation});
-                        ++phases[at->second].runs;
-                        Nanos& sum_ns = phases[at->second].duration_ns;
-                        sum_ns = add_times(sum_ns, record.duration_ns);
-                        take(at->second, record);
-                      }};
-    sweep.run(generations_, resolve(generations_, {step.first, step.last}).settled);
+    const auto add = [&](Record record) {
+      const Nanos from_ns = std::max(add_times(record.triggered_ns, -record.duration_ns), start_ns);
+      const Nanos part_ns = add_times(std::min(record.triggered_ns, step.triggered_ns), -from_ns);
+      if (record.generation > last) {
+        if (part_ns <= 0) return;
+        record.call = Label(step.step_was_found() ? kOtherBarriersCalls : kMarkCall);
+      }
+      if (part_ns < record.duration_ns) {
+        record.duration_ns = std::max<Nanos>(part_ns, 0);
+        record.usual_ns.reset();
+        if (record.cause && record.cause->excess_ns() > 2 * record.duration_ns)
+          record.cause.reset();
+      }
+      const std::size_t site = site_of(record.call);
+      const auto [at, fresh] = phase_of.try_emplace(site, phases.size());
+      if (fresh) phases.push_back({site, record.generation});
+      ++phases[at->second].runs;
+      Nanos& sum_ns = phases[at->second].duration_ns;
+      sum_ns = add_times(sum_ns, record.duration_ns);
+      take(at->second, record);
+    };
+    const Sweep sweep{.level = kEntriesOnly, .saved = add};
+    sweep.run(generations_, resolve(generations_, {step.step->first, last + 1}).settled);
     return phases;
   }
 
@@ -61,8 +78,7 @@ UsualStep usual_around(const Source& steps, Generation step, PhaseReader& reader
       .level = kEntriesOnly, .saved = [&](const Record& record) {
         if (record.generation == step || !record.step || generations > kMostGenerationsAround)
           return;
-        usual.learn(reader.read(*record.step, [&](auto&&...) { ++generations; }),
-                    record.duration_ns);
+        usual.learn(reader.read(record, [&](auto&&...) { ++generations; }), record.duration_ns);
       }};
   sweep.run(steps, resolve(steps, {from, from + kStepsAround}).settled);
   return usual;
@@ -91,10 +107,11 @@ Json phases(const Source& source, Generation step) {
   const Step& own = *answer.record.step;
   PhaseReader reader(generations_of(source, {step, step}).source);
   std::vector<Json> longest;
-  const std::vector<StepPhase> all = reader.read(own, [&](std::size_t phase, const Record& record) {
-    if (phase == longest.size()) longest.push_back(Json::array());
-    keep_if_long(longest[phase], record);
-  });
+  const std::vector<StepPhase> all =
+      reader.read(answer.record, [&](std::size_t phase, const Record& record) {
+        if (phase == longest.size()) longest.push_back(Json::array());
+        keep_if_long(longest[phase], record);
+      });
   const UsualStep usual = usual_around(source, step, reader);
 
   Json rows = Json::array();

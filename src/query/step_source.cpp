@@ -16,17 +16,39 @@ namespace {
 // Between two looks at whether enough has been read.
 constexpr std::uint64_t kGenerationsAtOnce = 32'768;
 
-StepBuilder::Cut cut_at_text(const StepChoice& choice, StepCount& count) {
-  return [&choice, &count,
+// If the call is `at_top` of its loop, the generation that ends at it holds the step before.
+StepBuilder::Cut cut_at_text(const StepChoice& choice, StepCount& count, bool at_top) {
+  return [&choice, &count, at_top, due = std::optional<Generation>(),
           holds = std::vector<std::optional<bool>>()](const StepBuilder::Asked& asked) mutable {
     const auto& [site, call, generation, end_ns, walked] = asked;
     if (site >= holds.size()) holds.resize(site + 1);
     std::optional<bool>& known = holds[site];
     if (!known) known = call.name().find(choice.at) != std::string_view::npos;
-    const auto number =
-        *known && generation >= choice.from ? count.begin_step(generation) : std::nullopt;
+    bool begins = *known && generation >= choice.from;
+    if (at_top)
+      begins =
+          std::exchange(due, begins ? std::optional(generation + 1) : std::nullopt) == generation;
+    const auto number = begins ? count.begin_step(generation) : std::nullopt;
     return number ? std::optional(StepBuilder::Begin{*number}) : std::nullopt;
   };
+}
+
+// Whether the text names the call of a loop that was found, and whose steps begin after it.
+bool names_call_at_top(const Progress& barrier, const std::optional<Source>& recorded,
+                       const StepChoice& choice) {
+  if (!recorded) return false;
+  const std::optional<Record> step =
+      nearest_saved(*recorded, resolve(*recorded, {}).settled, Direction::forward);
+  if (!step || !step->step_was_found() || step->generation != Generation{1} ||
+      step->step->barrier.name() != barrier.log.info.name || step->step->first == Generation{} ||
+      step->call.name().find(choice.at) == std::string_view::npos) {
+    return false;
+  }
+  const Source generations{recorded->reader, recorded->run, barrier.log};
+  const Generation before{raw(step->step->first) - 1};
+  const std::optional<Record> record =
+      nearest_saved(generations, resolve(generations, {before, before}).settled, Direction::back);
+  return record && record->call.name() == step->call.name();
 }
 
 // Returns whether it got to the end.
@@ -82,12 +104,13 @@ CutSteps cut(Reader& reader, const Progress& barrier, const std::optional<Source
   StepBuilder builder(Label(barrier.log.info.name), Label(choice.at));
   StepCount count(barrier, recorded, choice.first);
   StepCount trial = count;
-  builder.start(cut_at_text(choice, trial), std::nullopt);
+  const bool at_top = names_call_at_top(barrier, recorded, choice);
+  builder.start(cut_at_text(choice, trial, at_top), std::nullopt);
   feed(builder, trial, reader, barrier, choice.from, [&] { return builder.knows_usual(); });
-  builder.start(cut_at_text(choice, count), StepBuilder::Output{keep_saved, keep_dropped});
+  builder.start(cut_at_text(choice, count, at_top), StepBuilder::Output{keep_saved, keep_dropped});
   const bool read_all = feed(builder, count, reader, barrier, choice.from,
                              [&] { return last && progress.end > *last; });
-  if (count.lost() || (read_all && barrier.over)) builder.finish();
+  if (count.lost() || (read_all && barrier.over)) builder.finish(at_top);
   // A barrier with dropped generations may have no such collective at all.
   if (const std::optional<Span>& gap = count.gap();
       gap && (count.lost() || !steps.entries.empty())) {
@@ -126,6 +149,20 @@ std::vector<RecordedLoop> longest_first(Reader& reader, const std::shared_ptr<co
 std::vector<RecordedLoop> rival_loops(Reader& reader, const std::shared_ptr<const RunInfo>& run) {
   const std::vector<Progress> logs = reader.steps(run->id).items;
   return logs.size() > 1 ? longest_first(reader, run, logs) : std::vector<RecordedLoop>();
+}
+
+std::optional<Source> marked_steps_after(const Source& source, Generation end, Generation step) {
+  if (source.cut || !source.log.holds_steps()) return std::nullopt;
+  const std::vector<Progress> logs = source.reader->steps(source.run->id).items;
+  for (const Progress& log : logs) {
+    const Source later{source.reader, source.run, log.log};
+    // A loop that was found counts from 1.
+    if (log.log.info.first >= std::max(end, Generation{2}) && later.barrier() > source.barrier() &&
+        log.log.info.first <= step && step < log.end) {
+      return later;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Source> find_steps(Reader& reader, const std::shared_ptr<const RunInfo>& run,

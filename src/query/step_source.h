@@ -47,4 +47,8 @@ struct Stretch {
 // The generations that a range of steps is made of. A barrier's own range stays as it is.
 Stretch generations_of(const Source& source, Range range);
 
+// The log in which the program's marks go on to `step`, after those of `source` came to their
+// `end`.
+std::optional<Source> marked_steps_after(const Source& source, Generation end, Generation step);
+
 }  // namespace lastin::query

@@ -104,6 +104,14 @@ TEST_P(GeneratedModels, HaveTheirOwnNumbersAndTheirTrueCauses) {
   }
 }
 
+TEST(GeneratedSteps, ThatWereOnceMisjudgedAreRight) {
+  for (const std::uint64_t seed : {462, 1'202, 1'366, 1'505, 3'112}) {
+    const Model model(seed);
+    SCOPED_TRACE(fmt::format("seed {}: {}", seed, model.shape));
+    judge_model(model);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Steps, GeneratedModels, testing::Range<std::uint64_t>(0, kModelShards));
 
 }  // namespace

@@ -1,16 +1,20 @@
 """The model's own step numbers, and causes that name no rank in error, on awkward programs."""
 
+import json
 import os
 import signal
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
+from urllib.parse import urljoin
 
 import pytest
 
 from bench.mpi import jobs
 from conftest import wait_until
 from mpi_programs import build, counts, mpirun, record, sanitizer_options  # noqa: F401
+from viewing import serve
 
 STEPS, LATE, LATE_NS = 60, 40, 400_000_000
 
@@ -66,6 +70,30 @@ def test_a_communicator_that_is_made_at_its_first_use_shifts_no_number(lastin, m
     model("lazy")
     steps = lastin.json("list", "step")
     assert len(steps) == STEPS and is_late(steps[LATE - 1])
+
+
+def test_naming_the_call_that_was_found_gives_the_same_steps(lastin, model):
+    model("unmarked_call_first")
+    found = lastin.json("list", "step")
+    named = lastin.json("list", "step", "--step-at", "agree")
+    assert is_late(named[3])
+    assert [step["generations"] for step in named] == [step["generations"] for step in found]
+
+
+def test_marked_steps_outlast_their_communicator(lastin, model):
+    model("moving")
+    numbers = [step["generation"] for log in ("step", "step2") for step in lastin.json("list", log)]
+    assert numbers == list(range(1, STEPS + 1))
+    assert is_late(lastin.json("why", "step", LATE)[0])
+
+
+def test_a_marked_steps_phases_add_up_to_it(lastin, model):
+    model("call_first")
+    url = urljoin(serve(lastin)[1], f"/api/runs/{lastin.json('runs')[0]['run']}/barriers/step/")
+    for step in lastin.json("list", "step")[LATE - 1:LATE + 1]:
+        phases = json.load(urllib.request.urlopen(f"{url}generations/{step['generation']}/phases"))
+        assert sum(row["duration_ns"] for row in phases["rows"]) == step["duration_ns"]
+        assert (step["margin_ns"] or 0) <= 1.1 * step["duration_ns"]
 
 
 def test_a_rank_that_was_slow_once_is_not_charged_when_all_are(lastin, model):

@@ -67,6 +67,24 @@ ROUTINE lazy(void) {
   }
 }
 
+ROUTINE unmarked_call_first(void) {
+  MPI_Barrier(MPI_COMM_WORLD);
+  for (int step = 1; step <= 10; step++) {
+    agree();
+    usleep(step == 4 && rank == 1 ? 2 * kLateUs : kLateUs / 2);
+  }
+}
+
+/* The world has a collective only in the first half of the steps. */
+ROUTINE moving(void) {
+  for (int step = 1; step <= kSteps; step++) {
+    lastin_step(step);
+    usleep(10000);
+    work(step);
+    step <= kSteps / 2 ? agree() : (void)MPI_Barrier(own_world());
+  }
+}
+
 ROUTINE numbered_regions(void) {
   for (int step = 1; step <= 6000; step++) {
     char name[32];
@@ -145,6 +163,8 @@ int main(int argc, char** argv) {
   if (!strcmp(shape, "bare") || !strcmp(shape, "persistent")) bare(shape[0] == 'p');
   if (!strcmp(shape, "far_apart")) far_apart();
   if (!strcmp(shape, "lazy")) lazy();
+  if (!strcmp(shape, "unmarked_call_first")) unmarked_call_first();
+  if (!strcmp(shape, "moving")) moving();
   if (!strcmp(shape, "numbered_regions")) numbered_regions();
   if (!strcmp(shape, "slow_once")) slow_once();
   if (!strcmp(shape, "suspended")) suspended();

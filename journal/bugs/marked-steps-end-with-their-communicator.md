@@ -1,0 +1,23 @@
+# marked-steps-end-with-their-communicator
+
+Fixed. Found by a model testing the fixes.
+
+## How it showed
+
+Marked steps stopped when their communicator was replaced, and later ones read "the run ended before it".
+
+## Cause
+
+The barrier was chosen once.
+
+## Fix
+
+Other barriers' generations are held while it has none. If marks go on, a new log begins, and `why` looks there too.
+
+## Test
+
+`test_marked_steps_outlast_their_communicator` in `tests/e2e/test_mpi_step_shapes.py`.
+
+## What lost
+
+Going on in the same log: `profile` and `compare` read a range of steps as one barrier's generations.
