@@ -165,6 +165,14 @@ const Trace* commonest(const std::vector<Trace>& traces, auto wanted) {
   return best;
 }
 
+// By how much waiting for the team outweighs all else.
+Nanos lead_of_waiting_ns(const std::vector<Trace>& traces) {
+  Nanos lead_ns = 0;
+  for (const Trace& trace : traces)
+    lead_ns += trace.waits_for_team ? trace.weight_ns : -trace.weight_ns;
+  return lead_ns;
+}
+
 // A sleep is nowhere near the code that ran. A thread goes on where it was stopped or preempted.
 const Trace* trace_in_state(const std::vector<Trace>& traces, ThreadState state) {
   const auto of_kind = [&](Sample::Kind kind) {
@@ -280,10 +288,7 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
     cause.state = ThreadState::stopped;
   }
   const std::vector<Trace> own = samples.traces(false);
-  Nanos waiting_ns = 0;
-  for (const Trace& trace : own)
-    waiting_ns += trace.waits_for_team ? trace.weight_ns : -trace.weight_ns;
-  if (cause.state == ThreadState::stopped || waiting_ns < 0) {
+  if (cause.state == ThreadState::stopped || lead_of_waiting_ns(own) < 0) {
     cause.stack = stack_of(trace_in_state(own, *cause.state));
     return;
   }
@@ -302,6 +307,29 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
   } else {
     cause.stack = stack_of(trace_in_state(own, *cause.state));
   }
+}
+
+std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, const Stretch& work,
+                                          HostView& host, const RunClock& clock) {
+  if (rank.lanes().size() == 1) return std::nullopt;
+  const std::optional<Baseline>& baseline = rank.op(work.op).kind->work_series->baseline();
+  const Nanos typical_ns = baseline ? baseline->median_ns : rank.lanes()[lane_index].mean_ns(work);
+  const Nanos excess_ns = work.to - work.from - typical_ns;
+  if (excess_ns < kLeastDescribedNs) return std::nullopt;
+  std::optional<TeamCall> latest;
+  for (std::uint16_t lane = 0; lane < rank.lanes().size(); ++lane) {
+    if (lane == lane_index) continue;
+    for (const Stretch& call : rank.lanes()[lane].kept(work.from, work.to)) {
+      if (call.call && call.to <= work.to && work.to - call.to < typical_ns + excess_ns / 4 &&
+          2 * (call.to - std::max(call.from, work.from)) > excess_ns &&
+          (!latest || call.to > latest->call->to)) {
+        latest = {lane, &call};
+      }
+    }
+  }
+  if (!latest) return std::nullopt;
+  Samples samples(rank, lane_index, work, typical_ns, host, clock);
+  return lead_of_waiting_ns(samples.traces(false)) > 0 ? latest : std::nullopt;
 }
 
 std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index,

@@ -21,6 +21,15 @@ std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index
                                             const Stretch& work, HostView& host,
                                             const RunClock& clock);
 
+struct TeamCall {
+  std::uint16_t lane = 0;
+  const Stretch* call = nullptr;
+};
+// If `work` was long because its thread waited for another of its OpenMP team, which was itself in
+// a call of MPI, that call.
+std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, const Stretch& work,
+                                          HostView& host, const RunClock& clock);
+
 // `cause` is time inside the call that ends `op`, in which its thread lost so much.
 void describe_call(Cause& cause, const OpKind& op, const LostTime& lost);
 

@@ -63,6 +63,7 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
 void Barriers::pass_marks(Communicator& part, const Communicator& whole) {
   for (const auto& [generation, mark] : part.reduction.take_marks()) {
     if (const std::optional<std::uint64_t> number = part.number_of(generation)) {
+      whole.barrier->recorder.on_mark(Generation{whole.base + *number});
       steps_.add_entry_mark(whole.barrier->recorder.id(), Generation{whole.base + *number}, mark);
     }
   }

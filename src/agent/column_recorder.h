@@ -29,6 +29,7 @@ class ColumnRecorder {
   // The communicator's generation 0 is the barrier's `base`.
   void add(const Rows& rows, std::uint64_t communicator, std::uint64_t base, Walker& walker);
   void on_walked(Walk&& walk);
+  void on_mark(Generation generation) { account_.on_mark(generation); }
   // Hands over what is complete.
   void flush();
   [[nodiscard]] bool idle() const { return batches_.empty(); }

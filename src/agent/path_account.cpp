@@ -11,14 +11,24 @@ namespace lastin::agent {
 const UsualPath* PathAccount::learn_lead_in(const Record& record, const Walked& walked,
                                             PlaceAccount& place, std::uint64_t call_before) {
   const std::uint64_t calls = calls_[call_before];
-  LeadIn& lead_in = place.lead_ins.try_emplace(call_before, LeadIn{calls - 1}).first->second;
+  LeadIn& lead_in =
+      place.lead_ins.try_emplace(call_before, LeadIn{calls - 1, record.generation}).first->second;
   const std::uint64_t interval =
       record.generation - std::exchange(lead_in.latest, record.generation);
   if (std::exchange(lead_in.interval, interval) != interval && lead_in.count > 1) ++lead_in.uneven;
   ++lead_in.count;
   if (walked.whole) lead_in.usual.learn(walked.shares);
-  if (lead_in.count < 2 || 4 * lead_in.count < 3 * (calls - lead_in.calls_before)) return nullptr;
+  if (lead_in.count < 2) return nullptr;
+  const std::uint64_t mean_interval = (record.generation - lead_in.first) / (lead_in.count - 1);
+  const std::uint64_t in_a_step = marks_.generations_in_a_step();
+  if (in_a_step > 1 && 3 * mean_interval <= 4 * in_a_step) return &lead_in.usual;
   const Nanos turn_ns = record.usual_ns.value_or(0);
+  if (4 * lead_in.count < 3 * (calls - lead_in.calls_before)) {
+    // The solver may make the only collective.
+    const bool outlasts_solves = in_a_step == 0 && turn_ns < kShortTurnNs && mean_interval > 1 &&
+                                 record.duration_ns > turn_ns * static_cast<Nanos>(mean_interval);
+    return outlasts_solves ? &lead_in.usual : nullptr;
+  }
   const bool short_turns =
       turn_ns < kShortTurnNs && 4 * record.duration_ns > turn_ns * static_cast<Nanos>(interval);
   return short_turns || 4 * lead_in.uneven > lead_in.count ? &lead_in.usual : nullptr;
@@ -41,8 +51,9 @@ void PathAccount::charge_seldom_work(RecordColumns& columns, std::span<PlaceAcco
   };
   for (std::size_t i = 0; i < walked.size(); ++i) {
     if (!walked[i].unusual || walked[i].dropped) continue;
-    count_until(row_of(i));
     Record& record = columns.walked[i];
+    if (SeldomWork::unexplained_ns(record) == 0) continue;
+    count_until(row_of(i));
     PlaceAccount& place = *places[columns.place[row_of(i)]];
     const UsualPath* lead_in = learn_lead_in(record, walked[i], place, last_call_);
     seldom_.charge(lead_in != nullptr ? *lead_in : place.usual, record, walked[i].shares);
@@ -59,6 +70,12 @@ void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAc
   if (!walked.is_sample()) return;
   if (std::exchange(place.stale, false)) place.sample = {};
   place.sample.add(walked.shares);
+  // The generations that it stands for have no causes, so their runs keep their whole length.
+  for (const PathShare& one : walked.shares.all()) {
+    if (one.caused_ns <= 0) continue;
+    PathShare& share = place.sample.at(one.kind, one.node, one.op);
+    share.path_ns += std::exchange(share.caused_ns, 0);
+  }
   const Link& arrival = record.chains.front().links.front();
   PathShare& share = place.sample.at(PathKind::op, arrival.node, arrival.op);
   share.runs = std::max(share.runs - 1, 0.0);

@@ -30,17 +30,35 @@ class PathAccount {
   std::vector<TotalsWindow> add(RecordColumns& columns, std::span<const OpKind* const> ops,
                                 std::span<Walked> walked, std::string_view barrier);
   std::optional<TotalsWindow> finish(std::string_view barrier);
+  // The program marked a step before it entered that generation.
+  void on_mark(Generation generation) { marks_.add(generation); }
 
  private:
   // The long generations of a place that follow one call. If they are the first iterations of a
   // solver, what they hold is the rest of the step, and no seldom work.
   struct LeadIn {
     std::uint64_t calls_before = 0;  // How often that call had been made before the first.
+    Generation first{};
     std::uint64_t count = 0;
     std::uint64_t uneven = 0;  // Those that came after another number of generations than the last.
     std::uint64_t interval = 0;
     Generation latest{};
     UsualPath usual;
+  };
+  struct Marks {
+    std::uint64_t count = 0;
+    Generation first{};
+    Generation latest{};
+
+    void add(Generation generation) {
+      if (count > 0 && generation <= latest) return;
+      if (count++ == 0) first = generation;
+      latest = generation;
+    }
+    // Zero unless steps are marked.
+    [[nodiscard]] std::uint64_t generations_in_a_step() const {
+      return count > 1 ? (latest - first) / (count - 1) : 0;
+    }
   };
   struct PlaceAccount {
     PathShares sample;   // Without the op that arrived, which every row has.
@@ -64,6 +82,7 @@ class PathAccount {
   std::map<std::uint64_t, PlaceAccount> places_;  // By the op's key.
   std::map<std::uint64_t, std::uint64_t> calls_;  // How often each was made, by its hash.
   std::uint64_t last_call_ = 0;
+  Marks marks_;
 };
 
 }  // namespace lastin::agent

@@ -1,5 +1,7 @@
 #include "agent/peers.h"
 
+#include "agent/activity.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -9,7 +11,8 @@ constexpr Nanos kLongestUnkeptNs = kMilli;
 
 }  // namespace
 
-void Peers::add(const Question& question, const Ranks& host, Rank& rank, RunTime from, RunTime to) {
+void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank,
+                RunTime from, RunTime to) {
   Peers one{.ranks = 1, .with_op = rank.has_run(question.op) ? 1U : 0U};
   const auto take = [&](Nanos length_ns) {
     one.with_op = 1;
@@ -31,7 +34,9 @@ void Peers::add(const Question& question, const Ranks& host, Rank& rank, RunTime
       if (stretch.call) {
         in_calls_ns += std::max<Nanos>(std::min(stretch.to, to) - std::max(stretch.from, from), 0);
       } else if (length_ns >= question.late_ns && rank.op(stretch.op).kind->key == question.op) {
-        take(length_ns);
+        const auto index = static_cast<std::uint16_t>(&lane - rank.lanes().data());
+        const auto team = awaited_team_call(rank, index, stretch, host.host(), clock);
+        take(length_ns - (team ? team->call->to - std::max(team->call->from, stretch.from) : 0));
       }
     }
     one.waited_ns = std::max(one.waited_ns, in_calls_ns);

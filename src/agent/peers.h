@@ -24,7 +24,8 @@ struct Peers {
   Nanos shortest_ns = 0;      // and the least and the most that their runs took.
   Nanos longest_ns = 0;
 
-  void add(const Question& question, const Ranks& host, Rank& rank, RunTime from, RunTime to);
+  void add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank, RunTime from,
+           RunTime to);
   void add(const Peers& others);
   // Three quarters of those that have the op did.
   [[nodiscard]] bool did_alike() const { return alike > 0 && 4 * (alike + 1) >= 3 * (with_op + 1); }

@@ -243,11 +243,16 @@ bool UsualPath::has(const Label& op) const {
   return found != seen_.end() && 2 * found->second.samples >= samples_;
 }
 
-void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shares) const {
-  if (!usual.known() || !record.usual_ns) return;
-  auto left_ns = static_cast<double>(record.duration_ns - *record.usual_ns);
+double SeldomWork::unexplained_ns(const Record& record) {
+  auto left_ns =
+      static_cast<double>(record.duration_ns - record.usual_ns.value_or(record.duration_ns));
   record.each_cause([&](const Cause& cause) { left_ns -= static_cast<double>(cause.excess_ns()); });
-  if (left_ns < kLeastSeldomNs) return;
+  return left_ns >= kLeastSeldomNs ? left_ns : 0;
+}
+
+void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shares) const {
+  const double left_ns = unexplained_ns(record);
+  if (!usual.known() || left_ns == 0) return;
 
   SeldomOps ops;
   std::map<NodeId, SeldomTime> by_rank;

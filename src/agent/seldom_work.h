@@ -32,6 +32,8 @@ class SeldomWork {
   // This host's ranks tell where the ops are in the program, and what they take on other ranks.
   SeldomWork(Ranks& ranks, const RunClock& clock) : ranks_(ranks), clock_(clock) {}
 
+  // Its time beyond the usual and its causes, or zero if that is too little to look into.
+  static double unexplained_ns(const Record& record);
   // Gives the record up to two more causes, for one rank and for all, and takes their time out of
   // `shares`. They are named after the function that the ops have in common, and each links to
   // a run of the op that took its rank most time.

@@ -307,7 +307,7 @@ Answer Surveys::answer(const Question& question) {
     const auto look_at = [&](NodeId peer) {
       if ((peer == question.waiter && !of_all) || !placement_.is_local(peer)) return;
       if (question.about == Question::About::peers) {
-        return answer.peers.add(question.peers, ranks_, ranks_.find(peer), question.from,
+        return answer.peers.add(question.peers, ranks_, clock_, ranks_.find(peer), question.from,
                                 question.to);
       }
       of_all || question.about == Question::About::posts

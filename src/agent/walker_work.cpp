@@ -75,6 +75,14 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
     return list_work(walk, std::move(wait.work), work), true;
   }
 
+  if (const auto team = awaited_team_call(rank, walk.lane, work, ranks_.host(), clock_)) {
+    wait.work.duration_ns = work.to - team->call->to;
+    wait.work.typical_ns.reset();
+    walk.add_work(std::move(wait.work), work.to);
+    walk.lane = team->lane;
+    walk.cursor = rank.lanes()[team->lane].end_of(*team->call);
+    return walk.hopped = true;
+  }
   wait.call = work;
   const Nanos typical_ns = wait.work.typical_ns.value_or(0);
   const Nanos excess_ns = duration_ns - typical_ns;
@@ -197,12 +205,14 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     const Nanos theirs_ns = peers.stopped_ns / static_cast<Nanos>(peers.stopped);
     common_ns = take(std::min(lost.blocked_ns, theirs_ns + theirs_ns / 4));
   }
-  if (baseline && peers.did_alike()) {
+  // Another rank's thread that only idles between its calls takes as long.
+  const bool compared = baseline && (walk.lane == 0 || !was_waited_for(walk, excess_ns));
+  if (compared && peers.did_alike()) {
     const Nanos theirs_ns = peers.mean_alike_ns() - *link.typical_ns - common_ns;
     common_ns += take(is_one_of_them(peers, *link.typical_ns + common_ns + excess_ns, theirs_ns)
                           ? excess_ns
                           : theirs_ns);
-  } else if (baseline && peers.were_late()) {
+  } else if (compared && peers.were_late()) {
     common_ns += take(peers.shortest_ns - *link.typical_ns - common_ns);
   }
   const bool shared = !is_common_jitter(walk, link, common_ns);

@@ -150,6 +150,30 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
   return row;
 }
 
+// For each node or host, the op in which its causes had most excess.
+std::map<Who, Culprit> main_causes(const Source& source, Span span, const Tallies& tallies, By by) {
+  PathShares caused;
+  const RunTotals totals(source);
+  CriticalPath(source, totals, span).each_window([&](const TotalsWindow& window) {
+    for (const PathTotals& row : window.path->rows) {
+      if (row.caused_ns <= 0 || window.path->kinds[row.op] != PathKind::op) continue;
+      caused.at(PathKind::op, row.node, window.ops[row.op]).caused_ns +=
+          static_cast<double>(row.caused_ns);
+    }
+  });
+  std::map<Who, Blame> of_ops = blames(source, span, tallies, By::op);
+  std::map<Who, Culprit> mains;
+  for (const PathShare& share : caused.all()) {
+    const Nanos excess_ns = std::llround(share.caused_ns);
+    Culprit& main = mains[who_is(source, share.node, by)];
+    if (excess_ns <= main.excess_ns) continue;
+    // The totals have the time that a node was kept from its core as the op's too.
+    const bool own = 2 * of_ops[who_is(CauseKind::op, share.op)].excess_ns >= excess_ns;
+    main = {own ? CauseKind::op : CauseKind::relay, share.node, share.op, excess_ns};
+  }
+  return mains;
+}
+
 // A step's causes are what set it apart from the usual step. So they leave out a delay that is in
 // every step, which its generations' causes have, and take in some of the standing excess.
 void add_generations_causes(const BarrierSums& steps, By by,
@@ -158,8 +182,13 @@ void add_generations_causes(const BarrierSums& steps, By by,
   const auto [source, range] = generations_of(*steps.source, {steps.span.from, steps.span.last()});
   const Span span = resolve(source, range).settled;
   const SpanSums sum = sum_span(source, span, Detail::without_chains);
+  const std::map<Who, Culprit> mains =
+      by == By::op ? std::map<Who, Culprit>() : main_causes(source, span, sum.tallies, by);
   for (const auto& [who, blame] : blames(source, span, sum.tallies, by)) {
-    const Culprit& worst = blame.worst;
+    // Its worst cause may be a one-off, and then does not stand for the sum.
+    const auto main = mains.find(who);
+    const bool one_of_many = 2 * blame.worst.excess_ns < blame.excess_ns && main != mains.end();
+    const Culprit& worst = one_of_many ? main->second : blame.worst;
     charged[who].push_back({&steps,
                             {worst.op, worst.node, worst.scope, false,
                              static_cast<double>(blame.excess_ns), static_cast<double>(blame.steps),

@@ -88,5 +88,84 @@ TEST(AgentWalk, AStallIsNamedInALongOpWithNoBaseline) {
   EXPECT_EQ(SoundJob(scenario).findings.named, 1);
 }
 
+// Each rank works through its own items, and now and then waits briefly for any message.
+Scenario unordered_job(std::uint32_t ranks_per_host, std::uint32_t steps) {
+  Scenario scenario{.ranks = 4, .ranks_per_host = ranks_per_host, .steps = steps};
+  scenario.step.assign(400, {Verb::any, 200 * kMicro});
+  for (std::size_t i = 49; i < 400; i += 50) scenario.step[i].call_ns = 400 * kMicro;
+  scenario.step.push_back({Verb::allreduce, 200 * kMicro});
+  return scenario;
+}
+
+// In a generation that is the only one of its kind, and in one that has a baseline.
+TEST(AgentWalk, ABriefWaitForAnyMessageDoesNotHideWhyARankLags) {
+  for (const DelayKind kind : {DelayKind::extra_work, DelayKind::stopped_at_work,
+                               DelayKind::preempted_at_work, DelayKind::stopped_leaving}) {
+    for (const auto& [ranks_per_host, step] : {std::pair(4U, 0U), {4U, 29U}, {1U, 0U}, {1U, 29U}}) {
+      SCOPED_TRACE(testing::Message() << int{raw(kind)} << " " << ranks_per_host << " " << step);
+      Scenario scenario = unordered_job(ranks_per_host, step + 1);
+      scenario.delays = {{401 * step + 20, 2, kind, 50 * kMilli}};
+      const SoundJob run(scenario);
+      const Record& record = run.ledger.world().records.at(step);
+      ASSERT_TRUE(record.cause);
+      EXPECT_EQ(record.cause->node, NodeId{2});
+      EXPECT_NEAR(record.cause->excess_ns(), 50 * kMilli, 2 * kMilli);
+    }
+  }
+}
+
+// Rank 2 loses time too, but then waits for rank 1, whose message it cannot do without.
+TEST(AgentWalk, ALossThatAWaitAbsorbedIsNoCauseBesideWaitsForAnyMessage) {
+  Scenario scenario = unordered_job(4, 30);
+  scenario.step[30].verb = Verb::sendrecv;
+  scenario.delays = {{401 * 29 + 20, 2, DelayKind::stopped_at_work, 20 * kMilli},
+                     {401 * 29 + 21, 1, DelayKind::stopped_at_work, 50 * kMilli}};
+  const SoundJob run(scenario);
+  const Record& record = run.ledger.world().records.at(29);
+  ASSERT_TRUE(record.cause);
+  record.each_cause([](const Cause& cause) { EXPECT_EQ(cause.node, NodeId{1}); });
+}
+
+// Two models of two ranks each sum by themselves, and then exchange. The second one's delay is over
+// before the first one's sum, and holds up its next.
+TEST(AgentWalk, ACoupledModelsDelayBeforeThePreviousTriggerIsTheCause) {
+  for (const std::uint32_t ranks_per_host : {4U, 1U}) {
+    const SoundJob run({.ranks = 4,
+                        .ranks_per_host = ranks_per_host,
+                        .splits = {{2}},
+                        .prologue = {{Verb::split, kMilli, 1}},
+                        .step = {{Verb::reduce, kMilli, 1},
+                                 {Verb::allreduce, 20 * kMilli, 1},
+                                 {Verb::sendrecv, 100 * kMicro, 0, 2}},
+                        .steps = 50,
+                        .jitter = 0.01,
+                        .delays = {{1 + 3 * 40, 3, DelayKind::extra_work, 8 * kMilli}}});
+    const auto& first_model = run.ledger.logs().at(BarrierId{hash_name("world.split0.rank0")});
+    const std::optional<Cause>& cause = first_model.records.at(41).cause;
+    ASSERT_TRUE(cause);
+    EXPECT_EQ(cause->node, NodeId{3});
+    EXPECT_NEAR(cause->excess_ns(), 8 * kMilli, kMilli / 2);
+  }
+}
+
+TEST(AgentWalk, ARankIsChargedOnlyWhatItHadBeyondADelayOfAll) {
+  for (const Nanos own_ns : {5 * kMilli, 20 * kMilli, 100 * kMilli}) {
+    for (const std::uint32_t ranks_per_host : {4U, 2U, 1U}) {
+      const SoundJob run({.ranks = 4,
+                          .ranks_per_host = ranks_per_host,
+                          .step = {{Verb::allreduce, 5 * kMilli}},
+                          .steps = 60,
+                          .jitter = 0.01,
+                          .delays = {{50, 2, DelayKind::extra_work, own_ns}},
+                          .common_ns = {{50, 30 * kMilli}}});
+      std::map<CauseScope, Nanos> charged_ns;
+      run.ledger.world().records.at(50).each_cause(
+          [&](const Cause& cause) { charged_ns[cause.scope] += cause.excess_ns(); });
+      EXPECT_NEAR(charged_ns[CauseScope::node], own_ns, kMilli) << ranks_per_host;
+      EXPECT_NEAR(charged_ns[CauseScope::all], 30 * kMilli, kMilli) << ranks_per_host;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lastin::mpi_sim

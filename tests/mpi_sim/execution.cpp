@@ -73,7 +73,7 @@ Execution::Release Execution::done(std::uint32_t call, std::uint32_t rank) const
 
 void Execution::leave(std::uint32_t call, std::uint32_t rank, std::optional<Release> awaited) {
   Release release = done(call, rank);
-  release.at = release.at + kShortestCallNs;
+  release.at = release.at + std::max(kShortestCallNs, scenario_.statement(call).call_ns);
   if (awaited) {
     awaited->at = awaited->at + scenario_.fabric_ns + random_.up_to(scenario_.fabric_ns / 4);
     release = std::max(release, *awaited);
@@ -116,6 +116,7 @@ void Execution::run(std::uint32_t call) {
       started_ = call;
       [[fallthrough]];
     case Verb::free:
+    case Verb::any:
       return each_rank([](auto...) { return std::nullopt; });
     case Verb::sendrecv:
       return each_rank([&](std::uint32_t back, auto) { return done(call, back); });

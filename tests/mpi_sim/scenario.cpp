@@ -151,8 +151,8 @@ Scenario random_scenario(std::uint64_t seed, std::uint32_t ranks, std::uint64_t 
 }
 
 std::string describe(const Scenario& scenario) {
-  constexpr std::array kVerbs{"allreduce", "iallreduce", "wait",    "reduce", "bcast",
-                              "sendrecv",  "post",       "waitall", "split",  "free"};
+  constexpr std::array kVerbs{"allreduce", "iallreduce", "wait",  "reduce", "bcast", "sendrecv",
+                              "post",      "waitall",    "split", "free",   "any"};
   constexpr std::array kFaults{"pause", "cut", "slow", "kill", "vanish"};
   std::string text =
       fmt::format("{} ranks, {} to a host{}, fan-in {}, {} calls and then {} steps of",

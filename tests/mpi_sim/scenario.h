@@ -28,7 +28,10 @@ enum class Verb : std::uint8_t {
   post,      // MPI_Startall, of a send and a receive for each of those two,
   waitall,   // and the wait for the latest.
   split,
-  free
+  free,
+  // A send like sendrecv's, and a receive from any rank. That takes whichever message comes next,
+  // so it lasts as long however far ahead or behind the others are.
+  any
 };
 
 // Some work, and the call that ends it.
@@ -38,6 +41,7 @@ struct Statement {
   std::uint32_t communicator = 0;  // The world, or else one more than an index of `splits`.
   std::uint32_t distance = 1;      // For a rooted collective, the root's place among the members.
   std::string function{};          // That makes the call, if its name matters.
+  Nanos call_ns = 0;               // How long `any` waits.
 };
 
 // A call of lastin_step(), at the start of the work before a call or at its end.

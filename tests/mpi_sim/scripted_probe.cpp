@@ -10,7 +10,7 @@ using timeline::Post;
 
 constexpr std::array kCalls{"MPI_Allreduce",  "MPI_Iallreduce", "MPI_Wait",     "MPI_Reduce",
                             "MPI_Bcast",      "MPI_Sendrecv",   "MPI_Startall", "MPI_Waitall",
-                            "MPI_Comm_split", "MPI_Comm_free"};
+                            "MPI_Comm_split", "MPI_Comm_free",  "MPI_Sendrecv"};
 
 std::uint16_t slot_of(std::uint32_t communicator) {
   return static_cast<std::uint16_t>(communicator + 1);
@@ -114,7 +114,8 @@ void ScriptedProbe::plan(const Statement& statement) {
   if (statement.verb == Verb::allreduce || statement.verb == Verb::iallreduce) {
     posts_.push_back(
         {Action::collective, on.group, timeline::generation_key(on.id, on.generations)});
-  } else if (statement.verb == Verb::sendrecv || statement.verb == Verb::post) {
+  } else if (statement.verb == Verb::sendrecv || statement.verb == Verb::post ||
+             statement.verb == Verb::any) {
     shift(statement.distance);
     if (statement.verb == Verb::post) shift(ranks - statement.distance);
   } else {

@@ -147,7 +147,7 @@ class Thread {
       if (place >= first && post.action != Action::none && role != Role::awaited) lane_.post(post);
     });
     if (Communicator* const group = plan.collective; plan.generation && group != nullptr) {
-      process.segment->arrivals.push(lane_.arrival(group->slot, group->generations++));
+      timeline::add_arrival(*process.segment, lane_.arrival(group->slot, group->generations++));
       process.any_generation = true;
     }
   }
