@@ -16,7 +16,7 @@ namespace {
 constexpr std::size_t kLeastTurns = 3;
 constexpr std::size_t kSettledTurns = 8;
 constexpr std::size_t kMostStages = 4;
-// Of the calls that are made most often, only so many are tried as the loop around another.
+// So many of the calls that are made most often are all tried as the loop around another.
 constexpr std::size_t kMostCallsTried = 64;
 // A sample of turns is enough for their median.
 constexpr std::size_t kMostRuns = 256;
@@ -104,7 +104,7 @@ class CallHistory::Search {
     std::ranges::sort(sites_, [](const CallSite& one, const CallSite& other) {
       return std::pair(other.at.size(), one.at[0]) < std::pair(one.at.size(), other.at[0]);
     });
-    while (sites_.size() > kMostCallsTried) sites_.pop_back();
+    if (sites_.size() > kMostCallsTried) thin_out();
   }
 
   [[nodiscard]] std::optional<MainLoop> main_loop() const {
@@ -164,6 +164,22 @@ class CallHistory::Search {
   }
 
  private:
+  // Keeps a few calls of each frequency, since the steps' may be far rarer than many others.
+  void thin_out() {
+    constexpr std::size_t kKeptOfEach = 8;
+    std::vector<std::reference_wrapper<const CallSite>> kept;
+    std::size_t count = 0;
+    std::size_t alike = 0;
+    for (const CallSite& site : sites_) {
+      if (kept.empty() || 5 * site.at.size() <= 4 * count) {
+        count = site.at.size();
+        alike = 0;
+      }
+      if (++alike <= kKeptOfEach || kept.size() < kMostCallsTried) kept.emplace_back(site);
+    }
+    sites_ = std::move(kept);
+  }
+
   [[nodiscard]] Nanos covers_ns(const CallSite& site) const {
     return ends_ns_[site.at.back()] - ends_ns_[site.at.front()];
   }

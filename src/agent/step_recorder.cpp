@@ -148,7 +148,15 @@ void StepRecorder::close(BarrierId barrier, const std::string& failure) {
   for (Loop& loop : loops_) {
     if (open_ > 0 && loop.barrier != barrier) continue;
     loop.end();
-    if (const auto log = std::exchange(loop.open_log, {})) sink_().close(*log, failure);
+    const auto log = std::exchange(loop.open_log, {});
+    if (!log) continue;
+    const bool last = by_marks_ && logs_ == kMostStepsLogs && &loop == &loops_.back();
+    if (last && failure.empty() && pending_.marks.size() >= kMarkedStepsToMove &&
+        pending_.marks.rbegin()->first >= loop.log_end) {
+      sink_().drop_range(*log, loop.log_end, pending_.marks.rbegin()->first - loop.log_end + 1,
+                         "the steps changed their communicator too often to be followed");
+    }
+    sink_().close(*log, failure);
   }
 }
 
@@ -422,11 +430,13 @@ void StepRecorder::begin(const Option& chosen) {
     return *loop.open_log;
   };
   const StepBuilder::Output output{
-      [this, log_from](RecordColumns steps) {
+      [this, log_from, &loop](RecordColumns steps) {
+        loop.log_end = steps.first + steps.size();
         const BarrierId log = log_from(steps.first);
         sink_().append(log, std::move(steps));
       },
-      [this, log_from](Generation first, std::uint64_t count, const std::string& reason) {
+      [this, log_from, &loop](Generation first, std::uint64_t count, const std::string& reason) {
+        loop.log_end = first + count;
         sink_().drop_range(log_from(first), first, count, reason);
       }};
   builder.start(cut(pending_, entered, loop.tail_calls), output);

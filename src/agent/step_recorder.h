@@ -77,6 +77,7 @@ class StepRecorder final : public RecordSink {
     std::optional<StepBuilder> builder;  // None once it has ended, or if it is too fast for a log.
     std::deque<Held> backlog;            // For the builder, or else only to be freed.
     std::optional<BarrierId> open_log;
+    Generation log_end{};
     std::size_t waiting_bytes = 0;  // Added since it has been held up.
     // Another barrier whose calls end each step, as a solver's with its own communicator do.
     std::optional<BarrierId> tail;

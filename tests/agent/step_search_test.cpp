@@ -91,6 +91,35 @@ TEST_F(StepsTest, TheLoopsBarrierMayComeAfterManyOthers) {
   EXPECT_EQ(end(), 100U);
 }
 
+TEST_F(StepsTest, TheStepsCallMayBeRarerThanManyOthers) {
+  for (int n = 1; n <= 20; ++n) {
+    call(kCfl, 20 * kMilli);
+    for (int i = 0; i < 5 + n % 4; ++i) {
+      for (int line = 0; line < 100; ++line)
+        call("main:9 > solve:" + std::to_string(line) + " > MPI_Allreduce", 10 * kMicro);
+    }
+  }
+  EXPECT_EQ(end(), 20U);
+}
+
+TEST_F(StepsTest, MarkedStepsThatAreFollowedNoFurtherReadDropped) {
+  constexpr std::uint64_t kBarriers = kMostStepsLogs + 1;
+  kept.name = loop_name(kStepsLog, kMostStepsLogs - 1);
+  std::uint64_t marked = 0;
+  for (std::uint64_t id = 1; id <= kBarriers; ++id) {
+    barrier = BarrierId{id};
+    recorder.open(barrier, {"part", NodeSet::of_range(NodeId{0}, NodeId{3})});
+    for (int n = 0; n < 20; ++n) {
+      recorder.add_marks({{Generation{++marked}, RunTime{now_ns + 1}}});
+      call(kCfl, 300 * kMilli);
+    }
+  }
+  for (std::uint64_t id = 1; id <= kBarriers; ++id) recorder.close(BarrierId{id}, "");
+  EXPECT_EQ(kept.steps.size(), 20U);
+  ASSERT_EQ(kept.dropped.size(), 20U);
+  EXPECT_EQ(kept.dropped.back(), marked);
+}
+
 TEST_F(StepsTest, AfterASetUpTheLoopsEndShowsThatItsCallIsAtTheTop) {
   for (int n = 0; n < 100; ++n) call(kCfl, (n == 0 ? 900 : n == 70 ? 50 : 8) * kMilli);
   ASSERT_EQ(end(8 * kMilli), 100U);

@@ -14,7 +14,7 @@ namespace lastin::agent {
 class StepsKept final : public RecordSink {
  public:
   void open(BarrierId barrier, const BarrierInfo& info) override {
-    if (info.name == kStepsLog) log_ = barrier;
+    if (info.name == name) log_ = barrier;
   }
   void append(BarrierId /*barrier*/, Record /*record*/) override {}
   void append(BarrierId barrier, RecordColumns columns) override {
@@ -31,6 +31,7 @@ class StepsKept final : public RecordSink {
                    const NodeSet& /*missing*/) override {}
   void silent(const Silence& /*silence*/) override {}
 
+  std::string name{kStepsLog};  // Of the log that is kept.
   std::vector<Record> steps;
   std::vector<std::uint64_t> dropped;
 
