@@ -12,7 +12,8 @@ The thread's timeline began at that call.
 
 ## Fix
 
-It begins at the main thread's last call, within the bounds that the thread's birth sets.
+It begins at the main thread's last call, within the bounds that the thread's birth sets. A model then saw the find fail now and then: the thread had
+taken the timeline of another that ended during the delay. It now takes one that has been idle since its birth.
 
 ## Test
 

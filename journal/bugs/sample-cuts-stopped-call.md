@@ -1,20 +1,15 @@
 # sample-cuts-stopped-call
 
-Open. Found by a model testing 1593be0.
+Open. Found by a model testing 1593be0, in the code.
 
-## How it showed
+**How it shows.** A rank that is stopped and continued a thousand times a second, in a late op that polls 1,000 files, had 43 to 59 polls end in
+`EINTR` in 4 s. Alone it had none.
 
-Read in the code, and never seen: a blocking call may return `EINTR`.
-
-## Cause
-
-A CPU timer that expires inside a system call fires when the thread next handles signals. If the thread falls asleep in
+**Cause.** A CPU timer that expires inside a system call fires when the thread next handles signals. If the thread falls asleep in
 that call, and the process is stopped before the watchdog withdraws the timer, that is inside the call.
 
-## Fix
+**Tried.** A timer on the thread's user time expires only in the program's own code, and no poll was cut. But a delay that is spent in the kernel, as in a large
+read or write, then had its function in 0 of 40 steps, where it has it in 40. Using that timer only for threads that have just slept would narrow the window and not close it.
+The handler cannot restart the call: the kernel has overwritten its number, and the `EINTR` may be that of a signal of the program's.
 
-None. The handler cannot restart the call, since the kernel has overwritten its number. The manual now states the case.
-
-## Test
-
-None shows it.
+**Test.** `test_a_call_in_which_a_rank_is_stopped_is_not_cut_short` in `tests/e2e/known/test_probe.py`.

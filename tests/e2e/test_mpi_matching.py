@@ -69,6 +69,7 @@ def test_a_delay_before_a_new_threads_first_call_is_the_cause(lastin, build):
     record(lastin, OPENMPI, 2, build(OPENMPI, "matching.c"), "new_threads")
     cause = saved(lastin)[30]["cause"]
     assert (cause["kind"], cause["node"]) == ("op", 1) and "meet_after" in cause["op"], cause
+    assert cause["excess_ns"] > 300_000_000, cause
 
 
 def test_a_name_is_the_one_that_the_lowest_rank_had_at_its_first_generation(lastin, build):

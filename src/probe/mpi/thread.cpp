@@ -36,15 +36,17 @@ std::uint64_t latest_ticks(const timeline::Lane& lane) {
   return head > 0 ? lane.entries.at(head - 1).ticks : 0;
 }
 
-// The kernel gives a thread's birth only to 10 ms, which would make a steady op seem to vary. So
-// its first op counts from the first thread's latest call, as if that had done the work. The birth
-// only keeps it from taking in what other threads have waited for, or leaving out what it has
-// surely done itself.
-void start_new_thread(Thread::Lane& writer, std::uint64_t now_ticks) {
+// The kernel gives a thread's birth only to 10 ms.
+struct Birth {
+  std::uint64_t after_ticks;
+  std::uint64_t by_ticks;
+};
+
+std::optional<Birth> own_birth(std::uint64_t now_ticks) {
   const Uncancelled meanwhile;
   const auto thread = static_cast<pid_t>(syscall(SYS_gettid));
   const std::int64_t born = timeline::ThreadPeek(getpid(), thread).status().born_jiffies;
-  if (born == 0) return writer.start();
+  if (born == 0) return std::nullopt;
   const auto ticks_at = [&](std::int64_t jiffies) {
     const std::int64_t age_us =
         System::read_ns(CLOCK_BOOTTIME) / 1'000 - jiffies * 1'000'000 / sysconf(_SC_CLK_TCK);
@@ -52,16 +54,22 @@ void start_new_thread(Thread::Lane& writer, std::uint64_t now_ticks) {
                                     (process.system.ticks_per_ms() / 1'000);
     return now_ticks - std::min(now_ticks, age_ticks);
   };
+  return Birth{ticks_at(born), ticks_at(born + 1)};
+}
+
+// Counting from so rough a birth would make a steady op seem to vary. So a thread's first op counts
+// from the first thread's latest call, as if that had done the work. The birth only keeps it from
+// taking in what other threads have waited for, or leaving out what it has surely done itself.
+void start_new_thread(Thread::Lane& writer, const Birth& birth) {
   const std::span used =
       std::span(process.segment->lanes)
           .first(std::min(process.segment->lanes_used.load(), timeline::Segment::kLanes));
   std::uint64_t latest_of_any = 0;
   for (const timeline::Lane& lane : used)
     latest_of_any = std::max(latest_of_any, latest_ticks(lane));
-  const std::uint64_t born_by = ticks_at(born + 1);
-  writer.start_from(std::max({std::min(latest_ticks(process.segment->lanes[0]), born_by),
-                              std::min(latest_of_any, ticks_at(born)), session_ticks}),
-                    born_by);
+  writer.start_from(std::max({std::min(latest_ticks(process.segment->lanes[0]), birth.by_ticks),
+                              std::min(latest_of_any, birth.after_ticks), session_ticks}),
+                    birth.by_ticks);
 }
 
 }  // namespace
@@ -84,11 +92,17 @@ void Thread::prepare() {
 
 Thread* Thread::take(const std::uintptr_t* stack) {
   const std::uint64_t began = process.system.ticks();
+  const std::optional<Birth> birth = stack != nullptr ? own_birth(began) : std::nullopt;
   {
     const Lock lock(process.notes_mutex);
-    if (unused != nullptr) {
-      own_ = unused;
-      unused = unused->next_unused_;
+    // A lane that was in use after this thread's birth has no room for its first op.
+    Thread** vacant = &unused;
+    while (birth && lanes < timeline::Segment::kLanes && *vacant != nullptr &&
+           latest_ticks(process.segment->lanes[(*vacant)->index_]) > birth->by_ticks) {
+      vacant = &(*vacant)->next_unused_;
+    }
+    if (*vacant != nullptr) {
+      own_ = std::exchange(*vacant, (*vacant)->next_unused_);
     } else {
       timeline::Lane* const lane = new_lane();
       if (lane == nullptr) return process.give_up(), nullptr;
@@ -102,12 +116,8 @@ Thread* Thread::take(const std::uintptr_t* stack) {
   own_->inside_ = own_->runs_callbacks_ = nullptr;
   own_->refusable_ = {};
   own_->sites_.restart();
-  if (stack == nullptr) {
-    own_->lane_.start();
-  } else {
-    start_new_thread(own_->lane_, began);
-    own_->lane_.own_time_since(began);
-  }
+  birth ? start_new_thread(own_->lane_, *birth) : own_->lane_.start();
+  if (stack != nullptr) own_->lane_.own_time_since(began);
   if (own_->index_ == 0) {
     if (!process.concurrent && process.system.has_quick_ticks()) {
       process.usual_thread = __builtin_thread_pointer();

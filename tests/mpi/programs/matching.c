@@ -104,11 +104,20 @@ static void* meet_after(void* delay_us) {
   return NULL;
 }
 
-/* Each step is a new thread's. Rank 1 is late in step 30, before that thread's first call. */
+static void* call_and_end(void* unused) {
+  usleep(400000);
+  MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, MPI_COMM_WORLD);
+  return NULL;
+}
+
+/* Each step is a new thread's. Rank 1 is late in step 30, before that thread's first call, and
+   another of its threads comes and goes meanwhile. */
 static void new_threads(void) {
   for (int step = 0; step < kRounds; ++step) {
-    pthread_t thread;
-    pthread_create(&thread, NULL, meet_after, &(int){rank == 1 && step == 30 ? 500000 : 2000});
+    const int late = rank == 1 && step == 30;
+    pthread_t thread, other;
+    pthread_create(&thread, NULL, meet_after, &(int){late ? 500000 : 2000});
+    if (late) pthread_create(&other, NULL, call_and_end, NULL), pthread_join(other, NULL);
     pthread_join(thread, NULL);
   }
 }

@@ -1,0 +1,32 @@
+# The bounds of the MPI probe, the agent's process and the launchers
+
+Each was read in the code, unless a test is named.
+
+| Bound | Past it |
+| --- | --- |
+| `kMaxFullSites`, 15,360 places that call MPI | A new place has only its call's name. Generations and last ranks are unchanged. |
+| `kMostOpsForNewRegions`, 12,288 ops | New regions are called `other regions`. |
+| `kMaxIndexes`, 16,383 ops, modules or sets of ranks | Further ops are one op, which says so in its name. With more sets of ranks, recording stops with a line. |
+| `kMaxStacks`, 8,192 a thread | The cache is emptied, and stacks are unwound again. |
+| `kMaxWords`, `kMostLibraryFrames` | Outer frames are left out of an op's name. |
+| `kMostCharacters`, 255 in a Python name | Its end is kept. |
+| `kMostHandlers`, 256 error handlers | Later functions get no stand-in, so one that throws leaves its refused call counted, in silence. mpi4py has under 100. |
+| `kMostKeys`, `kMostWorkers` | They are Open MPI's and MPICH's own limits. |
+| `kMaxCalledRanks`, 1,024 | The roll is called in a folder. |
+| `kMostTimers`, 512, and `kMostWorkersInALook`, 4 | Further threads are not sampled in that look. The delay and its op stand, with fewer stacks. |
+| `kMostLentBytes`, 64 MB | A handler with `SA_ONSTACK` that needs more, on a thread with no signal stack of its own, meets a guard page. |
+| `kMostUnwoundFrames`, `kMostGuesses` | The stack is not taken for whole. |
+| `kMostUnread`, `kMostSkipped` | Generations read `dropped`, or recording stops with a line. |
+| `kMostNamedLinks`, 8 | The line says how many more there are. |
+| `kMaxStrangers`, 32 | The oldest caller is dropped, and calls again. |
+| `kMaxAddressTableBytes`, 128 MB | The link is refused, and the run does not start. |
+
+## Leads
+
+| Lead | Outcome |
+| --- | --- |
+| An inherited, blocked SIGCHLD | [Fixed](../bugs/blocked-sigchld-hangs-launcher.md) |
+| Two MPICH jobs in one `LASTIN_JOB_DIR` | [Fixed](../bugs/two-mpich-jobs-swap-ranks.md) |
+| `pthread_cancel` | Fixed [in the C API](../bugs/cancelled-thread-aborts.md) and [in the probe](../bugs/cancelled-thread-hangs-job.md) |
+| A collective in a callback on only some ranks | It counts like any other: `test_a_program_may_communicate_from_the_callbacks_of_finalize`, where rank 0 makes its part outside. |
+| The SIGURG handler has no stack of its own | [Fixed](../bugs/signal-stacks-kill-job.md) |
