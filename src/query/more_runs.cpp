@@ -14,7 +14,7 @@ constexpr std::uint64_t kEarlyOneIn = 32;
 constexpr std::uint64_t kPartsLookedAt = 32;
 constexpr double kLeastLonger = 1.05;
 constexpr double kLeastOftener = 1.2;
-constexpr double kLeastShare = 0.002;
+constexpr double kLeastPathShare = 0.002;
 
 // Zero if any was dropped.
 double mean_step_ns(const Source& source, Span span) {
@@ -51,7 +51,7 @@ std::vector<StandingExcess> further_runs(const PathShares& at_first, double scal
   double found_ns = 0;
   double net_ns = 0;  // If the path has only moved to other ranks, their ops make up for others.
   double calls_ns = 0;
-  const double least_ns = kLeastShare * scale * at_first.path_ns();
+  const double least_ns = kLeastPathShare * scale * at_first.path_ns();
   for (const PathShare& before : at_first.all()) {
     const PathShare share = now.at(before.kind, before.node, before.op);
     const double usual_runs = scale * before.runs;
