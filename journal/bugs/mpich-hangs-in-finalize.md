@@ -10,7 +10,13 @@ Fixed. Found by a model testing 1593be0.
 
 **Fix.** After lastin's last meeting, the library's `read` polls its UCX workers while it waits (`src/probe/mpi/ucx_parting.h`). The pause is gone.
 
-COUNTS
+| Jobs that hung, over loopback on four busy cores | Alone | 1593be0 | Now |
+| --- | --- | --- | --- |
+| MPICH 4.0.2, 5 ranks, halo exchanges and sums | 12 of 12 | 8 of 12 | 0 of 40 |
+| MPICH 4.0.2, 8 ranks, one of them late to part | 6 of 6 | 6 of 6 | 0 of 12 |
+| MPICH 5, as the first | 0 of 6 | | 0 of 12 |
+
+It was not tried between machines, or with lost packets.
 
 **Test.** `test_mpich_over_tcp_ends_though_a_rank_is_late_to_part` in `tests/e2e/test_mpi_start_and_end.py`. With five ranks the same program ended
 even before the fix. With eight it always hung.
