@@ -157,7 +157,8 @@ class LASTIN_API Runtime {
   // `payload`, of at most 16 MiB. Sends and receives with one tag pair up in order. An op that
   // sends to a node with much unreceived mail counts as done only when that node has caught up,
   // and past 64 MiB so do ops of its name that it spawns.
-  // Outside an op, a send that would leave it over 256 MiB throws std::length_error instead.
+  // Outside an op, a send that would leave it over 256 MiB waits until the earlier mail is there,
+  // and throws std::length_error if that much has still not been asked for.
   void send(std::uint32_t to, std::uint64_t tag, std::span<const std::byte> payload = {},
             const Event& after = {});
   Event receive(std::uint32_t from, std::uint64_t tag);

@@ -15,7 +15,7 @@ Profiler::Profiler(const Layout& layout, std::size_t ring_ops, const PauseDetect
       totals_(layout.world(), post, tracer_),
       walker_(tracer_.ring(), start_table_.starts(), post),
       pauses_(pauses),
-      shared_(layout, post, names_) {}
+      shared_(layout, pauses, post, names_) {}
 
 void Profiler::occupy_memory() {
   tracer_.ring().occupy_memory();

@@ -40,7 +40,7 @@ Recorder::Recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity, 
       name_(info.name),
       window_(info.first, info.members.size()),
       peers_(id, info.members, shared.layout.world().members(), shared.post),
-      senders_(id, shared.layout, shared.post) {
+      senders_(id, shared.layout, shared.pauses, shared.post) {
   sink_.open(id_, info);
 }
 
@@ -64,6 +64,7 @@ void Recorder::add(const Attribution& attribution, Nanos triggered_ns, LocalTime
   if (stopped_) return drop_the_rest();
   const Nanos duration_ns = triggered_ns - std::exchange(previous_ns_, triggered_ns);
   const PathPosition since = std::exchange(previous_end_, attribution.summary.end);
+  if (drafts_.empty()) retired_ = now;
   if (drafts_.size() == capacity_) return;
 
   const Standings& standings = attribution.standings;
@@ -261,10 +262,14 @@ void Recorder::drop(const std::string& reason) {
 
 void Recorder::retire_front() {
   drafts_.pop_front();
+  const LocalTime now = shared_.post.now();
+  held_up_ = now - std::exchange(retired_, now) > kPeerTimeoutNs || held_up_;
   for (const Generation next = drafts_.empty() ? next_ : drafts_.front().record.generation;
        owed_ < next;) {
-    drop("too many earlier records were waiting for a node that did not answer");
+    drop(held_up_ ? "too many earlier records were waiting for a node that did not answer"
+                  : "generations triggered faster than their chains could be followed");
   }
+  if (drafts_.size() < kBatchGenerations) held_up_ = false;
 }
 
 void Recorder::stop(const std::string& reason) {

@@ -23,10 +23,11 @@ class Recorder {
  public:
   // What a node's recorders have in common, so that a thousand cost little more than one.
   struct Shared {
-    Shared(const Layout& hosts, Post& by, Names& all_names)
-        : layout(hosts), post(by), names(all_names) {}
+    Shared(const Layout& hosts, const PauseDetector& own_pauses, Post& by, Names& all_names)
+        : layout(hosts), pauses(own_pauses), post(by), names(all_names) {}
 
     const Layout& layout;
+    const PauseDetector& pauses;
     Post& post;
     Names& names;
     std::pmr::unsynchronized_pool_resource pool;
@@ -106,6 +107,8 @@ class Recorder {
   Nanos previous_ns_ = 0;
   PathPosition previous_end_;
   std::optional<Generation> lost_;
+  LocalTime retired_;     // When a draft was last done with, or there was none.
+  bool held_up_ = false;  // The backlog began with a draft that took long.
   HeldLinks held_;
   std::string name_;
   PathWindow window_;

@@ -98,6 +98,21 @@ TEST_P(Api, SlowsASenderWhoseMailIsNotTaken) {
   });
 }
 
+TEST(Mail, ThatWasAskedForIsNotRefusedWhileItIsOnItsWay) {
+  LocalRun{.nodes = 2}([](Runtime& runtime) {
+    constexpr int kLetters = 20;
+    if (runtime.node() == 0) {
+      const std::vector<std::byte> payload(16 << 20);
+      runtime.wait(runtime.receive(1, 1));
+      for (int i = 0; i < kLetters; ++i) EXPECT_NO_THROW(runtime.send(1, 0, payload));
+    } else {
+      for (int i = 0; i < kLetters; ++i) runtime.receive(0, 0);
+      runtime.send(0, 1);
+    }
+    runtime.finish();
+  });
+}
+
 TEST(Mail, RefusesTheProgramsOwnThreadPastItsBoundUntilTheReceiverHasAsked) {
   LocalRun{.nodes = 2}([](Runtime& runtime) {
     constexpr int kLetters = 16;

@@ -1,4 +1,6 @@
 // Much mail, and many arrivals: who is held back, who is blamed, and what is kept.
+#include <ctime>
+
 #include "program.h"
 
 namespace lastin::oracle {
@@ -197,6 +199,50 @@ TEST_P(Flow, ArrivalsAreKeptHoweverManyGenerationsAreOpen) {
   behind.arrive(0);
   run_to_the_end();
   EXPECT_EQ(ledger_.log("pair").records.size(), kOpen);
+}
+
+// A node that takes quadratic time stands still with its lock held, and is taken for dead.
+std::clock_t cpu_time_of(const std::function<void()>& work) {
+  const std::clock_t before = std::clock();
+  work();
+  return std::clock() - before;
+}
+
+TEST_P(Flow, ManyShortMessagesCostLittleMorePastTheLimit) {
+  start_all();
+  const auto send_many = [&] {
+    spend(0, "ship", {}, 0, [&] {
+      for (int letter = 0; letter < 40'000; ++letter) runtimes_[0].send(0, 0);
+    });
+    pass(kMilli);
+  };
+  const std::clock_t below = cpu_time_of(send_many);
+  for (int block = 0; block < 8; ++block) runtimes_[0].send(0, 0, std::vector<std::byte>(8 << 20));
+  EXPECT_LT(cpu_time_of(send_many), 10 * below);
+}
+
+TEST_P(Flow, ManyOpsThatOneEventReleasesCostLittleMoreInSeveralOrders) {
+  start_all();
+  const auto release_many = [&](int orders) {
+    const Op op = runtimes_[0].op("tile");
+    const Event go = spend(0, "go", {}, kMicro);
+    for (int tile = 0; tile < 60'000; ++tile) runtimes_[0].spawn(op, go, {}, -(tile % orders));
+    pass(kMilli);
+  };
+  const std::clock_t in_one = cpu_time_of([&] { release_many(1); });
+  EXPECT_LT(cpu_time_of([&] { release_many(60'000); }), 10 * in_one);
+}
+
+TEST_P(Flow, ABurstOfGenerationsIsNotDroppedForANodeThatDidNotAnswer) {
+  const Barrier alone = runtimes_[0].barrier("alone", {.members = {{0, 0}}});
+  start_all();
+  for (std::uint64_t step = 1; step < 66'000; ++step) alone.arrive(step);
+  alone.arrive(0);
+  run_to_the_end();
+  EXPECT_EQ(ledger_.log("alone").count(), 66'000U);
+  for (const auto& [generation, reason] : ledger_.log("alone").dropped) {
+    ASSERT_THAT(reason, testing::HasSubstr("faster than"));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Flow, seeds(1));

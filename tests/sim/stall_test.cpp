@@ -150,6 +150,24 @@ TEST_P(Stalls, APauseThatTwoBranchesLeadToIsTheCauseOfOneGeneration) {
   EXPECT_TRUE(blames(slow_record(trial, kSettled), CauseKind::op, node, "solve"));
 }
 
+TEST_P(Stalls, AStopOfTheWholeRunIsChargedToNoNode) {
+  const Json workload = calm(R"({"nodes": 12, "steps": 240, "barriers": {"step": "all"}, "ops": [
+    {"name": "advect", "us": 3000, "jitter_us": 2000, "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "mix", "us": 3000, "jitter_us": 2000, "after": [{"op": "advect"}], "arrive": "step"}]})");
+  const double arrival = arrival_us(workload, 0);
+  for (int offset_us = -6'000; offset_us <= 2'000; offset_us += 1'000) {
+    Json stopped = workload;
+    for (std::uint32_t node = 0; node < 12; ++node) {
+      stopped = with(stopped, fault("pause", node, arrival + offset_us, 1e6));
+    }
+    Trial trial(stopped);
+    expect_sound(trial);
+    const Record& record = *std::ranges::max_element(trial.records(), {}, &Record::duration_ns);
+    ASSERT_TRUE(record.cause) << describe(record);
+    EXPECT_EQ(record.cause->scope, CauseScope::all) << describe(record);
+  }
+}
+
 TEST_P(Stalls, ANodeAwayFor30SecondsIsNamedMeanwhileAndBlamedAfter) {
   for (const char* kind : {"pause", "cut"}) {
     for (const Place place : {Place::leaf, Place::combiner, Place::root}) {

@@ -180,9 +180,17 @@ void Runtime::send(std::uint32_t to, std::uint64_t tag, std::span<const std::byt
     throw std::invalid_argument(
         fmt::format("a payload of {} bytes is over 16 MiB: send it in parts", payload.size()));
   }
-  const Held node(*executor_);
   const std::string_view bytes(reinterpret_cast<const char*>(payload.data()), payload.size());
-  node->mail().send(checked_node(node, to), tag, bytes, after.state_);
+  EventPtr recount;
+  {
+    const Held node(*executor_);
+    recount = node->mail().recount(checked_node(node, to), bytes.size());
+    if (!recount) return node->mail().send(NodeId{to}, tag, bytes, after.state_);
+  }
+  executor_->wait(*recount);
+  const Held node(*executor_);
+  if (!has_happened(recount)) throw_if_failed(node);
+  node->mail().send(NodeId{to}, tag, bytes, after.state_);
 }
 
 Event Runtime::receive(std::uint32_t from, std::uint64_t tag) {

@@ -40,6 +40,9 @@ struct EventState {
   std::string payload;
 };
 
+// Appends an event, and now and then removes those that have been released.
+const EventPtr& add_pending(std::vector<EventPtr>& events, EventPtr event);
+
 struct Task : EventState {
   const char* name = nullptr;
   Kind* kind = nullptr;  // Null with profiling off.

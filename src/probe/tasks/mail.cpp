@@ -39,10 +39,29 @@ struct Mail::Credit final : Effect {
   }
 };
 
+bool Mail::refuses(const Account& account, std::size_t payload_bytes) {
+  return !Scheduler::in_body() &&
+         account.unclaimed_bytes + account.unsent_bytes + payload_bytes > kMaxOutsideBytes;
+}
+
+EventPtr Mail::recount(NodeId to, std::size_t payload_bytes) {
+  Account& account = accounts_[to];
+  if (account.unclaimed_bytes == 0 || !refuses(account, payload_bytes)) return nullptr;
+  tell(to, Word::recount);
+  EventPtr answer = scheduler_.make_event();
+  answer->by_mail = true;
+  return account.recounts.emplace_back(std::move(answer));
+}
+
+void Mail::tell(NodeId to, Word word) {
+  ByteWriter& out = core_.mesh().compose(MessageType::credit);
+  out.id(word);
+  core_.mesh().send(to, out.view());
+}
+
 void Mail::send(NodeId to, std::uint64_t tag, std::string_view payload, const EventPtr& after) {
   Account& account = accounts_[to];
-  if (!Scheduler::in_body() &&
-      account.unclaimed_bytes + account.unsent_bytes + payload.size() > kMaxOutsideBytes) {
+  if (refuses(account, payload.size())) {
     throw std::length_error(
         fmt::format("node {} has not yet asked for {} MiB of this node's mail: wait until it has, "
                     "or send from ops, which are slowed down instead",
@@ -84,8 +103,7 @@ EventPtr Mail::post(const Letter& letter) {
 EventPtr Mail::brake(Letter& letter) {
   Account& account = accounts_[letter.to];
   if (account.unclaimed_bytes <= scheduler_.allowed(kFarUnclaimedBytes)) return nullptr;
-  std::erase_if(account.braked, [](const EventPtr& room) { return room->awaited == 0; });
-  return account.braked.emplace_back(letter.room = scheduler_.make_event());
+  return add_pending(account.braked, letter.room = scheduler_.make_event());
 }
 
 void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
@@ -159,6 +177,7 @@ void Mail::give_credit(Address address, bool sender_held, const Origin* claim) {
   Account& account = accounts_[from];
   if (account.uncredited_bytes == 0 && !sender_held) return;
   ByteWriter& out = core_.mesh().compose(MessageType::credit);
+  out.id(Word::credit);
   out.varint(std::exchange(account.uncredited_bytes, 0));
   out.u8(sender_held ? 1 : 0);
   out.varint(tag);
@@ -168,6 +187,17 @@ void Mail::give_credit(Address address, bool sender_held, const Origin* claim) {
 
 void Mail::on_credit(const Envelope& envelope, ByteReader& in) {
   Account& account = accounts_[envelope.from];
+  const Word word = in.id(Word::recounted);
+  if (word == Word::recount) {
+    give_credit({envelope.from, 0}, false);
+    return tell(envelope.from, Word::recounted);
+  }
+  if (word == Word::recounted) {
+    if (account.recounts.empty()) throw Malformed("a recount was not asked for");
+    scheduler_.release(account.recounts.front(), {});
+    account.recounts.erase(account.recounts.begin());
+    return;
+  }
   account.unclaimed_bytes -= in.at_most(account.unclaimed_bytes);
   const bool sender_held = in.u8() != 0;
   const std::uint64_t tag = in.varint();

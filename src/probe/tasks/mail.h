@@ -18,6 +18,9 @@ class Mail {
 
   Mail(Core& core, Scheduler& scheduler) : core_(core), scheduler_(scheduler) {}
 
+  // Mail on its way counts too, and may have been asked for. So if a send would be refused, this
+  // gives an event for when `to` has had all of it, and said. That needs nothing of its program.
+  EventPtr recount(NodeId to, std::size_t payload_bytes);
   // Throws std::length_error past that limit.
   void send(NodeId to, std::uint64_t tag, std::string_view payload, const EventPtr& after);
   EventPtr receive(NodeId from, std::uint64_t tag);
@@ -28,6 +31,7 @@ class Mail {
  private:
   struct Letter;
   struct Credit;
+  enum class Word : std::uint8_t { credit, recount, recounted };
   using Address = std::pair<NodeId, std::uint64_t>;
   // Limits what a sender can pile up on a receiver that does not ask for it.
   struct Account {
@@ -40,6 +44,7 @@ class Mail {
     std::multimap<std::uint64_t, EventPtr> held;
     std::vector<EventPtr>
         braked;  // Senders that wait for room, perhaps before their message has left.
+    std::vector<EventPtr> recounts;  // Oldest first.
     PathSummaryStream sent;
     PathSummaryStream received;
   };
@@ -48,6 +53,8 @@ class Mail {
     bool sender_held = false;
   };
 
+  static bool refuses(const Account& account, std::size_t payload_bytes);
+  void tell(NodeId to, Word word);
   EventPtr post(const Letter& letter);
   EventPtr brake(Letter& letter);
   // `claim` is what made room, if that was an op or a call on the receiver.

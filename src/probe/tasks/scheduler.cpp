@@ -29,6 +29,14 @@ EventState::~EventState() {
   }
 }
 
+const EventPtr& add_pending(std::vector<EventPtr>& events, EventPtr event) {
+  if (events.size() == events.capacity()) {
+    std::erase_if(events, [](const EventPtr& one) { return one->awaited == 0; });
+    events.reserve(2 * events.size());
+  }
+  return events.emplace_back(std::move(event));
+}
+
 Scheduler::Scheduler(Core& core, Nanos return_ns)
     : core_(core),
       return_ns_(return_ns),
@@ -144,12 +152,14 @@ void Scheduler::settle() {
     } else if (event->role == EventState::Role::effect) {
       perform(static_cast<Effect&>(*event));
     } else {
-      auto task = std::static_pointer_cast<Task>(std::move(event));
-      const auto place = std::ranges::upper_bound(released_, task->order, {}, &Task::order);
-      released_.insert(place, std::move(task));
+      released_.push_back(std::static_pointer_cast<Task>(std::move(event)));
     }
   }
   due_.clear();
+  while (!brakes_.empty() && brakes_.back()->awaited == 0) brakes_.pop_back();
+  // Sorting allocates.
+  if (!std::ranges::is_sorted(released_, {}, &Task::order))
+    std::ranges::stable_sort(released_, {}, &Task::order);
   std::ranges::move(released_, std::back_inserter(ready_));
   released_.clear();
 }
@@ -200,16 +210,9 @@ bool Scheduler::has_rested() {
 
 // An event of its own, since `until` may mean more than that there is room.
 EventPtr Scheduler::make_brake(const EventPtr& until) {
-  if (brakes_.size() == brakes_.capacity()) {
-    std::erase_if(brakes_, [](const EventPtr& brake) { return brake->awaited == 0; });
-  }
-  const EventPtr& brake = brakes_.emplace_back(make_event());
+  const EventPtr& brake = add_pending(brakes_, make_event());
   until->waiters.push_back(brake);
   return brake;
-}
-
-bool Scheduler::holds_back() const {
-  return std::ranges::any_of(brakes_, [](const EventPtr& brake) { return brake->awaited > 0; });
 }
 
 void Scheduler::release_brakes() {

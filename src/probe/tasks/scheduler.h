@@ -47,7 +47,7 @@ class Scheduler {
   bool has_rested();
 
   // Whether an op waits for a brake (see Effect).
-  [[nodiscard]] bool holds_back() const;
+  [[nodiscard]] bool holds_back() const { return !brakes_.empty(); }
   // For a run that would otherwise hang. Its ops may then go twice as far ahead.
   void release_brakes();
   [[nodiscard]] std::uint64_t allowed(std::uint64_t limit) const { return limit << doublings_; }
