@@ -47,4 +47,6 @@ constexpr std::uint64_t hash_name(std::string_view name, std::uint64_t hash = 0x
   return hash;
 }
 
+constexpr BarrierId barrier_id(std::string_view name) { return BarrierId{~hash_name(name)}; }
+
 }  // namespace lastin

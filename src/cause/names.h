@@ -10,7 +10,6 @@
 namespace lastin {
 
 constexpr KindId kind_id(std::string_view name) { return KindId{hash_name(name)}; }
-constexpr BarrierId barrier_id(std::string_view name) { return BarrierId{~hash_name(name)}; }
 
 class Names {
  public:

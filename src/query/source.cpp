@@ -24,7 +24,7 @@ const std::string& Source::barrier() const {
     return by_log;
   }();
   const auto found = step_names.find(log.info.name);
-  return found != step_names.end() ? found->second : log.info.name;
+  return found != step_names.end() && log.holds_steps() ? found->second : log.info.name;
 }
 
 Progress Source::progress() const { return cut ? cut->progress : reader->progress(log); }

@@ -241,7 +241,7 @@ TEST_P(Flow, ABurstOfGenerationsIsNotDroppedForANodeThatDidNotAnswer) {
   run_to_the_end();
   EXPECT_EQ(ledger_.log("alone").count(), 66'000U);
   for (const auto& [generation, reason] : ledger_.log("alone").dropped) {
-    ASSERT_THAT(reason, testing::HasSubstr("faster than"));
+    ASSERT_THAT(reason, testing::HasSubstr("faster than")) << raw(generation) << " " << ledger_.log("alone").dropped.size();
   }
 }
 

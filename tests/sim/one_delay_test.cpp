@@ -171,6 +171,47 @@ TEST_P(OneDelay, OnAllNodesIsChargedToTheOpOnceByEachBarrierThatItHeldUp) {
   check_rule(GetParam(), CauseScope::all);
 }
 
+// Only the waited path is searched when the tree was slow, so nothing else may have mattered then.
+TEST_P(OneDelay, BesideStallsInTheTreeIsTheCauseIfTheTriggerWaitedForIt) {
+  Json workload = calm(R"({"nodes": 24, "steps": 223, "barriers": {"step": "all"}, "ops": [
+    {"name": "advect", "us": 5000, "jitter_us": 500, "after": [{"barrier": "step", "lag": 1}]},
+    {"name": "halo", "us": 500, "arrive": "step",
+     "after": [{"op": "advect"}, {"op": "advect", "offset": -3}]}]})");
+  workload["simulation"]["nodes_per_host"] = 4;
+  Trial rehearsal(workload);
+  rehearsal.finish();
+  sim::Random random = sim::Random(GetParam()).fork("stalls");
+  for (int faults = 0; faults < 4; ++faults) {
+    const auto node = static_cast<std::uint32_t>(random.up_to(23));
+    const Nanos arrival_ns = rehearsal.history().arrival(0, kSettled, node)->end_ns;
+    const std::int64_t length_us = 1'000 + random.up_to(5'000);
+    workload["simulation"]["faults"].push_back(random.chance(50)
+                                                   ? Json{{"kind", "pause"},
+                                                          {"node", node},
+                                                          {"at_us", arrival_ns / kMicro + 1},
+                                                          {"us", length_us}}
+                                                   : Json{{"kind", "slow"},
+                                                          {"node", node},
+                                                          {"at_us", arrival_ns / kMicro - 100},
+                                                          {"us", 3'000},
+                                                          {"extra_us", length_us}});
+  }
+  Trial without(workload);
+  without.finish();
+  const std::uint32_t culprit = pick(0, 23);
+  workload["delays"] = {delay("advect", culprit, kSettled, 6'000 + random.unit() * 4'000)};
+  SCOPED_TRACE(workload.dump());
+  Trial trial(workload);
+  expect_sound(trial);
+  const Record& record = trial.records().at(kSettled);
+  bool named = false;
+  record.each_cause([&](const Cause& cause) {
+    named = named || (cause.kind == CauseKind::op && raw(cause.node) == culprit);
+  });
+  const Nanos held_up_ns = record.triggered_ns - without.records().at(kSettled).triggered_ns;
+  EXPECT_TRUE(named || held_up_ns < kMilli) << held_up_ns << " ns in " << describe(record);
+}
+
 TEST(OneDelayAmongBarriers, SurvivesAQueueAfterAnotherBarrierHasSeenIt) {
   Json workload = Json::parse(R"({"nodes": 9, "steps": 300, "workers": 2,
     "groups": {"a": [0, 2], "b": [3, 8]}, "barriers": {"b1": "b", "b4": "b", "b6": "b"}, "ops": [

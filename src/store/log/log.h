@@ -32,7 +32,10 @@ struct Log {
   [[nodiscard]] bool lives_on(Slot slot) const;
   // A writer keeps its totals in a log like a barrier's, with a piece in each "generation".
   [[nodiscard]] bool holds_totals() const;
-  [[nodiscard]] bool holds_steps() const { return info.name.starts_with(kStepsLog); }
+  // A barrier of the runtime or the C API may have such a name too, but has its name's own id.
+  [[nodiscard]] bool holds_steps() const {
+    return info.name.starts_with(kStepsLog) && id.barrier != barrier_id(info.name);
+  }
   [[nodiscard]] bool is_barrier() const { return !holds_totals() && !holds_steps(); }
   bool operator==(const Log&) const = default;
 };
