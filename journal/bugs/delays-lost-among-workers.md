@@ -1,18 +1,32 @@
 # delays-lost-among-workers
 
-Open. Found by a model testing 1593be0.
+Fixed, but for delays that only reorder queues. Found by a model testing 1593be0, and by `tests/sim/one_delay_test.cpp`.
 
 ## How it showed
 
-In 630 barriers of random simulated workloads with one long delay, 3 with several workers do not name it, or name it
-only in pieces.
+Random coupled programs are replayed with and without one long delay. In 1,000 seeds, 30 barriers had a delay on one node
+as their cause although it changed nothing, and 742 charged a delay on all nodes several times. A few missed it.
 
-## Cause
+## Causes and fixes
 
-An op that queued follows one branch. Excess that its kind saw before the latest trigger, of any barrier, no longer
-counts for its precondition.
+- Excess that an op's kind had seen before any barrier's trigger no longer counted for its precondition, so a slower barrier
+  lost it in a queue. It now counts while the worker's branch has no newer delay, which it would hide.
+- A delayed side branch catches up, and then hands a worker to the path. `AbsorbedDelays` removes a cause that was mostly over
+  before its generation began, if one recent generation in 16 was as long without any.
+- What all nodes lost alike was charged again whenever a path passed another node. The time that two such runs share is
+  now charged once. So is the time that two paths queued behind one hog.
+- A peer whose overdue op had not ended answered with an earlier, quick run. It now answers with the overdue one.
 
-## Fix
+## Test
 
-None yet. Counting it until every barrier has triggered would hide later delays behind a barrier that is seldom or
-finished.
+`OneDelay` in `tests/sim/one_delay_test.cpp`. It demands nothing where the delay also made generations earlier by a like amount,
+and no scope where the nodes had it at different times.
+
+## Cost
+
+256 bytes for each barrier at its root. An old delay that slows a generation by less than the program's rhythm does is no cause.
+
+## Still open
+
+A delay can leave the queues in another order for good, so that later steps each take a little longer and no run on their
+paths is unusual. Only a second run could tell that. And where nodes have one delay at different times, it can be charged to two of them.

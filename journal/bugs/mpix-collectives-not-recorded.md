@@ -1,6 +1,6 @@
 # mpix-collectives-not-recorded
 
-Fixed under MPI. A barrier of the runtime with such a name still cannot be read. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ The preloaded library knew only the standard's names, and the name of the steps'
 ## Fix
 
 It takes the `MPIX_` name where the library lacks the other. Such a communicator keeps the name that its making gives
-it.
+it. Outside MPI, such a barrier is told from the steps' log by its id (`tests/e2e/test_odd_replays.py`).
 
 ## Test
 

@@ -21,9 +21,12 @@ spawns, directly or through others.
 
 ## Cost
 
-A program hangs if over 64 MiB are asked for only after such a successor has run.
+At first a program hung if over 64 MiB were asked for only after such a successor had run. Now a node that holds an op
+back has the world tree polled (`Standstill`). If every node has only waited for two ticks, its limit doubles. Each doubling takes
+about 0.6 s. A program with ops that never rest, or whose own thread blocks by other means, can still hang so.
 
 ## Tried
 
 Holding every spawned op hung a tester's program, whose next op told the receiver to ask.
+A timeout alone would let mail pile up on a receiver that waits for a third node.
 Holding spawned ops from 8 MiB was rejected: that pattern is common at such sizes, and follows the manual.

@@ -236,12 +236,12 @@ TEST_P(Flow, ManyOpsThatOneEventReleasesCostLittleMoreInSeveralOrders) {
 TEST_P(Flow, ABurstOfGenerationsIsNotDroppedForANodeThatDidNotAnswer) {
   const Barrier alone = runtimes_[0].barrier("alone", {.members = {{0, 0}}});
   start_all();
-  for (std::uint64_t step = 1; step < 66'000; ++step) alone.arrive(step);
+  for (std::uint64_t step = 1; step < 66'000; ++step, pass(1)) alone.arrive(step);
   alone.arrive(0);
   run_to_the_end();
   EXPECT_EQ(ledger_.log("alone").count(), 66'000U);
   for (const auto& [generation, reason] : ledger_.log("alone").dropped) {
-    ASSERT_THAT(reason, testing::HasSubstr("faster than")) << raw(generation) << " " << ledger_.log("alone").dropped.size();
+    ASSERT_THAT(reason, testing::HasSubstr("faster than"));
   }
 }
 
