@@ -38,7 +38,7 @@ std::string remark_on(const CollectorStatus& collector) {
 }
 
 Json collector_json(const CollectorStatus& collector) {
-  Json line{{"kind", "collector"},
+  Json line{{"kind", collector.older ? "older_collector" : "collector"},
             {"collector", collector.name},
             {"state", state_of(collector)},
             {"remark", query::text_or_null(remark_on(collector))}};

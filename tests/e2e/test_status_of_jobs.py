@@ -33,7 +33,7 @@ def start_job(lastin, hosts, run):
 
 def collector_rows(lastin, *flags):
     printed = lastin.run("status", "--json", "--store", "store", *flags, status=None).stdout
-    return [row for row in json_lines(printed) if row["kind"] == "collector"]
+    return [row for row in json_lines(printed) if row["kind"].endswith("collector")]
 
 
 def states(lastin, *flags):
@@ -51,6 +51,8 @@ def test_each_job_shows_its_own_collectors(lastin):
     wait_until(lambda: states(lastin, "--run", "new") == ["down", "up", "up"], 60, "one down")
     wait_until(lambda: states(lastin, "--run", "older") == ["up"] * 3, 60, "the older job's")
     wait_until(lambda: states(lastin) == ["down"] + ["up"] * 5, 60, "those of both")
+    assert sorted(row["state"] for row in collector_rows(lastin)
+                  if row["kind"] == "collector") == ["down", "up", "up"]
 
 
 def test_a_collector_that_cannot_write_is_failing_until_it_can(lastin):

@@ -108,6 +108,7 @@ Status read_status(Channel& channel, std::optional<RunId> only) {
   struct Set {
     RunId run{};
     std::vector<std::size_t> barriers;
+    Nanos latest_start_ns = 0;
   };
   std::map<std::string, Set> sets;
   for (const Run& run : runs.items) {
@@ -117,6 +118,7 @@ Status read_status(Channel& channel, std::optional<RunId> only) {
     Catalogue catalogue = catalogue_so_far(poll);
     if (!heard) status.doubt = catalogue.doubt;
     Set& set = sets.try_emplace(channel.name(Slot{}), Set{run.info.id}).first->second;
+    set.latest_start_ns = run.info.started_unix_ns;
     for (const auto& [id, quorum] : catalogue.logs) {
       const auto closed = [](const Quorum::Copy& copy) {
         return copy.extent && copy.extent->closing;
@@ -130,13 +132,18 @@ Status read_status(Channel& channel, std::optional<RunId> only) {
     }
   }
   std::vector<CollectorStatus> idle;
+  // A job that gives no sign of life comes after any that does.
+  std::optional<std::pair<bool, Nanos>> newest;
   for (const auto& [name, set] : sets) {
     std::vector<CollectorStatus> collectors = inspect(channel, set.run);
     const Heartbeats heartbeats = latest_heartbeats(collectors);
     for (const std::size_t index : set.barriers)
       judge(status.barriers[index], heartbeats, collectors);
     const auto answers = [](const CollectorStatus& one) { return one.reply.has_value(); };
-    if (std::ranges::any_of(collectors, answers) || !set.barriers.empty()) {
+    const std::pair rank(std::ranges::any_of(collectors, answers), set.latest_start_ns);
+    if (rank.first || !set.barriers.empty()) {
+      for (CollectorStatus& one : newest < rank ? status.collectors : collectors) one.older = true;
+      newest = std::max(newest.value_or(rank), rank);
       std::ranges::move(collectors, std::back_inserter(status.collectors));
     } else {
       idle = std::move(collectors);

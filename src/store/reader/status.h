@@ -11,6 +11,7 @@ struct CollectorStatus {
   std::string name;
   std::optional<Reply> reply;  // To Inspect.
   std::string error;
+  bool older = false;  // A newer run that has not ended has other collectors.
 };
 
 // A barrier whose writer has not closed its log, in a run whose launcher has left no note.
