@@ -10,7 +10,7 @@ Each was read in the code, unless a test is named.
 | `kMaxStacks`, 8,192 a thread | The cache is emptied, and stacks are unwound again. |
 | `kMaxWords`, `kMostLibraryFrames` | Outer frames are left out of an op's name. |
 | `kMostCharacters`, 255 in a Python name | Its end is kept. |
-| `kMostHandlers`, 256 error handlers | Later functions get no stand-in, so one that throws leaves its refused call counted, in silence. |
+| `kMostStandIns`, 256 different error handlers, or delete functions | Later ones get no stand-in. A handler that throws then leaves its refused call counted, in silence. |
 | `kMostKeys`, `kMostWorkers` | They are Open MPI's and MPICH's own limits. |
 | `kMaxCalledRanks`, 1,024 | The roll is called in a folder. |
 | `kMostTimers`, 512, and `kMostWorkersInALook`, 4 | Further threads are not sampled in that look. The delay and its op stand, with fewer stacks. |

@@ -1,12 +1,13 @@
 # world-callback-failure-lost
 
-Open. Found by a model testing the fix of [finalize-callback-deadlock](finalize-callback-deadlock.md), which brought it.
+Fixed for the C interface. Found by a model testing the fix of [finalize-callback-deadlock](finalize-callback-deadlock.md), which brought it.
 
-**How it showed.** Under MPICH 4, a delete callback on `MPI_COMM_WORLD` that returns an error fails the job alone. Under lastin it exits with 0.
+**How it showed.** Under MPICH 4, a delete callback on `MPI_COMM_WORLD` that returns an error fails the job alone. Under lastin it exited with 0.
 
-**Cause.** MPICH keeps only the result of a communicator's last callback, which is now lastin's. That one cannot see the others' results.
+**Cause.** MPICH keeps only the result of a communicator's last callback, which is now lastin's.
 
-**Ways that were weighed.** On `MPI_COMM_SELF`, lastin's attribute hides that one's failures, which are likelier. Before the program's
-callback, it brings back the hang. A stand-in for each delete function would be called wrongly by the Fortran and C++ bindings.
+**Fix.** `MPI_Comm_create_keyval` gets a stand-in for the program's delete function, which notes the result for lastin's to return.
 
-**Test.** `test_a_callback_of_the_world_that_fails_still_fails_mpichs_finalize` in `tests/e2e/known/test_probe.py`.
+**Test.** `test_a_callback_that_fails_still_fails_mpichs_finalize` in `tests/e2e/test_mpi_harmless.py`.
+
+**Left.** A failure is still lost if the callback is called through the Fortran or the old C++ bindings, or comes from `MPI_Keyval_create`, or under the standard ABI.

@@ -5,8 +5,9 @@
 #pragma once
 
 #include "probe/mpi/creation_tags.h"
-#include "probe/mpi/error_handlers.h"
+#include "probe/mpi/last_meetings.h"
 #include "probe/mpi/session.h"
+#include "probe/mpi/stand_ins.h"
 #include "probe/mpi/thread.h"
 
 namespace lastin::mpi {
@@ -315,6 +316,17 @@ struct NewErrorHandler {
   static int always(auto real, auto* handler, MPI_Errhandler* made) {
     ErrorHandler* const stand_in = stand_in_for(reinterpret_cast<ErrorHandler*>(handler));
     return real(reinterpret_cast<decltype(handler)>(stand_in), made);
+  }
+};
+struct NewKey {
+  static int always(auto real, auto* copy, auto* on_delete, int* key, void* state) {
+    // Open MPI ignores such results, and the standard ABI's constants are no functions.
+    if (LastMeetings::kSomeMayStayAway) return real(copy, on_delete, key, state);
+    using Any = void();
+    DeleteFunction* const stand_in =
+        stand_in_for(reinterpret_cast<DeleteFunction*>(reinterpret_cast<Any*>(on_delete)));
+    return real(copy, reinterpret_cast<decltype(on_delete)>(reinterpret_cast<Any*>(stand_in)), key,
+                state);
   }
 };
 struct EndOfSession {

@@ -12,6 +12,7 @@
 #include "probe/mpi/last_meetings.h"
 #include "probe/mpi/preload/slots.h"
 #include "probe/mpi/roll_call.h"
+#include "probe/mpi/stand_ins.h"
 #include "probe/mpi/thread.h"
 #include "probe/watch/watchdog.h"
 
@@ -191,7 +192,7 @@ int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/
   // If some have stayed away, the agent may only be waiting for them.
   first_lost ? part_from_agent(end) : detach();
   meetings.finish();
-  return MPI_SUCCESS;
+  return take_worlds_delete_result();
 }
 
 }  // namespace
@@ -226,6 +227,7 @@ void begin_session() {
 void before_finalize() {
   if (stage != Stage::joined) return;
   stage = Stage::finalizing;
+  take_worlds_delete_result();
   meetings.announce();
 }
 

@@ -29,10 +29,3 @@ def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(lastin, build):
     cut = record(lastin, MPICH, 1, build(MPICH, "often_stopped.c")).stdout
     with promised():
         assert cut == "0"
-
-
-@known_issue("world-callback-failure-lost")
-def test_a_callback_of_the_world_that_fails_still_fails_mpichs_finalize(lastin, build):
-    done = record(lastin, MPICH, 2, build(MPICH, "callbacks.c"), "failing_world", status=None)
-    with promised():
-        assert done.returncode != 0
