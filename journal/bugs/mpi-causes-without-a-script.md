@@ -1,15 +1,17 @@
 # mpi-causes-without-a-script
 
-Open. Found by a model testing 1593be0.
+A list of bugs, found by a model testing 1593be0. Each now has a file of its own.
 
-## How it showed
+Fixed: [a chain leaves a lagging rank](chain-leaves-a-lagging-rank.md), [a rare op has no state](rare-op-has-no-state.md),
+[step 1 holds lastin's start](first-step-holds-lastins-start.md), [longer solves](longer-solves-are-charged-until-usual.md),
+[coupled programs](coupled-programs-held-against-each-other.md), [ops in PETSc](library-op-has-no-line-of-the-program.md),
+[a late agent](late-agent-loses-arrivals.md), and [a queued rank reads blocked](queued-rank-reads-blocked.md).
 
-Where ranks poll, a chain leaves the rank that lags, in about 1 HPCC stop of 45. Some of lastin's or the machine's time
-is put on the program, and some real delays read `unknown`. An output step in which all ranks sleep has no `state`. A
-healthy step 1 can lead `top`. A solver that triples its iterations for half the run is charged only until that is
-usual. Coupled programs with the same function names and no `-g` are held against each other. An op inside PETSc has no
-line of the user's.
+Open: [work between polls](work-between-polls-is-waiting.md), [an early delay's stack](early-delay-has-later-stack.md), and
+[bare collectives](bare-collectives-are-dropped.md).
 
-## Fix
+A record whose walk is held up is dropped with that reason, and not saved without its cause (`ColumnRecorder::hand_over`). In 280 simulated jobs, over half
+with faults, all 34,303 held-up generations were named.
 
-None was tried.
+Not worked on, and still among the limits in docs/mpi.md: ranks that are off their cores alike, a sleep and a lost core in one stretch, a full queue whose
+receiver is late for two reasons, and walks that are out of time. The first, third and fourth read `unknown`. StarPU was not tried again.

@@ -6,7 +6,8 @@ Fixed. Found by a model testing 1593be0.
 
 **Cause.** As in [unreadable-job-hidden](unreadable-job-hidden.md), with EMFILE.
 
-**Fix.** The same. Those requests now get 503. A request whose owner cannot be looked up for lack of a descriptor
-still gets 401.
+**Fix.** The same. Those requests now get 503. The owner got 401 when the look-up of
+the peer lacked a descriptor, so that socket is now opened at the start.
 
-**Test.** `JobDamage.AFolderThatCannotBeReadPutsTheListOfRunsInDoubt` in `tests/store/job_damage_test.cpp`.
+**Test.** `JobDamage.AFolderThatCannotBeReadPutsTheListOfRunsInDoubt` in `tests/store/job_damage_test.cpp`, and
+`tests/e2e/test_serve_at_its_limits.py`.

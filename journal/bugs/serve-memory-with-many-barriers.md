@@ -15,7 +15,7 @@ Each request read the run's whole catalogue, and each thread's heap kept that ro
 ## Fix
 
 A reader holds three catalogues at once at most, two requests list barriers at once, and the heaps are trimmed after a long query.
-With 10,000 barriers, the most that a workload can have, the routes now take 80 to 145 MB. 20,000 were not measured. A fixed trim threshold and fewer heaps gained nothing.
+With 10,000 barriers, the most that a workload can have, the routes now take 80 to 145 MB. With 20,000, from an MPI job, `/api/runs` took 507 MB, so three requests about runs or their status now go at once. No route then took over 208 MB. A fixed trim threshold and fewer heaps gained nothing.
 
 ## Test
 

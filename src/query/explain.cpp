@@ -205,6 +205,11 @@ std::string what_took_long(const Source& source, const Record& record) {
       return fmt::format("The cause is lastin itself, whose own work took {} from {}.",
                          time_text(cause.excess_ns()), node);
     case CauseKind::unknown:
+      if (cause.state) {
+        return fmt::format(
+            "The cause is not known: {} took {} where {} is usual, which an interrupt may explain.",
+            held_up, took, usual);
+      }
       return fmt::format(
           "The cause is not known: {} waited for {} where {} is usual, and lastin cannot tell for "
           "whom. That held up {}.",

@@ -273,6 +273,7 @@ Response Api::answer(const Request& request) {
   const auto began = std::chrono::steady_clock::now();
   const std::unique_lock querying(large || (lists && route.path.back() == "top") ? totals_
                                   : route.path.back() == "barriers"              ? listings_
+                                  : lists                                        ? run_states_
                                   : std::ranges::count(route.path, "G") > 0      ? lookups_
                                                                                  : queries_);
   Response response;

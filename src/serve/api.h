@@ -28,6 +28,7 @@ class Api {
   Places queries_{kMaxQueries};
   Places totals_{1};
   Places listings_{2};
+  Places run_states_{3};  // They read all of a run's barriers too, and the viewer keeps asking.
   Places lookups_{kMaxQueries};
   Places downloads_{kMaxDownloads};
 };

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "mpi_sim/sound_job.h"
+#include "record/path_shares.h"
 
 namespace lastin::mpi_sim {
 namespace {
@@ -165,6 +166,56 @@ TEST(AgentWalk, ARankIsChargedOnlyWhatItHadBeyondADelayOfAll) {
       EXPECT_NEAR(charged_ns[CauseScope::all], 30 * kMilli, kMilli) << ranks_per_host;
     }
   }
+}
+
+// Keeps only the path's totals.
+struct PathTotalsSink final : RecordSink {
+  using RecordSink::append;
+  void open(BarrierId /*barrier*/, const BarrierInfo& /*info*/) override {}
+  void append(BarrierId /*barrier*/, Record /*record*/) override {}
+  void drop(BarrierId /*barrier*/, Generation /*generation*/, const std::string&) override {}
+  void close(BarrierId /*barrier*/, const std::string& /*failure*/) override {}
+  void waiting_for(BarrierId /*barrier*/, Generation /*open*/, const NodeSet&) override {}
+  void silent(const Silence& /*silence*/) override {}
+  void add_totals(const TotalsWindow& window) override {
+    if (!window.path) return;
+    for (const PathTotals& row : window.path->rows) {
+      PathShare& share = shares.at(window.path->kinds[row.op], row.node, window.ops[row.op]);
+      share.runs += static_cast<double>(row.runs);
+      share.path_ns += static_cast<double>(row.path_ns + row.caused_ns);
+    }
+  }
+
+  PathShares shares;
+};
+
+PathShares path_of(const Scenario& scenario) {
+  const Execution execution(scenario);
+  PathTotalsSink sink;
+  EXPECT_TRUE(Job(execution, sink).finish());
+  return std::move(sink.shares);
+}
+
+// Few of its generations are walked, and in those the slow rank is a cause.
+TEST(AgentWalk, ASolversSlowRankKeepsItsTimeInTheGenerationsThatAreNotWalked) {
+  Scenario scenario{.ranks = 3,
+                    .ranks_per_host = 3,
+                    .step = {{Verb::sendrecv, 100 * kMicro}, {Verb::allreduce, 20 * kMicro}},
+                    .steps = 4'000};
+  for (std::uint32_t step = 0; step < scenario.steps; ++step)
+    scenario.delays.push_back({2 * step, 1, DelayKind::extra_work, 200 * kMicro});
+  const PathShare most = std::ranges::max(path_of(scenario).all(), {}, &PathShare::path_ns);
+  EXPECT_EQ(most.node, NodeId{1});
+  EXPECT_NEAR(most.path_ns / most.runs, 300 * kMicro, 30 * kMicro);
+}
+
+TEST(AgentWalk, BriefCollectivesAreNoMessages) {
+  const PathShares shares = path_of({.ranks = 2,
+                                     .ranks_per_host = 2,
+                                     .step = {{Verb::allreduce, kMicro}},
+                                     .steps = 5'000,
+                                     .fabric_ns = kMicro});
+  for (const PathShare& share : shares.all()) EXPECT_NE(share.kind, PathKind::message);
 }
 
 }  // namespace

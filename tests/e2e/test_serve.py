@@ -336,5 +336,6 @@ def test_many_barriers_do_not_multiply_by_the_readers(lastin):
     with ThreadPoolExecutor(12) as pool:
         answers = pool.map(lambda _: get(f"{url}api/runs/many/barriers").text, range(12))
         assert len(set(answers)) == 1
+        assert len(set(pool.map(lambda _: get(f"{url}api/runs").text, range(12)))) == 1
     status = Path(f"/proc/{server.pid}/status").read_text()
     assert int(status.partition("VmHWM:")[2].split()[0]) < 128 * 1024

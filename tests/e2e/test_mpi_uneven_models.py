@@ -1,0 +1,35 @@
+"""The right op and rank, in models whose shape invites another."""
+
+import pytest
+
+from bench.mpi.jobs import OPENMPI
+from mpi_programs import SANITIZER, build, record, sanitizer_options  # noqa: F401
+
+
+@pytest.fixture
+def model(lastin, build):  # noqa: F811
+    return lambda name, ranks=2: record(
+        lastin, OPENMPI, ranks, build(OPENMPI, "uneven_models.c", "-fopenmp"), name)
+
+
+def test_the_work_of_every_step_is_not_called_seldom_beside_a_lone_solver(lastin, model):
+    model("lone_solver")
+    assert sum(row["share"] for row in lastin.json("profile") if "seldom" in (row["op"] or "")) < 0.3
+
+
+def test_a_rank_that_is_always_slow_is_not_named_after_its_one_off(lastin, model):
+    model("always_slow")
+    row = next(row for row in lastin.json("top", "--by", "node") if row["node"] == 1)
+    assert row["worst"]["op"] == "physics" or not row["usual"]
+
+
+def test_a_thread_that_waits_in_mpi_leads_to_the_late_ranks_thread(lastin, model):
+    model("tiles")
+    cause = lastin.json("why", "step", 80)[0]["cause"]
+    assert (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1), cause
+
+
+def test_thousands_of_names_do_not_stall_the_agent(lastin, model):
+    model("names", 1)
+    [run] = lastin.json("runs")
+    assert (run["state"], run["saved"]) == ("ended", 500 if SANITIZER else 15_000)

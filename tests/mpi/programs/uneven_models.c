@@ -1,0 +1,130 @@
+/* Small models, chosen by the argument. They sleep, so that they need no core of their own. */
+#include <lastin/regions.h>
+#include <mpi.h>
+#include <omp.h>
+#include <stdio.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+#if defined __SANITIZE_ADDRESS__ || defined __SANITIZE_THREAD__
+#define NAMES_IN_A_STEP 5
+#else
+#define NAMES_IN_A_STEP 150
+#endif
+
+static int rank, ranks;
+static volatile int returns; /* Counted last, so that no frame leaves the stack by a tail call. */
+
+static void __attribute__((noinline)) halo(int tag) {
+  double value = 0;
+  MPI_Sendrecv_replace(&value, 1, MPI_DOUBLE, (rank + 1) % ranks, tag, (rank + ranks - 1) % ranks,
+                       tag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  ++returns;
+}
+
+static void __attribute__((noinline)) sum(void) {
+  double value = 1;
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+  ++returns;
+}
+
+static void __attribute__((noinline)) spin(long length_us) {
+  struct timespec from, now;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &from);
+  do {
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  } while ((now.tv_sec - from.tv_sec) * 1000000 + (now.tv_nsec - from.tv_nsec) / 1000 < length_us);
+}
+
+static void __attribute__((noinline)) refine(void) {
+  spin(40000);
+  ++returns;
+}
+
+/* All steps are alike, and the solver makes the only collective. */
+static void lone_solver(int step) {
+  usleep(4000);
+  halo(0);
+  usleep(4000);
+  halo(0);
+  for (volatile int left = 8; left > 0; --left) {
+    halo(0);
+    sum();
+  }
+}
+
+/* Rank 1 is always slow in `physics`, and once slower still in `forcing`. */
+static void always_slow(int step) {
+  lastin_region_begin("forcing");
+  usleep(rank == 1 && step == 80 ? 200000 : 200);
+  lastin_region_end();
+  lastin_region_begin("physics");
+  usleep(rank == 1 ? 16000 : 1000);
+  lastin_region_end();
+  sum();
+}
+
+/* Each thread exchanges its own halo, and rank 1's second is late in step 80. */
+static void tiles(int step) {
+#pragma omp parallel num_threads(2)
+  {
+    usleep(rank == 1 && omp_get_thread_num() == 1 && step == 80 ? 400000 : 2000);
+    halo(omp_get_thread_num());
+  }
+  sum();
+}
+
+/* Rank 1 works between polls in every step, and for 40 ms longer in step 80. */
+static void polls(int step) {
+  MPI_Request request;
+  int value = 0, done = 0;
+  MPI_Irecv(&value, 1, MPI_INT, rank, 1, MPI_COMM_WORLD, &request);
+  MPI_Send(&done, 1, MPI_INT, rank, 1, MPI_COMM_WORLD);
+  for (int left = rank == 1 && step == 80 ? 210 : 10; left > 0; --left) {
+    spin(200);
+    MPI_Iprobe(MPI_ANY_SOURCE, 2, MPI_COMM_WORLD, &done, MPI_STATUS_IGNORE);
+  }
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  sum();
+}
+
+/* Rank 1 refines in step 30, ahead of work that is longer than that. */
+static void early_delay(int step) {
+  if (rank == 1 && step == 30) refine();
+  spin(50000);
+  sum();
+}
+
+/* Each communicator has a name of its own. */
+static void names(int step) {
+  for (int i = 0; i < NAMES_IN_A_STEP; ++i) {
+    MPI_Comm own;
+    char name[32];
+    MPI_Comm_dup(MPI_COMM_WORLD, &own);
+    sprintf(name, "solve%d.%d", step, i);
+    MPI_Comm_set_name(own, name);
+    MPI_Barrier(own);
+    MPI_Comm_free(&own);
+  }
+}
+
+static void bare(int step) {
+  for (int i = 0; i < 50000; ++i) MPI_Barrier(MPI_COMM_WORLD);
+}
+
+int main(int argc, char** argv) {
+#define IS(model) (strcmp(argv[1], #model) == 0)
+#define STEP_OF(model) IS(model) ? model:
+  int provided;
+  MPI_Init_thread(&argc, &argv, IS(tiles) ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+  void (*const take_step)(int) = STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles)
+      STEP_OF(polls) STEP_OF(early_delay) STEP_OF(names) bare;
+  for (int step = 1; step <= (IS(early_delay) ? 32 : 100); ++step) {
+    lastin_step(step);
+    take_step(step);
+  }
+  return MPI_Finalize();
+}
