@@ -1,0 +1,41 @@
+"""Open bugs in what lastin says about MPI programs, and in `top`."""
+
+from bench import culprits
+from conftest import LASTIN
+from known_issues import known_issue, promised
+from mpi_programs import build  # noqa: F401
+from test_mpi_uneven_models import model  # noqa: F401
+
+
+@known_issue("work-between-polls-is-waiting", always=False)
+def test_a_rank_that_works_longer_between_polls_is_the_cause(lastin, model):  # noqa: F811
+    model("polls")
+    [step] = lastin.json("why", "step", 80)
+    with promised():
+        assert any((cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1)
+                   and "MPI_" not in cause["op"][:4] and cause["excess_ns"] > 30_000_000
+                   for cause in step["causes"])
+
+
+@known_issue("early-delay-has-later-stack", always=False)
+def test_a_delay_early_in_a_long_op_has_its_own_stack(lastin, model):  # noqa: F811
+    model("early_delay")
+    [step] = lastin.json("why", "step", 30)
+    with promised():
+        assert "refine" in [frame["function"] for cause in step["causes"]
+                            for frame in cause["stack"]]
+
+
+@known_issue("bare-collectives-are-dropped", always=False)
+def test_ten_million_collectives_a_second_are_saved(lastin, model):  # noqa: F811
+    model("bare", 1)
+    rows = lastin.json("barriers")
+    with promised():
+        assert [row["dropped"] for row in rows] == [0]
+
+
+@known_issue("top-undercharges-equally-slow-nodes")
+def test_top_charges_no_less_than_mending_gains():
+    verdict = culprits.judge(LASTIN, 2055)
+    with promised():
+        assert verdict.undercharged() == []
