@@ -317,7 +317,8 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
   const Nanos excess_ns = work.to - work.from - typical_ns;
   if (excess_ns < kLeastDescribedNs) return std::nullopt;
   std::optional<TeamCall> latest;
-  for (std::uint16_t lane = 0; lane < rank.lanes().size(); ++lane) {
+  const auto lanes = static_cast<std::uint16_t>(rank.lanes().size());
+  for (std::uint16_t lane = 0; lane < lanes; ++lane) {
     if (lane == lane_index) continue;
     for (const Stretch& call : rank.lanes()[lane].kept(work.from, work.to)) {
       if (call.call && call.to <= work.to && work.to - call.to < typical_ns + excess_ns / 4 &&

@@ -14,7 +14,8 @@ def model(lastin, build):  # noqa: F811
 
 def test_the_work_of_every_step_is_not_called_seldom_beside_a_lone_solver(lastin, model):
     model("lone_solver")
-    assert sum(row["share"] for row in lastin.json("profile") if "seldom" in (row["op"] or "")) < 0.3
+    seldom = [row for row in lastin.json("profile") if "seldom" in (row["op"] or "")]
+    assert sum(row["share"] for row in seldom) < 0.3
 
 
 def test_a_rank_that_is_always_slow_is_not_named_after_its_one_off(lastin, model):
