@@ -5,16 +5,16 @@
 namespace lastin::agent {
 
 StepBuilder::Cut cut_at(const MainLoop& loop, TailCalls& tail) {
-  struct Role {
+  struct CallRole {
     bool once = false;
     bool begins = false;
   };
-  return [loop, &tail, roles = std::vector<std::optional<Role>>(), armed = true,
+  return [loop, &tail, roles = std::vector<std::optional<CallRole>>(), armed = true,
           next = Generation{1}, due = std::optional<Generation>(), calls = std::uint64_t{0},
           once_ns = Nanos{0}](const StepBuilder::Asked& asked) mutable {
     const auto& [site, call, generation, end_ns, walked] = asked;
     if (site >= roles.size()) roles.resize(site + 1);
-    std::optional<Role>& role = roles[site];
+    std::optional<CallRole>& role = roles[site];
     if (!role) role = {call == loop.once, call == loop.begins};
     // A step that skips its first call, as one with no iteration does, begins at `once`.
     std::optional<Generation> step;

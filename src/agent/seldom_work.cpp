@@ -14,7 +14,6 @@ namespace {
 constexpr std::uint32_t kLeastPathSamples = 3;
 constexpr std::uint32_t kPathSamplesToHalve = 32;
 constexpr double kLeastSeldomNs = kMilli;
-constexpr double kMostlyNew = 0.9;
 // Looking at a rank takes a cache miss for each of its seldom ops.
 constexpr std::size_t kMostRanksLookedAt = 8;
 
@@ -74,19 +73,6 @@ std::vector<std::uint64_t> functions_on(const UsualPath& usual, Rank& rank) {
     }
   });
   return functions;
-}
-
-// The op that leads back into the loop also does the work of the usual op that ends there.
-void take_off_usual_work(SeldomOps& ops, const UsualPath& usual, Rank& rank, double work_ns) {
-  each_op_of(rank, [&](timeline::OpIndex /*index*/, const OpKind& kind) {
-    if (kind.to == nullptr || !usual.has(kind.work)) return;
-    for (auto& [hash, op] : ops) {
-      if (op.site != kind.to) continue;
-      const double taken_ns = std::min(work_ns, op.path_ns);
-      op.path_ns -= taken_ns;
-      work_ns -= taken_ns;
-    }
-  });
 }
 
 // The lower one, so that a stall in one of two runs does not count.
@@ -155,6 +141,25 @@ SeldomTime work_of(Rank& rank, const Record& record, SeldomOps& ops, std::vector
   }
   for (auto& [hash, op] : ops) op.long_ns = 0;
   return work;
+}
+
+// The op that leads back into the loop also does the work of the usual op that ends there.
+void take_off_usual_work(SeldomOps& ops, Rank& rank, const RunClock& clock) {
+  std::map<const SiteName*, SeldomOp*> once_by_site;
+  for (auto& [hash, op] : ops) {
+    if (op.site != nullptr && op.runs < 2 && op.path_ns >= kLeastSeldomNs)
+      once_by_site[op.site] = &op;
+  }
+  if (once_by_site.empty() || ops.size() < 2) return;
+  each_op_of(rank, [&](timeline::OpIndex index, const OpKind& kind) {
+    const auto found = once_by_site.find(kind.to);
+    if (found == once_by_site.end() || ops.contains(kind.work.hash())) return;
+    const timeline::OpTotals& totals = rank.reader().segment().ops[index];
+    const std::uint64_t runs = totals.runs.load(std::memory_order_acquire);
+    if (runs < kLeastPathSamples) return;
+    const auto usual_ns = static_cast<double>(clock.length_ns(recent_median_ticks(totals, runs)));
+    found->second->path_ns = std::max(found->second->path_ns - usual_ns, 1.0);
+  });
 }
 
 // The outermost function that much of the time is in, and that no usual op's call is made from.
@@ -307,8 +312,7 @@ void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shar
     share.path_ns *= 1 - scale;
     share.folded_ns *= 1 - scale;
   }
-  if (scale < kMostlyNew)
-    take_off_usual_work(ops, usual, ranks_.all().front(), seldom_ns - whole_ns);
+  take_off_usual_work(ops, ranks_.all().front(), clock_);
   const Label label = common_label(ops, functions_on(usual, ranks_.all().front()));
   Chain& chain = record.chains.front();
   const auto add = [&](CauseScope scope, const Link& run, double time_ns) {

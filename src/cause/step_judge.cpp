@@ -109,6 +109,23 @@ void fit_causes(std::span<std::vector<CauseSum>* const> lists, Nanos room_ns) {
     std::erase_if(*list, [](const CauseSum& known) { return known.cause.excess_ns() <= 0; });
 }
 
+// After output, a phase begins at another call, and that takes work away from its usual legs. By
+// the phase's site.
+std::map<std::size_t, Nanos> moved_to_new_legs(const StepJudge::Facts& step) {
+  std::map<std::size_t, Nanos> new_ns;
+  std::map<std::size_t, Nanos> lacking_ns;
+  for (const StepLeg& leg : step.legs) {
+    const UsualStep::Part usual = step.usual.part_like(leg);
+    if (usual.runs == 0) new_ns[leg.site] += leg.duration_ns;
+    if (leg.runs < usual.runs) {
+      lacking_ns[leg.site] +=
+          std::max<Nanos>(usual.duration_ns - leg.duration_ns + sum_of_excess_ns(leg.causes), 0);
+    }
+  }
+  for (auto& [site, time_ns] : new_ns) time_ns = std::min(time_ns, lacking_ns[site]);
+  return new_ns;
+}
+
 }  // namespace
 
 // A leg, held against the usual step's.
@@ -317,12 +334,7 @@ StepJudge::Verdict StepJudge::judge(const Facts& step) {
   legs.reserve(step.legs.size());
   std::map<std::size_t, Grown> by_site;
   std::vector<std::vector<CauseSum>*> lists;
-  // After output, a phase begins at another call, and takes work away from its usual legs.
-  std::map<std::size_t, Nanos> moved_ns;
-  for (const StepLeg& leg : step.legs) {
-    if (step.usual.part_like(leg).runs == 0)
-      moved_ns[leg.site] += leg.duration_ns - sum_of_excess_ns(leg.causes);
-  }
+  std::map<std::size_t, Nanos> moved_ns = moved_to_new_legs(step);
   for (const StepLeg& leg : step.legs) {
     Held& held = legs.emplace_back(Held{&leg, step.usual.part_like(leg), leg.causes});
     const Nanos away_ns = held.extra_runs() < 0 ? moved_ns[leg.site] : 0;
@@ -330,7 +342,8 @@ StepJudge::Verdict StepJudge::judge(const Facts& step) {
       const Nanos always_ns = std::max<Nanos>(step.usual.excess_ns(leg, known.cause) - away_ns, 0);
       lower_excess(known.cause, known.cause.excess_ns() - always_ns);
     }
-    fit_causes({&lists.emplace_back(&held.causes), 1}, held.excess_ns() + away_ns);
+    fit_causes({&lists.emplace_back(&held.causes), 1},
+               held.excess_ns() + (held.usual.runs == 0 ? -moved_ns[leg.site] : away_ns));
     by_site[leg.site].legs.push_back(&held);
   }
   Nanos growth_ns = 0;

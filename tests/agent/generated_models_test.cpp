@@ -105,7 +105,7 @@ TEST_P(GeneratedModels, HaveTheirOwnNumbersAndTheirTrueCauses) {
 }
 
 TEST(GeneratedSteps, ThatWereOnceMisjudgedAreRight) {
-  for (const std::uint64_t seed : {462, 1'202, 1'366, 1'505, 3'112}) {
+  for (const std::uint64_t seed : {462, 1'202, 1'366, 1'505, 3'112, 4'083, 6'337}) {
     const Model model(seed);
     SCOPED_TRACE(fmt::format("seed {}: {}", seed, model.shape));
     judge_model(model);
