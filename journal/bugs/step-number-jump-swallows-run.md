@@ -17,8 +17,9 @@ pass over it in one move: else a jump of billions would fill the disk.
 
 ## Test
 
-`test_step_numbers_may_jump_by_trillions` in `tests/e2e/test_mpi_step_shapes.py`.
+`test_step_numbers_may_jump_as_far_as_a_long_goes` in `tests/e2e/test_mpi_step_shapes.py`.
 
 ## Cost
 
-`list step` gives a long gap as one line. Numbers over 2^56 are still ignored.
+`list step` gives a long gap as one line. A dropped entry may now hold 2^56 generations: at 2^40, one jump of 2^62 made four
+million entries. An older reader refuses such an entry.

@@ -1,6 +1,7 @@
 // The latest arrivals of consecutive generations, among some of a communicator's members.
 #pragma once
 
+#include <limits>
 #include <map>
 #include <vector>
 
@@ -31,7 +32,7 @@ struct Row {
   const SiteName* call = nullptr;  // As the lowest member here made it. It does not travel.
 };
 
-inline constexpr std::uint64_t kHighestStep = std::uint64_t{1} << 56;
+inline constexpr std::uint64_t kHighestStep = std::numeric_limits<std::int64_t>::max();
 
 // The highest step that members marked between their entries into one generation and the next.
 // Each rank's own order tells that, whatever the hosts' clocks say.

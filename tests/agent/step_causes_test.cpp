@@ -77,6 +77,13 @@ TEST_F(StepsTest, ALongerSolveNamesTheOpThatRanMoreOften) {
   EXPECT_TRUE(step(60).other_causes.empty());
 }
 
+TEST_F(StepsTest, ALongTimeInsideACallIsNoWorkOfAllRanks) {
+  for (int n = 1; n <= 100; ++n)
+    n == 60 ? walk(kCfl, run_of("MPI_Wait in halo:4", 30 * kMilli)) : call(kCfl, kMilli);
+  ASSERT_EQ(end(), 100U);
+  EXPECT_EQ(step(60).cause.value().kind, CauseKind::unknown);
+}
+
 TEST_F(StepsTest, AllRanksDidAlikeInARareLoopOnlyIfItsRowsShowThat) {
   constexpr Nanos kRoundNs = 600 * kMicro;
   for (int n = 1; n <= 400; ++n) {

@@ -53,10 +53,10 @@ def test_marks_keep_their_order_between_hosts_and_lower_ones_change_nothing(
     assert made_of == [(n, 2 * n - 2, 2 * n - 1) for n in range(1, 5 * STEPS + 1)]
 
 
-def test_step_numbers_may_jump_by_trillions(lastin, model):
+def test_step_numbers_may_jump_as_far_as_a_long_goes(lastin, model):
     model("far_apart")
     assert counts(lastin) == {"world": STEPS}
-    late = LATE * 86400 + 2**44
+    late = LATE * 86400 + 2**62
     assert is_late(lastin.json("why", "step", late)[0])
     assert lastin.json("why", "step", late + 1)[0]["state"] == "dropped"
     assert late in [row["generation"] for row in lastin.json("top")]

@@ -44,7 +44,7 @@ BarrierInfo totals_log_of(NodeId writer);
 
 enum class EntryKind : std::uint8_t { batch, dropped, closing, totals };
 
-inline constexpr std::uint64_t kMaxEntryGenerations = 1ULL << 40;
+inline constexpr std::uint64_t kMaxEntryGenerations = 1ULL << 56;
 
 // A log's closing entry takes the place of the generation after its last.
 struct Entry {

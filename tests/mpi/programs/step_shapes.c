@@ -48,7 +48,7 @@ ROUTINE bare(int persistent) {
 
 ROUTINE far_apart(void) {
   for (long step = 1; step <= kSteps; step++) {
-    lastin_step(step * 86400 + (step >= 30 ? 1L << 44 : 0));
+    lastin_step(step * 86400 + (step >= 30 ? 1L << 62 : 0));
     work((int)step);
     agree();
   }
