@@ -159,9 +159,8 @@ def test_a_replaced_collector_that_is_back_at_its_old_address_stands_aside(lasti
     old.start(2)
 
     def stands_aside():
-        row = lastin.json("status", *old.flags, status=None)[2]
-        return row["state"] == "catching_up"
+        return [lastin.json("status", *one.flags, status=None)[2]["state"]
+                for one in (old, collectors)] == ["catching_up", "up"]
 
     # Otherwise it and the true one outdo each other for ever, and each must catch up every time.
     wait_until(lambda: all(stands_aside() for _ in range(30)), 60, "the old one's standing aside")
-    collectors.ready()
