@@ -15,3 +15,6 @@ with faults, all 34,303 held-up generations were named.
 
 Not worked on, and still among the limits in docs/mpi.md: ranks that are off their cores alike, a sleep and a lost core in one stretch, a full queue whose
 receiver is late for two reasons, and walks that are out of time. The first, third and fourth read `unknown`. StarPU was not tried again.
+
+Measured again, with no change made: with two collectors stopped, killed or restarted, eight commands gave status 3 within 1.6 s. A rank that was slow by
+200 small pieces a step was charged 3 to 19% more than the run lost, on a loaded machine.

@@ -145,7 +145,7 @@ TEST(AgentWalk, ACoupledModelsDelayBeforeThePreviousTriggerIsTheCause) {
     const std::optional<Cause>& cause = first_model.records.at(41).cause;
     ASSERT_TRUE(cause);
     EXPECT_EQ(cause->node, NodeId{3});
-    EXPECT_NEAR(cause->excess_ns(), 8 * kMilli, kMilli / 2);
+    EXPECT_NEAR(cause->excess_ns(), 8 * kMilli, 500 * kMicro);
   }
 }
 
