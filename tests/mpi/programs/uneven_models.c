@@ -14,7 +14,8 @@
 #endif
 
 static int rank, ranks;
-static volatile int returns; /* Counted last, so that no frame leaves the stack by a tail call. */
+/* Counted last, so that no frame leaves the stack by a tail call. */
+static _Thread_local volatile int returns;
 
 static void __attribute__((noinline)) halo(int tag) {
   double value = 0;
@@ -65,8 +66,9 @@ static void always_slow(int step) {
   sum();
 }
 
-/* Each thread exchanges its own halo, and rank 1's second is late in step 80. */
-static void tiles(int step) {
+/* Each thread exchanges its own halo, and rank 1's second is late in step 80. The sanitizer
+ * cannot see how OpenMP orders the threads. */
+static void __attribute__((no_sanitize_thread)) tiles(int step) {
 #pragma omp parallel num_threads(2)
   {
     usleep(rank == 1 && omp_get_thread_num() == 1 && step == 80 ? 400000 : 2000);
