@@ -101,8 +101,10 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
     cores = ",".join(map(str, cores_for(ranks)))
     words = [*tracer, "taskset", "-c", cores, product.program("lastin"), "mpi", "--",
              *library.launcher(), "-n", ranks, *program]
-    # Open MPI 5 would carry some windows over TCP, even within a host.
-    settings = {**os.environ, "LASTIN_TRANSPORT": transport, "OMPI_MCA_btl": "self,vader"}
+    # Open MPI 5 would carry some windows over TCP, even within a host. And each rank would print
+    # that UCX cannot have a new window, which mpirun would take the ranks' cores to pass on.
+    settings = {**os.environ, "LASTIN_TRANSPORT": transport, "OMPI_MCA_btl": "self,vader",
+                "OMPI_MCA_osc": "^ucx,pt2pt"}
     printed = subprocess.run(list(map(str, words)), cwd=folder, env=settings, check=True,
                              stdout=subprocess.PIPE, text=True, timeout=600).stdout
     lines = {int(line.split()[1]): line.split() for line in printed.splitlines()}

@@ -100,6 +100,12 @@ def own_cores():
             600, "cores that no other test has"))
 
 
+def preloading(library):
+    """An environment with a library of the tests, which comes before the sanitizer's."""
+    return {**os.environ, "LD_PRELOAD": str(BUILD / "lib" / f"lib{library}.so"),
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+
+
 def json_lines(text):
     return [json.loads(line) for line in text.splitlines()]
 

@@ -1,13 +1,12 @@
 """Standing collectors that a test can break, and a checked load on them."""
 
 import json
-import os
 import random
 import resource
 import shutil
 import signal
 
-from conftest import BUILD, free_ports, json_lines, wait_until
+from conftest import BUILD, free_ports, json_lines, preloading, wait_until
 from live_run import SANITIZED
 
 RATE = 300 if SANITIZED else 4000
@@ -38,9 +37,7 @@ class Collectors:
     def start_on_faulty_disk(self, slot, calls_a_second=-1):
         self.limit_disk(calls_a_second)
         return self.start(slot, env={
-            **os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libfaulty_disk.so"),
-            "FAULTY_DISK": str(self._lastin.folder / "disk-limit"),
-            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
+            **preloading("faulty_disk"), "FAULTY_DISK": str(self._lastin.folder / "disk-limit")})
 
     def limit_disk(self, calls_a_second):
         """0 freezes the faulty disk, and -1 lifts the limit."""

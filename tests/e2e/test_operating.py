@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from conftest import BUILD, LASTIN, free_ports, json_lines, wait_until
+from conftest import BUILD, LASTIN, free_ports, json_lines, preloading, wait_until
 from live_run import Machine, lockstep, saved, wait_for_saved
 from standing import Collectors
 from viewing import serve
@@ -168,7 +168,7 @@ def test_a_store_reads_the_same_on_a_file_system_without_locks(lastin):
     shutil.copytree(lastin.folder / STORE, lastin.folder / "shared-fs" / "store")
     time.sleep(0.5)  # It shows new files late.
     reader = lastin.start("list", "step", "--json", "--store", "shared-fs/store",
-                          env={**os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libshared_fs.so")})
+                          env=preloading("shared_fs"))
     after = None
     with contextlib.suppress(subprocess.TimeoutExpired):
         after = reader.communicate(timeout=60)

@@ -1,9 +1,8 @@
 """A job on a file system without locks, where nothing tells a killed one from a suspended one."""
 
 import contextlib
-import os
 
-from conftest import BUILD, wait_until
+from conftest import preloading, wait_until
 from known_issues import known_issue, promised
 from whole_job import start_with_own_collectors, suspended
 
@@ -11,8 +10,7 @@ STORE = ["--store", "shared-fs/store"]
 
 
 def start_without_locks(lastin):
-    preload = {**os.environ, "LD_PRELOAD": str(BUILD / "lib" / "libshared_fs.so")}
-    return start_with_own_collectors(lastin, *STORE, env=preload)
+    return start_with_own_collectors(lastin, *STORE, env=preloading("shared_fs"))
 
 
 @known_issue("wholly-killed-run-stays-open")
