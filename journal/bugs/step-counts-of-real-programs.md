@@ -16,7 +16,7 @@ with a solver each, which passed for five solves. A A B is also a step with outp
 
 - Loops on barriers of one size are held against each other, by the rules for two calls on one barrier.
 - A few runs of round lengths are no solves, and a call that goes on through a change of solver is preferred.
-- A A B is one step if the stages are whole, and B is light and not named like output.
+- A A B is one step if the stages are whole, and B has some work and is not named like output.
 - If a first generation holds the set-up, the generation after the loop tells whether the call is at its top.
 - Where another reading fits, the steps carry a sentence on it, as the source of their call's label. No format changed.
 
@@ -28,8 +28,12 @@ Both programs now have their own counts.
 
 ## Cost
 
-Output in every second to fourth step, whose functions have no telling name, is now one step with stages, and says so.
+Output in every second to fourth step, if it has work and no telling name, is now one step with stages, and says so.
 
 ## What lost
+
+A model testing this fix found three regressions, all mended. Output at fixed model times on a library's communicator
+became the steps, so did a check in every second step, and a loop that a driver enters from two lines became two.
+A fault test found that steps were split at another barrier's calls that came before their own.
 
 Taking a function named like a solver for one: many codes call their whole time stepper so.

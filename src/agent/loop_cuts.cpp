@@ -15,7 +15,10 @@ StepBuilder::Cut cut_at(const MainLoop& loop, TailCalls& tail) {
     const auto& [site, call, generation, end_ns, walked] = asked;
     if (site >= roles.size()) roles.resize(site + 1);
     std::optional<CallRole>& role = roles[site];
-    if (!role) role = {call == loop.once, call == loop.begins};
+    if (!role) {
+      const std::string_view path = inner_path(call);
+      role = {path == inner_path(loop.once), path == inner_path(loop.begins)};
+    }
     // A step that skips its first call, as one with no iteration does, begins at `once`.
     std::optional<Generation> step;
     // A late rank may be charged the physics too, so that tells only before a solve's usual end.

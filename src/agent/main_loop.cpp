@@ -81,6 +81,12 @@ std::uint64_t links_of(const Record& record) {
 
 }  // namespace
 
+std::string_view inner_path(const Label& call) {
+  constexpr std::string_view kGap = "... > ";
+  const std::size_t gap = call.name().find(kGap);
+  return call.name().substr(gap == std::string_view::npos ? 0 : gap + kGap.size());
+}
+
 std::string doubt_about(const Label& rival) {
   constexpr std::size_t kShownBytes = 120;
   std::string_view path = rival.name();
@@ -159,8 +165,15 @@ class CallHistory::Search {
   // For a history of two calls.
   [[nodiscard]] Nesting nesting() const {
     if (sites_.size() < 2) return {};
-    const CallSite& once = outermost(sites_[0]);
-    return {&once != &sites_[0].get(), doubt_of_level(sites_[0], once)};
+    const CallSite& inner = sites_[0];
+    const CallSite& once = outermost(inner);
+    if (&once == &inner) return {false, doubt_of_level(inner, once)};
+    // A library's output at fixed times of the model, or a check now and then, breaks steps into
+    // runs that vary too.
+    const Runs runs = runs_of(inner, once);
+    if (sounds_like_output(once.call) || (runs.vary && runs.between_ns < 3 * runs.turn_ns / 2))
+      return {false, doubt_about(once.call)};
+    return {true, doubt_of_level(inner, once)};
   }
 
  private:
@@ -464,7 +477,7 @@ class CallHistory::Search {
   }
 
   // A A B is also a loop of A with output in every second turn. But that may start or end at any
-  // turn, and is seldom so frequent, while stages are whole.
+  // turn, and is seldom so frequent, while stages are whole. A B with no work may be a mere check.
   [[nodiscard]] bool ends_stages(const CallSite& outer, const CallSite& inner,
                                  const Runs& runs) const {
     const std::size_t stages = runs.median;
@@ -473,6 +486,7 @@ class CallHistory::Search {
         inner.at.back() > outer.at.back() && inner.at.back() + 1 < ends_ns_.size();
     return static_cast<std::size_t>(before) == stages && !left_midway &&
            inner.at[stages - 1] - inner.at[0] == stages - 1 &&
+           8 * runs.between_ns > 9 * runs.turn_ns &&
            runs.between_ns < runs.turn_ns + 2 * runs.run_ns() && !sounds_like_output(outer.call);
   }
 
@@ -516,8 +530,8 @@ class CallHistory::Search {
 };
 
 CallSite& CallHistory::site_of(const Label& call) {
-  const auto found = sites_.find(call.name());
-  return found != sites_.end() ? found->second : sites_[call.name()] = {call};
+  const auto found = sites_.find(inner_path(call));
+  return found != sites_.end() ? found->second : sites_[inner_path(call)] = {call};
 }
 
 inline void CallHistory::add(CallSite& site, Nanos end_ns, const Details& details) {
@@ -555,7 +569,7 @@ std::vector<Nanos> CallHistory::turns_ns(const MainLoop& loop) const {
   std::vector<Nanos> times_ns;
   std::uint32_t last = 0;
   std::uint64_t calls = 0;
-  for (const std::uint32_t at : sites_.at(loop.once.name()).at) {
+  for (const std::uint32_t at : sites_.at(inner_path(loop.once)).at) {
     const bool same_turn = loop.repeats ? at == last + 1
                                         : calls < loop.least_calls ||
                                               ends_ns_[at] - ends_ns_[last] < loop.least_gap_ns;
@@ -590,13 +604,15 @@ CallHistory::Nesting CallHistory::nesting(const MainLoop& own, const CallHistory
   return Search(both, nullptr).nesting();
 }
 
-bool CallHistory::is_followed_by(const MainLoop& own, const CallHistory& other,
-                                 const MainLoop& theirs) const {
-  const std::deque<std::uint32_t>& begins = sites_.at(own.begins.name()).at;
-  const std::deque<std::uint32_t>& once = sites_.at(own.once.name()).at;
+bool CallHistory::is_followed_by(const MainLoop& own, const CallHistory& other) const {
+  const std::deque<std::uint32_t>& begins = sites_.at(inner_path(own.begins)).at;
+  const std::deque<std::uint32_t>& once = sites_.at(inner_path(own.once)).at;
   const std::uint32_t first = begins.front();
-  if (other.ends_ns_[other.sites_.at(theirs.once.name()).at.front()] < ends_ns_[first])
-    return false;
+  for (const auto& [name, site] : other.sites_) {
+    if (site.at.size() < kLeastTurns) continue;
+    const bool in_loop = other.ends_ns_[site.at.back()] > ends_ns_[first];
+    if (in_loop && other.ends_ns_[site.at.front()] < ends_ns_[first]) return false;
+  }
   std::vector<Nanos> after_ns;  // From its last call to the one that begins the next step.
   std::size_t turns = 0;
   for (; turns < std::min(once.size(), kMostRuns); ++turns) {
@@ -605,10 +621,12 @@ bool CallHistory::is_followed_by(const MainLoop& own, const CallHistory& other,
     const Nanos last_ns = other.last_end_until(ends_ns_[*next]);
     if (last_ns > ends_ns_[*next - 1]) after_ns.push_back(ends_ns_[*next] - last_ns);
   }
-  // Unless the first step had no such work before its call: then that work ends a step.
+  if (own.least_calls > 0 || 2 * after_ns.size() <= turns) return false;
+  // With hardly any work there, whole generations will do. And if the first step had none before
+  // its call, that work ends a step.
+  const Nanos work_ns = median_of(std::move(after_ns));
   const Nanos first_ns = ends_ns_[first] - (first == 0 ? start_ns() : ends_ns_[first - 1]);
-  return own.least_calls == 0 && 2 * after_ns.size() > turns &&
-         2 * first_ns >= median_of(std::move(after_ns));
+  return 16 * work_ns > own.covers_ns / static_cast<Nanos>(own.steps) && 2 * first_ns >= work_ns;
 }
 
 Nanos CallHistory::start_ns() const {

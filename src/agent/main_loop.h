@@ -38,6 +38,9 @@ struct MainLoop {
   std::string doubt;              // A clause that tells of another reading, if one fits as well.
 };
 
+// A call's path without the program's way into a library. A driver may enter the same loop from
+// several lines.
+std::string_view inner_path(const Label& call);
 // Says that each such call may be a step.
 std::string doubt_about(const Label& rival);
 
@@ -67,8 +70,7 @@ class CallHistory {
   [[nodiscard]] Nesting nesting(const MainLoop& own, const CallHistory& other,
                                 const MainLoop& slower) const;
   // Whether each step goes on after its last call here, with calls of `other`'s loop.
-  [[nodiscard]] bool is_followed_by(const MainLoop& own, const CallHistory& other,
-                                    const MainLoop& theirs) const;
+  [[nodiscard]] bool is_followed_by(const MainLoop& own, const CallHistory& other) const;
   // Of the first generation. These two are zero if there is none.
   [[nodiscard]] Nanos start_ns() const;
   [[nodiscard]] Nanos last_end_until(Nanos time_ns) const;

@@ -201,7 +201,8 @@ void StepRecorder::watch_calls(BarrierId barrier, const RecordColumns& columns) 
   if (searching_since_ns_) watched_end = loops_.end();
   const auto tells = [&](const Label& call) {
     return !first_made_ns_.contains(call.hash()) ||
-           std::ranges::find(loops_.begin(), watched_end, call, &Loop::once) != watched_end;
+           std::any_of(loops_.begin(), watched_end,
+                       [&](const Loop& loop) { return loop.turns_at(call); });
   };
   if (std::ranges::none_of(columns.places, tells, &Place::call) &&
       std::ranges::none_of(columns.walked, tells, &Record::call)) {
@@ -219,7 +220,7 @@ void StepRecorder::note_call(BarrierId barrier, const Label& call, Nanos end_ns)
     if (!searching_since_ns_) searching_since_ns_ = next_look_ns_ = end_ns;
   }
   const auto turned = std::ranges::find_if(
-      loops_, [&](const Loop& loop) { return loop.barrier == barrier && loop.once == call; });
+      loops_, [&](const Loop& loop) { return loop.barrier == barrier && loop.turns_at(call); });
   if (turned == loops_.end()) return;
   last_turn_ns_ = std::max(last_turn_ns_, end_ns);
   // Those were inside one of its steps, as a long output is.
@@ -333,7 +334,7 @@ StepRecorder::Option StepRecorder::best_of(std::vector<Option> options) const {
   if (!doubt.empty()) loop.doubt = std::move(doubt);
   for (const Option& other : rivals) {
     if (&other == best || chosen.tail) continue;
-    if (calls.is_followed_by(loop, candidates_.at(other.barrier).calls, other.loop.value())) {
+    if (calls.is_followed_by(loop, candidates_.at(other.barrier).calls)) {
       chosen.tail = other.barrier;
       loop.at_top = false;
     }

@@ -84,6 +84,9 @@ class StepRecorder final : public RecordSink {
     TailCalls tail_calls;
     Nanos tail_until_ns = 0;  // It has no more before then.
 
+    [[nodiscard]] bool turns_at(const Label& call) const {
+      return inner_path(call) == inner_path(once);
+    }
     // Generations from `until_ns` on stay in the backlog.
     void add(const RecordColumns& columns, std::optional<Nanos> until_ns);
     void add_tail(const RecordColumns& columns);

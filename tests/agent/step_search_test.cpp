@@ -120,6 +120,20 @@ TEST_F(StepsTest, MarkedStepsThatAreFollowedNoFurtherReadDropped) {
   EXPECT_EQ(kept.dropped.back(), marked);
 }
 
+TEST_F(StepsTest, ALibrarysLoopThatIsEnteredFromTwoLinesIsOne) {
+  for (int n = 1; n <= 200; ++n)
+    call(std::string(n <= 60 ? "main:4" : "main:5") + " > ... > sum:3 > MPI_Allreduce", 5 * kMilli);
+  EXPECT_EQ(end(), 200U);
+}
+
+TEST_F(StepsTest, ACheckInEverySecondStepEndsNoStages) {
+  for (int n = 1; n <= 100; ++n) {
+    call(kCfl, 2 * kMilli);
+    if (n % 2 == 0) call("main:9 > energy:2 > MPI_Allreduce", 10 * kMicro);
+  }
+  EXPECT_EQ(end(), 100U);
+}
+
 TEST_F(StepsTest, AfterASetUpTheLoopsEndShowsThatItsCallIsAtTheTop) {
   for (int n = 0; n < 100; ++n) call(kCfl, (n == 0 ? 900 : n == 70 ? 50 : 8) * kMilli);
   ASSERT_EQ(end(8 * kMilli), 100U);
