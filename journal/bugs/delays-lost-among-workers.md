@@ -30,3 +30,6 @@ and no scope where the nodes had it at different times.
 
 A delay can leave the queues in another order for good, so that later steps each take a little longer and no run on their
 paths is unusual. Only a second run could tell that. And where nodes have one delay at different times, it can be charged to two of them.
+
+Seeds 2000 to 2999, which the fixes had not seen, still failed at 3 barriers with a delay on one node, and at 18 with one on all.
+Of those 21, 11 were such double charges. In the others a hog's pieces added up to under half of the loss, or to a loss that there was not.

@@ -13,5 +13,5 @@ trigger would have been as late without the delay.
 
 ## Test
 
-`BesideStallsInTheTreeIsTheCauseIfTheTriggerWaitedForIt` in `tests/sim/one_delay_test.cpp` puts four pauses and slow links around a
+`SlowTree` in `tests/sim/one_delay_test.cpp` puts four pauses and slow links around a
 delay, and runs again without the delay. In 300 seeds, each delay that moved the trigger by a millisecond was named.

@@ -39,7 +39,7 @@ class OwnThread {
 
  private:
   // Further pairs of calls share one typical duration.
-  static constexpr std::size_t kMaxPlaces = 128;
+  static constexpr std::size_t kMaxPlaces = 512;
   // Past this, a thread is forgotten, and is new at its next call.
   static constexpr std::size_t kMaxThreads = 256;
   static constexpr std::size_t kMaxSubjects = 16;

@@ -151,6 +151,23 @@ TEST_P(Runaway, OpsGoOnWhenTheReceiverAsksOnlyAfterTheLastOfThem) {
   EXPECT_EQ(runs_, kLetters);
 }
 
+TEST_P(Runaway, OpsAreHeldBackForAReceiverThatMayBePollingAndMayBeLate) {
+  const Barrier pair = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
+  runtimes_[1].barrier("pair", {.members = {{0, 1}}});
+  start_all();
+  Executor& late = *simulation_.machine(NodeId{1});
+  late.enter().scheduler().expect_polling();
+  late.leave();
+  run_ahead(100, [&] { pair.arrive(1'000ULL * runs_); });
+  for (Runtime& runtime : runtimes_) {
+    if (runtime.node() != 1) runtime.finish();
+  }
+  pass(20 * kSecond);
+  EXPECT_EQ(runs_, 68);
+  pass(15 * kSecond);
+  EXPECT_EQ(runs_, 100);
+}
+
 TEST_P(Runaway, OpsThatArriveAreHeldBack) {
   const Barrier pair = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
   runtimes_[1].barrier("pair", {.members = {{0, 1}}});

@@ -171,8 +171,10 @@ TEST_P(OneDelay, OnAllNodesIsChargedToTheOpOnceByEachBarrierThatItHeldUp) {
   check_rule(GetParam(), CauseScope::all);
 }
 
+class SlowTree : public Scenario {};
+
 // Only the waited path is searched when the tree was slow, so nothing else may have mattered then.
-TEST_P(OneDelay, BesideStallsInTheTreeIsTheCauseIfTheTriggerWaitedForIt) {
+TEST_P(SlowTree, ADelayIsTheCauseIfTheTriggerWaitedForIt) {
   Json workload = calm(R"({"nodes": 24, "steps": 223, "barriers": {"step": "all"}, "ops": [
     {"name": "advect", "us": 5000, "jitter_us": 500, "after": [{"barrier": "step", "lag": 1}]},
     {"name": "halo", "us": 500, "arrive": "step",
@@ -238,6 +240,7 @@ TEST(OneDelayAmongBarriers, SurvivesAQueueAfterAnotherBarrierHasSeenIt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OneDelay, seeds(24));
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowTree, seeds(24));
 // A delayed op has caught up by the time that it hands a worker to the path.
 INSTANTIATE_TEST_SUITE_P(Absorbed, OneDelay, testing::Values(138, 803));
 // Two generations' paths queue behind the same hog.

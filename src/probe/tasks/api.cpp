@@ -217,7 +217,7 @@ std::size_t Runtime::finish() {
   refuse_in_body("finish");
   {
     const Held node(*executor_);
-    node->scheduler().expect_unseen_waits();
+    node->scheduler().on_finish();
     node->finish();
   }
   executor_->join();

@@ -50,7 +50,9 @@ EventPtr BarrierState::perform(const Arrival& arrival) {
 EventPtr BarrierState::brake(Generation generation) {
   // An arrival near the open generation is what lets the barrier catch up with the others.
   const Generation furthest = std::min(generation, furthest_arrival().value_or(open()));
-  const std::uint64_t far_ahead = scheduler_.allowed(kFarAhead);
+  // A doubling must not fail the run, so the last generations are let through one at a time.
+  constexpr std::uint64_t kLastFew = 64;
+  const std::uint64_t far_ahead = std::min(scheduler_.allowed(kFarAhead), kMaxOpen - kLastFew);
   if (furthest < open() || furthest - open() < far_ahead) return nullptr;
   return triggered(Generation{raw(furthest) - far_ahead});
 }

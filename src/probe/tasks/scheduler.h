@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <span>
+#include <thread>
 
 #include "cause/own_thread.h"
 #include "job/core.h"
@@ -41,9 +42,11 @@ class Scheduler {
   // A thread of the program's own is about to wait for an event, or has just done so.
   void before_wait(bool blocks);
   void after_wait(const EventState& event);
-  // The program polls or has called finish(), so it may be waiting at any time from now on.
-  void expect_unseen_waits() { unseen_waits_ = true; }
-  // Whether the program has done nothing but wait since this was last asked.
+  void expect_polling() { polls_ = true; }
+  void on_finish() { finishing_ = true; }
+  // Call at each tick: whether the program has only waited since the last. That is known only if
+  // the thread that made the node waits. If another does, or one may be polling, it must long seem
+  // so.
   bool has_rested();
 
   // Whether an op waits for a brake (see Effect).
@@ -94,7 +97,12 @@ class Scheduler {
   std::uint64_t events_ = 0;
   std::size_t unfinished_ops_ = 0;
   std::size_t blocked_threads_ = 0;
-  bool unseen_waits_ = false;
+  std::thread::id maker_ = std::this_thread::get_id();
+  bool maker_waits_ = false;
+  bool polls_ = false;
+  bool finishing_ = false;
+  std::uint64_t doubtful_ticks_ = 0;
+  std::uint64_t patience_ticks_ = 150;
   bool moved_ = false;  // An op or a thread has gone on.
   std::vector<EventPtr> brakes_;
   unsigned doublings_ = 0;

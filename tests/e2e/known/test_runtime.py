@@ -61,3 +61,21 @@ def test_a_sender_that_is_paused_briefly_as_it_sends_is_charged(lastin):
     [cause] = [one for one in record["causes"] if one["kind"] != "op"]
     with promised():
         assert (cause["node"], cause["scope"]) == (1, "node")
+
+
+@known_issue("many-open-barriers-drop")
+def test_many_long_generations_with_different_causes_are_saved(lastin):
+    # Each barrier's second generation begins just before a delay, which is smaller than the last.
+    periods = [1000 + 20 * index for index in range(12)]
+    work = op("work", 1000, {"barrier": "step", "lag": 1}, arrive="step")
+    seldom = [op(f"close{every}", 1, {"op": "work"}, every=every, arrive=f"every{every}")
+              for every in periods]
+    file = lastin.workload({
+        "nodes": 12, "steps": 2500, "ops": [work, *seldom],
+        "barriers": {one["arrive"]: "all" for one in [work, *seldom]},
+        "delays": [{"op": "work", "node": node, "step": every + 5, "us": 50_000 - 3000 * node}
+                   for node, every in enumerate(periods)],
+        "simulation": {"ring_ops": 256}})
+    [outcome] = lastin.json("replay", file, "--simulate")
+    with promised():
+        assert outcome["dropped"] == 0

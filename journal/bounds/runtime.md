@@ -1,0 +1,26 @@
+# Bounds of the runtime, its tracer and the C API
+
+"Read" means that the code was read, and no test passes the bound.
+
+| Bound | Past it | Known by |
+| --- | --- | --- |
+| `kMaxWalkedLinks`, `kMaxFarWalks`, the ring | The chain is folded, says so, and keeps its largest delays. | `tests/sim/long_path_test.cpp` |
+| `kMaxOutliers`, `kMaxBytes` | If a cause may be lost, the generation is [dropped with that reason](../bugs/many-open-barriers-drop.md). | `tests/e2e/known/test_runtime.py` |
+| A recorder's drafts | [Dropped](../bugs/burst-dropped.md), with the reason. | `tests/sim/flow_test.cpp` |
+| `kMaxChains`, `kMaxListed` | Further ties have no chain, and are still in the set. | `tests/sim/last_test.cpp` |
+| `kMostListedCauses` | Smaller causes are not listed, as the manual says. | Read |
+| `kMostHeldLinks` | The walkers' marks still end a chain at an earlier record. | Read |
+| `kMostJudgedLinks` | Shorter links with no baseline are no cause, in silence. | Read |
+| `kMostSearchedNodes`, `kMostLongRuns` | Fewer peers answer. With none, a delay of all nodes is charged to one, in silence. | Read |
+| `kMostRecentOps` | Peers are asked again. | Read |
+| `kMaxSeries` | New ops get no baseline, and are held against peers. | Read |
+| `StartTable::kMaxBarriers` | Summaries may evict what a further barrier needs, in silence. | Read |
+| `kMaxPlaces` | Further stretches of the own thread share one typical time, so a long one can be a false cause. It was 128, and is 512 since waits make places too. | Read |
+| `kMaxWaits` | Stretches after three waits or more in a row share a place, which their source says. | Read |
+| `kMaxThreads`, `kMaxSubjects` | A thread goes on from the one that waited last, or is not seen to take turns. | Read |
+| `kMaxAhead`, `kFarAhead`, 8 and 64 MiB of mail | Ops are held back. The far limits double if the run stands still. | `tests/sim/flow_test.cpp` |
+| `kMaxOutsideBytes` | An exception, after a recount. | `tests/runtime/api_test.cpp` |
+| `kMaxPayloadBytes`, `kMaxWorkers`, both `kMaxOpen`, names, barriers | An error that names the limit. | Read |
+| `kMaxRoots` | Two trees with one name and no common member are not noticed by node 0. | Read |
+| `kMaxRuns`, `kMaxExcessNs`, `kMostRuns`, `kMostDoublings` | They saturate, far beyond any run. | Read |
+| Those of a workload file | It is refused, with the JSON path. | `tests/replay/workload_test.cpp` |
