@@ -144,7 +144,13 @@ void StepRecorder::close(BarrierId barrier, const std::string& failure) {
   sink_().close(barrier, failure);
   if (!rooted_.contains(barrier)) return;
   if (open_ == 1 || (by_marks_ && barrier == loops_.back().barrier)) pending_.settle();
-  if (--open_ == 0 && (searching_since_ns_ || by_marks_)) choose(true);
+  if (--open_ == 0) {
+    if (searching_since_ns_) choose(true);
+    for (std::size_t logs = 0; by_marks_ && logs < logs_ && logs_ < kMostStepsLogs;) {
+      logs = logs_;
+      choose(true);
+    }
+  }
   for (Loop& loop : loops_) {
     if (open_ > 0 && loop.barrier != barrier) continue;
     loop.end();
@@ -162,8 +168,7 @@ void StepRecorder::close(BarrierId barrier, const std::string& failure) {
 
 void StepRecorder::observe(BarrierId barrier, const RecordColumns& columns) {
   if (!rooted_.contains(barrier) || columns.size() == 0) return;
-  const bool was_marked = by_marks_;
-  if (by_marks_ && barrier == loops_.back().barrier) follow_marks(barrier, columns);
+  if (by_marks_ && barrier == loops_.back().barrier) follow_marks(end_ns_of(columns));
   for (Loop& loop : loops_) {
     if (loop.tail == barrier && loop.builder) loop.add_tail(columns);
     if (loop.barrier != barrier) continue;
@@ -173,7 +178,7 @@ void StepRecorder::observe(BarrierId barrier, const RecordColumns& columns) {
   }
   if (logs_ == kMostStepsLogs) return;
   latest_ns_ = std::max(latest_ns_, end_ns_of(columns));
-  if (was_marked) {
+  if (by_marks_) {
     if (barrier != loops_.back().barrier) hold(barrier, columns);
     return;
   }
@@ -244,20 +249,11 @@ void StepRecorder::hold(BarrierId barrier, const RecordColumns& columns) {
   }
 }
 
-// For generations of the marked steps' barrier, before they are cut. The others' are held only
-// while it has none.
-void StepRecorder::follow_marks(BarrierId barrier, const RecordColumns& columns) {
-  std::optional<Nanos> first_ns;
-  each_call(columns, [&](const Label&, Nanos end_ns) { first_ns = first_ns.value_or(end_ns); });
-  std::uint64_t passed = 0;
-  for (auto mark = pending_.marks.begin();
-       mark != pending_.marks.end() && mark->second.ns < first_ns; ++mark)
-    passed += mark->second.ns > followed_ns_ ? 1 : 0;
-  if (passed > kMarkedStepsToChoose) choose(false);
-  if (barrier != loops_.back().barrier) return;
-
-  followed_ns_ = end_ns_of(columns);
-  next_look_ns_ = followed_ns_ + kLatestRecordNs;
+// The marked steps' barrier has come so far. The others' generations are held only while it has
+// none, and it may only be pausing.
+void StepRecorder::follow_marks(Nanos until_ns) {
+  followed_ns_ = until_ns;
+  next_look_ns_ = followed_ns_ + kLongestDoubtNs;
   for (auto& [other, candidate] : candidates_) {
     std::deque<Held>& held = candidate.held;
     for (; !held.empty() && end_ns_of(held.front().columns) < followed_ns_; held.pop_front())
@@ -342,8 +338,24 @@ StepRecorder::Option StepRecorder::best_of(std::vector<Option> options) const {
   return chosen;
 }
 
+// Keeps those that take up the marks first, and returns their greatest reach.
+std::uint64_t StepRecorder::keep_earliest(std::vector<Option>& options) const {
+  const auto start_ns = [&](const Option& option) {
+    return end_ns_of(candidates_.at(option.barrier).held.front().columns);
+  };
+  if (options.empty()) return 0;
+  const Option first = *std::ranges::min_element(options, {}, start_ns);
+  const Nanos until_ns = end_ns_of(candidates_.at(first.barrier).held.back().columns);
+  std::erase_if(options, [&](const Option& option) { return start_ns(option) > until_ns; });
+  return std::ranges::max_element(options, {}, &Option::reach)->reach;
+}
+
 void StepRecorder::choose(bool now) {
   if (now) pending_.settle();
+  // Until the steps so far are cut, their marks would count as new ones.
+  if (by_marks_ && !pending_.unsure_from_ns()) {
+    while (!loops_.back().backlog.empty()) loops_.back().work_off_oldest();
+  }
   // The first pass over the steps would take a leap that is on trial for good.
   if (marked_ && pending_.unsure_from_ns()) return;
   std::vector<Option> options;
@@ -357,6 +369,7 @@ void StepRecorder::choose(bool now) {
     most_reach = std::max(most_reach, option.reach);
     if (option.reach >= (by_marks_ ? kMarkedStepsToMove : 1)) options.push_back(std::move(option));
   }
+  if (by_marks_) most_reach = keep_earliest(options);
   std::erase_if(options, [&](const Option& option) { return 2 * option.reach <= most_reach; });
   if (options.empty()) {
     if (now) forget_held();
@@ -385,7 +398,13 @@ StepRecorder::Loop& StepRecorder::take(BarrierId barrier, const std::optional<Ma
   if (found) loop.once = found->once;
   loop.backlog.swap(candidates_.at(barrier).held);
   searching_since_ns_.reset();
-  forget_held();
+  if (found) {
+    forget_held();
+  } else {
+    // The marks may have gone on to a third barrier already.
+    for (const Held& held : loop.backlog) held_bytes_ -= held_bytes_of(held.columns);
+    for (auto& [other, candidate] : candidates_) candidate.calls = {};
+  }
   return loop;
 }
 
@@ -412,10 +431,7 @@ void StepRecorder::begin(const Option& chosen) {
       return pending_.marks.empty() || one.second.step < pending_.marks.begin()->first;
     });
   }
-  if (!found) {
-    followed_ns_ = end_ns_of(loop.backlog.back().columns);
-    next_look_ns_ = followed_ns_ + kLatestRecordNs;
-  }
+  if (!found) follow_marks(end_ns_of(loop.backlog.back().columns));
   std::tuple copies(pending_, entered, loop.tail_calls);
   builder.start(std::apply(cut, copies), std::nullopt);
   for (const Held& held : loop.backlog) {

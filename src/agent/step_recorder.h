@@ -99,7 +99,8 @@ class StepRecorder final : public RecordSink {
   void watch_calls(BarrierId barrier, const RecordColumns& columns);
   void note_call(BarrierId barrier, const Label& call, Nanos end_ns);
   void hold(BarrierId barrier, const RecordColumns& columns);
-  void follow_marks(BarrierId barrier, const RecordColumns& columns);
+  void follow_marks(Nanos until_ns);
+  std::uint64_t keep_earliest(std::vector<Option>& options) const;
   void forget_held();
   [[nodiscard]] std::optional<Nanos> unsure_from_ns(const Loop& loop) const;
   [[nodiscard]] Making making_of(BarrierId barrier) const;

@@ -8,6 +8,7 @@
 
 #include "query/message_loop.h"
 #include "query/step_count.h"
+#include "query/step_source.h"
 #include "query/step_words.h"
 #include "query/sweep.h"
 #include "query/words.h"
@@ -326,6 +327,10 @@ std::vector<std::string> notes_on(const Chain& chain) {
 }
 
 Explanation explain(const Source& source, const Answer& answer) {
+  if (answer.state == State::saved && answer.record.step) {
+    if (const auto later = marked_steps_after(source, answer.record.generation))
+      return explain(*later, answer);
+  }
   std::string other_loop = other_loop_text(source);
   if (!other_loop.empty()) other_loop = fmt::format(" In this run, {}.", other_loop);
   if (answer.state != State::saved) return {headline(source, answer) + other_loop};

@@ -191,8 +191,7 @@ Answer why(const Source& source, Generation generation) {
     // It may have been saved between the two questions.
     if (generation < progress.end) entry = source.entry(generation);
     if (!entry) {
-      if (const auto later = marked_steps_after(source, progress.end, generation))
-        return why(*later, generation);
+      if (const auto later = marked_steps_after(source, generation)) return why(*later, generation);
       return {State::pending, progress.pending_reason(), {generation}};
     }
   }

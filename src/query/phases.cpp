@@ -100,6 +100,7 @@ void keep_if_long(Json& longest, const Record& record) {
 
 Json phases(const Source& source, Generation step) {
   if (!source.log.holds_steps()) throw BadInput("only the steps of an MPI program have phases");
+  if (const auto later = marked_steps_after(source, step)) return phases(*later, step);
   const Answer answer = why(source, step);
   if (!answer.record.step) {
     throw BadInput(fmt::format("step {} is {}: {}", raw(step), word(answer.state), answer.reason));

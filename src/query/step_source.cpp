@@ -151,8 +151,10 @@ std::vector<RecordedLoop> rival_loops(Reader& reader, const std::shared_ptr<cons
   return logs.size() > 1 ? longest_first(reader, run, logs) : std::vector<RecordedLoop>();
 }
 
-std::optional<Source> marked_steps_after(const Source& source, Generation end, Generation step) {
+std::optional<Source> marked_steps_after(const Source& source, Generation step) {
   if (source.cut || !source.log.holds_steps()) return std::nullopt;
+  const Generation end = source.progress().end;
+  if (step < end) return std::nullopt;
   const std::vector<Progress> logs = source.reader->steps(source.run->id).items;
   for (const Progress& log : logs) {
     const Source later{source.reader, source.run, log.log};

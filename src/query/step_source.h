@@ -47,8 +47,7 @@ struct Stretch {
 // The generations that a range of steps is made of. A barrier's own range stays as it is.
 Stretch generations_of(const Source& source, Range range);
 
-// The log in which the program's marks go on to `step`, after those of `source` came to their
-// `end`.
-std::optional<Source> marked_steps_after(const Source& source, Generation end, Generation step);
+// The log in which the program's marks go on to `step`, if that is past the end of `source`.
+std::optional<Source> marked_steps_after(const Source& source, Generation step);
 
 }  // namespace lastin::query

@@ -134,6 +134,18 @@ TEST_F(StepsTest, ACheckInEverySecondStepEndsNoStages) {
   EXPECT_EQ(end(), 100U);
 }
 
+TEST_F(StepsTest, MarkedStepsStayWithABarrierThatOnlyPauses) {
+  recorder.open(BarrierId{2}, {"row", NodeSet::of_range(NodeId{0}, NodeId{1})});
+  for (std::uint64_t n = 1; n <= 100; ++n) {
+    barrier = BarrierId{(n - 1) / 20 % 2 + 1};
+    recorder.add_marks({{Generation{n}, RunTime{now_ns + 1}}});
+    call(kCfl, 300 * kMilli);
+  }
+  recorder.close(BarrierId{2}, "");
+  EXPECT_EQ(end(), 60U);
+  EXPECT_EQ(raw(kept.steps.back().generation), 100U);
+}
+
 TEST_F(StepsTest, AfterASetUpTheLoopsEndShowsThatItsCallIsAtTheTop) {
   for (int n = 0; n < 100; ++n) call(kCfl, (n == 0 ? 900 : n == 70 ? 50 : 8) * kMilli);
   ASSERT_EQ(end(8 * kMilli), 100U);

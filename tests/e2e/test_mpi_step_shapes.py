@@ -83,7 +83,8 @@ def test_naming_the_call_that_was_found_gives_the_same_steps(lastin, model):
 def test_marked_steps_outlast_their_communicator(lastin, model):
     model("moving")
     numbers = [step["generation"] for log in ("step", "step2") for step in lastin.json("list", log)]
-    assert numbers == list(range(1, STEPS + 1))
+    assert numbers == list(range(1, 3 * STEPS + 1))
+    assert "Step 170 of step2 took" in lastin.run("why", "step", 170).stdout
     assert is_late(lastin.json("why", "step", LATE)[0])
 
 

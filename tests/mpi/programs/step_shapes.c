@@ -75,11 +75,11 @@ ROUTINE unmarked_call_first(void) {
   }
 }
 
-/* The world has a collective only in the first half of the steps. */
+/* The world has a collective only in the first steps. */
 ROUTINE moving(void) {
-  for (int step = 1; step <= kSteps; step++) {
+  for (int step = 1; step <= 3 * kSteps; step++) {
     lastin_step(step);
-    usleep(10000);
+    if (step <= kSteps / 2) usleep(10000);
     work(step);
     step <= kSteps / 2 ? agree() : (void)MPI_Barrier(own_world());
   }
