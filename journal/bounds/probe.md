@@ -14,7 +14,7 @@ Each was read in the code, unless a test is named.
 | `kMostKeys`, `kMostWorkers` | They are Open MPI's and MPICH's own limits. |
 | `kMaxCalledRanks`, 1,024 | The roll is called in a folder. |
 | `kMostTimers`, 512, and `kMostWorkersInALook`, 4 | Further threads are not sampled in that look. The delay and its op stand, with fewer stacks. |
-| `kMostLentBytes`, 64 MB | A handler with `SA_ONSTACK` that needs more, on a thread with no signal stack of its own, meets a guard page. |
+| `kMostLentBytes`, 8 MB | A handler with `SA_ONSTACK` that needs more, on a thread with no signal stack of its own, meets a guard page. |
 | `kMostUnwoundFrames`, `kMostGuesses` | The stack is not taken for whole. |
 | `kMostUnread`, `kMostSkipped` | Generations read `dropped`, or recording stops with a line. |
 | `kMostNamedLinks`, 8 | The line says how many more there are. |

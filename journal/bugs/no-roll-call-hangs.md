@@ -4,7 +4,7 @@ Open. Found by a model testing 1593be0.
 
 ## How it showed
 
-With `LASTIN_ROLL_CALL=off` under `srun`, a rank without the preload hangs the job.
+With `LASTIN_ROLL_CALL=off`, a rank without the preload hangs the job.
 
 ## Cause
 
@@ -13,8 +13,8 @@ that rank's wildcard receives would take any message.
 
 ## Fix
 
-In part. The setting now skips only the check through a folder, so up to 1,024 ranks under `mpirun` are safe
-(`test_under_mpirun_the_roll_is_called_even_if_no_folder_is_shared`). Without a name service or a shared folder the ranks would have to find each other through the collectors, which
+None. Letting the setting skip only the folder, and still asking the name service of an `mpirun`, mended those jobs. It was taken out when a model
+found that Hydra ends a job whose name server is down, and no setting avoided that. Without a name service or a shared folder the ranks would have to find each other through the collectors, which
 needs a new protocol. [roll-call.md](../roll-call.md) has the other ways.
 
 ## Test

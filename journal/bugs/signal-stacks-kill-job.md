@@ -8,7 +8,8 @@ with no signal stack.
 **Cause.** The sample's signal went onto any signal stack. The one that lastin lends had 1 MB, and no guard.
 
 **Fix.** The probe sees the program's calls of `sigaltstack`, and after a small one no longer asks for signal stacks. Looking at the next MPI call
-would be too late. The lent stack follows `ulimit -s`, from 8 to 64 MB, with a guard below.
+would be too late. The lent stack is as large as the thread's own, from 1 to 8 MB, with a guard below.
+It first followed `ulimit -s` up to 64 MB. A model found that 32 threads then took 2 GB of `ulimit -v`, or of locked memory.
 
 **Test.** `test_odd_threads_and_stacks_work_as_they_do_alone` in `tests/e2e/test_mpi_harmless.py`.
 

@@ -11,7 +11,7 @@ import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import wait_until
-from edge_jobs import agent_of, edges  # noqa: F401
+from edge_jobs import agent_of
 from mpi_programs import build, mpirun, record, sanitizer_options, saved  # noqa: F401
 
 
@@ -63,7 +63,13 @@ def test_collectives_in_a_callback_of_the_world_are_recorded(lastin, build, libr
     assert len(saved(lastin)) == 5
 
 
-def test_under_mpirun_the_roll_is_called_even_if_no_folder_is_shared(lastin, edges):
-    done = record(lastin, OPENMPI, 1, "env", "LASTIN_ROLL_CALL=off", edges(), "steps", ":", "-n", 1,
-                  "env", "-u", "LD_PRELOAD", edges(), "steps", timeout=60)
-    assert "rank 1 has not loaded lastin" in done.stderr
+def test_a_stopped_agent_is_killed_though_the_world_has_an_attribute(lastin, build):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, build(OPENMPI, "start_and_end.c"), "stay"),
+                       stdin=subprocess.PIPE)
+    agent = agent_of(psutil.Process(int(job.stdout.readline())))
+    agent.suspend()
+    try:
+        assert "hung, and is killed" in job.communicate("\n", timeout=60)[1]
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            agent.kill()

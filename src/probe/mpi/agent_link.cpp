@@ -19,6 +19,7 @@
 #include "job/launchers.h"
 #include "probe/mpi/hydra_job.h"
 #include "probe/mpi/wait_until.h"
+#include "timeline/thread_peek.h"
 
 namespace lastin::mpi {
 namespace {
@@ -252,6 +253,11 @@ AgentEnd await_agent(int limit_ms) {
   if (closing.revents == 0) return AgentEnd::hung;
   char farewell = 0;
   return recv(agent, &farewell, 1, MSG_DONTWAIT) > 0 ? AgentEnd::orderly : AgentEnd::died;
+}
+
+bool agent_is_held() {
+  const char state = timeline::ThreadPeek(agent_process, agent_process).status().state;
+  return state == 'T' || state == 't' || state == 'D';
 }
 
 void kill_agent() {

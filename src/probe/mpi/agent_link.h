@@ -23,6 +23,8 @@ Buffer<char> receive_from_agent();
 enum class AgentEnd : std::uint8_t { orderly, died, hung };
 // Tells the agent that the segment's ending has changed, and waits that long at most for it to go.
 AgentEnd await_agent(int limit_ms);
+// By a signal or a debugger, or in a call that cannot be interrupted.
+bool agent_is_held();
 void kill_agent();
 void detach();
 

@@ -168,7 +168,7 @@ bool call_roll_in_folder(int rank, int size) {
 }  // namespace
 
 bool all_ranks_have_lastin(int rank, int size) {
-  if (size == 1) return true;
+  if (size == 1 || std::string_view(setting("LASTIN_ROLL_CALL")) == "off") return true;
   // Under other launchers a name may be accepted and yet not reach all machines.
   const Launcher* const launcher = own_launcher();
   if ((launcher == kOpenMpi || launcher == kHydra) && size <= kMaxCalledRanks) {
@@ -177,7 +177,7 @@ bool all_ranks_have_lastin(int rank, int size) {
     if (verdict == true && launcher == kHydra) withdraw_names(names, rank);
     if (verdict) return *verdict;
   }
-  return std::string_view(setting("LASTIN_ROLL_CALL")) == "off" || call_roll_in_folder(rank, size);
+  return call_roll_in_folder(rank, size);
 }
 
 }  // namespace lastin::mpi

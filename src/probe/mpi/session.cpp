@@ -237,7 +237,7 @@ void after_finalize() {
   if (!LastMeetings::kSomeMayStayAway || stage != Stage::finalizing) return;
   const AgentEnd end = finish_recording();
   // The agent may only be waiting for a rank that is still in such a callback.
-  if (callbacks_go_on && end == AgentEnd::hung) return detach();
+  if (callbacks_go_on && end == AgentEnd::hung && !agent_is_held()) return detach();
   if (end != AgentEnd::orderly && leads_host) report_lost_agent(end);
   part_from_agent(end);
 }

@@ -2,10 +2,10 @@
 
 #include <dirent.h>
 #include <link.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/utsname.h>
 #include <ucontext.h>
 
@@ -29,10 +29,10 @@ constexpr std::size_t kMostTimers = 512;
 constexpr int kMostWorkersInALook = 4;
 constexpr int kWorkerFlag = 1 << 16;
 // The program's handlers run on a lent stack too, if they ask for a signal stack and it has set
-// none. So it is as large as `ulimit -s` says, within these.
-constexpr rlim_t kLeastLentBytes = rlim_t{8} << 20;
-constexpr rlim_t kMostLentBytes = rlim_t{64} << 20;
-constexpr std::size_t kGuardBytes = std::size_t{1} << 20;
+// none. So it is as large as the thread's own, within these, since `ulimit -v` counts it.
+constexpr std::size_t kLeastLentBytes = std::size_t{1} << 20;
+constexpr std::size_t kMostLentBytes = std::size_t{8} << 20;
+constexpr std::size_t kGuardBytes = std::size_t{64} << 10;
 constexpr unsigned long kSignalFrameKey = 51;  // AT_MINSIGSTKSZ, which older headers lack.
 
 struct Timer {
@@ -46,13 +46,13 @@ struct LaneSignal {
   // Only the thread knows: during a call such as ppoll, /proc shows that call's mask.
   std::atomic<bool> held = false;
   void* stack = nullptr;  // It serves the lane's threads in turn.
+  std::size_t stack_bytes = 0;
 };
 
 struct Sampler {
   const Setup* setup = nullptr;
   pid_t process = 0;
   bool signals_are_safe = false;
-  std::size_t lent_bytes = 0;
   std::atomic<bool> any_small_stack = false;
   std::uintptr_t openmp_begin = 0;  // The runtime's code, if there is one.
   std::uintptr_t openmp_size = 0;
@@ -207,6 +207,15 @@ void sample_workers(pid_t overdue, std::uint16_t lane, bool may_signal) {
   close(folder);
 }
 
+std::size_t bytes_to_lend() {
+  std::size_t own = 0;
+  if (pthread_attr_t thread; pthread_getattr_np(pthread_self(), &thread) == 0) {
+    pthread_attr_getstacksize(&thread, &own);
+    pthread_attr_destroy(&thread);
+  }
+  return std::clamp(own, kLeastLentBytes, kMostLentBytes);
+}
+
 int find_openmp(dl_phdr_info* object, std::size_t /*size*/, void* /*unused*/) {
   if (!timeline::is_openmp_runtime(object->dlpi_name)) return 0;
   for (const ElfW(Phdr) & part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
@@ -228,9 +237,6 @@ void prepare_sampler(const Setup& setup) {
   const long major = std::strtol(system.release, &minor, 10);
   sampler.signals_are_safe =
       std::pair(major, std::strtol(minor + 1, nullptr, 10)) >= std::pair(5L, 10L);
-  rlimit stack{};
-  getrlimit(RLIMIT_STACK, &stack);
-  sampler.lent_bytes = std::clamp(stack.rlim_cur, kLeastLentBytes, kMostLentBytes);
   dl_iterate_phdr(find_openmp, nullptr);
 }
 
@@ -248,16 +254,20 @@ void lend_signal_stack(std::uint16_t lane) {
   stack_t stack{};
   if (sigaltstack(nullptr, &stack) != 0) return;
   if ((stack.ss_flags & SS_DISABLE) == 0) return note_signal_stack(stack);
-  void*& memory = sampler.lanes[lane].stack;
-  if (memory == nullptr) {
-    void* const mapped = mmap(nullptr, kGuardBytes + sampler.lent_bytes, PROT_READ | PROT_WRITE,
+  LaneSignal& own = sampler.lanes[lane];
+  if (const std::size_t bytes = bytes_to_lend(); bytes > own.stack_bytes) {
+    void* const mapped = mmap(nullptr, kGuardBytes + bytes, PROT_READ | PROT_WRITE,
                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE, -1, 0);
     if (mapped == MAP_FAILED) return;
-    madvise(mapped, kGuardBytes + sampler.lent_bytes, MADV_NOHUGEPAGE);
+    madvise(mapped, kGuardBytes + bytes, MADV_NOHUGEPAGE);
     mprotect(mapped, kGuardBytes, PROT_NONE);
-    memory = static_cast<char*>(mapped) + kGuardBytes;
+    if (own.stack != nullptr) {
+      munmap(static_cast<char*>(own.stack) - kGuardBytes, kGuardBytes + own.stack_bytes);
+    }
+    own.stack = static_cast<char*>(mapped) + kGuardBytes;
+    own.stack_bytes = bytes;
   }
-  stack = {.ss_sp = memory, .ss_size = sampler.lent_bytes};
+  stack = {.ss_sp = own.stack, .ss_size = own.stack_bytes};
   sigaltstack(&stack, nullptr);
 }
 

@@ -12,6 +12,9 @@ int main(int argc, char** argv) {
   signal(SIGCHLD, hear);
   MPI_Init(&argc, &argv);
   if (argc > 1) {
+    int key;
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, &key, NULL);
+    MPI_Comm_set_attr(MPI_COMM_WORLD, key, NULL);
     dprintf(STDOUT_FILENO, "%d\n", getpid());
     getchar();
   } else {
