@@ -10,4 +10,4 @@ Fixed. Found by a model testing 1593be0.
 the peer lacked a descriptor, so that socket is now opened at the start.
 
 **Test.** `JobDamage.AFolderThatCannotBeReadPutsTheListOfRunsInDoubt` in `tests/store/job_damage_test.cpp`, and
-`tests/e2e/test_serve_at_its_limits.py`.
+`test_the_owner_is_known_when_the_last_descriptor_goes_to_the_connection` in `tests/e2e/test_serve.py`.

@@ -4,7 +4,9 @@ import contextlib
 import io
 import itertools
 import json
+import os
 import re
+import resource
 import select
 import signal
 import socket
@@ -339,3 +341,15 @@ def test_many_barriers_do_not_multiply_by_the_readers(lastin):
         assert len(set(pool.map(lambda _: get(f"{url}api/runs").text, range(12)))) == 1
     status = Path(f"/proc/{server.pid}/status").read_text()
     assert int(status.partition("VmHWM:")[2].split()[0]) < 128 * 1024
+
+
+def test_the_owner_is_known_when_the_last_descriptor_goes_to_the_connection(lastin):
+    record(lastin, "night", in_a_row(["op"], "step", "op"), "--simulate")
+    server, url = serve(lastin)
+    taken = {int(name) for name in os.listdir(f"/proc/{server.pid}/fd")}
+    limit = sorted(set(range(max(taken) + 5)) - taken)[3] + 1
+    resource.prlimit(server.pid, resource.RLIMIT_NOFILE, (limit, limit))
+    with contextlib.ExitStack() as idle:
+        for _ in range(3):
+            idle.enter_context(socket.create_connection(("127.0.0.1", urlsplit(url).port)))
+        assert requests.get(url, timeout=60).status_code == 200
