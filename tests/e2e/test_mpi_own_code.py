@@ -47,7 +47,8 @@ def test_coupled_models_without_lines_are_not_held_against_each_other(
     quick, slow = (build(OPENMPI, "sleepers.c", "-g0", f"-DWORK_US={us}") for us in (1000, 9000))
     record(lastin, OPENMPI, 3, quick, 1000, 0, ":", "-n", 1, slow, 1000, 0, **over(transport))
     arrivals = [one["chain"][0] for one in lastin.json("list", "world", "--chains")[50:]]
-    typical_ns = [link["typical_ns"] for link in arrivals if link["node"] == 3 and link["typical_ns"]]
+    typical_ns = [link["typical_ns"] for link in arrivals
+                  if link["node"] == 3 and link["typical_ns"]]
     assert typical_ns and min(typical_ns) > 8_000_000
     assert "always" not in [row["pattern"] for row in lastin.json("top", "--by", "node")
                             if row["node"] == 3 and row["share"] > 0.5]
