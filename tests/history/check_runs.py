@@ -316,7 +316,7 @@ def state_says_how_it_ended(history):
             if kinds - AGENT_LOSSES:
                 # With too few collectors then, the launcher could leave no note.
                 right = {"failed"} | ({"open", "ended"} if history.outages() else set())
-                if history.outages() and "none of the run's processes" in (row["note"] or ""):
+                if history.outages() and "no word of the run's end" in (row["note"] or ""):
                     right.add("incomplete")
             elif kinds and row["saved"] < sum(history.lengths(row["run"]).values()):
                 right = {"incomplete"}

@@ -77,7 +77,7 @@ inline constexpr const char* kNodesExited = "the nodes exited";
 // The store's own note, once it has proof that nothing more can come of a run that has none.
 // A launcher's note replaces it.
 inline constexpr const char* kAbandoned =
-    "recording stopped, and none of the run's processes was left to say why";
+    "recording stopped, and no word of the run's end has reached the store";
 // Whether a closing entry's text, or a launcher's note, says that the application failed.
 bool tells_of_failure(std::string_view text);
 
