@@ -22,10 +22,10 @@ spawns, directly or through others.
 ## Cost
 
 At first a program hung if over 64 MiB were asked for only after such a successor had run. Now a node that holds an op
-back has the world tree polled (`Standstill`). If every node has only waited for two ticks, its limit doubles. Each doubling takes
-about 0.6 s. A program with ops that never rest, or whose own thread blocks by other means, can still hang so.
+back has the world tree polled (`Standstill`). If every node has only waited for eight ticks, and has no silent peer, its limit doubles. Each doubling takes
+about 2 s. A program with ops that never rest, or whose own thread blocks by other means, can still hang so.
 A tester then got all mail piled up on a late receiver that had once polled, or whose logger waited. Such a node now
-counts as waiting only after 30 s, and twice as long each time.
+counts as waiting only after 30 s, and twice as long each time. A cut between two other nodes had done the same.
 
 ## Tried
 

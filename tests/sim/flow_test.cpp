@@ -95,6 +95,8 @@ TEST_P(Flow, ASenderThatIsHeldBackLeadsToWhatKeptTheReceiverFromAsking) {
 // Each op spawns the next, and so waits for no event that could be held back.
 class Runaway : public Program {
  protected:
+  explicit Runaway(const sim::SimulationConfig& chosen = config()) : Program(chosen) {}
+
   void run_ahead(int count, const std::function<void()>& body) {
     spend(0, "produce", {}, kMicro, [=, this] {
       body();
@@ -164,7 +166,7 @@ TEST_P(Runaway, OpsAreHeldBackForAReceiverThatMayBePollingAndMayBeLate) {
   }
   pass(20 * kSecond);
   EXPECT_EQ(runs_, 68);
-  pass(15 * kSecond);
+  pass(20 * kSecond);
   EXPECT_EQ(runs_, 100);
 }
 
@@ -187,6 +189,35 @@ TEST_P(Runaway, AnOpIsNotHeldBackForAnotherArrivalThatIsFarAhead) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Runaway, seeds(1));
+
+// A message is long on its way, over no edge of the world tree.
+class RunawayBehindASlowLink : public Runaway {
+ protected:
+  RunawayBehindASlowLink() : Runaway(slow()) {}
+
+  static sim::SimulationConfig slow() {
+    const Json workload = Json::parse(R"({"nodes": 20, "steps": 1, "ops": [{"name": "x", "us": 1}],
+      "simulation": {"nodes_per_host": 20, "faults": [
+        {"kind": "slow", "node": 19, "peer": 18, "at_us": 0, "us": 8e6, "extra_us": 8e6}]}})");
+    return sim::configure(parse_workload(workload.dump()), {}, 2 * kMicro);
+  }
+};
+
+TEST_P(RunawayBehindASlowLink, OpsAreHeldBack) {
+  const Barrier pair = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
+  runtimes_[1].barrier("pair", {.members = {{0, 1}}});
+  start_all();
+  simulation_.run_until({kMilli});
+  runtimes_[19].send(18, 0);
+  run_ahead(100, [&] { pair.arrive(1'000ULL * runs_); });
+  for (Runtime& runtime : runtimes_) runtime.finish();
+  pass(7 * kSecond);
+  EXPECT_EQ(runs_, 68);
+  run_to_the_end();
+  EXPECT_EQ(runs_, 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RunawayBehindASlowLink, seeds(1));
 
 TEST_P(Flow, ThousandsOfArrivalsAGenerationAreAllSaved) {
   constexpr std::uint32_t kTiles = 3'000;

@@ -21,7 +21,8 @@ void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
 
 void Node::on_tick(LocalTime /*now*/) {
   barriers_.on_tick();
-  standstill_.on_tick(scheduler_.has_rested(), scheduler_.holds_back());
+  // A message that cannot get through may be all that the run waits for.
+  standstill_.on_tick(scheduler_.has_rested() && silent_peers().empty(), scheduler_.holds_back());
 }
 
 void Node::settle() {

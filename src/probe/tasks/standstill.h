@@ -24,8 +24,8 @@ class Standstill {
  private:
   enum class Word : std::uint8_t { ask, poll, moving, resting, stands_still };
 
-  // Long enough for a lost datagram to be sent again.
-  static constexpr int kRestingTicks = 2;
+  // Long enough for a peer that does not acknowledge to be found silent.
+  static constexpr int kRestingTicks = 8;
 
   void tell(NodeId node, Word word);
   void poll();
