@@ -2,7 +2,7 @@
 
 A model read the changes to steps, causes, op names, `top`, reports and `serve` between b8ab7e0 and 25881ba. It ran small
 Open MPI programs under the builds from before and after, with two to four ranks on four cores of an overloaded machine.
-This page tells what 25881ba did; later commits may have mended some of it.
+This page tells what 25881ba did. The first five finds were run again on a build with e19f1bc and 7c8236e, and then held.
 
 ## Finds
 
