@@ -3,11 +3,12 @@
 A model tested 25881ba through its installed programs, as separate processes on four cores of a loaded machine. It read the
 changes since b8ab7e0 to the store, the writer, the C++ runtime and the C API. Hosts were launchers on loopback, in private
 network namespaces where links were cut. Each find repeated, and did not show with its trigger left out. The causes were
-read in the code. The finds went to their fixers at once, and this page does not say which were mended.
+read in the code.
 
 ## Finds
 
-All four are regressions: b8ab7e0 passes each.
+All four are regressions: b8ab7e0 passes each. The first two passed at 818d754, and the third at 8600a21. The fourth still
+reads `incomplete` there, with a note that no longer says that the processes are gone.
 
 | What happens | Passes with | Cause |
 | --- | --- | --- |
@@ -50,4 +51,6 @@ All four are regressions: b8ab7e0 passes each.
 - A real delay of 3 s, with a stop of the whole run for 2.5 s inside it, is charged to the node in full, as at b8ab7e0.
 - Hosts that start in different folders with the default `--store` are not refused, and leave an `.undelivered` file.
 - By the code, a healthy run with no barrier and no launcher's note can read `incomplete`.
+- By the code, a wait that is taken for a standstill can still fail a run: at the cap, each release lets one of the last 64
+  generations through.
 - Not tried: a collector whose clock goes back, the C API's `RootClock` with clocks that differ, and NFS or Lustre locks.
