@@ -15,6 +15,9 @@ Fixed where there is proof of the death, and otherwise open. Found by a model te
 
 The note first said that no process was left, which a tester showed to be false of a job that outlives its three collectors.
 
+The first form broke the fault schedules `outages`, `endings` and `c_api`. A run that ended by itself while its collectors were paused or cut off had also closed in good order,
+so it was called abandoned, and `--follow` ended before `lastin recover` had delivered the rest. Now a writer that leaves a file, and a launcher that outlives its nodes, reset their connections.
+
 **Still open.** A writer that dies with replies unread resets its connections, which proves nothing; one of five jobs with no launcher stayed open, probably so.
 A host without power looks exactly like one that is cut off, which may go on; to end its run would lose its records. A free lock
 proves nothing on another machine, since NFS and Lustre may be mounted with local locks, and drop the locks of a host that is cut off.

@@ -67,6 +67,7 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   } catch (const std::exception& error) {
     ending = {1, describe(error)};
   }
+  setup_.outlived_nodes();
   collectors_.take_lifeline();
   others.announce(ending);
   if (placement_.party().count > 1) notifier.flush();

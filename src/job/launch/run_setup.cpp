@@ -76,6 +76,10 @@ void RunSetup::stay_connected() {
   if (recording_) recording_->stay_connected();
 }
 
+void RunSetup::outlived_nodes() {
+  if (recording_) recording_->outlived_nodes();
+}
+
 bool RunSetup::leave_note_aside(const RunInfo& run, const std::string& how,
                                 const std::vector<Log>& elsewhere) {
   if (!recording_) return true;

@@ -41,6 +41,7 @@ class RunSetup {
   void begin(const RunInfo& run);
   // As in Recording.
   void stay_connected();
+  void outlived_nodes();
   // `how` it ended, as in "node 5 was killed by signal 9". Never throws. False if the store is
   // silent.
   bool leave_note(const RunInfo& run, const std::string& how,

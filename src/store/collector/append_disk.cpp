@@ -11,9 +11,11 @@
 #include "store/collector/rows.h"
 
 namespace lastin {
-namespace {
 
 enum class FrameKind : std::uint8_t { changes, index };
+
+namespace {
+
 enum class Change : std::uint8_t { put, erase };
 
 // Its length, checksum and kind.

@@ -74,10 +74,19 @@ LocalTime SocketChannel::steady_now() {
   return {std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count()};
 }
 
-void SocketChannel::Link::hang_up() {
+void SocketChannel::Link::reset_when_closed() const {
   const linger at_once{1, 0};
   if (stream) setsockopt(stream->fd(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
+void SocketChannel::Link::hang_up() {
+  reset_when_closed();
   stream.reset();
+}
+
+void SocketChannel::never_close_in_good_order() {
+  resets_ = true;
+  for (const Link& link : links_) link.reset_when_closed();
 }
 
 std::string SocketChannel::with_origin(Write write, const Stream& stream) {
@@ -131,6 +140,7 @@ std::optional<Reply> SocketChannel::advance(Slot slot) {
   Call& call = *calls_[raw(slot)];
   if (!link.stream && look_up(link)) {
     link.stream = Stream::connect(*link.address, key_, kMaxReplyBytes);
+    if (resets_) link.reset_when_closed();
   }
   if (link.stream && (call.ready || now() >= call.deadline)) {
     const bool awaits_reply = call.sent && link.stream->greeted();

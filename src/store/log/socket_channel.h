@@ -48,6 +48,9 @@ class SocketChannel : public Channel {
 
   // For a slot that is not busy: whether it has a connection that the other end has not closed.
   bool keep_if_open(Slot slot);
+  // For a process that knows more of its run's end than the collectors may come to hear. From now
+  // on not even its own end closes a connection in good order, so none takes the run for abandoned.
+  void never_close_in_good_order();
   // While this is set, wait() lasts from its deadline on to the next beat (clock/beat.h).
   void keep_beat(bool on) { on_beat_ = on; }
   // Ends a wait() early. Any thread may call it.
@@ -63,6 +66,7 @@ class SocketChannel : public Channel {
     std::optional<Stream> stream;
     bool placed = false;  // It has said that this is its slot.
     LocalTime next_probe;
+    void reset_when_closed() const;
     void hang_up();
   };
   struct Call {
@@ -87,6 +91,7 @@ class SocketChannel : public Channel {
   std::vector<std::optional<Call>> calls_;
   Waker waker_;
   bool on_beat_ = false;
+  bool resets_ = false;
 };
 
 }  // namespace lastin

@@ -171,6 +171,10 @@ void Recording::begin(const RunInfo& run) {
           {.heartbeat = state_->heartbeat});
 }
 
+void Recording::outlived_nodes() {
+  if (state_->presence) state_->presence->never_close_in_good_order();
+}
+
 void Recording::stay_connected() {
   if (!state_->presence) return;
   SocketChannel& channel = *state_->presence;

@@ -63,6 +63,9 @@ class Recording {
   // After begin(), now and then. It reaches the collectors that were slow or have started again,
   // so that they can tell whether this process lives. It never blocks.
   void stay_connected();
+  // Once this host's nodes have ended. The end of this process then says nothing of the run, since
+  // they may have left records for `lastin recover`.
+  void outlived_nodes();
   // Notes that the run is over although its writers may not have said so. `how` is shown to
   // readers, as in "node 5 was killed by signal 9". It first gives a job's own collectors a few
   // seconds to end, and never throws. False if the store did not take it within 300 ms.

@@ -278,6 +278,7 @@ class ThreadedShipper final : public Shipper {
   // Gives the reason if there is no file.
   std::optional<std::string> try_to_write_file() try {
     if (file_.empty()) file_ = write_spool_file(spool_dir_, node_, writer_.spool());
+    channel_.never_close_in_good_order();
     return std::nullopt;
   } catch (const std::exception& failure) {
     return failure.what();
