@@ -4,12 +4,14 @@ import contextlib
 import socket
 import subprocess
 import threading
+import time
 
 import psutil
 import pytest
 from conftest import wait_until
 from live_run import (FOREVER, SAMPLE_NODE, family, is_gone, lockstep, saved, start_collectors,
                       wait_for_saved)
+from standing import Collectors
 from whole_job import start_with_own_collectors, suspended
 
 
@@ -113,3 +115,15 @@ def test_a_killed_jobs_key_goes_with_the_next_run_of_any_kind(lastin):
     job.wait()
     lastin.run("run", "-n", 1, "--", SAMPLE_NODE, 1)
     assert not key.exists()
+
+
+def test_a_run_that_is_suspended_at_its_end_still_delivers(lastin):
+    collectors = Collectors(lastin).start().ready()
+    with suspended([psutil.Process(one.pid) for one in collectors.processes.values()]):
+        job = lastin.start("replay", lastin.workload(lockstep(2, 50)), *collectors.flags)
+        wait_until(lambda: any(lastin.folder.glob("*.undelivered")), 60, "the run's end")
+        with suspended([psutil.Process(job.pid), *family(job)]):
+            time.sleep(3.5)  # Past the two seconds for which it waits.
+    assert job.wait(60) == 0
+    assert list(lastin.folder.glob("*.undelivered")) == []
+    assert saved(lastin, *collectors.flags) == 50

@@ -261,3 +261,30 @@ def test_a_store_that_is_nearly_full_is_named_at_the_start(lastin):
     job = disks.start("replay", lastin.workload(lockstep(2, 1_000_000)), "--store", "small")
     wait_until(lambda: select.select([job.stderr], [], [], 0)[0], what="a word")
     assert "KiB free" in job.stderr.readline()
+
+
+def test_a_recovered_job_reads_the_same_without_any_one_addition(lastin):
+    launchers = start_job(lastin, "night", hosts=2, steps=1_000_000)
+    wait_for_saved(lastin, 1)
+    folder = folder_of(lastin, "night")
+    try:
+        wait_until(lambda: len(collectors_of(folder)) == 3, what="three collectors")
+        hosts = {one: os.readlink(f"/proc/{one.pid}/ns/uts") for one in collectors_of(folder)}
+        [lone] = [one for one in hosts if list(hosts.values()).count(hosts[one]) == 1]
+        lone.kill()
+        wait_until(lambda: any(row["pending"] > 100 for row in lastin.json("runs", status=None)))
+        launchers[1].terminate()
+        for launcher in launchers:
+            launcher.wait(60)
+        wait_until(lambda: not collectors_of(folder), what="the collectors' end")
+    finally:
+        for collector in collectors_of(folder):
+            collector.kill()
+    short = saved(lastin)
+    lastin.run("recover", *lastin.folder.glob("*.undelivered"))
+    before = lastin.json("list", "step")
+    assert saved(lastin) > short + 100
+    for number, addition in enumerate(sorted(folder.glob("*.added-*"))):
+        store = shutil.copytree(folder.parent, lastin.folder / f"copy-{number}")
+        (store / folder.name / addition.name).unlink()
+        assert lastin.json("list", "step", "--store", store) == before, addition.name

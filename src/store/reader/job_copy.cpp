@@ -106,6 +106,8 @@ void JobCopy::take_additions(const std::optional<Manifest>& manifest) {
     }
   }
   additions_ = std::move(files);
+  has_added_entries_ =
+      std::ranges::any_of(parcels, [](const Parcel& parcel) { return !parcel.entries.empty(); });
   if (parcels.empty() && harm_.empty()) return;
   std::ranges::sort(parcels, {}, [](const Parcel& parcel) {
     return parcel.entries.empty() ? Generation{} : parcel.entries.front().first;

@@ -30,6 +30,7 @@ class JobCopy {
   // Without a footprint, a file that looks whole may have been cut short. So may one that looks
   // torn.
   [[nodiscard]] bool may_have_lost() const { return !problem().empty() || !footprint_ || torn_; }
+  [[nodiscard]] bool has_added_entries() const { return has_added_entries_; }
   [[nodiscard]] const std::vector<std::filesystem::path>& damaged_additions() const {
     return damaged_additions_;
   }
@@ -57,6 +58,7 @@ class JobCopy {
   std::vector<std::filesystem::path> additions_;  // Those that are in the disk's memory.
   std::vector<std::filesystem::path> damaged_additions_;
   std::string harm_to_additions_;
+  bool has_added_entries_ = false;
   std::string host_;
 };
 

@@ -83,12 +83,17 @@ void JobStore::gather() {
   whole_ = std::move(whole);
 }
 
+// Nothing in a slot tells of an addition that has been removed, so those of the others must.
+bool JobStore::may_have_lost(const JobCopy& one) const {
+  return one.may_have_lost() || std::ranges::any_of(copies_, &JobCopy::has_added_entries);
+}
+
 const JobStore::Whole& JobStore::survey() {
   if (std::optional<Manifest> manifest = folder_.manifest()) manifest_ = std::move(manifest);
   for (const Slot slot : all_slots(kReplicas)) refresh(slot);
   if (whole_) return *whole_;
   gather();
-  if (std::ranges::any_of(copies_, &JobCopy::may_have_lost)) {
+  if (std::ranges::any_of(copies_, [&](const JobCopy& one) { return may_have_lost(one); })) {
     for (const auto& [id, log] : whole_->logs) make_good(log);
   }
   return *whole_;
@@ -126,7 +131,7 @@ void JobStore::make_good(const Slice& log) {
     for (const Slot other : all_slots(kReplicas)) {
       if (!state_of(holder).counts_with(state_of(other))) continue;
       if (has_all(other)) return;
-      if (copy(other).may_have_lost()) lacking = other;
+      if (may_have_lost(copy(other))) lacking = other;
     }
   }
   if (!lacking) return;
@@ -151,7 +156,11 @@ Reply JobStore::query(Slot slot, const Request& request) {
     return {disk_state(slot, true, ""), "", {manifest_->run}};
   refresh(slot);
   JobCopy& own = copy(slot);
-  if (!manifest_ || own.may_have_lost() || own.host().empty()) survey();
+  const auto has_additions = [&](Slot one) { return !folder_.additions(one).empty(); };
+  if (!manifest_ || own.may_have_lost() || own.host().empty() ||
+      std::ranges::any_of(all_slots(kReplicas), has_additions)) {
+    survey();
+  }
   const bool lists = std::holds_alternative<List>(request);
   Reply reply = answer(own.archive(), request);
   if (reply.problem.empty() && !own.problem().empty() && !(lists && whole_->ended)) {
@@ -211,8 +220,10 @@ Reply JobStore::write(Slot slot, const Write& write) {
     const Reply before = query(slot, extents);
     const auto is_new = [&](const Parcel& parcel) {
       const Slice* held = before.find(parcel.log.id);
+      // A slot's first is kept even if it has them all, for may_have_lost().
       return held == nullptr || !copy(slot).problem().empty() ||
-             (!parcel.entries.empty() && parcel.entries.back().end() > held->extent.end);
+             (!parcel.entries.empty() &&
+              (parcel.entries.back().end() > held->extent.end || !copy(slot).has_added_entries()));
     };
     const bool deleted = manifest_ && manifest_->run.deleted;
     if (!deleted && std::ranges::any_of(write.parcels, is_new)) folder_.add(slot, write.parcels);

@@ -44,6 +44,7 @@ class JobStore {
   std::uint64_t twins();
   CollectorState state_of(Slot slot);
   void gather();
+  [[nodiscard]] bool may_have_lost(const JobCopy& one) const;
   void add_facts(const RunFacts& run);
   [[nodiscard]] std::optional<Manifest> manifest_from_rows();
   Extent extent_in(Slot slot, const Log& log);

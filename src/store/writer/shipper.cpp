@@ -33,6 +33,7 @@ constexpr Nanos kFinishGrace = 400 * kMilli;
 // A launcher may kill this process soon after another has ended, so the file for `lastin recover`
 // is written this early, and removed if it was not needed.
 constexpr Nanos kFileAfter = 300 * kMilli;
+constexpr Nanos kSuspension = kSecond;
 constexpr Nanos kStalled = 3 * kSecond;
 constexpr int kLastTries = 4;
 
@@ -270,6 +271,8 @@ class ThreadedShipper final : public Shipper {
         file_due = LocalTime::never();
         if (!writer_.settled()) try_to_write_file();
       }
+      // The collectors may have been suspended with this process, and then have had no time.
+      if (channel_.now() > limit + kSuspension) limit = channel_.now() + kFinishLimit;
       if (producer_waits_) limit = std::max(limit, writer_.advanced_at() + kStalled);
       deadline = writer_.settled() ? std::min(limit, writer_.advanced_at() + kFinishGrace) : limit;
     }
