@@ -1,6 +1,6 @@
 # concurrent-threads
 
-Fixed. Found by a model testing b8ab7e0.
+Fixed in part. Found by a model testing b8ab7e0.
 
 ## How it showed
 
@@ -18,3 +18,8 @@ its threads have unequal work, a delay must be large to stand out. A place for e
 ## Test
 
 `ThatWaitForOneTriggerKeepTheirOwnStretches` in `tests/cause/own_thread_test.cpp`.
+
+## Still open
+
+With threads of 20 to 50 ms, 25 ms more in the slowest is no cause, and 90 ms more in the quickest is.
+See `test_a_delay_in_a_team_of_unequal_threads_is_a_cause` in `tests/e2e/known/test_runtime.py`.

@@ -4,8 +4,7 @@ Open. Found by a model testing 1593be0.
 
 ## How it showed
 
-A rank works for 40 ms ahead of its usual 50, in one op. The stack is that of the usual work. A model testing b8ab7e0 saw the like where all ranks
-had radiation in the same op.
+A rank works for 40 ms ahead of its usual 50, in one op. The stack is that of the usual work. [radiation-step-gives-wrong-stack](radiation-step-gives-wrong-stack.md) is the reverse.
 
 ## Cause
 

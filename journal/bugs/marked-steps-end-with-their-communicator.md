@@ -1,6 +1,6 @@
 # marked-steps-end-with-their-communicator
 
-Fixed. Found by a model testing the fixes.
+Fixed in part. Found by a model testing the fixes.
 
 ## How it showed
 
@@ -23,3 +23,8 @@ Other barriers' generations are held while it has none. If marks go on for a min
 Moving after 2 s split a run whose world collectives only paused into nine logs, as a model testing the fix found.
 
 Going on in the same log: `profile` and `compare` read a range of steps as one barrier's generations.
+
+## Still open
+
+`list step` lacks the later steps, and with `--from` and `--to` says that "the run ended before" them.
+See `test_marked_steps_that_outlast_their_communicator_are_listed` in `tests/e2e/known/test_steps.py`.

@@ -1,6 +1,6 @@
 # ops-escape-flow-control
 
-Fixed. Found by a model testing 1593be0.
+Fixed in part. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ counts as waiting only after 30 s, and twice as long each time. A cut between tw
 Holding every spawned op hung a tester's program, whose next op told the receiver to ask.
 A timeout alone would let mail pile up on a receiver that waits for a third node.
 Holding spawned ops from 8 MiB was rejected: that pattern is common at such sizes, and follows the manual.
+
+## Still open
+
+The hang under Cost. See `test_held_ops_go_on_while_the_own_thread_blocks_outside_lastin` in `tests/e2e/known/test_runtime.py`.

@@ -11,3 +11,4 @@ Fixed for the C interface. Found by a model testing the fix of [finalize-callbac
 **Test.** `test_a_callback_that_fails_still_fails_mpichs_finalize` in `tests/e2e/test_mpi_harmless.py`.
 
 **Left.** A failure is still lost if the callback is called through the Fortran or the old C++ bindings, or comes from `MPI_Keyval_create`, or under the standard ABI.
+See `test_a_fortran_callback_that_fails_still_fails_mpichs_finalize` in `tests/e2e/known/test_probe.py`.

@@ -1,9 +1,10 @@
 """Open bugs in what lastin says about MPI programs, and in `top`."""
 
 from bench import culprits
+from bench.mpi.jobs import OPENMPI
 from conftest import LASTIN
 from known_issues import known_issue, promised
-from mpi_programs import build  # noqa: F401
+from mpi_programs import build, record  # noqa: F401
 from test_mpi_uneven_models import model  # noqa: F401
 
 
@@ -24,6 +25,17 @@ def test_a_delay_early_in_a_long_op_has_its_own_stack(lastin, model):  # noqa: F
     with promised():
         assert "refine" in [frame["function"] for cause in step["causes"]
                             for frame in cause["stack"]]
+
+
+@known_issue("radiation-step-gives-wrong-stack", always=False)
+def test_a_delay_after_all_ranks_radiation_has_its_own_stack(lastin, build):  # noqa: F811
+    record(lastin, OPENMPI, 2, build(OPENMPI, "radiation.c"))
+    functions = [frame["function"] for step in lastin.json("list", "step")
+                 if step["state"] == "saved" and step["generation"] % 20 == 0
+                 for cause in step["causes"] if (cause["scope"], cause["node"]) == ("node", 1)
+                 for frame in cause["stack"]]
+    with promised():
+        assert functions.count("dynamics") > 5
 
 
 @known_issue("bare-collectives-are-dropped", always=False)

@@ -1,11 +1,26 @@
 """Open bugs of lastin's own runtime."""
 
+import contextlib
+import subprocess
+
+import pytest
+from conftest import BUILD, ROOT
 from known_issues import known_issue, promised
 from live_run import SAMPLE_NODE
 
 
 def op(name, us, *after, **more):
     return {"name": name, "us": us, "after": list(after), **more}
+
+
+@pytest.fixture(scope="module")
+def own_threads(tmp_path_factory):
+    program = tmp_path_factory.mktemp("programs") / "own_threads"
+    subprocess.run(
+        ["g++", "-std=c++20", "-pthread", f"-I{ROOT}/include", "-o", program,
+         ROOT / "tests/sample_node/own_threads.cpp", f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib",
+         "-llastin"], check=True)
+    return program
 
 
 @known_issue("burst-dropped", always=False)
@@ -79,3 +94,46 @@ def test_many_long_generations_with_different_causes_are_saved(lastin):
     [outcome] = lastin.json("replay", file, "--simulate")
     with promised():
         assert outcome["dropped"] == 0
+
+
+@known_issue("coupled-output-twice")
+def test_a_delay_that_coupled_components_have_side_by_side_is_charged_once(lastin):
+    parts = {"ocean": "ice", "ice": "ocean"}
+    ops = [one for own, other in parts.items() for one in (
+        op(f"{own}_step", 20_000, {"barrier": own, "lag": 1}, {"op": f"{own}_couple", "lag": 1},
+           on=own, arrive=own, jitter_us=2000),
+        op(f"{own}_couple", 1, {"barrier": other}, on=own, every=4))]
+    groups = {"ocean": [0, 3], "ice": [4, 7]}
+    delays = [{"op": f"{own}_step", "node": node, "step": step, "us": 100_000}
+              for own, (first, last) in groups.items() for node in range(first, last + 1)
+              for step in range(12, 140, 13)]
+    lastin.run("replay", "--simulate", lastin.workload({
+        "nodes": 8, "steps": 140, "groups": groups, "barriers": {own: own for own in parts},
+        "ops": ops, "delays": delays}))
+    charged_ns = sum(row["lost_ns"] for row in lastin.json("top", "--by", "op")
+                     if row["kind"] == "op")
+    assert charged_ns > 0.8e9
+    with promised():
+        assert charged_ns < 1.3e9  # The run lost a second.
+
+
+@known_issue("concurrent-threads", always=False)
+def test_a_delay_in_a_team_of_unequal_threads_is_a_cause(lastin, own_threads):
+    lastin.run("run", "-n", 2, "--", own_threads, "unequal_team")
+    [record] = lastin.json("why", "step", 39)
+    with promised():
+        assert any(cause["node"] == 1 and cause["excess_ns"] > 15e6 for cause in record["causes"])
+
+
+@known_issue("ops-escape-flow-control")
+def test_held_ops_go_on_while_the_own_thread_blocks_outside_lastin(lastin, own_threads):
+    job = lastin.start("run", "-n", 2, "--", own_threads, "latched_sender")
+    assert job.stdout.readline() == "started\n"
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        job.wait(timeout=5)  # With a thread in wait(), they go on after two seconds.
+    status = job.poll()
+    job.terminate()
+    job.wait(timeout=60)
+    assert status in (None, 0)
+    with promised():
+        assert status == 0

@@ -1,0 +1,40 @@
+/* endings CASE: programs that have something to do after their last step. */
+#include <mpi.h>
+#include <string.h>
+#include <unistd.h>
+
+enum { kSteps = 30, kStepUs = 40000 };
+
+static int rank;
+
+static int dawdle_on_one(MPI_Comm comm, int key, void* value, void* state) {
+  if (rank == 1) sleep(7);
+  return MPI_SUCCESS;
+}
+
+static void slow_callback(void) {
+  int key;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, dawdle_on_one, &key, NULL);
+  MPI_Comm_set_attr(MPI_COMM_WORLD, key, NULL);
+  for (int i = 0; i < 5; ++i) MPI_Barrier(MPI_COMM_WORLD);
+}
+
+/* The loop leaves at its top, and the output after it takes as long as a step. */
+static void final_output(void) {
+  for (int step = 1;; ++step) {
+    int done = step > kSteps;
+    MPI_Allreduce(MPI_IN_PLACE, &done, 1, MPI_INT, MPI_LOR, MPI_COMM_WORLD);
+    if (done) break;
+    usleep(kStepUs);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  usleep(kStepUs);
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  strcmp(argv[1], "slow_callback") == 0 ? slow_callback() : final_output();
+  return MPI_Finalize();
+}
