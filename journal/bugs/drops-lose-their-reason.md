@@ -15,7 +15,11 @@ own.
 
 The inbox joins drops of one reason into a range. Both have spare room for ranges that bring a reason.
 
+It came back with the new reason for [bursts](burst-dropped.md): the recorder forgot that a node had held it up as soon as its backlog was short, and the drops come
+only behind the backlog's last record. It now remembers until they are given. The listed script showed that.
+
 ## Test
 
+`test_drops_behind_a_paused_node_name_it_though_the_barrier_has_stopped_since` in `tests/e2e/test_pipeline_outage.py`, and
 `DropsThatFollowAFullBufferOfRecordsKeepTheirReason` in `tests/store/writer_test.cpp`. The outage test there expected
 such drops to lose their reason, and now expects a bounded number of ranges.

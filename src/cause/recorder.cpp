@@ -269,7 +269,8 @@ void Recorder::retire_front() {
     drop(held_up_ ? "too many earlier records were waiting for a node that did not answer"
                   : "generations triggered faster than their chains could be followed");
   }
-  if (drafts_.size() < kBatchGenerations) held_up_ = false;
+  const bool drops_to_come = next_ - owed_ > drafts_.size();
+  if (drafts_.size() < kBatchGenerations && !drops_to_come) held_up_ = false;
 }
 
 void Recorder::stop(const std::string& reason) {

@@ -27,3 +27,20 @@ def test_no_saved_chain_goes_on_in_a_dropped_generation(lastin):
     saved = {row["generation"]: row for row in rows if row["state"] == "saved"}
     assert {row["continues_in"] for row in saved.values()} <= {None, *saved}
     assert any(row["fold"] for row in saved.values())
+
+
+def test_drops_behind_a_paused_node_name_it_though_the_barrier_has_stopped_since(lastin):
+    """Step 0's walk needs node 2, which is no member, and is back only after the last step."""
+    workload = lastin.workload({
+        "nodes": 3, "steps": 6_000, "groups": {"members": [0, 1], "source": [2, 2]},
+        "barriers": {"step": "members"}, "ops": [
+            {"name": "read", "on": "source", "us": 200_000, "every": 1_000_000},
+            {"name": "set_up", "on": "members", "us": 1_500_000, "every": 1_000_000,
+             "after": [{"op": "read", "node": 2}]},
+            {"name": "work", "on": "members", "us": 20, "arrive": "step",
+             "after": [{"op": "set_up"}, {"barrier": "step", "lag": 1}]}],
+        "simulation": {"faults": [{"kind": "pause", "node": 2, "at_us": 800_000,
+                                   "us": 4_000_000}]}})
+    lastin.run("replay", "--simulate", workload, "--buffer-records", 4_096)
+    reasons = {row["reason"] for row in lastin.json("list", "step") if row["state"] == "dropped"}
+    assert reasons == {"too many earlier records were waiting for a node that did not answer"}
