@@ -30,6 +30,7 @@ class Step:
     queued_ns: list[int]  # The part of `lost_ns` in which another thread had the core.
     # A stall between the program's clock reading and its call shows in the next step's `lost_ns`.
     next_lost_ns: list[int]
+    margin_ns: int  # By how much `last` arrived after all others.
     record: Json
 
     @property
@@ -65,7 +66,12 @@ class Step:
         if self.cause["kind"] in ("unknown", "profiler"):
             return False
         rank = self.cause["node"]
-        late_ns = self.late_ns[rank] + self.next_lost_ns[rank] + self.unexplained_ns(work_ns)
+        unseen_ns = self.unexplained_ns(work_ns)
+        # A rank that only waited comes just after the others. One that comes long after them had a
+        # stall on its CPU clock, which may have begun while another rank was still late.
+        if rank == self.last and min(unseen_ns, self.margin_ns) >= CALM_NS:
+            unseen_ns = self.length_ns - work_ns
+        late_ns = self.late_ns[rank] + self.next_lost_ns[rank] + unseen_ns
         return bool(late_ns < self.cause["excess_ns"] / 2)
 
     def machine_ns(self, rank: int, work_ns: int) -> int:
@@ -123,7 +129,8 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
                 both = [one + other for one, other in zip(steps[-1].lost_ns, lost_ns)]
                 steps[-1] = replace(steps[-1], lost_ns=both)
             steps.append(Step(line[0], generation, delayed, last, end_ns, length_ns, lost_ns,
-                              injected_ns, queued_ns, next_lost_ns, previous if early else record))
+                              injected_ns, queued_ns, next_lost_ns, columns[-1],
+                              previous if early else record))
         previous = record
     assert not lines, "some steps have no record"
     return steps

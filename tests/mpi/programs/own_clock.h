@@ -5,7 +5,7 @@
  * end and length, and three figures for each rank about the time since its previous arrival. First
  * come the times that the ranks spent off their cores or in interrupts, then those for which the
  * program's own delay or hog ran there, and then those for which they were queued behind another
- * thread. Times are in ns. */
+ * thread. Last comes the time by which the last rank arrived after all others. Times are in ns. */
 #pragma once
 
 #include <fcntl.h>
@@ -112,7 +112,11 @@ static long long end_step(const char* label, int delayed) {
     for (int column = kLost; column < kColumns; ++column) {
       for (int rank = 0; rank < size; ++rank) printf(" %lld", all[rank][column]);
     }
-    putchar('\n');
+    long long second_ns = triggered_ns;
+    for (int rank = 0; rank < size; ++rank) {
+      if (rank != last && all[rank][kArrival] > second_ns) second_ns = all[rank][kArrival];
+    }
+    printf(" %lld\n", all[last][kArrival] - second_ns);
   }
   triggered_ns = all[last][kArrival];
   ++generation;
