@@ -264,6 +264,13 @@ void check_parameters(const Route& route, const Request& request) {
 
 }  // namespace
 
+// A query's tables of totals grow with the run's nodes.
+Places& Api::places_for_totals(const Call& call) {
+  constexpr std::uint32_t kMostNodesOfASmallRun = 64;
+  const std::unique_lock finding(run_states_);
+  return call.source().run->nodes <= kMostNodesOfASmallRun ? small_totals_ : totals_;
+}
+
 Response Api::answer(const Request& request) {
   const Route& route = find_route(request);
   check_parameters(route, request);
@@ -271,13 +278,15 @@ Response Api::answer(const Request& request) {
   const bool large = reads_totals(route, call);
   const bool lists = std::ranges::count(route.path, "BARRIER") == 0;
   const auto began = std::chrono::steady_clock::now();
-  const std::unique_lock querying(large || (lists && route.path.back() == "top") ? totals_
-                                  : route.path.back() == "barriers"              ? listings_
-                                  : lists                                        ? run_states_
-                                  : std::ranges::count(route.path, "G") > 0      ? lookups_
-                                                                                 : queries_);
   Response response;
   try {
+    const bool ranks = route.path.back() == "top" && (large || lists);  // Over many barriers.
+    const std::unique_lock querying(ranks                             ? totals_
+                                    : large                           ? places_for_totals(call)
+                                    : route.path.back() == "barriers" ? listings_
+                                    : lists                           ? run_states_
+                                    : std::ranges::count(route.path, "G") > 0 ? lookups_
+                                                                              : queries_);
     response = route.answer(call);
     // Each thread has a heap of its own, which would keep that room.
     if (large || std::chrono::steady_clock::now() - began > kLongQuery) malloc_trim(0);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/places.h"
+#include "serve/call.h"
 #include "serve/message.h"
 #include "serve/sources.h"
 
@@ -24,9 +25,12 @@ class Api {
   Response answer(const Request& request);
 
  private:
+  Places& places_for_totals(const Call& call);
+
   Sources sources_;
   Places queries_{kMaxQueries};
   Places totals_{1};
+  Places small_totals_{4};
   Places listings_{2};
   Places run_states_{3};  // They read all of a run's barriers too, and the viewer keeps asking.
   Places lookups_{kMaxQueries};
