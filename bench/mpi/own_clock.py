@@ -67,9 +67,9 @@ class Step:
             return False
         rank = self.cause["node"]
         unseen_ns = self.unexplained_ns(work_ns)
-        # A rank that only waited comes just after the others. One that comes long after them had a
-        # stall on its CPU clock, which may have begun while another rank was still late.
-        if rank == self.last and min(unseen_ns, self.margin_ns) >= CALM_NS:
+        # A rank that only waited comes just after the others. One that comes later than its own
+        # losses explain had a stall on its CPU clock, which may have begun while another was late.
+        if rank == self.last and min(unseen_ns, self.margin_ns - self.late_ns[rank]) >= CALM_NS:
             unseen_ns = self.length_ns - work_ns
         late_ns = self.late_ns[rank] + self.next_lost_ns[rank] + unseen_ns
         return bool(late_ns < self.cause["excess_ns"] / 2)
