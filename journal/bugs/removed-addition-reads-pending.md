@@ -14,4 +14,4 @@ Folders that an earlier release recovered have no such witness.
 
 **Test.** `test_a_recovered_job_reads_the_same_without_any_one_addition` in `tests/e2e/test_operating.py`.
 
-**Cost.** Up to two more files for each `recover`, and each question about a job lists its folder three times more.
+**Cost.** Up to two more files for each `recover`, and each question about a job lists its folder up to three times more.
