@@ -142,7 +142,7 @@ def outdone_by_stalls(record, off_core_ns, delay_ns):
 
 
 def delayed_ranks_are_the_cause(history):
-    named, head_starts = [], []
+    named, head_starts, unwitnessed = [], [], []
     for answer, record, ranks in called(history):
         delays = column(ranks, "delay_ns", answer.generation)
         if any(delays) and record["triggered_ns"] > 2 * SECOND and answer.generation > 500:
@@ -163,10 +163,17 @@ def delayed_ranks_are_the_cause(history):
                 and had_a_head_start(ranks, answer.generation, slow, max(delays))
             yield explained or head_start, f"{answer}: {delays}: {answer.text}"
             head_starts.append(head_start)
+            lost_ns = column(ranks, "off_core_ns", answer.generation)
+            unwitnessed.append(bool(not right and record["cause"] and is_charged(cause)
+                                    and 2 * lost_ns[cause["node"]] < cause["excess_ns"]))
             named += [right] * (record["duration_ns"] < 1.2 * max(delays))
     # That excuse would also cover a rank that only waited. Stalls of just that length are rare.
     if len(named) >= 20:
         yield sum(named) > 0.9 * len(named), f"only {sum(named)} of {len(named)} delays are named"
+    # A stall can count as CPU time, so the witness misses one now and then, but not most.
+    if len(unwitnessed) >= 10:
+        yield 2 * sum(unwitnessed) < len(unwitnessed), \
+            f"{sum(unwitnessed)} of {len(unwitnessed)} delays went to a rank that lost no such time"
     if head_starts:
         yield sum(head_starts) <= 2 + 0.02 * len(head_starts), \
             f"{sum(head_starts)} of {len(head_starts)} delays have only a head start as an excuse"
