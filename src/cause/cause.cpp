@@ -134,13 +134,13 @@ Nanos RepeatedPauses::charged_ns(const TimedDelay& delay) const {
   return std::max<Nanos>(std::min(sum_ns, delay.excess_ns), 0);
 }
 
-Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay) const {
+Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay, bool on_others) const {
   Nanos as_hog_ns = 0;
   Nanos elsewhere_ns = 0;
   for (auto earlier = ops_.rbegin(); earlier != ops_.rend() && earlier->to_ns > delay.from_ns;
        ++earlier) {
     const bool here = earlier->node == delay.node;
-    const bool same = here ? earlier->hog : earlier->alike || delay.alike;
+    const bool same = here ? earlier->hog : on_others && (earlier->alike || delay.alike);
     if (!same || earlier->op != delay.op) continue;
     const Nanos shared_ns = std::max<Nanos>(
         std::min(std::min(earlier->to_ns, delay.to_ns) - std::max(earlier->from_ns, delay.from_ns),
@@ -166,13 +166,17 @@ void RepeatedPauses::remove_from(Record& record) {
     const std::vector<TimedDelay> delays = delays_of(cause, record);
     Nanos repeated_ns = 0;
     Nanos op_ns = 0;
+    Nanos taken_off_ns = 0;
     for (const TimedDelay& delay : delays) {
       if (cause.charged_to_node()) repeated_ns += charged_ns(delay);
-      if (op) op_ns += charged_to_op_ns(delay);
+      if (!op) continue;
+      op_ns += charged_to_op_ns(delay, true);
+      // A node's own cause is the sum of its links, whatever the others had at the same time.
+      taken_off_ns += charged_to_op_ns(delay, delay.alike);
     }
     if (std::max(repeated_ns, op_ns) > cause.excess_ns() - cause.excess_ns() / 10) return;
     // An op that ran much longer than a pause was slow by itself.
-    cause.duration_ns -= op ? op_ns : repeated_ns;
+    cause.duration_ns -= op ? taken_off_ns : repeated_ns;
     if (cause.charged_to_node()) fresh.insert(fresh.end(), delays.begin(), delays.end());
     std::ranges::copy_if(delays, std::back_inserter(ops),
                          [](const TimedDelay& one) { return one.hog || one.alike; });

@@ -67,7 +67,7 @@ class RepeatedPauses {
 
  private:
   [[nodiscard]] Nanos charged_ns(const TimedDelay& delay) const;
-  [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay) const;
+  [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, bool on_others) const;
 
   // The latest. An op can keep its worker for many generations.
   std::vector<TimedDelay> charged_;

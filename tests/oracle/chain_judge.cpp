@@ -18,8 +18,7 @@ Nanos charged_before_ns(const Cause& cause, std::span<const Record> earlier) {
   Nanos sum_ns = 0;
   for (const Record& record : earlier) {
     for (const Link& link : record.chains.at(0).links) {
-      bool alike = cause.scope == CauseScope::all;
-      record.each_cause([&](const Cause& one) { alike = alike || one.scope == CauseScope::all; });
+      const bool alike = cause.scope == CauseScope::all;
       const bool charged = link.node == cause.node ? link.typical_ns == 0 : alike && link.unusual;
       if (charged && link.op == cause.op) sum_ns += link.duration_ns;
     }
