@@ -51,16 +51,17 @@ std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQues
     closest.consider(end_ns - entry->duration_ns, end_ns, entry->duration_ns);
   }
   if (!closest.overlaps() && forgotten) {
-    const std::deque<Outlier>& runs = tracer.long_runs();
-    for (const Outlier& run : runs) {
+    const LongRuns& runs = tracer.long_runs();
+    for (const Outlier& run : runs.all()) {
       const Nanos duration_ns = run.what.duration_ns;
       if (run.kind == kind.id)
         closest.consider(run.end.at_ns - duration_ns, run.end.at_ns, duration_ns);
     }
     if (closest.overlaps()) return closest.duration_ns();
-    const bool has_all = runs.size() < Tracer::kMostLongRuns || runs.front().end.at_ns <= from_ns;
     const std::optional<Baseline>& baseline = kind.durations.baseline();
-    return has_all && baseline ? std::optional(baseline->median_ns) : std::nullopt;
+    if (!baseline || runs.may_lack(from_ns, (question.duration_ns - baseline->median_ns) / 2))
+      return std::nullopt;
+    return baseline->median_ns;
   }
   if (closest.overlaps()) return closest.duration_ns();
   if (kind.unlinked_ns) closest.consider(kind.unlinked_ns->first, kind.unlinked_ns->second, 0);
@@ -79,7 +80,7 @@ Nanos own_hog_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question,
         std::max(run.end.at_ns - excess_ns(run.what), question.end_ns - question.duration_ns);
     cost_ns = std::max(cost_ns, std::min(run.end.at_ns, question.end_ns) - from_ns);
   };
-  std::ranges::for_each(tracer.long_runs(), consider);
+  std::ranges::for_each(tracer.long_runs().all(), consider);
   if (const std::optional<Outlier> run = tracer.overdue_run(kind, now)) consider(*run);
 
   Ring& ring = tracer.ring();

@@ -180,9 +180,8 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
   if (!kind.judged) return entry;
   kind.has_run = true;
   if (entry.unusual && entry.duration_ns - entry.typical_ns >= kLeastJudgedNs) {
-    if (long_runs_.size() == kMostLongRuns) long_runs_.pop_front();
     const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
-    long_runs_.push_back({what, kind.id, entry.id, entry.summary.end});
+    long_runs_.add({what, kind.id, entry.id, entry.summary.end});
   }
   typicals_.add(kind.durations, entry.duration_ns + polled_ns);
   const bool had_op = holder != nullptr && holder->end.release.from.op != OpId{};

@@ -3,11 +3,11 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <optional>
 #include <unordered_map>
 
 #include "arrival/relay.h"
+#include "cause/long_runs.h"
 #include "cause/names.h"
 #include "cause/ring.h"
 #include "cause/start_table.h"
@@ -82,8 +82,6 @@ Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream, ByteRe
 
 class Tracer {
  public:
-  static constexpr std::size_t kMostLongRuns = 256;
-
   Tracer(std::size_t ring_ops, Typicals& typicals, Names& names, const GenerationStarts& starts,
          NodeId self);
 
@@ -134,8 +132,8 @@ class Tracer {
   [[nodiscard]] const Names& names() const { return names_; }
   Typicals& typicals() { return typicals_; }
   Ring& ring() { return ring_; }
-  // The latest runs that lost a millisecond or more, oldest first. They outlast the ring.
-  [[nodiscard]] const std::deque<Outlier>& long_runs() const { return long_runs_; }
+  // Of a millisecond's excess or more.
+  [[nodiscard]] const LongRuns& long_runs() const { return long_runs_; }
   // With several workers: the kind's run that is overdue and has yet to end, as if it ended now.
   [[nodiscard]] std::optional<Outlier> overdue_run(const Kind& kind, LocalTime now) const;
 
@@ -165,7 +163,7 @@ class Tracer {
   std::unordered_map<KindId, Kind> kinds_;
   std::vector<Holder> holders_;
   WorkerLog worker_log_;
-  std::deque<Outlier> long_runs_;
+  LongRuns long_runs_;
   std::optional<LocalTime> last_end_;
 };
 

@@ -86,6 +86,20 @@ TEST_P(Peers, AnswerForARunThatHasLeftTheRings) {
   EXPECT_TRUE(has_scope(trial.records().at(2), CauseScope::node, "work"));
 }
 
+TEST_P(Peers, AnswerForARunThatManyLesserDelaysFollowed) {
+  Json workload = calm(R"({"nodes": 3, "steps": 9001, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 100, "after": [{"op": "work", "offset": 1, "lag": 1}]},
+    {"name": "log", "every": 2, "us": 10, "after": [{"op": "work"}]},
+    {"name": "check", "every": 9000, "us": 10, "after": [{"op": "work"}], "arrive": "step"}]})");
+  delay_all(workload, "work", {0, 2}, 500, 900'000);
+  for (std::uint64_t step = 1'000; step < 9'000; step += 20) {
+    delay_all(workload, "log", {0, 2}, step, 1'500);
+  }
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_TRUE(has_scope(trial.records().at(1), CauseScope::all, "work"));
+}
+
 TEST_P(Peers, DidAlikeOnlyIfAnOpKeptAWorkerThereToo) {
   for (const bool on_all : {false, true}) {
     Json workload = calm(R"({"nodes": 4, "steps": 70, "workers": 2, "barriers": {"step": "all"},
