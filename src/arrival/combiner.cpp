@@ -176,7 +176,7 @@ void Combiner::pass_on(Generation generation, Slot& slot) {
       if (!post_.streams()) to_parent_.restart();
       to_parent_.encode(attribution->summary, out);
     }
-    post_.send(*parent_, out.view());
+    post_.send_stamped(*parent_, out.view(), now);
   } else {
     triggered_ = now;
     listener_.on_complete(generation, total, attribution, now);

@@ -1,6 +1,7 @@
 // How logic that does no I/O sends and receives messages.
 #pragma once
 
+#include <span>
 #include <string_view>
 
 #include "arrival/holdups.h"
@@ -24,6 +25,12 @@ struct Envelope {
   }
 };
 
+// A message to another host that stayed long on this node: from its stamp until it had left.
+struct LateSend {
+  NodeId to{};
+  Interval time;
+};
+
 // Delivers each message once, and in order for each sender, receiver and lane.
 class Post {
  public:
@@ -33,10 +40,17 @@ class Post {
   [[nodiscard]] virtual LocalTime now() = 0;
   // Straight to `to`, which then becomes a peer. `to` may be this node.
   virtual void send(NodeId to, std::string_view message) = 0;
+  // The same for a message whose receiver times its way from `stamp`.
+  virtual void send_stamped(NodeId to, std::string_view message, LocalTime /*stamp*/) {
+    send(to, message);
+  }
   // The same for upkeep, which may wait for other traffic rather than wake `to`.
   virtual void send_lazily(NodeId to, std::string_view message) { send(to, message); }
   // Along the world tree, for nodes that should not become peers. Only for the profiler's lane.
   virtual void route(NodeId to, std::string_view message) = 0;
+
+  // The latest, oldest first.
+  [[nodiscard]] virtual std::span<const LateSend> late_sends() const { return {}; }
 
   // False if an application carries the messages, and so may give them to others, or in any order.
   [[nodiscard]] virtual bool streams() const { return true; }

@@ -60,7 +60,7 @@ void Relay::pass_on(const Trigger& trigger) {
       judge_->held(now - trigger.at, descent.down);
     }
     const std::string_view message = compose(trigger.generation, trigger.outcome, descent, now);
-    for (const NodeId listener : listeners_) post_.send(listener, message);
+    for (const NodeId listener : listeners_) post_.send_stamped(listener, message, now);
   }
 
   if (!latest_) oldest_ = trigger.generation;

@@ -162,10 +162,11 @@ void Recorder::on_pause_answer(ByteReader& in) {
 }
 
 void Recorder::review_peers(LocalTime now) {
-  if (!peers_.awaits_answers()) return;
+  if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
   if (now < answers_due_)
     return void(shared_.answers_due = std::min(shared_.answers_due, answers_due_));
   peers_.give_up();
+  senders_.give_up(now);
   advance();
 }
 
@@ -210,7 +211,7 @@ bool Recorder::behind(const Draft& draft) {
 }
 
 void Recorder::await_peers(const Draft& draft) {
-  if (!peers_.awaits_answers()) return;
+  if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
   answers_due_ = shared_.post.now() + (behind(draft) ? kHurriedPeerTimeoutNs : kPeerTimeoutNs);
   shared_.answers_due = std::min(shared_.answers_due, answers_due_);
 }
@@ -226,13 +227,13 @@ bool Recorder::conclude(Draft& draft) {
   }
   draft.has_causes = true;
   if (record.cause) peers_.ask_about_causes(record, behind(draft));
+  senders_.ask(record, draft.way_up, draft.triggered, behind(draft));
   await_peers(draft);
-  senders_.ask(record, draft.way_up, draft.triggered);
   return hand_over(record);
 }
 
 bool Recorder::hand_over(Record& record) {
-  // A sender is waited for as a walk is, since without its answer the wrong thing may be blamed.
+  // The sender in a long delay is waited for as a walk is, or the wrong thing may be blamed.
   if (closed_) peers_.give_up();
   if (peers_.awaits_answers() || (senders_.awaits_answers() && !closed_)) return false;
   peers_.set_scopes(record);

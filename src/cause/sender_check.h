@@ -3,6 +3,7 @@
 // itself, it also asks other nodes, since a stop of the whole run is no node's fault.
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "arrival/layout.h"
@@ -22,15 +23,22 @@ class SenderCheck {
       : barrier_(barrier), layout_(layout), pauses_(pauses), post_(post) {}
 
   // Puts each of the record's causes that is a message between hosts down to its link, and asks
-  // about the long ones. `way_up` is what the last arrival met just before `triggered`.
-  void ask(Record& record, const Stalls& way_up, LocalTime triggered);
+  // about those of a millisecond or more. `way_up` is what the last arrival met just before
+  // `triggered`. Records that are `behind` wait for brief delays' answers half of the time at most.
+  void ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind);
   // Takes an answer, after its barrier's id, and charges a sender that was paused.
   void on_answer(Record& record, ByteReader& in);
-  [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0; }
+  [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0 || awaits_brief_answers(); }
+  // About brief delays, of which a lossy network has too many to wait for each.
+  [[nodiscard]] bool awaits_brief_answers() const { return brief_unanswered_ > 0; }
+  // Those stay their links'.
+  void give_up(LocalTime now);
 
  private:
-  void ask_node(NodeId node, const Interval& time, Generation generation, std::size_t index,
-                bool witness);
+  enum class Role : std::uint8_t { sender, brief_sender, witness };
+
+  void ask_node(NodeId node, Role role, const Interval& time, Record& record, std::size_t index);
+  void rest(LocalTime now) { rests_until_ = now + (now - asked_at_); }
 
   BarrierId barrier_;
   const Layout& layout_;
@@ -39,6 +47,9 @@ class SenderCheck {
   std::vector<std::size_t>
       unsure_;  // For each cause, the witnesses yet to say that they stood still.
   std::size_t unanswered_ = 0;
+  std::size_t brief_unanswered_ = 0;
+  LocalTime asked_at_;
+  LocalTime rests_until_{std::numeric_limits<Nanos>::min()};
 };
 
 }  // namespace lastin

@@ -10,6 +10,9 @@ constexpr Nanos kBulkyNs = 60 * kSecond;
 // One loss anywhere makes every node resend eagerly for this long. Losses that are further apart
 // cost under 0.5% without.
 constexpr Nanos kLossyNs = 30 * kSecond;
+// No datagram takes a running node this long.
+constexpr Nanos kLateSendNs = kMilli / 2;
+constexpr std::size_t kKeptLateSends = 512;
 
 MessageType type_of(std::string_view message) {
   return ByteReader(message).id(MessageType::silent);
@@ -60,6 +63,23 @@ void Mesh::send(NodeId to, std::string_view message) {
   Peer& receiver = peer(to);
   receiver.edge.push(lane_of(type), message);
   list(receiver);
+}
+
+void Mesh::send_stamped(NodeId to, std::string_view message, LocalTime stamp) {
+  send(to, message);
+  if (!config_.clocked || config_.layout->same_host(self(), to)) return;
+  Peer& receiver = peer(to);
+  receiver.unsent_since = std::min(receiver.unsent_since, stamp);
+}
+
+// After the datagram has left, since a pause can come at any point before that.
+void Mesh::time_departure(Peer& peer) {
+  if (peer.unsent_since == LocalTime::never()) return;
+  const LocalTime left = now();
+  const LocalTime since = std::exchange(peer.unsent_since, left);
+  if (left - since < kLateSendNs) return;
+  if (late_sends_.size() == kKeptLateSends) late_sends_.erase(late_sends_.begin());
+  late_sends_.push_back({peer.edge.config().peer, {since, left}});
 }
 
 void Mesh::send_lazily(NodeId to, std::string_view message) {
@@ -147,7 +167,10 @@ void Mesh::flush(Lane last) {
       datagram.encode(datagram_);
       wire_.transmit(datagram.to, datagram_.view(), datagram.stamped ? datagram.sent->number : 0);
       edge.on_transmitted(*this);
+      time_departure(*peer);
     }
+    // What is left waits for the peer.
+    peer->unsent_since = LocalTime::never();
     if (time && edge.bulky()) bulky_until_ = *time + kBulkyNs;
     peer->listed = edge.can_send();
     due_ = std::min(due_, edge.next_timer());

@@ -54,8 +54,10 @@ class Mesh final : public Post {
   [[nodiscard]] NodeId self() const override { return config_.self; }
   [[nodiscard]] LocalTime now() override { return wire_.now(); }
   void send(NodeId to, std::string_view message) override;
+  void send_stamped(NodeId to, std::string_view message, LocalTime stamp) override;
   void send_lazily(NodeId to, std::string_view message) override;
   void route(NodeId to, std::string_view message) override;
+  [[nodiscard]] std::span<const LateSend> late_sends() const override { return late_sends_; }
 
   // The child's end of each tree edge calls this.
   void watch(NodeId parent);
@@ -101,10 +103,12 @@ class Mesh final : public Post {
     Edge edge;
     std::uint32_t incarnation = 0;
     bool listed = false;
+    LocalTime unsent_since = LocalTime::never();  // Of stamped messages to another host.
   };
 
   Peer& peer(NodeId node);
   void list(Peer& peer);
+  void time_departure(Peer& peer);
   void deliver(std::string_view message, const Envelope& envelope);
   // Only the application's own exceptions pass.
   template <class Action>
@@ -116,6 +120,7 @@ class Mesh final : public Post {
   std::unordered_map<NodeId, Peer> peers_;
   std::vector<Peer*> unflushed_;
   DeferredQueue deferred_;
+  std::vector<LateSend> late_sends_;
   Bracket own_bracket_ = Bracket::of_one_clock();
   ByteWriter datagram_;
   ByteWriter routed_;

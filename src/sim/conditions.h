@@ -39,11 +39,12 @@ struct RandomPauses {
 };
 
 enum class FaultKind : std::uint8_t {
-  pause,  // The process stops. Its kernel still takes and stamps datagrams.
-  cut,    // Datagrams to and from the node are lost.
-  slow,   // Datagrams from the node take `extra_ns` longer.
-  kill,   // The process dies, and the launcher says so.
-  vanish  // It dies, and nobody says so.
+  pause,         // The process stops. Its kernel still takes and stamps datagrams.
+  cut,           // Datagrams to and from the node are lost.
+  slow,          // Datagrams from the node take `extra_ns` longer.
+  kill,          // The process dies, and the launcher says so.
+  vanish,        // It dies, and nobody says so.
+  pause_in_send  // It does what is due at `from`, and stops as it hands over a datagram.
 };
 
 struct Fault {

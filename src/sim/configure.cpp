@@ -59,7 +59,8 @@ void read_pauses(const JsonField& object, RandomPauses& pauses) {
 }
 
 Fault read_fault(const JsonField& object, std::uint32_t nodes) {
-  constexpr std::array<std::string_view, 5> kKinds{"pause", "cut", "slow", "kill", "vanish"};
+  constexpr std::array<std::string_view, 6> kKinds{"pause", "cut",    "slow",
+                                                   "kill",  "vanish", "pause_in_send"};
   object.allow_keys({"kind", "node", "peer", "at_us", "us", "extra_us"});
   const JsonField name = object.get("kind");
   const auto* const kind = std::ranges::find(kKinds, name.text());
@@ -77,6 +78,7 @@ Fault read_fault(const JsonField& object, std::uint32_t nodes) {
       object.allow_keys({"kind", "node", "at_us"});
       return fault;
     case FaultKind::pause:
+    case FaultKind::pause_in_send:
       object.allow_keys({"kind", "node", "at_us", "us"});
       break;
     case FaultKind::cut:

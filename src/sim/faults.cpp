@@ -32,7 +32,10 @@ Faults::Faults(const Conditions& conditions, NodeId self)
 
 SimTime Faults::end_of_pause(SimTime time) const {
   for (const Fault& fault : faults_) {
-    if (strikes(fault, FaultKind::pause, time)) return fault.until;
+    if (strikes(fault, FaultKind::pause, time) ||
+        (strikes(fault, FaultKind::pause_in_send, time) && time != fault.from)) {
+      return fault.until;
+    }
   }
   if (pauses_.most_ns == 0 || time.ns < 0) return time;
   const Nanos period = time.ns / pauses_.every_ns;
@@ -48,6 +51,12 @@ SimTime Faults::running_at(SimTime time) const {
     if (time == SimTime::never()) break;
   }
   return time;
+}
+
+SimTime Faults::sending_at(SimTime time) const {
+  const bool stops = std::ranges::any_of(
+      faults_, [&](const Fault& fault) { return strikes(fault, FaultKind::pause_in_send, time); });
+  return stops ? running_at(time + 1) : time;
 }
 
 bool Faults::cut_off(NodeId peer, SimTime time) const {

@@ -17,6 +17,8 @@ class Faults {
 
   // The first moment from `time` on at which the process runs.
   [[nodiscard]] SimTime running_at(SimTime time) const;
+  // The same for handing over a datagram.
+  [[nodiscard]] SimTime sending_at(SimTime time) const;
   [[nodiscard]] SimTime death() const { return death_; }
   [[nodiscard]] bool cut_off(NodeId peer, SimTime time) const;
 

@@ -114,6 +114,7 @@ void SimulatedHost::set_alarm() {
 }
 
 void SimulatedHost::transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) {
+  advance(faults_.sending_at(now_));
   ++traffic_.sent;
   traffic_.sent_bytes += datagram.size();
   traffic_.largest_bytes = std::max(traffic_.largest_bytes, datagram.size());

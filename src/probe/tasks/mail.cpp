@@ -92,7 +92,7 @@ EventPtr Mail::post(const Letter& letter) {
     out.u8(full ? 1 : 0);
     out.text(letter.payload);
     if (core_.profiler() != nullptr) encode_sender(letter.origin, account.sent, out);
-    mesh.send(letter.to, out.view());
+    mesh.send_stamped(letter.to, out.view(), letter.origin.at);
   }
   if (!full) return nullptr;
   EventPtr room = letter.room && letter.room->awaited > 0 ? letter.room : scheduler_.make_event();
@@ -182,7 +182,7 @@ void Mail::give_credit(Address address, bool sender_held, const Origin* claim) {
   out.u8(sender_held ? 1 : 0);
   out.varint(tag);
   if (claim != nullptr && core_.profiler() != nullptr) encode_sender(*claim, account.sent, out);
-  core_.mesh().send(from, out.view());
+  core_.mesh().send_stamped(from, out.view(), claim != nullptr ? claim->at : LocalTime::never());
 }
 
 void Mail::on_credit(const Envelope& envelope, ByteReader& in) {
