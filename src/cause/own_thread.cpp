@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <utility>
 
 #include "cause/cause_sum.h"
 
@@ -82,10 +83,27 @@ std::string_view OwnThread::name_of(std::uint64_t subject) const {
   }
 }
 
+void OwnThread::Team::come_round(std::size_t slot) {
+  if (arrived[slot]) size = std::exchange(arrived, {}).count();
+}
+
+// A team's threads may have unequal work, and another order on each node. But the barrier waits
+// only for the last of them, whose stretch can be compared with other teams' last.
+bool OwnThread::completes_team(const Thread& thread, std::uint64_t subject) {
+  if (subject != thread.previous_subject || thread.waits_since != 1) return false;
+  const auto found = teams_.find(subject);
+  if (found == teams_.end()) return false;
+  Team& team = found->second;
+  team.come_round(thread.slot);
+  team.arrived.set(thread.slot);
+  return team.size > 1 && team.arrived.count() >= team.size;
+}
+
 // The label's source tells the places apart, since totals are held against those of the same label.
 Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
   const std::uint64_t from = thread.previous_subject;
   const std::uint64_t waits = thread.waits_since;
+  const bool last = completes_team(thread, subject);
   // Whether a receive ends a stretch is a matter of chance, which must not change the next place.
   if (subject == kWaitCall) {
     thread.waits_since = std::min(waits + 1, kMaxWaits);
@@ -93,13 +111,14 @@ Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
     thread.previous_subject = subject;
     thread.waits_since = 0;
   }
-  const std::uint64_t place = std::rotl(from + waits, 1) ^ subject;
+  const std::uint64_t place = std::rotl(from + waits, 1) ^ (last ? ~subject : subject);
   if (const auto found = places_.find(place); found != places_.end()) return *found->second;
   if (places_.size() >= kMaxPlaces) return tracer_.kind(kOwnThreadOp);
   constexpr std::array<std::string_view, kMaxWaits + 1> kWaits{"", " and a wait", " and two waits",
                                                                " and more waits"};
-  const Label label(kOwnThreadOp, fmt::format("after {}{}, before {}", name_of(from), kWaits[waits],
-                                              name_of(subject)));
+  const Label label(kOwnThreadOp,
+                    fmt::format("after {}{}, before {}{}", name_of(from), kWaits[waits],
+                                name_of(subject), last ? ", on the last thread" : ""));
   Kind& kind = tracer_.kind(KindId{hash_name(kOwnThreadOp) ^ place}, label);
   places_.emplace(place, &kind);
   return kind;
@@ -168,7 +187,10 @@ void OwnThread::resume(const Origin& event, LocalTime now) {
   leader_->waits = true;
   blocked_.reset(leader_->slot);
   leader_->blocked_at_call.reset();
-  if (event.release.by == DelayedBy::barrier) leader_->beside = leader_->in_this_wait;
+  if (event.release.by == DelayedBy::barrier) {
+    leader_->beside = leader_->in_this_wait;
+    teams_[raw(event.release.barrier)].come_round(leader_->slot);
+  }
   leader_->go_on(event, now);
 }
 

@@ -68,13 +68,24 @@ class OwnThread {
     }
   };
 
+  // The threads that each go from a barrier's trigger straight to its next arrival.
+  struct Team {
+    Threads arrived;       // At the open generation,
+    std::size_t size = 0;  // and how many did at the one before.
+
+    // Ends the generation if that thread has arrived at it.
+    void come_round(std::size_t slot);
+  };
+
   Thread& caller(std::uint64_t subject);
   [[nodiscard]] std::string_view name_of(std::uint64_t subject) const;
+  bool completes_team(const Thread& thread, std::uint64_t subject);
   Kind& kind_of(Thread& thread, std::uint64_t subject);
   [[nodiscard]] bool only_waited(const Thread& thread, const Kind& kind, LocalTime now) const;
 
   Tracer& tracer_;
   std::unordered_map<std::uint64_t, Kind*> places_;
+  std::unordered_map<std::uint64_t, Team> teams_;  // By barrier.
   Threads blocked_;
   std::list<Thread> threads_;           // The latest caller first.
   Thread* leader_ = &threads_.front();  // The latest that waited, or else the first that called.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <latch>
 #include <thread>
 
@@ -61,6 +62,38 @@ TEST_F(OwnThreads, ThatWaitForOneTriggerKeepTheirOwnStretches) {
   resumed.count_down();
   other.join();
   EXPECT_EQ(call(raw(step_), 41).duration_ns, 30 * kMilli);
+}
+
+TEST_F(OwnThreads, OfATeamHaveAPlaceForWhicheverArrivesLast) {
+  constexpr Nanos kTeam = 3;
+  constexpr Nanos kSteps = 6;
+  std::atomic<Nanos> turn = 0;
+  const auto in_turn = [&](Nanos mine, const auto& action) {
+    for (Nanos now = turn; now != mine; now = turn) turn.wait(now);
+    action();
+    ++turn;
+    turn.notify_all();
+  };
+  std::vector<const Kind*> kinds;
+  std::vector<std::jthread> team;
+  for (Nanos member = 0; member < kTeam; ++member) {
+    team.emplace_back([&, member] {
+      for (Nanos step = 0; step < kSteps; ++step) {
+        const Nanos place = (member + step) % kTeam;
+        in_turn(2 * kTeam * step + place, [&] {
+          kinds.push_back(call(raw(step_), 10 * step + place + 1).kind);
+          own_.wait(true, {(10 * step + place + 1) * kMilli});
+        });
+        in_turn(2 * kTeam * step + kTeam + member, [&] { resume_at_trigger(10 * step + 10); });
+      }
+    });
+  }
+  team.clear();
+  for (std::size_t i = 2 * kTeam; i < kinds.size(); ++i) {
+    EXPECT_EQ(kinds[i]->label.source(),
+              i % kTeam == kTeam - 1 ? "after step and a wait, before step, on the last thread"
+                                     : "after step and a wait, before step");
+  }
 }
 
 TEST_F(OwnThreads, CompareWorkAfterAWaitOnlyWithWorkAfterAWait) {
