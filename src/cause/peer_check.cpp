@@ -6,16 +6,16 @@
 namespace lastin {
 namespace {
 
-// Of one record's links with no baseline, the longest.
-constexpr std::size_t kMostJudgedLinks = 128;
+// A record's links with no baseline are asked about in rounds of so many, the longest first.
+constexpr std::size_t kLinksInARound = 128;
 constexpr std::size_t kSpreadPeers = 7;
 // If fewer of those run the op, it is some other nodes' work, and many more are asked:
 constexpr std::size_t kEnoughRunners = 3;
 constexpr std::size_t kSearchedNodes = 256;
 constexpr std::size_t kSearchedNeighbours = 16;  // On each side.
-// for one op this often at most, and for one record so many in all.
+// for one op this often at most, and in one round so many in all.
 constexpr Nanos kSearchPeriodNs = kSecond;
-constexpr std::size_t kMostSearchedNodes = 2'048;
+constexpr std::size_t kMostSearchedNodes = 2'048;  // Enough for all of a record's causes.
 // For so long an answer stands for the same op's like runs.
 constexpr Nanos kAnswerLifeNs = 250 * kMilli;
 constexpr std::size_t kMostRecentOps = 256;
@@ -119,7 +119,7 @@ void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail>
   triggered_ns_ = record.triggered_ns;
   suspects_.clear();
   inquiries_.clear();
-  searched_nodes_ = 0;
+  unjudged_.clear();
   for (std::size_t i = 0; i < record.chains.size(); ++i) {
     const NodeId head = record.chains[i].links.front().node;
     // The chain of a mere tie holds no cause.
@@ -127,13 +127,22 @@ void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail>
       list_suspects(record, i, tails[i], path_end_ns);
     }
   }
-  std::vector<const Suspect*> unjudged;
   for (const Suspect& suspect : suspects_) {
-    if (!suspect.typical_ns || suspect.occasional) unjudged.push_back(&suspect);
+    if (!suspect.typical_ns || suspect.occasional) unjudged_.push_back(&suspect);
   }
-  std::ranges::stable_sort(unjudged, std::greater{}, &Suspect::excess_ns);
-  unjudged.resize(std::min(unjudged.size(), kMostJudgedLinks));
-  for (const Suspect* suspect : unjudged) inquire(*suspect);
+  std::ranges::stable_sort(unjudged_, std::greater{}, &Suspect::excess_ns);
+  std::ranges::reverse(unjudged_);
+  ask_about_more_links();
+}
+
+void PeerCheck::ask_about_more_links() {
+  while (!unjudged_.empty() && !awaits_answers()) {
+    searched_nodes_ = 0;
+    for (std::size_t left = std::min(unjudged_.size(), kLinksInARound); left > 0; --left) {
+      inquire(*unjudged_.back());
+      unjudged_.pop_back();
+    }
+  }
 }
 
 void PeerCheck::judge_links(Record& record) const {
@@ -151,6 +160,7 @@ void PeerCheck::judge_links(Record& record) const {
 }
 
 void PeerCheck::ask_about_causes(const Record& record, bool behind) {
+  searched_nodes_ = 0;
   record.each_cause([&](const Cause& cause) {
     if (cause.kind != CauseKind::op || !cause.link) return;
     const Link& link = record.chains.front().links[*cause.link];
@@ -238,9 +248,11 @@ void PeerCheck::on_answer(ByteReader& in) {
   if (open.awaited.empty() && !open.searched && open.runners.size() < kEnoughRunners) {
     search(inquiry);
   }
+  ask_about_more_links();
 }
 
 void PeerCheck::give_up() {
+  unjudged_.clear();
   if (std::exchange(unanswered_, 0) == 0) return;
   for (Inquiry& inquiry : inquiries_) silent_.add(std::exchange(inquiry.awaited, {}));
 }

@@ -70,6 +70,7 @@ class PeerCheck {
   };
 
   void list_suspects(const Record& record, std::size_t index, const ChainTail& tail, Nanos end_ns);
+  void ask_about_more_links();
   Recent& recent_of(const Suspect& suspect);
   void ask_about_cause(const Suspect& suspect, bool behind);
   void inquire(const Suspect& suspect);
@@ -87,6 +88,7 @@ class PeerCheck {
   Generation generation_{};
   Nanos triggered_ns_ = 0;
   std::vector<Suspect> suspects_;
+  std::vector<const Suspect*> unjudged_;  // Yet to be asked about, the shortest first.
   std::vector<Inquiry> inquiries_;
   std::size_t unanswered_ = 0;
   std::size_t searched_nodes_ = 0;

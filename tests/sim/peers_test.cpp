@@ -42,6 +42,21 @@ TEST_P(Peers, AreAskedAboutTheCauseHoweverManyOpsFollowIt) {
   }
 }
 
+TEST_P(Peers, AreAskedAboutAFirstRunHoweverManyOthersAreLonger) {
+  Json workload = calm(R"({"nodes": 4, "steps": 1, "barriers": {"step": "all"}, "ops": [
+    {"name": "first", "us": 1000}]})");
+  workload["delays"] = {delay("first", 2, 0, 7'000)};
+  for (int op = 0; op < 200; ++op) {
+    workload["ops"].push_back({{"name", "op" + std::to_string(op)},
+                               {"us", 10'000},
+                               {"after", {{{"op", workload["ops"].back()["name"]}}}}});
+  }
+  workload["ops"].back()["arrive"] = "step";
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_TRUE(blames(trial.records().at(0), CauseKind::op, 2, "first"));
+}
+
 TEST_P(Peers, AreAskedAgainInTheNextStep) {
   for (const double own_us : {10'000, 100'000}) {
     Json workload = calm(R"({"nodes": 4, "steps": 230, "barriers": {"step": "all"}, "ops": [
