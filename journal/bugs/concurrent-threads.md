@@ -1,6 +1,6 @@
 # concurrent-threads
 
-Fixed in part. Found by a model testing b8ab7e0.
+Fixed. Found by a model testing b8ab7e0.
 
 ## How it showed
 
@@ -12,14 +12,16 @@ A thread took over the path of any that used the same barrier, also if both ran 
 
 ## Fix
 
-Threads that have waited at the same time, since their latest trigger, keep their own paths. A team's stretches are still compared with each other, so if
-its threads have unequal work, a delay must be large to stand out. A place for each thread would need the same order of threads on all nodes.
+Threads that have waited at the same time, since their latest trigger, keep their own paths.
+
+A team's stretches then still shared one typical time, so with threads of 20 to 50 ms, 25 ms more in the slowest was no cause. A place for each thread would need
+the same order of threads on all nodes. But the barrier waits only for the last of a team, so the stretch that arrives last now has a place of its own.
+Its excess is what the team lost, whichever thread was delayed. Stretches that end in other calls are still compared across the team.
 
 ## Test
 
-`ThatWaitForOneTriggerKeepTheirOwnStretches` in `tests/cause/own_thread_test.cpp`.
+`ThatWaitForOneTriggerKeepTheirOwnStretches` and `OfATeamWithUnequalWorkShowADelayInTheLast` in `tests/cause/own_thread_test.cpp`.
 
-## Still open
+## Cost
 
-With threads of 20 to 50 ms, 25 ms more in the slowest is no cause, and 90 ms more in the quickest is.
-See `test_a_delay_in_a_team_of_unequal_threads_is_a_cause` in `tests/e2e/known/test_runtime.py`.
+About 70 bytes for each barrier that an own thread waits for, and one more `(main)` row in `profile` for a team.

@@ -1,25 +1,40 @@
 # short-pauses-put-on-messages
 
-Open. Found by a model testing 1593be0.
+Fixed on lastin's runtime, and open on the C API. Found by a model testing 1593be0.
 
 ## How it showed
 
-A sender that is paused for under half a second between stamping and sending reads as a slow link. On the C API, a stop
+A sender that is paused for under half a second between stamping and sending read as a slow link. On the C API, a stop
 of under 20 ms reads as a slow message.
 
 ## Cause
 
-Pauses are seen by a beat of 200 ms, or 10 ms on the C API.
+Pauses were seen only by a beat of 200 ms, or 10 ms on the C API.
 
 ## Fix
 
-Not tried, except for a paused receiver: see paused-receiver-blames-sender.md.
+A node times each message to another host from its stamp until the datagram has left, and keeps the latest 512 that took half a millisecond.
+The root asks the sender about each slow message of a millisecond or more. A late send counts if it went to that peer, is about as long,
+and lies at that time to within the question's round trip. For a paused receiver see paused-receiver-blames-sender.md.
 
-Two ways were weighed and not built. A beat short enough would wake every node a hundred times a second, and take a core that is
-merely busy for a pause. Timing each send exactly would work, but the root must then ask the sender about every slow
-message, and records wait for answers one after the other: on a lossy network they would back up until they are dropped.
-The sender would have to report late sends unasked.
+Records wait for answers one after the other, and a lossy network has a slow message in most. So these answers are given up as the peers' are,
+and records that are behind wait for them half of the time at most. The cause then stays the link's.
+
+## Tried
+
+A beat short enough would wake every node a hundred times a second. A send time in the datagram would miss a pause between that reading
+and the system call. The earlier test stood for a late send by a slow link and a pause beside it, where
+the link really was slow. The simulator now has `pause_in_send`.
 
 ## Test
 
-`tests/e2e/known/test_runtime.py`, which is expected to fail.
+`tests/sim/late_send_test.cpp`.
+
+## Cost
+
+A reading of the clock for each datagram of the program's to another host, and a round trip for a record with a slow message between hosts.
+
+## Still open
+
+On the C API the program sends and reads for itself. Without receive stamps, the calls that lastin sees are the same for a slow message and for a stop between two beats.
+See `test_a_brief_stop_of_a_reader_on_the_c_api_is_charged_to_it` in `tests/e2e/known/test_runtime.py`.

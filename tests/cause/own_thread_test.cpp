@@ -64,9 +64,10 @@ TEST_F(OwnThreads, ThatWaitForOneTriggerKeepTheirOwnStretches) {
   EXPECT_EQ(call(raw(step_), 41).duration_ns, 30 * kMilli);
 }
 
-TEST_F(OwnThreads, OfATeamHaveAPlaceForWhicheverArrivesLast) {
+// They take 20, 40 and 60 ms, each of them in turn. At the end the slowest takes 25 ms more.
+TEST_F(OwnThreads, OfATeamWithUnequalWorkShowADelayInTheLast) {
   constexpr Nanos kTeam = 3;
-  constexpr Nanos kSteps = 6;
+  constexpr Nanos kSteps = 30;
   std::atomic<Nanos> turn = 0;
   const auto in_turn = [&](Nanos mine, const auto& action) {
     for (Nanos now = turn; now != mine; now = turn) turn.wait(now);
@@ -74,26 +75,28 @@ TEST_F(OwnThreads, OfATeamHaveAPlaceForWhicheverArrivesLast) {
     ++turn;
     turn.notify_all();
   };
-  std::vector<const Kind*> kinds;
+  std::vector<Nanos> excesses_ns;
+  const auto arrive = [&](Nanos step, Nanos place) {
+    const bool late = step == kSteps - 1 && place == kTeam - 1;
+    const Nanos at_ms = 100 * step + 20 * (place + 1) + (late ? 25 : 0);
+    const RingEntry& stretch = call(raw(step_), at_ms);
+    if (stretch.unusual) excesses_ns.push_back(stretch.duration_ns - stretch.typical_ns);
+    own_.wait(true, {at_ms * kMilli});
+    if (step == kSteps - 3) typicals_.on_timer(typicals_.next_timer());
+  };
   std::vector<std::jthread> team;
   for (Nanos member = 0; member < kTeam; ++member) {
     team.emplace_back([&, member] {
       for (Nanos step = 0; step < kSteps; ++step) {
         const Nanos place = (member + step) % kTeam;
-        in_turn(2 * kTeam * step + place, [&] {
-          kinds.push_back(call(raw(step_), 10 * step + place + 1).kind);
-          own_.wait(true, {(10 * step + place + 1) * kMilli});
-        });
-        in_turn(2 * kTeam * step + kTeam + member, [&] { resume_at_trigger(10 * step + 10); });
+        in_turn(2 * kTeam * step + place, [&] { arrive(step, place); });
+        in_turn(2 * kTeam * step + kTeam + member, [&] { resume_at_trigger(100 * step + 100); });
       }
     });
   }
   team.clear();
-  for (std::size_t i = 2 * kTeam; i < kinds.size(); ++i) {
-    EXPECT_EQ(kinds[i]->label.source(),
-              i % kTeam == kTeam - 1 ? "after step and a wait, before step, on the last thread"
-                                     : "after step and a wait, before step");
-  }
+  ASSERT_FALSE(excesses_ns.empty());
+  EXPECT_NEAR(excesses_ns.back(), 25 * kMilli, kMilli);
 }
 
 TEST_F(OwnThreads, CompareWorkAfterAWaitOnlyWithWorkAfterAWait) {
