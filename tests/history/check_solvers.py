@@ -1,16 +1,16 @@
 """Checks of MPI runs. Each yields (held, what it would mean if not) for each case."""
 
+import math
 import re
 
 from .check_records import passes_for_jitter
 from .check_runs import accused
 from .history import AGENT_LOSSES, SECOND, clock, is_charged, rows
 
-# A rank can be interrupted between its own reading of the clock and the profiler's. Only a call
-# that does not block shows whether it was, so blocking ones get this margin, and rare exceptions.
-UNSEEN_NS = 5000
-UNSEEN_SHARE = 1e-3
-LOOKUP_NS = 1_000_000
+# A rank's way from its own reading of the clock into the library seldom takes longer than this.
+# If another was often named, wide brackets would be hiding wrong answers.
+WAY_IN_NS = 5000
+OVERTAKEN_SHARE = 0.005
 # The solver makes each kind of call, and so uses each connection, once in ten steps.
 STEPS_AFTER_A_CUT = 10
 
@@ -44,43 +44,25 @@ def results_keep_their_bits(history):
                     yield bits == right[generation % len(right)], f"{run}/{barrier} {generation}"
 
 
-def held_before_its_entry(record, behind_ns):
-    """Whether the named rank can have lost that long after it read its own clock. At a call site's
-    first call the profiler looks the site up, and otherwise the record must show the stall."""
-    if record["generation"] == 0:
-        return behind_ns < LOOKUP_NS
-    chains = [record["chain"], *record["other_chains"]] if "chain" in record else []
-    return any(sum(stall["duration_ns"] for stall in chain[0].get("stalls", [])) >= behind_ns
-               for chain in chains if chain[0]["node"] == record["ready_last"][0])
-
-
 def last_rank_is_the_truth(history):
-    blocking, doubtful, held = 0, [], []
+    overtaken = []
     for answer, record, ranks in called(history):
         earliest = column(ranks, "earliest", answer.generation)
-        latest = column(ranks, "latest", answer.generation)
+        # A rank can be killed before it has noted the second time.
+        latest = [ns or math.inf for ns in column(ranks, "latest", answer.generation)]
         last = earliest.index(max(earliest))
-        named = last in record["ready_last"]
-        if all(latest):
-            # The set holds a rank that can have been last, and one alone if the gap is wide.
-            yield max(latest[rank] for rank in record["ready_last"]) \
-                >= earliest[last] - history.slack, f"{answer}: {earliest} to {latest}: {record}"
-            gap = earliest[last] - max(latest[:last] + latest[last + 1:]) - history.slack
-            if gap > 1_000_000:
-                yield record["ready_last"] == [last] or record["error_ns"] * 4 > gap, \
-                    f"{answer}: a gap of {gap} ns is called a tie of {record['ready_last']}"
-        elif earliest[last] - sorted(earliest)[-2] > UNSEEN_NS + history.slack:
-            blocking += 1
-            if not named:
-                behind_ns = earliest[last] - earliest[record["ready_last"][0]]
-                (held if held_before_its_entry(record, behind_ns) else doubtful).append(
-                    f"{answer}: {earliest}, not {record['ready_last']}")
-    if blocking:
-        yield len(doubtful) <= 1 + blocking * UNSEEN_SHARE, \
-            f"{len(doubtful)} of {blocking} blocking calls lack the last rank: {doubtful[:3]}"
-        # That excuse is the record's own word, so it must be rare too.
-        yield len(held) <= 3 + blocking * UNSEEN_SHARE, \
-            f"in {len(held)} of {blocking} blocking calls a held rank came last: {held[:3]}"
+        # The set holds a rank that can have been last, and one alone if the gap is wide.
+        yield max(latest[rank] for rank in record["ready_last"]) \
+            >= earliest[last] - history.slack, f"{answer}: {earliest} to {latest}: {record}"
+        gap = earliest[last] - max(latest[:last] + latest[last + 1:]) - history.slack
+        if gap > 1_000_000:
+            yield record["ready_last"] == [last] or record["error_ns"] * 4 > gap, \
+                f"{answer}: a gap of {gap} ns is called a tie of {record['ready_last']}"
+        if earliest[last] - sorted(earliest)[-2] > WAY_IN_NS + history.slack:
+            overtaken.append(last not in record["ready_last"])
+    if overtaken:
+        yield sum(overtaken) <= 5 + len(overtaken) * OVERTAKEN_SHARE, \
+            f"in {sum(overtaken)} of {len(overtaken)} calls the last rank to set out is not named"
 
 
 def generations_are_the_calls(history):

@@ -4,6 +4,7 @@
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -17,9 +18,10 @@ enum {
   kDelayEvery = 501,
   kDelayNs = 3000000,
   kMostCalls = 1 << 24,
+  kTermsBytes = 2 * sizeof(double),
 };
 
-// The call began between the first two times, but one that blocks has no second. `left_ns` is 0
+// The call began between the first two times. `latest_ns` is 0 until that is known, and `left_ns`
 // until the sum has come. `off_core_ns` is since the call before, in steps with a delay.
 typedef struct {
   int64_t earliest_ns, latest_ns, left_ns, delay_ns, off_core_ns;
@@ -28,6 +30,8 @@ typedef struct {
 
 static char stem[4000];
 static int rank, ranks;
+static double* terms;  // On a page of their own.
+static Call* volatile trapped;
 
 static int64_t now_ns(void) {
   struct timespec time;
@@ -69,18 +73,35 @@ static void work(int64_t ns) {
   }
 }
 
+// A blocking call returns only after all have entered, which says nothing of when this rank did.
+// But it has entered once the library reads its terms, so that read is made to fault.
+static void on_fault(int number, siginfo_t* fault, void* context) {
+  (void)context;
+  if ((uintptr_t)fault->si_addr - (uintptr_t)terms >= kTermsBytes) {
+    signal(number, SIG_DFL);
+    return;
+  }
+  trapped->latest_ns = now_ns();
+  mprotect(terms, kTermsBytes, PROT_READ | PROT_WRITE);
+}
+
 // Returns whether any rank wants to stop.
 static int reduce(Call* call, double term, int stop, MPI_Comm comm, int blocking) {
-  const double in[2] = {term, stop};
+  terms[0] = term;
+  terms[1] = stop;
+  if (blocking) {
+    trapped = call;
+    mprotect(terms, kTermsBytes, PROT_NONE);
+  }
   double out[2];
   MPI_Request request;
   *(volatile int64_t*)&call->left_ns = 0;  // Any page fault comes before the clock is read.
   *(volatile int64_t*)&call->earliest_ns = 0;
   call->earliest_ns = now_ns();
   if (blocking) {
-    MPI_Allreduce(in, out, 2, MPI_DOUBLE, MPI_SUM, comm);
+    MPI_Allreduce(terms, out, 2, MPI_DOUBLE, MPI_SUM, comm);
   } else {
-    MPI_Iallreduce(in, out, 2, MPI_DOUBLE, MPI_SUM, comm, &request);
+    MPI_Iallreduce(terms, out, 2, MPI_DOUBLE, MPI_SUM, comm, &request);
     call->latest_ns = now_ns();
     MPI_Wait(&request, MPI_STATUS_IGNORE);
   }
@@ -103,6 +124,8 @@ int main(int argc, char** argv) {
   const int64_t steps = strtol(argv[5], NULL, 10);
   Call* world_calls = map_calls("world.calls");
   Call* side_calls = map_calls("side.calls");
+  terms = mmap(NULL, kTermsBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO}, NULL);
 
   unsigned dice = (unsigned)rank;
   for (int n = 0, stop = 0; !stop && n + 1 < kMostCalls; ++n) {
