@@ -154,6 +154,8 @@ void StepRecorder::close(BarrierId barrier, const std::string& failure) {
   for (Loop& loop : loops_) {
     if (open_ > 0 && loop.barrier != barrier) continue;
     loop.end();
+    // The marks may turn out to go on with a barrier that is still open.
+    if (open_ > 0 && by_marks_) continue;
     const auto log = std::exchange(loop.open_log, {});
     if (!log) continue;
     const bool last = by_marks_ && logs_ == kMostStepsLogs && &loop == &loops_.back();
@@ -438,9 +440,10 @@ void StepRecorder::begin(const Option& chosen) {
     if (!builder.knows_usual()) builder.add(held.columns);
   }
 
-  const auto log_from = [this, &loop, &info,
+  const auto log_from = [this, &loop, &info, moves,
                          name = loop_name(kStepsLog, logs_++)](Generation first) {
     if (!loop.open_log) {
+      if (moves) skip_marks_until(first);
       loop.open_log = BarrierId{hash_name(name)};
       sink_().open(*loop.open_log, {name, info.members, info.root, first});
     }
@@ -458,6 +461,16 @@ void StepRecorder::begin(const Option& chosen) {
       }};
   builder.start(cut(pending_, entered, loop.tail_calls), output);
   loop.catch_up(unsure_from_ns(loop));
+}
+
+// The marked steps' last log then ends where the next begins, so a reader need not wait for more.
+void StepRecorder::skip_marks_until(Generation step) {
+  const auto last = std::find_if(loops_.rbegin(), loops_.rend(),
+                                 [](const Loop& loop) { return loop.open_log.has_value(); });
+  if (last == loops_.rend() || !last->once.name().empty() || step <= last->log_end) return;
+  sink_().drop_range(last->open_log.value(), last->log_end, step - last->log_end,
+                     std::string(kNotMarked));
+  last->log_end = step;
 }
 
 std::optional<Nanos> StepRecorder::unsure_from_ns(const Loop& loop) const {

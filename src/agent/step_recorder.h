@@ -109,6 +109,7 @@ class StepRecorder final : public RecordSink {
   [[nodiscard]] std::uint64_t marked_steps_in(const Candidate& candidate) const;
   Loop& take(BarrierId barrier, const std::optional<MainLoop>& found);
   void begin(const Option& chosen);
+  void skip_marks_until(Generation step);
 
   std::function<RecordSink&()> sink_;
   std::map<BarrierId, BarrierInfo> rooted_;  // The barriers whose root is rank 0,

@@ -3,21 +3,29 @@
 #include "query/escape.h"
 #include "query/lines.h"
 #include "query/output.h"
+#include "query/step_source.h"
 #include "query/sweep.h"
 #include "query/words.h"
 
 namespace lastin::query {
 namespace {
 
+bool too_far(Span span, const Progress& progress) {
+  return span.within({progress.end + progress.pending, span.end}).size() > kMaxPendingListed;
+}
+
+Progress progress_of_last(const Source& source) {
+  const std::optional<Source> later = next_marked_steps(source);
+  return later ? progress_of_last(*later) : source.progress();
+}
+
 template <class Format>
-void stream(const Source& source, const ListOptions& options, const Format& format,
+void stream(Source source, const ListOptions& options, const Format& format,
             std::string_view heading, const Write& write) {
   const Window window = resolve(source, options.range);
   Progress progress = window.progress;
-  const auto too_far = [&](Span span) {
-    return span.within({progress.end + progress.pending, span.end}).size() > kMaxPendingListed;
-  };
-  if (!options.follow && too_far(window.all)) {
+  if (!options.follow && too_far(window.all, progress) &&
+      too_far(window.all, progress_of_last(source))) {
     throw BadInput(fmt::format(
         "the range reaches over {} generations past the last one known; leave its end out",
         kMaxPendingListed));
@@ -42,19 +50,38 @@ void stream(const Source& source, const ListOptions& options, const Format& form
 
   append(out.buffer(), heading);
   Span left{window.all.from, options.range.to ? window.all.end : Generation{UINT64_MAX}};
-  // Only wait_for() knows whether a log that is not closed may still grow.
-  if (options.follow) progress.over = progress.closed;
-  while (true) {
+  const auto list_settled = [&] {
     sweep.run(source, left.within({left.from, progress.end}));
     left.from = std::max(left.from, progress.end);
     out.flush();
+  };
+  // Only wait_for() knows whether a log that is not closed may still grow.
+  bool over = !options.follow || progress.closed;
+  while (true) {
+    const bool idle = left.from >= progress.end;
+    list_settled();
     if (left.empty()) return;
-    if (!options.follow || progress.over) break;
+    if (auto later = over || idle ? next_marked_steps(source) : std::nullopt) {
+      // The steps before it may have been saved since.
+      progress = source.progress();
+      list_settled();
+      const Span between = left.within({left.from, later->log.info.first});
+      if (between.empty() || (over && !too_far(between, progress))) {
+        if (!between.empty()) unsaved(between, State::pending, progress.pending_reason());
+        source = std::move(*later);
+        left.from = std::max(left.from, source.log.info.first);
+        progress = source.progress();
+        over = !options.follow || progress.closed;
+        continue;
+      }
+    }
+    if (over) break;
     progress = source.reader->wait_for(source.log, left.from, kSecond);
+    over = progress.over;
   }
 
   const std::string reason = progress.pending_reason();
-  if (!options.range.to || too_far(left)) left.end = progress.end + progress.pending;
+  if (!options.range.to || too_far(left, progress)) left.end = progress.end + progress.pending;
   unsaved(left, State::pending, reason);
   out.flush();
 }

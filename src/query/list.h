@@ -17,6 +17,7 @@ struct ListOptions {
   bool follow = false;  // Waits for each generation, until the range or the run ends.
 };
 
+// Marked steps are followed into later logs.
 // Where more may be saved than can be seen, it writes what is sure and then throws Unsure.
 void list(const Source& source, const ListOptions& options, const Write& write);
 

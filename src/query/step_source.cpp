@@ -151,6 +151,22 @@ std::vector<RecordedLoop> rival_loops(Reader& reader, const std::shared_ptr<cons
   return logs.size() > 1 ? longest_first(reader, run, logs) : std::vector<RecordedLoop>();
 }
 
+std::optional<Source> next_marked_steps(const Source& source) {
+  if (source.cut || !source.log.holds_steps()) return std::nullopt;
+  const std::vector<Progress> logs = source.reader->steps(source.run->id).items;
+  std::optional<Source> next;
+  for (const Progress& log : logs) {
+    const Source other{source.reader, source.run, log.log};
+    if (other.barrier() > source.barrier() && (!next || other.barrier() < next->barrier()))
+      next = other;
+  }
+  if (!next) return std::nullopt;
+  // No loop that was found comes after a marked one.
+  const std::optional<Record> own =
+      nearest_saved(source, resolve(source, {}).settled, Direction::forward);
+  return own && !own->step_was_found() ? next : std::nullopt;
+}
+
 std::optional<Source> marked_steps_after(const Source& source, Generation step) {
   if (source.cut || !source.log.holds_steps()) return std::nullopt;
   const Generation end = source.progress().end;

@@ -82,8 +82,10 @@ def test_naming_the_call_that_was_found_gives_the_same_steps(lastin, model):
 
 def test_marked_steps_outlast_their_communicator(lastin, model):
     model("moving")
-    numbers = [step["generation"] for log in ("step", "step2") for step in lastin.json("list", log)]
-    assert numbers == list(range(1, 3 * STEPS + 1))
+    for flags, numbers in {(): range(1, 3 * STEPS + 1), ("--follow",): range(1, 3 * STEPS + 1),
+                           ("--from", 170, "--to", 172): range(170, 173)}.items():
+        assert [(step["generation"], step["state"]) for step in lastin.json("list", "step", *flags)
+                ] == [(number, "saved") for number in numbers]
     assert "Step 170 of step2 took" in lastin.run("why", "step", 170).stdout
     assert is_late(lastin.json("why", "step", LATE)[0])
 

@@ -3,11 +3,13 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <sstream>
 
 #include "agent/step_recorder.h"
 #include "query/catalog.h"
 #include "query/compare.h"
 #include "query/explain.h"
+#include "query/list.h"
 #include "query/profile.h"
 #include "query/run_summary.h"
 #include "query/step_source.h"
@@ -71,13 +73,22 @@ class StepNumbers : public testing::Test {
                         .call = Label(path)};
     sink_.down = fate == Fate::unstored;
     if (fate == Fate::overwritten) {
-      recorder_.drop(kWorld, record.generation, std::string(kOverwritten));
+      recorder_.drop(barriers_.back(), record.generation, std::string(kOverwritten));
     } else if (fate == Fate::unwalked) {
-      recorder_.drop_unfinished(kWorld, record, "its path was overwritten");
+      recorder_.drop_unfinished(barriers_.back(), record, "its path was overwritten");
     } else {
-      recorder_.append(kWorld, record);
+      recorder_.append(barriers_.back(), record);
     }
     recorder_.catch_up();
+  }
+  void mark(std::uint64_t step) {
+    recorder_.add_marks({{Generation{step}, agent::RunTime{now_ns_ + 1}}});
+  }
+  // The calls go there from now on.
+  void move_to(BarrierId barrier) {
+    recorder_.open(barriers_.emplace_back(barrier),
+                   {std::to_string(raw(barrier)), NodeSet::of_range({}, NodeId{1})});
+    next = {};
   }
   // 200 steps, of which 101 to 130 meet that fate.
   void run_model(Fate fate) {
@@ -96,8 +107,7 @@ class StepNumbers : public testing::Test {
   // Steps with a solver, of which the 70th is slow.
   void run_steps(std::uint64_t first, std::uint64_t last, std::uint64_t marked_from = 0) {
     for (std::uint64_t n = first; n <= last; ++n) {
-      if (marked_from > 0)
-        recorder_.add_marks({{Generation{marked_from + n}, agent::RunTime{now_ns_ + 1}}});
+      if (marked_from > 0) mark(marked_from + n);
       firsts[n] = next;
       call("main:8 > cfl:3 > MPI_Allreduce", (n == 70 ? 400 : 100) * kMilli);
       turn("main:9 > solve:4 > MPI_Allreduce", 9 + static_cast<int>(n % 3), 20 * kMicro);
@@ -105,7 +115,7 @@ class StepNumbers : public testing::Test {
   }
   void end() {
     call("main:20 > MPI_Barrier", kMilli);
-    recorder_.close(kWorld, "");
+    for (const BarrierId barrier : barriers_) recorder_.close(barrier, "");
     ASSERT_EQ(sink_.shipper->finish().undelivered, 0U);
     reader = open_store({folder_});
   }
@@ -133,6 +143,7 @@ class StepNumbers : public testing::Test {
   std::optional<Recording> recording_;
   Outage sink_;
   agent::StepRecorder recorder_{[this]() -> RecordSink& { return sink_; }};
+  std::vector<BarrierId> barriers_{kWorld};
   Nanos now_ns_ = 0;
 };
 
@@ -219,6 +230,29 @@ TEST_F(StepNumbers, MarksNumberTheLoopAfterASetUp) {
   end();
   EXPECT_EQ(first_of(recorded("step2"), 1001), firsts[1]);
   EXPECT_EQ(recorded("step2").progress().end, Generation{1101});
+}
+
+TEST_F(StepNumbers, MarkedStepsAreListedThroughEachBarrierThatTheyMoveTo) {
+  for (std::uint64_t n = 1; n <= 60; ++n) {
+    if (n == 21 || n == 41) move_to(BarrierId{100 + n});
+    mark(2 * n);
+    call("main:8 > cfl:3 > MPI_Allreduce", 100 * kMilli);
+  }
+  end();
+  ASSERT_EQ(recorded("step3").log.info.first, Generation{82});
+  for (const bool follow : {false, true}) {
+    std::stringstream lines;
+    list(recorded(), {.format = ListFormat::json, .follow = follow},
+         [&](std::string_view text) { lines << text; });
+    std::uint64_t number = 2;
+    for (std::string line; std::getline(lines, line); ++number) {
+      const Json step = Json::parse(line);
+      ASSERT_EQ(step["generation"], number);
+      EXPECT_EQ(step["state"], number % 2 == 0 ? "saved" : "dropped") << number;
+    }
+    EXPECT_EQ(number, 121U);
+  }
+  EXPECT_EQ(why(recorded(), Generation{41}).state, State::dropped);
 }
 
 TEST_F(StepNumbers, MarksComeTooLateInALoopThatHasItsNumbers) {

@@ -13,15 +13,6 @@ def test_steps_that_only_send_messages_are_counted(lastin, build):  # noqa: F811
         assert len(steps) == 120
 
 
-@known_issue("marked-steps-end-with-their-communicator", always=False)
-def test_marked_steps_that_outlast_their_communicator_are_listed(lastin, build):  # noqa: F811
-    record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "step_shapes.c"), "moving")
-    steps = lastin.json("list", "step")
-    with promised():
-        assert [step["generation"] for step in steps if step["state"] == "saved"] == [
-            *range(1, 181)]
-
-
 @known_issue("final-output-adds-a-step", always=False)
 def test_a_final_output_as_long_as_a_step_is_no_step(lastin, build):  # noqa: F811
     record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "endings.c"), "final_output")
