@@ -81,12 +81,6 @@ std::uint64_t links_of(const Record& record) {
 
 }  // namespace
 
-std::string_view inner_path(const Label& call) {
-  constexpr std::string_view kGap = "... > ";
-  const std::size_t gap = call.name().find(kGap);
-  return call.name().substr(gap == std::string_view::npos ? 0 : gap + kGap.size());
-}
-
 std::string doubt_about(const Label& rival) {
   constexpr std::size_t kShownBytes = 120;
   std::string_view path = rival.name();

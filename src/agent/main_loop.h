@@ -38,9 +38,6 @@ struct MainLoop {
   std::string doubt;              // A clause that tells of another reading, if one fits as well.
 };
 
-// A call's path without the program's way into a library. A driver may enter the same loop from
-// several lines.
-std::string_view inner_path(const Label& call);
 // Says that each such call may be a step.
 std::string doubt_about(const Label& rival);
 

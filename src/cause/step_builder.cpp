@@ -16,6 +16,8 @@ constexpr Nanos kNegligibleStepCause = 100;
 constexpr Nanos kListedPhasePart = 10;
 constexpr std::string_view kUnplacedDelay =
     "a rank that marks no steps was late across a mark, so the delay may be a neighbouring step's";
+constexpr std::string_view kMayBeNoStep =
+    "it ends at a call after the loop, so it may be only the work that follows the last step";
 
 // Whether a cause of one run lies, by the chain, almost wholly outside a part of its generation.
 bool lies_outside(const Record& record, const Cause& cause, Nanos from_ns, Nanos to_ns) {
@@ -40,6 +42,12 @@ Nanos faults_of(const Record& record) {
     if (cause.kind != CauseKind::op || cause.scope != CauseScope::all) sum_ns += cause.excess_ns();
   });
   return sum_ns;
+}
+
+std::string_view inner_path(const Label& call) {
+  constexpr std::string_view kGap = "... > ";
+  const std::size_t gap = call.name().find(kGap);
+  return call.name().substr(gap == std::string_view::npos ? 0 : gap + kGap.size());
 }
 
 void StepBuilder::start(Cut cut, std::optional<Output> output) {
@@ -217,6 +225,14 @@ void StepBuilder::add_dropped(const std::string& reason) {
   open_->dropped = "a generation of it was dropped, since " + reason;
 }
 
+bool StepBuilder::has_call_of_loop() const {
+  return std::ranges::any_of(phases_, [&](const StepPhase& phase) {
+    return std::ranges::any_of(sites_, [&](const Site& site) {
+      return site.in_earlier_step && inner_path(site.call) == inner_path(sites_[phase.site].call);
+    });
+  });
+}
+
 bool StepBuilder::lacks_its_work(const End& end) const {
   std::uint64_t usual_runs = 0;
   for (std::size_t site = 0; site < sites_.size(); ++site) usual_runs += usual_.part(site).runs;
@@ -224,13 +240,36 @@ bool StepBuilder::lacks_its_work(const End& end) const {
          4 * (end.second - open_->start_ns) < usual_.duration_ns().value_or(0);
 }
 
+bool StepBuilder::is_about_usual(const End& end) const {
+  const Nanos usual_ns = usual_.duration_ns().value_or(0);
+  return 4 * std::abs(end.second - open_->start_ns - usual_ns) < usual_ns;
+}
+
+// For a guessed step whose work, if it has any, ends at the `next` call after the loop. That is
+// `alone` if the step has no call of the loop's.
+bool StepBuilder::is_last_turn_a_step(const End& next, bool alone) {
+  const auto leg = std::find_if(legs_.rbegin(), legs_.rend(),
+                                [&](const StepLeg& one) { return one.first == next.first; });
+  const UsualWork::Done done = usual_work_.in(leg != legs_.rend() ? leg->longest.get() : nullptr);
+  const Nanos usual_ns = usual_.duration_ns().value_or(0);
+  const Nanos length_ns = next.second - open_->start_ns;
+  if (done != UsualWork::Done::cannot_tell) return done == UsualWork::Done::yes;
+  if (alone ? 2 * length_ns < usual_ns : !is_about_usual(next)) return false;
+  if (begins_at_.source().empty()) {
+    begins_at_ = Label(begins_at_.name(), kMayBeNoStep);
+    places_from_ = out_.places.size();
+  }
+  return true;
+}
+
 void StepBuilder::finish(bool guessed) {
   if (!open_) return;
-  if (known_end_ && lacks_its_work(*known_end_)) {
+  const bool alone = guessed && !splits_ && usual_.duration_ns() && open_->dropped.empty() &&
+ !has_call_of_loop();
+  if (alone || (known_end_ && lacks_its_work(*known_end_))) {
     // With calls at the top of the loop, the last step's work ends at the first call after it.
-    const Nanos usual_ns = usual_.duration_ns().value_or(0);
-    const Nanos length_ns = next_end_ ? next_end_->second - open_->start_ns : 0;
-    if ((next_end_ && splits_) || 4 * std::abs(length_ns - usual_ns) < usual_ns) {
+    if (next_end_ && (splits_ || (guessed ? is_last_turn_a_step(*next_end_, alone)
+                                          : is_about_usual(*next_end_)))) {
       known_end_ = next_end_;
     } else if (guessed) {
       open_.reset();
@@ -262,6 +301,8 @@ void StepBuilder::close_step() {
   }
   if (output_) {
     add_row(*open_);
+    const auto longest = std::ranges::find(legs_, longest_.leg, &StepLeg::number);
+    usual_work_.learn(longest != legs_.end() ? longest->longest : nullptr);
     const bool grew = StepJudge::grew(duration_ns, usual_.duration_ns().value_or(duration_ns));
     const auto tells_more = [&](const StepLeg& leg) {
       return !leg.causes.empty() || leg.longest_ns >= kMilli;

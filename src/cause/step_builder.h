@@ -6,12 +6,17 @@
 #include <map>
 
 #include "cause/step_judge.h"
+#include "cause/usual_work.h"
 #include "record/columns.h"
 
 namespace lastin {
 
 // Of a generation's duration, what is known not to be all ranks' work.
 Nanos faults_of(const Record& record);
+
+// A call's path without the program's way into a library. A driver may enter the same loop from
+// several lines.
+std::string_view inner_path(const Label& call);
 
 // Ends the last phase of a marked step.
 inline constexpr std::string_view kMarkCall = "lastin_step";
@@ -55,7 +60,8 @@ class StepBuilder {
   void add(const RecordColumns& columns);
   void add_dropped(const std::string& reason);
   // Ends the last step, without the calls at its end that no earlier step made. If the cuts are
-  // `guessed`, a last turn that left the loop before its work is no step.
+  // `guessed`, a last turn that left the loop before its work is no step, and one that may have
+  // says so.
   void finish(bool guessed = false);
 
  private:
@@ -115,7 +121,10 @@ class StepBuilder {
   void begin_step(Generation number, const Piece& first);
   StepLeg& leg_of(const Piece& piece);
   void add_piece(const Piece& piece);
+  [[nodiscard]] bool has_call_of_loop() const;
   [[nodiscard]] bool lacks_its_work(const End& end) const;
+  [[nodiscard]] bool is_last_turn_a_step(const End& next, bool alone);
+  [[nodiscard]] bool is_about_usual(const End& end) const;
   void close_step();
   void add_row(const OpenStep& step);
   void add_record(bool grew);
@@ -129,6 +138,7 @@ class StepBuilder {
   std::vector<Site> sites_;
   std::map<std::string, std::size_t, std::less<>> site_by_call_;
   UsualStep usual_;
+  UsualWork usual_work_;
   StepJudge judge_;
 
   std::optional<OpenStep> open_;

@@ -76,6 +76,14 @@ class StepsTest : public testing::Test {
     }
     recorder.append(barrier, std::move(record));
   }
+  void walk(std::string_view path, Chain chain, Nanos length_ns) {
+    recorder.append(barrier, Record{.generation = std::exchange(next_, next_ + 1),
+                                    .triggered_ns = now_ns += length_ns,
+                                    .duration_ns = length_ns,
+                                    .ready_last = chain.links.front().node,
+                                    .chains = {std::move(chain)},
+                                    .call = Label(path)});
+  }
   // A generation that was not, in which the others waited for `last` by `margin_ns`.
   void row(std::string_view path, Nanos length_ns, NodeId last, Nanos op_ns, Nanos margin_ns) {
     RecordColumns columns{std::exchange(next_, next_ + 1),
