@@ -46,7 +46,7 @@ ColumnRecorder::ColumnRecorder(BarrierId id, const Group& group, const Placement
       placement_(placement),
       most_held_(std::max(buffer_records, kLeastHeld)),
       previous_(std::max(start, RunTime{})),
-      account_(group.members.size(), seldom) {}
+      account_(group.members.size(), seldom.among(group)) {}
 
 void ColumnRecorder::open(const std::string& name, RecordSink& sink) {
   name_ = Label(name);

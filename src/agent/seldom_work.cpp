@@ -14,8 +14,7 @@ namespace {
 constexpr std::uint32_t kLeastPathSamples = 3;
 constexpr std::uint32_t kPathSamplesToHalve = 32;
 constexpr double kLeastSeldomNs = kMilli;
-// Looking at a rank takes a cache miss for each of its seldom ops.
-constexpr std::size_t kMostRanksLookedAt = 8;
+constexpr std::size_t kEnoughPeers = 4;
 
 // Of one label.
 struct SeldomOp {
@@ -255,6 +254,16 @@ double SeldomWork::unexplained_ns(const Record& record) {
   return left_ns >= kLeastSeldomNs ? left_ns : 0;
 }
 
+// Others may run other code, and serve only if a member has no peer.
+std::vector<Rank*> SeldomWork::ranks_to_compare() const {
+  std::vector<Rank*> ranks;
+  for (Rank& rank : ranks_.all()) {
+    if (group_ == nullptr || group_->local.size() < 2 || group_->members.contains(rank.id()))
+      ranks.push_back(&rank);
+  }
+  return ranks;
+}
+
 void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shares) const {
   const double left_ns = unexplained_ns(record);
   if (!usual.known() || left_ns == 0) return;
@@ -280,13 +289,13 @@ void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shar
   const Link on_path = busiest_so_far().mean_run;
 
   // A walk passes over short waits, so the rank that they were for may hardly be on the path.
+  const std::vector<Rank*> compared = ranks_to_compare();
   std::vector<Match> matches;
   std::map<NodeId, double> local_ns;
-  for (Rank& rank : ranks_.all()) {
-    if (local_ns.size() == kMostRanksLookedAt) break;
-    const SeldomTime own = work_of(rank, record, ops, matches, clock_);
-    local_ns[rank.id()] = own.sum_ns;
-    if (own.sum_ns > by_rank[rank.id()].sum_ns) by_rank[rank.id()] = own;
+  for (Rank* rank : compared) {
+    const SeldomTime own = work_of(*rank, record, ops, matches, clock_);
+    local_ns[rank->id()] = own.sum_ns;
+    if (own.sum_ns > by_rank[rank->id()].sum_ns) by_rank[rank->id()] = own;
   }
   const SeldomTime most = busiest_so_far();
   const NodeId busiest = most.mean_run.node;
@@ -296,8 +305,12 @@ void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shar
   }
   // Then it cannot be told whether all ranks did alike.
   if (peers_ns.empty()) return;
-  std::ranges::sort(peers_ns);
-  const double peer_ns = peers_ns[peers_ns.size() / 2];
+  // In a coupled job most may run another program, so a few that did the work too are enough.
+  std::ranges::sort(peers_ns, std::greater());
+  const auto working = static_cast<std::size_t>(
+      std::ranges::count_if(peers_ns, [](double time_ns) { return time_ns > 0; }));
+  if (working >= kEnoughPeers) peers_ns.resize(working);
+  const double peer_ns = peers_ns[(peers_ns.size() - 1) / 2];
   const double scale = std::min(left_ns / seldom_ns, 1.0);
   const double whole_ns = scale * seldom_ns;
   double own_ns = std::min(scale * (most.sum_ns - peer_ns), whole_ns);
@@ -312,8 +325,8 @@ void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shar
     share.path_ns *= 1 - scale;
     share.folded_ns *= 1 - scale;
   }
-  take_off_usual_work(ops, ranks_.all().front(), clock_);
-  const Label label = common_label(ops, functions_on(usual, ranks_.all().front()));
+  take_off_usual_work(ops, *compared.front(), clock_);
+  const Label label = common_label(ops, functions_on(usual, *compared.front()));
   Chain& chain = record.chains.front();
   const auto add = [&](CauseScope scope, const Link& run, double time_ns) {
     if (time_ns < 1) return;

@@ -31,6 +31,12 @@ class SeldomWork {
  public:
   // This host's ranks tell where the ops are in the program, and what they take on other ranks.
   SeldomWork(Ranks& ranks, const RunClock& clock) : ranks_(ranks), clock_(clock) {}
+  // For the generations of that group.
+  [[nodiscard]] SeldomWork among(const Group& group) const {
+    SeldomWork copy = *this;
+    copy.group_ = &group;
+    return copy;
+  }
 
   // Its time beyond the usual and its causes, or zero if that is too little to look into.
   static double unexplained_ns(const Record& record);
@@ -40,8 +46,11 @@ class SeldomWork {
   void charge(const UsualPath& usual, Record& record, PathShares& shares) const;
 
  private:
+  [[nodiscard]] std::vector<Rank*> ranks_to_compare() const;
+
   Ranks& ranks_;
   const RunClock& clock_;
+  const Group* group_ = nullptr;
 };
 
 }  // namespace lastin::agent
