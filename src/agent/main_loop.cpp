@@ -64,7 +64,7 @@ std::ptrdiff_t shared_frames(const Label& one, const Label& other) {
   return std::count(path.begin(), std::ranges::mismatch(path, other.name()).in1, '>');
 }
 
-// Only ever settles what the order and the times leave open.
+// Only ever picks one of two readings that the order and the times leave open. The other is named.
 bool sounds_like_output(const Label& call) {
   constexpr std::array kWords{"output", "write", "wrt",     "print", "dump",    "save",
                               "plot",   "hist",  "restart", "snap",  "checkpo", "report"};
@@ -135,7 +135,10 @@ class CallHistory::Search {
     if (once != &most_made && loop_around(most_made) == once) {
       std::optional<MainLoop> around = loop_around_solves(most_made);
       if (around && around->steps > kMostStages * once->at.size()) {
-        if (sounds_like_output(once->call)) return around;
+        if (sounds_like_output(once->call)) {
+          if (around->doubt.empty()) around->doubt = doubt_about(once->call);
+          return around;
+        }
         doubt = fmt::format("each holds about {} solves, which may be a step each",
                             around->steps / once->at.size());
       }
@@ -333,7 +336,9 @@ class CallHistory::Search {
       for (const CallSite* outer = loop_around(*inner); outer != &once; outer = loop_around(*inner))
         inner = outer;
       const Runs runs = runs_of(*inner, once);
-      if (runs.turn_ns >= kShortTurnNs || 4 * runs.between_ns < runs.run_ns())
+      const bool by_name =
+          !runs.vary && runs.median <= kMostStages && ends_stages(once, *inner, runs);
+      if (by_name || runs.turn_ns >= kShortTurnNs || 4 * runs.between_ns < runs.run_ns())
         return doubt_about(inner->call);
     }
     std::map<std::size_t, const CallSite*> by_length;  // Null for output.
@@ -346,11 +351,24 @@ class CallHistory::Search {
         return doubt_about(outer.call);
       if (outer.at.size() < kSettledTurns && !heavy) continue;
       const auto known = by_length.try_emplace(runs.median, &outer).first;
-      if (sounds_like_output(outer.call)) known->second = nullptr;
+      if (has_broken_run(once, outer, runs.median)) known->second = nullptr;
     }
     // What is rarer still is around either reading.
     const CallSite* rival = by_length.empty() ? nullptr : by_length.begin()->second;
     return rival != nullptr ? doubt_about(rival->call) : "";
+  }
+
+  // A solver of a fixed length always runs whole, while a loop with output every so many steps may
+  // begin or end anywhere between two.
+  [[nodiscard]] bool has_broken_run(const CallSite& inner, const CallSite& outer,
+                                    std::size_t length) const {
+    const auto is_broken = [&](std::ptrdiff_t run) {
+      return run > 0 && static_cast<std::size_t>(run) < length;
+    };
+    return (making_ != nullptr &&
+            is_broken(std::ranges::lower_bound(inner.at, outer.at.front()) - inner.at.begin())) ||
+           (is_broken(inner.at.end() - std::ranges::lower_bound(inner.at, outer.at.back())) &&
+            after_loop_ns(inner));
   }
 
   // For a few calls of `begins` in a row, and then as many of another.

@@ -69,6 +69,34 @@ TEST_F(StepsTest, OutputInEverySecondStepLeavesTheStepsInDoubt) {
   EXPECT_TRUE(step(70).call.source().ends_with(kOutput));
 }
 
+TEST_F(StepsTest, ANameLikeOutputEndsNoDoubt) {
+  constexpr std::string_view kReport = "main:9 > print_residual:2 > MPI_Allreduce";
+  for (int n = 1; n <= 12; ++n) {
+    for (int iteration = 0; iteration < 20; ++iteration) call(kCfl, 2 * kMilli);
+    call(kReport, kMilli);
+  }
+  ASSERT_EQ(end(), 240U);
+  EXPECT_TRUE(step(7).call.source().ends_with(kReport));
+}
+
+TEST_F(StepsTest, ALoopThatEndsBetweenTwoOutputsIsNoSolver) {
+  for (int n = 1; n <= 250; ++n) {
+    call(kCfl, 2 * kMilli);
+    if (n % 20 == 0) call("main:9 > diagnose:2 > MPI_Allreduce", kMilli);
+  }
+  ASSERT_EQ(end(), 250U);
+  EXPECT_EQ(step(7).call.source(), "");
+}
+
+TEST_F(StepsTest, ShortStagesMayBeStepsToo) {
+  for (int n = 1; n <= 200; ++n) {
+    call(kCfl, 200 * kMicro);
+    if (n % 2 == 0) call("main:9 > diagnose:2 > MPI_Allreduce", 200 * kMicro);
+  }
+  ASSERT_EQ(end(), 100U);
+  EXPECT_TRUE(step(7).call.source().ends_with(kCfl));
+}
+
 TEST_F(StepsTest, AFewRunsWithASolverEachAreOneLoop) {
   for (int run = 0; run < 5; ++run) {
     const std::string solver = "main:9 > solver" + std::to_string(run);
