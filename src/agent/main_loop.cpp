@@ -351,24 +351,13 @@ class CallHistory::Search {
         return doubt_about(outer.call);
       if (outer.at.size() < kSettledTurns && !heavy) continue;
       const auto known = by_length.try_emplace(runs.median, &outer).first;
-      if (has_broken_run(once, outer, runs.median)) known->second = nullptr;
+      // A solver of a fixed length runs whole, while steps may end anywhere between two outputs.
+      if (making_ != nullptr && once.at.size() % runs.median != 0 && after_loop_ns(once))
+        known->second = nullptr;
     }
     // What is rarer still is around either reading.
     const CallSite* rival = by_length.empty() ? nullptr : by_length.begin()->second;
     return rival != nullptr ? doubt_about(rival->call) : "";
-  }
-
-  // A solver of a fixed length always runs whole, while a loop with output every so many steps may
-  // begin or end anywhere between two.
-  [[nodiscard]] bool has_broken_run(const CallSite& inner, const CallSite& outer,
-                                    std::size_t length) const {
-    const auto is_broken = [&](std::ptrdiff_t run) {
-      return run > 0 && static_cast<std::size_t>(run) < length;
-    };
-    return (making_ != nullptr &&
-            is_broken(std::ranges::lower_bound(inner.at, outer.at.front()) - inner.at.begin())) ||
-           (is_broken(inner.at.end() - std::ranges::lower_bound(inner.at, outer.at.back())) &&
-            after_loop_ns(inner));
   }
 
   // For a few calls of `begins` in a row, and then as many of another.

@@ -90,6 +90,12 @@ def test_marked_steps_outlast_their_communicator(lastin, model):
     assert is_late(lastin.json("why", "step", LATE)[0])
 
 
+@pytest.mark.parametrize("ending", ["halos_and_final_output", "one_call_halos_and_final_output"])
+def test_a_final_output_as_long_as_a_step_is_no_step(lastin, build, ending):  # noqa: F811
+    record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "endings.c"), ending)
+    assert len(lastin.json("list", "step")) == 30
+
+
 def test_a_marked_steps_phases_add_up_to_it(lastin, model):
     model("call_first")
     url = urljoin(serve(lastin)[1], f"/api/runs/{lastin.json('runs')[0]['run']}/barriers/step/")

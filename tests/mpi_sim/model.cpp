@@ -86,9 +86,7 @@ class ModelWriter {
       output_ = add(Verb::allreduce, 10 * kMicro, "output");
       model_.output_site = site(output_);
     }
-    // Steps that end with an output may as well be a sub-cycle of so many turns.
-    const bool whole_runs = model_.output_every > 0 && model_.steps % model_.output_every == 0;
-    model_.plain = !whole_runs && !lone_solver && !slow_iterations && stages_ == 1 &&
+    model_.plain = !lone_solver && !slow_iterations && stages_ == 1 &&
                    (!solves || physics_ns_ > 2 * iteration_ns * iterations_);
     model_.shape = fmt::format(
         "{} steps on {} ranks, {} a host; {} stages of {} us with {} halos; check first: {}; "

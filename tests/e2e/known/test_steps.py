@@ -14,7 +14,7 @@ def test_steps_that_only_send_messages_are_counted(lastin, build):  # noqa: F811
 
 
 @known_issue("final-output-adds-a-step", always=False)
-def test_a_final_output_as_long_as_a_step_is_no_step(lastin, build):  # noqa: F811
+def test_a_final_output_is_no_step_where_steps_send_no_messages(lastin, build):  # noqa: F811
     record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "endings.c"), "final_output")
     steps = lastin.json("list", "step")
     with promised():
