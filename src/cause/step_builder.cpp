@@ -264,8 +264,8 @@ bool StepBuilder::is_last_turn_a_step(const End& next, bool alone) {
 
 void StepBuilder::finish(bool guessed) {
   if (!open_) return;
-  const bool alone = guessed && !splits_ && usual_.duration_ns() && open_->dropped.empty() &&
- !has_call_of_loop();
+  const bool alone =
+      guessed && !splits_ && usual_.duration_ns() && open_->dropped.empty() && !has_call_of_loop();
   if (alone || (known_end_ && lacks_its_work(*known_end_))) {
     // With calls at the top of the loop, the last step's work ends at the first call after it.
     if (next_end_ && (splits_ || (guessed ? is_last_turn_a_step(*next_end_, alone)
