@@ -5,7 +5,8 @@
 | Bound | Past it | Known by |
 | --- | --- | --- |
 | `kMaxWalkedLinks`, `kMaxFarWalks`, the ring | The chain is folded, says so, and keeps its largest delays. | `tests/sim/long_path_test.cpp` |
-| `kMaxOutliers`, `kMaxBytes` | If a cause may be lost, the generation is [dropped with that reason](../bugs/many-open-barriers-drop.md). | `tests/e2e/known/test_runtime.py` |
+| `kMaxOutliers`, `kMaxBytes` | The walk [fetches what was evicted](../bugs/many-open-barriers-drop.md). | `tests/sim/long_path_test.cpp` |
+| `Evictions::kMostKept` | If a cause may be lost, the generation is dropped with that reason. | `tests/record/path_summary_test.cpp` |
 | A recorder's drafts | [Dropped](../bugs/burst-dropped.md), with the reason. | `tests/sim/flow_test.cpp` |
 | `kMaxChains`, `kMaxListed` | Further ties have no chain, and are still in the set. | `tests/sim/last_test.cpp` |
 | `kMostListedCauses` | Smaller causes are not listed, as the manual says. | Read |

@@ -27,7 +27,12 @@ Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream, ByteRe
 
 Tracer::Tracer(std::size_t ring_ops, Typicals& typicals, Names& names,
                const GenerationStarts& starts, NodeId self)
-    : typicals_(typicals), names_(names), starts_(starts), self_(self), ring_(ring_ops) {}
+    : typicals_(typicals),
+      names_(names),
+      starts_(starts),
+      self_(self),
+      ring_(ring_ops),
+      evictions_(self) {}
 
 Kind& Tracer::kind(std::string_view name, std::string_view source) {
   return kind(kind_id(name), Label(name, source));
@@ -56,8 +61,10 @@ Origin Tracer::as_op(Origin origin, Post& post) {
   return record(unjudged("(no op)"), origin, now, now);
 }
 
-void Tracer::add_outliers(const Stalls& stalls, OpId before, PathSummary& summary) const {
-  for (const Stall& stall : stalls.all()) summary.add({stall, {}, before, summary.end}, starts_);
+void Tracer::add_outliers(const Stalls& stalls, OpId before, PathSummary& summary) {
+  for (const Stall& stall : stalls.all()) {
+    summary.add({stall, {}, before, summary.end}, starts_, &evictions_);
+  }
 }
 
 Origin Tracer::origin_of(BarrierId barrier, const Trigger& trigger) {
@@ -211,7 +218,7 @@ void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const Path
   entry.unusual = baseline && baseline->unusual(entry.duration_ns);
   if (entry.unusual) {
     const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
-    entry.summary.add({what, kind.id, entry.id, entry.summary.end}, starts_);
+    entry.summary.add({what, kind.id, entry.id, entry.summary.end}, starts_, &evictions_);
   }
 }
 
@@ -245,7 +252,7 @@ void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingE
   add_outliers(stalls, entry.release.from.op, entry.summary);
   if (hog) {
     const Stall what{CauseKind::op, self_, self_, hog->cost_ns};
-    entry.summary.add({what, hog->kind, entry.id, entry.summary.end}, starts_);
+    entry.summary.add({what, hog->kind, entry.id, entry.summary.end}, starts_, &evictions_);
     ++entry.summary.end.depth;  // It is a link of its own in the chain.
   }
   WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};

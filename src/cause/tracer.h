@@ -118,7 +118,7 @@ class Tracer {
   // The op is this node's latest arrival at a generation. `instead` was so far, if any was.
   void arrived(OpId op, std::optional<OpId> instead);
   // Adds stalls that end where the summary does, and followed the op `before`.
-  void add_outliers(const Stalls& stalls, OpId before, PathSummary& summary) const;
+  void add_outliers(const Stalls& stalls, OpId before, PathSummary& summary);
   // The origin of whatever waits for a trigger.
   [[nodiscard]] Origin origin_of(BarrierId barrier, const Trigger& trigger);
 
@@ -134,6 +134,7 @@ class Tracer {
   Ring& ring() { return ring_; }
   // Of a millisecond's excess or more.
   [[nodiscard]] const LongRuns& long_runs() const { return long_runs_; }
+  [[nodiscard]] const Evictions& evictions() const { return evictions_; }
   // With several workers: the kind's run that is overdue and has yet to end, as if it ended now.
   [[nodiscard]] std::optional<Outlier> overdue_run(const Kind& kind, LocalTime now) const;
 
@@ -159,6 +160,7 @@ class Tracer {
   const GenerationStarts& starts_;
   NodeId self_;
   Ring ring_;
+  Evictions evictions_;
   PathSummary likely_summary_;
   std::unordered_map<KindId, Kind> kinds_;
   std::vector<Holder> holders_;

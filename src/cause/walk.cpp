@@ -59,7 +59,10 @@ void Walk::encode(ByteWriter& out) const {
   out.varint(crossings);
   out.varint(sent);
   out.varint(found);
-  if (found > 0) summary.encode(out);
+  if (found > 0) {
+    out.u8(folds ? 1 : 0);
+    summary.encode(out);
+  }
   out.bytes(links);
 }
 
@@ -71,7 +74,10 @@ Walk Walk::decode(ByteReader& in, PathSummary& likely) {
             in.at_most(kMaxWalkedLinks),
             in.at_most(kMaxWalkedLinks),
             in.at_most(kMaxWalkedLinks)};
-  if (walk.found > 0) walk.summary = PathSummary::decode(in, likely);
+  if (walk.found > 0) {
+    walk.folds = in.u8() != 0;
+    walk.summary = PathSummary::decode(in, likely);
+  }
   walk.links = in.rest();
   return walk;
 }

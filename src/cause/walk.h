@@ -43,6 +43,7 @@ struct Walk {
   std::size_t crossings = 0;  // Of other barriers, so far.
   std::size_t sent = 0;       // Links that the root has been sent.
   std::size_t found = 0;      // Those, and the ones in `links`.
+  bool folds = false;         // It takes no more links, and only fetches evicted outliers.
   PathSummary summary;        // Of the last link found.
   std::string_view links;
 

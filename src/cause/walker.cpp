@@ -115,15 +115,34 @@ void Walker::report(Walk& walk, WalkEnd ending, Generation held_by) {
   links_.clear();
 }
 
+std::string_view Walker::compose(Walk& walk) {
+  if (links_.size() > kCarriedBytes) report(walk, WalkEnd::not_yet);
+  walk.links = links_.view();
+  ByteWriter& out = post_.compose(MessageType::walk);
+  walk.encode(out);
+  return out.view();
+}
+
+// The summary stands for the rest of the path, so it first gets back what this generation needs.
+void Walker::fold(Walk& walk) {
+  walk.folds = true;
+  while (const std::optional<Loss> loss = walk.summary.loss_after(walk.since_ns)) {
+    if (loss->node != post_.self()) return post_.route(loss->node, compose(walk));
+    const Evictions::Eviction* eviction = evictions_.find(*loss);
+    if (eviction == nullptr) break;
+    walk.summary.recall(*loss, *eviction, walk.since_ns);
+  }
+  report(walk, WalkEnd::folded);
+}
+
 void Walker::on_walk(ByteReader& in) {
   Walk walk = Walk::decode(in, likely_summary_);
   links_.clear();
   links_.bytes(walk.links);
+  if (walk.folds) return fold(walk);
   for (const Kind* queued = nullptr;;) {
     RingEntry* entry = ring_.find(walk.next);
-    if (entry == nullptr || walk.found + links_of(*entry) > kMaxWalkedLinks) {
-      return report(walk, WalkEnd::folded);
-    }
+    if (entry == nullptr || walk.found + links_of(*entry) > kMaxWalkedLinks) return fold(walk);
     if (Mark& mark = mark_of(walk.id, entry->id); mark.generation == walk.id.generation) {
       // Only a wrong word from a peer makes a loop, and going round it would fill the chain.
       const unsigned bit = 1U << walk.id.chain;
@@ -145,13 +164,9 @@ void Walker::on_walk(ByteReader& in) {
     queued = release.by == DelayedBy::worker ? link.kind : nullptr;
     if (ends_walk) return report(walk, WalkEnd::whole);
     if (release.from.node == post_.self()) continue;
-    if (links_.size() > kCarriedBytes) report(walk, WalkEnd::not_yet);
-    walk.links = links_.view();
-    ByteWriter& out = post_.compose(MessageType::walk);
-    walk.encode(out);
     // The two ends of a message are peers already.
-    if (release.by == DelayedBy::message) return post_.send(release.from.node, out.view());
-    return post_.route(release.from.node, out.view());
+    if (release.by == DelayedBy::message) return post_.send(release.from.node, compose(walk));
+    return post_.route(release.from.node, compose(walk));
   }
 }
 

@@ -10,8 +10,8 @@ namespace lastin {
 
 class Walker {
  public:
-  Walker(Ring& ring, const GenerationStarts& starts, Post& post)
-      : ring_(ring), starts_(starts), post_(post) {}
+  Walker(Ring& ring, const Evictions& evictions, const GenerationStarts& starts, Post& post)
+      : ring_(ring), evictions_(evictions), starts_(starts), post_(post) {}
 
   void occupy_memory() { marks_.resize(ring_.capacity()); }
   void on_walk(ByteReader& in);
@@ -32,8 +32,12 @@ class Walker {
   // `queued` is the kind of the op that waited for its worker, if one did.
   void add_links(const RingEntry& entry, const Kind* queued, bool ends_walk, Walk& walk);
   void report(Walk& walk, WalkEnd ending, Generation held_by = {});
+  // Valid until the next message is composed.
+  std::string_view compose(Walk& walk);
+  void fold(Walk& walk);
 
   Ring& ring_;
+  const Evictions& evictions_;
   const GenerationStarts& starts_;
   Post& post_;
   std::vector<Mark> marks_;

@@ -19,6 +19,25 @@ constexpr double kMisplacedRuns = 8;
 constexpr std::uint32_t kMaxRuns = 1U << 30;
 constexpr Nanos kMaxExcessNs = Nanos{1} << 58;
 
+// Jitter makes small outliers in every step. They are lost apart from the large ones, so that a
+// walk need not go through them to reach one of those.
+std::size_t size_class(Nanos excess_ns) { return excess_ns >= kMilli ? 0 : 1; }
+
+void encode_loss(const Loss& loss, ByteWriter& out) {
+  out.varint(loss.count);
+  if (loss.count == 0) return;
+  out.zigzag(loss.excess_ns);
+  out.zigzag(loss.at_ns);
+  out.id(loss.node);
+  out.varint(loss.number);
+}
+
+Loss decode_loss(ByteReader& in) {
+  const std::uint64_t count = in.varint();
+  if (count == 0) return {};
+  return {in.span_ns(), in.span_ns(), count, in.node(), in.varint()};
+}
+
 void encode_position(const PathPosition& position, ByteWriter& out) {
   out.varint(position.depth);
   out.zigzag(position.at_ns);
@@ -155,6 +174,23 @@ Stalls Stalls::decode(ByteReader& in) {
   return stalls;
 }
 
+void Evictions::keep(const Eviction& eviction, Loss& loss) {
+  Shelf& shelf = shelves_[size_class(loss.excess_ns)];
+  shelf.kept.push_back(eviction);
+  if (shelf.kept.size() > kMostKept) shelf.kept.pop_front();
+  loss.node = self_;
+  loss.number = ++shelf.count;
+}
+
+const Evictions::Eviction* Evictions::find(const Loss& loss) const {
+  const Shelf& shelf = shelves_[size_class(loss.excess_ns)];
+  const std::uint64_t age = shelf.count - loss.number;
+  if (age >= shelf.kept.size()) return nullptr;
+  const Eviction& found = shelf.kept[shelf.kept.size() - 1 - age];
+  // So that a wrong word from a peer cannot make a loop.
+  return found.earlier.count < loss.count ? &found : nullptr;
+}
+
 std::string_view PathSummary::encoded() const {
   if (!outliers_) return {};
   return {outliers_.get() + sizeof(Length),
@@ -181,8 +217,7 @@ Outlier Outlier::after(Nanos at_ns) const {
 
 void PathSummary::Contents::encode(ByteWriter& out) const {
   out.clear();
-  out.zigzag(lost_ns);
-  out.zigzag(lost_at_ns);
+  for (const Loss& loss : losses) encode_loss(loss, out);
   PathPosition previous;
   for (const Outlier& one : outliers) {
     lastin::encode(one.what, out);
@@ -201,7 +236,7 @@ void PathSummary::Contents::encode(ByteWriter& out) const {
 PathSummary::Contents PathSummary::contents() const try {
   if (encoded().empty()) return {};
   ByteReader in(encoded());
-  Contents all{{}, in.span_ns(), in.span_ns()};
+  Contents all{{}, {decode_loss(in), decode_loss(in)}};
   all.outliers.reserve(kMaxOutliers + 1);
   for (PathPosition position; !in.done() && all.outliers.size() < kMaxOutliers;) {
     Outlier& one = all.outliers.emplace_back(Outlier{decode_stall(in)});
@@ -222,7 +257,7 @@ PathSummary::Contents PathSummary::contents() const try {
 // The largest always stays, for barriers that have yet to trigger. Beyond the needed ones, a sum
 // that keeps growing outlasts a single delay of its size, which ages. So a node that is a little
 // slow in every step comes to outweigh what it should.
-void PathSummary::Contents::shrink(const GenerationStarts& starts) {
+void PathSummary::Contents::shrink(const GenerationStarts& starts, Evictions* evictions) {
   if (sum_two(outliers, starts)) return;
   const Outlier* largest = &*std::ranges::max_element(outliers, {}, &Outlier::total_excess_ns);
   const auto worth = [&](const Outlier& one) {
@@ -243,33 +278,58 @@ void PathSummary::Contents::shrink(const GenerationStarts& starts) {
     }
   }
   if (least_worth.first > 0) {
-    lost_ns = std::max(lost_ns, least->total_excess_ns());
-    lost_at_ns = std::max(lost_at_ns, least->end.at_ns);
+    Loss& loss = losses[size_class(least->total_excess_ns())];
+    const Loss earlier = loss;
+    loss = {std::max(earlier.excess_ns, least->total_excess_ns()),
+            std::max(earlier.at_ns, least->end.at_ns), earlier.count + 1};
+    if (evictions != nullptr) evictions->keep({*least, earlier}, loss);
   }
   outliers.erase(least);
 }
 
-Nanos PathSummary::lost_after_ns(Nanos at_ns) const {
+std::optional<Loss> PathSummary::loss_after(Nanos at_ns) const {
   const Contents all = contents();
-  const auto as_large = [&](const Outlier& one) {
-    return excess_after_ns(one, at_ns) >= all.lost_ns;
-  };
-  return all.lost_at_ns <= at_ns || std::ranges::any_of(all.outliers, as_large) ? 0 : all.lost_ns;
+  for (const Loss& loss : all.losses) {
+    const auto as_large = [&](const Outlier& one) {
+      return excess_after_ns(one, at_ns) >= loss.excess_ns;
+    };
+    if (loss.count > 0 && loss.at_ns > at_ns && std::ranges::none_of(all.outliers, as_large)) {
+      return loss;
+    }
+  }
+  return std::nullopt;
 }
 
-void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts) {
+void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts,
+                      Evictions* evictions) {
   end.excess_ns = std::min(end.excess_ns + excess_ns(outlier.what), kMaxExcessNs);
   Contents all = contents();
   all.outliers.push_back(outlier);
-  // The generations that needed what was lost have ended.
-  const bool stale = !starts.empty() && *starts.begin() >= all.lost_at_ns;
-  if (excess_ns(outlier.what) >= all.lost_ns || stale) {
-    all.lost_ns = all.lost_at_ns = 0;
+  for (Loss& loss : all.losses) {
+    // The generations that needed what was lost have ended.
+    const bool stale = !starts.empty() && *starts.begin() >= loss.at_ns;
+    if (excess_ns(outlier.what) >= loss.excess_ns || stale) loss = {};
   }
-  if (all.outliers.size() > kMaxOutliers) all.shrink(starts);
+  if (all.outliers.size() > kMaxOutliers) all.shrink(starts, evictions);
   ByteWriter out;
   out.fixed(std::array<char, kMaxBytes>{});  // Only makes room, in one allocation instead of four.
-  for (all.encode(out); out.size() > kMaxBytes; all.encode(out)) all.shrink(starts);
+  for (all.encode(out); out.size() > kMaxBytes; all.encode(out)) all.shrink(starts, evictions);
+  set_encoded(out.view());
+}
+
+void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, Nanos since_ns) {
+  Contents all = contents();
+  std::ranges::replace(all.losses, loss, eviction.earlier);
+  std::vector<Outlier>& list = all.outliers;
+  if (const Outlier& back = eviction.outlier; back.end.at_ns > since_ns) {
+    const auto later = [&](const Outlier& one) { return one.end.at_ns > back.end.at_ns; };
+    list.insert(std::ranges::find_if(list, later), back);
+  }
+  ByteWriter out;
+  for (all.encode(out); list.size() > kMaxOutliers || out.size() > kMaxBytes; all.encode(out)) {
+    list.erase(std::ranges::min_element(
+        list, {}, [&](const Outlier& one) { return excess_after_ns(one, since_ns); }));
+  }
   set_encoded(out.view());
 }
 

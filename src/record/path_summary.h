@@ -1,7 +1,10 @@
 // What each link carries forward about the path behind it, so that a cause outlives the rings.
 #pragma once
 
+#include <array>
+#include <deque>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -64,8 +67,49 @@ struct GenerationStarts : std::multiset<Nanos> {
   bool some_come_late = false;
 };
 
+// Outliers that a generation may need, and that a path's summary had no room for.
+struct Loss {
+  Nanos excess_ns = 0;  // Of the largest.
+  Nanos at_ns = 0;      // Where the latest ended.
+  std::uint64_t count = 0;
+  // Where the one that was evicted last is kept.
+  NodeId node{};
+  std::uint64_t number = 0;
+
+  bool operator==(const Loss&) const = default;
+};
+
+// The outliers that summaries have lately lost on one node. Each leads to the one that its path
+// lost before, so a walk can fetch them all.
+class Evictions {
+ public:
+  static constexpr std::size_t kMostKept = 8'192;  // Of each size.
+
+  struct Eviction {
+    Outlier outlier;
+    Loss earlier;
+  };
+
+  explicit Evictions(NodeId self) : self_(self) {}
+
+  // Gives `loss`, which includes `eviction` already, the place where that is kept.
+  void keep(const Eviction& eviction, Loss& loss);
+  // For a loss of this node. Null once it has made way.
+  [[nodiscard]] const Eviction* find(const Loss& loss) const;
+
+ private:
+  struct Shelf {
+    std::deque<Eviction> kept;
+    std::uint64_t count = 0;
+  };
+
+  NodeId self_;
+  std::array<Shelf, 2> shelves_;
+};
+
 // A path's outliers, in bounded space. Like runs of one culprit are summed, and the largest outlier
-// since each generation start is kept. If those alone are too many, the summary says what it lost.
+// since each generation start is kept. If those alone are too many, the summary says what it lost,
+// and where to ask for that.
 class PathSummary {
  public:
   static constexpr std::size_t kMaxOutliers = 8;
@@ -75,10 +119,18 @@ class PathSummary {
 
   // Oldest first. It decodes them, which few ops need: most only pass the bytes on.
   [[nodiscard]] std::vector<Outlier> outliers() const { return contents().outliers; }
-  // Not zero if something after `at_ns` was evicted that is larger than all that is kept there.
-  // Then it bounds that excess.
-  [[nodiscard]] Nanos lost_after_ns(Nanos at_ns) const;
-  void add(const Outlier& outlier, const GenerationStarts& starts);
+  // Nothing unless something after `at_ns` may have been evicted that is larger than all that is
+  // kept there.
+  [[nodiscard]] std::optional<Loss> loss_after(Nanos at_ns) const;
+  // A bound on that excess, or zero.
+  [[nodiscard]] Nanos lost_after_ns(Nanos at_ns) const {
+    return loss_after(at_ns).value_or(Loss{}).excess_ns;
+  }
+  // What it loses goes to `evictions`, if given.
+  void add(const Outlier& outlier, const GenerationStarts& starts, Evictions* evictions = nullptr);
+  // Undoes the last eviction of `loss`. From then on the summary serves only a generation that
+  // began at `since_ns`.
+  void recall(const Loss& loss, const Evictions::Eviction& eviction, Nanos since_ns);
 
   void encode(ByteWriter& out) const;
   // Shares the outliers of `likely` if they are the same, as they mostly are, and else updates it.
@@ -93,10 +145,9 @@ class PathSummary {
 
   struct Contents {
     std::vector<Outlier> outliers;
-    Nanos lost_ns = 0;     // The largest outlier that a generation needed and that was evicted,
-    Nanos lost_at_ns = 0;  // and where the latest such ended.
+    std::array<Loss, 2> losses;  // By size, the large ones first.
 
-    void shrink(const GenerationStarts& starts);
+    void shrink(const GenerationStarts& starts, Evictions* evictions);
     void encode(ByteWriter& out) const;
   };
 

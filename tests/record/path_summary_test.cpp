@@ -79,6 +79,48 @@ RC_GTEST_PROP(PathSummary, KeepsTheHighestOutlierAfterAStartYetToBeHeardOfOrSays
   }
 }
 
+RC_GTEST_PROP(PathSummary, GetsBackTheHighestOutlierAfterEachStartFromTheNodesThatEvictedIt, ()) {
+  std::array nodes{Evictions(NodeId{0}), Evictions(NodeId{1}), Evictions(NodeId{2})};
+  PathSummary summary;
+  std::vector<Nanos> starts_ns(between<std::size_t>(1, 40));
+  std::vector<Outlier> all;
+  Nanos height_ns = 1'000;
+  for (std::uint32_t i = 0; i < 100; ++i) {
+    if (one_in(2)) starts_ns[between<std::size_t>(0, starts_ns.size() - 1)] = summary.end.at_ns;
+    Outlier& added = all.emplace_back(next_outlier(summary, height_ns));
+    added.what = {CauseKind::op, NodeId{i}, NodeId{i}, 2 * kMicro * height_ns};
+    summary.add(added, {starts_ns.begin(), starts_ns.end()}, &nodes[between(0, 2)]);
+  }
+  for (const Nanos start_ns : starts_ns) {
+    PathSummary own = summary;
+    while (const std::optional<Loss> loss = own.loss_after(start_ns)) {
+      const Evictions::Eviction* eviction = nodes.at(raw(loss->node)).find(*loss);
+      RC_ASSERT(eviction != nullptr);
+      own.recall(*loss, *eviction, start_ns);
+    }
+    const auto excess_ns = [&](const Outlier& one) {
+      return one.end.at_ns > start_ns ? one.total_excess_ns() : 0;
+    };
+    RC_ASSERT(excess_ns(std::ranges::max(own.outliers(), {}, excess_ns)) ==
+              excess_ns(std::ranges::max(all, {}, excess_ns)));
+  }
+}
+
+TEST(Evictions, MakeWayOnlyForThoseOfTheirOwnSize) {
+  Evictions evictions(NodeId{3});
+  Loss large{.excess_ns = kSecond, .count = 1};
+  Loss small{.excess_ns = kMicro, .count = 1};
+  evictions.keep({}, large);
+  evictions.keep({}, small);
+  for (std::size_t i = 0; i < Evictions::kMostKept; ++i) {
+    ASSERT_NE(evictions.find(small), nullptr);
+    Loss later = small;
+    evictions.keep({}, later);
+  }
+  EXPECT_EQ(evictions.find(small), nullptr);
+  EXPECT_NE(evictions.find(large), nullptr);
+}
+
 TEST(PathSummary, SumsASteadySmallDelayAmongManyLargerOnes) {
   PathSummary summary;
   const auto add = [&](std::uint32_t node, Nanos excess) {

@@ -119,6 +119,32 @@ TEST_P(LongPath, ThroughManyBarriersIsListedOnlyAFewTimesAndStillHasItsCause) {
   }
 }
 
+// Each barrier's second generation begins just before a delay, which is smaller than the last.
+TEST_P(LongPath, HasItsOwnCauseWhenMoreGenerationsAreOpenThanASummaryHasRoomFor) {
+  constexpr int kBarriers = 20;
+  for (const double us : {1'500.0, 30.0}) {
+    Json workload = calm(R"({"nodes": 20, "steps": 1000, "barriers": {"step": "all"}, "ops": [
+      {"name": "work", "us": 4000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+    workload["simulation"]["ring_ops"] = 64;
+    for (int i = 0; i < kBarriers; ++i) {
+      const std::string name = "seldom" + std::to_string(i);
+      workload["barriers"][name] = "all";
+      workload["ops"].push_back({{"name", name},
+                                 {"us", 1},
+                                 {"after", {{{"op", "work"}}}},
+                                 {"every", 300 + 10 * i},
+                                 {"arrive", name}});
+      workload["delays"].push_back(delay("work", i, 305 + 10 * i, us * (30 - i)));
+    }
+    Trial trial(workload);
+    expect_sound(trial);
+    for (int i = 0; i < kBarriers; ++i) {
+      const Record& record = trial.ledger().log("seldom" + std::to_string(i)).records.at(2);
+      EXPECT_TRUE(blames(record, CauseKind::op, i, "work")) << i;
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LongPath, seeds(2));
 
 }  // namespace
