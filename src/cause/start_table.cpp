@@ -5,7 +5,6 @@ namespace lastin {
 bool StartTable::set(BarrierId barrier, Nanos at_ns) {
   const auto found = of_barrier_.find(barrier);
   if (found == of_barrier_.end()) {
-    if (of_barrier_.size() == kMaxBarriers) return false;
     of_barrier_.emplace(barrier, starts_.insert(at_ns));
   } else {
     if (at_ns <= *found->second) return false;
@@ -32,7 +31,11 @@ void StartTable::announce(BarrierId barrier) {
 void StartTable::on_announcement(ByteReader& in) {
   const auto barrier = in.fixed<BarrierId>();
   const Nanos at_ns = in.span_ns();
-  if (set(barrier, at_ns)) starts_.some_come_late = true;
+  if (of_barrier_.size() >= kMaxBarriers && !of_barrier_.contains(barrier)) {
+    starts_.some_unknown = true;
+  } else if (set(barrier, at_ns)) {
+    starts_.some_come_late = true;
+  }
   const std::string_view message = compose(barrier, at_ns);
   for (const NodeId child : children_) post_.send_lazily(child, message);
 }

@@ -13,7 +13,7 @@ namespace lastin {
 
 class StartTable {
  public:
-  // Further barriers are not noted.
+  // Past this, a further barrier is noted only if this node gets its triggers.
   static constexpr std::size_t kMaxBarriers = 65'536;
 
   StartTable(const Tree& world, Post& post)

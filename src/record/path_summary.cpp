@@ -81,9 +81,10 @@ bool can_sum(const Outlier& earlier, const Outlier& later, const GenerationStart
 
   const Outlier sum = sum_of(earlier, later);
   const Nanos first_ns = sum.end.at_ns - sum.span_ns;
-  auto start = starts.lower_bound(first_ns);
-  if (start == starts.end() || *start >= later.end.at_ns) return true;
-  if (std::ranges::advance(start, kFewStarts, starts.end()); start == starts.end()) return false;
+  if (auto start = starts.lower_bound(first_ns); !starts.some_unknown) {
+    if (start == starts.end() || *start >= later.end.at_ns) return true;
+    if (std::ranges::advance(start, kFewStarts, starts.end()); start == starts.end()) return false;
+  }
   const auto gap_ns = static_cast<double>(later.end.at_ns - later.span_ns - earlier.end.at_ns);
   if ((sum.earlier_runs + 1) * gap_ns > kMisplacedRuns * static_cast<double>(sum.span_ns)) {
     return false;
@@ -129,7 +130,8 @@ bool needed(const Outlier& outlier, const std::vector<Outlier>& list,
 // Whether it would be needed if a generation had begun just before it.
 bool may_be_needed(const Outlier& outlier, const std::vector<Outlier>& list,
                    const GenerationStarts& starts) {
-  if (!starts.some_come_late || list.back().end.at_ns - outlier.end.at_ns > kYoungNs) return false;
+  const bool young = list.back().end.at_ns - outlier.end.at_ns <= kYoungNs;
+  if (!starts.some_unknown && !(starts.some_come_late && young)) return false;
   return std::ranges::none_of(list, [&](const Outlier& other) {
     return &other != &outlier &&
            excess_after_ns(other, outlier.end.at_ns - 1) >= outlier.total_excess_ns();
@@ -307,7 +309,7 @@ void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts,
   all.outliers.push_back(outlier);
   for (Loss& loss : all.losses) {
     // The generations that needed what was lost have ended.
-    const bool stale = !starts.empty() && *starts.begin() >= loss.at_ns;
+    const bool stale = !starts.some_unknown && !starts.empty() && *starts.begin() >= loss.at_ns;
     if (excess_ns(outlier.what) >= loss.excess_ns || stale) loss = {};
   }
   if (all.outliers.size() > kMaxOutliers) all.shrink(starts, evictions);

@@ -65,6 +65,8 @@ struct GenerationStarts : std::multiset<Nanos> {
   using multiset::multiset;
   // This node hears of some only after a while, so any recent place may be a start too.
   bool some_come_late = false;
+  // Some were too many to note, so any place at all may be one.
+  bool some_unknown = false;
 };
 
 // Outliers that a generation may need, and that a path's summary had no room for.
