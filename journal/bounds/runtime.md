@@ -19,7 +19,7 @@
 | `kMaxPlaces` | Further stretches of the own thread share one typical time, so a long one can be a false cause. It was 128, and is 512 since waits make places too. | Read |
 | `kMaxWaits` | Stretches after three waits or more in a row share a place, which their source says. | Read |
 | `kMaxThreads`, `kMaxSubjects` | A thread goes on from the one that waited last, or is not seen to take turns. | Read |
-| `kMaxAhead`, `kFarAhead`, 8 and 64 MiB of mail | Ops are held back. The far limits double if the run stands still. | `tests/sim/flow_test.cpp` |
+| `kMaxAhead`, `kFarAhead`, 8 and 64 MiB of mail | Ops are held back. The far limits double if the run stands still, or an op is held for long. | `tests/sim/flow_test.cpp` |
 | `kMaxOutsideBytes` | An exception, after a recount. | `tests/runtime/api_test.cpp` |
 | `kMaxPayloadBytes`, `kMaxWorkers`, both `kMaxOpen`, names, barriers | An error that names the limit. | Read |
 | `kMaxRoots` | Two trees with one name and no common member are not noticed by node 0. | Read |

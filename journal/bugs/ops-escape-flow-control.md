@@ -1,6 +1,6 @@
 # ops-escape-flow-control
 
-Fixed in part. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -23,16 +23,17 @@ spawns, directly or through others.
 
 At first a program hung if over 64 MiB were asked for only after such a successor had run. Now a node that holds an op
 back has the world tree polled (`Standstill`). If every node has only waited for eight ticks, and has no silent peer, its limit doubles. Each doubling takes
-about 2 s. A program with ops that never rest, or whose own thread blocks by other means, can still hang so.
-A tester then got all mail piled up on a late receiver that had once polled, or whose logger waited. Such a node now
-counts as waiting only after 30 s, and twice as long each time. A cut between two other nodes had done the same.
+about 2 s.
+
+That still hung a program whose own thread blocks outside lastin, or whose other ops never rest. No node can tell those from a receiver
+that is late. So the limit also doubles when one op has been held for 30 s, and each further time takes four times as long.
+A receiver that asks for nothing for 10 minutes can thus be sent 256 MiB by each such sender, and 1 GiB in an hour. One that is only slow keeps the limit,
+since a held op now goes on as soon as the mail is under it.
 
 ## Tried
 
 Holding every spawned op hung a tester's program, whose next op told the receiver to ask.
-A timeout alone would let mail pile up on a receiver that waits for a third node.
+Taking a node that had once polled, or whose logger waited, for one that only waits piled all mail up on a late receiver. So did a cut between two other nodes.
+Taking it so only after 30 s left the hangs above.
+A timeout alone, that only doubles, would let 8 GiB pile up in an hour.
 Holding spawned ops from 8 MiB was rejected: that pattern is common at such sizes, and follows the manual.
-
-## Still open
-
-The hang under Cost. See `test_held_ops_go_on_while_the_own_thread_blocks_outside_lastin` in `tests/e2e/known/test_runtime.py`.

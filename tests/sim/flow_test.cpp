@@ -157,9 +157,6 @@ TEST_P(Runaway, OpsAreHeldBackForAReceiverThatMayBePollingAndMayBeLate) {
   const Barrier pair = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
   runtimes_[1].barrier("pair", {.members = {{0, 1}}});
   start_all();
-  Executor& late = *simulation_.machine(NodeId{1});
-  late.enter().scheduler().expect_polling();
-  late.leave();
   run_ahead(100, [&] { pair.arrive(1'000ULL * runs_); });
   for (Runtime& runtime : runtimes_) {
     if (runtime.node() != 1) runtime.finish();
@@ -168,6 +165,33 @@ TEST_P(Runaway, OpsAreHeldBackForAReceiverThatMayBePollingAndMayBeLate) {
   EXPECT_EQ(runs_, 68);
   pass(20 * kSecond);
   EXPECT_EQ(runs_, 100);
+}
+
+// No program has called finish() or wait(), as if each blocked by other means.
+TEST_P(Runaway, OpsGoOnEverMoreSlowlyWhileOtherOpsNeverRest) {
+  const Barrier pair = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
+  runtimes_[1].barrier("pair", {.members = {{0, 1}}});
+  start_all();
+  run_ahead(200, [&] { pair.arrive(1'000ULL * runs_); });
+  const std::function<void()> beat = [&] { spend(1, "beat", {}, 100 * kMilli, beat); };
+  beat();
+  pass(29 * kSecond);
+  EXPECT_EQ(runs_, 68);
+  pass(120 * kSecond);
+  EXPECT_EQ(runs_, 134);
+  pass(5 * kSecond);
+  EXPECT_EQ(runs_, 200);
+}
+
+TEST_P(Runaway, TheLimitStaysForAReceiverThatIsSlowToAsk) {
+  start_all();
+  const std::vector<std::byte> block(8 << 20);
+  run_ahead(16, [&] { runtimes_[0].send(1, 0, block); });
+  for (int taken = 0; taken < 4; ++taken) {
+    pass(12 * kSecond);
+    EXPECT_LE(runs_ - taken, 11);
+    runtimes_[1].receive(0, 0);
+  }
 }
 
 TEST_P(Runaway, OpsThatArriveAreHeldBack) {

@@ -208,11 +208,14 @@ void Mail::on_credit(const Envelope& envelope, ByteReader& in) {
   }
   if (account.unclaimed_bytes <= kUnclaimedBytes) {
     for (const auto& [any_tag, room] : std::exchange(account.held, {})) make_room(room, claim);
-    for (const EventPtr& room : std::exchange(account.braked, {})) make_room(room, claim);
   } else if (const auto oldest = account.held.lower_bound(tag);
              sender_held && oldest != account.held.end() && oldest->first == tag) {
     make_room(oldest->second, claim);
     account.held.erase(oldest);
+  }
+  // At once, or a receiver that is slow to take it all would be taken for one that never asks.
+  if (account.unclaimed_bytes <= scheduler_.allowed(kFarUnclaimedBytes)) {
+    for (const EventPtr& room : std::exchange(account.braked, {})) make_room(room, claim);
   }
 }
 

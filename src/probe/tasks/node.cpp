@@ -22,7 +22,9 @@ void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
 void Node::on_tick(LocalTime /*now*/) {
   barriers_.on_tick();
   // A message that cannot get through may be all that the run waits for.
-  standstill_.on_tick(scheduler_.has_rested() && silent_peers().empty(), scheduler_.holds_back());
+  const bool in_touch = silent_peers().empty();
+  standstill_.on_tick(scheduler_.has_rested() && in_touch, scheduler_.holds_back());
+  if (in_touch && scheduler_.loses_patience()) scheduler_.release_brakes();
 }
 
 void Node::settle() {

@@ -89,7 +89,6 @@ class ThreadedProcess final : public Process {
   void expect_polling() {
     lock();
     polled_ = true;
-    node_.scheduler().expect_polling();
     if (!node_.stopped()) hand_over();
     mutex_.unlock();
   }

@@ -77,13 +77,11 @@ void Scheduler::await(const EventPtr& waiter, const EventPtr& event) {
 }
 
 void Scheduler::before_wait(bool blocks) {
-  if (blocks) ++blocked_threads_;
   if (std::this_thread::get_id() == maker_) maker_waits_ = blocks;
   if (own_thread_) core_.attempt([&] { own_thread_->wait(blocks, core_.host().now()); });
 }
 
 void Scheduler::after_wait(const EventState& event) {
-  --blocked_threads_;
   if (std::this_thread::get_id() == maker_) maker_waits_ = false;
   moved_ = true;
   if (own_thread_) core_.attempt([&] { own_thread_->resume(event.origin, core_.host().now()); });
@@ -207,10 +205,18 @@ const Origin& Scheduler::end_on(std::size_t worker, DelayedBy by) {
 }
 
 bool Scheduler::has_rested() {
-  const bool quiet = !std::exchange(moved_, false) && !busy();
-  const bool sure = maker_waits_ || finishing_;
-  doubtful_ticks_ = quiet && !sure && (blocked_threads_ > 0 || polls_) ? doubtful_ticks_ + 1 : 0;
-  return (quiet && sure) || doubtful_ticks_ > patience_ticks_;
+  return !std::exchange(moved_, false) && !busy() && (maker_waits_ || finishing_);
+}
+
+bool Scheduler::loses_patience() {
+  const auto oldest =
+      std::ranges::find_if(brakes_, [](const EventPtr& brake) { return brake->awaited > 0; });
+  if (oldest == brakes_.end()) return false;
+  if (std::exchange(oldest_brake_, (*oldest)->id) != (*oldest)->id) held_ticks_ = 0;
+  if (++held_ticks_ <= patience_ticks_) return false;
+  // So the mail for a receiver that was only late grows as the square root of the time.
+  patience_ticks_ *= 4;
+  return true;
 }
 
 // An event of its own, since `until` may mean more than that there is room.
@@ -221,8 +227,6 @@ EventPtr Scheduler::make_brake(const EventPtr& until) {
 }
 
 void Scheduler::release_brakes() {
-  // So the mail for a receiver that was only late grows no faster than the time.
-  if (std::exchange(doubtful_ticks_, 0) > 0) patience_ticks_ *= 2;
   if (!holds_back()) return;
   doublings_ = std::min(doublings_ + 1, kMostDoublings);
   for (const EventPtr& brake : std::exchange(brakes_, {})) {

@@ -42,15 +42,16 @@ class Scheduler {
   // A thread of the program's own is about to wait for an event, or has just done so.
   void before_wait(bool blocks);
   void after_wait(const EventState& event);
-  void expect_polling() { polls_ = true; }
   void on_finish() { finishing_ = true; }
   // Call at each tick: whether the program has only waited since the last. That is known only if
-  // the thread that made the node waits. If another does, or one may be polling, it must long seem
-  // so.
+  // the thread that made the node waits.
   bool has_rested();
 
   // Whether an op waits for a brake (see Effect).
   [[nodiscard]] bool holds_back() const { return !brakes_.empty(); }
+  // Call at each tick: whether one brake has held for so long that the program may be waiting for
+  // its op, by means that lastin cannot see. Each time, it must hold for longer the next.
+  bool loses_patience();
   // For a run that would otherwise hang. Its ops may then go twice as far ahead.
   void release_brakes();
   [[nodiscard]] std::uint64_t allowed(std::uint64_t limit) const { return limit << doublings_; }
@@ -96,12 +97,11 @@ class Scheduler {
   Tracer* tracer_;  // Null with profiling off.
   std::uint64_t events_ = 0;
   std::size_t unfinished_ops_ = 0;
-  std::size_t blocked_threads_ = 0;
   std::thread::id maker_ = std::this_thread::get_id();
   bool maker_waits_ = false;
-  bool polls_ = false;
   bool finishing_ = false;
-  std::uint64_t doubtful_ticks_ = 0;
+  EventId oldest_brake_{};
+  std::uint64_t held_ticks_ = 0;  // By that one.
   std::uint64_t patience_ticks_ = 150;
   bool moved_ = false;  // An op or a thread has gone on.
   std::vector<EventPtr> brakes_;
