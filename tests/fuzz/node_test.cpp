@@ -22,6 +22,13 @@ TEST(SmallRun, LeftAloneTheRunEndsCleanly) {
   EXPECT_GT(records, 400);
 }
 
+TEST(SmallRun, LeftAloneARunThatHoldsAnOpEndsCleanly) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    Meddler idle(seed, std::nullopt, 0);
+    EXPECT_TRUE(run_small(seed, Twist::held_op, idle).clean) << "seed " << seed;
+  }
+}
+
 TEST(SmallRun, AProfilersMessageThatDoesNotDecodeStopsOnlyTheRecording) {
   using enum MessageType;
   for (const MessageType type : {routed, tie_overflow, walk, fragment, name_query, name, samples}) {
@@ -45,6 +52,7 @@ TEST(SmallRun, AProfilersMessageThatDoesNotDecodeStopsOnlyTheRecording) {
 Twist twist_for(std::optional<MessageType> type) {
   using enum MessageType;
   if (type == credit) return Twist::large_mail;
+  if (type == standstill) return Twist::held_op;
   if (type == failure) return Twist::failed_op;
   if (type == stop_recording) return Twist::failed_sink;
   if (type == pause_question || type == pause_answer) return Twist::slow_link;
@@ -76,13 +84,11 @@ TEST_P(Fuzz, DamageIsSurvived) {
 
 INSTANTIATE_TEST_SUITE_P(Datagrams, Fuzz, testing::Values(std::nullopt));
 
-// Agents alone send `adapter`.
+// Agents alone send `adapter`, and the C API `root_clock`. Both have tests of their own.
 std::vector<std::optional<MessageType>> every_type() {
   std::vector<std::optional<MessageType>> types;
   for (std::uint8_t type = 0; type <= raw(MessageType::silent); ++type) {
-    // The C API's, and that of a run which holds an op back, do not come up in the small run.
-    constexpr std::array kUnused{MessageType::adapter, MessageType::root_clock,
-                                 MessageType::standstill};
+    constexpr std::array kUnused{MessageType::adapter, MessageType::root_clock};
     if (std::ranges::count(kUnused, MessageType{type}) == 0) types.emplace_back(MessageType{type});
   }
   return types;

@@ -140,6 +140,17 @@ void spawn_program(Runtime& runtime, Twist twist) {
   }
 }
 
+// An op of the last node arrives so far ahead that it is held until the whole run stands still.
+void hold_an_op(Runtime& runtime) {
+  if (runtime.node() == kNodes - 1) {
+    const Barrier ahead = runtime.barrier("ahead", {.members = {{kNodes - 1, kNodes - 1}}});
+    ahead.arrive(BarrierState::kFarAhead);
+    runtime.spawn(runtime.op("leap"), runtime.start(),
+                  [ahead] { ahead.arrive(BarrierState::kFarAhead + 1); });
+  }
+  runtime.finish();
+}
+
 }  // namespace
 
 RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler) {
@@ -164,6 +175,7 @@ RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler) {
     config.clock = ClockId{node / 2};  // Some pairs read one clock.
     Runtime runtime(members.emplace_back(std::make_shared<Member>(world, config)));
     spawn_program(runtime, twist);
+    if (twist == Twist::held_op) hold_an_op(runtime);
   }
   members.back()->may_pause = pick(true, false);
 
