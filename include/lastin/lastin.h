@@ -44,7 +44,7 @@ lastin_status lastin_start(lastin_node* node);
 /* Waits for every node to call it and for the records to be handed over, then frees the node with
  * its ops and barriers, whatever the status. No other call may be under way. A `failure` that is
  * not null says why the program gives up, and ends profiling on all nodes without waiting for
- * them. */
+ * them. In a forked child it does nothing, and no other call is allowed there. */
 lastin_status lastin_close(lastin_node* node, const char* failure);
 
 /* The clock of all times here: CLOCK_MONOTONIC_RAW. */

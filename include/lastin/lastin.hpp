@@ -154,9 +154,10 @@ class LASTIN_API Runtime {
   Event merge(std::initializer_list<Event> events) { return merge(std::span(events)); }
 
   // Once `after` has triggered, triggers receive(this node, tag) on node `to` with a copy of
-  // `payload`, of at most 16 MiB. Sends and receives with one tag pair up in order. An op that
-  // sends to a node with much unreceived mail counts as done only when that node has caught up,
-  // and past 64 MiB so do ops of its name that it spawns.
+  // `payload`, of at most 16 MiB. Sends and receives with one tag pair up in order, and a send that
+  // waits for `after` takes its place when that triggers. An op that sends to a node with much
+  // unreceived mail counts as done only when that node has caught up, and past 64 MiB so do ops of
+  // its name that it spawns.
   // Outside an op, a send that would leave it over 256 MiB waits until the earlier mail is there,
   // and throws std::length_error if that much has still not been asked for.
   void send(std::uint32_t to, std::uint64_t tag, std::span<const std::byte> payload = {},

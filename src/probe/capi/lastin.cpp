@@ -9,6 +9,7 @@
 #include "probe/capi/event.h"
 #include "probe/capi/foreign_host.h"
 #include "probe/tasks/naming.h"
+#include "probe/tasks/owning_process.h"
 
 struct lastin_barrier {
   lastin_node* node;
@@ -19,6 +20,7 @@ struct lastin_node {
   explicit lastin_node(lastin::Membership membership)
       : run(membership.run.id), host(std::move(membership)) {}
 
+  lastin::OwningProcess owner;
   lastin::RunId run;
   lastin::ForeignHost host;
   // These are used only while holding the node.
@@ -144,6 +146,7 @@ lastin_status lastin_start(lastin_node* node) {
 }
 
 lastin_status lastin_close(lastin_node* node, const char* failure) {
+  if (node != nullptr && !node->owner.is_this_one()) return LASTIN_OK;
   const CancellationPutOff put_off;  // Freeing the node closes files.
   const std::unique_ptr<lastin_node> owned(node);
   return owned ? guarded([&] { owned->host.finish(failure); }) : LASTIN_OK;

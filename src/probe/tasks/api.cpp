@@ -111,6 +111,13 @@ Runtime::Runtime(const RuntimeOptions& options) {
 Runtime::Runtime(std::shared_ptr<Executor> executor) : executor_(std::move(executor)) {}
 
 Runtime::~Runtime() {
+  if (executor_->in_forked_child()) {
+    // Never freed, since that would end the node.
+    // NOLINTNEXTLINE(*-non-const-global-variables)
+    static auto* const copies = new std::vector<std::shared_ptr<Executor>>;
+    copies->push_back(std::move(executor_));
+    return;
+  }
   {
     const Held node(*executor_);
     if (std::uncaught_exceptions() > 0) {

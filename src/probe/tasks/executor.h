@@ -1,6 +1,8 @@
 // What the public API runs on: something that owns a Node and drives it.
 #pragma once
 
+#include "probe/tasks/owning_process.h"
+
 namespace lastin {
 
 class Node;
@@ -21,6 +23,11 @@ class Executor {
   // Called after Node::finish(): blocks until the node has stopped. One that cannot block, such
   // as the simulator's, returns at once and goes on driving the node.
   virtual void join() = 0;
+
+  [[nodiscard]] bool in_forked_child() const { return !owner_.is_this_one(); }
+
+ private:
+  OwningProcess owner_;
 };
 
 }  // namespace lastin
