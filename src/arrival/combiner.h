@@ -65,6 +65,8 @@ class Combiner {
 
   [[nodiscard]] const BarrierShape& shape() const { return shape_; }
   [[nodiscard]] const std::vector<NodeId>& children() const { return children_; }
+  // The generations that have some arrival here, and have yet to trigger.
+  [[nodiscard]] std::size_t open_count() const { return slots_.size(); }
   // This node's latest arrival there so far, with profiling on.
   [[nodiscard]] std::optional<Candidate> own_latest(Generation generation) const;
   [[nodiscard]] bool awaits(Generation generation, NodeId child) const;

@@ -39,10 +39,13 @@ class Recorder {
     LocalTime answers_due = LocalTime::never();  // The soonest of any recorder's.
   };
 
-  // Holds at most `capacity` unfinished records. Generations past that are dropped.
+  // Holds at most `capacity` unfinished records, or what expect() adds. Generations past that are
+  // dropped.
   Recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity, Shared& shared,
            RecordSink& sink);
 
+  // That many generations are open. They may all trigger before the first walk can be back.
+  void expect(std::size_t open) { capacity_ = std::max(capacity_, 2 * open); }
   // For each generation in turn. If any call throws, stop() must follow, and then none throws.
   void add(const Attribution& attribution, Nanos triggered_ns, LocalTime now);
   void add_tie_overflow(Generation generation, const NodeSet& nodes);

@@ -305,16 +305,13 @@ TEST_P(Flow, ManyOpsThatOneEventReleasesCostLittleMoreInSeveralOrders) {
   EXPECT_LT(cpu_time_of([&] { release_many(60'000); }), 10 * in_one);
 }
 
-TEST_P(Flow, ABurstOfGenerationsIsNotDroppedForANodeThatDidNotAnswer) {
+TEST_P(Flow, GenerationsThatAllTriggerAtOnceAreAllSaved) {
   const Barrier alone = runtimes_[0].barrier("alone", {.members = {{0, 0}}});
   start_all();
   for (std::uint64_t step = 1; step < 66'000; ++step, pass(1)) alone.arrive(step);
   alone.arrive(0);
   run_to_the_end();
-  EXPECT_EQ(ledger_.log("alone").count(), 66'000U);
-  for (const auto& [generation, reason] : ledger_.log("alone").dropped) {
-    ASSERT_THAT(reason, testing::HasSubstr("faster than"));
-  }
+  EXPECT_EQ(ledger_.log("alone").records.size(), 66'000U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Flow, seeds(1));

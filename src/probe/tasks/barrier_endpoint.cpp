@@ -205,6 +205,7 @@ void BarrierEndpoint::on_complete(Generation generation, const Values& values,
     });
     trigger.descent = descent_of(generation, *attribution, now);
     if (recorder_ != nullptr) {
+      recorder_->expect(combiner_->open_count());
       core_.attempt([&] { recorder_->add(*attribution, now - *core_.started(), now); });
     }
     if (std::exchange(reported_waiting_, false)) {
