@@ -42,7 +42,7 @@ bool Profiler::on_message(MessageType type, ByteReader& in) {
       walker_.on_walk(in);
       return true;
     case MessageType::fragment: {
-      const Fragment fragment = Fragment::decode(in, likely_summary_);
+      const Fragment fragment = Fragment::decode(in, from_walkers_, likely_summary_);
       recorder_of(fragment.id.barrier).on_fragment(fragment);
       return true;
     }

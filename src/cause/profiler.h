@@ -55,6 +55,7 @@ class Profiler {
   Recorder::Shared shared_;
   std::map<BarrierId, Recorder> recorders_;
   std::optional<std::string> stopped_;
+  Fragment::Streams from_walkers_;
   PathSummary likely_summary_;
 };
 

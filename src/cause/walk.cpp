@@ -82,24 +82,26 @@ Walk Walk::decode(ByteReader& in, PathSummary& likely) {
   return walk;
 }
 
-void Fragment::encode(ByteWriter& out) const {
+void Fragment::encode(NodeId from, PathSummaryStream& stream, ByteWriter& out) const {
   id.encode(out);
   out.varint(offset);
   out.id(ending);
   out.id(next);
   if (ending >= WalkEnd::held) {
     out.id(held_by);
-    summary.encode(out);
+    out.id(from);
+    stream.encode(summary, out);
   }
   out.bytes(links);
 }
 
-Fragment Fragment::decode(ByteReader& in, PathSummary& likely) {
+Fragment Fragment::decode(ByteReader& in, Streams& streams, PathSummary& likely) {
   Fragment fragment{WalkId::decode(in), in.at_most(kMaxWalkedLinks), in.id(WalkEnd::folded)};
   fragment.next = in.id<OpId>();
   if (fragment.ending >= WalkEnd::held) {
     fragment.held_by = in.id<Generation>();
-    fragment.summary = PathSummary::decode(in, likely);
+    PathSummaryStream& stream = streams[in.node()];
+    fragment.summary = stream.decode(in, likely);
   }
   fragment.links = in.rest();
   return fragment;

@@ -2,6 +2,8 @@
 // the barrier's root as a fragment when it ends or has grown large.
 #pragma once
 
+#include <unordered_map>
+
 #include "arrival/post.h"
 #include "record/path_summary.h"
 
@@ -60,8 +62,12 @@ struct Fragment {
   PathSummary summary;  // Of the last link, if the ending is `held` or `folded`.
   std::string_view links;
 
-  void encode(ByteWriter& out) const;
-  static Fragment decode(ByteReader& in, PathSummary& likely);
+  // One for each node at the other end. With the outliers in each, fragments would be several times
+  // the size of arrivals, and fall behind them.
+  using Streams = std::unordered_map<NodeId, PathSummaryStream>;
+
+  void encode(NodeId from, PathSummaryStream& stream, ByteWriter& out) const;
+  static Fragment decode(ByteReader& in, Streams& streams, PathSummary& likely);
 };
 
 }  // namespace lastin

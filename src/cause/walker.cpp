@@ -109,7 +109,8 @@ void Walker::add_links(const RingEntry& entry, const Kind* queued, bool ends_wal
 
 void Walker::report(Walk& walk, WalkEnd ending, Generation held_by) {
   ByteWriter& out = post_.compose(MessageType::fragment);
-  Fragment{walk.id, walk.sent, ending, held_by, walk.next, walk.summary, links_.view()}.encode(out);
+  Fragment{walk.id, walk.sent, ending, held_by, walk.next, walk.summary, links_.view()}.encode(
+      post_.self(), to_roots_[walk.root], out);
   post_.route(walk.root, out.view());
   walk.sent = walk.found;
   links_.clear();

@@ -42,6 +42,7 @@ class Walker {
   Post& post_;
   std::vector<Mark> marks_;
   ByteWriter links_;
+  Fragment::Streams to_roots_;
   PathSummary likely_summary_;
 };
 

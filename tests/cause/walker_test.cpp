@@ -26,7 +26,7 @@ class Walks : public testing::Test {
     const Sorting::Letter letter = sorting_.take();
     ByteReader body = letter.body();
     PathSummary likely;
-    const Fragment fragment = Fragment::decode(body, likely);
+    const Fragment fragment = Fragment::decode(body, streams_, likely);
     Assembly assembly;
     assembly.add(fragment, names_);
     return {fragment.ending, assembly.take().links.size()};
@@ -34,6 +34,7 @@ class Walks : public testing::Test {
 
  private:
   Sorting sorting_;
+  Fragment::Streams streams_;
   FakePost post_{{}, sorting_};
   Tree world_ = tree_of(1, 1);
   Typicals typicals_{world_, post_};
