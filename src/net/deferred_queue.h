@@ -16,6 +16,9 @@ class DeferredQueue {
   };
 
   [[nodiscard]] bool empty() const { return next_ == front_.items.size() && back_.items.empty(); }
+  [[nodiscard]] std::size_t size() const {
+    return front_.items.size() - next_ + back_.items.size();
+  }
   void push(std::string_view message, const Envelope& envelope) {
     back_.items.push_back({back_.bytes.size(), message.size(), envelope});
     back_.bytes += message;

@@ -75,6 +75,7 @@ class Mesh final : public Post {
   // `last` stay behind.
   void flush(Lane last = Lane::profiler);
   [[nodiscard]] bool has_undelivered() const { return !deferred_.empty(); }
+  [[nodiscard]] std::size_t undelivered() const { return deferred_.size(); }
   [[nodiscard]] bool has_deferred() const { return has_undelivered() || !unflushed_.empty(); }
   // Some edge has lately carried more than its window at once.
   [[nodiscard]] bool bulky() const { return bulky_until_.has_value(); }

@@ -22,6 +22,8 @@ constexpr int kLockSpins = 2'000;
 // An idle thread looks at the socket again after this many deferred messages, which is a few
 // microseconds.
 constexpr std::size_t kDeferredAtOnce = 8;
+// A datagram can bring hundreds, so past this many they are all delivered, or they would pile up.
+constexpr std::size_t kMostDeferred = 2'048;
 // A node that is never idle delivers them between ops, this often at most.
 constexpr Nanos kDeferredPeriodNs = 2 * kMilli;
 // A burst of spawns looks at the socket this often, which is about how long a message takes.
@@ -191,7 +193,7 @@ class ThreadedProcess final : public Process {
   }
 
   void flush(std::size_t limit) {
-    host_.flush(node_, limit);
+    host_.flush(node_, node_.mesh().undelivered() > kMostDeferred ? Core::kAllDeferred : limit);
     if (node_.stopped() || std::ranges::any_of(awaited_, [](const EventState* event) {
           return event->triggered.load();
         })) {
