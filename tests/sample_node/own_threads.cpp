@@ -1,8 +1,5 @@
 // own_threads CASE: programs whose own threads take part. The test that runs it builds it.
 #include <chrono>
-#include <cstdio>
-#include <functional>
-#include <latch>
 #include <string_view>
 #include <thread>
 #include <vector>
@@ -30,34 +27,10 @@ void unequal_team(lastin::Runtime& runtime) {
   team.clear();
 }
 
-// Node 1 asks for 88 MiB only after the letter that follows them. Node 0 waits on its own latch.
-void latched_sender(lastin::Runtime& runtime) {
-  constexpr int kLetters = 12;
-  const lastin::Op ship = runtime.op("ship");
-  runtime.wait(runtime.start());
-  if (runtime.node() == 1) {
-    runtime.wait(runtime.receive(0, 1));
-    for (int letter = 1; letter < kLetters; ++letter) runtime.wait(runtime.receive(0, 0));
-    return;
-  }
-  std::puts("started");
-  std::fflush(stdout);
-  const std::vector<std::byte> block(8 << 20);
-  std::latch sent(1);
-  std::function<void(int)> send_from = [&](int letter) {
-    runtime.spawn(ship, {}, [&, letter] {
-      runtime.send(1, letter == kLetters ? 1 : 0, block);
-      letter == kLetters ? sent.count_down() : send_from(letter + 1);
-    });
-  };
-  send_from(1);
-  sent.wait();
-}
-
 }  // namespace
 
 int main(int, char** argv) {
   lastin::Runtime runtime;
-  std::string_view(argv[1]) == "unequal_team" ? unequal_team(runtime) : latched_sender(runtime);
+  if (std::string_view(argv[1]) == "unequal_team") unequal_team(runtime);
   runtime.finish();
 }

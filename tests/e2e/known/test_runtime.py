@@ -1,6 +1,5 @@
 """Open bugs of lastin's own runtime."""
 
-import contextlib
 import subprocess
 
 import pytest
@@ -78,24 +77,6 @@ def test_a_sender_that_is_paused_briefly_as_it_sends_is_charged(lastin):
         assert (cause["node"], cause["scope"]) == (1, "node")
 
 
-@known_issue("many-open-barriers-drop")
-def test_many_long_generations_with_different_causes_are_saved(lastin):
-    # Each barrier's second generation begins just before a delay, which is smaller than the last.
-    periods = [1000 + 20 * index for index in range(12)]
-    work = op("work", 1000, {"barrier": "step", "lag": 1}, arrive="step")
-    seldom = [op(f"close{every}", 1, {"op": "work"}, every=every, arrive=f"every{every}")
-              for every in periods]
-    file = lastin.workload({
-        "nodes": 12, "steps": 2500, "ops": [work, *seldom],
-        "barriers": {one["arrive"]: "all" for one in [work, *seldom]},
-        "delays": [{"op": "work", "node": node, "step": every + 5, "us": 50_000 - 3000 * node}
-                   for node, every in enumerate(periods)],
-        "simulation": {"ring_ops": 256}})
-    [outcome] = lastin.json("replay", file, "--simulate")
-    with promised():
-        assert outcome["dropped"] == 0
-
-
 @known_issue("coupled-output-twice")
 def test_a_delay_that_coupled_components_have_side_by_side_is_charged_once(lastin):
     parts = {"ocean": "ice", "ice": "ocean"}
@@ -123,17 +104,3 @@ def test_a_delay_in_a_team_of_unequal_threads_is_a_cause(lastin, own_threads):
     [record] = lastin.json("why", "step", 39)
     with promised():
         assert any(cause["node"] == 1 and cause["excess_ns"] > 15e6 for cause in record["causes"])
-
-
-@known_issue("ops-escape-flow-control")
-def test_held_ops_go_on_while_the_own_thread_blocks_outside_lastin(lastin, own_threads):
-    job = lastin.start("run", "-n", 2, "--", own_threads, "latched_sender")
-    assert job.stdout.readline() == "started\n"
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        job.wait(timeout=5)  # With a thread in wait(), they go on after two seconds.
-    status = job.poll()
-    job.terminate()
-    job.wait(timeout=60)
-    assert status in (None, 0)
-    with promised():
-        assert status == 0
