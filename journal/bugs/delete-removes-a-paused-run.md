@@ -1,6 +1,6 @@
 # `delete` removes a run that is suspended
 
-Fixed, but for a job on a file system without locks. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -23,10 +23,19 @@ stopped process answers TCP's probes, and a dead host is given up after 10 s. A 
 A job's own collectors each hold a lock on their status file, and `delete` and `verify --repair` refuse while one is held.
 They also watch that file for a change, in case its host's clock is behind.
 
-**Still open.** With no locks, or only local ones and the reader elsewhere, a suspended job leaves just the files that a killed one does,
-and a killed one must stay deletable. Why its ports are not probed is in [wholly-killed-run-stays-open](wholly-killed-run-stays-open.md).
+That first fix still removed a suspended job if the reader saw no locks. So the status file now names the collector's process, which
+settles it on that machine. Elsewhere a suspended job leaves just the files that a killed one does. There `delete` gives status 3, unless the run has a note,
+its logs are closed or one of its collectors has ended. Why the ports are not probed is in [wholly-killed-run-stays-open](wholly-killed-run-stays-open.md).
+
+`verify --repair` still goes ahead there. It removes nothing, and a collector that wakes counts no commit to a file that has lost its name.
+
+## Cost
+
+A job that was killed whole, launcher included, is deleted from another machine by removing its folder, which the error names.
+Jobs that 1593be0 recorded name no process, and are deleted on their silence as before.
 
 ## Test
 
 `test_delete_refuses_a_run_that_is_suspended` in tests/e2e/test_operating.py, and
-`test_a_follower_ends_with_a_job_that_was_killed_whole` in tests/e2e/test_killed_jobs.py. The open part is in tests/e2e/known/test_store.py.
+in tests/e2e/test_killed_jobs.py `test_a_follower_ends_with_a_job_that_was_killed_whole`,
+`test_with_no_locks_a_suspended_job_is_told_from_a_killed_one` and `test_delete_spares_a_silent_job_that_it_cannot_see`.

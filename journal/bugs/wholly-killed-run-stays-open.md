@@ -12,6 +12,7 @@ Fixed where there is proof of the death, and otherwise open. Found by a model te
   good order too, so the first heartbeat names its own address, which must be the peer's. The launcher connects again after a collector's restart.
 - A one-machine store is over while no launcher holds it. The next launcher stores those notes, since readers cannot tell while it runs.
 - A job's collector holds a lock on its status file. A free lock counts only on that machine and mount, or after that host's restart.
+  The file also names its process and its starter's, so on that machine no locks are needed.
 
 The note first said that no process was left, which a tester showed to be false of a job that outlives its three collectors.
 
@@ -21,6 +22,7 @@ so it was called abandoned, and `--follow` ended before `lastin recover` had del
 **Still open.** A writer that dies with replies unread resets its connections, which proves nothing; one of five jobs with no launcher stayed open, probably so.
 A host without power looks exactly like one that is cut off, which may go on; to end its run would lose its records. A free lock
 proves nothing on another machine, since NFS and Lustre may be mounted with local locks, and drop the locks of a host that is cut off.
+A process proves nothing outside its own machine and container.
 Probing the collectors' ports was rejected: readers need no network to the job, and a port may be another program's by then.
 
 **Test.** `tests/e2e/test_killed_jobs.py`. The open part is in `tests/e2e/known/test_store.py`.

@@ -116,6 +116,8 @@ void JobCollectors::start(const std::vector<std::string>& chosen, RunId run, con
       checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
       far_end = Fd(ends[0]);
       lifeline_ = Fd(ends[1]);
+      // The collectors tell readers who holds it.
+      checked(fcntl(far_end.get(), F_SETOWN, getpid()), "fcntl");
       checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
       messages_ = Fd(ends[0]);
       messages = Fd(ends[1]);

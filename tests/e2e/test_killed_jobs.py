@@ -8,11 +8,11 @@ import time
 
 import psutil
 import pytest
-from conftest import wait_until
+from conftest import preloading, wait_until
 from live_run import (FOREVER, SAMPLE_NODE, family, is_gone, lockstep, saved, start_collectors,
                       wait_for_saved)
 from standing import Collectors
-from whole_job import start_with_own_collectors, suspended
+from whole_job import NO_LOCKS, OtherMachine, start_with_own_collectors, suspended
 
 
 def state(lastin, *flags):
@@ -48,6 +48,39 @@ def test_a_follower_ends_with_a_job_that_was_killed_whole(lastin, kind):
     wait_for_saved(lastin, 1, "--run", "later", *store)
     wait_until(lambda: state(lastin, *store) == "incomplete")
     lastin.run("delete", "--run", "night", *store)
+
+
+def test_with_no_locks_a_suspended_job_is_told_from_a_killed_one(lastin):
+    processes = start_with_own_collectors(lastin, *NO_LOCKS, env=preloading("shared_fs"))
+    with suspended(processes):
+        assert "still recording" in lastin.refused("delete", "--run", "night", *NO_LOCKS)
+        assert state(lastin, *NO_LOCKS) == "open"
+        for process in processes:
+            process.kill()
+    wait_until(lambda: state(lastin, *NO_LOCKS) == "incomplete")
+    lastin.run("delete", "--run", "night", *NO_LOCKS)
+
+
+def test_delete_spares_a_silent_job_that_it_cannot_see(lastin):
+    processes = start_with_own_collectors(lastin, *NO_LOCKS, env=preloading("shared_fs"))
+    far = OtherMachine(lastin)
+    with suspended(processes):
+        assert "killed or is suspended" in far.refused("delete", "--run", "night", *NO_LOCKS,
+                                                       status=3)
+    wait_for_saved(lastin, saved(lastin, *NO_LOCKS) + 20, *NO_LOCKS)
+
+
+def test_a_job_that_outlives_its_collectors_stays_open(lastin):
+    processes = start_with_own_collectors(lastin)
+    for collector in processes[:3]:
+        collector.kill()
+    # It waits until their last statuses no longer count.
+    assert "still recording" in lastin.refused("delete", "--run", "night")
+    assert state(lastin) == "open"
+    with suspended(processes[3:]):
+        for process in processes[3:]:
+            process.kill()
+    wait_until(lambda: state(lastin) == "incomplete")
 
 
 class Proxy:

@@ -1,10 +1,27 @@
 """A job together with its collectors, as a batch system suspends or kills it."""
 
 import contextlib
+import uuid
 
 import psutil
 from conftest import free_ports, wait_until
-from live_run import FOREVER, family, lockstep, wait_for_saved
+from live_run import FOREVER, Machine, family, lockstep, wait_for_saved
+
+NO_LOCKS = ["--store", "shared-fs/store"]  # For programs that preload shared_fs.
+
+
+class OtherMachine(Machine):
+    """It has the same files, but a name and a boot of its own."""
+
+    def __init__(self, lastin):
+        self._lastin = lastin
+        (lastin.folder / "boot").write_text(f"{uuid.uuid4()}\n")
+        holder = lastin.spawn("unshare", "--map-root-user", "--mount", "--uts", "sh", "-ec",
+                              "hostname far; mount --bind boot /proc/sys/kernel/random/boot_id; "
+                              "echo made; exec sleep 3600")
+        assert holder.stdout.readline(), holder.stderr.read()
+        self._enter = ["nsenter", "--target", str(holder.pid), "--mount", "--uts", "--user",
+                       "--preserve-credentials", "env", f"--chdir={lastin.folder}"]
 
 
 def start_with_own_collectors(lastin, *store, **options):

@@ -67,6 +67,8 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
   std::array watched{ended.watch(), pollfd{STDIN_FILENO, POLLIN, 0}};
   std::optional<Health> health;
   Fd lock;
+  const JobProcesses processes{ProcessMark::of(getpid()),
+                               ProcessMark::of(fcntl(STDIN_FILENO, F_GETOWN))};
   for (bool ready = false; watched[0].revents == 0;) {
     poll(watched.data(), watched.size(), ready ? 1000 : 50);
     if (watched[1].revents != 0) {
@@ -79,7 +81,7 @@ void show_status_until_released(Daemon& daemon, const JobFolder& folder, const W
             !inspection.heartbeats.empty();
     if (!inspection.health || watched[0].revents != 0) continue;
     if (!health) lock = folder.lock_status(daemon.slot());
-    folder.show_status(inspection, lock);
+    folder.show_status(inspection, lock, processes);
     if (!std::exchange(health, inspection.health)) folder.remove_footprint(daemon.slot());
   }
   leave_footprint(folder, daemon.slot(), health.value_or(Health{}));

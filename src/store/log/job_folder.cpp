@@ -26,6 +26,10 @@ struct Whereabouts {
 auto fields(codec::Is<Whereabouts> auto& v) {
   return std::tie(v.ended_at_unix_ns, v.host, v.boot, v.device);
 }
+auto fields(codec::Is<ProcessMark> auto& v) {
+  return std::tie(v.host, v.boot, v.pid_space, v.time_space, v.pid, v.started_ticks);
+}
+auto fields(codec::Is<JobProcesses> auto& v) { return std::tie(v.collector, v.starter); }
 auto fields(codec::Is<Manifest> auto& v) { return std::tie(v.run, v.twins); }
 
 namespace {
@@ -41,6 +45,7 @@ constexpr std::string_view kFootprint = "size";
 // It allows for a slow file system, and for the hosts' clocks to differ a little.
 constexpr Nanos kStatusLife = 4 * kSecond;
 constexpr std::string_view kWhereabouts = "whereabouts";
+constexpr std::string_view kProcesses = "processes";
 // Past the file's content, which some file systems would refuse to others.
 constexpr off_t kLockedByte = 1 << 30;
 
@@ -111,6 +116,7 @@ struct Shown {
   Nanos at_unix_ns = 0;  // Zero once the collector has ended.
   Reply inspection;
   Whereabouts whereabouts;
+  JobProcesses processes;
   [[nodiscard]] bool fresh() const { return at_unix_ns >= unix_now_ns() - kStatusLife; }
 };
 
@@ -122,13 +128,15 @@ void show(const fs::path& dir, const Shown& shown) {
   ByteWriter out;
   out.text(with_checksum(kStatus, content.view()));
   out.text(with_checksum(kWhereabouts, codec::encode(shown.whereabouts)));
+  out.text(with_checksum(kProcesses, codec::encode(shown.processes)));
   const Fd file = open_to_write(dir / file_of(shown.inspection.state.slot, kStatus));
   // If this fails, readers say that the collector has stopped.
   [[maybe_unused]] const ssize_t written = write(file.get(), out.view().data(), out.size());
 }
 
-Whereabouts whereabouts_in(ByteReader& file) try {
-  return codec::decode<Whereabouts>(without_checksum(kWhereabouts, file.text()).value_or(""));
+template <class Part>
+Part next_part(ByteReader& file, std::string_view name) try {
+  return codec::decode<Part>(without_checksum(name, file.text()).value_or(""));
 } catch (const Malformed&) {
   return {};
 }
@@ -139,19 +147,22 @@ Whereabouts whereabouts_of(const Fd& file) {
   return {0, host_name(), boot_id(), status.st_dev};
 }
 
-enum class Lock : std::uint8_t { held, released, unknown };
-
-Lock lock_on(const fs::path& status, const Whereabouts& holder) {
-  if (holder.boot.empty()) return Lock::unknown;
+Fate fate_by_lock(const fs::path& status, const Whereabouts& holder) {
+  if (holder.boot.empty()) return Fate::unknown;
   const Fd file(open(status.c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock = {.l_type = F_RDLCK, .l_start = kLockedByte, .l_len = 1};
-  if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return Lock::unknown;
-  if (lock.l_type != F_UNLCK) return Lock::held;
+  if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return Fate::unknown;
+  if (lock.l_type != F_UNLCK) return Fate::alive;
   // Some file systems keep each machine's locks, or each mount's, to itself.
   const Whereabouts here = whereabouts_of(file);
   const bool sure =
       here.boot == holder.boot ? here.device == holder.device : here.host == holder.host;
-  return sure ? Lock::released : Lock::unknown;
+  return sure ? Fate::gone : Fate::unknown;
+}
+
+Fate fate_of_collector(const fs::path& status, const Shown& shown) {
+  const Fate by_lock = fate_by_lock(status, shown.whereabouts);
+  return by_lock != Fate::unknown ? by_lock : shown.processes.collector.fate();
 }
 
 // A file that is still empty gives the time 1, and no health.
@@ -164,7 +175,9 @@ std::optional<Shown> shown_in(const fs::path& file) {
     try {
       ByteReader whole(*stored);
       ByteReader in(without_checksum(kStatus, whole.text()).value_or(""));
-      return Shown{in.fixed<Nanos>(), decode_reply(in.rest()), whereabouts_in(whole)};
+      return Shown{in.fixed<Nanos>(), decode_reply(in.rest()),
+                   next_part<Whereabouts>(whole, kWhereabouts),
+                   next_part<JobProcesses>(whole, kProcesses)};
     } catch (const Malformed&) {
       continue;
     }
@@ -263,8 +276,9 @@ std::optional<std::vector<Parcel>> JobFolder::read_addition(const fs::path& file
   return write != nullptr ? std::optional(std::move(write->parcels)) : std::nullopt;
 }
 
-void JobFolder::show_status(const Reply& inspection, const Fd& lock) const {
-  show(dir, {unix_now_ns(), inspection, whereabouts_of(lock)});
+void JobFolder::show_status(const Reply& inspection, const Fd& lock,
+                            const JobProcesses& processes) const {
+  show(dir, {unix_now_ns(), inspection, whereabouts_of(lock), processes});
 }
 
 Fd JobFolder::lock_status(Slot slot) const {
@@ -318,10 +332,10 @@ bool JobFolder::is_running() const {
                              [&](Slot slot) { return status(slot).has_value(); });
 }
 
-bool JobFolder::is_locked(Slot slot) const {
+bool JobFolder::is_there(Slot slot) const {
   const fs::path file = dir / file_of(slot, kStatus);
   const std::optional<Shown> shown = shown_in(file);
-  return shown && lock_on(file, shown->whereabouts) == Lock::held;
+  return shown && fate_of_collector(file, *shown) == Fate::alive;
 }
 
 Nanos JobFolder::shown_at_unix_ns(Slot slot) const {
@@ -331,12 +345,33 @@ Nanos JobFolder::shown_at_unix_ns(Slot slot) const {
 bool JobFolder::is_deserted() const {
   return std::ranges::all_of(all_slots(kReplicas), [&](Slot slot) {
     const fs::path file = dir / file_of(slot, kStatus);
-    if (const std::optional<Shown> shown = shown_in(file))
-      return !shown->fresh() && lock_on(file, shown->whereabouts) == Lock::released;
+    if (const std::optional<Shown> shown = shown_in(file)) {
+      return !shown->fresh() && fate_of_collector(file, *shown) == Fate::gone &&
+             shown->processes.starter.fate() == Fate::gone;
+    }
     const std::optional<Shown> last = shown_in(dir / file_of(slot, kFootprint));
     return last && last->at_unix_ns == 0 &&
            last->whereabouts.ended_at_unix_ns < unix_now_ns() - kStatusLife;
   });
+}
+
+Fate JobFolder::fate() const {
+  bool sign_of_end = false;
+  bool out_of_sight = false;
+  for (const Slot slot : all_slots(kReplicas)) {
+    const fs::path file = dir / file_of(slot, kStatus);
+    const std::optional<Shown> shown = shown_in(file);
+    if (!shown || shown->processes.collector.host.empty()) {
+      // A collector ends only once its job has let it go.
+      sign_of_end |= footprint(slot).value_or(Footprint{}).life == Footprint::Life::ended;
+      continue;
+    }
+    const Fate collector = fate_of_collector(file, *shown);
+    if (collector == Fate::alive || shown->processes.starter.fate() == Fate::alive)
+      return Fate::alive;
+    (collector == Fate::gone ? sign_of_end : out_of_sight) = true;
+  }
+  return out_of_sight && !sign_of_end ? Fate::unknown : Fate::gone;
 }
 
 }  // namespace lastin

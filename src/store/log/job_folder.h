@@ -2,12 +2,13 @@
 //
 // They need no locks and no shared mappings. Each has one author, and is either only appended to or
 // replaced whole, so a machine that sees them late sees an earlier state and never a wrong one.
-// Where there are locks, one tells a collector that is suspended from one that was killed.
+// A lock, or its process, tells a collector that is suspended from one that was killed.
 #pragma once
 
 #include <filesystem>
 
 #include "net/fd.h"
+#include "net/process_mark.h"
 #include "store/log/protocol.h"
 
 namespace lastin {
@@ -31,6 +32,12 @@ struct Footprint {
   // The file has had this much at least, and exactly so if the collector has ended.
   std::uint64_t bytes = 0;
   std::uint64_t logs = 0;
+};
+
+// By which others can tell whether a collector that shows nothing is still there.
+struct JobProcesses {
+  ProcessMark collector;
+  ProcessMark starter;  // The launcher, agent or node that holds its lifeline.
 };
 
 struct JobFolder {
@@ -63,7 +70,8 @@ struct JobFolder {
   // A running collector shows its reply to Inspect about once a second. At its end it puts its
   // footprint in that file's place.
   // `lock` is from lock_status().
-  void show_status(const Reply& inspection, const Fd& lock = {}) const;
+  void show_status(const Reply& inspection, const Fd& lock = {},
+                   const JobProcesses& processes = {}) const;
   // A collector holds it for the rest of its life. Nothing if the file system has no locks.
   [[nodiscard]] Fd lock_status(Slot slot) const;
   // After the first such reply.
@@ -77,11 +85,16 @@ struct JobFolder {
   // Any of the three has.
   [[nodiscard]] bool is_running() const;
   // Its process is seen to be there, be it suspended or by a clock that is behind.
-  [[nodiscard]] bool is_locked(Slot slot) const;
+  [[nodiscard]] bool is_there(Slot slot) const;
   // When its collector last showed its status, by its own clock. Zero unless it has one.
   [[nodiscard]] Nanos shown_at_unix_ns(Slot slot) const;
-  // All three have surely ended or been killed, and a launcher has had the time to leave its note.
+  // All three have surely ended, or been killed together with their starters, and a launcher has
+  // had the time to leave its note.
   [[nodiscard]] bool is_deserted() const;
+  // Of a job whose collectors show nothing any more: it is alive if any of their processes or
+  // starters is seen, and else gone on any sign of its end. Version 0.1 leaves no other signs than
+  // that silence, so its jobs count as gone.
+  [[nodiscard]] Fate fate() const;
 };
 
 }  // namespace lastin

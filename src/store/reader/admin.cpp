@@ -7,6 +7,7 @@
 #include "store/log/exchange.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/folder_channel.h"
+#include "store/reader/job_store.h"
 #include "store/writer/writer.h"
 
 namespace lastin {
@@ -176,7 +177,7 @@ bool job_is_alive(const JobFolder& job, Nanos patience_ns) {
     if (!last || last->life != Footprint::Life::killed) return !last || has_left(slot);
     // One that has not shown anything yet may be just starting, unless the job is over.
     if (shown_at == 0 && std::ranges::any_of(all_slots(kReplicas), has_left)) return true;
-    return !job.is_locked(slot) && SocketChannel::steady_now() - one.since >= kSilence;
+    return !job.is_there(slot) && SocketChannel::steady_now() - one.since >= kSilence;
   };
   while (!job.is_deserted() &&
          std::ranges::count_if(all_slots(kReplicas), has_ended) < std::ssize(watched)) {
@@ -188,9 +189,16 @@ bool job_is_alive(const JobFolder& job, Nanos patience_ns) {
 
 void await_end_of_job(const JobFolder& job, const RunInfo& run) {
   const std::optional<Manifest> manifest = job.manifest();
+  if (manifest && manifest->run.has_launchers_note()) return;
   // A killed collector's status counts for 4 s, and one that is left alone lingers for 2.4 s.
-  if (!(manifest && manifest->run.has_launchers_note()) && job_is_alive(job, 5 * kSecond))
-    throw still_recording(run);
+  if (job_is_alive(job, 5 * kSecond)) throw still_recording(run);
+  const Fate fate = job.fate();
+  if (fate == Fate::gone || JobStore(job).survey().ended) return;
+  if (fate == Fate::alive) throw still_recording(run);
+  throw Unsure(
+      fmt::format("this machine cannot tell whether the job of run {} was killed or is suspended; "
+                  "run this where its collectors ran, or if the job is gone, remove {}",
+                  run.name, job.dir.string()));
 }
 
 void delete_run(Channel& channel, const RunInfo& run) {
