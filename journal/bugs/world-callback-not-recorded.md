@@ -15,4 +15,4 @@ holds the ranks until all is saved. The probe for the standard ABI ends in an at
 **Rejected.** Meeting in a callback of the world: a rank that is slow there would send to ranks that have gone.
 
 **Cost.** In such a job an agent that hangs is killed only if it is stopped or stuck in the kernel (`test_a_stopped_agent_is_killed_though_the_world_has_an_attribute`).
-If one host's callbacks outlast another's by 6 s, the run reads `incomplete`. A model saw that lose no generation.
+It also brought [slow-world-callback-reads-incomplete](slow-world-callback-reads-incomplete.md).

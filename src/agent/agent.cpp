@@ -20,6 +20,7 @@ constexpr Nanos kLongestHoldNs = 300 * kMilli;
 constexpr std::uint64_t kMostChurnInHold = decltype(timeline::Lane::entries)::kSize / 8;
 // Ranks wait a little longer than this in MPI_Finalize.
 constexpr Nanos kLongestDrainNs = 6 * kSecond;
+constexpr Nanos kBetweenCallbackWordsNs = 500 * kMilli;
 
 NodeConfig without_own_ops(NodeConfig config) {
   config.traces_ops = false;
@@ -174,11 +175,24 @@ bool Agent::check_endings(LocalTime unseen_since) {
 void Agent::spread_early_ends(NodeId from) {
   ByteWriter& out = compose(mesh(), Topic::ending);
   early_ends_.encode(out);
+  tell_neighbours(out, from);
+}
+
+// The limit is for agents that are lost, and must not run while some rank is still at work.
+void Agent::wait_for_callbacks(NodeId from) {
+  if (ended_early()) return;
+  restart_finish_limit();
+  if (mesh().now() < callbacks_word_due_) return;
+  callbacks_word_due_ = mesh().now() + kBetweenCallbackWordsNs;
+  tell_neighbours(compose(mesh(), Topic::callbacks), from);
+}
+
+void Agent::tell_neighbours(const ByteWriter& message, NodeId but) {
   const Tree& world = config().layout->world();
   std::vector<NodeId> neighbours = world.children(config().self);
   if (const auto parent = world.parent(config().self)) neighbours.push_back(*parent);
   for (const NodeId neighbour : neighbours) {
-    if (neighbour != from) mesh().send(neighbour, out.view());
+    if (neighbour != but) mesh().send(neighbour, message.view());
   }
 }
 
@@ -186,7 +200,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
   if (type == MessageType::waiting) return communicators_.on_missing(envelope.from, in);
   if (type != MessageType::adapter) throw Malformed("a message is not for an agent");
   const std::string_view whole = ByteReader(in).rest();
-  const Topic topic = in.id(Topic::marks);
+  const Topic topic = in.id(Topic::callbacks);
   if (topic == Topic::fix) {
     if (in.done()) return send_fix(envelope.from);
     // No timeline is read before the first fix.
@@ -215,6 +229,8 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
       return send_totals(decode_totals(in.rest()));
     case Topic::marks:
       return send_marks(decode_marks(in));
+    case Topic::callbacks:
+      return wait_for_callbacks(envelope.from);
     case Topic::answer:
       return surveys_.on_answer(in);
     default:
@@ -249,6 +265,11 @@ std::string Agent::name_of(NodeId node) const {
 void Agent::on_tick(LocalTime /*now*/) {
   if (++ticks_ % kTicksBetweenStopChecks == 0) set_stopped(ranks_.find_stopped());
   guard([&] { communicators_.review(placement_.served_by(silent_peers())); });
+  const auto is_in_callbacks = [](Rank& rank) {
+    return rank.reader().segment().ending == Ending::in_callbacks;
+  };
+  if (!ended_ && std::ranges::any_of(ranks_.all(), is_in_callbacks))
+    guard([&] { wait_for_callbacks(config().self); });
 }
 
 bool Agent::busy() const {

@@ -57,7 +57,9 @@ class Agent final : public Core, Walker::Listener {
   void read_sync_calls();
   void send_fix(std::optional<NodeId> only_to = {});
   void ask_for_fix();
+  void tell_neighbours(const ByteWriter& message, NodeId but);
   void spread_early_ends(NodeId from);
+  void wait_for_callbacks(NodeId from);
   [[nodiscard]] bool walks_may_run();
 
   Placement placement_;
@@ -81,6 +83,7 @@ class Agent final : public Core, Walker::Listener {
   // can.
   LocalTime settled_;
   LocalTime sample_due_;
+  LocalTime callbacks_word_due_;
   std::optional<std::pair<LocalTime, std::uint64_t>> held_since_;  // With the ranks' churn then.
   StepMarkReader mark_reader_;
   NodeSet gone_;

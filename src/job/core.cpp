@@ -87,6 +87,10 @@ void Core::finish_within(Nanos limit_ns) {
   finish_by_ = std::min(finish_by_, host_.now() + limit_ns);
 }
 
+void Core::restart_finish_limit() {
+  if (finish_by_ != LocalTime::never()) finish_by_ = host_.now() + finish_limit_ns_;
+}
+
 Recorder& Core::add_recorder(BarrierId id, const BarrierInfo& info) {
   return profiler_->add_recorder(id, info, config_.buffer_records, host_.sink());
 }

@@ -37,6 +37,8 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   // The same for a node that must not hold its program up: the run fails if it has not ended
   // `limit_ns` after the first such call.
   void finish_within(Nanos limit_ns);
+  // That limit, if it runs, counts from now.
+  void restart_finish_limit();
   // Fails the run, for something that `node` is known to have done. `how` completes "node 5 ...".
   // If the run has failed already, this is taken for a consequence, and is not named.
   // In another runtime only the profiling ends.

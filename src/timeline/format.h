@@ -211,7 +211,16 @@ struct StepMark {
   std::uint64_t step;
 };
 
-enum class Ending : std::uint32_t { running, finalized, exited, aborted, out_of_room };
+// `in_callbacks`: in MPI_Finalize, past the ranks' last meeting, with the program's code yet to
+// run.
+enum class Ending : std::uint32_t {
+  running,
+  finalized,
+  exited,
+  aborted,
+  out_of_room,
+  in_callbacks
+};
 
 // A tally is how many collectives that are no generation a rank has entered, on a communicator and
 // its windows and files, in these units. Below that is a tag, since a window may outlive the slot.

@@ -181,6 +181,10 @@ int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/
         meetings.least(meetings.has_later_callbacks() ? 0 : 1, kSecondMeetingLimitMs);
     callbacks_go_on = over == 0;
     if (callbacks_go_on) meetings.finish();
+    if (callbacks_go_on && process.recording) {
+      Ending running = Ending::running;
+      process.segment->ending.compare_exchange_strong(running, Ending::in_callbacks);
+    }
     if (over != 1) return MPI_SUCCESS;
   }
   const AgentEnd end = finish_recording();

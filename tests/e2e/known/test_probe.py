@@ -1,7 +1,6 @@
 """Open bugs of the MPI probe."""
 
 import contextlib
-import os
 import subprocess
 
 from bench.mpi.jobs import MPICH, OPENMPI
@@ -29,15 +28,6 @@ def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(lastin, build):
     cut = record(lastin, MPICH, 1, build(MPICH, "often_stopped.c")).stdout
     with promised():
         assert cut == "0"
-
-
-@known_issue("slow-world-callback-reads-incomplete", always=False)
-def test_a_run_with_a_slow_callback_on_one_host_reads_ended(lastin, build):
-    record(lastin, OPENMPI, 2, build(OPENMPI, "endings.c"), "slow_callback",
-           env={**os.environ, "LASTIN_TRANSPORT": "udp"})
-    [run] = lastin.json("runs")
-    with promised():
-        assert run["state"] == "ended"
 
 
 @known_issue("world-callback-failure-lost", always=False)
