@@ -7,6 +7,7 @@
 
 #include "record/batch.h"
 #include "store/log/codec.h"
+#include "store/log/socket_channel.h"
 #include "store/writer/inbox.h"
 
 namespace lastin {
@@ -82,6 +83,19 @@ TEST(Writer, AChainThatWouldGoOnInADroppedGenerationListsItsDelaysItself) {
   EXPECT_EQ(chain_of(6).links.back(), delay);
   EXPECT_EQ(chain_of(7).continues_in, Generation{6});
   EXPECT_EQ(chain_of(7).links.size(), 1U);
+}
+
+TEST(Writer, ScatteredMembersDoNotMakeARequestTooLarge) {
+  constexpr std::uint32_t kNodes = 20'000;
+  BarrierInfo info{"step"};
+  for (std::uint32_t node = 0; node < kNodes; node += 2) info.members.add(NodeId{node});
+  Writer writer({.id = RunId{1}, .name = "run", .nodes = kNodes}, NodeId{0}, {"a", "b", "c"}, 10);
+  const std::size_t barriers = kMaxRequestBytes / codec::encode(info.members).size() + 1;
+  for (std::size_t id = 1; id <= barriers; ++id) {
+    writer.open(BarrierId{id}, info);
+    writer.close(BarrierId{id}, "");
+  }
+  EXPECT_LT(encode(writer.ask(Slot{0}, kNow).value()).size(), kMaxRequestBytes / 2);
 }
 
 TEST(Writer, NoOutageLeavesMoreEntriesThanAFileCanList) {

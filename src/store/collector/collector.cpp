@@ -9,7 +9,6 @@ namespace lastin {
 namespace {
 
 constexpr std::size_t kMaxSuspects = 4096;
-constexpr std::size_t kMaxHeartbeats = 65'536;
 constexpr Nanos kHeartbeatExpiry = 10 * kSecond;
 constexpr Nanos kPauseAfterDiskFailure = 500 * kMilli;
 
@@ -66,7 +65,7 @@ std::vector<Reply> Collector::serve(std::span<const Request> requests, LocalTime
       peers_.asked_by(peer->asker, peer->incarnation);
     }
     const auto* write = std::get_if<Write>(&request);
-    if (write != nullptr && write->heartbeat && heartbeats_.size() < kMaxHeartbeats) {
+    if (write != nullptr && write->heartbeat) {
       heartbeats_[{write->heartbeat->run, write->heartbeat->node}] = {*write->heartbeat, now};
     }
   }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/log/codec.h"
+
 namespace lastin {
 namespace {
 
@@ -164,9 +166,12 @@ std::vector<Parcel> Writer::parcels_for(Slot slot) {
     const auto& [outbox, acked, claiming, taken_by_rival] = next->second;
     const std::optional<std::size_t> replica = replica_on(outbox.log(), slot);
     if (!replica || acked[*replica] >= outbox.due()) continue;
+    peer.served_last = next->first;
+    if (claiming && acked[*replica]) continue;
+    // Scattered members can outweigh the entries.
+    bytes += codec::encode(outbox.log().info.members).size();
     if (claiming) {
-      if (!acked[*replica]) parcels.push_back({outbox.log()});
-      peer.served_last = next->first;
+      parcels.push_back({outbox.log()});
       continue;
     }
     const Generation from = acked[*replica].value_or(outbox.oldest());
@@ -174,7 +179,6 @@ std::vector<Parcel> Writer::parcels_for(Slot slot) {
     const std::size_t budget = from < outbox.oldest() ? 1 : kParcelBytes;
     parcels.push_back({outbox.log(), outbox.entries(from, budget)});
     for (const Entry& entry : parcels.back().entries) bytes += entry.bytes.size();
-    peer.served_last = next->first;
   }
   return parcels;
 }
