@@ -27,9 +27,21 @@ RunInfo find_doomed(const Reader::Connect& connect, const std::string& selector)
   throw;
 }
 
+// A deletion that is interrupted leaves files, and no run that could be named again.
+void finish_deletions(const std::filesystem::path& store) {
+  for (const JobFolder& job : JobFolder::all_in(store)) {
+    try {
+      if (job.manifest().value_or(Manifest{}).run.deleted) job.empty();
+    } catch (const std::runtime_error&) {
+      continue;  // It may be another user's.
+    }
+  }
+}
+
 int run_delete(const DeleteOptions& options) {
   if (options.run.empty()) throw BadInput("--run is empty; name the run to delete");
   const Reader::Connect connect = connect_to(options.store);
+  if (options.store.collectors.empty()) finish_deletions(options.store.dir);
   const RunInfo run = find_doomed(connect, options.run);
   if (const JobFolder job = JobFolder::of(options.store.dir, run.id);
       options.store.collectors.empty() && job.exists()) {

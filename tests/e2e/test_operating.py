@@ -78,6 +78,15 @@ def test_delete_refuses_a_run_that_is_suspended(lastin):
     assert saved(lastin, "--run", "night") > 0
 
 
+def test_an_interrupted_deletion_is_finished_by_the_next(lastin):
+    folder = record_job(lastin, "night", 2)
+    rows = (folder / "collector-1.rows").read_bytes()
+    lastin.run("delete", "--run", "night")
+    (folder / "collector-1.rows").write_bytes(rows)
+    lastin.run("delete", "--run", "night", status=None)
+    assert os.listdir(folder) == ["run"]
+
+
 class SmallDisks(Machine):
     """A mount namespace, in which each collector's folder is a file system of its own."""
 

@@ -1,5 +1,6 @@
 // Seeded damage to the files of a job that has saved its records.
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <random>
 #include <thread>
@@ -197,6 +198,20 @@ TEST(JobDamage, ALaunchersNoteDoesNotUndoADeletion) {
     put({run, std::nullopt, true});
     launcher.join();
     ASSERT_TRUE(job.runs().items.empty()) << round;
+  }
+}
+
+TEST(JobDamage, WhatAReaderOrARepairAddsIsOpenToTheJobsReaders) {
+  const mode_t before = umask(022);
+  EndedJob job(0, 3, true);
+  job.damage(Slot{0}, Harm::removed);
+  umask(077);
+  EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
+  job.repair();
+  umask(before);
+  for (const fs::directory_entry& file : fs::directory_iterator(job.folder().dir)) {
+    if (file.path().string().find(".old-") != std::string::npos) continue;
+    EXPECT_EQ(file.status().permissions(), fs::perms{0644}) << file;
   }
 }
 

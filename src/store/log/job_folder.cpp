@@ -81,7 +81,7 @@ Fd open_to_write(const fs::path& path) {
 void put_durably(const fs::path& path, std::string_view bytes) {
   const fs::path draft = path.parent_path() / fmt::format("draft-{:x}", random_value<unsigned>());
   const std::string what = "cannot write in " + path.parent_path().string();
-  const Fd file = open_to_write(draft);
+  const Fd file = JobFolder{path.parent_path()}.create(draft);
   checked(file.get(), what.c_str());
   try {
     write_all(file, bytes, what.c_str());
@@ -246,6 +246,17 @@ void JobFolder::put(const Manifest& manifest) const {
   }
 }
 
+Fd JobFolder::create(const fs::path& file) const {
+  Fd made(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  struct stat model {};
+  if (!made || stat(manifest_file().c_str(), &model) != 0) return made;
+  // Only root may give a file away, and not every file system has owners and modes.
+  std::ignore = fchown(made.get(), static_cast<uid_t>(-1), model.st_gid);
+  std::ignore = fchown(made.get(), model.st_uid, static_cast<gid_t>(-1));
+  fchmod(made.get(), (model.st_mode & 0666) | S_IRUSR | S_IWUSR);
+  return made;
+}
+
 void JobFolder::empty() const {
   for (const fs::path& path : named_from(dir, "")) {
     if (path.filename() != kManifestFile) fs::remove(path);
@@ -296,6 +307,7 @@ void JobFolder::leave_footprint(Slot slot, std::uint64_t bytes, std::uint64_t lo
   const fs::path status = dir / file_of(slot, kStatus);
   // Not beside the manifest of a run that has been deleted meanwhile.
   if (access(disk(slot).c_str(), F_OK) != 0 && access(status.c_str(), F_OK) != 0) return;
+  std::ignore = create(status);
   show(dir, {0,
              {.state = {slot, std::vector<Incarnation>(kReplicas)},
               .health = Health{.logs = logs, .disk_bytes = bytes}},

@@ -56,6 +56,9 @@ struct JobFolder {
   [[nodiscard]] std::filesystem::path manifest_file() const;
   // Throws std::system_error.
   void put(const Manifest& manifest) const;
+  // Makes a new file here for the manifest's owner and readers, whoever calls and whatever the
+  // umask. Nothing if it cannot, with errno set.
+  [[nodiscard]] Fd create(const std::filesystem::path& file) const;
   // Removes all but the manifest.
   void empty() const;
 

@@ -1,6 +1,5 @@
 #include "store/reader/job_repair.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -34,8 +33,7 @@ void fill_log(ReplicaIndex& index, JobStore& job, const Slice& log) {
 
 void fill_from_copies(const fs::path& file, JobStore& job, const JobStore::Whole& whole,
                       Slot slot) {
-  checked(Fd(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)).get(),
-          file.c_str());
+  checked(JobFolder{file.parent_path()}.create(file).get(), file.c_str());
   AppendDisk disk(file, Disk::Access::write);
   const Identity self{kFormatVersion, slot, kReplicas, job.host_of(slot)};
   ReplicaIndex index(disk, slot);
