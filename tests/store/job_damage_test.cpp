@@ -8,6 +8,7 @@
 #include "net/small_file.h"
 #include "store/collector/collector.h"
 #include "store/collector/rows.h"
+#include "store/log/checksum.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/job_repair.h"
 #include "store/reader/store.h"
@@ -240,6 +241,60 @@ TEST(JobDamage, CommitsThatWereTornWhenAllWereKilledAreNoDamage) {
   EXPECT_EQ(job.progress().doubt, "");
   EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
   EXPECT_EQ(job.good_copies(), kReplicas);
+}
+
+TEST(JobDamage, CommitsOfWhichALossOfPowerKeptOnlyTheSizeAreNoDamage) {
+  const EndedJob job(0, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    const fs::path file = job.folder().disk(slot);
+    fs::resize_file(file, fs::file_size(file) + (slot == Slot{0} ? 9'000 : 516));
+    put_file(fs::path(file).replace_extension("size"), "");
+  }
+  EXPECT_EQ(job.progress().doubt, "");
+  EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
+  EXPECT_EQ(job.good_copies(), kReplicas);
+}
+
+// As a collector that was killed long ago leaves it, with a file that was a byte longer.
+void leave_old_status(const JobFolder& folder, Slot slot, const JobProcesses& processes) {
+  const Health health{.logs = 1, .disk_bytes = fs::file_size(folder.disk(slot)) + 1};
+  folder.show_status({.state = {slot, std::vector<Incarnation>(kReplicas)}, .health = health}, {},
+                     processes);
+  const fs::path file = folder.disk(slot).replace_extension("status");
+  const std::string stored = get_file(file);
+  ByteReader in(stored);
+  std::string content(without_checksum("status", in.text()).value());
+  std::fill_n(content.begin(), sizeof(Nanos), 1);
+  ByteWriter out;
+  out.text(with_checksum("status", content));
+  put_file(file, out.str().append(in.rest()));
+}
+
+TEST(JobDamage, AStatusFromBeforeARepairDoesNotCallItsFileCutShort) {
+  const EndedJob job(0, 3, false);
+  const auto flaws_with = [&](const JobProcesses& processes) {
+    for (const Slot slot : all_slots(kReplicas)) leave_old_status(job.folder(), slot, processes);
+    return kReplicas - job.good_copies();
+  };
+  const JobProcesses named{ProcessMark::of(0), ProcessMark::of(0)};
+  EXPECT_EQ(flaws_with(named), 0U) << "in a copy that has the later footprint too";
+  for (const Slot slot : all_slots(kReplicas)) job.folder().remove_footprint(slot);
+  EXPECT_EQ(flaws_with({}), 0U) << "after a repair by version 0.1";
+  EXPECT_EQ(flaws_with(named), kReplicas);
+}
+
+TEST(JobDamage, TheNoteOutlivesAChangeToItsFilesLength) {
+  const EndedJob job(0, 3, false);
+  Manifest manifest = job.folder().manifest().value();
+  manifest.run.note = "node 1 was killed";
+  job.folder().put(manifest);
+  const std::uint64_t size = fs::file_size(job.folder().manifest_file());
+  for (const std::uint64_t length : {size - 1, size / 2 + 1, size + 100}) {
+    fs::resize_file(job.folder().manifest_file(), length);
+    EXPECT_EQ(job.runs().items.at(0).note, manifest.run.note);
+    job.repair();
+    EXPECT_EQ(fs::file_size(job.folder().manifest_file()), size);
+  }
 }
 
 TEST(JobDamage, ADamagedAdditionIsMended) {

@@ -24,6 +24,7 @@ constexpr std::uint64_t kFrameHeadBytes = 4 + 8 + 1;
 constexpr std::uint64_t kLeastBytesBetweenIndexes = 128U << 10;
 constexpr std::uint64_t kBytesAnIndexByte = 16;
 constexpr std::uint64_t kLeastReadBytes = 256U << 10;
+constexpr std::uint64_t kBlockBytes = 4096;
 constexpr std::string_view kHeaderPlace = "lastin rows";
 
 std::string frame_of(FrameKind kind, std::string_view body, std::uint64_t at) {
@@ -88,6 +89,13 @@ class AppendDisk::Frames {
     return false;
   }
 
+  // Whether the last block has only zeros past `start`, and more than a frame would by chance.
+  bool ends_unwritten(std::uint64_t start) {
+    const std::uint64_t from =
+        std::max(start, (size_ - kFrameHeadBytes) / kBlockBytes * kBlockBytes);
+    return bytes(from, size_ - from).find_first_not_of('\0') == std::string_view::npos;
+  }
+
   // The row that a change at `start` puts, if there is one and it is whole.
   std::optional<std::pair<std::string, Place>> row_at(std::uint64_t start) try {
     constexpr std::uint64_t kLongestHead = 2 + rows::kLongestKey + 10;
@@ -124,7 +132,6 @@ class AppendDisk::Frames {
   }
 
   std::string read(Place place) {
-    constexpr std::uint64_t kBlockBytes = 4096;
     try {
       return disk_.read_file(place);
     } catch (const DiskFailure&) {
@@ -207,7 +214,8 @@ bool AppendDisk::take_frames() {
       if (frame.kind == FrameKind::changes) take_changes(frame.body, at + kFrameHeadBytes);
       if (frame.kind == FrameKind::index) take_index(frame.body, at);
     }
-    frame_is_short_ = frame.end > file_bytes_ || file_bytes_ - at < kFrameHeadBytes;
+    frame_is_short_ =
+        frame.end > file_bytes_ || file_bytes_ - at < kFrameHeadBytes || frames.ends_unwritten(at);
     // Each commit is synced before the next begins, so only the last can be torn.
     if (frames.has_commit_after(at)) throw Malformed("a frame is not whole");
   } catch (const Malformed& failure) {

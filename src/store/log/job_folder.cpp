@@ -165,6 +165,17 @@ Fate fate_of_collector(const fs::path& status, const Shown& shown) {
   return by_lock != Fate::unknown ? by_lock : shown.processes.collector.fate();
 }
 
+// Wherever the file has been cut, or whatever has been added to it.
+std::string_view leading_manifest(std::string_view stored) try {
+  ByteReader in(stored);
+  in.bytes(with_checksum(kManifestFile, "").size());
+  Manifest unchecked;
+  codec::get(in, unchecked);
+  return stored.substr(0, stored.size() - in.rest().size());
+} catch (const Malformed&) {
+  return {};
+}
+
 // A file that is still empty gives the time 1, and no health.
 std::optional<Shown> shown_in(const fs::path& file) {
   // A read may meet a write half-way.
@@ -225,7 +236,7 @@ std::optional<Manifest> JobFolder::manifest() const {
   const std::string_view first = stored.substr(0, stored.size() / 2);
   const std::string_view second = stored.substr(first.size());
   // Version 0.1 wrote it once.
-  for (const std::string_view copy : {first, second, stored}) {
+  for (const std::string_view copy : {first, second, leading_manifest(stored)}) {
     const auto bytes = without_checksum(kManifestFile, copy);
     if (!bytes) continue;
     auto manifest = codec::decode<Manifest>(*bytes);
@@ -327,11 +338,17 @@ std::optional<Footprint> JobFolder::footprint(Slot slot) const {
     const bool coming = std::ranges::any_of(named_from(dir, file_of(slot, "")), is_on_its_way);
     return coming ? std::optional(Footprint{Life::running}) : std::nullopt;
   }
+  if (shown->at_unix_ns != 0 && !shown->fresh()) {
+    // A copy that is brought up to date keeps the status that the original has lost.
+    std::optional<Shown> last = shown_in(dir / file_of(slot, kFootprint));
+    if (last && last->at_unix_ns == 0) shown = std::move(last);
+  }
   const Life life = shown->fresh()           ? Life::running
                     : shown->at_unix_ns == 0 ? Life::ended
                                              : Life::killed;
   const Health health = shown->inspection.health.value_or(Health{});
-  return Footprint{life, health.disk_bytes, health.logs};
+  return Footprint{life, health.disk_bytes, health.logs,
+                   life == Life::killed && shown->processes.collector.host.empty()};
 }
 
 std::optional<Reply> JobFolder::status(Slot slot) const {

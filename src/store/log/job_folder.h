@@ -32,6 +32,8 @@ struct Footprint {
   // The file has had this much at least, and exactly so if the collector has ended.
   std::uint64_t bytes = 0;
   std::uint64_t logs = 0;
+  // It is of version 0.1, whose repair makes the file anew, and smaller, and leaves this as it was.
+  bool outlives_repair = false;
 };
 
 // By which others can tell whether a collector that shows nothing is still there.

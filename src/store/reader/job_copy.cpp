@@ -45,13 +45,14 @@ std::string JobCopy::find_harm(bool changed) {
   using Life = Footprint::Life;
   const Footprint last = footprint_.value_or(Footprint{});
   const std::string file = folder_.disk(slot_).string();
-  if (frames_->size_bytes() < last.bytes) {
+  const bool may_be_rebuilt = last.outlives_repair && !frames_->has_loose_end();
+  if (frames_->size_bytes() < last.bytes && !may_be_rebuilt) {
     return fmt::format("{} is damaged or cut short at byte {} of {}", file, frames_->size_bytes(),
                        last.bytes);
   }
   // A collector that runs may be in a commit, and one that has ended has said where its last was.
   // A full disk, or a loss of power, tears the last commit of all three at once.
-  torn_ = last.life == Life::killed && footprint_ && frames_->ends_inside_a_frame();
+  torn_ = last.life == Life::killed && footprint_ && frames_->looks_torn();
   if (last.life == Life::killed && frames_->has_loose_end() && !torn_) {
     return fmt::format("{} is damaged or torn at byte {}", file, frames_->size_bytes());
   }
