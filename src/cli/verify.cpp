@@ -123,12 +123,29 @@ std::string describe_nameless(Channel& channel, const Listing<Run>& runs, bool o
   return fmt::format("{}", fmt::join(losses, ", "));
 }
 
+// A job needs none of the folder's collectors, which may be another user's.
+bool names_a_job(Channel& channel, const StoreFolder& store, const std::string& run) try {
+  return !run.empty() &&
+         JobFolder::of(store.dir,
+                       choose_run(list_runs(read_catalogue(channel, std::nullopt)), run).info.id)
+             .exists();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 int run_verify(const VerifyOptions& options) {
   const std::unique_ptr<Channel> channel = connect_to(options.store)();
   std::optional<Recording> collectors;
   const StoreFolder store{options.store.dir};
   const bool repairs_folder = options.repair && options.store.collectors.empty();
-  if (repairs_folder && store.has_disks()) collectors.emplace(options.store);
+  std::exception_ptr unmended;  // One job must not keep the later ones from their repair.
+  if (repairs_folder && store.has_disks() && !names_a_job(*channel, store, options.run)) {
+    try {
+      collectors.emplace(options.store);
+    } catch (const BadInput&) {
+      unmended = std::current_exception();
+    }
+  }
   if (options.repair) {
     await_catching_up(*channel);
     await_names(*channel);
@@ -138,7 +155,6 @@ int run_verify(const VerifyOptions& options) {
   Unreachable absent;
   std::array<std::size_t, kFlawWords.size()> flaws{};
   std::set<std::string> badly_placed;
-  std::exception_ptr unmended;  // One job must not keep the later ones from their repair.
   for (const Run& run : runs.items) {
     std::vector<std::string> damaged_names;
     if (const JobFolder job = JobFolder::of(store.dir, run.info.id);

@@ -37,6 +37,7 @@ LEFT_OUT = {
         "calls two_machines": "each machine is a network namespace",
         "test_operating.py::*": "its hosts and disks are namespaces",
         "test_sites.py::*": "each machine is a network namespace",
+        "calls OtherMachine": "its name and boot are those of namespaces",
         "calls cluster": "each machine is a network namespace",
         "test_history.py::test_real_processes": "each machine is a network namespace",
         "test_transport.py::test_a_node_in_another_*": "it runs a node in a user namespace",

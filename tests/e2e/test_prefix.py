@@ -132,6 +132,17 @@ def test_another_user_records_into_a_groups_store(lastin, open_folder):
     assert [run["saved"] for run in lastin.json("runs")] == [5, 5]
 
 
+def test_another_user_repairs_a_job_in_a_groups_store(lastin, open_folder):
+    workload = lastin.workload(lockstep(2, 5))
+    for user, run in (64001, "hers"), (64002, "mine"):
+        assert as_user(lastin, user, "replay", workload, "--run", run)[0] == 0
+    wait_until(lambda: not list(lastin.folder.glob("lastin-data/job-*/*.status")))
+    [file] = lastin.folder.glob("lastin-data/job-*/collector-1.rows")
+    file.unlink()
+    assert as_user(lastin, 64002, "verify", "--repair", "--run", "mine") == (0, "")
+    assert file.exists()
+
+
 def test_another_user_with_few_processes_to_spare_runs_the_job(lastin, open_folder):
     status, errors = as_user(
         lastin, 40_000 + os.getpid() % 20_000, "mpi", "--", "sh", "-c",

@@ -65,6 +65,21 @@ TEST(Evidence, RecordsThatNoCollectorSawAreRecoveredOntoThreeHosts) {
   for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
 }
 
+TEST(Evidence, LogsThatALaunchersNoteNamesAreOnThreeHosts) {
+  const std::vector<std::string> hosts{"a", "a", "b", "b", "c", "c"};
+  Site site(1, hosts);
+  Writer cut_off(site.run, NodeId{0}, {"a", "b", "c", "a", "b", "c"}, 10);
+  for (std::uint64_t id = 0; id < 20; ++id) cut_off.open(BarrierId{id}, {std::to_string(id)});
+  cut_off.close_all();
+  Write names = cut_off.spool();
+  for (Parcel& parcel : names.parcels) parcel.entries.clear();
+  EXPECT_EQ(publish(*site.channel(), {site.run, kJobEnded}, kSecond, names), "");
+  site.pass(kSecond);
+  const std::vector<Progress> logs = site.reader().barriers(site.run.id).items;
+  EXPECT_EQ(logs.size(), 20U);
+  for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
+}
+
 TEST(Evidence, TwoCopiesOnOneOfTwoHostsAreNotSaved) {
   Site site(1, {"a", "a", "b"});
   site.collectors[2].die();

@@ -112,10 +112,10 @@ bool is_heard(Channel& channel, const RunInfo& run) {
 }
 
 // A writer that no collector has answered has had to guess which slots share a host.
-Write with_true_places(Channel& channel, Write spool) {
-  if (channel.slots() == kReplicas) return spool;
+Write with_true_places(Channel& channel, Write spool, Nanos limit_ns) {
+  if (channel.slots() == kReplicas || spool.parcels.empty()) return spool;
   Poll poll(channel, List{spool.runs[0].info.id}, all_slots(channel.slots()));
-  poll.hear_all(kLongWait);
+  poll.hear_all(limit_ns);
   const Catalogue catalogue = catalogue_so_far(poll);
   const auto sure = [](const Poll::Voter& voter) {
     return voter.reply && voter.reply->problem.empty();
@@ -148,7 +148,8 @@ void refuse_taken_name(Channel& channel, const std::string& name, std::optional<
 
 std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write) {
   write.runs = {run};
-  Poll poll(channel, std::move(write), all_slots(channel.slots()));
+  Poll poll(channel, with_true_places(channel, std::move(write), limit_ns),
+            all_slots(channel.slots()));
   const auto has_it = [](const Poll::Voter& voter) {
     return voter.reply && voter.reply->problem.empty();
   };
@@ -214,7 +215,7 @@ void delete_run(Channel& channel, const RunInfo& run) {
 Delivery recover(Channel& channel, const Write& spool) {
   constexpr Nanos kStallLimit = 5 * kSecond;
   refuse_wrong_store(channel, spool);
-  Writer writer(with_true_places(channel, spool), channel.slots());
+  Writer writer(with_true_places(channel, spool, kLongWait), channel.slots());
   LateWriter late{writer, channel};
   const RunInfo& run = spool.runs[0].info;
   std::map<Slot, std::string> troubles;
