@@ -48,6 +48,24 @@ def test_a_run_whose_records_all_wait_in_a_file_is_incomplete(lastin):
     assert (run["state"], run["saved"]) == ("ended", 5)
 
 
+def test_a_cut_off_job_with_a_shuffled_list_is_recovered_onto_three_hosts(lastin):
+    hosts = [f"127.0.0.{1 + slot // 3}" for slot in range(9)]
+    collectors = Collectors(lastin, places=[(lastin, host) for host in hosts]).start().ready()
+    order = [0, 3, 6, 1, 4, 7, 2, 5, 8]
+    flags = ["--collectors", ",".join(collectors.addresses[slot] for slot in order),
+             *collectors.flags[2:]]
+    nowhere = ",".join(f"{hosts[slot]}:{port}" for slot, port in zip(order, free_ports(9)))
+    # A writer has left its file, and its launcher's note has reached nobody.
+    jobs = [lastin.start("run", "-n", 1, "--run", run, "--collectors", nowhere, *flags[2:], "--",
+                         SAMPLE_NODE, 5) for run in range(4)]
+    assert [job.wait(60) for job in jobs] == [0] * 4
+    for file in lastin.folder.glob("*.undelivered"):
+        lastin.run("recover", file, *flags)
+    collectors.whole_again()
+    assert "share a host" not in lastin.run("verify", *collectors.flags).stderr
+    assert [run["saved"] for run in lastin.json("runs", *collectors.flags)] == [5] * 4
+
+
 def test_disks_that_take_seconds_for_one_row_are_waited_for(lastin):
     collectors = Collectors(lastin)
     for slot in collectors.slots:

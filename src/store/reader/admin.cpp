@@ -115,7 +115,10 @@ bool is_heard(Channel& channel, const RunInfo& run) {
 Write with_true_places(Channel& channel, Write spool, Nanos limit_ns) {
   if (channel.slots() == kReplicas || spool.parcels.empty()) return spool;
   Poll poll(channel, List{spool.runs[0].info.id}, all_slots(channel.slots()));
-  poll.hear_all(limit_ns);
+  // In a list of another order, a collector's first answer only shows its place.
+  poll.within(limit_ns, [&] {
+    return std::ranges::all_of(poll.voters(), [](auto& one) { return one.reply.has_value(); });
+  });
   const Catalogue catalogue = catalogue_so_far(poll);
   const auto sure = [](const Poll::Voter& voter) {
     return voter.reply && voter.reply->problem.empty();
