@@ -190,11 +190,11 @@ Fd bind_job_socket(int type, const RunSettings& settings, bool one_machine) {
   return (one_machine ? PortRange() : settings.ports).bind(type, address, remedy);
 }
 
-void publish_run(const RunInfo& run) noexcept try {
+void publish_run(const RunInfo& run, const std::vector<std::string>& own_collectors) noexcept try {
   const std::filesystem::path dir = variable(kJobDirVariable);
   if (dir.empty()) return;
   ByteWriter out;
-  AddressTable{run, std::vector<sockaddr_in>(run.nodes)}.encode(out);
+  AddressTable{run, std::vector<sockaddr_in>(run.nodes), own_collectors}.encode(out);
   put_file(dir / fmt::format("{}{:x}", kRunFilePrefix, raw(run.id)), out.view());
 } catch (const std::exception&) {
   // This machine does not share the launcher's folder. Only the note is lost.
@@ -214,19 +214,21 @@ void await_job_holders(const std::filesystem::path& job_dir) {
   }
 }
 
-std::vector<RunInfo> published_runs(const std::filesystem::path& job_dir) {
-  std::vector<RunInfo> runs;
+std::vector<PublishedRun> published_runs(const std::filesystem::path& job_dir) {
+  std::vector<PublishedRun> runs;
   std::error_code gone;
   for (const auto& entry : std::filesystem::directory_iterator(job_dir, gone)) {
     if (!entry.path().filename().string().starts_with(kRunFilePrefix)) continue;
     const std::string bytes = get_file(entry.path());
     ByteReader in(bytes);
     try {
-      runs.push_back(AddressTable::decode(in).run);
+      AddressTable table = AddressTable::decode(in);
+      runs.push_back({std::move(table.run), !table.collectors.empty()});
     } catch (const Malformed&) {
       // Its host may have lost power. Only the note is lost, and not the job's exit status.
     }
   }
+  std::ranges::sort(runs, {}, [](const PublishedRun& run) { return run.info.started_unix_ns; });
   return runs;
 }
 

@@ -121,6 +121,7 @@ Membership join_job(const Rank& rank) {
   AddressTable table = agree_on_addresses(
       ranks, {host_name(), {address_of(socket)}, hash_name(rank.job), &collectors}, settings,
       new_run(variable(kRunVariable)), approve, deadline);
+  if (rank.index == 0 && !table.collectors.empty()) publish_run(table.run, table.collectors);
   const WiderCores for_collectors;
   collectors.start(table.collectors, table.run.id, key, settings);
   collectors.pass_on_messages();

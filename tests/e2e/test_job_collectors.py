@@ -207,6 +207,14 @@ def test_jobs_of_each_kind_share_a_store_at_once(lastin, build):  # noqa: F811
     assert sorted(len(os.listdir(one)) for one in lastin.folder.glob("lastin-data/job-*"))[0] == 1
 
 
+def test_a_job_that_its_script_has_moved_away_leaves_no_run_behind(lastin):
+    hosts = cluster(lastin, 2)
+    script = f'"$@" && mkdir archive && mv {STORE[1]}/job-* archive'
+    hosts.hub.run("run", *STORE, "--", "sh", "-c", script, "-", *hosts.mpirun(OPENMPI, 1),
+                  SAMPLE_NODE, 5)
+    assert os.listdir(lastin.folder / STORE[1]) == []
+
+
 def test_what_the_collectors_missed_is_recovered(lastin):
     hosts = cluster(lastin, 3)
     hub = hosts.hub

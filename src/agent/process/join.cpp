@@ -184,6 +184,8 @@ std::optional<Joined> join_job(Fd listener, const TickClock& ticks) try {
     const auto publish = [](const AddressTable& agreed) { publish_run(agreed.run); };
     AddressTable table = agree_on_addresses(parties, {host_name(), own.addresses, 0, &*collectors},
                                             own.settings, std::move(own.run), publish, {});
+    if (own.self == NodeId{0} && !table.collectors.empty())
+      publish_run(table.run, table.collectors);
     own.run = std::move(table.run);
     own.run.mpi = true;
     own.addresses = std::move(table.addresses);

@@ -9,6 +9,7 @@
 #include "job/launch/job_dir.h"
 #include "job/launch/supervise.h"
 #include "net/key.h"
+#include "store/log/job_folder.h"
 
 namespace lastin {
 namespace {
@@ -53,18 +54,20 @@ std::string given_among(const Variables& settings) {
 // Gives the job's last run and whether the store took its note, or "" if there was none.
 std::string close_runs(RunSetup& setup, const std::string& job_dir, const Termination& ending) {
   await_job_holders(job_dir);
-  std::vector<RunInfo> runs = published_runs(job_dir);
-  std::ranges::sort(runs, {}, &RunInfo::started_unix_ns);
+  const std::vector<PublishedRun> runs = published_runs(job_dir);
   bool answered = true;
-  for (const RunInfo& run : runs) {
+  for (const PublishedRun& run : runs) {
+    // A script may have moved or removed it, and a note would leave an empty run in its place.
+    if (run.has_own_folder && !JobFolder::of(setup.settings().store, run.info.id).exists())
+      continue;
     // A script's earlier programs are not to blame for its status.
     const bool failed = ending.status != 0 && &run == &runs.back();
-    answered = setup.leave_note(run, failed ? ending.how : kJobEnded);
+    answered = setup.leave_note(run.info, failed ? ending.how : kJobEnded);
   }
   if (runs.empty()) return "";
   ByteWriter out;
   out.u8(answered ? 1 : 0);
-  AddressTable{runs.back(), std::vector<sockaddr_in>(runs.back().nodes)}.encode(out);
+  AddressTable{runs.back().info, std::vector<sockaddr_in>(runs.back().info.nodes)}.encode(out);
   return out.str();
 }
 
