@@ -129,6 +129,18 @@ bool ChainJudge::took_a_worker(const Link& link, const Run& queued) const {
   return false;
 }
 
+// Whether `receiver` takes mail from the sender's op on another node, and lags so far behind that
+// the sender must wait for it to ask for more.
+bool ChainJudge::held_back(const Run& sender, const Run& receiver) const {
+  // The manual's 8 MiB, at 400 bytes for a short message.
+  constexpr std::uint64_t kUnclaimedMessages = (8 << 20) / 400;
+  const auto each_step = workload_.ops[sender.op].waiters.size();
+  return std::ranges::any_of(history_.inputs(receiver), [&](const Run* input) {
+    return input->node == sender.node && input->node != receiver.node && input->op == sender.op &&
+           input->step + kUnclaimedMessages / each_step <= sender.step + 1;
+  });
+}
+
 std::string ChainJudge::judge_release(const Link& link, const Run& run, const Run& next) const {
   if (link.delayed_by == DelayedBy::folded) return "";
   if (next.end_ns > run.begin_ns) return "ended after the link before it began";
@@ -148,6 +160,7 @@ std::string ChainJudge::judge_release(const Link& link, const Run& run, const Ru
       lead_ns = 0;
       break;
     case DelayedBy::message:
+      if (!is_input && held_back(run, next)) break;
       if (!is_input || next.node == run.node) return "sent no such message";
       break;
     case DelayedBy::barrier: {

@@ -93,6 +93,16 @@ TEST_P(RandomGraph, ADelayIsTheCauseIfAndOnlyIfItHeldTheBarrierUp) {
   }
 }
 
+TEST(RunawaySender, HasAChainToTheOpThatAskedForItsMail) {
+  Trial trial(Json::parse(R"({"nodes": 2, "steps": 22000, "workers": 2, "barriers": {"step": "all"},
+    "ops": [{"name": "slow", "us": 1700, "after": [{"op": "quick", "node": 1, "lag": 1}]},
+    {"name": "quick", "us": 55, "arrive": "step", "after": [{"barrier": "step", "lag": 1}]}]})"));
+  expect_sound(trial);
+  EXPECT_TRUE(std::ranges::any_of(trial.records(), [](const Record& record) {
+    return record.chains.at(0).links.at(0).delayed_by == DelayedBy::message;
+  }));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomGraph, seeds(12));
 // The delay only reorders a queue that is full either way.
 INSTANTIATE_TEST_SUITE_P(FullQueue, RandomGraph, testing::Values(221));
