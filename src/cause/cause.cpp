@@ -178,8 +178,7 @@ void RepeatedPauses::remove_from(Record& record) {
     // An op that ran much longer than a pause was slow by itself.
     cause.duration_ns -= op ? taken_off_ns : repeated_ns;
     if (cause.charged_to_node()) fresh.insert(fresh.end(), delays.begin(), delays.end());
-    std::ranges::copy_if(delays, std::back_inserter(ops),
-                         [](const TimedDelay& one) { return one.hog || one.alike; });
+    if (op) ops.insert(ops.end(), delays.begin(), delays.end());
     kept.push_back({cause});
   });
   charged_.insert(charged_.end(), fresh.begin(), fresh.end());

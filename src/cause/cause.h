@@ -71,7 +71,7 @@ class RepeatedPauses {
 
   // The latest. An op can keep its worker for many generations.
   std::vector<TimedDelay> charged_;
-  std::vector<TimedDelay> ops_;  // Hogs, and what all nodes did alike.
+  std::vector<TimedDelay> ops_;  // Of all ops, by their ends.
 };
 
 }  // namespace lastin

@@ -247,6 +247,8 @@ INSTANTIATE_TEST_SUITE_P(Absorbed, OneDelay, testing::Values(138, 803));
 INSTANTIATE_TEST_SUITE_P(SameHog, OneDelay, testing::Values(323));
 // Each node has a hog, and other ops keep ending beside it.
 INSTANTIATE_TEST_SUITE_P(HogsAlike, OneDelay, testing::Values(104, 258));
+// One node has it first, and is charged alone. Then the others have it too.
+INSTANTIATE_TEST_SUITE_P(OneFirst, OneDelay, testing::Values(2'649, 2'704));
 
 }  // namespace
 }  // namespace lastin::oracle
