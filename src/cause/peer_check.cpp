@@ -1,6 +1,7 @@
 #include "cause/peer_check.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace lastin {
@@ -56,18 +57,19 @@ NodeSet only(NodeId node) { return NodeSet::of_range(node, node); }
 
 }  // namespace
 
-// With this one, three quarters of them lost at least half as much.
+// With this one, three quarters of them lost at least half as much. Of an occasional op, half of
+// the nodes that ever run it ran it then.
 bool PeerCheck::Inquiry::alike() const {
-  if (!suspect.typical_ns || suspect.occasional) return false;
-  const Nanos half_ns = *suspect.typical_ns + suspect.excess_ns() / 2;
+  if (suspect.occasional ? quicker_peers_ns().has_value() : !suspect.typical_ns) return false;
+  const Nanos half_ns = std::midpoint(suspect.expected_ns(), suspect.question.duration_ns);
   const auto slow = static_cast<std::size_t>(
       std::ranges::count_if(peers_ns, [&](Nanos peer_ns) { return peer_ns >= half_ns; }));
-  return slow > 0 && 4 * (slow + 1) >= 3 * (peers_ns.size() + 1);
+  if (slow == 0) return false;
+  return suspect.occasional ? 2 * (slow + 1) >= runners.size() + 1
+                            : 4 * (slow + 1) >= 3 * (peers_ns.size() + 1);
 }
 
-std::optional<Nanos> PeerCheck::Inquiry::exceeded_ns() const {
-  // What most nodes do now and then is part of the program's rhythm.
-  if (suspect.occasional && 2 * (peers_ns.size() + 1) <= asked.size()) return 0;
+std::optional<Nanos> PeerCheck::Inquiry::quicker_peers_ns() const {
   if (suspect.typical_ns || peers_ns.empty()) return std::nullopt;
   std::vector<Nanos> sorted_ns = peers_ns;
   std::ranges::sort(sorted_ns);
@@ -77,6 +79,13 @@ std::optional<Nanos> PeerCheck::Inquiry::exceeded_ns() const {
       std::max({kLeastJudgedNs, typical_ns / 5, 4 * (typical_ns - sorted_ns.front())});
   if (suspect.question.duration_ns - typical_ns <= ordinary_ns) return std::nullopt;
   return typical_ns;
+}
+
+std::optional<Nanos> PeerCheck::Inquiry::exceeded_ns() const {
+  if (const std::optional<Nanos> typical_ns = quicker_peers_ns()) return typical_ns;
+  // What most nodes do now and then is part of the program's rhythm.
+  if (suspect.occasional && 2 * (peers_ns.size() + 1) <= asked.size()) return 0;
+  return std::nullopt;
 }
 
 void PeerCheck::list_suspects(const Record& record, std::size_t index, const ChainTail& tail,
@@ -263,7 +272,7 @@ void PeerCheck::set_scopes(Record& record) {
     const bool alike = inquiry.alike();
     const auto set_scope = [&](Cause& cause) {
       // A node that lost twice as much as the slowest of its peers has a delay of its own.
-      const Nanos theirs_ns = std::ranges::max(inquiry.peers_ns) - suspect.typical_ns.value_or(0);
+      const Nanos theirs_ns = std::ranges::max(inquiry.peers_ns) - suspect.expected_ns();
       if (cause.kind == CauseKind::op && cause.link &&
           suspect.is(record.chains.front().links[*cause.link]) &&
           cause.excess_ns() / cause.runs <= 2 * theirs_ns) {

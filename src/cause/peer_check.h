@@ -43,6 +43,7 @@ class PeerCheck {
     [[nodiscard]] bool is(const Link& link) const {
       return run == OpRef{link.node, link.op_id} && question.duration_ns == link.duration_ns;
     }
+    [[nodiscard]] Nanos expected_ns() const { return occasional ? 0 : typical_ns.value_or(0); }
     [[nodiscard]] Nanos excess_ns() const { return question.duration_ns - typical_ns.value_or(0); }
   };
   struct Inquiry {
@@ -54,6 +55,8 @@ class PeerCheck {
     bool searched = false;
 
     [[nodiscard]] bool alike() const;
+    // For a run with no baseline: what the peers took, if that was clearly less.
+    [[nodiscard]] std::optional<Nanos> quicker_peers_ns() const;
     // What the run should have taken, if by the answers it took unusually long.
     [[nodiscard]] std::optional<Nanos> exceeded_ns() const;
   };

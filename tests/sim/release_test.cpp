@@ -116,6 +116,28 @@ TEST_P(Workers, AnOpThatOneNodeRunsNowAndThenIsTheCauseOfTheStepsThatItHoldsUp) 
   }
 }
 
+TEST_P(Workers, AnOpThatAComponentRunsNowAndThenIsChargedToANodeOnlyForItsDelay) {
+  for (const std::uint32_t nodes : {2, 4}) {
+    Json workload = calm(R"({"nodes": 12, "steps": 400, "barriers": {"step": "all"}, "ops": [
+      {"name": "radiation", "on": "air", "us": 30000, "jitter_us": 300, "every": 10,
+       "after": [{"barrier": "step", "lag": 1}]},
+      {"name": "dynamics", "us": 5000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+    workload["groups"]["air"] = {12 - nodes, 11};
+    workload["delays"] = {delay("radiation", 10, 20, 15'000), delay("radiation", 10, 300, 15'000)};
+    Trial trial(workload);
+    expect_sound(trial);
+    for (const Record& record : trial.records()) {
+      if (raw(record.generation) == 20 || raw(record.generation) == 300) {
+        ASSERT_TRUE(blames(record, CauseKind::op, 10, "radiation"));
+        EXPECT_TRUE(record.cause.value().charged_to_node());
+        EXPECT_NEAR(record.cause.value().excess_ns(), 15e6, 1e6);
+      } else {
+        EXPECT_FALSE(record.cause && record.cause->charged_to_node()) << describe(record);
+      }
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Workers, seeds(1));
 
 }  // namespace
