@@ -5,6 +5,7 @@
 #include <limits>
 #include <unordered_map>
 
+#include "cause/cause_sum.h"
 #include "store/log/summary.h"
 
 namespace lastin::query {
@@ -21,11 +22,22 @@ struct Booked {
   std::uint64_t op;
 };
 
+// The program's own thread runs beside the workers, and can book the same wait again.
+template <class Part>
+struct Lanes {
+  Part workers;
+  Part own_thread;
+};
+using NodeRows = Lanes<std::vector<Booked>>;
+
 // Calls take(node, its rows) for each node of the window.
 void each_node(const TotalsWindow& window, std::size_t nodes, auto take) {
-  std::unordered_map<std::uint32_t, std::vector<Booked>> by_node;
+  std::unordered_map<std::uint32_t, NodeRows> by_node;
   for (const OpTotals& row : window.rows) {
-    if (raw(row.node) < nodes) by_node[raw(row.node)].push_back({&row, window.ops[row.op].hash()});
+    if (raw(row.node) >= nodes) continue;
+    const Label& op = window.ops[row.op];
+    NodeRows& rows = by_node[raw(row.node)];
+    (op.name() == kOwnThreadOp ? rows.own_thread : rows.workers).push_back({&row, op.hash()});
   }
   for (const auto& [node, rows] : by_node) take(node, rows);
 }
@@ -39,7 +51,7 @@ NodeTimes sum_of(std::span<const Booked> rows) {
   return sum;
 }
 
-// One node's windows. All are surveyed, and then placed from the last to the first.
+// One lane's windows. All are surveyed, and then placed from the last to the first.
 class Bookings {
  public:
   void survey(Period window, std::span<const Booked> rows, Period period) {
@@ -60,9 +72,16 @@ class Bookings {
   void place(Period window, std::span<const Booked> rows, Period period) {
     NodeTimes rest = sum_of(rows);
     moved_.add({.covered_ns = window.within(period).length_ns()});
-    const Nanos to_ns = std::min(window.to_ns, placed_from_ns_);
-    const Nanos booked_ns = std::llround((rest.work_ns + rest.wait_ns) / workers());
-    Nanos from_ns = placed_from_ns_ = std::min(window.from_ns, to_ns - booked_ns);
+    const Nanos booked_ns =
+        std::llround((rest.work_ns + rest.wait_ns) / std::max(rate(), workers()));
+    Nanos to_ns = std::min(window.to_ns, placed_from_ns_);
+    Nanos from_ns = to_ns - booked_ns;
+    if (workers() == 1 && booked_ns > 0) {
+      // Only one run can have begun before the window, so no surplus is carried on and on.
+      to_ns = std::max(to_ns, window.from_ns);
+      from_ns = std::max(to_ns - booked_ns, window.from_ns - longest_with_wait_ns(rows));
+    }
+    from_ns = placed_from_ns_ = std::min(window.from_ns, from_ns);
     const auto early_ns = static_cast<double>(window.from_ns - from_ns);
     if (workers() == 1 && early_ns > kLongShare * static_cast<double>(window.length_ns())) {
       const NodeTimes first = longest(rows);
@@ -70,8 +89,11 @@ class Bookings {
       moved_.add(first, Period{placed_from_ns_, from_ns}.share_in(period));
       rest.add(first, -1);
     }
-    moved_.add(rest, Period{from_ns, to_ns}.share_in(period));
+    moved_.add(rest, Period{std::min(from_ns, to_ns - 1), to_ns}.share_in(period));
   }
+
+  // The lane has booked all of its time, as work or as waiting.
+  [[nodiscard]] bool is_full() const { return rate() >= 1 - kWorkersSlack; }
 
   // The moves are estimates, so figures that they hardly change stay as they were booked.
   [[nodiscard]] NodeTimes times(Period period) const {
@@ -86,24 +108,40 @@ class Bookings {
     double wait_ns = 0;
   };
 
-  [[nodiscard]] double workers() const {
-    const auto covered_ns = static_cast<double>(std::max<Nanos>(whole_.covered_ns, 1));
-    return std::max(std::ceil((whole_.work_ns + whole_.wait_ns) / covered_ns - kWorkersSlack), 1.0);
+  [[nodiscard]] double rate() const {
+    return (whole_.work_ns + whole_.wait_ns) /
+           static_cast<double>(std::max<Nanos>(whole_.covered_ns, 1));
+  }
+  [[nodiscard]] double workers() const { return std::max(std::ceil(rate() - kWorkersSlack), 1.0); }
+
+  // The longest that one run, and one wait, can have been if the op's others were as usual.
+  [[nodiscard]] Run longest_of(const Booked& one) const {
+    // Under MPI a run is counted before the wait that follows it, maybe in an earlier window.
+    const double others = std::max(static_cast<double>(one.row->runs) - 1, 0.0);
+    const Run usual = others > 0 ? least_.at(one.op) : Run{};
+    return {static_cast<double>(one.row->work_ns) - others * usual.work_ns,
+            static_cast<double>(one.row->wait_ns) - others * usual.wait_ns};
   }
 
-  // The longest that one run or one wait can have been, if the op's others were as usual.
+  [[nodiscard]] Nanos longest_with_wait_ns(std::span<const Booked> rows) const {
+    Run most;
+    for (const Booked& one : rows) {
+      const Run run = longest_of(one);
+      most = {std::max(most.work_ns, run.work_ns), std::max(most.wait_ns, run.wait_ns)};
+    }
+    return std::llround(most.work_ns + most.wait_ns);
+  }
+
+  // Of all runs and waits.
   [[nodiscard]] NodeTimes longest(std::span<const Booked> rows) const {
     NodeTimes found;
-    for (const auto [row, op] : rows) {
-      // Under MPI a run is counted before the wait that follows it, maybe in an earlier window.
-      const double others = std::max(static_cast<double>(row->runs) - 1, 0.0);
-      const Run usual = others > 0 ? least_.at(op) : Run{};
-      const double work_ns = static_cast<double>(row->work_ns) - others * usual.work_ns;
-      const double wait_ns = static_cast<double>(row->wait_ns) - others * usual.wait_ns;
+    for (const Booked& one : rows) {
+      const auto [work_ns, wait_ns] = longest_of(one);
       if (std::max(work_ns, wait_ns) <= found.work_ns + found.wait_ns) continue;
-      found = work_ns > wait_ns
-                  ? NodeTimes{work_ns, 0, std::min(static_cast<double>(row->off_cpu_ns), work_ns)}
-                  : NodeTimes{0, wait_ns};
+      found =
+          work_ns > wait_ns
+              ? NodeTimes{work_ns, 0, std::min(static_cast<double>(one.row->off_cpu_ns), work_ns)}
+              : NodeTimes{0, wait_ns};
     }
     return found;
   }
@@ -124,22 +162,39 @@ void NodeTimes::add(const NodeTimes& other, double share) {
   covered_ns = add_times(covered_ns, other.covered_ns);
 }
 
-std::vector<NodeTimes> node_times(const RunTotals& totals, std::size_t nodes, Period period) {
-  std::vector<Bookings> bookings(nodes);
-  totals.each_of_nodes({{0, std::numeric_limits<Nanos>::max()}}, [&](const TotalsWindow& window) {
-    each_node(window, nodes, [&](std::uint32_t node, std::span<const Booked> rows) {
-      bookings[node].survey(Period::of(window), rows, period);
+std::vector<NodeTimes> node_times(const EachWindow& all, const EachWindow& backwards,
+                                  std::size_t nodes, Period period) {
+  std::vector<Lanes<Bookings>> bookings(nodes);
+  all([&](const TotalsWindow& window) {
+    each_node(window, nodes, [&](std::uint32_t node, const NodeRows& rows) {
+      bookings[node].workers.survey(Period::of(window), rows.workers, period);
+      bookings[node].own_thread.survey(Period::of(window), rows.own_thread, period);
     });
   });
-  totals.each_of_nodes_backwards(period.from_ns, [&](const TotalsWindow& window) {
-    each_node(window, nodes, [&](std::uint32_t node, std::span<const Booked> rows) {
-      bookings[node].place(Period::of(window), rows, period);
+  backwards([&](const TotalsWindow& window) {
+    each_node(window, nodes, [&](std::uint32_t node, const NodeRows& rows) {
+      bookings[node].workers.place(Period::of(window), rows.workers, period);
+      bookings[node].own_thread.place(Period::of(window), rows.own_thread, period);
     });
   });
   std::vector<NodeTimes> times(nodes);
-  std::ranges::transform(bookings, times.begin(),
-                         [&](const Bookings& one) { return one.times(period); });
+  std::ranges::transform(bookings, times.begin(), [&](const Lanes<Bookings>& one) {
+    NodeTimes sum = one.own_thread.times(period);
+    sum.covered_ns = 0;
+    if (one.workers.is_full()) sum.wait_ns = 0;
+    sum.add(one.workers.times(period));
+    return sum;
+  });
   return times;
+}
+
+std::vector<NodeTimes> node_times(const RunTotals& totals, std::size_t nodes, Period period) {
+  return node_times(
+      [&](const TakeWindow& take) {
+        totals.each_of_nodes({{0, std::numeric_limits<Nanos>::max()}}, take);
+      },
+      [&](const TakeWindow& take) { totals.each_of_nodes_backwards(period.from_ns, take); }, nodes,
+      period);
 }
 
 }  // namespace lastin::query

@@ -19,4 +19,10 @@ struct NodeTimes {
 // holds beyond its length is moved back to before it.
 std::vector<NodeTimes> node_times(const RunTotals& totals, std::size_t nodes, Period period);
 
+using EachWindow = std::function<void(const TakeWindow&)>;
+// The same from all windows, and then at least those that end after the period begins, the latest
+// first.
+std::vector<NodeTimes> node_times(const EachWindow& all, const EachWindow& backwards,
+                                  std::size_t nodes, Period period);
+
 }  // namespace lastin::query
