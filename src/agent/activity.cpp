@@ -5,162 +5,34 @@
 #include <algorithm>
 #include <map>
 
-#include "timeline/libraries.h"
+#include "agent/traces.h"
 
 namespace lastin::agent {
 namespace {
 
 using timeline::Sample;
-using timeline::SampleRing;
 using timeline::SourcePlace;
 
 // Sampling such delays is not held against a watchdog's budget.
 constexpr Nanos kWantedExcessNs = 8 * kMilli;
 constexpr Nanos kEarlierRunsWithinNs = 60 * kSecond;
 constexpr std::size_t kEarlierRuns = 3;
-// Of each of the two kinds of thread, those that stand for the most time.
-constexpr std::size_t kMostUnwound = 12;
-constexpr std::size_t kMostListedFrames = 16;
 
-struct Taken {
-  std::uint64_t position = 0;
-  Sample::Header header{};
-  Nanos weight_ns = 0;  // The time that it stands for.
-};
-
-// A stack as a user wants it: the library function that the program called, if any, and then the
-// program's own frames.
-struct Trace {
-  std::vector<SourcePlace> places;
-  std::size_t first_own = 0;
-  std::size_t team_frames = 0;  // Own ones that OpenMP called, if it did.
-  bool waits_for_team = false;
-  Sample::Kind kind{};
-  Nanos weight_ns = 0;
-
-  [[nodiscard]] const std::string& function() const { return places[first_own].function; }
-};
-
-bool is_nameless(const SourcePlace& place) {
-  return place.function.find("+0x") != std::string::npos;
-}
-
-class Samples {
- public:
-  Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typical_ns, HostView& host,
-          const RunClock& clock)
-      : rank_(rank), host_(host), ring_(rank.reader().segment().watched.samples) {
-    const std::uint64_t from = clock.ticks_at(work.from);
-    const std::uint64_t to = clock.ticks_at(work.to);
-    const std::uint64_t head = ring_.head();
-    for (std::uint64_t position = head - std::min(head, SampleRing::kSize); position < head;
-         ++position) {
-      if (!ring_.holds(position)) continue;
-      const Sample::Header header = ring_.at(position).header;
-      if (header.lane != lane || header.ticks <= from || header.ticks >= to) continue;
-      // Looks are 3 ms apart at first, and then a part of the time so far. The last ones may show
-      // only the op's usual work, which the delay has put off.
-      const Nanos overdue_ns = clock.length_ns(header.ticks - from) - typical_ns;
-      const Nanos weight_ns = std::max(3 * kMilli, overdue_ns / 4 - kMilli);
-      const bool last = clock.length_ns(to - header.ticks) <= typical_ns + typical_ns / 4;
-      taken_.push_back({position, header, last ? weight_ns / 4 : weight_ns});
-    }
-  }
-
-  [[nodiscard]] bool any(Sample::Kind kind) const {
-    return std::ranges::any_of(taken_, [&](const Taken& one) { return one.header.kind == kind; });
-  }
-
-  // In the order of time.
-  std::vector<Trace> traces(bool workers) {
-    std::vector<Trace> traces;
-    for (std::size_t i = taken_.size(); i-- > 0;) {
-      const Taken& one = taken_[i];
-      const Sample::Kind kind = one.header.kind;
-      if (one.header.worker != workers || kind == Sample::Kind::none ||
-          kind >= Sample::Kind::python || traces.size() == kMostUnwound) {
-        continue;
-      }
-      Trace trace = trace_of(one);
-      const bool known = trace.first_own < trace.places.size();
-      if (known && ring_.holds(one.position)) traces.push_back(std::move(trace));
-    }
-    std::ranges::reverse(traces);
-    return traces;
-  }
-
- private:
-  Trace trace_of(const Taken& one) {
-    Trace trace{.kind = one.header.kind, .weight_ns = one.weight_ns};
-    const std::vector<timeline::ReturnAddress> frames =
-        host_.unwind(rank_.id(), ring_.at(one.position));
-    const auto own = std::ranges::find_if_not(frames, timeline::is_system_library,
-                                              &timeline::ReturnAddress::module);
-    if (own == frames.end()) return trace;
-    if (own != frames.begin()) {
-      const SourcePlace& called = host_.places(own[-1]).back();
-      trace.waits_for_team =
-          timeline::is_openmp_runtime(own[-1].module) && !called.function.starts_with("omp_get_");
-      if (!is_nameless(called)) trace.places.push_back({called.function});
-    }
-    trace.first_own = trace.places.size();
-    for (const timeline::ReturnAddress& frame : std::span(own, frames.end())) {
-      if (timeline::is_openmp_runtime(frame.module) && trace.team_frames == 0) {
-        trace.team_frames = trace.places.size() - trace.first_own;
-      }
-      if (timeline::is_system_library(frame.module)) continue;
-      for (const SourcePlace& place : host_.places(frame)) {
-        if (place.function == "_start") return trace;
-        if (place.function == "_PyEval_EvalFrameDefault" && add_python(one, trace)) return trace;
-        trace.places.push_back(place);
-        if (place.function == "MAIN") return trace;
-      }
-      if (trace.places.size() > 4 * kMostListedFrames) break;
-    }
-    add_python(one, trace);
-    return trace;
-  }
-
-  // Python's frames take the place of the interpreter's. Those that it has called come first.
-  bool add_python(const Taken& one, Trace& trace) const {
-    const auto latest = std::find_if(taken_.rbegin(), taken_.rend(), [&](const Taken& other) {
-      return other.header.kind == Sample::Kind::python && other.header.ticks <= one.header.ticks;
-    });
-    if (latest == taken_.rend() || one.header.worker) return false;
-    const auto& bytes = ring_.at(latest->position).bytes;
-    const std::string note(bytes.data(), std::min<std::size_t>(latest->header.size, bytes.size()));
-    if (!ring_.holds(latest->position)) return false;
-    std::erase_if(trace.places, [](const SourcePlace& place) {
-      return is_nameless(place) || place.function.starts_with("_Py") ||
-             place.function.starts_with("Py");
-    });
-    trace.places.resize(std::min(trace.places.size(), kMostListedFrames / 2));
-    trace.first_own = trace.places.size();
-    trace.team_frames = 0;
-    for (auto& frame : rank_.reader().frames(note)) {
-      if (auto* place = std::get_if<SourcePlace>(&frame)) trace.places.push_back(std::move(*place));
-    }
-    return true;
-  }
-
-  Rank& rank_;
-  HostView& host_;
-  const SampleRing& ring_;
-  std::vector<Taken> taken_;
-};
-
-// Of the wanted traces, the first in the function that has most of their time. Null if none is.
+// Of the wanted traces, the commonest in the function that has most of their time. Null if none is.
 const Trace* commonest(const std::vector<Trace>& traces, auto wanted) {
-  std::map<std::string_view, Nanos> weights_ns;
-  for (const Trace& trace : traces) {
-    if (wanted(trace)) weights_ns[trace.function()] += trace.weight_ns;
-  }
-  const Trace* best = nullptr;
+  std::map<std::string_view, Nanos> in_function_ns;
+  std::map<Trace::Calls, Nanos> in_calls_ns;
   for (const Trace& trace : traces) {
     if (!wanted(trace)) continue;
-    if (best == nullptr || weights_ns[trace.function()] > weights_ns[best->function()]) {
-      best = &trace;
-    }
+    in_function_ns[trace.function()] += trace.weight_ns;
+    in_calls_ns[trace.calls()] += trace.weight_ns;
+  }
+  const auto weights = [&](const Trace& trace) {
+    return std::pair(in_function_ns[trace.function()], in_calls_ns[trace.calls()]);
+  };
+  const Trace* best = nullptr;
+  for (const Trace& trace : traces) {
+    if (wanted(trace) && (best == nullptr || weights(trace) > weights(*best))) best = &trace;
   }
   return best;
 }
@@ -181,16 +53,6 @@ const Trace* trace_in_state(const std::vector<Trace>& traces, ThreadState state)
   if (state == ThreadState::blocked) return of_kind(Sample::Kind::blocked);
   const Trace* stopped = state == ThreadState::stopped ? of_kind(Sample::Kind::stopped) : nullptr;
   return stopped != nullptr ? stopped : of_kind(Sample::Kind::running);
-}
-
-std::vector<Label> stack_of(const Trace* trace) {
-  std::vector<Label> stack;
-  if (trace == nullptr) return stack;
-  for (const SourcePlace& place : trace->places) {
-    if (stack.size() == kMostListedFrames) break;
-    stack.emplace_back(std::string_view(place.function).substr(0, kMaxNameBytes), source_of(place));
-  }
-  return stack;
 }
 
 // The function that the parallel region's body called, or else that body.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "agent/activity.h"
+#include "agent/grown_calls.h"
 #include "agent/walker.h"
 
 namespace lastin::agent {
@@ -195,6 +196,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   if (lost.stopped) ordinary_excess_ns = std::min(ordinary_excess_ns, kFirstExcessNs / 2);
   const auto charge = [&](Cause cause) {
     describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
+    find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
     walk.charge(cause);
   };
   const Nanos ours_ns = take(lost.ours_ns);
@@ -229,9 +231,10 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     Cause cause = cause_of(CauseKind::op, link, common_ns, *link.typical_ns);
     cause.scope = CauseScope::all;
     describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
-    walk.charge(may_have_spun(wait, cause)
-                    ? cause_of(CauseKind::unknown, link, common_ns, *link.typical_ns)
-                    : cause);
+    if (may_have_spun(wait, cause))
+      cause = cause_of(CauseKind::unknown, link, common_ns, *link.typical_ns);
+    find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
+    walk.charge(cause);
   }
   if (excess_ns > ordinary_excess_ns) {
     charge(cause_of(CauseKind::op, link, excess_ns, *link.typical_ns + common_ns));

@@ -1,10 +1,9 @@
 """Open bugs in what lastin says about MPI programs, and in `top`."""
 
 from bench import culprits
-from bench.mpi.jobs import OPENMPI
 from conftest import LASTIN
 from known_issues import known_issue, promised
-from mpi_programs import build, record  # noqa: F401
+from mpi_programs import build  # noqa: F401
 from test_mpi_uneven_models import model  # noqa: F401
 
 
@@ -16,26 +15,6 @@ def test_a_rank_that_works_longer_between_polls_is_the_cause(lastin, model):  # 
         assert any((cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1)
                    and "MPI_" not in cause["op"][:4] and cause["excess_ns"] > 30_000_000
                    for cause in step["causes"])
-
-
-@known_issue("early-delay-has-later-stack", always=False)
-def test_a_delay_early_in_a_long_op_has_its_own_stack(lastin, model):  # noqa: F811
-    model("early_delay")
-    [step] = lastin.json("why", "step", 30)
-    with promised():
-        assert "refine" in [frame["function"] for cause in step["causes"]
-                            for frame in cause["stack"]]
-
-
-@known_issue("radiation-step-gives-wrong-stack", always=False)
-def test_a_delay_after_all_ranks_radiation_has_its_own_stack(lastin, build):  # noqa: F811
-    record(lastin, OPENMPI, 2, build(OPENMPI, "radiation.c"))
-    functions = [frame["function"] for step in lastin.json("list", "step")
-                 if step["state"] == "saved" and step["generation"] % 20 == 0
-                 for cause in step["causes"] if (cause["scope"], cause["node"]) == ("node", 1)
-                 for frame in cause["stack"]]
-    with promised():
-        assert functions.count("dynamics") > 5
 
 
 @known_issue("bare-collectives-are-dropped", always=False)

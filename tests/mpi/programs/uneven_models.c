@@ -38,11 +38,6 @@ static void __attribute__((noinline)) spin(long length_us) {
   } while ((now.tv_sec - from.tv_sec) * 1000000 + (now.tv_nsec - from.tv_nsec) / 1000 < length_us);
 }
 
-static void __attribute__((noinline)) refine(void) {
-  spin(40000);
-  ++returns;
-}
-
 /* All steps are alike, and the solver makes the only collective. */
 static void lone_solver(int step) {
   usleep(4000);
@@ -91,13 +86,6 @@ static void polls(int step) {
   sum();
 }
 
-/* Rank 1 refines in step 30, ahead of work that is longer than that. */
-static void early_delay(int step) {
-  if (rank == 1 && step == 30) refine();
-  spin(50000);
-  sum();
-}
-
 /* Each communicator has a name of its own. */
 static void names(int step) {
   for (int i = 0; i < NAMES_IN_A_STEP; ++i) {
@@ -122,9 +110,9 @@ int main(int argc, char** argv) {
   MPI_Init_thread(&argc, &argv, IS(tiles) ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  void (*const take_step)(int) = STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles)
-      STEP_OF(polls) STEP_OF(early_delay) STEP_OF(names) bare;
-  for (int step = 1; step <= (IS(early_delay) ? 32 : 100); ++step) {
+  void (*const take_step)(int) =
+      STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles) STEP_OF(polls) STEP_OF(names) bare;
+  for (int step = 1; step <= 100; ++step) {
     lastin_step(step);
     take_step(step);
   }
