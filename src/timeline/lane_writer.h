@@ -6,6 +6,7 @@
 
 #include "base/likely.h"
 #include "timeline/format.h"
+#include "timeline/poll_run.h"
 
 namespace lastin::timeline {
 
@@ -63,7 +64,7 @@ class LaneWriter {
   // Whether that would come to no more than enter_as_usual(), which calls no function.
   [[nodiscard]] bool is_usual(OpIndex op, std::uint64_t ticks) const {
     return likely(ticks < check_due_) && likely(ticks - left_ < doubted_ticks_) &&
-           likely(last_poll_ == 0) && watch_.is_steady(op, true, ticks);
+           likely(!polls_.is_open()) && watch_.is_steady(op, true, ticks);
   }
   void enter_as_usual(OpIndex op, std::uint64_t ticks, Post post) {
     append(op, ticks, post);
@@ -71,31 +72,29 @@ class LaneWriter {
   }
   // Or else enter() comes next, and is to take this reading: a later one would make the rank late.
   void will_enter_at(std::uint64_t ticks) { entering_ = ticks; }
-  // The same as enter(), for a call that may end a run of fruitless polls, which is then part of
+  // The same as enter(), for a poll that has succeeded. The polls that waited for it are part of
   // it.
   void enter_after_polls(OpIndex op, Post post) {
-    if (last_poll_ == 0) return enter(op, post);
-    poll();
-    enter_at(first_poll_, op, post);
+    if (!polls_.is_open()) return enter(op, post);
+    extend_polls();
+    enter_at(polls_.wait_for_poll_from_ticks(), op, post);
+  }
+  // Likewise for a call that blocks until requests are complete.
+  void enter_wait(OpIndex op) {
+    if (!polls_.is_open() || system_.ticks() - polls_.last_ticks() >= 4 * brief_ticks_)
+      return enter(op, {});
+    extend_polls();
+    enter_at(polls_.wait_for_call_from_ticks(), op, {});
   }
   void post(Post post) { push(entered_, 0, post); }
 
-  // A run of polls is one wait, and writes nothing until one succeeds. Over a millisecond on the
-  // CPU between two, if that outlasts the run so far, is taken to be work, and starts a new run.
-  void poll() {
-    const std::uint64_t lost_before = lost_ticks_;
-    const std::uint64_t ticks = now();
-    const std::uint64_t lost = std::min(lost_ticks_ - lost_before, ticks - last_poll_);
-    const std::uint64_t worked = ticks - last_poll_ - lost;
-    if (last_poll_ == 0 || worked > std::max(ticks_per_ms_, last_poll_ - first_poll_)) {
-      first_poll_ = ticks;
-    }
-    last_poll_ = ticks;
-    watch_.polled(ticks);
+  // Before a poll, and after one that fails. Nothing is written until their run ends.
+  void poll(std::uint64_t place) {
+    const bool first = extend_polls();
+    polls_.poll_at(place);
+    if (!first && !polls_.is_mostly_work()) watch_.polled(polls_.last_ticks());
   }
-  [[nodiscard]] bool polled_just_now() const {
-    return last_poll_ != 0 && system_.ticks() - last_poll_ < 4 * brief_ticks_;
-  }
+  void poll_failed() { polls_.failed(system_.ticks()); }
 
   // The call has returned. If this says that it was long enough to have waited, tell await() for
   // what. Then call leave().
@@ -170,7 +169,7 @@ class LaneWriter {
     queued_ns_ = system_.queued_ns();
     when_queued_ = {ticks, cpu_ns};
     left_ = checked_ = check_due_ = ticks;
-    first_poll_ = last_poll_ = 0;
+    polls_.close();
     push(ticks, 0, {Action::start});
   }
 
@@ -196,7 +195,8 @@ class LaneWriter {
 
   void enter_at(std::uint64_t ticks, OpIndex op, Post post) {
     ticks = std::max(ticks, left_);
-    entering_ = first_poll_ = last_poll_ = 0;
+    entering_ = 0;
+    polls_.close();
     append(op, ticks, post);
     if (ticks - left_ >= doubted_ticks_) review(MarkKind::work, left_, ticks);
     watch_.begin(op, true, ticks, ticks - left_);
@@ -211,6 +211,12 @@ class LaneWriter {
     const std::uint64_t earlier_runs = totals.runs.load(std::memory_order_relaxed) - 1;
     doubted_ |= (ticks - doubted_ticks_) * earlier_runs >= earlier_ticks;
     if (ticks >= long_ticks_) mark(kind, from_ticks, to_ticks, position_);
+  }
+
+  bool extend_polls() {
+    const std::uint64_t lost_before = lost_ticks_;
+    const std::uint64_t ticks = now();
+    return polls_.reach(ticks, lost_ticks_ - lost_before, ticks_per_ms_);
   }
 
   std::uint64_t now() {
@@ -301,17 +307,16 @@ class LaneWriter {
   std::uint64_t entered_ = 0;
   std::uint64_t left_ = 0;
   std::uint64_t position_ = 0;  // Of the latest call's first entry.
-  std::uint64_t last_poll_ = 0;
   OpIndex op_ = kOtherOps;
   bool doubted_ = false;  // Some stretch since the last check may hide a loss.
   System system_;
   Watch watch_;
+  PollRun polls_;
 
   std::uint64_t ticks_per_ms_;
   std::uint64_t long_ticks_;  // A power of two, from 0.25 to 0.5 ms.
   std::uint64_t called_ = 0;  // When the program made the call that a slow look-up has held up.
   std::uint64_t entering_ = 0;
-  std::uint64_t first_poll_ = 0;
   std::uint64_t checked_ = 0;
   std::uint64_t as_usual_until_ = 0;
   std::int64_t cpu_ns_ = 0;

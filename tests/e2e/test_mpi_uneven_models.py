@@ -34,3 +34,18 @@ def test_thousands_of_names_do_not_stall_the_agent(lastin, model):
     model("names", 1)
     [run] = lastin.json("runs")
     assert (run["state"], run["saved"]) == ("ended", 500 if SANITIZER else 15_000)
+
+
+@pytest.mark.parametrize("name", ["polls", "polls_twice"])
+def test_a_rank_that_works_longer_between_polls_is_the_cause(lastin, model, name):
+    model(name)
+    [step] = lastin.json("why", "step", 80)
+    assert any((cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1)
+               and not cause["op"].startswith("MPI_") and cause["excess_ns"] > 20_000_000
+               for cause in step["causes"]), step["causes"]
+
+
+def test_a_rank_that_spins_between_polls_while_it_waits_is_not_the_cause(lastin, model):
+    model("backoff")
+    cause = lastin.json("why", "step", 80)[0]["cause"]
+    assert (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1), cause

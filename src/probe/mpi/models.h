@@ -146,9 +146,10 @@ inline void end_polls(Thread& thread, const Caller& caller, const Plan& plan) {
 template <class What>
 struct Polled {
   static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
-    thread.lane().poll();
+    thread.poll(caller);
     const int result = real(args...);
-    if (result != MPI_SUCCESS || *last_arg(args...) == 0) return result;
+    if (result != MPI_SUCCESS || *last_arg(args...) == 0)
+      return thread.lane().poll_failed(), result;
     end_polls(thread, caller, plan_of<What>(args...));
     return result;
   }
@@ -160,9 +161,9 @@ struct PolledProbe {
     MPI_Status own{};
     MPI_Status*& status = last_arg(args...);
     if (status == MPI_STATUS_IGNORE) status = &own;
-    thread.lane().poll();
+    thread.poll(caller);
     const int result = real(args...);
-    if (result != MPI_SUCCESS || *arg<3>(args...) == 0) return result;
+    if (result != MPI_SUCCESS || *arg<3>(args...) == 0) return thread.lane().poll_failed(), result;
     Plan plan = plan_of<What>(args...);
     resolve(plan, *status);
     if constexpr (Message != 0) keep(*arg<Message>(args...), plan);

@@ -116,7 +116,7 @@ struct Complete {
     if constexpr (Blocks) {
       thread.enter_wait(caller);
     } else {
-      lane.poll();
+      thread.poll(caller);
     }
 
     const int result = real(args...);
@@ -135,7 +135,7 @@ struct Complete {
         news = news || request == nullptr || !lives_on || !request->spent;
         if (request != nullptr) request->spent = lives_on;
       });
-      if (!news) return result;
+      if (!news) return lane.poll_failed(), result;
       lane.enter_after_polls(thread.op_ending_at(caller), {});
     }
     if (Blocks ? lane.returned() : lane.returned_from_polls()) {

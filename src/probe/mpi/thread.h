@@ -100,11 +100,13 @@ class Thread {
     post(plan, 0);
   }
   // Begins a call that only waits for requests.
-  void enter_wait(const Caller& caller) {
-    const timeline::OpIndex op = op_ending_at(caller);
-    lane_.polled_just_now() ? lane_.enter_after_polls(op, {}) : lane_.enter(op, {});
-  }
+  void enter_wait(const Caller& caller) { lane_.enter_wait(op_ending_at(caller)); }
   void enter_wait(const Usual& usual) { lane_.enter_as_usual(usual.op, usual.ticks, {}); }
+
+  // A helper that polls is told apart by how deep it is called.
+  void poll(const Caller& caller) {
+    lane_.poll(timeline::mixed(caller.stack[-1], reinterpret_cast<std::uintptr_t>(caller.stack)));
+  }
 
   void await(const Plan& plan) {
     plan.each_post([&](int /*place*/, Post post, Role role) {

@@ -51,7 +51,7 @@ class Deadline {
     progress_.stretch.store(static_cast<std::uint16_t>(stretch_of(op, call)),
                             std::memory_order_relaxed);
   }
-  // A thread that polls is waiting.
+  // A thread that does little but poll is waiting.
   void polled(std::uint64_t ticks) {
     if (ticks >= turn_at_ticks_) [[unlikely]] {
       push_back(ticks);

@@ -7,16 +7,6 @@ from mpi_programs import build  # noqa: F401
 from test_mpi_uneven_models import model  # noqa: F401
 
 
-@known_issue("work-between-polls-is-waiting", always=False)
-def test_a_rank_that_works_longer_between_polls_is_the_cause(lastin, model):  # noqa: F811
-    model("polls")
-    [step] = lastin.json("why", "step", 80)
-    with promised():
-        assert any((cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1)
-                   and "MPI_" not in cause["op"][:4] and cause["excess_ns"] > 30_000_000
-                   for cause in step["causes"])
-
-
 @known_issue("bare-collectives-are-dropped", always=False)
 def test_ten_million_collectives_a_second_are_saved(lastin, model):  # noqa: F811
     model("bare", 1)

@@ -73,7 +73,7 @@ static void __attribute__((no_sanitize_thread)) tiles(int step) {
 }
 
 /* Rank 1 works between polls in every step, and for 40 ms longer in step 80. */
-static void polls(int step) {
+static void work_and_poll(int step, int ends_in_tests) {
   MPI_Request request;
   int value = 0, done = 0;
   MPI_Irecv(&value, 1, MPI_INT, rank, 1, MPI_COMM_WORLD, &request);
@@ -82,7 +82,29 @@ static void polls(int step) {
     spin(200);
     MPI_Iprobe(MPI_ANY_SOURCE, 2, MPI_COMM_WORLD, &done, MPI_STATUS_IGNORE);
   }
-  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  while (ends_in_tests && !done) MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+  if (!ends_in_tests) MPI_Wait(&request, MPI_STATUS_IGNORE);
+  sum();
+}
+static void polls(int step) { work_and_poll(step, 0); }
+static void polls_twice(int step) { work_and_poll(step, 1); }
+
+/* Rank 0 spins between its polls for rank 1, which is late in step 80. */
+static void backoff(int step) {
+  MPI_Request request;
+  int done = 0;
+  if (rank == 1) {
+    usleep(step == 80 ? 400000 : 2000);
+    MPI_Send(NULL, 0, MPI_INT, 0, 1, MPI_COMM_WORLD);
+  } else {
+    MPI_Irecv(NULL, 0, MPI_INT, 1, 1, MPI_COMM_WORLD, &request);
+    while (!done) {
+      spin(200);
+      MPI_Iprobe(1, 2, MPI_COMM_WORLD, &done, MPI_STATUS_IGNORE);
+      MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+    }
+    usleep(1000);
+  }
   sum();
 }
 
@@ -110,8 +132,8 @@ int main(int argc, char** argv) {
   MPI_Init_thread(&argc, &argv, IS(tiles) ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  void (*const take_step)(int) =
-      STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles) STEP_OF(polls) STEP_OF(names) bare;
+  void (*const take_step)(int) = STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles)
+      STEP_OF(polls) STEP_OF(polls_twice) STEP_OF(backoff) STEP_OF(names) bare;
   for (int step = 1; step <= 100; ++step) {
     lastin_step(step);
     take_step(step);
