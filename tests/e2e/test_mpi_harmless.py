@@ -38,7 +38,7 @@ def test_a_callback_that_is_slow_on_one_rank_loses_nothing(lastin, build):
     assert len(saved(lastin)) == 5
 
 
-@pytest.mark.parametrize("case", ["failing", "failing_world"])
+@pytest.mark.parametrize("case", ["failing", "failing_world", "failing_old_key"])
 def test_a_callback_that_fails_still_fails_mpichs_finalize(lastin, build, case):
     done = record(lastin, MPICH, 2, build(MPICH, "callbacks.c"), case, status=None, timeout=60)
     assert done.returncode != 0

@@ -19,6 +19,12 @@ class LastMeetings {
 #else
   static constexpr bool kSomeMayStayAway = true;
 #endif
+  // Whether the library may take the result of `on_finalize` for that of the program's callbacks.
+#ifdef OPEN_MPI
+  static constexpr bool kMayHideAFailure = false;
+#else
+  static constexpr bool kMayHideAFailure = true;
+#endif
 
   // On all ranks, before the program can set an attribute. MPI_Finalize will call `on_finalize`.
   void prepare(MPI_Comm_delete_attr_function* on_finalize);

@@ -321,8 +321,7 @@ struct NewErrorHandler {
 };
 struct NewKey {
   static int always(auto real, auto* copy, auto* on_delete, int* key, void* state) {
-    // Open MPI ignores such results, and the standard ABI's constants are no functions.
-    if (LastMeetings::kSomeMayStayAway) return real(copy, on_delete, key, state);
+    if (!LastMeetings::kMayHideAFailure) return real(copy, on_delete, key, state);
     using Any = void();
     DeleteFunction* const stand_in =
         stand_in_for(reinterpret_cast<DeleteFunction*>(reinterpret_cast<Any*>(on_delete)));

@@ -1,6 +1,7 @@
 #include "probe/mpi/stand_ins.h"
 
 #include <cstdarg>
+#include <cstdio>
 #include <utility>
 
 #include "probe/mpi/thread.h"
@@ -38,19 +39,39 @@ void handler_stand_in(void* handle, int* code, ...) {  // NOLINT(cert-dcl50-cpp)
   handle_error(Index, handle, code, first, second);
 }
 
-int note_deleted(void* comm, int result) {
-  const auto handle = static_cast<std::uint32_t>(bits_of(comm));
+// MPICH's bindings for Fortran and C++ pass what lies in their own frame, just above the caller's.
+bool is_reference(const void* argument) {
+  constexpr std::uintptr_t kFramesBytes = 4'096;
+  return reinterpret_cast<std::uintptr_t>(argument) -
+             reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) <
+         kFramesBytes;
+}
+
+[[gnu::noinline]] int note_deleted(void* comm, void* key, void* error, int returned) {
+  struct CxxComm {
+    void* virtual_functions;
+    std::uint32_t handle;
+  };
+  auto handle = static_cast<std::uint32_t>(bits_of(comm));
+  int result = returned;
+  if (is_reference(comm) && is_reference(key)) {
+    handle = *static_cast<const std::uint32_t*>(comm);
+    result = *static_cast<const int*>(error);
+  } else if (is_reference(comm)) {
+    handle = static_cast<const CxxComm*>(comm)->handle;
+  }
   if (handle == static_cast<std::uint32_t>(bits_of(MPI_COMM_WORLD))) worlds_delete_result = result;
-  return result;
+  return returned;
 }
 
 template <std::size_t Index>
 int delete_stand_in(void* comm, void* key, void* value, void* state, void* error) {
-  return note_deleted(comm, delete_functions[Index].load()(comm, key, value, state, error));
+  return note_deleted(comm, key, error,
+                      delete_functions[Index].load()(comm, key, value, state, error));
 }
 
-int delete_nothing(void* comm, void* /*key*/, void* /*value*/, void* /*state*/, void* /*error*/) {
-  return note_deleted(comm, MPI_SUCCESS);
+int delete_nothing(void* comm, void* key, void* /*value*/, void* /*state*/, void* error) {
+  return note_deleted(comm, key, error, MPI_SUCCESS);
 }
 
 constexpr auto kStandIns = []<std::size_t... Index>(std::index_sequence<Index...>) {
@@ -59,6 +80,7 @@ constexpr auto kStandIns = []<std::size_t... Index>(std::index_sequence<Index...
 }
 (std::make_index_sequence<kMostStandIns>());
 
+// Null if none is left.
 template <class Function>
 Function* enlist(Function* function, Functions<Function>& known, const auto& stand_ins) {
   for (std::size_t index = 0; index < kMostStandIns; ++index) {
@@ -67,18 +89,31 @@ Function* enlist(Function* function, Functions<Function>& known, const auto& sta
       return stand_ins[index];
     }
   }
-  return function;
+  return nullptr;
 }
 
 }  // namespace
 
 ErrorHandler* stand_in_for(ErrorHandler* handler) {
-  return handler != nullptr ? enlist(handler, handlers, kStandIns.first) : nullptr;
+  if (handler == nullptr) return nullptr;
+  if (ErrorHandler* const stand_in = enlist(handler, handlers, kStandIns.first)) return stand_in;
+  // One collective that it refused would put all later generations off by one.
+  if (process.recording) process.give_up();
+  return handler;
 }
 
 DeleteFunction* stand_in_for(DeleteFunction* function) {
-  return function != nullptr ? enlist(function, delete_functions, kStandIns.second)
-                             : delete_nothing;
+  if (function == nullptr) return delete_nothing;
+  if (DeleteFunction* const stand_in = enlist(function, delete_functions, kStandIns.second))
+    return stand_in;
+  if (static std::atomic<bool> said = false; process.recording && !said.exchange(true)) {
+    const Uncancelled meanwhile;
+    std::fprintf(stderr,
+                 "lastin: over %zu different delete callbacks: if a further one fails on "
+                 "MPI_COMM_WORLD, MPI_Finalize will not\n",
+                 kMostStandIns);
+  }
+  return function;
 }
 
 int take_worlds_delete_result() { return worlds_delete_result.exchange(MPI_SUCCESS); }

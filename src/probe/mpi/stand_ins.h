@@ -1,5 +1,6 @@
 // Functions that MPI is given in place of the program's callbacks, and that call those. Any thread
-// may ask for one. Past 256 different functions of a kind, it gets the program's own.
+// may ask for one. Past 256 different functions of a kind, it gets the program's own. Recording
+// then stops for a handler, and a line says so for a delete function.
 #pragma once
 
 namespace lastin::mpi {

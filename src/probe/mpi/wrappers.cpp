@@ -92,6 +92,7 @@ extern "C" [[gnu::visibility("default")]] Wrap lastin_mpi_wrap;
 void lastin_mpi_wrap(Slots& slots, IsMpiLayer* is_mpi_layer) {
   real_calls = slots;
   Code::is_mpi_layer = is_mpi_layer;
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"  // Programs still make those calls.
 #define CALL(name, ...) \
   slots[k##name] = wrapper_like<k##name, __VA_ARGS__>(decltype(&PMPI_##name){});
 #if MPI_VERSION >= 4

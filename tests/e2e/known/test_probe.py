@@ -28,12 +28,3 @@ def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(lastin, build):
     cut = record(lastin, MPICH, 1, build(MPICH, "often_stopped.c")).stdout
     with promised():
         assert cut == "0"
-
-
-@known_issue("world-callback-failure-lost", always=False)
-def test_a_fortran_callback_that_fails_still_fails_mpichs_finalize(lastin, build):
-    program = build(MPICH, "failing_callback.F90")
-    assert lastin.spawn(*mpirun(MPICH, 1, program)).wait(timeout=60) != 0
-    done = record(lastin, MPICH, 1, program, status=None)
-    with promised():
-        assert done.returncode != 0

@@ -1,4 +1,5 @@
 /* callbacks CASE: programs whose own code runs inside MPI's calls. */
+#define OMPI_WANT_MPI_INTERFACE_WARNING 0
 #include <mpi.h>
 #include <setjmp.h>
 #include <stdio.h>
@@ -49,6 +50,12 @@ static void on_the_world(MPI_Comm_delete_attr_function* callback) {
 
 static int fail_on_one(MPI_Comm comm, int key, void* value, void* state) {
   return rank == 1 ? MPI_ERR_OTHER : MPI_SUCCESS;
+}
+
+static void fail_the_old_way(void) {
+  int key;
+  MPI_Keyval_create(MPI_NULL_COPY_FN, fail_on_one, &key, NULL);
+  MPI_Comm_set_attr(MPI_COMM_WORLD, key, NULL);
 }
 
 /* Longer than the others wait for it. */
@@ -145,6 +152,7 @@ int main(int argc, char** argv) {
   if (IS("farewell")) farewell();
   if (IS("world")) on_the_world(meet_last);
   if (IS("failing_world")) on_the_world(fail_on_one);
+  if (IS("failing_old_key")) fail_the_old_way();
   if (IS("failing") || IS("slow")) {
     barriers(MPI_COMM_WORLD, 5);
     at_finalize(IS("slow") ? dawdle_on_one : fail_on_one);
