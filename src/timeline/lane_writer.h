@@ -278,7 +278,10 @@ class LaneWriter {
     if (kind == MarkKind::blocked && lost >= ticks_per_ms_ && was_queued_for(lost)) {
       kind = MarkKind::preempted;
     }
-    if (kind == MarkKind::blocked) watch_.blocked(lost);
+    if (kind == MarkKind::blocked) {
+      watch_.blocked(lost);
+      polls_.slept(lost);
+    }
     if (lost - here >= brief_ticks_) {
       mark(kind, from, here > 0 ? began : ticks, lost - here, turns, core);
     }

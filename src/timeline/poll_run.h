@@ -26,7 +26,7 @@ class PollRun {
     const bool is_new = !is_open() || on_cpu > std::max(ticks_per_ms, last_ticks_ - first_ticks_);
     if (is_new) {
       first_ticks_ = ticks;
-      outside_ticks_ = lost_ticks_ = places_used_ = 0;
+      outside_ticks_ = lost_ticks_ = slept_ticks_ = places_used_ = 0;
     } else {
       lost_ticks_ += lost_ticks;
       // Under a microsecond is only the loop itself.
@@ -50,10 +50,13 @@ class PollRun {
     }
   }
   void failed(std::uint64_t ticks) { failed_ticks_ = ticks; }
+  // So much of what it is about to be told of as lost was a sleep.
+  void slept(std::uint64_t ticks) { slept_ticks_ += ticks; }
 
-  // Whether most of it was spent on the CPU between polls. It may still have been a wait.
+  // Whether most of it was spent on the CPU between polls, leaving out waits for a core. It may
+  // still have been a wait.
   [[nodiscard]] bool is_mostly_work() const {
-    return 2 * outside_ticks_ > last_ticks_ - first_ticks_ + 2 * lost_ticks_;
+    return 2 * outside_ticks_ > last_ticks_ - first_ticks_ + lost_ticks_ + slept_ticks_;
   }
   // If the latest poll succeeded. Work before the first poll at its place did not wait for it.
   [[nodiscard]] std::uint64_t wait_for_poll_from_ticks() const {
@@ -75,6 +78,7 @@ class PollRun {
   std::uint64_t failed_ticks_ = 0;  // When the latest poll returned, if it has.
   std::uint64_t outside_ticks_ = 0;
   std::uint64_t lost_ticks_ = 0;
+  std::uint64_t slept_ticks_ = 0;
   std::uint64_t wait_from_ticks_ = 0;
   std::size_t places_used_ = 0;
   std::array<Place, 8> places_{};

@@ -1,0 +1,58 @@
+#include "timeline/poll_run.h"
+
+#include <gtest/gtest.h>
+
+namespace lastin::timeline {
+namespace {
+
+// A tick is a nanosecond, and a poll takes 100.
+struct Poller {
+  static constexpr std::uint64_t kBegan = 1'000;
+
+  void poll(std::uint64_t place, std::uint64_t lost = 0) {
+    run.reach(now, lost, 1'000'000);
+    run.poll_at(place);
+    run.failed(now += 100);
+  }
+  void loop(std::uint64_t place, std::uint64_t on_cpu, std::uint64_t lost = 0, bool slept = false) {
+    poll(place);
+    for (int i = 0; i < 100; ++i) {
+      now += on_cpu + lost;
+      if (slept) run.slept(lost);
+      poll(place, lost);
+    }
+  }
+
+  PollRun run;
+  std::uint64_t now = kBegan;
+};
+
+TEST(PollRun, ALoopThatEndsWithItsOwnPollWaitedWhateverItDidMeanwhile) {
+  Poller poller;
+  poller.loop(1, 200'000);
+  EXPECT_EQ(poller.run.wait_for_poll_from_ticks(), Poller::kBegan);
+}
+
+TEST(PollRun, WorkIsNoPartOfTheWaitAfterItEvenOnASharedCore) {
+  for (const std::uint64_t lost : {0, 600'000}) {
+    Poller poller;
+    poller.loop(1, 200'000, lost);
+    EXPECT_EQ(poller.run.wait_for_call_from_ticks(), poller.now - 100);
+    const std::uint64_t worked_until = poller.now;
+    poller.loop(2, 50);
+    EXPECT_EQ(poller.run.wait_for_poll_from_ticks(), worked_until);
+  }
+}
+
+TEST(PollRun, ALoopThatOnlyPollsOrSleepsIsPartOfTheWaitAfterIt) {
+  for (const std::uint64_t slept : {0, 200'000}) {
+    Poller poller;
+    poller.loop(1, slept == 0 ? 500 : 5'000, slept, true);
+    EXPECT_EQ(poller.run.wait_for_call_from_ticks(), Poller::kBegan);
+    poller.poll(2);
+    EXPECT_EQ(poller.run.wait_for_poll_from_ticks(), Poller::kBegan);
+  }
+}
+
+}  // namespace
+}  // namespace lastin::timeline
