@@ -21,7 +21,7 @@ DELAYS_OF_ONE_CALL = 220
 # They cannot wait for a rank of the job, or have tests of their own.
 NO_ROW = re.compile(
     "MPI_(Init_thread|Abort|Grequest_start|Comm_(set_name|accept|connect|join|spawn.*)|Session_.*"
-    "|.*_create_(errhandler|keyval))")
+    "|Keyval_create|.*_create_(errhandler|keyval))")
 
 
 @pytest.fixture

@@ -4,7 +4,16 @@ from bench import culprits
 from conftest import LASTIN
 from known_issues import known_issue, promised
 from mpi_programs import build  # noqa: F401
+from test_mpi_grown_calls import routines, run
 from test_mpi_uneven_models import model  # noqa: F401
+
+
+@known_issue("brief-early-delay-has-later-stack", always=False)
+def test_a_brief_delay_early_in_its_op_has_its_own_stack(lastin):
+    run(lastin, "brief")
+    found = routines(lastin, "node")
+    with promised():
+        assert "physics" not in found
 
 
 @known_issue("bare-collectives-are-dropped", always=False)

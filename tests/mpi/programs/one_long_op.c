@@ -33,6 +33,9 @@ int main(int argc, char** argv) {
       if (step % 5 == 0) radiation(16);
       physics(3);
       dynamics(late ? 25 : 1);
+    } else if (IS("brief")) {
+      refine(late ? 10 : 0);
+      physics(12);
     } else {
       if (late && !IS("last")) refine(IS("first") ? 40 : 0);
       physics(25);
