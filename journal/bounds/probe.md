@@ -10,7 +10,8 @@ Each was read in the code, unless a test is named.
 | `kMaxStacks`, 8,192 a thread | The cache is emptied, and stacks are unwound again. |
 | `kMaxWords`, `kMostLibraryFrames` | Outer frames are left out of an op's name. |
 | `kMostCharacters`, 255 in a Python name | Its end is kept. |
-| `kMostStandIns`, 256 different error handlers, or delete functions | Later ones get no stand-in. A handler that throws then leaves its refused call counted, in silence. |
+| `kMostStandIns`, 256 different error handlers, or delete functions | A further handler stops the recording with a line. For a further delete function, a line says that its failure on the world is lost. `test_too_many_different_callbacks_are_reported` |
+| `PollRun`, 8 places that poll in one run | A poll from a further place waited since the run began. |
 | `kMostKeys`, `kMostWorkers` | They are Open MPI's and MPICH's own limits. |
 | `kMaxCalledRanks`, 1,024 | The roll is called in a folder. |
 | `kMostTimers`, 512, and `kMostWorkersInALook`, 4 | Further threads are not sampled in that look. The delay and its op stand, with fewer stacks. |

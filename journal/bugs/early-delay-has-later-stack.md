@@ -1,19 +1,15 @@
 # early-delay-has-later-stack
 
-Open. Found by a model testing 1593be0.
+Fixed, but for [brief delays](brief-early-delay-has-later-stack.md). Found by a model testing 1593be0.
 
-## How it showed
+**How it showed.** A rank works for 40 ms ahead of its usual 50, in one op. The stack was that of the usual work.
 
-A rank works for 40 ms ahead of its usual 50, in one op. The stack is that of the usual work. [radiation-step-gives-wrong-stack](radiation-step-gives-wrong-stack.md) is the reverse.
+**Cause.** A running op was sampled only once it was overdue, and by then the delay was over.
 
-## Cause
+**Fix.** An op that usually takes 16 ms or more is also sampled while it is on time: every 16 ms, or twelve times in all. Those samples have a ring of their own,
+and are unwound only for a cause. The late run is held against usual ones of the same thread and of the host's other ranks, from the outermost call inwards (`src/agent/grown_calls.h`).
+The stack changes only if the least that other calls can have grown is more than the most that its own can have. Comparing estimates instead would let one chance sample outweigh a dozen.
 
-A running op is sampled only once it is overdue, and by then the delay is over.
+**Test.** `test_a_delay_anywhere_in_a_long_op` in `tests/e2e/test_mpi_grown_calls.py`.
 
-## Tried
-
-Nothing was built. The right stack needs samples of ops that are on time, which costs every step.
-
-## Test
-
-`test_a_delay_early_in_a_long_op_has_its_own_stack` in `tests/e2e/known/test_mpi_answers.py`.
+**Cost.** COST

@@ -10,4 +10,5 @@ Fixed from glibc 2.35 on. Found by a model testing this round's fixes. 1593be0 h
 
 **Test.** `test_odd_threads_and_stacks_work_as_they_do_alone` in `tests/e2e/test_mpi_harmless.py`.
 
-**Left.** An older glibc has no such call. Reading its list without the lock would race with `dlclose`. The lock is also still taken for a library whose headers a tool has moved.
+**Left.** An older glibc has no such call. Reading its list without the lock would race with `dlclose`. The lock is also still taken for a library whose headers a tool has moved,
+as in `test_a_call_from_a_patched_library_does_not_wait_for_the_loaders_lock` in `tests/e2e/known/test_probe.py`.

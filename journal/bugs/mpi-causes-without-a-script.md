@@ -7,7 +7,7 @@ Fixed: [a chain leaves a lagging rank](chain-leaves-a-lagging-rank.md), [a rare 
 [coupled programs](coupled-programs-held-against-each-other.md), [ops in PETSc](library-op-has-no-line-of-the-program.md),
 [a late agent](late-agent-loses-arrivals.md), and [a queued rank reads blocked](queued-rank-reads-blocked.md).
 
-Open: [work between polls](work-between-polls-is-waiting.md), [an early delay's stack](early-delay-has-later-stack.md), and
+Taken up later: [work between polls](work-between-polls-is-waiting.md), [an early delay's stack](early-delay-has-later-stack.md), and
 [bare collectives](bare-collectives-are-dropped.md).
 
 A record whose walk is held up is dropped with that reason, and not saved without its cause (`ColumnRecorder::hand_over`). In 280 simulated jobs, over half

@@ -1,11 +1,14 @@
 # radiation-step-gives-wrong-stack
 
-Open. Found by a model testing b8ab7e0. 1593be0 has it too.
+Fixed. Found by a model testing b8ab7e0. 1593be0 has it too.
 
 **How it showed.** All ranks have 10 ms of radiation in every fifth step. In some of those, rank 1 works 20 ms longer in `dynamics`, later in the same op.
-The cause had the stack of `radiation` or `physics` in 20 of 21. With radiation in every step it is right.
+The cause had the stack of `radiation` or `physics` in 20 of 21. With radiation in every step it was right.
 
-**Cause.** Not confirmed. The shared radiation may use up the watchdog's budget of looks, so that only the op's early samples exist.
-It is not [early-delay-has-later-stack](early-delay-has-later-stack.md), where the samples come after the delay.
+**Cause.** The op was overdue during the radiation already. Samples were grouped by their innermost function, which all routines shared, and the group's first was taken.
+And those near the op's end counted a quarter, as probably its usual work. The first guess, that the radiation used up the watchdog's budget, was wrong: ops that are always long have none.
 
-**Test.** `test_a_delay_after_all_ranks_radiation_has_its_own_stack` in `tests/e2e/known/test_mpi_answers.py`.
+**Fix.** Within a function the commonest callers are taken. The run is then held against runs that had only the shared work, as in [early-delay-has-later-stack](early-delay-has-later-stack.md).
+The shared cause gets the stack of a rank that did no more.
+
+**Test.** `test_a_delay_after_all_ranks_radiation` in `tests/e2e/test_mpi_grown_calls.py`.

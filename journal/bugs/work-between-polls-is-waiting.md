@@ -1,20 +1,17 @@
 # work-between-polls-is-waiting
 
-Open. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
-## How it showed
+**How it showed.** A rank works for 40 ms longer, in pieces of 200 us between failed polls. The cause was a wait of unknown cause on that rank.
 
-A rank works for 40 ms longer, in pieces of 200 us between failed polls. The cause is a wait of unknown cause on that rank.
+**Cause.** A run of polls was one wait, with whatever wait or successful poll came next, unless a gap in it was over a millisecond.
 
-## Cause
+**Fix.** A loop that spins between polls while it waits has the same gaps, so a lower limit would charge waiters. But that loop ends when one of its own polls succeeds.
+So a run that is mostly on the CPU between its polls is work if a blocking call follows, and up to the first poll from the place that succeeds (`src/timeline/poll_run.h`).
+Such a run is sampled like other work.
 
-A run of polls is one wait, unless a gap in it is over a millisecond.
+**Test.** `tests/agent/poll_run_test.cpp`, and the two tests of polls in `tests/e2e/test_mpi_uneven_models.py`.
 
-## Tried
+**Cost.** One more clock reading in a failed poll. POLLCOST
 
-Nothing was built. A loop that spins between polls while it waits has the same timeline, so a lower limit would charge waiters. The probe would have to keep
-the time between polls, and the walk count it as work only where no peer ended the wait.
-
-## Test
-
-`test_a_rank_that_works_longer_between_polls_is_the_cause` in `tests/e2e/known/test_mpi_answers.py`.
+**Left.** A loop that works until its own poll succeeds is a wait, as it should be: it would have ended sooner with the message.
