@@ -64,7 +64,7 @@ class LaneWriter {
   // Whether that would come to no more than enter_as_usual(), which calls no function.
   [[nodiscard]] bool is_usual(OpIndex op, std::uint64_t ticks) const {
     return likely(ticks < check_due_) && likely(ticks - left_ < doubted_ticks_) &&
-           likely(!polls_.is_open()) && watch_.is_steady(op, true, ticks);
+           likely(!polling_) && watch_.is_steady(op, true, ticks);
   }
   void enter_as_usual(OpIndex op, std::uint64_t ticks, Post post) {
     append(op, ticks, post);
@@ -75,13 +75,13 @@ class LaneWriter {
   // The same as enter(), for a poll that has succeeded. The polls that waited for it are part of
   // it.
   void enter_after_polls(OpIndex op, Post post) {
-    if (!polls_.is_open()) return enter(op, post);
+    if (!polling_) return enter(op, post);
     extend_polls();
     enter_at(polls_.wait_for_poll_from_ticks(), op, post);
   }
   // Likewise for a call that blocks until requests are complete.
   void enter_wait(OpIndex op) {
-    if (!polls_.is_open() || system_.ticks() - polls_.last_ticks() >= 4 * brief_ticks_)
+    if (!polling_ || system_.ticks() - polls_.last_ticks() >= 4 * brief_ticks_)
       return enter(op, {});
     extend_polls();
     enter_at(polls_.wait_for_call_from_ticks(), op, {});
@@ -169,7 +169,7 @@ class LaneWriter {
     queued_ns_ = system_.queued_ns();
     when_queued_ = {ticks, cpu_ns};
     left_ = checked_ = check_due_ = ticks;
-    polls_.close();
+    polling_ = false;
     push(ticks, 0, {Action::start});
   }
 
@@ -196,7 +196,7 @@ class LaneWriter {
   void enter_at(std::uint64_t ticks, OpIndex op, Post post) {
     ticks = std::max(ticks, left_);
     entering_ = 0;
-    polls_.close();
+    polling_ = false;
     append(op, ticks, post);
     if (ticks - left_ >= doubted_ticks_) review(MarkKind::work, left_, ticks);
     watch_.begin(op, true, ticks, ticks - left_);
@@ -216,6 +216,7 @@ class LaneWriter {
   bool extend_polls() {
     const std::uint64_t lost_before = lost_ticks_;
     const std::uint64_t ticks = now();
+    if (!std::exchange(polling_, true)) polls_.close();
     return polls_.reach(ticks, lost_ticks_ - lost_before, ticks_per_ms_);
   }
 
@@ -312,6 +313,7 @@ class LaneWriter {
   std::uint64_t position_ = 0;  // Of the latest call's first entry.
   OpIndex op_ = kOtherOps;
   bool doubted_ = false;  // Some stretch since the last check may hide a loss.
+  bool polling_ = false;  // Otherwise `polls_` is of a run that is over.
   System system_;
   Watch watch_;
   PollRun polls_;

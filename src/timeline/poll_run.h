@@ -14,7 +14,6 @@ namespace lastin::timeline {
 
 class PollRun {
  public:
-  [[nodiscard]] bool is_open() const { return last_ticks_ != 0; }
   [[nodiscard]] std::uint64_t last_ticks() const { return last_ticks_; }
   void close() { last_ticks_ = 0; }
 
@@ -23,7 +22,8 @@ class PollRun {
   // Returns whether it did, or there was none.
   bool reach(std::uint64_t ticks, std::uint64_t lost_ticks, std::uint64_t ticks_per_ms) {
     const std::uint64_t on_cpu = ticks - last_ticks_ - std::min(lost_ticks, ticks - last_ticks_);
-    const bool is_new = !is_open() || on_cpu > std::max(ticks_per_ms, last_ticks_ - first_ticks_);
+    const bool is_new =
+        last_ticks_ == 0 || on_cpu > std::max(ticks_per_ms, last_ticks_ - first_ticks_);
     if (is_new) {
       first_ticks_ = ticks;
       outside_ticks_ = lost_ticks_ = slept_ticks_ = places_used_ = 0;
