@@ -56,6 +56,13 @@ def test_little_of_the_callers_stack_is_used(lastin):
     assert int(record(lastin, OPENMPI, 1, program).stdout) < 5_000
 
 
+def test_a_job_that_runs_within_a_small_stack_limit_still_does(lastin):
+    program = lastin.folder / "task"
+    subprocess.run([MPICH.tool("mpicc"), PROGRAMS / "callbacks.c", "-o", program], check=True)
+    record(lastin, MPICH, 2, "prlimit", f"--stack={128 << 10}", program, "world")
+    assert len(saved(lastin)) == 5
+
+
 @pytest.mark.parametrize("case", [
     "cancel", "small_stack", "small_stack_early", "deep_handler", "coroutine", "loaders_lock"])
 def test_odd_threads_and_stacks_work_as_they_do_alone(lastin, case):

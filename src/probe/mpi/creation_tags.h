@@ -7,6 +7,7 @@
 #pragma once
 
 #include "probe/mpi/posts.h"
+#include "probe/mpi/roomy_stack.h"
 
 namespace lastin::mpi {
 
@@ -51,6 +52,13 @@ struct TextTag {
   }
 };
 
+// The greatest value in the other group.
+inline int other_sides(int own, MPI_Comm inter) {
+  int theirs = 0;
+  with_room([&] { PMPI_Allreduce(&own, &theirs, 1, MPI_INT, MPI_MAX, inter); });
+  return theirs;
+}
+
 // MPI_Intercomm_create. Only the two leaders know, so each tells the other group. All members are
 // in this call, and the program does not have the communicator yet, so none of its calls can meet
 // this one.
@@ -68,9 +76,7 @@ struct LeadersTag {
           timeline::mixed(std::min(rank, other_leader), std::max(rank, other_leader));
       own = static_cast<int>(timeline::mixed(timeline::mixed(id_of(bridge), leaders), tag) >> 33);
     }
-    int theirs = 0;
-    PMPI_Allreduce(&own, &theirs, 1, MPI_INT, MPI_MAX, *made);
-    return theirs;
+    return other_sides(own, *made);
   }
 };
 
@@ -82,8 +88,7 @@ struct SidesTag {
                 const MPI_Comm* made) {
     if (!process.concurrent_anywhere || !is_within_world(*made)) return 0;
     const int own = static_cast<int>(id_of(local) >> 33);
-    int theirs = 0;
-    PMPI_Allreduce(&own, &theirs, 1, MPI_INT, MPI_MAX, *made);
+    const int theirs = other_sides(own, *made);
     return static_cast<int>(timeline::mixed(std::min(own, theirs), std::max(own, theirs)) >> 33);
   }
 };

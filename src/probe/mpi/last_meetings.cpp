@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "probe/mpi/process.h"
+#include "probe/mpi/roomy_stack.h"
 #include "probe/mpi/ucx_parting.h"
 #include "probe/mpi/wait_until.h"
 
@@ -79,13 +80,15 @@ std::optional<int> LastMeetings::least(int value, int limit_ms) {
   }
   if (broken_) return std::nullopt;
   value_ = value;
-  if (kSomeMayStayAway) {
-    broken_ = PMPI_Iallreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN, comm_, &request_) !=
-                  MPI_SUCCESS ||
-              !await(limit_ms);
-  } else {
-    broken_ = PMPI_Allreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN, comm_) != MPI_SUCCESS;
-  }
+  with_room([&] {
+    if (kSomeMayStayAway) {
+      broken_ = PMPI_Iallreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN, comm_, &request_) !=
+                    MPI_SUCCESS ||
+                !await(limit_ms);
+    } else {
+      broken_ = PMPI_Allreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN, comm_) != MPI_SUCCESS;
+    }
+  });
   return broken_ ? std::nullopt : std::optional(value_);
 }
 

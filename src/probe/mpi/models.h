@@ -6,6 +6,7 @@
 
 #include "probe/mpi/creation_tags.h"
 #include "probe/mpi/last_meetings.h"
+#include "probe/mpi/roomy_stack.h"
 #include "probe/mpi/session.h"
 #include "probe/mpi/stand_ins.h"
 #include "probe/mpi/thread.h"
@@ -301,7 +302,7 @@ struct SetName {
 struct Init {
   static int always(auto real, auto... args) {
     const int result = real(args...);
-    if (result == MPI_SUCCESS) begin_session();
+    if (result == MPI_SUCCESS) with_room(begin_session);
     return result;
   }
 };

@@ -1,0 +1,62 @@
+#include "probe/mpi/roomy_stack.h"
+
+#include <pthread.h>
+#include <sys/mman.h>
+#include <ucontext.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <new>
+
+namespace lastin::mpi {
+namespace {
+
+constexpr std::size_t kRoomBytes = std::size_t{256} << 10;
+constexpr std::size_t kOwnStackBytes = std::size_t{1} << 20;
+
+// It lies above its stack, since it is itself too large for a small one.
+struct Excursion {
+  ucontext_t there;
+  ucontext_t back;
+  void (*function)(void*);
+  void* state;
+};
+
+// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
+[[gnu::tls_model("initial-exec")]] thread_local const Excursion* beginning = nullptr;
+
+// A coroutine's stack is of unknown size, and is taken to be small.
+bool has_room() {
+  pthread_attr_t thread;
+  if (pthread_getattr_np(pthread_self(), &thread) != 0) return true;
+  void* lowest = nullptr;
+  std::size_t size = 0;
+  pthread_attr_getstack(&thread, &lowest, &size);
+  pthread_attr_destroy(&thread);
+  const std::uintptr_t left = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) -
+                              reinterpret_cast<std::uintptr_t>(lowest);
+  return left >= kRoomBytes && left <= size;
+}
+
+}  // namespace
+
+void call_with_room(void (*function)(void*), void* state) {
+  constexpr std::size_t kBytes = kOwnStackBytes + sizeof(Excursion);
+  void* const stack = has_room() ? MAP_FAILED
+                                 : mmap(nullptr, kBytes, PROT_READ | PROT_WRITE,
+                                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+  if (stack == MAP_FAILED) return function(state);
+  auto* const excursion = new (static_cast<char*>(stack) + kOwnStackBytes) Excursion{};
+  excursion->function = function;
+  excursion->state = state;
+  getcontext(&excursion->there);
+  excursion->there.uc_stack = {.ss_sp = stack, .ss_size = kOwnStackBytes};
+  excursion->there.uc_link = &excursion->back;
+  makecontext(
+      &excursion->there, [] { beginning->function(beginning->state); }, 0);
+  beginning = excursion;
+  swapcontext(&excursion->back, &excursion->there);
+  munmap(stack, kBytes);
+}
+
+}  // namespace lastin::mpi
