@@ -7,7 +7,7 @@ All were read in the code, and none was driven past its bound unless it says so.
 | `kMostEffort` (walker) | Waits are no longer followed, and the chain stays on its rank. No cause is made up, and the time shows as unexplained. |
 | `kAskingFreelyNs` | Late waits that are passed over are causes of kind `unknown`. `walk_test.cpp` drives it. |
 | `kMostKept`, `kMostSearched`, `kMostRead` (lane history) | Lesser stretches are forgotten, or a post is not found. The wait is `unknown`, or the chain has a fold. |
-| `kMostAwaited` | A call that waits for over 256 different peers and tags asks only about the first. If another ended it, the wait is `unknown`. |
+| `kMostAwaited` | A call that waits for over 256 different peers and tags [asks about any tag, and then any peer](../bugs/many-requests-hide-the-cause.md). Of over 256 collectives, it asks only about the first. |
 | `kMostUnwound`, `kMostListedFrames`, `kMostUnwoundFrames` | A stack is chosen from the latest 12 samples, and lacks its outer frames. |
 | `kMostLibraryFrames` (probe) | The op is named by the library's inner functions. |
 | `kMostFunctionBytes`, `kMostPathBytes`, `kMostPathFrames` | Names are shortened. Ops are still told apart by their whole stacks. |

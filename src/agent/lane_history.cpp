@@ -39,6 +39,36 @@ void thin(std::vector<Item>& items, auto excess_ns) {
   std::erase_if(items, [&](const Item& item) { return !stays[&item - items.data()]; });
 }
 
+// What a call awaited, in at most kMostAwaited posts. If there are more, messages are known only by
+// their peers, and then only by their groups.
+class AwaitedPosts {
+ public:
+  explicit AwaitedPosts(std::vector<timeline::Post>& posts) : posts_(posts) { posts.clear(); }
+
+  // False if there is no room even so.
+  bool add(const timeline::Post& post) {
+    add_once(post);
+    for (const std::uint32_t wildcard : {timeline::kAnyTag, kAnyMessage}) {
+      if (posts_.size() <= kMostAwaited) return true;
+      wildcard_ |= wildcard;
+      for (const timeline::Post& earlier : std::exchange(posts_, {})) add_once(earlier);
+    }
+    return posts_.size() <= kMostAwaited;
+  }
+
+ private:
+  static constexpr std::uint32_t kAnyMessage =
+      timeline::message_key(timeline::kAnyPeer, timeline::kAnyTag);
+
+  void add_once(timeline::Post post) {
+    if (post.action == Action::send || post.action == Action::receive) post.key |= wildcard_;
+    if (std::ranges::count(posts_, post) == 0) posts_.push_back(post);
+  }
+
+  std::vector<timeline::Post>& posts_;
+  std::uint32_t wildcard_ = 0;
+};
+
 template <class Item>
 std::span<const Item> overlapping(const std::vector<Item>& items, RunTime from, RunTime to) {
   const auto first = std::ranges::upper_bound(items, from, {}, &Item::to);
@@ -88,20 +118,18 @@ std::span<const Stretch> LaneHistory::keep_marks(std::vector<Loss*>& preempted) 
 }
 
 void LaneHistory::read_awaited(Stretch& call) const {
-  call.awaited.clear();
+  AwaitedPosts awaited(call.awaited);
   call.synchronised = false;
   const std::optional<Entry> first = at(call.position);
   call.entered_collective = first && first->post().action == Action::collective;
-  for (std::uint64_t position = call.position + 1; call.awaited.size() < kMostAwaited; ++position) {
+  for (std::uint64_t position = call.position + 1;; ++position) {
     const std::optional<Entry> entry = at(position);
     if (!entry || entry->op != 0) return;
     if (entry->post().action == Action::leave) {
       call.synchronised = entry->key == timeline::kSynchronised;
       return;
     }
-    if (entry->awaited != 0 && std::ranges::count(call.awaited, entry->post()) == 0) {
-      call.awaited.push_back(entry->post());
-    }
+    if (entry->awaited != 0 && !awaited.add(entry->post())) return;
   }
 }
 

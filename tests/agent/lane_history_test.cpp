@@ -66,6 +66,24 @@ TEST(LaneHistory, AnEntryThatIsWrittenLateDoesNotPassForTheOneThatItOverwrote) {
   EXPECT_EQ(read.history.seek(read.clock.at(kMilli + 100 * kMicro)).position, kNoPosition);
 }
 
+TEST(LaneHistory, AWaitForThousandsOfPeersIsForTheirWholeGroup) {
+  using timeline::Action;
+  const mpi_sim::Segments segments(1);
+  auto& entries = segments[0].lanes[0].entries;
+  entries.push({kMilli, 0, timeline::kOtherOps, 0, 0, 0});
+  for (std::uint32_t peer = 0; peer < 2'000; ++peer)
+    entries.push({2 * kMilli, timeline::message_key(peer, 7), 0, 1, raw(Action::receive), 1});
+  entries.push({2 * kMilli, 0, 0, 0, raw(Action::leave), 0});
+
+  ReadLane read(segments[0]);
+  Cursor cursor{read.clock.at(2 * kMilli), entries.head() - 1};
+  const Stretch* const call = read.history.step_back(cursor);
+  ASSERT_NE(call, nullptr);
+  const timeline::Post any{Action::receive, 1,
+                           timeline::message_key(timeline::kAnyPeer, timeline::kAnyTag)};
+  EXPECT_EQ(call->awaited, std::vector{any});
+}
+
 // The kernel takes the core whenever the thread reads its CPU clock.
 struct SlicedThread {
   struct Clocks {

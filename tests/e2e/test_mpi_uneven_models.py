@@ -30,6 +30,12 @@ def test_a_thread_that_waits_in_mpi_leads_to_the_late_ranks_thread(lastin, model
     assert (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1), cause
 
 
+def test_a_wait_for_hundreds_of_requests_leads_to_the_late_rank(lastin, model):
+    model("many_tags")
+    cause = lastin.json("why", "step", 80)[0]["cause"]
+    assert (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1), cause
+
+
 def test_thousands_of_names_do_not_stall_the_agent(lastin, model):
     model("names", 1)
     [run] = lastin.json("runs")

@@ -108,6 +108,22 @@ static void backoff(int step) {
   sum();
 }
 
+/* One wait is for hundreds of tags from each rank, of which the last is late in step 80. */
+static void many_tags(int step) {
+  enum { kTags = 300 };
+  MPI_Request requests[2 * kTags * ranks], *next = requests, *send = next + kTags * ranks;
+  usleep(rank == ranks - 1 && step == 80 ? 400000 : 1000);
+  for (int peer = 0; peer < ranks; ++peer) {
+    for (int tag = 0; tag < kTags; ++tag) {
+      MPI_Irecv(NULL, 0, MPI_INT, peer, tag, MPI_COMM_WORLD, next++);
+      MPI_Isend(NULL, 0, MPI_INT, peer, tag, MPI_COMM_WORLD, send++);
+    }
+  }
+  MPI_Waitall(send - requests, requests, MPI_STATUSES_IGNORE);
+  usleep(rank == 0 ? 5000 : 0);
+  sum();
+}
+
 /* Each communicator has a name of its own. */
 static void names(int step) {
   for (int i = 0; i < NAMES_IN_A_STEP; ++i) {
@@ -133,7 +149,7 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   void (*const take_step)(int) = STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles)
-      STEP_OF(polls) STEP_OF(polls_twice) STEP_OF(backoff) STEP_OF(names) bare;
+      STEP_OF(polls) STEP_OF(polls_twice) STEP_OF(backoff) STEP_OF(many_tags) STEP_OF(names) bare;
   for (int step = 1; step <= 100; ++step) {
     lastin_step(step);
     take_step(step);
