@@ -26,6 +26,8 @@ Each was read in the code, unless a test is named.
 
 | Lead | Outcome |
 | --- | --- |
+| A small `ulimit -s` under MPICH | [Fixed](../bugs/small-stack-limit-kills-job.md) |
+| The 32 bits of hash in the names of communicators made from groups | 100,000 tags gave no two alike, for each of three pairs of groups. Two that did would be one barrier. |
 | An inherited, blocked SIGCHLD | [Fixed](../bugs/blocked-sigchld-hangs-launcher.md) |
 | Two MPICH jobs in one `LASTIN_JOB_DIR` | [Fixed](../bugs/two-mpich-jobs-swap-ranks.md) |
 | `pthread_cancel` | Fixed [in the C API](../bugs/cancelled-thread-aborts.md) and [in the probe](../bugs/cancelled-thread-hangs-job.md) |

@@ -12,4 +12,5 @@ The stack changes only if the least that other calls can have grown is more than
 
 **Test.** `test_a_delay_anywhere_in_a_long_op` in `tests/e2e/test_mpi_grown_calls.py`.
 
-**Cost.** COST
+**Cost.** On a loaded machine, with the watchdog on the rank's core, it took 0.6% of that core for ops of 20 ms, 0.9% for 50 ms and 0.3% for 500 ms, where it had taken nothing.
+Ops under 16 ms pay nothing. A rank maps 4 MB more. Reading one file of `/proc` in place of two gained about a tenth.

@@ -11,5 +11,7 @@ that call, and the process is stopped before the watchdog withdraws the timer, t
 **Tried.** A timer on the thread's user time expires only in the program's own code, and no poll was cut. But a delay that is spent in the kernel, as in a large
 read or write, then had its function in 0 of 40 steps, where it has it in 40. Using that timer only for threads that have just slept would narrow the window and not close it.
 The handler cannot restart the call: the kernel has overwritten its number, and the `EINTR` may be that of a signal of the program's.
+Reading the number from the instruction before the call, and restarting unless another signal is pending, was thought through and not built: a handler of the program's that ran first, with `SIGURG` masked,
+leaves no trace, and the job would then hang in `pause`.
 
 **Test.** `test_a_call_in_which_a_rank_is_stopped_is_not_cut_short` in `tests/e2e/known/test_probe.py`.

@@ -12,6 +12,6 @@ Such a run is sampled like other work.
 
 **Test.** `tests/agent/poll_run_test.cpp`, and the two tests of polls in `tests/e2e/test_mpi_uneven_models.py`.
 
-**Cost.** One more clock reading in a failed poll. POLLCOST
+**Cost.** One more clock reading in a failed poll. A poll of about 70 ns took 3 to 7 ns longer.
 
 **Left.** A loop that works until its own poll succeeds is a wait, as it should be: it would have ended sooner with the message.

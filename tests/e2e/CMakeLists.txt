@@ -39,7 +39,7 @@ set_tests_properties(e2e_full_size PROPERTIES RUN_SERIAL ON)
 # These judge time. They begin when all others are over, each on eight cores of its own, of which
 # its jobs leave half idle.
 set(timed e2e_mpi_causes e2e_mpi_causes_in_c e2e_mpi_states e2e_mpi_waits e2e_mpi_accounts
-          e2e_mpi_pace)
+          e2e_mpi_pace e2e_mpi_grown_calls)
 get_directory_property(folders DIRECTORY ${PROJECT_SOURCE_DIR} SUBDIRECTORIES)
 foreach(folder IN LISTS folders)
   get_directory_property(tests DIRECTORY ${folder} TESTS)

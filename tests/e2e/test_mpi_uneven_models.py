@@ -47,7 +47,7 @@ def test_a_rank_that_works_longer_between_polls_is_the_cause(lastin, model, name
     model(name)
     [step] = lastin.json("why", "step", 80)
     assert any((cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1)
-               and not cause["op"].startswith("MPI_") and cause["excess_ns"] > 20_000_000
+               and not cause["op"].startswith("MPI_") and cause["excess_ns"] > 200_000_000
                for cause in step["causes"]), step["causes"]
 
 

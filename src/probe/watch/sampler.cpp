@@ -164,8 +164,8 @@ void signal_when_running(pid_t thread, std::uint16_t lane, bool worker) {
 }
 
 // A signal that is held back would be found by sigwait, or end a later sigsuspend.
-bool signal_unless_held(pid_t thread, std::uint16_t lane, bool worker) {
-  const ThreadPeek::Status status = ThreadPeek(sampler.process, thread).status();
+bool signal_unless_held(pid_t thread, const ThreadPeek::Status& status, std::uint16_t lane,
+                        bool worker) {
   if (status.state != 0 && (status.blocked_signals >> (kSignal - 1) & 1) == 0) {
     return signal_when_running(thread, lane, worker), true;
   }
@@ -196,7 +196,7 @@ bool is_idling(long call) {
 void sample_thread(pid_t thread, std::uint16_t lane, bool worker, bool may_signal) {
   const ThreadPeek peek(sampler.process, thread);
   const auto halt = peek.halt();
-  if (!halt && may_signal && signal_unless_held(thread, lane, worker)) return;
+  if (!halt && may_signal && signal_unless_held(thread, peek.status(), lane, worker)) return;
   delete_timers([&](const Timer& timer) { return timer.thread == thread; });
   if (!halt || (worker && (is_idling(halt->call) || !wants_worker_at(halt->code)))) return;
   peek.sample(*halt, header_now(Sample::Kind::blocked, lane, worker),
@@ -319,9 +319,11 @@ void sample_if_blocked(std::uint16_t lane) {
 void sample_early(std::uint16_t lane, const Progress& progress) {
   const pid_t thread = sampler.setup->shared->threads[lane];
   // A sleep that every run has must not pass for a delay.
-  if (ThreadPeek(sampler.process, thread).halt()) return cancel_samples(lane);
-  if (!begin_look(thread, lane, progress, true) || !signal_unless_held(thread, lane, false))
+  const ThreadPeek::Status status = ThreadPeek(sampler.process, thread).status();
+  if (status.state != 'R' || !begin_look(thread, lane, progress, true) ||
+      !signal_unless_held(thread, status, lane, false)) {
     cancel_samples(lane);
+  }
 }
 
 void sample_overdue(std::uint16_t lane, const Progress& progress) {

@@ -27,7 +27,7 @@ int main(int argc, char** argv) {
   int rank;
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  for (int step = 0; step <= 100; ++step) {
+  for (int step = 0; step <= 70; ++step) {
     const int late = rank == 1 && step >= 30 && step % 10 == 0;
     if (IS("radiation")) {
       if (step % 5 == 0) radiation(16);

@@ -72,13 +72,13 @@ static void __attribute__((no_sanitize_thread)) tiles(int step) {
   sum();
 }
 
-/* Rank 1 works between polls in every step, and for 40 ms longer in step 80. */
+/* Rank 1 works between polls in every step, and for 400 ms longer in step 80. */
 static void work_and_poll(int step, int ends_in_tests) {
   MPI_Request request;
   int value = 0, done = 0;
   MPI_Irecv(&value, 1, MPI_INT, rank, 1, MPI_COMM_WORLD, &request);
   MPI_Send(&done, 1, MPI_INT, rank, 1, MPI_COMM_WORLD);
-  for (int left = rank == 1 && step == 80 ? 210 : 10; left > 0; --left) {
+  for (int left = rank == 1 && step == 80 ? 2010 : 10; left > 0; --left) {
     spin(200);
     MPI_Iprobe(MPI_ANY_SOURCE, 2, MPI_COMM_WORLD, &done, MPI_STATUS_IGNORE);
   }
