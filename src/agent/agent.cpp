@@ -150,8 +150,9 @@ bool Agent::check_endings(LocalTime unseen_since) {
     const timeline::Segment& segment = rank.reader().segment();
     const Ending ending = segment.ending.load();
     if (ending == Ending::out_of_room) {
-      stop_recording(fmt::format("ran out of memory, or of room for communicators, in rank {}",
-                                 raw(rank.id())));
+      stop_recording(fmt::format(
+          "ran out of memory, or of room for communicators or error handlers, in rank {}",
+          raw(rank.id())));
     } else if (ending == Ending::aborted || ending == Ending::exited) {
       ends.push_back({{}, rank.id(), ending, segment.abort_code.load()});
     } else if (ending != Ending::finalized && rank.id() == first_gone_) {

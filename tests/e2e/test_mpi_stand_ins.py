@@ -19,6 +19,6 @@ def test_a_failure_through_other_bindings_still_fails_mpichs_finalize(lastin, co
 
 
 @pytest.mark.parametrize("kind, words", [
-    ("handlers", "of room for"), ("keys", "different delete callbacks")])
+    ("handlers", "error handlers"), ("keys", "different delete callbacks")])
 def test_too_many_different_callbacks_are_reported(lastin, build, kind, words):
     assert words in record(lastin, MPICH, 1, build(MPICH, "many_callbacks.c"), kind).stderr
