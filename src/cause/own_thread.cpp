@@ -21,7 +21,24 @@ std::uint64_t thread_serial() {
   return serial;
 }
 
+bool is_wait(std::uint64_t subject) { return subject == kWaitCall || subject == kMessageWaitCall; }
+
+bool is_about_a_message(std::uint64_t subject) {
+  return subject == kMessageWaitCall || subject == kReceiveCall;
+}
+
+std::string waits_text(std::uint64_t waits) {
+  if (waits == 0) return "";
+  return waits == 1 ? " and a wait" : fmt::format(" and {} waits", waits);
+}
+
 }  // namespace
+
+void OwnThread::Waits::add(std::uint64_t subject) {
+  const bool after_message = std::exchange(for_message, subject == kMessageWaitCall);
+  all = std::min(all + 1, kMaxWaits);
+  if (!after_message || !for_message) runs = std::min(runs + 1, kMaxWaits);
+}
 
 bool OwnThread::Thread::works_with(const Thread& other) const {
   if (beside[other.slot] || other.beside[slot]) return false;
@@ -48,7 +65,7 @@ OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
         {.serial = serial, .slot = slot, .since = {std::numeric_limits<Nanos>::min()}});
   }
   Thread& thread = threads_.front();
-  const bool named = subject != kSendCall && subject != kWaitCall && subject != kReceiveCall;
+  const bool named = subject != kSendCall && !is_wait(subject) && subject != kReceiveCall;
   if (named && thread.subjects.size() < kMaxSubjects &&
       std::ranges::count(thread.subjects, subject) == 0) {
     thread.subjects.push_back(subject);
@@ -76,6 +93,8 @@ std::string_view OwnThread::name_of(std::uint64_t subject) const {
       return "send";
     case kWaitCall:
       return "wait";
+    case kMessageWaitCall:
+      return "wait for a message";
     case kReceiveCall:
       return "receive";
     default:
@@ -90,7 +109,7 @@ void OwnThread::Team::come_round(std::size_t slot) {
 // A team's threads may have unequal work, and another order on each node. But the barrier waits
 // only for the last of them, whose stretch can be compared with other teams' last.
 bool OwnThread::completes_team(const Thread& thread, std::uint64_t subject) {
-  if (subject != thread.previous_subject || thread.waits_since != 1) return false;
+  if (subject != thread.previous_subject || thread.waits_since.all != 1) return false;
   const auto found = teams_.find(subject);
   if (found == teams_.end()) return false;
   Team& team = found->second;
@@ -102,22 +121,21 @@ bool OwnThread::completes_team(const Thread& thread, std::uint64_t subject) {
 // The label's source tells the places apart, since totals are held against those of the same label.
 Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
   const std::uint64_t from = thread.previous_subject;
-  const std::uint64_t waits = thread.waits_since;
+  const std::uint64_t waits =
+      is_about_a_message(subject) ? thread.waits_since.all : thread.waits_since.runs;
   const bool last = completes_team(thread, subject);
   // Whether a receive ends a stretch is a matter of chance, which must not change the next place.
-  if (subject == kWaitCall) {
-    thread.waits_since = std::min(waits + 1, kMaxWaits);
+  if (is_wait(subject)) {
+    thread.waits_since.add(subject);
   } else if (subject != kReceiveCall) {
     thread.previous_subject = subject;
-    thread.waits_since = 0;
+    thread.waits_since = {};
   }
   const std::uint64_t place = std::rotl(from + waits, 1) ^ (last ? ~subject : subject);
   if (const auto found = places_.find(place); found != places_.end()) return *found->second;
   if (places_.size() >= kMaxPlaces) return tracer_.kind(kOwnThreadOp);
-  constexpr std::array<std::string_view, kMaxWaits + 1> kWaits{"", " and a wait", " and two waits",
-                                                               " and more waits"};
   const Label label(kOwnThreadOp,
-                    fmt::format("after {}{}, before {}{}", name_of(from), kWaits[waits],
+                    fmt::format("after {}{}, before {}{}", name_of(from), waits_text(waits),
                                 name_of(subject), last ? ", on the last thread" : ""));
   Kind& kind = tracer_.kind(KindId{hash_name(kOwnThreadOp) ^ place}, label);
   places_.emplace(place, &kind);
@@ -138,7 +156,7 @@ bool OwnThread::only_waited(const Thread& thread, const Kind& kind, LocalTime no
 const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime now) {
   Thread& thread = caller(subject);
   // Those that it found waiting, and that it now waits with, are not taking turns with it.
-  if (subject == kWaitCall) {
+  if (is_wait(subject)) {
     thread.waits = true;
     thread.in_this_wait = thread.blocked_at_call | blocked_;
     thread.beside |= thread.in_this_wait;
@@ -170,8 +188,8 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
   return origin;
 }
 
-void OwnThread::wait(bool blocks, LocalTime now) {
-  call(kWaitCall, false, now);
+void OwnThread::wait(bool blocks, LocalTime now, std::uint64_t subject) {
+  call(subject, false, now);
   const std::size_t slot = threads_.front().slot;
   for (Thread& other : threads_) {
     if (!blocked_[other.slot]) continue;

@@ -13,6 +13,7 @@ namespace lastin {
 // subject: the kind of op that it spawns, the barrier that it arrives at, or one of these.
 inline constexpr std::uint64_t kSendCall = hash_name("send");
 inline constexpr std::uint64_t kWaitCall = hash_name("wait");
+inline constexpr std::uint64_t kMessageWaitCall = hash_name("wait for a message");
 inline constexpr std::uint64_t kReceiveCall = hash_name("receive");
 
 // Calls are about the thread that makes them. Threads that wait, and use the same ops or barriers,
@@ -28,7 +29,7 @@ class OwnThread {
   // of the next link, unless the call needs an op to start a chain at.
   const Origin& call(std::uint64_t subject, bool needs_op, LocalTime now);
   // The thread calls wait(). If that blocks, resume() follows.
-  void wait(bool blocks, LocalTime now);
+  void wait(bool blocks, LocalTime now, std::uint64_t subject = kWaitCall);
   // The thread goes on after waiting for `event`.
   void resume(const Origin& event, LocalTime now);
   // For each event of the node, in case a thread waits for it by means of its own.
@@ -44,9 +45,19 @@ class OwnThread {
   static constexpr std::size_t kMaxThreads = 256;
   static constexpr std::size_t kMaxSubjects = 16;
   // Further waits in a row end at one place.
-  static constexpr std::uint64_t kMaxWaits = 3;
+  static constexpr std::uint64_t kMaxWaits = 32;
 
   using Threads = std::bitset<kMaxThreads>;  // By slot.
+
+  // Those of a thread since its latest other call. Nodes differ in their number of neighbours, so
+  // what follows the waits for messages must not depend on how many there were.
+  struct Waits {
+    std::uint64_t all = 0;
+    std::uint64_t runs = 0;  // Here waits for messages in a row are one.
+    bool for_message = false;
+
+    void add(std::uint64_t subject);
+  };
 
   struct Thread {
     std::uint64_t serial = 0;  // Zero until a thread has called.
@@ -57,7 +68,7 @@ class OwnThread {
     Threads beside;                       // and during any, since the one for its latest trigger.
     std::vector<std::uint64_t> subjects;  // The first ops and barriers that it used.
     std::uint64_t previous_subject = 0;
-    std::uint64_t waits_since = 0;
+    Waits waits_since;
     Origin origin;
     LocalTime since;  // When the current stretch began.
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <latch>
+#include <set>
 #include <thread>
 
 #include "support/fake_post.h"
@@ -107,6 +108,26 @@ TEST_F(OwnThreads, CompareWorkAfterAWaitOnlyWithWorkAfterAWait) {
   EXPECT_EQ(work.duration_ns, 20 * kMilli);
   EXPECT_NE(work.kind, at_once);
   EXPECT_EQ(work.kind->label, Label("(main)", "after send and a wait, before send"));
+}
+
+TEST_F(OwnThreads, CompareWorkAfterHalosAlikeWhateverTheirNumber) {
+  Nanos at_ms = 0;
+  std::set<const Kind*> between_halos;
+  std::set<const Kind*> after_halos;
+  for (const int halos : {1, 2, 4, 26}) {
+    call(kSendCall, ++at_ms);
+    for (int i = 0; i < halos; ++i) between_halos.insert(call(kMessageWaitCall, ++at_ms).kind);
+    after_halos.insert(call(kWaitCall, at_ms += 5).kind);
+  }
+  ASSERT_EQ(after_halos.size(), 1);
+  EXPECT_FALSE(between_halos.contains(*after_halos.begin()));
+}
+
+TEST_F(OwnThreads, CompareWorkAfterManyWaitsWithNoStretchBetweenThem) {
+  call(kSendCall, 1);
+  std::set<const Kind*> between;
+  for (Nanos at_ms = 2; at_ms < 10; ++at_ms) between.insert(call(kWaitCall, at_ms).kind);
+  EXPECT_FALSE(between.contains(call(kWaitCall, 20).kind));
 }
 
 }  // namespace

@@ -210,7 +210,7 @@ void Runtime::wait(const Event& event) {
   {
     const Held node(*executor_);
     const bool blocks = !has_happened(event.state_);
-    node->scheduler().before_wait(blocks);
+    node->scheduler().before_wait(event.state_ && event.state_->is_message, blocks);
     if (!blocks) return;
     node->start();
   }

@@ -32,6 +32,7 @@ struct EventState {
   std::atomic<bool> triggered = false;  // Read without the node's lock.
   std::atomic<bool> polled = false;     // The program has asked for it too soon.
   bool by_mail = false;                 // A message alone may be enough to release it.
+  bool is_message = false;
   std::uint32_t awaited = 0;
   EventId id{};
   EventId precondition{};  // The event that it waited for.

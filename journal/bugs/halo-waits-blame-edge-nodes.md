@@ -1,0 +1,29 @@
+# halo-waits-blame-edge-nodes
+
+Fixed. Found by a model testing f195e2d. The fix of [substeps-are-causes](substeps-are-causes.md) had caused it.
+
+## How it showed
+
+A balanced stencil on the program's own thread waits for each halo, works on its rim, and waits for the previous step's barrier. With four neighbours,
+300 healthy steps had about 350 causes of over 4 ms. On a line, the end nodes were blamed in 33 to 57 steps.
+
+## Cause
+
+A place counted the waits since the last other call, up to three. So the rim's work shared a place with the empty stretch before a fourth halo, or,
+on a node with one neighbour, before the others' second.
+
+## Fix
+
+A wait for a message ends other places than any other wait does, and for what follows, such waits in a row count as one. The count goes up to 32.
+
+Work that ends in a further wait for a message, with no send between, still goes by the exact count. So does work after waits for ops.
+There nodes with different numbers of neighbours can still share a place wrongly.
+
+## Rejected
+
+- Counting waits that are under 20 us apart as one. An interrupt would move the work after them to another place.
+- Naming a wait by its caller's address. A wrapper has only one, and two builds would not match in `compare`.
+
+## Test
+
+`CompareWorkAfterHalosAlikeWhateverTheirNumber` and `CompareWorkAfterManyWaitsWithNoStretchBetweenThem` in `tests/cause/own_thread_test.cpp`.
