@@ -16,6 +16,7 @@ class AbsorbedDelays {
 
  private:
   [[nodiscard]] bool is_ordinary(Nanos duration_ns) const;
+  [[nodiscard]] bool is_out_of_turn(Nanos duration_ns) const;
 
   std::array<float, 64> ordinary_ns_{};  // The latest generations, less their causes.
   std::size_t seen_ = 0;

@@ -1,0 +1,25 @@
+# delay-hidden-by-rhythm
+
+Fixed. Found by a model testing f195e2d. The fix of [delays-lost-among-workers](delays-lost-among-workers.md) had caused it.
+
+## How it showed
+
+Steps take 10 ms, and 50 ms in every tenth, with output. A reader that runs five steps ahead is 70 ms late five times, and each makes a step take 40 ms.
+None had a cause. 1593be0 named all five.
+
+## Cause
+
+A delay that was mostly over before its generation began was taken for absorbed if any sixteenth of the recent generations was as long.
+
+## Fix
+
+The period that best fits the latest 64 lengths says what this generation should have taken. A cause stays if the generation is longer than that
+by eight mean errors of the fit and an eighth of the delay. Where long steps come at no fixed period the errors are large, and they still hide such a delay.
+
+## Tried
+
+Without the eighth of the delay, one more of `OneDelay`'s first 1,000 seeds failed (223): a generation 32 after the delay got all of it.
+
+## Test
+
+`LongerStepsWithOutputHideNoDelayInAnother` in `tests/sim/rhythm_test.cpp`.
