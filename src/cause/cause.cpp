@@ -102,7 +102,9 @@ std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record) {
 
   std::vector<TimedDelay> delays;
   OpRef queued;
-  for (const Link& link : record.chains.front().links) {
+  const std::vector<Link>& links = record.chains.front().links;
+  for (std::uint32_t index = 0; index < links.size(); ++index) {
+    const Link& link = links[index];
     // A hog's link has the number of the op before it.
     const OpRef run{link.node, link.op_id};
     const bool hog = std::exchange(queued, run) == run;
@@ -113,7 +115,7 @@ std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record) {
         same_op(link.op, cause.op)) {
       const Stall took{.duration_ns = link.duration_ns, .typical_ns = link.typical_ns.value_or(0)};
       delays.push_back({cause.node, began_ns, ended_ns, excess_ns(took), hog,
-                        cause.scope == CauseScope::all, link.op});
+                        cause.scope == CauseScope::all, link.op, index});
     }
     for (const Stall& stall : link.stalls) {
       if (stall.kind != cause.kind || stall.node != cause.node) continue;

@@ -52,6 +52,7 @@ struct TimedDelay {
   bool hog = false;    // It is what an op cost another, by keeping a worker.
   bool alike = false;  // The other nodes had it too.
   Label op;
+  std::uint32_t link = 0;  // Of an op's run.
 };
 
 std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record);
@@ -64,10 +65,11 @@ class RepeatedPauses {
  public:
   // For each saved record in turn.
   void remove_from(Record& record);
+  // How much of an op's run the earlier records have charged as a hog, and maybe on other nodes.
+  [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, bool on_others) const;
 
  private:
   [[nodiscard]] Nanos charged_ns(const TimedDelay& delay) const;
-  [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, bool on_others) const;
 
   // The latest. An op can keep its worker for many generations.
   std::vector<TimedDelay> charged_;

@@ -4,11 +4,14 @@
 #include <numeric>
 #include <utility>
 
+#include "cause/mixed_runs.h"
+
 namespace lastin {
 namespace {
 
 // A record's links with no baseline are asked about in rounds of so many, the longest first.
 constexpr std::size_t kLinksInARound = 128;
+constexpr std::size_t kJudgedRuns = 8;  // Of one cause.
 constexpr std::size_t kSpreadPeers = 7;
 // If fewer of those run the op, it is some other nodes' work, and many more are asked:
 constexpr std::size_t kEnoughRunners = 3;
@@ -51,6 +54,18 @@ Nanos unexplained_ns(const Record& record, const Chain& chain) {
     for (const Stall& stall : link.stalls) take(excess_ns(stall));
   }
   return left_ns;
+}
+
+// Of an op's cause that sums several, the worst first.
+std::vector<TimedDelay> largest_runs(const Cause& cause, const Record& record) {
+  if (cause.runs == 1) return {};
+  std::vector<TimedDelay> runs = delays_of(cause, record);
+  // A hog's links are parts of one run.
+  if (std::ranges::any_of(runs, &TimedDelay::hog)) return {};
+  std::erase_if(runs, [](const TimedDelay& run) { return run.excess_ns < kLeastJudgedNs; });
+  std::ranges::stable_sort(runs, std::greater{}, &TimedDelay::excess_ns);
+  runs.resize(std::min(runs.size(), kJudgedRuns));
+  return runs;
 }
 
 NodeSet only(NodeId node) { return NodeSet::of_range(node, node); }
@@ -168,17 +183,42 @@ void PeerCheck::judge_links(Record& record) const {
   }
 }
 
+const PeerCheck::Suspect* PeerCheck::suspect_of(const Link& link) const {
+  const auto found =
+      std::ranges::find_if(suspects_, [&](const Suspect& one) { return one.is(link); });
+  return found == suspects_.end() ? nullptr : &*found;
+}
+
+const PeerCheck::Inquiry* PeerCheck::inquiry_of(const Link& link) const {
+  const auto found =
+      std::ranges::find_if(inquiries_, [&](const Inquiry& one) { return one.suspect.is(link); });
+  return found == inquiries_.end() ? nullptr : &*found;
+}
+
 void PeerCheck::ask_about_causes(const Record& record, bool behind) {
   searched_nodes_ = 0;
   record.each_cause([&](const Cause& cause) {
     if (cause.kind != CauseKind::op || !cause.link) return;
-    const Link& link = record.chains.front().links[*cause.link];
-    const auto suspect =
-        std::ranges::find_if(suspects_, [&](const Suspect& one) { return one.is(link); });
+    const Suspect* suspect = suspect_of(record.chains.front().links[*cause.link]);
     // One without a baseline is a cause because its peers were quicker.
-    if (suspect != suspects_.end() && suspect->typical_ns && !suspect->occasional)
+    if (suspect != nullptr && suspect->typical_ns && !suspect->occasional)
       ask_about_cause(*suspect, behind);
   });
+  record.each_cause([&](const Cause& cause) { ask_about_lesser_runs(cause, record); });
+}
+
+// Only if the record waits for answers about the worst anyway.
+void PeerCheck::ask_about_lesser_runs(const Cause& cause, const Record& record) {
+  if (cause.kind != CauseKind::op || !cause.link || cause.runs == 1) return;
+  const std::vector<Link>& links = record.chains.front().links;
+  const Inquiry* worst = inquiry_of(links[*cause.link]);
+  if (worst == nullptr || worst->asked.empty()) return;
+  for (const TimedDelay& run : largest_runs(cause, record)) {
+    const Suspect* suspect = suspect_of(links[run.link]);
+    if (suspect == nullptr || inquiry_of(links[run.link]) != nullptr) continue;
+    inquire(*suspect);
+    inquiries_.back().lesser = true;
+  }
 }
 
 PeerCheck::Recent& PeerCheck::recent_of(const Suspect& suspect) {
@@ -266,24 +306,33 @@ void PeerCheck::give_up() {
   for (Inquiry& inquiry : inquiries_) silent_.add(std::exchange(inquiry.awaited, {}));
 }
 
-void PeerCheck::set_scopes(Record& record) {
+void PeerCheck::set_scope(Cause& cause, Record& record, const RepeatedPauses& earlier) const {
+  if (cause.kind != CauseKind::op || !cause.link) return;
+  std::vector<Link>& links = record.chains.front().links;
+  const Inquiry* worst = inquiry_of(links[*cause.link]);
+  if (worst == nullptr || worst->peers_ns.empty()) return;
+  std::vector<JudgedRun> runs;
+  for (TimedDelay& run : largest_runs(cause, record)) {
+    const Inquiry* inquiry = inquiry_of(links[run.link]);
+    if (inquiry == nullptr || inquiry->peers_ns.empty()) continue;
+    run.alike = inquiry->alike();
+    runs.push_back({run, earlier.charged_to_op_ns(run, run.alike)});
+  }
+  const auto differs = [&](const JudgedRun& run) { return run.delay.alike != runs[0].delay.alike; };
+  if (std::ranges::any_of(runs, differs)) return settle_scope(cause, runs, links);
+  // A node that lost twice as much as the slowest of its peers has a delay of its own.
+  const Nanos theirs_ns = std::ranges::max(worst->peers_ns) - worst->suspect.expected_ns();
+  if (worst->alike() && cause.excess_ns() / cause.runs <= 2 * theirs_ns)
+    cause.scope = CauseScope::all;
+}
+
+void PeerCheck::set_scopes(Record& record, const RepeatedPauses& earlier) {
+  if (record.cause) set_scope(*record.cause, record, earlier);
+  for (Cause& cause : record.other_causes) set_scope(cause, record, earlier);
   for (Inquiry& inquiry : inquiries_) {
     const Suspect& suspect = inquiry.suspect;
     const bool alike = inquiry.alike();
-    const auto set_scope = [&](Cause& cause) {
-      // A node that lost twice as much as the slowest of its peers has a delay of its own.
-      const Nanos theirs_ns = std::ranges::max(inquiry.peers_ns) - suspect.expected_ns();
-      if (cause.kind == CauseKind::op && cause.link &&
-          suspect.is(record.chains.front().links[*cause.link]) &&
-          cause.excess_ns() / cause.runs <= 2 * theirs_ns) {
-        cause.scope = CauseScope::all;
-      }
-    };
-    if (alike && record.cause) {
-      set_scope(*record.cause);
-      std::ranges::for_each(record.other_causes, set_scope);
-    }
-    if (inquiry.asked.empty()) continue;
+    if (inquiry.asked.empty() || inquiry.lesser) continue;
     Recent& recent = recent_of(suspect);
     if (inquiry.searched) {
       inquiry.runners.add(suspect.run.node);

@@ -24,7 +24,7 @@ class PeerCheck {
   // Once the causes are chosen. For a record that is `behind`, the answers about a recent, like run
   // will do.
   void ask_about_causes(const Record& record, bool behind);
-  void set_scopes(Record& record);
+  void set_scopes(Record& record, const RepeatedPauses& earlier);
 
   // Takes an answer, after its barrier's id.
   void on_answer(ByteReader& in);
@@ -53,6 +53,7 @@ class PeerCheck {
     NodeSet awaited;
     NodeSet runners;  // Those who answered that they run the op.
     bool searched = false;
+    bool lesser = false;  // It is not its cause's worst run.
 
     [[nodiscard]] bool alike() const;
     // For a run with no baseline: what the peers took, if that was clearly less.
@@ -75,7 +76,11 @@ class PeerCheck {
   void list_suspects(const Record& record, std::size_t index, const ChainTail& tail, Nanos end_ns);
   void ask_about_more_links();
   Recent& recent_of(const Suspect& suspect);
+  [[nodiscard]] const Suspect* suspect_of(const Link& link) const;
+  [[nodiscard]] const Inquiry* inquiry_of(const Link& link) const;
   void ask_about_cause(const Suspect& suspect, bool behind);
+  void ask_about_lesser_runs(const Cause& cause, const Record& record);
+  void set_scope(Cause& cause, Record& record, const RepeatedPauses& earlier) const;
   void inquire(const Suspect& suspect);
   void search(std::size_t inquiry);
   void send(std::size_t inquiry, const NodeSet& peers);

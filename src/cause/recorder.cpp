@@ -236,7 +236,7 @@ bool Recorder::hand_over(Record& record) {
   // The sender in a long delay is waited for as a walk is, or the wrong thing may be blamed.
   if (closed_) peers_.give_up();
   if (peers_.awaits_answers() || (senders_.awaits_answers() && !closed_)) return false;
-  peers_.set_scopes(record);
+  peers_.set_scopes(record, repeated_pauses_);
   absorbed_delays_.remove_from(record);
   repeated_pauses_.remove_from(record);
   held_.add(record,

@@ -73,6 +73,39 @@ TEST_P(Peers, AreAskedAgainInTheNextStep) {
   }
 }
 
+TEST_P(Peers, TellANodesOwnDelayFromACommonOneBeforeItOnItsChain) {
+  for (std::uint32_t node = 0; node < 3; ++node) {
+    Json workload = calm(R"({"nodes": 6, "steps": 230, "barriers": {"step": "all"}, "ops": [
+      {"name": "work", "us": 5000, "jitter_us": 100, "after": [{"barrier": "step", "lag": 4}],
+       "arrive": "step"}]})");
+    workload["delays"] = {delay("work", node, kSettled + 3, 60'000)};
+    delay_all(workload, "work", {0, 5}, kSettled, 100'000);
+    Trial trial(workload);
+    expect_sound(trial);
+    const Record& record = trial.records().at(kSettled + 3);
+    ASSERT_TRUE(blames(record, CauseKind::op, node, "work"));
+    EXPECT_TRUE(has_scope(record, CauseScope::node, "work"));
+    EXPECT_NEAR(record.cause.value().excess_ns(), 60e6, 1e6);
+  }
+}
+
+TEST_P(Peers, TellACommonSpellFromANodesOwnDelayAmidIt) {
+  for (const double own_us : {50'000, 500'000}) {
+    Json workload = calm(R"({"nodes": 6, "steps": 230, "barriers": {"step": "all", "out": "all"},
+      "ops": [{"name": "work", "us": 5000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"},
+      {"name": "write", "every": 20, "us": 100, "after": [{"op": "work"}], "arrive": "out"}]})");
+    workload["delays"] = {delay("work", 2, {205, 212}, 600), delay("work", 2, 210, own_us)};
+    for (std::uint64_t step = 205; step <= 212; ++step) {
+      delay_all(workload, "work", {0, 5}, step, 20'000);
+    }
+    Trial trial(workload);
+    expect_sound(trial);
+    const Record& record = trial.ledger().log("out").records.at(11);
+    ASSERT_TRUE(has_scope(record, own_us < 1e5 ? CauseScope::all : CauseScope::node, "work"));
+    EXPECT_NEAR(record.cause.value().excess_ns(), own_us < 1e5 ? 215e6 : 520e6, 5e6);
+  }
+}
+
 TEST_P(Peers, AreTheNodesThatRunTheOpAndNotTheBarriersMembers) {
   Json workload = calm(R"({"nodes": 40, "steps": 50, "groups": {"ocean": [0, 35], "air": [36, 39]},
     "barriers": {"step": "ocean", "air": "air"}, "ops": [
