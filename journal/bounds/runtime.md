@@ -11,8 +11,11 @@
 | `kMaxChains`, `kMaxListed` | Further ties have no chain, and are still in the set. | `tests/sim/last_test.cpp` |
 | `kMostListedCauses` | Smaller causes are not listed, as the manual says. | Read |
 | `kMostHeldLinks` | The walkers' marks still end a chain at an earlier record. | Read |
-| `kMostJudgedLinks` | Shorter links with no baseline are no cause, in silence. | Read |
-| `kMostSearchedNodes`, `kMostLongRuns` | Fewer peers answer. With none, a delay of all nodes is charged to one, in silence. | Read |
+| `kLinksInARound` | [Further rounds](../bugs/peers-not-asked-past-a-bound.md) follow. Links that the peers' time does not reach are no cause, in silence. | `tests/sim/peers_test.cpp` |
+| `kMostSearchedNodes` | Causes have enough. Past eight first runs in a round, of ops that few of over 256 nodes run, the shorter are no cause, in silence. | Read |
+| `LongRuns::kMostKept` | Lesser runs make way. After 256 of like size, a delay of all nodes is charged to one, in silence. | `tests/sim/peers_test.cpp` |
+| `kJudgedRuns` | A cause's lesser runs count as the least of those that were judged. | Read |
+| `kKeptLateSends` | An older late send reads as a slow link. | Read |
 | `kMostRecentOps` | Peers are asked again. | Read |
 | `kMaxSeries` | New ops get no baseline, and are held against peers. | Read |
 | `StartTable::kMaxBarriers` | Summaries [take any place for a start](../bugs/unnoted-barrier-loses-its-cause.md). | `tests/cause/start_table_test.cpp` |

@@ -31,5 +31,6 @@ and no scope where the nodes had it at different times.
 A delay can leave the queues in another order for good, so that later steps each take a little longer and no run on their
 paths is unusual. Only a second run could tell that. And where nodes have one delay at different times, it can be charged to two of them.
 
-Seeds 2000 to 2999, which the fixes had not seen, still failed at 3 barriers with a delay on one node, and at 18 with one on all.
-Of those 21, 11 were such double charges. In the others a hog's pieces added up to under half of the loss, or to a loss that there was not.
+A cause of all nodes now also leaves out the time that one node was charged with before (`OneFirst`), which mended 4 of the 18 failing runs of seeds 2000 to 2999.
+Six of the rest are double charges in which the later cause is a node's. Taking the shared time off those [broke another promise](cause-is-less-than-its-links.md).
+In the others a hog's pieces add up to under half of the loss, or to a loss that there was not. The four that were looked at have two or three workers that are seldom idle.

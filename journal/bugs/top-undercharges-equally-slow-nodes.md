@@ -13,7 +13,17 @@ A node is held against its peers and its own past, and here neither is healthy.
 
 ## Tried
 
-[accounting.md](../accounting.md) has the rules that were tried. No record shows what such an op should take.
+[accounting.md](../accounting.md) has the rules that were tried. No record shows what such an op should take, so no reader can be right in both of these cases.
+Each pair was simulated with seed 2055, and gave the same records to the nanosecond:
+
+| `radiation` on nodes 6 and 7 | Mending node 6 gains |
+| --- | --- |
+| 12,000 us, with delays of 3,181 and 3,126 | 25.3 ms |
+| 15,126 us, with a delay of 55 on node 6 | 16.6 ms |
+| 12,000 us, with a delay of 3,126 on both | 8.7 ms |
+| 15,126 us, healthy | Nothing: there is no fault |
+
+The gain beyond the difference is node 6's jitter, which leaves the path once it is far quicker than its peer. A charge that covered the third row would name a healthy node in the fourth.
 
 ## Test
 

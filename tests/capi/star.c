@@ -3,6 +3,7 @@
  *
  *   slow-op        Node 2's op is slow, and then it reads a message from node 1.
  *   slow-message   That message is slow.
+ *   brief-stop     Node 2 is stopped for 8 ms as that message comes.
  *   late-send      Node 1 is late in sending it.
  *   acquainted     Node 1 has sent node 2 another message before, in step 20.
  *   late-arrival   The root arrives long after its op has ended.
@@ -15,6 +16,7 @@
 #define _GNU_SOURCE
 #include <inttypes.h>
 #include <lastin/lastin.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
@@ -22,6 +24,7 @@
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { NODES = 3, STEPS = 60, ODD_STEP = 40, DELAY_US = 400000 };
@@ -79,6 +82,17 @@ static void run(lastin_op* op, useconds_t us, lastin_event* event) {
   check(lastin_report_op(node, op, event, 0, began_ns, lastin_now_ns(), event));
 }
 
+static void stop_as_mail_comes(void) {
+  struct pollfd mail = {.fd = ports[MAIL], .events = POLLIN};
+  struct sigevent go_on = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGCONT};
+  const struct itimerspec often = {{0, 8000000}, {0, 8000000}};
+  timer_t timer;
+  if (poll(&mail, 1, -1) < 0 || timer_create(CLOCK_MONOTONIC, &go_on, &timer) != 0) abort();
+  timer_settime(timer, 0, &often, NULL);
+  raise(SIGSTOP);
+  timer_delete(timer);
+}
+
 static void exchange(lastin_event* event) {
   lastin_record record;
   if (self == 1) {
@@ -88,6 +102,7 @@ static void exchange(lastin_event* event) {
     post(2, MAIL, &record);
   } else if (self == 2) {
     lastin_event came;
+    if (due("brief-stop")) stop_as_mail_comes();
     record = take(MAIL);
     const int64_t received_ns = given("slow-op") ? LASTIN_TIME_UNKNOWN : lastin_now_ns();
     check(lastin_receive(node, record.bytes, record.size, received_ns, &came));

@@ -1,25 +1,12 @@
 """Open bugs of lastin's own runtime."""
 
-import subprocess
-
-import pytest
-from conftest import BUILD, ROOT
 from known_issues import known_issue, promised
 from live_run import SAMPLE_NODE
+from star_run import ODD_STEP, cause_of, star_program  # noqa: F401
 
 
 def op(name, us, *after, **more):
     return {"name": name, "us": us, "after": list(after), **more}
-
-
-@pytest.fixture(scope="module")
-def own_threads(tmp_path_factory):
-    program = tmp_path_factory.mktemp("programs") / "own_threads"
-    subprocess.run(
-        ["g++", "-std=c++20", "-pthread", f"-I{ROOT}/include", "-o", program,
-         ROOT / "tests/sample_node/own_threads.cpp", f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib",
-         "-llastin"], check=True)
-    return program
 
 
 @known_issue("burst-dropped", always=False)
@@ -60,21 +47,12 @@ def test_a_delay_that_makes_the_queues_slower_for_good_is_a_cause(lastin):
         assert any(cause["op"] == "op3" for record in records for cause in record["causes"])
 
 
-@known_issue("short-pauses-put-on-messages")
-def test_a_sender_that_is_paused_briefly_as_it_sends_is_charged(lastin):
-    # What node 1 has stamped at the end of step 200 leaves only when it runs again.
-    faults = [{"kind": "slow", "node": 1, "at_us": 1_999_000, "us": 2000, "extra_us": 100_000},
-              {"kind": "pause", "node": 1, "at_us": 2_001_000, "us": 99_000}]
-    file = lastin.workload({
-        "nodes": 2, "steps": 210, "barriers": {"step": "all"},
-        "ops": [op("work", 5000, {"barrier": "step", "lag": 1}, arrive="step")],
-        "delays": [{"op": "work", "node": 1, "step": 200, "end_us": 2_000_000}],
-        "simulation": {"nodes_per_host": 1, "faults": faults}})
-    lastin.run("replay", file, "--simulate")
-    [record] = lastin.json("why", "step", 200)
-    [cause] = [one for one in record["causes"] if one["kind"] != "op"]
+@known_issue("short-pauses-put-on-messages", always=False)
+def test_a_brief_stop_of_a_reader_on_the_c_api_is_charged_to_it(lastin, star):
+    lastin.run("run", "-n", 3, "--", star, "brief-stop", "acquainted")
+    [record] = lastin.json("why", "step", ODD_STEP)
     with promised():
-        assert (cause["node"], cause["scope"]) == (1, "node")
+        assert cause_of(record) == ("relay", 2)
 
 
 @known_issue("coupled-output-twice")
@@ -98,9 +76,17 @@ def test_a_delay_that_coupled_components_have_side_by_side_is_charged_once(lasti
         assert charged_ns < 1.3e9  # The run lost a second.
 
 
-@known_issue("concurrent-threads", always=False)
-def test_a_delay_in_a_team_of_unequal_threads_is_a_cause(lastin, own_threads):
-    lastin.run("run", "-n", 2, "--", own_threads, "unequal_team")
-    [record] = lastin.json("why", "step", 39)
+@known_issue("own-delay-amid-common-spell")
+def test_a_nodes_own_delay_amid_a_longer_spell_of_all_nodes_is_a_cause(lastin):
+    # Node 2 is a little slower throughout the spell, so that the path stays on it.
+    delays = [{"op": "work", "node": node, "step": [205, 212], "us": 20_000 + 600 * (node == 2)}
+              for node in range(6)]
+    lastin.run("replay", "--simulate", lastin.workload({
+        "nodes": 6, "steps": 230, "barriers": {"step": "all", "out": "all"},
+        "ops": [op("work", 5000, {"barrier": "step", "lag": 1}, arrive="step"),
+                op("write", 100, {"op": "work"}, every=20, arrive="out")],
+        "delays": [*delays, {"op": "work", "node": 2, "step": 210, "us": 50_000}]}))
+    [record] = lastin.json("why", "out", 11)
+    assert record["cause"]["op"] == "work"
     with promised():
-        assert any(cause["node"] == 1 and cause["excess_ns"] > 15e6 for cause in record["causes"])
+        assert any((cause["node"], cause["scope"]) == (2, "node") for cause in record["causes"])
