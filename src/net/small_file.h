@@ -1,11 +1,13 @@
 // Files by which the processes of one job tell each other things. A reader sees all or nothing.
 #pragma once
 
+#include <cerrno>
 #include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <system_error>
 
 #include "net/fd.h"
 
@@ -18,6 +20,11 @@ void put_file(const std::filesystem::path& path, std::string_view bytes,
               IfPresent if_present = IfPresent::replace);
 // Throws std::system_error.
 void write_all(const Fd& file, std::string_view bytes, const char* what);
+
+// The disk is full, or the user's quota.
+inline bool is_lack_of_room(const std::system_error& failure) {
+  return failure.code().value() == ENOSPC || failure.code().value() == EDQUOT;
+}
 
 // False unless it is then a folder that only this user can enter.
 bool make_private_folder(const std::filesystem::path& path);

@@ -100,6 +100,9 @@ class SmallDisks(Machine):
                        "--preserve-credentials", "env", f"--chdir={lastin.folder}"]
         self._root = Path(f"/proc/{holder.pid}/root{lastin.folder}")
 
+    def path(self, name):
+        return self._root / name
+
     def free_bytes(self, folder):
         return shutil.disk_usage(self._root / folder).free
 
@@ -270,6 +273,37 @@ def test_a_store_that_is_nearly_full_is_named_at_the_start(lastin):
     job = disks.start("replay", lastin.workload(lockstep(2, 1_000_000)), "--store", "small")
     wait_until(lambda: select.select([job.stderr], [], [], 0)[0], what="a word")
     assert "KiB free" in job.stderr.readline()
+
+
+def test_a_job_on_a_full_disk_keeps_its_failure_and_is_not_saved_on_one_copy(lastin):
+    disks = SmallDisks(lastin, [STORE])
+    hosts = ",".join(f"127.0.0.1:{port}" for port in free_ports(2))
+    flags = [lastin.workload(lockstep(2, 1_000_000)), "--key-file", lastin.key_file()]
+    launchers = [disks.start("replay", *flags, "--hosts", hosts, "--host-index", index)
+                 for index in range(2)]
+
+    def collectors_are(state):
+        return [row["state"] for row in disks.json("status", status=None)[:3]] == [state] * 3
+
+    wait_for_saved(disks, 1)
+    wait_until(lambda: collectors_are("up"), 60)
+    disks.leave_free(STORE, 0)
+    wait_until(lambda: collectors_are("failing"), 60)
+    launchers[0].terminate()
+    for launcher in launchers:
+        launcher.wait(60)
+    wait_until(lambda: not list(disks.path(STORE).glob("job-*/*.status")), what="their end")
+    [before] = disks.json("runs")
+    assert before["state"] == "failed"
+
+    [file] = lastin.folder.glob("*.undelivered")
+    disks.path(f"{STORE}/other").unlink()
+    disks.leave_free(STORE, (file.stat().st_size + 4095) // 4096 * 4096)
+    disks.run("recover", file, status=3)
+    assert disks.json("runs")[0]["saved"] == before["saved"]
+    disks.path(f"{STORE}/other").unlink()
+    disks.run("recover", file)
+    assert disks.json("runs")[0]["saved"] > before["saved"]
 
 
 def test_a_recovered_job_reads_the_same_without_any_one_addition(lastin):

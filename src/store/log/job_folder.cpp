@@ -252,7 +252,7 @@ void JobFolder::put(const Manifest& manifest) const {
   try {
     put_durably(manifest_file(), copy + copy);
   } catch (const std::system_error& failure) {
-    if (failure.code().value() != ENOSPC && failure.code().value() != EDQUOT) throw;
+    if (!is_lack_of_room(failure)) throw;
     put_in_place(manifest_file(), copy + copy);
   }
 }

@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "net/small_file.h"
 #include "store/log/channel.h"
 #include "store/reader/folder_channel.h"
 
 namespace lastin {
 
-JobStore::JobStore(JobFolder folder)
+JobStore::JobStore(JobFolder folder, bool delivers)
     : folder_(std::move(folder)),
+      delivers_(delivers),
       copies_{{{folder_, Slot{0}}, {folder_, Slot{1}}, {folder_, Slot{2}}}} {}
 
 void JobStore::refresh(Slot slot) {
@@ -142,10 +144,16 @@ void JobStore::make_good(const Slice& log) {
       from = some.back().end();
       folder_.add(*lacking, {{log.log, std::move(some)}});
     }
-  } catch (const std::system_error&) {
-    // A store that is full or read-only must not hide what was saved.
+  } catch (const std::system_error& failure) {
+    // A store that is full or read-only must not hide what was saved. But a lone copy on a full
+    // disk, with no sign of a loss, is what a delivery leaves that has run out of room.
+    const auto shows_loss = [&](Slot slot) { return !has_all(slot) && copy(slot).may_have_lost(); };
+    const std::vector<Slot> slots = all_slots(kReplicas);
+    if (is_lack_of_room(failure) && std::ranges::count_if(slots, has_all) == 1 &&
+        std::ranges::none_of(slots, shows_loss))
+      return;
   }
-  copy(*lacking).presume(log.log, log.extent);
+  if (!delivers_) copy(*lacking).presume(log.log, log.extent);
 }
 
 Reply JobStore::query(Slot slot, const Request& request) {
@@ -226,7 +234,15 @@ Reply JobStore::write(Slot slot, const Write& write) {
               (parcel.entries.back().end() > held->extent.end || !copy(slot).has_added_entries()));
     };
     const bool deleted = manifest_ && manifest_->run.deleted;
-    if (!deleted && std::ranges::any_of(write.parcels, is_new)) folder_.add(slot, write.parcels);
+    try {
+      if (!deleted && std::ranges::any_of(write.parcels, is_new)) folder_.add(slot, write.parcels);
+    } catch (const std::system_error&) {
+      // Nothing else will say that the job has failed, and the manifest needs no more room.
+      for (const RunFacts& run : write.runs) {
+        if (tells_of_failure(run.note.value_or(""))) add_facts(run);
+      }
+      throw;
+    }
   }
   // After the entries, since a note says that no more are coming.
   for (const RunFacts& run : write.runs) add_facts(run);

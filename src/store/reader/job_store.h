@@ -13,7 +13,8 @@ namespace lastin {
 
 class JobStore {
  public:
-  explicit JobStore(JobFolder folder);
+  // One who `delivers` confirms records to their writer, so it counts only copies that are stored.
+  explicit JobStore(JobFolder folder, bool delivers = false);
 
   // Throws std::system_error if the folder cannot be read.
   Reply query(Slot slot, const Request& request);
@@ -51,6 +52,7 @@ class JobStore {
   void make_good(const Slice& log);
 
   JobFolder folder_;
+  bool delivers_;
   std::optional<Manifest> manifest_;
   std::array<JobCopy, kReplicas> copies_;
   std::optional<Whole> whole_;  // Until any file changes.

@@ -48,7 +48,7 @@ JobStore* StoreChannel::job_of(const Request& request) {
     if (!named_->exists()) return named_.reset(), nullptr;
     if (jobs_.size() >= kMostOpenJobs) jobs_.clear();
   }
-  return &jobs_.try_emplace(*run, *named_).first->second;
+  return &jobs_.try_emplace(*run, *named_, role_ == Role::deliverer).first->second;
 }
 
 Outcome StoreChannel::ask(JobStore& job, Slot slot, const Request& request) const try {

@@ -1,0 +1,11 @@
+# A job that failed on a full disk read `ended`
+
+Fixed. Found by a model testing f195e2d.
+
+**How it showed.** A job's disk filled, and the job exited with 7. After `recover` it read `ended`.
+
+**Cause.** The launcher's note first names the logs that wait in a file. That needs room, so the note itself was never written.
+
+**Fix.** A note of a failure is written all the same. One of success is not: without those names the run could read `ended` with its records in a file.
+
+**Test.** `test_a_job_on_a_full_disk_keeps_its_failure_and_is_not_saved_on_one_copy` in `tests/e2e/test_operating.py`.

@@ -1,0 +1,13 @@
+# `recover` confirmed records that had one copy
+
+Fixed. Found by a model testing f195e2d. The fix of [removed-addition-reads-pending](removed-addition-reads-pending.md) brought it, and 1593be0 does not have it.
+
+**How it showed.** With room for one copy, `recover` exited with 0 and said that the file was no longer needed. Without that one copy, 2,861 saved generations read `pending`.
+
+**Cause.** Once any slot has an addition, the others may have lost theirs. A copy that could then not be added was presumed, and the write took it for stored.
+
+**Fix.** One who delivers presumes nothing. Nor does a reader, for a lone copy on a full disk with no sign of a loss.
+
+**Test.** `test_a_job_on_a_full_disk_keeps_its_failure_and_is_not_saved_on_one_copy` in `tests/e2e/test_operating.py`.
+
+**Cost.** If two of a recovery's three files are gone and the disk is full, its generations read `pending` until there is room. That state looks exactly like the one above.
