@@ -42,6 +42,18 @@ Variables with_open_mpi_lists(const Variables& passed_on) {
   return all;
 }
 
+// Two copies of the library would each take the other for MPI.
+std::string with_own_copy(const std::string& list, const std::string& library) {
+  static const std::regex copy(R"((^|[ :])[\w./+-]*liblastin-mpi\.so(?=$|[ :]))");
+  std::string result;
+  auto rest = list.begin();
+  for (std::sregex_iterator found(list.begin(), list.end(), copy), end; found != end; ++found) {
+    result.append(rest, (*found)[1].second).append(library);
+    rest = (*found)[0].second;
+  }
+  return result.append(rest, list.end());
+}
+
 // Centres preload their tools on the launcher's command line, which would replace our LD_PRELOAD.
 std::vector<std::string> keeping_preload(std::vector<std::string> command,
                                          const std::string& library) {
@@ -49,10 +61,12 @@ std::vector<std::string> keeping_preload(std::vector<std::string> command,
   for (std::size_t i = 1; i < command.size(); ++i) {
     std::string& word = command[i];
     if (std::smatch found; std::regex_search(word, found, assignment)) {
-      word.insert(found.position() + found.length(), library + ":");
+      const std::size_t begin = found.position() + found.length();
+      const std::size_t size = word.find_first_of(" \t\n,", begin) - begin;
+      word.replace(begin, size, library + ":" + with_own_copy(word.substr(begin, size), library));
     } else if (i > 1 && command[i - 1] == "LD_PRELOAD" &&
                (command[i - 2] == "-genv" || command[i - 2] == "-env")) {
-      word = joined(word, ':', library);
+      word = joined(with_own_copy(word, library), ':', library);
     }
   }
   return command;
@@ -89,7 +103,7 @@ Termination record(const MpiArguments& arguments) {
   // The library asks AddressSanitizer for this too, but a program's own defaults replace that.
   Variables variables{
       {"ASAN_OPTIONS", joined("verify_asan_link_order=0", ':', variable("ASAN_OPTIONS"))},
-      {"LD_PRELOAD", joined(variable("LD_PRELOAD"), ':', library)}};
+      {"LD_PRELOAD", joined(with_own_copy(variable("LD_PRELOAD"), library), ':', library)}};
   if (spaced) variables["LD_LIBRARY_PATH"] = joined(variable("LD_LIBRARY_PATH"), ':', folder);
 
   RunSetup setup(arguments.recording);

@@ -82,6 +82,17 @@ def test_open_mpis_own_lists_of_variables_are_kept(lastin, monkeypatch, file, li
     assert done.stdout.split() == ["4", str(PRELOAD)]
 
 
+@pytest.mark.parametrize("exported", [True, False], ids=["exported", "in the command"])
+def test_another_install_that_is_still_preloaded_gives_way(lastin, exported):
+    other = "/opt/lastin-0.1/lib/liblastin-mpi.so:libm.so.6"
+    if exported:
+        done = lastin.run("mpi", "--", "printenv", "LD_PRELOAD", env={
+            **os.environ, "LD_PRELOAD": other, "ASAN_OPTIONS": "verify_asan_link_order=0"})
+    else:
+        done = lastin.run("mpi", "--", "env", f"LD_PRELOAD={other}", "printenv", "LD_PRELOAD")
+    assert set(done.stdout.strip().split(":")) == {str(PRELOAD), "libm.so.6"}
+
+
 def test_a_flag_beats_the_variable_of_another_hosts_login_shell(lastin):
     lastin.run("run", "--run", "flag", "--", *remote_shell(lastin, "LASTIN_RUN=login"),
                SAMPLE_NODE, 5)
