@@ -8,4 +8,4 @@ Fixed. Found by a model testing f195e2d.
 
 **Fix.** A note of a failure is written all the same. One of success is not: without those names the run could read `ended` with its records in a file.
 
-**Test.** `test_a_job_on_a_full_disk_keeps_its_failure_and_is_not_saved_on_one_copy` in `tests/e2e/test_operating.py`.
+**Test.** `JobDamage.ANoteOfFailureIsKeptThoughItsLogsFindNoRoom`.

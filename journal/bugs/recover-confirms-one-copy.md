@@ -8,6 +8,6 @@ Fixed. Found by a model testing f195e2d. The fix of [removed-addition-reads-pend
 
 **Fix.** One who delivers presumes nothing. Nor does a reader, for a lone copy on a full disk with no sign of a loss.
 
-**Test.** `test_a_job_on_a_full_disk_keeps_its_failure_and_is_not_saved_on_one_copy` in `tests/e2e/test_operating.py`.
+**Test.** `test_recover_does_not_confirm_the_one_copy_for_which_there_is_room` in `tests/e2e/test_operating.py`.
 
 **Cost.** If two of a recovery's three files are gone and the disk is full, its generations read `pending` until there is room. That state looks exactly like the one above.

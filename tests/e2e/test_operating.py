@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 import pytest
 from conftest import BUILD, LASTIN, free_ports, json_lines, preloading, wait_until
-from live_run import Machine, lockstep, saved, wait_for_saved
+from live_run import SAMPLE_NODE, Machine, lockstep, saved, wait_for_saved
 from standing import Collectors
 from viewing import serve
 
@@ -275,23 +275,18 @@ def test_a_store_that_is_nearly_full_is_named_at_the_start(lastin):
     assert "KiB free" in job.stderr.readline()
 
 
-def test_a_job_on_a_full_disk_keeps_its_failure_and_is_not_saved_on_one_copy(lastin):
+def test_recover_does_not_confirm_the_one_copy_for_which_there_is_room(lastin):
     disks = SmallDisks(lastin, [STORE])
     hosts = ",".join(f"127.0.0.1:{port}" for port in free_ports(2))
-    flags = [lastin.workload(lockstep(2, 1_000_000)), "--key-file", lastin.key_file()]
-    launchers = [disks.start("replay", *flags, "--hosts", hosts, "--host-index", index)
-                 for index in range(2)]
-
-    def collectors_are(state):
-        return [row["state"] for row in disks.json("status", status=None)[:3]] == [state] * 3
-
-    wait_for_saved(disks, 1)
-    wait_until(lambda: collectors_are("up"), 60)
+    flags = ["-n", 2, "--key-file", lastin.key_file(), "--hosts", hosts]
+    script = 'until [ -e go ]; do sleep 0.05; done; "$0" 500; exit 7'
+    launchers = [disks.start("run", *flags, "--host-index", index, "--", "sh", "-c", script,
+                             SAMPLE_NODE) for index in range(2)]
+    wait_until(lambda: [row["state"] for row in disks.json("status", status=None)] == ["up"] * 3,
+               60, "three collectors")
     disks.leave_free(STORE, 0)
-    wait_until(lambda: collectors_are("failing"), 60)
-    launchers[0].terminate()
-    for launcher in launchers:
-        launcher.wait(60)
+    (lastin.folder / "go").touch()
+    assert [launcher.wait(120) for launcher in launchers] == [7, 7]
     wait_until(lambda: not list(disks.path(STORE).glob("job-*/*.status")), what="their end")
     [before] = disks.json("runs")
     assert before["state"] == "failed"
@@ -303,7 +298,7 @@ def test_a_job_on_a_full_disk_keeps_its_failure_and_is_not_saved_on_one_copy(las
     assert disks.json("runs")[0]["saved"] == before["saved"]
     disks.path(f"{STORE}/other").unlink()
     disks.run("recover", file)
-    assert disks.json("runs")[0]["saved"] > before["saved"]
+    assert disks.json("runs")[0]["saved"] == 500
 
 
 def test_a_recovered_job_reads_the_same_without_any_one_addition(lastin):

@@ -1,7 +1,9 @@
 // Seeded damage to the files of a job that has saved its records.
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <random>
 #include <thread>
 
@@ -214,6 +216,23 @@ TEST(JobDamage, WhatAReaderOrARepairAddsIsOpenToTheJobsReaders) {
     if (file.path().string().find(".old-") != std::string::npos) continue;
     EXPECT_EQ(file.status().permissions(), fs::perms{0644}) << file;
   }
+}
+
+TEST(JobDamage, ANoteOfFailureIsKeptThoughItsLogsFindNoRoom) {
+  const EndedJob job(0, 3, false);
+  const RunInfo run = job.folder().manifest().value().run.info;
+  const Log waiting{{run.id, BarrierId{2}}, {std::string(200, 'x')}, {Slot{0}, Slot{1}, Slot{2}}};
+  const Write note{{{run, "node 1 was killed"}}, std::vector<Parcel>(20, {waiting})};
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit small{1'000, before.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small);
+  StoreChannel({job.folder().dir.parent_path()}, StoreChannel::Role::deliverer).send(Slot{0}, note);
+  setrlimit(RLIMIT_FSIZE, &before);
+  std::signal(SIGXFSZ, handler);
+  EXPECT_TRUE(job.folder().additions(Slot{0}).empty());
+  EXPECT_EQ(job.runs().items.at(0).note, note.runs[0].note);
 }
 
 TEST(JobDamage, ARepairKeepsTheCountOfHosts) {
