@@ -10,6 +10,12 @@ std::uint64_t key_of(const Communicator& communicator) {
                          hash_name(communicator.own_name));
 }
 
+// Several that are made at one go, and used one after the other, are not.
+bool is_replaced(const Barrier& vacant, const Communicator& by) {
+  return vacant.freed <= by.created ||
+         (vacant.first_entered <= by.created && vacant.freed <= by.first_entered);
+}
+
 }  // namespace
 
 void Barriers::on_named(Communicator& communicator) {
@@ -30,7 +36,7 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
     const std::uint64_t key = key_of(communicator);
     const auto [first, end] = vacant_.equal_range(key);
     const auto vacant = std::find_if(
-        first, end, [&](const auto& entry) { return entry.second->freed <= communicator.created; });
+        first, end, [&](const auto& entry) { return is_replaced(*entry.second, communicator); });
     if (vacant != end) {
       communicator.barrier = vacant_.extract(vacant).mapped();
       steps_.made_again(communicator.barrier->recorder.id());
@@ -64,13 +70,15 @@ void Barriers::pass_marks(Communicator& part, const Communicator& whole) {
   for (const auto& [generation, mark] : part.reduction.take_marks()) {
     if (const std::optional<std::uint64_t> number = part.number_of(generation)) {
       whole.barrier->recorder.on_mark(Generation{whole.base + *number});
-      steps_.add_entry_mark(whole.barrier->recorder.id(), Generation{whole.base + *number}, mark);
+      steps_.add_entry_mark(whole.barrier->recorder.id(), whole.barrier->recorder.members(),
+                            Generation{whole.base + *number}, mark);
     }
   }
 }
 
 void Barriers::on_finished(const Communicator& communicator) {
   if (communicator.barrier == nullptr) return;
+  communicator.barrier->first_entered = communicator.first_entered;
   communicator.barrier->freed = communicator.freed;
   vacant_.emplace(communicator.barrier->key, communicator.barrier);
 }

@@ -1,7 +1,8 @@
 // The barriers whose root is this agent, and which communicators make up each.
 //
-// A communicator that is made and freed again and again at one place is one barrier. Only the root
-// decides that, by its lowest member's calls, so ranks need not agree on where or when they free.
+// A communicator that is made and freed again and again at one place is one barrier. The old one
+// may be freed after the new one is made, if that is not used before. Only the root decides that,
+// by its lowest member's calls, so ranks need not agree on where or when they free.
 #pragma once
 
 #include <memory>
@@ -17,7 +18,9 @@ struct Barrier {
   ColumnRecorder recorder;
   std::uint64_t key = 0;  // Of its place, its members and the name that it was given.
   std::string made_name;
-  RunTime freed;  // Its latest communicator, if that has finished.
+  // Of its latest communicator, if that has finished.
+  RunTime first_entered;
+  RunTime freed;
 };
 
 class Barriers {

@@ -28,6 +28,7 @@ struct Communicator {
   bool entered = false;    // It has had a generation, which settles that name.
   std::uint64_t site = 0;  // Of the call that made it.
   RunTime created;
+  RunTime first_entered = RunTime::never();
   RunTime freed = RunTime::never();
 
   // Its generation 0 is that barrier's `base`. The root decides, and tells the others.

@@ -69,7 +69,11 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     const auto missed = static_cast<std::uint32_t>(arrivals.first - column.end());
     if (missed != 0) skip(column, missed);
     column.add(arrivals);
-    if (leads(*slot.communicator)) on_entered(slot);
+    if (leads(*slot.communicator)) {
+      Communicator& whole = owner_.whole_of(*slot.communicator);
+      if (!whole.entered) whole.first_entered = owner_.clock_.at(arrivals.ticks.front());
+      on_entered(slot);
+    }
     Reduction& reduction = slot.communicator->reduction;
     if (arrivals.ticks.size() >= kWorthReducing && reduction.group()->local.back() == rank_.id()) {
       filled_ = &reduction;

@@ -86,9 +86,9 @@ void Column::drop_before(std::uint64_t generation) {
 
 void Reduction::begin(const Group& group, Ranks& ranks) {
   group_ = &group;
-  // Steps are cut only from a barrier that has rank 0.
+  // Steps are cut only from a barrier whose root is the first agent.
   for (const NodeId rank : group.local)
-    columns_.emplace_back(ranks.find(rank), group.members.contains(NodeId{0}));
+    columns_.emplace_back(ranks.find(rank), group.agents.front() == NodeId{0});
   for (const NodeId child : group.children) children_.try_emplace(child);
   if (children_.size() != group.children.size()) throw Malformed("rows came from no child");
 }

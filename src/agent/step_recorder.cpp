@@ -36,6 +36,9 @@ constexpr std::uint64_t kLeastOuterTurns = 8;
 constexpr std::uint64_t kMarkedStepsToChoose = 8;
 // Fewer may be marks after the loop's end.
 constexpr std::uint64_t kMarkedStepsToMove = 3;
+constexpr std::string_view kMovedTooOften =
+    "the steps changed their communicator too often to be followed";
+constexpr BarrierId kNoBarrier{};
 
 Nanos turn_ns(const MainLoop& loop) { return loop.covers_ns / static_cast<Nanos>(loop.steps); }
 
@@ -47,6 +50,18 @@ void each_call(const RecordColumns& columns, auto take) {
           take(columns.places[columns.place[row]].call, columns.triggered_ns[row]);
       },
       [&](const Record& record) { take(record.call, record.triggered_ns); });
+}
+
+std::optional<Nanos> first_ns_of(const Label& wanted, const RecordColumns& columns) {
+  std::optional<Nanos> first_ns;
+  if (std::ranges::count(columns.places, wanted, &Place::call) == 0 &&
+      std::ranges::count(columns.walked, wanted, &Record::call) == 0) {
+    return first_ns;
+  }
+  each_call(columns, [&](const Label& call, Nanos end_ns) {
+    if (!first_ns && call == wanted) first_ns = end_ns;
+  });
+  return first_ns;
 }
 
 Nanos end_ns_of(const RecordColumns& columns) {
@@ -76,10 +91,12 @@ void StepRecorder::add_marks(const StepMarks& marks, const NodeSet& ranks) {
   if (!std::exchange(marked_, true)) next_look_ns_ = 0;
   markers_.add(ranks);
   pending_.add(marks);
+  steady_.add(marks);
   while (pending_.marks.size() > kMostMarks) pending_.marks.erase(pending_.marks.begin());
 }
 
-void StepRecorder::add_entry_mark(BarrierId barrier, Generation generation, const EntryMark& mark) {
+void StepRecorder::add_entry_mark(BarrierId barrier, const NodeSet& members, Generation generation, const EntryMark& mark) {
+  steady_.add(barrier, members, generation, mark.step);
   EntryMarks& marks = backgrounds_[barrier].marks;
   if (by_marks_ && barrier != loops_.back().barrier) {
     while (!marks.empty() && marks.begin()->second.time.ns < followed_ns_)
@@ -123,6 +140,8 @@ void StepRecorder::drop_range(BarrierId barrier, Generation first, std::uint64_t
   const auto found = candidates_.find(barrier);
   if (found != candidates_.end()) found->second.held.back().dropped_after = reason;
   for (Loop& loop : loops_) {
+    if (const auto heir = loop.heirs.find(barrier); heir != loop.heirs.end())
+      heir->second.held.back().dropped_after = reason;
     if (loop.barrier != barrier || !loop.builder) continue;
     if (loop.backlog.empty()) {
       loop.builder->add_dropped(reason);
@@ -152,17 +171,19 @@ void StepRecorder::close(BarrierId barrier, const std::string& failure) {
     }
   }
   for (Loop& loop : loops_) {
-    if (open_ > 0 && loop.barrier != barrier) continue;
+    if (by_marks_ && loop.barrier == barrier) loop.end();
+    // The steps may turn out to go on with a barrier that is still open.
+    if (open_ > 0) continue;
+    hand_on(loop, true);
     loop.end();
-    // The marks may turn out to go on with a barrier that is still open.
-    if (open_ > 0 && by_marks_) continue;
+    for (const BarrierId older : std::exchange(loop.older_logs, {})) sink_().close(older, failure);
     const auto log = std::exchange(loop.open_log, {});
     if (!log) continue;
     const bool last = by_marks_ && logs_ == kMostStepsLogs && &loop == &loops_.back();
     if (last && failure.empty() && pending_.marks.size() >= kMarkedStepsToMove &&
         pending_.marks.rbegin()->first >= loop.log_end) {
       sink_().drop_range(*log, loop.log_end, pending_.marks.rbegin()->first - loop.log_end + 1,
-                         "the steps changed their communicator too often to be followed");
+std::string(kMovedTooOften));
     }
     sink_().close(*log, failure);
   }
@@ -170,10 +191,16 @@ void StepRecorder::close(BarrierId barrier, const std::string& failure) {
 
 void StepRecorder::observe(BarrierId barrier, const RecordColumns& columns) {
   if (!rooted_.contains(barrier) || columns.size() == 0) return;
+  if (by_marks_ && barrier == loops_.back().barrier) leave_if_unsteady(columns);
   if (by_marks_ && barrier == loops_.back().barrier) follow_marks(end_ns_of(columns));
   for (Loop& loop : loops_) {
     if (loop.tail == barrier && loop.builder) loop.add_tail(columns);
-    if (loop.barrier != barrier) continue;
+    if (loop.barrier != barrier) {
+      offer(loop, barrier, columns);
+      hand_on(loop, false);
+      continue;
+    }
+    loop.reach(end_ns_of(columns));
     if (by_marks_ && loop.waiting_bytes > kMostHeldBytes) pending_.settle();
     loop.tail_until_ns = std::max(loop.tail_until_ns, end_ns_of(columns) - kLatestRecordNs);
     loop.add(columns, unsure_from_ns(loop));
@@ -266,6 +293,57 @@ void StepRecorder::follow_marks(Nanos until_ns) {
                  });
 }
 
+// Steps without a generation would be dropped, so they are cut from a barrier that has them all.
+void StepRecorder::leave_if_unsteady(const RecordColumns& columns) {
+  Loop& loop = loops_.back();
+  const std::optional<Generation> skip =
+      steady_.take_skip(loop.barrier, columns.first + columns.size());
+  if (!skip || *skip < columns.first || logs_ == kMostStepsLogs || pending_.unsure_from_ns() ||
+      !steady_.steadier_than(loop.barrier)) {
+    return;
+  }
+  for (const Record& record : columns.records(0, *skip - columns.first))
+    loop.add(as_columns(record), std::nullopt);
+  loop.barrier = kNoBarrier;
+  next_look_ns_ = 0;
+}
+
+bool StepRecorder::share_ranks(BarrierId one, BarrierId other) const {
+  const NodeSet& members = rooted_.at(one).members;
+  return members.without(rooted_.at(other).members) != members;
+}
+
+void StepRecorder::offer(Loop& loop, BarrierId barrier, const RecordColumns& columns) const {
+  if (!loop.builder || loop.once.name().empty() || loop.peers.contains(barrier)) return;
+  if (!loop.heirs.contains(barrier)) {
+    const std::optional<Nanos> from_ns = first_ns_of(loop.once, columns);
+    if (!from_ns) return;
+    if (*from_ns <= loop.latest_ns || !share_ranks(barrier, loop.barrier))
+      return void(loop.peers.insert(barrier));
+    loop.heirs[barrier].from_ns = *from_ns;
+  }
+  Heir& heir = loop.heirs[barrier];
+  heir.held.push_back({columns});
+  heir.bytes += held_bytes_of(columns);
+}
+
+// Until `now`, the loop's own barrier may only be pausing.
+void StepRecorder::hand_on(Loop& loop, bool now) {
+  while (loop.builder && !loop.heirs.empty()) {
+    const auto first = std::ranges::min_element(
+        loop.heirs, {}, [](const auto& heir) { return heir.second.from_ns; });
+    std::size_t bytes = 0;
+    for (const auto& [barrier, heir] : loop.heirs) bytes += heir.bytes;
+    if (!now && bytes <= kMostHeldBytes && latest_ns_ - first->second.from_ns < kLongestDoubtNs)
+      return;
+    while (!loop.backlog.empty()) loop.work_off_oldest();
+    loop.peers.insert(std::exchange(loop.barrier, first->first));
+    loop.builder->move_to(Label(rooted_.at(loop.barrier).name));
+    loop.backlog = std::move(loop.heirs.extract(first).mapped().held);
+    loop.reach(end_ns_of(loop.backlog.back().columns));
+  }
+}
+
 void StepRecorder::forget_held() {
   candidates_.clear();
   held_bytes_ = 0;
@@ -296,17 +374,24 @@ Making StepRecorder::making_of(BarrierId barrier) const {
 
 StepRecorder::Option StepRecorder::best_of(std::vector<Option> options) const {
   // Of loops on barriers of one size, a solver's own has the short turns.
-  std::ranges::stable_sort(options, std::greater(), [](const Option& option) {
+  // Those without rank 0 are here only because their lowest member shares its host.
+  const auto standing = [&](const Option& option) {
+    return std::pair(option.members, rooted_.at(option.barrier).members.contains(NodeId{0}));
+  };
+  std::ranges::stable_sort(options, std::greater(), [&](const Option& option) {
     const auto& loop = option.loop;
     const bool long_turns = loop && turn_ns(*loop) >= kShortTurnNs;
-    return std::tuple(option.members, long_turns, loop ? loop->steps : option.reach);
+    return std::tuple(standing(option), long_turns, loop ? loop->steps : option.reach);
+  });
+  std::erase_if(options, [&, first = options.front().barrier](const Option& option) {
+    return !share_ranks(first, option.barrier);
   });
   const Option* best = &options.front();
   if (!best->loop) return *best;
   // Or its turns are long too, and lie inside those of another.
   std::string doubt;
   const auto smaller = std::ranges::partition_point(
-      options, [&](const Option& option) { return option.members == best->members; });
+      options, [&](const Option& option) { return standing(option) == standing(*best); });
   const auto rivals = std::span(options).first(
       std::min(static_cast<std::size_t>(smaller - options.begin()), kMostRivals));
   for (const Option& other : rivals) {
@@ -340,6 +425,37 @@ StepRecorder::Option StepRecorder::best_of(std::vector<Option> options) const {
   return chosen;
 }
 
+// The loop may have begun on a barrier that has had no generation since.
+StepRecorder::Option StepRecorder::with_first_barrier(Option chosen) const {
+  if (!chosen.loop) return chosen;
+  MainLoop& loop = *chosen.loop;
+  const auto from_ns = [&](const Candidate& candidate) {
+    for (const Held& held : candidate.held) {
+      if (const std::optional<Nanos> first_ns = first_ns_of(loop.once, held.columns))
+        return *first_ns;
+    }
+    return RunTime::never().ns;
+  };
+  const BarrierId found_on = chosen.barrier;
+  const Nanos found_ns = from_ns(candidates_.at(found_on));
+  Nanos earliest_ns = found_ns;
+  for (const auto& [barrier, candidate] : candidates_) {
+    if (end_ns_of(candidate.held.back().columns) >= found_ns || !share_ranks(barrier, found_on))
+      continue;
+    if (const Nanos its_ns = from_ns(candidate); its_ns < earliest_ns)
+      std::tie(chosen.barrier, earliest_ns) = std::tie(barrier, its_ns);
+  }
+  if (chosen.barrier == found_on) return chosen;
+  // Only the first turn shows on which side of the call the work lies.
+  const std::optional<MainLoop> first =
+      candidates_.at(chosen.barrier).calls.main_loop(making_of(chosen.barrier));
+  if (first && first->once == loop.once && first->begins == loop.begins && !chosen.tail) {
+    loop.at_top = first->at_top;
+    loop.doubt = first->doubt;
+  }
+  return chosen;
+}
+
 // Keeps those that take up the marks first, and returns their greatest reach.
 std::uint64_t StepRecorder::keep_earliest(std::vector<Option>& options) const {
   const auto start_ns = [&](const Option& option) {
@@ -362,14 +478,18 @@ void StepRecorder::choose(bool now) {
   if (marked_ && pending_.unsure_from_ns()) return;
   std::vector<Option> options;
   std::uint64_t most_reach = 0;
+  const bool may_be_over = by_marks_ && loops_.back().barrier != kNoBarrier;
   for (const auto& [barrier, candidate] : candidates_) {
     Option option{.barrier = barrier, .members = rooted_.at(barrier).members.size()};
     if (!marked_) option.loop = candidate.calls.main_loop();
+    // Its records may be a little later than these.
+    const auto steadier = marked_ ? steady_.steadier_than(barrier, !by_marks_) : std::nullopt;
+    if (steadier && (!now || candidates_.contains(*steadier))) continue;
     // What is held may begin with the last turns of the loop before.
     if (option.loop && first_made_ns_.at(option.loop->once.hash()) <= last_turn_ns_) continue;
     option.reach = option.loop ? option.loop->covers_ns + 1 : marked_steps_in(candidate);
     most_reach = std::max(most_reach, option.reach);
-    if (option.reach >= (by_marks_ ? kMarkedStepsToMove : 1)) options.push_back(std::move(option));
+    if (option.reach >= (may_be_over ? kMarkedStepsToMove : 1)) options.push_back(std::move(option));
   }
   if (by_marks_) most_reach = keep_earliest(options);
   std::erase_if(options, [&](const Option& option) { return 2 * option.reach <= most_reach; });
@@ -387,7 +507,7 @@ void StepRecorder::choose(bool now) {
   } else if ((now && !trifle) ||
              (loop ? loop->covers_ns >= (loop->settled ? kLeastLoopNs : kLongestDoubtNs)
                    : best.reach >= kMarkedStepsToChoose)) {
-    begin(best);
+    begin(with_first_barrier(best));
   }
 }
 
@@ -401,6 +521,7 @@ StepRecorder::Loop& StepRecorder::take(BarrierId barrier, const std::optional<Ma
   loop.backlog.swap(candidates_.at(barrier).held);
   searching_since_ns_.reset();
   if (found) {
+    loop.latest_ns = end_ns_of(loop.backlog.back().columns);
     forget_held();
   } else {
     // The marks may have gone on to a third barrier already.
@@ -416,6 +537,10 @@ void StepRecorder::begin(const Option& chosen) {
   const std::deque<Held> tail =
       chosen.tail ? std::move(candidates_.at(*chosen.tail).held) : std::deque<Held>();
   const bool moves = by_marks_;
+  std::map<BarrierId, std::deque<Held>> others;
+  for (auto& [other, candidate] : candidates_) {
+    if (found && other != barrier) others[other].swap(candidate.held);
+  }
   Loop& loop = take(barrier, found);
   loop.tail = chosen.tail;
   for (const Held& held : tail) loop.add_tail(held.columns);
@@ -440,27 +565,51 @@ void StepRecorder::begin(const Option& chosen) {
     if (!builder.knows_usual()) builder.add(held.columns);
   }
 
-  const auto log_from = [this, &loop, &info, moves,
-                         name = loop_name(kStepsLog, logs_++)](Generation first) {
+  builder.start(cut(pending_, entered, loop.tail_calls), output_of(loop, moves));
+  loop.catch_up(unsure_from_ns(loop));
+  for (const auto& [other, batches] : others) {
+    for (const Held& held : batches) {
+      offer(loop, other, held.columns);
+      if (loop.heirs.contains(other))
+        loop.heirs[other].held.back().dropped_after = held.dropped_after;
+    }
+  }
+}
+
+StepBuilder::Output StepRecorder::output_of(Loop& loop, bool moves) {
+  loop.log_name = loop_name(kStepsLog, logs_++);
+  loop.log_barrier = loop.barrier;
+  const auto log_from = [this, &loop, moves](Generation first) {
     if (!loop.open_log) {
       if (moves) skip_marks_until(first);
-      loop.open_log = BarrierId{hash_name(name)};
-      sink_().open(*loop.open_log, {name, info.members, info.root, first});
+      const BarrierInfo& info = rooted_.at(loop.log_barrier);
+      loop.open_log = BarrierId{hash_name(loop.log_name)};
+      sink_().open(*loop.open_log, {loop.log_name, info.members, info.root, first});
     }
     return *loop.open_log;
   };
-  const StepBuilder::Output output{
-      [this, log_from, &loop](RecordColumns steps) {
-        loop.log_end = steps.first + steps.size();
-        const BarrierId log = log_from(steps.first);
-        sink_().append(log, std::move(steps));
-      },
-      [this, log_from, &loop](Generation first, std::uint64_t count, const std::string& reason) {
-        loop.log_end = first + count;
-        sink_().drop_range(log_from(first), first, count, reason);
-      }};
-  builder.start(cut(pending_, entered, loop.tail_calls), output);
-  loop.catch_up(unsure_from_ns(loop));
+  const auto dropped = [this, log_from, &loop](Generation first, std::uint64_t count,
+                                               const std::string& reason) {
+    loop.log_end = first + count;
+    sink_().drop_range(log_from(first), first, count, reason);
+  };
+  const auto saved = [this, log_from, dropped, &loop](RecordColumns steps) {
+    if (loop.moved_too_often)
+      return dropped(steps.first, steps.size(), std::string(kMovedTooOften));
+    loop.log_end = steps.first + steps.size();
+    const BarrierId log = log_from(steps.first);
+    sink_().append(log, std::move(steps));
+  };
+  const auto moved = [this, &loop] {
+    loop.moved_too_often = loop.open_log && logs_ == kMostStepsLogs;
+    if (loop.moved_too_often) return;
+    loop.log_barrier = loop.barrier;
+    if (!loop.open_log) return;
+    loop.older_logs.push_back(*loop.open_log);
+    loop.open_log.reset();
+    loop.log_name = loop_name(kStepsLog, logs_++);
+  };
+  return {saved, dropped, moved};
 }
 
 // The marked steps' last log then ends where the next begins, so a reader need not wait for more.
@@ -489,6 +638,13 @@ void StepRecorder::Loop::add(const RecordColumns& columns, std::optional<Nanos> 
   backlog.push_back({columns});
   if (!until_ns) work_off_oldest();
   catch_up(until_ns);
+}
+
+void StepRecorder::Loop::reach(Nanos time_ns) {
+  latest_ns = time_ns;
+  std::erase_if(heirs, [&](const auto& heir) {
+    return heir.second.from_ns <= time_ns && peers.insert(heir.first).second;
+  });
 }
 
 void StepRecorder::Loop::add_tail(const RecordColumns& columns) {
@@ -521,6 +677,7 @@ void StepRecorder::Loop::end() {
   while (!backlog.empty()) work_off_oldest();
   builder->finish(!once.name().empty());
   builder.reset();
+  heirs.clear();
 }
 
 }  // namespace lastin::agent

@@ -1,16 +1,17 @@
 // Writes the log of an MPI program's time steps, from the generations that pass through it on their
-// way to the sink. Steps are cut from one barrier that has rank 0 as its root.
+// way to the sink. Steps are cut from one barrier whose root is rank 0's agent.
 //
 // A step's number never changes, so the first generations are held until it is clear which barrier
 // and which call to go by. The program's own marks settle that at once. A loop that was found may
 // turn out to be the set-up, so the search begins again at each call that is new, and goes on until
-// a known loop turns. What it finds gets a log of its own. So do marked steps that outlast the
-// generations of their barrier.
+// a known loop turns. What it finds gets a log of its own. So do steps that go on with
+// another barrier, and those keep their count.
 #pragma once
 
 #include <unordered_map>
 
 #include "agent/loop_cuts.h"
+#include "agent/steady_barriers.h"
 #include "agent/step_marks.h"
 #include "cause/step_builder.h"
 #include "record/sink.h"
@@ -23,7 +24,7 @@ class StepRecorder final : public RecordSink {
 
   // Ahead of the generations that follow them.
   void add_marks(const StepMarks& marks, const NodeSet& ranks = {});
-  void add_entry_mark(BarrierId barrier, Generation generation, const EntryMark& mark);
+  void add_entry_mark(BarrierId barrier, const NodeSet& members, Generation generation, const EntryMark& mark);
   // When rank 0 left MPI_Init.
   void began(RunTime time) { began_ns_ = time.ns; }
   // By which call a barrier's communicator was made, and that another has taken its place.
@@ -71,13 +72,27 @@ class StepRecorder final : public RecordSink {
     Making making;
   };
 
+  // A barrier that makes a found loop's call, and first did so after the loop's own had its last.
+  struct Heir {
+    Nanos from_ns = 0;
+    std::deque<Held> held;
+    std::size_t bytes = 0;
+  };
+
   struct Loop {
-    BarrierId barrier{};
+    BarrierId barrier{};  // None once marked steps have left it.
     Label once;                          // As in MainLoop. Empty if the program marks the steps.
     std::optional<StepBuilder> builder;  // None once it has ended, or if it is too fast for a log.
     std::deque<Held> backlog;            // For the builder, or else only to be freed.
     std::optional<BarrierId> open_log;
     Generation log_end{};
+    std::string log_name;
+    BarrierId log_barrier{};
+    bool moved_too_often = false;
+    std::vector<BarrierId> older_logs;  // Also open.
+    Nanos latest_ns = 0;                // Its barrier's latest trigger.
+    std::map<BarrierId, Heir> heirs;
+    std::set<BarrierId> peers;  // Those that have made the call alongside it.
     std::size_t waiting_bytes = 0;  // Added since it has been held up.
     // Another barrier whose calls end each step, as a solver's with its own communicator do.
     std::optional<BarrierId> tail;
@@ -89,6 +104,7 @@ class StepRecorder final : public RecordSink {
     }
     // Generations from `until_ns` on stay in the backlog.
     void add(const RecordColumns& columns, std::optional<Nanos> until_ns);
+    void reach(Nanos time_ns);
     void add_tail(const RecordColumns& columns);
     void work_off_oldest();
     void catch_up(std::optional<Nanos> until_ns);
@@ -100,6 +116,11 @@ class StepRecorder final : public RecordSink {
   void note_call(BarrierId barrier, const Label& call, Nanos end_ns);
   void hold(BarrierId barrier, const RecordColumns& columns);
   void follow_marks(Nanos until_ns);
+  void leave_if_unsteady(const RecordColumns& columns);
+  void offer(Loop& loop, BarrierId barrier, const RecordColumns& columns) const;
+  void hand_on(Loop& loop, bool now);
+  [[nodiscard]] bool share_ranks(BarrierId one, BarrierId other) const;
+  [[nodiscard]] Option with_first_barrier(Option chosen) const;
   std::uint64_t keep_earliest(std::vector<Option>& options) const;
   void forget_held();
   [[nodiscard]] std::optional<Nanos> unsure_from_ns(const Loop& loop) const;
@@ -109,6 +130,7 @@ class StepRecorder final : public RecordSink {
   [[nodiscard]] std::uint64_t marked_steps_in(const Candidate& candidate) const;
   Loop& take(BarrierId barrier, const std::optional<MainLoop>& found);
   void begin(const Option& chosen);
+  StepBuilder::Output output_of(Loop& loop, bool moves);
   void skip_marks_until(Generation step);
 
   std::function<RecordSink&()> sink_;
@@ -124,6 +146,7 @@ class StepRecorder final : public RecordSink {
   PendingMarks pending_;
   bool marked_ = false;
   NodeSet markers_;
+  SteadyBarriers steady_;
   std::optional<Generation> too_late_;  // The highest mark in a loop that has its numbers.
 
   std::unordered_map<std::uint64_t, Nanos> first_made_ns_;  // By the hash of the call.

@@ -67,6 +67,13 @@ std::size_t StepBuilder::site_of(const Label& call) {
 }
 
 void StepBuilder::add_generation(Piece piece) {
+  if (moving_to_) {
+    if (open_ && piece.end_ns <= open_->end_ns) return;
+    // A barrier's generation counts from its one before, or from the making of its communicator.
+    if (open_ && piece.start_ns < open_->end_ns) piece.walked = nullptr;
+    if (open_) piece.start_ns = open_->end_ns;
+    moved_to_ = std::exchange(moving_to_, std::nullopt);
+  }
   if (const auto begin = cut_(
           {piece.site, sites_[piece.site].call, piece.generation, piece.end_ns, piece.walked})) {
     if (begin->at_ns) {
@@ -92,6 +99,8 @@ void StepBuilder::add_generation(Piece piece) {
     open_->unplaced_ns = std::min(begin->unplaced_ns, piece.end_ns - piece.start_ns);
   }
   if (open_) {
+    // A step names only the generations of one barrier.
+    if (moved_to_) piece.generation = open_->last;
     open_->last = piece.generation;
     if (sites_[piece.site].in_earlier_step) {
       known_end_ = {piece.generation, piece.end_ns};
@@ -113,6 +122,12 @@ void StepBuilder::begin_step(Generation number, const Piece& first) {
     output_->dropped(open_->number + 1, number - open_->number - 1,
                      open_->dropped.empty() ? std::string(kNotMarked)
                                             : "it lies among dropped generations, or next to them");
+  }
+  if (moved_to_) {
+    flush();
+    barrier_ = *moved_to_;
+    moved_to_.reset();
+    if (output_) output_->moved();
   }
   open_ = {number, first.generation, first.generation, first.start_ns};
   known_end_.reset();

@@ -41,10 +41,11 @@ class StepBuilder {
   // Is asked about each generation in turn whether it is a step's first.
   using Cut = std::function<std::optional<Begin>(const Asked&)>;
 
-  // Both are called in the steps' order, and leave no gap.
+  // These are called in the steps' order, and leave no gap.
   struct Output {
     std::function<void(RecordColumns)> saved;
     std::function<void(Generation first, std::uint64_t count, const std::string& reason)> dropped;
+    std::function<void()> moved{};  // The steps that follow begin on the barrier last moved to.
   };
 
   // `begins_at` is each step's Record::call.
@@ -58,6 +59,8 @@ class StepBuilder {
   [[nodiscard]] bool knows_usual() const { return usual_.full(); }
 
   void add(const RecordColumns& columns);
+  // The generations that follow are that barrier's. Those that are not later are passed over.
+  void move_to(Label barrier) { moving_to_ = std::move(barrier); }
   void add_dropped(const std::string& reason);
   // Ends the last step, without the calls at its end that no earlier step made. If the cuts are
   // `guessed`, a last turn that left the loop before its work is no step, and one that may have
@@ -130,7 +133,9 @@ class StepBuilder {
   void add_record(bool grew);
   void flush();
 
-  Label barrier_;
+  Label barrier_;  // On which the open step began.
+  std::optional<Label> moving_to_;
+  std::optional<Label> moved_to_;  // Within the open step.
   Label begins_at_;
   Label mark_call_{kMarkCall};
   Cut cut_;

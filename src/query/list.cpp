@@ -15,7 +15,7 @@ bool too_far(Span span, const Progress& progress) {
 }
 
 Progress progress_of_last(const Source& source) {
-  const std::optional<Source> later = next_marked_steps(source);
+  const std::optional<Source> later = continuation_of(source);
   return later ? progress_of_last(*later) : source.progress();
 }
 
@@ -61,7 +61,7 @@ void stream(Source source, const ListOptions& options, const Format& format,
     const bool idle = left.from >= progress.end;
     list_settled();
     if (left.empty()) return;
-    if (auto later = over || idle ? next_marked_steps(source) : std::nullopt) {
+    if (auto later = over || idle ? continuation_of(source) : std::nullopt) {
       // The steps before it may have been saved since.
       progress = source.progress();
       list_settled();

@@ -17,7 +17,7 @@ struct ListOptions {
   bool follow = false;  // Waits for each generation, until the range or the run ends.
 };
 
-// Marked steps are followed into later logs.
+// Steps are followed into the logs in which they go on.
 // Where more may be saved than can be seen, it writes what is sure and then throws Unsure.
 void list(const Source& source, const ListOptions& options, const Write& write);
 

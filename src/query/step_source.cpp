@@ -151,20 +151,26 @@ std::vector<RecordedLoop> rival_loops(Reader& reader, const std::shared_ptr<cons
   return logs.size() > 1 ? longest_first(reader, run, logs) : std::vector<RecordedLoop>();
 }
 
-std::optional<Source> next_marked_steps(const Source& source) {
+std::optional<Source> continuation_of(const Source& source) {
   if (source.cut || !source.log.holds_steps()) return std::nullopt;
   const std::vector<Progress> logs = source.reader->steps(source.run->id).items;
   std::optional<Source> next;
   for (const Progress& log : logs) {
     const Source other{source.reader, source.run, log.log};
-    if (other.barrier() > source.barrier() && (!next || other.barrier() < next->barrier()))
+    // Another loop that was found counts from 1.
+    if (other.barrier() > source.barrier() && log.log.info.first > source.log.info.first &&
+        (!next || other.barrier() < next->barrier())) {
       next = other;
+    }
   }
   if (!next) return std::nullopt;
-  // No loop that was found comes after a marked one.
-  const std::optional<Record> own =
-      nearest_saved(source, resolve(source, {}).settled, Direction::forward);
-  return own && !own->step_was_found() ? next : std::nullopt;
+  const auto were_found = [](const Source& steps) {
+    const auto one = nearest_saved(steps, resolve(steps, {}).settled, Direction::forward);
+    return one ? std::optional(one->step_was_found()) : std::nullopt;
+  };
+  const std::optional<bool> own = were_found(source);
+  const std::optional<bool> later = were_found(*next);
+  return !own || !later || own == later ? next : std::nullopt;
 }
 
 std::optional<Source> marked_steps_after(const Source& source, Generation step) {

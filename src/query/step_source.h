@@ -47,8 +47,8 @@ struct Stretch {
 // The generations that a range of steps is made of. A barrier's own range stays as it is.
 Stretch generations_of(const Source& source, Range range);
 
-// The log in which the program's marked steps go on, once they have left the barrier of `source`.
-std::optional<Source> next_marked_steps(const Source& source);
+// The log in which the steps go on with their count, once they have left the barrier of `source`.
+std::optional<Source> continuation_of(const Source& source);
 // The log in which the program's marks go on to `step`, if that is past the end of `source`.
 std::optional<Source> marked_steps_after(const Source& source, Generation step);
 

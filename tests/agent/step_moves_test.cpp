@@ -1,0 +1,95 @@
+// Steps whose barrier changes, or is not the only one.
+#include "steps_fixture.h"
+
+namespace lastin::agent {
+namespace {
+
+class StepMoves : public StepsTest {
+ protected:
+  static NodeSet ranks(std::uint32_t first, std::uint32_t last) {
+    return NodeSet::of_range(NodeId{first}, NodeId{last});
+  }
+  void open(std::uint64_t id, const NodeSet& members = ranks(0, 3)) {
+    recorder.open(opened_.emplace_back(BarrierId{id}), {std::to_string(id), members});
+  }
+  void close() {
+    for (const BarrierId one : opened_) recorder.close(one, "");
+  }
+
+ private:
+  std::vector<BarrierId> opened_{barrier};
+};
+
+class FoundStepsMove : public StepMoves,
+                       public testing::WithParamInterface<std::tuple<Nanos, bool>> {};
+
+// Before the loop is taken, after that, and long before the end.
+TEST_P(FoundStepsMove, AndKeepTheirCount) {
+  const auto [work_ns, at_top] = GetParam();
+  kept.name = loop_name(kStepsLog, 1);
+  for (int n = 1; n <= 200; ++n) {
+    if (n == 80) {
+      open(2);
+      barrier = BarrierId{2};
+    }
+    const int works_of = at_top ? n - 1 : n;
+    call(kCfl, works_of == 0 ? 10 * kMicro : works_of == 150 ? 5 * work_ns : work_ns);
+  }
+  call("main:20 > MPI_Barrier", work_ns);
+  EXPECT_EQ(kept.steps.empty(), work_ns < kSecond);
+  close();
+  ASSERT_EQ(kept.steps.size(), at_top ? 122U : 121U);
+  EXPECT_EQ(raw(kept.steps.back().generation), 200U);
+  for (const Record& one : kept.steps) {
+    EXPECT_EQ(one.step.value().barrier.name(), "2");
+    EXPECT_EQ(is_slow(one), raw(one.generation) == 150);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, FoundStepsMove,
+                         testing::Combine(testing::Values(3 * kMilli, 100 * kMilli, kSecond),
+                                          testing::Bool()));
+
+TEST_F(StepMoves, FoundStepsThatAreFollowedNoFurtherReadDropped) {
+  kept.name = loop_name(kStepsLog, kMostStepsLogs - 1);
+  for (std::uint64_t id = 2; id <= kMostStepsLogs + 3; ++id) {
+    open(id);
+    barrier = BarrierId{id};
+    for (int n = 0; n < 20; ++n) call(kCfl, 500 * kMilli);
+  }
+  close();
+  EXPECT_EQ(kept.steps.size(), 20U);
+  ASSERT_EQ(kept.dropped.size(), 40U);
+  EXPECT_EQ(kept.dropped.back(), 20 * (kMostStepsLogs + 2));
+}
+
+TEST_F(StepMoves, ABarrierThatMakesTheSameCallInBetweenTakesNoStepsOver) {
+  open(2);
+  for (int n = 1; n <= 200; ++n) {
+    for (std::uint64_t id = n > 100 && n % 10 == 0 ? 2 : 1; id > 0; --id) {
+      barrier = BarrierId{id};
+      call(kCfl, id == 1 ? kSecond : kMilli);
+    }
+  }
+  close();
+  EXPECT_EQ(kept.steps.size(), 200U);
+}
+
+TEST_F(StepMoves, AnotherComponentsCallsEndNoSteps) {
+  open(2, ranks(0, 1));
+  open(3, ranks(2, 3));
+  for (int n = 1; n <= 100; ++n) {
+    barrier = BarrierId{2};
+    call(kCfl, (n == 70 ? 50 : 2) * kMilli);
+    barrier = BarrierId{3};
+    call("main:9 > ocean:3 > MPI_Allreduce", kMilli);
+  }
+  close();
+  ASSERT_EQ(kept.steps.size(), 100U);
+  EXPECT_EQ(step(70).step.value().barrier.name(), "2");
+  EXPECT_LT(step(70).triggered_ns - step(69).triggered_ns, 53 * kMilli);
+  EXPECT_TRUE(is_slow(step(70)));
+}
+
+}  // namespace
+}  // namespace lastin::agent
