@@ -1,5 +1,7 @@
 #include "agent/step_recorder.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -95,7 +97,8 @@ void StepRecorder::add_marks(const StepMarks& marks, const NodeSet& ranks) {
   while (pending_.marks.size() > kMostMarks) pending_.marks.erase(pending_.marks.begin());
 }
 
-void StepRecorder::add_entry_mark(BarrierId barrier, const NodeSet& members, Generation generation, const EntryMark& mark) {
+void StepRecorder::add_entry_mark(BarrierId barrier, const NodeSet& members, Generation generation,
+                                  const EntryMark& mark) {
   steady_.add(barrier, members, generation, mark.step);
   EntryMarks& marks = backgrounds_[barrier].marks;
   if (by_marks_ && barrier != loops_.back().barrier) {
@@ -183,7 +186,7 @@ void StepRecorder::close(BarrierId barrier, const std::string& failure) {
     if (last && failure.empty() && pending_.marks.size() >= kMarkedStepsToMove &&
         pending_.marks.rbegin()->first >= loop.log_end) {
       sink_().drop_range(*log, loop.log_end, pending_.marks.rbegin()->first - loop.log_end + 1,
-std::string(kMovedTooOften));
+                         std::string(kMovedTooOften));
     }
     sink_().close(*log, failure);
   }
@@ -200,7 +203,7 @@ void StepRecorder::observe(BarrierId barrier, const RecordColumns& columns) {
       hand_on(loop, false);
       continue;
     }
-    loop.reach(end_ns_of(columns));
+    reach(loop, end_ns_of(columns));
     if (by_marks_ && loop.waiting_bytes > kMostHeldBytes) pending_.settle();
     loop.tail_until_ns = std::max(loop.tail_until_ns, end_ns_of(columns) - kLatestRecordNs);
     loop.add(columns, unsure_from_ns(loop));
@@ -319,12 +322,36 @@ void StepRecorder::offer(Loop& loop, BarrierId barrier, const RecordColumns& col
     const std::optional<Nanos> from_ns = first_ns_of(loop.once, columns);
     if (!from_ns) return;
     if (*from_ns <= loop.latest_ns || !share_ranks(barrier, loop.barrier))
-      return void(loop.peers.insert(barrier));
+      return add_peer(loop, barrier);
     loop.heirs[barrier].from_ns = *from_ns;
   }
   Heir& heir = loop.heirs[barrier];
   heir.held.push_back({columns});
   heir.bytes += held_bytes_of(columns);
+}
+
+// The loop's own barrier has come so far.
+void StepRecorder::reach(Loop& loop, Nanos time_ns) const {
+  loop.latest_ns = time_ns;
+  for (const auto& [barrier, heir] : loop.heirs) {
+    if (heir.from_ns <= time_ns) add_peer(loop, barrier);
+  }
+  std::erase_if(loop.heirs, [&](const auto& heir) { return loop.peers.contains(heir.first); });
+}
+
+// Communicators that replace each other, but overlap, are two barriers which take turns.
+void StepRecorder::add_peer(Loop& loop, BarrierId barrier) const {
+  loop.peers.insert(barrier);
+  const auto own = backgrounds_.find(loop.barrier);
+  const auto other = backgrounds_.find(barrier);
+  if (own == backgrounds_.end() || other == backgrounds_.end()) return;
+  const Making& one = own->second.making;
+  const Making& two = other->second.making;
+  if (loop.builder && (one.again || two.again) && one.call == two.call &&
+      rooted_.at(barrier).members == rooted_.at(loop.barrier).members) {
+    loop.builder->doubt(fmt::format("the loop also turns on {}, and those turns are not counted",
+                                    rooted_.at(barrier).name));
+  }
 }
 
 // Until `now`, the loop's own barrier may only be pausing.
@@ -340,7 +367,7 @@ void StepRecorder::hand_on(Loop& loop, bool now) {
     loop.peers.insert(std::exchange(loop.barrier, first->first));
     loop.builder->move_to(Label(rooted_.at(loop.barrier).name));
     loop.backlog = std::move(loop.heirs.extract(first).mapped().held);
-    loop.reach(end_ns_of(loop.backlog.back().columns));
+    reach(loop, end_ns_of(loop.backlog.back().columns));
   }
 }
 
@@ -410,6 +437,12 @@ StepRecorder::Option StepRecorder::best_of(std::vector<Option> options) const {
                !rival_calls.nesting(rival, own_calls, own).inside) {
       doubt = doubt_about(rival.once);
     }
+  }
+  // Or components take their own steps, and all ranks meet only to couple them.
+  for (auto other = smaller; other != options.end() && doubt.empty(); ++other) {
+    const MainLoop& rival = other->loop.value();
+    if (turn_ns(rival) >= kShortTurnNs && 5 * best->loop.value().steps <= 4 * rival.steps)
+      doubt = doubt_about(rival.once);
   }
   Option chosen = *best;
   const CallHistory& calls = candidates_.at(best->barrier).calls;
@@ -489,7 +522,8 @@ void StepRecorder::choose(bool now) {
     if (option.loop && first_made_ns_.at(option.loop->once.hash()) <= last_turn_ns_) continue;
     option.reach = option.loop ? option.loop->covers_ns + 1 : marked_steps_in(candidate);
     most_reach = std::max(most_reach, option.reach);
-    if (option.reach >= (may_be_over ? kMarkedStepsToMove : 1)) options.push_back(std::move(option));
+    if (option.reach >= (may_be_over ? kMarkedStepsToMove : 1))
+      options.push_back(std::move(option));
   }
   if (by_marks_) most_reach = keep_earliest(options);
   std::erase_if(options, [&](const Option& option) { return 2 * option.reach <= most_reach; });
@@ -566,7 +600,6 @@ void StepRecorder::begin(const Option& chosen) {
   }
 
   builder.start(cut(pending_, entered, loop.tail_calls), output_of(loop, moves));
-  loop.catch_up(unsure_from_ns(loop));
   for (const auto& [other, batches] : others) {
     for (const Held& held : batches) {
       offer(loop, other, held.columns);
@@ -574,6 +607,7 @@ void StepRecorder::begin(const Option& chosen) {
         loop.heirs[other].held.back().dropped_after = held.dropped_after;
     }
   }
+  loop.catch_up(unsure_from_ns(loop));
 }
 
 StepBuilder::Output StepRecorder::output_of(Loop& loop, bool moves) {
@@ -638,13 +672,6 @@ void StepRecorder::Loop::add(const RecordColumns& columns, std::optional<Nanos> 
   backlog.push_back({columns});
   if (!until_ns) work_off_oldest();
   catch_up(until_ns);
-}
-
-void StepRecorder::Loop::reach(Nanos time_ns) {
-  latest_ns = time_ns;
-  std::erase_if(heirs, [&](const auto& heir) {
-    return heir.second.from_ns <= time_ns && peers.insert(heir.first).second;
-  });
 }
 
 void StepRecorder::Loop::add_tail(const RecordColumns& columns) {

@@ -24,7 +24,8 @@ class StepRecorder final : public RecordSink {
 
   // Ahead of the generations that follow them.
   void add_marks(const StepMarks& marks, const NodeSet& ranks = {});
-  void add_entry_mark(BarrierId barrier, const NodeSet& members, Generation generation, const EntryMark& mark);
+  void add_entry_mark(BarrierId barrier, const NodeSet& members, Generation generation,
+                      const EntryMark& mark);
   // When rank 0 left MPI_Init.
   void began(RunTime time) { began_ns_ = time.ns; }
   // By which call a barrier's communicator was made, and that another has taken its place.
@@ -80,7 +81,7 @@ class StepRecorder final : public RecordSink {
   };
 
   struct Loop {
-    BarrierId barrier{};  // None once marked steps have left it.
+    BarrierId barrier{};                 // None once marked steps have left it.
     Label once;                          // As in MainLoop. Empty if the program marks the steps.
     std::optional<StepBuilder> builder;  // None once it has ended, or if it is too fast for a log.
     std::deque<Held> backlog;            // For the builder, or else only to be freed.
@@ -92,7 +93,7 @@ class StepRecorder final : public RecordSink {
     std::vector<BarrierId> older_logs;  // Also open.
     Nanos latest_ns = 0;                // Its barrier's latest trigger.
     std::map<BarrierId, Heir> heirs;
-    std::set<BarrierId> peers;  // Those that have made the call alongside it.
+    std::set<BarrierId> peers;      // Those that have made the call alongside it.
     std::size_t waiting_bytes = 0;  // Added since it has been held up.
     // Another barrier whose calls end each step, as a solver's with its own communicator do.
     std::optional<BarrierId> tail;
@@ -104,7 +105,6 @@ class StepRecorder final : public RecordSink {
     }
     // Generations from `until_ns` on stay in the backlog.
     void add(const RecordColumns& columns, std::optional<Nanos> until_ns);
-    void reach(Nanos time_ns);
     void add_tail(const RecordColumns& columns);
     void work_off_oldest();
     void catch_up(std::optional<Nanos> until_ns);
@@ -118,6 +118,8 @@ class StepRecorder final : public RecordSink {
   void follow_marks(Nanos until_ns);
   void leave_if_unsteady(const RecordColumns& columns);
   void offer(Loop& loop, BarrierId barrier, const RecordColumns& columns) const;
+  void reach(Loop& loop, Nanos time_ns) const;
+  void add_peer(Loop& loop, BarrierId barrier) const;
   void hand_on(Loop& loop, bool now);
   [[nodiscard]] bool share_ranks(BarrierId one, BarrierId other) const;
   [[nodiscard]] Option with_first_barrier(Option chosen) const;

@@ -235,6 +235,12 @@ void StepBuilder::add_walked(const Record& record) {
                   record.ties.ranges(), &record});
 }
 
+void StepBuilder::doubt(std::string_view clause) {
+  if (!begins_at_.source().empty()) return;
+  begins_at_ = Label(begins_at_.name(), clause);
+  places_from_ = out_.places.size();
+}
+
 void StepBuilder::add_dropped(const std::string& reason) {
   if (!open_ || open_->dropped.ends_with(kOverwritten)) return;
   open_->dropped = "a generation of it was dropped, since " + reason;
@@ -270,10 +276,7 @@ bool StepBuilder::is_last_turn_a_step(const End& next, bool alone) {
   const Nanos length_ns = next.second - open_->start_ns;
   if (done != UsualWork::Done::cannot_tell) return done == UsualWork::Done::yes;
   if (alone ? 2 * length_ns < usual_ns : !is_about_usual(next)) return false;
-  if (begins_at_.source().empty()) {
-    begins_at_ = Label(begins_at_.name(), kMayBeNoStep);
-    places_from_ = out_.places.size();
-  }
+  doubt(kMayBeNoStep);
   return true;
 }
 

@@ -61,6 +61,9 @@ class StepBuilder {
   void add(const RecordColumns& columns);
   // The generations that follow are that barrier's. Those that are not later are passed over.
   void move_to(Label barrier) { moving_to_ = std::move(barrier); }
+  // Says why the numbers of the steps from here on may not be the model's, unless they have a
+  // reason.
+  void doubt(std::string_view clause);
   void add_dropped(const std::string& reason);
   // Ends the last step, without the calls at its end that no earlier step made. If the cuts are
   // `guessed`, a last turn that left the loop before its work is no step, and one that may have

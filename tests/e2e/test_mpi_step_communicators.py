@@ -21,3 +21,10 @@ def test_each_step_is_saved_with_its_own_number(lastin, build, shape):  # noqa: 
     steps = saved_steps(lastin)
     assert list(steps) == [*range(1, STEPS + 1)]
     assert is_late(steps[LATE])
+
+
+@pytest.mark.parametrize("shape", ["coupled", "overlapping"])
+def test_steps_that_are_not_the_models_say_so(lastin, build, shape):  # noqa: F811
+    record(lastin, jobs.OPENMPI, 4, build(jobs.OPENMPI, "step_communicators.c"), shape)
+    steps = saved_steps(lastin)
+    assert len(steps) == STEPS or "number_doubt" in steps[len(steps) - 1]

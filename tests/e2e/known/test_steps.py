@@ -19,3 +19,13 @@ def test_a_final_output_is_no_step_where_steps_send_no_messages(lastin, build): 
     steps = lastin.json("list", "step")
     with promised():
         assert len(steps) == 30
+
+
+@known_issue("overlapping-communicators-share-the-steps")
+def test_steps_on_communicators_that_overlap_are_all_saved(lastin, build):  # noqa: F811
+    record(lastin, jobs.OPENMPI, 4, build(jobs.OPENMPI, "step_communicators.c"), "overlapping",
+           "marked")
+    steps = lastin.json("list", "step")
+    with promised():
+        assert [step["generation"] for step in steps if step["state"] == "saved"] == [
+            *range(1, 121)]

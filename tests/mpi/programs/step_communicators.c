@@ -21,7 +21,8 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const int rolls = IS(rolling) || IS(overlapping);
   MPI_Comm comm = MPI_COMM_NULL;
-  if (!rolls) divide(IS(server) ? rank == 0 : IS(side_by_side) ? rank / 2 : 0, &comm);
+  if (!rolls)
+    divide(IS(server) ? rank == 0 : IS(side_by_side) || IS(coupled) ? rank / 2 : 0, &comm);
   for (int step = 1; step <= kSteps; ++step) {
     if (argc > 2) lastin_step(step);
     if (IS(replaced) && step == 50) {
@@ -39,7 +40,7 @@ int main(int argc, char** argv) {
     agree(comm);
     if (IS(server) && step % 30 == 0) agree(MPI_COMM_WORLD);
     if (IS(early_checks) && (step <= 60 || step % 10 == 0)) agree(MPI_COMM_WORLD);
-    if (IS(checks) && step % 4 == 0) agree(MPI_COMM_WORLD);
+    if ((IS(checks) || IS(coupled)) && step % 4 == 0) agree(MPI_COMM_WORLD);
   }
   return MPI_Finalize();
 }
