@@ -34,7 +34,7 @@ TEST(SeldomWork, IsChargedToItsSlowRankWhereverThatIsOnTheHost) {
     ledger.world().records.at(kStepsBefore).each_cause([&](const Cause& cause) {
       if (cause.charged_to_node()) charged_ns[cause.node] += cause.excess_ns();
     });
-    EXPECT_NEAR(charged_ns[NodeId{slow}], kOutputCalls * kMoreNs, kMilli / 2) << slow;
+    EXPECT_NEAR(charged_ns[NodeId{slow}], kOutputCalls * kMoreNs, 500 * kMicro) << slow;
     EXPECT_EQ(charged_ns.size(), 1U) << slow;
   }
 }
