@@ -30,3 +30,18 @@ Each call's time off the core, as a second condition of the old excuse. It was w
 ## Test
 
 Every `mpi_` schedule of `tests/e2e/test_history.py`.
+
+## Second check
+
+A model that had not written the change checked it at 9b482d4, with `mpi_agents` in the release build on a loaded machine. The old check ran with the old solver.
+The new check is sound, and stricter for errors wider than a bracket. It is looser for narrower ones, as said above.
+
+| The agent names the last rank but one | Old check | New check |
+| --- | --- | --- |
+| In every 600th generation (`runner-up-is-seldom-last.patch`) | Failed in 3 of 3 histories, with 4 to 7 wrong calls where 2 to 4 are allowed | Failed in 3 of 3, on each of the 17 wrong blocking calls. It also failed `mpi_lost_agents`. |
+| In every blocking call that the last rank led by 5 to 6 us | Failed in 2 of 3, with 16 and 26 wrong calls | Failed in 2 of 3, but its brackets showed only 2 of 26 such calls, and the share allowed the rest. |
+
+- In 1.5 to 4.3% of the blocking calls with a lead over 5 us, the runner-up's bracket reaches past the leader's first reading. Only the share judges those,
+  and it allows 5 and 0.5% of all calls, where the old one allowed 1 and 0.1% of the blocking ones, and 3 and 0.1% more on the record's word.
+- A missing second reading counts as infinite, even for a call that returned. If the fault stopped coming, only the share would be left, and nothing would say so.
+  None was missing in these 15,200 blocking calls.
