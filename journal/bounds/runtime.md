@@ -7,7 +7,7 @@
 | `kMaxWalkedLinks`, `kMaxFarWalks`, the ring | The chain is folded, says so, and keeps its largest delays. | `tests/sim/long_path_test.cpp` |
 | `kMaxOutliers`, `kMaxBytes` | The walk [fetches what was evicted](../bugs/many-open-barriers-drop.md). | `tests/sim/long_path_test.cpp` |
 | `Evictions::kMostKept` | If a cause may be lost, the generation is dropped with that reason. | `tests/record/path_summary_test.cpp` |
-| A recorder's drafts | [Dropped](../bugs/burst-dropped.md), with the reason. | `tests/sim/flow_test.cpp` |
+| A recorder's drafts | [Dropped](../bugs/burst-dropped.md), with the reason. | `tests/e2e/known/test_runtime.py` |
 | `kMaxChains`, `kMaxListed` | Further ties have no chain, and are still in the set. | `tests/sim/last_test.cpp` |
 | `kMostListedCauses` | Smaller causes are not listed, as the manual says. | Read |
 | `kMostHeldLinks` | The walkers' marks still end a chain at an earlier record. | Read |
@@ -25,6 +25,7 @@
 | `kMaxAhead`, `kFarAhead`, 8 and 64 MiB of mail | Ops are held back. The far limits double if the run stands still, or an op is held for long. | `tests/sim/flow_test.cpp` |
 | `kMaxOutsideBytes` | An exception, after a recount. | `tests/runtime/api_test.cpp` |
 | `kMaxPayloadBytes`, `kMaxWorkers`, both `kMaxOpen`, names, barriers | An error that names the limit. | Read |
+| `LASTIN_MAX_RECORD_BYTES` | The call fails, and says so. By count, a trigger has 587 bytes at most, and an arrival about 590 with ties that lie hours apart. | Read |
 | `kMaxRoots` | Two trees with one name and no common member are not noticed by node 0. | Read |
 | `kMaxRuns`, `kMaxExcessNs`, `kMostRuns`, `kMostDoublings` | They saturate, far beyond any run. | Read |
 | Those of a workload file | It is refused, with the JSON path. | `tests/replay/workload_test.cpp` |

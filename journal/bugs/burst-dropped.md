@@ -1,6 +1,6 @@
 # burst-dropped
 
-Open. Found by a model testing b8ab7e0.
+Fixed in part. Found by a model testing b8ab7e0.
 
 ## How it showed
 
@@ -8,13 +8,34 @@ Four nodes arrived at 400,000 generations without waiting. Up to 37% were droppe
 
 ## Cause
 
-Arrivals and triggers are smaller than walks and go first, so the root triggers faster than it gets chains, and its 65,536 drafts fill.
+The root triggers faster than it gets chains, and its 65,536 drafts fill. Generations that were open together can all trigger before one walk is back.
+Each fragment repeated up to 310 bytes of outliers, in a lane whose window is that of the arrivals. And a node took in hundreds of
+the profiler's messages with a datagram, and delivered eight.
 
 ## Fix
 
-The reason is now the true one. Starting walks at once, and serving all deferred messages whenever 1,024 were waiting, still dropped 31%, and was taken out.
-The root could put triggers off, but then the profiler would hold the program up.
+The reason is now the true one. A recorder has room for twice the most generations that were open at once. Fragments leave out unchanged outliers, and
+a node delivers all deferred messages once 2,048 wait.
+
+On a loaded machine, `tests/sample_node/burst.cpp` lost 65% before, and nothing in six runs of two to four nodes after. The three changes were not measured apart.
 
 ## Test
 
-`tests/e2e/known/test_runtime.py`, which is expected to fail, and `ABurstOfGenerationsIsNotDroppedForANodeThatDidNotAnswer` in `tests/sim/flow_test.cpp`.
+`GenerationsThatAllTriggerAtOnceAreAllSaved` in `tests/sim/flow_test.cpp`, and `SendTheSameOutliersOnlyOnce` in `tests/cause/walker_test.cpp`.
+The delivery of deferred messages has only the test under "Still open".
+
+## Cost
+
+The root's peak in that burst of 300,000 rose from 700 to 800 MB. Most of it is the open generations themselves.
+
+## Tried
+
+Starting walks at once, and serving all deferred messages whenever 1,024 were waiting, still dropped 31% by itself.
+A thread that keeps calling did all the profiler's work at every 1,024th call. One run in five still dropped, against four. It was left out, since
+that time would read as the program's.
+The root could put triggers off, but then the profiler would hold the program up.
+
+## Still open
+
+Two nodes that arrive at 500,000 generations side by side, without waiting, dropped 1 to 29% in most runs on a loaded machine, where it was 51%. Few are then open at once,
+and chains or collectors are slower than triggers for good. No bounded buffer holds that. See `tests/e2e/known/test_runtime.py`.

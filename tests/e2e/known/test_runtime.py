@@ -17,6 +17,19 @@ def test_a_burst_of_generations_is_saved(lastin):
         assert barrier["dropped"] == 0
 
 
+@known_issue("burst-dropped")
+def test_generations_that_keep_outrunning_their_chains_are_saved(lastin):
+    file = lastin.workload({
+        "nodes": 2, "steps": 260_000, "barriers": {"step": "all"},
+        "ops": [op("work", 0.2, jitter_us=0.1, arrive="step")],
+        "simulation": {"nodes_per_host": 1}})
+    [outcome] = lastin.json("replay", file, "--simulate", "--link-us", 2000)
+    reasons = {row["reason"] for row in lastin.json("list", "step") if row["state"] == "dropped"}
+    assert reasons <= {"generations triggered faster than their chains could be followed"}
+    with promised():
+        assert outcome["dropped"] == 0
+
+
 @known_issue("delays-lost-among-workers")
 def test_a_delay_that_makes_the_queues_slower_for_good_is_a_cause(lastin):
     def after(name, offset, lag):
