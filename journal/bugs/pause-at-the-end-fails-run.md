@@ -11,5 +11,4 @@ word to stop.
 
 **Test.** `test_a_pause_after_the_last_step_costs_only_time` in `tests/e2e/test_signals.py`.
 
-**Cost.** One more byte in a notice. **Left.** Under `srun` or `mpirun` there are no notices, so a cut that swallows the
-word to stop still ends in the node timeout. That was read in the code, and not tried.
+**Cost.** One more byte in a notice. Without notices, see [cut-at-the-end-fails-run](cut-at-the-end-fails-run.md).

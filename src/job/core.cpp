@@ -155,7 +155,11 @@ void Core::on_timer() {
   pauses_.beat(now);
   tick_due_ = now + FailureDetector::kTickNs;
   if (lifecycle_.ending()) return;
-  if (detector_.tick(now)) return lifecycle_.time_out(detector_.timeout_ns());
+  if (detector_.tick(now)) {
+    // The others may have left because the run is over, which must not fail the program.
+    if (only_profiles() || !lifecycle_.stop_if_done()) lifecycle_.time_out(detector_.timeout_ns());
+    return;
+  }
   if (now >= finish_by_) return lifecycle_.time_out(finish_limit_ns_);
   if (draining_) return;
   report_silence();

@@ -188,9 +188,14 @@ void Lifecycle::stop_recording(const std::string& reason) {
   if (parent_) mesh_.send(*parent_, out.view());
 }
 
+bool Lifecycle::stop_if_done() {
+  if (!last_census_ || untallied_) return false;
+  if (!ending()) stop();
+  return true;
+}
+
 void Lifecycle::on_exit_notice(const FailureReason& reason, bool clean) {
-  // All work is done and this node has said its last. The word to stop is held up, or was lost.
-  if (clean && last_census_ && !untallied_) return ending() ? void() : stop();
+  if (clean && stop_if_done()) return;
   if (ending() || !previous_tally_ || !parent_ || !listener_.idle()) return fail(reason);
   // The node may have left because the run is over, with that news still on its way here.
   if (!std::exchange(suspicion_, reason)) due_ = mesh_.now() + kFarewellNs;

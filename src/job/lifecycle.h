@@ -48,6 +48,9 @@ class Lifecycle {
   void fail(const FailureReason& reason);
   // Fails the run for what the detector has observed.
   void time_out(Nanos timeout_ns) { fail({detector_.silence(), timeout_ns}); }
+  // For a node that may have missed the word to stop. False unless all work is done, and this node
+  // has said its last.
+  bool stop_if_done();
   // As in job/exit_notice.h.
   void on_exit_notice(const FailureReason& reason, bool clean);
   // The first reason stands, and is told to every node. The run goes on.

@@ -65,6 +65,26 @@ TEST_P(Splits, OneThatPassesIsReportedMeanwhileAndIsASlowMessageAfter) {
   EXPECT_NE(on_roots_side(cause.node), on_roots_side(cause.peer));
 }
 
+TEST_P(Splits, OneThatPassesAtTheVeryEndCostsOnlyTime) {
+  Json workload = calm(R"({"nodes": 2, "steps": 2, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 100, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+  workload["simulation"]["nodes_per_host"] = 1;
+  // A cut that is too early is waited out, and one that is too late changes nothing.
+  Nanos early_us = 0;
+  Nanos late_us = 1'000'000;
+  while (late_us - early_us > 1) {
+    const Nanos at_us = (early_us + late_us) / 2;
+    workload["simulation"]["faults"] = {
+        {{"kind", "cut"}, {"node", 1}, {"at_us", at_us}, {"us", 2e6}}};
+    Trial trial(workload, {.settings = {.node_timeout_ns = 5 * kSecond}});
+    expect_sound(trial);
+    const Nanos ended_ns = trial.simulation().now().ns;
+    if (ended_ns >= 5 * kSecond) return;
+    (ended_ns >= 2 * kSecond ? early_us : late_us) = at_us;
+  }
+  FAIL() << "no cut swallowed the word to stop, around " << late_us << " us";
+}
+
 TEST_P(Splits, OneThatLastsFailsEveryNodeAndAccusesNone) {
   Trial trial(split_for(100e6), {.settings = {.node_timeout_ns = 5 * kSecond, .fan_in = 2}});
   EXPECT_THAT(trial.finish().complaints, testing::IsEmpty());
