@@ -105,6 +105,11 @@ TEST(RootClockFuzz, DamageIsSurvived) {
   }
 }
 
+TEST(RootClockFuzz, BoundsAtTheLimitOfTimeSpoilNoRecord) {
+  Meddler meddler(65, MessageType::root_clock, 0.8);
+  EXPECT_TRUE(ForeignLine(meddler).run());
+}
+
 TEST(RootClockFuzz, AMessageThatDoesNotDecodeStopsOnlyTheRecording) {
   for (std::uint64_t seed = 0; seed < 12; ++seed) {
     Meddler meddler(seed, MessageType::root_clock, seed == 0 ? 0 : 1);

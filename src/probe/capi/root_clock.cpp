@@ -8,6 +8,8 @@ namespace {
 // Two clocks at their limits drift apart by a millisecond in this time.
 constexpr Nanos kRootClockPeriodNs = kSecond;
 constexpr Nanos kDriftDivisor = 990;
+// A record with a time beyond this would read as damaged. Only wrong bounds lead there.
+constexpr Nanos kLatestNs = Nanos{1} << 58;
 
 }  // namespace
 
@@ -47,7 +49,8 @@ void RootClock::on_message(const Envelope& envelope, ByteReader& in) {
 
 std::optional<Nanos> RootClock::latest_root_ns(LocalTime time) const {
   const std::optional<Offset> offset = offset_at(time);
-  return offset ? std::optional(time.ns + offset->most_ns) : std::nullopt;
+  if (!offset || std::abs(time.ns + offset->most_ns) > kLatestNs) return std::nullopt;
+  return time.ns + offset->most_ns;
 }
 
 std::optional<LocalTime> RootClock::latest_local(Nanos root_ns) const {
