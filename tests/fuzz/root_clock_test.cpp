@@ -21,7 +21,7 @@ class ForeignLine {
     }
   }
 
-  // Each node sends to each now and then. Returns whether all stopped, and none failed.
+  // Each node sends to each now and then. Returns whether none failed.
   bool run() {
     for (Station& station : stations_) station.node.start();
     for (int round = 0; round < 80; ++round) {
@@ -30,11 +30,15 @@ class ForeignLine {
     }
     for (Station& station : stations_) station.node.finish();
     for (int round = 0; round < 60; ++round) pass();
-    return std::ranges::all_of(stations_, [](const Station& station) {
-      return station.node.stopped() && !station.node.failure();
-    });
+    return std::ranges::none_of(
+        stations_, [](const Station& station) { return station.node.failure().has_value(); });
   }
 
+  // Not if the meddler has made work of a message, which then never balances.
+  [[nodiscard]] bool stopped() const {
+    return std::ranges::all_of(stations_,
+                               [](const Station& station) { return station.node.stopped(); });
+  }
   [[nodiscard]] std::size_t warnings() const { return warnings_; }
 
  private:
@@ -115,7 +119,7 @@ TEST(RootClockFuzz, AMessageThatDoesNotDecodeStopsOnlyTheRecording) {
     Meddler meddler(seed, MessageType::root_clock, seed == 0 ? 0 : 1);
     meddler.only_garble();
     ForeignLine line(meddler);
-    EXPECT_TRUE(line.run()) << "seed " << seed;
+    EXPECT_TRUE(line.run() && line.stopped()) << "seed " << seed;
     EXPECT_EQ(line.warnings(), seed == 0 ? 0 : 1) << "seed " << seed;
   }
 }
