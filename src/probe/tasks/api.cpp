@@ -112,10 +112,11 @@ Runtime::Runtime(std::shared_ptr<Executor> executor) : executor_(std::move(execu
 
 Runtime::~Runtime() {
   if (executor_->in_forked_child()) {
-    // Never freed, since that would end the node.
-    // NOLINTNEXTLINE(*-non-const-global-variables)
-    static auto* const copies = new std::vector<std::shared_ptr<Executor>>;
-    copies->push_back(std::move(executor_));
+    // A union does not destroy its member, which would end the node.
+    const union Abandoned {
+      std::shared_ptr<Executor> executor;
+      ~Abandoned() {}  // NOLINT(modernize-use-equals-default): that would be deleted
+    } copy{std::move(executor_)};
     return;
   }
   {
