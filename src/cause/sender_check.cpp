@@ -21,6 +21,22 @@ bool stood_still(Nanos stopped_ns, const Cause& cause) {
   return stopped_ns >= cause.excess_ns() / 2;
 }
 
+// A message that the whole run stood still for was not slow: its sender sat on it.
+void charge_to_all(Cause& cause, Record& record) {
+  cause.scope = CauseScope::all;
+  if (cause.kind != CauseKind::message) return;
+  for (Link& link : record.chains.front().links) {
+    for (Stall& stall : link.stalls) {
+      if (stall.kind != cause.kind || stall.node != cause.node || stall.peer != cause.peer)
+        continue;
+      stall.kind = CauseKind::relay;
+      stall.peer = stall.node;
+    }
+  }
+  cause.kind = CauseKind::relay;
+  cause.peer = cause.node;
+}
+
 // The run or the wait of which the cause is a part, on the root's clock.
 Interval time_of(const Cause& cause, const Chain& chain, const Stalls& way_up,
                  LocalTime triggered) {
@@ -137,7 +153,7 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
 
   Cause& cause = cause_at(record, index);
   if (role == Role::witness) {
-    if (stood_still(stopped_ns, cause) && --unsure_.at(index) == 0) cause.scope = CauseScope::all;
+    if (stood_still(stopped_ns, cause) && --unsure_.at(index) == 0) charge_to_all(cause, record);
     return;
   }
   // A pause that only held the question up could pass for a brief delay's.

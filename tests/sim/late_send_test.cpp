@@ -51,6 +51,22 @@ TEST_P(LateSends, AreChargedToTheSenderAndASlowLinkIsNot) {
   }
 }
 
+TEST_P(LateSends, AreNoSlowMessageIfTheWholeRunStoodStill) {
+  Json workload = model(5, "halo");
+  for (std::uint32_t node = 0; node < 6; ++node) {
+    workload["simulation"]["faults"].push_back({{"kind", node == 5 ? "pause_in_send" : "pause"},
+                                                {"node", node},
+                                                {"at_us", kSendsAtUs},
+                                                {"us", 1e6}});
+  }
+  Trial trial(workload);
+  EXPECT_THAT(messages_of(trial), testing::IsEmpty());
+  const Record& record = trial.records().at(kSettled);
+  ASSERT_TRUE(record.cause);
+  EXPECT_EQ(record.cause->scope, CauseScope::all) << describe(record);
+  EXPECT_GT(record.cause->excess_ns(), 900 * kMilli) << describe(record);
+}
+
 TEST_P(LateSends, AreNoReasonForALinkThatIsSlowSoonAfter) {
   Json workload = model(5, "halo");
   workload["simulation"]["faults"] = {
