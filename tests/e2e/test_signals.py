@@ -61,6 +61,16 @@ def test_a_signal_that_comes_twice_at_once_is_one_request(lastin):
     assert launcher.stdout.read() == "heard\nsaved\n" and launcher.wait(60) == 0
 
 
+def test_a_run_whose_nodes_exit_well_at_a_signal_tells_of_the_signal(lastin):
+    script = 'trap "exit 0" TERM; "$@" & wait'
+    launcher = lastin.start("run", "-n", 1, "--", "sh", "-c", script, "sh", SAMPLE_NODE, FOREVER)
+    wait_for_saved(lastin, 1)
+    launcher.terminate()
+    assert launcher.wait(60) == 0 and "stopped by signal 15" in launcher.stderr.read()
+    [run] = lastin.json("runs")
+    assert run["state"] == "incomplete" and "stopped by signal 15" in run["note"]
+
+
 def test_a_later_signal_kills_the_nodes(lastin):
     launcher, _ = start_saver(lastin, "run", "-n", 1, "--grace", 600, "--", *SAVER, 600)
     launcher.terminate()

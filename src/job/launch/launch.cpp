@@ -77,7 +77,8 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   if (ending.status == 0 && notifier.only_profiling_ended()) {
     note = std::string(kRecordingStopped) + " when " + note;
   }
-  if (note.empty() && placement_.party().count == 1) note = kNodesExited;
+  if (ending.status == 0 && !ending.how.empty()) exited_note_ += " when " + ending.how;
+  if (note.empty() && placement_.party().count == 1) note = exited_note_;
   if (!note.empty()) setup_.leave_note_aside(table_.run, note);
   return ending;
 }
@@ -101,13 +102,13 @@ std::map<std::uint32_t, std::string> Launch::collect(std::string report) {
   for (const auto& [id, log] : all) waiting.push_back(log);
   // Only now is it known that no host still writes.
   const bool owes_note = reports.size() == placement_.party().count &&
-                         !setup_.leave_note_aside(table_.run, kNodesExited, waiting);
+                         !setup_.leave_note_aside(table_.run, exited_note_, waiting);
   // Host 0 may be the one that is cut off.
   if (setup_.has_standing_collectors()) {
     const std::string owed = hosts_.pass_down(
         owes_note && !waiting.empty() ? codec::encode(waiting) : "", Clock::now() + 5s);
     if (!owed.empty() && placement_.party().index != 0)
-      setup_.leave_note_aside(table_.run, kNodesExited, codec::decode<std::vector<Log>>(owed));
+      setup_.leave_note_aside(table_.run, exited_note_, codec::decode<std::vector<Log>>(owed));
   }
   return reports;
 }

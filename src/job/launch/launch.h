@@ -42,6 +42,7 @@ class Launch {
   Rendezvous hosts_;
   AddressTable table_;
   bool any_failed_ = false;
+  std::string exited_note_ = kNodesExited;
 };
 
 // `lastin run -n`: each node is that program.

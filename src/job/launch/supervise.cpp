@@ -44,7 +44,7 @@ class Supervisor {
 
  private:
   [[nodiscard]] Termination outcome() const {
-    if (!failed_status_) return {};
+    if (!failed_status_) return {0, children_.are_nodes() ? ending_.how : ""};
     if (!first_failure_)
       return {children_.are_nodes() ? ending_.status : *failed_status_, ending_.how};
     // A child that was killed has said nothing, and others may have spoken since.

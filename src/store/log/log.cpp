@@ -31,7 +31,7 @@ void Extent::extend(const Entry& entry) {
 }
 
 bool tells_of_failure(std::string_view text) {
-  return !text.empty() && text != kJobEnded && text != kNodesExited &&
+  return !text.empty() && text != kJobEnded && !text.starts_with(kNodesExited) &&
          !text.starts_with(kRecordingStopped);
 }
 

@@ -71,7 +71,8 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
-// The notes that a launcher leaves after the application has succeeded. They are stored.
+// The notes that a launcher leaves after the application has succeeded. They are stored. The second
+// may go on to say why.
 inline constexpr const char* kJobEnded = "the job ended";
 inline constexpr const char* kNodesExited = "the nodes exited";
 // The store's own note, once it has proof that nothing more can come of a run that has none.
