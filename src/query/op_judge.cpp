@@ -80,13 +80,14 @@ void mark_spells(std::span<const Evidence> slices, std::size_t from, std::size_t
 
 class OpJudge {
  public:
-  OpJudge(const OpTable& table, std::size_t nodes, std::span<const Span> spans, double least_ns)
+  OpJudge(const OpTable& table, std::size_t nodes, const JudgedPath& path)
       : table_(table),
         nodes_(nodes),
-        spans_(spans),
-        least_ns_(least_ns),
-        charged_ns_(spans.size()) {
-    for (std::size_t slice = 0; slice < spans.size(); ++slice) peers_.push_back(peers_in(slice));
+        spans_(path.spans),
+        shares_(path.shares),
+        least_ns_(path.least_ns),
+        charged_ns_(spans_.size()) {
+    for (std::size_t slice = 0; slice < spans_.size(); ++slice) peers_.push_back(peers_in(slice));
   }
 
   void judge(Standing& standing, std::vector<NodeLoad>& loads, const NodeSet* members) {
@@ -178,16 +179,19 @@ class OpJudge {
     StandingExcess sum{table_.op, static_cast<NodeId>(node)};
     std::vector<double> surpluses_ns;
     Evidence all;
+    double all_runs = 0;
     for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
       const RunSums& sums = at(slice, node);
       if (!has_run(sums) || spans_[slice].empty()) continue;
       surpluses_ns.push_back(sums.surplus_ns / sums.runs);
-      sum.runs += sums.runs;
+      all_runs += sums.runs;
+      sum.runs += sums.runs * shares_[slice];
       all.add(Evidence::of(sums.runs, 0, peers_[slice]));
     }
     if (surpluses_ns.size() < kFewestSlices) return sum;
-    all.excess_ns = sum.runs * lower_median(surpluses_ns);
-    if (all.enough()) sum.excess_ns = all.excess_ns;
+    const double surplus_ns = lower_median(surpluses_ns);
+    all.excess_ns = all_runs * surplus_ns;
+    if (all.enough()) sum.excess_ns = sum.runs * surplus_ns;
     return sum;
   }
 
@@ -288,6 +292,7 @@ class OpJudge {
   const OpTable& table_;
   std::size_t nodes_;
   std::span<const Span> spans_;
+  std::span<const double> shares_;
   double least_ns_;
   std::vector<PeerTimes> peers_;
   std::vector<double> charged_ns_;  // By slice.
@@ -297,8 +302,7 @@ class OpJudge {
 
 void judge_op(const OpTable& table, const JudgedPath& path, Standing& standing,
               std::vector<NodeLoad>& loads) {
-  OpJudge(table, table.cells.size() / path.spans.size(), path.spans, path.least_ns)
-      .judge(standing, loads, path.members);
+  OpJudge(table, table.cells.size() / path.spans.size(), path).judge(standing, loads, path.members);
 }
 
 }  // namespace lastin::query

@@ -43,6 +43,7 @@ struct JudgedPath {
   double least_ns = 0;          // A lesser excess is left out.
   // Of the nodes that are never on the path only these are judged, or all if it is null.
   const NodeSet* members = nullptr;
+  std::span<const double> shares;  // How much of each slice's totals is within its time.
 };
 
 // Adds to `standing`, and to `loads`, which are laid out as the table's cells are.

@@ -33,6 +33,14 @@ class Slices {
   }
 
   [[nodiscard]] std::size_t size() const { return ends_.size() - 1; }
+  // For each slice, how much of what it has of `whole` lies in `part`.
+  [[nodiscard]] std::vector<double> shares_of(Period part, Period whole) const {
+    std::vector<double> shares(size());
+    for (std::size_t slice = 0; slice < size(); ++slice) {
+      shares[slice] = whole.within({ends_[slice], ends_[slice + 1]}).share_in(part);
+    }
+    return shares;
+  }
   // Calls take(slice, share of the window) for those that it overlaps.
   void spread(const TotalsWindow& window, auto take) const {
     const Period period{window.from_ns, std::max(window.to_ns, window.from_ns + 1)};
@@ -258,9 +266,11 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     const double least_ns = kLeastShare * static_cast<double>(paths[i].period().length_ns());
     std::vector<NodeLoad> loads = all_work;
     const NodeSet& members = paths[i].source().log.info.members;
+    const std::vector<double> shares = in_part ? slices.shares_of(paths[i].period(), covered)
+                                               : std::vector<double>(slices.size(), 1);
     Standing found;
     for (const auto& [hash, table] : tables)
-      judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members}, found, loads);
+      judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members, shares}, found, loads);
     found.shadows_ns = sum_shadows(loads, nodes, members);
     take(i, std::move(found));
   }

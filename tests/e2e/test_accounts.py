@@ -83,6 +83,13 @@ def test_an_always_slow_node_leads_the_standing_excess_though_larger_delays_hide
     assert "The largest standing excess is node 5's" in text and "a run of advect" in text
 
 
+@pytest.mark.parametrize("first", [150, 200, 240])
+def test_a_ranges_standing_excess_is_that_of_its_own_steps(lastin, first):
+    simulate(lastin, 6, 1000, 50, ("advect", 1, [0, 999], 4000))
+    [row, *_] = lastin.json("top", "--by", "node", "--from", first, "--to", first + 299)
+    assert row["all_standing_ns"] == pytest.approx(1200 * MS, rel=0.02)
+
+
 def test_two_delays_on_one_path_are_both_charged_once(lastin):
     simulate(lastin, 8, 400, 50, ("advect", 2, [100, 299], 3000), ("mix", 3, [100, 299], 2900))
     assert costs(lastin, "node") == pytest.approx({2: 600 * MS, 3: 580 * MS}, rel=0.02)
