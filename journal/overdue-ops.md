@@ -51,7 +51,7 @@ stack when it sees an alarm go unanswered. Only that needs leave to trace.
 ## Which sample
 
 Weighing samples by their age named the usual work that followed the delay in 7 of 40. Those within the op's usual length of its end
-now count a quarter. A late run is then [held against usual ones](bugs/early-delay-has-later-stack.md).
+now count a quarter. A late run is then [held against usual ones](bugs/radiation-step-gives-wrong-stack.md).
 
 ## Python and OpenMP
 

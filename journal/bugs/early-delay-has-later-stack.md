@@ -1,16 +1,15 @@
 # early-delay-has-later-stack
 
-Fixed, but for [brief delays](brief-early-delay-has-later-stack.md). Found by a model testing 1593be0.
+Open. Found by a model testing 1593be0.
 
-**How it showed.** A rank works for 40 ms ahead of its usual 50, in one op. The stack was that of the usual work.
+**How it shows.** A rank works for 40 ms ahead of its usual 50, in one op. The stack is that of the usual work.
 
-**Cause.** A running op was sampled only once it was overdue, and by then the delay was over.
+**Cause.** A running op is sampled only once it is overdue, and by then the delay is over. Usual work that itself ran longer gives the same samples.
 
-**Fix.** An op that usually takes 16 ms or more is also sampled while it is on time: every 16 ms, or twelve times in all. Those samples have a ring of their own,
-and are unwound only for a cause. The late run is held against usual ones of the same thread and of the host's other ranks, from the outermost call inwards (`src/agent/grown_calls.h`).
-The stack changes only if the least that other calls can have grown is more than the most that its own can have. Comparing estimates instead would let one chance sample outweigh a dozen.
+**Tried.** Ops of 16 ms or more were also sampled while on time, every 16 ms, and a late run was held against usual ones. That named the right function in 8 of 8 delays.
+It took 0.3 to 0.9% of a core in every step, and delays under 30 ms stayed wrong.
 
-**Test.** `test_a_delay_anywhere_in_a_long_op` in `tests/e2e/test_mpi_grown_calls.py`.
+It was taken out when a model found that it harmed healthy jobs. [The race with a program that blocks signals](sample-meets-blocked-signal.md) was then in every run of every long op:
+an on-time op's `ppoll` ended in `EINTR` in 81 of 100 steps, where it had in none. Ending such samples once the signal is seen blocked would still let the first one through.
 
-**Cost.** On a loaded machine, with the watchdog on the rank's core, it took 0.6% of that core for ops of 20 ms, 0.9% for 50 ms and 0.3% for 500 ms, where it had taken nothing.
-Ops under 16 ms pay nothing. A rank maps 4 MB more. Reading one file of `/proc` in place of two gained about a tenth.
+**Test.** `test_a_delay_early_in_a_long_op_has_its_own_stack` in `tests/e2e/known/test_mpi_answers.py`.

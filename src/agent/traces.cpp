@@ -44,24 +44,21 @@ std::vector<Label> stack_of(const Trace* trace) {
 
 Samples::Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typical_ns,
                  HostView& host, const RunClock& clock)
-    : rank_(rank), host_(host) {
-  const timeline::Watched& watched = rank.reader().segment().watched;
+    : rank_(rank), host_(host), ring_(rank.reader().segment().watched.samples) {
   const std::uint64_t from = clock.ticks_at(work.from);
   const std::uint64_t to = clock.ticks_at(work.to);
-  for (const SampleRing* ring : {&watched.early_samples, &watched.samples}) {
-    const std::uint64_t head = ring->head();
-    for (std::uint64_t position = head - std::min(head, SampleRing::kSize); position < head;
-         ++position) {
-      if (!ring->holds(position)) continue;
-      const Sample::Header header = ring->at(position).header;
-      if (header.lane != lane || header.ticks <= from || header.ticks >= to) continue;
-      // Looks are 3 ms apart at first, and then a part of the time so far. The last ones may show
-      // only the op's usual work, which the delay has put off.
-      const Nanos into_run_ns = clock.length_ns(header.ticks - from);
-      const Nanos weight_ns = std::max(3 * kMilli, (into_run_ns - typical_ns) / 4 - kMilli);
-      const bool last = clock.length_ns(to - header.ticks) <= typical_ns + typical_ns / 4;
-      taken_.push_back({ring, position, header, last ? weight_ns / 4 : weight_ns, into_run_ns});
-    }
+  const std::uint64_t head = ring_.head();
+  for (std::uint64_t position = head - std::min(head, SampleRing::kSize); position < head;
+       ++position) {
+    if (!ring_.holds(position)) continue;
+    const Sample::Header header = ring_.at(position).header;
+    if (header.lane != lane || header.ticks <= from || header.ticks >= to) continue;
+    // Looks are 3 ms apart at first, and then a part of the time so far. The last ones may show
+    // only the op's usual work, which the delay has put off.
+    const Nanos into_run_ns = clock.length_ns(header.ticks - from);
+    const Nanos weight_ns = std::max(3 * kMilli, (into_run_ns - typical_ns) / 4 - kMilli);
+    const bool last = clock.length_ns(to - header.ticks) <= typical_ns + typical_ns / 4;
+    taken_.push_back({position, header, last ? weight_ns / 4 : weight_ns, into_run_ns});
   }
 }
 
@@ -73,7 +70,7 @@ std::vector<Trace> Samples::traces(bool workers) {
   std::vector<Trace> traces;
   for (std::size_t i = taken_.size(); i-- > 0 && traces.size() < kMostUnwound;) {
     const Sample::Header& header = taken_[i].header;
-    if (header.worker == workers && !header.early && header.kind != Sample::Kind::none &&
+    if (header.worker == workers && header.kind != Sample::Kind::none &&
         header.kind < Sample::Kind::python) {
       add_trace(taken_[i], traces);
     }
@@ -94,13 +91,13 @@ std::vector<Trace> Samples::running_traces() {
 void Samples::add_trace(const Taken& one, std::vector<Trace>& traces) {
   Trace trace = trace_of(one);
   const bool known = trace.first_own < trace.places.size();
-  if (known && one.ring->holds(one.position)) traces.push_back(std::move(trace));
+  if (known && ring_.holds(one.position)) traces.push_back(std::move(trace));
 }
 
 Trace Samples::trace_of(const Taken& one) {
   Trace trace{.kind = one.header.kind, .weight_ns = one.weight_ns, .into_run_ns = one.into_run_ns};
   const std::vector<timeline::ReturnAddress> frames =
-      host_.unwind(rank_.id(), one.ring->at(one.position));
+      host_.unwind(rank_.id(), ring_.at(one.position));
   const auto own = std::ranges::find_if_not(frames, timeline::is_system_library,
                                             &timeline::ReturnAddress::module);
   if (own == frames.end()) return trace;
@@ -134,9 +131,9 @@ bool Samples::add_python(const Taken& one, Trace& trace) const {
     return other.header.kind == Sample::Kind::python && other.header.ticks <= one.header.ticks;
   });
   if (latest == taken_.rend() || one.header.worker) return false;
-  const auto& bytes = latest->ring->at(latest->position).bytes;
+  const auto& bytes = ring_.at(latest->position).bytes;
   const std::string note(bytes.data(), std::min<std::size_t>(latest->header.size, bytes.size()));
-  if (!latest->ring->holds(latest->position)) return false;
+  if (!ring_.holds(latest->position)) return false;
   std::erase_if(trace.places, [](const SourcePlace& place) {
     return is_nameless(place) || place.function.starts_with("_Py") ||
            place.function.starts_with("Py");

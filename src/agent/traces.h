@@ -33,14 +33,13 @@ class Samples {
           const RunClock& clock);
 
   [[nodiscard]] bool any(timeline::Sample::Kind kind) const;
-  // Both are in the order of time. These are the latest of those taken while the run was overdue,
+  // Both are in the order of time. These are the latest,
   std::vector<Trace> traces(bool workers);
   // and these all that found the lane's own thread running.
   std::vector<Trace> running_traces();
 
  private:
   struct Taken {
-    const timeline::SampleRing* ring = nullptr;
     std::uint64_t position = 0;
     timeline::Sample::Header header{};
     Nanos weight_ns = 0;  // The time that it stands for.
@@ -53,6 +52,7 @@ class Samples {
 
   Rank& rank_;
   HostView& host_;
+  const timeline::SampleRing& ring_;
   std::vector<Taken> taken_;
 };
 

@@ -34,10 +34,9 @@ struct Sample {
   struct Header {
     std::uint64_t ticks;
     std::uint32_t size;  // Of `bytes`.
-    std::uint8_t lane;   // The one that is overdue,
+    std::uint16_t lane;  // The one that is overdue,
     bool worker;         // which may be waiting for this other thread.
     Kind kind;
-    bool early;  // It is not overdue yet.
   };
 
   Header header;
@@ -83,11 +82,6 @@ struct Watched {
   std::atomic<std::uint32_t> wanted;  // The agent counts the delays that it needed a stack for.
   Ring<std::uint64_t, 8> continued;   // The ticks at which stops ended.
   SampleRing samples;
-  SampleRing early_samples;  // Apart, so that they overwrite none of the others.
-
-  SampleRing& ring_for(const Sample::Header& header) {
-    return header.early ? early_samples : samples;
-  }
 };
 
 }  // namespace lastin::timeline

@@ -1,4 +1,4 @@
-"""A delay has the stack of the routine that grew, wherever in its op that is."""
+"""A delay has the stack of the routine that grew, and not of the others in its op."""
 
 import pytest
 
@@ -28,9 +28,8 @@ def is_mostly(found, routine):
     return 2 * found.count(routine) > len(found)
 
 
-@pytest.mark.parametrize("case, routine", [
-    ("first", "refine"), ("middle", "refine"), ("last", "dynamics")])
-def test_a_delay_anywhere_in_a_long_op(lastin, case, routine):
+@pytest.mark.parametrize("case, routine", [("middle", "refine"), ("last", "dynamics")])
+def test_a_delay_between_or_in_the_usual_work_of_a_long_op(lastin, case, routine):
     run(lastin, case)
     assert is_mostly(routines(lastin, "node"), routine)
 

@@ -67,7 +67,7 @@ void StopSampler::serve(const std::stop_token& token) {
 }
 
 void StopSampler::sample(const Process& process) const {
-  for (std::uint8_t lane = 0; lane < timeline::Watched::kThreads; ++lane) {
+  for (std::uint16_t lane = 0; lane < timeline::Watched::kThreads; ++lane) {
     const pid_t thread = process.watched->threads[lane];
     const timeline::ThreadPeek peek(process.id, thread);
     if (thread == 0 || std::tolower(peek.status().state) != 't') continue;

@@ -42,7 +42,7 @@ int take_python_sample(void* /*unused*/) {
     timeline::Note& frames = sample_request.frames;
     frames.clear();
     add_python_frames(frames, kSampledFrames);
-    process.segment->watched.ring_for(sample_request.header).add([&](timeline::Sample& sample) {
+    process.segment->watched.samples.add([&](timeline::Sample& sample) {
       sample.header = sample_request.header;
       sample.header.size = static_cast<std::uint32_t>(frames.view().size());
       std::ranges::copy(frames.view(), sample.bytes.begin());

@@ -22,9 +22,6 @@ constexpr std::uint8_t kHabit = 0x80;
 // A sleep early in a long stretch is over before that is overdue, so the next one is looked for.
 constexpr std::uint64_t kSleepToBeWaryMs = 5;
 constexpr std::uint8_t kWaryRuns = 128;
-// Early looks cost every run, so they are at least so far apart, and at most so many.
-constexpr std::uint64_t kEarlyEveryMs = 16;
-constexpr std::uint64_t kMostEarlyLooks = 12;
 
 struct History {
   std::uint64_t lapses_at_ticks;
@@ -60,16 +57,14 @@ void Deadline::turn(std::uint16_t stretch, std::uint64_t ticks, std::uint64_t en
   learn(ticks, ended_ticks);
   const std::uint8_t runs = were_long_[stretch];
   History& history = histories[stretch];
+  const std::uint64_t grace_ticks = kGraceUs * ticks_per_ms_ / 1'000;
   if (stretch % 2 != 0 && runs != 0) {
-    expect(ticks, 0);  // Where a call waits is known.
+    expect(ticks, 0, 0);  // Where a call waits is known.
   } else if ((runs & kLastTwoRuns) == kLastTwoRuns) {
-    const std::uint64_t length_ticks = history.long_ticks();
-    const std::uint64_t every_ticks =
-        std::max(kEarlyEveryMs * ticks_per_ms_, length_ticks / kMostEarlyLooks);
+    const std::uint64_t due_in_ticks = history.long_ticks() + grace_ticks;
     const bool wary = history.wary_runs > 0;
     history.wary_runs -= wary ? 1 : 0;
-    expect(ticks, length_ticks + kGraceUs * ticks_per_ms_ / 1'000, wary,
-           length_ticks >= every_ticks ? every_ticks : 0);
+    expect(ticks, due_in_ticks, wary ? grace_ticks : due_in_ticks);
   } else {
     if ((runs & kHabit) != 0 && ticks < history.lapses_at_ticks && over_budget(ticks)) {
       wanted_ticks_ = std::max(wanted_ticks_, history.long_ticks());
@@ -108,7 +103,7 @@ void Deadline::push_back(std::uint64_t ticks) {
     allowed_ticks_ = std::exchange(wanted_ticks_, 0);
     const std::uint64_t due_in_ticks =
         allowed_ticks_ + (1'000 * kLongMs + kPushedGraceUs) * ticks_per_ms_ / 1'000;
-    expect(ticks, due_in_ticks);
+    expect(ticks, due_in_ticks, due_in_ticks);
     // On the same ticks in all ranks, so that ranks in step pay for it together.
     const std::uint64_t period_ticks = kLongMs * ticks_per_ms_;
     push_at_ticks_ = ticks - ticks % period_ticks + period_ticks;
@@ -116,13 +111,8 @@ void Deadline::push_back(std::uint64_t ticks) {
   turn_at_ticks_ = push_at_ticks_;
 }
 
-void Deadline::expect(std::uint64_t ticks, std::uint64_t due_in_ticks, bool wary,
-                      std::uint64_t early_every_ticks) {
-  std::uint64_t ring_in_ticks = early_every_ticks != 0 ? early_every_ticks / 2 : due_in_ticks;
-  if (wary) ring_in_ticks = kGraceUs * ticks_per_ms_ / 1'000;
-  progress_.wary.store(wary, std::memory_order_relaxed);
-  progress_.early_every_ticks.store(early_every_ticks, std::memory_order_relaxed);
-  progress_.began_ticks.store(ticks, std::memory_order_relaxed);
+void Deadline::expect(std::uint64_t ticks, std::uint64_t due_in_ticks,
+                      std::uint64_t ring_in_ticks) {
   progress_.due_ticks.store(ticks + due_in_ticks, std::memory_order_relaxed);
   progress_.serial.store(progress_.serial + 1, std::memory_order_release);
   const int saved = errno;

@@ -4,7 +4,6 @@
 // Among short stretches the alarm is pushed back every 2 ms. A stretch is known by the op before
 // it, and one that has been long of late gets an alarm of its own. One that is long now
 // and then, as after a solver's last iteration, is given that long while samples are over budget.
-// Work that is long enough for a delay to be over before that is also looked at a few times early.
 #pragma once
 
 #include "base/likely.h"
@@ -19,12 +18,7 @@ struct Progress {
   std::atomic<std::uint16_t> stretch = 0;
   // It changes after any stretch for which the alarm has rung.
   std::atomic<std::uint32_t> serial = 0;
-  std::atomic<std::uint64_t> due_ticks = 0;
-  // Until then it is looked at closely for a sleep if this is set,
-  std::atomic<bool> wary = false;
-  // and so often for where it runs, unless that is 0. The first time is half of that after this.
-  std::atomic<std::uint64_t> early_every_ticks = 0;
-  std::atomic<std::uint64_t> began_ticks = 0;
+  std::atomic<std::uint64_t> due_ticks = 0;  // The alarm rings earlier for a stretch that slept.
 
   [[nodiscard]] bool in_call() const { return stretch.load(std::memory_order_relaxed) % 2 != 0; }
 };
@@ -65,8 +59,7 @@ class Deadline {
   void turn(std::uint16_t stretch, std::uint64_t ticks, std::uint64_t ended_ticks);
   void learn(std::uint64_t ticks, std::uint64_t ended_ticks);
   void push_back(std::uint64_t ticks);
-  void expect(std::uint64_t ticks, std::uint64_t due_in_ticks, bool wary = false,
-              std::uint64_t early_every_ticks = 0);
+  void expect(std::uint64_t ticks, std::uint64_t due_in_ticks, std::uint64_t ring_in_ticks);
 
   // A bit for each of a stretch's latest runs, and one for a habit. An op belongs to one thread.
   // NOLINTNEXTLINE(*-avoid-non-const-global-variables)

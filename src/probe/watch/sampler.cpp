@@ -45,8 +45,7 @@ struct LaneSignal {
   std::atomic<int> timer = 0;  // Its id plus 1, while the thread has one.
   // Only the thread knows: during a call such as ppoll, /proc shows that call's mask.
   std::atomic<bool> held = false;
-  std::atomic<bool> early = false;  // The latest look came before its stretch was overdue.
-  void* stack = nullptr;            // It serves the lane's threads in turn.
+  void* stack = nullptr;  // It serves the lane's threads in turn.
   std::size_t stack_bytes = 0;
 };
 
@@ -66,8 +65,7 @@ struct Sampler {
 constinit Sampler sampler;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 Sample::Header header_now(Sample::Kind kind, std::uint16_t lane, bool worker) {
-  const bool early = kind != Sample::Kind::blocked && !worker && sampler.lanes[lane].early;
-  return {sampler.setup->ticks(), 0, static_cast<std::uint8_t>(lane), worker, kind, early};
+  return {sampler.setup->ticks(), 0, lane, worker, kind};
 }
 
 // A worker that is in the runtime itself mostly has nothing to do, so those must not crowd out the
@@ -102,11 +100,9 @@ void on_signal(int /*signal*/, siginfo_t* info, void* context) {
   if (info->si_code != SI_TIMER) return;
   if (worker && !wants_worker_at(registers[Sample::kProgramCounter])) return;
   const int saved = errno;
-  const auto lane = static_cast<std::uint16_t>(static_cast<unsigned>(info->si_value.sival_int) %
-                                               sampler.lanes.size());
-  const Sample::Header header = header_now(Sample::Kind::running, lane, worker);
-  sampler.setup->shared->ring_for(header).add([&](Sample& sample) {
-    sample.header = header;
+  sampler.setup->shared->samples.add([&](Sample& sample) {
+    sample.header = header_now(Sample::Kind::running,
+                               static_cast<std::uint16_t>(info->si_value.sival_int), worker);
     sample.registers = registers;
     timeline::copy_stack(sampler.process, sample);
   });
@@ -163,26 +159,6 @@ void signal_when_running(pid_t thread, std::uint16_t lane, bool worker) {
   syscall(SYS_timer_settime, id, 0, &soon, nullptr);
 }
 
-// A signal that is held back would be found by sigwait, or end a later sigsuspend.
-bool signal_unless_held(pid_t thread, const ThreadPeek::Status& status, std::uint16_t lane,
-                        bool worker) {
-  if (status.state != 0 && (status.blocked_signals >> (kSignal - 1) & 1) == 0) {
-    return signal_when_running(thread, lane, worker), true;
-  }
-  if (!worker) sampler.lanes[lane].held = true;
-  return false;
-}
-
-// Returns whether the lane's threads may be signalled.
-bool begin_look(pid_t thread, std::uint16_t lane, const Progress& progress, bool early) {
-  sampler.lanes[lane].early = early;
-  if (thread == sampler.process && sampler.setup->on_look != nullptr) {
-    sampler.setup->on_look(header_now(Sample::Kind::python, lane, false), progress);
-  }
-  delete_timers(is_spent);
-  return !sampler.lanes[lane].held && own_the_signal();
-}
-
 // How runtimes and libraries' own threads wait for something to do.
 bool is_idling(long call) {
 #ifdef __aarch64__
@@ -196,7 +172,14 @@ bool is_idling(long call) {
 void sample_thread(pid_t thread, std::uint16_t lane, bool worker, bool may_signal) {
   const ThreadPeek peek(sampler.process, thread);
   const auto halt = peek.halt();
-  if (!halt && may_signal && signal_unless_held(thread, peek.status(), lane, worker)) return;
+  if (!halt && may_signal) {
+    // A signal that is held back would be found by sigwait, or end a later sigsuspend.
+    const ThreadPeek::Status status = peek.status();
+    if (status.state != 0 && (status.blocked_signals >> (kSignal - 1) & 1) == 0) {
+      return signal_when_running(thread, lane, worker);
+    }
+    if (!worker) sampler.lanes[lane].held = true;
+  }
   delete_timers([&](const Timer& timer) { return timer.thread == thread; });
   if (!halt || (worker && (is_idling(halt->call) || !wants_worker_at(halt->code)))) return;
   peek.sample(*halt, header_now(Sample::Kind::blocked, lane, worker),
@@ -311,24 +294,16 @@ void cancel_samples(std::uint16_t lane) {
 }
 
 void sample_if_blocked(std::uint16_t lane) {
-  const pid_t thread = sampler.setup->shared->threads[lane];
-  // A running one may have an early sample coming.
-  if (ThreadPeek(sampler.process, thread).halt()) sample_thread(thread, lane, false, false);
-}
-
-void sample_early(std::uint16_t lane, const Progress& progress) {
-  const pid_t thread = sampler.setup->shared->threads[lane];
-  // A sleep that every run has must not pass for a delay.
-  const ThreadPeek::Status status = ThreadPeek(sampler.process, thread).status();
-  if (status.state != 'R' || !begin_look(thread, lane, progress, true) ||
-      !signal_unless_held(thread, status, lane, false)) {
-    cancel_samples(lane);
-  }
+  sample_thread(sampler.setup->shared->threads[lane], lane, false, false);
 }
 
 void sample_overdue(std::uint16_t lane, const Progress& progress) {
   const pid_t thread = sampler.setup->shared->threads[lane];
-  const bool may_signal = begin_look(thread, lane, progress, false);
+  if (thread == sampler.process && sampler.setup->on_look != nullptr) {
+    sampler.setup->on_look(header_now(Sample::Kind::python, lane, false), progress);
+  }
+  delete_timers(is_spent);
+  const bool may_signal = !sampler.lanes[lane].held && own_the_signal();
   sample_thread(thread, lane, false, may_signal);
   if (sampler.openmp_size > 0) sample_workers(thread, lane, may_signal);
 }

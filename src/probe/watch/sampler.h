@@ -25,10 +25,8 @@ void on_progress(std::uint16_t lane);
 
 // The rest are for the watchdog. This withdraws the signals that have not come yet.
 void cancel_samples(std::uint16_t lane);
-// These are for the lane's thread. The second takes it only if it is running, and the third also
-// takes any OpenMP threads that are at work.
+// These are for the lane's thread. The second also takes any OpenMP threads that are at work.
 void sample_if_blocked(std::uint16_t lane);
-void sample_early(std::uint16_t lane, const Progress& progress);
 void sample_overdue(std::uint16_t lane, const Progress& progress);
 
 }  // namespace lastin::watch

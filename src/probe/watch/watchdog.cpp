@@ -28,7 +28,6 @@ constexpr std::uint64_t kWakingUs = 30;       // What a look costs beyond its ow
 struct Alarm {
   std::atomic<int> timer = 0;  // Its descriptor, plus 1.
   std::atomic<const Progress*> progress = nullptr;
-  std::uint64_t looked_early_ticks = 0;
 };
 
 struct Watchdog {
@@ -41,28 +40,6 @@ struct Watchdog {
 };
 constinit Watchdog watchdog;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
-// At a stretch that is due after `now`. Returns in how long to look again.
-std::uint64_t look_early(std::uint16_t lane, const Progress& progress, std::uint64_t now,
-                         std::uint64_t due) {
-  const std::uint64_t ms = watchdog.setup.ticks_per_ms;
-  const std::uint64_t every = progress.early_every_ticks;
-  std::uint64_t next = due;
-  if (every != 0) {
-    const std::uint64_t began = progress.began_ticks;
-    std::uint64_t& looked = watchdog.by_lane[lane].looked_early_ticks;
-    std::uint64_t turn = looked > began ? looked + every : began + every / 2;
-    if (now + ms >= turn) {
-      sample_early(lane, progress);
-      looked = now;
-      turn = now + every;
-    }
-    next = std::min(next, turn);
-    if (!progress.wary) return next - now;
-  }
-  sample_if_blocked(lane);
-  return std::min(kLookEveryMs * ms, next - now);
-}
-
 // Returns in how long to look again, or 0 for never.
 std::uint64_t look(std::uint16_t lane, const Progress& progress) {
   if (progress.in_call()) return cancel_samples(lane), 0;
@@ -70,7 +47,7 @@ std::uint64_t look(std::uint16_t lane, const Progress& progress) {
   const std::uint64_t now = watchdog.setup.ticks();
   const std::uint64_t due = progress.due_ticks;
   // The alarm's clock and the ticks do not quite agree.
-  if (now + ms < due) return look_early(lane, progress, now, due);
+  if (now + ms < due) return sample_if_blocked(lane), std::min(kLookEveryMs * ms, due - now);
   sample_overdue(lane, progress);
   // It may have lost the core meanwhile.
   const std::uint64_t spent = std::min(watchdog.setup.ticks() - now, ms) + kWakingUs * ms / 1'000;

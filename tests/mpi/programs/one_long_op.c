@@ -33,11 +33,8 @@ int main(int argc, char** argv) {
       if (step % 5 == 0) radiation(16);
       physics(3);
       dynamics(late ? 25 : 1);
-    } else if (IS("brief")) {
-      refine(late ? 10 : 0);
-      physics(12);
     } else {
-      if (late && !IS("last")) refine(IS("first") ? 40 : 0);
+      if (late && IS("first")) refine(40);
       physics(25);
       if (late && IS("middle")) refine(60);
       dynamics(late && IS("last") ? 45 : 25);
