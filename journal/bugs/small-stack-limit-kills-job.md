@@ -10,4 +10,6 @@ Fixed. Found by a model testing b8ab7e0.
 
 **Test.** `test_a_job_that_runs_within_a_small_stack_limit_still_does` in `tests/e2e/test_mpi_harmless.py`.
 
+**Cost.** On such a stack, a program built with AddressSanitizer prints its warning about `swapcontext`.
+
 **Left.** The agent inherits the limit. At 32 KB it dies, the job goes on, and a line says that recording has stopped.

@@ -10,8 +10,10 @@ Fixed. Found by a model testing 1593be0.
 So a run that is mostly on the CPU between its polls is work if a blocking call follows, and up to the first poll from the place that succeeds (`src/timeline/poll_run.h`).
 Such a run is sampled like other work.
 
-**Test.** `tests/agent/poll_run_test.cpp`, and the two tests of polls in `tests/e2e/test_mpi_uneven_models.py`.
+A model then had a rank wait for a flag in a window, with `MPI_Iprobe` for progress and 5 us between, and it was blamed. So pieces under 20 us are no work, and a rank with a window keeps the old rule.
+
+**Test.** `tests/agent/poll_run_test.cpp`, and the tests of polls in `tests/e2e/test_mpi_uneven_models.py`.
 
 **Cost.** One more clock reading in a failed poll. A poll of about 70 ns took 3 to 7 ns longer.
 
-**Left.** A loop that works until its own poll succeeds is a wait, as it should be: it would have ended sooner with the message.
+**Left.** A loop that works until its own poll succeeds is a wait, as it should be: it would have ended sooner with the message. In those two other cases a delay between polls still reads `unknown`.

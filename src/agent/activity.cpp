@@ -18,21 +18,19 @@ constexpr Nanos kWantedExcessNs = 8 * kMilli;
 constexpr Nanos kEarlierRunsWithinNs = 60 * kSecond;
 constexpr std::size_t kEarlierRuns = 3;
 
-// Of the wanted traces, the commonest in the function that has most of their time. Null if none is.
+// Of the wanted traces, one in the function that has most of their time. Null if none is. It is the
+// first past the op's usual length, where a long delay is under way wherever it began.
 const Trace* commonest(const std::vector<Trace>& traces, auto wanted) {
-  std::map<std::string_view, Nanos> in_function_ns;
-  std::map<Trace::Calls, Nanos> in_calls_ns;
+  std::map<std::string_view, Nanos> weights_ns;
   for (const Trace& trace : traces) {
-    if (!wanted(trace)) continue;
-    in_function_ns[trace.function()] += trace.weight_ns;
-    in_calls_ns[trace.calls()] += trace.weight_ns;
+    if (wanted(trace)) weights_ns[trace.function()] += trace.weight_ns;
   }
-  const auto weights = [&](const Trace& trace) {
-    return std::pair(in_function_ns[trace.function()], in_calls_ns[trace.calls()]);
+  const auto merit = [&](const Trace& trace) {
+    return std::pair(weights_ns[trace.function()], trace.past_usual);
   };
   const Trace* best = nullptr;
   for (const Trace& trace : traces) {
-    if (wanted(trace) && (best == nullptr || weights(trace) > weights(*best))) best = &trace;
+    if (wanted(trace) && (best == nullptr || merit(trace) > merit(*best))) best = &trace;
   }
   return best;
 }

@@ -44,7 +44,10 @@ std::vector<Label> stack_of(const Trace* trace) {
 
 Samples::Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typical_ns,
                  HostView& host, const RunClock& clock)
-    : rank_(rank), host_(host), ring_(rank.reader().segment().watched.samples) {
+    : rank_(rank),
+      host_(host),
+      typical_ns_(typical_ns),
+      ring_(rank.reader().segment().watched.samples) {
   const std::uint64_t from = clock.ticks_at(work.from);
   const std::uint64_t to = clock.ticks_at(work.to);
   const std::uint64_t head = ring_.head();
@@ -95,7 +98,10 @@ void Samples::add_trace(const Taken& one, std::vector<Trace>& traces) {
 }
 
 Trace Samples::trace_of(const Taken& one) {
-  Trace trace{.kind = one.header.kind, .weight_ns = one.weight_ns, .into_run_ns = one.into_run_ns};
+  Trace trace{.kind = one.header.kind,
+              .weight_ns = one.weight_ns,
+              .into_run_ns = one.into_run_ns,
+              .past_usual = one.into_run_ns > typical_ns_};
   const std::vector<timeline::ReturnAddress> frames =
       host_.unwind(rank_.id(), ring_.at(one.position));
   const auto own = std::ranges::find_if_not(frames, timeline::is_system_library,

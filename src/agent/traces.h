@@ -19,6 +19,7 @@ struct Trace {
   timeline::Sample::Kind kind{};
   Nanos weight_ns = 0;
   Nanos into_run_ns = 0;
+  bool past_usual = false;
 
   [[nodiscard]] const std::string& function() const { return places[first_own].function; }
   [[nodiscard]] Calls calls() const;
@@ -52,6 +53,7 @@ class Samples {
 
   Rank& rank_;
   HostView& host_;
+  Nanos typical_ns_;
   const timeline::SampleRing& ring_;
   std::vector<Taken> taken_;
 };

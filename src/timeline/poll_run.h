@@ -29,8 +29,8 @@ class PollRun {
       outside_ticks_ = lost_ticks_ = slept_ticks_ = places_used_ = 0;
     } else {
       lost_ticks_ += lost_ticks;
-      // Under a microsecond is only the loop itself.
-      if (failed_ticks_ != 0 && ticks > failed_ticks_ + ticks_per_ms / 1'000)
+      // Under 20 us is only the loop itself, or its backing off.
+      if (failed_ticks_ != 0 && ticks > failed_ticks_ + ticks_per_ms / 50)
         outside_ticks_ += ticks - failed_ticks_;
     }
     last_ticks_ = ticks;

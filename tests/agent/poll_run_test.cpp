@@ -47,7 +47,7 @@ TEST(PollRun, WorkIsNoPartOfTheWaitAfterItEvenOnASharedCore) {
 TEST(PollRun, ALoopThatOnlyPollsOrSleepsIsPartOfTheWaitAfterIt) {
   for (const std::uint64_t slept : {0, 200'000}) {
     Poller poller;
-    poller.loop(1, slept == 0 ? 500 : 5'000, slept, true);
+    poller.loop(1, 5'000, slept, true);
     EXPECT_EQ(poller.run.wait_for_call_from_ticks(), Poller::kBegan);
     poller.poll(2);
     EXPECT_EQ(poller.run.wait_for_poll_from_ticks(), Poller::kBegan);

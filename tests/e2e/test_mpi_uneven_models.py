@@ -51,7 +51,8 @@ def test_a_rank_that_works_longer_between_polls_is_the_cause(lastin, model, name
                for cause in step["causes"]), step["causes"]
 
 
-def test_a_rank_that_spins_between_polls_while_it_waits_is_not_the_cause(lastin, model):
-    model("backoff")
+@pytest.mark.parametrize("name", ["backoff", "flag"])
+def test_a_rank_that_spins_between_polls_while_it_waits_is_not_the_cause(lastin, model, name):
+    model(name)
     cause = lastin.json("why", "step", 80)[0]["cause"]
     assert (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1), cause

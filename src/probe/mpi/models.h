@@ -149,8 +149,7 @@ struct Polled {
   static int run(Thread& thread, const Caller& caller, auto real, auto... args) {
     thread.poll(caller);
     const int result = real(args...);
-    if (result != MPI_SUCCESS || *last_arg(args...) == 0)
-      return thread.lane().poll_failed(), result;
+    if (result != MPI_SUCCESS || *last_arg(args...) == 0) return thread.poll_failed(), result;
     end_polls(thread, caller, plan_of<What>(args...));
     return result;
   }
@@ -164,7 +163,7 @@ struct PolledProbe {
     if (status == MPI_STATUS_IGNORE) status = &own;
     thread.poll(caller);
     const int result = real(args...);
-    if (result != MPI_SUCCESS || *arg<3>(args...) == 0) return thread.lane().poll_failed(), result;
+    if (result != MPI_SUCCESS || *arg<3>(args...) == 0) return thread.poll_failed(), result;
     Plan plan = plan_of<What>(args...);
     resolve(plan, *status);
     if constexpr (Message != 0) keep(*arg<Message>(args...), plan);
@@ -249,6 +248,9 @@ struct Open {
     if (result != MPI_SUCCESS) return result;
     const Lock lock = lock_calls();
     const std::uint64_t handle = bits_of(*last_arg(args...));
+    if constexpr (!std::is_same_v<std::decay_t<decltype(last_arg(args...))>, MPI_File*>) {
+      process.any_window.store(true, std::memory_order_relaxed);
+    }
     communicators.freed(handle);
     if (plan.collective != nullptr) communicators.opened(*plan.collective, handle);
     return result;

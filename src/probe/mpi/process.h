@@ -56,6 +56,7 @@ struct Process {
   // The same on all ranks, even if some no longer record: on one of them `concurrent` holds.
   bool concurrent_anywhere = false;
   std::atomic<bool> any_wildcard = false;  // Some request has been for any source.
+  std::atomic<bool> any_window = false;
   // The thread pointer of the first lane's thread, if its calls need no lock and no slow clock.
   std::atomic<void*> usual_thread = nullptr;
   timeline::Segment* segment = nullptr;

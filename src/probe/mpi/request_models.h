@@ -135,7 +135,7 @@ struct Complete {
         news = news || request == nullptr || !lives_on || !request->spent;
         if (request != nullptr) request->spent = lives_on;
       });
-      if (!news) return lane.poll_failed(), result;
+      if (!news) return thread.poll_failed(), result;
       lane.enter_after_polls(thread.op_ending_at(caller), {});
     }
     if (Blocks ? lane.returned() : lane.returned_from_polls()) {

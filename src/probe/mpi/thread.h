@@ -108,6 +108,11 @@ class Thread {
     lane_.poll(timeline::mixed(caller.stack[-1], reinterpret_cast<std::uintptr_t>(caller.stack)));
   }
 
+  // With a window, a program may poll only to make progress, while it waits for a flag in that.
+  void poll_failed() {
+    if (!process.any_window.load(std::memory_order_relaxed)) lane_.poll_failed();
+  }
+
   void await(const Plan& plan) {
     plan.each_post([&](int /*place*/, Post post, Role role) {
       if (post.action != Action::none && role != Role::posted) lane_.await(post);

@@ -108,6 +108,33 @@ static void backoff(int step) {
   sum();
 }
 
+/* Rank 0 polls for progress while it waits for a flag of rank 1's, which is late in step 80. */
+static void flag(int step) {
+  static volatile int* done;
+  if (step == 1) {
+    MPI_Win window;
+    MPI_Aint size;
+    int unit;
+    MPI_Win_allocate_shared(sizeof(int), 1, MPI_INFO_NULL, MPI_COMM_WORLD, &done, &window);
+    MPI_Win_shared_query(window, 0, &size, &unit, &done);
+    *done = 0;
+    sum();
+  }
+  if (rank == 1) {
+    usleep(step == 80 ? 400000 : 2000);
+    MPI_Send(NULL, 0, MPI_INT, 0, 1, MPI_COMM_WORLD);
+    *done = step;
+  } else {
+    MPI_Request request;
+    int found;
+    MPI_Irecv(NULL, 0, MPI_INT, 1, 1, MPI_COMM_WORLD, &request);
+    while (*done < step) spin(100), MPI_Iprobe(1, 2, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    usleep(1000);
+  }
+  sum();
+}
+
 /* One wait is for hundreds of tags from each rank, of which the last is late in step 80. */
 static void many_tags(int step) {
   enum { kTags = 300 };
@@ -148,8 +175,9 @@ int main(int argc, char** argv) {
   MPI_Init_thread(&argc, &argv, IS(tiles) ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  void (*const take_step)(int) = STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles)
-      STEP_OF(polls) STEP_OF(polls_twice) STEP_OF(backoff) STEP_OF(many_tags) STEP_OF(names) bare;
+  void (*const take_step)(int) =
+      STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles) STEP_OF(polls) STEP_OF(polls_twice)
+          STEP_OF(backoff) STEP_OF(flag) STEP_OF(many_tags) STEP_OF(names) bare;
   for (int step = 1; step <= 100; ++step) {
     lastin_step(step);
     take_step(step);
