@@ -34,3 +34,6 @@ paths is unusual. Only a second run could tell that. And where nodes have one de
 A cause of all nodes now also leaves out the time that one node was charged with before (`OneFirst`), which mended 4 of the 18 failing runs of seeds 2000 to 2999.
 Six of the rest are double charges in which the later cause is a node's. Taking the shared time off those [broke another promise](cause-is-less-than-its-links.md).
 In the others a hog's pieces add up to under half of the loss, or to a loss that there was not. The four that were looked at have two or three workers that are seldom idle.
+
+Seeds 7000 to 7999, which no fix had seen, fail in 1 run with a delay on one node and in 5 with one on all, as they did before. Three are double charges, and two have a wrong scope.
+In the first, the op's ordinary runs also count as occasional, on a worker that is never idle, and are summed with the delay.

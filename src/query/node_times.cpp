@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <optional>
 #include <unordered_map>
 
 #include "cause/cause_sum.h"
@@ -22,7 +23,7 @@ struct Booked {
   std::uint64_t op;
 };
 
-// The program's own thread runs beside the workers, and can book the same wait again.
+// The program's own thread runs beside the workers, and can wait at the same time.
 template <class Part>
 struct Lanes {
   Part workers;
@@ -69,7 +70,10 @@ class Bookings {
     }
   }
 
-  void place(Period window, std::span<const Booked> rows, Period period) {
+  // Returns when the long run or wait ended amid which the window began, if it did. `others_ns` is
+  // that of the other lane.
+  std::optional<Nanos> place(Period window, std::span<const Booked> rows, Period period,
+                             std::optional<Nanos> others_ns = {}) {
     NodeTimes rest = sum_of(rows);
     moved_.add({.covered_ns = window.within(period).length_ns()});
     const Nanos booked_ns =
@@ -81,19 +85,22 @@ class Bookings {
       to_ns = std::max(to_ns, window.from_ns);
       from_ns = std::max(to_ns - booked_ns, window.from_ns - longest_with_wait_ns(rows));
     }
+    const NodeTimes first = longest(rows);
+    const Nanos first_ns = std::llround(first.work_ns + first.wait_ns);
+    const double long_ns = kLongShare * static_cast<double>(window.length_ns());
+    // A lane that books little else does not show where in the window its wait ended.
+    if (others_ns && first.wait_ns > long_ns) from_ns = std::min(from_ns, *others_ns - first_ns);
     from_ns = placed_from_ns_ = std::min(window.from_ns, from_ns);
-    const auto early_ns = static_cast<double>(window.from_ns - from_ns);
-    if (workers() == 1 && early_ns > kLongShare * static_cast<double>(window.length_ns())) {
-      const NodeTimes first = longest(rows);
-      from_ns += std::llround(first.work_ns + first.wait_ns);
+    const bool long_first =
+        workers() == 1 && static_cast<double>(window.from_ns - from_ns) > long_ns;
+    if (long_first) {
+      from_ns += first_ns;
       moved_.add(first, Period{placed_from_ns_, from_ns}.share_in(period));
       rest.add(first, -1);
     }
     moved_.add(rest, Period{std::min(from_ns, to_ns - 1), to_ns}.share_in(period));
+    return long_first ? std::optional(from_ns) : std::nullopt;
   }
-
-  // The lane has booked all of its time, as work or as waiting.
-  [[nodiscard]] bool is_full() const { return rate() >= 1 - kWorkersSlack; }
 
   // The moves are estimates, so figures that they hardly change stay as they were booked.
   [[nodiscard]] NodeTimes times(Period period) const {
@@ -173,15 +180,15 @@ std::vector<NodeTimes> node_times(const EachWindow& all, const EachWindow& backw
   });
   backwards([&](const TotalsWindow& window) {
     each_node(window, nodes, [&](std::uint32_t node, const NodeRows& rows) {
-      bookings[node].workers.place(Period::of(window), rows.workers, period);
-      bookings[node].own_thread.place(Period::of(window), rows.own_thread, period);
+      auto& [workers, own_thread] = bookings[node];
+      const std::optional<Nanos> ended_ns = workers.place(Period::of(window), rows.workers, period);
+      own_thread.place(Period::of(window), rows.own_thread, period, ended_ns);
     });
   });
   std::vector<NodeTimes> times(nodes);
   std::ranges::transform(bookings, times.begin(), [&](const Lanes<Bookings>& one) {
     NodeTimes sum = one.own_thread.times(period);
     sum.covered_ns = 0;
-    if (one.workers.is_full()) sum.wait_ns = 0;
     sum.add(one.workers.times(period));
     return sum;
   });

@@ -5,7 +5,8 @@
 
 namespace lastin::query {
 
-// Summed over a node's workers, but for `covered_ns`: how much of the period has totals.
+// Summed over a node's workers and own thread, but for `covered_ns`: how much of the period has
+// totals.
 struct NodeTimes {
   double work_ns = 0;
   double wait_ns = 0;

@@ -41,12 +41,13 @@ class BookedTimes : public testing::Test {
   std::vector<TotalsWindow> windows_;
 };
 
-TEST_F(BookedTimes, CountAWaitOnceThatTheOwnThreadBookedToo) {
+TEST_F(BookedTimes, StayInPlaceBeforeAWaitThatTheOwnThreadHadToo) {
   book(93, "(main)", {.runs = 1, .wait_ns = 3 * kSecond});
   expect_times(7, 10, 3, 0);
   expect_times(10, 12, 1, 1);
-  expect_times(90, 93, 0, 3);
-  expect_times(0, 100, 96, 4);
+  expect_times(90, 93, 0, 6);
+  expect_times(93, 96, 3, 0);
+  expect_times(0, 100, 96, 7);
 }
 
 TEST_F(BookedTimes, StayInPlaceBeforeASpellInWhichAnotherThreadWorkedToo) {
