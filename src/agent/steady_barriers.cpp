@@ -12,6 +12,8 @@ constexpr std::uint64_t kLeastSteadySteps = 8;
 
 }  // namespace
 
+bool SteadyBarriers::Seen::steady() const { return skipped == 0 && steps >= kLeastSteadySteps; }
+
 void SteadyBarriers::add(const StepMarks& marks) {
   for (const auto& [step, time] : marks) latest_marks_.insert(latest_marks_.end(), step);
   while (latest_marks_.size() > kLatestMarksKept) latest_marks_.erase(latest_marks_.begin());
@@ -47,12 +49,19 @@ std::optional<BarrierId> SteadyBarriers::steadier_than(BarrierId barrier,
   const Seen& own = found->second;
   const bool any_size = however_small && own.skipped > own.steps;
   for (const auto& [id, other] : seen_) {
-    if (other.skipped == 0 && other.steps >= kLeastSteadySteps &&
-        other.first_step <= own.first_step && other.last_step >= own.last_skipped &&
+    if (other.steady() && other.first_step <= own.first_step &&
+        other.last_step >= own.last_skipped &&
         (any_size || 2 * other.members.size() > own.members.size()) &&
         other.members.without(own.members) != other.members) {
       return id;
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<BarrierId> SteadyBarriers::of_markers(std::size_t members) const {
+  for (const auto& [id, other] : seen_) {
+    if (other.steady() && 2 * other.members.size() > members) return id;
   }
   return std::nullopt;
 }

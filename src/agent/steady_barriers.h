@@ -19,6 +19,8 @@ class SteadyBarriers {
   // With `however_small`, any will do if `barrier` has skipped most steps.
   [[nodiscard]] std::optional<BarrierId> steadier_than(BarrierId barrier,
                                                        bool however_small = false) const;
+  // For a barrier whose members mark no steps, one of over half its size that has had them all.
+  [[nodiscard]] std::optional<BarrierId> of_markers(std::size_t members) const;
 
  private:
   struct Seen {
@@ -29,6 +31,8 @@ class SteadyBarriers {
     Generation last_step{};
     Generation last_skipped{};
     std::optional<Generation> skip;
+
+    [[nodiscard]] bool steady() const;
   };
 
   std::set<Generation> latest_marks_;

@@ -94,6 +94,7 @@ void StepRecorder::add_marks(const StepMarks& marks, const NodeSet& ranks) {
   markers_.add(ranks);
   pending_.add(marks);
   steady_.add(marks);
+  for (const auto& [step, time] : marks) latest_mark_ns_ = std::max(latest_mark_ns_, time.ns);
   while (pending_.marks.size() > kMostMarks) pending_.marks.erase(pending_.marks.begin());
 }
 
@@ -204,6 +205,7 @@ void StepRecorder::observe(BarrierId barrier, const RecordColumns& columns) {
       continue;
     }
     reach(loop, end_ns_of(columns));
+    if (!pending_.unsure_from_ns()) loop.waiting_bytes = 0;
     if (by_marks_ && loop.waiting_bytes > kMostHeldBytes) pending_.settle();
     loop.tail_until_ns = std::max(loop.tail_until_ns, end_ns_of(columns) - kLatestRecordNs);
     loop.add(columns, unsure_from_ns(loop));
@@ -501,6 +503,17 @@ std::uint64_t StepRecorder::keep_earliest(std::vector<Option>& options) const {
   return std::ranges::max_element(options, {}, &Option::reach)->reach;
 }
 
+bool StepRecorder::has_marker(BarrierId barrier) const {
+  const NodeSet& members = rooted_.at(barrier).members;
+  return members.without(markers_) != members;
+}
+
+// Another component's marks fall anywhere among a barrier's generations, at times two in one.
+std::optional<BarrierId> StepRecorder::better_for_marks(BarrierId barrier) const {
+  return has_marker(barrier) ? steady_.steadier_than(barrier, !by_marks_)
+                             : steady_.of_markers(rooted_.at(barrier).members.size());
+}
+
 void StepRecorder::choose(bool now) {
   if (now) pending_.settle();
   // Until the steps so far are cut, their marks would count as new ones.
@@ -516,7 +529,7 @@ void StepRecorder::choose(bool now) {
     Option option{.barrier = barrier, .members = rooted_.at(barrier).members.size()};
     if (!marked_) option.loop = candidate.calls.main_loop();
     // Its records may be a little later than these.
-    const auto steadier = marked_ ? steady_.steadier_than(barrier, !by_marks_) : std::nullopt;
+    const auto steadier = marked_ ? better_for_marks(barrier) : std::nullopt;
     if (steadier && (!now || candidates_.contains(*steadier))) continue;
     // What is held may begin with the last turns of the loop before.
     if (option.loop && first_made_ns_.at(option.loop->once.hash()) <= last_turn_ns_) continue;
@@ -581,7 +594,8 @@ void StepRecorder::begin(const Option& chosen) {
   const BarrierInfo& info = rooted_.at(barrier);
   StepBuilder& builder = loop.builder.emplace(
       Label(info.name), found ? Label(found->begins.name(), found->doubt) : Label());
-  const bool by_members = info.members.without(markers_) != info.members;
+  const bool by_members = has_marker(barrier);
+  loop.by_times = !found && !by_members;
   const auto cut = [&](PendingMarks& marks, EntryMarks& entered, TailCalls& calls) {
     return found ? cut_at(*found, calls)
                  : cut_at_marks(marks, by_members ? &entered : nullptr, info.members.size());
@@ -658,7 +672,11 @@ void StepRecorder::skip_marks_until(Generation step) {
 
 std::optional<Nanos> StepRecorder::unsure_from_ns(const Loop& loop) const {
   if (loop.tail) return loop.tail_until_ns;
-  return by_marks_ ? pending_.unsure_from_ns() : std::nullopt;
+  const std::optional<Nanos> leap_ns = by_marks_ ? pending_.unsure_from_ns() : std::nullopt;
+  if (!loop.by_times) return leap_ns;
+  // The marks may come from another host, and later than the generations that they precede.
+  const Nanos known_ns = std::max(latest_mark_ns_, followed_ns_ - kLatestRecordNs);
+  return std::min(known_ns, leap_ns.value_or(known_ns));
 }
 
 void StepRecorder::catch_up() {

@@ -90,6 +90,7 @@ class StepRecorder final : public RecordSink {
     std::string log_name;
     BarrierId log_barrier{};
     bool moved_too_often = false;
+    bool by_times = false;              // It is cut at the marks of ranks that are no members.
     std::vector<BarrierId> older_logs;  // Also open.
     Nanos latest_ns = 0;                // Its barrier's latest trigger.
     std::map<BarrierId, Heir> heirs;
@@ -128,6 +129,8 @@ class StepRecorder final : public RecordSink {
   [[nodiscard]] std::optional<Nanos> unsure_from_ns(const Loop& loop) const;
   [[nodiscard]] Making making_of(BarrierId barrier) const;
   [[nodiscard]] Option best_of(std::vector<Option> options) const;
+  [[nodiscard]] bool has_marker(BarrierId barrier) const;
+  [[nodiscard]] std::optional<BarrierId> better_for_marks(BarrierId barrier) const;
   void choose(bool now);
   [[nodiscard]] std::uint64_t marked_steps_in(const Candidate& candidate) const;
   Loop& take(BarrierId barrier, const std::optional<MainLoop>& found);
@@ -148,6 +151,7 @@ class StepRecorder final : public RecordSink {
   PendingMarks pending_;
   bool marked_ = false;
   NodeSet markers_;
+  Nanos latest_mark_ns_ = 0;
   SteadyBarriers steady_;
   std::optional<Generation> too_late_;  // The highest mark in a loop that has its numbers.
 

@@ -75,6 +75,19 @@ TEST_F(StepMoves, ABarrierThatMakesTheSameCallInBetweenTakesNoStepsOver) {
   EXPECT_EQ(kept.steps.size(), 200U);
 }
 
+TEST_F(StepMoves, MarksFromAnotherHostMayComeAfterTheirGenerations) {
+  StepMarks on_their_way;
+  for (std::uint64_t n = 1; n <= 100; ++n) {
+    on_their_way[Generation{n}] = RunTime{now_ns + 1};
+    call(kCfl, 10 * kMilli);
+    recorder.catch_up();
+    if (n % 4 == 0 || n == 1) recorder.add_marks(std::exchange(on_their_way, {}), ranks(4, 4));
+  }
+  close();
+  EXPECT_EQ(kept.steps.size(), 100U);
+  EXPECT_TRUE(kept.dropped.empty());
+}
+
 TEST_F(StepMoves, AnotherComponentsCallsEndNoSteps) {
   open(2, ranks(0, 1));
   open(3, ranks(2, 3));

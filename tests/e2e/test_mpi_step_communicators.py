@@ -15,7 +15,8 @@ def saved_steps(lastin):
 
 
 @pytest.mark.parametrize("shape", ["server marked", "side_by_side", "replaced", "rolling",
-                                   "rolling marked", "early_checks marked", "checks marked"])
+                                   "rolling marked", "early_checks marked", "checks marked",
+                                   "others_mark marked"])
 def test_each_step_is_saved_with_its_own_number(lastin, build, shape):  # noqa: F811
     record(lastin, jobs.OPENMPI, 4, build(jobs.OPENMPI, "step_communicators.c"), *shape.split())
     steps = saved_steps(lastin)

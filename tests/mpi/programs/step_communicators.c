@@ -21,10 +21,11 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const int rolls = IS(rolling) || IS(overlapping);
   MPI_Comm comm = MPI_COMM_NULL;
-  if (!rolls)
+  if (IS(others_mark)) divide(rank % 2, &comm);
+  if (!rolls && !IS(others_mark))
     divide(IS(server) ? rank == 0 : IS(side_by_side) || IS(coupled) ? rank / 2 : 0, &comm);
   for (int step = 1; step <= kSteps; ++step) {
-    if (argc > 2) lastin_step(step);
+    if (argc > 2 && (!IS(others_mark) || rank == 1)) lastin_step(step);
     if (IS(replaced) && step == 50) {
       MPI_Comm_free(&comm);
       divide(0, &comm);
@@ -35,6 +36,7 @@ int main(int argc, char** argv) {
       if (IS(overlapping)) agree(comm);
       if (step > 1) MPI_Comm_free(&old);
     }
+    if (IS(others_mark) && rank % 2 == 0) usleep(kWorkUs / 4);
     if (IS(side_by_side) && rank >= 2) usleep(step == 1 ? 2 * kWorkUs : 100);
     usleep(step == kLateStep && rank == 1 ? kLateUs : IS(early_checks) ? 4 * kWorkUs : kWorkUs);
     agree(comm);
