@@ -11,6 +11,9 @@ It did not even ask if the last step had no call of the loop's.
 **Fix.** `UsualWork` looks for the ops of the latest steps in that generation's chain. With them it is a step, however long the output behind it; without them it is none.
 Where a step has no calls inside its work, the length still decides, and a step that is kept says that it may be none.
 
+**What lost.** A model testing the fix found a last step lost that called the same code from another line. A path of about as many links now leaves it open.
+A last step that leaves out all its messages still looks like output, and is none.
+
 **Tests.** `tests/agent/last_step_test.cpp`, and `test_a_final_output_as_long_as_a_step_is_no_step` in `tests/e2e/test_mpi_step_shapes.py`.
 
 **Still open.** `check; if done, leave; work; sum` with a step's length of output behind it makes the same calls at the same times as `check; work; if last, leave; sum` with one more step and no output.

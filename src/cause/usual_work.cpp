@@ -70,6 +70,9 @@ UsualWork::Done UsualWork::in(const Record* generation) const {
     const bool tells = usual.folded || 4 * usual.time_ns > usual.generation_ns;
     return tells && 2 * own.time_ns > usual.time_ns ? Done::yes : Done::cannot_tell;
   }
+  // Its ops have other names if the last step calls the same code from another line.
+  if (4 * own.path_links >= 3 * usual.path_links && 2 * own.path_links <= 3 * usual.path_links)
+    return Done::cannot_tell;
   // A last step may do its work, and leave out the exchange that only the next would need.
   if (2 * usual.longest_ns > usual.generation_ns) return Done::cannot_tell;
   // The work may also lie in the fold, behind the calls that follow the loop.

@@ -66,6 +66,12 @@ TEST_P(LastStepWithHalos, IsKeptBeforeALongOutput) {
   EXPECT_EQ(step(30).call.source(), "");
 }
 
+TEST_P(LastStepWithHalos, IsKeptIfItsOpsOnlyHaveOtherNames) {
+  turn(30, calls, ops);
+  work(kAfterLoop, {{"advect from another line", ops, 8 * kMilli}});
+  EXPECT_EQ(close(), 30U);
+}
+
 TEST_P(LastStepWithHalos, IsKeptIfItsWorkMayLieInTheFold) {
   turn(30, calls, ops);
   work(kAfterLoop, {{"gather", 100, kMilli}, {"advect", ops, 8 * kMilli}});
