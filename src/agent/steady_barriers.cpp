@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kLatestMarksKept = std::size_t{1} << 14;
 // Fewer steps in a row may be a set-up's or an output's.
 constexpr std::uint64_t kLeastSteadySteps = 8;
+// Most commands read one log, so a second costs more than a rare dropped step.
+constexpr std::uint64_t kSkipsToLeave = 3;
 
 }  // namespace
 
@@ -28,11 +30,13 @@ void SteadyBarriers::add(BarrierId barrier, const NodeSet& members, Generation g
     return;
   }
   ++seen.steps;
+  if (seen.steps_since_skip++ > kLeastSteadySteps) seen.skipped_lately = 0;
   auto mark = latest_marks_.upper_bound(std::exchange(seen.last_step, step));
   for (; mark != latest_marks_.end() && *mark < step; ++mark) {
     ++seen.skipped;
     seen.last_skipped = *mark;
-    if (!seen.skip) seen.skip = generation;
+    seen.steps_since_skip = 0;
+    if (++seen.skipped_lately >= kSkipsToLeave && !seen.skip) seen.skip = generation;
   }
 }
 

@@ -13,7 +13,8 @@ class SteadyBarriers {
   // Its members marked `step` before they entered that generation.
   void add(BarrierId barrier, const NodeSet& members, Generation generation, Generation step);
 
-  // The earliest generation before `end` that came after steps which had none. Each is given once.
+  // The earliest generation before `end` that came after several recent steps had none. Each is
+  // given once.
   std::optional<Generation> take_skip(BarrierId barrier, Generation end);
   // One that has had the steps which `barrier` skipped, and all others, on over half as many ranks.
   // With `however_small`, any will do if `barrier` has skipped most steps.
@@ -27,6 +28,8 @@ class SteadyBarriers {
     NodeSet members;
     std::uint64_t steps = 0;
     std::uint64_t skipped = 0;
+    std::uint64_t skipped_lately = 0;
+    std::uint64_t steps_since_skip = 0;
     Generation first_step{};
     Generation last_step{};
     Generation last_skipped{};
