@@ -4,10 +4,12 @@ Fixed. Found by a model testing f195e2d. Each gave status 3 for records or a not
 
 | How it showed | Cause | Fix | Test, in `JobDamage` |
 | --- | --- | --- | --- |
-| A killed job that 1593be0 had repaired | That repair makes the files anew, and smaller, and leaves the old status with its size. | A status of that version says nothing against a file that ends with a whole frame. | `AStatusFromBeforeARepairDoesNotCallItsFileCutShort` |
+| A killed job that 1593be0 had repaired | That repair makes the files anew, and smaller, and leaves the old status with its size. | A status of that version is met by a smaller file that ends with a whole frame, and has as many logs and generations. | `AStatusFromBeforeARepairDoesNotCallItsFileCutShort` |
 | A backup that was brought up to date after a repair | It kept the old `.status` beside the new `.size`, and the status came first. | A `.size` that tells of an end comes before a status that is stale. | The same |
 | A loss of power that kept the files' new sizes, but not their last blocks | Only a short frame counted as torn. | So does one whose last block is zeros. | `CommitsOfWhichALossOfPowerKeptOnlyTheSizeAreNoDamage` |
 | A `run` file that lost its last byte | Its copies were found by halving it. | The first is also found by decoding from the start. | `TheNoteOutlivesAChangeToItsFilesLength` |
 
-**Cost.** If all three files of a killed job of 1593be0 are cut exactly between commits, or the last second's commits of any killed job are zeroed in all three, the loss is not seen.
-Nothing tells those from a repair, and from a torn write.
+**A regression.** The first form asked only for a whole last frame. A model then showed that emptied or older files of such a job passed for repaired ones, and
+saved generations read `pending`. `ACutInAKilledJobOfTheLastReleaseDoesNotPassForItsRepair` shows it.
+
+**Cost.** If the last second's commits of a killed job are zeroed in all three files, the loss is not seen. Nothing tells that from a torn write.

@@ -276,7 +276,9 @@ TEST(JobDamage, CommitsOfWhichALossOfPowerKeptOnlyTheSizeAreNoDamage) {
 
 // As a collector that was killed long ago leaves it, with a file that was a byte longer.
 void leave_old_status(const JobFolder& folder, Slot slot, const JobProcesses& processes) {
-  const Health health{.logs = 1, .disk_bytes = fs::file_size(folder.disk(slot)) + 1};
+  const Health health{.logs = 1,
+                      .disk_bytes = fs::file_size(folder.disk(slot)) + 1,
+                      .generations_stored = EndedJob::kEntries};
   folder.show_status({.state = {slot, std::vector<Incarnation>(kReplicas)}, .health = health}, {},
                      processes);
   const fs::path file = folder.disk(slot).replace_extension("status");
@@ -300,6 +302,18 @@ TEST(JobDamage, AStatusFromBeforeARepairDoesNotCallItsFileCutShort) {
   for (const Slot slot : all_slots(kReplicas)) job.folder().remove_footprint(slot);
   EXPECT_EQ(flaws_with({}), 0U) << "after a repair by version 0.1";
   EXPECT_EQ(flaws_with(named), kReplicas);
+}
+
+TEST(JobDamage, ACutInAKilledJobOfTheLastReleaseDoesNotPassForItsRepair) {
+  for (const Harm harm : {Harm::emptied, Harm::cut_between_commits}) {
+    EndedJob job(0, 3, false);
+    for (const Slot slot : all_slots(kReplicas)) {
+      leave_old_status(job.folder(), slot, {});
+      job.folder().remove_footprint(slot);
+      if (slot != Slot{2}) job.damage(slot, harm);
+    }
+    EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
+  }
 }
 
 TEST(JobDamage, TheNoteOutlivesAChangeToItsFilesLength) {

@@ -347,8 +347,10 @@ std::optional<Footprint> JobFolder::footprint(Slot slot) const {
                     : shown->at_unix_ns == 0 ? Life::ended
                                              : Life::killed;
   const Health health = shown->inspection.health.value_or(Health{});
-  return Footprint{life, health.disk_bytes, health.logs,
-                   life == Life::killed && shown->processes.collector.host.empty()};
+  Footprint found{life, health.disk_bytes, health.logs};
+  if (life == Life::killed && shown->processes.collector.host.empty())
+    found.generations = health.generations_stored;
+  return found;
 }
 
 std::optional<Reply> JobFolder::status(Slot slot) const {

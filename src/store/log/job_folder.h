@@ -32,8 +32,9 @@ struct Footprint {
   // The file has had this much at least, and exactly so if the collector has ended.
   std::uint64_t bytes = 0;
   std::uint64_t logs = 0;
-  // It is of version 0.1, whose repair makes the file anew, and smaller, and leaves this as it was.
-  bool outlives_repair = false;
+  // Only from version 0.1, whose repair makes the file anew, and smaller, and leaves this as it
+  // was. Such a file still has this many generations.
+  std::optional<std::uint64_t> generations;
 };
 
 // By which others can tell whether a collector that shows nothing is still there.

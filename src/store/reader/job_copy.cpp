@@ -9,6 +9,17 @@
 #include "store/collector/salvage.h"
 
 namespace lastin {
+namespace {
+
+bool was_rebuilt(AppendDisk& file, const Footprint& last) {
+  if (!last.generations || file.has_loose_end()) return false;
+  const std::vector<Replica> logs = Archive(file).replicas().items;
+  std::uint64_t held = 0;
+  for (const Replica& log : logs) held += log.extent.end - log.log.info.first;
+  return logs.size() >= last.logs && held >= *last.generations;
+}
+
+}  // namespace
 
 bool JobCopy::refresh(const std::optional<Manifest>& manifest) {
   // Before the file, which by then has all that the footprint tells of.
@@ -45,8 +56,7 @@ std::string JobCopy::find_harm(bool changed) {
   using Life = Footprint::Life;
   const Footprint last = footprint_.value_or(Footprint{});
   const std::string file = folder_.disk(slot_).string();
-  const bool may_be_rebuilt = last.outlives_repair && !frames_->has_loose_end();
-  if (frames_->size_bytes() < last.bytes && !may_be_rebuilt) {
+  if (frames_->size_bytes() < last.bytes && !was_rebuilt(*frames_, last)) {
     return fmt::format("{} is damaged or cut short at byte {} of {}", file, frames_->size_bytes(),
                        last.bytes);
   }
