@@ -34,10 +34,16 @@ std::string waits_text(std::uint64_t waits) {
 
 }  // namespace
 
-void OwnThread::Waits::add(std::uint64_t subject) {
-  const bool after_message = std::exchange(for_message, subject == kMessageWaitCall);
+void OwnThread::Waits::add(std::optional<NodeId> sender) {
   all = std::min(all + 1, kMaxWaits);
-  if (!after_message || !for_message) runs = std::min(runs + 1, kMaxWaits);
+  if (!sender) {
+    row.clear();
+    before_row = rounds = std::min(rounds + 1, kMaxWaits);
+  } else if (row.size() < kMaxRow) {
+    row.push_back(*sender);
+    const auto sent = static_cast<std::uint64_t>(std::ranges::count(row, *sender));
+    rounds = std::clamp(before_row + sent, rounds, kMaxWaits);
+  }
 }
 
 bool OwnThread::Thread::works_with(const Thread& other) const {
@@ -122,12 +128,10 @@ bool OwnThread::completes_team(const Thread& thread, std::uint64_t subject) {
 Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
   const std::uint64_t from = thread.previous_subject;
   const std::uint64_t waits =
-      is_about_a_message(subject) ? thread.waits_since.all : thread.waits_since.runs;
+      is_about_a_message(subject) ? thread.waits_since.all : thread.waits_since.rounds;
   const bool last = completes_team(thread, subject);
   // Whether a receive ends a stretch is a matter of chance, which must not change the next place.
-  if (is_wait(subject)) {
-    thread.waits_since.add(subject);
-  } else if (subject != kReceiveCall) {
+  if (!is_wait(subject) && subject != kReceiveCall) {
     thread.previous_subject = subject;
     thread.waits_since = {};
   }
@@ -188,8 +192,9 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
   return origin;
 }
 
-void OwnThread::wait(bool blocks, LocalTime now, std::uint64_t subject) {
-  call(subject, false, now);
+void OwnThread::wait(bool blocks, LocalTime now, std::optional<NodeId> sender) {
+  call(sender ? kMessageWaitCall : kWaitCall, false, now);
+  threads_.front().waits_since.add(sender);
   const std::size_t slot = threads_.front().slot;
   for (Thread& other : threads_) {
     if (!blocked_[other.slot]) continue;

@@ -28,8 +28,8 @@ class OwnThread {
   // The thread makes a call, whose origin this returns. A very short stretch only adds to the wait
   // of the next link, unless the call needs an op to start a chain at.
   const Origin& call(std::uint64_t subject, bool needs_op, LocalTime now);
-  // The thread calls wait(). If that blocks, resume() follows.
-  void wait(bool blocks, LocalTime now, std::uint64_t subject = kWaitCall);
+  // The thread calls wait(), for a message if it has a sender. If that blocks, resume() follows.
+  void wait(bool blocks, LocalTime now, std::optional<NodeId> sender = {});
   // The thread goes on after waiting for `event`.
   void resume(const Origin& event, LocalTime now);
   // For each event of the node, in case a thread waits for it by means of its own.
@@ -46,6 +46,7 @@ class OwnThread {
   static constexpr std::size_t kMaxSubjects = 16;
   // Further waits in a row end at one place.
   static constexpr std::uint64_t kMaxWaits = 32;
+  static constexpr std::size_t kMaxRow = 256;
 
   using Threads = std::bitset<kMaxThreads>;  // By slot.
 
@@ -53,10 +54,11 @@ class OwnThread {
   // what follows the waits for messages must not depend on how many there were.
   struct Waits {
     std::uint64_t all = 0;
-    std::uint64_t runs = 0;  // Here waits for messages in a row are one.
-    bool for_message = false;
+    std::uint64_t rounds = 0;  // Here a row of messages counts as the most that one node sent.
+    std::uint64_t before_row = 0;
+    std::vector<NodeId> row;
 
-    void add(std::uint64_t subject);
+    void add(std::optional<NodeId> sender);
   };
 
   struct Thread {

@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <latch>
-#include <set>
 #include <thread>
 
 #include "support/fake_post.h"
@@ -110,24 +109,37 @@ TEST_F(OwnThreads, CompareWorkAfterAWaitOnlyWithWorkAfterAWait) {
   EXPECT_EQ(work.kind->label, Label("(main)", "after send and a wait, before send"));
 }
 
-TEST_F(OwnThreads, CompareWorkAfterHalosAlikeWhateverTheirNumber) {
-  Nanos at_ms = 0;
-  std::set<const Kind*> between_halos;
-  std::set<const Kind*> after_halos;
-  for (const int halos : {1, 2, 4, 26}) {
-    call(kSendCall, ++at_ms);
-    for (int i = 0; i < halos; ++i) between_halos.insert(call(kMessageWaitCall, ++at_ms).kind);
-    after_halos.insert(call(kWaitCall, at_ms += 5).kind);
+class Stencils : public OwnThreads {
+ protected:
+  // The place of the work that ends in a further wait.
+  const Kind* after_halos(std::uint32_t neighbours, int fields) {
+    call(kSendCall, ++at_ms_);
+    for (int field = 0; field < fields; ++field) {
+      for (std::uint32_t node = 0; node < neighbours; ++node) {
+        own_.wait(false, {at_ms_ * kMilli}, NodeId{node});
+      }
+    }
+    return call(kWaitCall, at_ms_ += 5).kind;
   }
-  ASSERT_EQ(after_halos.size(), 1);
-  EXPECT_FALSE(between_halos.contains(*after_halos.begin()));
+
+  Nanos at_ms_ = 0;
+};
+
+TEST_F(Stencils, CompareWorkAfterHalosAlikeWhateverTheNumberOfNeighbours) {
+  const Kind* const rim = after_halos(1, 1);
+  EXPECT_EQ(rim->totals.runs, 1);
+  for (const std::uint32_t neighbours : {2, 4, 26}) EXPECT_EQ(after_halos(neighbours, 1), rim);
+  EXPECT_EQ(rim->totals.runs, 4);
+}
+
+TEST_F(Stencils, TellStagesApartByTheirNumberOfFields) {
+  EXPECT_NE(after_halos(2, 2), after_halos(4, 1));
 }
 
 TEST_F(OwnThreads, CompareWorkAfterManyWaitsWithNoStretchBetweenThem) {
   call(kSendCall, 1);
-  std::set<const Kind*> between;
-  for (Nanos at_ms = 2; at_ms < 10; ++at_ms) between.insert(call(kWaitCall, at_ms).kind);
-  EXPECT_FALSE(between.contains(call(kWaitCall, 20).kind));
+  for (int i = 0; i < 8; ++i) own_.wait(false, {kMilli});
+  EXPECT_EQ(call(kWaitCall, 20).kind->totals.runs, 1);
 }
 
 }  // namespace

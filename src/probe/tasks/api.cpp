@@ -211,7 +211,7 @@ void Runtime::wait(const Event& event) {
   {
     const Held node(*executor_);
     const bool blocks = !has_happened(event.state_);
-    node->scheduler().before_wait(event.state_ && event.state_->is_message, blocks);
+    node->scheduler().before_wait(event.state_ ? event.state_->sender : std::nullopt, blocks);
     if (!blocks) return;
     node->start();
   }

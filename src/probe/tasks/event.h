@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,12 +33,12 @@ struct EventState {
   std::atomic<bool> triggered = false;  // Read without the node's lock.
   std::atomic<bool> polled = false;     // The program has asked for it too soon.
   bool by_mail = false;                 // A message alone may be enough to release it.
-  bool is_message = false;
   std::uint32_t awaited = 0;
   EventId id{};
   EventId precondition{};  // The event that it waited for.
   Origin origin;           // Of the latest thing awaited. Kept only with profiling on.
   std::vector<EventPtr> waiters;
+  std::optional<NodeId> sender;  // If it is a message.
   std::string payload;
 };
 

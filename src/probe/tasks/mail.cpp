@@ -134,7 +134,7 @@ void Mail::deliver(Address address, std::string_view payload, const Origin& orig
     if (sender_held) ++account.holding;
     if (sender_held && account.uncredited_bytes > 0) give_credit(address, false);
   }
-  event->is_message = true;
+  event->sender = address.first;
   event->payload = payload;
   scheduler_.release(event, origin);
 }
@@ -145,7 +145,7 @@ EventPtr Mail::receive(NodeId from, std::uint64_t tag) {
   if (first == unmatched_.end() || first->first != address || first->second.event->awaited > 0) {
     EventPtr event = scheduler_.make_event();
     event->by_mail = true;
-    event->is_message = true;
+    event->sender = from;
     unmatched_.emplace(address, Unmatched{event});
     return event;
   }

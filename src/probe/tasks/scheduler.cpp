@@ -76,10 +76,9 @@ void Scheduler::await(const EventPtr& waiter, const EventPtr& event) {
   }
 }
 
-void Scheduler::before_wait(bool for_message, bool blocks) {
+void Scheduler::before_wait(std::optional<NodeId> sender, bool blocks) {
   if (std::this_thread::get_id() == maker_) maker_waits_ = blocks;
-  const std::uint64_t subject = for_message ? kMessageWaitCall : kWaitCall;
-  if (own_thread_) core_.attempt([&] { own_thread_->wait(blocks, core_.host().now(), subject); });
+  if (own_thread_) core_.attempt([&] { own_thread_->wait(blocks, core_.host().now(), sender); });
 }
 
 void Scheduler::after_wait(const EventState& event) {
