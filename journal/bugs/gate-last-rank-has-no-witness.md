@@ -44,4 +44,4 @@ The new check is sound, and stricter for errors wider than a bracket. It is loos
 - In 1.5 to 4.3% of the blocking calls with a lead over 5 us, the runner-up's bracket reaches past the leader's first reading. Only the share judges those,
   and it allows 5 and 0.5% of all calls, where the old one allowed 1 and 0.1% of the blocking ones, and 3 and 0.1% more on the record's word.
 - A missing second reading counts as infinite, even for a call that returned. If the fault stopped coming, only the share would be left, and nothing would say so.
-  None was missing in these 15,200 blocking calls.
+  None was missing in these 15,200 blocking calls. The check now fails on such a call.

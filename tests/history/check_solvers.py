@@ -50,6 +50,9 @@ def last_rank_is_the_truth(history):
         earliest = column(ranks, "earliest", answer.generation)
         # A rank can be killed before it has noted the second time.
         latest = [ns or math.inf for ns in column(ranks, "latest", answer.generation)]
+        yield all(ns < math.inf or not left
+                  for ns, left in zip(latest, column(ranks, "left", answer.generation))), \
+            f"{answer}: a call returned with no second time: {latest}"
         last = earliest.index(max(earliest))
         # The set holds a rank that can have been last, and one alone if the gap is wide.
         yield max(latest[rank] for rank in record["ready_last"]) \
