@@ -12,6 +12,7 @@ namespace {
 constexpr Nanos kLeastPlacedNs = 8 * kMilli;
 // Half of the kernel's tick, at which samples are taken.
 constexpr Nanos kAroundASampleNs = 2 * kMilli;
+constexpr double kMostOfTheExcess = 1.25;
 constexpr std::size_t kMostComparedRuns = 3;
 constexpr std::size_t kMostSearchedStretches = 256;
 constexpr Nanos kComparedWithinNs = 60 * kSecond;
@@ -149,6 +150,8 @@ class Growth {
     const double bests_ns = least_ns(late_.calls(best).first(depth));
     const double olds_ns =
         usual_.empty() ? least_ns(olds.first(depth)) : most_ns(olds.first(depth));
+    // More than the whole run grew by shows that the usual ones did something else.
+    if (bests_ns > kMostOfTheExcess * (late_ns_ - usual_ns_)) return nullptr;
     return bests_ns > std::max(olds_ns, 0.0) ? &traces[best] : nullptr;
   }
 
@@ -174,19 +177,22 @@ class Growth {
     return best;
   }
 
-  // Without a usual run to go by, it may be all of one.
-  [[nodiscard]] double usually_ns(CallSpan outer) const {
-    if (usual_.empty()) return usual_ns_;
-    double shares = 0;
-    for (const SampledRun& run : usual_) shares += run.likely_share(outer);
-    return usual_ns_ * shares / static_cast<double>(usual_.size());
+  // From the least to the most, since ranks and steps may run different routines. Without a usual
+  // run to go by, it may be all of one.
+  [[nodiscard]] std::pair<double, double> usually_ns(CallSpan outer) const {
+    if (usual_.empty()) return {0, usual_ns_};
+    std::vector<double> shares;
+    shares.reserve(usual_.size());
+    for (const SampledRun& run : usual_) shares.push_back(run.likely_share(outer));
+    const auto [least, most] = std::ranges::minmax(shares);
+    return {usual_ns_ * least, usual_ns_ * most};
   }
   // The bounds of how much longer than usual those calls took.
   [[nodiscard]] double least_ns(CallSpan outer) const {
-    return late_ns_ * late_.sure_share(outer, true) - usually_ns(outer);
+    return late_ns_ * late_.sure_share(outer, true) - usually_ns(outer).second;
   }
   [[nodiscard]] double most_ns(CallSpan outer) const {
-    return late_ns_ * (1 - late_.sure_share(outer, false)) - usually_ns(outer);
+    return late_ns_ * (1 - late_.sure_share(outer, false)) - usually_ns(outer).first;
   }
 
   SampledRun late_;
