@@ -65,7 +65,7 @@ std::optional<BarrierId> SteadyBarriers::steadier_than(BarrierId barrier,
 
 std::optional<BarrierId> SteadyBarriers::of_markers(std::size_t members) const {
   for (const auto& [id, other] : seen_) {
-    if (other.steady() && 2 * other.members.size() > members) return id;
+    if (other.steady() && (other.members.size() > 1 || members == 1)) return id;
   }
   return std::nullopt;
 }

@@ -20,7 +20,8 @@ class SteadyBarriers {
   // With `however_small`, any will do if `barrier` has skipped most steps.
   [[nodiscard]] std::optional<BarrierId> steadier_than(BarrierId barrier,
                                                        bool however_small = false) const;
-  // For a barrier whose members mark no steps, one of over half its size that has had them all.
+  // For a barrier whose members mark no steps, one that has had them all. A lone rank's will do
+  // only in place of another such.
   [[nodiscard]] std::optional<BarrierId> of_markers(std::size_t members) const;
 
  private:
