@@ -21,7 +21,7 @@ The finds are in [../bugs](../bugs), and their tests in `tests/e2e/known/test_c_
 Seen once or twice, and not followed up:
 
 - A forked child that calls `lastin_close`, as an `atexit` handler would, speaks on its parent's socket. The run then fails with
-  "broke the protocol". The manual says nothing of `fork`.
+  "broke the protocol". It is [fixed](../bugs/forked-child-fails-the-run.md).
 - A script that starts two jobs under one `lastin mpi --run NAME` makes two runs of that name, and the closing lines describe one.
 - SIGQUIT is not passed on: it kills the launcher, and with it the nodes.
 

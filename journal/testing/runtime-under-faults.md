@@ -40,11 +40,11 @@ The first two are regressions. 1593be0 has all the others.
 
 ## Leads
 
-- A send with an `after` can be overtaken by a later send of the same tag. The header says that they "pair up in order", and not in which.
+- A send with an `after` can be overtaken by a later send of the same tag. The header says that they "pair up in order", and now says in which.
 - With four arriving threads of unequal work, a delay of 100 ms in one had no cause in 4 of 6 steps, and in another run in 6 of 6.
 - In a program that polls, waiting counts as work, so a node that is always slow should not show.
 - A cut of over a second while node 0 hands over its last records should lose the word to stop. Under `mpirun` the other
-  nodes would then wait for `--node-timeout`, and fail a finished run.
+  nodes would then wait for `--node-timeout`, and fail a finished run. It is [fixed](../bugs/cut-at-the-end-fails-run.md).
 - If all of a one-machine run's collectors are killed, `delete` should take the live run for ended.
 - Questions to peers are routed through the tree, so a paused node on the way may turn a delay of all nodes into one node's.
 - Not tried: the runtime under `mpirun` or `srun`, clocks that differ, and more than 48 nodes.

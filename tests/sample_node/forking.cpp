@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "lastin/lastin.h"
 #include "lastin/lastin.hpp"
@@ -26,6 +27,10 @@ bool on_the_c_api() {
   if (lastin_open(&node) != LASTIN_OK || lastin_start(node) != LASTIN_OK) return false;
   const bool well =
       lastin_node_index(node) != 1 || child_ends_well([&] { lastin_close(node, nullptr); });
+  // This takes the place in the stream that the child's words would have had.
+  const std::vector<std::uint32_t> parents(lastin_node_count(node), 0);
+  lastin_barrier* step = nullptr;
+  lastin_define_barrier(node, "step", parents.data(), 1, 0, &step);
   return lastin_close(node, nullptr) == LASTIN_OK && well;
 }
 
