@@ -6,10 +6,13 @@ Fixed. Found by a model testing f195e2d.
 
 **Cause.** A cause sums a node's runs of an op, and had the scope of its worst run.
 
-**Fix.** Peers are asked about its eight largest runs. If they differ, the excess that no earlier record has charged decides (`mixed_runs.cpp`). A node's cause then leaves the common runs out.
+**Fix.** Peers are asked about its eight largest runs. If they differ, the node is named if the worst was its own, or most of the excess that no earlier record has charged (`mixed_runs.cpp`).
+Its cause then leaves the common runs out.
+
+**Tried.** By most of the excess alone, a model testing the fix showed that a node's 240 ms amid common substeps were charged to nobody.
 
 **Not built.** Two causes, one of each scope, as under MPI. A record's cause would no longer be the sum of its op's unusual links, which the fault schedules check.
-So a seldom barrier's record shows only the larger part's scope, and the steps' own records have both.
+So a seldom barrier's record shows only one part, and the steps' own records have both.
 
 **Test.** `TellANodesOwnDelayFromACommonOneBeforeItOnItsChain` and `TellACommonSpellFromANodesOwnDelayAmidIt` in `tests/sim/peers_test.cpp`.
 

@@ -14,8 +14,8 @@ struct JudgedRun {
 };
 
 // `runs` are the cause's largest, the worst first, and the rest count as the last of them does.
-// If most of the excess that is yet to be charged was common, the scope is `all`. Otherwise the
-// common runs leave the cause, and their `links` are no longer unusual.
-void settle_scope(Cause& cause, std::span<const JudgedRun> runs, std::span<Link> links);
+// If the worst was common, and so was most of the excess that is yet to be charged, the scope is
+// `all`. Otherwise the common runs leave the cause, and their links are no longer unusual.
+void settle_scope(Cause& cause, std::span<const JudgedRun> runs, Record& record);
 
 }  // namespace lastin

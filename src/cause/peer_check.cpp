@@ -308,7 +308,7 @@ void PeerCheck::give_up() {
 
 void PeerCheck::set_scope(Cause& cause, Record& record, const RepeatedPauses& earlier) const {
   if (cause.kind != CauseKind::op || !cause.link) return;
-  std::vector<Link>& links = record.chains.front().links;
+  const std::vector<Link>& links = record.chains.front().links;
   const Inquiry* worst = inquiry_of(links[*cause.link]);
   if (worst == nullptr || worst->peers_ns.empty()) return;
   std::vector<JudgedRun> runs;
@@ -319,7 +319,7 @@ void PeerCheck::set_scope(Cause& cause, Record& record, const RepeatedPauses& ea
     runs.push_back({run, earlier.charged_to_op_ns(run, run.alike)});
   }
   const auto differs = [&](const JudgedRun& run) { return run.delay.alike != runs[0].delay.alike; };
-  if (std::ranges::any_of(runs, differs)) return settle_scope(cause, runs, links);
+  if (std::ranges::any_of(runs, differs)) return settle_scope(cause, runs, record);
   // A node that lost twice as much as the slowest of its peers has a delay of its own.
   const Nanos theirs_ns = std::ranges::max(worst->peers_ns) - worst->suspect.expected_ns();
   if (worst->alike() && cause.excess_ns() / cause.runs <= 2 * theirs_ns)

@@ -94,15 +94,15 @@ TEST_P(Peers, TellACommonSpellFromANodesOwnDelayAmidIt) {
     Json workload = calm(R"({"nodes": 6, "steps": 230, "barriers": {"step": "all", "out": "all"},
       "ops": [{"name": "work", "us": 5000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"},
       {"name": "write", "every": 20, "us": 100, "after": [{"op": "work"}], "arrive": "out"}]})");
-    workload["delays"] = {delay("work", 2, {205, 212}, 600), delay("work", 2, 210, own_us)};
-    for (std::uint64_t step = 205; step <= 212; ++step) {
+    workload["delays"] = {delay("work", 2, {205, 216}, 600), delay("work", 2, 210, own_us)};
+    for (std::uint64_t step = 205; step <= 216; ++step) {
       delay_all(workload, "work", {0, 5}, step, 20'000);
     }
     Trial trial(workload);
     expect_sound(trial);
     const Record& record = trial.ledger().log("out").records.at(11);
-    ASSERT_TRUE(has_scope(record, own_us < 1e5 ? CauseScope::all : CauseScope::node, "work"));
-    EXPECT_NEAR(record.cause.value().excess_ns(), own_us < 1e5 ? 215e6 : 520e6, 5e6);
+    ASSERT_TRUE(has_scope(record, CauseScope::node, "work"));
+    EXPECT_NEAR(record.cause.value().excess_ns(), (own_us + 20'600) * 1e3, 1e6);
   }
 }
 

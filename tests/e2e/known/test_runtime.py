@@ -90,7 +90,7 @@ def test_a_delay_that_coupled_components_have_side_by_side_is_charged_once(lasti
 
 
 @known_issue("own-delay-amid-common-spell")
-def test_a_nodes_own_delay_amid_a_longer_spell_of_all_nodes_is_a_cause(lastin):
+def test_a_nodes_own_delay_and_the_common_spell_around_it_are_both_causes(lastin):
     # Node 2 is a little slower throughout the spell, so that the path stays on it.
     delays = [{"op": "work", "node": node, "step": [205, 212], "us": 20_000 + 600 * (node == 2)}
               for node in range(6)]
@@ -102,4 +102,4 @@ def test_a_nodes_own_delay_amid_a_longer_spell_of_all_nodes_is_a_cause(lastin):
     [record] = lastin.json("why", "out", 11)
     assert record["cause"]["op"] == "work"
     with promised():
-        assert any((cause["node"], cause["scope"]) == (2, "node") for cause in record["causes"])
+        assert {cause["scope"] for cause in record["causes"]} == {"node", "all"}
