@@ -12,4 +12,6 @@ Fixed. Found by a model testing f195e2d. Each gave status 3 for records or a not
 **A regression.** The first form asked only for a whole last frame. A model then showed that emptied or older files of such a job passed for repaired ones, and
 saved generations read `pending`. `ACutInAKilledJobOfTheLastReleaseDoesNotPassForItsRepair` shows it.
 
-**Cost.** If the last second's commits of a killed job are zeroed in all three files, the loss is not seen. Nothing tells that from a torn write.
+Likewise zeros over several commits passed for one torn write, though the first bad frame's length showed them. `ZerosThatBeginInAnEarlierCommitAreNoTornWrite` shows that.
+
+**Cost.** If all three files of a killed job are zeroed within their last commit, or from the very start of one in its last second, the loss is not seen. Nothing tells that from a torn write.

@@ -274,6 +274,19 @@ TEST(JobDamage, CommitsOfWhichALossOfPowerKeptOnlyTheSizeAreNoDamage) {
   EXPECT_EQ(job.good_copies(), kReplicas);
 }
 
+TEST(JobDamage, ZerosThatBeginInAnEarlierCommitAreNoTornWrite) {
+  const EndedJob job(1, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    const fs::path file = job.folder().disk(slot);
+    const std::uint64_t size = fs::file_size(file);
+    fs::resize_file(file, size - 5);
+    fs::resize_file(file, size + 9'000);
+    put_file(fs::path(file).replace_extension("size"), "");
+  }
+  const Listing<Progress> logs = open_store({job.folder().dir.parent_path()})->barriers(RunId{7});
+  EXPECT_NE(logs.doubt, "");
+}
+
 // As a collector that was killed long ago leaves it, with a file that was a byte longer.
 void leave_old_status(const JobFolder& folder, Slot slot, const JobProcesses& processes) {
   const Health health{.logs = 1,
