@@ -274,7 +274,7 @@ TEST(JobDamage, CommitsOfWhichALossOfPowerKeptOnlyTheSizeAreNoDamage) {
   EXPECT_EQ(job.good_copies(), kReplicas);
 }
 
-TEST(JobDamage, ZerosThatBeginInAnEarlierCommitAreNoTornWrite) {
+TEST(JobDamage, ZerosThatBeginInsideACommitAreNoTornWrite) {
   const EndedJob job(1, 3, false);
   for (const Slot slot : all_slots(kReplicas)) {
     const fs::path file = job.folder().disk(slot);

@@ -214,10 +214,10 @@ bool AppendDisk::take_frames() {
       if (frame.kind == FrameKind::changes) take_changes(frame.body, at + kFrameHeadBytes);
       if (frame.kind == FrameKind::index) take_index(frame.body, at);
     }
-    // A frame that gives an earlier end was synced before what follows it.
-    const bool may_be_last = frame.end == file_bytes_ || frame.end == at + 4;
+    // Zeros that begin inside a frame may as well be a synced block that was lost.
+    const bool has_no_length = frame.end == at + 4;
     frame_is_short_ = frame.end > file_bytes_ || file_bytes_ - at < kFrameHeadBytes ||
-                      (may_be_last && frames.ends_unwritten(at));
+                      (has_no_length && frames.ends_unwritten(at));
     // Each commit is synced before the next begins, so only the last can be torn.
     if (frames.has_commit_after(at)) throw Malformed("a frame is not whole");
   } catch (const Malformed& failure) {

@@ -34,7 +34,7 @@ class AppendDisk final : public Disk {
   // The file went on past its last whole frame: a commit is under way or was torn, or is damaged.
   [[nodiscard]] bool has_loose_end() const { return file_bytes_ > end_; }
   // As after a write that was cut short: it stops before the end that this last frame gives, or its
-  // size was stored and its last block was not.
+  // size was stored and nothing of that frame was.
   [[nodiscard]] bool looks_torn() const { return has_loose_end() && frame_is_short_; }
 
   // Changes in memory are rolled back if there is anything new.
