@@ -16,7 +16,8 @@ def simulate(lastin, nodes, steps, jitter_us, *delays):
              "after": [{"barrier": "step", "lag": 1}]},
             {"name": "mix", "us": 4000, "jitter_us": 50, "arrive": "step",
              "after": [{"op": "advect", "offset": offset} for offset in (-1, 0, 1)]}],
-        "delays": [dict(zip(("op", "node", "step", "us"), delay)) for delay in delays]}))
+        "delays": [dict(zip(("op", "node", "step", "us"), delay)) for delay in delays]}),
+        timeout=400)  # The largest takes a minute and a half under ThreadSanitizer.
 
 
 def costs(lastin, by):
