@@ -37,4 +37,4 @@ def test_a_delay_between_or_in_the_usual_work_of_a_long_op(lastin, case, routine
 def test_a_delay_after_all_ranks_radiation(lastin):
     run(lastin, "radiation")
     assert is_mostly(routines(lastin, "node"), "dynamics")
-    assert "dynamics" not in routines(lastin, "all")
+    assert is_mostly(routines(lastin, "all"), "radiation")
