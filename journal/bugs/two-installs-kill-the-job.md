@@ -8,4 +8,4 @@ Fixed for `lastin mpi`'s environment and command line. Found by a model testing 
 
 **Fix.** `lastin mpi` puts its own library in the other's place. It cannot see a copy that a script inside the job adds, or whose path a shell has yet to expand.
 
-**Test.** `test_another_install_that_is_still_preloaded_gives_way` in `tests/e2e/test_prefix.py`.
+**Test.** `test_another_install_that_is_still_preloaded_gives_way` in `tests/e2e/test_prefix.py`, and for the script an expected failure in `tests/e2e/known/test_probe.py`.
