@@ -14,6 +14,8 @@ Hosts were network namespaces. It recorded what programs and readers were told, 
 | A fault that passes costs only time; `ended` means that no record is missing; nothing hangs | One cut, pause or kill within about 0.1 s of a run's start or end, on three hosts | 310 runs |
 | The earlier bugs of the store, jobs and records stay mended | Their scripts, at 986ac6e and 9e8ba7b | 64 of 64 |
 
+Last, at 30e440d, one more run each of the runtime and the C API, and one history of jobs with their own collectors, passed with 28 faults.
+
 ## What the checkers objected to
 
 None of these is counted as a find. The first four were not settled.
