@@ -1,6 +1,7 @@
 # A job that has lost nothing reads as damaged
 
 Fixed. Found by a model testing f195e2d. Each gave status 3 for records or a note that were whole, and `verify --repair` did not help.
+Its report calls them `old-repair-spoils-job`, `zeroed-tails-doubt-for-good` and `cut-run-file-loses-failure`.
 
 | How it showed | Cause | Fix | Test, in `JobDamage` |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # work-between-polls-is-waiting
 
-Fixed. Found by a model testing 1593be0.
+Fixed, but for very short pieces and ranks with a window. Found by a model testing 1593be0.
 
 **How it showed.** A rank works for 40 ms longer, in pieces of 200 us between failed polls. The cause was a wait of unknown cause on that rank.
 
@@ -17,3 +17,4 @@ A model then had a rank wait for a flag in a window, with `MPI_Iprobe` for progr
 **Cost.** One more clock reading in a failed poll. A poll of about 70 ns took 3 to 7 ns longer.
 
 **Left.** A loop that works until its own poll succeeds is a wait, as it should be: it would have ended sooner with the message. In those two other cases a delay between polls still reads `unknown`.
+`tests/e2e/known/test_mpi_answers.py` shows that for a window.

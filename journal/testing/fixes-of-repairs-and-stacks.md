@@ -14,7 +14,7 @@ All are regressions: f195e2d passes each. The causes were read in the code.
 | `python-sleep-gets-an-early-stack` | A sleep of 15 ms in Python had the stack of the function before it, in 18 of 20 steps. | A blocked sample took the frames of an earlier running one. | Mended by f102534 |
 | `progress-poke-blames-the-waiter` | A rank that waits for a flag in a window, and calls `MPI_Iprobe` every 5 us, was the cause in 20 of 20 steps. | 30da163 counted its backoff as work. | Mended by a824ae9 |
 | `old-killed-job-cut-reads-whole` | Files of a killed job of 0.1.0 are emptied, or are an older copy. Saved generations read `pending`, and with all three so `verify` exited with 0. | cbde352 took any file that ends on a frame for a repaired one. | Mended by 9b8d907 |
-| `zeroed-commits-pass-for-torn` | The last block of all three files of a killed job is zeroed. In 3 of 3 runs, 20 to 38 saved generations read `pending`, and `verify` exits with 0; f195e2d gives status 3. With one or two files so, they read `saved`. | Zeros count as one torn commit even if they cover many. Only commits since the last status are at risk. | Open |
+| `zeroed-commits-pass-for-torn` | The last block of all three files of a killed job is zeroed. In 3 of 3 runs, 20 to 38 saved generations read `pending`, and `verify` exits with 0; f195e2d gives status 3. With one or two files so, they read `saved`. | Zeros count as one torn commit even if they cover many. Only commits since the last status are at risk. | Open, and [mended later](../bugs/zeroed-commits-pass-for-torn.md) |
 | `asan-warns-on-small-stack` | With a stack of 256 KB or less, each rank of an ASan build prints a warning about `swapcontext`. The job runs. | dd11402 changes stacks. | Not run again; that code is unchanged |
 
 ## What held

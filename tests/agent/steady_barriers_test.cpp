@@ -23,5 +23,14 @@ TEST(SteadyBarriers, OneIsLeftOnlyIfItSkipsOften) {
   EXPECT_EQ(left_at([](std::uint64_t n) { return n <= 30 || n % 2 == 0; }), 36U);
 }
 
+TEST(SteadyBarriers, TheMarkersOwnIsTakenBesideAFarLargerComponent) {
+  SteadyBarriers steady;
+  for (std::uint64_t n = 1; n <= 20; ++n) {
+    steady.add({{Generation{n}, RunTime{}}});
+    steady.add(BarrierId{1}, NodeSet::of_range(NodeId{0}, NodeId{1}), Generation{n}, Generation{n});
+  }
+  EXPECT_EQ(steady.of_markers(30), BarrierId{1});
+}
+
 }  // namespace
 }  // namespace lastin::agent

@@ -25,6 +25,14 @@ def test_a_delay_early_in_a_long_op_has_its_own_stack(lastin):
         assert "refine" in found
 
 
+@known_issue("work-between-polls-is-waiting", always=False)
+def test_work_between_polls_is_the_cause_on_a_rank_with_a_window(lastin, model):  # noqa: F811
+    model("polls_and_window")
+    [step] = lastin.json("why", "step", 80)
+    with promised():
+        assert (step["cause"]["kind"], step["cause"]["node"]) == ("op", 1)
+
+
 @known_issue("bare-collectives-are-dropped", always=False)
 def test_ten_million_collectives_a_second_are_saved(lastin, model):  # noqa: F811
     model("bare", 1)

@@ -88,6 +88,12 @@ static void work_and_poll(int step, int ends_in_tests) {
 }
 static void polls(int step) { work_and_poll(step, 0); }
 static void polls_twice(int step) { work_and_poll(step, 1); }
+static void polls_and_window(int step) {
+  void* base;
+  MPI_Win window;
+  if (step == 1) MPI_Win_allocate_shared(1, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &window);
+  polls(step);
+}
 
 /* Rank 0 spins between its polls for rank 1, which is late in step 80. */
 static void backoff(int step) {
@@ -175,9 +181,9 @@ int main(int argc, char** argv) {
   MPI_Init_thread(&argc, &argv, IS(tiles) ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  void (*const take_step)(int) =
-      STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles) STEP_OF(polls) STEP_OF(polls_twice)
-          STEP_OF(backoff) STEP_OF(flag) STEP_OF(many_tags) STEP_OF(names) bare;
+  void (*const take_step)(int) = STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles)
+      STEP_OF(polls) STEP_OF(polls_twice) STEP_OF(polls_and_window) STEP_OF(backoff) STEP_OF(flag)
+          STEP_OF(many_tags) STEP_OF(names) bare;
   for (int step = 1; step <= 100; ++step) {
     lastin_step(step);
     take_step(step);
