@@ -1,24 +1,26 @@
-# What the fixes from 1593be0 to c42dc91 cost
+# What the fixes since 1593be0 cost
 
-Slowdowns in percent, as the median and range of three runs of each commit.
+Slowdowns in percent, as the median and range of three runs of each commit. [An earlier measurement](#earlier-from-1593be0-to-c42dc91) went as far as `c42dc91`.
 
-| Case | Start, `1593be0` | Candidate, `c42dc91` | The candidate's median is |
+| Case | Start, `1593be0` | Candidate, `30e440d` | The candidate's median is |
 | --- | --- | --- | --- |
-| Solver, 8 ranks as one host | 4.2 (3.5 to 8.8) | 7.1 (5.7 to 7.2) | Inside the start's range |
-| Solver, each rank a host | 21.9 (19.9 to 22.0) | 24.7 (24.6 to 27.5) | **Outside it, and worse** |
-| corrin, 1,000 processes at 40 steps a second | 5.3 (-1.1 to 9.5) | 5.1 (4.8 to 6.1) | Inside it |
+| Solver, 8 ranks as one host | 7.3 (7.3 to 7.8) | 7.9 (4.6 to 9.8) | Above the start's range, by 0.1 |
+| Solver, each rank a host | 15.8 (12.9 to 17.5) | 20.6 (19.2 to 20.9) | **Outside it, and worse** |
+| corrin, 1,000 processes at 40 steps a second | 5.4 (3.3 to 10.3) | 2.3 (1.3 to 5.1) | Below it |
 
-- With each rank a host, the fixes cost about 3 points: every run of the candidate was worse than every run of the start. Single pairs
-  overlap. Which commit costs that was not looked for.
-- As one host the median rose as much, but the start's runs differ by more. A cost of that size is neither shown nor ruled out.
-- corrin's runs say little. Its step of 25 ms took 35 to 54 ms with profiling off, and its controls read -8.4 to 1.4.
+- With each rank a host, the fixes cost about 5 points: every run of the candidate was worse than every run of the start. Single pairs overlap, and by
+  the means of all nine pairs it is 2.4 points, as one of the start's read 30.5. Which commit costs that was not looked for.
+- The earlier measurement gave 3 points. The controls now read -4.5 to 1.5, so it is not shown that the cost has grown since `c42dc91`.
+- The fall from that measurement's 24.7 to 20.6 is no gain of lastin's: the unchanged start fell too, from 21.9 to 15.8. The host was much less busy.
+- As one host the median rose by 0.6, but the candidate's runs lie on both sides of the start's. No cost is shown, and a small one is not ruled out.
+- corrin shows no cost, and no gain either: the ranges overlap, every run's interval includes zero, and one control read 9.35.
 
-So the published figures for the first and third case stand, and the second is new in [Benchmarks](../docs/benchmarks.md#slowdown-with-each-rank-as-a-host).
+So the published figures for the first and third case stand, and [Benchmarks](../docs/benchmarks.md#slowdown-with-each-rank-as-a-host) has the new one for the second.
 
 ## Method
 
-One virtual machine with 32 AMD EPYC cores of family 25, which is older than the Zen 5 of the other solver figures. It ran nothing else, but its host was busy:
-in each run of 101 to 116 s, the cores together waited 194 to 448 s for the host's, most in the last two runs.
+Each measurement was made once, on a fresh virtual machine with 32 AMD EPYC cores of family 25, which is older than the Zen 5 of the other solver figures.
+It ran nothing else. In each run of 88 to 100 s, the cores together waited 3 to 25 s for the host's.
 The commits took turns, start first, with no warm-up. Each was built in a checkout of its own:
 
     scripts/install-packages.sh build
@@ -33,7 +35,7 @@ A run is:
     LASTIN_TRANSPORT=udp /usr/bin/python3 /tmp/solver.py lastin 3
     /usr/bin/python3 -m bench.overhead --case 1000,sleep,40 --rounds 3 --seconds 2
 
-`solver.py` calls the part of `bench.mpi.overhead` that times pairs in turns. It sizes the solver only once, here to 41 rows, so that both commits
+`solver.py` calls the part of `bench.mpi.overhead` that times pairs in turns. It sizes the solver only once, here to 42 rows, so that both commits
 get the same work. For the control, both jobs of a pair are plain.
 
 ```python
@@ -57,6 +59,52 @@ with product.scratch() as folder:
 ```
 
 ## Every run
+
+In the order in which they ran. Every generation was saved, and the solver's results kept their bits.
+
+The solver's cells are the median and range of three pairs, so they show each pair. The control has two. Rates are generations a second in the last pair's plain job.
+
+| Run | One host | Rate | Each rank a host | Rate | Control | Rate |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start 1 | 7.3 (4.1 to 8.3) | 61,320 | 17.5 (14.2 to 18.2) | 53,583 | -0.4 (-1.9 to 1.0) | 52,705 |
+| Candidate 1 | 4.6 (1.6 to 9.8) | 57,323 | 19.2 (19.1 to 21.5) | 53,563 | -0.1 (-2.2 to 1.9) | 52,551 |
+| Start 2 | 7.8 (7.4 to 8.8) | 63,182 | 15.8 (14.8 to 19.1) | 59,716 | 1.5 (0.6 to 2.3) | 61,895 |
+| Candidate 2 | 9.8 (4.6 to 10.8) | 53,932 | 20.6 (11.8 to 21.0) | 52,910 | -3.1 (-4.1 to -2.1) | 55,603 |
+| Start 3 | 7.3 (4.2 to 8.3) | 59,813 | 12.9 (12.2 to 30.5) | 68,153 | -2.1 (-2.7 to -1.5) | 66,175 |
+| Candidate 3 | 7.9 (6.2 to 11.8) | 52,711 | 20.9 (20.8 to 21.5) | 56,544 | -4.5 (-6.8 to -2.2) | 56,128 |
+| The start's nine pairs | 7.4 (4.1 to 8.8) | | 15.8 (12.2 to 30.5) | | | |
+| The candidate's nine | 7.9 (1.6 to 11.8) | | 20.8 (11.8 to 21.5) | | | |
+
+Why the plain jobs were faster in the start's runs is not known.
+
+corrin's cells are the mean of three rounds, with Student's 95% interval.
+
+| Run | Slowdown | Control | Step with profiling off, ms |
+| --- | --- | --- | --- |
+| Start 1 | 3.28 (-2.64 to 9.20) | -0.47 (-4.35 to 3.40) | 30.3 |
+| Candidate 1 | 5.08 (-4.58 to 14.75) | 9.35 (-30.55 to 49.25) | 30.9 |
+| Start 2 | 10.25 (-25.66 to 46.16) | 0.09 (-13.34 to 13.52) | 30.7 |
+| Candidate 2 | 1.29 (-0.96 to 3.54) | 3.79 (-11.95 to 19.53) | 30.7 |
+| Start 3 | 5.43 (-7.61 to 18.47) | 1.61 (-4.69 to 7.91) | 30.4 |
+| Candidate 3 | 2.28 (-0.17 to 4.73) | -0.45 (-7.69 to 6.79) | 31.6 |
+
+## Earlier: from 1593be0 to c42dc91
+
+The method was the same, and the solver had 41 rows. The host was busy: in each run of 101 to 116 s, the cores together waited 194 to 448 s for the host's,
+most in the last two runs.
+
+| Case | Start, `1593be0` | Candidate, `c42dc91` | The candidate's median is |
+| --- | --- | --- | --- |
+| Solver, 8 ranks as one host | 4.2 (3.5 to 8.8) | 7.1 (5.7 to 7.2) | Inside the start's range |
+| Solver, each rank a host | 21.9 (19.9 to 22.0) | 24.7 (24.6 to 27.5) | **Outside it, and worse** |
+| corrin, 1,000 processes at 40 steps a second | 5.3 (-1.1 to 9.5) | 5.1 (4.8 to 6.1) | Inside it |
+
+- With each rank a host, the fixes cost about 3 points: every run of the candidate was worse than every run of the start. Single pairs
+  overlap. Which commit costs that was not looked for.
+- As one host the median rose as much, but the start's runs differ by more. A cost of that size is neither shown nor ruled out.
+- corrin's runs say little. Its step of 25 ms took 35 to 54 ms with profiling off, and its controls read -8.4 to 1.4.
+
+### Its runs
 
 In the order in which they ran. Every generation was saved, and the solver's results kept their bits.
 
