@@ -3,7 +3,7 @@
 import os
 
 from bench.mpi.jobs import OPENMPI
-from mpi_programs import build, record, saved  # noqa: F401
+from mpi_programs import build, record, sanitizer_options, saved  # noqa: F401
 
 
 def test_a_run_with_a_slow_callback_on_one_host_reads_ended(lastin, build):  # noqa: F811
