@@ -165,7 +165,7 @@ bystander left 0 to 3. Now any rank that took turns inside the awaited call stay
 
 Each sub-communicator has walks of its own, and each of those asked every agent who had entered the world's collective last. The grid of
 `sim_mpi_scale --start` hid that, since its walks cross no such wait. A communicator for each host shows it. The question now goes up the
-collective's tree, where each agent asks once and keeps the answer (`agent/survey_sharing.cpp`).
+collective's tree, where each agent asks once and keeps the answer (`agent/walk/survey_sharing.cpp`).
 
 | Ranks | The median agent's CPU, ms: before, and after | Its traffic, kB | The root's CPU, ms |
 | --- | --- | --- | --- |

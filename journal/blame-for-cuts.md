@@ -59,7 +59,7 @@ ThreadSanitizer, about one `nodes` history in a hundred stopped a node at such a
 | --- | --- |
 | Blame the sender if the late message is a first transmission, since a cut leaves resends | A link that holds datagrams also delivers the first one first, and a healthy node would be charged. |
 | Put the moment of departure in the datagram | A narrower gap stays before the system call. Under the C API the application does the sending. |
-| The root asks the sender whether its tick was late meanwhile (`cause/sender_check.h`, kept) | |
+| The root asks the sender whether its tick was late meanwhile (`inband/sender_check.h`, kept) | |
 
 Only the last was built. It costs the usual path nothing, since only delays of 200 ms or more are asked about. Ticks are 200 ms apart, so a
 shorter pause at that moment still reads as a slow link.

@@ -78,7 +78,7 @@ As we read it, resends filled its ring and went on by the socket, which was read
 ## The runtime on the agent
 
 The plan was that a worker is a `Lane`, that marks replace the path summary, that `ColumnRecorder` takes the in-band outcomes, and that
-`cause/ring`, `tracer`, `walker` and `assembly` then go. It was not built. Three measurements of its parts, and the oracle, spoke against it.
+`inband/ring`, `tracer`, `walker` and `assembly` then go. It was not built. Three measurements of its parts, and the oracle, spoke against it.
 
 | Part | What was found |
 | --- | --- |
@@ -94,7 +94,7 @@ What really was written twice is now written once, or gone.
 
 | | Was | Is |
 | --- | --- | --- |
-| Summing delays by culprit, and which causes are listed | In the runtime's recorder, the agent's `Path` and the steps, with two thresholds | `cause/cause_sum.h` |
+| Summing delays by culprit, and which causes are listed | In the runtime's recorder, the agent's `Path` and the steps, with two thresholds | `blame/cause_sum.h` |
 | Noticing that a node's process stood still | In the C API, and in the check of a slow message's sender | `clock/pause_detector.h`, in every `Core` |
 | Pending entries, uneventful ties, outside summaries, recorders that end early | Left in the runtime's walk by the first MPI adapter | Deleted |
 

@@ -114,7 +114,7 @@ of hogs now leaves those steps out. One voluntary switch makes a whole loss coun
 | --- | --- |
 | The agent asks `perf_event_open` for those switches | Debian's kernels and most containers forbid it to users, so a second way would be needed anyway. Not built. |
 | The agent reads each thread's last core from `/proc` in every turn | It gives no time, and costs several microseconds a thread. Not built. |
-| Threads note their own turns in shared memory (`net/turn_log.h`, kept) | |
+| Threads note their own turns in shared memory (`timeline/turn_log.h`, kept) | |
 
 Agents, shippers and the collectors' main threads do over 90% of the work, and each has one place where it waits for more. There they note the time, the core and their CPU clock. A rank notes its core
 only once it has found a loss, so a usual call does no more than before. A loss can now be lastin's in part. The budget stays for what no turn holds, which is a tenth of the collectors' time.

@@ -14,7 +14,7 @@ those were called slow. A generation is compared with others at its place in the
 | Numbers | Could change as more of the run is seen | Are stored once |
 | `top`, `list`, the overview | Need a scan | Use the log's summaries, unchanged |
 
-Both are built, since `--step-at` needs the first, and they share `cause/step_builder.cpp`. The times are whole commands on
+Both are built, since `--step-at` needs the first, and they share `steps/step_builder.cpp`. The times are whole commands on
 a busy machine. Among a billion generations the look-up takes no longer.
 
 An ordinary step is a row with two more columns. Batches without call paths keep their bytes, so older stores of
@@ -24,7 +24,7 @@ format 2 still open.
 
 Two programs have the same sequence of collectives: physics and then 300 solver iterations, and 25 steps and then a
 regrid. The step is the rare call in one and the frequent call in the other, so the order alone cannot decide.
-`agent/main_loop.cpp` starts from the most frequent call, and moves out to a rarer one if
+`steps/main_loop.cpp` starts from the most frequent call, and moves out to a rarer one if
 
 - the runs between those vary in length, unless a third call comes at a fixed count, as output does; or
 - the turns take under 0.5 ms, and long work lies between their runs.
@@ -76,7 +76,7 @@ Calls that were overwritten before the agent read them are known to nobody. The 
 
 ROMS writes its output in hundreds of short ops. They lie in the folded part of the chain, and none is slow, so 72 to 99% of such a step's
 excess was unexplained. The root has the whole path's sums, and now charges the ops that most ordinary paths to that place lack
-(`agent/seldom_work.cpp`). That left under a tenth in all three output steps of a run, and 11% in one of another.
+(`agent/walk/seldom_work.cpp`). That left under a tenth in all three output steps of a run, and 11% in one of another.
 
 Taking the rank from the path was wrong: a walk passes over short waits, so in one output step rank 0's writes showed only as the others'
 broadcasts. The rank is now the one whose own latest runs of those ops are longest.

@@ -44,7 +44,8 @@ page() {
 }
 
 # The folders of src/ in the order of a record's way. Each may include only those before it.
-layers=(base clock record timeline arrival cause net store job agent probe query replay sim serve cli)
+layers=(base clock os record timeline arrival blame inband steps net store job agent probe query
+  replay sim serve cli)
 
 includes() {
   local folder allowed=lastin status=0

@@ -7,8 +7,8 @@
 #include <chrono>
 #include <thread>
 
-#include "cause/step_builder.h"
 #include "filled_run.h"
+#include "steps/step_builder.h"
 #include "synthetic_solver.h"
 
 namespace lastin::bench {

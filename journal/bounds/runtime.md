@@ -18,7 +18,7 @@
 | `kKeptLateSends` | An older late send reads as a slow link. | Read |
 | `kMostRecentOps` | Peers are asked again. | Read |
 | `kMaxSeries` | New ops get no baseline, and are held against peers. | Read |
-| `StartTable::kMaxBarriers` | Summaries [take any place for a start](../bugs/unnoted-barrier-loses-its-cause.md). | `tests/cause/start_table_test.cpp` |
+| `StartTable::kMaxBarriers` | Summaries [take any place for a start](../bugs/unnoted-barrier-loses-its-cause.md). | `tests/inband/start_table_test.cpp` |
 | `kMaxPlaces` | Further stretches of the own thread share one typical time, so a long one can be a false cause. It was 128, and is 512 since waits make places too. | Read |
 | `kMaxWaits` | Stretches after three waits or more in a row share a place, which their source says. | Read |
 | `kMaxThreads`, `kMaxSubjects` | A thread goes on from the one that waited last, or is not seen to take turns. | Read |

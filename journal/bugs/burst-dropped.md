@@ -21,7 +21,7 @@ On a loaded machine, `tests/sample_node/burst.cpp` lost 65% before, and nothing 
 
 ## Test
 
-`GenerationsThatAllTriggerAtOnceAreAllSaved` in `tests/sim/flow_test.cpp`, and `SendTheSameOutliersOnlyOnce` in `tests/cause/walker_test.cpp`.
+`GenerationsThatAllTriggerAtOnceAreAllSaved` in `tests/sim/flow_test.cpp`, and `SendTheSameOutliersOnlyOnce` in `tests/inband/walker_test.cpp`.
 The delivery of deferred messages has only the test under "Still open".
 
 ## Cost

@@ -28,4 +28,4 @@ There nodes with different numbers of neighbours can still share a place wrongly
 
 ## Test
 
-`Stencils` and `CompareWorkAfterManyWaitsWithNoStretchBetweenThem` in `tests/cause/own_thread_test.cpp`.
+`Stencils` and `CompareWorkAfterManyWaitsWithNoStretchBetweenThem` in `tests/inband/own_thread_test.cpp`.

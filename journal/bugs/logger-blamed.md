@@ -8,4 +8,4 @@ Fixed. Found by a model testing b8ab7e0. [concurrent-threads](concurrent-threads
 
 **Fix.** Threads that wait at the same time keep their own paths.
 
-**Test.** `ThatWaitForOneTriggerKeepTheirOwnStretches` in `tests/cause/own_thread_test.cpp`.
+**Test.** `ThatWaitForOneTriggerKeepTheirOwnStretches` in `tests/inband/own_thread_test.cpp`.

@@ -8,4 +8,4 @@ Fixed. Found by a model testing b8ab7e0. [substeps-are-causes](substeps-are-caus
 
 **Fix.** Every `wait()` ends one.
 
-**Test.** `CompareWorkAfterAWaitOnlyWithWorkAfterAWait` in `tests/cause/own_thread_test.cpp`.
+**Test.** `CompareWorkAfterAWaitOnlyWithWorkAfterAWait` in `tests/inband/own_thread_test.cpp`.

@@ -13,7 +13,7 @@ Two persistent collectives that ranks started in different orders got the wrong 
 ## Fix
 
 Each counts its own generations and is reduced by itself. The root puts them among the communicator's in the lowest
-rank's order (`agent/strands.h`).
+rank's order (`agent/reduce/strands.h`).
 
 ## Test
 

@@ -15,7 +15,7 @@ Agents looked for missing members only in generations. The timeline's keys for o
 ## Fix
 
 Each rank counts those collectives for each communicator, with its windows and files, in its segment. While generations stand still,
-agents pass the least and the highest count up the tree (`src/agent/laggards.h`). After a second with no change the root names the ranks
+agents pass the least and the highest count up the tree (`src/agent/missing/laggards.h`). After a second with no change the root names the ranks
 with the least; after 4 s if the communicator has no barrier yet, since that makes one.
 
 A first design took an agent that had not reported to be at zero. That would name ranks that had freed the communicator long ago.
@@ -24,7 +24,7 @@ It costs one store for each such call, and a small message when the counts chang
 a file or window whose communicator has been freed.
 
 `MPI_Comm_create_group` and its like have no communicator to count on. Ranks count them by group, and after a wait of 2 to 3 s the first agent asks
-the group's agents, and names the missing under `world` (`src/agent/group_waits.h`). In `MPI_Intercomm_create` a rank knows only its own side, so
+the group's agents, and names the missing under `world` (`src/agent/missing/group_waits.h`). In `MPI_Intercomm_create` a rank knows only its own side, so
 nobody is named if all of the other side stay away.
 
 ## Test

@@ -18,7 +18,7 @@ a trigger that has passed is a null event, so the last node would have had place
 
 ## Test
 
-`CompareWorkAfterAWaitOnlyWithWorkAfterAWait` in `tests/cause/own_thread_test.cpp`.
+`CompareWorkAfterAWaitOnlyWithWorkAfterAWait` in `tests/inband/own_thread_test.cpp`.
 
 ## Cost
 

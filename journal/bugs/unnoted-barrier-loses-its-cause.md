@@ -14,4 +14,4 @@ that each evicted delay that no later one outdoes [can be fetched](many-open-bar
 
 ## Test
 
-`tests/cause/start_table_test.cpp`.
+`tests/inband/start_table_test.cpp`.

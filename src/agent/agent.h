@@ -4,10 +4,10 @@
 // Agents are the nodes of a run, each under the number of its lowest rank.
 #pragma once
 
-#include "agent/communicators.h"
-#include "agent/early_ends.h"
+#include "agent/missing/early_ends.h"
+#include "agent/reduce/communicators.h"
 #include "agent/step_recorder.h"
-#include "agent/totals.h"
+#include "agent/timelines/totals.h"
 #include "clock/beat.h"
 #include "job/core.h"
 

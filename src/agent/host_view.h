@@ -2,8 +2,8 @@
 #pragma once
 
 #include "clock/time.h"
-#include "net/turn_log.h"
 #include "timeline/segment_reader.h"
+#include "timeline/turn_log.h"
 
 namespace lastin::agent {
 

@@ -7,10 +7,10 @@
 #include <map>
 #include <set>
 
-#include "agent/mark_order.h"
-#include "agent/ranks.h"
-#include "agent/rows.h"
-#include "cause/step_builder.h"
+#include "agent/reduce/rows.h"
+#include "agent/timelines/ranks.h"
+#include "steps/mark_order.h"
+#include "steps/step_builder.h"
 
 namespace lastin::agent {
 

@@ -10,11 +10,11 @@
 
 #include <unordered_map>
 
-#include "agent/loop_cuts.h"
 #include "agent/steady_barriers.h"
 #include "agent/step_marks.h"
-#include "cause/step_builder.h"
 #include "record/sink.h"
+#include "steps/loop_cuts.h"
+#include "steps/step_builder.h"
 
 namespace lastin::agent {
 

@@ -6,7 +6,7 @@
 
 #include <limits>
 
-#include "net/small_file.h"
+#include "os/small_file.h"
 
 namespace lastin {
 namespace {

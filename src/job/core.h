@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "cause/profiler.h"
+#include "inband/profiler.h"
 #include "job/host.h"
 #include "job/lifecycle.h"
 

@@ -15,7 +15,7 @@
 
 #include "job/launchers.h"
 #include "net/address.h"
-#include "net/small_file.h"
+#include "os/small_file.h"
 
 namespace lastin {
 namespace {

@@ -3,8 +3,8 @@
 #include <sys/socket.h>
 
 #include "base/bytes.h"
-#include "net/fd.h"
 #include "net/signer.h"
+#include "os/fd.h"
 
 namespace lastin {
 namespace {

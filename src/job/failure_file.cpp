@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include "net/small_file.h"
+#include "os/small_file.h"
 
 namespace lastin {
 

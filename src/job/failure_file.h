@@ -3,7 +3,7 @@
 #pragma once
 
 #include "net/failure_reason.h"
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin {
 

@@ -13,8 +13,8 @@
 #include "base/start.h"
 #include "job/environment.h"
 #include "net/address.h"
-#include "net/small_file.h"
 #include "net/sodium.h"
+#include "os/small_file.h"
 #include "store/log/channel.h"
 #include "store/log/job_folder.h"
 

@@ -8,7 +8,7 @@
 #include <functional>
 
 #include "job/membership.h"
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin {
 

@@ -14,7 +14,7 @@
 #include "job/taken_name.h"
 #include "net/address.h"
 #include "net/key.h"
-#include "net/small_file.h"
+#include "os/small_file.h"
 
 namespace lastin {
 namespace {

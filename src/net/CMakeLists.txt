@@ -3,4 +3,4 @@ find_path(utf8cpp_folder utf8.h PATH_SUFFIXES utf8cpp REQUIRED)
 add_library(utf8cpp INTERFACE IMPORTED GLOBAL)
 target_include_directories(utf8cpp INTERFACE ${utf8cpp_folder})
 
-lastin_component(net lastin_arrival PkgConfig::sodium utf8cpp)
+lastin_component(net lastin_arrival lastin_timeline PkgConfig::sodium utf8cpp)

@@ -6,13 +6,10 @@
 #include <net/if.h>
 #include <netdb.h>
 #include <sys/socket.h>
-#include <sys/utsname.h>
 
 #include <array>
 #include <charconv>
 #include <cstring>
-#include <filesystem>
-#include <fstream>
 #include <memory>
 
 namespace lastin {
@@ -96,23 +93,6 @@ std::string to_string(in_addr host) {
 
 std::string to_string(const sockaddr_in& address) {
   return fmt::format("{}:{}", to_string(address.sin_addr), ntohs(address.sin_port));
-}
-
-std::string host_name() {
-  utsname system{};
-  uname(&system);
-  return system.nodename;
-}
-
-std::string loopback_id() {
-  std::error_code unknown;
-  return boot_id() + std::filesystem::read_symlink("/proc/self/ns/net", unknown).string();
-}
-
-std::string boot_id() {
-  std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-  return "boot-" + id;
 }
 
 Fd bind_socket(int type, const sockaddr_in& address, const char* remedy) {

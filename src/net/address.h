@@ -8,7 +8,8 @@
 #include <vector>
 
 #include "base/error.h"
-#include "net/fd.h"
+#include "os/fd.h"
+#include "os/host.h"
 
 namespace lastin {
 
@@ -30,11 +31,6 @@ std::string describe(const std::vector<Interface>& interfaces);
 sockaddr_in outward(sockaddr_in own);
 std::string to_string(in_addr host);
 std::string to_string(const sockaddr_in& address);
-std::string host_name();
-// The same in all containers on one kernel, and new at each boot.
-std::string boot_id();
-// The same in processes that have one loopback network, and in no others.
-std::string loopback_id();
 
 class PortTaken : public BadInput {
   using BadInput::BadInput;

@@ -9,7 +9,7 @@
 #include <unordered_map>
 
 #include "base/ids.h"
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin {
 

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "net/channel.h"
-#include "net/clock_id.h"
+#include "os/clock_id.h"
 
 namespace lastin {
 

@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "clock/machine_clock.h"
-#include "net/clock_id.h"
 #include "net/datagram_ring.h"
-#include "net/shared_file.h"
+#include "os/clock_id.h"
+#include "os/shared_file.h"
 
 namespace lastin {
 

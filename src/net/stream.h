@@ -16,7 +16,7 @@
 #include <string>
 #include <string_view>
 
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin {
 

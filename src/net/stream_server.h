@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "net/stream_acceptor.h"
-#include "net/waker.h"
+#include "os/waker.h"
 
 namespace lastin {
 

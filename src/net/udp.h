@@ -13,8 +13,8 @@
 #include "clock/machine_clock.h"
 #include "net/connected_sockets.h"
 #include "net/datagram.h"
-#include "net/fd.h"
 #include "net/signer.h"
+#include "os/fd.h"
 
 namespace lastin {
 

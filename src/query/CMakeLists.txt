@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-lastin_component(query lastin_cause lastin_store lastin_net nlohmann_json::nlohmann_json utf8cpp)
+lastin_component(query lastin_steps lastin_store lastin_net nlohmann_json::nlohmann_json utf8cpp)

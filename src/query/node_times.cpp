@@ -6,7 +6,7 @@
 #include <optional>
 #include <unordered_map>
 
-#include "cause/cause_sum.h"
+#include "blame/cause_sum.h"
 #include "store/log/summary.h"
 
 namespace lastin::query {

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <map>
 
-#include "cause/step_builder.h"
 #include "query/generation.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
+#include "steps/step_builder.h"
 
 namespace lastin::query {
 namespace {

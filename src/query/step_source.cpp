@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "cause/step_builder.h"
 #include "query/step_count.h"
 #include "query/sweep.h"
 #include "record/batch_builder.h"
+#include "steps/step_builder.h"
 
 namespace lastin::query {
 namespace {

@@ -5,7 +5,7 @@
 #include <climits>
 #include <ctime>
 
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin {
 namespace {

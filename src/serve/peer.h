@@ -1,7 +1,7 @@
 // Which user is at the other end of a TCP connection within this machine.
 #pragma once
 
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin::serve {
 

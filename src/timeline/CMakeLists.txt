@@ -1,1 +1,1 @@
-lastin_component(timeline lastin_base)
+lastin_component(timeline lastin_clock lastin_os)

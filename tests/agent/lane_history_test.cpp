@@ -1,4 +1,4 @@
-#include "agent/lane_history.h"
+#include "agent/timelines/lane_history.h"
 
 #include <gtest/gtest.h>
 

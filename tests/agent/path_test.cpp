@@ -1,4 +1,4 @@
-#include "agent/path.h"
+#include "agent/walk/path.h"
 
 #include <map>
 

@@ -1,4 +1,4 @@
-#include "agent/ranks.h"
+#include "agent/timelines/ranks.h"
 
 #include <gtest/gtest.h>
 

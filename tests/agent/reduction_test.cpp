@@ -1,4 +1,4 @@
-#include "agent/reduction.h"
+#include "agent/reduce/reduction.h"
 
 #include "mpi_sim/segments.h"
 #include "support/fake_post.h"

@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin {
 namespace {

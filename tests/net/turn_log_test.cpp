@@ -1,4 +1,4 @@
-#include "net/turn_log.h"
+#include "timeline/turn_log.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>

@@ -1,10 +1,10 @@
-#include "agent/op_names.h"
+#include "agent/timelines/op_names.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "agent/function_names.h"
+#include "agent/stacks/function_names.h"
 #include "base/ids.h"
 
 namespace lastin::agent {

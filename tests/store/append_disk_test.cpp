@@ -7,7 +7,7 @@
 #include "disk_change.h"
 #include "fake_disk.h"
 #include "faulty_disk.h"
-#include "net/small_file.h"
+#include "os/small_file.h"
 
 namespace lastin {
 namespace {

@@ -3,8 +3,8 @@
 #include <sys/socket.h>
 
 #include "fake_disk.h"
-#include "net/small_file.h"
 #include "net/stream.h"
+#include "os/small_file.h"
 #include "record/batch.h"
 #include "record/batch_builder.h"
 #include "store/collector/collector.h"

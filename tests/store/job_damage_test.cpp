@@ -7,7 +7,7 @@
 #include <random>
 #include <thread>
 
-#include "net/small_file.h"
+#include "os/small_file.h"
 #include "store/collector/collector.h"
 #include "store/collector/rows.h"
 #include "store/log/checksum.h"

@@ -3,7 +3,7 @@
 // nothing else holds it, and copies to it what the agent and the agent's children write.
 #pragma once
 
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin::agent {
 

@@ -10,7 +10,7 @@
 #include "job/environment.h"
 #include "net/address.h"
 #include "net/key.h"
-#include "net/small_file.h"
+#include "os/small_file.h"
 
 namespace lastin::agent {
 namespace {

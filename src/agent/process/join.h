@@ -7,7 +7,7 @@
 #include "agent/agent.h"
 #include "clock/ticks.h"
 #include "job/membership.h"
-#include "net/fd.h"
+#include "os/fd.h"
 #include "timeline/handshake.h"
 
 namespace lastin::agent {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "job/membership.h"
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin::agent {
 

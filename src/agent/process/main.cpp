@@ -17,8 +17,8 @@
 #include "base/start.h"
 #include "job/launch/children.h"
 #include "job/posix_host.h"
-#include "net/turn_log.h"
 #include "timeline/short_slices.h"
+#include "timeline/turn_log.h"
 
 namespace lastin::agent {
 namespace {

@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin::agent {
 

@@ -10,7 +10,7 @@
 
 #include "agent/process/join.h"
 #include "clock/ticks.h"
-#include "net/fd.h"
+#include "os/fd.h"
 #include "timeline/format.h"
 
 namespace lastin::agent {

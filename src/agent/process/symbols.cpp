@@ -11,9 +11,9 @@
 #include <filesystem>
 #include <fstream>
 
-#include "agent/function_names.h"
+#include "agent/stacks/function_names.h"
 #include "base/ids.h"
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin::agent {
 namespace {

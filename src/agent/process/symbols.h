@@ -8,7 +8,7 @@
 #include <memory>
 #include <optional>
 
-#include "agent/program.h"
+#include "agent/timelines/program.h"
 #include "timeline/segment_reader.h"
 
 namespace lastin::agent {

@@ -8,7 +8,7 @@
 #include <filesystem>
 
 #include "clock/ticks.h"
-#include "net/fd.h"
+#include "os/fd.h"
 #include "timeline/libraries.h"
 
 namespace lastin::agent {

@@ -14,7 +14,7 @@
 #include "cli/mpi_files.h"
 #include "clock/ticks.h"
 #include "net/address.h"
-#include "net/small_file.h"
+#include "os/small_file.h"
 #include "probe/mpi/preload/abi.h"
 #include "timeline/format.h"
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cli/doctor/findings.h"
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin::cli {
 

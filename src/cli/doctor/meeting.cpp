@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "net/small_file.h"
+#include "os/small_file.h"
 
 namespace lastin::cli {
 namespace {

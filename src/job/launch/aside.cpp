@@ -8,8 +8,8 @@
 #include <array>
 
 #include "base/start.h"
-#include "net/small_file.h"
 #include "net/stream.h"
+#include "os/small_file.h"
 
 namespace lastin {
 namespace {

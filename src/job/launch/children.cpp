@@ -11,7 +11,7 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "net/small_file.h"
+#include "os/small_file.h"
 
 namespace lastin {
 namespace {

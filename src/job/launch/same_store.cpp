@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "job/launch/aside.h"
-#include "net/small_file.h"
+#include "os/small_file.h"
 #include "store/log/job_folder.h"
 
 namespace lastin {

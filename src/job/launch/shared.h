@@ -6,7 +6,7 @@
 #include <new>
 #include <type_traits>
 
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin {
 

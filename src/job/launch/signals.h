@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin {
 

@@ -1,7 +1,7 @@
 // A lastin_event is an Origin written out, so that C can copy it and never has to free it.
 #pragma once
 
-#include "cause/tracer.h"
+#include "inband/tracer.h"
 #include "lastin/lastin.h"
 
 namespace lastin {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "cause/tracer.h"
+#include "inband/tracer.h"
 
 namespace lastin {
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "job/posix_host.h"
-#include "net/waker.h"
+#include "os/waker.h"
 #include "probe/tasks/poller.h"
 #include "probe/tasks/spin_policy.h"
 

@@ -1,7 +1,7 @@
 // Lets one thread wait for a node's socket and for one other descriptor.
 #pragma once
 
-#include "net/fd.h"
+#include "os/fd.h"
 
 namespace lastin {
 

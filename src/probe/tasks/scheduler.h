@@ -5,7 +5,7 @@
 #include <span>
 #include <thread>
 
-#include "cause/own_thread.h"
+#include "inband/own_thread.h"
 #include "job/core.h"
 #include "probe/tasks/event.h"
 

@@ -7,7 +7,7 @@
 #include <cstring>
 #include <utility>
 
-#include "net/small_file.h"
+#include "os/small_file.h"
 #include "store/collector/rows.h"
 
 namespace lastin {

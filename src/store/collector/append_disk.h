@@ -11,7 +11,7 @@
 #include <map>
 
 #include "base/bytes.h"
-#include "net/fd.h"
+#include "os/fd.h"
 #include "store/collector/disk.h"
 
 namespace lastin {

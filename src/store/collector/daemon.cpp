@@ -7,13 +7,13 @@
 #include <sys/resource.h>
 
 #include "net/address.h"
-#include "net/turn_log.h"
 #include "store/collector/daemon_instance.h"
 #include "store/collector/folder.h"
 #include "store/collector/metrics.h"
 #include "store/collector/read_watch.h"
 #include "store/collector/repair.h"
 #include "timeline/short_slices.h"
+#include "timeline/turn_log.h"
 
 namespace lastin {
 namespace {

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <mutex>
 
-#include "net/fd.h"
+#include "os/fd.h"
 #include "store/log/protocol.h"
 
 namespace lastin {

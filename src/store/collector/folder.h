@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "net/fd.h"
+#include "os/fd.h"
 #include "store/log/log.h"
 
 namespace lastin {

@@ -10,9 +10,9 @@
 
 #include "base/start.h"
 #include "net/address.h"
-#include "net/small_file.h"
 #include "net/sodium.h"
-#include "net/waker.h"
+#include "os/small_file.h"
+#include "os/waker.h"
 #include "store/collector/append_disk.h"
 #include "store/collector/archive.h"
 #include "store/log/job_folder.h"

@@ -15,7 +15,7 @@
 #include "base/start.h"
 #include "net/address.h"
 #include "net/key.h"
-#include "net/small_file.h"
+#include "os/small_file.h"
 #include "store/collector/sqlite_disk.h"
 #include "store/log/channel.h"
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "net/small_file.h"
+#include "os/small_file.h"
 #include "store/collector/archive.h"
 #include "store/collector/sqlite_disk.h"
 

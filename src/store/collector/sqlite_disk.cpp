@@ -9,7 +9,7 @@
 #include <thread>
 #include <utility>
 
-#include "net/small_file.h"
+#include "os/small_file.h"
 #include "store/collector/folder.h"
 #include "store/collector/repair.h"
 #include "store/collector/rows.h"

@@ -7,8 +7,8 @@
 #include <chrono>
 
 #include "net/address.h"
-#include "net/small_file.h"
 #include "net/sodium.h"
+#include "os/small_file.h"
 #include "store/log/channel.h"
 #include "store/log/checksum.h"
 #include "store/log/codec.h"

@@ -7,8 +7,8 @@
 
 #include <filesystem>
 
-#include "net/fd.h"
-#include "net/process_mark.h"
+#include "os/fd.h"
+#include "os/process_mark.h"
 #include "store/log/protocol.h"
 
 namespace lastin {

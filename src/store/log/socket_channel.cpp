@@ -10,7 +10,7 @@
 #include "base/start.h"
 #include "clock/beat.h"
 #include "net/address.h"
-#include "net/turn_log.h"
+#include "timeline/turn_log.h"
 
 namespace lastin {
 namespace {

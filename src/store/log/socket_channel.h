@@ -9,7 +9,7 @@
 #include <future>
 
 #include "net/stream.h"
-#include "net/waker.h"
+#include "os/waker.h"
 #include "store/log/channel.h"
 
 namespace lastin {

@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "net/small_file.h"
 #include "net/sodium.h"
+#include "os/small_file.h"
 #include "store/collector/collector.h"
 #include "store/reader/admin.h"
 #include "store/reader/catalogue.h"

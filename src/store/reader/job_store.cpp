@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "net/small_file.h"
+#include "os/small_file.h"
 #include "store/log/channel.h"
 #include "store/reader/folder_channel.h"
 

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include "net/fd.h"
-#include "net/small_file.h"
+#include "os/fd.h"
+#include "os/small_file.h"
 #include "store/writer/spool.h"
 
 namespace lastin {

@@ -1,0 +1,76 @@
+// The barriers whose root is this agent, and which communicators make up each.
+//
+// A communicator that is made and freed again and again at one place is one barrier. The old one
+// may be freed after the new one is made, if that is not used before. Only the root decides that,
+// by its lowest member's calls, so ranks need not agree on where or when they free.
+#pragma once
+
+#include <memory>
+
+#include "agent/reduce/column_recorder.h"
+#include "agent/reduce/communicator.h"
+#include "agent/reduce/name_registry.h"
+#include "agent/step_recorder.h"
+
+namespace lastin::agent {
+
+struct Barrier {
+  ColumnRecorder recorder;
+  std::uint64_t key = 0;  // Of its place, its members and the name that it was given.
+  std::string made_name;
+  // Of its latest communicator, if that has finished.
+  RunTime first_entered;
+  RunTime freed;
+};
+
+class Barriers {
+ public:
+  Barriers(NameRegistry& names, const Placement& placement, const OpKinds& kinds,
+           StepRecorder& steps, std::size_t buffer_records, SeldomWork seldom)
+      : names_(names),
+        placement_(placement),
+        kinds_(kinds),
+        steps_(steps),
+        buffer_records_(buffer_records),
+        seldom_(seldom) {}
+
+  // When this host's lowest rank left MPI_Init. The time before is lastin's start.
+  void began(RunTime time) { began_ = time; }
+  // A name takes a moment to be granted, so it is claimed as soon as it is set. Call this only
+  // before the lowest member's first generation.
+  void on_named(Communicator& communicator);
+  // Finds or makes its barrier, if it has none.
+  ColumnRecorder& bind(Communicator& communicator);
+  // Those on its latest rows, ahead of them. `whole` is bound, and is `part` unless that is one of
+  // its persistent collectives.
+  void pass_marks(Communicator& part, const Communicator& whole);
+  void on_finished(const Communicator& communicator);
+  void on_walked(Walk&& walk);
+  [[nodiscard]] const NodeSet& members(BarrierId barrier) { return walked(barrier).members(); }
+
+  // Opens the barriers whose names have been granted.
+  void open_named();
+  void flush();
+  [[nodiscard]] bool idle() const { return active_.empty() && unnamed_.empty(); }
+  void close(const std::string& failure);
+
+ private:
+  ColumnRecorder& walked(BarrierId barrier);
+  void open(Barrier& barrier, const std::string& granted);
+  bool open_if_named(Barrier& barrier);
+
+  NameRegistry& names_;
+  const Placement& placement_;
+  const OpKinds& kinds_;
+  StepRecorder& steps_;  // All records go through it.
+  std::size_t buffer_records_;
+  SeldomWork seldom_;
+  RunTime began_;
+  std::map<BarrierId, Barrier> barriers_;
+  std::multimap<std::uint64_t, Barrier*> vacant_;  // By key.
+  std::vector<Barrier*> unnamed_;
+  std::set<std::string> taken_;
+  std::map<BarrierId, ColumnRecorder*> active_;
+};
+
+}  // namespace lastin::agent

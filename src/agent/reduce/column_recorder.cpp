@@ -1,0 +1,363 @@
+#include "agent/reduce/column_recorder.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+constexpr Nanos kAlwaysWalkedNs = kMilli;
+constexpr std::uint64_t kOneWalkedIn = 256;
+// A walked record costs as much as 200 rows, so a place that is well known is sampled by time.
+constexpr std::uint64_t kRowsToBeWellKnown = 32 * kOneWalkedIn;
+constexpr Nanos kRunNsForSample = 25 * kMilli;
+// A stretch takes about 60 ns to walk, so ordinary generations get 0.15% of a core for full walks,
+// and may save that up for two seconds.
+constexpr Nanos kRunNsForStretch = 40 * kMicro;
+constexpr Nanos kSavedUpNs = 2 * kSecond;
+// Whatever that leaves, each place is walked in full so often, to stand for those that are not.
+constexpr Nanos kSampleAgeNs = 2 * kSecond;
+constexpr std::size_t kTiesWalked = 2;
+constexpr Nanos kSlowNs = kMilli;
+// A busy machine can keep an agent from its core for longer than a fast program's entries last. Its
+// generations are saved all the same, with their last ranks. Beyond this, the agent was stopped.
+constexpr Nanos kLongestLateTurnNs = 2 * kSecond;
+
+// A place's baseline learns from its first generations, and then from a sample.
+constexpr std::uint64_t kAllLearnt = 256;
+constexpr std::uint64_t kOneLearntIn = 32;
+constexpr Nanos kRunNsToLearnAgain = 2 * kMilli;  // Once it is well known.
+constexpr std::uint64_t kSamplesToRefresh = 16;
+constexpr std::uint64_t kSamplesToHalve = 512;
+
+// Twenty seconds of a solver.
+constexpr std::size_t kLeastHeld = std::size_t{1} << 20;
+constexpr std::uint64_t kMostLost = std::uint64_t{1} << 27;
+
+// Up, since it is a bound.
+Nanos stored_error(Nanos error_ns) { return round_to_5_bits(error_ns + error_ns / 15); }
+
+}  // namespace
+
+ColumnRecorder::ColumnRecorder(BarrierId id, const Group& group, const Placement& placement,
+                               RunTime start, std::size_t buffer_records, SeldomWork seldom)
+    : id_(id),
+      group_(group),
+      placement_(placement),
+      most_held_(std::max(buffer_records, kLeastHeld)),
+      previous_(std::max(start, RunTime{})),
+      account_(group.members.size(), seldom.among(group)) {}
+
+void ColumnRecorder::open(const std::string& name, RecordSink& sink) {
+  name_ = Label(name);
+  sink_ = &sink;
+  sink.open(id_, {name, group_.members, placement_.self(), Generation{}});
+  waiting_for(missing_);
+}
+
+std::uint64_t ColumnRecorder::random() {
+  random_ = random_ * 6364136223846793005ULL + 1442695040888963407ULL;
+  return random_ >> 33;
+}
+
+ColumnRecorder::Usual& ColumnRecorder::learn(const Row& row, Nanos duration_ns) {
+  if (last_usual_ == nullptr || last_usual_->next_op != row.op) {
+    Usual& found = usual_[row.op];
+    Usual& before = last_usual_ != nullptr ? *last_usual_ : found;
+    before.next_op = row.op;
+    before.next = &found;
+    last_usual_ = &before;
+  }
+  Usual& usual = *(last_usual_ = last_usual_->next);
+  if (++usual.rows > kAllLearnt &&
+      (row.last.time < usual.learn_due || random() % kOneLearntIn != 0)) {
+    return usual;
+  }
+  if (usual.rows > kRowsToBeWellKnown) usual.learn_due = row.last.time + kRunNsToLearnAgain;
+  usual.durations.add(duration_ns);
+  if (++usual.samples % kSamplesToHalve == 0) usual.durations.halve();
+  if (usual.samples == LogHistogram::kMinRuns ||
+      (usual.baseline && usual.samples % kSamplesToRefresh == 0)) {
+    usual.baseline = usual.durations.baseline(usual.baseline.value_or(Baseline{}));
+    usual.limit_ns = std::min(usual.baseline->limit_ns(), kAlwaysWalkedNs - 1);
+  }
+  return usual;
+}
+
+bool ColumnRecorder::is_sampled(const Usual& usual) {
+  return random() % kOneWalkedIn == 0 &&
+         (usual.rows < kRowsToBeWellKnown || !usual.baseline ||
+          static_cast<Nanos>(random() % (kRunNsForSample / kOneWalkedIn)) <=
+              usual.baseline->median_ns);
+}
+
+ColumnRecorder::Batch& ColumnRecorder::open_batch(std::size_t rows) {
+  if (std::exchange(sealed_, false)) {
+    batches_.push_back({{Generation{next_}, stored(previous_)}});
+    Batch& batch = batches_.back();
+    batch.columns.reserve(rows);
+    const std::size_t records = std::min(rows, 2 * last_walked_);
+    batch.columns.walked.reserve(records);
+    batch.walks.reserve(records);
+    batch.followed.reserve(records);
+    ++batches_opened_;
+  }
+  return batches_.back();
+}
+
+void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint64_t base,
+                         Walker& walker) {
+  const auto lose = [&](std::uint64_t count) {
+    if (count > kMostLost) throw Malformed("too many generations are missing");
+    open_batch(0).lost_after = count;
+    sealed_ = true;
+    next_ += count;
+  };
+  if (base + rows.first != next_) {
+    lose(base + rows.first - next_);
+    previous_lost_ = true;
+  }
+  waiting_for({});
+  // First all are learnt from, so that a run's first generations have a baseline too.
+  std::vector<Usual*> usuals;
+  usuals.reserve(rows.rows.size());
+  for (RunTime before = previous_; const Row& row : rows.rows) {
+    usuals.push_back(&learn(row, row.last.time - std::exchange(before, row.last.time)));
+  }
+
+  std::span<const Contender> later_ties = rows.ties;
+  for (std::size_t i = 0; i < rows.rows.size(); ++i) {
+    const Row& row = rows.rows[i];
+    const std::span<const Contender> ties = later_ties.first(row.ties);
+    later_ties = later_ties.subspan(row.ties);
+    const RunTime triggered = std::max(row.last.time, previous_);
+    if (std::exchange(previous_lost_, false)) {
+      lose(1);  // Its duration is not known.
+    } else {
+      Usual& usual = *usuals[i];
+      Batch& batch = sealed_ ? open_batch(rows.rows.size() - i) : batches_.back();
+      RecordColumns& columns = batch.columns;
+      if (std::exchange(usual.batch, batches_opened_) != batches_opened_) {
+        usual.place = static_cast<std::uint32_t>(columns.places.size());
+        batch.ops.push_back(row.op);
+        Place& place = columns.places.emplace_back(Place{row.op->work});
+        if (const auto& typical = row.op->work_series->baseline()) {
+          place.op_typical_ns = typical->median_ns;
+        }
+        if (row.call != nullptr) place.call = row.call->path;
+        if (usual.baseline) place.usual_ns = usual.baseline->median_ns;
+      }
+      const bool crowded = std::ranges::any_of(ties, &Contender::subtree);
+      columns.triggered_ns.push_back(stored(triggered));
+      columns.ready_last.push_back(row.last.rank);
+      columns.place.push_back(usual.place);
+      columns.margin_ns.push_back(
+          row.runner_up == kNobody || crowded
+              ? kNoTime
+              : round_to_5_bits(std::max<Nanos>(row.last.time - row.runner_up, 0)));
+      // The bound is the trigger's too, which a tie on another host may really have been.
+      Nanos error_ns = row.last.error_ns + (triggered - row.last.time);
+      for (const Contender& tie : ties) {
+        error_ns = std::max(error_ns, tie.time + tie.error_ns - triggered);
+      }
+      columns.error_ns.push_back(stored_error(error_ns));
+      columns.op_ns.push_back(round_to_5_bits(row.op_ns));
+      columns.tie_ranges.push_back(ties.empty() ? 0 : add_ties(ties, columns));
+      if (triggered - previous_ > usual.limit_ns || is_sampled(usual) ||
+          triggered >= usual.sample_due) {
+        start_walks(row, ties, usual, batch, walker);
+      }
+      usual.began = previous_;
+      ++next_;
+    }
+    previous_ = triggered;
+    previous_key_ = timeline::generation_key(communicator, rows.first + i);
+  }
+}
+
+// Returns how many ranges they make.
+std::uint32_t ColumnRecorder::add_ties(std::span<const Contender> ties, RecordColumns& columns) {
+  const std::size_t before = columns.ties.size();
+  for (const Contender& tie : ties) {
+    if (!tie.subtree) {
+      columns.ties.push_back({raw(tie.rank), raw(tie.rank)});
+      continue;
+    }
+    const std::vector<NodeSet::Range>& ranges = placement_.subtree(group_, tie.rank).ranges();
+    columns.ties.insert(columns.ties.end(), ranges.begin(), ranges.end());
+  }
+  if (ties.size() > 1) std::ranges::sort(std::span(columns.ties).subspan(before));
+  return static_cast<std::uint32_t>(columns.ties.size() - before);
+}
+
+// For the batch's last row.
+void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties, Usual& usual,
+                                 Batch& batch, Walker& walker) {
+  RecordColumns& columns = batch.columns;
+  const std::size_t index = columns.size() - 1;
+  Record& record =
+      columns.walked.emplace_back(Record{.generation = Generation{next_},
+                                         .triggered_ns = columns.triggered_ns[index],
+                                         .duration_ns = columns.duration_ns(index),
+                                         .usual_ns = columns.places[usual.place].usual_ns,
+                                         .ready_last = row.last.rank,
+                                         .error_ns = columns.error_ns[index],
+                                         .call = columns.places[usual.place].call});
+  if (columns.margin_ns[index] != kNoTime) record.margin_ns = row.last.time - row.runner_up;
+  for (const auto& [first, last] : std::span(columns.ties).last(columns.tie_ranges[index])) {
+    const std::uint32_t best = raw(row.last.rank);
+    if (first < best) record.ties.add(NodeSet::Range{first, std::min(last, best - 1)});
+    if (last > best) record.ties.add(NodeSet::Range{std::max(first, best + 1), last});
+  }
+
+  const bool ordinary = usual.baseline && !usual.baseline->unusual(record.duration_ns);
+  const bool slow = !ordinary && record.duration_ns - record.usual_ns.value_or(0) >= kSlowNs;
+  const bool skims = ordinary && row.last.time < std::min(full_walks_from_, usual.sample_due);
+  if (!skims && (ordinary || !usual.baseline)) usual.sample_due = row.last.time + kSampleAgeNs;
+  if (ordinary && !skims) {
+    // Until a walk of this place has come back, it is taken to be as dense as a model can be.
+    const Nanos cost_ns =
+        usual.stretches > 0 ? usual.stretches * kRunNsForStretch : 8 * record.duration_ns;
+    full_walks_from_ =
+        std::max(full_walks_from_, row.last.time - kSavedUpNs) + std::min(cost_ns, kSavedUpNs);
+  }
+  ++batch.unwalked;
+  batch.followed.push_back({.unusual = usual.baseline && !ordinary});
+  std::uint32_t& chains = batch.walks.emplace_back(Walks{.usual = &usual}).chains;
+  const Nanos margin_ns = std::max<Nanos>(record.margin_ns.value_or(0), 0);
+  const Nanos slow_ns =
+      std::max<Nanos>(record.duration_ns - record.usual_ns.value_or(record.duration_ns), 0);
+  const auto start = [&](const Contender& from) {
+    walker.add({.id = {placement_.self(), id_, record.generation, chains++},
+                .triggered = row.last.time,
+                .since = previous_,
+                .previous_key = previous_key_,
+                .rank = from.rank,
+                .lane = from.lane,
+                .cursor = {from.time},
+                .arrival = {from.rank, row.op->work, {}, row.op_ns},
+                .waited_for_ns = margin_ns,
+                .path = Path(slow ? kLinksIfSlow : kLinksIfOrdinary, skims),
+                .ordinary = ordinary,
+                .skims = skims,
+                .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began}});
+  };
+  start(row.last);
+  for (const Contender& tie : ties) {
+    if (slow && !tie.subtree && chains <= kTiesWalked) start(tie);
+  }
+  record.chains.resize(chains);
+}
+
+void ColumnRecorder::on_walked(Walk&& walk) {
+  const Generation generation = walk.id.generation;
+  const auto batch = std::ranges::find_if(batches_, [&](const Batch& one) {
+    return generation - one.columns.first < one.columns.size();
+  });
+  if (batch == batches_.end()) return;  // It has been given up.
+  std::vector<Record>& records = batch->columns.walked;
+  const auto found = std::ranges::lower_bound(records, generation, {}, &Record::generation);
+  if (found == records.end() || found->generation != generation) return;
+  Record& record = *found;
+  const auto index = static_cast<std::size_t>(found - records.begin());
+  auto& [under_way, leading, usual] = batch->walks[index];
+  PathAccount::Walked& followed = batch->followed[index];
+  if (under_way == 0) return;
+  if (walk.id.chain >= record.chains.size() || !record.chains[walk.id.chain].links.empty()) {
+    throw Malformed("a walk came back that was not begun");
+  }
+
+  // Much of a slow generation may lie where only long stretches are still known.
+  const Nanos slow_ns = record.usual_ns ? record.duration_ns - *record.usual_ns : 0;
+  const Nanos unexplained_ns = std::min(slow_ns - walk.path.explained_ns(), walk.path.gaps_ns());
+  if (walk.id.chain == 0 && followed.unusual && 2 * unexplained_ns > slow_ns) {
+    if (walk.began_late && slow_ns >= kSlowNs && previous_ - walk.triggered > kLongestLateTurnNs) {
+      batch->dropped[generation] = "its path was overwritten before it could be walked";
+    }
+    walk.path.charge({CauseKind::unknown, walk.rank, walk.rank, Label("(folded)"), unexplained_ns});
+  }
+  if (raw(generation) == 0 || walk.reached_start) {
+    walk.path.released_by(DelayedBy::start);
+  } else {
+    // The name is filled in on the way out, since it may not have been granted yet.
+    walk.path.released_by(DelayedBy::barrier, Crossing{{}, Generation{raw(generation) - 1}});
+  }
+  const bool whole = walk.path.gaps_ns() == 0 && !(walk.skims && walk.path.folded());
+  auto [chain, causes, shares] = std::move(walk.path).finish();
+  record.chains[walk.id.chain] = std::move(chain);
+  if (walk.ordinary && !walk.skims) usual->stretches = walk.stretches;
+  // Of chains that explain as much, the first has it, in whichever order they come back.
+  if (!causes.empty() &&
+      (!record.cause || std::pair(causes.front().excess_ns(), leading) >
+                            std::pair(record.cause->excess_ns(), walk.id.chain))) {
+    leading = walk.id.chain;
+    record.cause = std::move(causes.front());
+    record.other_causes.assign(std::move_iterator(causes.begin() + 1),
+                               std::move_iterator(causes.end()));
+  }
+  if (leading == walk.id.chain) followed = {std::move(shares), whole, followed.unusual};
+  if (--under_way > 0) return;
+  const auto first = record.chains.begin() + leading;
+  std::rotate(record.chains.begin(), first, first + 1);
+  --batch->unwalked;
+  // A place that is seldom reached has no history, but the cause says what was out of the way.
+  if (!record.usual_ns && record.cause) {
+    record.usual_ns = std::max<Nanos>(record.duration_ns - record.cause->excess_ns(), 0);
+  }
+}
+
+void ColumnRecorder::hand_over(Batch& batch, const std::string& unwalked_reason) {
+  RecordColumns& columns = batch.columns;
+  last_walked_ = columns.walked.size();
+  for (std::size_t i = 0; i < columns.walked.size(); ++i) {
+    Record& record = columns.walked[i];
+    if (batch.walks[i].chains > 0) batch.dropped[record.generation] = unwalked_reason;
+    batch.followed[i].dropped = batch.dropped.contains(record.generation);
+    for (Chain& chain : record.chains) {
+      if (chain.links.empty()) continue;
+      std::optional<Crossing>& crossed = chain.links.back().crossed;
+      if (crossed && crossed->barrier.name().empty()) crossed->barrier = *name_;
+    }
+  }
+  const std::vector<TotalsWindow> windows =
+      account_.add(columns, batch.ops, batch.followed, name_->name());
+  const Generation next = columns.first + columns.size();
+  if (!batch.dropped.empty()) {
+    for (Record& record : columns.records(0, columns.size())) {
+      const auto reason = batch.dropped.find(record.generation);
+      reason != batch.dropped.end() ? sink_->drop_unfinished(id_, record, reason->second)
+                                    : sink_->append(id_, std::move(record));
+    }
+  } else if (columns.size() > 0) {
+    sink_->append(id_, std::move(columns));
+  }
+  for (const TotalsWindow& window : windows) sink_->add_totals(window);
+  if (batch.lost_after > 0)
+    sink_->drop_range(id_, next, batch.lost_after, std::string(kOverwritten));
+}
+
+void ColumnRecorder::flush() {
+  sealed_ = true;
+  for (; sink_ != nullptr && !batches_.empty(); batches_.pop_front()) {
+    Batch& oldest = batches_.front();
+    if (oldest.unwalked > 0 && next_ - raw(oldest.columns.first) <= most_held_) return;
+    hand_over(oldest, "its walk did not come back in time");
+  }
+}
+
+void ColumnRecorder::waiting_for(const NodeSet& missing) {
+  if (missing.empty() && missing_.empty()) return;
+  missing_ = missing;
+  if (sink_ != nullptr) sink_->waiting_for(id_, Generation{next_}, missing);
+}
+
+void ColumnRecorder::close(const std::string& failure) {
+  if (sink_ == nullptr) return;
+  for (Batch& batch : std::exchange(batches_, {})) {
+    hand_over(batch, failure.empty() ? "the run ended before its walk did" : failure);
+  }
+  if (const auto window = account_.finish(name_->name())) sink_->add_totals(*window);
+  std::exchange(sink_, nullptr)->close(id_, failure);
+}
+
+}  // namespace lastin::agent

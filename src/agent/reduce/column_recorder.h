@@ -1,0 +1,104 @@
+// Turns one barrier's rows into records, on its root. An ordinary short generation stays a row of
+// columns. One that is long, unusual or sampled is walked, and holds back those after it meanwhile.
+#pragma once
+
+#include <deque>
+
+#include "agent/reduce/rows.h"
+#include "agent/walk/path_account.h"
+#include "agent/walk/walker.h"
+#include "record/sink.h"
+
+namespace lastin::agent {
+
+class ColumnRecorder {
+ public:
+  // The first generation counts from `start`.
+  ColumnRecorder(BarrierId id, const Group& group, const Placement& placement, RunTime start,
+                 std::size_t buffer_records, SeldomWork seldom);
+
+  [[nodiscard]] BarrierId id() const { return id_; }
+  [[nodiscard]] const NodeSet& members() const { return group_.members; }
+  // Nothing goes to the sink until the barrier has a name.
+  void open(const std::string& name, RecordSink& sink);
+  [[nodiscard]] const std::optional<Label>& name() const { return name_; }
+  [[nodiscard]] std::uint64_t next() const { return next_; }
+
+  // Its first generation counts from no sooner than this, if it has had none.
+  void begin_by(RunTime time) { previous_ = next_ == 0 ? std::max(previous_, time) : previous_; }
+  // The communicator's generation 0 is the barrier's `base`.
+  void add(const Rows& rows, std::uint64_t communicator, std::uint64_t base, Walker& walker);
+  void on_walked(Walk&& walk);
+  void on_mark(Generation generation) { account_.on_mark(generation); }
+  // Hands over what is complete.
+  void flush();
+  [[nodiscard]] bool idle() const { return batches_.empty(); }
+  void waiting_for(const NodeSet& missing);
+  // Generations whose walks are still under way are dropped, with that reason.
+  void close(const std::string& failure);
+
+ private:
+  // Generations that end with one op are compared with each other.
+  struct Usual {
+    LogHistogram durations;
+    std::optional<Baseline> baseline;
+    Nanos limit_ns = 0;  // Up to this, a generation needs no walk.
+    std::uint64_t rows = 0;
+    std::uint64_t samples = 0;
+    std::uint32_t stretches = 0;  // On the last path that was walked in full.
+    RunTime began;                // The latest of its generations.
+    RunTime learn_due;
+    RunTime sample_due;               // From then on, the next generation is walked in full.
+    std::uint64_t batch = 0;          // In which it is listed,
+    std::uint32_t place = 0;          // and where.
+    const OpKind* next_op = nullptr;  // That came after it last time,
+    Usual* next = nullptr;            // which spares a look-up.
+  };
+  struct Walks {
+    std::uint32_t chains = 0;   // That are still under way.
+    std::uint32_t leading = 0;  // The one that holds the cause so far.
+    Usual* usual = nullptr;
+  };
+  struct Batch {
+    RecordColumns columns;
+    std::vector<const OpKind*> ops;  // Of its places.
+    std::vector<Walks> walks;        // These two go with its walked records.
+    std::vector<PathAccount::Walked> followed;
+    std::size_t unwalked = 0;  // How many of those have a walk under way.
+    std::map<Generation, std::string> dropped;
+    std::uint64_t lost_after = 0;
+  };
+
+  Usual& learn(const Row& row, Nanos duration_ns);
+  bool is_sampled(const Usual& usual);
+  Batch& open_batch(std::size_t rows);
+  std::uint32_t add_ties(std::span<const Contender> ties, RecordColumns& columns);
+  void start_walks(const Row& row, std::span<const Contender> ties, Usual& usual, Batch& batch,
+                   Walker& walker);
+  void hand_over(Batch& batch, const std::string& unwalked_reason);
+  std::uint64_t random();
+
+  BarrierId id_;
+  const Group& group_;
+  const Placement& placement_;
+  std::size_t most_held_;
+  RecordSink* sink_ = nullptr;
+  std::optional<Label> name_;
+  std::uint64_t next_ = 0;
+  RunTime previous_;                                          // The last trigger,
+  std::uint32_t previous_key_ = timeline::kNoGeneration - 1;  // and its key.
+  bool previous_lost_ = false;
+  // Ordinary generations are walked in full from this time on.
+  RunTime full_walks_from_;
+  std::unordered_map<const OpKind*, Usual> usual_;
+  Usual* last_usual_ = nullptr;
+  std::deque<Batch> batches_;
+  std::uint64_t batches_opened_ = 0;
+  std::size_t last_walked_ = 0;  // In the batch that was last handed over.
+  bool sealed_ = true;
+  std::uint64_t random_ = 0;
+  NodeSet missing_;
+  PathAccount account_;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,64 @@
+// One communicator, from its making until it is freed, on an agent that serves some of its members.
+#pragma once
+
+#include "agent/missing/laggards.h"
+#include "agent/reduce/reduction.h"
+#include "agent/reduce/strands.h"
+#include "arrival/missing_arrivals.h"
+
+namespace lastin::agent {
+
+struct Barrier;
+
+struct Communicator {
+  std::uint64_t id = 0;
+  std::uint64_t serial = 0;  // Counts in the order of making. Zero until that has been read.
+  // "world.split2.rank8" is the part of the third one made from the world whose lowest member is
+  // world rank 8. Members make them in the same order, so it is the same on all, and in every run.
+  std::string made_name;
+  Reduction reduction;
+  bool stirred = false;
+  std::size_t unmade = 0;                    // Members here that have not made it yet,
+  std::size_t unfreed = 0;                   // and those that have not freed it.
+  std::optional<std::uint64_t> generations;  // Once it has been freed.
+  bool retired = false;                      // All its generations have been passed on.
+
+  // Of the lowest member here.
+  std::string own_name;    // From MPI_Comm_set_name.
+  bool entered = false;    // It has had a generation, which settles that name.
+  std::uint64_t site = 0;  // Of the call that made it.
+  RunTime created;
+  RunTime first_entered = RunTime::never();
+  RunTime freed = RunTime::never();
+
+  // Its generation 0 is that barrier's `base`. The root decides, and tells the others.
+  std::optional<Label> barrier_name;
+  std::uint64_t base = 0;
+  Barrier* barrier = nullptr;       // On the root.
+  std::uint32_t barriers_left = 0;  // For a new name, before its first generation.
+
+  // A persistent collective is followed as a communicator, and recorded as part of its own.
+  std::optional<std::uint64_t> whole;  // That one's id.
+  bool has_parts = false;
+  std::shared_ptr<Strand> strand;    // On the root, if either of those holds.
+  std::shared_ptr<Strands> strands;  // A whole and its parts share them.
+
+  // For `lastin status`.
+  std::optional<std::uint64_t> open_at_review;
+  std::optional<MissingArrivals> missing;
+  std::optional<std::uint64_t> awaited;  // The generation whose missing members were last told.
+  Laggards laggards;
+  NodeSet told_laggards;
+
+  // Among the generations of the whole, if that is known here.
+  [[nodiscard]] std::optional<std::uint64_t> number_of(std::uint64_t generation) const {
+    if (strand) return strand->number_of(generation);
+    return whole || has_parts ? std::nullopt : std::optional(generation);
+  }
+  [[nodiscard]] bool finished() const {
+    return generations == reduction.open() && unfreed == 0 &&
+           (whole || !strands || strands->idle());
+  }
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,437 @@
+#include "agent/reduce/communicators.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+using timeline::Origin;
+
+constexpr std::array kOriginWords{"dup",   "split", "create", "cart",
+                                  "graph", "merge", "group",  "inter"};
+// Over a minute of a solver, for which an agent may be cut off.
+constexpr std::uint64_t kMostBacklog = 4'000'000;
+// Walks may still cross a communicator that has been freed.
+constexpr std::size_t kKeptRetired = 2'048;
+constexpr std::size_t kMostSearchedForCrossing = 4'096;
+constexpr std::size_t kWorthReducing = 128;
+// After a late turn there can be tens of thousands, which must not all be held at once.
+constexpr std::size_t kMostStirred = 2'048;
+constexpr std::size_t kMostSpareRows = 32'768;
+
+std::pair<std::uint32_t, std::uint64_t> place_of(std::uint64_t id) {
+  return {timeline::generation_key(id, 0), id};
+}
+
+std::string made_name(const timeline::Change::Creation& creation, const Communicator* parent,
+                      Rank& rank) {
+  if (creation.origin == Origin::world) return "world";
+  if (creation.origin == Origin::persistent) return {};
+  if (creation.origin > Origin::world) throw Malformed("a communicator has no known origin");
+  const char* word = kOriginWords.at(raw(creation.origin));
+  const NodeSet& members = rank.group(creation.members).members;
+  const std::uint32_t lowest = members.ranges().front().first;
+  if (creation.origin >= Origin::group) {
+    const NodeSet& local = rank.group(creation.own_side).members;
+    const NodeSet remote = members.without(local);
+    const std::uint64_t groups =
+        hash_name(fmt::format("{} {} {}", std::min(local, remote).to_string(),
+                              std::max(local, remote).to_string(), creation.tag));
+    return fmt::format("{}{}.rank{}.{:08x}", word, creation.ordinal, lowest, groups >> 32);
+  }
+  if (parent == nullptr) throw Malformed("a communicator has no parent");
+  std::string suffix = fmt::format("{}{}", word, creation.ordinal);
+  if (members != parent->reduction.group()->members) suffix += fmt::format(".rank{}", lowest);
+  return joined_name(parent->made_name, suffix);
+}
+
+}  // namespace
+
+// Takes one rank's arrivals and changes.
+class Communicators::Reader final : public timeline::SegmentReader::Listener {
+ public:
+  Reader(Communicators& owner, Rank& rank)
+      : owner_(owner), rank_(rank), slots_(owner.slots_[rank.id()]) {}
+
+  void on_arrivals(const timeline::Arrivals& read) override {
+    timeline::Arrivals arrivals = read;
+    Slot& slot = live(arrivals.communicator);
+    if (std::exchange(slot.stood_in, false) &&
+        arrivals.first + 1 == static_cast<std::uint32_t>(slot.column->end())) {
+      arrivals = {arrivals.communicator, arrivals.first + 1, arrivals.ticks.subspan(1),
+                  arrivals.work.subspan(1)};
+      if (arrivals.ticks.empty()) return;
+    }
+    owner_.stir(*slot.communicator);
+    Column& column = *slot.column;
+    const auto missed = static_cast<std::uint32_t>(arrivals.first - column.end());
+    if (missed != 0) skip(column, missed);
+    column.add(arrivals);
+    if (leads(*slot.communicator)) {
+      Communicator& whole = owner_.whole_of(*slot.communicator);
+      if (!whole.entered) whole.first_entered = owner_.clock_.at(arrivals.ticks.front());
+      on_entered(slot);
+    }
+    Reduction& reduction = slot.communicator->reduction;
+    if (arrivals.ticks.size() >= kWorthReducing && reduction.group()->local.back() == rank_.id()) {
+      filled_ = &reduction;
+    }
+  }
+  // A communicator whose last column has just got many arrivals.
+  [[nodiscard]] Reduction* filled() const { return filled_; }
+
+  void on_created(std::uint16_t index, std::uint64_t ticks,
+                  const timeline::Change::Creation& creation) override {
+    Communicator& made = owner_.all_[place_of(creation.id)];
+    const Group& group = rank_.group(creation.members);
+    if (made.serial == 0) {
+      if (group.local.empty()) throw Malformed("a rank is no member");
+      made.made_name = made_name(
+          creation, creation.parent != 0 ? live(creation.parent).communicator : nullptr, rank_);
+      made.reduction.begin(group, owner_.ranks_);
+      made.id = creation.id;
+      made.missing.emplace(
+          BarrierId{made.id}, group.parent,
+          [&group, &placement = owner_.placement_](NodeId agent) {
+            return placement.subtree(group, agent);
+          },
+          owner_.post_);
+      made.unmade = made.unfreed = group.local.size();
+      made.serial = ++owner_.serials_;
+    }
+    if (index >= slots_.size()) slots_.resize(index + 1);
+    if (made.reduction.group() != &group || slots_[index].column != nullptr || made.unmade-- == 0) {
+      throw Malformed("a communicator was made twice");
+    }
+    slots_[index] = {&made, &made.reduction.column(rank_.id())};
+    if (creation.origin == Origin::persistent) add_part(live(creation.parent), made);
+    if (!leads(made)) return;
+    made.site = rank_.op(creation.op).kind->site;
+    made.created = owner_.clock_.at(ticks);
+    // The world is listed even if it has no generation.
+    if (creation.origin == Origin::world && !group.parent) owner_.barriers_.bind(made);
+  }
+
+  void on_named(std::uint16_t index, std::string_view name) override {
+    Communicator& named = *live(index).communicator;
+    if (!leads(named) || named.reduction.group()->parent || named.made_name == "world") return;
+    if (named.entered || named.whole) return;
+    named.own_name = name;
+    owner_.barriers_.on_named(named);
+  }
+
+  void on_freed(std::uint16_t index, std::uint64_t ticks, std::uint64_t generations) override {
+    const Slot slot = live(index);
+    slots_[index] = {};
+    Communicator& freed = *slot.communicator;
+    if (slot.stood_in) generations = std::max(generations, slot.column->end());
+    if (generations != slot.column->end()) skip(*slot.column, generations - slot.column->end());
+    if (leads(freed)) {
+      freed.freed = owner_.clock_.at(ticks);
+      if (generations > 0) on_entered(slot);
+    }
+    freed.generations = generations;
+    --freed.unfreed;
+    owner_.stir(freed);
+  }
+
+  void on_refused(std::uint16_t index, std::uint64_t generation) override {
+    Slot& slot = live(index);
+    if (generation + 1 == slot.column->end()) {
+      slot.stood_in = !slot.column->take_back_last();
+      const Communicator& refused = *slot.communicator;
+      if (!slot.stood_in && refused.strands && leads(refused)) {
+        refused.strands->take_back(*refused.strand);
+      }
+    } else if (rank_.reader().skipped() == 0) {
+      throw Malformed("a call was refused that was not made");
+    }
+  }
+
+ private:
+  [[nodiscard]] Slot& live(std::uint16_t index) const {
+    if (index >= slots_.size() || slots_[index].column == nullptr) [[unlikely]] {
+      throw Malformed("a communicator is not known");
+    }
+    return slots_[index];
+  }
+  [[nodiscard]] bool leads(const Communicator& communicator) const {
+    return communicator.reduction.group()->local.front() == rank_.id();
+  }
+  // These two are for the lowest member here.
+  void on_entered(const Slot& slot) const {
+    Communicator& entered = *slot.communicator;
+    if (entered.strands) entered.strands->on_entered(entered.strand, slot.column->end());
+    if (!std::exchange(entered.entered, true)) owner_.whole_of(entered).entered = true;
+  }
+  static void add_strand(const Slot& parent, Communicator& part) {
+    Communicator& whole = *parent.communicator;
+    if (!whole.strands) {
+      whole.strand = std::make_shared<Strand>(whole.id, whole.reduction.open());
+      whole.strands = std::make_shared<Strands>(whole.reduction.open());
+      whole.strands->on_entered(whole.strand, parent.column->end());
+    }
+    part.strand = std::make_shared<Strand>(part.id, 0);
+    part.strands = whole.strands;
+  }
+  void add_part(const Slot& parent, Communicator& part) const {
+    Communicator& whole = *parent.communicator;
+    if (whole.whole || &whole == &part || whole.reduction.group() != part.reduction.group()) {
+      throw Malformed("a persistent collective is not its communicator's");
+    }
+    whole.has_parts = true;
+    part.whole = whole.id;
+    if (leads(part) && !part.reduction.group()->parent) add_strand(parent, part);
+  }
+  void skip(Column& column, std::uint64_t missed) const {
+    if (missed > rank_.reader().skipped()) throw Malformed("generations are out of order");
+    column.drop_before(column.end() + missed);
+  }
+
+  Communicators& owner_;
+  Rank& rank_;
+  std::vector<Slot>& slots_;
+  Reduction* filled_ = nullptr;
+};
+
+Communicators::Communicators(Post& post, Ranks& ranks, const RunClock& clock, OpKinds& kinds,
+                             Placement& placement, Barriers& barriers, Nanos tie_ns)
+    : post_(post),
+      ranks_(ranks),
+      clock_(clock),
+      kinds_(kinds),
+      placement_(placement),
+      barriers_(barriers),
+      tie_ns_(tie_ns),
+      group_waits_(post, ranks, placement) {}
+
+// A little of each rank in turn, so that columns are reduced while they are still in the cache.
+void Communicators::read(Walker& walker) {
+  for (bool more = true; std::exchange(more, false);) {
+    if (stirred_.size() >= kMostStirred) advance(walker);
+    for (Rank& rank : ranks_.all()) {
+      try {
+        Reader reader(*this, rank);
+        more = rank.reader().read_arrivals(clock_.horizon_ticks(), reader) || more;
+        if (Reduction* filled = reader.filled()) {
+          filled->offer(spare_rows_);
+          filled->reduce_columns(clock_, tie_ns_);
+        }
+      } catch (const std::runtime_error& error) {
+        throw std::runtime_error(fmt::format("rank {}: {}", raw(rank.id()), error.what()));
+      }
+    }
+  }
+}
+
+Communicator* Communicators::find(std::uint64_t id) {
+  const auto found = all_.find(place_of(id));
+  return found != all_.end() && found->second.serial != 0 ? &found->second : nullptr;
+}
+
+Communicator& Communicators::whole_of(Communicator& communicator) {
+  Communicator* const whole = communicator.whole ? find(*communicator.whole) : &communicator;
+  if (whole == nullptr) throw Malformed("a persistent collective outlived its communicator");
+  return *whole;
+}
+
+void Communicators::stir(Communicator& communicator) {
+  if (communicator.serial == 0 || std::exchange(communicator.stirred, true)) return;
+  stirred_.push_back(&communicator);
+}
+
+void Communicators::on_message(Topic topic, NodeId from, ByteReader& in) {
+  const auto id = in.fixed<std::uint64_t>();
+  if (topic == Topic::laggards && id == GroupWaits::kId) return group_waits_.on_message(in);
+  if (topic == Topic::laggards) return all_[place_of(id)].laggards.on_report(from, in);
+  if (topic == Topic::rows) {
+    Communicator& communicator = all_[place_of(id)];
+    communicator.reduction.add(from, Rows::decode(in, placement_, kinds_));
+    return stir(communicator);
+  }
+  Communicator* const communicator = find(id);
+  if (communicator == nullptr) return;
+  communicator->base = in.varint();
+  communicator->barrier_name = Label(in.bytes(in.at_most(kMaxNameBytes)));
+  tell_children(*communicator);
+}
+
+void Communicators::tell_children(const Communicator& communicator) {
+  ByteWriter& out = compose(post_, Topic::bound);
+  out.fixed(communicator.id);
+  out.varint(communicator.base);
+  out.text(communicator.barrier_name->name());
+  for (const NodeId child : communicator.reduction.group()->children) post_.send(child, out.view());
+}
+
+void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walker) {
+  const std::optional<NodeId> parent = communicator.reduction.group()->parent;
+  if (!parent) {
+    Communicator& whole = whole_of(communicator);
+    ColumnRecorder& recorder = barriers_.bind(whole);
+    barriers_.pass_marks(communicator, whole);
+    if (!whole.barrier_name) unnamed_.insert(whole.id);
+    if (!communicator.strands) return recorder.add(rows, whole.id, whole.base, walker);
+    communicator.strand->add(std::move(rows));
+    communicator.strands->pass_on([&](const Rows& next, std::uint64_t id, std::uint64_t shift) {
+      recorder.add(next, id, whole.base + shift, walker);
+    });
+    return retire_if_finished(whole);
+  }
+  do {
+    ByteWriter& out = compose(post_, Topic::rows);
+    out.fixed(communicator.id);
+    rows.drop_before(rows.encode_some(out));
+    post_.send(*parent, out.view());
+  } while (!rows.rows.empty());
+}
+
+void Communicators::retire_if_finished(Communicator& communicator) {
+  if (!communicator.finished() || std::exchange(communicator.retired, true)) return;
+  retired_.push_back(&communicator);
+  communicator.laggards.withdraw(communicator.id, *communicator.reduction.group(), post_);
+  tell_laggards(communicator, {});
+  barriers_.on_finished(communicator);
+}
+
+void Communicators::advance(Walker& walker) {
+  // In the order of making, so that a barrier is vacant before its next communicator needs it.
+  std::ranges::sort(stirred_, {}, &Communicator::serial);
+  for (Communicator* communicator : std::exchange(stirred_, {})) {
+    communicator->stirred = false;
+    if (std::optional<Rows> rows = communicator->reduction.advance(clock_, placement_, tie_ns_)) {
+      pass_on(*communicator, *rows, walker);
+      const std::size_t room = rows->rows.capacity();
+      if (room > spare_rows_.capacity() && room <= kMostSpareRows) spare_rows_.swap(rows->rows);
+      spare_rows_.clear();
+    }
+    if (communicator->reduction.backlog() > kMostBacklog) {
+      throw std::runtime_error("some ranks' collectives are millions ahead of the others' reports");
+    }
+    retire_if_finished(*communicator);
+  }
+  for (; retired_.size() > kKeptRetired; retired_.pop_front()) {
+    all_.erase(place_of(retired_.front()->id));
+  }
+  barriers_.open_named();
+  std::erase_if(unnamed_, [&](std::uint64_t id) {
+    Communicator* const communicator = find(id);
+    if (communicator == nullptr || communicator->barrier == nullptr) return true;
+    communicator->barrier_name = communicator->barrier->recorder.name();
+    if (communicator->barrier_name) tell_children(*communicator);
+    return communicator->barrier_name.has_value();
+  });
+}
+
+void Communicators::on_missing(NodeId from, ByteReader& in) {
+  Communicator* const communicator = find(in.fixed<std::uint64_t>());
+  if (communicator != nullptr && communicator->missing) communicator->missing->on_report(from, in);
+}
+
+void Communicators::report_missing(Communicator& communicator, const NodeSet& silent_ranks) {
+  const Reduction& reduction = communicator.reduction;
+  // Until all members here have been read so far, its place is not known, nor its predecessor done.
+  if (communicator.unmade > 0) return;
+  if (std::exchange(communicator.open_at_review, reduction.open()) != reduction.open()) return;
+  const std::optional<NodeSet> missing =
+      communicator.missing->review(Generation{reduction.open()}, reduction.missing_here(),
+                                   reduction.awaited_children(), silent_ranks);
+  // A generation is open once somebody has entered it.
+  if (missing && *missing != reduction.group()->members) {
+    barriers_.bind(whole_of(communicator)).waiting_for(*missing);
+    whole_of(communicator).awaited = whole_of(communicator).reduction.open();
+    whole_of(communicator).told_laggards = {};
+  }
+}
+
+void Communicators::count_collectives() {
+  for (Rank& rank : ranks_.all()) {
+    const std::vector<Slot>& slots = slots_[rank.id()];
+    for (std::size_t index = 0; index < slots.size(); ++index) {
+      Communicator* const communicator = slots[index].communicator;
+      if (communicator == nullptr || communicator->whole) continue;
+      const std::uint64_t tally =
+          rank.reader().segment().tallies.at(index).load(std::memory_order_relaxed);
+      if (timeline::is_tally_of(tally, communicator->id))
+        communicator->laggards.count(rank.id(), tally / timeline::kTallyUnit);
+    }
+  }
+}
+
+void Communicators::tell_laggards(Communicator& communicator, const NodeSet& behind) {
+  if (std::exchange(communicator.told_laggards, behind) != behind)
+    barriers_.bind(communicator).waiting_for(behind);
+}
+
+void Communicators::report_laggards(Communicator& communicator) {
+  // Reports from below take a review for each level. To tell of a communicator that has no barrier
+  // yet makes one, which is worth it only for a longer wait.
+  constexpr std::uint32_t kPatience = 5;
+  constexpr std::uint32_t kPatienceUnbound = 20;
+  const std::uint64_t open = communicator.reduction.open();
+  NodeSet behind =
+      communicator.laggards.review(communicator.id, *communicator.reduction.group(), post_,
+                                   communicator.unmade > 0 || communicator.open_at_review != open,
+                                   communicator.barrier != nullptr ? kPatience : kPatienceUnbound);
+  if (communicator.made_name == "world") behind.add(group_waits_.missing());
+  if (communicator.awaited != open) tell_laggards(communicator, behind);
+}
+
+void Communicators::review(const NodeSet& silent_ranks) {
+  count_collectives();
+  group_waits_.review();
+  std::vector<Communicator*> live;
+  for (auto& [place, communicator] : all_) {
+    if (communicator.serial != 0 && !communicator.retired) live.push_back(&communicator);
+  }
+  std::ranges::sort(live, {}, &Communicator::serial);
+  // One that was made after a like one was freed is not waited for yet: its reports are only queued
+  // behind the other's. And it must not take a barrier before that one's is vacant.
+  std::map<std::pair<const Group*, std::uint64_t>, RunTime> first_freed;
+  for (Communicator* communicator : live) {
+    RunTime& freed =
+        first_freed
+            .try_emplace({communicator->reduction.group(), communicator->site}, RunTime::never())
+            .first->second;
+    if (freed <= communicator->created) communicator->open_at_review.reset();
+    if (!communicator->whole) report_laggards(*communicator);
+    if (freed <= communicator->created) continue;
+    freed = std::min(freed, communicator->freed);
+    report_missing(*communicator, silent_ranks);
+  }
+}
+
+bool Communicators::any_ahead() const {
+  return std::ranges::any_of(
+      all_, [](const auto& entry) { return entry.second.reduction.backlog() > 0; });
+}
+
+std::optional<Crossing> Communicators::crossing_at(const Communicator& communicator,
+                                                   std::uint64_t generation) const {
+  const auto found = all_.find(place_of(communicator.whole.value_or(communicator.id)));
+  if (found == all_.end()) return std::nullopt;
+  const Communicator& whole = found->second;
+  const std::optional<std::uint64_t> number = communicator.number_of(generation);
+  if (!whole.barrier_name || !number) return std::nullopt;
+  return Crossing{*whole.barrier_name, Generation{whole.base + *number}};
+}
+
+std::optional<Crossing> Communicators::crossing(const Group& group, std::uint32_t key) const {
+  // Keys count on from the first and wrap round, so it is nearly always the nearest below.
+  auto entry = all_.upper_bound({key, ~std::uint64_t{0}});
+  for (std::size_t left = std::min(all_.size(), kMostSearchedForCrossing); left > 0; --left) {
+    entry = std::prev(entry == all_.begin() ? all_.end() : entry);
+    const Communicator& communicator = entry->second;
+    if (communicator.reduction.group() != &group) continue;
+    const std::uint64_t entered = communicator.reduction.entered_here();
+    const std::uint32_t back =
+        (timeline::generation_key(communicator.id, entered) - key) & ~timeline::kNoGeneration;
+    if (back == 0 || back > std::min(entered, kMostBacklog)) continue;
+    return crossing_at(communicator, entered - back);
+  }
+  return std::nullopt;
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,72 @@
+// Follows the communicators of this host's ranks: reads their arrivals, reduces them, and passes
+// the rows up each communicator's tree, or on its root to its barrier.
+#pragma once
+
+#include "agent/missing/group_waits.h"
+#include "agent/reduce/barriers.h"
+
+namespace lastin::agent {
+
+class Communicators {
+ public:
+  Communicators(Post& post, Ranks& ranks, const RunClock& clock, OpKinds& kinds,
+                Placement& placement, Barriers& barriers, Nanos tie_ns);
+
+  // Up to the ranks' last refresh.
+  void read(Walker& walker);
+  // Takes a Topic::rows, Topic::bound or Topic::laggards.
+  void on_message(Topic topic, NodeId from, ByteReader& in);
+  // Takes a MessageType::waiting.
+  void on_missing(NodeId from, ByteReader& in);
+  // Passes on the generations that have become complete.
+  void advance(Walker& walker);
+  // A few times a second: reports who is missing from generations that stay open.
+  void review(const NodeSet& silent_ranks);
+
+  // Some members have entered a generation that others have not.
+  [[nodiscard]] bool any_ahead() const;
+  [[nodiscard]] std::optional<Crossing> crossing(const Group& group, std::uint32_t key) const;
+
+ private:
+  struct Slot {
+    Communicator* communicator = nullptr;
+    Column* column = nullptr;
+    bool stood_in = false;  // A call that was refused has been reduced in place of the next.
+  };
+  class Reader;
+
+  // Null until a rank here has made it, and once it has been forgotten.
+  Communicator* find(std::uint64_t id);
+  // Itself, unless it is a persistent collective.
+  Communicator& whole_of(Communicator& communicator);
+  void retire_if_finished(Communicator& communicator);
+  [[nodiscard]] std::optional<Crossing> crossing_at(const Communicator& communicator,
+                                                    std::uint64_t generation) const;
+  void stir(Communicator& communicator);
+  void pass_on(Communicator& communicator, Rows& rows, Walker& walker);
+  void tell_children(const Communicator& communicator);
+  void count_collectives();
+  void tell_laggards(Communicator& communicator, const NodeSet& behind);
+  void report_laggards(Communicator& communicator);
+  void report_missing(Communicator& communicator, const NodeSet& silent_ranks);
+
+  Post& post_;
+  Ranks& ranks_;
+  const RunClock& clock_;
+  OpKinds& kinds_;
+  Placement& placement_;
+  Barriers& barriers_;
+  Nanos tie_ns_;
+  GroupWaits group_waits_;
+  std::vector<Row> spare_rows_;  // Empty. Its memory serves a solver in every turn.
+  // By the key of their first generation, and then by id. A child's rows may come before the
+  // making.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, Communicator> all_;
+  std::vector<Communicator*> stirred_;  // Those that may be able to advance.
+  std::set<std::uint64_t> unnamed_;     // Ids, whose barriers have no name yet.
+  std::deque<Communicator*> retired_;
+  std::unordered_map<NodeId, std::vector<Slot>> slots_;
+  std::uint64_t serials_ = 0;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,104 @@
+// Finds the latest arrivals of one communicator's generations, a block of them at a time.
+//
+// This host's members are compared directly, a column each. The result is merged with the rows of
+// the agents below, whose times are intervals.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "agent/reduce/rows.h"
+#include "agent/timelines/ranks.h"
+
+namespace lastin::agent {
+
+// One member's entries that are not reduced yet.
+class Column {
+ public:
+  using Work = timeline::Arrivals::Work;
+
+  // A call of lastin_step(), and the generation that the member entered next.
+  struct Mark {
+    timeline::StepMark made;
+    std::uint64_t generation = 0;
+    std::uint64_t entered_ticks = 0;
+  };
+
+  Column(Rank& rank, bool notes_marks) : rank_(&rank), notes_marks_(notes_marks) {}
+
+  [[nodiscard]] Rank& rank() const { return *rank_; }
+  [[nodiscard]] std::uint64_t first() const { return first_; }
+  [[nodiscard]] std::uint64_t end() const { return first_ + size_; }
+  // Those of the next generations.
+  void add(const timeline::Arrivals& arrivals);
+  // False if it has been reduced already.
+  bool take_back_last() { return size_ > 0 && size_-- > 0; }
+  // It may lie beyond end().
+  void drop_before(std::uint64_t generation);
+
+  // From first() on.
+  [[nodiscard]] const std::uint64_t* ticks() const { return ticks_.data(); }
+  [[nodiscard]] Work work(std::size_t row) const { return work_[row]; }
+  [[nodiscard]] const std::vector<Mark>& marks() const { return marks_; }
+
+  // So many ticks can be read beyond end().
+  static constexpr std::size_t kPadding = 3;
+
+ private:
+  void note_marks(std::size_t from_row);
+
+  Rank* rank_;
+  bool notes_marks_;
+  std::optional<std::uint64_t> marked_;  // The ticks of the latest mark so far.
+  std::vector<Mark> marks_;
+  std::uint64_t first_ = 0;
+  std::size_t size_ = 0;
+  std::vector<std::uint64_t> ticks_;  // These two never shrink, which spares filling them again.
+  std::vector<Work> work_;
+};
+
+class Reduction {
+ public:
+  // Rows may come before this.
+  void begin(const Group& group, Ranks& ranks);
+  [[nodiscard]] const Group* group() const { return group_; }
+  // For a member on this host. The reference stays valid.
+  Column& column(NodeId rank);
+  void add(NodeId child, Rows rows) { children_[child].append(std::move(rows)); }
+
+  // Does the part of advance() that needs only this host.
+  void reduce_columns(const RunClock& clock, Nanos tie_ns);
+  // The generations that all members here and below have entered since the last call, if any.
+  std::optional<Rows> advance(const RunClock& clock, const Placement& placement, Nanos tie_ns);
+  // On the root, those of the rows that advance() last gave.
+  std::map<std::uint64_t, EntryMark> take_marks() { return std::exchange(marks_, {}); }
+  // Takes the memory of that empty vector, unless it has some.
+  void offer(std::vector<Row>& spare) {
+    if (local_.rows.capacity() == 0) local_.rows.swap(spare);
+  }
+  // The first that advance() has not returned.
+  [[nodiscard]] std::uint64_t open() const { return open_; }
+  // How many generations the furthest member here has entered.
+  [[nodiscard]] std::uint64_t entered_here() const;
+  // Who has not entered that one: members here, and children with any below them.
+  [[nodiscard]] NodeSet missing_here() const;
+  [[nodiscard]] std::vector<NodeId> awaited_children() const;
+  // The most generations that any member or child is ahead.
+  [[nodiscard]] std::uint64_t backlog() const;
+
+ private:
+  void add_ties(Row& row, std::size_t last, std::size_t at, const RunClock& clock,
+                std::uint64_t tie_ticks);
+  Rows merge(std::uint64_t first, std::uint64_t end, NodeId self, Nanos tie_ns);
+
+  const Group* group_ = nullptr;
+  std::vector<Column> columns_;
+  Rows local_;
+  std::map<NodeId, Rows> children_;
+  std::map<std::uint64_t, EntryMark> marks_;
+  std::uint64_t open_ = 0;
+  RunTime previous_ = kNobody;  // The last merged row's time.
+};
+
+}  // namespace lastin::agent

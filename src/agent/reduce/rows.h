@@ -1,0 +1,65 @@
+// The latest arrivals of consecutive generations, among some of a communicator's members.
+#pragma once
+
+#include <limits>
+#include <map>
+#include <vector>
+
+#include "agent/placement.h"
+#include "agent/run_clock.h"
+#include "agent/timelines/op_kinds.h"
+
+namespace lastin::agent {
+
+// An arrival that may have been the last.
+struct Contender {
+  RunTime time;
+  Nanos error_ns = 0;
+  NodeId rank{};
+  std::uint16_t lane = 0;
+  // Then `rank` is an agent, any member in whose subtree may have been last, and by `time`.
+  bool subtree = false;
+};
+
+inline constexpr RunTime kNobody{-(Nanos{1} << 57)};
+
+struct Row {
+  Contender last;                  // The best estimate.
+  RunTime runner_up = kNobody;     // The latest that was ruled out.
+  const OpKind* op = nullptr;      // That `last` arrived from,
+  Nanos op_ns = 0;                 // and its length.
+  std::uint32_t ties = 0;          // How many of Rows::ties are this row's.
+  const SiteName* call = nullptr;  // As the lowest member here made it. It does not travel.
+};
+
+inline constexpr std::uint64_t kHighestStep = std::numeric_limits<std::int64_t>::max();
+
+// The highest step that members marked between their entries into one generation and the next.
+// Each rank's own order tells that, whatever the hosts' clocks say.
+struct EntryMark {
+  Generation step{};
+  RunTime time;        // Of the latest such mark,
+  Nanos ahead_ns = 0;  // and from there until its rank entered.
+  std::uint32_t ranks = 1;
+
+  void merge(const EntryMark& other);
+};
+
+struct Rows {
+  std::uint64_t first = 0;  // A jump means that the generations between were overwritten.
+  std::vector<Row> rows;
+  std::vector<Contender> ties;
+  std::map<std::uint64_t, EntryMark> marks;  // By the generation that was entered next.
+
+  [[nodiscard]] std::uint64_t end() const { return first + rows.size(); }
+  void add_mark(std::uint64_t generation, const EntryMark& mark);
+  // Throws Malformed if `more` begins before end().
+  void append(Rows more);
+  void drop_before(std::uint64_t generation);
+
+  // As many as suit one message. Returns the generation after them.
+  std::uint64_t encode_some(ByteWriter& out) const;
+  static Rows decode(ByteReader& in, const Placement& placement, OpKinds& kinds);
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,156 @@
+#include "agent/stacks/traces.h"
+
+#include <algorithm>
+
+#include "timeline/libraries.h"
+
+namespace lastin::agent {
+namespace {
+
+using timeline::Sample;
+using timeline::SampleRing;
+using timeline::SourcePlace;
+
+// Of each of the two kinds of thread, those that stand for the most time.
+constexpr std::size_t kMostUnwound = 12;
+constexpr std::size_t kMostListedFrames = 16;
+
+bool is_nameless(const SourcePlace& place) {
+  return place.function.find("+0x") != std::string::npos;
+}
+
+}  // namespace
+
+Trace::Calls Trace::calls() const {
+  Calls calls;
+  for (std::size_t i = places.size(); i-- > first_own;) {
+    // An offset names a place, and no function.
+    calls.emplace_back(
+        std::string_view(places[i].function).substr(0, places[i].function.find("+0x")),
+        i + 1 < places.size() ? places[i + 1].line : 0);
+  }
+  return calls;
+}
+
+std::vector<Label> stack_of(const Trace* trace) {
+  std::vector<Label> stack;
+  if (trace == nullptr) return stack;
+  for (const SourcePlace& place : trace->places) {
+    if (stack.size() == kMostListedFrames) break;
+    stack.emplace_back(std::string_view(place.function).substr(0, kMaxNameBytes), source_of(place));
+  }
+  return stack;
+}
+
+Samples::Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typical_ns,
+                 HostView& host, const RunClock& clock)
+    : rank_(rank),
+      host_(host),
+      typical_ns_(typical_ns),
+      ring_(rank.reader().segment().watched.samples) {
+  const std::uint64_t from = clock.ticks_at(work.from);
+  const std::uint64_t to = clock.ticks_at(work.to);
+  const std::uint64_t head = ring_.head();
+  for (std::uint64_t position = head - std::min(head, SampleRing::kSize); position < head;
+       ++position) {
+    if (!ring_.holds(position)) continue;
+    const Sample::Header header = ring_.at(position).header;
+    if (header.lane != lane || header.ticks <= from || header.ticks >= to) continue;
+    // Looks are 3 ms apart at first, and then a part of the time so far. The last ones may show
+    // only the op's usual work, which the delay has put off.
+    const Nanos into_run_ns = clock.length_ns(header.ticks - from);
+    const Nanos weight_ns = std::max(3 * kMilli, (into_run_ns - typical_ns) / 4 - kMilli);
+    const bool last = clock.length_ns(to - header.ticks) <= typical_ns + typical_ns / 4;
+    taken_.push_back({position, header, last ? weight_ns / 4 : weight_ns, into_run_ns});
+  }
+}
+
+bool Samples::any(Sample::Kind kind) const {
+  return std::ranges::any_of(taken_, [&](const Taken& one) { return one.header.kind == kind; });
+}
+
+std::vector<Trace> Samples::traces(bool workers) {
+  std::vector<Trace> traces;
+  for (std::size_t i = taken_.size(); i-- > 0 && traces.size() < kMostUnwound;) {
+    const Sample::Header& header = taken_[i].header;
+    if (header.worker == workers && header.kind != Sample::Kind::none &&
+        header.kind < Sample::Kind::python) {
+      add_trace(taken_[i], traces);
+    }
+  }
+  std::ranges::reverse(traces);
+  return traces;
+}
+
+std::vector<Trace> Samples::running_traces() {
+  std::vector<Trace> traces;
+  for (const Taken& one : taken_) {
+    if (!one.header.worker && one.header.kind == Sample::Kind::running) add_trace(one, traces);
+  }
+  std::ranges::sort(traces, {}, &Trace::into_run_ns);
+  return traces;
+}
+
+void Samples::add_trace(const Taken& one, std::vector<Trace>& traces) {
+  Trace trace = trace_of(one);
+  const bool known = trace.first_own < trace.places.size();
+  if (known && ring_.holds(one.position)) traces.push_back(std::move(trace));
+}
+
+Trace Samples::trace_of(const Taken& one) {
+  Trace trace{.kind = one.header.kind,
+              .weight_ns = one.weight_ns,
+              .into_run_ns = one.into_run_ns,
+              .past_usual = one.into_run_ns > typical_ns_};
+  const std::vector<timeline::ReturnAddress> frames =
+      host_.unwind(rank_.id(), ring_.at(one.position));
+  const auto own = std::ranges::find_if_not(frames, timeline::is_system_library,
+                                            &timeline::ReturnAddress::module);
+  if (own == frames.end()) return trace;
+  if (own != frames.begin()) {
+    const SourcePlace& called = host_.places(own[-1]).back();
+    trace.waits_for_team =
+        timeline::is_openmp_runtime(own[-1].module) && !called.function.starts_with("omp_get_");
+    if (!is_nameless(called)) trace.places.push_back({called.function});
+  }
+  trace.first_own = trace.places.size();
+  for (const timeline::ReturnAddress& frame : std::span(own, frames.end())) {
+    if (timeline::is_openmp_runtime(frame.module) && trace.team_frames == 0) {
+      trace.team_frames = trace.places.size() - trace.first_own;
+    }
+    if (timeline::is_system_library(frame.module)) continue;
+    for (const SourcePlace& place : host_.places(frame)) {
+      if (place.function == "_start") return trace;
+      if (place.function == "_PyEval_EvalFrameDefault" && add_python(one, trace)) return trace;
+      trace.places.push_back(place);
+      if (place.function == "MAIN") return trace;
+    }
+    if (trace.places.size() > 4 * kMostListedFrames) break;
+  }
+  add_python(one, trace);
+  return trace;
+}
+
+// Python's frames take the place of the interpreter's. Those that it has called come first.
+bool Samples::add_python(const Taken& one, Trace& trace) const {
+  const auto latest = std::find_if(taken_.rbegin(), taken_.rend(), [&](const Taken& other) {
+    return other.header.kind == Sample::Kind::python && other.header.ticks <= one.header.ticks;
+  });
+  if (latest == taken_.rend() || one.header.worker) return false;
+  const auto& bytes = ring_.at(latest->position).bytes;
+  const std::string note(bytes.data(), std::min<std::size_t>(latest->header.size, bytes.size()));
+  if (!ring_.holds(latest->position)) return false;
+  std::erase_if(trace.places, [](const SourcePlace& place) {
+    return is_nameless(place) || place.function.starts_with("_Py") ||
+           place.function.starts_with("Py");
+  });
+  trace.places.resize(std::min(trace.places.size(), kMostListedFrames / 2));
+  trace.first_own = trace.places.size();
+  trace.team_frames = 0;
+  for (auto& frame : rank_.reader().frames(note)) {
+    if (auto* place = std::get_if<SourcePlace>(&frame)) trace.places.push_back(std::move(*place));
+  }
+  return true;
+}
+
+}  // namespace lastin::agent

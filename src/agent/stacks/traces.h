@@ -1,0 +1,61 @@
+// The samples that were taken during one run of an op, as stacks with names.
+#pragma once
+
+#include "agent/timelines/ranks.h"
+#include "record/record.h"
+
+namespace lastin::agent {
+
+// A stack as a user wants it: the library function that the program called, if any, and then the
+// program's own frames.
+struct Trace {
+  // The program's functions, outermost first, each with the line that called it.
+  using Calls = std::vector<std::pair<std::string_view, int>>;
+
+  std::vector<timeline::SourcePlace> places;
+  std::size_t first_own = 0;
+  std::size_t team_frames = 0;  // Own ones that OpenMP called, if it did.
+  bool waits_for_team = false;
+  timeline::Sample::Kind kind{};
+  Nanos weight_ns = 0;
+  Nanos into_run_ns = 0;
+  bool past_usual = false;
+
+  [[nodiscard]] const std::string& function() const { return places[first_own].function; }
+  [[nodiscard]] Calls calls() const;
+};
+
+// Empty for null.
+std::vector<Label> stack_of(const Trace* trace);
+
+class Samples {
+ public:
+  Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typical_ns, HostView& host,
+          const RunClock& clock);
+
+  [[nodiscard]] bool any(timeline::Sample::Kind kind) const;
+  // Both are in the order of time. These are the latest,
+  std::vector<Trace> traces(bool workers);
+  // and these all that found the lane's own thread running.
+  std::vector<Trace> running_traces();
+
+ private:
+  struct Taken {
+    std::uint64_t position = 0;
+    timeline::Sample::Header header{};
+    Nanos weight_ns = 0;  // The time that it stands for.
+    Nanos into_run_ns = 0;
+  };
+
+  void add_trace(const Taken& one, std::vector<Trace>& traces);
+  Trace trace_of(const Taken& one);
+  bool add_python(const Taken& one, Trace& trace) const;
+
+  Rank& rank_;
+  HostView& host_;
+  Nanos typical_ns_;
+  const timeline::SampleRing& ring_;
+  std::vector<Taken> taken_;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,322 @@
+#include "agent/timelines/lane_history.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+using timeline::Action;
+using timeline::Entry;
+using timeline::MarkKind;
+
+// At this many, the latest quarter stay, and a quarter more of the others.
+constexpr std::size_t kMostKept = 4'096;
+// The count of switches takes in brief ones since the last loss, beside the one that matters.
+constexpr std::uint32_t kTurnsAtOneGo = 8;
+constexpr std::size_t kMostAwaited = 256;
+constexpr int kGuesses = 2;
+constexpr std::uint64_t kEntriesInALine = 64 / sizeof(Entry);
+constexpr std::uint64_t kParts = 8;
+// Where calls are so few, generations are long, and each is walked in full.
+constexpr std::uint64_t kMostEntriesFetched = 1'024;
+
+// A delay matters in proportion to the generation that it lies in, which is no shorter than its
+// age.
+template <class Item>
+void thin(std::vector<Item>& items, auto excess_ns) {
+  if (items.size() < kMostKept) return;
+  const std::size_t old = items.size() - kMostKept / 4;
+  std::vector<std::pair<double, std::size_t>> ranked;
+  for (std::size_t i = 0; i < old; ++i) {
+    const auto age_ns = static_cast<double>(items.back().to - items[i].to + 1);
+    ranked.emplace_back(-static_cast<double>(excess_ns(items[i])) / age_ns, i);
+  }
+  std::ranges::nth_element(ranked, ranked.begin() + kMostKept / 4);
+  std::vector<bool> stays(items.size(), true);
+  for (std::size_t i = kMostKept / 4; i < old; ++i) stays[ranked[i].second] = false;
+  std::erase_if(items, [&](const Item& item) { return !stays[&item - items.data()]; });
+}
+
+// What a call awaited, in at most kMostAwaited posts. If there are more, messages are known only by
+// their peers, and then only by their groups.
+class AwaitedPosts {
+ public:
+  explicit AwaitedPosts(std::vector<timeline::Post>& posts) : posts_(posts) { posts.clear(); }
+
+  // False if there is no room even so.
+  bool add(const timeline::Post& post) {
+    add_once(post);
+    for (const std::uint32_t wildcard : {timeline::kAnyTag, kAnyMessage}) {
+      if (posts_.size() <= kMostAwaited) return true;
+      wildcard_ |= wildcard;
+      for (const timeline::Post& earlier : std::exchange(posts_, {})) add_once(earlier);
+    }
+    return posts_.size() <= kMostAwaited;
+  }
+
+ private:
+  static constexpr std::uint32_t kAnyMessage =
+      timeline::message_key(timeline::kAnyPeer, timeline::kAnyTag);
+
+  void add_once(timeline::Post post) {
+    if (post.action == Action::send || post.action == Action::receive) post.key |= wildcard_;
+    if (std::ranges::count(posts_, post) == 0) posts_.push_back(post);
+  }
+
+  std::vector<timeline::Post>& posts_;
+  std::uint32_t wildcard_ = 0;
+};
+
+template <class Item>
+std::span<const Item> overlapping(const std::vector<Item>& items, RunTime from, RunTime to) {
+  const auto first = std::ranges::upper_bound(items, from, {}, &Item::to);
+  return {first,
+          std::find_if(first, items.end(), [&](const Item& item) { return item.from >= to; })};
+}
+
+}  // namespace
+
+std::uint64_t LaneHistory::snapshot() {
+  marks_head_ = lane_->marks.head();
+  const std::uint64_t before = std::exchange(head_, lane_->entries.head());
+  if (head_ == before) return 0;
+  head_ticks_ = lane_->entries.at(head_ - 1).ticks;
+  lane_->seen.store(head_, std::memory_order_relaxed);
+  if (head_ - before <= kMostEntriesFetched) {
+    for (std::uint64_t at = before; at < head_; at += kEntriesInALine) lane_->entries.fetch(at);
+  }
+  return head_ - before;
+}
+
+std::span<const Stretch> LaneHistory::keep_marks(std::vector<Loss*>& preempted) {
+  if (marks_read_ == marks_head_) return {};
+  thin(kept_, [&](const Stretch& stretch) { return stretch.to - stretch.from - mean_ns(stretch); });
+  thin(losses_, [](const Loss& loss) { return loss.lost_ns; });
+  const std::size_t old_stretches = kept_.size();
+  const std::size_t old_losses = losses_.size();
+  marks_read_ = marks_head_ - std::min(marks_head_ - marks_read_, decltype(lane_->marks)::kSize);
+  for (; marks_read_ != marks_head_; ++marks_read_) {
+    const timeline::Mark mark = lane_->marks.at(marks_read_);
+    const RunTime from = clock_->at(mark.from_ticks);
+    const RunTime to = clock_->at(mark.to_ticks);
+    if (mark.to_ticks > clock_->horizon_ticks() + kSkewTicks || from >= to) continue;
+    if (mark.kind > MarkKind::call) {
+      if (!losses_.empty() && losses_.back().to > to) continue;
+      losses_.push_back({from, to, std::min(clock_->length_ns(mark.amount), to - from), mark.kind,
+                         mark.turns, mark.core});
+    } else if (kept_.empty() || kept_.back().to <= from) {
+      kept_.push_back({from, to, mark.amount, mark.op, mark.kind == MarkKind::call});
+      if (kept_.back().call) read_awaited(kept_.back());
+    }
+  }
+  for (Loss& loss : std::span(losses_).subspan(old_losses)) {
+    if (loss.kind == MarkKind::preempted) preempted.push_back(&loss);
+  }
+  return std::span(kept_).subspan(old_stretches);
+}
+
+void LaneHistory::read_awaited(Stretch& call) const {
+  AwaitedPosts awaited(call.awaited);
+  call.synchronised = false;
+  const std::optional<Entry> first = at(call.position);
+  call.entered_collective = first && first->post().action == Action::collective;
+  for (std::uint64_t position = call.position + 1;; ++position) {
+    const std::optional<Entry> entry = at(position);
+    if (!entry || entry->op != 0) return;
+    if (entry->post().action == Action::leave) {
+      call.synchronised = entry->key == timeline::kSynchronised;
+      return;
+    }
+    if (entry->awaited != 0 && !awaited.add(entry->post())) return;
+  }
+}
+
+// It takes entries to come at an even rate.
+std::uint64_t LaneHistory::guess(std::uint64_t ticks, std::uint64_t near) const {
+  const std::uint64_t low = oldest();
+  near = std::max(near, low);
+  const std::optional<Entry> entry = at(near);
+  if (near >= head_ || !entry || entry->ticks >= clock_->horizon_ticks()) return near;
+  const double ahead = static_cast<double>(static_cast<std::int64_t>(ticks - entry->ticks)) /
+                       static_cast<double>(clock_->horizon_ticks() - entry->ticks) *
+                       static_cast<double>(head_ - near);
+  const std::uint64_t position =
+      low + static_cast<std::uint64_t>(std::clamp(static_cast<double>(near - low) + ahead, 0.0,
+                                                  static_cast<double>(head_ - low - 1)));
+  for (std::uint64_t line = 0; line < 5; ++line) {
+    lane_->entries.fetch(position + (line - 3) * kEntriesInALine);
+  }
+  return position;
+}
+
+std::uint64_t LaneHistory::approach(RunTime time, std::uint64_t near) const {
+  return guess(clock_->ticks_at(time), near == kNoPosition ? searched_ : near);
+}
+
+std::uint64_t LaneHistory::first_after(std::uint64_t ticks) const {
+  const auto after = [&](std::uint64_t position) {
+    const std::optional<Entry> entry = at(position);
+    return entry && entry->ticks > ticks;
+  };
+  // Each look at another core's memory is a cache miss, and several at once take no longer than
+  // one. So it guesses, gallops out from there, and fetches the next few looks together.
+  std::uint64_t low = oldest();
+  std::uint64_t high = head_;
+  std::uint64_t probe = searched_;
+  for (int left = kGuesses; left > 0; --left) probe = guess(ticks, probe);
+  for (std::uint64_t stride = 4; low <= probe && probe < high; stride *= 4) {
+    const bool back = after(probe);
+    for (const std::uint64_t ahead : {5 * stride, 21 * stride}) {
+      if (stride > 4) lane_->entries.fetch(back ? probe - ahead : probe + ahead);
+    }
+    (back ? high : low) = back ? probe : probe + 1;
+    probe = back ? probe - stride : probe + stride;
+  }
+  for (int look = 0; low < high; ++look) {
+    if (look % std::countr_zero(kParts) == 0 && high - low > 2 * kEntriesInALine) {
+      for (std::uint64_t part = 1; part < kParts; ++part) {
+        lane_->entries.fetch(low + (high - low) * part / kParts);
+      }
+    }
+    const std::uint64_t middle = low + (high - low) / 2;
+    after(middle) ? high = middle : low = middle + 1;
+  }
+  return searched_ = low;
+}
+
+// kNoPosition if it is gone.
+std::uint64_t LaneHistory::opening_of(std::uint64_t position) const {
+  for (;; --position) {
+    const std::optional<Entry> entry = at(position);
+    if (!entry) return kNoPosition;
+    if (entry->op != 0 || entry->post().action == Action::start) return position;
+  }
+}
+
+Cursor LaneHistory::seek(RunTime time, std::uint64_t near) const {
+  if (near != kNoPosition) searched_ = near;
+  return {time, opening_of(first_after(clock_->ticks_at(time + 1)) - 1)};
+}
+
+Cursor LaneHistory::end_of(const Stretch& call) const {
+  for (std::uint64_t position = call.position + 1;; ++position) {
+    const std::optional<Entry> entry = at(position);
+    if (!entry || entry->op != 0) return {call.to};
+    if (entry->post().action == Action::leave) return {call.to, position};
+  }
+}
+
+// A cursor's position is that of a call's first entry, or of its last.
+bool LaneHistory::read_before(Cursor& cursor) {
+  std::optional<Entry> entry = at(cursor.position);
+  if (!entry) return false;
+  const bool call = entry->op == 0;
+  const std::uint64_t first = call ? opening_of(cursor.position) : cursor.position;
+  std::uint64_t next = call ? first : first - 1;
+  const std::optional<Entry> previous = at(next);
+  if (!previous || previous->ticks > entry->ticks + kSkewTicks) return false;
+  if (!call && previous->post().action != Action::leave) next = opening_of(next);
+  current_.to = clock_->at(entry->ticks);
+  current_.from = std::min(clock_->at(previous->ticks), current_.to);
+  current_.position = first;
+  current_.op = call ? previous->op : entry->op;
+  current_.call = call;
+  if (call) read_awaited(current_);
+  cursor = {current_.from, next};
+  return true;
+}
+
+const Stretch* LaneHistory::step_back(Cursor& cursor) {
+  if (cursor.position != kNoPosition) {
+    const std::optional<Entry> entry = at(cursor.position);
+    if (entry && entry->post().action == Action::start) return nullptr;
+    if (read_before(cursor)) return &current_;
+    cursor.position = kNoPosition;
+  }
+  const auto after = std::ranges::upper_bound(kept_, cursor.time, {}, &Stretch::to);
+  if (after == kept_.begin()) return nullptr;
+  cursor.time = std::prev(after)->from;
+  return &*std::prev(after);
+}
+
+std::span<const Stretch> LaneHistory::kept(RunTime from, RunTime to) const {
+  return overlapping(kept_, from, to);
+}
+
+// The watchdog, which notes that, may get a core later than this thread.
+bool LaneHistory::was_continued(const Loss& loss) const {
+  constexpr Nanos kLatestNs = 50 * kMilli;
+  if (segment_->watched.continued.head() == 0) return false;
+  RunTime until = loss.to + std::min(kLatestNs, 4 * loss.lost_ns);
+  for (const Loss& later : overlapping(losses_, loss.to, until)) {
+    if (later.kind == MarkKind::blocked) until = std::min(until, later.from + later.lost_ns / 2);
+  }
+  const auto& continued = segment_->watched.continued;
+  const std::uint64_t from_ticks = clock_->ticks_at(loss.from + loss.lost_ns / 2);
+  const std::uint64_t head = continued.head();
+  for (std::uint64_t back = 1; back <= std::min(head, std::decay_t<decltype(continued)>::kSize);
+       ++back) {
+    const std::uint64_t ticks = continued.at(head - back);
+    if (ticks < from_ticks) break;
+    if (clock_->at(ticks) <= until) return true;
+  }
+  return false;
+}
+
+LostTime LaneHistory::lost(RunTime from, RunTime to) const {
+  LostTime lost;
+  Nanos longest_turn_ns = 0;
+  // A look-up just after a stretch is marked before the check that finds what the stretch lost.
+  for (const Loss& loss : overlapping(losses_, from, to + kMilli)) {
+    const Nanos overlap_ns = std::min(loss.to, to) - std::max(loss.from, from);
+    if (overlap_ns <= 0) continue;
+    const Nanos inside_ns = std::min(loss.lost_ns, overlap_ns);
+    const auto ours_ns = static_cast<Nanos>(loss.our_share * static_cast<double>(inside_ns));
+    lost.ours_ns += ours_ns;
+    (loss.kind == MarkKind::probe     ? lost.ours_ns
+     : loss.kind == MarkKind::blocked ? lost.blocked_ns
+                                      : lost.runnable_ns) += inside_ns - ours_ns;
+    const Nanos sure_ns = std::max<Nanos>(loss.lost_ns - (loss.to - loss.from - overlap_ns), 0);
+    const bool stopped = loss.kind == MarkKind::blocked && was_continued(loss);
+    if (stopped || (loss.kind != MarkKind::preempted && loss.turns < kTurnsAtOneGo)) {
+      lost.sure_ns += sure_ns;
+    } else {
+      longest_turn_ns = std::max(longest_turn_ns, sure_ns / (1 + loss.turns / kTurnsAtOneGo));
+    }
+    lost.stopped = lost.stopped || stopped;
+  }
+  lost.sure_ns += longest_turn_ns;
+  return lost;
+}
+
+Nanos LaneHistory::mean_ns(const Stretch& stretch) const {
+  const timeline::OpTotals& totals = segment_->ops[stretch.op % timeline::kMaxIndexes];
+  const auto& total = stretch.call ? totals.call_ticks : totals.work_ticks;
+  // Without this run, so that one that happens once stands out.
+  const std::uint64_t runs = totals.runs.load(std::memory_order_relaxed);
+  const Nanos others_ns =
+      clock_->length_ns(total.load(std::memory_order_relaxed)) - (stretch.to - stretch.from);
+  return others_ns > 0 && runs > 1 ? static_cast<Nanos>(others_ns / (runs - 1)) : 0;
+}
+
+bool LaneHistory::fell_behind(RunTime from, RunTime to, Nanos lag_ns, Nanos waited_ns) const {
+  Nanos behind_ns = 0;
+  auto after = std::ranges::upper_bound(kept_, to, {}, &Stretch::to);
+  while (after != kept_.begin() && std::prev(after)->to > from && 2 * waited_ns < lag_ns) {
+    const Stretch& stretch = *--after;
+    const RunTime began = std::max(stretch.from, from);
+    const Nanos length_ns = stretch.to - began;
+    const Nanos excess_ns = std::max<Nanos>(length_ns - mean_ns(stretch), 0);
+    // A long wait can be what put it behind. Lesser ones are time in which it could catch up.
+    if (2 * (behind_ns + excess_ns - waited_ns) >= lag_ns) return excess_ns <= 4 * lag_ns;
+    const Nanos own_ns =
+        stretch.call ? std::min(lost(began, stretch.to).sure_ns, length_ns) : excess_ns;
+    behind_ns += own_ns;
+    if (stretch.call) waited_ns += length_ns - own_ns;
+  }
+  return false;
+}
+
+}  // namespace lastin::agent

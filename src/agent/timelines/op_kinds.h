@@ -1,0 +1,61 @@
+// Tells apart the stretches of work between calls, and finds what is typical of each.
+//
+// A stretch's kind, which decides what it is compared with, takes in the whole stacks of the calls
+// at both its ends: the first pass through a loop of halo exchanges follows the heavy work, and the
+// later ones follow almost none. It is named after the region around it, or as op_names.h says.
+#pragma once
+
+#include <unordered_map>
+
+#include "agent/host_view.h"
+#include "agent/timelines/op_names.h"
+#include "agent/timelines/program.h"
+#include "blame/typical.h"
+
+namespace lastin::agent {
+
+struct OpKind {
+  std::uint64_t key = 0;   // The same on every rank.
+  std::uint64_t site = 0;  // The identity of the call that ends it.
+  Label work;
+  Label call;                    // Time inside that call.
+  const SiteName* to = nullptr;  // Unless no rank of this host has made that call.
+  Series* work_series = nullptr;
+  Series* call_series = nullptr;  // Of the call's time after it was released.
+};
+
+// All references stay valid.
+class OpKinds {
+ public:
+  OpKinds(HostView& host, Typicals& typicals) : host_(host), typicals_(typicals) {}
+
+  // Rank 0's Program::build. It must be set before any site is named.
+  void set_first_build(std::uint64_t build) { first_build_ = build; }
+  [[nodiscard]] std::uint64_t first_build() const { return first_build_; }
+
+  // The first site in a module reads its symbols.
+  const SiteName& name(const timeline::Site& site, const Program& program = {});
+  // Empty unless a rank of this host has made that call.
+  [[nodiscard]] Label path_of(std::uint64_t site) const {
+    const auto found = names_.find(site);
+    return found != names_.end() ? found->second.path : Label();
+  }
+  // `region` began the innermost region. Any may be null, and `to` is for ops that did not fit.
+  const OpKind& kind(const SiteName* from, const SiteName* to, const SiteName* region);
+
+  static void encode(const OpKind& kind, ByteWriter& out);
+  const OpKind& decode(ByteReader& in);
+
+ private:
+  const SiteName& resolve(const timeline::Site& site, const Program& program);
+  const OpKind& add(OpKind kind);
+
+  HostView& host_;
+  Typicals& typicals_;
+  std::uint64_t first_build_ = 0;
+  std::unordered_map<std::uint64_t, SiteName> names_;  // By identity.
+  std::unordered_map<std::uint64_t, const SiteName*> by_addresses_;
+  std::unordered_map<std::uint64_t, OpKind> kinds_;
+};
+
+}  // namespace lastin::agent

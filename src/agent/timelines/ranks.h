@@ -1,0 +1,118 @@
+// The ranks of this host, and everything that their timelines say.
+#pragma once
+
+#include <deque>
+#include <unordered_set>
+
+#include "agent/placement.h"
+#include "agent/timelines/lane_history.h"
+#include "agent/timelines/op_kinds.h"
+
+namespace lastin::agent {
+
+struct RankSegment {
+  NodeId rank{};
+  timeline::Segment* segment = nullptr;  // Outlives the agent.
+  Program program;
+};
+
+class Rank {
+ public:
+  Rank(const RankSegment& source, OpKinds& kinds, Placement& placement)
+      : id_(source.rank),
+        program_(source.program),
+        reader_(*source.segment),
+        kinds_(kinds),
+        placement_(placement) {}
+
+  [[nodiscard]] NodeId id() const { return id_; }
+  timeline::SegmentReader& reader() { return reader_; }
+  std::vector<LaneHistory>& lanes() { return lanes_; }
+  // Its latest calls of lastin_step(), of those whose numbers rose.
+  std::deque<timeline::StepMark>& marks() { return marks_; }
+
+  struct Op {
+    const OpKind* kind = nullptr;
+    std::uint16_t lane = 0;
+    std::uint64_t sampled_runs = 0;
+    Nanos off_cpu_ns = 0;  // In its long runs.
+  };
+  // These throw Malformed for an index that the rank has not described.
+  Op& op(timeline::OpIndex index) {
+    return index < ops_.size() && ops_[index].kind != nullptr ? ops_[index] : describe(index);
+  }
+  // Null unless op() has been called for it.
+  [[nodiscard]] const OpKind* known_kind(timeline::OpIndex index) const {
+    return index < ops_.size() ? ops_[index].kind : nullptr;
+  }
+  const Group& group(timeline::GroupIndex index);
+  // As far as its ops have been looked at.
+  [[nodiscard]] bool has_run(std::uint64_t kind) const { return kinds_run_.contains(kind); }
+  // Likewise. Then it may wait for another rank by spinning on their memory.
+  [[nodiscard]] bool shares_memory() const { return shares_memory_; }
+  // The highest index.
+  [[nodiscard]] timeline::OpIndex ops() const;
+
+ private:
+  Op& describe(timeline::OpIndex index);
+  const SiteName* site(timeline::SiteIndex index);
+
+  friend class Ranks;
+
+  NodeId id_;
+  Program program_;
+  bool shares_memory_ = false;
+  bool wrote_ = false;  // Since find_stopped().
+  timeline::SegmentReader reader_;
+  OpKinds& kinds_;
+  Placement& placement_;
+  std::vector<LaneHistory> lanes_;
+  std::deque<timeline::StepMark> marks_;
+  std::vector<const SiteName*> sites_;  // These three are by index, and filled as needed.
+  std::vector<Op> ops_;
+  std::vector<const Group*> groups_;
+  std::unordered_set<std::uint64_t> kinds_run_;
+};
+
+class Ranks {
+ public:
+  // `segments` ascend by rank.
+  Ranks(const std::vector<RankSegment>& segments, HostView& host, RunClock& clock, OpKinds& kinds,
+        Placement& placement);
+
+  HostView& host() { return host_; }
+  std::deque<Rank>& all() { return ranks_; }
+  // Throws Malformed for a rank of another host.
+  Rank& find(NodeId rank) { return found_->id() == rank ? *found_ : search(rank); }
+
+  // Takes in all that has been written so far, but for arrivals, and advances the clock over it.
+  void refresh();
+  // How many entries the busiest lanes have written in all: how fast rings are being overwritten.
+  [[nodiscard]] std::uint64_t churn() const { return churn_; }
+  // Those that are stopped, and have written nothing since the last call.
+  NodeSet find_stopped();
+  // How long in a window a thread was stopped from outside: by a signal, or along with this agent.
+  [[nodiscard]] Nanos halted_ns(const LaneHistory& lane, RunTime from, RunTime to) const;
+  // Tells the baselines of some ops' latest lengths. True if any had none yet, and soon will.
+  bool sample(Typicals& typicals);
+
+ private:
+  Rank& search(NodeId rank);
+  void claim_own_time();
+  Nanos take_own_time(const Loss& loss, std::vector<Turn>& turns) const;
+
+  std::deque<Rank> ranks_;
+  std::vector<NodeId> ids_;
+  Rank* found_ = nullptr;  // The last one that was asked for.
+  HostView& host_;
+  RunClock& clock_;
+  std::uint64_t churn_ = 0;
+  std::optional<RunTime> refreshed_;
+  std::deque<std::pair<RunTime, RunTime>> absences_;  // The latest long gaps between refreshes.
+  Nanos own_cpu_ns_;
+  Nanos unclaimed_ns_ = 0;
+  std::vector<Loss*> preempted_;
+  timeline::OpIndex next_sampled_ = 0;
+};
+
+}  // namespace lastin::agent

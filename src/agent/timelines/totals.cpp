@@ -1,0 +1,78 @@
+#include "agent/timelines/totals.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin::agent {
+
+std::uint32_t Totals::place_of(const OpKind& kind, TotalsWindow& window) {
+  const auto [known, added] = places_.try_emplace(&kind);
+  if (!added) return known->second;
+  const auto [named, is_new] =
+      places_by_name_.try_emplace({kind.work.name(), kind.work.source()}, window.ops.size());
+  if (is_new) {
+    window.ops.push_back(kind.work);
+    window.spreads_ns.emplace_back();
+  }
+  if (const std::optional<Baseline>& baseline = kind.work_series->baseline()) {
+    std::optional<Nanos>& spread_ns = window.spreads_ns[named->second];
+    spread_ns = std::max(spread_ns.value_or(0), baseline->spread_ns);
+  }
+  return known->second = named->second;
+}
+
+// A rank's time is that of one thread, the one that has spent most of the window in calls.
+void Totals::add_rows(Rank& rank, TotalsWindow& window) {
+  std::vector<Counts>& told = told_[rank.id()];
+  told.resize(std::max<std::size_t>(told.size(), rank.ops() + 1));
+  std::vector<std::pair<std::uint16_t, OpTotals>> changed;
+  std::array<Nanos, timeline::Segment::kLanes> in_calls_ns{};
+  for (std::size_t place = 1; place < told.size(); ++place) {
+    const auto index = static_cast<timeline::OpIndex>(place);
+    const timeline::OpTotals& totals = rank.reader().segment().ops[index];
+    const std::uint64_t runs = totals.runs.load(std::memory_order_acquire);
+    const std::uint64_t call_ticks = totals.call_ticks.load(std::memory_order_relaxed);
+    if (runs == told[index].runs && call_ticks == told[index].call_ticks) continue;
+    const Rank::Op& op = rank.op(index);
+    const Counts now{runs, totals.work_ticks.load(std::memory_order_relaxed), call_ticks,
+                     op.off_cpu_ns};
+    const Counts before = std::exchange(told[index], now);
+    if (op.lane >= in_calls_ns.size()) continue;
+    const Nanos work_ns = clock_.length_ns(now.work_ticks - before.work_ticks);
+    changed.emplace_back(op.lane,
+                         OpTotals{rank.id(), place_of(*op.kind, window),
+                                  std::min<std::uint64_t>(runs - before.runs, ~0U), work_ns,
+                                  std::min(now.off_cpu_ns - before.off_cpu_ns, work_ns),
+                                  clock_.length_ns(call_ticks - before.call_ticks)});
+    in_calls_ns[op.lane] =
+        std::min(in_calls_ns[op.lane] + changed.back().second.wait_ns, clock_.horizon().ns);
+  }
+  const auto lane = std::ranges::max_element(in_calls_ns) - in_calls_ns.begin();
+  std::vector<OpTotals> by_place(window.ops.size());
+  for (const auto& [its_lane, row] : changed) {
+    if (its_lane != lane) continue;
+    OpTotals& sum = by_place[row.op];
+    sum.node = row.node;
+    sum.op = row.op;
+    sum.runs += row.runs;
+    for (const auto time : {&OpTotals::work_ns, &OpTotals::off_cpu_ns, &OpTotals::wait_ns})
+      sum.*time = std::min(sum.*time + row.*time, window.to_ns);
+  }
+  std::erase(by_place, OpTotals{});
+  if (by_place.empty())
+    by_place.push_back({rank.id(), place_of(*rank.op(timeline::kOtherOps).kind, window)});
+  window.rows.insert(window.rows.end(), by_place.begin(), by_place.end());
+}
+
+std::optional<TotalsWindow> Totals::advance(bool last) {
+  const Nanos end_ns = last ? from_.ns + 1 : totals_window_end_ns(from_.ns, rows_);
+  if (clock_.horizon().ns < end_ns) return std::nullopt;
+  TotalsWindow window{std::exchange(from_, clock_.horizon()).ns, clock_.horizon().ns};
+  for (Rank& rank : ranks_.all()) add_rows(rank, window);
+  rows_ = window.rows.size() * placement_.ranks() / ranks_.all().size();
+  places_.clear();
+  places_by_name_.clear();
+  return window;
+}
+
+}  // namespace lastin::agent

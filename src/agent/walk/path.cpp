@@ -1,0 +1,359 @@
+#include "agent/walk/path.h"
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+constexpr std::size_t kUsualLinks = 4;
+// Sums over a path stay far from overflowing.
+constexpr Nanos kLongestNs = Nanos{1} << 50;
+
+// The two directions of one format. Each label is spelt out once.
+class Encoder {
+ public:
+  explicit Encoder(ByteWriter& out) : out_(out) {}
+
+  template <class Value>
+  void number(const Value& value, auto /*largest*/) {
+    out_.varint(static_cast<std::uint64_t>(value));
+  }
+  void time(const Nanos& time_ns) { out_.zigzag(time_ns); }
+  void label(const Label& label) {
+    const auto place = std::ranges::find(labels_, label.hash());
+    out_.varint(static_cast<std::uint64_t>(place - labels_.begin()));
+    if (place != labels_.end()) return;
+    labels_.push_back(label.hash());
+    out_.text(label.name());
+    out_.text(label.source());
+  }
+  template <class Value>
+  void maybe(const std::optional<Value>& value, auto each) {
+    out_.u8(value ? 1 : 0);
+    if (value) each(*value);
+  }
+  template <class Value>
+  void maybe(const std::shared_ptr<const Value>& value, auto each) {
+    out_.u8(value ? 1 : 0);
+    if (value) each(*value);
+  }
+  template <class Value>
+  void list(const std::vector<Value>& values, auto each) {
+    out_.varint(values.size());
+    for (const Value& value : values) each(value);
+  }
+
+ private:
+  ByteWriter& out_;
+  std::vector<std::uint64_t> labels_;  // Their hashes.
+};
+
+class Decoder {
+ public:
+  explicit Decoder(ByteReader& in) : in_(in) {}
+
+  template <class Value>
+  void number(Value& value, auto largest) {
+    value = static_cast<Value>(in_.at_most(static_cast<std::uint64_t>(largest)));
+  }
+  void time(Nanos& time_ns) { time_ns = std::clamp(in_.span_ns(), -kLongestNs, kLongestNs); }
+  void label(Label& label) {
+    const std::size_t place = in_.at_most(labels_.size());
+    if (place == labels_.size()) {
+      const std::string_view name = in_.bytes(in_.at_most(kMaxNameBytes));
+      labels_.emplace_back(name, in_.bytes(in_.at_most(kMaxNameBytes)));
+    }
+    label = labels_[place];
+  }
+  template <class Value>
+  void maybe(std::optional<Value>& value, auto each) {
+    if (in_.at_most(1) != 0) each(value.emplace());
+  }
+  template <class Value>
+  void maybe(std::shared_ptr<const Value>& value, auto each) {
+    std::optional<Value> read;
+    maybe(read, each);
+    if (read) value = std::make_shared<const Value>(*std::move(read));
+  }
+  template <class Value>
+  void list(std::vector<Value>& values, auto each) {
+    for (std::size_t left = in_.count(); left > 0; --left) each(values.emplace_back());
+  }
+
+ private:
+  ByteReader& in_;
+  std::vector<Label> labels_;
+};
+
+constexpr std::uint64_t kAny = ~std::uint64_t{0};
+constexpr std::array kShareParts = {&PathShare::runs, &PathShare::path_ns, &PathShare::folded_ns,
+                                    &PathShare::caused_ns};
+
+// The fields that a Stall and a Cause share.
+void code_stall(auto& coder, auto& stall) {
+  coder.number(stall.kind, CauseKind::unknown);
+  coder.number(stall.node, kMaxNodes - 1);
+  coder.number(stall.peer, kMaxNodes - 1);
+  coder.time(stall.duration_ns);
+  coder.time(stall.typical_ns);
+}
+
+void code_link(auto& coder, auto& link) {
+  coder.number(link.node, kMaxNodes - 1);
+  coder.label(link.op);
+  coder.number(link.op_id, kAny);
+  coder.time(link.duration_ns);
+  coder.maybe(link.typical_ns, [&](auto& time_ns) { coder.time(time_ns); });
+  coder.number(link.unusual, 1);
+  coder.number(link.delayed_by, DelayedBy::folded);
+  coder.time(link.wait_ns);
+  coder.maybe(link.crossed, [&](auto& crossed) {
+    coder.label(crossed.barrier);
+    coder.number(crossed.generation, kAny);
+  });
+  coder.list(link.stalls, [&](auto& stall) { code_stall(coder, stall); });
+  coder.maybe(link.activity, [&](auto& activity) {
+    coder.number(activity.state, ThreadState::stopped);
+    coder.list(activity.stack, [&](auto& frame) { coder.label(frame); });
+  });
+}
+
+void code_culprit(auto& coder, auto& culprit) {
+  auto& cause = culprit.cause;
+  code_stall(coder, cause);
+  coder.label(cause.op);
+  coder.maybe(cause.link, [&](auto& index) { coder.number(index, ~0U); });
+  coder.number(cause.op_id, kAny);
+  coder.number(cause.scope, CauseScope::all);
+  coder.number(cause.runs, ~0U);
+  coder.maybe(cause.state, [&](auto& state) { coder.number(state, ThreadState::stopped); });
+  coder.list(cause.stack, [&](auto& frame) { coder.label(frame); });
+  coder.time(culprit.worst_ns);
+  coder.time(culprit.taken_ns);
+  code_link(coder, culprit.link);
+}
+
+// A walk can change hosts thousands of times, so it carries only so much. Calls go by their kind
+// alone, the smaller ops by no rank, and the smallest count as not followed.
+PathShares to_carry(const PathShares& shares) {
+  constexpr std::size_t kSharesWithRank = 48;
+  constexpr std::size_t kSharesWithOp = 96;
+  std::vector<const PathShare*> by_time;
+  for (const PathShare& share : shares.all()) by_time.push_back(&share);
+  std::ranges::stable_sort(by_time, std::greater(), [](const PathShare* share) {
+    return share->path_ns + share->caused_ns;
+  });
+  PathShares carried;
+  for (const PathShare* share : by_time) {
+    const std::size_t held = carried.all().size();
+    PathShare& into =
+        share->kind != PathKind::op ? carried.at(share->kind)
+        : held >= kSharesWithOp
+            ? carried.at(PathKind::folded)
+            : carried.at(PathKind::op, held < kSharesWithRank ? share->node : kNoRank, share->op);
+    for (const auto part : kShareParts) into.*part += share->*part;
+  }
+  return carried;
+}
+
+// It was late once and briefly, and its op has no weightier cause of the other scope.
+bool may_be_interrupt(const Cause& cause, std::span<const CauseSum> all) {
+  const auto is_brief = [](const Cause& one) {
+    return one.runs == 1 && one.excess_ns() < kInterruptNs;
+  };
+  return cause.kind == CauseKind::op && is_brief(cause) &&
+         std::ranges::none_of(all, [&](const CauseSum& sum) {
+           const Cause& other = sum.cause;
+           return other.kind == CauseKind::op && other.op == cause.op &&
+                  other.scope != cause.scope && !is_brief(other);
+         });
+}
+
+}  // namespace
+
+void Path::fold_latest() {
+  if (links_.size() <= most_links_) return;
+  ++fold_.links;
+  fold_.total_ns += links_.back().duration_ns + links_.back().wait_ns;
+  links_.pop_back();
+}
+
+void Path::add(Link link) {
+  fold_latest();
+  if (links_.size() == links_.capacity()) links_.reserve(std::max(kUsualLinks, 3 * links_.size()));
+  link.delayed_by = DelayedBy::event;
+  links_.push_back(std::move(link));
+}
+
+void Path::released_by(DelayedBy how, std::optional<Crossing> crossed) {
+  links_.back().delayed_by = how;
+  links_.back().crossed = std::move(crossed);
+}
+
+void Path::add_gap(Nanos length_ns) {
+  most_links_ = std::clamp(static_cast<std::uint32_t>(links_.size()), 1U, most_links_);
+  gaps_ns_ += length_ns;
+}
+
+void Path::spend(PathKind kind, NodeId node, const Label& op, Nanos time_ns) {
+  spent_ns_ = 0;
+  if (skims_ && folded()) return;
+  spent_ns_ = std::max<Nanos>(std::min(time_ns, within_ns_.value_or(time_ns)), 0);
+  if (within_ns_) *within_ns_ -= spent_ns_;
+  PathShare& share = shares_.at(kind, node, op);
+  spent_share_ = static_cast<std::size_t>(&share - shares_.all().data());
+  if (!within_ns_ || spent_ns_ > 0) ++share.runs;
+  share.path_ns += static_cast<double>(spent_ns_);
+  if (folded()) share.folded_ns += static_cast<double>(spent_ns_);
+}
+
+// For excess that will be in no listed cause.
+void Path::give_back(const CauseSum& culprit) {
+  const Cause& cause = culprit.cause;
+  const bool op = cause.kind == CauseKind::op;
+  PathShare& share = shares_.at(path_kind(cause.kind), cause.node, op ? cause.op : Label());
+  share.path_ns += static_cast<double>(culprit.taken_ns);
+  if (op && cause.charged_to_node()) share.caused_ns -= static_cast<double>(culprit.taken_ns);
+}
+
+// For the stretch last spent, from the shares that were reached last.
+void Path::borrow(Nanos wanted_ns) {
+  for (std::size_t i = shares_.all().size(); i-- > 0 && wanted_ns > 0;) {
+    if (i == spent_share_) continue;
+    const auto share_at = [&](std::size_t index) -> PathShare& {
+      const PathShare& listed = shares_.all()[index];
+      return shares_.at(listed.kind, listed.node, listed.op);
+    };
+    PathShare& lender = share_at(i);
+    const Nanos lent_ns = std::clamp<Nanos>(static_cast<Nanos>(lender.path_ns), 0, wanted_ns);
+    lender.path_ns -= static_cast<double>(lent_ns);
+    lender.folded_ns = std::min(lender.folded_ns, lender.path_ns);
+    PathShare& spent = share_at(spent_share_);
+    spent.path_ns += static_cast<double>(lent_ns);
+    if (folded()) spent.folded_ns += static_cast<double>(lent_ns);
+    spent_ns_ += lent_ns;
+    wanted_ns -= lent_ns;
+  }
+}
+
+void Path::charge(const Cause& cause) {
+  if (within_ns_) borrow(cause.excess_ns() - spent_ns_);
+  const Nanos taken_ns = std::clamp<Nanos>(cause.excess_ns(), 0, spent_ns_);
+  if (taken_ns > 0) {
+    const PathShare& spent = shares_.all()[spent_share_];
+    PathShare& share = shares_.at(spent.kind, spent.node, spent.op);
+    spent_ns_ -= taken_ns;
+    share.path_ns -= static_cast<double>(taken_ns);
+    if (folded()) share.folded_ns -= static_cast<double>(taken_ns);
+    if (cause.scope != CauseScope::all) share.caused_ns += static_cast<double>(taken_ns);
+  }
+  Link& link = links_.back();
+  if (cause.kind != CauseKind::op) {
+    link.stalls.push_back(
+        {cause.kind, cause.node, cause.peer, cause.duration_ns, cause.typical_ns});
+  }
+  CauseSum run{.cause = cause, .link = folded() ? link : Link(), .taken_ns = taken_ns};
+  run.cause.link = static_cast<std::uint32_t>(links_.size() - 1 + fold_.links);
+  if (const auto evicted = add_cause(culprits_, std::move(run))) give_back(*evicted);
+}
+
+Nanos Path::explained_ns() const {
+  Nanos sum_ns = 0;
+  for (const CauseSum& culprit : culprits_) sum_ns += culprit.cause.excess_ns();
+  return sum_ns;
+}
+
+Nanos Path::named_ns() const {
+  Nanos sum_ns = 0;
+  for (const CauseSum& culprit : culprits_) {
+    if (culprit.cause.kind != CauseKind::unknown) sum_ns += culprit.cause.excess_ns();
+  }
+  return sum_ns;
+}
+
+Path::Found Path::finish() && {
+  fold_latest();
+  const std::size_t count = rank_causes(culprits_);
+  for (const CauseSum& unlisted : std::span(culprits_).subspan(count)) give_back(unlisted);
+  Chain chain{std::move(links_)};
+  const std::size_t listed = chain.links.size();
+  const bool folded = fold_.links > 0 || gaps_ns_ > 0;
+  std::vector<Cause> causes;
+  std::vector<bool> interrupts;
+  for (const CauseSum& culprit : std::span(culprits_).first(count))
+    interrupts.push_back(may_be_interrupt(culprit.cause, culprits_));
+  for (CauseSum& culprit : std::span(culprits_).first(count)) {
+    if (interrupts[causes.size()]) culprit.cause.kind = CauseKind::unknown;
+    causes.push_back(std::move(culprit.cause));
+    if (causes.back().link < listed) continue;
+    // Each cause has a copy of its run from when it was charged, with the stalls known by then.
+    const auto same = std::ranges::find_if(chain.links, [&](const Link& link) {
+      return link.node == culprit.link.node && link.op_id == culprit.link.op_id &&
+             link.op == culprit.link.op && link.duration_ns == culprit.link.duration_ns;
+    });
+    causes.back().link = static_cast<std::uint32_t>(same - chain.links.begin());
+    if (same != chain.links.end()) {
+      if (same->stalls.size() < culprit.link.stalls.size()) same->stalls = culprit.link.stalls;
+      continue;
+    }
+    fold_.links -= std::min<std::uint64_t>(fold_.links, 1);
+    fold_.total_ns -= culprit.link.duration_ns + culprit.link.wait_ns;
+    chain.links.push_back(std::move(culprit.link));
+  }
+  if (!folded || listed == 0) return {std::move(chain), std::move(causes), std::move(shares_)};
+  for (Link& link : std::span(chain.links).subspan(listed - 1)) {
+    link.delayed_by = DelayedBy::folded;
+    link.crossed.reset();
+  }
+  chain.fold = {fold_.links, std::max<Nanos>(fold_.total_ns + gaps_ns_, 0)};
+  return {std::move(chain), std::move(causes), std::move(shares_)};
+}
+
+void Path::encode(ByteWriter& out) const {
+  Encoder coder(out);
+  code(coder, *this);
+  coder.list(to_carry(shares_).all(), [&](const PathShare& share) {
+    coder.number(share.kind, kAny);
+    coder.number(share.node, kAny);
+    coder.label(share.op);
+    for (const auto part : kShareParts) coder.time(static_cast<Nanos>(share.*part));
+  });
+}
+
+Path Path::decode(ByteReader& in) {
+  Decoder coder(in);
+  Path path;
+  code(coder, path);
+  for (std::size_t left = in.count(); left > 0; --left) {
+    PathShare which;
+    coder.number(which.kind, PathKind::folded);
+    coder.number(which.node, kMaxNodes - 1);
+    coder.label(which.op);
+    PathShare& share = path.shares_.at(which.kind, which.node, which.op);
+    for (const auto part : kShareParts) {
+      Nanos value = 0;
+      coder.time(value);
+      share.*part = static_cast<double>(value);
+    }
+  }
+  if (path.most_links_ == 0 || path.links_.size() > path.most_links_ + 1) {
+    throw Malformed("a path has too many links");
+  }
+  return path;
+}
+
+void Path::code(auto& coder, auto& path) {
+  coder.number(path.most_links_, kMaxWalkedLinks);
+  coder.list(path.links_, [&](auto& link) { code_link(coder, link); });
+  coder.number(path.fold_.links, kLongestNs);
+  coder.time(path.fold_.total_ns);
+  coder.time(path.gaps_ns_);
+  coder.maybe(path.within_ns_, [&](auto& time_ns) { coder.time(time_ns); });
+  coder.number(path.skims_, 1);
+  coder.list(path.culprits_, [&](auto& culprit) { code_culprit(coder, culprit); });
+}
+
+}  // namespace lastin::agent

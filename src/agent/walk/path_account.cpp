@@ -1,0 +1,143 @@
+#include "agent/walk/path_account.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "steps/main_loop.h"
+
+namespace lastin::agent {
+
+// Tells a solver from steps as main_loop.h does. Null unless it is one.
+const UsualPath* PathAccount::learn_lead_in(const Record& record, const Walked& walked,
+                                            PlaceAccount& place, std::uint64_t call_before) {
+  const std::uint64_t calls = calls_[call_before];
+  LeadIn& lead_in =
+      place.lead_ins.try_emplace(call_before, LeadIn{calls - 1, record.generation}).first->second;
+  const std::uint64_t interval =
+      record.generation - std::exchange(lead_in.latest, record.generation);
+  if (std::exchange(lead_in.interval, interval) != interval && lead_in.count > 1) ++lead_in.uneven;
+  ++lead_in.count;
+  if (walked.whole) lead_in.usual.learn(walked.shares);
+  if (lead_in.count < 2) return nullptr;
+  const std::uint64_t mean_interval = (record.generation - lead_in.first) / (lead_in.count - 1);
+  const std::uint64_t in_a_step = marks_.generations_in_a_step();
+  if (in_a_step > 1 && 3 * mean_interval <= 4 * in_a_step) return &lead_in.usual;
+  const Nanos turn_ns = record.usual_ns.value_or(0);
+  if (4 * lead_in.count < 3 * (calls - lead_in.calls_before)) {
+    // The solver may make the only collective.
+    const bool outlasts_solves = in_a_step == 0 && turn_ns < kShortTurnNs && mean_interval > 1 &&
+                                 record.duration_ns > turn_ns * static_cast<Nanos>(mean_interval);
+    return outlasts_solves ? &lead_in.usual : nullptr;
+  }
+  const bool short_turns =
+      turn_ns < kShortTurnNs && 4 * record.duration_ns > turn_ns * static_cast<Nanos>(interval);
+  return short_turns || 4 * lead_in.uneven > lead_in.count ? &lead_in.usual : nullptr;
+}
+
+// First all are learnt from, so that a run's first generations are judged too.
+void PathAccount::charge_seldom_work(RecordColumns& columns, std::span<PlaceAccount* const> places,
+                                     std::span<Walked> walked) {
+  const auto row_of = [&](std::size_t i) { return columns.walked[i].generation - columns.first; };
+  for (std::size_t i = 0; i < walked.size(); ++i) {
+    if (walked[i].is_sample()) places[columns.place[row_of(i)]]->usual.learn(walked[i].shares);
+  }
+  std::vector<std::uint64_t*> counts;
+  counts.reserve(columns.places.size());
+  for (const Place& place : columns.places) counts.push_back(&calls_[place.call.hash()]);
+  std::size_t counted = 0;
+  const auto count_until = [&](std::size_t row) {
+    for (; counted < row; ++counted) ++*counts[columns.place[counted]];
+    if (row > 0) last_call_ = columns.places[columns.place[row - 1]].call.hash();
+  };
+  for (std::size_t i = 0; i < walked.size(); ++i) {
+    if (!walked[i].unusual || walked[i].dropped) continue;
+    Record& record = columns.walked[i];
+    if (SeldomWork::unexplained_ns(record) == 0) continue;
+    count_until(row_of(i));
+    PlaceAccount& place = *places[columns.place[row_of(i)]];
+    const UsualPath* lead_in = learn_lead_in(record, walked[i], place, last_call_);
+    seldom_.charge(lead_in != nullptr ? *lead_in : place.usual, record, walked[i].shares);
+  }
+  count_until(columns.size());
+}
+
+void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAccount& place) {
+  double rest_ns = static_cast<double>(record.duration_ns) - walked.shares.path_ns();
+  record.each_cause([&](const Cause& cause) { rest_ns -= static_cast<double>(cause.excess_ns()); });
+  window_.shares().add(walked.shares);
+  (walked.whole ? window_.shares().at(PathKind::barrier).path_ns : place.skimmed_ns) +=
+      std::max(rest_ns, 0.0);
+  if (!walked.is_sample()) return;
+  if (std::exchange(place.stale, false)) place.sample = {};
+  place.sample.add(walked.shares);
+  // The generations that it stands for have no causes, so their runs keep their whole length.
+  for (const PathShare& one : walked.shares.all()) {
+    if (one.caused_ns <= 0) continue;
+    PathShare& share = place.sample.at(one.kind, one.node, one.op);
+    share.path_ns += std::exchange(share.caused_ns, 0);
+  }
+  const Link& arrival = record.chains.front().links.front();
+  PathShare& share = place.sample.at(PathKind::op, arrival.node, arrival.op);
+  share.runs = std::max(share.runs - 1, 0.0);
+  share.path_ns =
+      std::max(share.path_ns - static_cast<double>(arrival.duration_ns), share.folded_ns);
+}
+
+void PathAccount::stand_in() {
+  for (auto& [key, place] : places_) {
+    const bool folds = std::ranges::any_of(
+        place.sample.all(), [](const PathShare& share) { return share.folded_ns > 0; });
+    PathShares& shares = window_.shares();
+    shares.add_like(place.sample, &PathShare::path_ns, std::exchange(place.unwalked_ns, 0));
+    shares.add_like(place.sample, folds ? &PathShare::folded_ns : &PathShare::path_ns,
+                    std::exchange(place.skimmed_ns, 0));
+    place.stale = true;
+  }
+}
+
+std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
+                                           std::span<const OpKind* const> ops,
+                                           std::span<Walked> walked, std::string_view barrier) {
+  std::vector<PlaceAccount*> places;
+  for (const OpKind* op : ops) places.push_back(&places_[op->key]);
+  charge_seldom_work(columns, places, walked);
+  std::vector<TotalsWindow> windows;
+  const auto count = [&](std::size_t row) {
+    window_.count(columns.first + row, columns.triggered_ns[row], columns.duration_ns(row));
+    if (!window_.full()) return;
+    stand_in();
+    windows.push_back(window_.take(barrier));
+  };
+  columns.visit(
+      0, columns.size(),
+      [&](std::size_t begin, std::size_t end) {
+        for (std::size_t row = begin; row < end; ++row) {
+          const std::uint32_t place = columns.place[row];
+          // A stored length is rounded down, by 2% on average.
+          const Nanos op_ns = std::min(columns.known_op_ns(row) + columns.known_op_ns(row) / 48,
+                                       columns.duration_ns(row));
+          PathShare& share =
+              window_.shares().at(PathKind::op, columns.ready_last[row], ops[place]->work);
+          ++share.runs;
+          share.path_ns += static_cast<double>(op_ns);
+          places[place]->unwalked_ns += static_cast<double>(columns.duration_ns(row) - op_ns);
+          count(row);
+        }
+      },
+      [&](const Record& record) {
+        const Walked& path = walked[static_cast<std::size_t>(&record - columns.walked.data())];
+        if (path.dropped) return;
+        const std::size_t row = record.generation - columns.first;
+        add_walked(record, path, *places[columns.place[row]]);
+        count(row);
+      });
+  return windows;
+}
+
+std::optional<TotalsWindow> PathAccount::finish(std::string_view barrier) {
+  stand_in();
+  if (!window_.worth_storing()) return std::nullopt;
+  return window_.take(barrier);
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,88 @@
+// Sums a barrier's critical path into windows. Most generations are not walked in full, so those
+// that are stand in for the others that end at the same place in the program.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "agent/walk/seldom_work.h"
+#include "record/columns.h"
+#include "record/path_shares.h"
+
+namespace lastin::agent {
+
+class PathAccount {
+ public:
+  struct Walked {
+    PathShares shares;
+    bool whole = false;  // Every stretch was followed.
+    bool unusual = false;
+    bool dropped = false;
+    [[nodiscard]] bool is_sample() const { return whole && !unusual && !dropped; }
+  };
+
+  PathAccount(std::uint64_t members, SeldomWork seldom)
+      : window_(Generation{}, members), seldom_(seldom) {}
+
+  // Batches come in order. `ops` has one for each place, and `walked` for each walked
+  // record. Adds the causes that only a whole path shows (seldom_work.h), and returns the windows
+  // that are complete.
+  std::vector<TotalsWindow> add(RecordColumns& columns, std::span<const OpKind* const> ops,
+                                std::span<Walked> walked, std::string_view barrier);
+  std::optional<TotalsWindow> finish(std::string_view barrier);
+  // The program marked a step before it entered that generation.
+  void on_mark(Generation generation) { marks_.add(generation); }
+
+ private:
+  // The long generations of a place that follow one call. If they are the first iterations of a
+  // solver, what they hold is the rest of the step, and no seldom work.
+  struct LeadIn {
+    std::uint64_t calls_before = 0;  // How often that call had been made before the first.
+    Generation first{};
+    std::uint64_t count = 0;
+    std::uint64_t uneven = 0;  // Those that came after another number of generations than the last.
+    std::uint64_t interval = 0;
+    Generation latest{};
+    UsualPath usual;
+  };
+  struct Marks {
+    std::uint64_t count = 0;
+    Generation first{};
+    Generation latest{};
+
+    void add(Generation generation) {
+      if (count > 0 && generation <= latest) return;
+      if (count++ == 0) first = generation;
+      latest = generation;
+    }
+    // Zero unless steps are marked.
+    [[nodiscard]] std::uint64_t generations_in_a_step() const {
+      return count > 1 ? (latest - first) / (count - 1) : 0;
+    }
+  };
+  struct PlaceAccount {
+    PathShares sample;   // Without the op that arrived, which every row has.
+    bool stale = false;  // The sample is of an earlier window.
+    // In this window: the rest of plain rows, and the parts of chains that were skimmed.
+    double unwalked_ns = 0;
+    double skimmed_ns = 0;
+    UsualPath usual;
+    std::map<std::uint64_t, LeadIn> lead_ins;  // By the hash of the call before.
+  };
+
+  const UsualPath* learn_lead_in(const Record& record, const Walked& walked, PlaceAccount& place,
+                                 std::uint64_t call_before);
+  void charge_seldom_work(RecordColumns& columns, std::span<PlaceAccount* const> places,
+                          std::span<Walked> walked);
+  void add_walked(const Record& record, const Walked& walked, PlaceAccount& place);
+  void stand_in();
+
+  PathWindow window_;
+  SeldomWork seldom_;
+  std::map<std::uint64_t, PlaceAccount> places_;  // By the op's key.
+  std::map<std::uint64_t, std::uint64_t> calls_;  // How often each was made, by its hash.
+  std::uint64_t last_call_ = 0;
+  Marks marks_;
+};
+
+}  // namespace lastin::agent

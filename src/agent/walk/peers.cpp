@@ -1,0 +1,99 @@
+#include "agent/walk/peers.h"
+
+#include "agent/stacks/activity.h"
+
+namespace lastin::agent {
+namespace {
+
+constexpr Nanos kMostSummedNs = Nanos{1} << 60;
+// Longer stretches are surely kept.
+constexpr Nanos kLongestUnkeptNs = kMilli;
+
+}  // namespace
+
+void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank,
+                RunTime from, RunTime to) {
+  Peers one{.ranks = 1, .with_op = rank.has_run(question.op) ? 1U : 0U};
+  const auto take = [&](Nanos length_ns) {
+    one.with_op = 1;
+    if (length_ns < question.late_ns) return;
+    one.late = 1;
+    one.shortest_ns = one.longest_ns = std::max(one.longest_ns, length_ns);
+    if (length_ns < question.alike_ns) return;
+    one.alike = 1;
+    one.alike_ns = length_ns;
+  };
+  for (const LaneHistory& lane : rank.lanes()) {
+    Nanos in_calls_ns = 0;
+    // A rank that is waiting already may have done the same work just before.
+    const std::span<const Stretch> meanwhile = lane.kept(from, to);
+    const bool waiting = !meanwhile.empty() && meanwhile.front().call;
+    const RunTime since = waiting ? std::min(from, meanwhile.front().from - 1) : from;
+    for (const Stretch& stretch : lane.kept(since, to)) {
+      const Nanos length_ns = stretch.to - stretch.from;
+      if (stretch.call) {
+        in_calls_ns += std::max<Nanos>(std::min(stretch.to, to) - std::max(stretch.from, from), 0);
+      } else if (length_ns >= question.late_ns && rank.op(stretch.op).kind->key == question.op) {
+        const auto index = static_cast<std::uint16_t>(&lane - rank.lanes().data());
+        const auto team = awaited_team_call(rank, index, stretch, host.host(), clock);
+        take(length_ns - (team ? team->call->to - std::max(team->call->from, stretch.from) : 0));
+      }
+    }
+    one.waited_ns = std::max(one.waited_ns, in_calls_ns);
+    if (one.alike == 0 && question.alike_ns < kLongestUnkeptNs) {
+      const Nanos length_ns = lane.longest_run_ns(
+          std::min(since, from - (to - from)), to,
+          [&](timeline::OpIndex op) { return rank.op(op).kind->key == question.op; });
+      if (length_ns > 0) take(length_ns);
+    }
+  }
+  const Nanos halted_ns = rank.lanes().empty() ? 0 : host.halted_ns(rank.lanes()[0], from, to);
+  if (4 * halted_ns > to - from) {
+    one.stopped = 1;
+    one.stopped_ns = halted_ns;
+  }
+  add(one);
+}
+
+void Peers::add(const Peers& others) {
+  ranks += others.ranks;
+  waited_ns = std::min(waited_ns + others.waited_ns, kMostSummedNs);
+  with_op += others.with_op;
+  alike += others.alike;
+  alike_ns = std::min(alike_ns + others.alike_ns, kMostSummedNs);
+  stopped += others.stopped;
+  stopped_ns = std::min(stopped_ns + others.stopped_ns, kMostSummedNs);
+  if (others.late == 0) return;
+  shortest_ns = late > 0 ? std::min(shortest_ns, others.shortest_ns) : others.shortest_ns;
+  longest_ns = std::max(longest_ns, others.longest_ns);
+  late += others.late;
+}
+
+void Peers::encode(ByteWriter& out) const {
+  out.varint(ranks);
+  out.varint(waited_ns);
+  out.varint(with_op);
+  out.varint(alike);
+  out.varint(alike_ns);
+  out.varint(stopped);
+  out.varint(stopped_ns);
+  out.varint(late);
+  out.varint(shortest_ns);
+  out.varint(longest_ns);
+}
+
+Peers Peers::decode(ByteReader& in) {
+  const auto sum_ns = [&] { return static_cast<Nanos>(in.at_most(kMostSummedNs)); };
+  return {in.at_most(kMaxNodes),
+          sum_ns(),
+          in.at_most(kMaxNodes),
+          in.at_most(kMaxNodes),
+          sum_ns(),
+          in.at_most(kMaxNodes),
+          sum_ns(),
+          in.at_most(kMaxNodes),
+          sum_ns(),
+          sum_ns()};
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,536 @@
+#include "agent/walk/walker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/stacks/activity.h"
+
+namespace lastin::agent {
+namespace {
+
+using timeline::Action;
+using About = Question::About;
+
+// Shorter calls count as a link's wait.
+constexpr Nanos kListedCallNs = 25 * kMicro;
+
+// Following a wait costs cache misses, or messages. So waits are passed over until they add up to a
+// threshold, which doubles as the walk takes effort. A delay larger than the last is never missed.
+constexpr Nanos kFirstThresholdNs = 5 * kMicro;
+constexpr Nanos kLastThresholdNs = 500 * kMicro;
+constexpr std::uint32_t kEffortToDouble = 8;
+constexpr std::uint32_t kEffortOfMessages = 8;
+constexpr std::size_t kRanksToAnEffort = 4;
+constexpr Nanos kWorthMessagesNs = 25 * kMicro;
+constexpr std::uint32_t kMostEffort = 1U << 18;
+
+// A record is saved within a second, however many hosts its path visits and however slowly they
+// answer. So after this long a walk asks only about stretches with ever more excess,
+constexpr Nanos kAskingFreelyNs = 200 * kMilli;
+constexpr Nanos kAskingToDoubleNs = 50 * kMilli;
+// but always about one that is this part of its generation, of which there can be only few.
+constexpr Nanos kAlwaysAskedOneIn = 8;
+// An answer that a cut or a paused agent held up says nothing of the next.
+constexpr Nanos kLongestCountedAnswerNs = 50 * kMilli;
+// Each agent may hold new walks back for a while, which must not add up over a walk's hops.
+constexpr Nanos kOldestHeldNs = 200 * kMilli;
+
+constexpr std::size_t kWalksAtOnce = 32;
+constexpr std::size_t kWalksKeptRoomFor = 256;
+constexpr int kApproaches = 3;
+
+// A prime, so as not to fall in step with the program's loops.
+constexpr std::uint64_t kOneCallLearntIn = 17;
+// Waking an idle core can take 100 us on a healthy machine.
+constexpr Nanos kCallFloorNs = 250 * kMicro;
+// Without a baseline, only so much is worth a word.
+constexpr Nanos kFirstUnknownNs = 5 * kMilli;
+
+Nanos threshold_ns(std::uint32_t effort) {
+  return std::min(kFirstThresholdNs << std::min(effort / kEffortToDouble, 16U), kLastThresholdNs);
+}
+
+Nanos call_limit_ns(const OpKind& op, Nanos without_baseline_ns) {
+  const std::optional<Baseline>& baseline = op.call_series->baseline();
+  return baseline ? baseline->limit_ns(std::max(kCallFloorNs, baseline->median_ns / 2))
+                  : without_baseline_ns;
+}
+
+bool is_own(const Stretch& call) {
+  return call.awaited.size() == 1 && call.awaited.front().action == Action::own;
+}
+
+PathKind kind_of_call(const Stretch& call) {
+  if (is_own(call)) return PathKind::op;
+  const auto collective = [](const timeline::Post& post) {
+    return post.action == Action::collective;
+  };
+  const bool of_all = call.awaited.empty() ? call.entered_collective
+                                           : std::ranges::any_of(call.awaited, collective);
+  return of_all ? PathKind::barrier : PathKind::message;
+}
+
+bool is_ours(const LostTime& lost) { return 2 * lost.ours_ns > lost.total_ns(); }
+
+// If two ranks were off their cores alike, as when a library sleeps while it waits, neither is why.
+// Of ranks that a signal stopped, either is, unless it stopped all.
+// One that took turns may only have been waiting, unless another shows that the call could end.
+// A message needs its peer, in whichever call that is.
+const Answer::Pause* sole_pause(const Answer& answer, const Stretch& call, Nanos window_ns) {
+  const std::vector<Answer::Pause>& pauses = answer.pauses;
+  if (pauses.empty()) return nullptr;
+  if (answer.some_stopped && !answer.some_ran) return nullptr;
+  if (pauses[0].role == Role::taking_turns) {
+    if (kind_of_call(call) == PathKind::message && 4 * pauses[0].lost.sure_ns < window_ns &&
+        4 * pauses.back().lost.sure_ns >= 3 * window_ns) {
+      return &pauses.back();
+    }
+    const bool alone = pauses.size() == 1 && answer.could_end;
+    return alone || pauses.back().role == Role::bystander ? pauses.data() : nullptr;
+  }
+  const bool alike = pauses.size() > 1 && pauses[0].role == pauses[1].role &&
+                     10 * (pauses[0].lost.weight_ns() - pauses[1].lost.weight_ns()) < window_ns;
+  const bool struck = pauses[0].lost.stopped && answer.some_ran;
+  return alike && !struck && !is_ours(pauses[0].lost) ? nullptr : pauses.data();
+}
+
+}  // namespace
+
+bool Walk::may_ask_about(Nanos excess_ns) const {
+  if (asking_ns < kAskingFreelyNs) return true;
+  const Nanos doublings = std::min<Nanos>((asking_ns - kAskingFreelyNs) / kAskingToDoubleNs, 32);
+  return excess_ns >=
+         std::min(kFirstExcessNs << doublings, (triggered - since) / kAlwaysAskedOneIn);
+}
+
+void Walk::charge(const Cause& cause) {
+  if (!path.reaches_back()) {
+    path.charge(cause);
+  } else if (cause.kind != CauseKind::unknown && cause.excess_ns() >= kFirstExcessNs / 2) {
+    // The rank may have had some time to spare.
+    Cause part = cause;
+    part.duration_ns -= std::max<Nanos>(cause.excess_ns() - (origin.slow_ns - path.named_ns()), 0);
+    if (part.excess_ns() > 0) path.charge(part);
+  }
+  waited_for_ns -= std::min(cause.excess_ns(), waited_for_ns);
+}
+
+Nanos Walk::unexplained_ns() const {
+  const Nanos left_ns = origin.slow_ns - path.named_ns();
+  return !ordinary && left_ns >= std::max(kFirstExcessNs, origin.slow_ns / 8) ? left_ns : 0;
+}
+
+Walker::Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals,
+               Surveys& surveys, Placement& placement, Listener& listener)
+    : post_(post),
+      ranks_(ranks),
+      clock_(clock),
+      typicals_(typicals),
+      surveys_(surveys),
+      placement_(placement),
+      listener_(listener),
+      world_(placement.group(NodeSet::of_range(NodeId{0}, NodeId{placement.ranks() - 1}))) {}
+
+LaneHistory* Walker::lane_of(const Walk& walk) {
+  std::vector<LaneHistory>& lanes = ranks_.find(walk.rank).lanes();
+  return walk.lane < lanes.size() ? &lanes[walk.lane] : nullptr;
+}
+
+void Walker::run() {
+  Wait wait;
+  for (std::size_t first = 0; first < queue_.size(); first += kWalksAtOnce) {
+    const auto some =
+        std::span(queue_).subspan(first, std::min(queue_.size() - first, kWalksAtOnce));
+    // Finding an arrival's entry takes a few cache misses in a row, so all take theirs together.
+    for (int round = 0; round < kApproaches; ++round) {
+      for (Walk& walk : some) {
+        if (!walk.path.empty() || !placement_.is_local(walk.rank)) continue;
+        if (const LaneHistory* lane = lane_of(walk)) {
+          walk.cursor.position = lane->approach(walk.cursor.time, walk.cursor.position);
+        }
+      }
+    }
+    for (Walk& walk : some) {
+      wait.walk = std::move(walk);
+      advance(wait);
+    }
+  }
+  queue_.clear();
+  if (queue_.capacity() > kWalksKeptRoomFor) queue_.shrink_to_fit();
+}
+
+// Goes on until the walk ends, leaves this host, or has to wait for an answer.
+void Walker::advance(Wait& wait) {
+  Walk& walk = wait.walk;
+  while (!walk.is_over()) {
+    if (!placement_.is_local(walk.rank)) {
+      return send(Topic::walk, placement_.agent_of(walk.rank), walk);
+    }
+    if (!step(wait)) return;
+  }
+  if (walk.id.root != placement_.self()) return send(Topic::walked, walk.id.root, walk);
+  finish(std::move(walk));
+}
+
+// On the root.
+void Walker::finish(Walk&& walk) {
+  if (walk.is_second()) {
+    auto first = first_walks_.extract(walk.id);
+    if (!first) throw Malformed("a second walk came back that was not begun");
+    const bool better = walk.path.named_ns() >= first.mapped().owed_ns;
+    return listener_.on_walked(std::move(better ? walk : first.mapped()));
+  }
+  if (walk.ordinary) return listener_.on_walked(std::move(walk));
+  const bool stays = walk.path.named_ns() < walk.owed_ns;
+  const Nanos unexplained_ns = walk.unexplained_ns();
+  const bool goes_back = unexplained_ns > 0 && walk.origin.earliest < walk.since &&
+                         !listener_.members(walk.id.barrier).contains(walk.rank);
+  if (!stays && !goes_back) return listener_.on_walked(std::move(walk));
+  if (!stays) walk.owed_ns = walk.path.named_ns() + unexplained_ns / 2;
+  const Link& arrival = walk.path.first();
+  Wait wait{{.id = walk.id,
+             .triggered = walk.triggered,
+             .since = walk.since,
+             .previous_key = walk.previous_key,
+             .rank = arrival.node,
+             .lane = walk.origin.lane,
+             .cursor = {walk.origin.time},
+             .arrival = {arrival.node, arrival.op, {}, arrival.duration_ns},
+             .waited_for_ns = walk.origin.margin_ns,
+             .path = Path(kLinksIfSlow),
+             .origin = walk.origin,
+             .stays = stays,
+             .members = goes_back ? listener_.members(walk.id.barrier) : NodeSet(),
+             .asking_ns = walk.asking_ns}};
+  first_walks_.insert_or_assign(wait.walk.id, std::move(walk));
+  advance(wait);
+}
+
+// Takes one stretch. False if `wait` has been moved away, to go on when an answer comes.
+bool Walker::step(Wait& wait) {
+  Walk& walk = wait.walk;
+  if (walk.cursor.time > clock_.horizon()) ranks_.refresh();
+  Rank& rank = ranks_.find(walk.rank);
+  LaneHistory* const lane = lane_of(walk);
+  const RunTime reached = walk.cursor.time;
+  if (walk.path.empty() && lane != nullptr) walk.cursor = lane->seek(reached, walk.cursor.position);
+  const Stretch* stretch = lane != nullptr ? lane->step_back(walk.cursor) : nullptr;
+  const bool whole = walk.cursor.position != kNoPosition;
+
+  if (walk.path.empty() &&
+      (stretch == nullptr || stretch->call || (!whole && stretch->to != reached))) {
+    walk.began_late = lane != nullptr;
+    walk.cursor = {reached - walk.arrival.duration_ns};
+    walk.add_work(Link(walk.arrival), reached);
+    return true;
+  }
+  if (stretch != nullptr && stretch->from <= walk.since && !walk.members.empty() &&
+      !walk.members.contains(walk.rank) && !walk.path.reaches_back() && !walk.path.empty()) {
+    walk.path.end_generation_in(stretch->to - walk.since);
+    walk.since = walk.origin.earliest;
+  }
+  if (stretch == nullptr || stretch->to <= walk.since) {
+    walk.reached_start = stretch == nullptr && whole;
+    if (!walk.reached_start && !walk.path.reaches_back())
+      walk.path.add_gap(reached - std::max(walk.since, RunTime{}));
+    walk.cursor.time = walk.since;
+    if (walk.path.empty()) walk.path.add(walk.arrival);
+    return true;
+  }
+  if (!whole && stretch->to < reached && !walk.path.reaches_back())
+    walk.path.add_gap(reached - stretch->to);
+  ++walk.stretches;
+  if (walk.skims && walk.path.folded()) walk.cursor.position = kNoPosition;
+  if (!stretch->call) return begin_work(wait, rank, *stretch);
+  wait.call = *stretch;
+  wait.forgotten = !whole;
+  return begin_wait(wait, rank);
+}
+
+bool Walker::begin_wait(Wait& wait, Rank& rank) {
+  Walk& walk = wait.walk;
+  const Stretch& call = wait.call;
+  Question& question = wait.question;
+  wait.op = rank.op(call.op).kind;
+  wait.released = std::max(call.from, walk.since);
+  wait.lead.reset();
+  wait.previous = false;
+  question.awaited.clear();
+  for (const timeline::Post& post : call.awaited) {
+    if (post.action == Action::none || post.action > Action::own || post.group == 0) continue;
+    const std::uint32_t peer = timeline::peer_of(post.key);
+    const bool one_peer = post.action != Action::collective && post.action != Action::own &&
+                          peer != timeline::kAnyPeer;
+    if (one_peer && peer >= placement_.ranks()) throw Malformed("a peer is no rank");
+    question.awaited.push_back(
+        {post.action, post.key, one_peer ? nullptr : &rank.group(post.group)});
+    wait.previous =
+        wait.previous || (post.action == Action::collective && post.key == walk.previous_key);
+  }
+  // Even what it waited for was overwritten before it could be noted, so it may be any rank.
+  const bool for_anybody = wait.forgotten && call.awaited.empty();
+  if (for_anybody) question.awaited.push_back({Action::progress, 0, &world_});
+  if (question.awaited.empty() || (wait.previous && question.awaited.size() == 1)) {
+    return look_for_absences(wait);
+  }
+  const Nanos length_ns = call.to - wait.released;
+  if (walk.asking_ns >= kAskingFreelyNs && !surveys_.is_local(question)) {
+    const Nanos excess_ns = length_ns - rank.lanes()[walk.lane].mean_ns(call);
+    if (!walk.may_ask_about(excess_ns)) return pass_over(wait, excess_ns), true;
+  }
+  if (for_anybody || is_own(call)) return look_for_absences(wait);
+
+  walk.unfollowed_ns += length_ns;
+  if (walk.unfollowed_ns < threshold_ns(walk.effort) || walk.effort > kMostEffort ||
+      (walk.unfollowed_ns < kWorthMessagesNs && !surveys_.is_local(question))) {
+    walk.path.add_wait(length_ns);
+    walk.path.spend(kind_of_call(call), walk.rank, wait.op->call, length_ns);
+    return true;
+  }
+  walk.unfollowed_ns = 0;
+  question.about = About::posts;
+  question.aim = call.to - rank.lanes()[walk.lane].lost(call.from, call.to).sure_ns;
+  return ask(wait);
+}
+
+// There is no time to find out whom the call waited for, so the walk stays on its rank.
+void Walker::pass_over(Wait& wait, Nanos excess_ns) {
+  Walk& walk = wait.walk;
+  const Nanos length_ns = wait.call.to - wait.released;
+  const Link link{walk.rank, wait.op->call, op_id_of(wait.call, walk.lane), length_ns};
+  const bool late = excess_ns >= kFirstExcessNs;
+  late ? walk.path.add(link) : walk.path.add_wait(length_ns);
+  walk.path.spend(PathKind::folded, walk.rank, {}, length_ns);
+  if (late) walk.charge(cause_of(CauseKind::unknown, link, excess_ns, length_ns - excess_ns));
+}
+
+bool Walker::ask(Wait& wait) {
+  Question& question = wait.question;
+  const bool local = surveys_.is_local(question);
+  question.waiter = wait.walk.rank;
+  question.followed = wait.walk.followed;
+  question.from = wait.released;
+  question.to = wait.call.to;
+  question.error_ns = local ? 0 : clock_.error_ns(clock_.ticks_at(question.to));
+  std::size_t peers = 0;
+  for (const Question::Awaited& awaited : question.awaited) {
+    peers += awaited.group != nullptr ? awaited.group->local.size() : 1;
+  }
+  wait.walk.effort += 1 + static_cast<std::uint32_t>(peers / kRanksToAnEffort);
+  return local ? on_answer(wait, surveys_.answer(question)) : ask_others(wait);
+}
+
+bool Walker::ask_others(Wait& wait) {
+  wait.walk.effort += kEffortOfMessages;
+  const auto parked = std::make_shared<Wait>(std::move(wait));
+  const LocalTime asked = post_.now();
+  surveys_.ask(parked->question, parked->call, [this, parked, asked](const Answer& answer) {
+    parked->walk.asking_ns += std::min(post_.now() - asked, kLongestCountedAnswerNs);
+    if (on_answer(*parked, answer)) advance(*parked);
+  });
+  return false;
+}
+
+bool Walker::on_answer(Wait& wait, const Answer& answer) {
+  if (wait.question.about == About::peers) return on_peers(wait, answer.peers), true;
+  if (wait.question.about != About::posts) return end_wait(wait, answer), true;
+  wait.forgotten = answer.forgotten;
+  wait.lead = answer.lead;
+  if (wait.lead) wait.released = std::clamp(wait.lead->cursor.time, wait.released, wait.call.to);
+  return look_for_absences(wait);
+}
+
+bool Walker::look_for_absences(Wait& wait) {
+  const bool unmatched = wait.forgotten && !wait.previous;
+  // Or else a call that often waits for an absent rank would learn that as its own time.
+  const Nanos limit_ns =
+      unmatched ? kCallFloorNs : std::min(call_limit_ns(*wait.op, kCallFloorNs), kFirstExcessNs);
+  if (wait.call.to - wait.released <= limit_ns) return end_wait(wait, {}), true;
+  wait.question.about = unmatched                ? About::absences_and_waits
+                        : wait.call.synchronised ? About::pauses
+                                                 : About::absences;
+  const LaneHistory& lane = ranks_.find(wait.walk.rank).lanes()[wait.walk.lane];
+  wait.question.aim = wait.call.to - lane.lost(wait.released, wait.call.to).sure_ns;
+  return ask(wait);
+}
+
+// Accounts for the call's time after its release, and moves the walk to whoever released it.
+void Walker::end_wait(Wait& wait, const Answer& absences) {
+  Walk& walk = wait.walk;
+  const Stretch& call = wait.call;
+  Rank& rank = ranks_.find(walk.rank);
+  const LaneHistory& lane = rank.lanes()[walk.lane];
+  Answer found = absences;
+  if (!found.pauses.empty()) found.some_ran |= ranks_.halted_ns(lane, wait.released, call.to) == 0;
+  Nanos rest_ns = call.to - wait.released;
+  const auto find_pause = [&] {
+    if (rest_ns <= kCallFloorNs) return sole_pause(found, call, rest_ns);
+    if (const auto own = pause_in(rank, walk.lane, call, wait.released, call.to, true))
+      found.add(*own);
+    return sole_pause(found, call, rest_ns);
+  };
+  const Answer::Pause* pause = find_pause();
+  // Whoever queues for a lock may sleep meanwhile.
+  if (found.lead && (pause == nullptr || pause->role == Role::bystander || is_own(call) ||
+                     4 * pause->lost.sure_ns < 3 * rest_ns)) {
+    wait.lead = found.lead;
+    wait.released = std::clamp(found.lead->cursor.time, wait.released, call.to);
+    rest_ns = call.to - wait.released;
+    found.pauses.clear();
+    pause = find_pause();
+  }
+
+  // Without the peers' entries, waiting cannot be told from the call's own time.
+  const bool unmatched = wait.forgotten && !wait.previous && !wait.lead;
+  const std::optional<Baseline>& baseline = wait.op->call_series->baseline();
+  const Nanos typical_ns = std::min(
+      rest_ns, std::max(baseline ? baseline->median_ns : 0, unmatched ? lane.mean_ns(call) : 0));
+  Nanos first_limit_ns = pause != nullptr ? kFirstExcessNs / 2 : kFirstUnknownNs;
+  if (!baseline && pause == nullptr && rest_ns > kFirstExcessNs && lane.mean_ns(call) > 0) {
+    first_limit_ns = std::clamp(2 * lane.mean_ns(call), kFirstExcessNs, kFirstUnknownNs);
+  }
+  const Nanos limit_ns =
+      std::max(call_limit_ns(*wait.op, first_limit_ns), unmatched ? 2 * typical_ns : 0);
+  if (walk.ordinary && !unmatched && (!baseline || ++calls_seen_ % kOneCallLearntIn == 0))
+    typicals_.add(*wait.op->call_series, rest_ns);
+
+  if (rest_ns < kListedCallNs && !walk.hopped) {
+    walk.path.add_wait(rest_ns);
+    walk.path.spend(kind_of_call(call), walk.rank, wait.op->call, rest_ns);
+  } else {
+    Link link{walk.rank, wait.op->call, op_id_of(call, walk.lane), rest_ns};
+    if (baseline) link.typical_ns = typical_ns;
+    const bool own = is_own(call);
+    link.unusual = own && rest_ns > limit_ns;
+    walk.path.add(link);
+    walk.path.spend(kind_of_call(call), walk.rank, wait.op->call, rest_ns);
+    Cause cause =
+        cause_of(own ? CauseKind::op : CauseKind::unknown, link, rest_ns - typical_ns, typical_ns);
+    if (pause != nullptr && (!own || 2 * pause->lost.blocked_ns < pause->lost.total_ns())) {
+      const LostTime& lost = pause->lost;
+      cause = cause_of(is_ours(lost) ? CauseKind::profiler : CauseKind::relay,
+                       {pause->rank, pause->op->call, pause->call},
+                       std::min(lost.total_ns(), rest_ns - typical_ns));
+      if (cause.kind != CauseKind::profiler) describe_call(cause, *pause->op, lost);
+    } else if (own) {
+      describe_call(cause, *wait.op, lane.lost(call.from, call.to));
+    }
+    if (rest_ns > limit_ns) walk.charge(cause);
+  }
+
+  const Nanos waited_ns = wait.released - std::max(call.from, walk.since);
+  if (wait.lead && stays_on_laggard(wait, lane, waited_ns)) {
+    walk.path.add_wait(waited_ns);
+    walk.path.spend(PathKind::message, walk.rank, wait.op->call, waited_ns);
+    wait.lead.reset();
+  }
+  walk.hopped = wait.lead.has_value();
+  if (!wait.lead) return;
+  const auto generation = std::ranges::find_if(wait.question.awaited, [](const auto& awaited) {
+    return awaited.action == Action::collective && (awaited.key & timeline::kNoGeneration) == 0;
+  });
+  std::optional<Crossing> crossed;
+  if (generation != wait.question.awaited.end() && wait.question.awaited.size() == 1) {
+    crossed = listener_.crossing(*generation->group, generation->key);
+  }
+  walk.path.released_by(crossed ? DelayedBy::barrier : DelayedBy::message, crossed);
+  walk.waited_for_ns = std::max(walk.waited_for_ns, waited_ns);
+  walk.followed.add(walk.rank, walk.lane, call.from);
+  walk.rank = wait.lead->rank;
+  walk.lane = wait.lead->lane;
+  walk.cursor = wait.lead->cursor;
+}
+
+// A first walk only takes note.
+bool Walker::stays_on_laggard(Wait& wait, const LaneHistory& lane, Nanos waited_ns) {
+  Walk& walk = wait.walk;
+  if (walk.ordinary || kind_of_call(wait.call) != PathKind::message) return false;
+  const Nanos named_ns = walk.path.named_ns();
+  const Nanos lag_ns = std::max(walk.waited_for_ns, walk.origin.slow_ns - named_ns);
+  if (lag_ns < kFirstExcessNs || walk.owed_ns >= named_ns + lag_ns / 2 ||
+      !lane.fell_behind(walk.since, wait.call.from, lag_ns, waited_ns)) {
+    return false;
+  }
+  if (!walk.is_second()) walk.owed_ns = named_ns + lag_ns / 2;
+  return walk.stays;
+}
+
+void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
+  ByteWriter& out = compose(post_, topic);
+  out.id(walk.id.root);
+  out.fixed(walk.id.barrier);
+  out.id(walk.id.generation);
+  out.varint(walk.id.chain);
+  encode(walk.triggered, out);
+  encode(walk.since, out);
+  out.varint(walk.previous_key);
+  out.id(walk.rank);
+  out.varint(walk.lane);
+  encode(walk.cursor.time, out);
+  out.varint(walk.cursor.position + 1);
+  out.varint(walk.waited_for_ns);
+  // Carrying a share costs about as much as walking a stretch.
+  out.varint(std::min<std::uint64_t>(walk.stretches + walk.path.shares(), ~0U));
+  out.varint(walk.effort);
+  out.varint(walk.unfollowed_ns);
+  out.varint(walk.asking_ns);
+  out.varint(walk.origin.lane);
+  encode(walk.origin.time, out);
+  out.varint(walk.origin.margin_ns);
+  out.varint(walk.origin.slow_ns);
+  encode(walk.origin.earliest, out);
+  walk.members.encode(out);
+  out.varint(walk.owed_ns);
+  for (const bool flag :
+       {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late, walk.reached_start})
+    out.u8(flag ? 1 : 0);
+  walk.followed.encode(out);
+  walk.path.encode(out);
+  if (walk.path.empty()) {
+    out.text(walk.arrival.op.name());
+    out.text(walk.arrival.op.source());
+    out.varint(walk.arrival.duration_ns);
+  }
+  // Only neighbours in the program, and in the tree, become peers.
+  const bool hop = topic == Topic::walk && !walk.path.empty();
+  hop ? post_.send(agent, out.view()) : post_.route(agent, out.view());
+}
+
+void Walker::on_message(Topic topic, ByteReader& in) {
+  const auto word = [&] { return static_cast<std::uint32_t>(in.at_most(~0U)); };
+  const auto length = [&] { return static_cast<Nanos>(in.at_most(Nanos{1} << 57)); };
+  Walk walk{{placement_.read_agent(in), in.fixed<BarrierId>(), in.id<Generation>(), word()},
+            decode_run_time(in),
+            decode_run_time(in),
+            word(),
+            placement_.read_rank(in),
+            static_cast<std::uint16_t>(in.at_most(0xffff)),
+            {decode_run_time(in), in.varint() - 1}};
+  walk.waited_for_ns = length();
+  walk.stretches = word();
+  walk.effort = word();
+  walk.unfollowed_ns = length();
+  walk.asking_ns = length();
+  walk.origin = {static_cast<std::uint16_t>(in.at_most(0xffff)), decode_run_time(in), length(),
+                 length(), decode_run_time(in)};
+  walk.members = NodeSet::decode(in);
+  walk.owed_ns = length();
+  for (bool* flag : {&walk.ordinary, &walk.skims, &walk.stays, &walk.hopped, &walk.began_late,
+                     &walk.reached_start})
+    *flag = in.u8() != 0;
+  walk.followed = Followed::decode(in);
+  walk.path = Path::decode(in);
+  if (walk.path.empty()) {
+    const std::string_view name = in.bytes(in.at_most(kMaxNameBytes));
+    walk.arrival = {walk.rank, Label(name, in.bytes(in.at_most(kMaxNameBytes))), {}, length()};
+  }
+  if (topic == Topic::walk) {
+    if (clock_.horizon() - walk.triggered <= kOldestHeldNs) return add(std::move(walk));
+    Wait wait{std::move(walk)};
+    return advance(wait);
+  }
+  if (walk.path.empty()) throw Malformed("a walk came back with no link");
+  finish(std::move(walk));
+}
+
+}  // namespace lastin::agent

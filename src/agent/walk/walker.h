@@ -1,0 +1,174 @@
+// Walks a critical path backwards, from an arrival to the barrier's previous trigger. Within a host
+// that is a loop over memory. The walk moves on to another agent, with all that it has found, when
+// the path does.
+//
+// Where messages come in no fixed order, any rank may end a brief wait, however far ahead it is. So
+// if a walk has left a rank that lagged, and then found nothing as large, a second one stays there.
+// Likewise the previous trigger did not hold up a rank that is no member, such as one of a coupled
+// model. So if a walk ends on one without a cause, a second one goes further back.
+#pragma once
+
+#include <map>
+
+#include "agent/walk/path.h"
+#include "agent/walk/survey.h"
+
+namespace lastin::agent {
+
+struct WalkId {
+  NodeId root{};
+  BarrierId barrier{};
+  Generation generation{};
+  std::uint32_t chain = 0;
+  auto operator<=>(const WalkId&) const = default;
+};
+
+struct Walk {
+  WalkId id;
+  RunTime triggered;
+  RunTime since;                   // The previous trigger,
+  std::uint32_t previous_key = 0;  // and the key of its generation.
+  NodeId rank{};
+  std::uint16_t lane = 0;
+  Cursor cursor;
+  Link arrival;  // The first link, in case the rank has forgotten it.
+  // How long others are known to have waited for this path, less what has been explained.
+  Nanos waited_for_ns = 0;
+  Path path;
+  // Its generation took no longer than usual, so its calls are a fair sample of theirs.
+  bool ordinary = false;
+  // Once its chain is full, it goes on over the long stretches alone.
+  bool skims = false;
+  // Where it began, on the rank of its first link.
+  struct Origin {
+    std::uint16_t lane = 0;
+    RunTime time;
+    Nanos margin_ns = 0;
+    Nanos slow_ns = 0;  // By how much the generation was longer than usual, if that is known.
+    RunTime earliest;   // When the previous generation that ended at the same op began.
+  } origin;
+  // These two are of a second walk. With the barrier's members, it goes further back until it meets
+  // one.
+  bool stays = false;
+  NodeSet members;
+  // Once it has left a rank that lagged: how much its causes must come to, for that to be right.
+  Nanos owed_ns = 0;
+
+  std::uint32_t stretches = 0;
+  std::uint32_t effort = 0;  // Grows with each wait that is followed.
+  Nanos unfollowed_ns = 0;   // The waits that were passed over since.
+  Nanos asking_ns = 0;       // How long it has waited for other agents' answers.
+  bool hopped =
+      false;  // It has just come to this rank, whose next stretch is listed whatever it is.
+  bool began_late = false;  // The arrival's own entries had been overwritten.
+  bool reached_start = false;
+  Followed followed;
+  // What other hosts' ranks did beside a short op, which stands for its further runs on that rank.
+  // It does not travel.
+  struct Compared {
+    const OpKind* op = nullptr;
+    NodeId rank{};
+    std::optional<Peers> peers;
+  };
+  std::vector<Compared> compared;
+
+  // Whether there is still time to ask other agents about a stretch with that excess.
+  [[nodiscard]] bool may_ask_about(Nanos excess_ns) const;
+  void add_work(Link&& link, RunTime end) {
+    const Nanos within_ns = std::min(link.duration_ns, end - since);
+    path.add(std::move(link));
+    path.spend(PathKind::op, rank, path.latest().op, within_ns);
+  }
+  void charge(const Cause& cause);
+  // Of the generation's time beyond the usual, if that is a good part of it. Otherwise zero.
+  [[nodiscard]] Nanos unexplained_ns() const;
+  [[nodiscard]] bool is_second() const { return stays || !members.empty(); }
+  [[nodiscard]] bool is_over() const {
+    if (path.reaches_back() && (members.contains(rank) || unexplained_ns() == 0)) return true;
+    return cursor.time <= since && !path.empty();
+  }
+};
+
+// Without a baseline, only so much is worth a word.
+inline constexpr Nanos kFirstExcessNs = kMilli;
+
+inline Cause cause_of(CauseKind kind, const Link& link, Nanos excess_ns, Nanos typical_ns = 0) {
+  return {.kind = kind,
+          .node = link.node,
+          .peer = link.node,
+          .op = link.op,
+          .duration_ns = typical_ns + excess_ns,
+          .typical_ns = typical_ns,
+          .op_id = link.op_id};
+}
+
+class Walker {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // These two are called on the barrier's root.
+    virtual void on_walked(Walk&& walk) = 0;
+    virtual const NodeSet& members(BarrierId barrier) = 0;
+    // The barrier and generation that have this key, if they are known here.
+    virtual std::optional<Crossing> crossing(const Group& group, std::uint32_t key) = 0;
+  };
+
+  Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals, Surveys& surveys,
+         Placement& placement, Listener& listener);
+
+  void add(Walk&& walk) { queue_.push_back(std::move(walk)); }
+  // Takes a Topic::walk or Topic::walked.
+  void on_message(Topic topic, ByteReader& in);
+  // Takes each walk that was added as far as it can go for now.
+  void run();
+  [[nodiscard]] bool idle() const { return queue_.empty(); }
+
+ private:
+  // A walk, at a call that may have waited, or at a long op.
+  struct Wait {
+    Walk walk;
+    Stretch call;
+    const OpKind* op = nullptr;
+    Link work;
+    Question question;
+    RunTime released;
+    std::optional<Answer::Lead> lead;
+    bool previous = false;  // It waited for the barrier's previous generation.
+    bool forgotten = false;
+  };
+
+  [[nodiscard]] LaneHistory* lane_of(const Walk& walk);
+  void advance(Wait& wait);
+  void finish(Walk&& walk);
+  bool step(Wait& wait);
+  bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
+  void list_work(Walk& walk, Link&& link, const Stretch& work);
+  bool compare_short(Wait& wait, const Peers& near, Nanos excess_ns);
+  bool may_have_spun(const Wait& wait, const Cause& common);
+  void on_peers(Wait& wait, const Peers& peers);
+  void end_work(Wait& wait, const Peers& peers);
+  bool begin_wait(Wait& wait, Rank& rank);
+  static void pass_over(Wait& wait, Nanos excess_ns);
+  bool ask(Wait& wait);
+  bool ask_others(Wait& wait);
+  bool on_answer(Wait& wait, const Answer& answer);
+  bool look_for_absences(Wait& wait);
+  void end_wait(Wait& wait, const Answer& absences);
+  static bool stays_on_laggard(Wait& wait, const LaneHistory& lane, Nanos waited_ns);
+  void send(Topic topic, NodeId agent, const Walk& walk);
+
+  Post& post_;
+  Ranks& ranks_;
+  const RunClock& clock_;
+  Typicals& typicals_;
+  Surveys& surveys_;
+  const Placement& placement_;
+  Listener& listener_;
+  const Group& world_;
+  std::vector<Walk> queue_;
+  std::map<WalkId, Walk> first_walks_;  // Whose second ones are under way.
+  std::uint64_t calls_seen_ = 0;
+};
+
+}  // namespace lastin::agent

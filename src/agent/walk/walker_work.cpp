@@ -1,0 +1,244 @@
+// How a walk judges the work between two calls: against the op's baseline, and against what the
+// other ranks did meanwhile.
+#include <algorithm>
+#include <utility>
+
+#include "agent/stacks/activity.h"
+#include "agent/stacks/grown_calls.h"
+#include "agent/walk/walker.h"
+
+namespace lastin::agent {
+namespace {
+
+// Shorter ops, as between the posts of a halo exchange, count as a link's wait.
+constexpr Nanos kListedOpNs = 2 * kMicro;
+
+// How long the rank was kept from its core, if that is enough to name it however much the op
+// varies. Otherwise zero.
+Nanos stall_ns(const LaneHistory& lane, const Stretch& work) {
+  constexpr Nanos kLeastStallNs = 3 * kFirstExcessNs / 4;
+  if (work.to - work.from < kLeastStallNs) return 0;
+  const LostTime lost = lane.lost(work.from, work.to);
+  const Nanos kept_off_ns = lost.total_ns() - (lost.stopped ? 0 : lost.blocked_ns);
+  return kept_off_ns >= kLeastStallNs ? kept_off_ns : 0;
+}
+
+// Then they did not do alike.
+bool was_waited_for(const Walk& walk, Nanos excess_ns) {
+  return 4 * walk.waited_for_ns >= 3 * excess_ns;
+}
+
+Walk::Compared* compared_with(Walk& walk, const OpKind* op) {
+  const auto found = std::ranges::find_if(walk.compared, [&](const Walk::Compared& one) {
+    return one.op == op && one.rank == walk.rank;
+  });
+  return found != walk.compared.end() ? &*found : nullptr;
+}
+
+// A busy host slows all its ranks a little now and then. Unless that run is most of its generation,
+// it is no cause, of one rank or of all.
+bool is_common_jitter(const Walk& walk, const Link& run, Nanos common_ns) {
+  const Nanos least_ns = std::clamp(run.typical_ns.value_or(0), kInterruptNs, kFirstExcessNs / 2);
+  return common_ns < least_ns && 3 * run.duration_ns <= 2 * (walk.triggered - walk.since);
+}
+
+// Ranks differ among themselves in proportion to what they all lost. But if the others agree, a
+// run that is well beyond all of theirs is not like them.
+bool is_one_of_them(const Peers& peers, Nanos run_ns, Nanos common_ns) {
+  const Nanos least_gap_ns =
+      std::max({2 * kFirstExcessNs, common_ns / 12, 2 * (peers.longest_ns - peers.shortest_ns)});
+  return run_ns - peers.mean_alike_ns() < common_ns / 4 && run_ns - peers.longest_ns < least_gap_ns;
+}
+
+// The innermost of the program's own, or empty.
+std::string_view function_of(const Cause& cause) {
+  const auto own =
+      std::ranges::find_if(cause.stack, [](const Label& frame) { return !frame.source().empty(); });
+  return own != cause.stack.end() ? own->name() : std::string_view();
+}
+
+}  // namespace
+
+bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
+  Walk& walk = wait.walk;
+  const Nanos duration_ns = work.to - work.from;
+  const bool listed = std::exchange(walk.hopped, false) || walk.path.empty();
+  wait.op = rank.op(work.op).kind;
+  if (duration_ns < kListedOpNs && !listed) {
+    walk.path.add_wait(duration_ns);
+    return walk.path.spend(PathKind::op, rank.id(), wait.op->work, duration_ns), true;
+  }
+  wait.work = {rank.id(), wait.op->work, op_id_of(work, walk.lane), duration_ns};
+  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
+  if (baseline) wait.work.typical_ns = baseline->median_ns;
+  if (duration_ns <= (baseline ? baseline->limit_ns() : kFirstExcessNs) &&
+      stall_ns(rank.lanes()[walk.lane], work) == 0) {
+    return list_work(walk, std::move(wait.work), work), true;
+  }
+
+  if (const auto team = awaited_team_call(rank, walk.lane, work, ranks_.host(), clock_)) {
+    wait.work.duration_ns = work.to - team->call->to;
+    wait.work.typical_ns.reset();
+    walk.add_work(std::move(wait.work), work.to);
+    walk.lane = team->lane;
+    walk.cursor = rank.lanes()[team->lane].end_of(*team->call);
+    return walk.hopped = true;
+  }
+  wait.call = work;
+  const Nanos typical_ns = wait.work.typical_ns.value_or(0);
+  const Nanos excess_ns = duration_ns - typical_ns;
+  const bool is_short = excess_ns < kFirstExcessNs;
+  // Most of these are interrupts, and there are many.
+  if (is_short && (!baseline || (excess_ns < kInterruptNs && was_waited_for(walk, excess_ns))))
+    return end_work(wait, {}), true;
+  const Nanos alike_ns = (typical_ns + duration_ns) / 2;
+  const Nanos late_ns = baseline
+                            ? std::clamp(baseline->limit_ns(),
+                                         std::min(typical_ns + kFirstExcessNs, alike_ns), alike_ns)
+                            : alike_ns;
+  wait.question = {.about = Question::About::peers,
+                   .waiter = rank.id(),
+                   .from = work.from,
+                   .to = work.to,
+                   .awaited = {{timeline::Action::progress, 0, &world_}},
+                   .peers = {wait.op->key, alike_ns, late_ns}};
+  // If the ranks of this host did otherwise, the others need not be asked.
+  const Peers near = surveys_.answer(wait.question).peers;
+  const bool settled = baseline ? near.with_op > 0 && !near.were_late()
+                                : near.ranks > 0 && 2 * near.waited_ns / near.ranks >
+                                                        static_cast<std::uint64_t>(duration_ns);
+  if ((settled && !near.all_stopped()) || world_.agents.size() == 1)
+    return end_work(wait, near), true;
+  if (is_short && compare_short(wait, near, excess_ns)) return true;
+  if (walk.may_ask_about(excess_ns)) return ask_others(wait);
+  // All ranks may have done alike, so this one is not charged.
+  list_work(walk, Link(wait.work), work);
+  if (baseline) walk.charge(cause_of(CauseKind::unknown, wait.work, excess_ns, typical_ns));
+  return true;
+}
+
+// A step may be slow for having this op at all, whatever its generation is charged.
+void Walker::list_work(Walk& walk, Link&& link, const Stretch& work) {
+  if (link.duration_ns >= kLeastDescribedNs)
+    link.activity = activity_in(ranks_.find(walk.rank), walk.lane, work, ranks_.host(), clock_);
+  walk.add_work(std::move(link), work.to);
+}
+
+// False if other hosts must be asked, which a path of hundreds of such runs cannot do for each.
+bool Walker::compare_short(Wait& wait, const Peers& near, Nanos excess_ns) {
+  Walk& walk = wait.walk;
+  Walk::Compared* known = compared_with(walk, wait.op);
+  const bool first = known == nullptr;
+  if (first) known = &walk.compared.emplace_back(Walk::Compared{wait.op, walk.rank});
+  if (!near.did_alike() && was_waited_for(walk, excess_ns)) known->peers = near;
+  // One run with so little excess is charged to nobody.
+  if (!known->peers && !(first && excess_ns < kInterruptNs)) return false;
+  return end_work(wait, known->peers.value_or(near)), true;
+}
+
+void Walker::on_peers(Wait& wait, const Peers& peers) {
+  if (Walk::Compared* known = compared_with(wait.walk, wait.op)) known->peers = peers;
+  end_work(wait, peers);
+}
+
+// Ranks that spin on a late one's memory take as long as it does. Only their stacks can show that
+// they did alike.
+bool Walker::may_have_spun(const Wait& wait, const Cause& common) {
+  if (!ranks_.find(common.node).shares_memory() || common.state != ThreadState::running)
+    return false;
+  if (function_of(common).empty()) return true;
+  for (Rank& peer : ranks_.all()) {
+    if (peer.id() == common.node || !peer.shares_memory() || peer.lanes().empty()) continue;
+    for (const Stretch& work : peer.lanes()[0].kept(wait.call.from, wait.call.to)) {
+      if (work.call || work.to - work.from < common.excess_ns() / 2) continue;
+      Cause theirs = cause_of(CauseKind::op, wait.work, common.excess_ns(), common.typical_ns);
+      theirs.scope = CauseScope::all;
+      describe_work(theirs, peer, 0, work, ranks_.host(), clock_);
+      if (function_of(theirs) != function_of(common)) return true;
+    }
+  }
+  return false;
+}
+
+void Walker::end_work(Wait& wait, const Peers& peers) {
+  Walk& walk = wait.walk;
+  Link& link = wait.work;
+  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
+  Rank& rank = ranks_.find(walk.rank);
+  Nanos ordinary_excess_ns = kFirstExcessNs / 2;
+  if (baseline) {
+    link.typical_ns = baseline->median_ns;
+    ordinary_excess_ns = baseline->limit_ns() - baseline->median_ns;
+  } else {
+    // The average rank was done that much sooner.
+    const Nanos idle_ns = peers.ranks > 0 ? peers.waited_ns / static_cast<Nanos>(peers.ranks) : 0;
+    const Nanos beyond_theirs_ns =
+        link.duration_ns - (peers.did_alike() ? peers.mean_alike_ns() : 0);
+    const Nanos sooner_ns = std::min(beyond_theirs_ns, std::max(idle_ns, walk.waited_for_ns));
+    const bool stands_out = sooner_ns >= std::max(kFirstExcessNs, link.duration_ns / 10);
+    // The rank's own clocks show this, however far off the hosts' are.
+    const Nanos stalled_ns =
+        std::min(beyond_theirs_ns, stall_ns(rank.lanes()[walk.lane], wait.call));
+    if (!stands_out && stalled_ns < kFirstExcessNs / 2)
+      return list_work(walk, Link(link), wait.call);
+    link.typical_ns = link.duration_ns - std::max(stands_out ? sooner_ns : 0, stalled_ns);
+  }
+
+  // What lies before the previous trigger did not lengthen this generation.
+  Nanos excess_ns =
+      std::max<Nanos>(std::min(link.duration_ns - *link.typical_ns, wait.call.to - walk.since), 0);
+  const auto take = [&](Nanos part_ns) {
+    part_ns = std::clamp<Nanos>(part_ns, 0, excess_ns);
+    excess_ns -= part_ns;
+    return part_ns;
+  };
+  const LostTime lost = rank.lanes()[walk.lane].lost(wait.call.from, wait.call.to);
+  if (lost.stopped) ordinary_excess_ns = std::min(ordinary_excess_ns, kFirstExcessNs / 2);
+  const auto charge = [&](Cause cause) {
+    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
+    find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
+    walk.charge(cause);
+  };
+  const Nanos ours_ns = take(lost.ours_ns);
+  const Nanos runnable_ns = take(lost.runnable_ns);
+  Nanos common_ns = 0;
+  if (peers.all_stopped()) {
+    // The signal does not reach them all at the same moment.
+    const Nanos theirs_ns = peers.stopped_ns / static_cast<Nanos>(peers.stopped);
+    common_ns = take(std::min(lost.blocked_ns, theirs_ns + theirs_ns / 4));
+  }
+  // Another rank's thread that only idles between its calls takes as long.
+  const bool compared = baseline && (walk.lane == 0 || !was_waited_for(walk, excess_ns));
+  if (compared && peers.did_alike()) {
+    const Nanos theirs_ns = peers.mean_alike_ns() - *link.typical_ns - common_ns;
+    common_ns += take(is_one_of_them(peers, *link.typical_ns + common_ns + excess_ns, theirs_ns)
+                          ? excess_ns
+                          : theirs_ns);
+  } else if (compared && peers.were_late()) {
+    common_ns += take(peers.shortest_ns - *link.typical_ns - common_ns);
+  }
+  const bool shared = !is_common_jitter(walk, link, common_ns);
+  link.unusual = (shared ? common_ns : 0) + excess_ns > ordinary_excess_ns;
+  list_work(walk, Link(link), wait.call);
+
+  if (ours_ns > 0) walk.charge(cause_of(CauseKind::profiler, link, ours_ns));
+  if (runnable_ns > 0) {
+    Cause cause = cause_of(CauseKind::relay, link, runnable_ns);
+    cause.state = ThreadState::runnable;
+    charge(cause);
+  }
+  if (link.unusual && shared && common_ns > 0) {
+    Cause cause = cause_of(CauseKind::op, link, common_ns, *link.typical_ns);
+    cause.scope = CauseScope::all;
+    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
+    if (may_have_spun(wait, cause))
+      cause = cause_of(CauseKind::unknown, link, common_ns, *link.typical_ns);
+    find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
+    walk.charge(cause);
+  }
+  if (excess_ns > ordinary_excess_ns) {
+    charge(cause_of(CauseKind::op, link, excess_ns, *link.typical_ns + common_ns));
+  }
+}
+
+}  // namespace lastin::agent

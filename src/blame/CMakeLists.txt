@@ -1,0 +1,1 @@
+lastin_component(blame lastin_arrival)

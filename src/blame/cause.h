@@ -1,0 +1,79 @@
+// Picks a generation's cause: the node and op, message or relay with the most excess over what is
+// typical, summed over a path.
+#pragma once
+
+#include <span>
+
+#include "blame/cause_sum.h"
+#include "record/path_summary.h"
+#include "record/record.h"
+
+namespace lastin {
+
+// An op with no typical duration is held against other nodes' runs from this length up.
+inline constexpr Nanos kLeastJudgedNs = kMilli;
+
+constexpr bool may_be_a_cause(const Link& link) {
+  return link.unusual || (!link.typical_ns && link.duration_ns >= kLeastJudgedNs);
+}
+
+// What is known of a chain beyond its links, most of it of the far end.
+struct ChainTail {
+  // A walked link that may be a cause.
+  struct Notable {
+    std::size_t link = 0;
+    KindId kind{};
+    bool occasional = false;  // As in WalkedLink.
+  };
+
+  OpId before{};                 // The op before the last walked link.
+  std::vector<Outlier> folded;   // One for each link after that. It can stand for several runs.
+  Nanos lost_ns = 0;             // The fold may hide an outlier of up to this excess.
+  std::vector<Notable> notable;  // In order.
+};
+
+// The record's chains must be whole, that of `ready_last` first, and `tails` has one for each.
+// `waited_chain` indexes the chain of `waited_on`, and `way_up` holds what that arrival met in the
+// tree. Sets the causes, if there are any, and moves their chain to the front. False if the true
+// cause may be one that a fold has lost.
+[[nodiscard]] bool choose_cause(Record& record, std::span<const ChainTail> tails,
+                                std::size_t waited_chain, const Stalls& way_up);
+
+// Leaves the record with these of its causes. With none, the chain of `ready_last` comes first
+// again.
+void replace_causes(Record& record, std::span<const CauseSum> kept);
+
+// One run of a cause. It lay somewhere between two times on the root's clock.
+struct TimedDelay {
+  NodeId node{};
+  Nanos from_ns = 0;
+  Nanos to_ns = 0;
+  Nanos excess_ns = 0;
+  bool hog = false;    // It is what an op cost another, by keeping a worker.
+  bool alike = false;  // The other nodes had it too.
+  Label op;
+  std::uint32_t link = 0;  // Of an op's run.
+};
+
+std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record);
+
+// A pause holds up every branch on its node, and the paths of two generations can lead to it by
+// different ones. This takes it out of the causes of the later record: a node is not charged twice
+// with the same time. Nor is an op that kept a worker, when a later generation waits for its end,
+// nor one that all nodes were slow in, when a later generation's path passes another of them.
+class RepeatedPauses {
+ public:
+  // For each saved record in turn.
+  void remove_from(Record& record);
+  // How much of an op's run the earlier records have charged as a hog, and maybe on other nodes.
+  [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, bool on_others) const;
+
+ private:
+  [[nodiscard]] Nanos charged_ns(const TimedDelay& delay) const;
+
+  // The latest. An op can keep its worker for many generations.
+  std::vector<TimedDelay> charged_;
+  std::vector<TimedDelay> ops_;  // Of all ops, by their ends.
+};
+
+}  // namespace lastin

@@ -1,0 +1,70 @@
+#include "blame/cause_sum.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+constexpr std::size_t kMostListedCauses = 8;
+// Further causes are listed down to this part of the first one's excess, or this excess.
+constexpr Nanos kListedShareDivisor = 10;
+constexpr Nanos kListedExcessNs = kMilli;
+
+Nanos total_excess_ns(const CauseSum& sum) { return sum.cause.excess_ns(); }
+
+// A node's pauses are one cause whichever ops they held up. So are a link's slow messages, and all
+// of lastin's own time.
+bool same_culprit(const Cause& a, const Cause& b) {
+  if (a.kind != b.kind || a.scope != b.scope) return false;
+  if (a.kind == CauseKind::profiler) return true;
+  return (a.scope == CauseScope::all || (a.node == b.node && a.peer == b.peer)) &&
+         (a.kind == CauseKind::relay || a.kind == CauseKind::message || same_op(a.op, b.op));
+}
+
+// Unsigned, since a damaged message can hold any times.
+void add_wrapping(Nanos& sum_ns, Nanos more_ns) {
+  sum_ns = static_cast<Nanos>(static_cast<std::uint64_t>(sum_ns) + more_ns);
+}
+
+}  // namespace
+
+std::optional<CauseSum> add_cause(std::vector<CauseSum>& sums, CauseSum runs, std::size_t most) {
+  const auto known = std::ranges::find_if(
+      sums, [&](const CauseSum& one) { return same_culprit(one.cause, runs.cause); });
+  if (known != sums.end()) {
+    if (runs.worst_ns > known->worst_ns) std::swap(*known, runs);
+    add_wrapping(known->cause.duration_ns, runs.cause.duration_ns);
+    add_wrapping(known->cause.typical_ns, runs.cause.typical_ns);
+    known->cause.runs += runs.cause.runs;
+    known->taken_ns += runs.taken_ns;
+    return std::nullopt;
+  }
+  if (sums.size() < most) {
+    sums.push_back(std::move(runs));
+    return std::nullopt;
+  }
+  CauseSum& least = *std::ranges::min_element(sums, {}, total_excess_ns);
+  if (total_excess_ns(least) < total_excess_ns(runs)) std::swap(least, runs);
+  return runs;
+}
+
+std::size_t rank_causes(std::vector<CauseSum>& sums) {
+  std::ranges::stable_sort(sums, std::greater(), total_excess_ns);
+  std::size_t listed = std::min(sums.size(), kMostListedCauses);
+  while (listed > 1 &&
+         total_excess_ns(sums[listed - 1]) <
+             std::min(total_excess_ns(sums[0]) / kListedShareDivisor, kListedExcessNs)) {
+    --listed;
+  }
+  return listed;
+}
+
+void set_causes(Record& record, std::span<const CauseSum> listed) {
+  if (listed.empty()) return;
+  record.cause = listed.front().cause;
+  record.other_causes.clear();
+  for (const CauseSum& other : listed.subspan(1)) record.other_causes.push_back(other.cause);
+}
+
+}  // namespace lastin

@@ -1,0 +1,204 @@
+#include "blame/typical.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstdlib>
+#include <span>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+constexpr Nanos kSoonestReportNs = 10 * kMilli;
+constexpr Nanos kLatestReportNs = 2 * kSecond;
+// Otherwise each level of the tree could hold its children's runs for a whole period.
+constexpr Nanos kLatestForwardNs = 500 * kMilli;
+// The root then remembers about the last minute in which a series ran.
+constexpr std::uint32_t kReportsPerHalving = 20;
+// Further barriers share their typical waits. Each would take long to get enough runs of its own,
+// and until then be reported every few milliseconds.
+constexpr std::size_t kJudgedBarriers = 32;
+constexpr double kShareLeftBehind = 0.05;
+constexpr Nanos kUnknownWaitFloorNs = 5 * kMilli;
+
+bool worth_telling(const Baseline& old, const Baseline& fresh) {
+  const Nanos moved_ns =
+      std::abs(fresh.median_ns - old.median_ns) + std::abs(fresh.spread_ns - old.spread_ns);
+  return moved_ns > old.spread_ns / 4 || fresh.split != old.split;
+}
+
+}  // namespace
+
+LogHistogram& Series::unreported() {
+  for (const float duration_ns : std::span(fresh_ns_).first(std::exchange(fresh_runs_, 0))) {
+    unreported_.add(static_cast<Nanos>(duration_ns));
+  }
+  return unreported_;
+}
+
+Typicals::Typicals(const Tree& world, Post& post)
+    : post_(post), parent_(world.parent(post.self())), children_(world.children(post.self())) {}
+
+Series& Typicals::series(std::uint64_t id) {
+  Series& found = series_[id];
+  found.id_ = id;
+  for (auto* list : {&first_.unreported, &first_.under_way, &later_.unreported, &later_.under_way})
+    list->reserve(std::bit_ceil(series_.size()));
+  return found;
+}
+
+WaitJudge Typicals::judge_of(BarrierId barrier) {
+  const bool shared = ++barriers_ > kJudgedBarriers;
+  return {*this, shared ? hash_name("further barriers") : raw(barrier), post_.self()};
+}
+
+Series* Typicals::heard_of(std::uint64_t id) {
+  return series_.size() < kMaxSeries || series_.contains(id) ? &series(id) : nullptr;
+}
+
+void Typicals::list(Series& series) {
+  const LocalTime now = post_.now();
+  series.born_ = series.born_.value_or(now);
+  const Nanos period_ns = series.baseline_ ? (now - *series.born_) / 2 : 0;
+  Reports& reports = series.baseline_ ? later_ : first_;
+  reports.due =
+      std::min(reports.due, now + std::clamp(period_ns, kSoonestReportNs, kLatestReportNs));
+  series.listed_ = true;
+  reports.unreported.push_back(&series);
+}
+
+void Typicals::on_samples(ByteReader& in) {
+  while (!in.done()) {
+    Series* const told = heard_of(in.fixed<std::uint64_t>());
+    const LogHistogram runs = LogHistogram::decode(in);
+    if (told == nullptr) continue;
+    if (!told->listed_) list(*told);
+    if (parent_ && !later_.unreported.empty())
+      later_.due = std::min(later_.due, post_.now() + kLatestForwardNs);
+    told->unreported().merge(runs);
+  }
+}
+
+void Typicals::on_figures(ByteReader& in) {
+  const std::string_view figures = in.rest();
+  bool first = false;
+  for (ByteReader list(figures); !list.done();) {
+    Series* const told = heard_of(list.fixed<std::uint64_t>());
+    const Baseline baseline{list.span_ns(), list.span_ns()};
+    if (told == nullptr) continue;
+    first = first || !told->baseline_;
+    told->baseline_ = baseline;
+  }
+  ByteWriter& out = post_.compose(MessageType::figures);
+  out.bytes(figures);
+  for (const NodeId child : children_) tell(child, out.view(), first);
+}
+
+// Only a series' first baseline is in a hurry.
+void Typicals::tell(NodeId node, std::string_view message, bool first) {
+  if (first) return post_.send(node, message);
+  post_.send_lazily(node, message);
+}
+
+// When all nodes have changed, what they did before is forgotten. A single report will not do: it
+// can be of one node alone.
+void Typicals::follow_shift(Series& series, const LogHistogram& runs) {
+  const Baseline& old = series.baseline_.value();
+  const Nanos least_ns = 2 * old.median_ns - old.limit_ns();
+  if (!old.unusual(runs.quantile_ns(kShareLeftBehind)) &&
+      runs.quantile_ns(1 - kShareLeftBehind) >= least_ns) {
+    return series.shifted_.reset();
+  }
+  if (!series.shifted_) {
+    series.shifted_ = std::make_unique<LogHistogram>();
+    series.shifted_since_ = post_.now();
+  }
+  series.shifted_->merge(runs);
+  if (post_.now() - series.shifted_since_ < kLatestReportNs ||
+      series.shifted_->runs() < LogHistogram::kMinRuns)
+    return;
+  *series.recent_ = *std::exchange(series.shifted_, nullptr);
+}
+
+void Typicals::conclude(Series& series, const LogHistogram& runs, ByteWriter& out) {
+  if (!series.recent_) series.recent_ = std::make_unique<LogHistogram>();
+  LogHistogram& recent = *series.recent_;
+  if (series.baseline_ && ++series.reports_ % kReportsPerHalving == 0) recent.halve();
+  recent.merge(runs);
+  if (series.baseline_) follow_shift(series, runs);
+  if (!series.baseline_ && recent.runs() < LogHistogram::kMinRuns) return;
+  const Baseline baseline = recent.baseline(series.baseline_.value_or(Baseline{}));
+  if (series.baseline_ && !worth_telling(*series.baseline_, baseline)) return;
+  series.baseline_ = baseline;
+  out.fixed(series.id_);
+  out.zigzag(baseline.median_ns);
+  out.zigzag(baseline.spread_ns);
+}
+
+void Typicals::on_timer(LocalTime now) {
+  Reports& reports = now >= first_.next() ? first_ : later_;
+  if (now < reports.next()) return;
+  std::vector<Series*>& under_way = reports.under_way;
+  if (under_way.empty()) {
+    reports.due = LocalTime::never();
+    under_way.swap(reports.unreported);
+  }
+  reports.goes_on = now + reports.pause_ns;
+  const std::span batch = std::span(under_way).last(std::min(series_at_once_, under_way.size()));
+  ByteWriter& out = post_.compose(parent_ ? MessageType::samples : MessageType::figures);
+  bool first = false;
+  for (Series* series : batch) {
+    first = first || !series->baseline_;
+    const LogHistogram runs = std::exchange(series->unreported(), {});
+    series->listed_ = false;
+    series->own_runs_ = 0;
+    if (parent_) {
+      out.fixed(series->id_);
+      runs.encode(out);
+    } else {
+      conclude(*series, runs, out);
+    }
+  }
+  under_way.resize(under_way.size() - batch.size());
+  if (parent_) {
+    tell(*parent_, out.view(), first);
+  } else if (out.size() > 1) {
+    for (const NodeId child : children_) tell(child, out.view(), first);
+  }
+}
+
+WaitJudge::WaitJudge(Typicals& typicals, std::uint64_t subject, NodeId self)
+    : typicals_(typicals),
+      self_(self),
+      holds_(typicals.series(subject ^ hash_name("held"))),
+      near_(typicals.series(subject ^ hash_name("carried within a host"))),
+      far_(typicals.series(subject ^ hash_name("carried between hosts"))) {}
+
+void WaitJudge::carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_ns,
+                        Stalls& stalls) {
+  Series& series = far ? far_ : near_;
+  typicals_.add(series, duration_ns);
+  if (duration_ns <= kFloorNs || !unusual(series, duration_ns)) return;
+  // What a receiver usually takes to acknowledge is part of the typical transit.
+  const Nanos own_ns =
+      std::min(held_up_ns, duration_ns - series.baseline().value_or(Baseline{}).median_ns);
+  if (own_ns > kFloorNs) {
+    stalls.add({CauseKind::relay, self_, self_, own_ns});
+    duration_ns -= own_ns;
+  }
+  judge(series, {CauseKind::message, from, self_, duration_ns}, stalls);
+}
+
+bool WaitJudge::unusual(const Series& series, Nanos duration_ns) {
+  const Baseline baseline = series.baseline().value_or(Baseline{});
+  const Nanos floor_ns = series.baseline() ? kFloorNs : kUnknownWaitFloorNs;
+  return duration_ns > baseline.limit_ns(std::max(floor_ns, baseline.median_ns / 2));
+}
+
+void WaitJudge::judge(const Series& series, Stall stall, Stalls& stalls) {
+  if (!unusual(series, stall.duration_ns)) return;
+  stall.typical_ns = series.baseline().value_or(Baseline{}).median_ns;
+  stalls.add(stall);
+}
+
+}  // namespace lastin

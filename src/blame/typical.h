@@ -1,0 +1,148 @@
+// What is typical for each op and each kind of wait, over all nodes. Histograms go up the world
+// tree and baselines come down: within tens of milliseconds for a new series, then every two
+// seconds.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "arrival/judge.h"
+#include "arrival/layout.h"
+#include "blame/log_histogram.h"
+
+namespace lastin {
+
+// The durations of one thing.
+class Series {
+ public:
+  [[nodiscard]] const std::optional<Baseline>& baseline() const { return baseline_; }
+
+ private:
+  friend class Typicals;
+
+  // Puts the fresh runs into it first.
+  LogHistogram& unreported();
+
+  // An op reads these first members anyway, while the histogram has mostly left the cache.
+  std::optional<Baseline> baseline_;
+  std::uint64_t own_runs_ = 0;  // Since the last report.
+  bool listed_ = false;         // For the next report.
+  std::uint8_t fresh_runs_ = 0;
+  std::array<float, 13> fresh_ns_{};
+  LogHistogram unreported_;  // Own and children's runs.
+  std::uint64_t id_ = 0;
+  std::optional<LocalTime> born_;
+  std::unique_ptr<LogHistogram> recent_;  // At the root.
+  std::uint32_t reports_ = 0;
+  // The latest reports in a row that had next to no ordinary run, and when the first came.
+  std::unique_ptr<LogHistogram> shifted_;
+  LocalTime shifted_since_;
+};
+
+class WaitJudge;
+
+class Typicals {
+ public:
+  // A node that has this many series takes on no more for other nodes, whose new ops then get no
+  // baseline. An op's name has four series, and a barrier three.
+  static constexpr std::size_t kMaxSeries = 131'072;
+  // The root takes up to 10 us for a series. A report of more than these is made in several calls
+  // of on_timer(), between which the node's ops and messages have their turn.
+  static constexpr std::size_t kSeriesAtOnce = 16;
+
+  Typicals(const Tree& world, Post& post);
+  // For a node that has no ops, and whose wake-ups cost more than its work: so many series at once,
+  // and that long between the parts of a report that brings no first baseline.
+  void set_pace(std::size_t series_at_once, Nanos pause_ns) {
+    series_at_once_ = series_at_once;
+    later_.pause_ns = pause_ns;
+  }
+
+  // The reference stays valid.
+  Series& series(std::uint64_t id);
+  // For a barrier that is new to this node.
+  WaitJudge judge_of(BarrierId barrier);
+  // It does not allocate.
+  void add(Series& series, Nanos duration_ns) {
+    const std::uint64_t runs = ++series.own_runs_;
+    if (runs <= kAllRuns) {
+      if (!series.listed_) list(series);
+      if (series.fresh_runs_ == series.fresh_ns_.size()) series.unreported();
+      series.fresh_ns_[series.fresh_runs_++] = static_cast<float>(duration_ns);
+    } else if ((runs - kAllRuns) % kStride == 0) {
+      series.unreported().add(duration_ns, kStride);
+    }
+  }
+
+  void on_samples(ByteReader& in);
+  void on_figures(ByteReader& in);
+  [[nodiscard]] LocalTime next_timer() const { return std::min(first_.next(), later_.next()); }
+  void on_timer(LocalTime now);
+
+ private:
+  // Adding is on every op's path, so past the first runs of a report only every so many are taken.
+  // The stride is a prime, so as not to fall in step with the program's loops.
+  static constexpr std::uint64_t kAllRuns = 128;
+  static constexpr std::uint64_t kStride = 17;
+
+  struct Reports {
+    std::vector<Series*> unreported;
+    LocalTime due = LocalTime::never();
+    std::vector<Series*> under_way;
+    LocalTime goes_on;
+    Nanos pause_ns = 0;
+
+    [[nodiscard]] LocalTime next() const { return under_way.empty() ? due : goes_on; }
+  };
+
+  Series* heard_of(std::uint64_t id);
+  void list(Series& series);
+  void tell(NodeId node, std::string_view message, bool first);
+  void follow_shift(Series& series, const LogHistogram& runs);
+  void conclude(Series& series, const LogHistogram& runs, ByteWriter& out);
+
+  Post& post_;
+  std::optional<NodeId> parent_;
+  std::vector<NodeId> children_;
+  std::unordered_map<std::uint64_t, Series> series_;
+  // Series with no baseline are reported apart, so that their hurry is not that of all the others.
+  Reports first_;
+  Reports later_;
+  std::size_t series_at_once_ = kSeriesAtOnce;
+  std::size_t barriers_ = 0;
+};
+
+// Judges the waits of one subject: a barrier's tree, or what releases one kind of op.
+class WaitJudge final : public Judge {
+ public:
+  WaitJudge(Typicals& typicals, std::uint64_t subject, NodeId self);
+
+  void held(Nanos duration_ns, Stalls& stalls) override {
+    typicals_.add(holds_, duration_ns);
+    if (duration_ns > kFloorNs)
+      judge(holds_, {CauseKind::relay, self_, self_, duration_ns}, stalls);
+  }
+  void carried(const Envelope& envelope, Nanos duration_ns, Stalls& stalls) override {
+    carried(envelope.from, envelope.far, duration_ns, envelope.held_up_ns(duration_ns), stalls);
+  }
+  // For `held_up_ns` of that time, this node kept the message from coming.
+  void carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_ns, Stalls& stalls);
+
+ private:
+  // Waking an idle core can take 100 us on a healthy machine.
+  static constexpr Nanos kFloorNs = 250 * kMicro;
+
+  static bool unusual(const Series& series, Nanos duration_ns);
+  static void judge(const Series& series, Stall stall, Stalls& stalls);
+
+  Typicals& typicals_;
+  NodeId self_;
+  Series& holds_;
+  Series& near_;
+  Series& far_;
+};
+
+}  // namespace lastin

@@ -1,1 +1,0 @@
-lastin_component(cause lastin_arrival)

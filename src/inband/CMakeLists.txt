@@ -1,0 +1,1 @@
+lastin_component(inband lastin_blame)

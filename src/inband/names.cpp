@@ -1,0 +1,36 @@
+#include "inband/names.h"
+
+namespace lastin {
+
+const Label* Names::find(std::uint64_t id, NodeId knower) {
+  for (const auto* table : {&labels_, &learned_}) {
+    if (const auto found = table->find(id); found != table->end()) return &found->second;
+  }
+  if (asked_.insert(id).second) {
+    ByteWriter& out = post_.compose(MessageType::name_query);
+    out.fixed(id);
+    out.id(post_.self());
+    post_.route(knower, out.view());
+  }
+  return nullptr;
+}
+
+void Names::on_query(ByteReader& in) {
+  const auto found = labels_.find(in.fixed<std::uint64_t>());
+  if (found == labels_.end()) throw Malformed("a name was asked of a node that does not know it");
+  ByteWriter& out = post_.compose(MessageType::name);
+  out.fixed(found->first);
+  out.text(found->second.name());
+  out.text(found->second.source());
+  post_.route(in.node(), out.view());
+}
+
+void Names::on_name(ByteReader& in) {
+  const auto id = in.fixed<std::uint64_t>();
+  const std::string_view name = in.text();
+  if (learned_.size() == kMaxLearned) learned_.clear();
+  learned_.try_emplace(id, name, in.text());
+  asked_.erase(id);
+}
+
+}  // namespace lastin

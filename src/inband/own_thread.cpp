@@ -1,0 +1,220 @@
+#include "inband/own_thread.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <utility>
+
+#include "blame/cause_sum.h"
+
+namespace lastin {
+namespace {
+
+constexpr Nanos kLeastLinkNs = 20 * kMicro;
+
+// Unlike a thread's id, it is never used again.
+std::uint64_t thread_serial() {
+  static std::atomic<std::uint64_t> threads;
+  thread_local const std::uint64_t serial = ++threads;
+  return serial;
+}
+
+bool is_wait(std::uint64_t subject) { return subject == kWaitCall || subject == kMessageWaitCall; }
+
+bool is_about_a_message(std::uint64_t subject) {
+  return subject == kMessageWaitCall || subject == kReceiveCall;
+}
+
+std::string waits_text(std::uint64_t waits) {
+  if (waits == 0) return "";
+  return waits == 1 ? " and a wait" : fmt::format(" and {} waits", waits);
+}
+
+}  // namespace
+
+void OwnThread::Waits::add(std::optional<NodeId> sender) {
+  all = std::min(all + 1, kMaxWaits);
+  if (!sender) {
+    row.clear();
+    before_row = rounds = std::min(rounds + 1, kMaxWaits);
+  } else if (row.size() < kMaxRow) {
+    row.push_back(*sender);
+    const auto sent = static_cast<std::uint64_t>(std::ranges::count(row, *sender));
+    rounds = std::clamp(before_row + sent, rounds, kMaxWaits);
+  }
+}
+
+bool OwnThread::Thread::works_with(const Thread& other) const {
+  if (beside[other.slot] || other.beside[slot]) return false;
+  return (subjects.empty() && other.subjects.empty()) ||
+         std::ranges::find_first_of(subjects, other.subjects) != subjects.end();
+}
+
+OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
+  const std::uint64_t serial = thread_serial();
+  if (leader_->serial == 0) leader_->serial = serial;
+  if (const auto known = std::ranges::find(threads_, serial, &Thread::serial);
+      known != threads_.end()) {
+    threads_.splice(threads_.begin(), threads_, known);
+  } else {
+    std::size_t slot = threads_.size();
+    if (slot == kMaxThreads) {
+      const auto oldest = std::prev(threads_.end(), &threads_.back() == leader_ ? 2 : 1);
+      slot = oldest->slot;
+      threads_.erase(oldest);
+      blocked_.reset(slot);
+      for (Thread& other : threads_) other.beside.reset(slot);
+    }
+    threads_.push_front(
+        {.serial = serial, .slot = slot, .since = {std::numeric_limits<Nanos>::min()}});
+  }
+  Thread& thread = threads_.front();
+  const bool named = subject != kSendCall && !is_wait(subject) && subject != kReceiveCall;
+  if (named && thread.subjects.size() < kMaxSubjects &&
+      std::ranges::count(thread.subjects, subject) == 0) {
+    thread.subjects.push_back(subject);
+  }
+  const Thread* before = thread.waits ? nullptr : leader_;
+  for (const Thread& other : threads_) {
+    if (&other == &thread || !other.waits || !other.works_with(thread)) continue;
+    before = &other;
+    break;
+  }
+  if (before != nullptr && thread.since < before->since) {
+    thread.previous_subject = before->previous_subject;
+    thread.waits_since = before->waits_since;
+    thread.origin = before->origin;
+    thread.since = before->since;
+  }
+  return thread;
+}
+
+std::string_view OwnThread::name_of(std::uint64_t subject) const {
+  switch (subject) {
+    case 0:
+      return "start";
+    case kSendCall:
+      return "send";
+    case kWaitCall:
+      return "wait";
+    case kMessageWaitCall:
+      return "wait for a message";
+    case kReceiveCall:
+      return "receive";
+    default:
+      return tracer_.names().defined(subject).name().substr(0, kMaxNameBytes / 3);
+  }
+}
+
+void OwnThread::Team::come_round(std::size_t slot) {
+  if (arrived[slot]) size = std::exchange(arrived, {}).count();
+}
+
+// A team's threads may have unequal work, and another order on each node. But the barrier waits
+// only for the last of them, whose stretch can be compared with other teams' last.
+bool OwnThread::completes_team(const Thread& thread, std::uint64_t subject) {
+  if (subject != thread.previous_subject || thread.waits_since.all != 1) return false;
+  const auto found = teams_.find(subject);
+  if (found == teams_.end()) return false;
+  Team& team = found->second;
+  team.come_round(thread.slot);
+  team.arrived.set(thread.slot);
+  return team.size > 1 && team.arrived.count() >= team.size;
+}
+
+// The label's source tells the places apart, since totals are held against those of the same label.
+Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
+  const std::uint64_t from = thread.previous_subject;
+  const std::uint64_t waits =
+      is_about_a_message(subject) ? thread.waits_since.all : thread.waits_since.rounds;
+  const bool last = completes_team(thread, subject);
+  // Whether a receive ends a stretch is a matter of chance, which must not change the next place.
+  if (!is_wait(subject) && subject != kReceiveCall) {
+    thread.previous_subject = subject;
+    thread.waits_since = {};
+  }
+  const std::uint64_t place = std::rotl(from + waits, 1) ^ (last ? ~subject : subject);
+  if (const auto found = places_.find(place); found != places_.end()) return *found->second;
+  if (places_.size() >= kMaxPlaces) return tracer_.kind(kOwnThreadOp);
+  const Label label(kOwnThreadOp,
+                    fmt::format("after {}{}, before {}{}", name_of(from), waits_text(waits),
+                                name_of(subject), last ? ", on the last thread" : ""));
+  Kind& kind = tracer_.kind(KindId{hash_name(kOwnThreadOp) ^ place}, label);
+  places_.emplace(place, &kind);
+  return kind;
+}
+
+// An unusual stretch that ends soon after an event which was late by about as much was spent
+// polling for that event, or blocked on something that it released.
+bool OwnThread::only_waited(const Thread& thread, const Kind& kind, LocalTime now) const {
+  const std::optional<Baseline>& baseline = kind.durations.baseline();
+  const Nanos stretch_ns = now - thread.since;
+  if (delayed_.at <= thread.since || !baseline || !baseline->unusual(stretch_ns)) return false;
+  const Nanos half_ns = (stretch_ns - baseline->median_ns) / 2;
+  return delayed_.summary.end.excess_ns - thread.origin.summary.end.excess_ns >= half_ns &&
+         now - delayed_.at <= baseline->median_ns + half_ns;
+}
+
+const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime now) {
+  Thread& thread = caller(subject);
+  // Those that it found waiting, and that it now waits with, are not taking turns with it.
+  if (is_wait(subject)) {
+    thread.waits = true;
+    thread.in_this_wait = thread.blocked_at_call | blocked_;
+    thread.beside |= thread.in_this_wait;
+  }
+  thread.blocked_at_call = blocked_;
+  Kind& kind = kind_of(thread, subject);
+  Nanos polled_ns = 0;
+  if (only_waited(thread, kind, now)) {
+    thread.go_on(delayed_, delayed_.at);
+  } else if (!kind.durations.baseline() && polled_.at > thread.since) {
+    // Nothing can be told to be late yet, and other nodes would make this wait look like work.
+    polled_ns = polled_.at - thread.since;
+    thread.go_on(polled_, polled_.at);
+  }
+  Origin& origin = thread.origin;
+  if (needs_op || now - origin.at > kLeastLinkNs) {
+    origin = tracer_.record(kind, origin, thread.since, now, polled_ns);
+    origin.release.by = DelayedBy::spawn;
+  } else {
+    tracer_.typicals().add(kind.durations, now - thread.since + polled_ns);
+    origin.put_off(now);
+    const Nanos at_ns = origin.summary.end.at_ns + origin.elapsed_ns;
+    kind.unlinked_ns = {kind.unlinked_ns ? kind.unlinked_ns->first : at_ns, at_ns};
+    kind.has_run = true;
+    ++kind.totals.runs;
+    kind.totals.work_ns += now - thread.since;
+  }
+  thread.since = now;
+  return origin;
+}
+
+void OwnThread::wait(bool blocks, LocalTime now, std::optional<NodeId> sender) {
+  call(sender ? kMessageWaitCall : kWaitCall, false, now);
+  threads_.front().waits_since.add(sender);
+  const std::size_t slot = threads_.front().slot;
+  for (Thread& other : threads_) {
+    if (!blocked_[other.slot]) continue;
+    other.in_this_wait.set(slot);
+    other.beside.set(slot);
+  }
+  blocked_.set(slot, blocks);
+}
+
+void OwnThread::resume(const Origin& event, LocalTime now) {
+  leader_ =
+      &caller(event.release.by == DelayedBy::barrier ? raw(event.release.barrier) : kWaitCall);
+  leader_->waits = true;
+  blocked_.reset(leader_->slot);
+  leader_->blocked_at_call.reset();
+  if (event.release.by == DelayedBy::barrier) {
+    leader_->beside = leader_->in_this_wait;
+    teams_[raw(event.release.barrier)].come_round(leader_->slot);
+  }
+  leader_->go_on(event, now);
+}
+
+}  // namespace lastin

@@ -1,0 +1,109 @@
+// Puts the program's own threads on the path: each stretch between two calls of one thread is an op
+// "(main)".
+#pragma once
+
+#include <bitset>
+#include <list>
+
+#include "inband/tracer.h"
+
+namespace lastin {
+
+// A stretch is compared with others between the same two calls. A call is told from others by its
+// subject: the kind of op that it spawns, the barrier that it arrives at, or one of these.
+inline constexpr std::uint64_t kSendCall = hash_name("send");
+inline constexpr std::uint64_t kWaitCall = hash_name("wait");
+inline constexpr std::uint64_t kMessageWaitCall = hash_name("wait for a message");
+inline constexpr std::uint64_t kReceiveCall = hash_name("receive");
+
+// Calls are about the thread that makes them. Threads that wait, and use the same ops or barriers,
+// take turns on one path, as in a pool, unless they wait at the same time. One that never waits is
+// a helper, which goes on from such a thread, or else from the latest that waited, and is on no
+// other thread's path.
+class OwnThread {
+ public:
+  OwnThread(Tracer& tracer, LocalTime start)
+      : tracer_(tracer), threads_{{.origin = {.at = start}, .since = start}} {}
+
+  // The thread makes a call, whose origin this returns. A very short stretch only adds to the wait
+  // of the next link, unless the call needs an op to start a chain at.
+  const Origin& call(std::uint64_t subject, bool needs_op, LocalTime now);
+  // The thread calls wait(), for a message if it has a sender. If that blocks, resume() follows.
+  void wait(bool blocks, LocalTime now, std::optional<NodeId> sender = {});
+  // The thread goes on after waiting for `event`.
+  void resume(const Origin& event, LocalTime now);
+  // For each event of the node, in case a thread waits for it by means of its own.
+  void notice(const Origin& event, bool polled) {
+    if (event.summary.end.excess_ns > leader_->origin.summary.end.excess_ns) delayed_ = event;
+    if (polled) polled_ = event;
+  }
+
+ private:
+  // Further pairs of calls share one typical duration.
+  static constexpr std::size_t kMaxPlaces = 512;
+  // Past this, a thread is forgotten, and is new at its next call.
+  static constexpr std::size_t kMaxThreads = 256;
+  static constexpr std::size_t kMaxSubjects = 16;
+  // Further waits in a row end at one place.
+  static constexpr std::uint64_t kMaxWaits = 32;
+  static constexpr std::size_t kMaxRow = 256;
+
+  using Threads = std::bitset<kMaxThreads>;  // By slot.
+
+  // Those of a thread since its latest other call. Nodes differ in their number of neighbours, so
+  // what follows the waits for messages must not depend on how many there were.
+  struct Waits {
+    std::uint64_t all = 0;
+    std::uint64_t rounds = 0;  // Here a row of messages counts as the most that one node sent.
+    std::uint64_t before_row = 0;
+    std::vector<NodeId> row;
+
+    void add(std::optional<NodeId> sender);
+  };
+
+  struct Thread {
+    std::uint64_t serial = 0;  // Zero until a thread has called.
+    std::size_t slot = 0;
+    bool waits = false;
+    Threads blocked_at_call;              // Those that were waiting at its latest call,
+    Threads in_this_wait;                 // those that have been during its latest wait,
+    Threads beside;                       // and during any, since the one for its latest trigger.
+    std::vector<std::uint64_t> subjects;  // The first ops and barriers that it used.
+    std::uint64_t previous_subject = 0;
+    Waits waits_since;
+    Origin origin;
+    LocalTime since;  // When the current stretch began.
+
+    [[nodiscard]] bool works_with(const Thread& other) const;
+    void go_on(const Origin& event, LocalTime now) {
+      if (event.at >= origin.at) origin = event;
+      since = now;
+    }
+  };
+
+  // The threads that each go from a barrier's trigger straight to its next arrival.
+  struct Team {
+    Threads arrived;       // At the open generation,
+    std::size_t size = 0;  // and how many did at the one before.
+
+    // Ends the generation if that thread has arrived at it.
+    void come_round(std::size_t slot);
+  };
+
+  Thread& caller(std::uint64_t subject);
+  [[nodiscard]] std::string_view name_of(std::uint64_t subject) const;
+  bool completes_team(const Thread& thread, std::uint64_t subject);
+  Kind& kind_of(Thread& thread, std::uint64_t subject);
+  [[nodiscard]] bool only_waited(const Thread& thread, const Kind& kind, LocalTime now) const;
+
+  Tracer& tracer_;
+  std::unordered_map<std::uint64_t, Kind*> places_;
+  std::unordered_map<std::uint64_t, Team> teams_;  // By barrier.
+  Threads blocked_;
+  std::list<Thread> threads_;           // The latest caller first.
+  Thread* leader_ = &threads_.front();  // The latest that waited, or else the first that called.
+  Origin delayed_;  // The latest event with more excess behind it than the leader has,
+  Origin polled_;   // and the latest that a thread had asked for too soon.
+};
+
+}  // namespace lastin

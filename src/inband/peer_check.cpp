@@ -1,0 +1,351 @@
+#include "inband/peer_check.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "blame/mixed_runs.h"
+
+namespace lastin {
+namespace {
+
+// A record's links with no baseline are asked about in rounds of so many, the longest first.
+constexpr std::size_t kLinksInARound = 128;
+constexpr std::size_t kJudgedRuns = 8;  // Of one cause.
+constexpr std::size_t kSpreadPeers = 7;
+// If fewer of those run the op, it is some other nodes' work, and many more are asked:
+constexpr std::size_t kEnoughRunners = 3;
+constexpr std::size_t kSearchedNodes = 256;
+constexpr std::size_t kSearchedNeighbours = 16;  // On each side.
+// for one op this often at most, and in one round so many in all.
+constexpr Nanos kSearchPeriodNs = kSecond;
+constexpr std::size_t kMostSearchedNodes = 2'048;  // Enough for all of a record's causes.
+// For so long an answer stands for the same op's like runs.
+constexpr Nanos kAnswerLifeNs = 250 * kMilli;
+constexpr std::size_t kMostRecentOps = 256;
+
+// Up to `count` from all over `among`, beginning `shift` places after `node`, and its `near`
+// neighbours on each side.
+NodeSet spread_over(const NodeSet& among, NodeId node, std::size_t count, std::size_t near,
+                    std::size_t shift = 0) {
+  const std::vector<NodeId> nodes = among.nodes();
+  if (nodes.size() <= count) return among;
+  const auto place =
+      static_cast<std::size_t>(std::ranges::lower_bound(nodes, node) - nodes.begin());
+  NodeSet picked;
+  const auto pick = [&](std::size_t offset) { picked.add(nodes[(place + offset) % nodes.size()]); };
+  for (std::size_t i = 0; i < count; ++i) pick(shift + i * nodes.size() / count);
+  for (std::size_t i = 1; i <= near; ++i) {
+    pick(i);
+    pick(nodes.size() - i);
+  }
+  return picked;
+}
+
+// How much longer than usual the generation took, less the excess on that chain.
+Nanos unexplained_ns(const Record& record, const Chain& chain) {
+  Nanos left_ns = record.usual_ns ? record.duration_ns - *record.usual_ns : 0;
+  // Bounded, since a damaged message can hold any times.
+  const auto take = [&](Nanos ns) {
+    left_ns = std::max<Nanos>(left_ns - std::max<Nanos>(ns, 0), 0);
+  };
+  for (const Link& link : chain.links) {
+    if (link.unusual) take(link.duration_ns - link.typical_ns.value_or(0));
+    for (const Stall& stall : link.stalls) take(excess_ns(stall));
+  }
+  return left_ns;
+}
+
+// Of an op's cause that sums several, the worst first.
+std::vector<TimedDelay> largest_runs(const Cause& cause, const Record& record) {
+  if (cause.runs == 1) return {};
+  std::vector<TimedDelay> runs = delays_of(cause, record);
+  // A hog's links are parts of one run.
+  if (std::ranges::any_of(runs, &TimedDelay::hog)) return {};
+  std::erase_if(runs, [](const TimedDelay& run) { return run.excess_ns < kLeastJudgedNs; });
+  std::ranges::stable_sort(runs, std::greater{}, &TimedDelay::excess_ns);
+  runs.resize(std::min(runs.size(), kJudgedRuns));
+  return runs;
+}
+
+NodeSet only(NodeId node) { return NodeSet::of_range(node, node); }
+
+}  // namespace
+
+// With this one, three quarters of them lost at least half as much. Of an occasional op, half of
+// the nodes that ever run it ran it then.
+bool PeerCheck::Inquiry::alike() const {
+  if (suspect.occasional ? quicker_peers_ns().has_value() : !suspect.typical_ns) return false;
+  const Nanos half_ns = std::midpoint(suspect.expected_ns(), suspect.question.duration_ns);
+  const auto slow = static_cast<std::size_t>(
+      std::ranges::count_if(peers_ns, [&](Nanos peer_ns) { return peer_ns >= half_ns; }));
+  if (slow == 0) return false;
+  return suspect.occasional ? 2 * (slow + 1) >= runners.size() + 1
+                            : 4 * (slow + 1) >= 3 * (peers_ns.size() + 1);
+}
+
+std::optional<Nanos> PeerCheck::Inquiry::quicker_peers_ns() const {
+  if (suspect.typical_ns || peers_ns.empty()) return std::nullopt;
+  std::vector<Nanos> sorted_ns = peers_ns;
+  std::ranges::sort(sorted_ns);
+  const Nanos typical_ns = sorted_ns[(sorted_ns.size() - 1) / 2];
+  // So few runs say little about jitter.
+  const Nanos ordinary_ns =
+      std::max({kLeastJudgedNs, typical_ns / 5, 4 * (typical_ns - sorted_ns.front())});
+  if (suspect.question.duration_ns - typical_ns <= ordinary_ns) return std::nullopt;
+  return typical_ns;
+}
+
+std::optional<Nanos> PeerCheck::Inquiry::exceeded_ns() const {
+  if (const std::optional<Nanos> typical_ns = quicker_peers_ns()) return typical_ns;
+  // What most nodes do now and then is part of the program's rhythm.
+  if (suspect.occasional && 2 * (peers_ns.size() + 1) <= asked.size()) return 0;
+  return std::nullopt;
+}
+
+void PeerCheck::list_suspects(const Record& record, std::size_t index, const ChainTail& tail,
+                              Nanos end_ns) {
+  const Chain& chain = record.chains[index];
+  const auto list = [&](const Link& link, KindId kind, Nanos at_ns, bool occasional = false) {
+    const OpRef run{link.node, link.op_id};
+    occasional =
+        occasional && !link.unusual && unexplained_ns(record, chain) >= link.duration_ns / 2;
+    if (!occasional && !may_be_a_cause(link)) return;
+    // Chains share their far ends.
+    if (!link.unusual &&
+        std::ranges::any_of(suspects_, [&](const Suspect& one) { return one.run == run; })) {
+      return;
+    }
+    suspects_.push_back(
+        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0}, occasional});
+  };
+  const std::size_t walked = chain.links.size() - tail.folded.size();
+  auto notable = tail.notable.begin();
+  for (std::size_t i = 0; i < walked && notable != tail.notable.end(); ++i) {
+    const Link& link = chain.links[i];
+    if (notable->link == i) {
+      list(link, notable->kind, end_ns, notable->occasional);
+      ++notable;
+    }
+    // Bounded, since a damaged message can hold any times.
+    end_ns = std::clamp<Nanos>(end_ns - link.duration_ns - link.wait_ns, 0, Nanos{1} << 60);
+  }
+  for (std::size_t i = 0; i < tail.folded.size(); ++i) {
+    const Outlier& outlier = tail.folded[i];
+    if (outlier.what.kind != CauseKind::op) continue;
+    list(chain.links[walked + i], outlier.kind, outlier.end.at_ns);
+  }
+}
+
+void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail> tails,
+                                Nanos path_end_ns) {
+  generation_ = record.generation;
+  triggered_ns_ = record.triggered_ns;
+  suspects_.clear();
+  inquiries_.clear();
+  unjudged_.clear();
+  for (std::size_t i = 0; i < record.chains.size(); ++i) {
+    const NodeId head = record.chains[i].links.front().node;
+    // The chain of a mere tie holds no cause.
+    if (i == 0 || head == record.waited_on.value().node) {
+      list_suspects(record, i, tails[i], path_end_ns);
+    }
+  }
+  for (const Suspect& suspect : suspects_) {
+    if (!suspect.typical_ns || suspect.occasional) unjudged_.push_back(&suspect);
+  }
+  std::ranges::stable_sort(unjudged_, std::greater{}, &Suspect::excess_ns);
+  std::ranges::reverse(unjudged_);
+  ask_about_more_links();
+}
+
+void PeerCheck::ask_about_more_links() {
+  while (!unjudged_.empty() && !awaits_answers()) {
+    searched_nodes_ = 0;
+    for (std::size_t left = std::min(unjudged_.size(), kLinksInARound); left > 0; --left) {
+      inquire(*unjudged_.back());
+      unjudged_.pop_back();
+    }
+  }
+}
+
+void PeerCheck::judge_links(Record& record) const {
+  for (const Inquiry& inquiry : inquiries_) {
+    const std::optional<Nanos> typical_ns = inquiry.exceeded_ns();
+    if (!typical_ns) continue;
+    for (Chain& chain : record.chains) {
+      for (Link& link : chain.links) {
+        if (link.unusual || !inquiry.suspect.is(link)) continue;
+        link.typical_ns = typical_ns;
+        link.unusual = true;
+      }
+    }
+  }
+}
+
+const PeerCheck::Suspect* PeerCheck::suspect_of(const Link& link) const {
+  const auto found =
+      std::ranges::find_if(suspects_, [&](const Suspect& one) { return one.is(link); });
+  return found == suspects_.end() ? nullptr : &*found;
+}
+
+const PeerCheck::Inquiry* PeerCheck::inquiry_of(const Link& link) const {
+  const auto found =
+      std::ranges::find_if(inquiries_, [&](const Inquiry& one) { return one.suspect.is(link); });
+  return found == inquiries_.end() ? nullptr : &*found;
+}
+
+void PeerCheck::ask_about_causes(const Record& record, bool behind) {
+  searched_nodes_ = 0;
+  record.each_cause([&](const Cause& cause) {
+    if (cause.kind != CauseKind::op || !cause.link) return;
+    const Suspect* suspect = suspect_of(record.chains.front().links[*cause.link]);
+    // One without a baseline is a cause because its peers were quicker.
+    if (suspect != nullptr && suspect->typical_ns && !suspect->occasional)
+      ask_about_cause(*suspect, behind);
+  });
+  record.each_cause([&](const Cause& cause) { ask_about_lesser_runs(cause, record); });
+}
+
+// Only if the record waits for answers about the worst anyway.
+void PeerCheck::ask_about_lesser_runs(const Cause& cause, const Record& record) {
+  if (cause.kind != CauseKind::op || !cause.link || cause.runs == 1) return;
+  const std::vector<Link>& links = record.chains.front().links;
+  const Inquiry* worst = inquiry_of(links[*cause.link]);
+  if (worst == nullptr || worst->asked.empty()) return;
+  for (const TimedDelay& run : largest_runs(cause, record)) {
+    const Suspect* suspect = suspect_of(links[run.link]);
+    if (suspect == nullptr || inquiry_of(links[run.link]) != nullptr) continue;
+    inquire(*suspect);
+    inquiries_.back().lesser = true;
+  }
+}
+
+PeerCheck::Recent& PeerCheck::recent_of(const Suspect& suspect) {
+  const KindId kind = suspect.question.kind;
+  if (recent_.size() >= kMostRecentOps && !recent_.contains(kind)) recent_.clear();
+  return recent_[kind];
+}
+
+// Asking wakes the peers. So a small excess is asked about only if it recurs, and then now and
+// again.
+void PeerCheck::ask_about_cause(const Suspect& suspect, bool behind) {
+  Recent& recent = recent_of(suspect);
+  const Nanos excess_ns = suspect.excess_ns();
+  const bool small = excess_ns < kLeastJudgedNs;
+  const bool recurs =
+      triggered_ns_ < std::exchange(recent.seen_until_ns, triggered_ns_ + kAnswerLifeNs);
+  const bool like =
+      recent.alike ? std::abs(excess_ns - recent.excess_ns) < excess_ns / 4
+                   : small || (recent.node == suspect.run.node && excess_ns / 2 < recent.excess_ns);
+  if ((small || behind) && like && triggered_ns_ < recent.until_ns) {
+    if (recent.alike) inquiries_.push_back({suspect, recent.peers_ns});
+  } else if (!small || recurs) {
+    inquire(suspect);
+  }
+}
+
+void PeerCheck::inquire(const Suspect& suspect) {
+  const NodeId node = suspect.run.node;
+  NodeSet peers = spread_over(members_.contains(node) ? members_ : world_, node, kSpreadPeers, 1);
+  peers.add(recent_of(suspect).runners);
+  inquiries_.push_back({.suspect = suspect, .asked = only(node)});
+  send(inquiries_.size() - 1, peers);
+  if (inquiries_.back().awaited.empty()) search(inquiries_.size() - 1);
+}
+
+// In a large run each search takes other nodes, and what earlier ones found is kept.
+void PeerCheck::search(std::size_t inquiry) {
+  Inquiry& open = inquiries_[inquiry];
+  Recent& recent = recent_of(open.suspect);
+  if (triggered_ns_ < recent.next_search_ns || searched_nodes_ >= kMostSearchedNodes) return;
+  open.searched = true;
+  const std::size_t before = unanswered_;
+  send(inquiry, spread_over(world_, open.suspect.run.node, kSearchedNodes, kSearchedNeighbours,
+                            searches_++));
+  searched_nodes_ += unanswered_ - before;
+}
+
+void PeerCheck::send(std::size_t inquiry, const NodeSet& peers) {
+  Inquiry& open = inquiries_[inquiry];
+  open.awaited = peers.without(open.asked).without(silent_);
+  open.asked.add(open.awaited);
+  for (const NodeId peer : open.awaited.nodes()) {
+    ByteWriter& out = post_.compose(MessageType::peer_question);
+    out.id(post_.self());
+    open.suspect.question.encode(out);
+    out.fixed(barrier_);
+    out.id(generation_);
+    out.varint(inquiry);
+    post_.route(peer, out.view());
+    ++unanswered_;
+  }
+}
+
+void PeerCheck::on_answer(ByteReader& in) {
+  const auto generation = in.id<Generation>();
+  const std::size_t inquiry = in.varint();
+  const PeerAnswer answer = PeerAnswer::decode(in);
+  if (silent_.contains(answer.peer)) silent_ = silent_.without(only(answer.peer));
+  if (generation != generation_ || inquiry >= inquiries_.size()) return;
+  Inquiry& open = inquiries_[inquiry];
+  if (!open.awaited.contains(answer.peer)) return;
+  open.awaited = open.awaited.without(only(answer.peer));
+  --unanswered_;
+  if (answer.runs_it) open.runners.add(answer.peer);
+  if (answer.duration_ns) open.peers_ns.push_back(*answer.duration_ns);
+  if (open.awaited.empty() && !open.searched && open.runners.size() < kEnoughRunners) {
+    search(inquiry);
+  }
+  ask_about_more_links();
+}
+
+void PeerCheck::give_up() {
+  unjudged_.clear();
+  if (std::exchange(unanswered_, 0) == 0) return;
+  for (Inquiry& inquiry : inquiries_) silent_.add(std::exchange(inquiry.awaited, {}));
+}
+
+void PeerCheck::set_scope(Cause& cause, Record& record, const RepeatedPauses& earlier) const {
+  if (cause.kind != CauseKind::op || !cause.link) return;
+  const std::vector<Link>& links = record.chains.front().links;
+  const Inquiry* worst = inquiry_of(links[*cause.link]);
+  if (worst == nullptr || worst->peers_ns.empty()) return;
+  std::vector<JudgedRun> runs;
+  for (TimedDelay& run : largest_runs(cause, record)) {
+    const Inquiry* inquiry = inquiry_of(links[run.link]);
+    if (inquiry == nullptr || inquiry->peers_ns.empty()) continue;
+    run.alike = inquiry->alike();
+    runs.push_back({run, earlier.charged_to_op_ns(run, run.alike)});
+  }
+  const auto differs = [&](const JudgedRun& run) { return run.delay.alike != runs[0].delay.alike; };
+  if (std::ranges::any_of(runs, differs)) return settle_scope(cause, runs, record);
+  // A node that lost twice as much as the slowest of its peers has a delay of its own.
+  const Nanos theirs_ns = std::ranges::max(worst->peers_ns) - worst->suspect.expected_ns();
+  if (worst->alike() && cause.excess_ns() / cause.runs <= 2 * theirs_ns)
+    cause.scope = CauseScope::all;
+}
+
+void PeerCheck::set_scopes(Record& record, const RepeatedPauses& earlier) {
+  if (record.cause) set_scope(*record.cause, record, earlier);
+  for (Cause& cause : record.other_causes) set_scope(cause, record, earlier);
+  for (Inquiry& inquiry : inquiries_) {
+    const Suspect& suspect = inquiry.suspect;
+    const bool alike = inquiry.alike();
+    if (inquiry.asked.empty() || inquiry.lesser) continue;
+    Recent& recent = recent_of(suspect);
+    if (inquiry.searched) {
+      inquiry.runners.add(suspect.run.node);
+      recent.runners = spread_over(inquiry.runners, suspect.run.node, kSpreadPeers, 0);
+      recent.next_search_ns = triggered_ns_ + kSearchPeriodNs;
+    }
+    if (!suspect.typical_ns || suspect.occasional) continue;
+    recent.until_ns = triggered_ns_ + kAnswerLifeNs;
+    recent.node = suspect.run.node;
+    recent.alike = alike;
+    recent.excess_ns = suspect.excess_ns();
+    recent.peers_ns = std::move(inquiry.peers_ns);
+  }
+}
+
+}  // namespace lastin

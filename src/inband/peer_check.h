@@ -1,0 +1,105 @@
+// Asks a few other nodes how long they took for the ops that a record would blame. Peers need no
+// history, so a first or rare run can be judged, and they tell when all nodes did alike.
+#pragma once
+
+#include <span>
+#include <unordered_map>
+
+#include "blame/cause.h"
+#include "inband/peer_answer.h"
+
+namespace lastin {
+
+// On a barrier's root, for one record at a time. Mostly it asks nobody.
+class PeerCheck {
+ public:
+  // `world` must outlive it.
+  PeerCheck(BarrierId barrier, NodeSet members, const NodeSet& world, Post& post)
+      : barrier_(barrier), members_(std::move(members)), world_(world), post_(post) {}
+
+  // These four in turn, the second and the last once no answer is awaited. First, for a record
+  // with its chains, whose first arrival lies at `path_end_ns`: about the links with no baseline.
+  void ask_about_links(const Record& record, std::span<const ChainTail> tails, Nanos path_end_ns);
+  void judge_links(Record& record) const;
+  // Once the causes are chosen. For a record that is `behind`, the answers about a recent, like run
+  // will do.
+  void ask_about_causes(const Record& record, bool behind);
+  void set_scopes(Record& record, const RepeatedPauses& earlier);
+
+  // Takes an answer, after its barrier's id.
+  void on_answer(ByteReader& in);
+  [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0; }
+  void give_up();
+
+ private:
+  // A link that may be a cause.
+  struct Suspect {
+    OpRef run;
+    std::optional<Nanos> typical_ns;
+    PeerQuestion question;
+    // The generation was slow since it ran at all.
+    bool occasional = false;
+
+    [[nodiscard]] bool is(const Link& link) const {
+      return run == OpRef{link.node, link.op_id} && question.duration_ns == link.duration_ns;
+    }
+    [[nodiscard]] Nanos expected_ns() const { return occasional ? 0 : typical_ns.value_or(0); }
+    [[nodiscard]] Nanos excess_ns() const { return question.duration_ns - typical_ns.value_or(0); }
+  };
+  struct Inquiry {
+    Suspect suspect;
+    std::vector<Nanos> peers_ns;
+    NodeSet asked;  // Empty if those are of an earlier run.
+    NodeSet awaited;
+    NodeSet runners;  // Those who answered that they run the op.
+    bool searched = false;
+    bool lesser = false;  // It is not its cause's worst run.
+
+    [[nodiscard]] bool alike() const;
+    // For a run with no baseline: what the peers took, if that was clearly less.
+    [[nodiscard]] std::optional<Nanos> quicker_peers_ns() const;
+    // What the run should have taken, if by the answers it took unusually long.
+    [[nodiscard]] std::optional<Nanos> exceeded_ns() const;
+  };
+  // What was last learnt about a kind of op.
+  struct Recent {
+    Nanos seen_until_ns = 0;  // Until then, another unusual run recurs.
+    Nanos until_ns = 0;       // And the answers stand.
+    NodeId node{};
+    bool alike = false;
+    Nanos excess_ns = 0;
+    std::vector<Nanos> peers_ns;
+    NodeSet runners;  // A few, if they had to be searched for.
+    Nanos next_search_ns = 0;
+  };
+
+  void list_suspects(const Record& record, std::size_t index, const ChainTail& tail, Nanos end_ns);
+  void ask_about_more_links();
+  Recent& recent_of(const Suspect& suspect);
+  [[nodiscard]] const Suspect* suspect_of(const Link& link) const;
+  [[nodiscard]] const Inquiry* inquiry_of(const Link& link) const;
+  void ask_about_cause(const Suspect& suspect, bool behind);
+  void ask_about_lesser_runs(const Cause& cause, const Record& record);
+  void set_scope(Cause& cause, Record& record, const RepeatedPauses& earlier) const;
+  void inquire(const Suspect& suspect);
+  void search(std::size_t inquiry);
+  void send(std::size_t inquiry, const NodeSet& peers);
+
+  BarrierId barrier_;
+  NodeSet members_;
+  const NodeSet& world_;
+  Post& post_;
+  std::unordered_map<KindId, Recent> recent_;
+  std::size_t searches_ = 0;
+  NodeSet silent_;  // They owe an answer, and until it comes are not asked again.
+  // Of the current record.
+  Generation generation_{};
+  Nanos triggered_ns_ = 0;
+  std::vector<Suspect> suspects_;
+  std::vector<const Suspect*> unjudged_;  // Yet to be asked about, the shortest first.
+  std::vector<Inquiry> inquiries_;
+  std::size_t unanswered_ = 0;
+  std::size_t searched_nodes_ = 0;
+};
+
+}  // namespace lastin

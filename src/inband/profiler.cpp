@@ -1,0 +1,115 @@
+#include "inband/profiler.h"
+
+#include <algorithm>
+
+#include "inband/peer_answer.h"
+
+namespace lastin {
+
+Profiler::Profiler(const Layout& layout, std::size_t ring_ops, const PauseDetector& pauses,
+                   Post& post)
+    : typicals_(layout.world(), post),
+      names_(post),
+      start_table_(layout.world(), post),
+      tracer_(ring_ops, typicals_, names_, start_table_.starts(), post.self()),
+      totals_(layout.world(), post, tracer_),
+      walker_(tracer_.ring(), tracer_.evictions(), start_table_.starts(), post),
+      pauses_(pauses),
+      shared_(layout, pauses, post, names_) {}
+
+void Profiler::occupy_memory() {
+  tracer_.ring().occupy_memory();
+  walker_.occupy_memory();
+}
+
+Recorder& Profiler::add_recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity,
+                                 RecordSink& sink) {
+  Recorder& recorder = recorders_.try_emplace(id, id, info, capacity, shared_, sink).first->second;
+  shared_.recorders = recorders_.size();
+  if (stopped_) recorder.stop(*stopped_);
+  return recorder;
+}
+
+Recorder& Profiler::recorder_of(BarrierId id) {
+  const auto found = recorders_.find(id);
+  if (found == recorders_.end()) throw Malformed("an answer came to the wrong barrier's root");
+  return found->second;
+}
+
+bool Profiler::on_message(MessageType type, ByteReader& in) {
+  switch (type) {
+    case MessageType::walk:
+      walker_.on_walk(in);
+      return true;
+    case MessageType::fragment: {
+      const Fragment fragment = Fragment::decode(in, from_walkers_, likely_summary_);
+      recorder_of(fragment.id.barrier).on_fragment(fragment);
+      return true;
+    }
+    case MessageType::name_query:
+      names_.on_query(in);
+      return true;
+    case MessageType::name:
+      names_.on_name(in);
+      for (auto& [id, recorder] : recorders_) recorder.advance();
+      return true;
+    case MessageType::totals:
+      totals_.on_message(in);
+      return true;
+    case MessageType::peer_question:
+      answer_peer_question(tracer_, shared_.post, in);
+      return true;
+    case MessageType::peer_answer:
+      recorder_of(in.fixed<BarrierId>()).on_peer_answer(in);
+      return true;
+    case MessageType::pause_question:
+      answer_pause_question(pauses_, shared_.post, in);
+      return true;
+    case MessageType::pause_answer:
+      recorder_of(in.fixed<BarrierId>()).on_pause_answer(in);
+      return true;
+    case MessageType::samples:
+      typicals_.on_samples(in);
+      return true;
+    case MessageType::figures:
+      typicals_.on_figures(in);
+      return true;
+    case MessageType::generation_start:
+      start_table_.on_announcement(in);
+      return true;
+    default:
+      return false;
+  }
+}
+
+void Profiler::on_timer(LocalTime now) {
+  typicals_.on_timer(now);
+  totals_.on_timer(now);
+  if (shared_.due <= now) hurry();
+  if (shared_.answers_due > now) return;
+  shared_.answers_due = LocalTime::never();
+  for (auto& [id, recorder] : recorders_) recorder.review_peers(now);
+}
+
+void Profiler::hurry() {
+  for (Recorder* recorder : shared_.unwalked) recorder->start_walks();
+  shared_.unwalked.clear();
+  shared_.unwalked_generations = 0;
+  shared_.due = LocalTime::never();
+}
+
+void Profiler::stop(const std::string& reason) {
+  stopped_ = reason;
+  for (auto& [id, recorder] : recorders_) recorder.stop(reason);
+}
+
+bool Profiler::idle() const {
+  return (stopped_ || totals_.idle()) &&
+         std::ranges::all_of(recorders_, [](const auto& entry) { return entry.second.idle(); });
+}
+
+void Profiler::close(const std::string& failure) {
+  for (auto& [id, recorder] : recorders_) recorder.close(failure);
+}
+
+}  // namespace lastin

@@ -1,0 +1,62 @@
+// Everything that one node keeps for the profiler's sake, and the messages that it answers.
+#pragma once
+
+#include <map>
+
+#include "inband/node_totals.h"
+#include "inband/recorder.h"
+#include "inband/tracer.h"
+#include "inband/walker.h"
+
+namespace lastin {
+
+class Profiler {
+ public:
+  Profiler(const Layout& layout, std::size_t ring_ops, const PauseDetector& pauses, Post& post);
+
+  // Takes the rings' memory now. Otherwise it comes page by page, each a fault on some op's path.
+  void occupy_memory();
+
+  Typicals& typicals() { return typicals_; }
+  Names& names() { return names_; }
+  StartTable& start_table() { return start_table_; }
+  Tracer& tracer() { return tracer_; }
+  NodeTotals& totals() { return totals_; }
+  // For a barrier whose root is this node. The reference stays valid.
+  Recorder& add_recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity,
+                         RecordSink& sink);
+
+  // False if the message is not the profiler's.
+  bool on_message(MessageType type, ByteReader& in);
+  [[nodiscard]] LocalTime next_timer() const {
+    return std::min(std::min(typicals_.next_timer(), totals_.next_timer()),
+                    std::min(shared_.due, shared_.answers_due));
+  }
+  void on_timer(LocalTime now);
+
+  // Starts every walk that was waiting for its batch.
+  void hurry();
+  // Drops each generation that is not yet recorded, now and later, for that reason.
+  void stop(const std::string& reason);
+  // No record is unfinished.
+  [[nodiscard]] bool idle() const;
+  void close(const std::string& failure);
+
+ private:
+  Recorder& recorder_of(BarrierId id);
+
+  Typicals typicals_;
+  Names names_;
+  StartTable start_table_;
+  Tracer tracer_;
+  NodeTotals totals_;
+  Walker walker_;
+  const PauseDetector& pauses_;
+  Recorder::Shared shared_;
+  std::map<BarrierId, Recorder> recorders_;
+  std::optional<std::string> stopped_;
+  Fragment::Streams from_walkers_;
+  PathSummary likely_summary_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,307 @@
+#include "inband/recorder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin {
+namespace {
+
+// Walks start in batches, so that a node is woken once for many generations, and soon enough to
+// find their ops still in the rings.
+constexpr Nanos kBatchNs = 40 * kMilli;
+constexpr std::size_t kBatchGenerations = 256;
+// Links of recent records, for one barrier and for all of a root's together.
+constexpr std::size_t kMostHeldLinks = 4'096;
+constexpr std::size_t kFewestHeldLinks = 32;
+constexpr std::size_t kAllHeldLinks = 32'768;
+// A peer that is stopped or cut off holds a record up for no longer. One that is in a long op may
+// read its socket only at its next tick.
+constexpr Nanos kPeerTimeoutNs = 300 * kMilli;
+// Records wait for their answers one after the other. Once they are this far behind, they wait
+// less.
+constexpr Nanos kBehindNs = 200 * kMilli;
+constexpr Nanos kHurriedPeerTimeoutNs = 100 * kMilli;
+constexpr std::uint64_t kUsualEvery = 8;
+// A solver's generations take less time than finding their median does.
+constexpr Nanos kLeastUsualPeriodNs = kMilli;
+
+}  // namespace
+
+Recorder::Recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity, Shared& shared,
+                   RecordSink& sink)
+    : id_(id),
+      capacity_(std::max(capacity, 16 * kBatchGenerations)),
+      shared_(shared),
+      sink_(sink),
+      next_(info.first),
+      owed_(info.first),
+      name_(info.name),
+      window_(info.first, info.members.size()),
+      peers_(id, info.members, shared.layout.world().members(), shared.post),
+      senders_(id, shared.layout, shared.pauses, shared.post) {
+  sink_.open(id_, info);
+}
+
+std::optional<Nanos> Recorder::usual_ns(Nanos duration_ns) {
+  durations_ns_[durations_++ % durations_ns_.size()] = duration_ns;
+  if (durations_ % kUsualEvery == 0 &&
+      (!usual_ns_ || previous_ns_ - usual_at_ns_ >= kLeastUsualPeriodNs)) {
+    usual_at_ns_ = previous_ns_;
+    auto recent = durations_ns_;
+    const std::span seen(recent.data(), std::min<std::size_t>(durations_, recent.size()));
+    const auto middle = seen.begin() + std::ssize(seen) / 2;
+    std::ranges::nth_element(seen, middle);
+    usual_ns_ = *middle;
+  }
+  return usual_ns_;
+}
+
+void Recorder::add(const Attribution& attribution, Nanos triggered_ns, LocalTime now) {
+  if (closed_) return;
+  const Generation generation = std::exchange(next_, next_ + 1);
+  if (stopped_) return drop_the_rest();
+  const Nanos duration_ns = triggered_ns - std::exchange(previous_ns_, triggered_ns);
+  const PathPosition since = std::exchange(previous_end_, attribution.summary.end);
+  if (drafts_.empty()) retired_ = now;
+  if (drafts_.size() == capacity_) return;
+
+  const Standings& standings = attribution.standings;
+  const Stamp& ready = standings.listed.front().ready;
+  Draft& draft = drafts_.emplace_back();
+  draft.since = since;
+  draft.triggered = now;
+  draft.path_end_ns = attribution.summary.end.at_ns;
+  draft.awaits_tie_overflow = standings.tie_overflow.has_value();
+  Record& record = draft.record;
+  record.generation = generation;
+  record.triggered_ns = triggered_ns;
+  record.duration_ns = duration_ns;
+  record.usual_ns = usual_ns(duration_ns);
+  record.ready_last = standings.listed.front().arrival.node;
+  record.error_ns =
+      std::max(ready.estimate - ready.bounds.earliest, ready.bounds.latest - ready.estimate);
+  if (standings.runner_up) record.margin_ns = ready.estimate - *standings.runner_up;
+
+  std::size_t chains = 0;
+  draft.heads[chains++] = standings.listed.front().arrival;
+  for (std::size_t place = 1; place < standings.listed.size(); ++place) {
+    const OpRef& tie = standings.listed[place].arrival;
+    record.ties.add(tie.node);
+    if (chains < kMaxChains - 1) draft.heads[chains++] = tie;
+  }
+  const Completer& waited = attribution.waited_on;
+  record.waited_on = {waited.arrival.node, {},
+                      waited.arrival.op,   waited.precondition,
+                      waited.ready_ns,     waited.held_by,
+                      waited.held_ns};
+  draft.way_up = waited.stalls;
+  draft.heads[chains] = waited.arrival;
+  while (draft.heads[draft.waited_chain] != waited.arrival) ++draft.waited_chain;
+  chains = std::max<std::size_t>(chains, draft.waited_chain + 1);
+  draft.chain_count = static_cast<std::uint8_t>(chains);
+
+  // Even a full batch waits for the timer, so that its walks do not hold up this trigger.
+  if (unwalked_++ == 0) shared_.unwalked.push_back(this);
+  const bool full = ++shared_.unwalked_generations >= kBatchGenerations;
+  shared_.due = std::min(shared_.due, full ? now : now + kBatchNs);
+}
+
+void Recorder::start_walks() {
+  for (; unwalked_ > 0; --unwalked_) {
+    const Draft& draft = drafts_[drafts_.size() - unwalked_];
+    for (std::size_t chain = 0; chain < draft.chain_count; ++chain) {
+      const WalkId walk{id_, draft.record.generation, static_cast<std::uint8_t>(chain)};
+      ByteWriter& out = shared_.post.compose(MessageType::walk);
+      Walk{walk, shared_.post.self(), draft.heads[chain].op, draft.since.at_ns}.encode(out);
+      shared_.post.route(draft.heads[chain].node, out.view());
+    }
+  }
+}
+
+Recorder::Draft* Recorder::find(Generation generation) {
+  if (drafts_.empty()) return nullptr;
+  // Drafts are consecutive unless some generations found no room.
+  if (const Generation first = drafts_.front().record.generation; next_ - first == drafts_.size()) {
+    return generation - first < drafts_.size() ? &drafts_[generation - first] : nullptr;
+  }
+  const auto found = std::ranges::lower_bound(
+      drafts_, generation, {}, [](const Draft& draft) { return draft.record.generation; });
+  return found != drafts_.end() && found->record.generation == generation ? &*found : nullptr;
+}
+
+void Recorder::add_tie_overflow(Generation generation, const NodeSet& nodes) {
+  if (Draft* draft = find(generation)) {
+    draft->record.ties.add(nodes);
+    draft->awaits_tie_overflow = false;
+    advance();
+  }
+}
+
+void Recorder::on_fragment(const Fragment& fragment) {
+  Draft* draft = find(fragment.id.generation);
+  if (draft == nullptr || draft->ended || fragment.id.chain >= draft->chain_count) return;
+  draft->assemblies[fragment.id.chain].add(fragment, shared_.names);
+  if (draft == &drafts_.front()) advance();
+}
+
+void Recorder::advance() {
+  while (drafts_.size() > unwalked_ && finish(drafts_.front())) retire_front();
+}
+
+void Recorder::on_peer_answer(ByteReader& in) {
+  peers_.on_answer(in);
+  advance();
+}
+
+void Recorder::on_pause_answer(ByteReader& in) {
+  if (drafts_.empty() || !drafts_.front().has_causes) return;
+  senders_.on_answer(drafts_.front().record, in);
+  advance();
+}
+
+void Recorder::review_peers(LocalTime now) {
+  if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
+  if (now < answers_due_)
+    return void(shared_.answers_due = std::min(shared_.answers_due, answers_due_));
+  peers_.give_up();
+  senders_.give_up(now);
+  advance();
+}
+
+bool Recorder::finish(Draft& draft) {
+  if (draft.has_causes) return hand_over(draft.record);
+  if (draft.has_chains) return conclude(draft);
+  const std::span<Assembly> chains = draft.chains();
+  if (draft.awaits_tie_overflow || !std::ranges::all_of(chains, &Assembly::whole)) return false;
+  Record& record = draft.record;
+  if (const auto gone = std::ranges::find_if(chains, &Assembly::empty); gone != chains.end()) {
+    const NodeId node = draft.heads[static_cast<std::size_t>(gone - chains.begin())].node;
+    drop(fmt::format("node {} could not be reached before it forgot this arrival", raw(node)));
+    return true;
+  }
+  bool named = true;
+  for (Assembly& chain : chains) {
+    if (!draft.ended) chain.end(record.generation, held_, draft.since, lost_);
+    named = chain.name(shared_.names) && named;
+  }
+  draft.ended = true;
+  if (!named) return false;
+
+  take_chains(draft);
+  return conclude(draft);
+}
+
+void Recorder::take_chains(Draft& draft) {
+  Record& record = draft.record;
+  draft.has_chains = true;
+  record.chains.reserve(draft.chain_count);
+  for (Assembly& chain : draft.chains()) {
+    tails_[record.chains.size()] = chain.take_tail();
+    record.chains.push_back(chain.take());
+  }
+  record.waited_on.value().op = record.chains[draft.waited_chain].links.front().op;
+  peers_.ask_about_links(record, tails_, draft.path_end_ns);
+  await_peers(draft);
+}
+
+bool Recorder::behind(const Draft& draft) {
+  return shared_.post.now() - draft.triggered > kBehindNs;
+}
+
+void Recorder::await_peers(const Draft& draft) {
+  if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
+  answers_due_ = shared_.post.now() + (behind(draft) ? kHurriedPeerTimeoutNs : kPeerTimeoutNs);
+  shared_.answers_due = std::min(shared_.answers_due, answers_due_);
+}
+
+bool Recorder::conclude(Draft& draft) {
+  if (closed_) peers_.give_up();
+  if (peers_.awaits_answers()) return false;
+  Record& record = draft.record;
+  peers_.judge_links(record);
+  if (!choose_cause(record, tails_, draft.waited_chain, draft.way_up)) {
+    drop("its cause had left the rings, and too many other delays had to be kept");
+    return true;
+  }
+  draft.has_causes = true;
+  if (record.cause) peers_.ask_about_causes(record, behind(draft));
+  senders_.ask(record, draft.way_up, draft.triggered, behind(draft));
+  await_peers(draft);
+  return hand_over(record);
+}
+
+bool Recorder::hand_over(Record& record) {
+  // The sender in a long delay is waited for as a walk is, or the wrong thing may be blamed.
+  if (closed_) peers_.give_up();
+  if (peers_.awaits_answers() || (senders_.awaits_answers() && !closed_)) return false;
+  peers_.set_scopes(record, repeated_pauses_);
+  absorbed_delays_.remove_from(record);
+  repeated_pauses_.remove_from(record);
+  held_.add(record,
+            std::clamp(kAllHeldLinks / shared_.recorders, kFewestHeldLinks, kMostHeldLinks));
+  account_for(record);
+  sink_.append(id_, std::move(record));
+  ++owed_;
+  if (window_.full()) sink_.add_totals(window_.take(name_));
+  return true;
+}
+
+void Recorder::account_for(const Record& record) {
+  if (const Nanos folded_ns = window_.shares().add_chain(record); folded_ns > 0) {
+    window_.shares().add_like({}, &PathShare::path_ns, static_cast<double>(folded_ns));
+  }
+  window_.count(record.generation, record.triggered_ns, record.duration_ns);
+}
+
+void Recorder::drop(const std::string& reason) {
+  sink_.drop(id_, owed_, reason);
+  lost_ = owed_;
+  ++owed_;
+}
+
+void Recorder::retire_front() {
+  drafts_.pop_front();
+  const LocalTime now = shared_.post.now();
+  held_up_ = now - std::exchange(retired_, now) > kPeerTimeoutNs || held_up_;
+  for (const Generation next = drafts_.empty() ? next_ : drafts_.front().record.generation;
+       owed_ < next;) {
+    drop(held_up_ ? "too many earlier records were waiting for a node that did not answer"
+                  : "generations triggered faster than their chains could be followed");
+  }
+  const bool drops_to_come = next_ - owed_ > drafts_.size();
+  if (drafts_.size() < kBatchGenerations && !drops_to_come) held_up_ = false;
+}
+
+void Recorder::stop(const std::string& reason) {
+  unwalked_ = 0;
+  drafts_.clear();
+  held_ = {};
+  stopped_ = reason;
+  drop_the_rest();
+}
+
+void Recorder::drop_the_rest() noexcept try {
+  while (owed_ < next_) drop(*stopped_);
+} catch (const std::exception&) {
+  // The sink may be what ran out of memory. The next generation, or close(), tries again.
+}
+
+void Recorder::close(const std::string& failure) {
+  if (std::exchange(closed_, true)) return;
+  unwalked_ = 0;
+  try {
+    for (; !drafts_.empty(); retire_front()) {
+      if (!finish(drafts_.front())) drop("its chain could not be walked: " + failure);
+    }
+    if (!stopped_ && window_.worth_storing()) sink_.add_totals(window_.take(name_));
+  } catch (const std::exception& error) {
+    stop(std::string("the recorder had an error: ") + error.what());
+  }
+  if (stopped_) drop_the_rest();
+  // With generations unaccounted for, the barrier must not read as complete.
+  sink_.close(id_, failure.empty() && owed_ < next_ ? stopped_.value_or("") : failure);
+}
+
+}  // namespace lastin

@@ -1,0 +1,170 @@
+#include "inband/sender_check.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "blame/cause.h"
+
+namespace lastin {
+namespace {
+
+// A shorter pause can fall between two of a node's ticks.
+constexpr Nanos kLongDelayNs = 200 * kMilli;
+constexpr std::size_t kWitnesses = 8;
+constexpr std::uint64_t kLongestAgeNs = std::uint64_t{1} << 56;
+
+Cause& cause_at(Record& record, std::size_t index) {
+  return index == 0 ? record.cause.value() : record.other_causes[index - 1];
+}
+
+bool stood_still(Nanos stopped_ns, const Cause& cause) {
+  return stopped_ns >= cause.excess_ns() / 2;
+}
+
+// A message that the whole run stood still for was not slow: its sender sat on it.
+void charge_to_all(Cause& cause, Record& record) {
+  cause.scope = CauseScope::all;
+  if (cause.kind != CauseKind::message) return;
+  for (Link& link : record.chains.front().links) {
+    for (Stall& stall : link.stalls) {
+      if (stall.kind != cause.kind || stall.node != cause.node || stall.peer != cause.peer)
+        continue;
+      stall.kind = CauseKind::relay;
+      stall.peer = stall.node;
+    }
+  }
+  cause.kind = CauseKind::relay;
+  cause.peer = cause.node;
+}
+
+// The run or the wait of which the cause is a part, on the root's clock.
+Interval time_of(const Cause& cause, const Chain& chain, const Stalls& way_up,
+                 LocalTime triggered) {
+  // Unsigned, since a damaged message can hold any times.
+  std::uint64_t from_age_ns = 0;
+  std::uint64_t to_age_ns = 0;
+  for (const Stall& stall : way_up.all()) from_age_ns += stall.duration_ns;
+  for (std::size_t i = 0; cause.link && i <= *cause.link; ++i) {
+    to_age_ns = from_age_ns + chain.links[i].duration_ns;
+    from_age_ns = to_age_ns + chain.links[i].wait_ns;
+  }
+  if (cause.kind == CauseKind::op && cause.link) {
+    from_age_ns = to_age_ns;
+    to_age_ns -= chain.links[*cause.link].duration_ns;
+  }
+  const auto before = [&](std::uint64_t age_ns) {
+    return triggered - static_cast<Nanos>(std::min(age_ns, kLongestAgeNs));
+  };
+  return {before(from_age_ns), before(to_age_ns)};
+}
+
+// A message that was slow, on its sender's clock.
+struct SlowMessage {
+  Interval time;
+  NodeId to{};
+  Nanos excess_ns = 0;
+  Nanos duration_ns = 0;
+};
+
+// How long before its time the latest late send ended that would explain it, or -1 if none would.
+Nanos late_send_lead_ns(std::span<const LateSend> sends, const SlowMessage& slow) {
+  const auto found = std::find_if(sends.rbegin(), sends.rend(), [&](const LateSend& send) {
+    const Nanos late_ns = send.time.latest - send.time.earliest;
+    return send.to == slow.to && send.time.earliest <= slow.time.latest &&
+           late_ns >= slow.excess_ns / 2 && late_ns / 2 <= slow.duration_ns;
+  });
+  return found == sends.rend() ? -1 : std::max<Nanos>(slow.time.earliest - found->time.latest, 0);
+}
+
+}  // namespace
+
+// Times travel as ages, since the two nodes may have no bracket. The question's own way makes them
+// seem later, by no more than the round trip that the root measures.
+void answer_pause_question(const PauseDetector& pauses, Post& post, ByteReader& question) {
+  const NodeId root = question.node();
+  const LocalTime now = post.now();
+  const SlowMessage slow{{now - question.span_ns(), now - question.span_ns()},
+                         question.node(),
+                         question.span_ns(),
+                         question.span_ns()};
+  ByteWriter& out = post.compose(MessageType::pause_answer);
+  out.bytes(question.rest());
+  out.zigzag(pauses.stopped_ns(slow.time.earliest, slow.time.latest));
+  out.zigzag(late_send_lead_ns(post.late_sends(), slow));
+  post.route(root, out.view());
+}
+
+void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record& record,
+                           std::size_t index) {
+  const Cause& cause = cause_at(record, index);
+  ByteWriter& out = post_.compose(MessageType::pause_question);
+  out.id(post_.self());
+  out.zigzag(asked_at_ - time.earliest);
+  out.zigzag(asked_at_ - time.latest);
+  out.id(cause.peer);
+  out.zigzag(std::clamp<Nanos>(cause.excess_ns(), 0, kLongestAgeNs));
+  out.zigzag(std::clamp<Nanos>(cause.duration_ns, 0, kLongestAgeNs));
+  out.fixed(barrier_);
+  out.id(record.generation);
+  out.varint(index);
+  out.id(role);
+  post_.route(node, out.view());
+  ++(role == Role::brief_sender ? brief_unanswered_ : unanswered_);
+}
+
+void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind) {
+  unanswered_ = brief_unanswered_ = 0;
+  unsure_.assign(record.cause ? record.other_causes.size() + 1 : 0, 0);
+  if (record.cause) asked_at_ = post_.now();
+  for (std::size_t index = 0; index < unsure_.size(); ++index) {
+    Cause& cause = cause_at(record, index);
+    const bool known = raw(std::max(cause.node, cause.peer)) < layout_.nodes();
+    const bool far =
+        cause.kind == CauseKind::message && known && !layout_.same_host(cause.node, cause.peer);
+    if (far) cause.scope = CauseScope::link;
+    const bool brief = cause.excess_ns() < kLongDelayNs;
+    const bool rests = behind && asked_at_ < rests_until_;
+    if (brief && (!far || rests || cause.excess_ns() < kLeastJudgedNs)) continue;
+    const Interval time = time_of(cause, record.chains.front(), way_up, triggered);
+    if (far) ask_node(cause.node, brief ? Role::brief_sender : Role::sender, time, record, index);
+    if (brief || layout_.nodes() == 1 ||
+        !stood_still(pauses_.stopped_ns(time.earliest, time.latest), cause)) {
+      continue;
+    }
+    const std::vector<NodeId> nodes = layout_.world().members().nodes();
+    unsure_[index] = std::min(nodes.size(), kWitnesses);
+    for (std::size_t i = 1; i <= unsure_[index]; ++i) {
+      ask_node(nodes[i * nodes.size() / unsure_[index] - 1], Role::witness, time, record, index);
+    }
+  }
+}
+
+void SenderCheck::on_answer(Record& record, ByteReader& in) {
+  if (in.id<Generation>() != record.generation || !awaits_answers()) return;
+  const std::size_t index = in.at_most(record.other_causes.size());
+  const Role role = in.id(Role::witness);
+  const Nanos stopped_ns = in.span_ns();
+  const Nanos lead_ns = in.span_ns();
+  const bool brief = role == Role::brief_sender;
+  std::size_t& unanswered = brief ? brief_unanswered_ : unanswered_;
+  if (unanswered == 0) return;
+  const LocalTime now = post_.now();
+  if (--unanswered == 0 && brief) rest(now);
+
+  Cause& cause = cause_at(record, index);
+  if (role == Role::witness) {
+    if (stood_still(stopped_ns, cause) && --unsure_.at(index) == 0) charge_to_all(cause, record);
+    return;
+  }
+  // A pause that only held the question up could pass for a brief delay's.
+  const Nanos round_trip_ns = now - asked_at_;
+  const bool paused = stood_still(brief ? stopped_ns - round_trip_ns : stopped_ns, cause) ||
+                      (lead_ns >= 0 && lead_ns <= round_trip_ns);
+  if (paused && cause.scope == CauseScope::link) cause.scope = CauseScope::node;
+}
+
+void SenderCheck::give_up(LocalTime now) {
+  if (std::exchange(brief_unanswered_, 0) > 0) rest(now);
+}
+
+}  // namespace lastin

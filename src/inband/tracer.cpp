@@ -1,0 +1,270 @@
+#include "inband/tracer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "blame/cause.h"
+
+namespace lastin {
+
+void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out) {
+  out.id(end.release.from.op);
+  encode(end.at, out);
+  stream.encode(end.summary, out);
+}
+
+Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream, ByteReader& in,
+                     PathSummary& likely) {
+  const auto sender = in.id<OpId>();
+  const Nanos transit_ns = envelope.bracket->transit_ns(decode_peer_time(in), envelope.received);
+  return {{DelayedBy::message, {envelope.from, sender}},
+          envelope.received,
+          transit_ns,
+          stream.decode(in, likely),
+          envelope.far,
+          envelope.held_up_ns(transit_ns)};
+}
+
+Tracer::Tracer(std::size_t ring_ops, Typicals& typicals, Names& names,
+               const GenerationStarts& starts, NodeId self)
+    : typicals_(typicals),
+      names_(names),
+      starts_(starts),
+      self_(self),
+      ring_(ring_ops),
+      evictions_(self) {}
+
+Kind& Tracer::kind(std::string_view name, std::string_view source) {
+  return kind(kind_id(name), Label(name, source));
+}
+
+Kind& Tracer::kind(KindId id, const Label& label) {
+  const auto [entry, fresh] = kinds_.try_emplace(id, id, label, typicals_, self_);
+  if (fresh) names_.define(raw(id), label);
+  return entry->second;
+}
+
+const Kind* Tracer::find_kind(KindId id) const {
+  const auto found = kinds_.find(id);
+  return found == kinds_.end() ? nullptr : &found->second;
+}
+
+Kind& Tracer::unjudged(std::string_view name) {
+  Kind& found = kind(name);
+  found.judged = false;
+  return found;
+}
+
+Origin Tracer::as_op(Origin origin, Post& post) {
+  if (origin.ends_op()) return origin;
+  const LocalTime now = post.now();
+  return record(unjudged("(no op)"), origin, now, now);
+}
+
+void Tracer::add_outliers(const Stalls& stalls, OpId before, PathSummary& summary) {
+  for (const Stall& stall : stalls.all()) {
+    summary.add({stall, {}, before, summary.end}, starts_, &evictions_);
+  }
+}
+
+Origin Tracer::origin_of(BarrierId barrier, const Trigger& trigger) {
+  const Descent& descent = trigger.descent;
+  likely_summary_ = descent.summary;
+  const auto [generation, ready_last] = descent.held_by.value_or(
+      Descent::Earlier{trigger.generation, BarrierOutcome::decode(trigger.outcome).ready_last});
+  Origin origin{{DelayedBy::barrier, ready_last, barrier, generation},
+                trigger.at - descent.late_ns,
+                descent.elapsed_ns,
+                descent.summary};
+  if (!descent.up.all().empty() || !descent.down.all().empty()) {
+    origin.release.stalls = std::make_shared<WaitStalls>(WaitStalls{descent.up, descent.down});
+    origin.summary.end.at_ns += descent.elapsed_ns;
+    add_outliers(descent.down, origin.release.from.op, origin.summary);
+    origin.summary.end.at_ns -= descent.elapsed_ns;
+  }
+  return origin;
+}
+
+Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
+                      Nanos polled_ns) {
+  const RingEntry& entry = add_link(kind, ready, nullptr, {}, began, ended, polled_ns);
+  return {{DelayedBy::event, {self_, entry.id}}, ended, 0, entry.summary};
+}
+
+// In place, since the outliers are mostly those that the worker has, and sharing them anew is slow.
+void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, LocalTime began,
+                       LocalTime ended) {
+  Origin& end = end_on(worker);
+  Holder& holder = holders_[worker];
+  end.release.by = DelayedBy::event;
+  try {
+    std::optional<Hog> hog = worker_log_.end(worker, ready.at, ended);
+    // An op that queues as long anyway lost nothing: the worker would have gone to another.
+    const Nanos queued_ns = began - ready.at;
+    if (hog && queued_ns <= std::ranges::min(kind.queued_ns) + WorkerLog::kLeastCostNs) hog.reset();
+    if (!hog) kind.queued_ns = {kind.queued_ns[1], queued_ns};
+    const RingEntry& entry = add_link(kind, ready, &holder, hog, began, ended);
+    end.release.from = {self_, entry.id};
+    end.summary = entry.summary;
+  } catch (...) {
+    end.at = ended;
+    throw;
+  }
+  holder.began = began;
+  end.at = ended;
+}
+
+Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
+  if (excess_ns == seen_ns_ && excess_ns == previous_ns_) return 0;
+  // A node that hears of no trigger takes each run for a generation.
+  if (starts.empty() || *starts.rbegin() != previous_start_ns_) seen_ns_ = previous_ns_;
+  previous_ns_ = excess_ns;
+  previous_start_ns_ = starts.empty() ? 0 : *starts.rbegin();
+  return excess_ns - seen_ns_;
+}
+
+// An op that queued has two branches, whose paths mostly part not far back. So the difference of
+// their excess is what happened on one alone.
+const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
+                                  std::optional<Hog> hog, LocalTime began, LocalTime ended,
+                                  Nanos polled_ns) {
+  Stalls stalls;
+  if (ready.release.by == DelayedBy::message) {
+    kind.waits.carried(ready.release.from.node, ready.far, ready.elapsed_ns, ready.held_up_ns,
+                       stalls);
+  }
+  const Nanos ready_excess_ns = ready.summary.end.excess_ns;
+  const Nanos new_excess_ns = kind.precondition_excess.news_ns(ready_excess_ns, starts_);
+  const bool queued = holder != nullptr && holder->end.at > ready.at;
+  bool by_worker = false;
+  bool only_reordered = false;
+  const PathSummary& before = !queued             ? ready.summary
+                              : holder->as_holder ? holder->as_holder->summary
+                                                  : holder->end.summary;
+  if (queued) {
+    const Nanos lead_ns = ready_excess_ns - before.end.excess_ns;
+    // What the kind had seen in an earlier generation is no reason for this one to be late.
+    Nanos late_ns = std::min(lead_ns, std::max<Nanos>(new_excess_ns, 0));
+    // But another barrier may not have seen it yet. So it stays on the path, unless that would hide
+    // a newer delay.
+    const Nanos worker_news_ns = kind.worker_excess.news_ns(before.end.excess_ns, starts_);
+    if (lead_ns >= kLeastJudgedNs && starts_.size() > 1 && worker_news_ns < kLeastJudgedNs)
+      late_ns = lead_ns;
+    for (const Stall& stall : stalls.all()) late_ns += excess_ns(stall);
+    // The precondition is to blame if without its excess the op would have had the worker first.
+    by_worker = late_ns <= 0 || ready.at - late_ns > holder->began;
+    if (hog && (!by_worker || hog->cost_ns <= std::max(late_ns, -lead_ns - hog->charged_ns)))
+      hog.reset();
+    by_worker = by_worker && !hog;
+    only_reordered = !by_worker && holders_.size() == 1 && ready.at - late_ns >= holder->busy_since;
+  } else {
+    hog.reset();
+    if (holder != nullptr) holder->busy_since = ready.at;
+  }
+  Stalls held;
+  kind.waits.held(began - (queued ? holder->end.at : ready.at), held);
+  stalls.add(held);
+
+  RingEntry& entry = ring_.add();
+  const auto fill_by_worker = [&](RingEntry& link) {
+    fill(link, kind, holder->end, before, held, {}, began, ended);
+    link.release.by = DelayedBy::worker;
+  };
+  if (by_worker) {
+    fill_by_worker(entry);
+  } else {
+    fill(entry, kind, ready, ready.summary, stalls, hog, began, ended);
+  }
+  if (only_reordered) {
+    auto link = std::make_shared<RingEntry>(RingEntry{entry.id});
+    fill_by_worker(*link);
+    WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
+    all.as_holder = holder->as_holder = std::move(link);
+    entry.release.stalls = std::make_shared<WaitStalls>(std::move(all));
+  } else if (holder != nullptr) {
+    holder->as_holder.reset();
+  }
+  if (!kind.judged) return entry;
+  kind.has_run = true;
+  if (entry.unusual && entry.duration_ns - entry.typical_ns >= kLeastJudgedNs) {
+    const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
+    long_runs_.add({what, kind.id, entry.id, entry.summary.end});
+  }
+  typicals_.add(kind.durations, entry.duration_ns + polled_ns);
+  const bool had_op = holder != nullptr && holder->end.release.from.op != OpId{};
+  ++kind.totals.runs;
+  kind.totals.work_ns += std::max<Nanos>(entry.duration_ns, 0);
+  kind.totals.wait_ns +=
+      std::max<Nanos>(began - (had_op ? holder->end.at : last_end_.value_or(began)), 0);
+  last_end_ = std::max(last_end_.value_or(ended), ended);
+  return entry;
+}
+
+void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
+                  const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began,
+                  LocalTime ended) {
+  entry.kind = &kind;
+  entry.duration_ns = ended - began;
+  entry.wait_ns = std::max<Nanos>(0, origin.elapsed_ns + (began - origin.at));
+  entry.release = origin.release;
+  entry.summary = summary;
+  ++entry.summary.end.depth;
+  entry.summary.end.at_ns += entry.wait_ns;
+  if (!stalls.all().empty() || hog) add_wait(stalls, hog, entry);
+  entry.summary.end.at_ns += entry.duration_ns;
+
+  const std::optional<Baseline>& baseline = kind.durations.baseline();
+  entry.typical_ns = baseline ? baseline->median_ns : RingEntry::kUnknown;
+  entry.unusual = baseline && baseline->unusual(entry.duration_ns);
+  if (entry.unusual) {
+    const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
+    entry.summary.add({what, kind.id, entry.id, entry.summary.end}, starts_, &evictions_);
+  }
+}
+
+std::optional<Outlier> Tracer::overdue_run(const Kind& kind, LocalTime now) const {
+  const std::optional<LocalTime> due = worker_log_.overdue_since(kind.id, now);
+  if (!due) return std::nullopt;
+  const Origin& latest =
+      std::ranges::max_element(holders_, {}, [](const Holder& one) { return one.end.at; })->end;
+  if (latest.release.from.op == OpId{}) return std::nullopt;
+  const Nanos typical_ns = kind.durations.baseline().value_or(Baseline{}).median_ns;
+  return Outlier{{CauseKind::op, self_, self_, typical_ns + (now - *due), typical_ns},
+                 kind.id,
+                 {},
+                 {.at_ns = latest.summary.end.at_ns + (now - latest.at)}};
+}
+
+void Tracer::take_totals(TotalsWindow& window) {
+  for (auto& [id, kind] : kinds_) {
+    if (kind.totals.runs == 0) continue;
+    OpTotals& row = window.rows.emplace_back(std::exchange(kind.totals, {}));
+    row.node = self_;
+    row.op = static_cast<std::uint32_t>(window.ops.size());
+    window.ops.push_back(kind.label);
+    const std::optional<Baseline>& baseline = kind.durations.baseline();
+    window.spreads_ns.push_back(baseline ? std::optional(baseline->spread_ns) : std::nullopt);
+  }
+  if (window.rows.empty()) window = {window.from_ns, window.to_ns, {{}}, {{self_}}, {{}}};
+}
+
+void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry) {
+  add_outliers(stalls, entry.release.from.op, entry.summary);
+  if (hog) {
+    const Stall what{CauseKind::op, self_, self_, hog->cost_ns};
+    entry.summary.add({what, hog->kind, entry.id, entry.summary.end}, starts_, &evictions_);
+    ++entry.summary.end.depth;  // It is a link of its own in the chain.
+  }
+  WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
+  all.rest.add(stalls);
+  all.hog = hog;
+  entry.release.stalls = std::make_shared<WaitStalls>(std::move(all));
+}
+
+void Tracer::arrived(OpId op, std::optional<OpId> instead) {
+  if (RingEntry* entry = ring_.find(op)) ++entry->arrived;
+  if (!instead) return ring_.count_open(1);
+  if (RingEntry* entry = ring_.find(*instead)) --entry->arrived;
+}
+
+}  // namespace lastin

@@ -1,0 +1,172 @@
+// Turns each finished op into a link: what released it, how long it waited and ran, and whether
+// any of that was unusual.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <unordered_map>
+
+#include "arrival/relay.h"
+#include "blame/typical.h"
+#include "inband/long_runs.h"
+#include "inband/names.h"
+#include "inband/ring.h"
+#include "inband/start_table.h"
+#include "inband/worker_log.h"
+#include "record/totals.h"
+
+namespace lastin {
+
+// The excess on one branch behind an op, from run to run.
+class BranchExcess {
+ public:
+  // How much of `excess_ns` its runs had not seen when the latest generation began.
+  Nanos news_ns(Nanos excess_ns, const GenerationStarts& starts);
+
+ private:
+  // At the previous run, and at the last run before the latest trigger. The first was found when
+  // the latest generation began at `previous_start_ns_`.
+  Nanos previous_ns_ = 0;
+  Nanos seen_ns_ = 0;
+  Nanos previous_start_ns_ = 0;
+};
+
+// A named kind of op, as one node knows it.
+struct Kind {
+  // Kinds of one name are released alike, and share their typical waits.
+  Kind(KindId kind, const Label& name, Typicals& typicals, NodeId self)
+      : id(kind),
+        durations(typicals.series(raw(kind))),
+        waits(typicals, hash_name(name.name()), self),
+        label(name) {}
+
+  KindId id;
+  bool judged = true;  // False for stretches of work that have no typical duration.
+  Series& durations;
+  WaitJudge waits;
+  BranchExcess precondition_excess;
+  BranchExcess worker_excess;
+  std::array<Nanos, 2> queued_ns{};  // Of its latest runs that met no hog.
+  // Where on the path its first and latest runs ended that were too short to get a link.
+  std::optional<std::pair<Nanos, Nanos>> unlinked_ns;
+  bool has_run = false;
+  OpTotals totals;  // Since they were last taken.
+  Label label;
+};
+
+// Why, and when, something happened on this node. Events pass it on to whatever they release.
+struct Origin {
+  Release release;
+  LocalTime at{std::numeric_limits<Nanos>::min() / 2};
+  Nanos elapsed_ns = 0;  // From the end of `release.from` until `at`.
+  PathSummary summary;   // Up to the end of `release.from`, with the stalls since.
+  // If a message brought it: how that came, apart from the time and the bracket.
+  bool far = false;
+  Nanos held_up_ns = 0;  // By this node.
+
+  [[nodiscard]] bool ends_op() const {
+    return release.by == DelayedBy::event || release.by == DelayedBy::spawn;
+  }
+  // The same cause takes effect only later.
+  void put_off(LocalTime until) {
+    elapsed_ns += until - at;
+    at = until;
+  }
+};
+
+// What a message carries of the op that sent it, whose end is `end`.
+void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out);
+// The origin of whatever waits for that message.
+Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream, ByteReader& in,
+                     PathSummary& likely);
+
+class Tracer {
+ public:
+  Tracer(std::size_t ring_ops, Typicals& typicals, Names& names, const GenerationStarts& starts,
+         NodeId self);
+
+  // The reference stays valid. The first source given for a name stands.
+  Kind& kind(std::string_view name, std::string_view source = {});
+  // For kinds that can share a name and still differ.
+  Kind& kind(KindId id, const Label& label);
+  // A kind for stretches of work that have no typical duration.
+  Kind& unjudged(std::string_view name);
+
+  // Null if this node has no such kind.
+  [[nodiscard]] const Kind* find_kind(KindId id) const;
+
+  // Adds an op that `ready` released to the ring, and returns its end as an origin. The kind's
+  // typical duration takes in the `polled_ns` before it too.
+  Origin record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
+                Nanos polled_ns = 0);
+  // Optional, and of use only with several workers: tells of an op that may keep one to itself.
+  void begin_on(std::size_t worker, const Kind& kind, LocalTime now) {
+    worker_log_.begin(worker, kind.id, kind.durations.baseline(), now);
+  }
+  // The same as record(), for an op that ran on a worker. Its end goes to end_on(), even if this
+  // throws.
+  void record_on(std::size_t worker, Kind& kind, const Origin& ready, LocalTime began,
+                 LocalTime ended);
+  // The end of the worker's latest op.
+  Origin& end_on(std::size_t worker) {
+    if (worker >= holders_.size()) holders_.resize(worker + 1);
+    return holders_[worker].end;
+  }
+  // A chain starts at, and a message comes from, an op of this node. So unless `origin` is the end
+  // of one, this adds an empty op after it.
+  Origin as_op(Origin origin, Post& post);
+  // The op is this node's latest arrival at a generation. `instead` was so far, if any was.
+  void arrived(OpId op, std::optional<OpId> instead);
+  // Adds stalls that end where the summary does, and followed the op `before`.
+  void add_outliers(const Stalls& stalls, OpId before, PathSummary& summary);
+  // The origin of whatever waits for a trigger.
+  [[nodiscard]] Origin origin_of(BarrierId barrier, const Trigger& trigger);
+
+  // Gives the window this node's rows, of which there is at least one, and starts them anew. An op
+  // counts where it ends, with the time for which its worker was idle before it.
+  void take_totals(TotalsWindow& window);
+  [[nodiscard]] std::optional<LocalTime> last_end() const { return last_end_; }
+
+  // For decoding mail, whose outliers are mostly those of the latest trigger or mail.
+  PathSummary& likely_summary() { return likely_summary_; }
+  [[nodiscard]] const Names& names() const { return names_; }
+  Typicals& typicals() { return typicals_; }
+  Ring& ring() { return ring_; }
+  // Of a millisecond's excess or more.
+  [[nodiscard]] const LongRuns& long_runs() const { return long_runs_; }
+  [[nodiscard]] const Evictions& evictions() const { return evictions_; }
+  // With several workers: the kind's run that is overdue and has yet to end, as if it ended now.
+  [[nodiscard]] std::optional<Outlier> overdue_run(const Kind& kind, LocalTime now) const;
+
+ private:
+  // The op that last had a worker.
+  struct Holder {
+    LocalTime began;
+    Origin end;
+    LocalTime busy_since;                        // The worker's queue has not been empty since.
+    std::shared_ptr<const RingEntry> as_holder;  // See WaitStalls.
+  };
+
+  // `holder` is null if the op needed no worker.
+  const RingEntry& add_link(Kind& kind, const Origin& ready, Holder* holder, std::optional<Hog> hog,
+                            LocalTime began, LocalTime ended, Nanos polled_ns = 0);
+  // Sets all but the id. `stalls` are those of the wait.
+  void fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
+            const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began, LocalTime ended);
+  void add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry);
+
+  Typicals& typicals_;
+  Names& names_;
+  const GenerationStarts& starts_;
+  NodeId self_;
+  Ring ring_;
+  Evictions evictions_;
+  PathSummary likely_summary_;
+  std::unordered_map<KindId, Kind> kinds_;
+  std::vector<Holder> holders_;
+  WorkerLog worker_log_;
+  LongRuns long_runs_;
+  std::optional<LocalTime> last_end_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,174 @@
+#include "inband/walker.h"
+
+#include "blame/cause.h"
+#include "inband/tracer.h"
+
+namespace lastin {
+namespace {
+
+// Past this, carrying links along costs more than sending them home.
+constexpr std::size_t kCarriedBytes = 1'000;
+// A path goes back through every barrier that triggered since its own did, so with many barriers
+// each link would be in all their records. A walk that has crossed this many barriers is far,
+constexpr std::size_t kFarCrossings = 3;
+// and only so many barriers' far walks list a link. The rest fold there.
+constexpr std::uint8_t kMaxFarWalks = 4;
+// A walk folds at its first crossing if this node has seen more barriers than this on its path.
+constexpr std::ptrdiff_t kManyBarriers = 32;
+// An op runs only now and then if its node has made this many steps without it.
+constexpr std::size_t kOccasionalSteps = 8;
+
+bool ends_walk_of(BarrierId barrier, const Release& release) {
+  return release.by == DelayedBy::start ||
+         (release.by == DelayedBy::barrier && release.barrier == barrier);
+}
+
+std::size_t links_of(const RingEntry& entry) {
+  return entry.release.stalls && entry.release.stalls->hog ? 2 : 1;
+}
+
+}  // namespace
+
+Walker::Mark& Walker::mark_of(const WalkId& walk, OpId op) {
+  occupy_memory();
+  const std::uint64_t key = raw(walk.barrier) + raw(op);
+  Mark& mark = marks_[key & (marks_.size() - 1)];
+  if (mark.key != key || mark.generation > walk.generation) mark = {key, walk.generation};
+  return mark;
+}
+
+bool Walker::may_pass(const Walk& walk, RingEntry& entry) const {
+  if (walk.crossings == 0) return true;
+  const bool many = std::ssize(starts_) > kManyBarriers &&
+                    *std::prev(starts_.end(), kManyBarriers) > walk.since_ns;
+  if (!many && walk.crossings < kFarCrossings) return true;
+  if (many || entry.far_walks == kMaxFarWalks) return walk.summary.lost_after_ns(walk.since_ns) > 0;
+  ++entry.far_walks;
+  return true;
+}
+
+bool Walker::is_occasional(const RingEntry& holder, const Kind& queued) const {
+  if (holder.duration_ns < kLeastJudgedNs) return false;
+  std::size_t arrivals = 0;
+  std::size_t runs = 0;
+  for (std::uint64_t id = raw(holder.id) - 1; std::min(arrivals, runs) < kOccasionalSteps; --id) {
+    const RingEntry* entry = ring_.find(OpId{id});
+    if (entry == nullptr || entry->kind == holder.kind) return false;
+    arrivals += entry->arrived;
+    runs += entry->kind == &queued ? 1 : 0;
+  }
+  return true;
+}
+
+void Walker::add_links(const RingEntry& entry, const Kind* queued, bool ends_walk, Walk& walk) {
+  const Release& release = entry.release;
+  WalkedLink walked{{.node = post_.self(),
+                     .op_id = entry.id,
+                     .duration_ns = entry.duration_ns,
+                     .unusual = entry.unusual,
+                     .delayed_by = release.by,
+                     .wait_ns = entry.wait_ns},
+                    entry.kind->id,
+                    release.barrier,
+                    queued != nullptr && is_occasional(entry, *queued)};
+  Link& link = walked.link;
+  if (entry.typical_ns != RingEntry::kUnknown) {
+    link.typical_ns = entry.typical_ns;
+  } else if (const std::optional<Baseline>& baseline = entry.kind->durations.baseline()) {
+    link.typical_ns = baseline->median_ns;
+    link.unusual = baseline->unusual(entry.duration_ns);
+  }
+  walk.summary = entry.summary;
+  if (release.stalls && release.stalls->hog) {
+    // The hog stands between the op and what released it, for the time that it cost.
+    const Hog& hog = *release.stalls->hog;
+    link.delayed_by = DelayedBy::worker;
+    link.wait_ns = hog.queued_ns - hog.cost_ns;
+    walked.encode(links_);
+    ++walk.found;
+    --walk.summary.end.depth;
+    walk.summary.end.at_ns -= link.duration_ns + link.wait_ns;
+    walked.kind = hog.kind;
+    walked.occasional = false;
+    link = {link.node, {},   entry.id,   hog.cost_ns,
+            0,         true, release.by, std::max<Nanos>(entry.wait_ns - hog.queued_ns, 0)};
+  }
+  if (release.by == DelayedBy::barrier) {
+    link.crossed = Crossing{.generation = release.generation};
+    ++walk.crossings;
+  }
+  if (release.stalls) {
+    Stalls stalls = release.stalls->rest;
+    if (!ends_walk) stalls.add(release.stalls->up);
+    link.stalls = stalls.all();
+  }
+  walked.encode(links_);
+  ++walk.found;
+  walk.next = release.from.op;
+}
+
+void Walker::report(Walk& walk, WalkEnd ending, Generation held_by) {
+  ByteWriter& out = post_.compose(MessageType::fragment);
+  Fragment{walk.id, walk.sent, ending, held_by, walk.next, walk.summary, links_.view()}.encode(
+      post_.self(), to_roots_[walk.root], out);
+  post_.route(walk.root, out.view());
+  walk.sent = walk.found;
+  links_.clear();
+}
+
+std::string_view Walker::compose(Walk& walk) {
+  if (links_.size() > kCarriedBytes) report(walk, WalkEnd::not_yet);
+  walk.links = links_.view();
+  ByteWriter& out = post_.compose(MessageType::walk);
+  walk.encode(out);
+  return out.view();
+}
+
+// The summary stands for the rest of the path, so it first gets back what this generation needs.
+void Walker::fold(Walk& walk) {
+  walk.folds = true;
+  while (const std::optional<Loss> loss = walk.summary.loss_after(walk.since_ns)) {
+    if (loss->node != post_.self()) return post_.route(loss->node, compose(walk));
+    const Evictions::Eviction* eviction = evictions_.find(*loss);
+    if (eviction == nullptr) break;
+    walk.summary.recall(*loss, *eviction, walk.since_ns);
+  }
+  report(walk, WalkEnd::folded);
+}
+
+void Walker::on_walk(ByteReader& in) {
+  Walk walk = Walk::decode(in, likely_summary_);
+  links_.clear();
+  links_.bytes(walk.links);
+  if (walk.folds) return fold(walk);
+  for (const Kind* queued = nullptr;;) {
+    RingEntry* entry = ring_.find(walk.next);
+    if (entry == nullptr || walk.found + links_of(*entry) > kMaxWalkedLinks) return fold(walk);
+    if (Mark& mark = mark_of(walk.id, entry->id); mark.generation == walk.id.generation) {
+      // Only a wrong word from a peer makes a loop, and going round it would fill the chain.
+      const unsigned bit = 1U << walk.id.chain;
+      if ((mark.chains & bit) != 0) return report(walk, WalkEnd::folded);
+      if (mark.chains == 0 && !may_pass(walk, *entry)) {
+        mark = {};
+        return report(walk, WalkEnd::folded);
+      }
+      mark.chains |= bit;
+    } else if (walk.found > 0) {
+      return report(walk, WalkEnd::held, mark.generation);
+    }
+    const WaitStalls* stalls = entry->release.stalls.get();
+    const RingEntry& link =
+        queued != nullptr && stalls != nullptr && stalls->as_holder ? *stalls->as_holder : *entry;
+    const Release& release = link.release;
+    const bool ends_walk = ends_walk_of(walk.id.barrier, release);
+    add_links(link, queued, ends_walk, walk);
+    queued = release.by == DelayedBy::worker ? link.kind : nullptr;
+    if (ends_walk) return report(walk, WalkEnd::whole);
+    if (release.from.node == post_.self()) continue;
+    // The two ends of a message are peers already.
+    if (release.by == DelayedBy::message) return post_.send(release.from.node, compose(walk));
+    return post_.route(release.from.node, compose(walk));
+  }
+}
+
+}  // namespace lastin

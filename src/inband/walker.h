@@ -1,0 +1,49 @@
+// Serves walks on one node: adds this node's links, then passes the walk on or ends it.
+#pragma once
+
+#include <vector>
+
+#include "inband/ring.h"
+#include "inband/walk.h"
+
+namespace lastin {
+
+class Walker {
+ public:
+  Walker(Ring& ring, const Evictions& evictions, const GenerationStarts& starts, Post& post)
+      : ring_(ring), evictions_(evictions), starts_(starts), post_(post) {}
+
+  void occupy_memory() { marks_.resize(ring_.capacity()); }
+  void on_walk(ByteReader& in);
+
+ private:
+  // Which generation's walk took a link first. A lost mark only makes a walk longer: the root cuts
+  // each chain where an earlier record holds it.
+  struct Mark {
+    std::uint64_t key = 0;
+    Generation generation{};
+    unsigned chains = 0;  // A bit for each of that generation's walks that has been here.
+  };
+
+  // A fresh one unless this generation or an earlier one has taken the link.
+  Mark& mark_of(const WalkId& walk, OpId op);
+  [[nodiscard]] bool may_pass(const Walk& walk, RingEntry& entry) const;
+  [[nodiscard]] bool is_occasional(const RingEntry& holder, const Kind& queued) const;
+  // `queued` is the kind of the op that waited for its worker, if one did.
+  void add_links(const RingEntry& entry, const Kind* queued, bool ends_walk, Walk& walk);
+  void report(Walk& walk, WalkEnd ending, Generation held_by = {});
+  // Valid until the next message is composed.
+  std::string_view compose(Walk& walk);
+  void fold(Walk& walk);
+
+  Ring& ring_;
+  const Evictions& evictions_;
+  const GenerationStarts& starts_;
+  Post& post_;
+  std::vector<Mark> marks_;
+  ByteWriter links_;
+  Fragment::Streams to_roots_;
+  PathSummary likely_summary_;
+};
+
+}  // namespace lastin

@@ -1,0 +1,53 @@
+// What a node's workers are doing. With several, a slow op that keeps one to itself makes others
+// queue, although it hands its worker to none of them and may not have ended. This finds that op.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "blame/log_histogram.h"
+#include "clock/time.h"
+#include "inband/ring.h"
+
+namespace lastin {
+
+class WorkerLog {
+ public:
+  static constexpr Nanos kLeastCostNs = 20 * kMicro;
+
+  // Times do not go back.
+  void begin(std::size_t worker, KindId kind, const std::optional<Baseline>& baseline,
+             LocalTime now);
+  // The worker's op, which had been ready since `ready`, has ended. Returns the overdue op that
+  // cost it most in the queue, if any did.
+  std::optional<Hog> end(std::size_t worker, LocalTime ready, LocalTime ended);
+  // When the run of that kind was due which is overdue now, if one is.
+  [[nodiscard]] std::optional<LocalTime> overdue_since(KindId kind, LocalTime now) const;
+
+ private:
+  static constexpr std::size_t kKeptBegins = 1'024;
+
+  struct Run {
+    KindId kind{};
+    LocalTime due = LocalTime::never();      // When it would typically end,
+    LocalTime overdue = LocalTime::never();  // and from when on it is unusual.
+    LocalTime ended = LocalTime::never();
+    LocalTime hogged = LocalTime::never();  // When it was first found to be a hog.
+  };
+  struct Worker {
+    Run running;
+    Run overran;  // An earlier run that was unusual.
+    LocalTime began;
+    std::uint64_t turn = 0;  // How many ops had begun before.
+  };
+
+  [[nodiscard]] Nanos cost_ns(const Run& run, const Worker& queued, LocalTime ready) const;
+  [[nodiscard]] LocalTime began_at(std::uint64_t turn) const { return begins_[turn % kKeptBegins]; }
+  [[nodiscard]] std::uint64_t turns_until(LocalTime time) const;
+
+  std::vector<Worker> workers_;
+  std::vector<LocalTime> begins_;  // A ring.
+  std::uint64_t turns_ = 0;
+};
+
+}  // namespace lastin

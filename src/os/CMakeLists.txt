@@ -1,0 +1,1 @@
+lastin_component(os lastin_base)

@@ -1,0 +1,1 @@
+lastin_component(steps lastin_blame)

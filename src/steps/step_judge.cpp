@@ -1,0 +1,389 @@
+#include "steps/step_judge.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace lastin {
+namespace {
+
+// A part of a phase's excess that is smaller by this factor is not worth a cause.
+constexpr Nanos kNegligiblePart = 50;
+constexpr std::uint32_t kManyRuns = 16;
+// Within one part in this many, `why` says that a step took about as long as usual.
+constexpr Nanos kUsualLengthPart = 50;
+// If under one part in this many is left of a cause, that is the step's jitter.
+constexpr Nanos kLeastRemainderPart = 10;
+// A generation up to this long may be nothing but its collective.
+constexpr Nanos kBareCollectiveNs = 50 * kMicro;
+
+// Each op's runs on one node, as one cause with no typical time.
+std::vector<CauseSum> ops_on(const Chain& chain) {
+  std::vector<CauseSum> ops;
+  for (std::uint32_t index = 0; const Link& link : chain.links) {
+    Cause run{.node = link.node,
+              .peer = link.node,
+              .op = link.op,
+              .duration_ns = link.duration_ns,
+              .link = index++,
+              .op_id = link.op_id};
+    if (link.activity) {
+      run.state = link.activity->state;
+      run.stack = link.activity->stack;
+    }
+    add_cause(ops, {std::move(run)});
+  }
+  rank_causes(ops);
+  return ops;
+}
+
+// For an op that fills the chain with runs that are each a little slow: whether other nodes' runs
+// on it were so too. Nothing if it has none of theirs.
+std::optional<CauseScope> scope_by_other_runs(const Chain& chain, const Cause& op,
+                                              Nanos excess_ns) {
+  std::vector<Nanos> others_ns;
+  for (const Link& link : chain.links) {
+    if (link.op == op.op && link.node != op.node) others_ns.push_back(link.duration_ns);
+  }
+  if (others_ns.empty()) return std::nullopt;
+  std::ranges::sort(others_ns);
+  const Nanos halfway_ns = (op.duration_ns - excess_ns / 2) / op.runs;
+  return others_ns[(others_ns.size() - 1) / 2] < halfway_ns ? CauseScope::node : CauseScope::all;
+}
+
+// The node on which nearly all of a chain lies.
+std::optional<NodeId> busiest_of(const Chain& chain) {
+  std::map<NodeId, Nanos> by_node;
+  Nanos total_ns = 0;
+  for (const Link& link : chain.links) {
+    by_node[link.node] += link.duration_ns;
+    total_ns += link.duration_ns;
+  }
+  for (const auto& [node, time_ns] : by_node) {
+    if (5 * time_ns > 4 * total_ns) return node;
+  }
+  return std::nullopt;
+}
+
+bool passes_through_others(const Chain& chain) {
+  return std::ranges::adjacent_find(chain.links, std::not_equal_to(), &Link::node) !=
+         chain.links.end();
+}
+
+Nanos sum_of_excess_ns(std::span<const CauseSum> causes) {
+  Nanos sum_ns = 0;
+  for (const CauseSum& known : causes) sum_ns += known.cause.excess_ns();
+  return sum_ns;
+}
+
+void lower_excess(Cause& cause, Nanos to_ns) {
+  if (to_ns < cause.excess_ns() / kLeastRemainderPart) to_ns = 0;
+  if (cause.kind == CauseKind::op && cause.typical_ns > 0) {
+    cause.typical_ns = cause.duration_ns - to_ns;
+  } else {
+    cause.duration_ns = cause.typical_ns + to_ns;
+  }
+}
+
+// Lowers the causes until their sum is within `room_ns`. Ops that have no typical time go first,
+// since all of their time was taken for excess.
+void fit_causes(std::span<std::vector<CauseSum>* const> lists, Nanos room_ns) {
+  Nanos over_ns = -std::max<Nanos>(room_ns, 0);
+  for (const auto* list : lists) over_ns += sum_of_excess_ns(*list);
+  for (const bool untimed : {true, false}) {
+    if (over_ns <= 0) break;
+    std::vector<Cause*> group;
+    Nanos group_ns = 0;
+    for (auto* list : lists) {
+      for (CauseSum& known : *list) {
+        if ((known.cause.kind == CauseKind::op && known.cause.typical_ns == 0) != untimed) continue;
+        group_ns += group.emplace_back(&known.cause)->excess_ns();
+      }
+    }
+    const double kept =
+        group_ns > over_ns ? 1 - static_cast<double>(over_ns) / static_cast<double>(group_ns) : 0;
+    for (Cause* cause : group)
+      lower_excess(*cause, static_cast<Nanos>(kept * static_cast<double>(cause->excess_ns())));
+    over_ns -= group_ns;
+  }
+  for (auto* list : lists)
+    std::erase_if(*list, [](const CauseSum& known) { return known.cause.excess_ns() <= 0; });
+}
+
+// After output, a phase begins at another call, and that takes work away from its usual legs. By
+// the phase's site.
+std::map<std::size_t, Nanos> moved_to_new_legs(const StepJudge::Facts& step) {
+  std::map<std::size_t, Nanos> new_ns;
+  std::map<std::size_t, Nanos> lacking_ns;
+  for (const StepLeg& leg : step.legs) {
+    const UsualStep::Part usual = step.usual.part_like(leg);
+    if (usual.runs == 0) new_ns[leg.site] += leg.duration_ns;
+    if (leg.runs < usual.runs) {
+      lacking_ns[leg.site] +=
+          std::max<Nanos>(usual.duration_ns - leg.duration_ns + sum_of_excess_ns(leg.causes), 0);
+    }
+  }
+  for (auto& [site, time_ns] : new_ns) time_ns = std::min(time_ns, lacking_ns[site]);
+  return new_ns;
+}
+
+}  // namespace
+
+// A leg, held against the usual step's.
+struct StepJudge::Held {
+  const StepLeg* leg = nullptr;
+  UsualStep::Part usual;
+  std::vector<CauseSum> causes;
+
+  // Beyond as many runs at the usual pace.
+  [[nodiscard]] Nanos excess_ns() const {
+    const auto share = static_cast<double>(leg->runs) /
+                       static_cast<double>(std::max<std::uint64_t>(usual.runs, 1));
+    return leg->duration_ns - static_cast<Nanos>(share * static_cast<double>(usual.duration_ns));
+  }
+  [[nodiscard]] std::int64_t extra_runs() const {
+    return static_cast<std::int64_t>(leg->runs - usual.runs);
+  }
+};
+
+// A phase that took longer than the usual step's.
+struct StepJudge::Grown {
+  const StepPhase* phase = nullptr;
+  UsualStep::Part usual;
+  std::vector<Held*> legs;
+  Nanos left_ns = 0;  // Of its excess, what is neither explained nor made up for by other phases.
+
+  [[nodiscard]] Nanos least_ns() const {
+    return (phase->duration_ns - usual.duration_ns) / kNegligiblePart;
+  }
+};
+
+void StepJudge::learn(const Cause& cause) {
+  if (cause.kind != CauseKind::op) return;
+  if (cause.excess_ns() < kMilli || cause.excess_ns() < 4 * cause.typical_ns) return;
+  if (cause.charged_to_node()) {
+    lone_.insert_or_assign(std::string(cause.op.name()), Lone{cause.node, cause.duration_ns});
+  } else if (const auto lone = lone_.find(cause.op.name()); lone != lone_.end()) {
+    lone_.erase(lone);
+  }
+}
+
+void StepJudge::add_seldom(StepLeg& leg, NodeId last, Nanos margin_ns, Nanos op_ns,
+                           const Record* walked) {
+  if (margin_ns > 0) leg.waited_for_ns[last] += margin_ns;
+  leg.alike_ns += std::max<Nanos>(op_ns - margin_ns, 0);
+  if (walked == nullptr || walked->chains.empty()) return;
+  if (const auto node = busiest_of(walked->chains.front())) leg.busiest.add(*node);
+}
+
+// How much of `part_ns` the other ranks waited for.
+Nanos StepJudge::own_part_ns(const Record& record, const CauseSum& runs, Nanos part_ns,
+                             Nanos margin_ns) {
+  const Cause& op = runs.cause;
+  const std::vector<Link>& links = record.chains.front().links;
+  const bool like_the_arrival = op.op == links.front().op && 2 * runs.worst_ns < op.duration_ns;
+  if ((op.link == 0U || like_the_arrival) && op.node == record.ready_last) {
+    return std::clamp<Nanos>(margin_ns, 0, part_ns);
+  }
+  const auto lone = lone_.find(op.op.name());
+  if (lone == lone_.end()) return 0;
+  // Until an op has a baseline, each long run is held against the other ranks, and this one has
+  // been. After that, one that is usual for the op and was lone until then is still lone.
+  const Link& worst = links[op.link.value_or(0)];
+  // A far shorter run only shows that the long one was a delay.
+  const bool same =
+      lone->second.node == op.node && 4 * worst.duration_ns > lone->second.duration_ns;
+  if (same && worst.typical_ns && !worst.unusual) return part_ns;
+  if (lone->second.node != op.node || !worst.unusual) lone_.erase(lone);
+  return 0;
+}
+
+// An op that outlasts the whole usual leg cannot have run like that in the usual step.
+void StepJudge::charge_long_ops(Grown& grown, Held& held) {
+  const Record& record = *held.leg->longest;
+  const Nanos usual_ns = held.usual.runs > 0 ? held.usual.duration_ns : grown.usual.duration_ns;
+  for (CauseSum& runs : ops_on(record.chains.front())) {
+    Cause& op = runs.cause;
+    if (op.duration_ns <= usual_ns) break;
+    Nanos part_ns = op.duration_ns;
+    Nanos margin_ns = record.margin_ns.value_or(0);
+    record.each_cause([&](const Cause& known) {
+      if (known.op != op.op) return;
+      part_ns -= known.excess_ns();
+      if (known.scope == CauseScope::node && known.node == record.ready_last)
+        margin_ns -= known.excess_ns();
+    });
+    if (part_ns <= usual_ns) continue;
+    part_ns = std::min({part_ns, grown.left_ns, held.excess_ns() - sum_of_excess_ns(held.causes)});
+    if (part_ns <= grown.least_ns()) continue;
+
+    // Time inside a call is no rank's work, unless it reads or writes a file.
+    if (op.op.name().starts_with("MPI_") && !op.op.name().starts_with("MPI_File")) {
+      grown.left_ns -= part_ns;
+      op.duration_ns = part_ns;
+      op.kind = CauseKind::unknown;
+      add_cause(held.causes, {op});
+      continue;
+    }
+    if (op.runs >= kManyRuns && grown.usual.runs > 0) {
+      grown.left_ns -= part_ns;
+      std::optional<CauseScope> scope = scope_by_other_runs(record.chains.front(), op, part_ns);
+      if (op.node == record.ready_last && 2 * margin_ns > part_ns) scope = CauseScope::node;
+      if (!scope) continue;
+      op.scope = *scope;
+      op.typical_ns = op.duration_ns - part_ns;
+      add_cause(held.causes, {op});
+      continue;
+    }
+    Nanos own_ns = own_part_ns(record, runs, part_ns, margin_ns);
+    if (own_ns <= grown.least_ns()) own_ns = 0;
+    if (10 * own_ns >= 9 * part_ns) own_ns = part_ns;
+    grown.left_ns -= part_ns;
+    for (const auto& [scope, time_ns] :
+         {std::pair(CauseScope::node, own_ns), std::pair(CauseScope::all, part_ns - own_ns)}) {
+      op.scope = scope;
+      op.duration_ns = time_ns;
+      if (time_ns > 0) add_cause(held.causes, {op});
+    }
+  }
+}
+
+// At this step's own pace, less the delays that are known.
+void StepJudge::charge_extra_runs(Grown& grown, NodeId on_path) {
+  Held& held = **std::ranges::max_element(grown.legs, {}, &Held::extra_runs);
+  const StepLeg& leg = *held.leg;
+  const Nanos pace_ns =
+      (leg.duration_ns - sum_of_excess_ns(held.causes)) / static_cast<Nanos>(leg.runs);
+  const Nanos extra_ns = std::min(grown.left_ns, pace_ns * held.extra_runs());
+  if (extra_ns <= grown.least_ns()) return;
+  add_cause(held.causes, {{.node = on_path,
+                           .peer = on_path,
+                           .op = leg.op,
+                           .duration_ns = held.usual.duration_ns + extra_ns,
+                           .typical_ns = held.usual.duration_ns,
+                           .scope = CauseScope::all,
+                           .runs = static_cast<std::uint32_t>(leg.runs)}});
+}
+
+// A rank is charged what the others are known to have waited for it.
+void StepJudge::charge_new_phase(Grown& grown, NodeId on_path) {
+  Held& held = **std::ranges::max_element(grown.legs, {}, &Held::extra_runs);
+  const StepLeg& leg = *held.leg;
+  const auto add = [&](CauseKind kind, CauseScope scope, NodeId node, Nanos time_ns) {
+    grown.left_ns -= time_ns;
+    add_cause(held.causes, {{.kind = kind,
+                             .node = node,
+                             .peer = node,
+                             .op = leg.op,
+                             .duration_ns = time_ns,
+                             .scope = scope,
+                             .runs = static_cast<std::uint32_t>(grown.phase->runs)}});
+  };
+  std::map<NodeId, Nanos> waited_for_ns;
+  Nanos alike_ns = 0;
+  NodeSet busiest;
+  for (const Held* one : grown.legs) {
+    for (const auto& [node, time_ns] : one->leg->waited_for_ns) waited_for_ns[node] += time_ns;
+    for (const CauseSum& known : one->causes) {
+      if (known.cause.scope == CauseScope::node)
+        waited_for_ns[known.cause.node] -= known.cause.excess_ns();
+    }
+    alike_ns += one->leg->alike_ns;
+    busiest.add(one->leg->busiest);
+  }
+  for (const auto& [node, time_ns] : waited_for_ns) {
+    if (4 * time_ns < grown.left_ns || grown.left_ns <= grown.least_ns()) continue;
+    add(CauseKind::op, CauseScope::node, node,
+        10 * time_ns >= 9 * grown.left_ns ? grown.left_ns : time_ns);
+  }
+  if (grown.left_ns <= grown.least_ns()) return;
+
+  const Chain* chain = leg.longest && !leg.longest->chains.empty() && leg.longest_ns >= kMilli
+                           ? &leg.longest->chains.front()
+                           : nullptr;
+  std::optional<NodeId> node;
+  if (chain != nullptr && chain->fold && passes_through_others(*chain)) node = busiest_of(*chain);
+  if (node) return add(CauseKind::op, CauseScope::node, *node, grown.left_ns);
+  // Ranks that wait for one in a halo exchange arrive together with it. A walk sees through that
+  // for ops of a millisecond, and so do paths that lie on different ranks.
+  const auto runs = static_cast<Nanos>(grown.phase->runs);
+  const bool alike = 2 * (alike_ns + runs * kBareCollectiveNs) >= grown.left_ns ||
+                     busiest.size() > 1 || (chain != nullptr && grown.left_ns >= runs * kMilli / 2);
+  add(alike ? CauseKind::op : CauseKind::unknown, alike ? CauseScope::all : CauseScope::node,
+      on_path, grown.left_ns);
+}
+
+void StepJudge::add_new_causes(Grown& grown, NodeId on_path) {
+  std::ranges::stable_sort(grown.legs, std::greater(), &Held::excess_ns);
+  for (const Held* held : grown.legs) grown.left_ns -= sum_of_excess_ns(held->causes);
+  for (Held* held : grown.legs) {
+    const Record* longest = held->leg->longest.get();
+    if (grown.left_ns > 0 && longest != nullptr && !longest->chains.empty())
+      charge_long_ops(grown, *held);
+  }
+  if (grown.phase->runs <= grown.usual.runs || grown.left_ns <= grown.least_ns()) return;
+  grown.usual.runs > 0 ? charge_extra_runs(grown, on_path) : charge_new_phase(grown, on_path);
+}
+
+StepJudge::Verdict StepJudge::judge(const Facts& step) {
+  const std::optional<Nanos> usual_ns = step.usual.duration_ns();
+  const Nanos excess_ns = step.duration_ns - usual_ns.value_or(0);
+  if (usual_ns && excess_ns <= std::max(*usual_ns / kUsualLengthPart, kLeastStepExcessNs))
+    return {};
+
+  std::vector<Held> legs;
+  legs.reserve(step.legs.size());
+  std::map<std::size_t, Grown> by_site;
+  std::vector<std::vector<CauseSum>*> lists;
+  std::map<std::size_t, Nanos> moved_ns = moved_to_new_legs(step);
+  for (const StepLeg& leg : step.legs) {
+    Held& held = legs.emplace_back(Held{&leg, step.usual.part_like(leg), leg.causes});
+    const Nanos away_ns = held.extra_runs() < 0 ? moved_ns[leg.site] : 0;
+    for (CauseSum& known : held.causes) {
+      const Nanos always_ns = std::max<Nanos>(step.usual.excess_ns(leg, known.cause) - away_ns, 0);
+      lower_excess(known.cause, known.cause.excess_ns() - always_ns);
+    }
+    fit_causes({&lists.emplace_back(&held.causes), 1},
+               held.excess_ns() + (held.usual.runs == 0 ? -moved_ns[leg.site] : away_ns));
+    by_site[leg.site].legs.push_back(&held);
+  }
+  Nanos growth_ns = 0;
+  for (const StepPhase& phase : step.phases)
+    growth_ns += std::max<Nanos>(phase.duration_ns - step.usual.part(phase.site).duration_ns, 0);
+  for (const StepPhase& phase : step.phases) {
+    Grown& grown = by_site[phase.site];
+    grown.phase = &phase;
+    grown.usual = step.usual.part(phase.site);
+    const Nanos more_ns = phase.duration_ns - grown.usual.duration_ns;
+    std::vector<std::vector<CauseSum>*> own;
+    for (Held* held : grown.legs) own.push_back(&held->causes);
+    // Fewer iterations may hide a delay in this phase, while another makes the step slow.
+    if (phase.runs >= grown.usual.runs) fit_causes(own, more_ns);
+    if (!usual_ns || !grew(step.duration_ns, *usual_ns) || more_ns <= 0 || own.empty()) continue;
+    // Other phases may have made up for some of it, as when a new call splits one.
+    grown.left_ns = static_cast<Nanos>(static_cast<double>(more_ns) *
+                                       static_cast<double>(std::min(excess_ns, growth_ns)) /
+                                       static_cast<double>(growth_ns));
+    add_new_causes(grown, step.on_path);
+  }
+  fit_causes(lists, excess_ns);
+
+  Verdict verdict;
+  Nanos worst_ns = 0;
+  for (const Held& held : legs) {
+    for (const CauseSum& known : held.causes) {
+      if (known.cause.excess_ns() <= worst_ns) continue;
+      worst_ns = known.cause.excess_ns();
+      verdict.lead = held.leg;
+    }
+  }
+  for (Held& held : legs) {
+    for (CauseSum& known : held.causes) {
+      if (held.leg != verdict.lead) known.cause.link.reset();
+      add_cause(verdict.causes, {std::move(known.cause)});
+    }
+  }
+  rank_causes(verdict.causes);
+  return verdict;
+}
+
+}  // namespace lastin

@@ -1,0 +1,1 @@
+lastin_test(blame lastin_blame test_support)

@@ -1,1 +1,0 @@
-lastin_test(cause lastin_cause test_support)

@@ -1,0 +1,1 @@
+lastin_test(inband lastin_inband test_support)

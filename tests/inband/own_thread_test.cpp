@@ -1,0 +1,146 @@
+#include "inband/own_thread.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <latch>
+#include <thread>
+
+#include "support/fake_post.h"
+
+namespace lastin {
+namespace {
+
+class OwnThreads : public testing::Test {
+ protected:
+  OwnThreads() { names_.define(raw(step_), Label("step")); }
+
+  const RingEntry& call(std::uint64_t subject, Nanos at_ms) {
+    return *tracer_.ring().find(own_.call(subject, true, {at_ms * kMilli}).release.from.op);
+  }
+  void resume_at_trigger(Nanos at_ms) {
+    own_.resume({{.by = DelayedBy::barrier, .barrier = step_}, {at_ms * kMilli}}, {at_ms * kMilli});
+  }
+
+  Sorting sorting_;
+  FakePost post_{{}, sorting_};
+  Tree world_ = tree_of(1, 1);
+  Typicals typicals_{world_, post_};
+  Names names_{post_};
+  GenerationStarts starts_;
+  Tracer tracer_{64, typicals_, names_, starts_, {}};
+  BarrierId step_ = barrier_id("step");
+  OwnThread own_{tracer_, {}};
+};
+
+TEST_F(OwnThreads, ThatTakeTurnsAtOneBarrierDoNotCountTheirIdleTime) {
+  const auto take_turn = [&](Nanos turn) {
+    EXPECT_EQ(call(raw(step_), turn).duration_ns, kMilli);
+    own_.wait(true, {turn * kMilli});
+    resume_at_trigger(turn);
+  };
+  take_turn(1);
+  std::thread(take_turn, 2).join();
+  take_turn(3);
+}
+
+// The other is a member of a team, or a logger.
+TEST_F(OwnThreads, ThatWaitForOneTriggerKeepTheirOwnStretches) {
+  call(raw(step_), 10);
+  own_.wait(true, {10 * kMilli});
+  std::latch waits(1);
+  std::latch resumed(1);
+  std::jthread other([&] {
+    own_.wait(true, {10 * kMilli});
+    resume_at_trigger(11);
+    waits.count_down();
+    resumed.wait();
+    own_.wait(true, {30 * kMilli});
+  });
+  waits.wait();
+  resume_at_trigger(11);
+  resumed.count_down();
+  other.join();
+  EXPECT_EQ(call(raw(step_), 41).duration_ns, 30 * kMilli);
+}
+
+// They take 20, 40 and 60 ms, each of them in turn. At the end the slowest takes 25 ms more.
+TEST_F(OwnThreads, OfATeamWithUnequalWorkShowADelayInTheLast) {
+  constexpr Nanos kTeam = 3;
+  constexpr Nanos kSteps = 30;
+  std::atomic<Nanos> turn = 0;
+  const auto in_turn = [&](Nanos mine, const auto& action) {
+    for (Nanos now = turn; now != mine; now = turn) turn.wait(now);
+    action();
+    ++turn;
+    turn.notify_all();
+  };
+  std::vector<Nanos> excesses_ns;
+  const auto arrive = [&](Nanos step, Nanos place) {
+    const bool late = step == kSteps - 1 && place == kTeam - 1;
+    const Nanos at_ms = 100 * step + 20 * (place + 1) + (late ? 25 : 0);
+    const RingEntry& stretch = call(raw(step_), at_ms);
+    if (stretch.unusual) excesses_ns.push_back(stretch.duration_ns - stretch.typical_ns);
+    own_.wait(true, {at_ms * kMilli});
+    if (step == kSteps - 3) typicals_.on_timer(typicals_.next_timer());
+  };
+  std::vector<std::jthread> team;
+  for (Nanos member = 0; member < kTeam; ++member) {
+    team.emplace_back([&, member] {
+      for (Nanos step = 0; step < kSteps; ++step) {
+        const Nanos place = (member + step) % kTeam;
+        in_turn(2 * kTeam * step + place, [&] { arrive(step, place); });
+        in_turn(2 * kTeam * step + kTeam + member, [&] { resume_at_trigger(100 * step + 100); });
+      }
+    });
+  }
+  team.clear();
+  ASSERT_FALSE(excesses_ns.empty());
+  EXPECT_NEAR(excesses_ns.back(), 25 * kMilli, kMilli);
+}
+
+TEST_F(OwnThreads, CompareWorkAfterAWaitOnlyWithWorkAfterAWait) {
+  call(kSendCall, 1);
+  const Kind* at_once = call(kSendCall, 2).kind;
+  own_.wait(false, {3 * kMilli});
+  const RingEntry& work = call(kSendCall, 23);
+  EXPECT_EQ(work.duration_ns, 20 * kMilli);
+  EXPECT_NE(work.kind, at_once);
+  EXPECT_EQ(work.kind->label, Label("(main)", "after send and a wait, before send"));
+}
+
+class Stencils : public OwnThreads {
+ protected:
+  // The place of the work that ends in a further wait.
+  const Kind* after_halos(std::uint32_t neighbours, int fields) {
+    call(kSendCall, ++at_ms_);
+    for (int field = 0; field < fields; ++field) {
+      for (std::uint32_t node = 0; node < neighbours; ++node) {
+        own_.wait(false, {at_ms_ * kMilli}, NodeId{node});
+      }
+    }
+    return call(kWaitCall, at_ms_ += 5).kind;
+  }
+
+  Nanos at_ms_ = 0;
+};
+
+TEST_F(Stencils, CompareWorkAfterHalosAlikeWhateverTheNumberOfNeighbours) {
+  const Kind* const rim = after_halos(1, 1);
+  EXPECT_EQ(rim->totals.runs, 1);
+  for (const std::uint32_t neighbours : {2, 4, 26}) EXPECT_EQ(after_halos(neighbours, 1), rim);
+  EXPECT_EQ(rim->totals.runs, 4);
+}
+
+TEST_F(Stencils, TellStagesApartByTheirNumberOfFields) {
+  EXPECT_NE(after_halos(2, 2), after_halos(4, 1));
+}
+
+TEST_F(OwnThreads, CompareWorkAfterManyWaitsWithNoStretchBetweenThem) {
+  call(kSendCall, 1);
+  for (int i = 0; i < 8; ++i) own_.wait(false, {kMilli});
+  EXPECT_EQ(call(kWaitCall, 20).kind->totals.runs, 1);
+}
+
+}  // namespace
+}  // namespace lastin

@@ -1,0 +1,1 @@
+lastin_test(steps lastin_steps test_support)

@@ -1,0 +1,40 @@
+#include "steps/step_judge.h"
+
+#include <gtest/gtest.h>
+
+namespace lastin {
+namespace {
+
+// All nodes regrid for 40 ms, which the usual step does not, and node 2 for 2 ms more.
+TEST(StepJudge, ANodesPartOfASeldomRunOpIsChargedOnce) {
+  const Link regrid{NodeId{2}, Label("regrid"), OpId{7}, 42 * kMilli};
+  const Cause late{.node = regrid.node,
+                   .peer = regrid.node,
+                   .op = regrid.op,
+                   .duration_ns = regrid.duration_ns,
+                   .typical_ns = 40 * kMilli};
+  for (const bool found_by_its_walk : {false, true}) {
+    Record record{.duration_ns = regrid.duration_ns, .ready_last = regrid.node};
+    record.margin_ns = 2 * kMilli;
+    record.chains = {Chain{{regrid}}};
+    const StepPhase phase{.runs = 1, .duration_ns = record.duration_ns};
+    StepLeg leg{.runs = 1, .duration_ns = record.duration_ns};
+    if (found_by_its_walk) {
+      record.cause = late;
+      leg.causes = {{late}};
+    }
+    leg.longest = std::make_shared<const Record>(record);
+    UsualStep usual;
+    for (int step = 0; step < 3; ++step) usual.learn({}, 0);
+
+    std::map<CauseScope, Nanos> charged_ns;
+    const StepJudge::Facts step{usual, {&phase, 1}, {&leg, 1}, record.duration_ns, regrid.node};
+    for (const CauseSum& sum : StepJudge().judge(step).causes)
+      charged_ns[sum.cause.scope] += sum.cause.excess_ns();
+    EXPECT_EQ(charged_ns[CauseScope::node], 2 * kMilli) << found_by_its_walk;
+    EXPECT_EQ(charged_ns[CauseScope::all], 40 * kMilli) << found_by_its_walk;
+  }
+}
+
+}  // namespace
+}  // namespace lastin
