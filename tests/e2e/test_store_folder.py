@@ -162,24 +162,39 @@ def test_deleting_a_run_gives_its_space_back_and_leaves_the_others(lastin):
     assert all(disk(lastin, slot).stat().st_size < size + 20_000 for slot in range(3))
 
 
+def old_answers_hold(lastin):
+    answers = sorted(lastin.folder.glob("answers/*.gz"))
+    assert answers
+    for path in answers:
+        command, *rows = json_lines(gzip.decompress(path.read_bytes()).decode())
+        now = lastin.json(*command)
+        assert len(now) == len(rows) > 0
+        assert all(map(contains, now, rows)), command
+
+
+@pytest.mark.parametrize("fixture", sorted(FIXTURES.glob("jobs-*.tar.xz")), ids=lambda p: p.name)
+def test_the_mpi_jobs_of_a_release_give_their_old_steps(lastin, fixture):
+    with tarfile.open(fixture) as archive:
+        archive.extractall(lastin.folder)
+    lastin.run("verify")
+    assert [(run["state"], run["steps"]) for run in lastin.json("runs")] == [("ended", True)] * 2
+    old_answers_hold(lastin)
+    for rows in lastin.folder.glob("lastin-data/job-*/collector-0.rows"):
+        rows.unlink()
+    lastin.run("verify", "--repair")
+    old_answers_hold(lastin)
+
+
 @pytest.mark.parametrize("fixture", sorted(FIXTURES.glob("store-*.tar.?z")), ids=lambda p: p.name)
 def test_a_store_of_each_format_gives_its_old_answers_and_takes_more(lastin, fixture):
     with tarfile.open(fixture) as archive:
         archive.extractall(lastin.folder)
-
-    def old_answers_hold():
-        for path in sorted(lastin.folder.glob("answers/*.gz")):
-            command, *rows = json_lines(gzip.decompress(path.read_bytes()).decode())
-            now = lastin.json(*command)
-            assert len(now) == len(rows) > 0
-            assert all(map(contains, now, rows)), command
-
     lastin.run("verify")
     [file] = lastin.folder.glob("*.undelivered")
     lastin.run("recover", file)
-    old_answers_hold()
+    old_answers_hold(lastin)
     record(lastin, generations=100)
-    old_answers_hold()
+    old_answers_hold(lastin)
     lastin.run("verify")
 
 
