@@ -11,7 +11,6 @@
 #include "job/bootstrap_descriptors.h"
 #include "job/environment.h"
 #include "job/job_collectors.h"
-#include "job/taken_name.h"
 #include "net/address.h"
 #include "net/key.h"
 #include "os/small_file.h"
@@ -111,13 +110,7 @@ Membership join_job(const Rank& rank) {
 
   JobCollectors collectors(
       settings, [&] { return bind_job_socket(SOCK_STREAM, settings, rank.one_machine); });
-  const auto approve = [&](const AddressTable& agreed) {
-    // A launcher has checked the name, and gives it to each program of a script.
-    if (settings.profile && !variable(kRunVariable).empty() && variable(kGivenVariable).empty()) {
-      check_own_name(agreed.run.name, settings, key);
-    }
-    publish_run(agreed.run);
-  };
+  const auto approve = [&](const AddressTable& agreed) { publish_run(agreed.run); };
   AddressTable table = agree_on_addresses(
       ranks, {host_name(), {address_of(socket)}, hash_name(rank.job), &collectors}, settings,
       new_run(variable(kRunVariable)), approve, deadline);

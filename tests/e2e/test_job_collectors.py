@@ -186,7 +186,7 @@ def test_jobs_of_each_kind_share_a_store_at_once(lastin, build):  # noqa: F811
     wait_until(lambda: not any(map(collectors_on, hosts)), what="the collectors' end")
     store = lastin.folder / STORE[1]
     assert [len(os.listdir(folder)) for folder in store.iterdir()] == [7] * 6
-    assert "already has a run" in hub.refused("run", "--run", "bare", *STORE, "--", "true")
+    assert hub.run("run", "--run", "bare", *STORE, "--", "echo", "ran").stdout == "ran\n"
 
     # A copy reads as the original, and takes runs of one machine beside the jobs'.
     shutil.copytree(store, lastin.folder / "lastin-data")

@@ -74,13 +74,20 @@ def test_a_low_limit_on_open_files_is_raised_or_named(lastin):
     lastin.run("replay", workload, preexec_fn=limit(64, 134))
 
 
-def test_a_taken_name_is_refused_and_nothing_is_lost(lastin):
-    replay = ["replay", lastin.workload(lockstep(2, 5)), "--run", "night", "--truth", "truth"]
-    lastin.run(*replay)
-    assert "night" in lastin.refused(*replay)
-    assert "night" in lastin.refused("run", "--run", "night", "--", "true")
-    assert len((lastin.folder / "truth").read_text().splitlines()) == 5
-    assert [run["saved"] for run in lastin.json("runs")] == [5]
+def test_runs_of_one_name_are_all_kept_and_the_name_means_the_newest(lastin):
+    for steps in 5, 7:
+        lastin.run("replay", lastin.workload(lockstep(2, steps)), "--run", "night")
+    first, second = lastin.json("runs")
+    assert [run["selector"] for run in (first, second)] == [
+        f"night@{run['id']}" for run in (first, second)]
+    assert [len(lastin.json("list", "step", "--run", name))
+            for name in (first["selector"], second["selector"], "night")] == [5, 7, 7]
+    for command in "run", "mpi":
+        assert lastin.run(command, "--run", "night", "--", "echo", "ran").stdout == "ran\n"
+
+    assert first["selector"] in lastin.refused("delete", "--run", "night")
+    lastin.run("delete", "--run", second["selector"])
+    assert [(run["selector"], run["saved"]) for run in lastin.json("runs")] == [("night", 5)]
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])

@@ -172,13 +172,14 @@ def test_an_install_path_that_cannot_be_preloaded_is_named_and_the_job_runs(last
 
 
 @pytest.mark.parametrize("standing", [True, False], ids=["collectors", "folder"])
-def test_a_taken_name_is_refused_under_a_bare_mpirun(lastin, standing):
+def test_a_taken_name_stops_no_job_under_a_bare_mpirun(lastin, standing):
     flags = start_collectors(lastin) if standing else []
     store = ({"LASTIN_COLLECTORS": flags[1], "LASTIN_KEY_FILE": str(flags[3])} if standing
              else {"LASTIN_STORE": "lastin-data", "LASTIN_PROGRAM": str(LASTIN)})
-    for taken in False, True:
-        job = lastin.spawn(*mpirun(MPICH, 2, SAMPLE_NODE, 5),
+    for steps in 5, 7:
+        job = lastin.spawn(*mpirun(MPICH, 2, SAMPLE_NODE, steps),
                            env={**os.environ, **store, "LASTIN_RUN": "night"})
         errors = job.communicate(timeout=60)[1]
-        assert (job.returncode != 0, "already has a run named night" in errors) == (taken, taken)
-    assert [run["run"] for run in lastin.json("runs", *flags)] == ["night"]
+        assert job.returncode == 0, errors
+    assert [(run["run"], run["saved"]) for run in lastin.json("runs", *flags)] == [
+        ("night", 5), ("night", 7)]

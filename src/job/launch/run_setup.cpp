@@ -59,7 +59,7 @@ Variables RunSetup::job_variables() {
   Variables variables = to_variables(settings());
   variables[kRunVariable] = options_.name;
   if (recording_) {
-    recording_->check_name(new_run().name);
+    std::ignore = new_run();  // A name that is too long is refused before the job starts.
     variables[kKeyFileVariable] = recording_->key_file();
     variables[kLoopbackVariable] = settings().store.empty() ? "" : loopback_id();
   } else if (!options_.store.key_file.empty()) {

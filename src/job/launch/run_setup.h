@@ -34,12 +34,11 @@ class RunSetup {
   void set_key(std::string key) { key_ = std::move(key); }
   // The run's id, name and start. The caller adds its nodes and hosts.
   [[nodiscard]] RunInfo new_run() const;
-  // For a job whose rank 0 makes the run. Throws BadInput if the name is taken.
+  // For a job whose rank 0 makes the run.
   [[nodiscard]] Variables job_variables();
 
-  // Throws BadInput if the name is taken.
-  void begin(const RunInfo& run);
   // As in Recording.
+  void begin(const RunInfo& run);
   void stay_connected();
   void outlived_nodes();
   // `how` it ended, as in "node 5 was killed by signal 9". Never throws. False if the store is

@@ -136,19 +136,6 @@ Write with_true_places(Channel& channel, Write spool, Nanos limit_ns) {
 
 }  // namespace
 
-void refuse_taken_name(Channel& channel, const std::string& name, std::optional<RunId> own,
-                       Nanos limit_ns) {
-  Poll poll(channel, List{}, all_slots(channel.slots()));
-  poll.hear_most(limit_ns);
-  for (const auto& [id, run] : catalogue_so_far(poll).runs) {
-    if (id == own || run.deleted || run.info.name != name) continue;
-    throw BadInput(
-        fmt::format("the store already has a run named {}; choose another name with "
-                    "--run, or remove that one with `lastin delete`",
-                    name));
-  }
-}
-
 std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write) {
   write.runs = {run};
   Poll poll(channel, with_true_places(channel, std::move(write), limit_ns),

@@ -7,17 +7,12 @@
 
 namespace lastin {
 
-// Throws BadInput if a collector that answers within the limit has a run of that name, other than
-// `own`.
-void refuse_taken_name(Channel& channel, const std::string& name, std::optional<RunId> own,
-                       Nanos limit_ns);
-
 // Gives the facts to the collectors, which pass them on. Returns an empty string once two have
 // them, or else, at the limit, what is wrong.
 // What `write` holds goes with them.
 std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write = {});
 
-// Removes the run's records for good, and frees its name. Unless it has a note, that takes
+// Removes the run's records for good. Unless it has a note, that takes
 // a second in which neither a writer nor its launcher is heard. Throws BadInput if one is, or
 // Unsure.
 void delete_run(Channel& channel, const RunInfo& run);

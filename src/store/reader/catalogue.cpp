@@ -131,16 +131,13 @@ Listing<Run> list_runs(const Catalogue& catalogue) {
 Run choose_run(const Listing<Run>& runs, std::string_view selector) {
   if (selector.empty() && !runs.items.empty()) return runs.items.back();
   std::vector<std::string> all;
-  std::vector<std::string> sharing;
+  const Run* newest = nullptr;
   for (const Run& run : runs.items) {
-    if (selector == run.selector || selector == full_name(run.info)) return run;
+    if (selector == full_name(run.info)) return run;
+    if (selector == run.info.name) newest = &run;
     all.push_back(run.selector);
-    if (selector == run.info.name) sharing.push_back(run.selector);
   }
-  if (!sharing.empty()) {
-    throw BadInput(fmt::format("{} runs are named {}; choose with --run {}", sharing.size(),
-                               selector, fmt::join(sharing, " or ")));
-  }
+  if (newest != nullptr) return *newest;
   if (!runs.doubt.empty()) throw Unsure(runs.doubt);
   if (all.empty()) throw NotFound("the store has no runs; record one with `lastin run`");
   throw NotFound(fmt::format("no run is named {}; {}", selector.substr(0, kMaxNameBytes),

@@ -42,8 +42,12 @@ struct Progress {
   std::string incomplete;     // Otherwise why the log may lack generations that did trigger.
   // Empty if `end` is surely pending. Otherwise the message for Unsure: more may be saved.
   std::string doubt;
-  std::uint32_t copies = 0;  // The collectors that were seen to hold the log up to `end`,
-  std::uint32_t hosts = 0;   // and how many hosts they are on.
+  std::uint32_t copies = 0;        // The collectors that were seen to hold the log up to `end`,
+  std::uint32_t hosts = 0;         // and how many hosts they are on.
+  bool failed_afterwards = false;  // The log was closed in good order, before `failure`.
+  // For how long nothing has been heard of a run that has left no word of its end. It may be dead,
+  // suspended or cut off.
+  std::optional<Nanos> silent_ns;
 
   // Why a generation from `end` on is pending. Throws Unsure if there is doubt.
   [[nodiscard]] std::string pending_reason() const;
@@ -69,8 +73,8 @@ class Reader {
 
   // Oldest first.
   Listing<Run> runs();
-  // Takes NAME, NAME@ID, or nothing for the newest. Throws NotFound, BadInput if the name fits
-  // several runs, or Unsure.
+  // Takes NAME@ID, NAME for the newest of that name, or nothing for the newest of all. Throws
+  // NotFound or Unsure.
   Run find_run(std::string_view selector);
 
   // By name.
@@ -83,6 +87,7 @@ class Reader {
   Log find_barrier(const Run& run, std::string_view name);
   Progress progress(const Log& log);
   // For following: returns once `generation` is final or the run is over, or else at the timeout.
+  // A run that this reader has seen stay silent for ten seconds counts as over.
   Progress wait_for(const Log& log, Generation generation, Nanos timeout_ns);
 
   // The batch or dropped range that holds the generation, or nothing if it is pending; progress()

@@ -158,12 +158,7 @@ const std::string& Recording::key() const { return state_->key; }
 const std::filesystem::path& Recording::folder() const { return state_->folder.dir; }
 const std::filesystem::path& Recording::key_file() const { return state_->key_file; }
 
-void Recording::check_name(const std::string& name) {
-  refuse_taken_name(*state_->channel(), name, std::nullopt, kStartLimit);
-}
-
 void Recording::begin(const RunInfo& run) {
-  refuse_taken_name(*state_->channel(), run.name, run.id, kStartLimit);
   if (state_->collectors.empty()) return;
   state_->presence.emplace(state_->collectors, state_->key);
   state_->heartbeat = {run.id, kLauncher};

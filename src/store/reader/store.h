@@ -55,9 +55,7 @@ class Recording {
   // Absolute. It holds key(), for passing to other processes. Empty if there are no collectors.
   [[nodiscard]] const std::filesystem::path& key_file() const;
 
-  // Throws BadInput if a run has the name. Waits half a second at most for collectors.
-  void check_name(const std::string& name);
-  // Checks the name, and enters the run in the catalogue, which shippers also do by themselves.
+  // Enters the run in the catalogue, which shippers also do by themselves.
   // It cannot be deleted then while this object lasts, unless it has a note.
   void begin(const RunInfo& run);
   // After begin(), now and then. It reaches the collectors that were slow or have started again,
