@@ -121,7 +121,7 @@ struct Mark {
   std::uint64_t amount;  // For a stretch, the position of its call's first entry. Else ticks lost.
   OpIndex op;
   MarkKind kind;
-  CoreTag core;         // Unknown if the thread has moved.
+  CoreTag core;         // That the thread lost.
   std::uint32_t turns;  // How often it was preempted.
 };
 

@@ -270,36 +270,45 @@ class LaneWriter {
                     : switches.forced != switches_.forced     ? MarkKind::preempted
                                                               : MarkKind::stolen;
     const std::int64_t turns = switches.forced - switches_.forced;
-    const CoreTag core = switches.core == switches_.core ? switches.core : CoreTag::unknown;
+    // A thread that was preempted waited where it was, even if another core then fell idle.
+    const bool woke = kind == MarkKind::blocked || switches_.core == CoreTag::unknown;
+    const CoreTag core = woke ? switches.core : switches_.core;
     switches_ = switches;
     const std::uint64_t from = std::max(since, as_usual_until_);
     const std::uint64_t lost = std::min(ticks - since - ran_ticks, ticks - from);
     const std::uint64_t here = ticks - began < 4 * brief_ticks_ ? 0 : std::min(lost, ticks - began);
     lost_ticks_ += lost;
-    if (kind == MarkKind::blocked && lost >= ticks_per_ms_ && was_queued_for(lost)) {
-      kind = MarkKind::preempted;
+    std::uint64_t queued = 0;
+    if (kind == MarkKind::blocked && lost >= ticks_per_ms_) {
+      const std::uint64_t asleep = std::min(most_ticks_asleep(), lost);
+      if (asleep < lost / 10) {
+        kind = MarkKind::preempted;
+      } else if (lost - here >= asleep + std::max(ticks_per_ms_, lost / 10)) {
+        queued = lost - here - asleep;
+      }
     }
     if (kind == MarkKind::blocked) {
       watch_.blocked(lost);
       polls_.slept(lost);
     }
-    if (lost - here >= brief_ticks_) {
-      mark(kind, from, here > 0 ? began : ticks, lost - here, turns, core);
-    }
+    const std::uint64_t to = here > 0 ? began : ticks;
+    if (lost - here >= brief_ticks_) mark(kind, from, to, lost - here - queued, turns, core);
+    if (queued > 0) mark(MarkKind::preempted, from, to, queued, turns, core);
     if (here > 0) mark(kind, began, ticks, here, 0, core);
     return system_.ticks();
   }
 
-  // A moment's sleep says nothing of a long loss. All other time off the CPU since the last reading
-  // may have been spent in the queue too, also what was too brief to count as a loss.
-  bool was_queued_for(std::uint64_t lost) {
+  // Since the last call: all time that was spent neither on the CPU nor in the queue for one, also
+  // what was too brief to count as a loss.
+  std::uint64_t most_ticks_asleep() {
     const std::int64_t before_ns = std::exchange(queued_ns_, system_.queued_ns());
     const auto queued_us =
         static_cast<std::uint64_t>(std::max<std::int64_t>(queued_ns_ - before_ns, 0)) / 1'000;
     const auto [then, cpu_then_ns] = std::exchange(when_queued_, {checked_, cpu_ns_});
     const auto ran_us = static_cast<std::uint64_t>(cpu_ns_ - cpu_then_ns) / 1'000;
     const std::uint64_t passed = checked_ - then;
-    return (queued_us + ran_us) * ticks_per_ms_ / 1'000 + lost / 10 > passed + passed / 1'000;
+    const std::uint64_t at_most = passed + passed / 1'000;
+    return at_most - std::min((queued_us + ran_us) * ticks_per_ms_ / 1'000, at_most);
   }
 
   // What every call uses comes first, to share cache lines.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "mpi_sim/segments.h"
+#include "sim/random.h"
 #include "support/fake_post.h"
 
 namespace lastin::agent {
@@ -32,11 +33,12 @@ struct OneRank final : HostView {
   void run(std::uint64_t from, Nanos length_ns, int core) {
     turns.push_back({from, from + length_ns, length_ns, core, core});
   }
-  // How much of the losses is put on lastin, to the nearest millisecond.
-  Nanos ours_ms() {
+  // How much of the losses is put on lastin.
+  Nanos ours_ns() {
     ranks.refresh();
-    return (ranks.all().front().lanes().front().lost({}, {kSecond}).ours_ns + kMilli / 2) / kMilli;
+    return ranks.all().front().lanes().front().lost({}, {kSecond}).ours_ns;
   }
+  Nanos ours_ms() { return (ours_ns() + kMilli / 2) / kMilli; }
 
   Nanos cpu_ns = 0;
   std::vector<Turn> turns;
@@ -80,23 +82,48 @@ TEST(OwnTime, ALongTurnIsSpentOnlyOnce) {
   OneRank host;
   host.lose(kLostAt, 2 * kMilli);
   host.lose(kLostAt + 5 * kMilli, 2 * kMilli);
-  host.turns = {{kLostAt, Turn::kUnfinished, 2 * kMilli, kOtherCore, kRanksCore}};
+  host.turns = {{kLostAt, Turn::kUnfinished, 2 * kMilli, kRanksCore, kRanksCore}};
   EXPECT_EQ(host.ours_ms(), 2);
 }
 
-TEST(OwnTime, ARankThatHasMovedCanHaveLostAnyCore) {
+TEST(OwnTime, ATurnDoesNotExcuseTheLossOfAnUnknownCore) {
   OneRank host;
   host.lose(kLostAt, 3 * kMilli, timeline::CoreTag::unknown);
   host.run(kLostAt, 3 * kMilli, kOtherCore);
-  EXPECT_EQ(host.ours_ms(), 3);
+  EXPECT_EQ(host.ours_ms(), 0);
 }
 
 TEST(OwnTime, TimeThatIsInNoTurnExcusesTheLeastLossesFirst) {
   OneRank host;
-  host.lose(kLostAt, 3 * kMilli);
-  host.lose(kLostAt + 5 * kMilli, 2 * kMilli);
-  host.cpu_ns = 4 * kMilli;
-  EXPECT_EQ(host.ours_ms(), 2);
+  host.lose(kLostAt, 600 * kMicro);
+  host.lose(kLostAt + 5 * kMilli, 400 * kMicro);
+  host.cpu_ns = 700 * kMicro;
+  EXPECT_EQ(host.ours_ns(), 400 * kMicro);
+}
+
+TEST(OwnTime, ATurnThatMovedExcusesALossThatIsNoSlice) {
+  OneRank host;
+  host.lose(kLostAt, 600 * kMicro);
+  host.turns = {{kLostAt, kLostAt + kMilli, kMilli, kRanksCore, kOtherCore}};
+  EXPECT_EQ(host.ours_ns(), 600 * kMicro);
+}
+
+// A collector serves readers meanwhile, on threads that keep no log and in turns that move.
+TEST(OwnTime, HoweverBusyLastinIsElsewhereAHogKeepsItsSlices) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    sim::Random random(seed);
+    OneRank host;
+    for (std::uint64_t at = kLostAt; at < 20 * kLostAt; at += kLostAt) {
+      host.lose(at, kMilli + random.up_to(3 * kMilli));
+      if (seed % 2 == 0) {
+        host.cpu_ns += random.up_to(8 * kMilli);
+        continue;
+      }
+      host.run(at - random.up_to(kMilli), random.up_to(8 * kMilli), kOtherCore);
+      (random.chance(50) ? host.turns.back().first_core : host.turns.back().last_core) = kRanksCore;
+    }
+    EXPECT_EQ(host.ours_ns(), 0) << seed;
+  }
 }
 
 }  // namespace

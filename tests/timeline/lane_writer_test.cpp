@@ -61,7 +61,7 @@ TEST_F(LaneWriterTest, ASteadyProgramMakesFewSystemCalls) {
   EXPECT_LE(machine.system_calls, 500) << "in one second";
 }
 
-TEST_F(LaneWriterTest, ALossNamesTheCoreUnlessTheThreadHasMoved) {
+TEST_F(LaneWriterTest, ALossNamesTheCoreThatTheThreadLeft) {
   const auto core_of_loss = [&] {
     const auto& marks = memory[0].lanes[0].marks;
     const std::uint64_t position = marks.head();
@@ -71,7 +71,7 @@ TEST_F(LaneWriterTest, ALossNamesTheCoreUnlessTheThreadHasMoved) {
   };
   EXPECT_EQ(core_of_loss(), tag_of_core(0));
   machine.core = tag_of_core(7);
-  EXPECT_EQ(core_of_loss(), CoreTag::unknown);
+  EXPECT_EQ(core_of_loss(), tag_of_core(0));
   EXPECT_EQ(core_of_loss(), tag_of_core(7));
 }
 
@@ -88,6 +88,17 @@ TEST_F(LaneWriterTest, AMomentsSleepDoesNotMakeAWaitForTheCoreBlocked) {
   EXPECT_EQ(kind_of_loss(1, 100), MarkKind::blocked);
   kind_of_loss(0, 28'000);
   EXPECT_EQ(kind_of_loss(1, 0), MarkKind::blocked) << "that wait was an earlier loss";
+}
+
+TEST_F(LaneWriterTest, ASleepAndAWaitForACoreAreTwoLosses) {
+  const auto& marks = memory[0].lanes[0].marks;
+  ++machine.sleeps;
+  machine.queued_ns += 18'000'000;
+  iterate(1, 17, 28'000);
+  EXPECT_EQ(marks.at(0).kind, MarkKind::blocked);
+  EXPECT_NEAR(marks.at(0).amount, 10'000 * kTicksPerUs, 100 * kTicksPerUs);
+  EXPECT_EQ(marks.at(1).kind, MarkKind::preempted);
+  EXPECT_EQ(marks.at(0).amount + marks.at(1).amount, 28'000 * kTicksPerUs);
 }
 
 TEST_F(LaneWriterTest, BriefWaitsForTheCoreDoNotHideALaterStop) {

@@ -26,6 +26,7 @@ class Rank {
         placement_(placement) {}
 
   [[nodiscard]] NodeId id() const { return id_; }
+  [[nodiscard]] const Program& program() const { return program_; }
   timeline::SegmentReader& reader() { return reader_; }
   std::vector<LaneHistory>& lanes() { return lanes_; }
   // Its latest calls of lastin_step(), of those whose numbers rose.
@@ -99,7 +100,7 @@ class Ranks {
  private:
   Rank& search(NodeId rank);
   void claim_own_time();
-  Nanos take_own_time(const Loss& loss, std::vector<Turn>& turns) const;
+  Nanos take_own_time(const Loss& loss, Nanos wanted_ns, std::span<Turn> turns) const;
 
   std::deque<Rank> ranks_;
   std::vector<NodeId> ids_;
