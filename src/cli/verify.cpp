@@ -39,7 +39,7 @@ void print_result_json(const Channel& channel, const Run& run, const Log& log,
   }
   fmt::print("{}\n", query::dump({{"run", run.selector},
                                   {"barrier", log.info.name},
-                                  {"generations", log.holds_totals() ? 0 : result.generations},
+                                  {"generations", log.holds_pieces() ? 0 : result.generations},
                                   {"copies", result.copies},
                                   {"ok", flaws.empty()},
                                   {"flaws", flaws}}));
@@ -50,7 +50,7 @@ void print_result(const Channel& channel, const Run& run, const Log& log,
   const auto line = [](const std::string& text) { fmt::print("{}\n", query::printable(text)); };
   line(fmt::format(
       "{} {}: {}, {} of {} copies whole and alike", run.selector, log.info.name,
-      query::count_text(result.generations, log.holds_totals() ? "piece" : "generation"),
+      query::count_text(result.generations, log.holds_pieces() ? "piece" : "generation"),
       result.copies, kReplicas));
   for (const Flaw& flaw : result.flaws) {
     line(fmt::format(

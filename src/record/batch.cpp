@@ -6,7 +6,8 @@
 // If any place or record has a call path or is a step, the number of rows has the count and one
 // added to it. Other batches spend no bit on those fields.
 //
-// Version 1 has no ordinary rows nor their number, and less about a cause.
+// Version 1 has no ordinary rows nor their number, and less about a cause. Version 3 adds links'
+// activities, and is used only for batches that have one.
 #include "record/batch.h"
 
 #include <fmt/format.h>
@@ -78,7 +79,10 @@ class RecordCoder {
 
  public:
   RecordCoder(Stream& stream, std::uint8_t version, bool with_calls)
-      : code_(stream), format_1_(version == 1), with_calls_(with_calls) {
+      : code_(stream),
+        format_1_(version == 1),
+        with_activities_(version >= 3),
+        with_calls_(with_calls) {
     histories_.reserve(8);
   }
 
@@ -193,8 +197,12 @@ class RecordCoder {
     code_.likely(found.runs, 1, link_count_);
     if (code_.flag(found.op_id != OpId{})) counter(found.op_id, op.cause_id);
     if (code_.present(found.state)) code_.choice(*found.state, ThreadState::stopped);
-    if (!code_.flag(!found.stack.empty())) return;
-    code_.items(found.stack, code_.count(found.stack.size(), link_count_),
+    stack(found.stack);
+  }
+
+  void stack(Field<std::vector<Label>>& frames) {
+    if (!code_.flag(!frames.empty())) return;
+    code_.items(frames, code_.count(frames.size(), link_count_),
                 [&](Field<Label>& frame, std::size_t) {
                   std::size_t guess = last_label_ + 1;
                   label(frame, guess);
@@ -268,6 +276,20 @@ class RecordCoder {
       code_.items(one.stalls, code_.count(one.stalls.size(), chain_count_),
                   [&](Field<Stall>& part, std::size_t) { stall(part, one.node); });
     }
+    if (!with_activities_ || !code_.flag(one.activity != nullptr)) return;
+    if constexpr (Stream::kReads) {
+      Activity read;
+      activity(read);
+      one.activity = std::make_shared<const Activity>(std::move(read));
+    } else {
+      activity(*one.activity);
+    }
+  }
+
+  void activity(Field<Activity>& one) {
+    code_.choice(one.state, ThreadState::stopped);
+    stack(one.stack);
+    if (code_.present(one.peers_ns)) code_.number(*one.peers_ns, excess_);
   }
 
   void stall(Field<Stall>& part, NodeId held_up) {
@@ -301,6 +323,7 @@ class RecordCoder {
 
   FieldCoder<Stream> code_;
   bool format_1_;
+  bool with_activities_;
   bool with_calls_;
   Generation first_{};
   std::uint32_t at_ = 0;  // The record's row.
@@ -326,11 +349,19 @@ bool has_calls(const RecordColumns& columns) {
          std::ranges::any_of(columns.walked, in_record);
 }
 
+bool has_activities(const Record& record) {
+  return std::ranges::any_of(record.chains, [](const Chain& chain) {
+    return std::ranges::any_of(chain.links,
+                               [](const Link& one) { return one.activity != nullptr; });
+  });
+}
+
 }  // namespace
 
 std::string encode_columns(const RecordColumns& columns) {
   ByteWriter out;
-  out.u8(kBatchVersion);
+  const std::uint8_t version = std::ranges::any_of(columns.walked, has_activities) ? 3 : 2;
+  out.u8(version);
   out.id(columns.first);
   out.varint(columns.size());
   const bool with_calls = has_calls(columns);
@@ -341,7 +372,7 @@ std::string encode_columns(const RecordColumns& columns) {
     out.text(rows.view());
   }
   BitWriter stream;
-  RecordCoder coder(stream, kBatchVersion, with_calls);
+  RecordCoder coder(stream, version, with_calls);
   coder.heads(columns, columns.walked.size());
   coder.chains(columns.walked);
   stream.finish(out);

@@ -50,6 +50,8 @@ struct Crossing {
 struct Activity {
   ThreadState state = ThreadState::running;
   std::vector<Label> stack;
+  // What the other ranks took for the op meanwhile, if that is known: zero if they did not run it.
+  std::optional<Nanos> peers_ns;
 };
 
 // One run of one op on the critical path.
@@ -64,8 +66,7 @@ struct Link {
   Nanos wait_ns = 0;                // From the end of what released it to its own start.
   std::optional<Crossing> crossed;  // The trigger that released it, if delayed by a barrier.
   std::vector<Stall> stalls;        // The unusual parts of the wait. Most links have none.
-  // Of a long run under MPI that is no cause of its generation, but may be one of its step. It is
-  // not saved.
+  // Of a long run under MPI that is no cause of its generation, but may be one of its step.
   std::shared_ptr<const Activity> activity;
   bool operator==(const Link&) const = default;
 };

@@ -23,12 +23,15 @@ inline constexpr std::string_view kRecordingStopped = "recording stopped";
 inline constexpr std::string_view kOverwritten =
     "its arrivals were overwritten before the agent could read them";
 
-// The reason for steps whose numbers the program skipped. It is stored too.
+// The reason for steps whose numbers the program skipped. Logs of steps have it stored.
 inline constexpr std::string_view kNotMarked =
     "the program did not mark it, or made no collective in it";
 
-// The name of the log that holds an MPI program's time steps. Readers call it `step`, and do not
-// list it among the barriers. A later loop's has its number added, and is called `step2` and so on.
+// Begins the name of each log of facts.
+inline constexpr std::string_view kFactsLog = "(facts)";
+
+// The log in which lastin 0.2 stored an MPI program's time steps. Readers call it `step`, and do
+// not list it among the barriers. A later loop's has its number added, and is called `step2`.
 inline constexpr std::string_view kStepsLog = "(steps)";
 inline constexpr std::size_t kMostStepsLogs = 9;
 
@@ -91,6 +94,8 @@ class RecordSink {
 
   // Of the whole run, not of a barrier. A sink that keeps no totals ignores them.
   virtual void add_totals(const TotalsWindow& /*window*/) {}
+  // The next piece of a log of facts (record/facts.h). Only one node of a run writes those.
+  virtual void add_facts(const std::string& /*log*/, const std::string& /*piece*/) {}
 
   // For `lastin status`. Each call replaces the last, and an empty set clears it.
   virtual void waiting_for(BarrierId barrier, Generation open, const NodeSet& missing) = 0;

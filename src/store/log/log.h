@@ -32,11 +32,16 @@ struct Log {
   [[nodiscard]] bool lives_on(Slot slot) const;
   // A writer keeps its totals in a log like a barrier's, with a piece in each "generation".
   [[nodiscard]] bool holds_totals() const;
+  // So it keeps the facts from which readers work out steps.
+  [[nodiscard]] bool holds_facts() const {
+    return info.members.empty() && info.name.starts_with(kFactsLog);
+  }
+  [[nodiscard]] bool holds_pieces() const { return holds_totals() || holds_facts(); }
   // A barrier of the runtime or the C API may have such a name too, but has its name's own id.
   [[nodiscard]] bool holds_steps() const {
     return info.name.starts_with(kStepsLog) && id.barrier != barrier_id(info.name);
   }
-  [[nodiscard]] bool is_barrier() const { return !holds_totals() && !holds_steps(); }
+  [[nodiscard]] bool is_barrier() const { return !holds_pieces() && !holds_steps(); }
   bool operator==(const Log&) const = default;
 };
 
@@ -52,7 +57,7 @@ struct Entry {
   Generation first{};
   std::uint64_t count = 1;
   // The records (record/batch.h), the reason for dropping, why the run failed, if it did, or a
-  // piece of totals (record/totals.h).
+  // piece of totals or facts (record/totals.h, record/facts.h).
   std::string bytes;
   [[nodiscard]] Generation end() const { return first + count; }
   bool operator==(const Entry&) const = default;

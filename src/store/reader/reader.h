@@ -81,7 +81,8 @@ class Reader {
   Listing<Progress> barriers(RunId run) { return logs(run, &Log::is_barrier); }
   // The logs of its totals, for read().
   Listing<Progress> totals(RunId run) { return logs(run, &Log::holds_totals); }
-  // The logs of its time steps: one for each loop, in their order.
+  Listing<Progress> facts(RunId run) { return logs(run, &Log::holds_facts); }
+  // The logs of its time steps, if lastin 0.2 recorded it: one for each loop, in their order.
   Listing<Progress> steps(RunId run) { return logs(run, &Log::holds_steps); }
   // Throws NotFound or Unsure. The result never goes out of date, so it may be kept.
   Log find_barrier(const Run& run, std::string_view name);

@@ -55,6 +55,12 @@ void Inbox::add_totals(TotalsWindow&& window) {
   totals_.push_back(std::move(window));
 }
 
+void Inbox::add_facts(const std::string& log, const std::string& piece) {
+  constexpr std::size_t kMostFactsBytes = 16U << 20;
+  if (facts_bytes_ >= kMostFactsBytes) return;
+  facts_bytes_ += sizeof(facts_.back()) + facts_.emplace_back(log, piece).second.size();
+}
+
 void Inbox::empty_into(Writer& writer) {
   for (const auto& [barrier, waiting] : waiting_) writer.waiting_for(waiting);
   if (silent_) writer.silent(*silent_);
@@ -74,6 +80,8 @@ void Inbox::empty_into(Writer& writer) {
   }
   totals_rows_ = 0;
   for (TotalsWindow& window : std::exchange(totals_, {})) writer.add_totals(std::move(window));
+  facts_bytes_ = 0;
+  for (auto& [log, piece] : std::exchange(facts_, {})) writer.add_piece(log, std::move(piece));
   calls_.clear();
   in_columns_ = 0;
   overflow_.clear();

@@ -96,6 +96,9 @@ class ThreadedShipper final : public Shipper {
   void add_totals(const TotalsWindow& window) override {
     hand_over([&] { inbox_.add_totals(TotalsWindow(window)); }, true);
   }
+  void add_facts(const std::string& log, const std::string& piece) override {
+    hand_over([&] { inbox_.add_facts(log, piece); }, true);
+  }
   void waiting_for(BarrierId barrier, Generation open, const NodeSet& missing) override {
     hand_over([&] { inbox_.waiting_for({barrier, open, missing}); }, !missing.empty());
   }

@@ -104,13 +104,16 @@ void Writer::close(BarrierId barrier, const std::string& failure) {
 
 void Writer::add_totals(TotalsWindow window) {
   if (stopped_) return;
-  const BarrierInfo info = totals_log_of(heartbeat_->node);
+  const std::string log = totals_log_of(heartbeat_->node).name;
+  for (std::string& piece : encode_totals(std::move(window))) add_piece(log, std::move(piece));
+}
+
+void Writer::add_piece(const std::string& log, std::string piece) {
+  if (stopped_) return;
   // Not the hash of the name, which a program could give to a barrier.
-  const BarrierId id{~hash_name(info.name)};
-  open(id, info);
-  for (std::string& piece : encode_totals(std::move(window))) {
-    if (Outbox* outbox = find(id)) outbox->append_totals(std::move(piece));
-  }
+  const BarrierId id{~hash_name(log)};
+  open(id, {log, {}, heartbeat_->node});
+  if (Outbox* outbox = find(id)) outbox->append_totals(std::move(piece));
 }
 
 void Writer::waiting_for(const Waiting& waiting) {
@@ -151,7 +154,7 @@ void Writer::close_all() {
   const std::string text = fmt::format("{} before the barrier's end", kRecordingStopped);
   logs_.merge(quiet_logs_);
   for (auto& [barrier, log] : logs_) {
-    log.outbox.close(log.outbox.log().holds_totals() ? "" : text);
+    log.outbox.close(log.outbox.log().holds_pieces() ? "" : text);
   }
 }
 

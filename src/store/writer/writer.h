@@ -32,6 +32,8 @@ class Writer {
   void drop(BarrierId barrier, Generation first, std::uint64_t count, const std::string& reason);
   void close(BarrierId barrier, const std::string& failure);
   void add_totals(TotalsWindow window);
+  // To a log of totals or facts.
+  void add_piece(const std::string& log, std::string piece);
   void waiting_for(const Waiting& waiting);
   void silent(const Silence& silence);
   // Lets what has come so far be sent. Fewer calls make fewer and larger batches.

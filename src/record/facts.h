@@ -1,0 +1,86 @@
+// What is saved about an MPI run beside its generations, so that readers can work out its time
+// steps (src/steps). Nothing here is a guess, and no piece needs another to have been saved: after
+// a fault, any may be missing or come twice.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/label.h"
+#include "base/node_set.h"
+
+namespace lastin {
+
+// The call path of a mark. It also begins the name of each barrier whose generations are marked
+// steps that no communicator covers.
+inline constexpr std::string_view kMarkCall = "lastin_step";
+inline constexpr std::uint64_t kHighestStep = INT64_MAX;
+
+// How often each collective was called in some generations of a barrier, saved or not.
+struct CallCounts {
+  std::string barrier;
+  Generation first{};
+  Generation end{};
+  Nanos to_ns = 0;                                            // The last one's trigger.
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> runs;  // By hash_name() of the call path.
+  bool operator==(const CallCounts&) const = default;
+};
+
+// The call that made a barrier's communicator.
+struct CommunicatorMade {
+  std::string barrier;
+  std::string call;
+  bool again = false;  // It has been freed and made anew since.
+  bool operator==(const CommunicatorMade&) const = default;
+};
+
+// Ranks that count their steps together with lastin_step(). Their steps have a log of their own.
+struct Markers {
+  NodeSet ranks;  // Never empty.
+  NodeSet among;  // With those that take the same steps and do not mark them.
+
+  [[nodiscard]] std::string log() const;
+  bool operator==(const Markers&) const = default;
+};
+
+// A piece of the log kFactsLog: what one agent has learnt since its last.
+struct Facts {
+  Nanos at_ns = 0;
+  Nanos began_ns = 0;              // When rank 0 left MPI_Init, or zero.
+  std::vector<std::string> calls;  // The paths that it has counted for the first time.
+  std::vector<CallCounts> counts;
+  std::vector<CommunicatorMade> made;
+  std::vector<Markers> markers;
+  bool operator==(const Facts&) const = default;
+};
+
+// From the last rank's mark of a step to the last rank's mark of the next.
+struct MarkedStep {
+  enum class End : std::uint8_t {
+    in_next,    // It ends inside the generation after `last`,
+    with_last,  // or just as `last` does.
+    unmarked    // No mark followed, so its last generations may come after the loop.
+  };
+
+  Generation number{};
+  Nanos start_ns = 0;
+  Nanos end_ns = 0;
+  // The generations that this last rank entered between its own two marks.
+  Label barrier;
+  Generation first{};
+  Generation last{};
+  End end = End::in_next;
+  Nanos ahead_ns = 0;       // From `end_ns` until that rank entered the next generation.
+  std::uint32_t ranks = 0;  // That marked it.
+  bool operator==(const MarkedStep&) const = default;
+};
+
+std::string encode_facts(const Facts& facts);
+// Takes rising numbers.
+std::string encode_marked_steps(std::span<const MarkedStep> steps);
+// Both are safe on any bytes: they throw Malformed.
+Facts decode_facts(std::string_view piece);
+std::vector<MarkedStep> decode_marked_steps(std::string_view piece);
+
+}  // namespace lastin
