@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include <memory>
-#include <regex>
 #include <thread>
 
 #include "cli/closing_lines.h"
@@ -13,6 +12,8 @@
 #include "cli/options.h"
 #include "job/launch/job.h"
 #include "job/launch/launch.h"
+#include "job/launch/launcher_options.h"
+#include "job/launchers.h"
 
 namespace lastin::cli {
 namespace {
@@ -24,52 +25,15 @@ struct MpiArguments {
   std::vector<std::string> command;
 };
 
-// The items of two lists, either of which may be empty.
-std::string joined(const std::string& first, char separator, const std::string& second) {
-  return first.empty() || second.empty() ? first + second : first + separator + second;
-}
-
 // Open MPI passes on to other hosts only what it is told to, and -x counts for just one of several
 // coupled programs. Each version ignores the other's list.
 Variables with_open_mpi_lists(const Variables& passed_on) {
-  const char* list_4 = "LASTIN_PASS_ON";  // See probe/mpi/preload/open_mpi_lists.cpp.
   const char* list_5 = "PMIX_MCA_pmdl_ompi_include_envars";
   Variables all = passed_on;
-  all[list_5] = joined(variable(list_5), ',', "OMPI_*,OPAL_*");  // Its default.
-  for (const auto& [name, value] : passed_on) {
-    for (const char* list : {list_4, list_5}) all[list] = joined(all[list], ',', name);
-  }
+  all[kPassOnVariable] = names_of(passed_on);
+  // After its default.
+  all[list_5] = joined_lists(variable(list_5), ',', "OMPI_*,OPAL_*," + names_of(passed_on));
   return all;
-}
-
-// Two copies of the library would each take the other for MPI.
-std::string with_own_copy(const std::string& list, const std::string& library) {
-  static const std::regex copy(R"((^|[ :])[\w./+-]*liblastin-mpi\.so(?=$|[ :]))");
-  std::string result;
-  auto rest = list.begin();
-  for (std::sregex_iterator found(list.begin(), list.end(), copy), end; found != end; ++found) {
-    result.append(rest, (*found)[1].second).append(library);
-    rest = (*found)[0].second;
-  }
-  return result.append(rest, list.end());
-}
-
-// Centres preload their tools on the launcher's command line, which would replace our LD_PRELOAD.
-std::vector<std::string> keeping_preload(std::vector<std::string> command,
-                                         const std::string& library) {
-  static const std::regex assignment(R"((^|[\s,=])LD_PRELOAD=(?=[^\s,]))");
-  for (std::size_t i = 1; i < command.size(); ++i) {
-    std::string& word = command[i];
-    if (std::smatch found; std::regex_search(word, found, assignment)) {
-      const std::size_t begin = found.position() + found.length();
-      const std::size_t size = word.find_first_of(" \t\n,", begin) - begin;
-      word.replace(begin, size, library + ":" + with_own_copy(word.substr(begin, size), library));
-    } else if (i > 1 && command[i - 1] == "LD_PRELOAD" &&
-               (command[i - 2] == "-genv" || command[i - 2] == "-env")) {
-      word = joined(with_own_copy(word, library), ':', library);
-    }
-  }
-  return command;
 }
 
 // lastin's processes and threads start first, so it is the job's that would be refused. Besides
@@ -102,9 +66,9 @@ Termination record(const MpiArguments& arguments) {
   const std::string library = spaced ? fs::path(kPreloadedLibrary) : folder / kPreloadedLibrary;
   // The library asks AddressSanitizer for this too, but a program's own defaults replace that.
   Variables variables{
-      {"ASAN_OPTIONS", joined("verify_asan_link_order=0", ':', variable("ASAN_OPTIONS"))},
-      {"LD_PRELOAD", joined(with_own_copy(variable("LD_PRELOAD"), library), ':', library)}};
-  if (spaced) variables["LD_LIBRARY_PATH"] = joined(variable("LD_LIBRARY_PATH"), ':', folder);
+      {"ASAN_OPTIONS", joined_lists("verify_asan_link_order=0", ':', variable("ASAN_OPTIONS"))},
+      {"LD_PRELOAD", preloading(variable("LD_PRELOAD"), library)}};
+  if (spaced) variables["LD_LIBRARY_PATH"] = joined_lists(variable("LD_LIBRARY_PATH"), ':', folder);
 
   RunSetup setup(arguments.recording);
   JobResult job = run_job(setup, Meeting::through_mpi, keeping_preload(arguments.command, library),
@@ -131,7 +95,7 @@ Action define_mpi(CLI::App& command) {
   add_store_options(command, arguments->recording.store);
   add_recording_options(command, arguments->recording.name, arguments->recording.settings);
   return [arguments] {
-    outlive_closed_pipes();
+    outlive_stray_signals();
     const Termination ending = record(*arguments);
     return fail(ending.status, ending.how);
   };

@@ -49,7 +49,7 @@ Action define_run(CLI::App& command) {
   add_placement_options(command, arguments->placement);
   for (const char* flag : {"--hosts", "--port", "--grace"}) command.get_option(flag)->needs(nodes);
   return [arguments] {
-    outlive_closed_pipes();
+    outlive_stray_signals();
     const Termination ending = run(*arguments);
     return fail(ending.status, ending.how);
   };

@@ -76,8 +76,18 @@ std::string job_name(bool by_hydra, bool one_machine) {
     if (!one_machine) name = hydra_address(name);
     if (!name.empty()) return name;
   }
-  const auto [job, step] = launchers_job_name();
+  const auto [job, step, start] = launchers_job_name();
+  if (*start != 0) return fmt::format("{}.{}.{}", job, step, start);
   return *step != 0 ? fmt::format("{}.{}", job, step) : job;
+}
+
+std::vector<in_addr_t> peer_addresses() {
+  std::vector<in_addr_t> addresses;
+  std::istringstream list(variable(kPeerVariable));
+  for (std::string one; std::getline(list, one, ',');) {
+    addresses.push_back(resolve(one).sin_addr.s_addr);
+  }
+  return addresses;
 }
 
 }  // namespace
@@ -181,10 +191,11 @@ RunSettings rank_settings(bool one_machine) {
 
 Fd bind_job_socket(int type, const RunSettings& settings, bool one_machine) {
   const std::string told = variable("LASTIN_LISTEN");
-  const sockaddr_in address = !told.empty()                     ? resolve(told)
-                              : one_machine                     ? loopback()
-                              : settings.network.text().empty() ? outward(resolve(host_name()))
-                                                                : settings.network.own_address();
+  const sockaddr_in address = !told.empty() ? resolve(told)
+                              : one_machine ? loopback()
+                              : settings.network.text().empty()
+                                  ? outward(resolve(host_name()), peer_addresses())
+                                  : settings.network.own_address();
   const char* const remedy =
       told.empty() ? "give --network" : "set LASTIN_LISTEN to an address of this machine";
   return (one_machine ? PortRange() : settings.ports).bind(type, address, remedy);

@@ -3,10 +3,14 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netdb.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstring>
@@ -19,6 +23,16 @@ sockaddr_in copy_of(const sockaddr* address) {
   sockaddr_in copy{};
   std::memcpy(&copy, address, sizeof copy);
   return copy;
+}
+
+// /sys may show another network namespace.
+bool is_bridge(std::string_view interface) {
+  ethtool_drvinfo driver{.cmd = ETHTOOL_GDRVINFO};
+  ifreq request{};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = reinterpret_cast<char*>(&driver);
+  const Fd any(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return ioctl(any.get(), SIOCETHTOOL, &request) == 0 && std::strcmp(driver.driver, "bridge") == 0;
 }
 
 }  // namespace
@@ -62,7 +76,8 @@ std::vector<Interface> outward_interfaces() {
   for (const ifaddrs* at = first; at != nullptr; at = at->ifa_next) {
     if (at->ifa_addr != nullptr && at->ifa_addr->sa_family == AF_INET &&
         (at->ifa_flags & (IFF_RUNNING | IFF_LOOPBACK)) == IFF_RUNNING) {
-      interfaces.push_back({at->ifa_name, copy_of(at->ifa_addr)});
+      interfaces.push_back({at->ifa_name, copy_of(at->ifa_addr),
+                            copy_of(at->ifa_netmask).sin_addr.s_addr, is_bridge(at->ifa_name)});
     }
   }
   return interfaces;
@@ -70,19 +85,30 @@ std::vector<Interface> outward_interfaces() {
 
 std::string describe(const std::vector<Interface>& interfaces) {
   std::string text;
-  for (const auto& [name, address] : interfaces) {
-    text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", name, to_string(address.sin_addr));
+  for (const Interface& one : interfaces) {
+    text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", one.name,
+                        to_string(one.address.sin_addr));
   }
   return text.empty() ? "none" : text;
 }
 
-sockaddr_in outward(sockaddr_in own) {
+const Interface& leading_to(const std::vector<Interface>& interfaces,
+                            const std::vector<in_addr_t>& peer) {
+  return *std::ranges::min_element(interfaces, {}, [&](const Interface& one) {
+    const in_addr_t own = one.address.sin_addr.s_addr;
+    const auto in_subnet = [&](in_addr_t other) { return ((own ^ other) & one.mask) == 0; };
+    return std::tuple(std::ranges::count(peer, own) > 0, std::ranges::none_of(peer, in_subnet),
+                      one.is_bridge);
+  });
+}
+
+sockaddr_in outward(sockaddr_in own, const std::vector<in_addr_t>& peer) {
   if (!is_loopback(own)) return own;
   const std::vector<Interface> interfaces = outward_interfaces();
   if (interfaces.empty()) {
     throw BadInput("this machine has no IPv4 network to reach the others by; bring one up");
   }
-  own.sin_addr = interfaces.front().address.sin_addr;
+  own.sin_addr = leading_to(interfaces, peer).address.sin_addr;
   return own;
 }
 

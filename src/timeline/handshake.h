@@ -27,7 +27,8 @@ inline constexpr const char* kAgentProgram = "lastin-agent";
 // The agent goes by its lowest rank's variables, whichever rank started it. They are sent as
 // "NAME=VALUE", each with a zero after it.
 constexpr bool is_setting(std::string_view variable) {
-  return variable.starts_with("LASTIN_") || variable.starts_with("OMPI_LASTIN_");
+  return variable.starts_with("LASTIN_") || variable.starts_with("OMPI_LASTIN_") ||
+         variable.starts_with("SLURM_LASTIN_");
 }
 // Where the agent finds its listening socket.
 inline constexpr int kListenerDescriptor = 3;

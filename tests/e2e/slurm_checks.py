@@ -149,6 +149,15 @@ def test_a_rank_without_the_preload_leaves_the_job_running(slurm, bare):
     assert output(slurm).count(f"not recording: rank {bare} has not loaded lastin") == 1
 
 
+@pytest.mark.parametrize("srun", ["env SLURM_EXPORT_ENV=NONE srun", "srun --export=NONE",
+                                  "srun --export=HOME"])
+def test_a_job_that_exports_little_is_recorded_and_exports_no_more(slurm, srun):
+    job = submit(slurm, f"KEPT_BACK=1 lastin mpi -- {srun} --mpi=pmix /bin/sh -c '"
+                 '[ -z "$KEPT_BACK" ] && OMPI_MCA_btl_tcp_if_include=eth0 UCX_TLS=self,tcp '
+                 "UCX_NET_DEVICES=eth0 exec ./edges-openmpi steps'")
+    assert outcome(slurm, job) == "COMPLETED" and len(saved_lines(slurm)) == 20, output(slurm)
+
+
 def test_the_runtime_under_srun(slurm):
     shutil.copy(SAMPLE_NODE, slurm.home)
     job = submit(slurm, "LD_LIBRARY_PATH=lastin/lib lastin run -- srun -K ./sample_node 5")

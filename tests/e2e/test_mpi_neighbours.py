@@ -170,7 +170,9 @@ def test_a_preloaded_tool(lastin, build, tool, mpi, kind, order):
 
 @pytest.mark.parametrize("mpi, words", [
     (OPENMPI, "-x LD_PRELOAD={}"), (MPICH, "-env LD_PRELOAD {}"),
-    (MPICH, "env LD_PRELOAD={}")], ids=["-x", "-env", "env"])
+    (MPICH, "env LD_PRELOAD={}"), (MPICH, "--genv LD_PRELOAD {}"),
+    (MPICH, "-genvlist PATH,TSAN_OPTIONS,UCX_MEM_EVENTS -genv LD_PRELOAD={}")],
+    ids=["-x", "-env", "env", "--genv", "-genvlist"])
 def test_a_tool_preloaded_on_the_launchers_command_line(lastin, build, tool, mpi, words):
     printed = check_unharmed(lastin, mpi, *words.format(tool(mpi)).split(), build(mpi, "model.c"))
     assert re.search(TOOL_REPORT, printed)

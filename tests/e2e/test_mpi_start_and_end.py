@@ -73,3 +73,18 @@ def test_a_stopped_agent_is_killed_though_the_world_has_an_attribute(lastin, bui
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             agent.kill()
+
+
+def test_a_session_that_ends_before_mpi_init_is_no_reason_to_complain(lastin, build):
+    done = record(lastin, MPICH, 2, build(MPICH, "open_files.c"))
+    assert "not recording" not in done.stderr and len(saved(lastin)) == 1
+
+
+def test_rank_0_does_not_connect_to_every_rank(lastin, build):
+    job = mpirun(OPENMPI, 24, "--mca", "pml", "ob1", "--mca", "btl", "self,tcp", "--mca",
+                 "btl_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", 1,
+                 build(OPENMPI, "open_files.c"))
+    alone = int(lastin.spawn(*job).communicate(timeout=120)[0])
+    children, for_the_agent = 5, 4
+    assert int(lastin.run("mpi", "--", *job).stdout) <= alone + children + for_the_agent
+    assert len(saved(lastin)) == 1

@@ -3,13 +3,14 @@
 import os
 import resource
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
-from conftest import BUILD, LASTIN, wait_until
+from conftest import BUILD, LASTIN, ROOT, wait_until
 from live_run import SAMPLE_NODE, lockstep, start_collectors
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
 
@@ -19,7 +20,8 @@ PRELOAD = BUILD / "lib" / "liblastin-mpi.so"
 
 @each_launcher
 def test_the_program_gets_its_arguments_as_they_were_given(lastin, launcher):
-    words = ["a,b", "[64,64]", "[]", "[x]", "{}", "", "--", "\x1fx"]
+    words = ["a,b", "[64,64]", "[]", "[x]", "{}", "", "--", "\x1fx", "LD_PRELOAD=x.so",
+             "--note=with LD_PRELOAD=x.so", "--export=NONE", "-envnone", "last"]
     assert lastin.run(*launcher, "--", "printf", r"%s\n", *words).stdout.split("\n")[:-1] == words
 
 
@@ -91,6 +93,45 @@ def test_another_install_that_is_still_preloaded_gives_way(lastin, exported):
     else:
         done = lastin.run("mpi", "--", "env", f"LD_PRELOAD={other}", "printenv", "LD_PRELOAD")
     assert set(done.stdout.strip().split(":")) == {str(PRELOAD), "libm.so.6"}
+
+
+@pytest.mark.parametrize("order", ["$LD_PRELOAD:{}", "{}:$LD_PRELOAD"], ids=["last", "first"])
+def test_another_install_that_a_script_preloads_does_no_harm(lastin, build, order):  # noqa: F811
+    other = shutil.copy(PRELOAD, lastin.folder)
+    for name in "liblastin-for-openmpi.so", "lastin-agent":
+        (lastin.folder / name).symlink_to(PRELOAD.with_name(name))
+    script = lastin.folder / "load.sh"
+    script.write_text(f'LD_PRELOAD="{order.format(other)}" exec "$@"\n')
+    lastin.run("mpi", "--", *mpirun(OPENMPI, 2, "sh", script, build(OPENMPI, "edges.c"), "steps"))
+    assert [run["saved"] for run in lastin.json("runs")] == [20]
+
+
+def test_hydra_passes_on_lastins_variables_when_told_to_pass_none(lastin):
+    remote_shell(lastin)
+    done = lastin.run("mpi", "--", *MPICH.launcher(), "-launcher", "rsh", "-launcher-exec",
+                      lastin.folder / "remote-shell", "-localhost", "127.0.0.1", "-hosts",
+                      "127.0.0.2", "-genvnone", "-n", 1, "/usr/bin/env")
+    assert f"LD_PRELOAD={PRELOAD}\n" in done.stdout and "PYTEST_CURRENT_TEST" not in done.stdout
+
+
+@pytest.mark.parametrize("variable, words, exported, tool", [
+    ("NONE", [], "", ""), ("ALL", ["--export", "A=1"], "A=1,", ""),
+    ("ALL", ["--export=ALL,LD_PRELOAD=libm.so.6"], "ALL,LD_PRELOAD=libm.so.6,", ":libm.so.6")])
+def test_sruns_list_of_variables_gains_the_preload(lastin, variable, words, exported, tool):
+    """slurm_checks.py has the real srun."""
+    subprocess.run(["gcc", ROOT / "tests/launch/programs/srun.c", "-o", lastin.folder / "srun"],
+                   check=True)
+    (lastin.folder / "job.sh").write_text(f"./srun {' '.join(words)} model --export=NONE")
+    done = lastin.run("mpi", "--", "sh", "job.sh", env={**os.environ, "SLURM_EXPORT_ENV": variable})
+    assert done.stdout.split() == [
+        f"{exported}ASAN_OPTIONS,LD_PRELOAD", f"{PRELOAD}{tool}", "--export=NONE"]
+
+
+def test_ranks_need_only_the_variables_that_srun_always_passes_on(lastin, build):  # noqa: F811
+    forget = 'unset $(env | grep -Eo "^(OMPI_)?LASTIN_[A-Z_]*"); exec "$0" steps'
+    lastin.run("mpi", "--run", "a", "--",
+               *mpirun(OPENMPI, 2, "sh", "-c", forget, build(OPENMPI, "edges.c")))
+    assert [(run["run"], run["saved"]) for run in lastin.json("runs")] == [("a", 20)]
 
 
 def test_a_flag_beats_the_variable_of_another_hosts_login_shell(lastin):

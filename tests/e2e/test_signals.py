@@ -132,6 +132,42 @@ def test_at_a_terminal_a_signal_for_many_reaches_the_job_once(lastin, launcher, 
         assert run.stdout.read() == "saved\n" and run.wait(30) == 0
 
 
+@each_launcher
+def test_a_signal_for_every_process_reaches_the_job_once(lastin, launcher):
+    """As from scancel."""
+    run, _ = start_saver(lastin, *launcher, "--", *SAVER, 1)
+    for one in psutil.Process(run.pid).children(recursive=True):
+        one.terminate()
+    assert run.stdout.readline() == "heard\n"
+    run.terminate()
+    assert run.stdout.read() == "saved\n" and run.wait(30) == 0
+
+
+@pytest.mark.parametrize("second, count", [(os.kill, 2), (os.killpg, 1)], ids=["script", "timeout"])
+def test_the_users_launcher_gets_two_requests_but_no_echo(lastin, second, count):
+    run, _ = start_saver(lastin, "mpi", "--", *SAVER, 1.5)
+    run.send_signal(signal.SIGINT)
+    assert run.stdout.readline() == "heard\n"
+    second(run.pid, signal.SIGINT)
+    assert run.stdout.read() == "heard\n" * (count - 1) + "saved\n"
+
+
+def test_a_warning_does_not_end_a_launcher_that_waits_for_another_host(lastin):
+    ports, key = free_ports(2), lastin.key_file()
+    hosts = ",".join(f"127.0.0.1:{port}" for port in ports)
+
+    def start(index):
+        return lastin.start("run", "-n", 2, "--hosts", hosts, "--host-index", index, "--key-file",
+                            key, "--", SAMPLE_NODE, 5)
+
+    first = start(0)
+    wait_until(lambda: ports[0] in [one.laddr.port for one in psutil.net_connections("tcp4")
+                                    if one.status == psutil.CONN_LISTEN])
+    first.send_signal(signal.SIGUSR1)
+    second = start(1)
+    assert first.wait(60) == 0 and second.wait(60) == 0
+
+
 @pytest.mark.parametrize("args, terminal", [
     (["run", "-n", 1], False), (["run", "-n", 1], True), (["mpi"], True)])
 def test_a_killed_launcher_takes_programs_without_its_environment_too(lastin, args, terminal):

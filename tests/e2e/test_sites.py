@@ -5,7 +5,7 @@ import os
 import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
-from conftest import LASTIN, json_lines
+from conftest import LASTIN, json_lines, wait_until
 from live_run import SAMPLE_NODE, check_totals
 from mpi_programs import build, sanitizer_options  # noqa: F401
 from site_hosts import Hosts
@@ -46,6 +46,23 @@ def test_a_cut_is_named_at_the_start_and_the_two_settings_avoid_it(hosts, build)
     cut_off.terminate()
 
     hosts.hub.run("mpi", *OPEN, *job)
+    assert [row["saved"] for row in hosts.hub.json("barriers") if row["barrier"] == "world"] == [20]
+
+
+def test_hosts_named_as_loopback_pass_over_their_own_networks(hosts, build):  # noqa: F811
+    """Debian names a host so. The networks that lead nowhere come first."""
+    for number, (name, host) in enumerate(zip(hosts.names, hosts), 1):
+        host.shell(f"""sed 's/^{host.address} /127.0.1.1 /' hosts > hosts-{name}
+            mount --bind hosts-{name} /etc/hosts; ip link delete ib0; ip address flush dev eth0
+            ip link add name docker0 up type bridge; ip address add 172.17.0.1/16 dev docker0
+            ip link add name c0 up master docker0 type veth peer name c1; ip link set c1 up
+            ip address add 10.244.{number}.1/24 dev c1
+            ip link add name br0 index 999 up type bridge; ip link set eth0 master br0
+            ip address add {host.address}/24 dev br0""")
+    wait_until(lambda: all(host.ip("link").count("state UP") == 5 for host in hosts))
+    launcher = ["br0" if word == "eth0" else word for word in hosts.mpirun(OPENMPI, 1)]
+    hosts.hub.run("mpi", "--", *launcher, "--mca", "oob_tcp_if_include", "10.9.0.0/24",
+                  build(OPENMPI, "edges.c"), "steps")
     assert [row["saved"] for row in hosts.hub.json("barriers") if row["barrier"] == "world"] == [20]
 
 

@@ -32,6 +32,8 @@ TEST(LaunchedRank, IsThatOfTheInnermostLauncher) {
                       {"PMI_RANK", "1"},
                       {"PMI_SIZE", "2"}};
   EXPECT_EQ(rank_with(variables).job, "77.3");  // srun --mpi=pmi2
+  variables["SLURM_RESTART_COUNT"] = "1";       // Its first start may have left files behind.
+  EXPECT_EQ(rank_with(variables).job, "77.3.1");
 
   variables["PMI_RANK"] = "5";
   variables["PMI_SIZE"] = variables["MPI_LOCALNRANKS"] = "8";

@@ -19,6 +19,18 @@ TEST(SiteNetwork, IsNeverLoopback) {
   EXPECT_THROW(std::ignore = SiteNetwork("127.0.0.0/8").own_address(), BadInput);
 }
 
+TEST(Interfaces, TheOneThatLeadsToThePeerIsChosen) {
+  const auto ip = [](const char* text) { return resolve(text).sin_addr.s_addr; };
+  const in_addr_t mask = ip("255.255.255.0");
+  const std::vector<Interface> all{{"cni0", resolve("10.244.1.1"), mask, true},
+                                   {"usb0", resolve("169.254.3.1"), mask, false},
+                                   {"eth0", resolve("10.1.0.1"), mask, false},
+                                   {"br0", resolve("10.9.0.1"), mask, true}};
+  EXPECT_EQ(leading_to(all, {ip("169.254.3.1"), ip("10.244.2.1"), ip("10.9.0.2")}).name, "br0");
+  EXPECT_EQ(leading_to(all, {ip("169.254.3.1"), ip("10.244.2.1"), ip("10.2.0.1")}).name, "eth0");
+  EXPECT_EQ(leading_to({all[0], all[2]}, {}).name, "eth0");
+}
+
 TEST(PortRange, RefusesWhatIsNoRange) {
   for (const char* bad : {"0", "0-9", "9-8", "-9", "9-", "1-65536", "1-2-3", "7400,7401", "a"}) {
     EXPECT_THROW(PortRange{bad}, BadInput) << bad;

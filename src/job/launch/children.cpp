@@ -21,9 +21,6 @@ namespace {
 [[noreturn]] void guard(int lifeline, const Family& family) {
   setpgid(0, 0);
   prctl(PR_SET_NAME, "lastin-guard");
-  sigset_t all;
-  sigfillset(&all);
-  sigprocmask(SIG_BLOCK, &all, nullptr);
   dup2(lifeline, STDIN_FILENO);
   close(STDOUT_FILENO);
   close(STDERR_FILENO);
@@ -70,13 +67,21 @@ Termination ending_of(int status) {
 
 Children::Children(Kind kind)
     : kind_(kind), at_terminal_(may_share_terminal()), signals_(signals_for_the_job()) {
-  if (at_terminal_) group_signals_.emplace(signals_);
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const Fd watched(ends[0]);
   lifeline_ = Fd(ends[1]);
   guardian_ = signals_.fork();
-  if (guardian_ == 0) guard(watched.get(), family_);
+  if (guardian_ == 0) {
+    sigset_t all;
+    sigfillset(&all);
+    sigprocmask(SIG_BLOCK, &all, nullptr);
+    group_witness_.start(SignalWitness::Group::inherited);
+    job_witness_.start(SignalWitness::Group::own);
+    guard(watched.get(), family_);
+  }
+  group_witness_.await_start();
+  job_witness_.await_start();
   setpgid(guardian_, guardian_);
 }
 
@@ -128,8 +133,9 @@ void Children::run_child(const std::function<void()>& body, pid_t launcher) {
 
 std::optional<Signals::Caught> Children::next_signal() {
   std::optional<Signals::Caught> caught = signals_.next();
-  if (caught && caught->signal != SIGCHLD && group_signals_) {
-    caught->group_has_it |= group_signals_->reached_group(caught->signal);
+  if (caught && caught->signal != SIGCHLD) {
+    caught->group_has_it |= group_witness_.also_got(*caught);
+    caught->job_has_it = !caught->typed && job_witness_.also_got(*caught);
   }
   return caught;
 }
@@ -165,6 +171,7 @@ void Children::signal_all(const Signals::Caught& caught) const { send(caught, tr
 
 // Each process gets it once, since many take a second signal for an order to give up.
 void Children::send(const Signals::Caught& caught, bool to_other_groups) const {
+  if (caught.job_has_it) return;
   std::set<pid_t> groups{guardian_};
   std::set<pid_t> processes;
   for (const Child& child : children_) {

@@ -11,8 +11,8 @@
 
 #include "job/environment.h"
 #include "job/launch/family.h"
-#include "job/launch/group_signals.h"
 #include "job/launch/shared.h"
+#include "job/launch/signal_witness.h"
 #include "job/launch/signals.h"
 
 namespace lastin {
@@ -84,7 +84,8 @@ class Children {
   bool at_terminal_;
   Family family_;
   Signals signals_;
-  std::optional<GroupSignals> group_signals_;  // At a terminal.
+  SignalWitness group_witness_;
+  SignalWitness job_witness_;
   Shared<Thrown> thrown_;
   Fd lifeline_;
   pid_t guardian_;  // Leads the children's group, and ends them all once the lifeline closes.

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "job/launch/aside.h"
 #include "job/launch/job_dir.h"
+#include "job/launch/launcher_options.h"
 #include "job/launch/supervise.h"
 #include "net/key.h"
 #include "store/log/job_folder.h"
@@ -82,11 +83,12 @@ JobResult run_job(RunSetup& setup, Meeting meeting, const std::vector<std::strin
   extra.merge(settings);
   extra[kJobDirVariable] = dir ? dir->path() : "";
   for (const auto& [name, value] : Variables(extra)) {
-    if (name.starts_with("LASTIN_")) extra[kForwardedPrefix + name] = value;
+    if (!name.starts_with("LASTIN_")) continue;
+    for (const char* prefix : kForwardedPrefixes) extra[prefix + name] = value;
   }
 
   Children children(Children::Kind::launcher);
-  children.start([&] { exec(command, extra); });
+  children.start([&] { exec(keeping_variables(command, extra), extra); });
   const auto blame = [&](const Children::Exit& exit) {
     return Termination{exit.ending.status, command.front() + " " + exit.ending.how};
   };

@@ -98,7 +98,8 @@ sockaddr_in Placement::address_of_host(std::uint32_t host) const {
 sockaddr_in Placement::own_address() const {
   if (party_.count == 1) return loopback();
   const sockaddr_in own = address_of_host(party_.index);
-  return is_loopback(address_of_host((party_.index + 1) % party_.count)) ? own : outward(own);
+  const sockaddr_in next = address_of_host((party_.index + 1) % party_.count);
+  return is_loopback(next) ? own : outward(own, {next.sin_addr.s_addr});
 }
 
 Offer Placement::offer(std::uint64_t job_hash, JobCollectors& collectors,

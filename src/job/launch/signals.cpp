@@ -73,8 +73,10 @@ void Signals::restore() const {
   for (const auto& [signal, action] : before_) sigaction(signal, &action, nullptr);
 }
 
-void outlive_closed_pipes() {
-  if (std::signal(SIGPIPE, [](int) {}) == SIG_IGN) std::signal(SIGPIPE, SIG_IGN);
+void outlive_stray_signals() {
+  for (const int signal : {SIGPIPE, SIGUSR1, SIGUSR2}) {
+    if (std::signal(signal, [](int) {}) == SIG_IGN) std::signal(signal, SIG_IGN);
+  }
 }
 
 }  // namespace lastin

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <csignal>
 #include <map>
 #include <optional>
@@ -17,9 +18,11 @@ class Signals {
  public:
   struct Caught {
     int signal;
-    pid_t from = 0;      // For SIGCHLD, the first of the children that have changed.
-    bool typed = false;  // At a terminal.
-    bool group_has_it = typed;
+    pid_t from = 0;             // For SIGCHLD, the first of the children that have changed.
+    bool typed = false;         // At a terminal.
+    bool group_has_it = typed;  // The launcher's process group.
+    bool job_has_it = false;    // All of its processes.
+    std::chrono::steady_clock::time_point at = std::chrono::steady_clock::now();
   };
 
   // A launcher adds those that mean nothing to it, but may to its job.
@@ -43,8 +46,9 @@ class Signals {
   sigset_t mask_before_{};
 };
 
-// So that the job's status is given even if nobody reads the launcher's lines. Programs that it
-// starts still get SIGPIPE.
-void outlive_closed_pipes();
+// So that the job is run, and its status given, even if nobody reads the launcher's lines, or a
+// batch system's warning comes before the job has begun or after its end. Programs that the
+// launcher starts still get SIGPIPE, SIGUSR1 and SIGUSR2.
+void outlive_stray_signals();
 
 }  // namespace lastin

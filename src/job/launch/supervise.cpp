@@ -14,7 +14,6 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr int kEndingTickMs = 50;
-// `timeout` signals its child and then its group, so one request can come twice.
 constexpr auto kEchoLimit = 1s;
 
 class Supervisor {
@@ -71,13 +70,23 @@ class Supervisor {
     children_.pass_on({SIGCONT});
   }
 
+  // `timeout` signals its child and then its group, so one request can come twice. Any other pair
+  // is for the user's launcher to judge: srun stops only at the second. Nodes would be killed by
+  // it.
+  [[nodiscard]] bool is_echo(const Signals::Caught& caught) const {
+    if (caught.typed || caught.signal != request_.signal || caught.at >= request_.at + kEchoLimit) {
+      return false;
+    }
+    return children_.are_nodes() ||
+           (caught.from == request_.from && caught.group_has_it != request_.group_has_it);
+  }
+
   void on_request_to_end(const Signals::Caught& caught) {
     const int signal = caught.signal;
     // A terminal that closes can say so several times.
     if (signal == SIGHUP && asked_to_end_ && children_.are_nodes()) return;
-    if (!caught.typed && signal == requested_ && Clock::now() < echoes_until_) return;
-    requested_ = signal;
-    echoes_until_ = Clock::now() + kEchoLimit;
+    if (is_echo(caught)) return;
+    request_ = caught;
     if (ending_.status == 0) {
       ending_ = {kSignalledStatus + signal,
                  fmt::format("the run was stopped by signal {} ({})", signal, strsignal(signal))};
@@ -133,8 +142,7 @@ class Supervisor {
   Termination ending_;
   std::optional<Children::Exit> first_failure_;  // Unless the launcher caused it.
   std::optional<int> failed_status_;             // That of the latest child whose was not 0.
-  int requested_ = 0;
-  Clock::time_point echoes_until_;
+  Signals::Caught request_{0};                   // The latest to end the run.
   bool asked_to_end_ = false;
   Clock::time_point next_step_due_;
 };

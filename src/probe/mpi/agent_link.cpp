@@ -1,7 +1,10 @@
 #include "probe/mpi/agent_link.h"
 
+#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <ifaddrs.h>
+#include <net/if.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -195,6 +198,22 @@ std::uint64_t network_identity() {
                hash_of_namespace("/proc/self/ns/net"));
 }
 
+HostAddresses host_addresses() {
+  HostAddresses addresses{};
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return addresses;
+  std::size_t count = 0;
+  for (const ifaddrs* at = first; at != nullptr && count < addresses.size(); at = at->ifa_next) {
+    const auto* const address = reinterpret_cast<const sockaddr_in*>(at->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET &&
+        (at->ifa_flags & IFF_LOOPBACK) == 0) {
+      addresses[count++] = address->sin_addr.s_addr;
+    }
+  }
+  freeifaddrs(first);
+  return addresses;
+}
+
 const char* attach(std::uint64_t job, timeline::Hello hello) {
   const int segment = make_segment();
   if (segment < 0) return "cannot make its timeline";
@@ -221,8 +240,16 @@ const char* attach(std::uint64_t job, timeline::Hello hello) {
 
 bool send_to_agent(std::string_view message) { return timeline::send_message(agent, message); }
 
-void send_settings() {
-  const auto each = [](auto take) {
+void send_settings(const HostAddresses& other_host) {
+  std::array<char, INET_ADDRSTRLEN*(HostAddresses().size() + 1)> peer{};
+  std::size_t length = std::snprintf(peer.data(), peer.size(), "%s=", kPeerVariable);
+  for (const std::uint32_t address : other_host) {
+    if (address == 0) break;
+    length += std::strlen(inet_ntop(AF_INET, &address, &peer[length], INET_ADDRSTRLEN));
+    peer[length++] = ',';
+  }
+  const auto each = [&](auto take) {
+    take(std::span(peer.data(), length + 1));
     for (char** entry = environ; *entry != nullptr; ++entry) {
       if (timeline::is_setting(*entry)) take(std::span(*entry, std::strlen(*entry) + 1));
     }

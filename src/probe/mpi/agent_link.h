@@ -11,13 +11,17 @@ const char* setting(const char* name);
 // A hash that is the same for processes that share a loopback interface.
 std::uint64_t network_identity();
 
+// A host's IPv4 addresses but for loopback, and then zeros.
+using HostAddresses = std::array<std::uint32_t, 32>;
+HostAddresses host_addresses();
+
 // Makes the segment, and hands it to the agent of this host and `job`, which the first rank to get
 // here starts. Returns null, or else what failed, with the reason in errno.
 const char* attach(std::uint64_t job, timeline::Hello hello);
 
 // These give false or nothing if the agent has gone, or is silent for many seconds.
 bool send_to_agent(std::string_view message);
-void send_settings();
+void send_settings(const HostAddresses& other_host);
 Buffer<char> receive_from_agent();
 
 enum class AgentEnd : std::uint8_t { orderly, died, hung };

@@ -28,8 +28,8 @@ MPI_Comm called_back_last() {
 
 }  // namespace
 
-void LastMeetings::prepare(MPI_Comm_delete_attr_function* on_finalize) {
-  PMPI_Comm_dup(MPI_COMM_WORLD, &comm_);
+void LastMeetings::prepare(MPI_Comm own, MPI_Comm_delete_attr_function* on_finalize) {
+  comm_ = own;
   PMPI_Comm_set_errhandler(comm_, MPI_ERRORS_RETURN);
   const auto never_copied = [](MPI_Comm, int, void*, void*, void*, int* copied) {
     *copied = 0;

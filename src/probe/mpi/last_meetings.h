@@ -27,7 +27,8 @@ class LastMeetings {
 #endif
 
   // On all ranks, before the program can set an attribute. MPI_Finalize will call `on_finalize`.
-  void prepare(MPI_Comm_delete_attr_function* on_finalize);
+  // It takes over `own`, a duplicate of the world.
+  void prepare(MPI_Comm own, MPI_Comm_delete_attr_function* on_finalize);
   // Just before MPI_Finalize. It does not wait.
   void announce();
 

@@ -24,6 +24,8 @@ constexpr int kPatienceMs = 10'000;
 constexpr int kForeverMs = INT_MAX;
 // One launcher process serves all names, and searches them one by one.
 constexpr int kMaxCalledRanks = 1'024;
+// Above this a folder is much quicker, if one is sure to be shared.
+constexpr int kFewRanks = 64;
 constexpr const char* kRemedy =
     "every rank of a job needs LD_PRELOAD, the library at that path, and a shared MPI library";
 constexpr const char* kFolderRemedy =
@@ -113,10 +115,11 @@ std::optional<bool> call_roll(const NameService& names, int rank, int size) {
 
 // Hydra's name server keeps them for good, and a later job may get the same port. In this order,
 // whatever is left if the job is killed meanwhile cannot give that one's ranks different verdicts.
-void withdraw_names(const NameService& names, int rank) {
-  PMPI_Barrier(MPI_COMM_WORLD);
+void withdraw_names(const NameService& names, const RankTree& world) {
+  const int rank = world.rank();
+  world.meet();
   rank == 0 ? names.withdraw("verdict", 0) : names.withdraw("answered", rank);
-  PMPI_Barrier(MPI_COMM_WORLD);
+  world.meet();
   names.withdraw("present", rank);
 }
 
@@ -128,9 +131,11 @@ std::uint64_t job_in_name_service(const Launcher* launcher, int size) {
   return launcher == kHydra ? timeline::mixed(job, hydra_job()) : job;
 }
 
-bool call_roll_in_folder(int rank, int size) {
+bool call_roll_in_folder(const RankTree& world) {
+  const int rank = world.rank();
+  const int size = world.size();
   const char* const parent = setting("LASTIN_JOB_DIR");
-  const auto [job, step] = launchers_job_name();
+  const auto [job, step, start] = launchers_job_name();
   const char* const told = setting("LASTIN_JOB");
   if (*parent == 0 && *job == 0 && *told == 0) {
     if (rank == 0) {
@@ -142,16 +147,16 @@ bool call_roll_in_folder(int rank, int size) {
     return false;
   }
   std::uint64_t name = size + hydra_job();
-  for (const char* part : {told, job, step})
+  for (const char* part : {told, job, step, start})
     name = timeline::mixed(name, timeline::hash_bytes(part));
   const char* const place = *parent != 0 ? parent : ".";
   const FolderRollCall roll(place, name, kPatienceMs);
   const auto [missing, error, to_say] = roll.call(rank, size, network_identity());
   if (missing < 0) {
-    PMPI_Barrier(MPI_COMM_WORLD);
+    world.meet();
     if (rank == 0) roll.clear_away();
     // Before any rank can go on to the job's next program, whose roll has the same name.
-    PMPI_Barrier(MPI_COMM_WORLD);
+    world.meet();
   } else if (error != 0 && (to_say || (rank == size - 1 && access(place, F_OK) != 0))) {
     // Rank 0 alone would take long to find that the folder is only on its own host.
     std::fprintf(stderr, "lastin: not recording: cannot write in %s: %s; %s\n", place,
@@ -167,17 +172,21 @@ bool call_roll_in_folder(int rank, int size) {
 
 }  // namespace
 
-bool all_ranks_have_lastin(int rank, int size) {
+bool all_ranks_have_lastin(const RankTree& world) {
+  const int rank = world.rank();
+  const int size = world.size();
   if (size == 1 || std::string_view(setting("LASTIN_ROLL_CALL")) == "off") return true;
   // Under other launchers a name may be accepted and yet not reach all machines.
   const Launcher* const launcher = own_launcher();
-  if ((launcher == kOpenMpi || launcher == kHydra) && size <= kMaxCalledRanks) {
+  const bool shares_store = *setting("LASTIN_STORE") != 0 && *setting(kJobDirVariable) != 0;
+  if ((launcher == kOpenMpi || launcher == kHydra) &&
+      size <= (shares_store ? kFewRanks : kMaxCalledRanks)) {
     const NameService names(job_in_name_service(launcher, size));
     const std::optional<bool> verdict = call_roll(names, rank, size);
-    if (verdict == true && launcher == kHydra) withdraw_names(names, rank);
+    if (verdict == true && launcher == kHydra) withdraw_names(names, world);
     if (verdict) return *verdict;
   }
-  return call_roll_in_folder(rank, size);
+  return call_roll_in_folder(world);
 }
 
 }  // namespace lastin::mpi

@@ -6,11 +6,11 @@
 
 #include <climits>
 #include <cstdio>
-#include <numeric>
 
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/last_meetings.h"
 #include "probe/mpi/preload/slots.h"
+#include "probe/mpi/rank_tree.h"
 #include "probe/mpi/roll_call.h"
 #include "probe/mpi/stand_ins.h"
 #include "probe/mpi/thread.h"
@@ -39,77 +39,65 @@ int own_rank = 0;
 bool leads_host = false;
 bool had_no_generation = false;  // On any rank, when they met.
 bool callbacks_go_on = false;
+bool world_began = false;
+pid_t ended_mpi_session = 0;  // The process that did, and not a child that it forks.
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 std::string_view text_of(const Buffer<char>& bytes) { return {bytes.data(), bytes.span().size()}; }
 
-struct World {
-  World() {
-    PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    PMPI_Comm_size(MPI_COMM_WORLD, &size);
+// Whether all are able. The first that is not says why, if it has anything to say.
+bool all_are(const RankTree& world, bool able, std::string_view problem, const char* detail = "") {
+  const int first = world.first_with(!able);
+  if (first == world.rank() && !problem.empty()) {
+    std::fprintf(stderr, "lastin: not recording: rank %d: %.*s%s%s\n", first,
+                 static_cast<int>(problem.size()), problem.data(), *detail != 0 ? ": " : "",
+                 detail);
   }
+  return first == world.size();
+}
 
-  // The lowest rank for which `condition` holds, or else the world's size.
-  [[nodiscard]] int first_with(bool condition) const {
-    int first = condition ? rank : size;
-    PMPI_Allreduce(MPI_IN_PLACE, &first, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
-    return first;
-  }
-  // Whether all are able. The first that is not says why, if it has anything to say.
-  [[nodiscard]] bool all(bool able, std::string_view problem, const char* detail = "") const {
-    const int first = first_with(!able);
-    if (first == rank && !problem.empty()) {
-      std::fprintf(stderr, "lastin: not recording: rank %d: %.*s%s%s\n", rank,
-                   static_cast<int>(problem.size()), problem.data(), *detail != 0 ? ": " : "",
-                   detail);
-    }
-    return first == size;
-  }
+// Of a block of ranks, and in the end of all.
+struct Survey {
+  struct Machine {
+    std::uint64_t network;
+    HostAddresses addresses;
+  };
+  std::uint64_t job;  // The lowest rank's choice.
+  Machine first;
+  Machine second;  // The first again, if there is no other.
+  bool concurrent;
 
-  // On rank 0, everyone's as messages in a row.
-  [[nodiscard]] Buffer<char> gather(std::string_view mine) const {
-    const Buffer<char> framed(sizeof(int) + mine.size());
-    const int own = static_cast<int>(mine.size());
-    std::memcpy(framed.data(), &own, sizeof own);
-    std::memcpy(framed.data() + sizeof own, mine.data(), mine.size());
-    const int length = static_cast<int>(framed.span().size());
-    const Buffer<int> lengths(rank == 0 ? size : 0);
-    const Buffer<int> places(lengths.span().size() + 1);
-    PMPI_Gather(&length, 1, MPI_INT, lengths.data(), 1, MPI_INT, 0, MPI_COMM_WORLD);
-    std::partial_sum(lengths.span().begin(), lengths.span().end(), places.data() + 1);
-    Buffer<char> all(places.span().back());
-    PMPI_Gatherv(framed.data(), length, MPI_BYTE, all.data(), lengths.data(), places.data(),
-                 MPI_BYTE, 0, MPI_COMM_WORLD);
-    return all;
-  }
-  [[nodiscard]] Buffer<char> broadcast(std::string_view first_ranks) const {
-    int length = static_cast<int>(first_ranks.size());
-    PMPI_Bcast(&length, 1, MPI_INT, 0, MPI_COMM_WORLD);
-    Buffer<char> message(length);
-    if (rank == 0) std::ranges::copy(first_ranks, message.data());
-    PMPI_Bcast(message.data(), length, MPI_BYTE, 0, MPI_COMM_WORLD);
-    return message;
-  }
-
-  int rank = 0;
-  int size = 0;
+  [[nodiscard]] bool one_machine() const { return first.network == second.network; }
 };
 
+Survey take_survey(const RankTree& world) {
+  const Survey::Machine here{network_identity(), host_addresses()};
+  Survey own{0, here, here, process.concurrent};
+  if (getrandom(&own.job, sizeof own.job, 0) < 0) own.job = getpid();
+  return world.combine(own, [](Survey lower, const Survey& higher) {
+    if (lower.one_machine()) {
+      lower.second = higher.first.network != lower.first.network ? higher.first : higher.second;
+    }
+    lower.concurrent |= higher.concurrent;
+    return lower;
+  });
+}
+
 // Ranks carry their agents' words to each other, without reading them.
-bool join(const World& world) {
-  std::array<std::uint64_t, 2> first_rank{0, network_identity()};  // The job, and its place.
-  if (getrandom(first_rank.data(), sizeof first_rank[0], 0) < 0) first_rank[0] = getpid();
-  PMPI_Bcast(first_rank.data(), sizeof first_rank, MPI_BYTE, 0, MPI_COMM_WORLD);
-  const bool one_machine = world.first_with(first_rank[1] != network_identity()) == world.size;
-  const char* problem = attach(first_rank[0], {.rank = static_cast<std::uint32_t>(world.rank),
-                                               .ranks = static_cast<std::uint32_t>(world.size),
-                                               .one_machine = one_machine ? 1U : 0U});
-  if (!world.all(problem == nullptr, problem != nullptr ? problem : "", std::strerror(errno))) {
+bool join(const RankTree& world) {
+  const Survey survey = take_survey(world);
+  process.concurrent_anywhere = survey.concurrent;
+  const char* problem = attach(survey.job, {.rank = static_cast<std::uint32_t>(world.rank()),
+                                            .ranks = static_cast<std::uint32_t>(world.size()),
+                                            .one_machine = survey.one_machine() ? 1U : 0U});
+  if (!all_are(world, problem == nullptr, problem != nullptr ? problem : "",
+               std::strerror(errno))) {
     return false;
   }
 
   constexpr std::string_view kSilent = "its agent did not answer";
-  send_settings();
+  send_settings(
+      (network_identity() == survey.first.network ? survey.second : survey.first).addresses);
   const Buffer<char> reply = receive_from_agent();
   timeline::Welcome welcome;
   std::string_view offer = kSilent;
@@ -117,15 +105,16 @@ bool join(const World& world) {
     std::memcpy(&welcome, reply.data(), sizeof welcome);
     offer = {reply.data() + sizeof welcome, reply.span().size() - sizeof welcome};
   }
-  if (!world.all(welcome.able != 0, offer)) return false;
+  if (!all_are(world, welcome.able != 0, offer)) return false;
 
   const Buffer<char> offers = world.gather(offer);
-  const bool asked = world.rank == 0 && send_to_agent(text_of(offers));
+  const bool asked = world.rank() == 0 && send_to_agent(text_of(offers));
   const Buffer<char> verdict =
       world.broadcast(text_of(asked ? receive_from_agent() : Buffer<char>(0)));
-  leads_host = welcome.leader == static_cast<std::uint32_t>(world.rank);
-  const bool leads = world.rank != 0 && leads_host;
-  if (!world.all(!verdict.span().empty() && (!leads || send_to_agent(text_of(verdict))), kSilent)) {
+  leads_host = welcome.leader == static_cast<std::uint32_t>(world.rank());
+  const bool leads = world.rank() != 0 && leads_host;
+  if (!all_are(world, !verdict.span().empty() && (!leads || send_to_agent(text_of(verdict))),
+               kSilent)) {
     return false;
   }
   process.system = System(welcome);
@@ -142,6 +131,11 @@ AgentEnd leave(Ending how, int limit_ms) {
 }
 
 [[gnu::destructor]] void at_exit() {
+  if (ended_mpi_session == getpid() && !world_began && is_first_rank()) {
+    std::fprintf(stderr,
+                 "lastin: not recording: the program used an MPI_Session, and never MPI_Init, "
+                 "whose MPI_COMM_WORLD lastin needs\n");
+  }
   leave(stage == Stage::finalizing ? Ending::finalized : Ending::exited, kExitLimitMs);
 }
 
@@ -203,19 +197,25 @@ int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/
 
 void begin_session() {
   const Uncancelled meanwhile;
+  world_began = true;
   MPI_Comm spawner{};
   PMPI_Comm_get_parent(&spawner);
-  const World world;
-  if (spawner != MPI_COMM_NULL || !all_ranks_have_lastin(world.rank, world.size)) return;
-  if (!join(world)) return detach();
-  stage = Stage::joined;
-  own_rank = world.rank;
-  meetings.prepare(end_session);
-
+  const RankTree world(MPI_COMM_WORLD);
+  if (spawner != MPI_COMM_NULL || !all_ranks_have_lastin(world)) return;
   int threading = MPI_THREAD_MULTIPLE;
   PMPI_Query_thread(&threading);
   process.concurrent = threading == MPI_THREAD_MULTIPLE;
-  process.concurrent_anywhere = world.first_with(process.concurrent) < world.size;
+  // If there was no roll call, no message of ours may reach a rank without lastin.
+  MPI_Comm own{};
+  PMPI_Comm_dup(MPI_COMM_WORLD, &own);
+  if (!join(RankTree(own))) {
+    PMPI_Comm_free(&own);
+    return detach();
+  }
+  stage = Stage::joined;
+  own_rank = world.rank();
+  meetings.prepare(own, end_session);
+
   process.writer.emplace(*process.segment);
   Thread::prepare();
   pthread_atfork(nullptr, nullptr, [] {
@@ -223,7 +223,7 @@ void begin_session() {
     detach();
   });
   process.recording = true;
-  communicators.add_world(world.size,
+  communicators.add_world(world.size(),
                           {timeline::Origin::world, timeline::kOtherOps, process.system.ticks()});
   Thread::for_call(nullptr);
 }
@@ -251,14 +251,6 @@ void abort_session(int code) {
   leave(Ending::aborted, kExitLimitMs);
 }
 
-void report_if_worldless() {
-  static std::atomic<bool> reported = false;
-  int initialised = 0;
-  PMPI_Initialized(&initialised);
-  if (initialised != 0 || reported.exchange(true) || !is_first_rank()) return;
-  std::fprintf(stderr,
-               "lastin: not recording: the program used an MPI_Session, and never MPI_Init, whose "
-               "MPI_COMM_WORLD lastin needs\n");
-}
+void report_if_worldless() { ended_mpi_session = getpid(); }
 
 }  // namespace lastin::mpi

@@ -10,7 +10,8 @@ void begin_session();
 void before_finalize();
 void after_finalize();
 void abort_session(int code);
-// Says why a program that never called MPI_Init is not recorded.
+// At the end of an MPI_Session. If MPI_Init is never called, the exit says why nothing was
+// recorded.
 void report_if_worldless();
 
 }  // namespace lastin::mpi

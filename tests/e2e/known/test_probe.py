@@ -2,13 +2,11 @@
 
 import contextlib
 import re
-import shutil
 import struct
 import subprocess
 from pathlib import Path
 
 from bench.mpi.jobs import MPICH, OPENMPI
-from conftest import BUILD
 from edge_jobs import edges  # noqa: F401
 from known_issues import known_issue, promised
 from mpi_programs import build, mpirun, record, saved  # noqa: F401
@@ -81,14 +79,3 @@ def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(lastin, build):
     cut = record(lastin, MPICH, 1, build(MPICH, "often_stopped.c")).stdout
     with promised():
         assert cut == "0"
-
-
-@known_issue("two-installs-kill-the-job")
-def test_another_install_that_a_script_preloads_does_not_kill_the_job(lastin, edges):
-    other = shutil.copy(BUILD / "lib" / "liblastin-mpi.so", lastin.folder)
-    script = lastin.folder / "load.sh"
-    script.write_text(f'LD_PRELOAD="$LD_PRELOAD:{other}" exec "$@"\n')
-    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, "sh", script, edges(), "steps"))
-    status = status_within(job, 60)
-    with promised():
-        assert status == 0

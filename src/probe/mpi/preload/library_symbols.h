@@ -6,8 +6,6 @@
 #pragma once
 
 #pragma weak PMPI_Allreduce
-#pragma weak PMPI_Barrier
-#pragma weak PMPI_Bcast
 #pragma weak PMPI_Comm_create_keyval
 #pragma weak PMPI_Comm_dup
 #pragma weak PMPI_Comm_free
@@ -24,8 +22,6 @@
 #pragma weak PMPI_Comm_test_inter
 #pragma weak PMPI_Errhandler_free
 #pragma weak PMPI_Error_class
-#pragma weak PMPI_Gather
-#pragma weak PMPI_Gatherv
 #pragma weak PMPI_Get_library_version
 #pragma weak PMPI_Group_free
 #pragma weak PMPI_Group_rank
@@ -33,7 +29,8 @@
 #pragma weak PMPI_Group_translate_ranks
 #pragma weak PMPI_Iallreduce
 #pragma weak PMPI_Ibarrier
-#pragma weak PMPI_Initialized
+#pragma weak PMPI_Irecv
+#pragma weak PMPI_Isend
 #pragma weak PMPI_Lookup_name
 #pragma weak PMPI_Publish_name
 #pragma weak PMPI_Query_thread

@@ -29,6 +29,9 @@ class LoadedObject {
 
   [[nodiscard]] const char* path() const { return path_; }
   [[nodiscard]] bool is_executable() const { return *path_ == '\0'; }
+  [[nodiscard]] bool holds(std::uintptr_t address) const {
+    return segment_holding(address) != nullptr;
+  }
   // The address of its own definition, or 0.
   [[nodiscard]] std::uintptr_t address_of(const char* name) const;
   [[nodiscard]] bool defines(const char* name) const { return definition(name) != nullptr; }

@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "job/launchers.h"
+
 namespace {
 
 constexpr int kOpalError = -1;
@@ -34,7 +36,7 @@ void pass_on(const char* name, char*** entries) {
 
 // `lastin mpi` names them, with commas.
 void add_own(char*** entries) {
-  const char* const asked = std::getenv("LASTIN_PASS_ON");
+  const char* const asked = std::getenv(lastin::kPassOnVariable);
   char* const names = asked != nullptr ? strdup(asked) : nullptr;
   for (char* rest = names; rest != nullptr;) pass_on(strsep(&rest, ","), entries);
   std::free(names);

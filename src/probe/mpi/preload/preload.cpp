@@ -105,7 +105,9 @@ void start() {
   pthread_once(&once, [] {
     started = true;
     Slots slots = library_calls;
-    if (Wrap* wrap = load_probe()) wrap(slots, is_mpi_layer);
+    // A copy from an earlier release puts itself in front of this one, and loads its own probe.
+    const bool foremost = library->address_of("PMPI_Init") == stub_address(kInit);
+    if (Wrap* wrap = foremost ? load_probe() : nullptr) wrap(slots, is_mpi_layer);
     aim_stubs(slots);
   });
 }
@@ -161,7 +163,8 @@ bool is_mpi_library(const LoadedObject& object) {
 [[gnu::constructor]] void look_for_library() {
   if (started || redirect_error != 0) return;
   const std::optional<LoadedObject> found = LoadedObject::find(is_mpi_library);
-  if (!found || found->address_of("PMPI_Init") == stub_address(kInit)) return;
+  // Its calls lead elsewhere already: here, or to another install's copy, which then does the work.
+  if (!found || !found->holds(found->address_of("PMPI_Init"))) return;
   library = found;
   if (!redirect()) redirect_error = errno;
 }

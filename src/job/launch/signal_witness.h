@@ -1,0 +1,38 @@
+// Tells a launcher who else got a signal, so that it passes on only what its job has not had. The
+// kernel does not say, so an idle process reports each signal that it gets.
+//
+// One in the launcher's group shows a signal for that group, as from `kill %1`. One in a group of
+// its own shows a signal for every process of the job, as from scancel. A witness is no child of
+// the launcher's and has another name, so whoever picks lastin's processes, as pkill does, misses
+// it as they miss the job.
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "job/launch/signals.h"
+
+namespace lastin {
+
+class SignalWitness {
+ public:
+  enum class Group : std::uint8_t { inherited, own };
+
+  // In the launcher. Throws std::system_error.
+  SignalWitness();
+  // In a child of the launcher's that has blocked all signals. The witness ends with that child.
+  void start(Group group) const;
+  // In the launcher again. If there was no room for the process, it witnesses nothing.
+  void await_start();
+
+  // Whether it got this signal too, from the same sender. Ask once for each that is caught. A
+  // sender goes from process to process, so this can block until 0.2 s after the signal came.
+  bool also_got(const Signals::Caught& caught);
+
+ private:
+  Fd reports_;
+  Fd far_end_;
+  std::vector<Signals::Caught> unmatched_;
+};
+
+}  // namespace lastin

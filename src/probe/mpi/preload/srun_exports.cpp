@@ -1,0 +1,79 @@
+// srun gives its tasks only the variables on its --export list, which `sbatch --export` fills too.
+// This library is loaded into srun, so it adds lastin's to that list: also in a job's scripts, and
+// never in the program's own arguments.
+#include <getopt.h>
+#include <strings.h>
+
+#include <cerrno>
+#include <string_view>
+
+#include "job/launchers.h"
+#include "probe/mpi/preload/loaded_object.h"
+
+namespace lastin::mpi {
+namespace {
+
+// What `list` sets the variable to, without quotes.
+std::string_view exported_value(const char* list, std::string_view name) {
+  for (const char* item = list; *item != 0; item += std::strcspn(item, ",")) {
+    item += std::strspn(item, ",\"'");
+    if (!std::string_view(item).starts_with(name) || item[name.size()] != '=') continue;
+    const char* const value = item + name.size() + std::strspn(item + name.size(), "=\"'");
+    return {value, std::strcspn(value, ",\"'")};
+  }
+  return {};
+}
+
+// srun's own value of the variable will count, so it takes in the one that the user gave.
+void keep_exported_value(const char* list, const char* name) {
+  const std::string_view given = exported_value(list, name);
+  const char* const own = std::getenv(name);
+  char* both = nullptr;
+  if (given.empty() || own == nullptr ||
+      asprintf(&both, "%s:%.*s", own, static_cast<int>(given.size()), given.data()) < 0) {
+    return;
+  }
+  setenv(name, both, 1);
+  std::free(both);
+}
+
+// srun keeps the result for good.
+char* with_own_exports(char* list) {
+  const char* const asked = std::getenv(kPassOnVariable);
+  if (asked == nullptr || strcasecmp(list, "ALL") == 0) return list;
+  char* const names = strdup(asked);
+  for (char* rest = names; rest != nullptr;) keep_exported_value(list, strsep(&rest, ","));
+  std::free(names);
+  const bool none = strcasecmp(list, "NONE") == 0 || strcasecmp(list, "NIL") == 0;
+  char* longer = nullptr;
+  return asprintf(&longer, "%s%s%s", none ? "" : list, none ? "" : ",", asked) < 0 ? list : longer;
+}
+
+int next_srun_option(int count, char* const* words, const char* letters, const option* options,
+                     int* index) {
+  int found = -1;
+  const int result = getopt_long(count, words, letters, options, &found);
+  if (found < 0) return result;
+  if (index != nullptr) *index = found;
+  if (optarg != nullptr && std::strcmp(options[found].name, "export") == 0) {
+    optarg = with_own_exports(optarg);
+  }
+  return result;
+}
+
+[[gnu::constructor]] void amend_srun_exports() {
+  if (!std::string_view(program_invocation_short_name).starts_with("srun")) return;
+  for (const char* variable : {"SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"}) {
+    if (char* const list = std::getenv(variable)) setenv(variable, with_own_exports(list), 1);
+  }
+  LoadedObject::find([](const LoadedObject& object) {
+    return object.is_executable() && object.rebind([](const char* name, std::uintptr_t bound) {
+      return std::strcmp(name, "getopt_long") == 0
+                 ? reinterpret_cast<std::uintptr_t>(next_srun_option)
+                 : bound;
+    });
+  });
+}
+
+}  // namespace
+}  // namespace lastin::mpi
