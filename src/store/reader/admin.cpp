@@ -215,7 +215,8 @@ Delivery recover(Channel& channel, const Write& spool) {
     for (const Outcome& outcome : exchange(late, channel, deadline)) {
       const std::string name = channel.name(outcome.slot);
       const std::string& trouble = outcome.reply ? outcome.reply->problem : outcome.error;
-      troubles.erase(outcome.slot);
+      // After a failure the writer first sends no entries, which even a full disk takes.
+      if (outcome.reply && !outcome.reply->slices.empty()) troubles.erase(outcome.slot);
       if (!trouble.empty()) troubles[outcome.slot] = fmt::format("{}: {}", name, trouble);
       if (outcome.refused && refusing.insert(outcome.slot).second && refusing.size() == kReplicas) {
         throw BadInput(fmt::format("collector {}: {}", name, trouble));
@@ -225,7 +226,8 @@ Delivery recover(Channel& channel, const Write& spool) {
   }
   if (const std::vector<std::string> names = writer.take_disputed(); !names.empty()) {
     throw BadInput(fmt::format(
-        "run {} had two barriers named {}, and the store holds the other one", run.name, names[0]));
+        "run {} had two writers of a barrier named {}, and the store holds the other's records",
+        run.name, names[0]));
   }
   if (writer.settled()) return writer.delivery();
 
@@ -233,9 +235,14 @@ Delivery recover(Channel& channel, const Write& spool) {
   if (catalogue.runs.contains(run.id) && catalogue.runs.at(run.id).deleted) {
     throw BadInput(fmt::format("run {} has been deleted; remove this file too", run.name));
   }
-  if (troubles.empty() && catalogue.doubt.empty()) {
+  const auto leaves_gap = [&](const Parcel& parcel) {
+    const auto held = catalogue.logs.find(parcel.log.id);
+    const Generation end =
+        held != catalogue.logs.end() ? held->second.top() : parcel.log.info.first;
+    return !parcel.entries.empty() && parcel.entries[0].first > end;
+  };
+  if (catalogue.doubt.empty() && std::ranges::any_of(spool.parcels, leaves_gap))
     throw wrong_store(run);
-  }
   std::string all;
   for (const auto& [slot, trouble] : troubles) all += (all.empty() ? "" : "; ") + trouble;
   throw Unsure(
