@@ -10,6 +10,9 @@
 #include "query/generation.h"
 #include "query/overview.h"
 #include "query/profile.h"
+#include "store/collector/archive.h"
+#include "store/collector/folder.h"
+#include "store/collector/sqlite_disk.h"
 #include "store/reader/store.h"
 #include "store/writer/shipper.h"
 #include "synthetic_solver.h"
@@ -65,8 +68,16 @@ class ColumnsScan : public testing::Test {
     // Collectors take up at their next start the summaries that they had no time for.
     const auto live = open_store({folder});
     const Log log = open_main_barrier(*live, "solver", "").log;
-    for (int tries = 0; tries < 600 && live->summaries(log, {1, 17}, 1).empty(); ++tries) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    // A reader may ask any of the three.
+    for (const Slot slot : log.replicas) {
+      SqliteDisk disk(StoreFolder{folder}.collector(slot), Disk::Access::read);
+      const auto has = [&](Block block) {
+        return Archive(disk).summary(log.id, block).has_value();
+      };
+      for (int tries = 0; !has({1, 17}) || !has({2, 0}); ++tries) {
+        ASSERT_LT(tries, 600) << "collector " << int{raw(slot)} << " has not made its summaries";
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      }
     }
   }
 

@@ -49,7 +49,11 @@ void CollectorProcess::start(Nanos clock_error_ns) {
                       std::to_string(place_)};
   const auto time_of_day =
       static_cast<Incarnation>(network_.now().ns + 1000 * kSecond + clock_error_ns);
-  collector_.emplace(disk, self, time_of_day, network_.now(), 0, slot_hosts);
+  try {
+    collector_.emplace(disk, self, time_of_day, network_.now(), 0, slot_hosts);
+  } catch (const PowerCut&) {
+    return die();  // After damage, even its start syncs.
+  }
   in_life(life_, [] {});
 }
 
