@@ -16,6 +16,7 @@ from live_run import (FOREVER, SAMPLE_NODE, check_totals, is_gone, lockstep, sav
 from mpi_programs import build, sanitizer_options  # noqa: F401
 from site_hosts import Hosts
 from standing import flip_bits
+from whole_job import kill_for_good
 
 STORE = ["--store", "shared-fs/store"]
 
@@ -110,7 +111,7 @@ def test_nothing_saved_is_lost_with_a_host_and_then_the_job(lastin, build, slot)
     assert [len(collectors_on(host)) for host in hosts] == [0, 1, 1, 1]
 
     # The other two go on saving.
-    collectors_on(victim)[0].kill()
+    kill_for_good(collectors_on(victim)[0])
     wait_for_saved(hub, saved(hub, *STORE) + 300, *STORE)
     seen = [read(hub, "world")]
     victim.lose_power()
@@ -126,6 +127,31 @@ def test_nothing_saved_is_lost_with_a_host_and_then_the_job(lastin, build, slot)
     (job_folder(lastin) / f"collector-{(slot + 1) % 3}.rows").unlink()
     wait_until(lambda: hub.run("list", "world", *STORE, status=None).returncode == 0)
     assert read(hub, "world")[:len(seen[2])] == seen[2]
+
+
+def test_collectors_that_die_are_started_again_and_catch_up(lastin):
+    hosts = cluster(lastin, 3)
+    hub = hosts.hub
+    job = hub.start("run", *STORE, "--", *hosts.mpirun(OPENMPI, 1), SAMPLE_NODE, FOREVER)
+    wait_for_saved(hub, 1, *STORE)
+    wait_for_copies(hub, 3)
+    before = read(hub, "step")
+    for victims in (0,), (0, 1), (0, 1, 2):
+        doomed = [one for index in victims for one in collectors_on(hosts[index])]
+        assert len(doomed) == len(victims)
+        for collector in doomed:
+            collector.kill()
+        wait_until(lambda: all(map(is_gone, doomed)) and all(map(collectors_on, hosts)),
+                   what="their successors")
+        wait_for_saved(hub, saved(hub, *STORE) + 100, *STORE)
+        wait_for_copies(hub, 3)
+    assert read(hub, "step")[:len(before)] == before
+    assert hub.json("runs", *STORE)[0]["dropped"] == 0
+
+    wardens = [collectors_on(host)[0].parent() for host in hosts]
+    job.terminate()
+    job.communicate(timeout=60)
+    wait_until(lambda: all(map(is_gone, wardens)), what="the wardens' end")
 
 
 def test_with_two_hosts_a_record_is_saved_only_on_both(lastin):
@@ -150,7 +176,7 @@ def test_with_two_hosts_a_record_is_saved_only_on_both(lastin):
     assert hub.json("why", "step", len(before), *STORE)[0]["state"] == "pending"
 
     # Nor does the job's end make two copies on one host count.
-    lone.kill()
+    kill_for_good(lone)
     [rank] = [one for one in processes(hosts[1]) if one.name() == SAMPLE_NODE.name]
     rank.kill()
     job.communicate(timeout=60)

@@ -12,7 +12,7 @@ from conftest import preloading, wait_until
 from live_run import (FOREVER, SAMPLE_NODE, family, is_gone, lockstep, saved, start_collectors,
                       wait_for_saved)
 from standing import Collectors
-from whole_job import NO_LOCKS, OtherMachine, start_with_own_collectors, suspended
+from whole_job import NO_LOCKS, OtherMachine, kill_for_good, start_with_own_collectors, suspended
 
 
 def state(lastin, *flags):
@@ -73,7 +73,7 @@ def test_delete_spares_a_silent_job_that_it_cannot_see(lastin):
 def test_a_job_that_outlives_its_collectors_stays_open(lastin):
     processes = start_with_own_collectors(lastin)
     for collector in processes[:3]:
-        collector.kill()
+        kill_for_good(collector)
     # It waits until their last statuses no longer count.
     assert "still recording" in lastin.refused("delete", "--run", "night")
     assert state(lastin) == "open"

@@ -17,6 +17,7 @@ from conftest import BUILD, LASTIN, free_ports, json_lines, preloading, wait_unt
 from live_run import SAMPLE_NODE, Machine, lockstep, saved, wait_for_saved
 from standing import Collectors
 from viewing import serve
+from whole_job import kill_for_good
 
 STORE = "lastin-data"
 
@@ -216,7 +217,7 @@ def test_repair_goes_on_past_a_job_that_it_cannot_mend(lastin):
     try:
         lost = record_job(lastin, "ended", hosts=3) / "collector-1.rows"
         lost.unlink()
-        collectors_of(live)[0].kill()
+        kill_for_good(collectors_of(live)[0])
         wait_for_saved(lastin, saved(lastin, "--run", "live") + 100, "--run", "live")
         repair = lastin.run("verify", "--repair", status=None)
         assert lost.exists(), repair.stderr
@@ -309,7 +310,7 @@ def test_a_recovered_job_reads_the_same_without_any_one_addition(lastin):
         wait_until(lambda: len(collectors_of(folder)) == 3, what="three collectors")
         hosts = {one: os.readlink(f"/proc/{one.pid}/ns/uts") for one in collectors_of(folder)}
         [lone] = [one for one in hosts if list(hosts.values()).count(hosts[one]) == 1]
-        lone.kill()
+        kill_for_good(lone)
         wait_until(lambda: any(row["pending"] > 100 for row in lastin.json("runs", status=None)))
         launchers[1].terminate()
         for launcher in launchers:

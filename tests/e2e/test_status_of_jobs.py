@@ -1,7 +1,6 @@
 """`status` and `--follow` on a store that is new, or whose jobs have collectors of their own."""
 
 import resource
-import signal
 import subprocess
 
 import psutil
@@ -9,6 +8,7 @@ import pytest
 from conftest import json_lines, wait_until
 from live_run import FOREVER, lockstep, wait_for_saved
 from site_hosts import Hosts
+from whole_job import kill_for_good
 
 
 def start_job(lastin, hosts, run):
@@ -47,7 +47,7 @@ def cluster(lastin):
 def test_each_job_shows_its_own_collectors(lastin):
     hosts = cluster(lastin)
     start_job(lastin, hosts, "older")
-    start_job(lastin, hosts, "new")[0].send_signal(signal.SIGKILL)
+    kill_for_good(start_job(lastin, hosts, "new")[0])
     wait_until(lambda: states(lastin, "--run", "new") == ["down", "up", "up"], 60, "one down")
     wait_until(lambda: states(lastin, "--run", "older") == ["up"] * 3, 60, "the older job's")
     wait_until(lambda: states(lastin) == ["down"] + ["up"] * 5, 60, "those of both")

@@ -42,6 +42,14 @@ def start_with_own_collectors(lastin, *store, **options):
                          for one in (psutil.Process(launcher.pid), *family(launcher))]
 
 
+def kill_for_good(collector):
+    """Kills a job's collector, and first the warden that would start it again."""
+    warden = collector.parent()
+    assert warden.name() == "lastin-warden"
+    warden.kill()
+    collector.kill()
+
+
 @contextlib.contextmanager
 def suspended(processes):
     try:

@@ -15,6 +15,7 @@
 #include "os/waker.h"
 #include "store/collector/append_disk.h"
 #include "store/collector/archive.h"
+#include "store/collector/warden.h"
 #include "store/log/job_folder.h"
 
 namespace lastin {
@@ -140,10 +141,8 @@ void serve_through_failures(Daemon& daemon, const JobFolder& folder, LastFailure
 
 void run_in_job(DaemonConfig config) {
   ignore_job_signals();
-  // Launchers end a rank's whole process group.
-  if (checked(fork(), "fork") != 0) _exit(0);
-  setsid();
   close_all_but({kJobListenerDescriptor});
+  fork_under_warden();
 
   const JobFolder folder{config.dir};
   Daemon daemon(std::move(config), Fd(kJobListenerDescriptor));

@@ -1,0 +1,97 @@
+#include "store/collector/warden.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <chrono>
+#include <string>
+
+#include "os/small_file.h"
+
+namespace lastin {
+namespace {
+
+// A batch system that kills the job reaches its other processes meanwhile.
+constexpr std::chrono::milliseconds kLeastRestartPause{100};
+// The pause doubles for as long as each successor dies young.
+constexpr std::chrono::milliseconds kLongestRestartPause{3'000};
+constexpr std::chrono::milliseconds kYoungCollector{1'000};
+// Each has told the job's standard error why, and the next would do the same.
+constexpr int kMostFailedStarts = 3;
+
+// What `ps` shows of this process. The kernel reads its command line from main()'s arguments.
+struct ProcessTitle {
+  std::string name;
+  std::string words;
+
+  static ProcessTitle current() {
+    const std::string line = get_file("/proc/self/cmdline");
+    // The loader's own arguments come first, if it was called by name.
+    const std::size_t own = ('\0' + line).find('\0' + std::string(program_invocation_name) + '\0');
+    return {program_invocation_short_name, line.substr(std::min(own, line.size()))};
+  }
+
+  [[nodiscard]] ProcessTitle replaced_by(const std::string& other) const {
+    std::string padded = other;
+    padded.resize(words.size());
+    return {other, padded};
+  }
+
+  void show() const {
+    prctl(PR_SET_NAME, name.c_str());
+    std::ranges::copy(words, program_invocation_name);
+  }
+};
+
+bool job_ends_within(std::chrono::milliseconds limit) {
+  pollfd lifeline{STDIN_FILENO, POLLIN, 0};
+  return poll(&lifeline, 1, static_cast<int>(limit.count())) > 0;
+}
+
+// The caller's process exits once all copies of the result have been closed.
+Fd leave_callers_family() {
+  std::array<int, 2> ends{};
+  checked(pipe(ends.data()), "pipe");
+  const Fd awaited(ends[0]);
+  Fd starting(ends[1]);
+  if (checked(fork(), "fork") == 0) {
+    setsid();  // Launchers end a rank's whole process group.
+    return starting;
+  }
+  starting = {};
+  char never = 0;
+  _exit(read(awaited.get(), &never, 1) == 0 ? 0 : 1);
+}
+
+}  // namespace
+
+void fork_under_warden() {
+  const ProcessTitle collectors = ProcessTitle::current();
+  Fd starting = leave_callers_family();
+  collectors.replaced_by(kWardenProcessName).show();
+
+  std::chrono::milliseconds pause{};
+  for (int failed_starts = 0; failed_starts < kMostFailedStarts;) {
+    const auto born = std::chrono::steady_clock::now();
+    const pid_t child = fork();
+    // With no room for another process, a collector is of more use than its warden.
+    if (child == 0 || (child < 0 && starting)) return collectors.show();
+    starting = {};
+
+    int status = 0;
+    const bool exited = child > 0 && waitpid(child, &status, 0) == child && WIFEXITED(status);
+    const bool young = std::chrono::steady_clock::now() - born < kYoungCollector;
+    failed_starts = exited && young ? failed_starts + 1 : 0;
+    pause = young ? std::clamp(2 * pause, kLeastRestartPause, kLongestRestartPause)
+                  : kLeastRestartPause;
+    if ((exited && WEXITSTATUS(status) == 0) || job_ends_within(pause)) break;
+  }
+  _exit(0);
+}
+
+}  // namespace lastin
