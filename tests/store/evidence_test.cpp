@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster.h"
+#include "store/collector/rows.h"
 #include "store/reader/admin.h"
 #include "store/reader/catalogue.h"
 
@@ -187,6 +188,58 @@ TEST(Evidence, WithTwoCollectorsAwayNothingIsDeletedOrCalledIncomplete) {
   EXPECT_EQ(progress.incomplete, "");
   EXPECT_EQ(progress.pending, 0U);
   EXPECT_THROW(delete_run(*site.channel(), {RunId{2}, "unseen"}), Unsure);
+}
+
+// The same generations as Site::record() writes, and one more, with other bytes.
+Write another_version(const Site& site) {
+  Writer writer(site.run, NodeId{0}, site.hosts, 10);
+  writer.open(BarrierId{1}, {"step"});
+  writer.drop(BarrierId{1}, {}, 1, "another reason");
+  writer.drop(BarrierId{1}, Generation{1}, 1, "a later one");
+  writer.close_all();
+  return writer.spool();
+}
+
+TEST(Evidence, CollectorsRefuseAnotherVersionOfWhatTheyHold) {
+  Site site(1, {"a", "b", "c"});
+  Site::record(site.add_writer(site.run, 10), BarrierId{1}, {"step"});
+  site.pass(kSecond);
+  site.writers[0].die();
+  EXPECT_THROW(recover(*site.channel(), another_version(site)), BadInput);
+  const Progress progress = site.reader().barriers(site.run.id).items.at(0);
+  EXPECT_EQ(progress.end, Generation{1});
+  EXPECT_EQ(site.reader().entry(progress.log, {}).value().bytes, "0");
+}
+
+TEST(Evidence, ACollectorDoesNotAcknowledgeAnEntryThatItCannotRead) {
+  Site site(1, {"a", "b", "c"});
+  const Write spool = another_version(site);
+  recover(*site.channel(), spool);
+  site.pass(kSecond);
+  for (store_sim::CollectorProcess& collector : site.collectors)
+    collector.disk.rows().at(rows::key(rows::kEntries, {1, 1, 0})).back() ^= 1;
+  EXPECT_EQ(recover(*site.channel(), spool).dropped, 2U);
+  EXPECT_EQ(site.reader().entry(spool.parcels[0].log, {}), spool.parcels[0].entries[0]);
+}
+
+TEST(Evidence, AFullStoreIsNotCalledTheWrongOneHoweverLongItsDisksTakeToFail) {
+  for (Nanos failing_ns = kMilli; failing_ns < 2 * kSecond; failing_ns *= 2) {
+    SCOPED_TRACE(failing_ns);
+    Site site(1, {"a", "b", "c"});
+    for (store_sim::CollectorProcess& collector : site.collectors) collector.disk.full = true;
+    const store_sim::Network::Deliver deliver = site.network.deliver;
+    site.network.deliver = [&](Slot slot, const Request& request, const auto& respond) {
+      const auto* write = std::get_if<Write>(&request);
+      site.network.after(write != nullptr && !write->parcels.empty() ? failing_ns : 0,
+                         [=] { deliver(slot, request, respond); });
+    };
+    try {
+      recover(*site.channel(), another_version(site));
+      ADD_FAILURE() << "it was delivered";
+    } catch (const Unsure& unsure) {
+      EXPECT_NE(std::string(unsure.what()).find("is full"), std::string::npos) << unsure.what();
+    }
+  }
 }
 
 }  // namespace

@@ -48,6 +48,24 @@ TEST(Writer, AnAcknowledgementDoesNotOutliveItsDisk) {
   EXPECT_EQ(writer.delivery().saved, 1U);
 }
 
+TEST(Writer, AReplicasEndAcknowledgesNoMoreThanItWasSent) {
+  Writer writer = writer_of(10);
+  const auto drop = [&](std::uint64_t generation) {
+    writer.drop(kStep, Generation{generation}, 1, "a reason");
+    writer.seal();
+  };
+  drop(0);
+  const Log log = std::get<Write>(writer.ask(Slot{0}, kNow).value()).parcels.at(0).log;
+  ASSERT_TRUE(writer.ask(Slot{1}, kNow));
+  drop(1);
+  // An earlier writer has left them five generations.
+  for (const Slot slot : {Slot{0}, Slot{1}}) {
+    const CollectorState state{slot, std::vector<Incarnation>(kReplicas), true};
+    writer.on_reply(slot, {.state = state, .slices = {{log, {Generation{5}}}}}, kNow);
+  }
+  EXPECT_EQ(writer.confirmed(kStep), Generation{1});
+}
+
 TEST(Writer, StepsAreNotCountedAsGenerations) {
   constexpr BarrierId kSteps{2};
   Writer writer = writer_of(10);

@@ -44,6 +44,9 @@ struct Scan {
   bool damaged = false;  // Some rows could not be read.
 };
 
+// How entries compare with those that a replica holds in their place.
+enum class Overlap : std::uint8_t { same, unreadable, different };
+
 class Archive {
  public:
   explicit Archive(Disk& disk) : disk_(disk) {}
@@ -87,6 +90,8 @@ class Archive {
   Slice read(const Replica& replica, Generation from, Generation end, std::size_t& budget_bytes,
              const Overdue& overdue = {});
   Slice read(const Replica& replica, Generation from, Generation end);
+  // Entries past the replica's end count as the same.
+  Overlap compare(const Replica& replica, std::span<const Entry> entries);
   // Where the first row past `generation` begins, or else `end`.
   Generation next_row(LogId log, Generation generation, Generation end);
   // The entries must continue the replica. The caller then puts the changed replica.

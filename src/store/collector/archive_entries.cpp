@@ -68,6 +68,24 @@ Slice Archive::read(const Replica& replica, Generation from, Generation end) {
   return read(replica, from, end, budget_bytes);
 }
 
+Overlap Archive::compare(const Replica& replica, std::span<const Entry> entries) {
+  Overlap overlap = Overlap::same;
+  std::vector<Entry> row;
+  for (const Entry& entry : entries) {
+    if (entry.first >= replica.extent.end) break;
+    if (entry.first < replica.log.info.first || entry.end() > replica.extent.end)
+      return Overlap::different;
+    if (row.empty() || row.back().end() <= entry.first)
+      row = row_holding(replica.log.id, entry.first);
+    if (row.empty()) {
+      overlap = Overlap::unreadable;
+    } else if (std::ranges::find(row, entry) == row.end()) {
+      return Overlap::different;
+    }
+  }
+  return overlap;
+}
+
 Generation Archive::next_row(LogId log, Generation generation, Generation end) {
   const std::string from = entry_key(log, generation + 1);
   for (Generation empty_to = generation + 1; empty_to < end;) {

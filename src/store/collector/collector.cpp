@@ -12,6 +12,10 @@ constexpr std::size_t kMaxSuspects = 4096;
 constexpr Nanos kHeartbeatExpiry = 10 * kSecond;
 constexpr Nanos kPauseAfterDiskFailure = 500 * kMilli;
 
+bool was_unreadable(const std::pair<const Parcel* const, Overlap>& compared) {
+  return compared.second == Overlap::unreadable;
+}
+
 }  // namespace
 
 Collector::Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTime now,
@@ -71,36 +75,51 @@ std::vector<Reply> Collector::serve(std::span<const Request> requests, LocalTime
   }
   // Before the sync, so that no query shows what it stores together with a replaced incarnation.
   share_state();
+  Overlaps overlaps;
   const bool stored = transact([&] {
     for (const Request& request : requests) {
-      const auto* write = std::get_if<Write>(&request);
-      if (write == nullptr) continue;
-      for (const RunFacts& run : write->runs) index_.stage(run);
-      for (const Parcel& parcel : write->parcels) {
-        const Slot last = std::ranges::max(parcel.log.replicas);
-        if (raw(last) < self_.slots && !index_.stage(parcel.log, parcel.entries)) peers_.hurry();
-      }
+      if (const auto* write = std::get_if<Write>(&request)) stage(*write, overlaps);
     }
-    return false;
+    return std::ranges::any_of(overlaps, was_unreadable);
   });
+  if (!stored) std::erase_if(overlaps, was_unreadable);
+
   std::vector<Reply> replies;
   for (const Request& request : requests) {
-    replies.push_back(reply_to(request, now));
-    if (!stored && std::holds_alternative<Write>(request)) replies.back().problem = problem_;
+    const auto* write = std::get_if<Write>(&request);
+    replies.push_back(write != nullptr ? acknowledge(*write, overlaps) : reply_to(request, now));
+    if (!stored && write != nullptr) replies.back().problem = problem_;
   }
   return replies;
+}
+
+void Collector::stage(const Write& write, Overlaps& overlaps) {
+  for (const RunFacts& run : write.runs) index_.stage(run);
+  for (const Parcel& parcel : write.parcels) {
+    if (raw(std::ranges::max(parcel.log.replicas)) >= self_.slots) continue;
+    const Overlap overlap = index_.compare_and_mend(parcel);
+    overlaps.emplace(&parcel, overlap);
+    if (overlap != Overlap::different && !index_.stage(parcel.log, parcel.entries)) peers_.hurry();
+  }
+}
+
+Reply Collector::acknowledge(const Write& write, const Overlaps& overlaps) const {
+  Reply reply{peers_.state()};
+  for (const Parcel& parcel : write.parcels) {
+    const Replica* replica = index_.find(parcel.log.id);
+    const auto overlap = overlaps.find(&parcel);
+    if (replica == nullptr || overlap == overlaps.end()) continue;
+    reply.slices.push_back(overlap->second == Overlap::different
+                               ? Slice::refusal(parcel)
+                               : Slice{replica->log, replica->extent});
+  }
+  return reply;
 }
 
 Reply Collector::reply_to(const Request& request, LocalTime now) {
   Reply reply{peers_.state()};
   try {
-    if (const auto* write = std::get_if<Write>(&request)) {
-      for (const Parcel& parcel : write->parcels) {
-        const Replica* replica = index_.find(parcel.log.id);
-        if (replica == nullptr) continue;
-        reply.slices.push_back({replica->log, replica->extent});
-      }
-    } else if (const auto* changes = std::get_if<Changes>(&request)) {
+    if (const auto* changes = std::get_if<Changes>(&request)) {
       const bool same_life = changes->asked == reply.state.incarnations[raw(self_.slot)];
       index_.changes(changes->asker, same_life ? changes->after : 0, reply);
     } else {

@@ -55,6 +55,9 @@ class Collector {
   // Runs `work`, which stages changes and says if it wrote rows itself, and commits them.
   template <class Work>
   bool transact(Work work);
+  using Overlaps = std::map<const Parcel*, Overlap>;  // Of the parcels that have been compared.
+  void stage(const Write& write, Overlaps& overlaps);
+  [[nodiscard]] Reply acknowledge(const Write& write, const Overlaps& overlaps) const;
   Reply reply_to(const Request& request, LocalTime now);
   Health health();
   // Takes the peer's extent if that reaches past an entry that damage may have taken from both.

@@ -94,6 +94,14 @@ bool ReplicaIndex::stage(const Log& log, std::span<const Entry> entries) {
   return count == entries.size();
 }
 
+Overlap ReplicaIndex::compare_and_mend(const Parcel& parcel) {
+  const Replica* known = latest(parcel.log.id);
+  if (known == nullptr || known->log != parcel.log) return Overlap::same;
+  const Overlap overlap = archive().compare(*known, parcel.entries);
+  if (overlap == Overlap::unreadable) archive().mend(*known, parcel.entries);
+  return overlap;
+}
+
 void ReplicaIndex::stage_spares() {
   for (const RunFacts& run : archive().spare_runs()) {
     if (latest(run.info.id) == nullptr) stage(run);

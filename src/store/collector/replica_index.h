@@ -30,6 +30,8 @@ class ReplicaIndex {
   // Takes the entries that continue the replica. Returns false if they leave a gap after it.
   // Another writer's log of the same id gives way only if it has no generation and this one has.
   bool stage(const Log& log, std::span<const Entry> entries);
+  // As Archive::compare(), with what is staged too. It stores again those that cannot be read.
+  Overlap compare_and_mend(const Parcel& parcel);
   // Gives up the entries past `extent`, or takes those that it lacks before it for damaged.
   void stage_extent(LogId log, const Extent& extent);
   // Takes the runs and logs of which only the spare rows are left. A log whose entries are damaged

@@ -41,7 +41,8 @@ struct CollectorState {
 
 struct Parcel {
   Log log;
-  std::vector<Entry> entries;  // Consecutive. Those that do not continue the replica are ignored.
+  // Consecutive. Those that the replica has are compared, and those after a gap are ignored.
+  std::vector<Entry> entries;
 };
 
 struct Waiting {
@@ -119,6 +120,12 @@ struct Slice {
   Extent extent;
   std::vector<Entry> entries;
   std::optional<Generation> damaged_at;  // The entries stop here because the next is damaged.
+
+  // The reply to a parcel that differs from what the replica holds. It acknowledges nothing.
+  static Slice refusal(const Parcel& parcel) {
+    return {parcel.log, Extent{parcel.log.info.first}, {}, parcel.log.info.first};
+  }
+  [[nodiscard]] bool refuses_parcel() const { return damaged_at.has_value(); }
 };
 
 struct Sighting {

@@ -226,6 +226,14 @@ Reply JobStore::write(Slot slot, const Write& write) {
   for (const Parcel& parcel : write.parcels) extents.ranges.push_back({parcel.log.id});
   if (!write.parcels.empty()) {
     const Reply before = query(slot, extents);
+    for (const Parcel& parcel : write.parcels) {
+      const Slice* held = before.find(parcel.log.id);
+      if (held != nullptr && held->log == parcel.log &&
+          copy(slot).archive().compare({held->log, held->extent}, parcel.entries) ==
+              Overlap::different) {
+        return {.state = before.state, .slices = {Slice::refusal(parcel)}};
+      }
+    }
     const auto is_new = [&](const Parcel& parcel) {
       const Slice* held = before.find(parcel.log.id);
       // A slot's first is kept even if it has them all, for may_have_lost().

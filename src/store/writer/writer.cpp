@@ -203,7 +203,11 @@ std::optional<Request> Writer::ask(Slot slot, LocalTime now) {
   }
   peer.busy = true;
   peer.sent_run = !write.runs.empty();
-  peer.sent_parcels = !write.parcels.empty();
+  peer.sent_to.clear();
+  for (const auto& [log, entries] : write.parcels) {
+    peer.sent_to[log.id.barrier] =
+        entries.empty() ? logs_.at(log.id.barrier).outbox.oldest() : entries.back().end();
+  }
   return write;
 }
 
@@ -226,19 +230,22 @@ void Writer::on_reply(Slot slot, const Reply& reply, LocalTime now) {
   bool advanced = false;
   for (const Slice& slice : reply.slices) {
     const auto log = logs_.find(slice.log.id.barrier);
-    if (log == logs_.end()) continue;
+    const auto sent = peer.sent_to.find(slice.log.id.barrier);
+    if (log == logs_.end() || sent == peer.sent_to.end()) continue;
     const Log& own = log->second.outbox.log();
     if (const auto replica = replica_on(own, slot)) {
-      log->second.taken_by_rival[*replica] = slice.log.info != own.info;
-      if (slice.log != own) continue;
-      advanced = advanced || log->second.acked[*replica] < slice.extent.end;
-      log->second.acked[*replica] = slice.extent.end;
+      log->second.taken_by_rival[*replica] = slice.log.info != own.info || slice.refuses_parcel();
+      if (slice.log != own || slice.refuses_parcel()) continue;
+      // What it holds past the parcel has not been compared, and may be an earlier writer's.
+      const Generation end = std::min(slice.extent.end, sent->second);
+      advanced = advanced || log->second.acked[*replica] < end;
+      log->second.acked[*replica] = end;
     }
   }
   if (advanced) advanced_at_ = now;
   if (!reply.problem.empty()) return on_failure(slot, now + kHeartbeatPeriod / 2);
   if (std::exchange(peer.failing, false)) logs_.merge(quiet_logs_);
-  if (peer.sent_parcels && !advanced) peer.not_before = now + kRetryPause;
+  if (!peer.sent_to.empty() && !advanced) peer.not_before = now + kRetryPause;
   review();
   // Two acknowledgements that do not count together may do so once each has met the other.
   for (Peer& other : peers_) {

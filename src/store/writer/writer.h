@@ -82,9 +82,9 @@ class Writer {
     bool busy = false;
     bool failing = false;  // Entries are held back until it answers properly.
     bool has_run = false;
-    bool sent_run = false;  // These two describe the request under way.
-    bool sent_parcels = false;
-    bool used = false;  // It gets heartbeats.
+    bool sent_run = false;                    // These two describe the request under way.
+    std::map<BarrierId, Generation> sent_to;  // The end of each of its parcels.
+    bool used = false;                        // It gets heartbeats.
     LocalTime not_before;
     LocalTime heartbeat_sent_at;
     LocalTime heartbeat_due;
