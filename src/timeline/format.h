@@ -13,7 +13,7 @@
 namespace lastin::timeline {
 
 // Raised with any change here or in handshake.h.
-inline constexpr std::uint32_t kVersion = 4;
+inline constexpr std::uint32_t kVersion = 5;
 
 // Adds to a hash of a sequence.
 constexpr std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
@@ -201,9 +201,11 @@ enum class NoteKind : std::uint8_t {
   module,  // The path of a program or library. These count from 1 too.
   site,    // Texts for the call and the region. Then frames, innermost first: a module, and an
            // offset in 64 bits, or else module 0, texts for function and file, and a 32-bit line.
+           // Those name it. After kCallersFollow come all the frames beyond the inner ones.
   group,   // Pairs of a first and a last world rank, in 32 bits each.
   more     // More of the group before.
 };         // A text is its length in 8 bits, and its bytes.
+inline constexpr std::uint16_t kCallersFollow = 0xffff;  // In place of a module.
 
 // A call of lastin_step().
 struct StepMark {

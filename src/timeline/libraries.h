@@ -7,8 +7,8 @@
 
 namespace lastin::timeline {
 
-// A call's site has so many of its innermost frames. If a library has them all, the library's entry
-// point and the executable's next frames follow.
+// A call is named by so many of its innermost frames. If a library has them all, the library's
+// entry point and the executable's next frames follow.
 inline constexpr std::size_t kInnerFrames = 5;
 
 inline bool file_starts_with(std::string_view path, std::initializer_list<std::string_view> names) {

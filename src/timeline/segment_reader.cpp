@@ -43,13 +43,20 @@ Site SegmentReader::site(SiteIndex index) {
   read_notes();
   const std::string bytes = note(sites_, index);
   ByteReader in(bytes);
-  return {short_text(in), short_text(in), frames(in.rest())};
+  return {short_text(in), short_text(in), read_frames(in), read_frames(in)};
 }
 
 std::vector<Frame> SegmentReader::frames(std::string_view bytes) {
+  ByteReader in(bytes);
+  return read_frames(in);
+}
+
+std::vector<Frame> SegmentReader::read_frames(ByteReader& in) {
   std::vector<Frame> frames;
-  for (ByteReader in(bytes); !in.done();) {
-    if (const auto module = in.fixed<std::uint16_t>()) {
+  while (!in.done()) {
+    const auto module = in.fixed<std::uint16_t>();
+    if (module == kCallersFollow) break;
+    if (module != 0) {
       frames.emplace_back(ReturnAddress{note(modules_, module), in.fixed<std::uint64_t>()});
     } else {
       frames.emplace_back(SourcePlace{short_text(in), short_text(in), in.fixed<std::int32_t>()});

@@ -26,9 +26,10 @@ struct ReturnAddress {
 using Frame = std::variant<ReturnAddress, SourcePlace>;
 
 struct Site {
-  std::string call;           // "MPI_Allreduce"; empty at the edge of a region.
-  std::string region;         // The region that begins here.
-  std::vector<Frame> frames;  // Innermost first.
+  std::string call;            // "MPI_Allreduce"; empty at the edge of a region.
+  std::string region;          // The region that begins here.
+  std::vector<Frame> frames;   // Those that name it, innermost first.
+  std::vector<Frame> callers;  // All that lie beyond the inner ones.
 };
 
 // One rank's entries into consecutive generations of one communicator, as columns.
@@ -89,6 +90,8 @@ class SegmentReader {
   void skip_overwritten(std::uint64_t now_ticks, Listener& listener);
   std::size_t read_change(std::span<const Arrival> items, std::uint64_t now_ticks,
                           Listener& listener);
+  // Up to kCallersFollow, or the end.
+  std::vector<Frame> read_frames(ByteReader& in);
   void read_notes();
   std::string note(const std::vector<Span>& notes, std::size_t index);
 

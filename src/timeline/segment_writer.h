@@ -31,6 +31,7 @@ class Note {
     size_ += bytes.size();
   }
   void clear() { size_ = 0; }
+  void cut_to(std::size_t size) { size_ = std::min(size_, size); }
   [[nodiscard]] std::string_view view() const { return {bytes_.data(), size_}; }
 
  private:

@@ -52,6 +52,30 @@ TEST(OpNames, LoopsStartsAndCodeWithoutLines) {
             Label("run (forward to reverse)"));
 }
 
+TEST(OpNames, AnOpThatGoesBackMayHaveLeftItsFunction) {
+  const auto sum = [](int line) {
+    return site("MPI_Allreduce", {{"main", 23}, {"step", 7}, {"solver", line}, {"sum", 2}});
+  };
+  EXPECT_EQ(between(sum(12), sum(14)).name(), "solver:12-14 (sum to sum)");
+  EXPECT_EQ(between(sum(14), sum(12)).name(), "main:23 > ... > solver:14-12 (sum to sum)");
+}
+
+TEST(OpNames, NamesakesAddTheCallersThatTellThemApart) {
+  const auto from = [](int main_line, int step_line) {
+    SiteName name = site("MPI_Barrier", {{"sum", 2}});
+    name.callers = site("", {{"main", main_line}, {"run", 4}, {"step", step_line}}).frames;
+    name.identity = timeline::mixed(main_line, step_line);
+    return name;
+  };
+  const SiteName first = from(1, 7);
+  const SiteName second = from(1, 8);
+  EXPECT_EQ(path_label(first).name(), "sum:2 > MPI_Barrier");
+  EXPECT_EQ(path_label(second, std::array{&first}).name(), "step:8 > sum:2 > MPI_Barrier");
+  EXPECT_EQ(path_label(from(3, 8), std::array{&first, &second}).name(),
+            "main:3 > .. > step:8 > sum:2 > MPI_Barrier");
+  EXPECT_EQ(namesakes_work_label(&first, second).name(), "step:7-8 (sum to sum)");
+}
+
 TEST(OpNames, FitTheStore) {
   const auto deep = [](char letter) {
     std::vector<std::pair<std::string, int>> path{{std::string(300, 'm'), 2'000'000'000 + letter}};

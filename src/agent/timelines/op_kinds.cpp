@@ -17,11 +17,17 @@ using SiteFrames = std::vector<SiteName::Frame>;
 
 bool has_line(const SiteName::Frame& frame) { return frame.place.line > 0; }
 
+// Fortran's own main program, which a generated main() calls.
+bool is_fortran_main(const SiteName::Frame& frame) { return frame.place.function == "MAIN"; }
+
+// Lines are better where there are any, since compilers copy calls to unroll and split loops.
+SiteName::Frame frame_at(const SourcePlace& place, const timeline::ReturnAddress& address) {
+  return {place, place.line == 0 ? address.offset : 0};
+}
+
 // Returns `identity` with theirs mixed in.
 std::uint64_t finish_frames(SiteFrames& frames, std::uint64_t identity) {
-  // Fortran's own main program, which a generated main() calls.
-  const auto main = std::ranges::find_if(
-      frames, [](const SiteName::Frame& frame) { return frame.place.function == "MAIN"; });
+  const auto main = std::ranges::find_if(frames, is_fortran_main);
   if (main != frames.end()) frames.erase(main + 1, frames.end());
   for (auto& [place, offset, function] : frames) {
     function = hash_name(place.function);
@@ -35,10 +41,12 @@ std::uint64_t finish_frames(SiteFrames& frames, std::uint64_t identity) {
 const SiteName& OpKinds::name(const timeline::Site& site, const Program& program) {
   // All ranks have the same thousands of sites.
   std::uint64_t key = mixed(mixed(hash_name(site.call), hash_name(site.region)), program.build);
-  for (const timeline::Frame& frame : site.frames) {
-    const auto* address = std::get_if<timeline::ReturnAddress>(&frame);
-    if (address == nullptr) return resolve(site, program);
-    key = mixed(key, std::hash<std::string>{}(address->module) + address->offset);
+  for (const auto* frames : {&site.frames, &site.callers}) {
+    for (const timeline::Frame& frame : *frames) {
+      const auto* address = std::get_if<timeline::ReturnAddress>(&frame);
+      if (address == nullptr) return resolve(site, program);
+      key = mixed(key, std::hash<std::string>{}(address->module) + address->offset);
+    }
   }
   const SiteName*& known = by_addresses_[key];
   if (known == nullptr) known = &resolve(site, program);
@@ -55,9 +63,8 @@ const SiteName& OpKinds::resolve(const timeline::Site& site, const Program& prog
       continue;
     }
     in_program = in_program || address->module == program.path;
-    // Lines are better where there are any, since compilers copy calls to unroll and split loops.
     for (const SourcePlace& place : host_.places(*address)) {
-      const SiteName::Frame frame{place, place.line == 0 ? address->offset : 0};
+      const SiteName::Frame frame = frame_at(place, *address);
       if (index < timeline::kInnerFrames) name.frames.push_back(frame);
       // One entry point stands for all its calls of MPI.
       in_program ? name.outer.push_back(frame) : name.outer.assign(1, {{place.function}});
@@ -75,9 +82,27 @@ const SiteName& OpKinds::resolve(const timeline::Site& site, const Program& prog
     name.identity = mixed(name.identity, program.build);
     name.program = program.path;
   }
+  name.short_identity = name.identity;
+  if (std::ranges::none_of(name.frames, is_fortran_main)) name.callers = callers_of(site);
+  name.identity = finish_frames(name.callers, name.identity);
   const auto [known, added] = names_.try_emplace(name.identity, std::move(name));
-  if (added) known->second.path = path_label(known->second);
+  if (added) {
+    std::vector<const SiteName*>& namesakes = namesakes_[known->second.short_identity];
+    known->second.path = path_label(known->second, namesakes);
+    namesakes.push_back(&known->second);
+  }
   return known->second;
+}
+
+SiteFrames OpKinds::callers_of(const timeline::Site& site) {
+  SiteFrames callers;
+  for (const timeline::Frame& frame : site.callers) {
+    const auto* address = std::get_if<timeline::ReturnAddress>(&frame);
+    if (address == nullptr) continue;
+    for (const SourcePlace& place : host_.places(*address))
+      callers.push_back(frame_at(place, *address));
+  }
+  return callers;
 }
 
 const OpKind& OpKinds::kind(const SiteName* from, const SiteName* to, const SiteName* region) {
@@ -91,7 +116,14 @@ const OpKind& OpKinds::kind(const SiteName* from, const SiteName* to, const Site
   }
   if (to == nullptr) return add({key, 0, Label("other ops"), Label("other calls")});
   if (kinds_.size() >= kMaxKinds) return kind(nullptr, nullptr, nullptr);
-  return add({key, to->identity, region != nullptr ? region_label(*region) : work_label(from, *to),
+  if (region != nullptr) return add({key, to->identity, region_label(*region), call_label(*to)});
+  // Its short name would say that it is a loop around one call.
+  const bool between_namesakes =
+      from != nullptr && from != to && from->short_identity == to->short_identity;
+  const bool first =
+      !between_namesakes &&
+      short_ends_.emplace(from != nullptr ? from->short_identity : 0, to->short_identity).second;
+  return add({key, to->identity, first ? work_label(from, *to) : namesakes_work_label(from, *to),
               call_label(*to)});
 }
 

@@ -5,6 +5,7 @@
 // later ones follow almost none. It is named after the region around it, or as op_names.h says.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "agent/host_view.h"
@@ -48,6 +49,7 @@ class OpKinds {
 
  private:
   const SiteName& resolve(const timeline::Site& site, const Program& program);
+  std::vector<SiteName::Frame> callers_of(const timeline::Site& site);
   const OpKind& add(OpKind kind);
 
   HostView& host_;
@@ -55,6 +57,9 @@ class OpKinds {
   std::uint64_t first_build_ = 0;
   std::unordered_map<std::uint64_t, SiteName> names_;  // By identity.
   std::unordered_map<std::uint64_t, const SiteName*> by_addresses_;
+  std::unordered_map<std::uint64_t, std::vector<const SiteName*>> namesakes_;  // By short identity.
+  std::set<std::pair<std::uint64_t, std::uint64_t>>
+      short_ends_;  // Of the ops that have been named.
   std::unordered_map<std::uint64_t, OpKind> kinds_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 namespace lastin::agent {
 namespace {
@@ -139,20 +140,47 @@ Label work_label(const SiteName* from, const SiteName& to) {
   std::string lead = with_line(ends[end]);
   if (parted && begins[begin].place.line > 0 && ends[end].place.line > 0) {
     lead = fmt::format("{}-{}", with_line(begins[begin]), ends[end].place.line);
+    // A loop has turned, and that may be any caller's, with all that it does besides.
+    if (begins[begin].place.line > ends[end].place.line && end + 1 < ends.size())
+      lead = fmt::format("{} > {}{}", with_line(ends.back()), end + 2 < ends.size() ? "... > " : "",
+                         lead);
   }
   const std::string left = from == nullptr ? "start"
                            : begin == 0    ? std::string(call_of(*from))
                                            : function_of(begins[begin - 1]);
   const std::string reached = end == 0 ? std::string(call_of(to)) : way_down(ends.first(end));
   const std::string source = source_of(ends[end].place);
-  return Label(fmt::format("{} ({} to {})", lead, left, reached),
+  return Label(fmt::format("{} ({} to {})", lead, left, reached).substr(0, kMaxNameBytes),
                !source.empty() ? source : source_at(to));
+}
+
+Label namesakes_work_label(const SiteName* from, const SiteName& to) {
+  if (from == nullptr || from->identity == to.identity) return work_label(from, to);
+  const auto whole = [](SiteName site) {
+    site.frames.insert(site.frames.end(), site.callers.begin(), site.callers.end());
+    site.deep = false;
+    return site;
+  };
+  const SiteName begin = whole(*from);
+  const SiteName end = whole(to);
+  return parting(begin.frames, end.frames) ? work_label(&begin, end) : work_label(from, to);
 }
 
 Label region_label(const SiteName& begin) { return Label(begin.region, source_at(begin)); }
 
-Label path_label(const SiteName& site) {
-  const std::string way_in = site.deep ? frames_text(Frames(site.outer).subspan(1)) + "... > " : "";
+Label path_label(const SiteName& site, std::span<const SiteName* const> namesakes) {
+  std::set<const Frame*, std::greater<>> telling;
+  for (const SiteName* other : namesakes) {
+    const auto own = std::ranges::mismatch(site.callers, other->callers, same_call).in1;
+    if (!site.callers.empty())
+      telling.insert(own != site.callers.end() ? &*own : &site.callers.back());
+  }
+  std::string way_in;
+  for (const Frame* frame : telling) {
+    const bool joins = frame == site.callers.data() || telling.contains(frame - 1);
+    way_in += frames_text({frame, 1}) + (joins ? "" : ".. > ");
+  }
+  if (site.deep) way_in += frames_text(Frames(site.outer).subspan(1)) + "... > ";
   return Label(fmt::format("{}{}{}", way_in, frames_text(site.frames), call_of(site)));
 }
 

@@ -1,4 +1,4 @@
-// Tells apart the places that call MPI, several frames up the stack, in a few nanoseconds.
+// Tells apart the places that call MPI, by their whole stacks, in a few nanoseconds.
 //
 // A stack is unwound once. That also shows where on it each return address lay, so later calls at
 // the same depth only compare those words, starting with the site that came next last time.
@@ -10,7 +10,7 @@
 
 #include "probe/mpi/flat_map.h"
 #include "probe/mpi/process.h"
-#include "timeline/libraries.h"
+#include "probe/mpi/site_frames.h"
 
 namespace lastin::mpi {
 
@@ -24,13 +24,11 @@ struct Caller {
 // One thread's view. An op is known by the sites at its two ends, and the region around it.
 class CallSites {
  public:
-  static constexpr std::size_t kProgramFrames = timeline::kInnerFrames;
-
   explicit CallSites(std::uint16_t lane) : lane_(lane) {}
 
   // Whether the op that ends at this call is the one that came next last time.
   [[nodiscard]] bool expects(const Caller& caller) const {
-    return likely(next_->region == region_) && next_->stack.matches(caller);
+    return likely(next_->region == region_) && matches(next_->stack, caller);
   }
   [[nodiscard]] timeline::OpIndex expected() const { return next_->index; }
   timeline::OpIndex take_expected() { return take(next_); }
@@ -44,27 +42,31 @@ class CallSites {
 
  private:
   static constexpr std::size_t kMaxStacks = 8'192;
-  static constexpr std::size_t kMaxWords =
-      kProgramFrames + 3;  // The rest are for bindings, or outer frames.
+  static constexpr std::size_t kMaxOuterWords = 16 * kMaxStacks;
 
-  // Where a stack's return addresses lie, and a digest of them and of the call.
+  // Where a stack's return addresses lie. The first eight are checked at once, by a digest of them
+  // and of the call, and any others one by one.
   struct Fingerprint {
     const std::uintptr_t* pointer = nullptr;
     std::uint64_t digest = 0;
-    std::array<std::int32_t, kMaxWords> offsets{-1, -1, -1, -1, -1, -1, -1, -1};
+    std::array<std::int32_t, 7> offsets{-1, -1, -1, -1, -1, -1, -1};  // The first is always at -1.
+    std::uint32_t outer = 0;  // Where the others begin in `outer_words_`, if there are any.
 
     [[nodiscard]] std::uint64_t digest_now(const Caller& caller) const {
       auto sum = reinterpret_cast<std::uint64_t>(caller.call) + caller.region_hash;
+      sum = std::rotl(sum, 24) + caller.stack[-1];
 #pragma GCC unroll 8
       for (const std::int32_t offset : offsets) sum = std::rotl(sum, 24) + caller.stack[offset];
       return sum;
     }
-    [[nodiscard]] bool matches(const Caller& caller) const {
-      return likely(pointer == caller.stack) && likely(digest == digest_now(caller));
-    }
+  };
+  struct OuterWord {
+    std::int32_t offset;  // 0 ends a stack's words.
+    std::uint32_t low_bits;
   };
   struct Stack {
     Fingerprint fingerprint;
+    std::uint64_t frames = 0;      // A hash of them and the call.
     timeline::SiteIndex site = 0;  // None if Python's frames are part of it.
     Stack* sibling = nullptr;      // Another with the same return address and depth.
   };
@@ -78,6 +80,16 @@ class CallSites {
     timeline::OpIndex index;
   };
 
+  [[nodiscard]] bool matches(const Fingerprint& stack, const Caller& caller) const {
+    if (!likely(stack.pointer == caller.stack) || !likely(stack.digest == stack.digest_now(caller)))
+      return false;
+    if (stack.outer == 0) return true;
+    const OuterWord* word = outer_words_.data() + stack.outer;
+    while (likely(static_cast<std::uint32_t>(caller.stack[word->offset]) == word->low_bits)) {
+      if ((++word)->offset == 0) return true;
+    }
+    return false;
+  }
   timeline::OpIndex take(Op* op) {
     last_ = op;
     next_ = op->next;
@@ -85,16 +97,24 @@ class CallSites {
     return op->index;
   }
   const Stack* stack_of(const Caller& caller, std::string_view region);
-  // Adds the frames to `note`. False if it has stopped at Python's.
-  static bool unwind(const Caller& caller, Fingerprint& stack, timeline::Note& note);
-  timeline::SiteIndex python_site(const Caller& caller, std::uint64_t digest);
-  timeline::OpIndex advance(timeline::SiteIndex site, const Fingerprint& stack);
-  Op* add_op(timeline::SiteIndex site);
+  // Of the stack that `frames_` has just unwound.
+  Fingerprint fingerprint_of(const Caller& caller);
+  void forget_stacks();
+  timeline::SiteIndex python_site(const Caller& caller, std::uint64_t frames);
+  timeline::OpIndex advance(const Caller& caller, timeline::SiteIndex site,
+                            const Fingerprint& stack);
+  // Null if there is no room.
+  Op* add_op(const Caller& caller, timeline::SiteIndex site);
+  [[nodiscard]] std::uint64_t op_key(timeline::SiteIndex from, timeline::SiteIndex to) const {
+    return std::uint64_t{from} << 32 | std::uint64_t{to} << 16 | region_;
+  }
 
   Op* last_ = &start_;
   Op* next_ = &start_;                // A copy, since the last op may have left the cache.
   timeline::SiteIndex region_ = 0;    // The innermost.
   timeline::SiteIndex unlisted_ = 0;  // The latest site that had no room for its op.
+  Buffer<OuterWord> outer_words_{kMaxOuterWords};
+  std::uint32_t outer_words_used_ = 1;
   std::size_t depth_ = 0;
   std::array<timeline::SiteIndex, 64> regions_{};  // By depth. Deeper ones share the last.
   std::uint16_t lane_;
@@ -106,7 +126,9 @@ class CallSites {
   std::size_t pool_left_ = 0;
   FlatMap<Op*> ops_;
   Op start_{&start_, {}, 0, 0, timeline::kOtherOps};
-  timeline::Note note_;  // Not on the stack, which may be a small one of the program's.
+  std::uintptr_t own_stack_end_ = 0;  // The thread's, and not a coroutine's.
+  std::size_t own_stack_bytes_ = 0;
+  SiteFrames frames_;  // Not on the stack, which may be a small one of the program's.
 };
 
 }  // namespace lastin::mpi

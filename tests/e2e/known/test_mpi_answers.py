@@ -1,20 +1,11 @@
 """Open bugs in what lastin says about MPI programs, and in `top`."""
 
 from bench import culprits
-from bench.mpi.jobs import OPENMPI
 from conftest import LASTIN
 from known_issues import known_issue, promised
 from mpi_programs import build, record, saved  # noqa: F401
 from test_mpi_grown_calls import routines, run
 from test_mpi_uneven_models import model  # noqa: F401
-
-
-@known_issue("deep-wrappers-merge-calls")
-def test_calls_through_five_wrappers_are_told_apart(lastin, build):  # noqa: F811
-    record(lastin, OPENMPI, 2, build(OPENMPI, "deep_wrappers.c"))
-    calls = {one["call"] for one in saved(lastin)}
-    with promised():
-        assert len(calls) > 1
 
 
 @known_issue("early-delay-has-later-stack", always=False)

@@ -1,0 +1,30 @@
+"""A call is known by its whole stack."""
+
+import re
+
+import pytest
+
+from bench.mpi.jobs import OPENMPI
+from mpi_programs import build, record, sanitizer_options, saved  # noqa: F401
+from test_mpi_harmless import build_plain
+
+SHORT = "global_sum:11 > layer4:10 > layer3:9 > layer2:8 > layer1:7 > MPI_Barrier"
+
+
+@pytest.mark.parametrize("wrappers, solvers_call", [(5, "main:32 > "), (12, "main:32 > .. > ")])
+def test_calls_through_the_same_wrappers_are_told_apart(lastin, build, wrappers, solvers_call):
+    record(lastin, OPENMPI, 2, build(OPENMPI, "deep_wrappers.c"), wrappers)
+    records = saved(lastin)
+    assert [one["call"] for one in records] == ([SHORT] + [solvers_call + SHORT] * 3) * 60
+    ops = [one["chain"][0]["op"].split(" (")[0] for one in records[4:7]]
+    assert ops[:2] == ["main:32-31", "main:31-32"] and ops[2].startswith("loop around ")
+
+
+@pytest.mark.parametrize("case", ["pairs", "recursion", "coroutines"])
+def test_collectives_keep_their_names_after_odd_stacks(lastin, case):
+    record(lastin, OPENMPI, 1, build_plain(lastin.folder / "model", "many_places.c"), case)
+    records = saved(lastin)
+    calls = [re.sub(r":\d+", "", one["call"] or "") for one in records]
+    assert calls == [f"main > {name} > MPI_Barrier" for name in ["check"] + ["solve"] * 3] * 60
+    if case != "pairs":
+        assert "(MPI_Send to check)" in records[4]["chain"][0]["op"]
