@@ -44,7 +44,7 @@ def main(arguments: list[str]) -> bool:
     for library in jobs.LIBRARIES:
         if library.name not in (options.library or [library.name]):
             continue
-        total = indirect = lasts = causes = unsaved = void = wrong = 0
+        total = indirect = lasts = causes = unsaved = void = stolen = wrong = 0
         misses = []
         with product.scratch() as folder:
             for name, command in programs(library, folder):
@@ -64,6 +64,7 @@ def main(arguments: list[str]) -> bool:
                 right = sum(step.cause_is_right(record) for step, record in judged)
                 total += len(steps)
                 void += len(known) - len(judged)
+                stolen += sum(step.culprit is None and step.stolen for step, _ in known)
                 indirect += sum(step.indirect for step in steps)
                 lasts += sum(step.last_is_right(record) for step, record in known)
                 wrong += sum(step.last_is_wrong(record) or step.cause_is_wrong(record)
@@ -76,8 +77,8 @@ def main(arguments: list[str]) -> bool:
                     misses.append(explain(missed, folder / "truth", options.ranks))
         table.row(library.name, total, indirect, percent(lasts, total),
                   percent(causes, total - void), unsaved, void, wrong, ", ".join(misses) or "none")
-        sound &= (lasts >= 0.99 * total and causes >= 0.99 * (total - void) and 5 * void <= total
-                  and unsaved == wrong == 0)
+        sound &= (lasts >= 0.99 * total and causes >= 0.99 * (total - void)
+                  and 5 * (void - stolen) <= total - stolen and unsaved == wrong == 0)
     return sound
 
 

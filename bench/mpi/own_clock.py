@@ -28,6 +28,8 @@ class Step:
     lost_ns: list[int]  # Off its core, by rank.
     injected_ns: list[int]  # For how long the program's own delay or hog ran, by rank.
     queued_ns: list[int]  # The part of `lost_ns` in which another thread had the core.
+    sleeps: list[int]  # How often each rank slept or was stopped.
+    off_core_ns: list[int]  # `lost_ns` without interrupts.
     # A stall between the program's clock reading and its call shows in the next step's `lost_ns`.
     next_lost_ns: list[int]
     margin_ns: int  # By how much `last` arrived after all others.
@@ -80,9 +82,19 @@ class Step:
         unseen_ns = self.unexplained_ns(work_ns) if self.length_ns > SHORTEST_NS else 0
         return max(0, self.lost_ns[rank] - self.queued_ns[rank]) + unseen_ns
 
+    @property
+    def stolen(self) -> bool:
+        """A hypervisor alone took enough from the others for the delay not to be the answer."""
+        stolen_ns = sum(max(0, self.off_core_ns[rank] - self.queued_ns[rank])
+                        for rank, sleeps in enumerate(self.sleeps)
+                        if rank != self.delayed and sleeps == 0)
+        return 2 * stolen_ns > self.late_ns[self.delayed]
+
     def culprit(self) -> int | None:
-        """The rank that lost twice as much of this step as all others, and most of the step."""
-        late_ns = [min(one, self.length_ns) for one in self.late_ns]
+        """The rank that lost twice as much of this step as all others, and most of the step. If all
+        slept, that is how the library waits in their call, and only the run queue is a loss."""
+        awake = replace(self, lost_ns=self.queued_ns) if all(self.sleeps) else self
+        late_ns = [min(one, self.length_ns) for one in awake.late_ns]
         most_ns = max(late_ns)
         alone = most_ns >= 2 * (sum(late_ns) - most_ns) and 2 * most_ns > self.length_ns
         return late_ns.index(most_ns) if alone else None
@@ -121,7 +133,8 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
         line = lines.pop(record["generation"], None)
         if line and (line[0] != "-" or int(line[5]) > shortest_ns):
             generation, delayed, last, end_ns, length_ns, *columns = map(int, line[1:])
-            lost_ns, injected_ns, queued_ns = (columns[at * ranks:][:ranks] for at in range(3))
+            lost_ns, injected_ns, queued_ns, sleeps, off_core_ns = (
+                columns[at * ranks:][:ranks] for at in range(5))
             next_lost_ns = list(map(int, lines.get(generation + 1, [])[6:][:ranks])) or [0] * ranks
             # A stall between the program's clock reading and its call is in the generation before.
             early = record["duration_ns"] < length_ns / 2 < previous["duration_ns"]
@@ -129,8 +142,8 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
                 both = [one + other for one, other in zip(steps[-1].lost_ns, lost_ns)]
                 steps[-1] = replace(steps[-1], lost_ns=both)
             steps.append(Step(line[0], generation, delayed, last, end_ns, length_ns, lost_ns,
-                              injected_ns, queued_ns, next_lost_ns, columns[-1],
-                              previous if early else record))
+                              injected_ns, queued_ns, sleeps, off_core_ns, next_lost_ns,
+                              columns[-1], previous if early else record))
         previous = record
     assert not lines, "some steps have no record"
     return steps

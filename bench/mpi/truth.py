@@ -37,17 +37,26 @@ class Step:
     sum_was_prompt: bool  # After the latest reading.
     most_lost_ns: list[int]  # Besides the delay.
     stall_ns: list[int]  # Its longest that surely came before it arrived.
+    stolen_ns: list[int]  # The part of `most_lost_ns` that a hypervisor surely took.
 
     @property
     def indirect(self) -> bool:
         return self.behind_ns[self.slow] > 0
 
     @property
-    def delay_is_the_answer(self) -> bool:
-        """No stall was half as long, or a somewhat longer one was hidden behind the delay."""
+    def tolerated_ns(self) -> float:
+        """The longest stall that leaves the delay the answer. One may hide behind the delay."""
         hidden = self.excess_ns <= 1.25 * self.delay_ns
-        rival_ns = (0.8 if hidden else 0.5) * self.delay_ns
-        return not self.made_up and max(self.most_lost_ns) <= rival_ns
+        return (0.8 if hidden else 0.5) * self.delay_ns
+
+    @property
+    def delay_is_the_answer(self) -> bool:
+        return not self.made_up and max(self.most_lost_ns) <= self.tolerated_ns
+
+    @property
+    def stolen(self) -> bool:
+        """A hypervisor alone took enough for the delay not to be the answer."""
+        return max(self.stolen_ns) > self.tolerated_ns
 
     @property
     def culprit(self) -> int | None:
@@ -117,5 +126,6 @@ def delayed_steps(prefix: Path, ahead_ns: Sequence[int]) -> list[Step]:
                 sum_was_prompt=latest[number] - ended_ns <= 2 * sum_ns,
                 most_lost_ns=most_lost_ns,
                 stall_ns=[one.surely_ns(latest[number - 1], ns)
-                          for one, ns in zip(losses, arrived[number])]))
+                          for one, ns in zip(losses, arrived[number])],
+                stolen_ns=[one.stolen_ns(began_ns, latest[number]) for one in losses]))
     return sorted(steps, key=lambda step: step.generation)

@@ -21,6 +21,8 @@ class Verdict(enum.Enum):
     WRONG = "wrong"
     # The witness shows no one answer. The record has no say in that.
     VOID = "void"
+    # Void, and the witness shows that a hypervisor's stall is why. Not for fault tests.
+    STOLEN = "stolen"
 
 
 @dataclass(frozen=True)
@@ -59,10 +61,15 @@ class Tally:
     judged: int = 0
     missed: list = field(default_factory=list)
     void: list = field(default_factory=list)
+    stolen: list = field(default_factory=list)
     passed: bool = False
 
     def add(self, trial):
         if self.passed:
+            return
+        if trial.verdict is Verdict.STOLEN:
+            self.stolen.append(trial)
+            require(len(self.stolen) <= self.claim.most, "the machine stalls too much", self.stolen)
             return
         if trial.verdict is Verdict.VOID:
             self.void.append(trial)

@@ -29,7 +29,7 @@ def judge(step, answer, op, fits):
     elif step.cause_is_wrong(answer):
         verdict, field = Verdict.WRONG, "cause"
     elif step.culprit is None:
-        verdict = Verdict.VOID
+        verdict = Verdict.STOLEN if step.stolen else Verdict.VOID
     elif not step.last_is_right(answer):
         verdict, field = Verdict.MISS, "last"
     elif not step.cause_is_right(answer, op):

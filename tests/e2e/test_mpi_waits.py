@@ -18,6 +18,9 @@ from rates import RATE_95, RATE_99, Trial, Verdict, check_no_wrong_answer, check
 # Of each row of waits.def.
 VARIANTS = 4
 DELAYS_OF_ONE_CALL = 220
+# Open MPI 5 asks its launcher for each such communicator, which takes longer every time: the 200th
+# takes over 0.1 s.
+DELAYS_FROM_GROUPS = 8
 # They cannot wait for a rank of the job, or have tests of their own.
 NO_ROW = re.compile(
     "MPI_(Init_thread|Abort|Grequest_start|Comm_(set_name|accept|connect|join|spawn.*)|Session_.*"
@@ -58,7 +61,7 @@ def judge_delay(step):
     if step.names_a_healthy_rank():
         return Trial(Verdict.WRONG, ("cause.node", step))
     if culprit is None:
-        return Trial(Verdict.VOID, step)
+        return Trial(Verdict.STOLEN if step.stolen else Verdict.VOID, step)
     if step.verdict(culprit) != own_clock.RIGHT:
         return Trial(Verdict.MISS, ("cause.node", step))
     only_delayed = 2 * step.lost_ns[culprit] < step.injected_ns[culprit]
@@ -96,7 +99,7 @@ def test_the_delayed_rank_is_named(run_job, build, library, transport, flags):  
     def jobs_of(row):
         yield [step for step in seen if step.label == row]
         while True:
-            yield delays(DELAYS_OF_ONE_CALL, row)
+            yield delays(DELAYS_FROM_GROUPS if "from_group" in row else DELAYS_OF_ONE_CALL, row)
 
     for row in {step.label for step in judged if judge_delay(step).verdict is Verdict.MISS}:
         own = jobs_of(row)

@@ -8,7 +8,7 @@ import pytest
 import rates
 from rates import RATE_95, RATE_99, Trial, Verdict
 
-RIGHT, MISS, WRONG, VOID = (Trial(verdict, "") for verdict in Verdict)
+RIGHT, MISS, WRONG, VOID, STOLEN = (Trial(verdict, "") for verdict in Verdict)
 
 
 def chance_to_fail(claim, rate):
@@ -54,12 +54,18 @@ def test_void_trials_do_not_count(jobs_needed):
     assert jobs_needed([VOID] + [RIGHT] * 5) == 20
 
 
+def test_trials_lost_to_a_hypervisor_count_for_nothing_and_are_not_held_to_a_fifth(jobs_needed):
+    assert jobs_needed([STOLEN] * 5 + [VOID] + [RIGHT] * 5) == 20
+
+
 @pytest.mark.parametrize("job, complaint", [
     ([RIGHT] * 200 + [WRONG], "1 wrong answers"),
     ([RIGHT] * 9 + [MISS], "is under 95%"),
     ([RIGHT] * 1000 + [Trial(Verdict.MISS, "", "a rare case")], "is under 95%"),
     ([VOID, RIGHT, RIGHT, RIGHT], "are void"),
     ([VOID], "are void"),
+    ([STOLEN] * 5 + [VOID, RIGHT, RIGHT, RIGHT], "are void"),
+    ([STOLEN], "stalls too much"),
     ([], "no trial")])
 def test_what_fails(jobs_needed, job, complaint):
     with pytest.raises(AssertionError, match=complaint):

@@ -28,11 +28,16 @@ module model
       integer(c_int), value :: clock
       integer(c_long) :: time(2)
     end subroutine
+    subroutine getrusage(who, usage) bind(c)
+      import :: c_int, c_long
+      integer(c_int), value :: who
+      integer(c_long) :: usage(18)
+    end subroutine
   end interface
-  integer(c_int), parameter :: monotonic = 1, thread_cpu = 3
+  integer(c_int), parameter :: monotonic = 1, thread_cpu = 3, this_thread = 1, ru_nvcsw = 17
   integer :: rank, ranks, ierror
   integer :: laps = 0
-  integer(8) :: arrived, wall = 0, cpu = 0, losses(4, 2**17)
+  integer(8) :: arrived, wall = 0, cpu = 0, sleeps = 0, queued = 0, losses(5, 2**17)
   double precision :: total(1) = 0
 
 contains
@@ -43,19 +48,40 @@ contains
     read_ns = time(1) * 1000000000_8 + time(2)
   end function
 
+  integer(8) function newly_queued()
+    integer(8) :: ran, before
+    integer :: file
+    before = queued
+    open (newunit=file, file='/proc/thread-self/schedstat', action='read')
+    read (file, *) ran, queued
+    close (file)
+    newly_queued = queued - before
+  end function
+
   ! As in losses.h. With no usual length, a lap loses its time off the core.
   subroutine end_lap(usual_us, delay_us)
     integer, intent(in), optional :: usual_us, delay_us
-    integer(8) :: began, cpu_before
+    integer(8) :: began, cpu_before, sleeps_before, off_core, asked
+    integer(c_long) :: usage(18)
     began = wall
     cpu_before = cpu
+    sleeps_before = sleeps
+    call getrusage(this_thread, usage)
+    sleeps = usage(ru_nvcsw)
     cpu = read_ns(thread_cpu)
     wall = read_ns(monotonic)
     if (began == 0) return
     laps = laps + 1
-    losses(:, laps) = [began, wall, wall - began - (cpu - cpu_before), 0_8]
-    if (.not. present(usual_us)) return
-    losses(3:, laps) = [wall - began - 1000 * usual_us, merge(1_8, 0_8, delay_us > 0)]
+    off_core = wall - began - (cpu - cpu_before)
+    losses(:, laps) = [began, wall, off_core, 0_8, 0_8]
+    asked = 0
+    if (present(usual_us)) then
+      losses(3:4, laps) = [wall - began - 1000 * usual_us, merge(1_8, 0_8, delay_us > 0)]
+      asked = 1000_8 * (usual_us + delay_us)
+    end if
+    if (off_core - asked < 250000) return
+    losses(5, laps) = max(0_8, off_core - asked - newly_queued())
+    if (sleeps - sleeps_before > merge(1, 0, asked > 0)) losses(5, laps) = 0
   end subroutine
 
   subroutine nap(usual_us, delay_us)
@@ -128,7 +154,7 @@ program delays
   end do
   close (truth)
   open (newunit=truth, file=trim(path) // '.lost')
-  write (truth, '(4(i0, 1x))') losses(:, :laps)
+  write (truth, '(5(i0, 1x))') losses(:, :laps)
   close (truth)
   if (rank == 0) print '(z16)', total
   call MPI_Finalize(ierror)

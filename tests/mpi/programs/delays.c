@@ -218,15 +218,21 @@ static void* chatter(void* loss) {
     MPI_Sendrecv(&out, 1, MPI_DOUBLE, (rank + 1) % size, 9, &in, 1, MPI_DOUBLE,
                  (rank + size - 1) % size, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
-  *(struct Loss*)loss = off_core(began, read_clocks());
+  *(struct Loss*)loss = off_core(began, read_clocks(), 0);
   return NULL;
 }
 
-/* A new thread in each step sends beside the main one. */
+/* A new thread in each step sends beside the main one. Each rank's has a core of its own, since two
+ * that poll for each other on one core take a time slice a message, and so outdo the delay. */
 static void threads(void) {
+  const cpu_set_t core = core_of(rank);
+  pthread_attr_t placed;
+  pthread_attr_init(&placed);
+  pthread_attr_setaffinity_np(&placed, sizeof core, &core);
   pthread_t thread;
   struct Loss loss;
-  pthread_create(&thread, NULL, chatter, &loss);
+  pthread_create(&thread, &placed, chatter, &loss);
+  pthread_attr_destroy(&placed);
   end_lap_of(0, 0);
   blocking();
   end_lap();

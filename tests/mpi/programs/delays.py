@@ -1,23 +1,40 @@
 """delays.py STEPS TRUTH_PREFIX: as delays.c, with mpi4py's pickled messages."""
 
+import resource
 import sys
 import time
+from pathlib import Path
 
 from mpi4py import MPI
 
 world = MPI.COMM_WORLD
 rank, size = world.rank, world.size
 losses = []
-lap_start = time.thread_time_ns(), time.monotonic_ns()
+queued = 0
+
+
+def read_clocks():
+    sleeps = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    return sleeps, time.thread_time_ns(), time.monotonic_ns()
+
+
+lap_start = read_clocks()
 
 
 def end_lap(usual_us=None, delay_us=0):
     """As in losses.h. With no usual length, a lap loses its time off the core."""
-    global lap_start
-    cpu_before, began = lap_start
-    lap_start = cpu, now = time.thread_time_ns(), time.monotonic_ns()
+    global lap_start, queued
+    sleeps_before, cpu_before, began = lap_start
+    lap_start = sleeps, cpu, now = read_clocks()
     usual = cpu - cpu_before if usual_us is None else 1000 * usual_us
-    losses.append(f"{began} {now} {now - began - usual} {int(delay_us > 0)}\n")
+    asked = 1000 * ((usual_us or 0) + delay_us)
+    off_core, stolen = now - began - (cpu - cpu_before) - asked, 0
+    if off_core >= 250_000:
+        queued_before = queued
+        queued = int(Path("/proc/thread-self/schedstat").read_text().split()[1])
+        if sleeps - sleeps_before <= (asked > 0):
+            stolen = max(0, off_core - (queued - queued_before))
+    losses.append(f"{began} {now} {now - began - usual} {int(delay_us > 0)} {stolen}\n")
     return time.monotonic_ns()
 
 

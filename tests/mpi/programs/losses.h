@@ -3,8 +3,9 @@
  *
  * The rank's time is cut into laps. A lap of known length loses what it takes beyond that, whatever
  * the reason. One that may wait in MPI loses its time off the core. PREFIX.RANK.lost gets a line
- * for each lap that lost time: its start, its end and the loss in ns, and 1 if that was on purpose.
- */
+ * for each lap that lost time: its start, its end and the loss in ns, 1 if that was on purpose, and
+ * how much of it a hypervisor stole. Time is stolen if the thread was neither running, nor in the
+ * run queue, nor asleep. Of a lap with a sleep of unknown length, none counts as stolen. */
 #pragma once
 
 #include <stdio.h>
@@ -12,38 +13,49 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kMostLosses = 1 << 17, kLeastLossNs = 5000 };
+#include "scheduler.h"
+
+enum { kMostLosses = 1 << 17, kLeastLossNs = 5000, kLeastStolenNs = 250000 };
 
 struct Clocks {
-  long long cpu_ns, wall_ns;
+  long long cpu_ns, wall_ns, sleeps;
 };
 
 struct Loss {
   long long from_ns, to_ns, lost_ns;
   int on_purpose;
+  long long stolen_ns;
 };
 
 static struct Clocks lap_start;
 static struct Loss losses[kMostLosses];
 static int loss_count;
 
-static long long read_ns(clockid_t clock) {
-  struct timespec now;
-  clock_gettime(clock, &now);
-  return now.tv_sec * 1000000000LL + now.tv_nsec;
-}
-
 static long long now_ns(void) { return read_ns(CLOCK_MONOTONIC); }
 
 /* The CPU clock comes first, since reading it can end a time slice. */
 static struct Clocks read_clocks(void) {
+  const long long sleeps = read_sleeps();
   const long long cpu_ns = read_ns(CLOCK_THREAD_CPUTIME_ID);
-  return (struct Clocks){cpu_ns, now_ns()};
+  return (struct Clocks){cpu_ns, now_ns(), sleeps};
 }
 
-static struct Loss off_core(struct Clocks from, struct Clocks to) {
-  const long long lost_ns = to.wall_ns - from.wall_ns - (to.cpu_ns - from.cpu_ns);
-  return (struct Loss){from.wall_ns, to.wall_ns, lost_ns, 0};
+/* Since this thread last asked. The file takes too long to read in every lap. */
+static long long newly_queued_ns(void) {
+  static __thread long long queued_ns;
+  const long long before_ns = queued_ns;
+  const int file = open_schedstat();
+  queued_ns = read_queued_ns(file);
+  close(file);
+  return queued_ns - before_ns;
+}
+
+/* `nap_ns` is the length of the one sleep that the thread asked for, or 0. */
+static struct Loss off_core(struct Clocks from, struct Clocks to, long long nap_ns) {
+  const long long lost_ns = to.wall_ns - from.wall_ns - (to.cpu_ns - from.cpu_ns) - nap_ns;
+  long long stolen_ns = lost_ns < kLeastStolenNs ? 0 : lost_ns - newly_queued_ns();
+  if (stolen_ns < 0 || to.sleeps - from.sleeps > (nap_ns > 0)) stolen_ns = 0;
+  return (struct Loss){from.wall_ns, to.wall_ns, lost_ns, 0, stolen_ns};
 }
 
 static void note_loss(struct Loss loss) {
@@ -55,22 +67,24 @@ static void note_loss(struct Loss loss) {
 /* Returns the time after its own work, which may touch a new page. */
 static long long end_lap(void) {
   const struct Clocks now = read_clocks();
-  note_loss(off_core(lap_start, now));
+  note_loss(off_core(lap_start, now, 0));
   lap_start = now;
   return now_ns();
 }
 
-static void end_lap_of(long long usual_ns, int on_purpose) {
+static void end_lap_of(long long usual_ns, long long nap_ns) {
   const struct Clocks now = read_clocks();
-  const long long lost_ns = now.wall_ns - lap_start.wall_ns - usual_ns;
-  note_loss((struct Loss){lap_start.wall_ns, now.wall_ns, lost_ns, on_purpose});
+  struct Loss loss = off_core(lap_start, now, nap_ns);
+  loss.lost_ns = now.wall_ns - lap_start.wall_ns - usual_ns;
+  loss.on_purpose = nap_ns > usual_ns;
+  note_loss(loss);
   lap_start = now;
 }
 
 static void nap(int usual_us, int delay_us) {
   end_lap();
   usleep(usual_us + delay_us);
-  end_lap_of(1000LL * usual_us, delay_us > 0);
+  end_lap_of(1000LL * usual_us, 1000LL * (usual_us + delay_us));
 }
 
 static void write_losses(const char* prefix, int own_rank) {
@@ -79,7 +93,8 @@ static void write_losses(const char* prefix, int own_rank) {
   FILE* file = fopen(path, "w");
   if (file == NULL) abort();
   for (const struct Loss* one = losses; one < losses + loss_count; ++one) {
-    fprintf(file, "%lld %lld %lld %d\n", one->from_ns, one->to_ns, one->lost_ns, one->on_purpose);
+    fprintf(file, "%lld %lld %lld %d %lld\n", one->from_ns, one->to_ns, one->lost_ns,
+            one->on_purpose, one->stolen_ns);
   }
   fclose(file);
 }

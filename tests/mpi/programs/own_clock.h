@@ -2,13 +2,13 @@
  *
  * Rank 0 prints a line for each step that has a label, took over 0.5 ms or lost a rank that much:
  * the label, the generation, the rank that was delayed on purpose or -1, the last rank, the step's
- * end and length, and three figures for each rank about the time since its previous arrival. First
+ * end and length, and five figures for each rank about the time since its previous arrival. First
  * come the times that the ranks spent off their cores or in interrupts, then those for which the
- * program's own delay or hog ran there, and then those for which they were queued behind another
- * thread. Last comes the time by which the last rank arrived after all others. Times are in ns. */
+ * program's own delay or hog ran there, then those for which they were queued behind another
+ * thread, how often they slept, and their times off the core alone. Last comes the time by which
+ * the last rank arrived after all others. Times are in ns. */
 #pragma once
 
-#include <fcntl.h>
 #include <mpi.h>
 #include <sched.h>
 #include <stdio.h>
@@ -16,8 +16,10 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "scheduler.h"
+
 enum { kMostRanks = 64, kMicro = 1000, kMilli = 1000000, kGapNs = 20 * kMicro };
-enum { kArrival, kLost, kInjected, kQueued, kColumns };
+enum { kArrival, kLost, kInjected, kQueued, kSleeps, kOffCore, kColumns };
 
 static int world_rank, size;
 static cpu_set_t own_core;
@@ -26,12 +28,6 @@ static long long notable_loss_ns = kMilli / 2; /* A program may want lesser ones
 static long long interrupted_ns; /* In this step's work. An interrupt is on the CPU clock. */
 /* So far. A program whose hog is another process points this at memory that they share. */
 static volatile long long* injected_ns = &(long long){0};
-
-static long long read_ns(clockid_t clock) {
-  struct timespec now;
-  clock_gettime(clock, &now);
-  return now.tv_sec * 1000000000LL + now.tv_nsec;
-}
 
 /* Like real work, it does not make up for time that it has lost. */
 static void spin(long long length_ns) {
@@ -50,30 +46,17 @@ static void begin_steps(void) {
   MPI_Init(NULL, NULL);
   MPI_Comm_rank(MPI_COMM_WORLD, &world_rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
-  sched_getaffinity(0, sizeof own_core, &own_core);
-  int core = -1;
-  for (int left = world_rank % CPU_COUNT(&own_core); left >= 0;) {
-    left -= CPU_ISSET(++core, &own_core);
-  }
-  CPU_ZERO(&own_core);
-  CPU_SET(core, &own_core);
+  own_core = core_of(world_rank);
   sched_setaffinity(0, sizeof own_core, &own_core);
-  schedstat = open("/proc/thread-self/schedstat", O_RDONLY);
+  schedstat = open_schedstat();
   static char lines[1 << 24];
   setvbuf(stdout, lines, _IOFBF, sizeof lines);
-}
-
-static long long read_queued_ns(void) {
-  char text[64] = "";
-  char* after_run_time = text;
-  if (pread(schedstat, text, sizeof text - 1, 0) > 0) strtoll(text, &after_run_time, 10);
-  return strtoll(after_run_time, NULL, 10);
 }
 
 static void read_clocks(long long* now) {
   const long long cpu_ns = read_ns(CLOCK_THREAD_CPUTIME_ID);
   now[kArrival] = read_ns(CLOCK_MONOTONIC);
-  now[kLost] = now[kArrival] - cpu_ns;
+  now[kLost] = now[kOffCore] = now[kArrival] - cpu_ns;
   now[kInjected] = *injected_ns;
 }
 
@@ -82,11 +65,12 @@ static long long end_step(const char* label, int delayed) {
   static long long generation, triggered_ns, before[kColumns];
   long long all[kMostRanks][kColumns] = {{0}};
   long long* const own = all[world_rank];
-  long long now[kColumns] = {[kQueued] = before[kQueued]};
+  long long now[kColumns] = {[kQueued] = before[kQueued], [kSleeps] = before[kSleeps]};
   read_clocks(now);
   /* The file takes too long to read in every step. */
   if (now[kLost] - before[kLost] > kGapNs) {
-    now[kQueued] = read_queued_ns();
+    now[kQueued] = read_queued_ns(schedstat);
+    now[kSleeps] = read_sleeps();
     read_clocks(now);
   }
   own[kArrival] = now[kArrival];
