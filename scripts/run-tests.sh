@@ -1,22 +1,49 @@
 #!/usr/bin/env bash
-# Usage: run-tests.sh BUILD_FOLDER CTEST_ARGUMENT...
-# Runs ctest, and also fails on what ctest lets pass: a skipped or disabled test, and a sanitizer's
-# report from a helper process such as a collector. Ends with the tests that were left out.
+# Usage: run-tests.sh BUILD_FOLDER... [CTEST_OPTION...]
+# Runs those builds' tests in one queue of ctest's, and also fails on what ctest lets pass: a skipped
+# or disabled test, and a sanitizer's report from a process that outlived its test. Ends with the
+# tests that were left out. build-logs/ gets each test's output, and its time in times.txt.
 set -uo pipefail
 
-build=$1
-shift
-rm -f "$build"/sanitizer-report.* "$build"/results.xml
-ctest "$@" --output-junit "$(realpath "$build")/results.xml"
+builds=()
+while [[ ${1:--} != -* ]]; do
+  builds+=("$(realpath "$1")")
+  shift
+done
+logs=$PWD/build-logs
+output=$logs/Testing/Temporary/LastTest.log
+mkdir -p "$logs"
+rm -rf "$logs/Testing" "$logs/results.xml"
+for build in "${builds[@]}"; do
+  rm -f "$build"/sanitizer-report.*
+  echo "subdirs([[$build]])"
+done >"$logs/CTestTestfile.cmake"
+
+ctest --test-dir "$logs" --output-on-failure --no-tests=error --output-junit "$logs/results.xml" "$@"
 status=$?
 
-grep -sh "" "$build"/sanitizer-report.* && status=1
 {
-  grep -hE 'status="(notrun|disabled)"' "$build/results.xml"
-  grep -ahE '^\[  SKIPPED \]|YOU HAVE [0-9]+ DISABLED' "$build/Testing/Temporary/LastTest.log"
+  printf '%-40s %6s %6s %9s %10s %12s\n' test wall_s cpu_s began busy_cores stolen_cores
+  sed -n 's/^Took: //p' "$output" | sort
+} >"$logs/times.txt"
+
+{
+  grep -hE 'status="(notrun|disabled)"' "$logs/results.xml"
+  grep -ahE '^\[  SKIPPED \]|YOU HAVE [0-9]+ DISABLED' "$output"
 } | sed 's/^/FAILED by not running: /' | grep "" >&2
 ((PIPESTATUS[2] == 0)) && status=1
 
-LASTIN_SANITIZER=$(sed -n 's/^LASTIN_SANITIZER:STRING=//p' "$build/CMakeCache.txt") \
-  /usr/bin/python3 -B "$(dirname "$0")/../tests/e2e/left_out.py"
+for build in "${builds[@]}"; do
+  for report in "$build"/sanitizer-report.*; do
+    [[ -s $report ]] || continue
+    echo "FAILED by a sanitizer's report: $report"
+    cat "$report"
+    status=1
+  done
+done
+
+for build in "${builds[@]}"; do
+  LASTIN_SANITIZER=$(sed -n 's/^LASTIN_SANITIZER:STRING=//p' "$build/CMakeCache.txt") \
+    /usr/bin/python3 -B "$(dirname "$0")/../tests/e2e/left_out.py"
+done | sort -u
 exit $status

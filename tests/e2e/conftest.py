@@ -4,6 +4,7 @@ Tests take the `lastin` fixture, and import the plain functions with `from conft
 """
 
 import contextlib
+import fcntl
 import itertools
 import json
 import os
@@ -23,10 +24,17 @@ LASTIN = BUILD / "bin" / "lastin"
 CORES = len(os.sched_getaffinity(0))
 
 
+def pytest_addoption(parser):
+    parser.addoption("--part", default="1/1", help="I/N runs every Nth test, from the Ith")
+
+
+@pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
-    left_out = [item for item in items if is_left_out(item)]
-    config.hook.pytest_deselected(items=left_out)
-    items[:] = [item for item in items if item not in left_out]
+    part, parts = map(int, config.getoption("part").split("/"))
+    names = sorted(item.nodeid for item in items if not is_left_out(item))
+    chosen = set(names[part - 1::parts])
+    config.hook.pytest_deselected(items=[item for item in items if item.nodeid not in chosen])
+    items[:] = [item for item in items if item.nodeid in chosen]
 
 
 def fail_if_skipped(report):
@@ -110,12 +118,28 @@ def json_lines(text):
     return [json.loads(line) for line in text.splitlines()]
 
 
+class ProcessGroup:
+    """The id of a group that has ended is soon another test's, so it must not be killed by that.
+    A pipe's owner is the group itself, and gets a signal of our choice when there is data."""
+
+    def __init__(self, leader):
+        self._owned_end, self._other_end = os.pipe()
+        fcntl.fcntl(self._owned_end, fcntl.F_SETOWN, -leader.pid)
+        fcntl.fcntl(self._owned_end, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(self._owned_end, fcntl.F_SETFL, os.O_ASYNC)
+
+    def kill(self):
+        os.write(self._other_end, b"\0")
+        os.close(self._other_end)
+        os.close(self._owned_end)
+
+
 class Lastin:
     """Runs commands in a folder of the test's own, where ./lastin-data is the default store."""
 
     def __init__(self, folder):
         self.folder = folder
-        self._started = []
+        self._groups = {}
 
     def spawn(self, *command, **options):
         """Starts any program in its own process group, which is killed when the test ends."""
@@ -123,7 +147,7 @@ class Lastin:
             cwd=self.folder, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
             stdin=subprocess.DEVNULL, start_new_session=True)
         process = subprocess.Popen([str(word) for word in command], **{**defaults, **options})
-        self._started.append(process)
+        self._groups[process] = ProcessGroup(process)
         return process
 
     def start(self, *args, **options):
@@ -134,6 +158,10 @@ class Lastin:
         """Runs `lastin ARGS` to its end, and checks its exit status unless that is None."""
         process = self.start(*args, **options)
         out, err = process.communicate(timeout=timeout)
+        try:
+            os.killpg(process.pid, 0)
+        except ProcessLookupError:  # Or a test that polls would run out of descriptors.
+            self._groups.pop(process).kill()
         assert status in (None, process.returncode), f"{args} gave {process.returncode}:\n{err}"
         return subprocess.CompletedProcess(args, process.returncode, out, err)
 
@@ -158,9 +186,9 @@ class Lastin:
         return path
 
     def close(self):
-        for process in self._started:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
+        groups, self._groups = self._groups, {}
+        for process, group in groups.items():
+            group.kill()
             with process:
                 pass
 

@@ -27,6 +27,7 @@ def agent_of(rank):
             return {line.split()[4] for line in maps if "lastin-timeline" in line}
 
     own = timelines(rank)
+    assert own, "the rank has no timeline, so any test's agent would match"
     for process in psutil.process_iter(["name"]):
         with contextlib.suppress(OSError):
             if process.info["name"] == "lastin-agent" and own <= timelines(process):

@@ -1,0 +1,96 @@
+# How tests enter ctest's queue. scripts/run-tests.sh puts several builds' tests into one queue, so
+# each test belongs to a suite, which is its label and, but for `release`, the start of its name.
+#
+# The queue has three phases: the untimed tests, those that need the machine ALONE, and the TIMED.
+
+if(NOT LASTIN_SANITIZER)
+  set(lastin_suite release)
+elseif(LASTIN_SANITIZER STREQUAL thread)
+  set(lastin_suite tsan)
+else()
+  set(lastin_suite asan)
+endif()
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS tests/times.txt)
+file(READ tests/times.txt lastin_test_times)
+
+# ctest runs a fixture's clean-up after all tests that require it, passed or not, of any build.
+foreach(phase untimed alone)
+  add_test(NAME ${lastin_suite}.after_${phase} COMMAND true)
+  set_tests_properties(${lastin_suite}.after_${phase} PROPERTIES FIXTURES_CLEANUP ${phase})
+endforeach()
+
+# lastin_queue(NAME COMMAND WORD... KIND unit|e2e CORES N [FIXED] [TIMED|ALONE] [SUITE NAME]
+#              [ENVIRONMENT NAME=VALUE...])
+#
+# Within a phase, the longest test in tests/times.txt starts first. A test books the cores that it
+# used there, up to N. It books all N if it is FIXED, TIMED, or not measured yet.
+# A SUITE other than the build's own needs downloads, so ctest runs it only with `-C variants`.
+function(lastin_queue name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "FIXED;TIMED;ALONE" "KIND;CORES;SUITE" "COMMAND;ENVIRONMENT")
+  set(suite ${lastin_suite})
+  set(only_with "")
+  if(arg_SUITE)
+    if(LASTIN_SANITIZER)
+      return()
+    endif()
+    set(suite ${arg_SUITE})
+    set(only_with CONFIGURATIONS variants)
+  endif()
+  string(REGEX REPLACE "^release\\." "" name ${suite}.${name})
+
+  set(cores ${arg_CORES})
+  set(wall_s 60)
+  if(lastin_test_times MATCHES "\n${name} +([0-9]+) +([0-9]+)")
+    set(wall_s ${CMAKE_MATCH_1})
+    math(EXPR used "(${CMAKE_MATCH_2} + ${wall_s} - 1) / ${wall_s}")
+    if(used LESS cores AND NOT arg_FIXED AND NOT arg_TIMED)
+      set(cores ${used})
+    endif()
+  endif()
+  # ctest fills free cores with whatever fits, so a wide test would wait for the queue's end.
+  math(EXPR cost "${wall_s} * ((${cores} + 3) / 4)")
+
+  set(environment LASTIN_BUILD=${PROJECT_BINARY_DIR} LASTIN_SANITIZER=${LASTIN_SANITIZER}
+                  RC_PARAMS=seed=1 ${arg_ENVIRONMENT})
+  add_test(NAME ${name} ${only_with}
+           COMMAND /usr/bin/python3 -B ${PROJECT_SOURCE_DIR}/scripts/run_one_test.py
+                   ${PROJECT_BINARY_DIR} ${name} ${arg_COMMAND})
+  if(arg_TIMED)
+    list(APPEND environment LASTIN_OWN_CORES=${cores})
+    set_property(TEST ${name} PROPERTY DEPENDS ${lastin_suite}.after_untimed
+                                               ${lastin_suite}.after_alone)
+  elseif(arg_ALONE)
+    set_tests_properties(${name} PROPERTIES DEPENDS ${lastin_suite}.after_untimed
+                                            FIXTURES_REQUIRED alone RUN_SERIAL ON)
+  else()
+    set_tests_properties(${name} PROPERTIES FIXTURES_REQUIRED untimed)
+  endif()
+  set_tests_properties(${name} PROPERTIES LABELS "${suite};${arg_KIND}" PROCESSORS ${cores}
+                                          COST ${cost} TIMEOUT 1200 ENVIRONMENT "${environment}")
+
+  if(name MATCHES "^(store|shipper|e2e_collector.*|e2e_store_folder)(_[0-9]+)?$")
+    lastin_queue(${ARGV} SUITE sqlite ENVIRONMENT LASTIN_LEAST_SQLITE=3046000
+                 LD_LIBRARY_PATH=${PROJECT_SOURCE_DIR}/build-sqlite/lib)
+  endif()
+endfunction()
+
+# lastin_test(NAME LIBRARY... [SHARDS N]): the GoogleTest program NAME_test, from this folder's
+# sources. A slow one is split into N shards, which run side by side.
+function(lastin_test name)
+  cmake_parse_arguments(arg "" SHARDS "" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock
+                                             ${arg_UNPARSED_ARGUMENTS})
+  set(test COMMAND $<TARGET_FILE:${name}_test> --gtest_brief=1 KIND unit CORES 1)
+  if(NOT arg_SHARDS)
+    lastin_queue(${name} ${test})
+    return()
+  endif()
+  math(EXPR last "${arg_SHARDS} - 1")
+  foreach(shard RANGE ${last})
+    lastin_queue(${name}_${shard} ${test}
+                 ENVIRONMENT GTEST_TOTAL_SHARDS=${arg_SHARDS} GTEST_SHARD_INDEX=${shard})
+  endforeach()
+endfunction()
