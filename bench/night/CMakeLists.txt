@@ -8,7 +8,7 @@ add_executable(fill_night fill_night.cpp)
 target_link_libraries(fill_night PRIVATE synthetic_night lastin_job lastin_store CLI11::CLI11)
 
 add_executable(fill_solver fill_solver.cpp)
-target_link_libraries(fill_solver PRIVATE synthetic_night lastin_job lastin_steps lastin_store CLI11::CLI11)
+target_link_libraries(fill_solver PRIVATE synthetic_night lastin_agent lastin_store CLI11::CLI11)
 
 add_executable(codec_sizes codec_sizes.cpp)
 target_link_libraries(codec_sizes PRIVATE synthetic_night lastin_store)

@@ -7,8 +7,8 @@
 #include <chrono>
 #include <thread>
 
+#include "agent/facts/fact_recorder.h"
 #include "filled_run.h"
-#include "steps/step_builder.h"
 #include "synthetic_solver.h"
 
 namespace lastin::bench {
@@ -20,7 +20,7 @@ struct SolverOptions {
   std::uint64_t generations = 1'000'000;
   std::size_t rows = 1024;
   double rate = 0;
-  std::uint64_t step_generations = 0;
+  bool steps = false;
   SolverShape shape;
 };
 
@@ -31,25 +31,21 @@ double cpu_ns(int whose) {
          1e3 * static_cast<double>(used.ru_utime.tv_usec + used.ru_stime.tv_usec);
 }
 
+void name_calls(RecordColumns& columns) {
+  for (Place& place : columns.places) place.call = Label(place.op.name());
+  for (Record& record : columns.walked)
+    record.call = columns.places[columns.place[record.generation - columns.first]].call;
+}
+
 Delivery ship_solver(const SolverOptions& options) {
   using namespace std::chrono;
   SyntheticSolver solver(options.shape);
   FilledRun run(options.store, {.run = solver.run_info(options.run)});
   Shipper& shipper = run.shipper();
   const BarrierId id{hash_name("world")};
-  shipper.open(id, solver.barrier_info());
-  const BarrierId steps_id{hash_name(kStepsLog)};
-  StepBuilder steps(Label("world"), Label());
-  if (const std::uint64_t each = options.step_generations; each > 0) {
-    shipper.open(steps_id, {std::string(kStepsLog), solver.barrier_info().members});
-    steps.start(
-        [each, seen = std::uint64_t{0}](const StepBuilder::Asked&) mutable {
-          const StepBuilder::Begin begin{Generation{seen / each}};
-          return seen++ % each == 0 ? std::optional(begin) : std::nullopt;
-        },
-        StepBuilder::Output{
-            [&](RecordColumns made) { shipper.append(steps_id, std::move(made)); }});
-  }
+  agent::FactRecorder facts([&]() -> RecordSink& { return shipper; });
+  RecordSink& sink = options.steps ? facts : static_cast<RecordSink&>(shipper);
+  sink.open(id, solver.barrier_info());
   const auto start = steady_clock::now();
   for (std::uint64_t done = 0; done < options.generations; done += options.rows) {
     if (options.rate > 0) {
@@ -59,13 +55,15 @@ Delivery ship_solver(const SolverOptions& options) {
       shipper.wait_for_room();
     }
     RecordColumns columns = solver.next(std::min(options.rows, options.generations - done));
-    if (options.step_generations > 0) steps.add(columns);
-    shipper.append(id, std::move(columns));
+    if (options.steps) name_calls(columns);
+    const Nanos now_ns = columns.triggered_ns.back();
+    sink.append(id, std::move(columns));
+    if (const auto news = facts.take(now_ns, done + options.rows >= options.generations))
+      shipper.add_facts(std::string(kFactsLog), encode_facts(*news));
     if (done / options.rows % 64 == 63) shipper.add_totals(solver.totals());
   }
   shipper.add_totals(solver.totals());
   shipper.close(id, "");
-  if (options.step_generations > 0) shipper.close(steps_id, "");
   return shipper.finish();
 }
 
@@ -95,7 +93,7 @@ int main(int argc, char** argv) {
   app.add_option("--generations", options.generations, "How long the run is");
   app.add_option("--rate", options.rate, "Generations a second; 0 is as fast as they are saved");
   app.add_option("--rows", options.rows, "Generations in a hand-over")->check(CLI::PositiveNumber);
-  app.add_option("--step", options.step_generations, "Generations in a time step; 0 makes none");
+  app.add_flag("--steps", options.steps, "Count the calls too, so that readers find time steps");
   app.add_option("--ranks", shape.ranks, "How wide it is")
       ->check(CLI::Range(1U, lastin::kMaxNodes));
   app.add_option("--places", shape.places, "Collectives' call sites")->check(CLI::Range(2, 374));

@@ -36,12 +36,13 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       kinds_(view, profiler()->typicals()),
       ranks_(config.ranks, view, clock_, kinds_, placement_),
       names_(mesh(), placement_),
-      steps_([&host]() -> RecordSink& { return host.sink(); }),
-      barriers_(names_, placement_, kinds_, steps_, config.node.buffer_records, {ranks_, clock_}),
+      facts_([&host]() -> RecordSink& { return host.sink(); }),
+      barriers_(names_, placement_, kinds_, facts_, config.node.buffer_records, {ranks_, clock_}),
       communicators_(mesh(), ranks_, clock_, kinds_, placement_, barriers_, config.node.tie_ns),
       surveys_(mesh(), ranks_, clock_, kinds_, placement_),
       walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
-      totals_(ranks_, clock_, placement_) {
+      totals_(ranks_, clock_, placement_),
+ marks_(facts_, placement_, barriers_, walker_) {
   // The timer is slack enough for the next turn to find the rest due.
   profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);
   kinds_.set_first_build(config.ranks.front().program.build);
@@ -84,7 +85,6 @@ void Agent::take_turn(LocalTime unseen_since) {
     // Fixes cease when the first host's ranks end, so one that has had no use of any asks for more.
     if (!clock_.known()) return ask_for_fix();
     read_timelines();
-    steps_.catch_up();
     names_.on_timer(now);
     ++turns_;
     const bool fix_due = turns_ < kTurnsWithFixes || turns_ % kTurnsBetweenFixes == 0;
@@ -102,13 +102,12 @@ void Agent::read_timelines() {
   has_read_ = stirred_ = true;
   if (const std::vector<LaneHistory>& lanes = ranks_.all().front().lanes(); !lanes.empty()) {
     if (const std::optional<RunTime> began = lanes.front().began()) {
-      steps_.began(*began);
+      if (config().self == NodeId{0}) facts_.began(began->ns);
       barriers_.began(*began);
     }
   }
-  // Ahead of the rows that follow them.
-  send_marks(mark_reader_.read(ranks_, clock_));
   communicators_.read(walker_);
+  send_marks(communicators_.take_marks(ended_));
   // Ranks whose rings fill fast ask for further turns, which baselines have no need of.
   if (const LocalTime now = mesh().now(); now >= sample_due_ || now < settled_) {
     sample_due_ = now + 3 * kTurnEveryNs / 4;
@@ -128,11 +127,19 @@ void Agent::send_totals(TotalsWindow window) {
   }
 }
 
-void Agent::send_marks(const NewMarks& made) {
-  if (made.marks.empty()) return;
-  if (config().self == NodeId{0}) return steps_.add_marks(made.marks, made.ranks);
+void Agent::send_marks(MarkReports reports) {
+  if (reports.empty()) return;
+  if (config().self == NodeId{0}) return marks_.add(std::move(reports), clock_.horizon());
   ByteWriter& out = compose(mesh(), Topic::marks);
-  encode_marks(made, out);
+  encode_reports(reports, out);
+  mesh().route(NodeId{0}, out.view());
+}
+
+void Agent::send_facts(const Facts& facts) {
+  const std::string piece = encode_facts(facts);
+  if (config().self == NodeId{0}) return facts_.add_facts(std::string(kFactsLog), piece);
+  ByteWriter& out = compose(mesh(), Topic::facts);
+  out.bytes(piece);
   mesh().route(NodeId{0}, out.view());
 }
 
@@ -229,7 +236,9 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
     case Topic::totals:
       return send_totals(decode_totals(in.rest()));
     case Topic::marks:
-      return send_marks(decode_marks(in));
+      return send_marks(decode_reports(in, placement_, kinds_));
+    case Topic::facts:
+      return send_facts(decode_facts(in.rest()));
     case Topic::callbacks:
       return wait_for_callbacks(envelope.from);
     case Topic::answer:
@@ -251,11 +260,14 @@ void Agent::settle() {
   if (mesh().has_undelivered() || !std::exchange(stirred_, false)) return;
   guard([&] {
     communicators_.advance(walker_);
+    marks_.advance(clock_.horizon(), ended_);
     if (!walker_.idle() && walks_may_run()) {
       held_since_.reset();
       walker_.run();
     }
     barriers_.flush();
+    if (const auto facts = facts_.take(std::max<Nanos>(clock_.horizon().ns, 0), ended_))
+      send_facts(*facts);
   });
 }
 
@@ -275,12 +287,14 @@ void Agent::on_tick(LocalTime /*now*/) {
 
 bool Agent::busy() const {
   return recording() &&
-         (!read_all_ || !walker_.idle() || !surveys_.idle() || !names_.idle() || !barriers_.idle());
+         (!read_all_ || !walker_.idle() || !surveys_.idle() || !names_.idle() || !barriers_.idle() ||
+ communicators_.holds_marks() || !marks_.idle());
 }
 
 void Agent::drop_the_rest(const std::string& reason) { barriers_.close(reason); }
 
 void Agent::close_logs(const std::string& failure) {
+  marks_.flush();
   if (ended_early()) {
     // Ranks also end because a host was lost, whose own ends nobody reports.
     const std::string doubt = failure.empty() ? "" : failure + "; of the ranks heard from, ";

@@ -4,9 +4,9 @@
 // Agents are the nodes of a run, each under the number of its lowest rank.
 #pragma once
 
+#include "agent/facts/mark_recorder.h"
 #include "agent/missing/early_ends.h"
 #include "agent/reduce/communicators.h"
-#include "agent/step_recorder.h"
 #include "agent/timelines/totals.h"
 #include "clock/beat.h"
 #include "job/core.h"
@@ -53,7 +53,8 @@ class Agent final : public Core, Walker::Listener {
   bool check_endings(LocalTime unseen_since);
   void read_timelines();
   void send_totals(TotalsWindow window);
-  void send_marks(const NewMarks& made);
+  void send_marks(MarkReports reports);
+  void send_facts(const Facts& facts);
   void read_sync_calls();
   void send_fix(std::optional<NodeId> only_to = {});
   void ask_for_fix();
@@ -67,12 +68,13 @@ class Agent final : public Core, Walker::Listener {
   OpKinds kinds_;
   Ranks ranks_;
   NameRegistry names_;
-  StepRecorder steps_;
+  FactRecorder facts_;
   Barriers barriers_;
   Communicators communicators_;
   Surveys surveys_;
   Walker walker_;
   Totals totals_;
+  MarkRecorder marks_;
 
   bool has_read_ = false;
   bool stirred_ = false;
@@ -85,7 +87,6 @@ class Agent final : public Core, Walker::Listener {
   LocalTime sample_due_;
   LocalTime callbacks_word_due_;
   std::optional<std::pair<LocalTime, std::uint64_t>> held_since_;  // With the ranks' churn then.
-  StepMarkReader mark_reader_;
   NodeSet gone_;
   std::optional<NodeId> first_gone_;  // Of those that had not called MPI_Finalize.
   NodeSet dated_;                     // Those whose early ends have been noted.

@@ -41,6 +41,7 @@ class Placement {
 
   // The reference stays valid. Throws Malformed if a member is no rank.
   const Group& group(const NodeSet& members);
+  const Group& world() { return group(NodeSet::of_range(NodeId{0}, NodeId{ranks() - 1})); }
   // The members that `agent` and those below it serve.
   [[nodiscard]] const NodeSet& subtree(const Group& group, NodeId agent) const;
   [[nodiscard]] NodeSet served_by(const NodeSet& agents) const;

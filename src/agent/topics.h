@@ -18,7 +18,8 @@ enum class Topic : std::uint8_t {
   totals,    // A piece of a window, to the first agent.
   ending,    // Why the job ended early, to all.
   laggards,  // Who is behind in collectives that are no generation, up a communicator's tree.
-  marks,     // Where the program says that steps begin, to the first agent.
+  marks,     // The steps that ranks have marked and ended, to the first agent,
+  facts,     // and the other facts that readers need for steps.
   callbacks  // A rank is still in the program's part of MPI_Finalize, to all.
 };
 

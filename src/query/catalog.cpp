@@ -74,6 +74,17 @@ Json set_up_json(Reader& reader, const RunInfo& run, std::string& doubt) {
   }
 }
 
+void add_steps(Json& row, Reader& reader, const RunInfo& run, std::string& doubt) try {
+  row["steps"] = false;
+  const auto info = std::make_shared<const RunInfo>(run);
+  const auto steps = run.mpi ? find_steps_of(reader, info, {}, kStep) : std::nullopt;
+  if (!steps) return;
+  row["steps"] = true;
+  for (const RecordedLoop& loop : rival_loops(*steps)) row["loops"].push_back(loop.source.barrier());
+} catch (const Unsure& error) {
+  if (doubt.empty()) doubt = error.what();
+}
+
 std::string size_heading(const std::vector<Json>& rows) {
   return std::ranges::all_of(rows, [](const Json& row) { return row["mpi"] == true; }) ? ">ranks"
                                                                                        : ">nodes";
@@ -110,11 +121,7 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
         {"nodes", run.info.nodes},
         {"mpi", run.info.mpi}};
     row.update(state_json(run, logs.items));
-    row["steps"] = run.info.mpi && !reader.steps(run.info.id).items.empty();
-    if (row["steps"]) {
-      for (const RecordedLoop& loop : rival_loops(reader, std::make_shared<RunInfo>(run.info)))
-        row["loops"].push_back(loop.source.barrier());
-    }
+    add_steps(row, reader, run.info, result.doubt);
     row["barriers"] = std::move(names);
     result.items.push_back(std::move(row));
   }

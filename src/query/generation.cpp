@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "query/escape.h"
-#include "query/step_source.h"
+#include "query/recorded_steps.h"
 #include "query/step_words.h"
 #include "query/sweep.h"
 #include "query/words.h"

@@ -3,9 +3,10 @@
 #include "query/escape.h"
 #include "query/lines.h"
 #include "query/output.h"
-#include "query/step_source.h"
+#include "query/recorded_steps.h"
 #include "query/sweep.h"
 #include "query/words.h"
+#include "steps/step_cutter.h"
 
 namespace lastin::query {
 namespace {
@@ -35,7 +36,7 @@ void stream(Source source, const ListOptions& options, const Format& format,
   const auto unsaved = [&](Span span, State state, const std::string& reason) {
     // Steps that are numbered by date or in seconds skip millions.
     constexpr std::uint64_t kMostSkippedListed = 1'000;
-    if (reason == kNotMarked && span.size() > kMostSkippedListed) {
+    if ((reason == kSkippedNumber || reason == kNotMarked) && span.size() > kMostSkippedListed) {
       return format.unsaved(out.buffer(), span.from, state,
                             fmt::format("{}, nor any step up to {}", reason, raw(span.last())));
     }
@@ -76,7 +77,7 @@ void stream(Source source, const ListOptions& options, const Format& format,
       }
     }
     if (over) break;
-    progress = source.reader->wait_for(source.log, left.from, kSecond);
+    progress = source.wait_for(left.from, kSecond);
     over = progress.over;
   }
 

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "query/generation.h"
+#include "query/recorded_steps.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
 #include "steps/step_builder.h"

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <map>
 
+#include "query/derived_steps.h"
 #include "query/step_source.h"
 
 namespace lastin::query {
@@ -17,6 +18,7 @@ constexpr std::uint64_t kLargestGeneration = UINT64_MAX - 1;
 }  // namespace
 
 const std::string& Source::barrier() const {
+  if (derived) return derived->name();
   static const auto step_names = [] {
     std::map<std::string, std::string> by_log;
     for (std::size_t i = 0; i < kMostStepsLogs; ++i)
@@ -27,25 +29,38 @@ const std::string& Source::barrier() const {
   return found != step_names.end() && log.holds_steps() ? found->second : log.info.name;
 }
 
-Progress Source::progress() const { return cut ? cut->progress : reader->progress(log); }
+bool Source::was_chosen() const { return cut || (derived && derived->rule().named); }
+
+Progress Source::progress() const {
+  if (derived) return derived->progress();
+  return cut ? cut->progress : reader->progress(log);
+}
+
+Progress Source::wait_for(Generation generation, Nanos timeout_ns) const {
+  if (derived) return derived->wait_for(generation, timeout_ns);
+  return reader->wait_for(log, generation, timeout_ns);
+}
 
 std::optional<Entry> Source::entry(Generation generation) const {
   if (log.holds_steps() && generation < log.info.first) {
     throw BadInput(
         fmt::format("steps count from {}; ask for that or a later one", raw(log.info.first)));
   }
+  if (derived) return derived->entry(generation);
   if (!cut) return reader->entry(log, generation);
   const auto found = std::ranges::upper_bound(cut->entries, generation, {}, &Entry::end);
   return found != cut->entries.end() ? std::optional(*found) : std::nullopt;
 }
 
 void Source::read(Generation from, Generation end, const Reader::Visit& visit) const {
+  if (derived) return derived->read(from, end, visit);
   if (!cut) return reader->read(log, from, end, visit);
   auto entry = std::ranges::upper_bound(cut->entries, from, {}, &Entry::end);
   for (; entry != cut->entries.end() && entry->first < end; ++entry) visit(*entry);
 }
 
 std::vector<StoredSummary> Source::summaries(Block first, std::uint64_t count) const {
+  if (derived) return derived->summaries(first, count);
   return cut ? std::vector<StoredSummary>() : reader->summaries(log, first, count);
 }
 

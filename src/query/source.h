@@ -16,7 +16,9 @@ namespace lastin::query {
 
 inline constexpr std::string_view kStep = "step";
 
-// Steps that a reader has cut from a barrier's generations, held as a log would hold them.
+class DerivedSteps;
+
+// Steps that a reader has cut from a run of lastin 0.2, held as a log would hold them.
 struct CutSteps {
   Progress progress;
   std::vector<Entry> entries;
@@ -27,12 +29,16 @@ struct Source {
   Reader* reader = nullptr;
   std::shared_ptr<const RunInfo> run;
   Log log;
-  std::shared_ptr<const CutSteps> cut;  // In place of a log in the store.
+  std::shared_ptr<const CutSteps> cut;  // Either of these stands in place of a log in the store.
+  std::shared_ptr<DerivedSteps> derived;
 
   [[nodiscard]] const std::string& barrier() const;
   [[nodiscard]] bool reads_as_steps() const { return log.holds_steps() || log.info.name == kStep; }
+  // They are steps that a reader has chosen with --step-at.
+  [[nodiscard]] bool was_chosen() const;
   // As Reader's.
   [[nodiscard]] Progress progress() const;
+  [[nodiscard]] Progress wait_for(Generation generation, Nanos timeout_ns) const;
   [[nodiscard]] std::optional<Entry> entry(Generation generation) const;
   void read(Generation from, Generation end, const Reader::Visit& visit) const;
   [[nodiscard]] std::vector<StoredSummary> summaries(Block first, std::uint64_t count) const;

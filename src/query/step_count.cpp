@@ -34,7 +34,7 @@ std::optional<Generation> first_overwritten(const Source& steps, Span span, int 
 }  // namespace
 
 std::optional<Generation> first_miscount(const Source& steps, Generation end) {
-  if (steps.cut || steps.progress().dropped == 0) return std::nullopt;
+  if (steps.cut || steps.derived || steps.progress().dropped == 0) return std::nullopt;
   return first_overwritten(steps, {steps.log.info.first, end}, kTopLevel);
 }
 

@@ -1,4 +1,5 @@
-// What dropped generations do to the numbers of steps that are counted, and not marked.
+// What dropped generations do to the numbers of steps that are counted, and not marked, in
+// runs that lastin 0.2 recorded.
 #pragma once
 
 #include "query/source.h"

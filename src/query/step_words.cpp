@@ -60,8 +60,7 @@ Nanos unexplained_ns(const Record& record) {
 
 std::string other_loop_text(const Source& source) {
   constexpr Nanos kTriflePart = 32;
-  if (source.cut || !source.log.holds_steps()) return "";
-  const std::vector<RecordedLoop> loops = rival_loops(*source.reader, source.run);
+  const std::vector<RecordedLoop> loops = rival_loops(source);
   const auto is_own = [&](const RecordedLoop& loop) { return loop.source.log == source.log; };
   const auto own = std::ranges::find_if(loops, is_own);
   const auto other = std::ranges::find_if_not(loops, is_own);
@@ -79,7 +78,7 @@ std::string origin_text(const Source& source, const Record& record) {
           ? fmt::format("generation {}", raw(step.first))
           : fmt::format("generations {} to {}", raw(step.first), raw(step.last));
   const std::string how =
-      source.cut ? fmt::format("A step begins at each collective whose call path holds '{}'",
+      source.was_chosen() ? fmt::format("A step begins at each collective whose call path holds '{}'",
                                record.call.name())
       : record.call.name().empty()
           ? "The program marks its steps with lastin_step"

@@ -10,7 +10,7 @@
 
 #include "steps/step_builder.h"
 
-namespace lastin::agent {
+namespace lastin {
 namespace {
 
 constexpr std::size_t kLeastTurns = 3;
@@ -77,6 +77,19 @@ bool sounds_like_output(const Label& call) {
 std::uint64_t links_of(const Record& record) {
   if (record.chains.empty()) return 0;
   return record.chains.front().links.size() + record.chains.front().fold.value_or(Fold{}).links;
+}
+
+// A chain's last link may have begun before its generation did, so the members' time is summed.
+Nanos time_on_others_ns(const Record& record, const NodeSet& members) {
+  if (record.chains.empty()) return 0;
+  const Chain& chain = record.chains.front();
+  Nanos own_ns = chain.fold.value_or(Fold{}).total_ns;
+  bool leaves = false;
+  for (const Link& link : chain.links) {
+    leaves = leaves || !members.contains(link.node);
+    if (members.contains(link.node)) own_ns += link.duration_ns + link.wait_ns;
+  }
+  return leaves ? std::max<Nanos>(record.duration_ns - own_ns, 0) : 0;
 }
 
 }  // namespace
@@ -194,6 +207,10 @@ class CallHistory::Search {
     return ends_ns_[site.at.back()] - ends_ns_[site.at.front()];
   }
 
+  [[nodiscard]] bool is_too_fast(const CallSite& site) const {
+    return is_solvers(site.at.size(), covers_ns(site));
+  }
+
   [[nodiscard]] bool is_turning(const CallSite& site, Nanos turn_ns) const {
     return ends_ns_.back() - ends_ns_[site.at.back()] <= 4 * turn_ns + 100 * kMilli;
   }
@@ -253,7 +270,8 @@ class CallHistory::Search {
     for (std::size_t i = 0; i < once.at.size(); i += i < kSettledTurns ? 1 : stride) {
       const auto next = std::ranges::upper_bound(begins.at, once.at[i]);
       if (next == begins.at.end()) break;
-      durations_ns.push_back(details(*next).duration_ns);
+      // A coupled model need not wait for the other in its first step.
+      durations_ns.push_back(details(*next).duration_ns - details(*next).others_ns);
       if (links.size() < kSettledTurns) links.push_back(details(*next).links);
     }
     if (durations_ns.empty()) return;
@@ -428,7 +446,7 @@ class CallHistory::Search {
     const auto [count, few, many, iteration_ns, between_ns] =
         solves_of(site, 10).value_or(Solves{});
     if (few <= kMostStages || iteration_ns >= kShortTurnNs ||
-        between_ns < iteration_ns * static_cast<Nanos>(few)) {
+        (between_ns < iteration_ns * static_cast<Nanos>(few) && !is_too_fast(site))) {
       return std::nullopt;
     }
     const Details first = details(site.at[0]);
@@ -514,7 +532,8 @@ class CallHistory::Search {
       // A fixed number of short turns, and then long work: a solver that stops at its limit.
       const bool solver =
           runs.turn_ns < kShortTurnNs && runs.between_ns > 10 * runs.turn_ns &&
-          (outer.at[0] < inner.at[0] ? 4 * runs.between_ns : runs.between_ns) > runs.run_ns();
+          ((outer.at[0] < inner.at[0] ? 4 * runs.between_ns : runs.between_ns) > runs.run_ns() ||
+ is_too_fast(inner));
       // Or a call for each of a few stages or tracers, inside a step that has begun with `outer`.
       const bool stages = runs.median <= kMostStages &&
                           (outer.at[0] < inner.at[0] || ends_stages(outer, inner, runs));
@@ -544,20 +563,20 @@ inline void CallHistory::add(CallSite& site, Nanos end_ns, const Details& detail
   ends_ns_.push_back(end_ns);
 }
 
-void CallHistory::add(const RecordColumns& columns) {
-  if (count_ == 0) from_first_ = raw(columns.first) == 0;
+void CallHistory::add(const RecordColumns& columns, std::size_t begin, std::size_t end) {
+  if (count_ == 0) from_first_ = raw(columns.first + begin) == 0;
   std::vector<CallSite*> by_place;
   for (const Place& place : columns.places) by_place.push_back(&site_of(place.call));
   columns.visit(
-      0, columns.size(),
-      [&](std::size_t row, std::size_t end) {
-        for (; row < end; ++row) {
+      begin, end,
+      [&](std::size_t row, std::size_t stop) {
+        for (; row < stop; ++row) {
           add(*by_place[columns.place[row]], columns.triggered_ns[row], {columns.duration_ns(row)});
         }
       },
       [&](const Record& record) {
         add(site_of(record.call), record.triggered_ns,
-            {record.duration_ns, links_of(record), faults_of(record)});
+            {record.duration_ns, links_of(record), faults_of(record), time_on_others_ns(record, members_)});
       });
 }
 
@@ -630,6 +649,12 @@ bool CallHistory::is_followed_by(const MainLoop& own, const CallHistory& other) 
   return 16 * work_ns > own.covers_ns / static_cast<Nanos>(own.steps) && 2 * first_ns >= work_ns;
 }
 
+std::optional<Nanos> CallHistory::first_ns_of(const Label& call) const {
+  const auto site = sites_.find(inner_path(call));
+  if (site == sites_.end() || site->second.at.empty()) return std::nullopt;
+  return ends_ns_[site->second.at.front()];
+}
+
 Nanos CallHistory::start_ns() const {
   return count_ == 0 ? 0 : ends_ns_.front() - details_.at(0).duration_ns;
 }
@@ -639,4 +664,4 @@ Nanos CallHistory::last_end_until(Nanos time_ns) const {
   return after == ends_ns_.begin() ? 0 : after[-1];
 }
 
-}  // namespace lastin::agent
+}  // namespace lastin

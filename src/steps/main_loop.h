@@ -15,10 +15,15 @@
 
 #include "record/columns.h"
 
-namespace lastin::agent {
+namespace lastin {
 
 // Turns that are shorter than this are more likely a solver's iterations than steps.
 inline constexpr Nanos kShortTurnNs = 500 * kMicro;
+
+// A loop that turns this fast for this long is a solver's.
+constexpr bool is_solvers(std::uint64_t turns, Nanos covers_ns) {
+  return turns > 20'000 && covers_ns / static_cast<Nanos>(turns) < 100 * kMicro;
+}
 
 struct MainLoop {
   Label once;    // A call that each step makes once.
@@ -36,6 +41,9 @@ struct MainLoop {
   std::uint64_t least_calls = 0;
   std::uint64_t usual_calls = 0;  // Three solves in four have at least so many.
   std::string doubt;              // A clause that tells of another reading, if one fits as well.
+
+  [[nodiscard]] Nanos turn_ns() const { return covers_ns / static_cast<Nanos>(steps); }
+  [[nodiscard]] bool is_too_fast() const { return is_solvers(steps, covers_ns); }
 };
 
 // Says that each such call may be a step.
@@ -56,7 +64,11 @@ class CallHistory {
     std::deque<std::uint32_t> at;  // Where among the generations it was made.
   };
 
-  void add(const RecordColumns& columns);
+  // `members` are the barrier's.
+  explicit CallHistory(NodeSet members = {}) : members_(std::move(members)) {}
+
+  // Takes the rows from `begin` up to `end`.
+  void add(const RecordColumns& columns, std::size_t begin, std::size_t end);
   // Nothing if no call is made three times.
   [[nodiscard]] std::optional<MainLoop> main_loop(const Making& making = {}) const;
   // How a loop of this barrier stands to a slower one of another.
@@ -71,6 +83,8 @@ class CallHistory {
   // Of the first generation. These two are zero if there is none.
   [[nodiscard]] Nanos start_ns() const;
   [[nodiscard]] Nanos last_end_until(Nanos time_ns) const;
+  // When it first made that call.
+  [[nodiscard]] std::optional<Nanos> first_ns_of(const Label& call) const;
 
  private:
   class Search;
@@ -78,12 +92,14 @@ class CallHistory {
     Nanos duration_ns = 0;
     std::uint64_t links = 0;  // On its path, or 0 if that is not known.
     Nanos faults_ns = 0;      // Of its duration, what is not all ranks' work.
+    Nanos others_ns = 0;      // And what its path spent on ranks that are no members.
   };
 
   [[nodiscard]] std::vector<Nanos> turns_ns(const MainLoop& loop) const;
   CallSite& site_of(const Label& call);
   void add(CallSite& site, Nanos end_ns, const Details& details);
 
+  NodeSet members_;
   std::map<std::string_view, CallSite> sites_;
   std::deque<Nanos> ends_ns_;  // By generation.
   std::uint32_t count_ = 0;    // Its size and its last, which a deque is slow to tell.
@@ -93,4 +109,4 @@ class CallHistory {
   std::map<std::uint32_t, Details> details_;
 };
 
-}  // namespace lastin::agent
+}  // namespace lastin

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "record/sink.h"
-
 namespace lastin {
 namespace {
 
@@ -44,14 +42,22 @@ Nanos faults_of(const Record& record) {
   return sum_ns;
 }
 
-std::string_view inner_path(const Label& call) {
+std::string_view inner_path(std::string_view path) {
   constexpr std::string_view kGap = "... > ";
-  const std::size_t gap = call.name().find(kGap);
-  return call.name().substr(gap == std::string_view::npos ? 0 : gap + kGap.size());
+  const std::size_t gap = path.find(kGap);
+  return path.substr(gap == std::string_view::npos ? 0 : gap + kGap.size());
 }
 
-void StepBuilder::start(Cut cut, std::optional<Output> output) {
+void StepBuilder::go_on(Label barrier, Cut cut) {
+  if (barrier != barrier_) flush();
+  barrier_ = std::move(barrier);
   cut_ = std::move(cut);
+  moving_to_.reset();
+  moved_to_.reset();
+}
+
+void StepBuilder::start(Label barrier, Cut cut, std::optional<Output> output) {
+  go_on(std::move(barrier), std::move(cut));
   output_ = std::move(output);
   open_.reset();
   for (Site& site : sites_) site.in_earlier_step = false;
@@ -75,8 +81,10 @@ void StepBuilder::add_generation(Piece piece) {
     moved_to_ = std::exchange(moving_to_, std::nullopt);
   }
   if (const auto begin = cut_(
-          {piece.site, sites_[piece.site].call, piece.generation, piece.end_ns, piece.walked})) {
+          {piece.site, sites_[piece.site].call, piece.generation, piece.start_ns, piece.end_ns, piece.walked})) {
     if (begin->at_ns) {
+      // The barrier's members may have been ahead of the last rank to mark the step.
+      if (!open_) piece.end_ns = std::max(piece.end_ns, *begin->at_ns);
       Piece before = piece;
       before.site = site_of(begin->after.name().empty() ? mark_call_ : begin->after);
       splits_ = true;
@@ -95,10 +103,15 @@ void StepBuilder::add_generation(Piece piece) {
       }
       last_site_ = before.site;
     }
-    begin_step(begin->number, piece);
+    end_step();
+    if (!begin->number) return;
+    doubt(begin->doubt);
+    begin_step(*begin->number, piece);
     open_->unplaced_ns = std::min(begin->unplaced_ns, piece.end_ns - piece.start_ns);
   }
   if (open_) {
+    piece.start_ns = std::max(piece.start_ns, open_->start_ns);
+    piece.end_ns = std::max(piece.end_ns, open_->start_ns);
     // A step names only the generations of one barrier.
     if (moved_to_) piece.generation = open_->last;
     open_->last = piece.generation;
@@ -115,19 +128,16 @@ void StepBuilder::add_generation(Piece piece) {
   last_site_ = piece.site;
 }
 
-void StepBuilder::begin_step(Generation number, const Piece& first) {
+void StepBuilder::end_step() {
   if (open_) close_step();
-  if (open_ && output_ && number > open_->number + 1) {
-    flush();
-    output_->dropped(open_->number + 1, number - open_->number - 1,
-                     open_->dropped.empty() ? std::string(kNotMarked)
-                                            : "it lies among dropped generations, or next to them");
-  }
+  open_.reset();
+}
+
+void StepBuilder::begin_step(Generation number, const Piece& first) {
   if (moved_to_) {
     flush();
     barrier_ = *moved_to_;
     moved_to_.reset();
-    if (output_) output_->moved();
   }
   open_ = {number, first.generation, first.generation, first.start_ns};
   known_end_.reset();
@@ -197,11 +207,13 @@ void StepBuilder::add_piece(const Piece& piece) {
   longest_.ties.assign(piece.ties.begin(), piece.ties.end());
 }
 
-void StepBuilder::add(const RecordColumns& columns) {
+void StepBuilder::add(const RecordColumns& columns, std::size_t begin, std::size_t end,
+ const std::function<bool()>& enough) {
   std::vector<std::size_t> sites;
   sites.reserve(columns.places.size());
   for (const Place& place : columns.places) sites.push_back(site_of(place.call));
-  std::span<const NodeSet::Range> later_ties = columns.ties;
+  std::span<const NodeSet::Range> later_ties =
+ std::span(columns.ties).subspan(columns.ties_before(begin));
   const auto ties_of = [&](std::size_t row) {
     const auto own = later_ties.first(columns.tie_ranges.empty() ? 0 : columns.tie_ranges[row]);
     later_ties = later_ties.subspan(own.size());
@@ -214,16 +226,18 @@ void StepBuilder::add(const RecordColumns& columns) {
                     columns.known_op_ns(row), columns.ready_last[row], columns.margin_ns[row],
                     columns.error_ns[row], ties_of(row)});
   };
-  columns.visit(
-      0, columns.size(),
-      [&](std::size_t row, std::size_t end) {
-        for (; row < end; ++row) add_ordinary(row);
-      },
-      [&](const Record& record) {
-        ties_of(record.generation - columns.first);
-        add_walked(record);
-      });
-  flush();
+  constexpr std::size_t kRowsAtOnce = 256;
+  for (; begin < end && !(enough && enough()); begin += kRowsAtOnce) {
+    columns.visit(
+        begin, std::min(begin + kRowsAtOnce, end),
+        [&](std::size_t row, std::size_t stop) {
+          for (; row < stop; ++row) add_ordinary(row);
+        },
+        [&](const Record& record) {
+          ties_of(record.generation - columns.first);
+          add_walked(record);
+        });
+  }
 }
 
 void StepBuilder::add_walked(const Record& record) {
@@ -236,13 +250,13 @@ void StepBuilder::add_walked(const Record& record) {
 }
 
 void StepBuilder::doubt(std::string_view clause) {
-  if (!begins_at_.source().empty()) return;
+  if (begins_at_.source() == clause) return;
   begins_at_ = Label(begins_at_.name(), clause);
   places_from_ = out_.places.size();
 }
 
 void StepBuilder::add_dropped(const std::string& reason) {
-  if (!open_ || open_->dropped.ends_with(kOverwritten)) return;
+  if (!open_ || !open_->dropped.empty()) return;
   open_->dropped = "a generation of it was dropped, since " + reason;
 }
 
@@ -276,7 +290,7 @@ bool StepBuilder::is_last_turn_a_step(const End& next, bool alone) {
   const Nanos length_ns = next.second - open_->start_ns;
   if (done != UsualWork::Done::cannot_tell) return done == UsualWork::Done::yes;
   if (alone ? 2 * length_ns < usual_ns : !is_about_usual(next)) return false;
-  doubt(kMayBeNoStep);
+  if (begins_at_.source().empty()) doubt(kMayBeNoStep);
   return true;
 }
 
@@ -290,8 +304,7 @@ void StepBuilder::finish(bool guessed) {
                                           : is_about_usual(*next_end_)))) {
       known_end_ = next_end_;
     } else if (guessed) {
-      open_.reset();
-      return flush();
+      return open_.reset();
     }
   }
   if (known_end_) {
@@ -304,9 +317,7 @@ void StepBuilder::finish(bool guessed) {
     std::erase_if(phases_, is_after);
     std::erase_if(legs_, is_after);
   }
-  close_step();
-  open_.reset();
-  flush();
+  end_step();
 }
 
 void StepBuilder::close_step() {
@@ -314,7 +325,7 @@ void StepBuilder::close_step() {
   for (const StepPhase& phase : phases_) sites_[phase.site].in_earlier_step = true;
   if (!open_->dropped.empty()) {
     flush();
-    if (output_) output_->dropped(open_->number, 1, open_->dropped);
+    if (output_) output_->dropped(open_->number, open_->dropped);
     return;
   }
   if (output_) {
@@ -334,7 +345,10 @@ void StepBuilder::close_step() {
 }
 
 void StepBuilder::add_row(const OpenStep& step) {
-  if (out_.size() > 0 && out_.triggered_ns.back() != step.start_ns) flush();
+  if (out_.size() > 0 &&
+ (out_.triggered_ns.back() != step.start_ns || out_.first + out_.size() != step.number)) {
+ flush();
+}
   if (out_.size() == 0) out_ = {step.number, step.start_ns};
   std::size_t place = places_from_;
   while (place < out_.places.size() && out_.places[place].op != longest_.op) ++place;
@@ -353,16 +367,29 @@ void StepBuilder::add_row(const OpenStep& step) {
   out_.steps.emplace_back(step.first, step.last);
 }
 
+bool StepBuilder::is_cut_as_usual() const {
+  const auto is_usual = [&](std::size_t site) {
+    return usual_.part(site).runs > 0 && sites_[site].call != mark_call_;
+  };
+  if (std::ranges::any_of(phases_, is_usual, &StepPhase::site)) return true;
+  for (std::size_t site = 0; site < sites_.size(); ++site) {
+    if (is_usual(site)) return false;
+  }
+  return !splits_ || phases_.size() == 1;
+}
+
 // Stands in for the last row.
 void StepBuilder::add_record(bool grew) {
   Record record = std::move(out_.records(out_.size() - 1, out_.size()).front());
   Step& step = record.step.value();
   const Nanos excess_ns = record.duration_ns - record.usual_ns.value_or(record.duration_ns);
   if (grew && 2 * open_->unplaced_ns > excess_ns) record.call = Label("", kUnplacedDelay);
+  // Which ops are new to a step cannot be told if it is cut at other calls than the usual one.
+  const bool comparable = is_cut_as_usual();
   for (const StepPhase& phase : phases_) {
     const UsualStep::Part usual = usual_.part(phase.site);
     const Nanos more_ns = phase.duration_ns - usual.duration_ns;
-    if (grew && more_ns > 0 && more_ns >= excess_ns / kListedPhasePart) {
+    if (grew && comparable && more_ns > 0 && more_ns >= excess_ns / kListedPhasePart) {
       step.grown.push_back(
           {sites_[phase.site].call, phase.runs, usual.runs, phase.duration_ns, usual.duration_ns});
     }
@@ -372,7 +399,7 @@ void StepBuilder::add_record(bool grew) {
   step.grown.resize(std::min(step.grown.size(), kMostGrownPhases));
 
   StepJudge::Verdict verdict =
-      judge_.judge({usual_, phases_, legs_, record.duration_ns, record.ready_last});
+      judge_.judge({usual_, std::span(phases_).first(comparable ? phases_.size() : 0), legs_, record.duration_ns, record.ready_last});
   std::vector<CauseSum>& causes = verdict.causes;
   causes.resize(std::min(causes.size(), kMostStepCauses));
   const Nanos least_ns = causes.empty() ? 0 : causes[0].cause.excess_ns() / kNegligibleStepCause;

@@ -1,11 +1,12 @@
-// Sums one barrier's generations into a record for each time step. The agent runs it on what it
-// records, and a reader on what is stored. An ordinary step is a row, and allocates nothing.
+// Sums generations into a record for each time step. An ordinary step is a row, and allocates
+// nothing.
 #pragma once
 
 #include <functional>
 #include <map>
 
 #include "record/columns.h"
+#include "record/facts.h"
 #include "steps/step_judge.h"
 #include "steps/usual_work.h"
 
@@ -16,55 +17,60 @@ Nanos faults_of(const Record& record);
 
 // A call's path without the program's way into a library. A driver may enter the same loop from
 // several lines.
-std::string_view inner_path(const Label& call);
-
-// Ends the last phase of a marked step.
-inline constexpr std::string_view kMarkCall = "lastin_step";
+std::string_view inner_path(std::string_view path);
+inline std::string_view inner_path(const Label& call) { return inner_path(call.name()); }
 
 class StepBuilder {
  public:
   struct Begin {
-    Generation number{};
+    std::optional<Generation> number;  // Nothing if the step before ends, and none begins.
     // If it begins inside the generation, whose time until then belongs to the step before.
     std::optional<Nanos> at_ns;
     // So long did the ranks that marked it wait for one that did not, on either side of the mark.
     Nanos unplaced_ns = 0;
     Label after{};  // The call that ended the step before at `at_ns`, if no mark did.
+    std::string doubt{};  // Why its number may not be the model's.
   };
   struct Asked {
     std::size_t site = 0;  // Numbers the calls from 0, in the order in which they turn up.
     const Label& call;
     Generation generation{};
+    Nanos start_ns = 0;
     Nanos end_ns = 0;
     const Record* walked = nullptr;
   };
   // Is asked about each generation in turn whether it is a step's first.
   using Cut = std::function<std::optional<Begin>(const Asked&)>;
 
-  // These are called in the steps' order, and leave no gap.
+  // These are called in the steps' order, for each that began.
   struct Output {
     std::function<void(RecordColumns)> saved;
-    std::function<void(Generation first, std::uint64_t count, const std::string& reason)> dropped;
-    std::function<void()> moved{};  // The steps that follow begin on the barrier last moved to.
+    std::function<void(Generation step, const std::string& reason)> dropped;
   };
 
   // `begins_at` is each step's Record::call.
-  StepBuilder(Label barrier, Label begins_at)
-      : barrier_(std::move(barrier)), begins_at_(std::move(begins_at)) {}
+  explicit StepBuilder(std::string_view begins_at) : begins_at_(begins_at) {}
 
-  // Starts from the barrier's first generation. What is known of the usual step stays, so a pass
-  // without output, which learns until knows_usual(), gives even the first steps something to be
-  // compared with.
-  void start(Cut cut, std::optional<Output> output);
+  // What is known of the usual step stays, so an earlier pass without output gives even the first
+  // steps something to be compared with.
+  void start(Label barrier, Cut cut, std::optional<Output> output);
   [[nodiscard]] bool knows_usual() const { return usual_.full(); }
+  // Between two steps: those that follow are cut from that barrier.
+  void go_on(Label barrier, Cut cut);
 
-  void add(const RecordColumns& columns);
-  // The generations that follow are that barrier's. Those that are not later are passed over.
+  // It may stop early once `enough` is true.
+  void add(const RecordColumns& columns, std::size_t begin, std::size_t end,
+           const std::function<bool()>& enough = {});
+  // The open step goes on with that barrier. Generations that are not later are passed over.
   void move_to(Label barrier) { moving_to_ = std::move(barrier); }
-  // Says why the numbers of the steps from here on may not be the model's, unless they have a
-  // reason.
-  void doubt(std::string_view clause);
   void add_dropped(const std::string& reason);
+  [[nodiscard]] std::optional<Generation> open_step() const {
+    return open_ ? std::optional(open_->number) : std::nullopt;
+  }
+  // Ends the open step, if there is one, with its latest generation.
+  void end_step();
+  // Hands over the steps that have ended.
+  void flush();
   // Ends the last step, without the calls at its end that no earlier step made. If the cuts are
   // `guessed`, a last turn that left the loop before its work is no step, and one that may have
   // says so.
@@ -131,10 +137,11 @@ class StepBuilder {
   [[nodiscard]] bool lacks_its_work(const End& end) const;
   [[nodiscard]] bool is_last_turn_a_step(const End& next, bool alone);
   [[nodiscard]] bool is_about_usual(const End& end) const;
+  [[nodiscard]] bool is_cut_as_usual() const;
   void close_step();
   void add_row(const OpenStep& step);
   void add_record(bool grew);
-  void flush();
+  void doubt(std::string_view clause);
 
   Label barrier_;  // On which the open step began.
   std::optional<Label> moving_to_;

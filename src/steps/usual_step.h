@@ -39,6 +39,8 @@ struct StepLeg {
 
 class UsualStep {
  public:
+  static constexpr std::size_t kSamples = 64;
+
   struct Part {
     std::uint64_t runs = 0;
     Nanos duration_ns = 0;
@@ -64,8 +66,6 @@ class UsualStep {
   [[nodiscard]] Nanos excess_ns(const StepLeg& leg, const Cause& cause) const;
 
  private:
-  static constexpr std::size_t kSamples = 64;
-
   using Parts = std::vector<std::pair<std::uint64_t, Part>>;  // With their keys.
   struct Sample {
     Nanos duration_ns = 0;

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "mpi_sim/job.h"
-#include "mpi_sim/judge.h"
+#include "mpi_sim/kept_run.h"
 #include "mpi_sim/model.h"
 #include "store/log/summary.h"
 #include "support/seeds.h"
@@ -63,12 +63,8 @@ void judge_step(const Model& model, std::uint32_t n, const Record& step) {
 bool has_doubt(const Record& step) { return !step.call.source().empty(); }
 
 void judge_model(const Model& model) {
-  const Execution execution(model.scenario);
-  Ledger ledger;
-  ASSERT_TRUE(Job(execution, ledger).finish());
-  const auto log = ledger.logs().find(BarrierId{hash_name(kStepsLog)});
-  ASSERT_NE(log, ledger.logs().end());
-  const std::vector<Record>& steps = log->second.records;
+  const std::vector<Record> steps = steps_of(model.scenario).steps;
+  ASSERT_FALSE(steps.empty());
   const bool found = model.marks == Model::Marks::none;
   if (found && model.plain) {
     // Steps between outputs may as well be a sub-cycle, until they end midway.

@@ -39,11 +39,6 @@ class LastStep : public StepsTest {
     }
     walk(path, std::move(chain), length_ns);
   }
-
-  std::size_t close() {
-    recorder.close(barrier, "");
-    return kept.steps.size();
-  }
 };
 
 class LastStepWithHalos : public LastStep,

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mpi_sim/job.h"
-#include "mpi_sim/judge.h"
+#include "mpi_sim/kept_run.h"
 
 namespace lastin::mpi_sim {
 namespace {
@@ -28,12 +28,7 @@ class OddMarks : public testing::TestWithParam<std::uint32_t> {
       scenario.marks.emplace(call_of(step), Mark{numbers.back()});
     }
   }
-  std::vector<Record> run() const {
-    const Execution execution(scenario);
-    Ledger ledger;
-    EXPECT_TRUE(Job(execution, ledger).finish());
-    return ledger.logs().at(BarrierId{hash_name(kStepsLog)}).records;
-  }
+  [[nodiscard]] std::vector<Record> run() const { return steps_of(scenario).steps; }
   void expect_own_steps() const {
     const std::vector<Record> steps = run();
     ASSERT_EQ(steps.size(), kMarkedSteps);

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mpi_sim/job.h"
-#include "mpi_sim/judge.h"
+#include "mpi_sim/kept_run.h"
 #include "store/log/summary.h"
 #include "support/seeds.h"
 
@@ -79,10 +79,7 @@ TEST(StepModels, HaveTheirOwnNumbersAndOnlyTheirTrueCauses) {
   for (std::uint64_t seed = 0; seed < std::max<std::uint64_t>(seed_count(16), 2); ++seed) {
     const Model model(seed);
     SCOPED_TRACE(describe(model.scenario));
-    const Execution execution(model.scenario);
-    Ledger ledger;
-    ASSERT_TRUE(Job(execution, ledger).finish());
-    const std::vector<Record>& steps = ledger.logs().at(BarrierId{hash_name(kStepsLog)}).records;
+    const std::vector<Record> steps = steps_of(model.scenario).steps;
     ASSERT_EQ(steps.size(), kModelSteps) << seed;
     for (const Record& step : steps) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", step " << raw(step.generation));

@@ -10,14 +10,8 @@ class StepMoves : public StepsTest {
     return NodeSet::of_range(NodeId{first}, NodeId{last});
   }
   void open(std::uint64_t id, const NodeSet& members = ranks(0, 3)) {
-    recorder.open(opened_.emplace_back(BarrierId{id}), {std::to_string(id), members});
+    recorder.open(BarrierId{id}, {std::to_string(id), members});
   }
-  void close() {
-    for (const BarrierId one : opened_) recorder.close(one, "");
-  }
-
- private:
-  std::vector<BarrierId> opened_{barrier};
 };
 
 class FoundStepsMove : public StepMoves,
@@ -26,7 +20,6 @@ class FoundStepsMove : public StepMoves,
 // Before the loop is taken, after that, and long before the end.
 TEST_P(FoundStepsMove, AndKeepTheirCount) {
   const auto [work_ns, at_top] = GetParam();
-  kept.name = loop_name(kStepsLog, 1);
   for (int n = 1; n <= 200; ++n) {
     if (n == 80) {
       open(2);
@@ -36,12 +29,11 @@ TEST_P(FoundStepsMove, AndKeepTheirCount) {
     call(kCfl, works_of == 0 ? 10 * kMicro : works_of == 150 ? 5 * work_ns : work_ns);
   }
   call("main:20 > MPI_Barrier", work_ns);
-  EXPECT_EQ(kept.steps.empty(), work_ns < kSecond);
-  close();
-  ASSERT_EQ(kept.steps.size(), at_top ? 122U : 121U);
+  EXPECT_EQ(store.steps().steps.size() < 80, work_ns < kSecond);
+  ASSERT_EQ(close(), 200U);
   EXPECT_EQ(raw(kept.steps.back().generation), 200U);
   for (const Record& one : kept.steps) {
-    EXPECT_EQ(one.step.value().barrier.name(), "2");
+    EXPECT_EQ(one.step.value().barrier.name() == "2", raw(one.generation) >= (at_top ? 79U : 80U));
     EXPECT_EQ(is_slow(one), raw(one.generation) == 150);
   }
 }
@@ -50,17 +42,14 @@ INSTANTIATE_TEST_SUITE_P(Steps, FoundStepsMove,
                          testing::Combine(testing::Values(3 * kMilli, 100 * kMilli, kSecond),
                                           testing::Bool()));
 
-TEST_F(StepMoves, FoundStepsThatAreFollowedNoFurtherReadDropped) {
-  kept.name = loop_name(kStepsLog, kMostStepsLogs - 1);
-  for (std::uint64_t id = 2; id <= kMostStepsLogs + 3; ++id) {
+TEST_F(StepMoves, FoundStepsAreFollowedThroughAnyNumberOfBarriers) {
+  for (std::uint64_t id = 2; id <= 31; ++id) {
     open(id);
     barrier = BarrierId{id};
     for (int n = 0; n < 20; ++n) call(kCfl, 500 * kMilli);
   }
-  close();
-  EXPECT_EQ(kept.steps.size(), 20U);
-  ASSERT_EQ(kept.dropped.size(), 40U);
-  EXPECT_EQ(kept.dropped.back(), 20 * (kMostStepsLogs + 2));
+  ASSERT_EQ(close(), 600U);
+  EXPECT_EQ(step(600).step.value().barrier.name(), "31");
 }
 
 TEST_F(StepMoves, ABarrierThatMakesTheSameCallInBetweenTakesNoStepsOver) {
@@ -75,17 +64,18 @@ TEST_F(StepMoves, ABarrierThatMakesTheSameCallInBetweenTakesNoStepsOver) {
   EXPECT_EQ(kept.steps.size(), 200U);
 }
 
-TEST_F(StepMoves, MarksFromAnotherHostMayComeAfterTheirGenerations) {
-  StepMarks on_their_way;
-  for (std::uint64_t n = 1; n <= 100; ++n) {
-    on_their_way[Generation{n}] = RunTime{now_ns + 1};
-    call(kCfl, 10 * kMilli);
-    recorder.catch_up();
-    if (n % 4 == 0 || n == 1) recorder.add_marks(std::exchange(on_their_way, {}), ranks(4, 4));
+TEST_F(StepMoves, EachComponentHasItsOwnLoop) {
+  open(2, ranks(0, 0));
+  open(3, ranks(1, 3));
+  for (int n = 1; n <= 40; ++n) {
+    barrier = BarrierId{2};
+    for (int i = 0; i < 5; ++i) call("main:7 > atmosphere:3 > MPI_Allreduce", kMilli);
+    barrier = BarrierId{3};
+    for (int i = 0; i < 2; ++i) call("main:9 > ocean:3 > MPI_Allreduce", 4 * kMilli);
   }
-  close();
-  EXPECT_EQ(kept.steps.size(), 100U);
-  EXPECT_TRUE(kept.dropped.empty());
+  EXPECT_EQ(close(), 80U);
+  EXPECT_EQ(store.steps(ranks(1, 3)).steps.size(), 80U);
+  EXPECT_EQ(store.steps(ranks(0, 0)).steps.size(), 200U);
 }
 
 TEST_F(StepMoves, AnotherComponentsCallsEndNoSteps) {

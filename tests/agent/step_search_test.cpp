@@ -22,7 +22,7 @@ TEST(StepSearch, EndsForAnyOrderOfCalls) {
       columns.triggered_ns[row] = columns.start_ns(row) + (kMicro << random() % 12);
     }
     CallHistory history;
-    history.add(columns);
+    history.add(columns, 0, columns.size());
     if (const std::optional<MainLoop> loop = history.main_loop()) {
       EXPECT_GE(loop->steps, 3U) << seed;
     }
@@ -113,9 +113,8 @@ TEST_F(StepsTest, AFewRunsWithASolverEachAreOneLoop) {
 TEST_F(StepsTest, TheLoopsBarrierMayComeAfterManyOthers) {
   barrier = BarrierId{1'000};
   for (std::uint64_t id = 2; id <= raw(barrier); ++id)
-    recorder.open(BarrierId{id}, {"dup", NodeSet::of_range(NodeId{0}, NodeId{3})});
+    recorder.open(BarrierId{id}, {std::to_string(id), NodeSet::of_range(NodeId{0}, NodeId{3})});
   for (int n = 1; n <= 100; ++n) call(kCfl, 2 * kMilli);
-  for (std::uint64_t id = 1; id < raw(barrier); ++id) recorder.close(BarrierId{id}, "");
   EXPECT_EQ(end(), 100U);
 }
 
@@ -130,22 +129,29 @@ TEST_F(StepsTest, TheStepsCallMayBeRarerThanManyOthers) {
   EXPECT_EQ(end(), 20U);
 }
 
-TEST_F(StepsTest, MarkedStepsThatAreFollowedNoFurtherReadDropped) {
-  constexpr std::uint64_t kBarriers = kMostStepsLogs + 1;
-  kept.name = loop_name(kStepsLog, kMostStepsLogs - 1);
-  std::uint64_t marked = 0;
-  for (std::uint64_t id = 1; id <= kBarriers; ++id) {
-    barrier = BarrierId{id};
-    recorder.open(barrier, {"part", NodeSet::of_range(NodeId{0}, NodeId{3})});
-    for (int n = 0; n < 20; ++n) {
-      recorder.add_marks({{Generation{++marked}, RunTime{now_ns + 1}}});
-      call(kCfl, 300 * kMilli);
-    }
+class LongSolves : public StepsTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LongSolves, OfAFixedLengthAreStepsThoughTheyOutlastTheRest) {
+  constexpr std::string_view kIteration = "main:9 > solve:4 > MPI_Allreduce";
+  for (int n = 1; n <= 12; ++n) {
+    walk(GetParam() ? kCfl : kIteration, {{}, Label("physics"), OpId{1}, 2 * kMilli});
+    for (int i = 0; i < 4'000; ++i) call(kIteration, 5 * kMicro);
   }
-  for (std::uint64_t id = 1; id <= kBarriers; ++id) recorder.close(BarrierId{id}, "");
-  EXPECT_EQ(kept.steps.size(), 20U);
-  ASSERT_EQ(kept.dropped.size(), 20U);
-  EXPECT_EQ(kept.dropped.back(), marked);
+  EXPECT_EQ(end(), 12U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, LongSolves, testing::Bool());
+
+TEST_F(StepsTest, AFirstStepThatNeedNotWaitForTheOtherModelIsAStep) {
+  for (int n = 1; n <= 80; ++n) {
+    const Nanos own_ns = (n == 50 ? 300 : 3) * kMilli;
+    const Nanos others_ns = n == 1 ? 0 : 27 * kMilli;
+    walk(kCfl,
+         {{{NodeId{1}, Label("ocean"), {}, own_ns}, {NodeId{9}, Label("air"), {}, others_ns}}},
+         own_ns + others_ns);
+  }
+  ASSERT_EQ(close(), 80U);
+  EXPECT_TRUE(is_slow(step(50)));
 }
 
 TEST_F(StepsTest, ALibrarysLoopThatIsEnteredFromTwoLinesIsOne) {
@@ -160,18 +166,6 @@ TEST_F(StepsTest, ACheckInEverySecondStepEndsNoStages) {
     if (n % 2 == 0) call("main:9 > energy:2 > MPI_Allreduce", 10 * kMicro);
   }
   EXPECT_EQ(end(), 100U);
-}
-
-TEST_F(StepsTest, MarkedStepsStayWithABarrierThatOnlyPauses) {
-  recorder.open(BarrierId{2}, {"row", NodeSet::of_range(NodeId{0}, NodeId{1})});
-  for (std::uint64_t n = 1; n <= 100; ++n) {
-    barrier = BarrierId{(n - 1) / 20 % 2 + 1};
-    recorder.add_marks({{Generation{n}, RunTime{now_ns + 1}}});
-    call(kCfl, 300 * kMilli);
-  }
-  recorder.close(BarrierId{2}, "");
-  EXPECT_EQ(end(), 60U);
-  EXPECT_EQ(raw(kept.steps.back().generation), 100U);
 }
 
 TEST_F(StepsTest, AfterASetUpTheLoopsEndShowsThatItsCallIsAtTheTop) {
@@ -231,7 +225,7 @@ MainLoop loop_on(std::string_view made_by, std::string_view call, Nanos lead_in_
   for (std::size_t row = 0; row < columns.size(); ++row)
     columns.triggered_ns[row] = columns.start_ns(row) + (row == 0 ? 5 * kMicro : 20 * kMilli);
   CallHistory history;
-  history.add(columns);
+  history.add(columns, 0, columns.size());
   return history.main_loop({Label(made_by), again, lead_in_ns}).value();
 }
 

@@ -9,7 +9,7 @@ TEST_F(StepsTest, ASolverWithAFixedCountIsNoStep) {
     call(kCfl, 20 * kMilli);
     solve(50, 20 * kMicro);
   }
-  EXPECT_GT(kept.steps.size(), 390U) << "steps must show while the run goes on";
+  EXPECT_GT(store.steps().steps.size(), 390U) << "steps must show while the run goes on";
   EXPECT_EQ(end(), 400U);
   EXPECT_EQ(slow_steps(), 0);
   EXPECT_EQ(step(400).step->last - step(400).step->first, 100U);
@@ -107,14 +107,64 @@ TEST_F(StepsTest, TheLastStepsWorkEndsAtTheCallAfterTheLoop) {
 }
 
 TEST_F(StepsTest, AStepThatWasSkippedOrLostAGenerationIsDropped) {
-  for (std::uint64_t n = 1; n <= 30; ++n) {
-    if (n != 12) recorder.add_marks({{Generation{n}, RunTime{now_ns + 1}}});
+  const Markers all{NodeSet::of_range({}, NodeId{3}), all.ranks};
+  store.add_facts(std::string(kFactsLog), encode_facts({.markers = {all}}));
+  for (std::uint64_t n = 1, first = 1; n <= 30; ++n) {
+    if (n == 12) continue;
+    MarkedStep marked{Generation{n}, now_ns, 0, Label("world"), Generation{first}};
     call(kCfl, kMilli);
     if (n == 20) lose_one();
+    marked.last = Generation{(first += n == 20 ? 2 : 1) - 1};
+    marked.end_ns = now_ns;
+    marked.ranks = 4;
+    if (n != 25) store.add_facts(all.log(), encode_marked_steps({&marked, 1}));
   }
-  EXPECT_EQ(end(), 28U);
-  EXPECT_EQ(kept.dropped, (std::vector<std::uint64_t>{12, 20}));
+  EXPECT_EQ(end(), 27U);
+  EXPECT_EQ(kept.dropped, (std::map<std::uint64_t, std::string>{
+                              {12, "the program did not mark it"},
+                              {20, "a generation of it was dropped, since it was lost"},
+                              {25, "its marks were lost, if the program made any"}}));
 }
+
+// Steps of a varying solver and a check, in several blocks.
+class LongRuns : public StepsTest, public testing::WithParamInterface<bool> {
+ protected:
+  void take_step(int n) {
+    if (GetParam()) call(kCfl, (n % 500 == 0 ? 100 : 10) * kMilli);
+    solve(2 + n % 3, 20 * kMicro);
+    if (!GetParam()) call(kCfl, (n % 500 == 0 ? 100 : 10) * kMilli);
+  }
+};
+
+TEST_P(LongRuns, KeepTheirNumbersAcrossOutages) {
+  for (int n = 1; n <= 2'600; ++n) {
+    store.down = (n > 900 && n <= 1'200) || n == 2'222;
+    take_step(n);
+  }
+  end();
+  ASSERT_EQ(raw(kept.steps.back().generation), 2'600U);
+  EXPECT_LE(kept.dropped.size(), 305U);
+  for (const Record& one : kept.steps) {
+    EXPECT_EQ(is_slow(one), raw(one.generation) % 500 == 0) << raw(one.generation);
+    EXPECT_EQ(one.call.source(), "");
+  }
+  EXPECT_EQ(slow_steps(), 4);
+}
+
+TEST_P(LongRuns, ShowStepsThatNeverChange) {
+  std::vector<std::vector<Record>> shown;
+  for (int n = 1; n <= 2'100; ++n) {
+    take_step(n);
+    if (n == 750 || (n >= 1'023 && n <= 1'026)) shown.push_back(store.steps().steps);
+  }
+  ASSERT_EQ(end(), 2'100U);
+  for (const std::vector<Record>& earlier : shown) {
+    ASSERT_GT(earlier.size(), 740U);
+    EXPECT_TRUE(std::equal(earlier.begin(), earlier.end(), kept.steps.begin()));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, LongRuns, testing::Bool());
 
 }  // namespace
 }  // namespace lastin::agent

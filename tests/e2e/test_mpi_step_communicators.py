@@ -1,5 +1,7 @@
 """Steps are the model's, whichever communicators it makes, replaces or leaves out."""
 
+import os
+
 import pytest
 
 from bench.mpi import jobs
@@ -16,9 +18,12 @@ def saved_steps(lastin):
 
 @pytest.mark.parametrize("shape", ["server marked", "side_by_side", "replaced", "rolling",
                                    "rolling marked", "early_checks marked", "checks marked",
-                                   "others_mark marked"])
+                                   "others_mark marked", "overlapping marked",
+                                   "others_mark marked udp", "server marked udp", "server udp"])
 def test_each_step_is_saved_with_its_own_number(lastin, build, shape):  # noqa: F811
-    record(lastin, jobs.OPENMPI, 4, build(jobs.OPENMPI, "step_communicators.c"), *shape.split())
+    record(lastin, jobs.OPENMPI, 4, build(jobs.OPENMPI, "step_communicators.c"),
+           *shape.removesuffix(" udp").split(),
+           env={**os.environ, "LASTIN_TRANSPORT": "udp" if "udp" in shape else "auto"})
     steps = saved_steps(lastin)
     assert list(steps) == [*range(1, STEPS + 1)]
     assert is_late(steps[LATE])

@@ -86,7 +86,7 @@ def test_marked_steps_outlast_their_communicator(lastin, model):
                            ("--from", 170, "--to", 172): range(170, 173)}.items():
         assert [(step["generation"], step["state"]) for step in lastin.json("list", "step", *flags)
                 ] == [(number, "saved") for number in numbers]
-    assert "Step 170 of step2 took" in lastin.run("why", "step", 170).stdout
+    assert "Step 170 took" in lastin.run("why", "step", 170).stdout
     assert is_late(lastin.json("why", "step", LATE)[0])
 
 
@@ -94,6 +94,12 @@ def test_marked_steps_outlast_their_communicator(lastin, model):
 def test_a_final_output_as_long_as_a_step_is_no_step(lastin, build, ending):  # noqa: F811
     record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "endings.c"), ending)
     assert len(lastin.json("list", "step")) == 30
+
+
+def test_a_final_output_that_nothing_tells_from_a_step_is_in_doubt(lastin, build):  # noqa: F811
+    record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "endings.c"), "final_output")
+    steps = lastin.json("list", "step")
+    assert len(steps) == 30 or (len(steps) == 31 and "number_doubt" in steps[30])
 
 
 def test_a_marked_steps_phases_add_up_to_it(lastin, model):

@@ -1,11 +1,11 @@
-// Made-up programs, through the recorder of steps into a real store, and the numbers that their
+// Made-up programs, through the recorder of facts into a real store, and the numbers that their
 // steps are read by.
 #include <gtest/gtest.h>
 
 #include <cstdlib>
 #include <sstream>
 
-#include "agent/step_recorder.h"
+#include "agent/facts/fact_recorder.h"
 #include "query/catalog.h"
 #include "query/compare.h"
 #include "query/explain.h"
@@ -35,6 +35,9 @@ class Outage final : public RecordSink {
   }
   void close(BarrierId barrier, const std::string& failure) override {
     shipper->close(barrier, failure);
+  }
+  void add_facts(const std::string& log, const std::string& piece) override {
+    shipper->add_facts(log, piece);
   }
   void waiting_for(BarrierId /*barrier*/, Generation /*open*/,
                    const NodeSet& /*missing*/) override {}
@@ -79,10 +82,21 @@ class StepNumbers : public testing::Test {
     } else {
       recorder_.append(barriers_.back(), record);
     }
-    recorder_.catch_up();
+    save_facts(false);
   }
-  void mark(std::uint64_t step) {
-    recorder_.add_marks({{Generation{step}, agent::RunTime{now_ns_ + 1}}});
+  // `work` makes its calls.
+  void marked_step(std::uint64_t number, const std::function<void()>& work) {
+    const Markers all{NodeSet::of_range({}, NodeId{1}), all.ranks};
+    if (!std::exchange(marks_, true))
+      sink_.add_facts(std::string(kFactsLog), encode_facts({.at_ns = now_ns_, .markers = {all}}));
+    const BarrierId barrier = barriers_.back();
+    MarkedStep step{Generation{number}, now_ns_, 0,
+                    Label(barrier == kWorld ? "world" : std::to_string(raw(barrier))), next};
+    work();
+    step.end_ns = now_ns_;
+    step.last = Generation{raw(next) - 1};
+    step.end = MarkedStep::End::with_last;
+    sink_.add_facts(all.log(), encode_marked_steps({&step, 1}));
   }
   // The calls go there from now on.
   void move_to(BarrierId barrier) {
@@ -107,14 +121,17 @@ class StepNumbers : public testing::Test {
   // Steps with a solver, of which the 70th is slow.
   void run_steps(std::uint64_t first, std::uint64_t last, std::uint64_t marked_from = 0) {
     for (std::uint64_t n = first; n <= last; ++n) {
-      if (marked_from > 0) mark(marked_from + n);
       firsts[n] = next;
-      call("main:8 > cfl:3 > MPI_Allreduce", (n == 70 ? 400 : 100) * kMilli);
-      turn("main:9 > solve:4 > MPI_Allreduce", 9 + static_cast<int>(n % 3), 20 * kMicro);
+      const auto work = [&] {
+        call("main:8 > cfl:3 > MPI_Allreduce", (n == 70 ? 400 : 100) * kMilli);
+        turn("main:9 > solve:4 > MPI_Allreduce", 9 + static_cast<int>(n % 3), 20 * kMicro);
+      };
+      marked_from > 0 ? marked_step(marked_from + n, work) : work();
     }
   }
   void end() {
     call("main:20 > MPI_Barrier", kMilli);
+    save_facts(true);
     for (const BarrierId barrier : barriers_) recorder_.close(barrier, "");
     ASSERT_EQ(sink_.shipper->finish().undelivered, 0U);
     reader = open_store({folder_});
@@ -138,16 +155,22 @@ class StepNumbers : public testing::Test {
   std::map<std::uint64_t, Generation> firsts;  // Of the model's own steps.
 
  private:
+  void save_facts(bool at_once) {
+    if (const std::optional<Facts> facts = recorder_.take(now_ns_, at_once))
+      sink_.add_facts(std::string(kFactsLog), encode_facts(*facts));
+  }
+
   static constexpr BarrierId kWorld{1};
   std::string folder_ = testing::TempDir() + "lastin-steps-XXXXXX";
   std::optional<Recording> recording_;
   Outage sink_;
-  agent::StepRecorder recorder_{[this]() -> RecordSink& { return sink_; }};
+  agent::FactRecorder recorder_{[this]() -> RecordSink& { return sink_; }};
   std::vector<BarrierId> barriers_{kWorld};
   Nanos now_ns_ = 0;
+  bool marks_ = false;
 };
 
-TEST_F(StepNumbers, RecordedStepsCarryAReadersCountOverDroppedGenerations) {
+TEST_F(StepNumbers, CountedCallsCarryAReadersCountOverDroppedGenerations) {
   run_model(Fate::unstored);
   const Source steps = named({"halo", Generation{1001}});
   EXPECT_EQ(first_of(steps, 1099), firsts[99] + 1);
@@ -155,10 +178,11 @@ TEST_F(StepNumbers, RecordedStepsCarryAReadersCountOverDroppedGenerations) {
   EXPECT_EQ(first_of(steps, 1131), firsts[131] + 1);
   EXPECT_EQ(steps.progress().end, Generation{1201});
   EXPECT_EQ(steps.progress().doubt, "");
+  EXPECT_EQ(first_of(named({"output"}), 30), firsts[150] + 2);
 }
 
 TEST_F(StepNumbers, StepsThatNobodyCountedHaveNoNumberUntilAReaderGivesOne) {
-  run_model(Fate::unstored);
+  run_model(Fate::overwritten);
   const Source steps = named({"output"});
   EXPECT_EQ(first_of(steps, 19), firsts[95] + 2);
   EXPECT_EQ(why(steps, Generation{20}).state, State::dropped);
@@ -177,14 +201,14 @@ TEST_F(StepNumbers, GenerationsThatCouldNotBeWalkedAreCounted) {
   for (const Source& steps : {recorded(), named({"cfl"})}) {
     EXPECT_EQ(why(steps, Generation{115}).state, State::dropped);
     EXPECT_EQ(first_of(steps, 131), firsts[131]);
-    EXPECT_EQ(words_on(steps, 150).find("may be higher"), std::string::npos);
+    EXPECT_EQ(words_on(steps, 150).find("lost generations"), std::string::npos);
   }
 }
 
 TEST_F(StepNumbers, AfterGenerationsThatTheAgentNeverSawNoNumberIsTrusted) {
   run_model(Fate::overwritten);
-  EXPECT_EQ(words_on(recorded(), 99).find("may be higher"), std::string::npos);
-  EXPECT_NE(words_on(recorded(), 150).find("may be higher: lastin lost generations in step 100"),
+  EXPECT_EQ(words_on(recorded(), 99).find("lost generations"), std::string::npos);
+  EXPECT_NE(words_on(recorded(), 150).find("may not be the model's: lastin lost generations in step 100"),
             std::string::npos);
   EXPECT_TRUE(words_on(named({"cfl"}), 150).starts_with("Unsure"));
 }
@@ -194,12 +218,12 @@ TEST_F(StepNumbers, TheLoopAfterALongSetUpHasItsOwnStepsAndIsTheDefault) {
   run_steps(1, 200);
   end();
   const Source main = open_main_barrier(*reader, "", "");
-  ASSERT_EQ(main.barrier(), "step2");
+  ASSERT_EQ(main.barrier(), "step@main:8");
   EXPECT_EQ(main.progress().saved, 200U);
   EXPECT_TRUE(main.progress().closed);
-  for (const auto& [number, first] : firsts) EXPECT_EQ(first_of(recorded("step2"), number), first);
-  EXPECT_TRUE(words_on(main, 70).starts_with("Step 70 of step2 took 400 ms, 300 ms more"));
-  EXPECT_EQ(runs(*reader, "").items.at(0)["loops"], Json({"step2", "step"}));
+  for (const auto& [number, first] : firsts) EXPECT_EQ(first_of(recorded("step@main:8"), number), first);
+  EXPECT_TRUE(words_on(main, 70).starts_with("Step 70 of step@main:8 took 400 ms, 300 ms more"));
+  EXPECT_EQ(runs(*reader, "").items.at(0)["loops"], Json({"step@main:8", "step"}));
 
   EXPECT_EQ(compare_all(std::vector{recorded()}, std::vector{main}, 1, {}).items.size(), 1U);
 
@@ -208,7 +232,7 @@ TEST_F(StepNumbers, TheLoopAfterALongSetUpHasItsOwnStepsAndIsTheDefault) {
   EXPECT_EQ(why(recorded(), Generation{500}).record.ready_last, NodeId{1});
   for (const std::uint64_t number : {70, 600}) {
     EXPECT_NE(words_on(recorded(), number)
-                  .find("a later loop, of 200 steps in 20.3 s, is read as `step2`"),
+                  .find("a later loop, of 200 steps in 20.3 s, is read as `step@main:8`"),
               std::string::npos)
         << words_on(recorded(), number);
   }
@@ -218,7 +242,7 @@ TEST_F(StepNumbers, AShortLoopAfterTheSetUpIsNamedAtTheEnd) {
   turn(kSetUp, 500, 20 * kMilli);
   run_steps(1, 20);
   end();
-  EXPECT_EQ(recorded("step2").progress().saved, 20U);
+  EXPECT_EQ(recorded("step@main:8").progress().saved, 20U);
   std::string lines;
   write_run_summary(*reader, "", "", [&](std::string_view text) { lines += text; });
   EXPECT_NE(lines.find("lastin: a later loop, of 20 steps"), std::string::npos) << lines;
@@ -228,18 +252,17 @@ TEST_F(StepNumbers, MarksNumberTheLoopAfterASetUp) {
   turn(kSetUp, 500, 20 * kMilli);
   run_steps(1, 100, 1000);
   end();
-  EXPECT_EQ(first_of(recorded("step2"), 1001), firsts[1]);
-  EXPECT_EQ(recorded("step2").progress().end, Generation{1101});
+  EXPECT_EQ(first_of(recorded("step@lastin_step"), 1001), firsts[1]);
+  EXPECT_EQ(recorded("step@lastin_step").progress().end, Generation{1101});
 }
 
 TEST_F(StepNumbers, MarkedStepsAreListedThroughEachBarrierThatTheyMoveTo) {
   for (std::uint64_t n = 1; n <= 60; ++n) {
     if (n == 21 || n == 41) move_to(BarrierId{100 + n});
-    mark(2 * n);
-    call("main:8 > cfl:3 > MPI_Allreduce", 100 * kMilli);
+    marked_step(2 * n, [&] { call("main:8 > cfl:3 > MPI_Allreduce", 100 * kMilli); });
   }
   end();
-  ASSERT_EQ(recorded("step3").log.info.first, Generation{82});
+  EXPECT_EQ(stretches_of(recorded(), {}).size(), 3U);
   for (const bool follow : {false, true}) {
     std::stringstream lines;
     list(recorded(), {.format = ListFormat::json, .follow = follow},
@@ -262,7 +285,7 @@ TEST_F(StepNumbers, MarksComeTooLateInALoopThatHasItsNumbers) {
   run_steps(151, 200, 1000);
   end();
   EXPECT_EQ(first_of(recorded(), 200), firsts[200]);
-  EXPECT_THROW(recorded("step2"), NotFound);
+  EXPECT_EQ(first_of(recorded(), 1200), firsts[200]);
 }
 
 TEST_F(StepNumbers, ASetUpThatIsTooFastForStepsLeavesTheNameToTheMainLoop) {
@@ -281,7 +304,7 @@ TEST_F(StepNumbers, ALongOutputChangesNeitherTheNumbersNorTheDefault) {
   const Source main = open_main_barrier(*reader, "", "");
   ASSERT_EQ(main.barrier(), "step");
   for (const auto& [number, first] : firsts) EXPECT_EQ(first_of(main, number), first);
-  EXPECT_THROW(recorded("step3"), NotFound);
+  EXPECT_TRUE(rival_loops(main).empty());
 }
 
 TEST_F(StepNumbers, ABriefLoopAtTheEndGivesNoSteps) {
@@ -289,7 +312,7 @@ TEST_F(StepNumbers, ABriefLoopAtTheEndGivesNoSteps) {
   turn("main:12 > output:4 > MPI_Allgather", 100, kMilli);
   end();
   EXPECT_EQ(recorded().progress().saved, 200U);
-  EXPECT_THROW(recorded("step2"), NotFound);
+  EXPECT_TRUE(rival_loops(recorded()).empty());
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
         first, end, [&](const auto& entry) { return is_replaced(*entry.second, communicator); });
     if (vacant != end) {
       communicator.barrier = vacant_.extract(vacant).mapped();
-      steps_.made_again(communicator.barrier->recorder.id());
+      facts_.made_again(communicator.barrier->recorder.id());
     } else {
       const std::string name =
           communicator.barriers_left == 0
@@ -54,8 +54,7 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
       const auto [place, added] = barriers_.emplace(id, std::move(made));
       if (!added) throw Malformed("two communicators were made alike");
       communicator.barrier = &place->second;
-      if (!world && communicator.reduction.group()->members.contains(NodeId{0}))
-        steps_.made(id, kinds_.path_of(communicator.site));
+      if (!world) facts_.made(id, kinds_.path_of(communicator.site));
       if (!open_if_named(place->second)) unnamed_.push_back(&place->second);
     }
     communicator.base = communicator.barrier->recorder.next();
@@ -66,14 +65,23 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
   return recorder;
 }
 
-void Barriers::pass_marks(Communicator& part, const Communicator& whole) {
-  for (const auto& [generation, mark] : part.reduction.take_marks()) {
-    if (const std::optional<std::uint64_t> number = part.number_of(generation)) {
-      whole.barrier->recorder.on_mark(Generation{whole.base + *number});
-      steps_.add_entry_mark(whole.barrier->recorder.id(), whole.barrier->recorder.members(),
-                            Generation{whole.base + *number}, mark);
-    }
+ColumnRecorder& Barriers::of_marks(const NodeSet& markers, const Group& among) {
+  std::string name(kMarkCall);
+  if (const std::uint32_t lowest = markers.ranges().front().first; lowest != 0)
+    name += ".rank" + std::to_string(lowest);
+  const BarrierId id{hash_name(name)};
+  auto found = barriers_.find(id);
+  if (found == barriers_.end()) {
+    Barrier made{{id, among, placement_, RunTime{}, buffer_records_, seldom_}, 0, name};
+    found = barriers_.emplace(id, std::move(made)).first;
+    open(found->second, "");
   }
+  return *active_.emplace(id, &found->second.recorder).first->second;
+}
+
+void Barriers::on_mark(std::string_view barrier, Generation generation) {
+  const auto found = opened_.find(barrier);
+  if (found != opened_.end()) found->second->recorder.on_mark(generation);
 }
 
 void Barriers::on_finished(const Communicator& communicator) {
@@ -95,8 +103,10 @@ void Barriers::on_walked(Walk&& walk) {
 }
 
 void Barriers::open(Barrier& barrier, const std::string& granted) {
-  const bool own = !granted.empty() && taken_.insert(granted).second;
-  barrier.recorder.open(own ? granted : barrier.made_name, steps_);
+  const bool own = !granted.empty() && !opened_.contains(granted);
+  const std::string& name = own ? granted : barrier.made_name;
+  opened_.emplace(name, &barrier);
+  barrier.recorder.open(name, facts_);
 }
 
 bool Barriers::open_if_named(Barrier& barrier) {

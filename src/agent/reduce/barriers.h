@@ -7,10 +7,10 @@
 
 #include <memory>
 
+#include "agent/facts/fact_recorder.h"
 #include "agent/reduce/column_recorder.h"
 #include "agent/reduce/communicator.h"
 #include "agent/reduce/name_registry.h"
-#include "agent/step_recorder.h"
 
 namespace lastin::agent {
 
@@ -26,11 +26,11 @@ struct Barrier {
 class Barriers {
  public:
   Barriers(NameRegistry& names, const Placement& placement, const OpKinds& kinds,
-           StepRecorder& steps, std::size_t buffer_records, SeldomWork seldom)
+           FactRecorder& facts, std::size_t buffer_records, SeldomWork seldom)
       : names_(names),
         placement_(placement),
         kinds_(kinds),
-        steps_(steps),
+        facts_(facts),
         buffer_records_(buffer_records),
         seldom_(seldom) {}
 
@@ -41,9 +41,10 @@ class Barriers {
   void on_named(Communicator& communicator);
   // Finds or makes its barrier, if it has none.
   ColumnRecorder& bind(Communicator& communicator);
-  // Those on its latest rows, ahead of them. `whole` is bound, and is `part` unless that is one of
-  // its persistent collectives.
-  void pass_marks(Communicator& part, const Communicator& whole);
+  // The barrier whose arrivals are those ranks' marks. It is open.
+  ColumnRecorder& of_marks(const NodeSet& markers, const Group& among);
+  // A marked step began with that generation. Other roots' barriers are ignored.
+  void on_mark(std::string_view barrier, Generation generation);
   void on_finished(const Communicator& communicator);
   void on_walked(Walk&& walk);
   [[nodiscard]] const NodeSet& members(BarrierId barrier) { return walked(barrier).members(); }
@@ -62,14 +63,14 @@ class Barriers {
   NameRegistry& names_;
   const Placement& placement_;
   const OpKinds& kinds_;
-  StepRecorder& steps_;  // All records go through it.
+  FactRecorder& facts_;  // All records go through it.
   std::size_t buffer_records_;
   SeldomWork seldom_;
   RunTime began_;
   std::map<BarrierId, Barrier> barriers_;
   std::multimap<std::uint64_t, Barrier*> vacant_;  // By key.
   std::vector<Barrier*> unnamed_;
-  std::set<std::string> taken_;
+  std::map<std::string, Barrier*, std::less<>> opened_;  // By name.
   std::map<BarrierId, ColumnRecorder*> active_;
 };
 

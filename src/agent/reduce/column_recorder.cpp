@@ -175,6 +175,14 @@ void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint
   }
 }
 
+void ColumnRecorder::add_mark(const Row& row, RunTime start, Walker& walker) {
+  of_marks_ = true;
+  sealed_ = sealed_ || start > previous_;
+  previous_ = std::max(previous_, start);
+  previous_key_ = timeline::kNoGeneration - 1;
+  add({next_, {row}}, 0, 0, walker);
+}
+
 // Returns how many ranges they make.
 std::uint32_t ColumnRecorder::add_ties(std::span<const Contender> ties, RecordColumns& columns) {
   const std::size_t before = columns.ties.size();
@@ -240,7 +248,7 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
                 .path = Path(slow ? kLinksIfSlow : kLinksIfOrdinary, skims),
                 .ordinary = ordinary,
                 .skims = skims,
-                .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began}});
+                .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began, of_marks_}});
   };
   start(row.last);
   for (const Contender& tie : ties) {

@@ -28,6 +28,8 @@ class ColumnRecorder {
   void begin_by(RunTime time) { previous_ = next_ == 0 ? std::max(previous_, time) : previous_; }
   // The communicator's generation 0 is the barrier's `base`.
   void add(const Rows& rows, std::uint64_t communicator, std::uint64_t base, Walker& walker);
+  // For a barrier whose arrivals are marks: a generation that began at `start`.
+  void add_mark(const Row& row, RunTime start, Walker& walker);
   void on_walked(Walk&& walk);
   void on_mark(Generation generation) { account_.on_mark(generation); }
   // Hands over what is complete.
@@ -88,6 +90,7 @@ class ColumnRecorder {
   RunTime previous_;                                          // The last trigger,
   std::uint32_t previous_key_ = timeline::kNoGeneration - 1;  // and its key.
   bool previous_lost_ = false;
+  bool of_marks_ = false;
   // Ordinary generations are walked in full from this time on.
   RunTime full_walks_from_;
   std::unordered_map<const OpKind*, Usual> usual_;

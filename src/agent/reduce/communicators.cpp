@@ -68,6 +68,8 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     Column& column = *slot.column;
     const auto missed = static_cast<std::uint32_t>(arrivals.first - column.end());
     if (missed != 0) skip(column, missed);
+    owner_.marks_.on_arrivals(rank_, *slot.communicator, owner_.whole_of(*slot.communicator),
+                              column.end(), arrivals.ticks);
     column.add(arrivals);
     if (leads(*slot.communicator)) {
       Communicator& whole = owner_.whole_of(*slot.communicator);
@@ -107,6 +109,8 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     }
     slots_[index] = {&made, &made.reduction.column(rank_.id())};
     if (creation.origin == Origin::persistent) add_part(live(creation.parent), made);
+    if (creation.origin != Origin::inter)
+      owner_.marks_.on_created(rank_, group, *rank_.op(creation.op).kind);
     if (!leads(made)) return;
     made.site = rank_.op(creation.op).kind->site;
     made.created = owner_.clock_.at(ticks);
@@ -205,10 +209,12 @@ Communicators::Communicators(Post& post, Ranks& ranks, const RunClock& clock, Op
       placement_(placement),
       barriers_(barriers),
       tie_ns_(tie_ns),
-      group_waits_(post, ranks, placement) {}
+      group_waits_(post, ranks, placement),
+ marks_(ranks, clock, placement) {}
 
 // A little of each rank in turn, so that columns are reduced while they are still in the cache.
 void Communicators::read(Walker& walker) {
+  marks_.read();
   for (bool more = true; std::exchange(more, false);) {
     if (stirred_.size() >= kMostStirred) advance(walker);
     for (Rank& rank : ranks_.all()) {
@@ -271,7 +277,6 @@ void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walk
   if (!parent) {
     Communicator& whole = whole_of(communicator);
     ColumnRecorder& recorder = barriers_.bind(whole);
-    barriers_.pass_marks(communicator, whole);
     if (!whole.barrier_name) unnamed_.insert(whole.id);
     if (!communicator.strands) return recorder.add(rows, whole.id, whole.base, walker);
     communicator.strand->add(std::move(rows));

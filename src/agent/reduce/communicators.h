@@ -2,6 +2,7 @@
 // the rows up each communicator's tree, or on its root to its barrier.
 #pragma once
 
+#include "agent/facts/rank_marks.h"
 #include "agent/missing/group_waits.h"
 #include "agent/reduce/barriers.h"
 
@@ -14,6 +15,11 @@ class Communicators {
 
   // Up to the ranks' last refresh.
   void read(Walker& walker);
+  // The marked steps that have become complete. Once the ranks have `ended`, the last ones are.
+  MarkReports take_marks(bool ended) {
+    return marks_.take([this](std::uint64_t id) { return find(id); }, ended);
+  }
+  [[nodiscard]] bool holds_marks() const { return !marks_.idle(); }
   // Takes a Topic::rows, Topic::bound or Topic::laggards.
   void on_message(Topic topic, NodeId from, ByteReader& in);
   // Takes a MessageType::waiting.
@@ -58,6 +64,7 @@ class Communicators {
   Barriers& barriers_;
   Nanos tie_ns_;
   GroupWaits group_waits_;
+  RankMarks marks_;
   std::vector<Row> spare_rows_;  // Empty. Its memory serves a solver in every turn.
   // By the key of their first generation, and then by id. A child's rows may come before the
   // making.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "record/facts.h"
 #include "record/sink.h"
 
 namespace lastin::agent {
@@ -47,7 +48,8 @@ void NameRegistry::on_claim(ByteReader& in) {
 }
 
 bool NameRegistry::take(const std::string& name) {
-  const bool ours = name == "world" || name.starts_with("world.") || name.starts_with(kStepsLog);
+  const bool ours = name == "world" || name.starts_with("world.") || name.starts_with(kStepsLog) ||
+ name.starts_with(kMarkCall);
   return !ours && taken_.size() < kMaxNames && taken_.insert(name).second;
 }
 

@@ -56,22 +56,6 @@ void Column::add(const timeline::Arrivals& arrivals) {
   }
   std::copy_n(arrivals.ticks.data(), size_ - held, &ticks_[held]);
   std::copy_n(arrivals.work.data(), size_ - held, &work_[held]);
-  if (notes_marks_) note_marks(held);
-}
-
-void Column::note_marks(std::size_t from_row) {
-  const std::deque<timeline::StepMark>& made = rank_->marks();
-  auto next = made.begin();
-  if (marked_) next = std::ranges::upper_bound(made, *marked_, {}, &timeline::StepMark::ticks);
-  for (std::size_t row = from_row; row < size_ && next != made.end(); ++row) {
-    if (next->ticks > ticks_[row]) continue;
-    const auto first = next;
-    next =
-        std::ranges::upper_bound(next + 1, made.end(), ticks_[row], {}, &timeline::StepMark::ticks);
-    marks_.push_back({*std::ranges::max_element(first, next, {}, &timeline::StepMark::step),
-                      first_ + row, ticks_[row]});
-    marked_ = next[-1].ticks;
-  }
 }
 
 void Column::drop_before(std::uint64_t generation) {
@@ -79,16 +63,13 @@ void Column::drop_before(std::uint64_t generation) {
   const std::size_t dropped = std::min(generation, end()) - first_;
   size_ -= dropped;
   first_ = generation;
-  std::erase_if(marks_, [&](const Mark& mark) { return mark.generation < generation; });
   std::copy_n(ticks_.data() + dropped, size_, ticks_.data());
   std::copy_n(work_.data() + dropped, size_, work_.data());
 }
 
 void Reduction::begin(const Group& group, Ranks& ranks) {
   group_ = &group;
-  // Steps are cut only from a barrier whose root is the first agent.
-  for (const NodeId rank : group.local)
-    columns_.emplace_back(ranks.find(rank), group.agents.front() == NodeId{0});
+  for (const NodeId rank : group.local) columns_.emplace_back(ranks.find(rank));
   for (const NodeId child : group.children) children_.try_emplace(child);
   if (children_.size() != group.children.size()) throw Malformed("rows came from no child");
 }
@@ -150,14 +131,7 @@ void Reduction::reduce_columns(const RunClock& clock, Nanos tie_ns) {
       row.runner_up = clock.at(second);
     }
   }
-  for (Column& column : columns_) {
-    for (const auto& [made, generation, entered_ticks] : column.marks()) {
-      if (generation >= end) break;
-      local_.add_mark(generation, {Generation{made.step}, clock.at(made.ticks),
-                                   clock.length_ns(entered_ticks - made.ticks)});
-    }
-    column.drop_before(end);
-  }
+  for (Column& column : columns_) column.drop_before(end);
 }
 
 // All sources begin at `first`.
@@ -172,14 +146,6 @@ Rows Reduction::merge(std::uint64_t first, std::uint64_t end, NodeId self, Nanos
   }
   Rows merged{first};
   merged.rows.reserve(end - first);
-  const auto add_marks = [&](const Rows& source) {
-    for (const auto& [generation, mark] : source.marks) {
-      if (generation >= end) break;
-      merged.add_mark(generation, mark);
-    }
-  };
-  add_marks(local_);
-  for (const auto& [agent, child] : children_) add_marks(child);
   while (merged.end() < end) {
     const Row* best = sources.front().row;
     RunTime surely = kNobody;  // Somebody came no earlier.
@@ -231,11 +197,7 @@ std::optional<Rows> Reduction::advance(const RunClock& clock, const Placement& p
   }
   if (end < first || end == open_) return std::nullopt;
   open_ = end;
-  const auto finished = [&](Rows rows) {
-    if (!group_->parent) marks_ = std::exchange(rows.marks, {});
-    return rows;
-  };
-  if (children_.empty()) return finished(std::exchange(local_, {end}));
+  if (children_.empty()) return std::exchange(local_, {end});
 
   const auto drop_before = [&](std::uint64_t generation) {
     local_.drop_before(generation);
@@ -244,7 +206,7 @@ std::optional<Rows> Reduction::advance(const RunClock& clock, const Placement& p
   drop_before(first);
   Rows merged = merge(first, end, placement.self(), tie_ns);
   drop_before(end);
-  return finished(std::move(merged));
+  return merged;
 }
 
 std::uint64_t Reduction::entered_here() const {

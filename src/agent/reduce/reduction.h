@@ -18,14 +18,7 @@ class Column {
  public:
   using Work = timeline::Arrivals::Work;
 
-  // A call of lastin_step(), and the generation that the member entered next.
-  struct Mark {
-    timeline::StepMark made;
-    std::uint64_t generation = 0;
-    std::uint64_t entered_ticks = 0;
-  };
-
-  Column(Rank& rank, bool notes_marks) : rank_(&rank), notes_marks_(notes_marks) {}
+  explicit Column(Rank& rank) : rank_(&rank) {}
 
   [[nodiscard]] Rank& rank() const { return *rank_; }
   [[nodiscard]] std::uint64_t first() const { return first_; }
@@ -40,18 +33,12 @@ class Column {
   // From first() on.
   [[nodiscard]] const std::uint64_t* ticks() const { return ticks_.data(); }
   [[nodiscard]] Work work(std::size_t row) const { return work_[row]; }
-  [[nodiscard]] const std::vector<Mark>& marks() const { return marks_; }
 
   // So many ticks can be read beyond end().
   static constexpr std::size_t kPadding = 3;
 
  private:
-  void note_marks(std::size_t from_row);
-
   Rank* rank_;
-  bool notes_marks_;
-  std::optional<std::uint64_t> marked_;  // The ticks of the latest mark so far.
-  std::vector<Mark> marks_;
   std::uint64_t first_ = 0;
   std::size_t size_ = 0;
   std::vector<std::uint64_t> ticks_;  // These two never shrink, which spares filling them again.
@@ -71,8 +58,6 @@ class Reduction {
   void reduce_columns(const RunClock& clock, Nanos tie_ns);
   // The generations that all members here and below have entered since the last call, if any.
   std::optional<Rows> advance(const RunClock& clock, const Placement& placement, Nanos tie_ns);
-  // On the root, those of the rows that advance() last gave.
-  std::map<std::uint64_t, EntryMark> take_marks() { return std::exchange(marks_, {}); }
   // Takes the memory of that empty vector, unless it has some.
   void offer(std::vector<Row>& spare) {
     if (local_.rows.capacity() == 0) local_.rows.swap(spare);
@@ -96,7 +81,6 @@ class Reduction {
   std::vector<Column> columns_;
   Rows local_;
   std::map<NodeId, Rows> children_;
-  std::map<std::uint64_t, EntryMark> marks_;
   std::uint64_t open_ = 0;
   RunTime previous_ = kNobody;  // The last merged row's time.
 };

@@ -33,32 +33,7 @@ Contender decode_contender(const Contender& before, ByteReader& in, const Placem
   return contender;
 }
 
-void encode_mark(const EntryMark& mark, ByteWriter& out) {
-  out.id(mark.step);
-  encode(mark.time, out);
-  out.varint(mark.ahead_ns);
-  out.varint(mark.ranks);
-}
-
-EntryMark decode_mark(ByteReader& in) {
-  return {Generation{in.at_most(kHighestStep)}, decode_run_time(in),
-          static_cast<Nanos>(in.at_most(-kNobody.ns)),
-          static_cast<std::uint32_t>(in.at_most(kMaxNodes))};
-}
-
 }  // namespace
-
-void EntryMark::merge(const EntryMark& other) {
-  const std::uint32_t together =
-      (step >= other.step ? ranks : 0) + (other.step >= step ? other.ranks : 0);
-  if (std::pair(other.step, other.time) > std::pair(step, time)) *this = other;
-  ranks = std::min(together, kMaxNodes);
-}
-
-void Rows::add_mark(std::uint64_t generation, const EntryMark& mark) {
-  const auto [known, added] = marks.try_emplace(generation, mark);
-  if (!added) known->second.merge(mark);
-}
 
 void Rows::append(Rows more) {
   if (more.first < end()) throw Malformed("generations came twice");
@@ -68,7 +43,6 @@ void Rows::append(Rows more) {
   }
   rows.insert(rows.end(), more.rows.begin(), more.rows.end());
   ties.insert(ties.end(), more.ties.begin(), more.ties.end());
-  marks.merge(more.marks);
 }
 
 void Rows::drop_before(std::uint64_t generation) {
@@ -80,7 +54,6 @@ void Rows::drop_before(std::uint64_t generation) {
   first += static_cast<std::uint64_t>(kept - rows.begin());
   rows.erase(rows.begin(), kept);
   ties.erase(ties.begin(), ties.begin() + their_ties);
-  marks.erase(marks.begin(), marks.lower_bound(first));
 }
 
 std::uint64_t Rows::encode_some(ByteWriter& out) const {
@@ -89,7 +62,6 @@ std::uint64_t Rows::encode_some(ByteWriter& out) const {
   std::vector<const OpKind*> listed;
   Contender before;
   const Contender* tie = ties.data();
-  auto mark = marks.begin();
   for (; next < end() && out.size() < kMessageBytes; ++next) {
     const Row& row = rows[next - first];
     encode_contender(row.last, std::exchange(before, row.last), out);
@@ -98,9 +70,7 @@ std::uint64_t Rows::encode_some(ByteWriter& out) const {
     const auto place = std::ranges::find(listed, row.op);
     out.varint(static_cast<std::uint64_t>(place - listed.begin()));
     if (place == listed.end()) OpKinds::encode(*listed.emplace_back(row.op), out);
-    const bool marked = mark != marks.end() && mark->first == next;
-    out.varint(2 * row.op_ns + (marked ? 1 : 0));
-    if (marked) encode_mark((mark++)->second, out);
+    out.varint(row.op_ns);
     out.varint(row.ties);
     for (std::uint32_t i = 0; i < row.ties; ++i) encode_contender(*tie++, row.last, out);
   }
@@ -119,9 +89,7 @@ Rows Rows::decode(ByteReader& in, const Placement& placement, OpKinds& kinds) {
     const std::size_t place = in.at_most(listed.size());
     if (place == listed.size()) listed.push_back(&kinds.decode(in));
     row.op = listed[place];
-    const std::uint64_t op_and_mark = in.at_most(-kNobody.ns);
-    row.op_ns = static_cast<Nanos>(op_and_mark / 2);
-    if (op_and_mark % 2 == 1) decoded.marks[decoded.end() - 1] = decode_mark(in);
+    row.op_ns = static_cast<Nanos>(in.at_most(-kNobody.ns));
     row.ties = static_cast<std::uint32_t>(in.count());
     for (std::uint32_t i = 0; i < row.ties; ++i) {
       decoded.ties.push_back(decode_contender(row.last, in, placement));

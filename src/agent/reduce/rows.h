@@ -1,8 +1,6 @@
 // The latest arrivals of consecutive generations, among some of a communicator's members.
 #pragma once
 
-#include <limits>
-#include <map>
 #include <vector>
 
 #include "agent/placement.h"
@@ -32,27 +30,12 @@ struct Row {
   const SiteName* call = nullptr;  // As the lowest member here made it. It does not travel.
 };
 
-inline constexpr std::uint64_t kHighestStep = std::numeric_limits<std::int64_t>::max();
-
-// The highest step that members marked between their entries into one generation and the next.
-// Each rank's own order tells that, whatever the hosts' clocks say.
-struct EntryMark {
-  Generation step{};
-  RunTime time;        // Of the latest such mark,
-  Nanos ahead_ns = 0;  // and from there until its rank entered.
-  std::uint32_t ranks = 1;
-
-  void merge(const EntryMark& other);
-};
-
 struct Rows {
   std::uint64_t first = 0;  // A jump means that the generations between were overwritten.
   std::vector<Row> rows;
   std::vector<Contender> ties;
-  std::map<std::uint64_t, EntryMark> marks;  // By the generation that was entered next.
 
   [[nodiscard]] std::uint64_t end() const { return first + rows.size(); }
-  void add_mark(std::uint64_t generation, const EntryMark& mark);
   // Throws Malformed if `more` begins before end().
   void append(Rows more);
   void drop_before(std::uint64_t generation);

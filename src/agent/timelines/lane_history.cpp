@@ -200,6 +200,20 @@ Cursor LaneHistory::seek(RunTime time, std::uint64_t near) const {
   return {time, opening_of(first_after(clock_->ticks_at(time + 1)) - 1)};
 }
 
+std::optional<LaneHistory::Work> LaneHistory::work_at(RunTime time) const {
+  std::uint64_t next = first_after(clock_->ticks_at(time));
+  std::optional<Entry> entry = at(next);
+  while (entry && entry->op == 0) entry = at(++next);
+  const std::optional<Entry> previous = at(next - 1);
+  if (!previous) return std::nullopt;
+  Work work{{clock_->at(previous->ticks),
+             previous->post().action == Action::leave ? next - 1 : opening_of(next - 1)}};
+  if (!entry) return work;
+  work.after = {clock_->at(entry->ticks), next};
+  work.op = static_cast<timeline::OpIndex>(entry->op);
+  return work;
+}
+
 Cursor LaneHistory::end_of(const Stretch& call) const {
   for (std::uint64_t position = call.position + 1;; ++position) {
     const std::optional<Entry> entry = at(position);

@@ -76,6 +76,14 @@ class LaneHistory {
   [[nodiscard]] Cursor seek(RunTime time, std::uint64_t near = kNoPosition) const;
   // A better position than `near` to seek that from. It does not wait for what it fetches there.
   [[nodiscard]] std::uint64_t approach(RunTime time, std::uint64_t near) const;
+  // The work that is under way at a time, or else follows the call that is.
+  struct Work {
+    Cursor before;
+    std::optional<Cursor> after;  // Nothing until it has ended,
+    timeline::OpIndex op = timeline::kOtherOps;  // and only then is its op known.
+  };
+  // Nothing if its start has been overwritten.
+  [[nodiscard]] std::optional<Work> work_at(RunTime time) const;
   // The end of a kept call.
   [[nodiscard]] Cursor end_of(const Stretch& call) const;
   // Moves back over one stretch, which is valid until the next call. Null at the thread's start, or

@@ -29,8 +29,6 @@ class Rank {
   [[nodiscard]] const Program& program() const { return program_; }
   timeline::SegmentReader& reader() { return reader_; }
   std::vector<LaneHistory>& lanes() { return lanes_; }
-  // Its latest calls of lastin_step(), of those whose numbers rose.
-  std::deque<timeline::StepMark>& marks() { return marks_; }
 
   struct Op {
     const OpKind* kind = nullptr;
@@ -68,7 +66,6 @@ class Rank {
   OpKinds& kinds_;
   Placement& placement_;
   std::vector<LaneHistory> lanes_;
-  std::deque<timeline::StepMark> marks_;
   std::vector<const SiteName*> sites_;  // These three are by index, and filled as needed.
   std::vector<Op> ops_;
   std::vector<const Group*> groups_;

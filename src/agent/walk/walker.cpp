@@ -129,7 +129,7 @@ Walker::Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typica
       surveys_(surveys),
       placement_(placement),
       listener_(listener),
-      world_(placement.group(NodeSet::of_range(NodeId{0}, NodeId{placement.ranks() - 1}))) {}
+      world_(placement.world()) {}
 
 LaneHistory* Walker::lane_of(const Walk& walk) {
   std::vector<LaneHistory>& lanes = ranks_.find(walk.rank).lanes();
@@ -206,6 +206,16 @@ void Walker::finish(Walk&& walk) {
   advance(wait);
 }
 
+// The op is judged on the side of the mark that has most of it.
+void Walker::begin_at_mark(Walk& walk, const LaneHistory& lane) {
+  const RunTime marked = walk.cursor.time;
+  const std::optional<LaneHistory::Work> work = lane.work_at(marked);
+  if (work && work->after && work->after->time - marked <= marked - work->before.time)
+    return void(walk.cursor = *work->after);
+  walk.cursor = work ? work->before : Cursor{marked - walk.arrival.duration_ns};
+  walk.add_work(Link(walk.arrival), marked);
+}
+
 // Takes one stretch. False if `wait` has been moved away, to go on when an answer comes.
 bool Walker::step(Wait& wait) {
   Walk& walk = wait.walk;
@@ -213,7 +223,12 @@ bool Walker::step(Wait& wait) {
   Rank& rank = ranks_.find(walk.rank);
   LaneHistory* const lane = lane_of(walk);
   const RunTime reached = walk.cursor.time;
-  if (walk.path.empty() && lane != nullptr) walk.cursor = lane->seek(reached, walk.cursor.position);
+  if (walk.path.empty() && lane != nullptr && walk.origin.at_mark) {
+    begin_at_mark(walk, *lane);
+    if (!walk.path.empty()) return true;
+  } else if (walk.path.empty() && lane != nullptr) {
+    walk.cursor = lane->seek(reached, walk.cursor.position);
+  }
   const Stretch* stretch = lane != nullptr ? lane->step_back(walk.cursor) : nullptr;
   const bool whole = walk.cursor.position != kNoPosition;
 
@@ -482,7 +497,7 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   walk.members.encode(out);
   out.varint(walk.owed_ns);
   for (const bool flag :
-       {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late, walk.reached_start})
+       {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late, walk.reached_start, walk.origin.at_mark})
     out.u8(flag ? 1 : 0);
   walk.followed.encode(out);
   walk.path.encode(out);
@@ -516,7 +531,7 @@ void Walker::on_message(Topic topic, ByteReader& in) {
   walk.members = NodeSet::decode(in);
   walk.owed_ns = length();
   for (bool* flag : {&walk.ordinary, &walk.skims, &walk.stays, &walk.hopped, &walk.began_late,
-                     &walk.reached_start})
+                     &walk.reached_start, &walk.origin.at_mark})
     *flag = in.u8() != 0;
   walk.followed = Followed::decode(in);
   walk.path = Path::decode(in);

@@ -46,6 +46,7 @@ struct Walk {
     Nanos margin_ns = 0;
     Nanos slow_ns = 0;  // By how much the generation was longer than usual, if that is known.
     RunTime earliest;   // When the previous generation that ended at the same op began.
+    bool at_mark = false;  // It is a call of lastin_step(), which lies inside an op.
   } origin;
   // These two are of a second walk. With the barrier's members, it goes further back until it meets
   // one.
@@ -142,6 +143,7 @@ class Walker {
   void advance(Wait& wait);
   void finish(Walk&& walk);
   bool step(Wait& wait);
+  static void begin_at_mark(Walk& walk, const LaneHistory& lane);
   bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
   void list_work(Walk& walk, Link&& link, const Stretch& work);
   bool compare_short(Wait& wait, const Peers& near, Nanos excess_ns);

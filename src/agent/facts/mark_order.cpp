@@ -1,4 +1,4 @@
-#include "steps/mark_order.h"
+#include "agent/facts/mark_order.h"
 
 #include <utility>
 

@@ -1,0 +1,129 @@
+#include "agent/facts/mark_recorder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "clock/beat.h"
+
+namespace lastin::agent {
+namespace {
+
+// Nobody knows beforehand which ranks mark. So the first step waits for other hosts' reports, and
+// so do the last ones, which some ranks may not have taken.
+constexpr Nanos kFirstReportsNs = 8 * kBeatNs;
+constexpr Nanos kLastReportsNs = 3 * kBeatNs;
+// A rank has ceased to mark once the others have gone on for so long, and for more steps than a
+// delay can take to reach them all.
+constexpr Nanos kLongestUnmarkedNs = 2 * kSecond;
+constexpr Nanos kBetweenMarkPiecesNs = 5 * kBeatNs;
+
+}  // namespace
+
+MarkRecorder::Counter& MarkRecorder::counter_of(const MarkersKey& key, const NodeSet& ranks,
+                                                RunTime now) {
+  auto found = std::ranges::find_if(counters_, [&](const Counter& counter) {
+    return counter.ranks.contains(NodeId{ranks.ranges().front().first});
+  });
+  if (found == counters_.end()) found = std::ranges::find(counters_, key, &Counter::key);
+  return found != counters_.end() ? *found : counters_.emplace_back(Counter{key, now});
+}
+
+void MarkRecorder::add(MarkReports reports, RunTime now) {
+  for (auto& [key, steps] : reports) {
+    if (steps.empty()) continue;
+    Counter& counter = counter_of(key, steps.begin()->second.ranks, now);
+    counter.last_heard = now;
+    for (auto& [number, report] : steps) {
+      if (counter.latest && number <= counter.latest->step.number) continue;
+      counter.ranks.add(report.ranks);
+      counter.awaited.add(report.ranks);
+      barriers_.on_mark(report.step.barrier.name(), report.step.first);
+      add_report(counter.open, std::move(report));
+    }
+  }
+}
+
+// Those that have ended neither the first open step nor a later one.
+NodeSet MarkRecorder::Counter::missing() const {
+  NodeSet left = awaited;
+  for (auto step = open.begin(); step != open.end() && !left.empty(); ++step)
+    left = left.without(step->second.ranks);
+  return left;
+}
+
+void MarkRecorder::complete_first(Counter& counter) {
+  MarkReport report = std::move(counter.open.extract(counter.open.begin()).mapped());
+  MarkedStep& step = report.step;
+  if (!counter.open.empty() && counter.open.begin()->first < report.next) {
+    // Other ranks mark the next one, as when they take turns.
+    const MarkedStep& next = counter.open.begin()->second.step;
+    if (next.start_ns >= step.start_ns) {
+      report.next = next.number;
+      step.end_ns = next.start_ns;
+      step.barrier = {};
+    }
+  }
+  if (const std::optional<MarkReport>& before = counter.latest) {
+    // A stray number from a rank that marks no others.
+    if (report.next == MarkReport::kNoNext && step.start_ns < before->step.start_ns) return;
+    step.start_ns = before->next >= step.number ? before->step.end_ns
+                                                : std::max(step.start_ns, before->step.end_ns);
+  }
+  step.end_ns = std::max(step.end_ns, step.start_ns);
+  if (step.barrier.name().empty()) {
+    ColumnRecorder& recorder =
+        barriers_.of_marks(counter.told.value().ranks, placement_.group(counter.key.among));
+    step.barrier = recorder.name().value();
+    step.first = step.last = Generation{recorder.next()};
+    step.end = MarkedStep::End::with_last;
+    report.row.last.time = {step.end_ns};
+    report.row.call = &mark_site_;
+    recorder.add_mark(report.row, {step.start_ns}, walker_);
+  }
+  counter.unsent.push_back(step);
+  counter.latest = std::move(report);
+}
+
+void MarkRecorder::advance(RunTime now, bool ended) {
+  for (Counter& counter : counters_) {
+    const bool last = ended && now - counter.last_heard >= kLastReportsNs;
+    if (!counter.told) {
+      if (!last && counter.ranks != counter.key.among &&
+          now - counter.first_heard < kFirstReportsNs) {
+        continue;
+      }
+      counter.told = {counter.ranks, counter.key.among};
+      sink_.add_facts(std::string(kFactsLog),
+                      encode_facts({.at_ns = now.ns, .markers = {*counter.told}}));
+    }
+    for (auto& open = counter.open; !open.empty(); complete_first(counter)) {
+      const NodeSet missing = counter.missing();
+      if (missing.empty()) continue;
+      const Nanos ahead_ns = open.rbegin()->second.step.end_ns - open.begin()->second.step.end_ns;
+      if (!last && (ahead_ns < kLongestUnmarkedNs || open.size() <= counter.key.among.size() + 2))
+        break;
+      counter.awaited = counter.awaited.without(missing);
+    }
+    if (counter.unsent.empty() || (now < counter.send_due && !ended)) continue;
+    counter.send_due = now + kBetweenMarkPiecesNs;
+    send(counter);
+  }
+}
+
+void MarkRecorder::send(Counter& counter) {
+  if (counter.unsent.empty()) return;
+  sink_.add_facts(counter.told.value().log(), encode_marked_steps(counter.unsent));
+  counter.unsent.clear();
+}
+
+void MarkRecorder::flush() {
+  for (Counter& counter : counters_) send(counter);
+}
+
+bool MarkRecorder::idle() const {
+  return std::ranges::all_of(counters_, [](const Counter& counter) {
+    return counter.open.empty() && counter.unsent.empty();
+  });
+}
+
+}  // namespace lastin::agent

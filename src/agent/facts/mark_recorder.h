@@ -1,0 +1,51 @@
+// On the first agent: merges all hosts' reports of marked steps, and saves each step once all ranks
+// that count with it have ended it. A step that no communicator covers becomes a generation of a
+// barrier whose arrivals are the marks, so that it is walked like any other.
+#pragma once
+
+#include "agent/facts/mark_report.h"
+#include "agent/reduce/barriers.h"
+
+namespace lastin::agent {
+
+class MarkRecorder {
+ public:
+  MarkRecorder(RecordSink& sink, Placement& placement, Barriers& barriers, Walker& walker)
+      : sink_(sink), placement_(placement), barriers_(barriers), walker_(walker) {}
+
+  void add(MarkReports reports, RunTime now);
+  // Call it in each turn. This host's ranks may have `ended`.
+  void advance(RunTime now, bool ended);
+  // Hands over the steps that are complete and have waited to share a piece.
+  void flush();
+  [[nodiscard]] bool idle() const;
+
+ private:
+  struct Counter {
+    MarkersKey key;
+    RunTime first_heard;
+    RunTime last_heard;
+    NodeSet ranks;    // That have marked a step,
+    NodeSet awaited;  // and those of them that are expected to go on.
+    std::optional<Markers> told;
+    std::map<Generation, MarkReport> open;
+    std::optional<MarkReport> latest;  // That is complete.
+    std::vector<MarkedStep> unsent;
+    RunTime send_due;
+
+    [[nodiscard]] NodeSet missing() const;
+  };
+
+  Counter& counter_of(const MarkersKey& key, const NodeSet& ranks, RunTime now);
+  void complete_first(Counter& counter);
+  void send(Counter& counter);
+
+  RecordSink& sink_;
+  Placement& placement_;
+  Barriers& barriers_;
+  Walker& walker_;
+  SiteName mark_site_{.path = Label(kMarkCall)};
+  std::vector<Counter> counters_;
+};
+
+}  // namespace lastin::agent

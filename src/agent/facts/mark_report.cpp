@@ -1,0 +1,78 @@
+#include "agent/facts/mark_report.h"
+
+#include <utility>
+
+namespace lastin::agent {
+
+void MarkReport::merge(MarkReport other) {
+  // A rank that marks only every so many steps does not say where one ends.
+  if (std::pair(next, other.step.end_ns) > std::pair(other.next, step.end_ns))
+    std::swap(*this, other);
+  ranks.add(other.ranks);
+  if (other.next != next) return;
+  step.ranks = std::min(step.ranks + other.step.ranks, kMaxNodes);
+  step.start_ns = std::max(step.start_ns, other.step.start_ns);
+  row.runner_up = std::max(row.runner_up, other.row.last.time);
+  if (step.barrier.name().empty() && communicator == other.communicator) {
+    std::tie(step.barrier, step.first, step.last) =
+        std::tie(other.step.barrier, other.step.first, other.step.last);
+  }
+}
+
+void add_report(std::map<Generation, MarkReport>& reports, MarkReport report) {
+  if (const auto known = reports.find(report.step.number); known != reports.end())
+    return known->second.merge(std::move(report));
+  const Generation number = report.step.number;
+  reports.emplace(number, std::move(report));
+}
+
+void encode_reports(const MarkReports& reports, ByteWriter& out) {
+  const OpKind* op = nullptr;
+  for (const auto& [key, steps] : reports) {
+    out.fixed(key.build);
+    key.among.encode(out);
+    out.varint(steps.size());
+    for (const auto& [number, report] : steps) {
+      out.text(encode_marked_steps({&report.step, 1}));
+      out.fixed(report.communicator);
+      out.id(report.next);
+      report.ranks.encode(out);
+      out.id(report.row.last.rank);
+      out.varint(report.row.last.error_ns);
+      encode(report.row.runner_up, out);
+      out.varint(report.row.op_ns);
+      out.u8(report.row.op != op ? 1 : 0);
+      if (report.row.op != op) OpKinds::encode(*(op = report.row.op), out);
+    }
+  }
+}
+
+MarkReports decode_reports(ByteReader& in, const Placement& placement, OpKinds& kinds) {
+  const auto ranks = [&] {
+    NodeSet read = NodeSet::decode(in);
+    if (read.empty() || read.ranges().back().last >= placement.ranks())
+      throw Malformed("steps are marked by no rank");
+    return read;
+  };
+  const auto length = [&] { return static_cast<Nanos>(in.at_most(-kNobody.ns)); };
+  MarkReports reports;
+  const OpKind* op = &kinds.kind(nullptr, nullptr, nullptr);
+  while (!in.done()) {
+    auto& steps = reports[{in.fixed<std::uint64_t>(), ranks()}];
+    for (std::size_t left = in.count(); left > 0; --left) {
+      MarkReport report{decode_marked_steps(in.text()).front(), in.fixed<std::uint64_t>(),
+                        in.id(MarkReport::kNoNext), ranks()};
+      if (report.step.end_ns > -kNobody.ns) throw Malformed("a time is out of range");
+      report.row.last = {.time = {report.step.end_ns}, .rank = placement.read_rank(in)};
+      report.row.last.error_ns = length();
+      report.row.runner_up = decode_run_time(in);
+      report.row.op_ns = length();
+      if (in.u8() != 0) op = &kinds.decode(in);
+      report.row.op = op;
+      add_report(steps, std::move(report));
+    }
+  }
+  return reports;
+}
+
+}  // namespace lastin::agent

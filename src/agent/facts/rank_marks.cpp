@@ -1,0 +1,220 @@
+#include "agent/facts/rank_marks.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+// A barrier's root tells its name within a few turns, unless that agent is away.
+constexpr Nanos kLongestUnnamedNs = kSecond;
+
+// No mark ends the last step, so it lasts while the thread runs ops that it has run before. If a
+// step's work comes after its calls, that ends at the first call after the loop.
+RunTime end_of_last_step(Rank& rank, RunTime marked) {
+  RunTime end = marked;
+  std::optional<bool> works_last;
+  for (RunTime at = marked; !rank.lanes().empty();) {
+    const std::optional<LaneHistory::Work> work = rank.lanes().front().work_at(at);
+    if (!work || !work->after || work->after->time < at) break;
+    if (!works_last) works_last = marked - work->before.time > work->after->time - marked;
+    const bool again = rank.reader().segment().ops[work->op].runs.load() > 1;
+    if (again || *works_last) end = std::max(end, work->after->time - 1);
+    if (!again) break;
+    at = work->after->time + kMicro;
+  }
+  return end;
+}
+
+}  // namespace
+
+void RankMarks::OwnStep::add(const Use& more) {
+  const auto known = std::ranges::find(uses, more.communicator, &Use::communicator);
+  if (known != uses.end()) return void(known->last = more.last);
+  // A step that makes thousands of communicators is covered by none of them.
+  constexpr std::size_t kMostUses = 64;
+  if (uses.size() < kMostUses) uses.push_back(more);
+}
+
+const RankMarks::Use* RankMarks::OwnStep::find(std::uint64_t communicator) const {
+  const auto found = std::ranges::find(uses, communicator, &Use::communicator);
+  return found != uses.end() ? &*found : nullptr;
+}
+
+// The marks that turn out not to count become part of the step before them.
+void RankMarks::Marker::apply(const MarkOrder::Verdict& verdict) {
+  if (!verdict.stray && !verdict.upheld) return;
+  const auto leap = std::find_if(steps.rbegin(), steps.rend(), [&](const OwnStep& step) {
+    return step.mark.step == (verdict.stray ? verdict.stray : verdict.upheld);
+  });
+  if (leap == steps.rend()) return;
+  const auto first = leap.base() - (verdict.stray ? 1 : 0);
+  const auto end = verdict.stray ? leap.base() : steps.end();
+  for (auto step = first; first != steps.begin() && step != end; ++step) {
+    for (const Use& use : step->uses) first[-1].add(use);
+  }
+  steps.erase(first, end);
+}
+
+const RankMarks::Use* RankMarks::Marker::cover(bool if_entered_next) const {
+  const Use* widest = nullptr;
+  for (const Use& use : steps.front().uses) {
+    if (before && before->find(use.communicator) == nullptr) continue;
+    if (!if_entered_next && steps[1].find(use.communicator) == nullptr) continue;
+    if (widest == nullptr || use.group->members.size() > widest->group->members.size())
+      widest = &use;
+  }
+  return widest;
+}
+
+void RankMarks::read() {
+  for (Rank& rank : ranks_.all()) {
+    const auto& ring = rank.reader().segment().step_marks;
+    const std::uint64_t head = ring.head();
+    if (head == 0) continue;
+    any_ = true;
+    Marker& marker = markers_[rank.id()];
+    if (head - marker.position >= ring.kSize) {
+      marker.position = head - ring.kSize / 2;
+      marker.before.reset();
+      marker.steps.clear();
+    }
+    for (; marker.position != head; ++marker.position) {
+      const timeline::StepMark mark = ring.at(marker.position);
+      if (ring.lapped(marker.position) || mark.ticks > clock_.horizon_ticks()) break;
+      if (mark.step > kHighestStep) continue;
+      const MarkOrder::Verdict verdict = marker.order.add(mark.step);
+      marker.apply(verdict);
+      if (verdict.counts) marker.steps.push_back({mark});
+    }
+  }
+}
+
+// A host's ranks, or a row of a grid that has columns too, take their steps with all others.
+void RankMarks::on_created(const Rank& rank, const Group& members, const OpKind& made_by) {
+  const std::size_t size = members.members.size();
+  if (size == placement_.ranks()) return;
+  if (made_by.to != nullptr && made_by.to->call == "MPI_Comm_split_type") return;
+  const Group*& part = markers_[rank.id()].part;
+  if (part == nullptr) {
+    part = &members;
+  } else if (size > 2 && size * part->members.size() == placement_.ranks() &&
+             members.members.without(part->members).size() == size - 1) {
+    part = &placement_.world();
+  }
+}
+
+void RankMarks::on_arrivals(const Rank& rank, const Communicator& part, const Communicator& whole,
+                            std::uint64_t first, std::span<const std::uint64_t> ticks) {
+  if (!any_) return;
+  std::deque<OwnStep>& steps = markers_[rank.id()].steps;
+  for (auto from = ticks.begin(); from != ticks.end();) {
+    const auto next = std::ranges::upper_bound(steps, *from, {},
+                                               [](const OwnStep& step) { return step.mark.ticks; });
+    const auto end = next == steps.end()
+                         ? ticks.end()
+                         : std::lower_bound(from + 1, ticks.end(), next->mark.ticks);
+    const auto entered = [&](auto at) {
+      return Entered{part.id, first + static_cast<std::uint64_t>(at - ticks.begin()), *at};
+    };
+    if (next != steps.begin())
+      next[-1].add({whole.id, whole.reduction.group(), entered(from), entered(end - 1)});
+    from = end;
+  }
+}
+
+// Of the first of its steps, if that is complete.
+std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
+                                            const FindCommunicator& find, bool ended) const {
+  const OwnStep& own = marker.steps.front();
+  const OwnStep* const next = marker.steps.size() > 1 ? &marker.steps[1] : nullptr;
+  const RunTime began = std::max(clock_.at(own.mark.ticks), RunTime{});
+  const Use* use = marker.cover(true);
+  if (!ended && marker.steps.size() < 3) {
+    if (next == nullptr) return std::nullopt;
+    // A walk from the mark needs the end of the op that it lies in.
+    if (use != nullptr ? next->find(use->communicator) == nullptr
+                       : rank.lanes().empty() ||
+                             !rank.lanes().front().wrote_since(clock_.at(next->mark.ticks))) {
+      return std::nullopt;
+    }
+  }
+  if (next != nullptr) use = marker.cover(false);
+  const RunTime end = std::max(began, next != nullptr  ? clock_.at(next->mark.ticks)
+                                      : use != nullptr ? clock_.at(use->last.ticks)
+                                                       : end_of_last_step(rank, began));
+  MarkReport report{.step = {.number = Generation{own.mark.step},
+                             .start_ns = stored(began),
+                             .end_ns = stored(end),
+                             .ranks = 1}};
+  report.row.last = {{stored(end)},
+                     clock_.error_ns(next != nullptr ? next->mark.ticks : own.mark.ticks),
+                     rank.id()};
+  report.ranks.add(rank.id());
+  if (next != nullptr) report.next = Generation{next->mark.step};
+  if (const Communicator* whole = use != nullptr ? find(use->communicator) : nullptr) {
+    if (!whole->barrier_name && clock_.horizon() - end < kLongestUnnamedNs) return std::nullopt;
+    const auto number_of = [&](const Entered& entered) {
+      const Communicator* const part = find(entered.part);
+      return part != nullptr ? part->number_of(entered.generation) : std::nullopt;
+    };
+    const std::optional<std::uint64_t> first = number_of(use->first);
+    const std::optional<std::uint64_t> last = number_of(use->last);
+    MarkedStep& step = report.step;
+    if (whole->barrier_name && first && last) {
+      step.barrier = *whole->barrier_name;
+      step.first = Generation{whole->base + std::min(*first, *last)};
+      step.last = Generation{whole->base + std::max(*first, *last)};
+    }
+    report.communicator = whole->id;
+    if (next == nullptr) step.end = MarkedStep::End::unmarked;
+    if (next != nullptr)
+      step.ahead_ns = clock_.length_ns(next->find(whole->id)->first.ticks - next->mark.ticks);
+  }
+  if (marker.among == nullptr) {
+    marker.among = marker.part != nullptr ? marker.part : &placement_.world();
+    if (use != nullptr && use->group->members.size() > marker.among->members.size())
+      marker.among = use->group;
+  }
+  return report;
+}
+
+// Only a step that is walked from its mark needs the op, which takes cache misses to find.
+void RankMarks::add_op(MarkReport& report) {
+  Row& row = report.row;
+  Rank& rank = ranks_.find(row.last.rank);
+  std::optional<LaneHistory::Work> work;
+  if (report.step.barrier.name().empty() && !rank.lanes().empty())
+    work = rank.lanes().front().work_at(row.last.time);
+  row.op = rank.op(work ? work->op : timeline::kOtherOps).kind;
+  if (!work) return;
+  row.op_ns = std::clamp<Nanos>(row.last.time - work->before.time, 0,
+                                std::max<Nanos>(report.step.end_ns - report.step.start_ns, 0));
+}
+
+MarkReports RankMarks::take(const FindCommunicator& find, bool ended) {
+  MarkReports reports;
+  if (!any_) return reports;
+  for (Rank& rank : ranks_.all()) {
+    Marker& marker = markers_[rank.id()];
+    if (ended) marker.apply(marker.order.settle());
+    std::map<Generation, MarkReport>* own = nullptr;
+    for (; !marker.order.on_trial() && !marker.steps.empty(); marker.steps.pop_front()) {
+      std::optional<MarkReport> made = report(rank, marker, find, ended);
+      if (!made) break;
+      if (own == nullptr) own = &reports[{rank.program().build, marker.among->members}];
+      add_report(*own, std::move(*made));
+      marker.before = std::move(marker.steps.front());
+    }
+  }
+  for (auto& [key, steps] : reports) {
+    for (auto& [number, made] : steps) add_op(made);
+  }
+  return reports;
+}
+
+bool RankMarks::idle() const {
+  return std::ranges::all_of(markers_, [](const auto& one) { return one.second.steps.empty(); });
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,242 @@
+#include "query/derived_steps.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "query/sweep.h"
+
+namespace lastin::query {
+namespace {
+
+// A shorter run is read whole in about a tenth of a second, and leaves no files.
+constexpr std::uint64_t kLeastIndexedGenerations = 50'000;
+// Steps of so many generations each are kept in files too, since a summary stands for a thousand.
+constexpr std::uint64_t kLeastCachedStepGenerations = 1'000;
+constexpr std::size_t kMostBlocksKept = 256;
+constexpr int kMostCuttingThreads = 16;
+constexpr auto kBetweenLooks = std::chrono::milliseconds(100);
+constexpr auto kBetweenIndexFiles = std::chrono::milliseconds(2'000);
+
+std::size_t cutting_threads() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return std::clamp(CPU_COUNT(&cores), 1, kMostCuttingThreads);
+}
+
+std::string key_of(const StepRule& rule) {
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {}", rule.members.to_string(), rule.marks,
+                     rule.barrier, raw(rule.from), rule.loop.once.name(), rule.loop.begins.name(),
+                     rule.loop.at_top, rule.loop.steps, rule.named, raw(rule.first),
+                     rule.step_effort);
+}
+
+std::string encode_entries(const std::vector<Entry>& entries) {
+  ByteWriter out;
+  for (const Entry& entry : entries) {
+    out.id(entry.kind);
+    out.id(entry.first);
+    out.varint(entry.count);
+    out.text(entry.bytes);
+  }
+  return out.str();
+}
+
+std::vector<Entry> decode_entries(std::string_view bytes) {
+  std::vector<Entry> entries;
+  for (ByteReader in(bytes); !in.done();) {
+    entries.push_back(
+        {in.id(EntryKind::dropped), in.id<Generation>(), in.varint(), std::string(in.text())});
+  }
+  return entries;
+}
+
+// On a terminal, and only while the work goes on.
+class ProgressLine {
+ public:
+  ProgressLine() = default;
+  ProgressLine(const ProgressLine&) = delete;
+  ProgressLine& operator=(const ProgressLine&) = delete;
+  ~ProgressLine() {
+    if (shown_) std::fputs("\r\033[K", stderr);
+  }
+  void show(std::uint64_t step, std::uint64_t last) {
+    shown_ = isatty(STDERR_FILENO) != 0;
+    if (shown_) fmt::print(stderr, "\rlastin: indexing the run's steps, at {} of {}", step, last);
+  }
+
+ private:
+  bool shown_ = false;
+};
+
+}  // namespace
+
+Entry entry_of(const CutPart& part) {
+  const bool saved = part.dropped.empty();
+  return {saved ? EntryKind::batch : EntryKind::dropped, part.steps.first,
+          part.steps.end - part.steps.first, saved ? encode_columns(part.saved) : part.dropped};
+}
+
+DerivedSteps::DerivedSteps(Reader& reader, const RunInfo& run,
+                           std::shared_ptr<const StoredRun> saved, StepRule rule)
+    : reader_(reader), rule_(std::move(rule)), cache_(run, key_of(rule_)) {
+  const std::string suffix = rule_.name.empty() ? "" : '@' + rule_.name;
+  name_ = std::string(kStep) + suffix;
+  log_.info = {std::string(kStepsLog) + suffix, rule_.members};
+  log_.id = {run.id, BarrierId{hash_name(log_.info.name)}};
+  view_ = look(std::move(saved), Clock::now());
+  log_ = view_->progress.log;
+}
+
+std::shared_ptr<const DerivedSteps::View> DerivedSteps::look(std::shared_ptr<const StoredRun> saved,
+                                                             Clock::time_point began) {
+  auto seen = std::make_shared<View>(View{.run = std::move(saved)});
+  seen->cutter = StepCutter::of(*seen->run, rule_);
+  const StepRange bounds = seen->cutter->bounds();
+  Progress& progress = seen->progress = seen->run->progress();
+  progress.log = log_;
+  progress.log.info.first = bounds.first;
+  for (progress.end = bounds.end; progress.end > bounds.first;) {
+    const StepRange block = seen->cutter->block_of(Generation{raw(progress.end) - 1});
+    progress.end = cut(*seen, block, progress.end)->steps.end;
+    if (progress.end > block.first) break;
+  }
+  progress.saved = std::min(seen->cutter->count() + 1, progress.end - bounds.first);
+  if (progress.doubt.empty()) progress.doubt = seen->cutter->doubt();
+  const Clock::time_point now = Clock::now();
+  seen->stale = now + std::max<Clock::duration>(kBetweenLooks, 4 * (now - began));
+  return seen;
+}
+
+std::shared_ptr<const DerivedSteps::View> DerivedSteps::view() {
+  const std::lock_guard lock(view_mutex_);
+  return view_;
+}
+
+Progress DerivedSteps::progress() {
+  const std::lock_guard lock(view_mutex_);
+  if (const Clock::time_point now = Clock::now(); !view_->run->closed && now >= view_->stale) {
+    auto later = look(std::make_shared<const StoredRun>(reader_, log_.id.run), now);
+    // Fewer collectors may answer now.
+    if (later->progress.end >= view_->progress.end) view_ = std::move(later);
+  }
+  return view_->progress;
+}
+
+Progress DerivedSteps::wait_for(Generation step, Nanos timeout_ns) {
+  const Clock::time_point limit = Clock::now() + std::chrono::nanoseconds(timeout_ns);
+  for (const bool was_over = progress().over;; std::this_thread::sleep_until(view()->stale)) {
+    Progress now = progress();
+    const bool settled = step < now.end;
+    if (!settled && !view()->run->closed && Clock::now() < limit) continue;
+    // A launcher may leave its note while an agent, on another host, still writes.
+    now.over = now.doubt.empty() && (now.closed || (was_over && !settled));
+    return now;
+  }
+}
+
+std::shared_ptr<const DerivedSteps::CutBlock> DerivedSteps::recall(StepRange steps) {
+  const std::lock_guard lock(blocks_mutex_);
+  const auto kept = std::ranges::find_if(blocks_, [&](const auto& block) {
+    return block->steps.first <= steps.first && steps.end <= block->steps.end;
+  });
+  if (kept == blocks_.end()) return nullptr;
+  blocks_.splice(blocks_.begin(), blocks_, kept);
+  return *kept;
+}
+
+std::shared_ptr<const DerivedSteps::CutBlock> DerivedSteps::cut(const View& seen, StepRange block,
+                                                                Generation end) {
+  if (auto kept = recall({block.first, std::min(block.end, end)})) return kept;
+  const std::uint64_t generations = seen.run->progress().saved;
+  const bool is_filed = generations >= kLeastIndexedGenerations &&
+                        generations / kLeastCachedStepGenerations >= seen.cutter->count();
+  const std::string file = std::to_string(raw(block.first));
+  // Another reader may have seen more of a live run.
+  const std::optional<std::string> filed =
+      is_filed && block.end < end ? cache_.get(file) : std::nullopt;
+  CutBlock made{.entries = decode_entries(filed.value_or(""))};
+  if (!filed) {
+    for (const CutPart& part : seen.cutter->cut(block)) made.entries.push_back(entry_of(part));
+  }
+  made.steps = {block.first, made.entries.empty() ? block.first : made.entries.back().end()};
+  if (is_filed && !filed && made.steps.end == block.end)
+    cache_.put(file, encode_entries(made.entries));
+  const std::lock_guard lock(blocks_mutex_);
+  blocks_.remove_if([&](const auto& kept) { return kept->steps.first == block.first; });
+  if (blocks_.size() == kMostBlocksKept) blocks_.pop_back();
+  return blocks_.emplace_front(std::make_shared<const CutBlock>(std::move(made)));
+}
+
+std::optional<Entry> DerivedSteps::entry(Generation step) {
+  if (step >= view()->progress.end) return std::nullopt;
+  std::optional<Entry> found;
+  read(step, step + 1, [&](const Entry& entry) { found = entry; });
+  return found;
+}
+
+void DerivedSteps::read(Generation from, Generation end, const Reader::Visit& visit) {
+  const std::shared_ptr<const View> seen = view();
+  from = std::max(from, log_.info.first);
+  end = std::min(end, seen->progress.end);
+  if (from >= end) return;
+  const auto visit_block = [&](const CutBlock& block) {
+    auto entry = std::ranges::upper_bound(block.entries, from, {}, &Entry::end);
+    for (; entry != block.entries.end() && entry->first < end; ++entry) visit(*entry);
+  };
+  if (const auto kept = recall({from, end})) return visit_block(*kept);
+  static const std::size_t threads = cutting_threads();
+  std::deque<std::future<std::shared_ptr<const CutBlock>>> cutting;
+  for (Generation next = from; next < end || !cutting.empty(); cutting.pop_front()) {
+    while (next < end && cutting.size() < 2 * threads) {
+      const StepRange block = seen->cutter->block_of(next);
+      // The default policy does without a thread if it can have none.
+      const bool alone = next == from && block.end >= end;
+      cutting.push_back(
+          std::async(alone ? std::launch::deferred : std::launch::async | std::launch::deferred,
+                     [this, &seen, block] { return cut(*seen, block, seen->progress.end); }));
+      next = block.end;
+    }
+    visit_block(*cutting.front().get());
+  }
+}
+
+// Readers that do this at the same time take over from whichever is furthest.
+void DerivedSteps::extend_index(Generation end) {
+  StepIndex& index = index_ ? *index_ : index_.emplace(log_.info.first);
+  struct Pause {};
+  ProgressLine line;
+  while (index.end() < end) {
+    if (const std::optional<std::string> filed = cache_.get("index")) {
+      if (StepIndex other = StepIndex::decode(*filed); other.end() > index.end())
+        index = std::move(other);
+    }
+    if (index.end() >= end) return;
+    try {
+      read(index.end(), end, [&, due = Clock::now() + kBetweenIndexFiles](const Entry& entry) {
+        index.add(entry, end);
+        if (Clock::now() > due) throw Pause();
+      });
+    } catch (const Pause&) {
+      line.show(raw(index.end()), raw(end));
+    }
+    cache_.put("index", index.encode());
+  }
+}
+
+std::vector<StoredSummary> DerivedSteps::summaries(Block first, std::uint64_t count) {
+  const std::shared_ptr<const View> seen = view();
+  if (seen->run->progress().saved < kLeastIndexedGenerations) return {};
+  const std::lock_guard lock(index_mutex_);
+  // A short range late in the run is quicker to read than all before it.
+  const bool is_far = first.first() - log_.info.first > kBlockChildren * count * first.size();
+  if (!index_ && is_far && !cache_.get("index")) return {};
+  extend_index(Block::holding(seen->progress.end, 0).first());
+  return index_.value().summaries(first, count);
+}
+
+}  // namespace lastin::query

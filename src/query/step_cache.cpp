@@ -1,0 +1,68 @@
+#include "query/step_cache.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "os/small_file.h"
+#include "store/log/checksum.h"
+#include "store/log/log.h"
+
+namespace lastin::query {
+namespace {
+
+constexpr std::size_t kMostCachedRuns = 32;
+
+// Empty if there is none.
+std::filesystem::path cache_of(RunId run) {
+  const char* const own = secure_getenv("XDG_CACHE_HOME");
+  const char* const home = secure_getenv("HOME");
+  const std::filesystem::path root = own != nullptr && *own != 0 ? own
+                                     : home != nullptr           ? home + std::string("/.cache")
+                                                                 : "";
+  return root.is_absolute() ? root / "lastin" / "steps" / to_hex(run) : "";
+}
+
+void evict_old_runs(const std::filesystem::path& folder) {
+  std::vector<std::pair<std::filesystem::file_time_type, std::filesystem::path>> runs;
+  for (const auto& entry : std::filesystem::directory_iterator(folder))
+    runs.emplace_back(entry.last_write_time(), entry.path());
+  std::ranges::sort(runs, std::greater());
+  for (; runs.size() > kMostCachedRuns; runs.pop_back())
+    std::filesystem::remove_all(runs.back().second);
+}
+
+}  // namespace
+
+StepCache::StepCache(const RunInfo& run, std::string_view steps)
+    : folder_(cache_of(run.id)),
+      key_(fmt::format("{:016x}-", hash_name(fmt::format("{} {} {} {}", LASTIN_VERSION, run.name,
+                                                         run.started_unix_ns, steps)))) {}
+
+std::optional<std::string> StepCache::get(std::string_view name) const {
+  if (folder_.empty()) return std::nullopt;
+  const std::string file = key_ + std::string(name);
+  const std::string stored = get_file(folder_ / file);
+  return std::optional<std::string>(without_checksum(file, stored));
+}
+
+void StepCache::put(std::string_view name, std::string_view bytes) const try {
+  if (folder_.empty()) return;
+  const bool is_new = !std::filesystem::exists(folder_);
+  std::filesystem::create_directories(folder_.parent_path());
+  if (!make_private_folder(folder_)) return;
+  if (is_new) evict_old_runs(folder_.parent_path());
+  const std::string file = key_ + std::string(name);
+  put_file(folder_ / file, with_checksum(file, bytes));
+} catch (const std::system_error&) {
+  return;  // As when the quota is full. The answer only takes longer next time.
+}
+
+void StepCache::forget(RunId run) {
+  std::error_code ignored;
+  if (const std::filesystem::path folder = cache_of(run); !folder.empty())
+    std::filesystem::remove_all(folder, ignored);
+}
+
+}  // namespace lastin::query

@@ -1,0 +1,29 @@
+// Files in the user's cache folder that save working out a long run's steps again. The store is not
+// written, so it may be read-only or another user's. Any file may be lost or damaged at any time.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "record/sink.h"
+
+namespace lastin::query {
+
+class StepCache {
+ public:
+  // `steps` tells apart different steps of one run.
+  StepCache(const RunInfo& run, std::string_view steps);
+
+  // Neither fails: without a folder that can be written, nothing is kept.
+  [[nodiscard]] std::optional<std::string> get(std::string_view name) const;
+  void put(std::string_view name, std::string_view bytes) const;
+
+  static void forget(RunId run);
+
+ private:
+  std::filesystem::path folder_;
+  std::string key_;
+};
+
+}  // namespace lastin::query

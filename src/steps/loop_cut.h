@@ -1,0 +1,71 @@
+// Where the steps of a loop begin, among the generations of its barrier.
+#pragma once
+
+#include <unordered_set>
+
+#include "steps/step_rule.h"
+
+namespace lastin {
+
+// Which calls are a rule's. The run and the rule must outlive it.
+class LoopCalls {
+ public:
+  struct Role {
+    bool once = false;  // These two are as in MainLoop.
+    bool begins = false;
+  };
+
+  LoopCalls(const SavedRun& run, const StepRule& rule);
+
+  [[nodiscard]] Role role_of(std::string_view path) const;
+  // How often `once` was made. Nothing if the name of some call was lost.
+  [[nodiscard]] std::optional<std::uint64_t> turns_in(const CallCounts& counts) const;
+
+  // As each_call(), with the call's role in its place.
+  void each_role(const SavedRows& rows, auto take) const {
+    std::vector<Role> roles;
+    roles.reserve(rows.columns.places.size());
+    for (const Place& place : rows.columns.places) roles.push_back(role_of(place.call.name()));
+    each_call(rows, [&](const Label& call, Nanos end_ns, Generation at, const Record* walked) {
+      take(walked != nullptr ? role_of(call.name())
+                             : roles[rows.columns.place[at - rows.columns.first]],
+           end_ns, at, walked);
+    });
+  }
+
+ private:
+  const SavedRun& run_;
+  const StepRule& rule_;
+  bool whole_path_ = false;  // A reader's text is one, so it stands for no others.
+  std::unordered_set<std::uint64_t> once_;
+};
+
+// A copy goes on from the same generation. The rule must outlive it.
+class LoopCut {
+ public:
+  explicit LoopCut(const StepRule& rule) : rule_(&rule), next_(rule.first) {}
+
+  // Whether the count of one call tells the step. If not, only reading from the start does.
+  [[nodiscard]] bool goes_by_count() const {
+    return rule_->loop.least_calls == 0 && !rule_->loop.repeats;
+  }
+  // So far, or one more.
+  [[nodiscard]] std::uint64_t steps() const {
+    return goes_by_count() ? turns_ : next_ - rule_->first;
+  }
+  // Takes each generation in turn, and gives the number of the step that begins with it.
+  std::optional<Generation> take(LoopCalls::Role role, Nanos end_ns, const Record* walked);
+  // Generations were passed over, after which steps() is that.
+  void resume(std::uint64_t steps);
+
+ private:
+  const StepRule* rule_;
+  Generation next_;
+  std::optional<Generation> due_;  // Begins with the next generation.
+  bool armed_ = true;              // `once` has been made since a step began.
+  std::uint64_t turns_ = 0;
+  std::uint64_t calls_in_step_ = 0;
+  Nanos once_ns_ = 0;
+};
+
+}  // namespace lastin

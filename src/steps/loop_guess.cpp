@@ -1,0 +1,243 @@
+#include "steps/loop_guess.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "steps/loop_choice.h"
+
+namespace lastin {
+namespace {
+
+// Long enough to be past most loops that read the input, and short enough to watch a run live.
+constexpr Nanos kLeastLoopNs = 5 * kSecond;
+// A loop that has turned for this long is taken, settled or not.
+constexpr Nanos kLongestDoubtNs = 60 * kSecond;
+// A short loop at the end is taken if it has one part in this many of the run.
+constexpr Nanos kLastLoopPart = 32;
+// Every reader makes the guess again. This much of one barrier takes about 30 ms.
+constexpr std::uint64_t kMostGuessEffort = 600'000;
+// A grid has many rows that are alike, so only the busiest barriers of each size are read.
+constexpr std::size_t kCandidatesOfOneSize = 12;
+constexpr std::size_t kMostCandidates = 64;
+
+class Guesser {
+ public:
+  Guesser(const SavedRun& run, const GuessScope& scope)
+      : run_(run), scope_(scope), since_ns_(scope.after_ns.value_or(0)) {}
+
+  Guess guess();
+
+ private:
+  struct Reach {
+    Generation from{};
+    Generation end{};
+  };
+
+  [[nodiscard]] bool is_in_scope(const std::string& barrier) const;
+  std::uint64_t take_in(const Facts& piece);
+  void add_candidates();
+  bool read_until(Nanos until_ns);
+  [[nodiscard]] Making making_of(const LoopCandidate& candidate) const;
+  [[nodiscard]] std::optional<LoopOption> best() const;
+  [[nodiscard]] StepRule rule_of(LoopOption chosen) const;
+  [[nodiscard]] std::size_t next_start(std::size_t start, std::size_t piece) const;
+  Guess at_end();
+
+  const SavedRun& run_;
+  const GuessScope& scope_;
+  Nanos since_ns_;
+  Nanos began_ns_ = 0;
+  std::size_t first_piece_ = SIZE_MAX;  // That has counts of the stretch.
+  std::map<std::string, Reach> reach_;  // By barrier: what the facts so far have counted.
+  std::set<std::string> made_again_;
+  std::map<std::string, LoopCandidate> candidates_;
+};
+
+bool Guesser::is_in_scope(const std::string& barrier) const {
+  const auto saved = run_.barriers.find(barrier);
+  if (saved == run_.barriers.end()) return !run_.over;
+  return !barrier.starts_with(kMarkCall) &&
+         (scope_.ranks.empty() || share_ranks(saved->second.members, scope_.ranks));
+}
+
+// Returns the most generations that any of its barriers now has in the stretch.
+std::uint64_t Guesser::take_in(const Facts& piece) {
+  began_ns_ = began_ns_ != 0 ? began_ns_ : piece.began_ns;
+  for (const CommunicatorMade& made : piece.made) {
+    if (made.again) made_again_.insert(made.barrier);
+  }
+  std::uint64_t most = 0;
+  for (const CallCounts& counts : piece.counts) {
+    if (counts.to_ns <= scope_.after_ns || !is_in_scope(counts.barrier)) continue;
+    Reach& reach = reach_.try_emplace(counts.barrier, Reach{counts.first}).first->second;
+    reach.end = std::max(reach.end, counts.end);
+    most = std::max(most, reach.end - reach.from);
+  }
+  return most;
+}
+
+void Guesser::add_candidates() {
+  std::vector<std::tuple<std::size_t, std::uint64_t, std::string>> ranked;
+  for (const auto& [name, reach] : reach_)
+    ranked.emplace_back(run_.barriers.at(name).members.size(), reach.end - reach.from, name);
+  std::ranges::stable_sort(ranked, std::greater(), [](const auto& one) {
+    return std::pair(std::get<0>(one), std::get<1>(one));
+  });
+  std::map<std::size_t, std::size_t> by_size;
+  std::size_t taken = 0;
+  for (const auto& [size, generations, name] : ranked) {
+    if (++by_size[size] > kCandidatesOfOneSize || ++taken > kMostCandidates) continue;
+    if (candidates_.contains(name)) continue;
+    Generation from = reach_.at(name).from;
+    if (scope_.after_ns) from = std::max(from, run_.generation_after(name, *scope_.after_ns));
+    const NodeSet& members = run_.barriers.at(name).members;
+    candidates_.emplace(name, LoopCandidate{name, members, from, from, 0, CallHistory(members)});
+  }
+}
+
+// False if some of the stretch is not saved yet.
+bool Guesser::read_until(Nanos until_ns) {
+  for (const auto& [name, reach] : reach_) {
+    const auto saved = run_.barriers.find(name);
+    if (!run_.over && (saved == run_.barriers.end() || saved->second.end < reach.end)) return false;
+  }
+  add_candidates();
+  for (auto& entry : candidates_) {
+    LoopCandidate& candidate = entry.second;
+    const auto take = [&](const SavedRows& rows) {
+      const SavedRows some{rows.columns, rows.begin, rows.begin + rows_until(rows, until_ns)};
+      candidate.calls.add(some.columns, some.begin, some.end);
+      candidate.effort += effort_of(some);
+      candidate.end = some.columns.first + some.end;
+      return some.end == rows.end && candidate.effort < 2 * kMostGuessEffort;
+    };
+    const std::string& name = entry.first;
+    run_.read(name, candidate.end, std::min(reach_.at(name).end, run_.barriers.at(name).end),
+              Detail::with_chains, {take});
+  }
+  return true;
+}
+
+Making Guesser::making_of(const LoopCandidate& candidate) const {
+  const CommunicatorMade* const made = run_.barriers.at(candidate.barrier).made;
+  const Nanos made_ns = candidate.calls.start_ns();
+  Nanos before_ns = std::max(since_ns_ <= made_ns ? since_ns_ : 0, began_ns_);
+  for (const auto& [name, other] : candidates_) {
+    if (share_ranks(other.members, candidate.members))
+      before_ns = std::max(before_ns, other.calls.last_end_until(made_ns));
+  }
+  return {made != nullptr ? Label(made->call) : Label(), made_again_.contains(candidate.barrier),
+          made_ns - before_ns};
+}
+
+std::optional<LoopOption> Guesser::best() const {
+  std::vector<LoopOption> options;
+  Nanos longest_ns = 0;
+  for (const auto& [name, candidate] : candidates_) {
+    std::optional<MainLoop> loop = candidate.calls.main_loop();
+    if (!loop) continue;
+    // Then it was a part of the earlier loop, as output is.
+    const auto call = run_.calls.find(hash_name(loop->once.name()));
+    if (scope_.after_ns && call != run_.calls.end() && call->second.piece < first_piece_) continue;
+    longest_ns = std::max(longest_ns, loop->covers_ns);
+    options.push_back({&candidate, std::move(*loop)});
+  }
+  std::erase_if(options,
+                [&](const LoopOption& option) { return 2 * option.loop.covers_ns < longest_ns; });
+  if (options.empty()) return std::nullopt;
+  return best_loop(std::move(options), scope_.ranks,
+                   [&](const LoopCandidate& candidate) { return making_of(candidate); });
+}
+
+StepRule Guesser::rule_of(LoopOption chosen) const {
+  MainLoop& loop = chosen.loop;
+  // It may have begun on a barrier that has had no generation since.
+  const LoopCandidate* first = chosen.on;
+  const Nanos found_ns = first->calls.first_ns_of(loop.once).value_or(0);
+  Nanos earliest_ns = found_ns;
+  for (const auto& [name, other] : candidates_) {
+    const Nanos its_ns = other.calls.first_ns_of(loop.once).value_or(found_ns);
+    if (its_ns < earliest_ns && other.calls.last_end_until(INT64_MAX) < found_ns &&
+        share_ranks(other.members, chosen.on->members)) {
+      first = &other;
+      earliest_ns = its_ns;
+    }
+  }
+  // Only the first turn shows on which side of the call the work lies.
+  if (first != chosen.on && chosen.tail == nullptr) {
+    const std::optional<MainLoop> begun = first->calls.main_loop(making_of(*first));
+    if (begun && begun->once == loop.once && begun->begins == loop.begins)
+      std::tie(loop.at_top, loop.doubt) = std::tie(begun->at_top, begun->doubt);
+  }
+  return {.members = chosen.on->members,
+          .barrier = first->barrier,
+          .from = first->from,
+          .loop = loop,
+          .tail = chosen.tail != nullptr ? chosen.tail->barrier : "",
+          .step_effort = chosen.on->effort / loop.steps + 1};
+}
+
+// After a stretch with nothing but a solver, the next begins where a call is new.
+std::size_t Guesser::next_start(std::size_t start, std::size_t piece) const {
+  for (std::size_t earlier = piece; earlier > start; --earlier) {
+    if (!run_.facts[earlier].calls.empty()) return earlier;
+  }
+  while (++piece < run_.facts.size() && run_.facts[piece].calls.empty()) continue;
+  return piece;
+}
+
+Guess Guesser::at_end() {
+  for (const auto& [name, barrier] : run_.barriers) {
+    const Generation counted = barrier.counts.empty() ? Generation{} : barrier.counts.back()->end;
+    if (counted < barrier.end && is_in_scope(name))
+      reach_.try_emplace(name, Reach{counted}).first->second.end = barrier.end;
+  }
+  read_until(INT64_MAX);
+  const std::optional<LoopOption> found = best();
+  if (!found || found->loop.is_too_fast()) return {};
+  const Nanos least_ns = std::min(kLeastLoopNs, run_.latest_ns() / kLastLoopPart);
+  if (scope_.after_ns && found->loop.covers_ns < least_ns) return {};
+  return {rule_of(*found)};
+}
+
+Guess Guesser::guess() {
+  const std::size_t end = std::min(scope_.end_piece, run_.facts.size());
+  Nanos look_ns = since_ns_ + kLeastLoopNs + kSecond;
+  for (std::size_t start = 0, next = 0; next < end;) {
+    const std::size_t piece = next++;
+    const Nanos at_ns = run_.facts[piece].at_ns;
+    const bool full = take_in(run_.facts[piece]) > kMostGuessEffort;
+    if (reach_.empty()) continue;
+    first_piece_ = std::min(first_piece_, piece);
+    // By then all agents have told of their generations up to the look.
+    if (!full && at_ns < look_ns + kSecond) continue;
+    const Nanos until_ns = full ? at_ns : at_ns - kSecond;
+    if (!read_until(until_ns)) return {.pending = true};
+    look_ns = until_ns + (until_ns - since_ns_) / 4;
+    const bool last = full || std::ranges::any_of(candidates_, [](const auto& one) {
+                        return one.second.effort > kMostGuessEffort;
+                      });
+    if (const std::optional<LoopOption> found = best(); found && !found->loop.is_too_fast()) {
+      const MainLoop& loop = found->loop;
+      if (last || loop.covers_ns >= (loop.settled ? kLeastLoopNs : kLongestDoubtNs))
+        return {rule_of(*found)};
+    }
+    if (!last) continue;
+    next = start = next_start(std::max(start, first_piece_), piece);
+    if (start >= end) return {};
+    reach_.clear();
+    candidates_.clear();
+    since_ns_ = run_.facts[start - 1].at_ns;
+    look_ns = since_ns_ + kLeastLoopNs + kSecond;
+  }
+  return run_.over && scope_.end_piece == SIZE_MAX ? at_end() : Guess();
+}
+
+}  // namespace
+
+Guess guess_loop(const SavedRun& run, const GuessScope& scope) {
+  return Guesser(run, scope).guess();
+}
+
+}  // namespace lastin

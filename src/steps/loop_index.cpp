@@ -1,0 +1,112 @@
+#include "steps/loop_index.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace lastin {
+
+LoopIndex::LoopIndex(const SavedRun& run, const StepRule& rule)
+    : run_(run), rule_(rule), calls_(run, rule), moves_(moves_of(run, rule, calls_)) {
+  LoopCut cut(rule);
+  for (std::size_t index = 0; index < moves_.stretches.size(); ++index) {
+    if (add_stretch(index, cut)) continue;
+    moves_.stretches.resize(index + 1);
+    moves_.stretches.back().end = anchors_.back().generation;
+  }
+}
+
+// False if the numbers are known only up to the last anchor.
+bool LoopIndex::add_stretch(std::size_t index, LoopCut& cut) {
+  const LoopStretch& stretch = moves_.stretches[index];
+  anchors_.push_back({index, stretch.from, cut});
+  for (const CallCounts* counts : run_.barriers.at(stretch.barrier).counts) {
+    if (counts->end <= stretch.from) continue;
+    if (counts->first > anchors_.back().generation &&
+        !read_uncounted(index, std::min(counts->first, stretch.end), true, cut)) {
+      return false;
+    }
+    if (counts->end > stretch.end) break;
+    const std::optional<std::uint64_t> turns = calls_.turns_in(*counts);
+    if (turns && cut.goes_by_count() && counts->first >= stretch.from) {
+      cut.resume(cut.steps() + *turns);
+      anchors_.push_back({index, counts->end, cut});
+    } else if (!read_uncounted(index, counts->end, true, cut)) {
+      return false;
+    }
+  }
+  return read_uncounted(index, stretch.end, run_.over || index + 1 < moves_.stretches.size(), cut);
+}
+
+// From the last anchor on. Unless that is `final`, a count of these generations may yet come.
+bool LoopIndex::read_uncounted(std::size_t index, Generation end, bool final, LoopCut& cut) {
+  const std::string& barrier = moves_.stretches[index].barrier;
+  bool known = true;
+  const auto saved = [&](const SavedRows& rows) {
+    if (!known) return false;
+    calls_.each_role(rows, [&](LoopCalls::Role role, Nanos end_ns, Generation /*at*/,
+                               const Record* walked) { cut.take(role, end_ns, walked); });
+    anchors_.push_back({index, rows.columns.first + rows.end, cut});
+    return true;
+  };
+  const auto dropped = [&](Generation first, Generation stop, const std::string& /*reason*/) {
+    known = final && !rule_.named;
+    if (!final) return false;
+    const Generation step{raw(rule_.first) + std::max<std::uint64_t>(cut.steps(), 1) - 1};
+    if (!uncounted_) uncounted_ = {barrier, first, stop, step};
+    if (uncounted_->barrier == barrier && uncounted_->end == first) uncounted_->end = stop;
+    cut.resume(cut.steps() + (known ? estimated_steps(stop - first) : 0));
+    anchors_.push_back({index, stop, cut});
+    return true;
+  };
+  run_.read(barrier, anchors_.back().generation, end, Detail::without_chains, {saved, dropped});
+  return known;
+}
+
+// At the pace of the steps so far. It is exact if each makes as many collectives.
+std::uint64_t LoopIndex::estimated_steps(std::uint64_t generations) const {
+  const Anchor& last = anchors_.back();
+  // The generations before the first turn are the set-up's.
+  auto first = std::ranges::find_if(anchors_, [&](const Anchor& anchor) {
+    return anchor.stretch == last.stretch && anchor.cut.steps() > 0;
+  });
+  if (first == anchors_.end()) return 0;
+  if (2 * first->cut.steps() > last.cut.steps() && first[-1].stretch == last.stretch) --first;
+  if (first->generation == last.generation) return 0;
+  return std::llround(static_cast<double>(generations) *
+                      static_cast<double>(last.cut.steps() - first->cut.steps()) /
+                      static_cast<double>(last.generation - first->generation));
+}
+
+const LoopIndex::Anchor& LoopIndex::before(Generation step) const {
+  return std::partition_point(anchors_.begin() + 1, anchors_.end(), [&](const Anchor& anchor) {
+    return rule_.first + anchor.cut.steps() < step || (rule_.named && anchor.cut.steps() == 0);
+  })[-1];
+}
+
+const LoopIndex::Anchor& LoopIndex::after(Generation step) const {
+  return *std::partition_point(anchors_.begin(), anchors_.end() - 1, [&](const Anchor& anchor) {
+    return rule_.first + anchor.cut.steps() <= step + 2;
+  });
+}
+
+std::optional<LoopCut> LoopIndex::cut_at(std::size_t stretch, Generation generation) const {
+  const Anchor& next =
+      *std::partition_point(anchors_.begin(), anchors_.end() - 1, [&](const Anchor& anchor) {
+        return std::pair(anchor.stretch, anchor.generation) < std::pair(stretch, generation);
+      });
+  LoopCut cut = next.cut;
+  std::uint64_t turns = 0;
+  bool known = true;
+  const auto count = [&](const SavedRows& rows) {
+    calls_.each_role(rows,
+                     [&](LoopCalls::Role role, auto... /*rest*/) { turns += role.once ? 1 : 0; });
+    return true;
+  };
+  run_.read(moves_.stretches[stretch].barrier, generation, next.generation, Detail::without_chains,
+            {count, [&](const auto&... /*dropped*/) { return known = false; }});
+  if (!known || turns > cut.steps()) return std::nullopt;
+  cut.resume(cut.steps() - turns);
+  return cut;
+}
+
+}  // namespace lastin

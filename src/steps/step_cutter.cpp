@@ -1,0 +1,53 @@
+#include "steps/step_cutter.h"
+
+#include <fmt/format.h>
+
+#include "record/batch_builder.h"
+
+namespace lastin {
+
+std::unique_ptr<StepCutter> StepCutter::of(const SavedRun& run, const StepRule& rule) {
+  return rule.marks.empty() ? loop_cutter(run, rule) : mark_cutter(run, rule);
+}
+
+std::uint64_t steps_to_learn_from(std::uint64_t step_effort) {
+  constexpr std::uint64_t kLearningEffort = 300'000;
+  return std::clamp<std::uint64_t>(kLearningEffort / std::max<std::uint64_t>(step_effort, 1), 8,
+                                   UsualStep::kSamples);
+}
+
+void CutParts::add_saved(RecordColumns steps) {
+  drop_until(steps.first, kAmongDropped);
+  const Generation end = std::min(end_, steps.first + steps.size());
+  while (next_ < end) {
+    BatchBuilder batch;
+    const Generation first = next_;
+    next_ = steps.first + batch.add(steps, first - steps.first, end - steps.first);
+    parts_.push_back({{first, next_}, batch.columns()});
+  }
+}
+
+StepBuilder::Output CutParts::output() {
+  return {[this](RecordColumns steps) { add_saved(std::move(steps)); },
+          [this](Generation step, const std::string& reason) {
+            drop_until(step, kAmongDropped);
+            drop_until(step + 1, reason);
+          }};
+}
+
+void CutParts::drop_until(Generation end, std::string_view reason) {
+  end = std::min(end, end_);
+  if (next_ >= end) return;
+  parts_.push_back({{next_, end}, {}, std::string(reason)});
+  next_ = end;
+}
+
+std::string uncounted_text(std::string_view barrier, Generation first, Generation end) {
+  return fmt::format(
+      "generations {} to {} of {} were dropped, so the steps among them cannot be counted, and the "
+      "numbers of later ones are not known; --first-generation {} counts anew from there, and "
+      "--first-step N numbers the first",
+      raw(first), raw(end) - 1, barrier, raw(end));
+}
+
+}  // namespace lastin

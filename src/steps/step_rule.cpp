@@ -1,0 +1,155 @@
+#include "steps/step_rule.h"
+
+#include <algorithm>
+
+#include "steps/loop_guess.h"
+#include "steps/loop_moves.h"
+
+namespace lastin {
+namespace {
+
+// Marks that begin so much later than a run's first are only ever their own component's steps.
+constexpr Nanos kLatestMarkersNs = 60 * kSecond;
+constexpr std::size_t kMostLaterLoops = 8;
+
+struct ToldMarkers {
+  const Markers* markers = nullptr;  // Null while wider ones may yet begin.
+  std::size_t piece = 0;             // In which the first were told.
+};
+
+std::optional<ToldMarkers> widest_markers(const SavedRun& run, const NodeSet& ranks) {
+  const auto width = [&](const Markers& markers) {
+    return markers.among.size() - (ranks.empty() ? 0 : markers.among.without(ranks).size());
+  };
+  const auto world = run.barriers.find("world");
+  const std::size_t all =
+      ranks.empty() && world != run.barriers.end() ? world->second.members.size() : ranks.size();
+  std::optional<ToldMarkers> told;
+  for (std::size_t piece = 0; piece < run.facts.size(); ++piece) {
+    if (told && run.facts[piece].at_ns - run.facts[told->piece].at_ns > kLatestMarkersNs)
+      return told;
+    for (const Markers& markers : run.facts[piece].markers) {
+      if (width(markers) == 0) continue;
+      if (!told) told = {&markers, piece};
+      if (std::pair(width(markers), told->markers->among) >
+          std::pair(width(*told->markers), markers.among)) {
+        told->markers = &markers;
+      }
+      const bool own = ranks.empty() || share_ranks(markers.ranks, ranks);
+      if (own && 2 * width(markers) > all) return ToldMarkers{&markers, told->piece};
+    }
+  }
+  if (told && !run.over) told->markers = nullptr;
+  return told;
+}
+
+StepRule rule_of(const Markers& markers) {
+  return {.members = markers.among, .marks = markers.log()};
+}
+
+// The outermost frame of its call that no earlier loop's has.
+std::string name_among(const StepRule& rule, std::span<const StepRule> earlier) {
+  constexpr std::string_view kBetween = " > ";
+  const std::string_view whole = rule.loop.begins.name();
+  for (std::string_view path = whole; !path.empty();) {
+    const std::string_view frame = path.substr(0, path.find(kBetween));
+    const auto has_it = [&](const StepRule& other) {
+      return other.loop.begins.name().find(frame) != std::string_view::npos;
+    };
+    if (std::ranges::none_of(earlier, has_it)) return std::string(frame);
+    path.remove_prefix(std::min(path.size(), frame.size() + kBetween.size()));
+  }
+  return std::string(whole);
+}
+
+}  // namespace
+
+std::uint64_t effort_of(const SavedRows& rows) {
+  constexpr std::uint64_t kRowsForRecord = 16;
+  constexpr std::uint64_t kRowsForLink = 3;
+  std::uint64_t effort = rows.end - rows.begin;
+  rows.columns.visit(
+      rows.begin, rows.end, [](std::size_t /*begin*/, std::size_t /*end*/) {},
+      [&](const Record& record) {
+        effort += kRowsForRecord;
+        for (const Chain& chain : record.chains) effort += kRowsForLink * chain.links.size();
+      });
+  return effort;
+}
+
+std::optional<StepRule> first_rule(const SavedRun& run, const NodeSet& ranks) {
+  const std::optional<ToldMarkers> told = widest_markers(run, ranks);
+  Guess guess = guess_loop(run, {.ranks = ranks, .end_piece = told ? told->piece : SIZE_MAX});
+  if (!told || guess.rule || guess.pending) return std::move(guess.rule);
+  if (told->markers == nullptr) return std::nullopt;
+  return rule_of(*told->markers);
+}
+
+std::vector<StepRule> later_rules(const SavedRun& run, const StepRule& first) {
+  if (!first.marks.empty() || first.named) return {};
+  const std::optional<ToldMarkers> told = widest_markers(run, first.members);
+  std::vector<StepRule> rules{first};
+  while (rules.size() <= kMostLaterLoops) {
+    std::optional<StepRule> next = guess_loop(run, {.ranks = first.members,
+                                                    .after_ns = last_turn_ns(run, rules.back()),
+                                                    .end_piece = told ? told->piece : SIZE_MAX})
+                                       .rule;
+    if (!next) break;
+    next->name = name_among(*next, rules);
+    rules.push_back(std::move(*next));
+  }
+  if (told && told->markers != nullptr)
+    rules.emplace_back(rule_of(*told->markers)).name = kMarkCall;
+  rules.erase(rules.begin());
+  return rules;
+}
+
+std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice) {
+  const std::optional<ToldMarkers> told = widest_markers(run, choice.ranks);
+  if (choice.at == kMarkCall && told && told->markers != nullptr) return {rule_of(*told->markers)};
+  std::vector<StepRule> found;
+  if (std::optional<StepRule> first = first_rule(run, choice.ranks)) {
+    found = later_rules(run, *first);
+    found.push_back(std::move(*first));
+  }
+  const Label text(choice.at);
+  const StepRule named{.from = choice.from,
+                       .loop = {.once = text, .begins = text},
+                       .named = true,
+                       .first = choice.first};
+  const LoopCalls calls(run, named);
+  using Standing = std::tuple<bool, bool, std::size_t, std::uint64_t>;
+  std::vector<std::pair<Standing, StepRule>> ranked;
+  for (const auto& [name, barrier] : run.barriers) {
+    if (!choice.ranks.empty() && !share_ranks(barrier.members, choice.ranks)) continue;
+    std::uint64_t turns = 0;
+    std::uint64_t counted = 0;
+    for (const CallCounts* counts : barrier.counts) {
+      const std::optional<std::uint64_t> more = calls.turns_in(*counts);
+      turns += more.value_or(0);
+      counted += more ? counts->end - counts->first : 0;
+    }
+    if (turns == 0 && counted >= raw(barrier.end)) continue;
+    StepRule rule = named;
+    rule.members = barrier.members;
+    rule.barrier = name;
+    rule.loop.steps = turns;
+    rule.step_effort = 2 * counted / std::max<std::uint64_t>(turns, 1) + 1;
+    // A set-up may make the loop's calls too, and on more ranks.
+    bool of_loop = false;
+    for (const StepRule& loop : found) {
+      if (loop.barrier != name) continue;
+      of_loop = true;
+      rule.loop.at_top |= loop.loop.at_top && calls.role_of(loop.loop.begins.name()).once;
+    }
+    ranked.emplace_back(Standing{turns > 0, of_loop, barrier.members.size(), turns},
+                        std::move(rule));
+  }
+  std::ranges::stable_sort(ranked, std::greater(), [](const auto& one) { return one.first; });
+  std::vector<StepRule> rules;
+  rules.reserve(ranked.size());
+  for (auto& [standing, rule] : ranked) rules.push_back(std::move(rule));
+  return rules;
+}
+
+}  // namespace lastin

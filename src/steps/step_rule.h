@@ -1,0 +1,41 @@
+// What tells a run's steps apart: the reader's choice, the program's marks, or a guess.
+//
+// A rule comes from a fixed first part of the run's facts, so every reader finds the same one at
+// any later time, and a step's number never changes once it has been shown.
+#pragma once
+
+#include "steps/main_loop.h"
+#include "steps/saved_run.h"
+#include "steps/step_choice.h"
+
+namespace lastin {
+
+struct StepRule {
+  NodeSet members;    // That take the steps.
+  std::string marks;  // Their log, if the program marks the steps. Then the rest is not used.
+
+  std::string barrier;  // On which the loop begins,
+  Generation from{};    // no sooner than this.
+  MainLoop loop;
+  bool named = false;  // `loop.once` is a reader's text: a call path, or else a part of some.
+  std::string tail;    // Another barrier, if its calls end each step.
+  Generation first{1};
+  std::uint64_t step_effort = 1;  // About what it takes to read one, as effort_of() counts.
+
+  // Tells it from the rules before it, as `main:12` or `lastin_step`. Empty for the first.
+  std::string name;
+};
+
+// The work of reading them, in ordinary rows.
+std::uint64_t effort_of(const SavedRows& rows);
+
+// Of those ranks, or with none of the run's widest loop. Nothing if there is none, or none yet.
+std::optional<StepRule> first_rule(const SavedRun& run, const NodeSet& ranks = {});
+// What was taken for the steps may have been a set-up. These are the loops that followed it, and
+// marks that began only once it had its numbers.
+std::vector<StepRule> later_rules(const SavedRun& run, const StepRule& first);
+
+// One for each barrier that may make the chosen calls, the likeliest first.
+std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice);
+
+}  // namespace lastin

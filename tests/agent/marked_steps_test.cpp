@@ -1,0 +1,187 @@
+// Marked steps are right whichever ranks mark them, on any hosts, and with any communicators.
+#include <gtest/gtest.h>
+
+#include "mpi_sim/job.h"
+#include "mpi_sim/kept_run.h"
+#include "record/batch.h"
+
+namespace lastin::mpi_sim {
+namespace {
+
+class MarkedSteps : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  static constexpr std::uint32_t kSteps = 120;
+  static constexpr Nanos kWorkNs = 3 * kMilli;
+  static constexpr Nanos kLateNs = 50 * kMilli;
+
+  MarkedSteps() {
+    scenario.ranks = 8;
+    scenario.ranks_per_host = GetParam();
+  }
+
+  // `sites_of` gives the indices in `scenario.step` that a step runs.
+  void loop(const std::function<std::vector<std::uint32_t>(std::uint32_t)>& sites_of) {
+    for (std::uint32_t step = 1; step <= kSteps; ++step) {
+      first_calls[step] = static_cast<std::uint32_t>(scenario.prologue.size() + scenario.order.size());
+      std::ranges::copy(sites_of(step), std::back_inserter(scenario.order));
+    }
+  }
+  void loop(const std::vector<std::uint32_t>& sites) {
+    loop([&](std::uint32_t /*step*/) { return sites; });
+  }
+  void mark(Mark how = {}) {
+    for (const auto& [step, call] : first_calls)
+      scenario.marks.emplace(call, Mark{how.step + step, how.after_work, how.only_rank});
+  }
+  void delay(std::uint32_t step, std::uint32_t rank, std::uint32_t call = 0) {
+    scenario.delays.push_back({first_calls[step] + call, rank, DelayKind::extra_work, kLateNs});
+  }
+  void split_in_two() {
+    scenario.splits = {{.parts = 2}};
+    scenario.prologue = {{Verb::split, kMicro, 1}};
+  }
+  // `late` has the rank of each step that was, which count from 1.
+  static void expect_steps(const KeptSteps& kept, const std::map<std::uint32_t, std::uint32_t>& late,
+                           std::uint64_t first = 1) {
+    EXPECT_TRUE(kept.dropped.empty());
+    ASSERT_EQ(kept.steps.size(), kSteps);
+    for (std::uint32_t n = 1; const Record& step : kept.steps) {
+      SCOPED_TRACE(n);
+      ASSERT_EQ(raw(step.generation), first + n - 1);
+      const auto rank = late.find(n++);
+      const Nanos charged_ns = step.cause ? step.cause->excess_ns() : 0;
+      if (rank == late.end()) {
+        EXPECT_LT(step.duration_ns, kLateNs / 4);
+        EXPECT_LT(charged_ns, kWorkNs / 3);
+        continue;
+      }
+      ASSERT_NEAR(charged_ns, kLateNs, kLateNs / 10.0);
+      EXPECT_TRUE(step.cause.value().charged_to_node());
+      EXPECT_EQ(raw(step.cause.value().node), rank->second);
+    }
+  }
+
+  Scenario scenario;
+  std::map<std::uint32_t, std::uint32_t> first_calls;
+};
+
+TEST_P(MarkedSteps, NeedNoCollective) {
+  scenario.step = {{Verb::sendrecv, kWorkNs}};
+  loop(std::vector{0U});
+  mark();
+  delay(30, 5);
+  delay(31, 2);
+  delay(kSteps, 7);
+  expect_steps(steps_of(scenario), {{30, 5}, {kSteps, 7}});
+}
+
+TEST_P(MarkedSteps, MayBeginWithTheirHalo) {
+  scenario.step = {{Verb::sendrecv, kWorkNs}};
+  loop(std::vector{0U});
+  mark({.after_work = true});
+  delay(70, 3, 1);
+  expect_steps(steps_of(scenario), {{70, 3}});
+}
+
+TEST_P(MarkedSteps, MayHaveACollectiveOnlyNowAndThen) {
+  scenario.step = {{Verb::sendrecv, kWorkNs}, {Verb::allreduce, kMicro}};
+  loop([](std::uint32_t step) { return step % 20 == 0 ? std::vector{0U, 1U} : std::vector{0U}; });
+  mark();
+  delay(45, 1);
+  delay(60, 6);
+  expect_steps(steps_of(scenario), {{45, 1}, {60, 6}});
+}
+
+TEST_P(MarkedSteps, MoveBetweenAnyNumberOfCommunicatorsAndBack) {
+  constexpr std::uint32_t kCommunicators = 12;
+  for (std::uint32_t index = 1; index <= kCommunicators; ++index) {
+    scenario.splits.emplace_back();
+    scenario.prologue.push_back({Verb::split, kMicro, index});
+    scenario.step.push_back({Verb::allreduce, kMicro, index});
+  }
+  scenario.step.push_back({Verb::sendrecv, kWorkNs});
+  loop([](std::uint32_t step) { return std::vector{kCommunicators, step / 5 % kCommunicators}; });
+  mark();
+  for (const std::uint32_t step : {70, 77, 84}) delay(step, step % 8);
+  expect_steps(steps_of(scenario), {{70, 6}, {77, 5}, {84, 4}});
+}
+
+TEST_P(MarkedSteps, MayMakeACommunicatorInEach) {
+  scenario.splits.emplace_back();
+  scenario.step = {{Verb::split, kWorkNs, 1}, {Verb::allreduce, kMicro, 1}, {Verb::free, 0, 1}};
+  loop({0, 1, 2});
+  mark();
+  delay(90, 4);
+  expect_steps(steps_of(scenario), {{90, 4}});
+}
+
+TEST_P(MarkedSteps, OutlastEarlyChecksOnTheWorld) {
+  split_in_two();
+  scenario.step = {{Verb::allreduce, kWorkNs, 1}, {Verb::allreduce, kMicro}};
+  loop([](std::uint32_t step) {
+    return step <= 60 || step % 10 == 0 ? std::vector{0U, 1U} : std::vector{0U};
+  });
+  mark();
+  delay(61, 6);
+  delay(75, 1);
+  expect_steps(steps_of(scenario), {{61, 6}, {75, 1}});
+}
+
+TEST_P(MarkedSteps, MayBeThoseOfAComponentWithoutRank0) {
+  split_in_two();
+  scenario.step = {{Verb::allreduce, kWorkNs, 1}};
+  loop(std::vector{0U});
+  mark({.only_rank = 5});
+  delay(40, 1);
+  delay(100, 5);
+  expect_steps(steps_of(scenario), {{100, 5}});
+}
+
+TEST_P(MarkedSteps, EachComponentHasItsOwnCounter) {
+  split_in_two();
+  scenario.step = {{Verb::allreduce, kWorkNs, 1}};
+  loop(std::vector{0U});
+  for (std::uint32_t rank = 0; rank < scenario.ranks; ++rank)
+    mark({.step = rank < 4 ? 0U : 50U, .only_rank = rank});
+  delay(40, 1);
+  delay(100, 6);
+  KeptRun kept;
+  run_into(kept, scenario);
+  expect_steps(kept.steps(NodeSet::of_range(NodeId{0}, NodeId{3})), {{40, 1}});
+  expect_steps(kept.steps(NodeSet::of_range(NodeId{4}, NodeId{7})), {{100, 6}}, 51);
+}
+
+TEST_P(MarkedSteps, SomeRanksMayMarkSeldomOrCease) {
+  scenario.step = {{Verb::allreduce, kWorkNs}};
+  loop(std::vector{0U});
+  mark({.only_rank = 2});
+  for (const auto& [step, call] : first_calls) {
+    if (step % 10 == 0) scenario.marks.emplace(call, Mark{step, false, 7});
+    if (step <= 5) scenario.marks.emplace(call, Mark{step, false, 0});
+  }
+  delay(50, 2);
+  expect_steps(steps_of(scenario), {{50, 2}});
+}
+
+TEST_P(MarkedSteps, ShowWhileTheRunGoesOnAndNeverChange) {
+  scenario.step = {{Verb::sendrecv, 100 * kMilli}, {Verb::allreduce, kMicro}};
+  loop([](std::uint32_t step) { return step % 40 < 30 ? std::vector{0U, 1U} : std::vector{0U}; });
+  mark();
+  const Execution execution(scenario);
+  KeptRun kept;
+  Job job(execution, kept);
+  std::vector<std::vector<Record>> shown;
+  for (SimTime now{2 * kSecond}; !job.run_until(now); now = now + 700 * kMilli) {
+    shown.push_back(kept.steps().steps);
+    ASSERT_GT(shown.back().at(shown.back().size() - 1).triggered_ns, now.ns - kSecond);
+  }
+  const std::vector<Record> all = kept.steps().steps;
+  ASSERT_EQ(all.size(), kSteps);
+  for (const std::vector<Record>& earlier : shown)
+    EXPECT_EQ(encode_batch(earlier), encode_batch(std::span(all).first(earlier.size())));
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, MarkedSteps, testing::Values(1, 4, 8));
+
+}  // namespace
+}  // namespace lastin::mpi_sim
