@@ -42,7 +42,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       surveys_(mesh(), ranks_, clock_, kinds_, placement_),
       walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
       totals_(ranks_, clock_, placement_),
- marks_(facts_, placement_, barriers_, walker_) {
+      marks_(facts_, placement_, barriers_, walker_) {
   // The timer is slack enough for the next turn to find the rest due.
   profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);
   kinds_.set_first_build(config.ranks.front().program.build);
@@ -286,9 +286,8 @@ void Agent::on_tick(LocalTime /*now*/) {
 }
 
 bool Agent::busy() const {
-  return recording() &&
-         (!read_all_ || !walker_.idle() || !surveys_.idle() || !names_.idle() || !barriers_.idle() ||
- communicators_.holds_marks() || !marks_.idle());
+  return recording() && (!read_all_ || !walker_.idle() || !surveys_.idle() || !names_.idle() ||
+                         !barriers_.idle() || communicators_.holds_marks() || !marks_.idle());
 }
 
 void Agent::drop_the_rest(const std::string& reason) { barriers_.close(reason); }

@@ -8,6 +8,7 @@
 #include "query/at_time.h"
 #include "query/step_source.h"
 #include "query/words.h"
+#include "record/facts.h"
 
 namespace lastin::query {
 namespace {
@@ -80,7 +81,8 @@ void add_steps(Json& row, Reader& reader, const RunInfo& run, std::string& doubt
   const auto steps = run.mpi ? find_steps_of(reader, info, {}, kStep) : std::nullopt;
   if (!steps) return;
   row["steps"] = true;
-  for (const RecordedLoop& loop : rival_loops(*steps)) row["loops"].push_back(loop.source.barrier());
+  for (const RecordedLoop& loop : rival_loops(*steps))
+    row["loops"].push_back(loop.source.barrier());
 } catch (const Unsure& error) {
   if (doubt.empty()) doubt = error.what();
 }
@@ -120,7 +122,12 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
         {"set_up_ns", set_up_json(reader, run.info, result.doubt)},
         {"nodes", run.info.nodes},
         {"mpi", run.info.mpi}};
-    row.update(state_json(run, logs.items));
+    // Steps are not counted, wherever they come from.
+    std::vector<Progress> collectives = logs.items;
+    std::erase_if(collectives, [&](const Progress& one) {
+      return run.info.mpi && one.log.info.name.starts_with(kMarkCall);
+    });
+    row.update(state_json(run, collectives));
     add_steps(row, reader, run.info, result.doubt);
     row["barriers"] = std::move(names);
     result.items.push_back(std::move(row));

@@ -7,8 +7,8 @@
 #include <numeric>
 
 #include "query/message_loop.h"
-#include "query/step_count.h"
 #include "query/recorded_steps.h"
+#include "query/step_count.h"
 #include "query/step_source.h"
 #include "query/step_words.h"
 #include "query/sweep.h"
@@ -347,7 +347,8 @@ Explanation explain(const Source& source, const Answer& answer) {
     }
     if (!step_doubt(record).empty())
       took += fmt::format(" Its number may not be the model's: {}.", step_doubt(record));
-    if (const std::uint64_t turns = source.was_chosen() ? 0 : message_loop_turns(record); turns > 0) {
+    if (const std::uint64_t turns = source.was_chosen() ? 0 : message_loop_turns(record);
+        turns > 0) {
       took += fmt::format(" {}.", message_loop_text("It", turns));
     }
     std::string phases = phases_text(*record.step);

@@ -67,7 +67,8 @@ std::vector<StepPair> parts_of(const Source& source, Range range) {
 
 std::vector<Stretch> stretches_of(const Source& source, Range range) {
   std::vector<Stretch> stretches;
-  for (const StepPair& part : parts_of(source, range)) stretches.push_back(stretch_of(source, part));
+  for (const StepPair& part : parts_of(source, range))
+    stretches.push_back(stretch_of(source, part));
   if (stretches.empty()) stretches.push_back({source, range});
   return stretches;
 }
@@ -76,8 +77,9 @@ Stretch generations_of(const Source& source, Range range) {
   const std::vector<StepPair> parts = parts_of(source, range);
   if (parts.empty()) return {source, range};
   return stretch_of(source, *std::ranges::max_element(parts, {}, [](const StepPair& part) {
-    return part.second.triggered_ns - part.first.triggered_ns + part.first.duration_ns;
-  }));
+                      return part.second.triggered_ns - part.first.triggered_ns +
+                             part.first.duration_ns;
+                    }));
 }
 
 }  // namespace lastin::query

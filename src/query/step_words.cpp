@@ -78,8 +78,9 @@ std::string origin_text(const Source& source, const Record& record) {
           ? fmt::format("generation {}", raw(step.first))
           : fmt::format("generations {} to {}", raw(step.first), raw(step.last));
   const std::string how =
-      source.was_chosen() ? fmt::format("A step begins at each collective whose call path holds '{}'",
-                               record.call.name())
+      source.was_chosen()
+          ? fmt::format("A step begins at each collective whose call path holds '{}'",
+                        record.call.name())
       : record.call.name().empty()
           ? "The program marks its steps with lastin_step"
           : fmt::format("lastin found the loop, and begins steps at {}; --step-at names another",

@@ -41,7 +41,8 @@ LoopOption best_loop(std::vector<LoopOption> options, const NodeSet& ranks,
                      members.size());
   };
   // Of loops on barriers of one size, a solver's own has the short turns. The ranks decide last.
-  std::ranges::stable_sort(options, {}, [](const LoopOption& option) { return option.on->members; });
+  std::ranges::stable_sort(options, {},
+                           [](const LoopOption& option) { return option.on->members; });
   std::ranges::stable_sort(options, [](const LoopOption& one, const LoopOption& other) {
     return one.loop.once.name() < other.loop.once.name();
   });
@@ -59,8 +60,16 @@ LoopOption best_loop(std::vector<LoopOption> options, const NodeSet& ranks,
   LoopOption chosen = outermost(alike, doubt);
   // Or components take their own steps, and all ranks meet only to couple them.
   for (auto other = smaller; other != options.end() && doubt.empty(); ++other) {
-    if (has_long_turns(*other) && 5 * chosen.loop.steps <= 4 * other->loop.steps)
-      doubt = doubt_about(other->loop.once);
+    if (!has_long_turns(*other) || 5 * chosen.loop.steps > 4 * other->loop.steps) continue;
+    doubt = doubt_about(other->loop.once);
+    // Most ranks' steps are the run's, unless they are a solver's iterations.
+    if (2 * other->on->members.size() <= chosen.on->members.size()) continue;
+    CallHistory::Nesting nesting =
+        other->on->calls.nesting(other->loop, chosen.on->calls, chosen.loop);
+    if (nesting.inside) continue;
+    doubt = std::move(nesting.doubt);
+    chosen = *other;
+    break;
   }
   const CallHistory& calls = chosen.on->calls;
   chosen.loop = calls.main_loop(making_of(*chosen.on)).value();

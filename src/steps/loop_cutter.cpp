@@ -58,8 +58,8 @@ class LoopCutter final : public StepCutter {
       : run_(run),
         rule_(rule),
         index_(run, rule),
-        block_steps_(std::clamp(kBlockEffort / rule.step_effort, kLeastStepsInBlock,
-                                kMostStepsInBlock)) {}
+        block_steps_(
+            std::clamp(kBlockEffort / rule.step_effort, kLeastStepsInBlock, kMostStepsInBlock)) {}
 
   [[nodiscard]] StepRange bounds() const override {
     return {rule_.first, rule_.first + index_.steps() + 1};
@@ -161,8 +161,7 @@ std::vector<CutPart> LoopCutter::cut(StepRange block) const {
     feed(builder, {block.first, block.first + std::min(to_learn, seen)}, {});
   CutParts parts(block);
   const Generation from{raw(block.first) - std::min(to_learn, block.first - rule_.first)};
-  const Fed fed = feed(builder, {from, block.end},
-                       parts.output());
+  const Fed fed = feed(builder, {from, block.end}, parts.output());
   const Generation counted = rule_.first + index_.steps();
   if (fed != Fed::enough && (run_.closed || !doubt().empty() || counted > block.end)) {
     builder.finish(!rule_.named || rule_.loop.at_top);

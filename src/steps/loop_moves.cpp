@@ -82,8 +82,9 @@ LoopMoves moves_of(const SavedRun& run, const StepRule& rule, const LoopCalls& c
     const std::optional<LoopTurn> again = turn_after(run, calls, own.barrier, at_ns);
     if (at_ns < began_ns || (again && again->end_ns - at_ns < kLongestPauseNs)) {
       if (!moves.doubt && take_turns(run, own.barrier, other.mapped().barrier)) {
-        moves.doubt = {at_ns, fmt::format("the loop also turns on {}, and those turns are not counted",
-                                          other.mapped().barrier)};
+        moves.doubt = {at_ns,
+                       fmt::format("the loop also turns on {}, and those turns are not counted",
+                                   other.mapped().barrier)};
       }
       continue;
     }

@@ -533,7 +533,7 @@ class CallHistory::Search {
       const bool solver =
           runs.turn_ns < kShortTurnNs && runs.between_ns > 10 * runs.turn_ns &&
           ((outer.at[0] < inner.at[0] ? 4 * runs.between_ns : runs.between_ns) > runs.run_ns() ||
- is_too_fast(inner));
+           is_too_fast(inner));
       // Or a call for each of a few stages or tracers, inside a step that has begun with `outer`.
       const bool stages = runs.median <= kMostStages &&
                           (outer.at[0] < inner.at[0] || ends_stages(outer, inner, runs));
@@ -576,7 +576,8 @@ void CallHistory::add(const RecordColumns& columns, std::size_t begin, std::size
       },
       [&](const Record& record) {
         add(site_of(record.call), record.triggered_ns,
-            {record.duration_ns, links_of(record), faults_of(record), time_on_others_ns(record, members_)});
+            {record.duration_ns, links_of(record), faults_of(record),
+             time_on_others_ns(record, members_)});
       });
 }
 

@@ -54,7 +54,7 @@ class SavedRun {
 
   std::map<std::string, SavedBarrier, std::less<>> barriers;
   std::map<std::string, std::uint64_t, std::less<>> pieces;  // How many each log of facts has.
-  bool over = false;    // Nothing more is expected,
+  bool over = false;                                         // Nothing more is expected,
   bool closed = false;  // and the writers have said so themselves.
 
   std::vector<Facts> facts;  // In their log's order, which is the same for every reader.

@@ -80,8 +80,8 @@ void StepBuilder::add_generation(Piece piece) {
     if (open_) piece.start_ns = open_->end_ns;
     moved_to_ = std::exchange(moving_to_, std::nullopt);
   }
-  if (const auto begin = cut_(
-          {piece.site, sites_[piece.site].call, piece.generation, piece.start_ns, piece.end_ns, piece.walked})) {
+  if (const auto begin = cut_({piece.site, sites_[piece.site].call, piece.generation,
+                               piece.start_ns, piece.end_ns, piece.walked})) {
     if (begin->at_ns) {
       // The barrier's members may have been ahead of the last rank to mark the step.
       if (!open_) piece.end_ns = std::max(piece.end_ns, *begin->at_ns);
@@ -208,12 +208,12 @@ void StepBuilder::add_piece(const Piece& piece) {
 }
 
 void StepBuilder::add(const RecordColumns& columns, std::size_t begin, std::size_t end,
- const std::function<bool()>& enough) {
+                      const std::function<bool()>& enough) {
   std::vector<std::size_t> sites;
   sites.reserve(columns.places.size());
   for (const Place& place : columns.places) sites.push_back(site_of(place.call));
   std::span<const NodeSet::Range> later_ties =
- std::span(columns.ties).subspan(columns.ties_before(begin));
+      std::span(columns.ties).subspan(columns.ties_before(begin));
   const auto ties_of = [&](std::size_t row) {
     const auto own = later_ties.first(columns.tie_ranges.empty() ? 0 : columns.tie_ranges[row]);
     later_ties = later_ties.subspan(own.size());
@@ -346,9 +346,9 @@ void StepBuilder::close_step() {
 
 void StepBuilder::add_row(const OpenStep& step) {
   if (out_.size() > 0 &&
- (out_.triggered_ns.back() != step.start_ns || out_.first + out_.size() != step.number)) {
- flush();
-}
+      (out_.triggered_ns.back() != step.start_ns || out_.first + out_.size() != step.number)) {
+    flush();
+  }
   if (out_.size() == 0) out_ = {step.number, step.start_ns};
   std::size_t place = places_from_;
   while (place < out_.places.size() && out_.places[place].op != longest_.op) ++place;
@@ -399,7 +399,8 @@ void StepBuilder::add_record(bool grew) {
   step.grown.resize(std::min(step.grown.size(), kMostGrownPhases));
 
   StepJudge::Verdict verdict =
-      judge_.judge({usual_, std::span(phases_).first(comparable ? phases_.size() : 0), legs_, record.duration_ns, record.ready_last});
+      judge_.judge({usual_, std::span(phases_).first(comparable ? phases_.size() : 0), legs_,
+                    record.duration_ns, record.ready_last});
   std::vector<CauseSum>& causes = verdict.causes;
   causes.resize(std::min(causes.size(), kMostStepCauses));
   const Nanos least_ns = causes.empty() ? 0 : causes[0].cause.excess_ns() / kNegligibleStepCause;

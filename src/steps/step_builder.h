@@ -28,7 +28,7 @@ class StepBuilder {
     std::optional<Nanos> at_ns;
     // So long did the ranks that marked it wait for one that did not, on either side of the mark.
     Nanos unplaced_ns = 0;
-    Label after{};  // The call that ended the step before at `at_ns`, if no mark did.
+    Label after{};        // The call that ended the step before at `at_ns`, if no mark did.
     std::string doubt{};  // Why its number may not be the model's.
   };
   struct Asked {

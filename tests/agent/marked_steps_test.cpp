@@ -22,7 +22,8 @@ class MarkedSteps : public testing::TestWithParam<std::uint32_t> {
   // `sites_of` gives the indices in `scenario.step` that a step runs.
   void loop(const std::function<std::vector<std::uint32_t>(std::uint32_t)>& sites_of) {
     for (std::uint32_t step = 1; step <= kSteps; ++step) {
-      first_calls[step] = static_cast<std::uint32_t>(scenario.prologue.size() + scenario.order.size());
+      first_calls[step] =
+          static_cast<std::uint32_t>(scenario.prologue.size() + scenario.order.size());
       std::ranges::copy(sites_of(step), std::back_inserter(scenario.order));
     }
   }
@@ -41,7 +42,8 @@ class MarkedSteps : public testing::TestWithParam<std::uint32_t> {
     scenario.prologue = {{Verb::split, kMicro, 1}};
   }
   // `late` has the rank of each step that was, which count from 1.
-  static void expect_steps(const KeptSteps& kept, const std::map<std::uint32_t, std::uint32_t>& late,
+  static void expect_steps(const KeptSteps& kept,
+                           const std::map<std::uint32_t, std::uint32_t>& late,
                            std::uint64_t first = 1) {
     EXPECT_TRUE(kept.dropped.empty());
     ASSERT_EQ(kept.steps.size(), kSteps);

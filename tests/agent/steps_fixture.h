@@ -49,30 +49,23 @@ class StepsTest : public testing::Test {
   }
   void walk(std::string_view path, Chain chain, Nanos length_ns) {
     add(Record{.generation = next(),
-                                    .triggered_ns = now_ns += length_ns,
-                                    .duration_ns = length_ns,
-                                    .ready_last = chain.links.front().node,
-                                    .chains = {std::move(chain)},
-                                    .call = Label(path)});
+               .triggered_ns = now_ns += length_ns,
+               .duration_ns = length_ns,
+               .ready_last = chain.links.front().node,
+               .chains = {std::move(chain)},
+               .call = Label(path)});
   }
   // A generation that was not, in which the others waited for `last` by `margin_ns`.
   void row(std::string_view path, Nanos length_ns, NodeId last, Nanos op_ns, Nanos margin_ns) {
-    RecordColumns columns{next(),
-                          now_ns,
-                          {now_ns + length_ns},
-                          {last},
-                          {0},
-                          {margin_ns},
-                          {0},
-                          {op_ns}};
+    RecordColumns columns{next(), now_ns, {now_ns + length_ns}, {last}, {0}, {margin_ns},
+                          {0},    {op_ns}};
     columns.places.push_back({.op = Label("round"), .call = Label(path)});
     now_ns += length_ns;
     add(std::move(columns));
   }
   // A walked generation of 100 sweeps, the first five on rank 0 and the others on rank 3.
   void sweep(Nanos first_ns, Nanos others_ns) {
-    Record record{
-        .generation = next(), .chains = {{}}, .call = Label(kCfl)};
+    Record record{.generation = next(), .chains = {{}}, .call = Label(kCfl)};
     for (int i = 0; i < 100; ++i) {
       record.chains[0].links.push_back(
           {NodeId{i < 5 ? 0U : 3U}, Label("sweep"), OpId{}, i < 5 ? first_ns : others_ns});

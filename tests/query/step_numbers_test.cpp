@@ -208,8 +208,9 @@ TEST_F(StepNumbers, GenerationsThatCouldNotBeWalkedAreCounted) {
 TEST_F(StepNumbers, AfterGenerationsThatTheAgentNeverSawNoNumberIsTrusted) {
   run_model(Fate::overwritten);
   EXPECT_EQ(words_on(recorded(), 99).find("lost generations"), std::string::npos);
-  EXPECT_NE(words_on(recorded(), 150).find("may not be the model's: lastin lost generations in step 100"),
-            std::string::npos);
+  EXPECT_NE(
+      words_on(recorded(), 150).find("may not be the model's: lastin lost generations in step 100"),
+      std::string::npos);
   EXPECT_TRUE(words_on(named({"cfl"}), 150).starts_with("Unsure"));
 }
 
@@ -221,7 +222,8 @@ TEST_F(StepNumbers, TheLoopAfterALongSetUpHasItsOwnStepsAndIsTheDefault) {
   ASSERT_EQ(main.barrier(), "step@main:8");
   EXPECT_EQ(main.progress().saved, 200U);
   EXPECT_TRUE(main.progress().closed);
-  for (const auto& [number, first] : firsts) EXPECT_EQ(first_of(recorded("step@main:8"), number), first);
+  for (const auto& [number, first] : firsts)
+    EXPECT_EQ(first_of(recorded("step@main:8"), number), first);
   EXPECT_TRUE(words_on(main, 70).starts_with("Step 70 of step@main:8 took 400 ms, 300 ms more"));
   EXPECT_EQ(runs(*reader, "").items.at(0)["loops"], Json({"step@main:8", "step"}));
 

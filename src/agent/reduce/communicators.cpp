@@ -210,7 +210,7 @@ Communicators::Communicators(Post& post, Ranks& ranks, const RunClock& clock, Op
       barriers_(barriers),
       tie_ns_(tie_ns),
       group_waits_(post, ranks, placement),
- marks_(ranks, clock, placement) {}
+      marks_(ranks, clock, placement) {}
 
 // A little of each rank in turn, so that columns are reduced while they are still in the cache.
 void Communicators::read(Walker& walker) {

@@ -49,7 +49,7 @@ void NameRegistry::on_claim(ByteReader& in) {
 
 bool NameRegistry::take(const std::string& name) {
   const bool ours = name == "world" || name.starts_with("world.") || name.starts_with(kStepsLog) ||
- name.starts_with(kMarkCall);
+                    name.starts_with(kMarkCall);
   return !ours && taken_.size() < kMaxNames && taken_.insert(name).second;
 }
 

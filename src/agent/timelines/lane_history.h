@@ -79,7 +79,7 @@ class LaneHistory {
   // The work that is under way at a time, or else follows the call that is.
   struct Work {
     Cursor before;
-    std::optional<Cursor> after;  // Nothing until it has ended,
+    std::optional<Cursor> after;                 // Nothing until it has ended,
     timeline::OpIndex op = timeline::kOtherOps;  // and only then is its op known.
   };
   // Nothing if its start has been overwritten.

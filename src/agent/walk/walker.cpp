@@ -496,8 +496,8 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   encode(walk.origin.earliest, out);
   walk.members.encode(out);
   out.varint(walk.owed_ns);
-  for (const bool flag :
-       {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late, walk.reached_start, walk.origin.at_mark})
+  for (const bool flag : {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late,
+                          walk.reached_start, walk.origin.at_mark})
     out.u8(flag ? 1 : 0);
   walk.followed.encode(out);
   walk.path.encode(out);

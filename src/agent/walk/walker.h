@@ -44,8 +44,8 @@ struct Walk {
     std::uint16_t lane = 0;
     RunTime time;
     Nanos margin_ns = 0;
-    Nanos slow_ns = 0;  // By how much the generation was longer than usual, if that is known.
-    RunTime earliest;   // When the previous generation that ended at the same op began.
+    Nanos slow_ns = 0;     // By how much the generation was longer than usual, if that is known.
+    RunTime earliest;      // When the previous generation that ended at the same op began.
     bool at_mark = false;  // It is a call of lastin_step(), which lies inside an op.
   } origin;
   // These two are of a second walk. With the barrier's members, it goes further back until it meets
