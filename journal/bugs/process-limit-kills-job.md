@@ -6,9 +6,9 @@ Fixed. Found by a model testing 1593be0.
 
 **Cause.** lastin's own processes start first, and count towards the same limit.
 
-**Fix.** If there is room for fewer than 64 and 4 a core, `lastin mpi` says so and becomes the user's launcher.
+**Fix.** If there is room for fewer than 64 and 4 a core, by that limit or by any cgroup's `pids.max`, `lastin mpi` says so and becomes the user's launcher.
 
-**Test.** `test_another_user_with_few_processes_to_spare_runs_the_job` in `tests/e2e/test_prefix.py`.
+**Test.** `test_another_user_with_few_processes_to_spare_runs_the_job` in `tests/e2e/test_prefix.py`, and `TasksLeft` in `tests/launch/`, on made-up cgroup files.
 
 **Cost.** Such a job is not recorded, even if both would have fitted. **Left.** What a job needs cannot be known ahead,
-so one that comes within a few dozen of a higher limit, or of a cgroup's, can still fail.
+so one that comes within a few dozen of a higher limit can still fail.

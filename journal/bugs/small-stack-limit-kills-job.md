@@ -10,6 +10,5 @@ Fixed. Found by a model testing b8ab7e0.
 
 **Test.** `test_a_job_that_runs_within_a_small_stack_limit_still_does` in `tests/e2e/test_mpi_harmless.py`.
 
-**Cost.** On such a stack, a program built with AddressSanitizer prints its warning about `swapcontext`.
-
-**Left.** The agent inherits the limit. At 32 KB it dies, the job goes on, and a line says that recording has stopped.
+**The agent** inherits the limit, and died at 64 KB or less. `ulimit -s` lowers the hard limit too, so raising it is not possible. lastin's programs now map more stack
+below their first, and give their threads the usual size (`src/os/program/usual_stack.cpp`): `test_the_agent_and_collectors_outgrow_a_ranks_stack_limit`.

@@ -7,7 +7,7 @@ target_sources(lastin_agent PRIVATE ${parts})
 pkg_check_modules(libdw IMPORTED_TARGET GLOBAL libdw)
 if(libdw_FOUND)
   file(GLOB process CONFIGURE_DEPENDS process/*.cpp)
-  add_executable(lastin-agent ${process})
+  add_executable(lastin-agent ${process} ../os/program/usual_stack.cpp)
   target_link_libraries(lastin-agent PRIVATE lastin_agent lastin_launch PkgConfig::libdw)
   set_target_properties(lastin-agent PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})

@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -33,6 +34,13 @@ inline int spawn_unnoticed(char* const* words, const posix_spawn_file_actions_t&
   } order{words, &files, variables};
   const auto go_between = [](void* given) {
     const Order& own = *static_cast<const Order*>(given);
+    // Soft limits that suit the user's program need not suit this one.
+    for (const int resource : {RLIMIT_AS, RLIMIT_NOFILE}) {
+      rlimit limit{};
+      syscall(SYS_prlimit64, 0, resource, nullptr, &limit);
+      limit.rlim_cur = limit.rlim_max;
+      syscall(SYS_prlimit64, 0, resource, &limit, nullptr);
+    }
     pid_t child = 0;
     const int error =
         posix_spawnp(&child, own.words[0], own.files, nullptr, own.words, own.variables);

@@ -6,7 +6,7 @@ add_library(lastin_doctor STATIC
 target_link_libraries(lastin_doctor PUBLIC lastin_job lastin_query)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(lastin_cli ${sources} doctor/findings.cpp)
+add_executable(lastin_cli ${sources} doctor/findings.cpp ../os/program/usual_stack.cpp)
 set_target_properties(lastin_cli PROPERTIES OUTPUT_NAME lastin)
 target_compile_definitions(lastin_cli PRIVATE LASTIN_VERSION="${PROJECT_VERSION}"
                                               LASTIN_LIBDIR="${CMAKE_INSTALL_LIBDIR}")

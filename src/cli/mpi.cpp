@@ -14,6 +14,7 @@
 #include "job/launch/launch.h"
 #include "job/launch/launcher_options.h"
 #include "job/launchers.h"
+#include "os/small_file.h"
 
 namespace lastin::cli {
 namespace {
@@ -37,13 +38,18 @@ Variables with_open_mpi_lists(const Variables& passed_on) {
 }
 
 // lastin's processes and threads start first, so it is the job's that would be refused. Besides
-// these few dozen, a rank on each core brings some of both.
-bool has_room_for_processes() {
+// these few dozen, a rank on each core brings some of both. Null if there is room.
+const char* tight_process_limit() {
   const rlim_t needed = 64 + 4 * std::thread::hardware_concurrency();
   rlimit limit{};
   getrlimit(RLIMIT_NPROC, &limit);
-  return getuid() == 0 || limit.rlim_cur == RLIM_INFINITY ||
-         tasks_of_this_user() + needed <= limit.rlim_cur;
+  if (getuid() != 0 && limit.rlim_cur != RLIM_INFINITY &&
+      tasks_of_this_user() + needed > limit.rlim_cur) {
+    return "`ulimit -u`";
+  }
+  return tasks_left_in(get_file("/proc/self/cgroup"), "/sys/fs/cgroup") < needed
+             ? "its cgroup's pids.max"
+             : nullptr;
 }
 
 Termination record(const MpiArguments& arguments) {
@@ -52,8 +58,8 @@ Termination record(const MpiArguments& arguments) {
     fail(0, "not recording: " + why);
     exec(arguments.command, {});
   };
-  if (!has_room_for_processes()) {
-    run_alone("the job may need all the processes that `ulimit -u` allows; raise it");
+  if (const char* const limit = tight_process_limit()) {
+    run_alone(fmt::format("the job may need all the processes that {} allows; raise it", limit));
   }
   const fs::path folder = library_folder();
   if (folder.string().find(':') != std::string::npos) {

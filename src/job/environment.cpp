@@ -21,6 +21,7 @@ namespace lastin {
 namespace {
 
 constexpr std::string_view kRunFilePrefix = "run-";
+constexpr std::string_view kLaunchersDeathFile = "launcher-killed";
 
 template <auto field, Nanos unit = 1>
 constexpr NumericSetting setting(const char* flag, const char* variable, double least, double most,
@@ -209,6 +210,16 @@ void publish_run(const RunInfo& run, const std::vector<std::string>& own_collect
   put_file(dir / fmt::format("{}{:x}", kRunFilePrefix, raw(run.id)), out.view());
 } catch (const std::exception&) {
   // This machine does not share the launcher's folder. Only the note is lost.
+}
+
+void publish_launchers_death(const std::filesystem::path& job_dir) {
+  put_file(job_dir / kLaunchersDeathFile, "");
+}
+
+bool launcher_was_killed() {
+  const std::filesystem::path dir = variable(kJobDirVariable);
+  // Twice, since only a second look gets past what NFS remembers.
+  return !dir.empty() && await_file(dir / kLaunchersDeathFile, std::chrono::milliseconds(1));
 }
 
 Fd hold_job_open() {

@@ -85,4 +85,9 @@ struct PublishedRun {
 // By their starts.
 std::vector<PublishedRun> published_runs(const std::filesystem::path& job_dir);
 
+// A launcher that is killed takes its job with it, and no rank is to blame for ending first. The
+// first is for its guard, and throws std::system_error. The second is for agents.
+void publish_launchers_death(const std::filesystem::path& job_dir);
+bool launcher_was_killed();
+
 }  // namespace lastin

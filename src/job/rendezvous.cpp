@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/bytes.h"
@@ -155,6 +156,12 @@ std::map<std::uint32_t, std::string> Rendezvous::gather(std::string mine, Deadli
   early_.clear();
   if (parent_) parent_->send(encode_entries(entries), deadline);
   return entries;
+}
+
+bool Rendezvous::can_gather() const {
+  return std::ranges::all_of(children_, [&](const auto& child) {
+    return early_.contains(child.first) || unlinked_.contains(child.first);
+  });
 }
 
 std::string Rendezvous::broadcast(std::string message, Deadline deadline) {

@@ -62,6 +62,8 @@ class Rendezvous final : public Parties {
   void tell_neighbours(const std::string& news);
   // With the neighbour that told each.
   std::vector<std::pair<std::uint32_t, std::string>> take_news();
+  // Whether gather() would not wait, as far as take_news() has seen.
+  [[nodiscard]] bool can_gather() const;
   // The neighbours whose links take_news() has found closed or broken.
   [[nodiscard]] const std::set<std::uint32_t>& unlinked() const { return unlinked_; }
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from conftest import BUILD, ROOT
+from conftest import BUILD, ROOT, wait_until
 from mpi_programs import SANITIZER, sanitizer_options  # noqa: F401
 
 SOURCES = ROOT / "tests" / "mpi_neighbours"
@@ -241,3 +241,16 @@ def test_open_mpi_passes_the_variables_to_other_hosts(lastin, monkeypatch, mpi, 
         assert variables["LD_PRELOAD"] == str(PRELOAD)
         assert variables["ASAN_OPTIONS"].startswith("verify_asan_link_order=0")
         assert any(name.endswith("LASTIN_KEY_FILE") for name in variables)
+
+
+@each([one for one in LIBRARIES if one.is_open_mpi])
+def test_a_ranks_death_brings_no_errors_from_lastins_calls(lastin, build, mpi):
+    """Open MPI 5 lets the others go on, though it may then hang as it ends, also alone."""
+    tolerant = " 4." not in output(mpi.launcher()[0], "--version")
+    with open(lastin.folder / "errors", "w") as errors:
+        job = lastin.start("mpi", "--", *mpi.launcher(), *["--with-ft", "ulfm"] * tolerant, "--mca",
+                           "pml", "ob1", "-n", 3, build(mpi, "survivors.c"), stderr=errors)
+    wait_until(lambda: '"failed"' in lastin.run("runs", "--json", status=None).stdout
+               or job.poll() is not None, 60)
+    job.terminate()
+    assert "NBC" not in (lastin.folder / "errors").read_text()

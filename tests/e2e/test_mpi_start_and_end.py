@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -12,7 +13,8 @@ import pytest
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import wait_until
 from edge_jobs import agent_of
-from mpi_programs import build, mpirun, record, sanitizer_options, saved  # noqa: F401
+from mpi_programs import SANITIZER, build, mpirun, record, sanitizer_options, saved  # noqa: F401
+from test_mpi_harmless import build_plain
 
 
 def test_a_program_hears_of_no_child_that_it_did_not_start(lastin, build):
@@ -85,6 +87,43 @@ def test_rank_0_does_not_connect_to_every_rank(lastin, build):
                  "btl_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", 1,
                  build(OPENMPI, "open_files.c"))
     alone = int(lastin.spawn(*job).communicate(timeout=120)[0])
-    children, for_the_agent = 5, 4
+    children, for_the_agent = 9, 4
     assert int(lastin.run("mpi", "--", *job).stdout) <= alone + children + for_the_agent
+    assert len(saved(lastin)) == 1
+
+
+def test_a_callback_of_the_world_is_recorded_under_mpichs_relatives(lastin, build):
+    """Under another name, MPICH is treated as Intel MPI is."""
+    program = build(MPICH, "callbacks.c")
+    name, path = re.search(r"(libmpich\S*) => (\S+)",
+                           subprocess.check_output(["ldd", program], text=True)).groups()
+    renamed = lastin.folder / name
+    renamed.write_bytes(Path(path).read_bytes().replace(b"MPICH Version:", b"Other Version:"))
+    record(lastin, MPICH, 2, "env", f"LD_LIBRARY_PATH={lastin.folder}", program, "world")
+    renamed.unlink()
+    assert len(saved(lastin)) == 5
+
+
+@pytest.mark.parametrize("limit, generations", [("soft", [1]), ("hard", [])])
+def test_a_program_can_still_map_all_that_its_limit_allows(lastin, limit, generations):
+    program = build_plain(lastin.folder / "program", "address_space.c")
+    job = ["env", "MALLOC_ARENA_MAX=1", program]
+    alone_kb = int(lastin.spawn(*mpirun(OPENMPI, 1, *job)).communicate(timeout=60)[0])
+    script = f'ulimit -{"S" * (limit == "soft")}v {alone_kb + 30_000}; exec "$@"'
+    done = record(lastin, OPENMPI, 1, "sh", "-c", script, "sh", *job)
+    assert ("ulimit -v" in done.stderr) == (limit == "hard")
+    assert [run["saved"] for run in lastin.json("runs")] == generations
+
+
+def test_a_sanitized_program_on_a_small_stack_gets_no_warning(lastin):
+    program = build_plain(lastin.folder / "program", "open_files.c", "-fsanitize=address")
+    done = record(lastin, OPENMPI, 1, "sh", "-c", 'ulimit -Ss 256; exec "$0"', program)
+    assert "ASan" not in done.stderr and len(saved(lastin)) == 1
+
+
+def test_the_agent_and_collectors_outgrow_a_ranks_stack_limit(lastin):
+    program = build_plain(lastin.folder / "program", "open_files.c")
+    # A sanitizer needs more to start.
+    script = f'ulimit -s {512 if SANITIZER else 48}; LASTIN_COLLECTORS_ON=elsewhere exec "$0"'
+    record(lastin, OPENMPI, 1, "sh", "-c", script, program)
     assert len(saved(lastin)) == 1

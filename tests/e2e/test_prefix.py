@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
-from conftest import BUILD, LASTIN, ROOT, wait_until
+from conftest import BUILD, LASTIN, ROOT, free_ports, wait_until
 from live_run import SAMPLE_NODE, lockstep, start_collectors
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
 
@@ -224,3 +224,31 @@ def test_a_taken_name_stops_no_job_under_a_bare_mpirun(lastin, standing):
         assert job.returncode == 0, errors
     assert [(run["run"], run["saved"]) for run in lastin.json("runs", *flags)] == [
         ("night", 5), ("night", 7)]
+
+
+def test_host_0_gives_the_status_of_a_node_that_fails_after_its_own_have_ended(lastin):
+    hosts, key = ",".join(f"127.0.0.1:{port}" for port in free_ports(2)), lastin.key_file()
+    os.mkfifo(lastin.folder / "alive")
+    script = '"$0" 5; [ $LASTIN_NODE = 0 ] && exec true > alive; cat alive; sleep 0.1; exit 7'
+    launchers = [lastin.start("run", "-n", 2, "--hosts", hosts, "--host-index", index, "--key-file",
+                              key, "--", "sh", "-c", script, SAMPLE_NODE) for index in range(2)]
+    assert [one.wait(60) for one in launchers] == [7, 7]
+
+
+def test_what_a_node_leaves_in_a_group_of_its_own_outlives_a_clean_end(lastin):
+    script = """timeout 60 sh -c 'touch begun; until [ -e go ]; do sleep 0.05; done; touch packed' \
+        > /dev/null 2>&1 &
+        until [ -e begun ]; do sleep 0.05; done"""
+    lastin.run("run", "-n", 1, "--", "sh", "-c", script)
+    (lastin.folder / "go").touch()
+    wait_until((lastin.folder / "packed").exists, 10)
+
+
+def test_hosts_in_different_folders_do_not_share_the_default_store(lastin):
+    hosts, key = ",".join(f"127.0.0.1:{port}" for port in free_ports(2)), lastin.key_file()
+    launchers = []
+    for index in "01":
+        (lastin.folder / index).mkdir()
+        launchers.append(lastin.start("run", "-n", 2, "--hosts", hosts, "--host-index", index,
+                                      "--key-file", key, "--", "true", cwd=lastin.folder / index))
+    assert all(one.wait(60) == 2 and "another folder" in one.stderr.read() for one in launchers)

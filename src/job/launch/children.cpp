@@ -18,7 +18,8 @@ namespace {
 
 // The launcher's death closes the lifeline. A parent-death signal alone would miss the children's
 // own children, such as a program under a wrapper script.
-[[noreturn]] void guard(int lifeline, const Family& family) {
+[[noreturn]] void guard(int lifeline, const Family& family,
+                        const std::function<void()>& on_killed) {
   setpgid(0, 0);
   prctl(PR_SET_NAME, "lastin-guard");
   dup2(lifeline, STDIN_FILENO);
@@ -27,6 +28,7 @@ namespace {
   close_all_but({});
   char unused = 0;
   [[maybe_unused]] const ssize_t count = read(STDIN_FILENO, &unused, 1);
+  on_killed();
   const auto signal_all = [&](int signal) {
     for (const pid_t member : family.members(getpid())) {
       if (getpgid(member) != getpid()) kill(member, signal);
@@ -65,7 +67,7 @@ Termination ending_of(int status) {
 
 }  // namespace
 
-Children::Children(Kind kind)
+Children::Children(Kind kind, const std::function<void()>& on_killed)
     : kind_(kind), at_terminal_(may_share_terminal()), signals_(signals_for_the_job()) {
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
@@ -78,7 +80,7 @@ Children::Children(Kind kind)
     sigprocmask(SIG_BLOCK, &all, nullptr);
     group_witness_.start(SignalWitness::Group::inherited);
     job_witness_.start(SignalWitness::Group::own);
-    guard(watched.get(), family_);
+    guard(watched.get(), family_, on_killed);
   }
   group_witness_.await_start();
   job_witness_.await_start();
@@ -86,8 +88,9 @@ Children::Children(Kind kind)
 }
 
 Children::~Children() {
-  // What a job script leaves running is its own business.
-  if (are_nodes() || alive_ > 0) signal_all({SIGKILL});
+  // What a job script leaves running is its own business, as is what a node that ended well has put
+  // in a process group of its own.
+  if (are_nodes() || alive_ > 0) send({SIGKILL}, cut_short_ || alive_ > 0);
   kill(guardian_, SIGKILL);
   for (const Child& child : children_) {
     if (child.pid != 0 && kill(child.pid, SIGKILL) == 0) waitpid(child.pid, nullptr, 0);
@@ -162,12 +165,16 @@ void Children::check_on(Child& child, std::vector<Exit>& exits) {
   child.stopped = WIFSTOPPED(status);
   if (child.stopped || WIFCONTINUED(status)) return;
   exits.push_back({static_cast<std::size_t>(&child - children_.data()), ending_of(status)});
+  cut_short_ |= exits.back().ending.status != 0;
   child.pid = 0;
   --alive_;
 }
 
 void Children::pass_on(const Signals::Caught& caught) const { send(caught, false); }
-void Children::signal_all(const Signals::Caught& caught) const { send(caught, true); }
+void Children::signal_all(const Signals::Caught& caught) {
+  cut_short_ = true;
+  send(caught, true);
+}
 
 // Each process gets it once, since many take a second signal for an order to give up.
 void Children::send(const Signals::Caught& caught, bool to_other_groups) const {

@@ -38,7 +38,9 @@ class Children {
     launcher  // The user's, such as mpirun. In the foreground it may read a terminal too.
   };
 
-  explicit Children(Kind kind);
+  // If the launcher is killed, another process calls `on_killed` before it ends the children.
+  explicit Children(
+      Kind kind, const std::function<void()>& on_killed = [] {});
   ~Children();
   Children(const Children&) = delete;
   Children& operator=(const Children&) = delete;
@@ -56,7 +58,7 @@ class Children {
   // To the children and those in their process groups, unless they have it already.
   void pass_on(const Signals::Caught& caught) const;
   // To their other descendants too.
-  void signal_all(const Signals::Caught& caught) const;
+  void signal_all(const Signals::Caught& caught);
   [[nodiscard]] bool any_descendant() const { return !family_.members(guardian_).empty(); }
   [[nodiscard]] bool are_nodes() const { return kind_ == Kind::nodes; }
   [[nodiscard]] std::size_t alive() const { return alive_; }
@@ -91,6 +93,7 @@ class Children {
   pid_t guardian_;  // Leads the children's group, and ends them all once the lifeline closes.
   std::vector<Child> children_;
   std::size_t alive_ = 0;
+  bool cut_short_ = false;  // A child has failed, or all were told to end.
 };
 
 // Throws BadInput unless exec() would find the program, so that a slip takes no run's name.

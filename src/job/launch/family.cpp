@@ -4,7 +4,8 @@
 #include <unistd.h>
 
 #include <cstdlib>
-#include <filesystem>
+#include <limits>
+#include <sstream>
 
 #include "os/small_file.h"
 
@@ -72,6 +73,26 @@ std::uint64_t tasks_of_this_user() {
     if (number_in(status, "Uid") == getuid()) tasks += std::max(number_in(status, "Threads"), 0L);
   }
   return tasks;
+}
+
+std::uint64_t tasks_left_in(const std::string& cgroups, const std::filesystem::path& mount) {
+  std::uint64_t left = std::numeric_limits<std::uint64_t>::max();
+  std::istringstream lines(cgroups);
+  for (std::string number, controller, name; std::getline(lines, number, ':') &&
+                                             std::getline(lines, controller, ':') &&
+                                             std::getline(lines, name);) {
+    if (!controller.empty() && controller != "pids") continue;
+    std::filesystem::path folder = mount / controller;
+    for (const std::filesystem::path& part : std::filesystem::path(name)) {
+      folder /= part.relative_path();
+      std::uint64_t most = 0;
+      std::uint64_t used = 0;
+      std::istringstream both(get_file(folder / "pids.max") + " " +
+                              get_file(folder / "pids.current"));
+      if (both >> most >> used) left = std::min(left, most - std::min(most, used));
+    }
+  }
+  return left;
 }
 
 }  // namespace lastin

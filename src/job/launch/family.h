@@ -6,6 +6,8 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
+#include <string>
 #include <vector>
 
 namespace lastin {
@@ -34,5 +36,8 @@ class Family {
 
 // The processes and threads that count towards this user's `ulimit -u`, as far as /proc shows.
 std::uint64_t tasks_of_this_user();
+// How many more the tightest `pids.max` allows, or the largest number if there is none. `cgroups`
+// is the text of /proc/PID/cgroup, and `mount` is where those of either version are mounted.
+std::uint64_t tasks_left_in(const std::string& cgroups, const std::filesystem::path& mount);
 
 }  // namespace lastin

@@ -16,6 +16,7 @@ namespace lastin {
 namespace {
 
 constexpr int kRenewalCheckMs = 60'000;
+constexpr Patience kPatienceWhenKilled{std::chrono::seconds(1), std::chrono::seconds(1)};
 
 // The store is the one folder that all hosts of an MPI job must share. Null if none can be written.
 std::unique_ptr<JobDir> make_job_dir(RunSettings& settings, Meeting meeting) {
@@ -87,20 +88,24 @@ JobResult run_job(RunSetup& setup, Meeting meeting, const std::vector<std::strin
     for (const char* prefix : kForwardedPrefixes) extra[prefix + name] = value;
   }
 
-  Children children(Children::Kind::launcher);
+  Children children(Children::Kind::launcher, [&] {
+    if (!dir) return;
+    work_aside(dir->path(), kPatienceWhenKilled,
+               [&] { return publish_launchers_death(dir->path()), std::string(); });
+  });
   children.start([&] { exec(keeping_variables(command, extra), extra); });
   const auto blame = [&](const Children::Exit& exit) {
     return Termination{exit.ending.status, command.front() + " " + exit.ending.how};
   };
   auto renewed = std::chrono::system_clock::now();
-  const auto renew = [&] {
+  const auto tick = [&] {
+    setup.stay_connected();
     const auto now = std::chrono::system_clock::now();
     if (!dir || std::chrono::abs(now - renewed) < JobDir::kRenewalPeriod) return;
     renewed = now;
     work_aside(store, kPatienceAtEnd, [&] { return dir->renew(now), std::string(); });
   };
-  JobResult result{
-      supervise(children, {.blame = blame, .tick = renew, .tick_ms = kRenewalCheckMs})};
+  JobResult result{supervise(children, {.blame = blame, .tick = tick, .tick_ms = kRenewalCheckMs})};
   if (!dir) return result;
   const auto closed = work_aside(store, kPatienceAtEnd, [&] {
     const std::unique_ptr<JobDir> removed_last = std::move(dir);

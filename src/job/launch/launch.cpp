@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "job/bootstrap_descriptors.h"
 #include "job/launch/exit_notifier.h"
 #include "job/launch/host_watch.h"
@@ -71,6 +73,13 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   collectors_.take_lifeline();
   others.announce(ending);
   if (placement_.party().count > 1) notifier.flush();
+  // A node may still fail after the run's last barrier.
+  reports_by_ = Clock::now() + 5s;
+  for (others.tick(); !others.failure() && !hosts_.can_gather() && Clock::now() < reports_by_;
+       others.tick()) {
+    std::this_thread::sleep_for(5ms);
+  }
+  if (ending.status == 0 && ending.how.empty()) ending = others.failure().value_or(ending);
   any_failed_ = others.failure().has_value();
   // Nodes may also exit with 0 and leave their logs open. But other hosts' may still be writing.
   std::string note = ending.status != 0 ? ending.how : notifier.sentence();
@@ -88,7 +97,7 @@ std::map<std::uint32_t, std::string> Launch::collect(std::string report) {
   // A host that is cut off from the collectors has barriers that the store has never heard of.
   ByteWriter mine;
   codec::put(mine, setup_.undelivered_logs(table_.run.id));
-  Entries reports = hosts_.gather(mine.str() + report, Clock::now() + 5s);
+  Entries reports = hosts_.gather(mine.str() + report, std::max(reports_by_, Clock::now() + 100ms));
   std::map<LogId, Log> all;
   for (auto& [host, entry] : reports) {
     ByteReader in(entry);

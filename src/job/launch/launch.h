@@ -39,6 +39,7 @@ class Launch {
   RunSetup setup_;
   JobCollectors collectors_;
   Deadline start_by_;
+  Deadline reports_by_;
   Rendezvous hosts_;
   AddressTable table_;
   bool any_failed_ = false;

@@ -16,7 +16,7 @@ void check_same_store(Parties& hosts, const std::filesystem::path& given, RunId 
   static constexpr std::chrono::seconds kShowsWithin{5};
   const Deadline deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
   const std::filesystem::path folder = JobFolder::of(given, run).dir;
-  const std::string first = hosts.broadcast(given, deadline);
+  const std::string first = hosts.broadcast(absolute(given), deadline);
   const auto look = [&] {
     if (await_file(folder, kShowsWithin)) return std::string();
     return fmt::format(
@@ -25,7 +25,8 @@ void check_same_store(Parties& hosts, const std::filesystem::path& given, RunId 
   };
   // A file system that hangs shows no mistake, and stops no job.
   const Entries complaints = hosts.gather(
-      first == given ? "" : work_aside(given, kPatienceAtStart, look).value_or(""), deadline);
+      first == absolute(given) ? "" : work_aside(given, kPatienceAtStart, look).value_or(""),
+      deadline);
   const auto odd =
       std::ranges::find_if(complaints, [](const auto& entry) { return !entry.second.empty(); });
   const std::string refusal = hosts.broadcast(odd != complaints.end() ? odd->second : "",

@@ -45,9 +45,34 @@ ino_t inode_of(int file) {
 // A program may close all its files, and get the same number for another.
 bool connected() { return agent >= 0 && inode_of(agent) == agent_inode; }
 
+// With a zero after it. Empty if the file cannot be read.
+std::array<char, 64> start_of(const char* path) {
+  std::array<char, 64> text{};
+  const int file = open(path, O_RDONLY | O_CLOEXEC);
+  if (read(file, text.data(), text.size() - 1) < 0) text = {};
+  close(file);
+  return text;
+}
+
 std::uint64_t hash_of_namespace(const char* link) {
   std::array<char, 64> name{};
   return readlink(link, name.data(), name.size() - 1) < 0 ? 0 : timeline::hash_bytes(name.data());
+}
+
+// Little of the segment is ever touched, but all counts against `ulimit -v`. So that limit is
+// raised by as much. If it cannot be, what the program will need is not known, and it keeps most of
+// the rest.
+bool make_address_space() {
+  constexpr rlim_t kNeededBytes = sizeof(timeline::Segment) + (rlim_t{16} << 20);  // And a thread.
+  constexpr rlim_t kLeastRoomBytes = 4 * kNeededBytes;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return true;
+  const rlimit raised{limit.rlim_cur + kNeededBytes, limit.rlim_max};
+  if (setrlimit(RLIMIT_AS, &raised) == 0) return true;
+  const rlim_t mapped =
+      std::strtoull(start_of("/proc/self/statm").data(), nullptr, 10) * getpagesize();
+  errno = ENOMEM;
+  return mapped + kLeastRoomBytes <= limit.rlim_cur;
 }
 
 // It has no name, so it is private, and gone with the last process that has it. Its size is sealed,
@@ -188,10 +213,7 @@ const char* setting(const char* name) { return job_variable(name); }
 
 // Virtual machines cloned while running share a boot id.
 std::uint64_t network_identity() {
-  std::array<char, 64> boot{};
-  const int file = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
-  if (read(file, boot.data(), boot.size() - 1) < 0) boot = {};
-  close(file);
+  const auto boot = start_of("/proc/sys/kernel/random/boot_id");
   utsname names{};
   uname(&names);
   return mixed(mixed(timeline::hash_bytes(boot.data()), timeline::hash_bytes(names.nodename)),
@@ -215,6 +237,7 @@ HostAddresses host_addresses() {
 }
 
 const char* attach(std::uint64_t job, timeline::Hello hello) {
+  if (!make_address_space()) return "the program may need all that `ulimit -v` allows";
   const int segment = make_segment();
   if (segment < 0) return "cannot make its timeline";
   cpu_set_t launcher{};

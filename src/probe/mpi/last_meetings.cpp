@@ -4,10 +4,15 @@
 
 #include "probe/mpi/process.h"
 #include "probe/mpi/roomy_stack.h"
+#include "probe/mpi/stand_ins.h"
 #include "probe/mpi/ucx_parting.h"
-#include "probe/mpi/wait_until.h"
 
 namespace lastin::mpi {
+
+// Null unless the library can survive a rank's death.
+[[gnu::weak, gnu::visibility("default")]] int get_failed(MPI_Comm comm, MPI_Group* failed) asm(
+    "PMPIX_Comm_get_failed");
+
 namespace {
 
 // The number after `prefix` in the library's account of itself, or 0 if that begins otherwise.
@@ -26,10 +31,21 @@ MPI_Comm called_back_last() {
   return version_of("MPICH Version:") >= 4 ? MPI_COMM_WORLD : MPI_COMM_SELF;
 }
 
+// Open MPI prints an error for a collective that meets a dead rank.
+bool has_dead_rank(MPI_Comm comm) {
+  MPI_Group failed{};
+  if (get_failed == nullptr || get_failed(comm, &failed) != MPI_SUCCESS) return false;
+  int count = 0;
+  PMPI_Group_size(failed, &count);
+  if (count > 0) PMPI_Group_free(&failed);
+  return count > 0;
+}
+
 }  // namespace
 
 void LastMeetings::prepare(MPI_Comm own, MPI_Comm_delete_attr_function* on_finalize) {
   comm_ = own;
+  tree_ = RankTree(own);
   PMPI_Comm_set_errhandler(comm_, MPI_ERRORS_RETURN);
   const auto never_copied = [](MPI_Comm, int, void*, void*, void*, int* copied) {
     *copied = 0;
@@ -42,8 +58,13 @@ void LastMeetings::prepare(MPI_Comm own, MPI_Comm_delete_attr_function* on_final
   PMPI_Comm_free_keyval(&key);
 }
 
+bool LastMeetings::may_have_later_callbacks() {
+  return kSomeMayStayAway || called_back_last() == MPI_COMM_SELF;
+}
+
 // Fortran's attributes pass no wrapper, so all keys are tried. Open MPI numbers them in a row.
 bool LastMeetings::has_later_callbacks() const {
+  if (!kSomeMayStayAway) return has_delete_callbacks();
   constexpr int kMostKeys = 1 << 16;  // Its own limit.
   const long open_mpi = version_of("Open MPI v");
   if (open_mpi == 0 || open_mpi > 4) return false;
@@ -61,34 +82,17 @@ bool LastMeetings::has_later_callbacks() const {
 void LastMeetings::announce() {
   if (!kSomeMayStayAway) return;
   announced_ = true;
-  broken_ = PMPI_Ibarrier(comm_, &request_) != MPI_SUCCESS;
-}
-
-bool LastMeetings::await(int limit_ms) {
-  Waited waited;
-  int done = 0;
-  while (PMPI_Test(&request_, &done, MPI_STATUS_IGNORE) == MPI_SUCCESS) {
-    if (done != 0) return true;
-    if (waited.ms() > limit_ms) break;
-  }
-  return false;
+  // The library carries it on for a rank that stays away. For a barrier, Open MPI would connect
+  // each rank to 2 log2(size) others.
+  broken_ = has_dead_rank(comm_) || PMPI_Iallreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN,
+                                                    comm_, &request_) != MPI_SUCCESS;
 }
 
 std::optional<int> LastMeetings::least(int value, int limit_ms) {
-  if (std::exchange(announced_, false) && !broken_) {
-    broken_ = PMPI_Wait(&request_, MPI_STATUS_IGNORE) != MPI_SUCCESS;
-  }
+  if (std::exchange(announced_, false) && !broken_) broken_ = !await_request(request_, kForeverMs);
   if (broken_) return std::nullopt;
   value_ = value;
-  with_room([&] {
-    if (kSomeMayStayAway) {
-      broken_ = PMPI_Iallreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN, comm_, &request_) !=
-                    MPI_SUCCESS ||
-                !await(limit_ms);
-    } else {
-      broken_ = PMPI_Allreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN, comm_) != MPI_SUCCESS;
-    }
-  });
+  with_room([&] { broken_ = !tree_.find_least(value_, kSomeMayStayAway ? limit_ms : kForeverMs); });
   return broken_ ? std::nullopt : std::optional(value_);
 }
 

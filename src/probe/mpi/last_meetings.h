@@ -7,6 +7,8 @@
 
 #include <optional>
 
+#include "probe/mpi/rank_tree.h"
+
 namespace lastin::mpi {
 
 class LastMeetings {
@@ -37,14 +39,16 @@ class LastMeetings {
   std::optional<int> least(int value, int limit_ms);
   // Whether this rank has attributes on MPI_COMM_WORLD that the library deletes after that. Open
   // MPI 4 does so past its own last meeting, where none of ours is safe, and still lets them
-  // communicate.
+  // communicate. MPICH's relatives, whose keys cannot be listed, count as having some if the
+  // program has made any delete callback.
   [[nodiscard]] bool has_later_callbacks() const;
+  // The same on all ranks.
+  static bool may_have_later_callbacks();
   void finish();
 
  private:
-  bool await(int limit_ms);
-
   MPI_Comm comm_{};
+  RankTree tree_;
   MPI_Request request_{};
   int own_key_ = 0;
   bool announced_ = false;

@@ -1,76 +1,94 @@
 #include "probe/mpi/rank_tree.h"
 
-#include <mpi.h>
-
-#include <bit>
 #include <cstring>
 
 #include "probe/mpi/wait_until.h"
 
 namespace lastin::mpi {
-namespace {
 
-constexpr int kTag = 0;
-
-void complete(MPI_Request& request) {
+bool await_request(MPI_Request& request, int limit_ms) {
+  constexpr std::int64_t kSpinUs = 200;
+  constexpr std::int64_t kLongestPauseUs = 100;  // As Open MPI's own, in MPI_Finalize.
   int done = 0;
-  for (Waited waited; PMPI_Test(&request, &done, MPI_STATUS_IGNORE) == MPI_SUCCESS && done == 0;) {
-    pause_between_polls(waited.us());
+  for (Waited waited; PMPI_Test(&request, &done, MPI_STATUS_IGNORE) == MPI_SUCCESS;) {
+    if (done != 0) return true;
+    const std::int64_t waited_us = waited.us();
+    if (waited_us / 1'000 > limit_ms) break;
+    if (waited_us > kSpinUs)
+      usleep(static_cast<unsigned>(std::min(waited_us / 16, kLongestPauseUs)));
   }
+  return false;
 }
-
-}  // namespace
 
 RankTree::RankTree(MPI_Comm world) : world_(world) {
   PMPI_Comm_rank(world_, &rank_);
   PMPI_Comm_size(world_, &size_);
-}
-
-void RankTree::send(int to, const void* bytes, std::size_t size) const {
-  MPI_Request request{};
-  PMPI_Isend(bytes, static_cast<int>(size), MPI_BYTE, to, kTag, world_, &request);
-  complete(request);
-}
-
-void RankTree::receive(int from, void* bytes, std::size_t size) const {
-  MPI_Request request{};
-  PMPI_Irecv(bytes, static_cast<int>(size), MPI_BYTE, from, kTag, world_, &request);
-  complete(request);
-}
-
-// The largest subtree first, since it has furthest to go.
-void RankTree::pass_down(void* bytes, std::size_t size) const {
-  if (rank_ != 0) receive(parent(), bytes, size);
-  for (auto step = static_cast<int>(std::bit_floor<unsigned>(size_)); step > 0; step /= 2) {
-    if (has_child(step)) send(rank_ + step, bytes, size);
+  for (std::int64_t step = 1; step < size_; step *= kRadix) {
+    if (const std::int64_t place = rank_ % (step * kRadix); place != 0) {
+      parent_ = static_cast<int>(rank_ - place);
+      break;
+    }
+    for (int digit = 1; digit < kRadix && rank_ + digit * step < size_; ++digit) {
+      children_[child_count_++] = static_cast<int>(rank_ + digit * step);
+    }
   }
 }
 
+bool RankTree::send(int to, const void* bytes, std::size_t size, int limit_ms) const {
+  MPI_Request request{};
+  return PMPI_Isend(bytes, static_cast<int>(size), MPI_BYTE, to, 0, world_, &request) ==
+             MPI_SUCCESS &&
+         await_request(request, limit_ms);
+}
+
+bool RankTree::receive(int from, void* bytes, std::size_t size, int limit_ms) const {
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (PMPI_Irecv(bytes, static_cast<int>(size), MPI_BYTE, from, 0, world_, &request) ==
+          MPI_SUCCESS &&
+      await_request(request, limit_ms)) {
+    return true;
+  }
+  if (request != MPI_REQUEST_NULL && PMPI_Cancel(&request) == MPI_SUCCESS) {
+    await_request(request, kForeverMs);
+  }
+  return false;
+}
+
+// The largest subtree first, since it has furthest to go.
+bool RankTree::pass_down(void* bytes, std::size_t size, int limit_ms) const {
+  return (rank_ == 0 || receive(parent_, bytes, size, limit_ms)) &&
+         std::all_of(children().rbegin(), children().rend(),
+                     [&](int child) { return send(child, bytes, size, limit_ms); });
+}
+
+bool RankTree::find_least(int& value, int limit_ms) const {
+  return combine_within(limit_ms, value, [](int one, int other) { return std::min(one, other); });
+}
+
 int RankTree::first_with(bool condition) const {
-  return combine(condition ? rank_ : size_,
-                 [](int one, int other) { return std::min(one, other); });
+  int first = condition ? rank_ : size_;
+  find_least(first, kForeverMs);
+  return first;
 }
 
 void RankTree::meet() const { std::ignore = first_with(true); }
 
 Buffer<char> RankTree::gather(std::string_view mine) const {
   const auto own = static_cast<std::uint32_t>(mine.size());
-  std::array<std::size_t, 32> lengths{};
-  std::size_t children = 0;
+  std::array<std::size_t, kMostChildren> lengths{};
   std::size_t total = sizeof own + own;
-  for (; has_child(1 << children); ++children) {
-    receive(rank_ + (1 << children), &lengths[children], sizeof total);
-    total += lengths[children];
+  for (std::size_t child = 0; child < child_count_; total += lengths[child++]) {
+    receive(children_[child], &lengths[child], sizeof total);
   }
-  if (rank_ != 0) send(parent(), &total, sizeof total);
+  if (rank_ != 0) send(parent_, &total, sizeof total);
 
   Buffer<char> all(total);
   std::memcpy(all.data(), &own, sizeof own);
   char* next = std::ranges::copy(mine, all.data() + sizeof own).out;
-  for (std::size_t child = 0; child < children; next += lengths[child++]) {
-    receive(rank_ + (1 << child), next, lengths[child]);
+  for (std::size_t child = 0; child < child_count_; next += lengths[child++]) {
+    receive(children_[child], next, lengths[child]);
   }
-  if (rank_ != 0) send(parent(), all.data(), total);
+  if (rank_ != 0) send(parent_, all.data(), total);
   return all;
 }
 

@@ -21,7 +21,6 @@ namespace {
 
 // Ranks leave MPI_Init together, so this only has to outlast a stall.
 constexpr int kPatienceMs = 10'000;
-constexpr int kForeverMs = INT_MAX;
 // One launcher process serves all names, and searches them one by one.
 constexpr int kMaxCalledRanks = 1'024;
 // Above this a folder is much quicker, if one is sure to be shared.
@@ -154,9 +153,8 @@ bool call_roll_in_folder(const RankTree& world) {
   const auto [missing, error, to_say] = roll.call(rank, size, network_identity());
   if (missing < 0) {
     world.meet();
+    // The ranks meet again before any goes on to a next program, whose roll has the same name.
     if (rank == 0) roll.clear_away();
-    // Before any rank can go on to the job's next program, whose roll has the same name.
-    world.meet();
   } else if (error != 0 && (to_say || (rank == size - 1 && access(place, F_OK) != 0))) {
     // Rank 0 alone would take long to find that the folder is only on its own host.
     std::fprintf(stderr, "lastin: not recording: cannot write in %s: %s; %s\n", place,

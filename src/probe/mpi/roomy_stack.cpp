@@ -9,6 +9,14 @@
 #include <new>
 
 namespace lastin::mpi {
+
+// Null unless the program has AddressSanitizer.
+[[gnu::weak, gnu::visibility("default")]] void start_switch(
+    void** kept, const void* stack, std::size_t size) asm("__sanitizer_start_switch_fiber");
+[[gnu::weak, gnu::visibility("default")]] void finish_switch(
+    void* kept, const void** old_stack,
+    std::size_t* old_size) asm("__sanitizer_finish_switch_fiber");
+
 namespace {
 
 constexpr std::size_t kRoomBytes = std::size_t{256} << 10;
@@ -20,10 +28,11 @@ struct Excursion {
   ucontext_t back;
   void (*function)(void*);
   void* state;
+  volatile bool over;
 };
 
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
-[[gnu::tls_model("initial-exec")]] thread_local const Excursion* beginning = nullptr;
+[[gnu::tls_model("initial-exec")]] thread_local Excursion* beginning = nullptr;
 
 // A coroutine's stack is of unknown size, and is taken to be small.
 bool has_room() {
@@ -36,6 +45,16 @@ bool has_room() {
   const std::uintptr_t left = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) -
                               reinterpret_cast<std::uintptr_t>(lowest);
   return left >= kRoomBytes && left <= size;
+}
+
+void make_excursion() {
+  Excursion& excursion = *beginning;
+  const void* callers_stack = nullptr;
+  std::size_t size = 0;
+  if (finish_switch != nullptr) finish_switch(nullptr, &callers_stack, &size);
+  excursion.function(excursion.state);
+  excursion.over = true;
+  if (start_switch != nullptr) start_switch(nullptr, callers_stack, size);
 }
 
 }  // namespace
@@ -52,10 +71,14 @@ void call_with_room(void (*function)(void*), void* state) {
   getcontext(&excursion->there);
   excursion->there.uc_stack = {.ss_sp = stack, .ss_size = kOwnStackBytes};
   excursion->there.uc_link = &excursion->back;
-  makecontext(
-      &excursion->there, [] { beginning->function(beginning->state); }, 0);
+  makecontext(&excursion->there, make_excursion, 0);
   beginning = excursion;
-  swapcontext(&excursion->back, &excursion->there);
+  void* sanitizers_own = nullptr;
+  if (start_switch != nullptr) start_switch(&sanitizers_own, stack, kOwnStackBytes);
+  // AddressSanitizer warns of any swapcontext, even one that it was told of.
+  getcontext(&excursion->back);
+  if (!excursion->over) setcontext(&excursion->there);
+  if (finish_switch != nullptr) finish_switch(sanitizers_own, nullptr, nullptr);
   munmap(stack, kBytes);
 }
 

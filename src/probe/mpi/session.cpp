@@ -169,7 +169,7 @@ int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/
   const Uncancelled meanwhile;
   // The agents' time limit must not run while other ranks are still at work.
   had_no_generation = meetings.least(process.any_generation ? 0 : 1, kCallbacksLimitMs) == 1;
-  if (LastMeetings::kSomeMayStayAway) {
+  if (LastMeetings::may_have_later_callbacks()) {
     // A rank that has given up still does its part of that meeting, from inside the library's own.
     const std::optional<int> over =
         meetings.least(meetings.has_later_callbacks() ? 0 : 1, kSecondMeetingLimitMs);
@@ -238,7 +238,7 @@ void before_finalize() {
 void after_finalize() {
   const Uncancelled meanwhile;
   // The library's own last meeting has stood in for ours.
-  if (!LastMeetings::kSomeMayStayAway || stage != Stage::finalizing) return;
+  if (!(LastMeetings::kSomeMayStayAway || callbacks_go_on) || stage != Stage::finalizing) return;
   const AgentEnd end = finish_recording();
   // The agent may only be waiting for a rank that is still in such a callback.
   if (callbacks_go_on && end == AgentEnd::hung && !agent_is_held()) return detach();

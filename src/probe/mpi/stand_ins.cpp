@@ -116,6 +116,8 @@ DeleteFunction* stand_in_for(DeleteFunction* function) {
   return function;
 }
 
+bool has_delete_callbacks() { return delete_functions.front() != nullptr; }
+
 int take_worlds_delete_result() { return worlds_delete_result.exchange(MPI_SUCCESS); }
 
 }  // namespace lastin::mpi

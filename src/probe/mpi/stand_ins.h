@@ -16,6 +16,8 @@ using DeleteFunction = int(void*, void*, void*, void*, void*);
 // MPICH keeps only the result of the last one on MPI_COMM_WORLD, which is the probe's. So that must
 // pass on the result of the one before.
 DeleteFunction* stand_in_for(DeleteFunction* function);
+// Whether that has been given any.
+bool has_delete_callbacks();
 // That of the latest on MPI_COMM_WORLD since this was last called, or else MPI_SUCCESS.
 int take_worlds_delete_result();
 

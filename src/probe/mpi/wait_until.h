@@ -34,13 +34,6 @@ class Waited {
   std::int64_t sum_us_ = 0;
 };
 
-// In a wait for other ranks' messages, which only move while MPI is polled.
-inline void pause_between_polls(std::int64_t waited_us) {
-  constexpr std::int64_t kSpinUs = 200;
-  constexpr std::int64_t kLongestPauseUs = 1'000;
-  if (waited_us > kSpinUs) usleep(static_cast<unsigned>(std::min(waited_us / 16, kLongestPauseUs)));
-}
-
 // False if the time passes first. The pauses grow, since thousands of ranks may ask one server.
 bool wait_until(auto condition, std::int64_t limit_ms) {
   for (Waited waited; !condition();) {

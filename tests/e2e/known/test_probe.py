@@ -1,15 +1,13 @@
 """Open bugs of the MPI probe."""
 
 import contextlib
-import re
 import struct
 import subprocess
-from pathlib import Path
 
 from bench.mpi.jobs import MPICH, OPENMPI
 from edge_jobs import edges  # noqa: F401
 from known_issues import known_issue, promised
-from mpi_programs import build, mpirun, record, saved  # noqa: F401
+from mpi_programs import build, mpirun, record  # noqa: F401
 from test_mpi_harmless import build_plain
 
 
@@ -50,21 +48,6 @@ def test_a_call_from_a_patched_library_does_not_wait_for_the_loaders_lock(lastin
     status = status_within(lastin.start("mpi", "--", *command), 6)
     with promised():
         assert status == 0
-
-
-@known_issue("intel-world-callback-not-recorded")
-def test_a_callback_of_the_world_is_recorded_under_mpichs_relatives(lastin, build):
-    """Under another name, MPICH is treated as Intel MPI is."""
-    program = build(MPICH, "callbacks.c")
-    name, path = re.search(r"(libmpich\S*) => (\S+)",
-                           subprocess.check_output(["ldd", program], text=True)).groups()
-    renamed = lastin.folder / name
-    renamed.write_bytes(Path(path).read_bytes().replace(b"MPICH Version:", b"Other Version:"))
-    record(lastin, MPICH, 1, "env", f"LD_LIBRARY_PATH={lastin.folder}", program, "world")
-    renamed.unlink()
-    generations = len(saved(lastin))
-    with promised():
-        assert generations == 5
 
 
 @known_issue("sample-meets-blocked-signal", always=False)

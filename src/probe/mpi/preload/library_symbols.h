@@ -6,6 +6,7 @@
 #pragma once
 
 #pragma weak PMPI_Allreduce
+#pragma weak PMPI_Cancel
 #pragma weak PMPI_Comm_create_keyval
 #pragma weak PMPI_Comm_dup
 #pragma weak PMPI_Comm_free
@@ -28,7 +29,6 @@
 #pragma weak PMPI_Group_size
 #pragma weak PMPI_Group_translate_ranks
 #pragma weak PMPI_Iallreduce
-#pragma weak PMPI_Ibarrier
 #pragma weak PMPI_Irecv
 #pragma weak PMPI_Isend
 #pragma weak PMPI_Lookup_name
@@ -36,7 +36,6 @@
 #pragma weak PMPI_Query_thread
 #pragma weak PMPI_Test
 #pragma weak PMPI_Unpublish_name
-#pragma weak PMPI_Wait
 #pragma weak ompi_mpi_byte
 #pragma weak ompi_mpi_comm_null
 #pragma weak ompi_mpi_comm_self
