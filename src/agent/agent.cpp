@@ -21,32 +21,99 @@ constexpr std::uint64_t kMostChurnInHold = decltype(timeline::Lane::entries)::kS
 // Ranks wait a little longer than this in MPI_Finalize.
 constexpr Nanos kLongestDrainNs = 6 * kSecond;
 constexpr Nanos kBetweenCallbackWordsNs = 500 * kMilli;
+// Agents that take longer to meet are in an outage. Until then, ranks keep all that they write.
+constexpr Nanos kPromptMeetingNs = kSecond;
+// What waits for agents that are out of reach is given up beyond these.
+constexpr std::size_t kMostQueuedBytes = std::size_t{128} << 20;
+constexpr std::size_t kMostCommunicators = 400'000;
 
-NodeConfig without_own_ops(NodeConfig config) {
+NodeConfig node_config_of(const AgentConfig& agent) {
+  NodeConfig config = agent.node;
+  config.incarnation = agent.inheritance.epoch.incarnation();
+  config.recovers = true;
   config.traces_ops = false;
   return config;
+}
+
+bool is_inside_a_call(Rank& rank) {
+  const auto& entries = rank.reader().segment().lanes[0].entries;
+  return entries.at(entries.head() - 1).post().action < timeline::Action::leave;
 }
 
 }  // namespace
 
 Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
-    : Core(without_own_ops(config.node), host),
+    : Core(node_config_of(config), host),
+      inheritance_(config.inheritance),
       placement_(config.agent_of, config.node.self, config.fan_in),
       clock_(config.origin, config.node.self == NodeId{0}),
       kinds_(view, profiler()->typicals()),
       ranks_(config.ranks, view, clock_, kinds_, placement_),
-      names_(mesh(), placement_),
+      names_(mesh(), placement_, *inheritance_.names),
       facts_([&host]() -> RecordSink& { return host.sink(); }),
-      barriers_(names_, placement_, kinds_, facts_, config.node.buffer_records, {ranks_, clock_}),
-      communicators_(mesh(), ranks_, clock_, kinds_, placement_, barriers_, config.node.tie_ns),
+      barriers_(names_, placement_, clock_, kinds_, facts_, config.node.buffer_records,
+                {ranks_, clock_}, inheritance_),
+      communicators_(mesh(), ranks_, clock_, kinds_, placement_, barriers_, config.node.tie_ns,
+                     *inheritance_.communicators),
       surveys_(mesh(), ranks_, clock_, kinds_, placement_),
       walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
       totals_(ranks_, clock_, placement_),
-      marks_(facts_, placement_, barriers_, walker_) {
+      marks_(facts_, placement_, barriers_, walker_, *inheritance_.marks),
+      born_(host.now()) {
   // The timer is slack enough for the next turn to find the rest due.
   profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);
   kinds_.set_first_build(config.ranks.front().program.build);
   start();
+  if (inheritance_.duty != Duty::record) stop_recording("kept dying");
+}
+
+void Agent::on_other_incarnation(std::uint32_t incarnation) {
+  const Epoch heard(incarnation);
+  if (!ending() && heard.is_after(next_epoch_.value_or(inheritance_.epoch))) next_epoch_ = heard;
+}
+
+// Only just before the timelines are read, since their rings may come round while agents meet.
+void Agent::restore_once() {
+  if (std::exchange(restored_, true) || !inheritance_.is_successor) return;
+  communicators_.expect_gaps(inheritance_.epoch.reason());
+  barriers_.restore();
+  communicators_.restore();
+}
+
+std::string Agent::outage_reason() const {
+  if (silence().unreachable.empty()) return "the job's agents could not all reach each other";
+  const auto& [observer, agents] = *silence().unreachable.begin();
+  return fmt::format("{} could not reach {}", agent_name(observer),
+                     agent_name(agents.nodes().at(0)));
+}
+
+void Agent::wait_for_meeting() {
+  // Fixes cease when the first host's ranks end, so one that has had no use of any asks for more.
+  if (started()) ask_for_fix();
+  if (mesh().now() - born_ < kPromptMeetingNs) return;
+  communicators_.expect_gaps(outage_reason());
+  if (mesh().now() - born_ < 2 * kPromptMeetingNs || !communicators_.must_skim()) return;
+  restore_once();
+  communicators_.skim(outage_reason(), true);
+  barriers_.flush();
+}
+
+// For when none can be recorded any more, so that they read as dropped and not as pending.
+void Agent::count_generations(const std::string& reason) try {
+  if (closed_) return;
+  if (inheritance_.duty == Duty::announce) return close_all(reason);
+  restore_once();
+  communicators_.skim(reason, false);
+  barriers_.open_all();
+  barriers_.give_up_walks(reason);
+} catch (const std::exception&) {
+  close_all(reason);  // The timeline itself is damaged.
+}
+
+void Agent::close_all(const std::string& failure) {
+  if (std::exchange(closed_, true)) return;
+  if (!restored_) barriers_.restore();
+  barriers_.close(failure);
 }
 
 void Agent::on_started() { send_fix(); }
@@ -81,9 +148,7 @@ void Agent::take_turn(LocalTime unseen_since) {
   // First, so that all that an ended rank wrote is read below.
   ended_ = ended_ || check_endings(unseen_since);
   guard([&] {
-    if (!started()) return;
-    // Fixes cease when the first host's ranks end, so one that has had no use of any asks for more.
-    if (!clock_.known()) return ask_for_fix();
+    if (!started() || !clock_.known()) return wait_for_meeting();
     read_timelines();
     names_.on_timer(now);
     ++turns_;
@@ -94,11 +159,16 @@ void Agent::take_turn(LocalTime unseen_since) {
       receive(MessageType::adapter, {from, now, nullptr}, in);
     }
   });
-  if (ended_ || !recording()) finish_within(kLongestDrainNs);
+  if (!recording()) count_generations(stop_reason_);
+  if (ended_) finish_within(kLongestDrainNs);
 }
 
 void Agent::read_timelines() {
   ranks_.refresh();
+  restore_once();
+  // A predecessor's last window is lost, and so reads as not known.
+  if (!has_read_ && inheritance_.is_successor) totals_.advance(true);
+  barriers_.budget().on_turn(clock_.horizon(), ranks_.churn());
   has_read_ = stirred_ = true;
   if (const std::vector<LaneHistory>& lanes = ranks_.all().front().lanes(); !lanes.empty()) {
     if (const std::optional<RunTime> began = lanes.front().began()) {
@@ -151,6 +221,8 @@ void Agent::on_gone(NodeId rank) {
 
 // True once no rank here will write any more.
 bool Agent::check_endings(LocalTime unseen_since) {
+  // A successor cannot tell when, or in which order, ranks ended before its time.
+  const bool unordered = !std::exchange(has_looked_, true) && inheritance_.is_successor;
   bool all = true;
   std::vector<EarlyEnds::End> ends;
   for (Rank& rank : ranks_.all()) {
@@ -162,7 +234,8 @@ bool Agent::check_endings(LocalTime unseen_since) {
           raw(rank.id())));
     } else if (ending == Ending::aborted || ending == Ending::exited) {
       ends.push_back({{}, rank.id(), ending, segment.abort_code.load()});
-    } else if (ending != Ending::finalized && rank.id() == first_gone_) {
+    } else if (ending != Ending::finalized &&
+               (unordered ? gone_.contains(rank.id()) : rank.id() == first_gone_)) {
       ends.push_back({{}, rank.id(), Ending::running});
     } else {
       all = all && (ending == Ending::finalized || gone_.contains(rank.id()));
@@ -174,6 +247,7 @@ bool Agent::check_endings(LocalTime unseen_since) {
     dated_.add(end.rank);
     RunTime latest;
     std::tie(end.earliest, latest) = clock_.bounds({unseen_since, host().now()});
+    if (unordered) end.earliest = {};
     news |= early_ends_.add(end, latest);
   }
   if (news) spread_early_ends(config().self);
@@ -211,8 +285,12 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
   const Topic topic = in.id(Topic::callbacks);
   if (topic == Topic::fix) {
     if (in.done()) return send_fix(envelope.from);
-    // No timeline is read before the first fix.
-    kinds_.set_first_build(in.fixed<std::uint64_t>());
+    // Ops are named by it, so what was skimmed before the first fix may have to be forgotten.
+    const auto build = in.fixed<std::uint64_t>();
+    if (restored_ && !has_read_ && build != kinds_.first_build()) {
+      next_epoch_ = inheritance_.epoch.next(Epoch::Cause::lost_contact, config().self);
+    }
+    kinds_.set_first_build(build);
     clock_.on_fix(*envelope.bracket, in);
     read_sync_calls();
     return clock_.known() ? send_fix() : ask_for_fix();
@@ -271,13 +349,36 @@ void Agent::settle() {
   });
 }
 
-std::string Agent::name_of(NodeId node) const {
-  return fmt::format("the agent on rank {}'s host", raw(node));
+std::string Agent::name_of(NodeId node) const { return agent_name(node); }
+
+Unheard Agent::unheard() {
+  Unheard unheard{silent_peers()};
+  if (!unheard.agents.empty() && std::ranges::any_of(ranks_.all(), is_inside_a_call)) {
+    unheard.suspects =
+        placement_.served_by(unheard.agents).without(config().layout->host(config().self).nodes);
+  }
+  return unheard;
+}
+
+void Agent::watch_contact() {
+  if (std::exchange(told_of_timeout_, timed_out()) != timed_out() && timed_out() &&
+      config().self == NodeId{0}) {
+    host().warn(outage_reason() + "; recording goes on once it can");
+  }
+  if (!silent_peers().empty() && !next_epoch_ &&
+      (mesh().queued_bytes() > kMostQueuedBytes || communicators_.size() > kMostCommunicators)) {
+    next_epoch_ = inheritance_.epoch.next(Epoch::Cause::lost_contact, config().self);
+  }
 }
 
 void Agent::on_tick(LocalTime /*now*/) {
   if (++ticks_ % kTicksBetweenStopChecks == 0) set_stopped(ranks_.find_stopped());
-  guard([&] { communicators_.review(placement_.served_by(silent_peers())); });
+  watch_contact();
+  guard([&] {
+    if (!has_read_) return;
+    communicators_.review(unheard());
+    barriers_.flush();
+  });
   const auto is_in_callbacks = [](Rank& rank) {
     return rank.reader().segment().ending == Ending::in_callbacks;
   };
@@ -290,20 +391,24 @@ bool Agent::busy() const {
                          !barriers_.idle() || communicators_.holds_marks() || !marks_.idle());
 }
 
-void Agent::drop_the_rest(const std::string& reason) { barriers_.close(reason); }
+void Agent::drop_the_rest(const std::string& reason) { stop_reason_ = reason; }
 
 void Agent::close_logs(const std::string& failure) {
   marks_.flush();
-  if (ended_early()) {
+  std::string text = failure.empty() ? "" : fmt::format("{}: {}", kRecordingStopped, failure);
+  if (!recording()) text = stop_reason_;
+  if (!text.empty()) count_generations(text);
+  guard([&] { communicators_.give_up_forgotten(); });
+  if (ended_early() && ranks_.host().lost_launcher()) {
+    text = "lastin's launcher was killed, which ended the job";
+  } else if (ended_early() && recording()) {
     // Ranks also end because a host was lost, whose own ends nobody reports.
-    const std::string doubt = failure.empty() ? "" : failure + "; of the ranks heard from, ";
-    return barriers_.close(doubt + early_ends_.sentence());
+    text =
+        (failure.empty() ? "" : failure + "; of the ranks heard from, ") + early_ends_.sentence();
+  } else if (text.empty() && communicators_.any_ahead()) {
+    text = fmt::format("{}: some ranks made collectives that others did not", kRecordingStopped);
   }
-  if (failure.empty() && communicators_.any_ahead()) {
-    return barriers_.close(
-        fmt::format("{}: some ranks made collectives that others did not", kRecordingStopped));
-  }
-  barriers_.close(failure.empty() ? "" : fmt::format("{}: {}", kRecordingStopped, failure));
+  close_all(text);
 }
 
 }  // namespace lastin::agent

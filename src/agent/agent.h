@@ -19,6 +19,7 @@ struct AgentConfig {
   std::uint32_t fan_in = 0;
   std::vector<RankSegment> ranks;  // Ascending.
   HostView::Reading origin;        // Before any rank wrote.
+  Inheritance inheritance;
 };
 
 class Agent final : public Core, Walker::Listener {
@@ -34,9 +35,12 @@ class Agent final : public Core, Walker::Listener {
   // The rank's process has ended. Tell of them in the order in which they did.
   void on_gone(NodeId rank);
   [[nodiscard]] bool ended_early() const { return !early_ends_.empty(); }
+  // Once there is one, this agent is to be discarded, and its successor started in that epoch.
+  [[nodiscard]] std::optional<Epoch> next_epoch() const { return next_epoch_; }
 
  private:
   void receive(MessageType type, const Envelope& envelope, ByteReader& in) override;
+  void on_other_incarnation(std::uint32_t incarnation) override;
   void on_started() override;
   void drop_the_rest(const std::string& reason) override;
   void close_logs(const std::string& failure) override;
@@ -51,7 +55,14 @@ class Agent final : public Core, Walker::Listener {
   }
 
   bool check_endings(LocalTime unseen_since);
+  void restore_once();
   void read_timelines();
+  void wait_for_meeting();
+  void count_generations(const std::string& reason);
+  void close_all(const std::string& failure);
+  void watch_contact();
+  [[nodiscard]] std::string outage_reason() const;
+  [[nodiscard]] Unheard unheard();
   void send_totals(TotalsWindow window);
   void send_marks(MarkReports reports);
   void send_facts(const Facts& facts);
@@ -63,6 +74,7 @@ class Agent final : public Core, Walker::Listener {
   void wait_for_callbacks(NodeId from);
   [[nodiscard]] bool walks_may_run();
 
+  Inheritance inheritance_;
   Placement placement_;
   RunClock clock_;
   OpKinds kinds_;
@@ -76,6 +88,13 @@ class Agent final : public Core, Walker::Listener {
   Totals totals_;
   MarkRecorder marks_;
 
+  LocalTime born_;
+  std::optional<Epoch> next_epoch_;
+  std::string stop_reason_;  // Once recording has stopped.
+  bool restored_ = false;
+  bool closed_ = false;      // Its logs are.
+  bool has_looked_ = false;  // For ranks that have ended.
+  bool told_of_timeout_ = false;
   bool has_read_ = false;
   bool stirred_ = false;
   std::vector<std::pair<NodeId, std::string>> early_;  // Messages that came before has_read_.

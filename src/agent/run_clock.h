@@ -39,6 +39,7 @@ class RunClock {
 
   // Events up to this reading can be placed from now on. Needs known(), and all below need this.
   void advance(HostView::Reading now);
+  [[nodiscard]] bool has_advanced() const { return !knots_.empty(); }
   [[nodiscard]] std::uint64_t horizon_ticks() const { return knots_.back().ticks; }
   [[nodiscard]] RunTime horizon() const { return knots_.back().time; }
 

@@ -11,9 +11,9 @@ Core::Core(NodeConfig config, Host& host, Nanos beat_ns)
     : config_(std::move(config)),
       host_(host),
       mesh_({config_.self, config_.layout.get(), config_.incarnation, config_.profile,
-             config_.stamp_period_ns, config_.clock},
+             config_.stamp_period_ns, config_.clock, config_.recovers},
             host, *this),
-      detector_(*config_.layout, mesh_, config_.node_timeout_ns),
+      detector_(*config_.layout, mesh_, config_.node_timeout_ns, config_.recovers),
       lifecycle_(*config_.layout, mesh_, detector_, *this),
       pauses_(host.now(), beat_ns),
       tick_due_(host.now() + FailureDetector::kTickNs) {
@@ -155,7 +155,8 @@ void Core::on_timer() {
   pauses_.beat(now);
   tick_due_ = now + FailureDetector::kTickNs;
   if (lifecycle_.ending()) return;
-  if (detector_.tick(now)) {
+  timed_out_ = detector_.tick(now);
+  if (timed_out_ && !config_.recovers) {
     // The others may have left because the run is over, which must not fail the program.
     if (only_profiles() || !lifecycle_.stop_if_done()) lifecycle_.time_out(detector_.timeout_ns());
     return;

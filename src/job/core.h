@@ -69,6 +69,7 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
 
   // When the run started here.
   [[nodiscard]] const std::optional<LocalTime>& started() const { return started_; }
+  [[nodiscard]] bool ending() const { return lifecycle_.ending(); }
   [[nodiscard]] bool stopped() const { return lifecycle_.stopped(); }
   // Other nodes' failures are added to it until this one has stopped.
   [[nodiscard]] const std::optional<Failure>& failure() const { return lifecycle_.failure(); }
@@ -83,6 +84,8 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   // Null with profiling off.
   Profiler* profiler() { return profiler_.get(); }
   [[nodiscard]] const NodeSet& silent_peers() const { return detector_.silent_peers(); }
+  // Some peer has been out of reach for the node timeout, which nodes that recover live through.
+  [[nodiscard]] bool timed_out() const { return timed_out_; }
   // On node 0, all that is known in the run.
   [[nodiscard]] const Silence& silence() const { return detector_.silence(); }
   void set_stopped(NodeSet ranks) { detector_.set_stopped(std::move(ranks)); }
@@ -141,6 +144,7 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   LocalTime finish_by_ = LocalTime::never();
   Silence reported_;
   int duties_ = 0;
+  bool timed_out_ = false;
   bool draining_ = false;  // The sink must hear nothing more.
 };
 

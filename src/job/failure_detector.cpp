@@ -10,10 +10,11 @@ constexpr std::size_t kMaxProbes = 64;
 
 }  // namespace
 
-FailureDetector::FailureDetector(const Layout& layout, Mesh& mesh, Nanos timeout_ns)
+FailureDetector::FailureDetector(const Layout& layout, Mesh& mesh, Nanos timeout_ns, bool of_agents)
     : layout_(layout),
       mesh_(mesh),
       timeout_ns_(std::max(timeout_ns, kSilentNs)),
+      of_agents_(of_agents),
       ticked_(mesh.now()),
       awake_since_(ticked_) {}
 
@@ -40,6 +41,7 @@ void FailureDetector::on_report(NodeId from, ByteReader& in) {
 Silence FailureDetector::observe() const {
   if (unreachable_.empty()) return {{}, stopped_};
   Silence own{{{mesh_.self(), unreachable_}}, stopped_};
+  if (of_agents_) return own;
   // A node that has tried several and reached none may have a broken socket of its own.
   if (unreachable_.size() > 1 && !mesh_.watches_other_than(unreachable_)) return own;
   for (const NodeId peer : unreachable_.nodes()) {

@@ -13,7 +13,8 @@ class FailureDetector {
  public:
   static constexpr Nanos kTickNs = 200 * kMilli;
 
-  FailureDetector(const Layout& layout, Mesh& mesh, Nanos timeout_ns);
+  // Agents bear the numbers of ranks, of which their silence says nothing.
+  FailureDetector(const Layout& layout, Mesh& mesh, Nanos timeout_ns, bool of_agents = false);
 
   // Call every kTickNs. True once some peer has been unreachable for the timeout.
   bool tick(LocalTime now);
@@ -43,6 +44,7 @@ class FailureDetector {
   const Layout& layout_;
   Mesh& mesh_;
   Nanos timeout_ns_;
+  bool of_agents_;
   LocalTime ticked_;
   LocalTime awake_since_;
   NodeSet unreachable_;

@@ -14,6 +14,9 @@ struct NodeConfig {
   NodeId self{};
   std::shared_ptr<const Layout> layout;
   std::uint32_t incarnation = 1;  // Random and not zero: tells a new process from the old one.
+  // Its nodes only watch a program, and come back after any outage. They share one incarnation, and
+  // all take a new one when any of them starts afresh.
+  bool recovers = false;
   bool profile = true;
   bool traces_ops = true;  // An agent has the ranks' timelines instead.
   std::uint32_t workers = 1;

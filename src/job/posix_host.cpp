@@ -41,8 +41,9 @@ auto datagrams_to(Core& core) {
 
 }  // namespace
 
-PosixHost::PosixHost(Membership membership, ClockSkew skew)
+PosixHost::PosixHost(Membership membership, ClockSkew skew, RedoLog* sealed)
     : membership_(std::move(membership)),
+      sealed_(sealed),
       clock_id_(membership_.settings.transport == Transport::udp || skew != ClockSkew{}
                     ? ClockId::own
                     : machine_clock_id()),
@@ -177,8 +178,9 @@ Nanos PosixHost::since_launch_ns() {
 RecordSink& PosixHost::sink() {
   if (!shipper_) {
     const RunSettings& settings = membership_.settings;
-    shipper_ = start_shipper({membership_.run, membership_.self, settings.collectors,
-                              membership_.key, settings.buffer_records, settings.leftover_dir});
+    shipper_ =
+        start_shipper({membership_.run, membership_.self, settings.collectors, membership_.key,
+                       settings.buffer_records, settings.leftover_dir, kBatchRecords, sealed_});
   }
   return *shipper_;
 }

@@ -15,7 +15,8 @@ namespace lastin {
 
 class PosixHost final : public Host {
  public:
-  explicit PosixHost(Membership membership, ClockSkew skew = {});
+  // `sealed` is for a node that may have a successor, as in ShipperConfig.
+  explicit PosixHost(Membership membership, ClockSkew skew = {}, RedoLog* sealed = nullptr);
 
   // For the Core that runs here.
   [[nodiscard]] NodeConfig node_config() const;
@@ -65,6 +66,7 @@ class PosixHost final : public Host {
   void set_timer(LocalTime due);
 
   Membership membership_;
+  RedoLog* sealed_;
   ClockId clock_id_;
   MachineClock clock_;
   TickClock ticks_;

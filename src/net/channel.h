@@ -57,6 +57,7 @@ class Outflow {
   [[nodiscard]] bool blocked() const { return sent_ < end() && !window_open(); }
   [[nodiscard]] bool recovering() const { return acked_ < recover_until_; }
   [[nodiscard]] bool settled() const { return acked_ == end(); }
+  [[nodiscard]] std::size_t queued() const { return end() - acked_; }
   [[nodiscard]] LocalTime deadline() const { return deadline_; }
 
  private:

@@ -81,6 +81,7 @@ class Edge {
   Pairing& pairing() { return pairing_; }
   [[nodiscard]] bool watched() const { return watched_; }
   [[nodiscard]] bool settled(Lane lane) const { return out_[raw(lane)].settled(); }
+  [[nodiscard]] std::size_t queued_bytes() const { return out_[0].queued() + out_[1].queued(); }
   // The application has filled the window, in either direction, so acknowledgements are urgent.
   [[nodiscard]] bool bulky() const { return out_[0].blocked() || in_[0].in_long_message(); }
   // Since when the peer has owed an answer, or by its own word has not heard this node. Otherwise

@@ -187,6 +187,9 @@ void Mesh::on_datagram(std::string_view bytes, const Stamp& received) {
   }
   const NodeId from = datagram.from;
   if (datagram.to != self() || from == self() || !config_.layout->takes_part(from)) return;
+  if (config_.shares_incarnation && datagram.incarnation != config_.incarnation) {
+    return receiver_.on_other_incarnation(datagram.incarnation);
+  }
 
   Peer& sender = peer(from);
   if (sender.incarnation == 0) sender.incarnation = datagram.incarnation;
@@ -237,6 +240,12 @@ NodeSet Mesh::unreachable_since(LocalTime time) const {
     if (peer.edge.unreachable_since() < time) nodes.add(node);
   }
   return nodes;
+}
+
+std::size_t Mesh::queued_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [node, peer] : peers_) bytes += peer.edge.queued_bytes();
+  return bytes;
 }
 
 bool Mesh::watches_other_than(const NodeSet& nodes) const {

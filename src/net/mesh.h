@@ -29,6 +29,7 @@ struct MeshConfig {
   bool clocked = true;
   Nanos stamp_period_ns = 0;
   ClockId clock = ClockId::own;
+  bool shares_incarnation = false;  // With all its peers.
 };
 
 // Of the messages for which is_work() holds.
@@ -47,6 +48,8 @@ class Mesh final : public Post {
     virtual void on_message(MessageType type, const Envelope& envelope, ByteReader& in) = 0;
     // A message in that lane could not be taken in. `how` completes "node 5 ...".
     virtual void on_broken(Lane lane, NodeId node, const std::string& how) = 0;
+    // Where peers share one, a datagram of any other is ignored but for this.
+    virtual void on_other_incarnation(std::uint32_t /*incarnation*/) {}
   };
 
   Mesh(const MeshConfig& config, Wire& wire, Receiver& receiver);
@@ -88,6 +91,8 @@ class Mesh final : public Post {
 
   // The peers with which no round trip has been possible since before `time`.
   [[nodiscard]] NodeSet unreachable_since(LocalTime time) const;
+  // Of the messages that peers have yet to acknowledge.
+  [[nodiscard]] std::size_t queued_bytes() const;
   // Whether some watched peer is not among `nodes`.
   [[nodiscard]] bool watches_other_than(const NodeSet& nodes) const;
   // Whether the last message to `node` has yet to be acknowledged.

@@ -52,8 +52,10 @@ std::string status_text(const BarrierStatus& barrier) {
                           barrier.missing.phrase(noun));
       break;
     case BarrierStatus::State::root_silent:
-      text += fmt::format("its root, {} {}, is silent (paused, cut off or dead)", noun,
-                          raw(barrier.log.info.root));
+      text += barrier.run_info.mpi
+                  ? fmt::format("the agent on rank {}'s host", raw(barrier.log.info.root))
+                  : fmt::format("its root, {} {},", noun, raw(barrier.log.info.root));
+      text += " is silent (paused, cut off or dead)";
       break;
     case BarrierStatus::State::unknown:
       text += "it has not ended, and too few collectors work to say if it goes on";
@@ -61,7 +63,11 @@ std::string status_text(const BarrierStatus& barrier) {
   if (const NodeSet stopped = barrier.silence.stopped(); !stopped.empty()) {
     text += "; no answer from " + stopped.phrase(noun);
   }
-  for (const std::string& link : describe(links_of(barrier), "cannot reach")) text += "; " + link;
+  const bool agents = barrier.run_info.mpi;
+  for (const std::string& link :
+       describe(links_of(barrier), agents ? "cannot reach the one on" : "cannot reach")) {
+    text += (agents ? "; lastin's agent on " : "; ") + link;
+  }
   return query::printable(text) + ".\n";
 }
 

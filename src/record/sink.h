@@ -65,6 +65,12 @@ struct BarrierInfo {
   bool operator==(const BarrierInfo&) const = default;
 };
 
+// How far a log that is taken over from another process has got.
+struct LogEnd {
+  Generation generation{};            // The first that it lacks,
+  std::optional<Nanos> triggered_ns;  // and the trigger before that one, if it has its record.
+};
+
 // Calls come from one thread at a time, on the application's path: none may block, throw or do I/O.
 // After open(), append() and drop() cover a barrier's generations in order and without a gap.
 class RecordSink {

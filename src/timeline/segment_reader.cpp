@@ -5,8 +5,8 @@
 namespace lastin::timeline {
 namespace {
 
-// Twenty minutes of a solver. A head that is further on than this is taken for damage.
-constexpr std::uint64_t kMostSkipped = std::uint64_t{1} << 26;
+// Beyond this, the low bits of a generation no longer tell which it is.
+constexpr std::uint64_t kMostSkipped = (std::uint64_t{1} << 32) - 1;
 
 std::string short_text(ByteReader& in) { return std::string(in.bytes(in.u8())); }
 
@@ -89,16 +89,33 @@ bool SegmentReader::read_arrivals(std::uint64_t now_ticks, Listener& listener) {
   while (arrivals_read_ < arrivals_head_ && arrivals_read_ - first < kBatch) {
     std::size_t used = read_some(ring, arrivals_head_, now_ticks, listener);
     if (used == 0 && !ring.lapped(arrivals_read_)) break;  // A change is not all written yet.
-    if (used == 0 && spill.holds(arrivals_read_)) {
+    if (used == 0 && arrivals_read_ >= released_ && spill.holds(arrivals_read_)) {
       used = read_some(spill.items(), std::min(arrivals_head_, spill.items().head()), now_ticks,
                        listener);
     }
     arrivals_read_ += used;
     if (used == 0) skip_overwritten(now_ticks, listener);
   }
-  segment_->arrivals_read.store(arrivals_read_, std::memory_order_release);
-  spill.release(first, arrivals_read_);
+  release();
   return arrivals_read_ < arrivals_head_ && arrivals_read_ - first >= kBatch;
+}
+
+void SegmentReader::seek(const Position& position) {
+  arrivals_read_ = position.arrivals;
+  changes_read_ = position.changes;
+  skipped_ = position.skipped;
+  kept_from_ = released_ = segment_->arrivals_read.load();
+}
+
+void SegmentReader::keep_from(const Position& position) {
+  kept_from_ = position.arrivals;
+  release();
+}
+
+void SegmentReader::release() {
+  const std::uint64_t end = std::max(released_, std::min(arrivals_read_, kept_from_));
+  segment_->arrivals_read.store(end, std::memory_order_release);
+  segment_->spill.release(std::exchange(released_, end), end);
 }
 
 // These two return how many items before `end` they took, or none if those are overwritten.

@@ -75,6 +75,21 @@ class SegmentReader {
   [[nodiscard]] bool read_arrivals(std::uint64_t now_ticks, Listener& listener);
   [[nodiscard]] std::uint64_t skipped() const { return skipped_; }
 
+  struct Position {
+    std::uint64_t arrivals = 0;
+    std::uint64_t changes = 0;
+    std::uint64_t skipped = 0;
+  };
+  [[nodiscard]] Position position() const { return {arrivals_read_, changes_read_, skipped_}; }
+  // Goes on from where an earlier reader of the segment once stood.
+  void seek(const Position& position);
+  // How many items have been written since then.
+  [[nodiscard]] std::uint64_t written_since(const Position& position) const {
+    return segment_->arrivals.head() - position.arrivals;
+  }
+  // From now on, the process is to keep what lies after that, even once it has been read.
+  void keep_from(const Position& position);
+
  private:
   static constexpr std::size_t kBatch = 512;
 
@@ -92,6 +107,7 @@ class SegmentReader {
                           Listener& listener);
   // Up to kCallersFollow, or the end.
   std::vector<Frame> read_frames(ByteReader& in);
+  void release();
   void read_notes();
   std::string note(const std::vector<Span>& notes, std::size_t index);
 
@@ -104,6 +120,8 @@ class SegmentReader {
   std::uint64_t arrivals_read_ = 0;
   std::uint64_t changes_read_ = 0;
   std::uint64_t skipped_ = 0;
+  std::uint64_t kept_from_ = ~std::uint64_t{0};
+  std::uint64_t released_ = 0;  // The spill holds none before it.
 };
 
 }  // namespace lastin::timeline

@@ -24,12 +24,30 @@ std::atomic<const Published*>& published() {
   return one;
 }
 
+pid_t& own_thread() {
+  thread_local pid_t thread = static_cast<pid_t>(syscall(SYS_gettid));
+  return thread;
+}
+
 }  // namespace
 
 void TurnLog::publish() {
   static const Published one;
   if (one.log != nullptr) published() = &one;
   sleep_in([] { return 0; });
+}
+
+void TurnLog::take_over() {
+  if (published() == nullptr) return;
+  own_thread() = getpid();
+  TurnLog& log = *published().load()->log;
+  log.threads_used_ = 1;
+  const std::uint64_t now = raw(published().load()->ticks.now());
+  for (Notes& notes : log.threads_) {
+    // New threads are awake, and their CPU clocks begin at zero.
+    if (notes.head() % 2 == 0) notes.push({now, 0, 0, 0});
+    notes.push({now, 0, sched_getcpu(), &notes == own_notes() ? own_thread() : 0});
+  }
 }
 
 Mapped<TurnLog> TurnLog::of(pid_t process) {
@@ -52,7 +70,7 @@ TurnLog::Notes* TurnLog::own_notes() {
 }
 
 void TurnLog::note_sleep(Notes& notes) {
-  thread_local const pid_t thread = static_cast<pid_t>(syscall(SYS_gettid));
+  const pid_t thread = own_thread();
   // The thread may lose its core in the system call, so that comes last.
   const Ticks now = published().load()->ticks.now();
   const int core = sched_getcpu();

@@ -28,6 +28,8 @@ class TurnLog {
  public:
   // From now on, this thread and the next to call sleep_in() have their turns in the process's log.
   static void publish();
+  // In a child of the process that published it, which goes on with the log of any earlier child.
+  static void take_over();
   // Null if that process has published none, or is another user's.
   static Mapped<TurnLog> of(pid_t process);
 

@@ -6,7 +6,7 @@ set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_waits)
 set(with_faults
     c_api collector_delays collector_faults collector_outages collectors hosts job_collectors
     killed_jobs launch mpi_churn mpi_edges mpi_hangs mpi_harmless mpi_start_and_end mpi_step_shapes
-    node_faults one_account operating pipeline_outage serve signals sites status_of_jobs
+    night node_faults one_account operating pipeline_outage serve signals sites status_of_jobs
     store_evidence store_folder transport viewer_faults)
 # In one piece these would run on alone for minutes.
 set(parts_of_mpi_causes 4)

@@ -21,18 +21,20 @@ def rank_process(launcher, rank):
 
 
 def agent_of(rank):
-    """It is no child of the rank's, but has its timeline."""
+    """It is no child of the rank's, but has its timeline. Its keeper may be starting it."""
     def timelines(process):
         with open(f"/proc/{process.pid}/maps") as maps:
             return {line.split()[4] for line in maps if "lastin-timeline" in line}
 
+    def find():
+        for process in psutil.process_iter(["name"]):
+            with contextlib.suppress(OSError):
+                if process.info["name"] == "lastin-agent" and own <= timelines(process):
+                    return process
+
     own = timelines(rank)
     assert own, "the rank has no timeline, so any test's agent would match"
-    for process in psutil.process_iter(["name"]):
-        with contextlib.suppress(OSError):
-            if process.info["name"] == "lastin-agent" and own <= timelines(process):
-                return process
-    raise AssertionError("the rank has no agent")
+    return wait_until(find, what="the rank's agent")
 
 
 def wait_for_saved(lastin, count):

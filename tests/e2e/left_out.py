@@ -40,6 +40,7 @@ LEFT_OUT = {
         "calls OtherMachine": "its name and boot are those of namespaces",
         "calls cluster": "each machine is a network namespace",
         "test_history.py::test_real_processes": "each machine is a network namespace",
+        "test_night.py::*": "each machine is a network namespace",
         "test_transport.py::test_a_node_in_another_*": "it runs a node in a user namespace",
         "test_serve.py::test_nobody_is_the_owner_*": "it serves from a user namespace",
     },

@@ -2,10 +2,11 @@
 
 import contextlib
 import os
-import re
+import select
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -98,18 +99,71 @@ def test_status_names_who_a_collective_waits_for(lastin, edges):
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["stopped", "killed"])
-def test_finalize_does_not_wait_for_an_agent_that_gave_up(lastin, edges, fault, monkeypatch):
+def test_an_agent_that_is_away_past_the_timeout_costs_nothing(lastin, edges, fault, monkeypatch):
     monkeypatch.setenv("LASTIN_TRANSPORT", "udp")
     job = lastin.start("mpi", "--node-timeout", 1, "--", *mpirun(OPENMPI, 4, edges(), "hang"))
     wait_for_saved(lastin, 20)
     agent = agent_of(rank_process(job, 1))
     agent.send_signal(fault)
     said = job.stderr.readline()
-    assert "recording has stopped" in said and re.search(r"(node|rank) 1\b", said), said
+    assert "the agent on rank 1's host" in said, said
     if fault == signal.SIGSTOP:
         agent.resume()
     (lastin.folder / "go").touch()
     assert job.wait(timeout=30) == 0
+    assert_all_is_saved(lastin)
+
+
+def assert_all_is_saved(lastin):
+    run, = lastin.json("runs")
+    assert (run["state"], run["saved"], run["dropped"]) == ("ended", 40, 0), run
+
+
+def test_an_agent_that_keeps_dying_is_the_reason_for_the_rest(lastin, edges, monkeypatch):
+    monkeypatch.setenv("LASTIN_TRANSPORT", "udp")
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    keeper = agent_of(rank_process(job, 1)).parent()
+
+    def kill_until_given_up():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for child in keeper.children():
+                if child.name() == "lastin-agent":
+                    child.kill()
+        return select.select([job.stderr], [], [], 0)[0] \
+            and b"kept dying" in os.read(job.stderr.fileno(), 65536)
+
+    wait_until(kill_until_given_up, 60, "word of it")
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=30) == 0
+    record, = lastin.json("why", "world", 20)
+    assert record["state"] == "dropped" and "rank 1's host kept dying" in record["reason"], record
+    assert lastin.json("runs")[0]["state"] == "incomplete"
+
+
+def test_an_agent_goes_on_without_its_keeper(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 1))
+    keeper = agent.parent()
+    keeper.kill()
+    wait_until(lambda: agent.ppid() != keeper.pid and "ShdPnd:\t" + 16 * "0" in Path(
+        f"/proc/{agent.pid}/status").read_text() and agent.status() == "sleeping",
+        what="the agent's return from the signal that tells it so")
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=30) == 0
+    assert_all_is_saved(lastin)
+
+
+def test_the_job_ends_and_says_so_when_its_keeper_is_lost_too(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 1))
+    agent.parent().kill()
+    agent.kill()
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=20) == 0
+    assert job.stderr.read().count("stopped: the agent on rank 0's host died") == 1
     assert lastin.json("runs")[0]["state"] == "incomplete"
 
 
@@ -125,8 +179,8 @@ def test_the_job_ends_and_says_so_when_its_only_agent_is_lost(lastin, edges, fau
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             agent.kill()
-    assert job.stderr.read().count(f"stopped: the agent on rank 0's host {word}") == 1
-    assert lastin.json("runs")[0]["state"] == "incomplete"
+    assert job.stderr.read().count(f"the agent on rank 0's host {word}") == 1
+    assert_all_is_saved(lastin)
 
 
 def test_a_stopped_rank_does_not_stop_the_recording(lastin, edges):
@@ -282,7 +336,9 @@ def test_a_run_with_no_launcher_is_closed_when_its_writer_is_killed(lastin, edge
         f"LASTIN_TRANSPORT={transport}", edges(), "endless"))
     wait_until(lambda: any(run["saved"] for run in lastin.json("runs", *store)), what="a record")
     agent = agent_of(rank_process(job, 0))
-    for process in [*agent.children() * (transport == "udp"), agent]:
+    keeper = agent.parent()
+    others = [child for child in keeper.children() if child != agent]
+    for process in [*others * (transport == "udp"), keeper, agent]:
         process.kill()
     if transport == "udp":
         job.terminate()

@@ -76,8 +76,8 @@ class Machines:
                 stderr=output,
             )
 
-    def mpi_hosts(self):
-        """Open MPI's flags for two ranks on each application host, and the command that is on the
+    def mpi_hosts(self, ranks_each=2):
+        """Open MPI's flags for the ranks on each application host, and the command that is on the
         first. Each host's name is its address."""
         def enter(host):
             return [*self.on[host], "unshare", "--uts", "sh", "-c",
@@ -89,7 +89,7 @@ class Machines:
             + "esac\n")
         remote.chmod(0o700)
         flags = ["--mca", "plm_rsh_agent", str(remote), "--mca", "plm_rsh_no_tree_spawn", "1",
-                 "--host", ",".join(f"{host}:2" for host in self.apps)]
+                 "--host", ",".join(f"{host}:{ranks_each}" for host in self.apps)]
         return flags, enter(self.apps[0])
 
     def stop(self):
@@ -188,10 +188,11 @@ def shared_memory(pid):
 
 
 def agent_of(rank_pid):
-    """It is no child of the rank's, but has its timeline."""
+    """It is no child of the rank's, but has its timeline. So has its keeper."""
     own = shared_memory(rank_pid).keys()
     return next(pid for pid in map(int, filter(str.isdigit, os.listdir("/proc")))
-                if pid != rank_pid and own & shared_memory(pid).keys())
+                if pid != rank_pid and own & shared_memory(pid).keys()
+                and Path(f"/proc/{pid}/comm").read_text() == "lastin-agent\n")
 
 
 def scribble(pid):

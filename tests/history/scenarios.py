@@ -474,11 +474,8 @@ SCENARIOS = {
 }
 
 
-def main():
-    parser = argparse.ArgumentParser()
-    parser.add_argument("name", choices=SCENARIOS)
-    parser.add_argument("folder", type=os.path.abspath)
-    parser.add_argument("--long", action="store_true", help="every fault, at full length and size")
+def enter_namespaces(parser, module):
+    """Runs the module again in namespaces of its own, and returns its options there."""
     parser.add_argument("--scratch", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if not options.scratch:
@@ -486,11 +483,20 @@ def main():
         with tempfile.TemporaryDirectory() as scratch:
             sys.exit(os.spawnvp(os.P_WAIT, "unshare", [
                 "unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc",
-                sys.executable, "-B", "-m", __spec__.name, *sys.argv[1:], "--scratch", scratch,
+                sys.executable, "-B", "-m", module, *sys.argv[1:], "--scratch", scratch,
             ]))
     # Open MPI names its files after process ids, which other schedules' namespaces have too.
     for setting in ("orte_tmpdir_base", "btl_vader_backing_directory"):
         os.environ[f"OMPI_MCA_{setting}"] = options.scratch
+    return options
+
+
+def main():
+    parser = argparse.ArgumentParser()
+    parser.add_argument("name", choices=SCENARIOS)
+    parser.add_argument("folder", type=os.path.abspath)
+    parser.add_argument("--long", action="store_true", help="every fault, at full length and size")
+    options = enter_namespaces(parser, __spec__.name)
     schedule, machines = SCENARIOS[options.name]
     log = Log(options.folder)
     log.add("setup", collectors=machines.get("collectors", 3), slowness=SLOWNESS)

@@ -31,11 +31,15 @@ def command(log, library, ranks, hosts):
             log.folder]
 
 
-def prepare(log, library, ranks, prefix=(), hosts=()):
-    """Builds the solver, and records one period of its sums with no profiler."""
+def build(library, source, program):
     subprocess.run(
         [f"mpicc.{library}", "-O2", "-g", *[f"-fsanitize={SANITIZER}"] * bool(SANITIZER),
-         Path(__file__).with_name("solver.c"), "-o", log.folder / f"solver-{library}"], check=True)
+         Path(__file__).with_name(source), "-o", program], check=True)
+
+
+def prepare(log, library, ranks, prefix=(), hosts=()):
+    """Builds the solver, and records one period of its sums with no profiler."""
+    build(library, "solver.c", log.folder / f"solver-{library}")
     run = f"plain-{library}"
     subprocess.run([*prefix, *ENVIRONMENT, *command(log, library, ranks, hosts), run, "1", "0",
                     str(PERIOD)], check=True, stdin=subprocess.DEVNULL)

@@ -3,6 +3,8 @@
 #include <numeric>
 #include <utility>
 
+#include "support/memory_redo_log.h"
+
 namespace lastin::mpi_sim {
 namespace {
 
@@ -11,11 +13,16 @@ constexpr SimTime kOrigin{-50 * kMilli};
 constexpr SimTime kJoined{-100 * kMicro};
 constexpr Nanos kWakingNs = 300 * kMicro;
 
+struct Killed {};
+
 }  // namespace
 
 class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
  public:
-  AgentHost(Job& job, NodeId self) : SimulatedHost(self, job.world_), job_(job) {}
+  AgentHost(Job& job, NodeId self) : SimulatedHost(self, job.world_), job_(job), policy_(self) {
+    std::ranges::copy_if(job.options_.kills, std::back_inserter(kills_),
+                         [&](const AgentKill& kill) { return kill.agent == self; });
+  }
 
   [[nodiscard]] const sim::NodeClock& tick_clock() const {
     return job_.options_.cloned_hosts != 0 ? job_.hosts_[0]->clock() : clock();
@@ -28,8 +35,20 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     config.node.self = self_;
     config.ranks = ranks_;
     config.origin = reading_at(kOrigin);
-    agent_.emplace(config, *this, static_cast<HostView&>(*this));
-    expect({.at = now_, .kind = Kind::op_end});
+    config_ = std::move(config);
+    start_agent();
+  }
+
+  // With its keeper's part.
+  void wake_and_keep() try {
+    wake();
+    if (!running() || !agent_->next_epoch()) return;
+    policy_.on_rejoin(*agent_->next_epoch());
+    start_agent();
+  } catch (const Killed&) {
+    ++job_.deaths_;
+    if (!policy_.on_death(now())) throw std::logic_error("a keeper has given up");
+    start_agent();
   }
 
   // Nobody else reads the segments, so they are written only when their agent is about to run.
@@ -42,14 +61,39 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
   }
 
   void transmit(NodeId to, std::string_view datagram, std::uint64_t stamp) override {
-    if (!job_.options_.meddle) return SimulatedHost::transmit(to, datagram, stamp);
+    pass_point();
+    if (!job_.options_.meddle) return SimulatedHost::transmit(to, datagram, stamp), pass_point();
     for (const std::string& other : job_.options_.meddle(datagram)) {
       SimulatedHost::transmit(to, other, std::exchange(stamp, 0));
     }
   }
   void warn(std::string_view line) override { job_.warnings_.emplace_back(line); }
+  RecordSink& sink() override { return shipping_ ? *shipping_ : SimulatedHost::sink(); }
+  bool try_to_finish() override {
+    if (shipping_) shipping_->close_all(), shipping_->deliver(at_point_);
+    return true;
+  }
 
  private:
+  void start_agent() {
+    agent_.reset();
+    config_.inheritance = policy_.next();
+    config_.inheritance.communicators = &communicators_;
+    config_.inheritance.barriers = &barriers_;
+    config_.inheritance.names = &names_;
+    config_.inheritance.marks = &marks_;
+    config_.inheritance.log_ends = log_ends_in(sealed_);
+    if (!job_.options_.kills.empty())
+      shipping_.emplace(job_.run_, self_, sealed_, job_.collectors_);
+    agent_.emplace(config_, *this, static_cast<HostView&>(*this));
+    expect({.at = now_ + (config_.inheritance.is_successor ? 1 : 0), .kind = Kind::op_end});
+  }
+  void pass_point() {
+    if (kills_.empty() || now_ < kills_.front().at || kills_.front().points-- > 0) return;
+    kills_.pop_front();
+    throw Killed{};  // NOLINT(hicpp-exception-baseclass): no guard of the agent's may catch it.
+  }
+
   [[nodiscard]] Reading reading_at(SimTime time) const {
     return {ticks_at(tick_clock(), time), clock().local(time)};
   }
@@ -63,6 +107,10 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
   void on_op_end(Task* /*task*/) override { turn_due_ = true; }
   void work() override {
     if (!std::exchange(turn_due_, false)) return;
+    if (shipping_ && now_ >= delivery_due_) {
+      delivery_due_ = now_ + kHeartbeatPeriod;
+      shipping_->deliver(at_point_);
+    }
     const SimTime next_end = play_ends();
     if (job_.execution_.scenario().sigterm.value_or(SimTime::never()) <= now_) {
       for (const agent::RankSegment& rank : ranks_) agent_->on_gone(rank.rank);
@@ -93,6 +141,17 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
   SimTime turn_at_ = kJoined;
   bool turn_due_ = false;
   std::vector<timeline::SourcePlace> unknown_place_{{"unknown"}};
+  std::deque<AgentKill> kills_;
+  std::function<void()> at_point_ = [this] { pass_point(); };
+  agent::RestartPolicy policy_;
+  agent::AgentConfig config_;
+  MemoryRedoLog communicators_{at_point_};
+  MemoryRedoLog barriers_{at_point_};
+  MemoryRedoLog names_{at_point_};
+  MemoryRedoLog marks_{at_point_};
+  MemoryRedoLog sealed_{at_point_};
+  SimTime delivery_due_;
+  std::optional<Shipping> shipping_;
   std::optional<agent::Agent> agent_;
 };
 
@@ -100,12 +159,13 @@ Job::Job(const Execution& execution, RecordSink& sink, JobOptions options)
     : execution_(execution),
       options_(std::move(options)),
       placement_(execution.scenario()),
-      segments_(placement_.ranks) {
+      segments_(placement_.ranks, options_.spills ? MAP_SHARED : MAP_PRIVATE),
+      collectors_(sink) {
   const std::uint32_t cloned = options_.cloned_hosts;
   if (cloned != 0) placement_.ranks = cloned * placement_.ranks_per_host;
   world_ = {placement_.conditions, &sink, options_.observer, {placement_.ranks, 1}, kJoined};
   world_.queues.emplace_back(world_.deal, 0);
-  RunInfo run{.nodes = placement_.ranks, .mpi = true};
+  RunInfo& run = run_ = {.nodes = placement_.ranks, .mpi = true};
   for (std::uint32_t host = 0; host < placement_.hosts(); ++host) {
     hosts_.push_back(std::make_unique<AgentHost>(*this, placement_.agent(host)));
     run.hosts.push_back({"host" + std::to_string(host)});
@@ -145,7 +205,7 @@ bool Job::run_until(SimTime limit) {
     AgentHost& host = *hosts_[placement_.host_of(raw(queue.due_before(now + 1).value()))];
     const bool was_running = host.running();
     if (was_running) host.play_until(now);
-    host.wake();
+    host.wake_and_keep();
     if (was_running && !host.running()) --running_;
   }
   return running_ == 0;

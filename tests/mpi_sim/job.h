@@ -6,6 +6,7 @@
 #include "agent/agent.h"
 #include "mpi_sim/scripted_probe.h"
 #include "mpi_sim/segments.h"
+#include "mpi_sim/shipping.h"
 #include "sim/simulated_host.h"
 
 namespace lastin::mpi_sim {
@@ -17,6 +18,14 @@ struct RankEnd {
   timeline::Ending how = timeline::Ending::running;
 };
 
+// Kills an agent, which its keeper starts again at once. From `at` on, it first gets past so many
+// points: before and after each datagram, change of a redo log, and request to a collector.
+struct AgentKill {
+  NodeId agent{};
+  SimTime at;
+  std::uint32_t points = 0;
+};
+
 struct JobOptions {
   sim::Observer* observer = nullptr;
   // Gives what is sent in place of each datagram.
@@ -26,7 +35,9 @@ struct JobOptions {
   // Makes a job of this many hosts, of `ranks_per_host` each, out of few timelines. The first ranks
   // of the execution are each host's first rank, and the rest stand in for every host's others.
   std::uint32_t cloned_hosts = 0;
-  std::vector<RankEnd> ends;  // In order of time. Each wakes its agent.
+  std::vector<RankEnd> ends;     // In order of time. Each wakes its agent.
+  bool spills = false;           // Ranks can keep for a late agent what their rings cannot.
+  std::vector<AgentKill> kills;  // In order of time. With any, records take the way of shipping.h.
 };
 
 class Job {
@@ -46,6 +57,7 @@ class Job {
   [[nodiscard]] Nanos run_time_ns(SimTime time) const;
   [[nodiscard]] const sim::SimulatedHost& host(NodeId agent) const;
   [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
+  [[nodiscard]] std::size_t deaths() const { return deaths_; }
 
  private:
   class AgentHost;
@@ -54,6 +66,9 @@ class Job {
   JobOptions options_;
   Scenario placement_;
   Segments segments_;
+  RunInfo run_;
+  Collectors collectors_;
+  std::size_t deaths_ = 0;
   sim::World world_;
   std::deque<ScriptedProbe> probes_;
   std::vector<std::unique_ptr<AgentHost>> hosts_;

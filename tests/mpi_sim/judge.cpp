@@ -236,7 +236,7 @@ std::string Judge::check_record(const TrueBarrier& barrier, const Record& record
 void Judge::check_run(const Ledger& ledger) {
   const Scenario& scenario = execution_.scenario();
   const std::vector<sim::Fault>& faults = scenario.conditions.faults;
-  const bool healthy = faults.empty();
+  const bool healthy = faults.empty() && job_.deaths() == 0;
   const bool doomed = std::ranges::count(faults, SimTime::never(), &sim::Fault::until) > 0;
   if (ledger.breaches() > 0) complain("a generation was out of turn");
   const auto world = ledger.logs().find(BarrierId{hash_name("world")});

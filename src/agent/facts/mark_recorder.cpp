@@ -19,6 +19,56 @@ constexpr Nanos kBetweenMarkPiecesNs = 5 * kBeatNs;
 
 }  // namespace
 
+MarkRecorder::MarkRecorder(RecordSink& sink, Placement& placement, Barriers& barriers,
+                           Walker& walker, RedoLog& redo)
+    : sink_(sink), placement_(placement), barriers_(barriers), walker_(walker), redo_(redo) {
+  const std::string bytes = redo.contents();
+  std::string_view latest;
+  for (ByteReader in(bytes); !in.done();) latest = in.text();
+  for (ByteReader in(latest); !in.done();) {
+    Counter& counter =
+        counters_.emplace_back(Counter{{in.fixed<std::uint64_t>(), NodeSet::decode(in)}});
+    counter.told = {NodeSet::decode(in), counter.key.among};
+    counter.ranks = NodeSet::decode(in);
+    counter.awaited = NodeSet::decode(in);
+    counter.latest = MarkReport{.step = {.number = in.id<Generation>(), .end_ns = in.zigzag()},
+                                .next = in.id<Generation>()};
+    counter.resuming = true;
+  }
+}
+
+void MarkRecorder::write_ahead() {
+  walks_unkept_steps_ = false;
+  ByteWriter state;
+  for (const Counter& counter : counters_) {
+    if (!counter.latest) continue;
+    state.fixed(counter.key.build);
+    for (const NodeSet* ranks :
+         {&counter.key.among, &counter.told.value().ranks, &counter.ranks, &counter.awaited}) {
+      ranks->encode(state);
+    }
+    state.id(counter.latest->step.number);
+    state.zigzag(counter.latest->step.end_ns);
+    state.id(counter.latest->next);
+  }
+  ByteWriter framed;
+  framed.text(state.view());
+  barriers_.commit();
+  redo_.write(framed.view(), [&] { return framed.str(); });
+}
+
+// A step that some ranks have gone beyond without a report has lost their part.
+void MarkRecorder::resume(Counter& counter) {
+  NodeSet left = counter.awaited;
+  for (auto step = counter.open.begin(); step != counter.open.end(); ++step) {
+    left = left.without(step->second.ranks);
+    if (!left.empty()) continue;
+    counter.open.erase(counter.open.begin(), step);
+    counter.resuming = false;
+    return;
+  }
+}
+
 MarkRecorder::Counter& MarkRecorder::counter_of(const MarkersKey& key, const NodeSet& ranks,
                                                 RunTime now) {
   auto found = std::ranges::find_if(counters_, [&](const Counter& counter) {
@@ -79,6 +129,7 @@ void MarkRecorder::complete_first(Counter& counter) {
     report.row.last.time = {step.end_ns};
     report.row.call = &mark_site_;
     recorder.add_mark(report.row, {step.start_ns}, walker_);
+    walks_unkept_steps_ = true;
   }
   counter.unsent.push_back(step);
   counter.latest = std::move(report);
@@ -96,6 +147,7 @@ void MarkRecorder::advance(RunTime now, bool ended) {
       sink_.add_facts(std::string(kFactsLog),
                       encode_facts({.at_ns = now.ns, .markers = {*counter.told}}));
     }
+    if (counter.resuming) resume(counter);
     for (auto& open = counter.open; !open.empty(); complete_first(counter)) {
       const NodeSet missing = counter.missing();
       if (missing.empty()) continue;
@@ -108,10 +160,12 @@ void MarkRecorder::advance(RunTime now, bool ended) {
     counter.send_due = now + kBetweenMarkPiecesNs;
     send(counter);
   }
+  if (walks_unkept_steps_) write_ahead();
 }
 
 void MarkRecorder::send(Counter& counter) {
   if (counter.unsent.empty()) return;
+  write_ahead();
   sink_.add_facts(counter.told.value().log(), encode_marked_steps(counter.unsent));
   counter.unsent.clear();
 }

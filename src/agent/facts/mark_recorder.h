@@ -10,8 +10,9 @@ namespace lastin::agent {
 
 class MarkRecorder {
  public:
-  MarkRecorder(RecordSink& sink, Placement& placement, Barriers& barriers, Walker& walker)
-      : sink_(sink), placement_(placement), barriers_(barriers), walker_(walker) {}
+  // `redo` says how far its predecessors got, so that no step is saved twice.
+  MarkRecorder(RecordSink& sink, Placement& placement, Barriers& barriers, Walker& walker,
+               RedoLog& redo);
 
   void add(MarkReports reports, RunTime now);
   // Call it in each turn. This host's ranks may have `ended`.
@@ -32,18 +33,23 @@ class MarkRecorder {
     std::optional<MarkReport> latest;  // That is complete.
     std::vector<MarkedStep> unsent;
     RunTime send_due;
+    bool resuming = false;  // Hosts go on from different steps, and not all have reported yet.
 
     [[nodiscard]] NodeSet missing() const;
   };
 
   Counter& counter_of(const MarkersKey& key, const NodeSet& ranks, RunTime now);
   void complete_first(Counter& counter);
+  static void resume(Counter& counter);
+  void write_ahead();
   void send(Counter& counter);
 
   RecordSink& sink_;
   Placement& placement_;
   Barriers& barriers_;
   Walker& walker_;
+  RedoLog& redo_;
+  bool walks_unkept_steps_ = false;
   SiteName mark_site_{.path = Label(kMarkCall)};
   std::vector<Counter> counters_;
 };

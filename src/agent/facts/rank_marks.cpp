@@ -213,6 +213,35 @@ MarkReports RankMarks::take(const FindCommunicator& find, bool ended) {
   return reports;
 }
 
+void RankMarks::save(ByteWriter& out) {
+  for (const Rank& rank : ranks_.all()) {
+    const Marker& marker = markers_[rank.id()];
+    out.varint(marker.position);
+    out.fixed(marker.order);
+    for (const Group* group : {marker.part, marker.among}) {
+      (group != nullptr ? group->members : NodeSet()).encode(out);
+    }
+  }
+}
+
+void RankMarks::restore(ByteReader& in) {
+  for (const Rank& rank : ranks_.all()) {
+    Marker& marker = markers_[rank.id()];
+    marker.position = in.varint();
+    marker.order = std::bit_cast<MarkOrder>(in.fixed<std::array<std::byte, sizeof(MarkOrder)>>());
+    for (const Group** group : {&marker.part, &marker.among}) {
+      const NodeSet members = NodeSet::decode(in);
+      if (!members.empty()) *group = &placement_.group(members);
+    }
+  }
+}
+
+void RankMarks::skip_all() {
+  for (Rank& rank : ranks_.all()) {
+    markers_[rank.id()].position = rank.reader().segment().step_marks.head();
+  }
+}
+
 bool RankMarks::idle() const {
   return std::ranges::all_of(markers_, [](const auto& one) { return one.second.steps.empty(); });
 }

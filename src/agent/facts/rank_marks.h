@@ -30,6 +30,13 @@ class RankMarks {
   // The steps that are complete. Once the ranks have `ended`, the last ones are.
   MarkReports take(const FindCommunicator& find, bool ended);
 
+  // For a checkpoint. A successor goes on with the first step that begins after it, all of whose
+  // arrivals it reads again.
+  void save(ByteWriter& out);
+  void restore(ByteReader& in);
+  // Passes over the marks so far, whose arrivals have been passed over too.
+  void skip_all();
+
   [[nodiscard]] bool idle() const;
 
  private:

@@ -36,11 +36,13 @@ void Laggards::tell(std::uint64_t id, const Group& group, Post& post, Counts cou
 }
 
 NodeSet Laggards::review(std::uint64_t id, const Group& group, Post& post, bool moved,
-                         std::uint32_t patience) {
+                         std::uint32_t patience, const NodeSet& silent_agents) {
   Counts all = std::exchange(here_, {});
   unchanged_ = moved ? 0 : std::min(unchanged_ + 1, patience);
   if (moved) return {};
-  for (const auto& [child, counts] : children_) all.add(counts);
+  for (const auto& [child, counts] : children_) {
+    if (!silent_agents.contains(child)) all.add(counts);  // Its ranks may well have gone on.
+  }
   tell(id, group, post, std::move(all));
   const bool behind = !group.parent && unchanged_ == patience && last_.least < last_.most;
   return behind ? last_.at_least : NodeSet();

@@ -22,7 +22,7 @@ class Laggards {
   // Call a few times a second. `moved` says that a generation was completed since the last call. At
   // the root it returns those that are behind, once nothing has changed for `patience` calls.
   NodeSet review(std::uint64_t id, const Group& group, Post& post, bool moved,
-                 std::uint32_t patience);
+                 std::uint32_t patience, const NodeSet& silent_agents);
   // Once it is reviewed no more, so that its last counts are not taken for those of laggards.
   void withdraw(std::uint64_t id, const Group& group, Post& post) { tell(id, group, post, {}); }
 

@@ -168,7 +168,7 @@ std::optional<Joined> join_job(Fd listener, const TickClock& ticks) try {
   ThroughRanks parties(joined.ranks, ticks);
   Membership& own = joined.membership;
   std::string problem;
-  std::optional<JobCollectors> collectors;
+  std::optional<JobCollectors>& collectors = joined.collectors;
   try {
     const timeline::Hello& hello = joined.ranks.front().hello;
     own = prepare(hello);
@@ -191,7 +191,6 @@ std::optional<Joined> join_job(Fd listener, const TickClock& ticks) try {
     own.addresses = std::move(table.addresses);
     take_cores(joined.ranks);  // Which its collectors inherit.
     collectors->start(table.collectors, own.run.id, own.key, own.settings);
-    collectors->pass_on_messages();
     joined.lifeline = collectors->take_lifeline();
   } catch (const BadInput& refusal) {
     if (own.self == NodeId{0}) fmt::print(stderr, "lastin: not recording: {}\n", refusal.what());

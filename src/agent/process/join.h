@@ -6,7 +6,7 @@
 
 #include "agent/agent.h"
 #include "clock/ticks.h"
-#include "job/membership.h"
+#include "job/job_collectors.h"
 #include "os/fd.h"
 #include "timeline/handshake.h"
 
@@ -22,8 +22,9 @@ struct Joined {
   Membership membership;
   std::vector<AttachedRank> ranks;  // Ascending.
   std::vector<NodeId> agent_of;
-  Fd job;       // Keeps a launcher's collectors running,
-  Fd lifeline;  // and this those that this host runs for the job.
+  std::optional<JobCollectors> collectors;  // Started. Nobody passes their messages on yet.
+  Fd job;                                   // Keeps a launcher's collectors running,
+  Fd lifeline;                              // and this those that this host runs for the job.
 };
 
 // Empty if the job is not to be recorded, of which its user has then been told.

@@ -33,7 +33,7 @@ LostWriterNote::LostWriterNote(const Membership& own) {
   _exit(0);
 }
 
-LostWriterNote::~LostWriterNote() {
+void LostWriterNote::dismiss() const {
   if (lifeline_) std::ignore = write(lifeline_.get(), "", 1);
 }
 

@@ -12,13 +12,11 @@ inline constexpr const char* kNoteProcessName = "lastin-note";
 
 class LostWriterNote {
  public:
-  // On that agent, it forks a process that leaves the note if this one dies while the object lives.
+  // On that agent's keeper, it forks a process that leaves the note if both die before dismiss().
   // So there must be no other thread yet.
   explicit LostWriterNote(const Membership& own);
-  ~LostWriterNote();
-  LostWriterNote(const LostWriterNote&) = delete;
-  LostWriterNote& operator=(const LostWriterNote&) = delete;
 
+  void dismiss() const;
   // For an agent that has given that one up, whose whole host may be gone. It waits for the
   // collectors for as long as for a node, so let the ranks go first.
   void leave() const;

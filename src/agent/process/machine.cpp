@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "agent/process/error_relay.h"
+#include "agent/process/keeper.h"
 #include "agent/process/lost_writer.h"
 #include "agent/process/scheduler_times.h"
 #include "timeline/handshake.h"
@@ -19,6 +20,7 @@ namespace {
 
 // More unlogged time than this at once is probably a turn that is not over yet.
 constexpr Nanos kLittleUnloggedNs = 200 * kMicro;
+constexpr std::uint64_t kReadingsForARestart = 64;
 
 // Another job's lastin, a reader or a viewer is as much a neighbour as any other program.
 bool records_this_job(const std::filesystem::path& process, const Machine::Helpers& helpers) {
@@ -45,9 +47,9 @@ std::istringstream read_status(const std::string& folder) {
   return std::istringstream(name_end == std::string::npos ? "" : status.substr(name_end + 2));
 }
 
-TurnLog::ThreadNow ask_about_thread(pid_t process, pid_t thread) {
+TurnLog::ThreadNow ask_about_thread(pid_t thread) {
   constexpr int kCoreField = 39;
-  const std::string folder = fmt::format("/proc/{}/task/{}", process, thread);
+  const std::string folder = fmt::format("/proc/{0}/task/{0}", thread);
   std::istringstream status = read_status(folder);
   for (int field = 3; field < kCoreField; ++field) status.ignore(32, ' ');
   int core = -1;
@@ -67,23 +69,32 @@ HostView::Reading Machine::read_clocks() {
 
 void Machine::find_own_processes(const Helpers& helpers) {
   own_.push_back({getpid(), true, CLOCK_PROCESS_CPUTIME_ID});
+  helpers_ = helpers;
+  look_for_helpers();
+  helpers_.other_agents = false;  // Their keepers stay, and hold their logs.
+}
+
+void Machine::look_for_helpers() {
   cpu_set_t cores{};
   sched_getaffinity(0, sizeof cores, &cores);
   std::error_code unreadable;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", unreadable)) {
     const pid_t pid = std::atoi(entry.path().filename().c_str());  // NOLINT(cert-err34-c)
     std::string name;
-    if (pid <= 0 || pid == getpid() || !(std::ifstream(entry.path() / "comm") >> name)) continue;
+    if (pid <= 0 || std::ranges::count(own_, pid, &Own::process) > 0 ||
+        !(std::ifstream(entry.path() / "comm") >> name))
+      continue;
     // These have their agent's command line, and only sleep.
     if (name == kNoteProcessName || name == kRelayProcessName) continue;
+    if (name == timeline::kAgentProgram) continue;  // Its turns are in its keeper's log.
     // One that has other cores to run on takes nothing from these ranks.
     cpu_set_t either{};
     if (sched_getaffinity(pid, sizeof either, &either) != 0) continue;
     CPU_OR(&either, &either, &cores);
     clockid_t clock{};
-    if (name.starts_with("lastin") && records_this_job(entry.path(), helpers) &&
+    if (name.starts_with("lastin") && records_this_job(entry.path(), helpers_) &&
         CPU_EQUAL(&either, &cores) && clock_getcpuclockid(pid, &clock) == 0) {
-      own_.push_back({pid, name == timeline::kAgentProgram, clock});
+      own_.push_back({pid, name == kKeeperProcessName, clock});
     }
   }
 }
@@ -92,23 +103,30 @@ std::vector<Turn> Machine::own_turns(std::uint64_t from_ticks, std::uint64_t to_
   std::vector<Turn> turns;
   for (const Own& own : own_) {
     if (!own.log) continue;
-    own.log->find(from_ticks, to_ticks, std::bind_front(ask_about_thread, own.process), turns);
+    own.log->find(from_ticks, to_ticks, ask_about_thread, turns);
   }
   return turns;
 }
 
 Nanos Machine::own_cpu_ns() {
+  // A collector that has died is started again, as another process.
+  if (std::erase_if(own_, [](const Own& own) { return own.died; }) > 0) {
+    awaits_collector_ = true;
+    readings_ = 0;
+  }
   // A collector may have only just started, or be another user's and never show its log.
   const bool look = std::has_single_bit(++readings_);
+  if (look && awaits_collector_ && readings_ <= kReadingsForARestart) look_for_helpers();
   for (Own& own : own_) {
     if (look && !own.log) own.log = TurnLog::of(own.process);
     if (own.agent && own.log) continue;
     const Nanos cpu_ns = MachineClock::read_ns(own.clock);
+    own.died = cpu_ns == 0;
     Nanos now_ns = cpu_ns - (own.log ? std::clamp<Nanos>(own.log->cpu_ns(), 0, cpu_ns) : 0);
     if (own.log && now_ns - own.unlogged_ns > kLittleUnloggedNs) {
       std::vector<Turn> unfinished;
       const std::uint64_t ticks = raw(ticks_.now());
-      own.log->find(ticks, ticks, std::bind_front(ask_about_thread, own.process), unfinished);
+      own.log->find(ticks, ticks, ask_about_thread, unfinished);
       for (const Turn& turn : unfinished) {
         now_ns -= std::clamp<Nanos>(now_ns - own.unlogged_ns, 0, turn.cpu_ns);
       }

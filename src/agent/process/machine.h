@@ -4,6 +4,7 @@
 #include "agent/host_view.h"
 #include "agent/process/unwinder.h"
 #include "clock/ticks.h"
+#include "job/environment.h"
 
 namespace lastin::agent {
 
@@ -22,6 +23,7 @@ class Machine final : public HostView {
   Nanos own_cpu_ns() override;
   std::vector<Turn> own_turns(std::uint64_t from_ticks, std::uint64_t to_ticks) override;
   bool is_stopped(NodeId rank) override;
+  bool lost_launcher() override { return launcher_was_killed(); }
   const std::vector<timeline::SourcePlace>& places(const timeline::ReturnAddress& address) override;
   std::vector<timeline::ReturnAddress> unwind(NodeId rank, const timeline::Sample& sample) override;
 
@@ -32,12 +34,16 @@ class Machine final : public HostView {
     clockid_t clock{};
     Mapped<TurnLog> log = nullptr;
     Nanos unlogged_ns = 0;  // As last read.
+    bool died = false;
   };
 
+  void look_for_helpers();
   Symbols& symbols(const std::string& path);
 
   TickClock ticks_;
+  Helpers helpers_;
   std::vector<Own> own_;
+  bool awaits_collector_ = false;
   std::uint64_t readings_ = 0;
   Nanos unlogged_ns_ = 0;
   std::map<NodeId, pid_t> processes_;

@@ -1,15 +1,17 @@
-// lastin-agent: one for each host of an MPI job. The first rank there starts it, and it outlives
-// them all, so that what they have written is saved however they end.
+// lastin-agent: a keeper and an agent for each host of an MPI job. The first rank there starts
+// them, and they outlive all ranks, so that what those have written is saved however they end.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <malloc.h>
 #include <sched.h>
 #include <sys/epoll.h>
+#include <sys/prctl.h>
 #include <sys/timerfd.h>
 
 #include "agent/process/end_watch.h"
 #include "agent/process/error_relay.h"
 #include "agent/process/join.h"
+#include "agent/process/keeper.h"
 #include "agent/process/lost_writer.h"
 #include "agent/process/machine.h"
 #include "agent/process/reach_check.h"
@@ -73,7 +75,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   std::array<epoll_event, 64> ready{};
   std::array<char, 64> ignored{};
   LocalTime may_move_at;
-  for (host.flush(agent); !agent.stopped(); host.flush(agent)) {
+  for (host.flush(agent); !agent.stopped() && !agent.next_epoch(); host.flush(agent)) {
     const int count = TurnLog::sleep_in(
         [&] { return epoll_wait(sources.get(), ready.data(), ready.size(), -1); });
     if (count <= 0) continue;
@@ -105,8 +107,35 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   }
 }
 
+void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& sealed,
+               const Rejoin& rejoin, const LostWriterNote& note) {
+  timeline::ask_for_short_slices(timeline::kHelperSliceNs);
+  joined.collectors->pass_on_messages();
+  const auto layout = std::make_shared<Layout>(joined.membership.run, config.fan_in,
+                                               agents_among(*config.agent_of));
+  ReachCheck reach(joined.membership.addresses, raw_now());
+  // Not destroyed by an exception, since its shipper would then close the logs for good.
+  static auto* const host = new PosixHost(std::move(joined.membership), {}, &sealed);
+  config.node = host->node_config();
+  config.node.layout = layout;
+  StopSampler stops(machine.ticks(), joined.ranks);
+  Agent agent(config, *host, machine);
+  serve(agent, *host, joined.ranks, stops, reach);
+  if (const std::optional<Epoch> epoch = agent.next_epoch()) rejoin(*epoch);
+  if (agent.failure() && !agent.ended_early() && agent.config().self == NodeId{0}) {
+    host->warn("recording has stopped: " + agent.failure()->sentence());
+  }
+  host->finish();
+  for (const AttachedRank& rank : joined.ranks) {
+    timeline::send_all(rank.socket.get(), "", 1);
+    shutdown(rank.socket.get(), SHUT_WR);  // The keeper has it open too.
+  }
+  if (agent.failure() && agent.silent_peers().contains(NodeId{0})) note.leave();
+}
+
 void run() {
   leave_the_ranks_family();
+  prctl(PR_SET_NAME, kKeeperProcessName);
   relay_standard_error(Fd(timeline::kStarterDescriptor));
   // Otherwise each turn's rows are given back to the kernel, and faulted in again.
   mallopt(M_MMAP_THRESHOLD, 1 << 20);
@@ -117,33 +146,21 @@ void run() {
   std::optional<Joined> joined = join_job(Fd(timeline::kListenerDescriptor), machine.ticks());
   if (!joined) return;
   const LostWriterNote note(joined->membership);
-  timeline::ask_for_short_slices(timeline::kHelperSliceNs);
   machine.find_own_processes({joined->membership.settings.collectors, joined->ranks.size() == 1});
 
-  const std::uint32_t fan_in = joined->membership.settings.fan_in;
-  const auto layout =
-      std::make_shared<Layout>(joined->membership.run, fan_in, agents_among(joined->agent_of));
-  ReachCheck reach(joined->membership.addresses, raw_now());
-  PosixHost host(std::move(joined->membership));
-  AgentConfig config{host.node_config(),
-                     std::make_shared<std::vector<NodeId>>(std::move(joined->agent_of)), fan_in};
-  config.node.layout = layout;
-  config.origin = origin;
-  StopSampler stops(machine.ticks(), joined->ranks);
+  AgentConfig config{.agent_of = std::make_shared<std::vector<NodeId>>(std::move(joined->agent_of)),
+                     .fan_in = joined->membership.settings.fan_in,
+                     .origin = origin};
   for (const AttachedRank& rank : joined->ranks) {
     const pid_t process = timeline::peer_of_socket(rank.socket.get()).pid;
     machine.add_rank(NodeId{rank.hello.rank}, process);
     config.ranks.push_back({NodeId{rank.hello.rank}, rank.segment, program_of(process)});
   }
-  Agent agent(config, host, machine);
-  serve(agent, host, joined->ranks, stops, reach);
-  if (agent.failure() && !agent.ended_early() && agent.config().self == NodeId{0}) {
-    host.warn("recording has stopped: " + agent.failure()->sentence());
-  }
-  host.finish();
-  for (const AttachedRank& rank : joined->ranks) timeline::send_all(rank.socket.get(), "", 1);
-  joined->ranks.clear();
-  if (agent.failure() && agent.silent_peers().contains(NodeId{0})) note.leave();
+  const auto main = [&](const Inheritance& inheritance, RedoLog& sealed, const Rejoin& rejoin) {
+    config.inheritance = inheritance;
+    run_agent(*joined, machine, config, sealed, rejoin, note);
+  };
+  if (keep_agents(joined->ranks, machine, main)) note.dismiss();
 }
 
 }  // namespace

@@ -8,31 +8,43 @@
 #include <memory>
 
 #include "agent/facts/fact_recorder.h"
+#include "agent/recovery.h"
 #include "agent/reduce/column_recorder.h"
 #include "agent/reduce/communicator.h"
 #include "agent/reduce/name_registry.h"
+#include "agent/reduce/numbering.h"
 
 namespace lastin::agent {
 
 struct Barrier {
   ColumnRecorder recorder;
-  std::uint64_t key = 0;  // Of its place, its members and the name that it was given.
-  std::string made_name;
-  // Of its latest communicator, if that has finished.
-  RunTime first_entered;
-  RunTime freed;
+  const BarrierIdentity* identity = nullptr;
+  const BarrierUse* use = nullptr;
 };
 
 class Barriers {
  public:
-  Barriers(NameRegistry& names, const Placement& placement, const OpKinds& kinds,
-           FactRecorder& facts, std::size_t buffer_records, SeldomWork seldom)
+  Barriers(NameRegistry& names, Placement& placement, const RunClock& clock, const OpKinds& kinds,
+           FactRecorder& facts, std::size_t buffer_records, SeldomWork seldom,
+           const Inheritance& inheritance)
       : names_(names),
         placement_(placement),
+        clock_(clock),
         kinds_(kinds),
         facts_(facts),
         buffer_records_(buffer_records),
-        seldom_(seldom) {}
+        seldom_(seldom),
+        inheritance_(inheritance),
+        numbering_(*inheritance.barriers) {}
+
+  // Goes on with the barriers of the agent's predecessors.
+  void restore();
+  // Call this for each communicator as it becomes known. It gets the barrier that they gave it.
+  void recall(Communicator& communicator);
+  // Call this before anything is kept or sent that rests on the barriers' numbering.
+  void commit() { numbering_.commit(); }
+  void after_checkpoint();
+  WalkBudget& budget() { return budget_; }
 
   // When this host's lowest rank left MPI_Init. The time before is lastin's start.
   void began(RunTime time) { began_ = time; }
@@ -51,21 +63,32 @@ class Barriers {
 
   // Opens the barriers whose names have been granted.
   void open_named();
+  // And the rest, under the names that they were made with.
+  void open_all();
   void flush();
+  // The same, but generations whose walks are under way are dropped.
+  void give_up_walks(const std::string& reason);
   [[nodiscard]] bool idle() const { return active_.empty() && unnamed_.empty(); }
   void close(const std::string& failure);
 
  private:
+  Barrier& add(const BarrierIdentity& identity);
+  void vacate(Barrier& barrier, BarrierUse use);
+  void drop_unrecorded(Barrier& barrier);
   ColumnRecorder& walked(BarrierId barrier);
   void open(Barrier& barrier, const std::string& granted);
   bool open_if_named(Barrier& barrier);
 
   NameRegistry& names_;
-  const Placement& placement_;
+  Placement& placement_;
+  const RunClock& clock_;
   const OpKinds& kinds_;
   FactRecorder& facts_;  // All records go through it.
   std::size_t buffer_records_;
   SeldomWork seldom_;
+  const Inheritance& inheritance_;
+  Numbering numbering_;
+  WalkBudget budget_;
   RunTime began_;
   std::map<BarrierId, Barrier> barriers_;
   std::multimap<std::uint64_t, Barrier*> vacant_;  // By key.

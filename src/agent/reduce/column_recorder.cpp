@@ -32,7 +32,9 @@ constexpr std::uint64_t kSamplesToHalve = 512;
 
 // Twenty seconds of a solver.
 constexpr std::size_t kLeastHeld = std::size_t{1} << 20;
-constexpr std::uint64_t kMostLost = std::uint64_t{1} << 27;
+
+constexpr const char* kTooManyWalks =
+    "more generations needed their paths followed at once than the agent had time or room for";
 
 // Up, since it is a bound.
 Nanos stored_error(Nanos error_ns) { return round_to_5_bits(error_ns + error_ns / 15); }
@@ -40,13 +42,20 @@ Nanos stored_error(Nanos error_ns) { return round_to_5_bits(error_ns + error_ns 
 }  // namespace
 
 ColumnRecorder::ColumnRecorder(BarrierId id, const Group& group, const Placement& placement,
-                               RunTime start, std::size_t buffer_records, SeldomWork seldom)
+                               WalkBudget& budget, std::size_t buffer_records, SeldomWork seldom)
     : id_(id),
       group_(group),
       placement_(placement),
+      budget_(budget),
       most_held_(std::max(buffer_records, kLeastHeld)),
-      previous_(std::max(start, RunTime{})),
       account_(group.members.size(), seldom.among(group)) {}
+
+void ColumnRecorder::resume(const LogEnd& end, const std::string& reason) {
+  epoch_reason_ = jump_reason_ = reason;
+  next_ = raw(end.generation);
+  previous_ = {end.triggered_ns.value_or(0)};
+  previous_lost_ = next_ > 0 && !end.triggered_ns;
+}
 
 void ColumnRecorder::open(const std::string& name, RecordSink& sink) {
   name_ = Label(name);
@@ -105,24 +114,59 @@ ColumnRecorder::Batch& ColumnRecorder::open_batch(std::size_t rows) {
   return batches_.back();
 }
 
+void ColumnRecorder::lose(std::uint64_t count, const std::string& reason) {
+  const bool extends = sealed_ && !batches_.empty() && batches_.back().lost_reason == reason;
+  Batch& batch = extends ? batches_.back() : open_batch(0);
+  batch.lost_after += count;
+  batch.lost_reason = reason;
+  sealed_ = true;
+  next_ += count;
+}
+
+void ColumnRecorder::drop_before(std::uint64_t end, const std::string& reason) {
+  if (end <= next_) return;
+  lose(end - next_, jump_reason_ = reason);
+  previous_lost_ = true;
+  waiting_for({});
+}
+
+// For one that is long, unusual or sampled.
+ColumnRecorder::Depth ColumnRecorder::choose_depth(Usual& usual, RunTime triggered) {
+  using Kind = WalkBudget::Kind;
+  const Nanos duration_ns = stored(triggered) - stored(previous_);
+  const auto affords = [&](Kind kind) {
+    return triggered - previous_ < kAlwaysWalkedNs || budget_.take(kind, previous_, triggered);
+  };
+  if (!usual.baseline || usual.baseline->unusual(duration_ns)) {
+    if (!usual.baseline) usual.sample_due = triggered + kSampleAgeNs;
+    return affords(Kind::unusual) ? Depth::full : Depth::dropped;
+  }
+  if (triggered < std::min(full_walks_from_, usual.sample_due) ||
+      !affords(Kind::ordinary_in_full)) {
+    return affords(Kind::ordinary) ? Depth::skim : Depth::row;
+  }
+  usual.sample_due = triggered + kSampleAgeNs;
+  // Until a walk of this place has come back, it is taken to be as dense as a model can be.
+  const Nanos cost_ns = usual.stretches > 0 ? usual.stretches * kRunNsForStretch : 8 * duration_ns;
+  full_walks_from_ =
+      std::max(full_walks_from_, triggered - kSavedUpNs) + std::min(cost_ns, kSavedUpNs);
+  return Depth::full;
+}
+
 void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint64_t base,
                          Walker& walker) {
-  const auto lose = [&](std::uint64_t count) {
-    if (count > kMostLost) throw Malformed("too many generations are missing");
-    open_batch(0).lost_after = count;
-    sealed_ = true;
-    next_ += count;
-  };
-  if (base + rows.first != next_) {
-    lose(base + rows.first - next_);
-    previous_lost_ = true;
+  drop_before(base + rows.first, rows.jump_reason.empty() ? epoch_reason_ : rows.jump_reason);
+  const std::uint64_t known = next_ - base - rows.first;
+  if (!of_marks_ && rows.first > 0 && previous_key_ == kNoKey) {
+    previous_key_ = timeline::generation_key(communicator, rows.first - 1);
   }
   waiting_for({});
   // First all are learnt from, so that a run's first generations have a baseline too.
   std::vector<Usual*> usuals;
   usuals.reserve(rows.rows.size());
   for (RunTime before = previous_; const Row& row : rows.rows) {
-    usuals.push_back(&learn(row, row.last.time - std::exchange(before, row.last.time)));
+    const Nanos duration_ns = row.last.time - std::exchange(before, row.last.time);
+    usuals.push_back(known > 0 && usuals.empty() ? nullptr : &learn(row, duration_ns));
   }
 
   std::span<const Contender> later_ties = rows.ties;
@@ -130,11 +174,21 @@ void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint
     const Row& row = rows.rows[i];
     const std::span<const Contender> ties = later_ties.first(row.ties);
     later_ties = later_ties.subspan(row.ties);
+    if (i < known) {
+      if (i + 1 == known && std::exchange(previous_lost_, false)) previous_ = row.last.time;
+      previous_key_ = timeline::generation_key(communicator, rows.first + i);
+      continue;
+    }
     const RunTime triggered = std::max(row.last.time, previous_);
+    Usual& usual = *usuals[i];
+    const bool wanted = !previous_lost_ && (triggered - previous_ > usual.limit_ns ||
+                                            is_sampled(usual) || triggered >= usual.sample_due);
+    const Depth depth = wanted ? choose_depth(usual, triggered) : Depth::row;
     if (std::exchange(previous_lost_, false)) {
-      lose(1);  // Its duration is not known.
+      lose(1, jump_reason_);  // Its duration is not known.
+    } else if (depth == Depth::dropped) {
+      lose(1, kTooManyWalks);
     } else {
-      Usual& usual = *usuals[i];
       Batch& batch = sealed_ ? open_batch(rows.rows.size() - i) : batches_.back();
       RecordColumns& columns = batch.columns;
       if (std::exchange(usual.batch, batches_opened_) != batches_opened_) {
@@ -163,9 +217,9 @@ void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint
       columns.error_ns.push_back(stored_error(error_ns));
       columns.op_ns.push_back(round_to_5_bits(row.op_ns));
       columns.tie_ranges.push_back(ties.empty() ? 0 : add_ties(ties, columns));
-      if (triggered - previous_ > usual.limit_ns || is_sampled(usual) ||
-          triggered >= usual.sample_due) {
-        start_walks(row, ties, usual, batch, walker);
+      if (depth != Depth::row) {
+        if (triggered - previous_ >= kAlwaysWalkedNs) ++batch.budgeted;
+        start_walks(row, ties, usual, batch, depth == Depth::skim, walker);
       }
       usual.began = previous_;
       ++next_;
@@ -179,7 +233,8 @@ void ColumnRecorder::add_mark(const Row& row, RunTime start, Walker& walker) {
   of_marks_ = true;
   sealed_ = sealed_ || start > previous_;
   previous_ = std::max(previous_, start);
-  previous_key_ = timeline::kNoGeneration - 1;
+  previous_key_ = kNoKey;
+  previous_lost_ = false;
   add({next_, {row}}, 0, 0, walker);
 }
 
@@ -200,7 +255,7 @@ std::uint32_t ColumnRecorder::add_ties(std::span<const Contender> ties, RecordCo
 
 // For the batch's last row.
 void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties, Usual& usual,
-                                 Batch& batch, Walker& walker) {
+                                 Batch& batch, bool skims, Walker& walker) {
   RecordColumns& columns = batch.columns;
   const std::size_t index = columns.size() - 1;
   Record& record =
@@ -220,15 +275,6 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
 
   const bool ordinary = usual.baseline && !usual.baseline->unusual(record.duration_ns);
   const bool slow = !ordinary && record.duration_ns - record.usual_ns.value_or(0) >= kSlowNs;
-  const bool skims = ordinary && row.last.time < std::min(full_walks_from_, usual.sample_due);
-  if (!skims && (ordinary || !usual.baseline)) usual.sample_due = row.last.time + kSampleAgeNs;
-  if (ordinary && !skims) {
-    // Until a walk of this place has come back, it is taken to be as dense as a model can be.
-    const Nanos cost_ns =
-        usual.stretches > 0 ? usual.stretches * kRunNsForStretch : 8 * record.duration_ns;
-    full_walks_from_ =
-        std::max(full_walks_from_, row.last.time - kSavedUpNs) + std::min(cost_ns, kSavedUpNs);
-  }
   ++batch.unwalked;
   batch.followed.push_back({.unusual = usual.baseline && !ordinary});
   std::uint32_t& chains = batch.walks.emplace_back(Walks{.usual = &usual}).chains;
@@ -316,6 +362,7 @@ void ColumnRecorder::on_walked(Walk&& walk) {
 
 void ColumnRecorder::hand_over(Batch& batch, const std::string& unwalked_reason) {
   RecordColumns& columns = batch.columns;
+  budget_.release(batch.budgeted);
   last_walked_ = columns.walked.size();
   for (std::size_t i = 0; i < columns.walked.size(); ++i) {
     Record& record = columns.walked[i];
@@ -340,8 +387,7 @@ void ColumnRecorder::hand_over(Batch& batch, const std::string& unwalked_reason)
     sink_->append(id_, std::move(columns));
   }
   for (const TotalsWindow& window : windows) sink_->add_totals(window);
-  if (batch.lost_after > 0)
-    sink_->drop_range(id_, next, batch.lost_after, std::string(kOverwritten));
+  if (batch.lost_after > 0) sink_->drop_range(id_, next, batch.lost_after, batch.lost_reason);
 }
 
 void ColumnRecorder::flush() {
@@ -359,11 +405,14 @@ void ColumnRecorder::waiting_for(const NodeSet& missing) {
   if (sink_ != nullptr) sink_->waiting_for(id_, Generation{next_}, missing);
 }
 
+void ColumnRecorder::give_up_walks(const std::string& reason) {
+  if (sink_ == nullptr) return;
+  for (Batch& batch : std::exchange(batches_, {})) hand_over(batch, reason);
+}
+
 void ColumnRecorder::close(const std::string& failure) {
   if (sink_ == nullptr) return;
-  for (Batch& batch : std::exchange(batches_, {})) {
-    hand_over(batch, failure.empty() ? "the run ended before its walk did" : failure);
-  }
+  give_up_walks(failure.empty() ? "the run ended before its walk did" : failure);
   if (const auto window = account_.finish(name_->name())) sink_->add_totals(*window);
   std::exchange(sink_, nullptr)->close(id_, failure);
 }

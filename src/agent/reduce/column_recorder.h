@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "agent/reduce/rows.h"
+#include "agent/reduce/walk_budget.h"
 #include "agent/walk/path_account.h"
 #include "agent/walk/walker.h"
 #include "record/sink.h"
@@ -13,12 +14,14 @@ namespace lastin::agent {
 
 class ColumnRecorder {
  public:
-  // The first generation counts from `start`.
-  ColumnRecorder(BarrierId id, const Group& group, const Placement& placement, RunTime start,
+  ColumnRecorder(BarrierId id, const Group& group, const Placement& placement, WalkBudget& budget,
                  std::size_t buffer_records, SeldomWork seldom);
 
   [[nodiscard]] BarrierId id() const { return id_; }
   [[nodiscard]] const NodeSet& members() const { return group_.members; }
+  // Goes on with a predecessor's log. Rows that it holds already are only learnt from.
+  // `reason` is for generations that are missing with none of their own.
+  void resume(const LogEnd& end, const std::string& reason);
   // Nothing goes to the sink until the barrier has a name.
   void open(const std::string& name, RecordSink& sink);
   [[nodiscard]] const std::optional<Label>& name() const { return name_; }
@@ -28,6 +31,8 @@ class ColumnRecorder {
   void begin_by(RunTime time) { previous_ = next_ == 0 ? std::max(previous_, time) : previous_; }
   // The communicator's generation 0 is the barrier's `base`.
   void add(const Rows& rows, std::uint64_t communicator, std::uint64_t base, Walker& walker);
+  // All that it has not had yet.
+  void drop_before(std::uint64_t end, const std::string& reason);
   // For a barrier whose arrivals are marks: a generation that began at `start`.
   void add_mark(const Row& row, RunTime start, Walker& walker);
   void on_walked(Walk&& walk);
@@ -37,6 +42,8 @@ class ColumnRecorder {
   [[nodiscard]] bool idle() const { return batches_.empty(); }
   void waiting_for(const NodeSet& missing);
   // Generations whose walks are still under way are dropped, with that reason.
+  void give_up_walks(const std::string& reason);
+  // Likewise.
   void close(const std::string& failure);
 
  private:
@@ -68,28 +75,38 @@ class ColumnRecorder {
     std::vector<PathAccount::Walked> followed;
     std::size_t unwalked = 0;  // How many of those have a walk under way.
     std::map<Generation, std::string> dropped;
+    std::size_t budgeted = 0;
     std::uint64_t lost_after = 0;
+    std::string lost_reason;
   };
+
+  static constexpr std::uint32_t kNoKey = timeline::kNoGeneration - 1;
+  enum class Depth : std::uint8_t { row, skim, full, dropped };
 
   Usual& learn(const Row& row, Nanos duration_ns);
   bool is_sampled(const Usual& usual);
   Batch& open_batch(std::size_t rows);
   std::uint32_t add_ties(std::span<const Contender> ties, RecordColumns& columns);
+  void lose(std::uint64_t count, const std::string& reason);
+  Depth choose_depth(Usual& usual, RunTime triggered);
   void start_walks(const Row& row, std::span<const Contender> ties, Usual& usual, Batch& batch,
-                   Walker& walker);
+                   bool skims, Walker& walker);
   void hand_over(Batch& batch, const std::string& unwalked_reason);
   std::uint64_t random();
 
   BarrierId id_;
   const Group& group_;
   const Placement& placement_;
+  WalkBudget& budget_;
   std::size_t most_held_;
   RecordSink* sink_ = nullptr;
   std::optional<Label> name_;
   std::uint64_t next_ = 0;
-  RunTime previous_;                                          // The last trigger,
-  std::uint32_t previous_key_ = timeline::kNoGeneration - 1;  // and its key.
+  RunTime previous_;                     // The last trigger,
+  std::uint32_t previous_key_ = kNoKey;  // and its key.
   bool previous_lost_ = false;
+  std::string jump_reason_;  // Why it was.
+  std::string epoch_reason_{kOverwritten};
   bool of_marks_ = false;
   // Ordinary generations are walked in full from this time on.
   RunTime full_walks_from_;

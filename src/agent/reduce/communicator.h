@@ -2,13 +2,15 @@
 #pragma once
 
 #include "agent/missing/laggards.h"
+#include "agent/missing/missing_members.h"
 #include "agent/reduce/reduction.h"
 #include "agent/reduce/strands.h"
-#include "arrival/missing_arrivals.h"
 
 namespace lastin::agent {
 
 struct Barrier;
+
+inline constexpr std::uint64_t kNeverTicks = ~std::uint64_t{0};
 
 struct Communicator {
   std::uint64_t id = 0;
@@ -22,20 +24,22 @@ struct Communicator {
   std::size_t unfreed = 0;                   // and those that have not freed it.
   std::optional<std::uint64_t> generations;  // Once it has been freed.
   bool retired = false;                      // All its generations have been passed on.
+  bool predates_meeting = false;  // Other agents may have forgotten it before they met this one.
 
   // Of the lowest member here.
   std::string own_name;    // From MPI_Comm_set_name.
   bool entered = false;    // It has had a generation, which settles that name.
   std::uint64_t site = 0;  // Of the call that made it.
-  RunTime created;
-  RunTime first_entered = RunTime::never();
-  RunTime freed = RunTime::never();
+  std::uint64_t created_ticks = 0;
+  std::uint64_t first_entered_ticks = kNeverTicks;
+  std::uint64_t freed_ticks = kNeverTicks;
 
   // Its generation 0 is that barrier's `base`. The root decides, and tells the others.
   std::optional<Label> barrier_name;
   std::uint64_t base = 0;
   Barrier* barrier = nullptr;       // On the root.
   std::uint32_t barriers_left = 0;  // For a new name, before its first generation.
+  bool recalled = false;            // An earlier agent bound it.
 
   // A persistent collective is followed as a communicator, and recorded as part of its own.
   std::optional<std::uint64_t> whole;  // That one's id.
@@ -45,7 +49,7 @@ struct Communicator {
 
   // For `lastin status`.
   std::optional<std::uint64_t> open_at_review;
-  std::optional<MissingArrivals> missing;
+  MissingMembers missing;
   std::optional<std::uint64_t> awaited;  // The generation whose missing members were last told.
   Laggards laggards;
   NodeSet told_laggards;

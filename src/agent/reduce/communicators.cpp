@@ -11,7 +11,7 @@ using timeline::Origin;
 
 constexpr std::array kOriginWords{"dup",   "split", "create", "cart",
                                   "graph", "merge", "group",  "inter"};
-// Over a minute of a solver, for which an agent may be cut off.
+// Over a minute of a solver, for which an agent may be cut off. It is for all communicators.
 constexpr std::uint64_t kMostBacklog = 4'000'000;
 // Walks may still cross a communicator that has been freed.
 constexpr std::size_t kKeptRetired = 2'048;
@@ -20,6 +20,13 @@ constexpr std::size_t kWorthReducing = 128;
 // After a late turn there can be tens of thousands, which must not all be held at once.
 constexpr std::size_t kMostStirred = 2'048;
 constexpr std::size_t kMostSpareRows = 32'768;
+// Half of what a rank keeps for an agent that is late.
+constexpr std::uint64_t kMostUnread = 4 * decltype(timeline::Segment::arrivals)::kSize;
+constexpr std::uint64_t kKeptBySkim = 65'536;
+// Once an agent has read so often, all have met.
+constexpr std::uint64_t kReadsAroundMeeting = 30;
+// Rows that have not come by then, from agents that all answer, never will.
+constexpr std::uint32_t kReviewsForRows = 25;
 
 std::pair<std::uint32_t, std::uint64_t> place_of(std::uint64_t id) {
   return {timeline::generation_key(id, 0), id};
@@ -67,13 +74,13 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     owner_.stir(*slot.communicator);
     Column& column = *slot.column;
     const auto missed = static_cast<std::uint32_t>(arrivals.first - column.end());
-    if (missed != 0) skip(column, missed);
+    if (missed != 0) skip(slot, missed);
     owner_.marks_.on_arrivals(rank_, *slot.communicator, owner_.whole_of(*slot.communicator),
                               column.end(), arrivals.ticks);
     column.add(arrivals);
     if (leads(*slot.communicator)) {
       Communicator& whole = owner_.whole_of(*slot.communicator);
-      if (!whole.entered) whole.first_entered = owner_.clock_.at(arrivals.ticks.front());
+      if (!whole.entered) whole.first_entered_ticks = arrivals.ticks.front();
       on_entered(slot);
     }
     Reduction& reduction = slot.communicator->reduction;
@@ -92,16 +99,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
       if (group.local.empty()) throw Malformed("a rank is no member");
       made.made_name = made_name(
           creation, creation.parent != 0 ? live(creation.parent).communicator : nullptr, rank_);
-      made.reduction.begin(group, owner_.ranks_);
-      made.id = creation.id;
-      made.missing.emplace(
-          BarrierId{made.id}, group.parent,
-          [&group, &placement = owner_.placement_](NodeId agent) {
-            return placement.subtree(group, agent);
-          },
-          owner_.post_);
-      made.unmade = made.unfreed = group.local.size();
-      made.serial = ++owner_.serials_;
+      owner_.make(creation.id, group);
     }
     if (index >= slots_.size()) slots_.resize(index + 1);
     if (made.reduction.group() != &group || slots_[index].column != nullptr || made.unmade-- == 0) {
@@ -113,7 +111,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
       owner_.marks_.on_created(rank_, group, *rank_.op(creation.op).kind);
     if (!leads(made)) return;
     made.site = rank_.op(creation.op).kind->site;
-    made.created = owner_.clock_.at(ticks);
+    made.created_ticks = ticks;
     // The world is listed even if it has no generation.
     if (creation.origin == Origin::world && !group.parent) owner_.barriers_.bind(made);
   }
@@ -131,13 +129,13 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     slots_[index] = {};
     Communicator& freed = *slot.communicator;
     if (slot.stood_in) generations = std::max(generations, slot.column->end());
-    if (generations != slot.column->end()) skip(*slot.column, generations - slot.column->end());
+    if (generations != slot.column->end()) skip(slot, generations - slot.column->end());
     if (leads(freed)) {
-      freed.freed = owner_.clock_.at(ticks);
+      freed.freed_ticks = ticks;
       if (generations > 0) on_entered(slot);
     }
     freed.generations = generations;
-    --freed.unfreed;
+    if (--freed.unfreed == 0) owner_.on_all_freed(freed);
     owner_.stir(freed);
   }
 
@@ -189,9 +187,10 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     part.whole = whole.id;
     if (leads(part) && !part.reduction.group()->parent) add_strand(parent, part);
   }
-  void skip(Column& column, std::uint64_t missed) const {
+  void skip(const Slot& slot, std::uint64_t missed) const {
     if (missed > rank_.reader().skipped()) throw Malformed("generations are out of order");
-    column.drop_before(column.end() + missed);
+    slot.column->drop_before(slot.column->end() + missed);
+    slot.communicator->reduction.explain_jump(kOverwritten);
   }
 
   Communicators& owner_;
@@ -201,7 +200,8 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
 };
 
 Communicators::Communicators(Post& post, Ranks& ranks, const RunClock& clock, OpKinds& kinds,
-                             Placement& placement, Barriers& barriers, Nanos tie_ns)
+                             Placement& placement, Barriers& barriers, Nanos tie_ns,
+                             RedoLog& checkpoints)
     : post_(post),
       ranks_(ranks),
       clock_(clock),
@@ -210,7 +210,35 @@ Communicators::Communicators(Post& post, Ranks& ranks, const RunClock& clock, Op
       barriers_(barriers),
       tie_ns_(tie_ns),
       group_waits_(post, ranks, placement),
-      marks_(ranks, clock, placement) {}
+      marks_(ranks, clock, placement),
+      checkpoints_(checkpoints),
+      checkpointed_(ranks.all().size()) {
+  for (Rank& rank : ranks_.all()) rank.reader().seek({});
+}
+
+Communicator& Communicators::make(std::uint64_t id, const Group& group) {
+  Communicator& made = all_[place_of(id)];
+  made.reduction.begin(group, ranks_);
+  made.id = id;
+  made.unmade = made.unfreed = group.local.size();
+  made.serial = ++serials_;
+  made.predates_meeting = reads_ < kReadsAroundMeeting;
+  barriers_.recall(made);
+  return made;
+}
+
+// Returns whether there may be more.
+bool Communicators::read_some(Rank& rank, std::uint64_t now_ticks, bool reduce) try {
+  Reader reader(*this, rank);
+  const bool more = rank.reader().read_arrivals(now_ticks, reader);
+  if (Reduction* filled = reader.filled(); reduce && filled != nullptr) {
+    filled->offer(spare_rows_);
+    filled->reduce_columns(clock_, tie_ns_);
+  }
+  return more;
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(fmt::format("rank {}: {}", raw(rank.id()), error.what()));
+}
 
 // A little of each rank in turn, so that columns are reduced while they are still in the cache.
 void Communicators::read(Walker& walker) {
@@ -218,17 +246,107 @@ void Communicators::read(Walker& walker) {
   for (bool more = true; std::exchange(more, false);) {
     if (stirred_.size() >= kMostStirred) advance(walker);
     for (Rank& rank : ranks_.all()) {
-      try {
-        Reader reader(*this, rank);
-        more = rank.reader().read_arrivals(clock_.horizon_ticks(), reader) || more;
-        if (Reduction* filled = reader.filled()) {
-          filled->offer(spare_rows_);
-          filled->reduce_columns(clock_, tie_ns_);
-        }
-      } catch (const std::runtime_error& error) {
-        throw std::runtime_error(fmt::format("rank {}: {}", raw(rank.id()), error.what()));
-      }
+      more = read_some(rank, clock_.horizon_ticks(), true) || more;
     }
+  }
+  ++reads_;
+  checkpoint_if_due();
+}
+
+bool Communicators::must_skim() const {
+  return std::ranges::any_of(ranks_.all(), [](Rank& rank) {
+    return rank.reader().written_since({rank.reader().segment().arrivals_read}) > kMostUnread;
+  });
+}
+
+void Communicators::skim(const std::string& reason, bool keep_some) {
+  for (Rank& rank : ranks_.all()) rank.reader().snapshot();
+  const std::uint64_t now_ticks = ranks_.host().read_clocks().ticks;
+  for (bool more = true; std::exchange(more, false);) {
+    for (Rank& rank : ranks_.all()) more = read_some(rank, now_ticks, false) || more;
+  }
+  marks_.skip_all();
+  const std::vector<Communicator*> all = live();
+  for (Communicator* communicator : all) {
+    const bool stays = keep_some && !communicator->whole && !communicator->has_parts &&
+                       (communicator->reduction.backlog() + 16) * all.size() <= kKeptBySkim;
+    if (!stays) abandon(*communicator, reason);
+  }
+  std::erase_if(stirred_, [](const Communicator* communicator) { return communicator->retired; });
+  forget_retired();
+  checkpoint_if_due();
+}
+
+void Communicators::abandon(Communicator& communicator, const std::string& reason) {
+  Reduction& reduction = communicator.reduction;
+  const bool freed = communicator.unfreed == 0;
+  reduction.explain_jump(reason);
+  reduction.abandon(freed ? communicator.generations : std::nullopt);
+  if (communicator.strands) communicator.strands->abandon();
+  const std::uint64_t entered =
+      communicator.strands ? communicator.strands->entered() : reduction.entered_by_all_here();
+  // Members on other hosts may never enter the latest.
+  const std::uint64_t triggered = freed || entered == 0 ? entered : entered - 1;
+  if (!reduction.group()->parent && triggered > 0) {
+    Communicator& whole = whole_of(communicator);
+    ColumnRecorder& recorder = barriers_.bind(whole);
+    recorder.drop_before(whole.base + triggered, reason);
+  }
+  retire_if_finished(communicator);
+}
+
+void Communicators::on_all_freed(Communicator& communicator) {
+  if (!gap_reason_ || !communicator.predates_meeting) return;
+  maybe_forgotten_[communicator.serial] = &communicator;
+  reviews_in_touch_ = 0;
+}
+
+// Agents pass rows on in the order of making. So if a later one's have come, these never will, and
+// their barriers must be vacant for it.
+void Communicators::give_up_before(const Communicator& later) {
+  for (auto next = maybe_forgotten_.begin();
+       next != maybe_forgotten_.end() && next->first < later.serial;) {
+    Communicator& earlier = *(next++)->second;
+    if (earlier.reduction.group() == later.reduction.group() && !earlier.whole && !later.whole &&
+        earlier.freed_ticks <= later.first_entered_ticks) {
+      abandon(earlier, *gap_reason_);
+    }
+  }
+}
+
+void Communicators::give_up_forgotten() {
+  for (const auto& [serial, communicator] : std::exchange(maybe_forgotten_, {})) {
+    abandon(*communicator, *gap_reason_);
+  }
+}
+
+void Communicators::shed_backlog() {
+  std::uint64_t backlog = 0;
+  for (const auto& [place, communicator] : all_) backlog += communicator.reduction.backlog();
+  if (backlog <= kMostBacklog) return;
+  for (auto& [place, communicator] : all_) {
+    Reduction& reduction = communicator.reduction;
+    if (2 * reduction.backlog() < backlog / all_.size()) continue;
+    const std::vector<NodeId> awaited = reduction.awaited_children();
+    reduction.explain_jump(fmt::format(
+        "{} was stopped, cut off or too slow, and the others had no room to wait for it",
+        agent_name(awaited.empty() ? placement_.self() : awaited.front())));
+    reduction.shed();
+  }
+}
+
+std::vector<Communicator*> Communicators::live() {
+  std::vector<Communicator*> live;
+  for (auto& [place, communicator] : all_) {
+    if (communicator.serial != 0 && !communicator.retired) live.push_back(&communicator);
+  }
+  std::ranges::sort(live, {}, &Communicator::serial);
+  return live;
+}
+
+void Communicators::forget_retired() {
+  for (; retired_.size() > kKeptRetired; retired_.pop_front()) {
+    all_.erase(place_of(retired_.front()->id));
   }
 }
 
@@ -244,7 +362,8 @@ Communicator& Communicators::whole_of(Communicator& communicator) {
 }
 
 void Communicators::stir(Communicator& communicator) {
-  if (communicator.serial == 0 || std::exchange(communicator.stirred, true)) return;
+  if (communicator.serial == 0 || communicator.retired || std::exchange(communicator.stirred, true))
+    return;
   stirred_.push_back(&communicator);
 }
 
@@ -254,6 +373,7 @@ void Communicators::on_message(Topic topic, NodeId from, ByteReader& in) {
   if (topic == Topic::laggards) return all_[place_of(id)].laggards.on_report(from, in);
   if (topic == Topic::rows) {
     Communicator& communicator = all_[place_of(id)];
+    communicator.reduction.explain_jump(in.text());
     communicator.reduction.add(from, Rows::decode(in, placement_, kinds_));
     return stir(communicator);
   }
@@ -288,6 +408,7 @@ void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walk
   do {
     ByteWriter& out = compose(post_, Topic::rows);
     out.fixed(communicator.id);
+    out.text(std::exchange(rows.jump_reason, {}));
     rows.drop_before(rows.encode_some(out));
     post_.send(*parent, out.view());
   } while (!rows.rows.empty());
@@ -296,6 +417,7 @@ void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walk
 void Communicators::retire_if_finished(Communicator& communicator) {
   if (!communicator.finished() || std::exchange(communicator.retired, true)) return;
   retired_.push_back(&communicator);
+  maybe_forgotten_.erase(communicator.serial);
   communicator.laggards.withdraw(communicator.id, *communicator.reduction.group(), post_);
   tell_laggards(communicator, {});
   barriers_.on_finished(communicator);
@@ -307,19 +429,15 @@ void Communicators::advance(Walker& walker) {
   for (Communicator* communicator : std::exchange(stirred_, {})) {
     communicator->stirred = false;
     if (std::optional<Rows> rows = communicator->reduction.advance(clock_, placement_, tie_ns_)) {
+      give_up_before(*communicator);
       pass_on(*communicator, *rows, walker);
       const std::size_t room = rows->rows.capacity();
       if (room > spare_rows_.capacity() && room <= kMostSpareRows) spare_rows_.swap(rows->rows);
       spare_rows_.clear();
     }
-    if (communicator->reduction.backlog() > kMostBacklog) {
-      throw std::runtime_error("some ranks' collectives are millions ahead of the others' reports");
-    }
     retire_if_finished(*communicator);
   }
-  for (; retired_.size() > kKeptRetired; retired_.pop_front()) {
-    all_.erase(place_of(retired_.front()->id));
-  }
+  forget_retired();
   barriers_.open_named();
   std::erase_if(unnamed_, [&](std::uint64_t id) {
     Communicator* const communicator = find(id);
@@ -331,24 +449,21 @@ void Communicators::advance(Walker& walker) {
 }
 
 void Communicators::on_missing(NodeId from, ByteReader& in) {
-  Communicator* const communicator = find(in.fixed<std::uint64_t>());
-  if (communicator != nullptr && communicator->missing) communicator->missing->on_report(from, in);
+  // Like rows, it may come before the making.
+  all_[place_of(in.fixed<std::uint64_t>())].missing.on_report(from, in);
 }
 
-void Communicators::report_missing(Communicator& communicator, const NodeSet& silent_ranks) {
-  const Reduction& reduction = communicator.reduction;
+void Communicators::report_missing(Communicator& communicator, const Unheard& unheard) {
   // Until all members here have been read so far, its place is not known, nor its predecessor done.
   if (communicator.unmade > 0) return;
-  if (std::exchange(communicator.open_at_review, reduction.open()) != reduction.open()) return;
-  const std::optional<NodeSet> missing =
-      communicator.missing->review(Generation{reduction.open()}, reduction.missing_here(),
-                                   reduction.awaited_children(), silent_ranks);
-  // A generation is open once somebody has entered it.
-  if (missing && *missing != reduction.group()->members) {
-    barriers_.bind(whole_of(communicator)).waiting_for(*missing);
-    whole_of(communicator).awaited = whole_of(communicator).reduction.open();
-    whole_of(communicator).told_laggards = {};
-  }
+  communicator.open_at_review = communicator.reduction.open();
+  const std::optional<NodeSet> missing = communicator.missing.review(
+      communicator.id, communicator.reduction, unheard, placement_, post_);
+  if (!missing) return;
+  Communicator& whole = whole_of(communicator);
+  barriers_.bind(whole).waiting_for(*missing);
+  whole.awaited = missing->empty() ? std::nullopt : std::optional(whole.reduction.open());
+  whole.told_laggards = {};
 }
 
 void Communicators::count_collectives() {
@@ -370,47 +485,47 @@ void Communicators::tell_laggards(Communicator& communicator, const NodeSet& beh
     barriers_.bind(communicator).waiting_for(behind);
 }
 
-void Communicators::report_laggards(Communicator& communicator) {
+void Communicators::report_laggards(Communicator& communicator, const Unheard& unheard) {
   // Reports from below take a review for each level. To tell of a communicator that has no barrier
   // yet makes one, which is worth it only for a longer wait.
   constexpr std::uint32_t kPatience = 5;
   constexpr std::uint32_t kPatienceUnbound = 20;
   const std::uint64_t open = communicator.reduction.open();
-  NodeSet behind =
-      communicator.laggards.review(communicator.id, *communicator.reduction.group(), post_,
-                                   communicator.unmade > 0 || communicator.open_at_review != open,
-                                   communicator.barrier != nullptr ? kPatience : kPatienceUnbound);
+  NodeSet behind = communicator.laggards.review(
+      communicator.id, *communicator.reduction.group(), post_,
+      communicator.unmade > 0 || communicator.open_at_review != open,
+      communicator.barrier != nullptr ? kPatience : kPatienceUnbound, unheard.agents);
   if (communicator.made_name == "world") behind.add(group_waits_.missing());
   if (communicator.awaited != open) tell_laggards(communicator, behind);
 }
 
-void Communicators::review(const NodeSet& silent_ranks) {
+void Communicators::review(const Unheard& unheard) {
+  shed_backlog();
+  reviews_in_touch_ = unheard.agents.empty() ? reviews_in_touch_ + 1 : 0;
+  if (reviews_in_touch_ >= kReviewsForRows) give_up_forgotten();
   count_collectives();
   group_waits_.review();
-  std::vector<Communicator*> live;
-  for (auto& [place, communicator] : all_) {
-    if (communicator.serial != 0 && !communicator.retired) live.push_back(&communicator);
-  }
-  std::ranges::sort(live, {}, &Communicator::serial);
   // One that was made after a like one was freed is not waited for yet: its reports are only queued
   // behind the other's. And it must not take a barrier before that one's is vacant.
-  std::map<std::pair<const Group*, std::uint64_t>, RunTime> first_freed;
-  for (Communicator* communicator : live) {
-    RunTime& freed =
-        first_freed
-            .try_emplace({communicator->reduction.group(), communicator->site}, RunTime::never())
+  std::map<std::pair<const Group*, std::uint64_t>, std::uint64_t> first_freed;
+  for (Communicator* communicator : live()) {
+    std::uint64_t& freed =
+        first_freed.try_emplace({communicator->reduction.group(), communicator->site}, kNeverTicks)
             .first->second;
-    if (freed <= communicator->created) communicator->open_at_review.reset();
-    if (!communicator->whole) report_laggards(*communicator);
-    if (freed <= communicator->created) continue;
-    freed = std::min(freed, communicator->freed);
-    report_missing(*communicator, silent_ranks);
+    if (freed <= communicator->created_ticks) communicator->open_at_review.reset();
+    if (!communicator->whole) report_laggards(*communicator, unheard);
+    if (freed <= communicator->created_ticks) continue;
+    freed = std::min(freed, communicator->freed_ticks);
+    report_missing(*communicator, unheard);
   }
 }
 
 bool Communicators::any_ahead() const {
-  return std::ranges::any_of(
-      all_, [](const auto& entry) { return entry.second.reduction.backlog() > 0; });
+  return std::ranges::any_of(all_, [&](const auto& entry) {
+    const Communicator& communicator = entry.second;
+    const bool given_up = gap_reason_ && (communicator.serial == 0 || communicator.retired);
+    return !given_up && communicator.reduction.backlog() > 0;
+  });
 }
 
 std::optional<Crossing> Communicators::crossing_at(const Communicator& communicator,

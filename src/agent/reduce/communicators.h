@@ -11,7 +11,20 @@ namespace lastin::agent {
 class Communicators {
  public:
   Communicators(Post& post, Ranks& ranks, const RunClock& clock, OpKinds& kinds,
-                Placement& placement, Barriers& barriers, Nanos tie_ns);
+                Placement& placement, Barriers& barriers, Nanos tie_ns, RedoLog& checkpoints);
+
+  // Goes back to a predecessor's checkpoint, from which the ranks' arrivals are read again.
+  void restore();
+  // For an agent that cannot record, and needs no clock. Reads all that the ranks have written, so
+  // that no change of their communicators is overwritten, and drops what has been triggered. With
+  // `keep_some`, communicators that have had few generations keep them for later.
+  void skim(const std::string& reason, bool keep_some);
+  // Whether a rank is about to overwrite what has not been read.
+  [[nodiscard]] bool must_skim() const;
+  // Others may have skimmed, or begun at a later checkpoint, before they met this agent. What they
+  // have forgotten is given up with that reason.
+  void expect_gaps(const std::string& reason) { gap_reason_ = reason; }
+  void give_up_forgotten();
 
   // Up to the ranks' last refresh.
   void read(Walker& walker);
@@ -27,8 +40,9 @@ class Communicators {
   // Passes on the generations that have become complete.
   void advance(Walker& walker);
   // A few times a second: reports who is missing from generations that stay open.
-  void review(const NodeSet& silent_ranks);
+  void review(const Unheard& unheard);
 
+  [[nodiscard]] std::size_t size() const { return all_.size(); }
   // Some members have entered a generation that others have not.
   [[nodiscard]] bool any_ahead() const;
   [[nodiscard]] std::optional<Crossing> crossing(const Group& group, std::uint32_t key) const;
@@ -45,6 +59,19 @@ class Communicators {
   Communicator* find(std::uint64_t id);
   // Itself, unless it is a persistent collective.
   Communicator& whole_of(Communicator& communicator);
+  Communicator& make(std::uint64_t id, const Group& group);
+  bool read_some(Rank& rank, std::uint64_t now_ticks, bool reduce);
+  void on_all_freed(Communicator& communicator);
+  void abandon(Communicator& communicator, const std::string& reason);
+  void give_up_before(const Communicator& later);
+  void shed_backlog();
+  void forget_retired();
+  // In the order of making.
+  std::vector<Communicator*> live();
+  // These are in checkpoint.cpp.
+  void checkpoint_if_due();
+  static void save(Communicator& communicator, ByteWriter& out);
+  void restore_one(ByteReader& in);
   void retire_if_finished(Communicator& communicator);
   [[nodiscard]] std::optional<Crossing> crossing_at(const Communicator& communicator,
                                                     std::uint64_t generation) const;
@@ -53,8 +80,8 @@ class Communicators {
   void tell_children(const Communicator& communicator);
   void count_collectives();
   void tell_laggards(Communicator& communicator, const NodeSet& behind);
-  void report_laggards(Communicator& communicator);
-  void report_missing(Communicator& communicator, const NodeSet& silent_ranks);
+  void report_laggards(Communicator& communicator, const Unheard& unheard);
+  void report_missing(Communicator& communicator, const Unheard& unheard);
 
   Post& post_;
   Ranks& ranks_;
@@ -74,6 +101,15 @@ class Communicators {
   std::deque<Communicator*> retired_;
   std::unordered_map<NodeId, std::vector<Slot>> slots_;
   std::uint64_t serials_ = 0;
+
+  RedoLog& checkpoints_;
+  std::string checkpoint_;                                       // The latest,
+  std::vector<timeline::SegmentReader::Position> checkpointed_;  // and its ranks' positions.
+  std::uint64_t reads_ = 0;
+  std::optional<std::string> gap_reason_;
+  // By serial, those that predate the meeting and are freed here, until they finish.
+  std::map<std::uint64_t, Communicator*> maybe_forgotten_;
+  std::uint32_t reviews_in_touch_ = 0;  // Since that last grew.
 };
 
 }  // namespace lastin::agent

@@ -18,6 +18,16 @@ std::string joined_name(std::string_view stem, std::string_view suffix) {
   return fmt::format("{:016x}.{}", hash_name(stem), suffix);
 }
 
+NameRegistry::NameRegistry(Post& post, const Placement& placement, RedoLog& redo)
+    : post_(post), placement_(placement), redo_(redo) {
+  const std::string bytes = redo.contents();
+  for (ByteReader in(bytes); !in.done();) {
+    taken_.emplace(in.text());
+    const auto key = in.fixed<std::uint64_t>();
+    taken_.insert(granted_before_[key] = in.text());
+  }
+}
+
 void NameRegistry::claim(std::uint64_t key, const std::string& name, NodeId lowest_member) {
   if (grants_.size() == kMaxNames || !grants_.try_emplace(key).second) return;
   ++unheard_;
@@ -43,8 +53,18 @@ void NameRegistry::on_grant(ByteReader& in) {
 void NameRegistry::on_claim(ByteReader& in) {
   const std::string name(in.bytes(in.at_most(kMaxNameBytes)));
   const Claim claim{in.fixed<std::uint64_t>(), placement_.read_rank(in)};
+  if (const auto before = granted_before_.find(claim.key); before != granted_before_.end()) {
+    return grant(claim, before->second);
+  }
   hearings_.try_emplace(name, Hearing{post_.now() + kHearingNs})
       .first->second.claims.push_back(claim);
+}
+
+void NameRegistry::grant(const Claim& claim, const std::string& name) {
+  ByteWriter& out = compose(post_, Topic::grant);
+  out.fixed(claim.key);
+  out.text(name);
+  post_.route(placement_.agent_of(claim.lowest_member), out.view());
 }
 
 bool NameRegistry::take(const std::string& name) {
@@ -58,12 +78,16 @@ void NameRegistry::on_timer(LocalTime now) {
     const auto& [wanted, hearing] = entry;
     if (now < hearing.ends) return false;
     const bool alone = take(wanted) && hearing.claims.size() == 1;
-    for (const auto& [key, lowest] : hearing.claims) {
-      const std::string marked = joined_name(wanted, fmt::format("rank{}", raw(lowest)));
-      ByteWriter& out = compose(post_, Topic::grant);
-      out.fixed(key);
-      out.text(alone ? wanted : take(marked) ? marked : "");
-      post_.route(placement_.agent_of(lowest), out.view());
+    for (const Claim& claim : hearing.claims) {
+      const std::string marked =
+          joined_name(wanted, fmt::format("rank{}", raw(claim.lowest_member)));
+      const std::string name = alone ? wanted : take(marked) ? marked : "";
+      ByteWriter out;
+      out.text(wanted);
+      out.fixed(claim.key);
+      out.text(name);
+      redo_.write(out.view(), [&] { return redo_.contents().append(out.view()); });
+      grant(claim, name);
     }
     return true;
   });

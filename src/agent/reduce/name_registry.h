@@ -12,6 +12,7 @@
 
 #include "agent/placement.h"
 #include "agent/topics.h"
+#include "base/redo_log.h"
 
 namespace lastin::agent {
 
@@ -20,7 +21,8 @@ std::string joined_name(std::string_view stem, std::string_view suffix);
 
 class NameRegistry {
  public:
-  NameRegistry(Post& post, const Placement& placement) : post_(post), placement_(placement) {}
+  // What was granted in earlier epochs is in `redo`, and stands.
+  NameRegistry(Post& post, const Placement& placement, RedoLog& redo);
 
   // On a root. Claims with one key are one claim.
   void claim(std::uint64_t key, const std::string& name, NodeId lowest_member);
@@ -42,6 +44,7 @@ class NameRegistry {
     LocalTime ends;
     std::vector<Claim> claims;
   };
+  void grant(const Claim& claim, const std::string& name);
   bool take(const std::string& name);
 
   Post& post_;
@@ -50,6 +53,8 @@ class NameRegistry {
   std::size_t unheard_ = 0;
   std::map<std::string, Hearing> hearings_;
   std::set<std::string> taken_;
+  RedoLog& redo_;
+  std::map<std::uint64_t, std::string> granted_before_;
 };
 
 }  // namespace lastin::agent

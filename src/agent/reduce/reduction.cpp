@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <utility>
 
 namespace lastin::agent {
@@ -56,15 +57,33 @@ void Column::add(const timeline::Arrivals& arrivals) {
   }
   std::copy_n(arrivals.ticks.data(), size_ - held, &ticks_[held]);
   std::copy_n(arrivals.work.data(), size_ - held, &work_[held]);
+  latest_ticks_ = arrivals.ticks.back();
+  latest_work_ = arrivals.work.back();
 }
 
 void Column::drop_before(std::uint64_t generation) {
   if (generation <= first_) return;
+  if (generation > end()) latest_ticks_ = 0;
   const std::size_t dropped = std::min(generation, end()) - first_;
   size_ -= dropped;
   first_ = generation;
   std::copy_n(ticks_.data() + dropped, size_, ticks_.data());
   std::copy_n(work_.data() + dropped, size_, work_.data());
+}
+
+void Column::save(ByteWriter& out) const {
+  out.varint(end());
+  out.fixed(latest_ticks_);
+  out.fixed(latest_work_);
+}
+
+void Column::restore(ByteReader& in) {
+  first_ = in.varint();
+  const auto ticks = in.fixed<std::uint64_t>();
+  const auto work = in.fixed<Work>();
+  if (ticks == 0) return;
+  --first_;
+  add({.ticks = {&ticks, 1}, .work = {&work, 1}});
 }
 
 void Reduction::begin(const Group& group, Ranks& ranks) {
@@ -197,7 +216,10 @@ std::optional<Rows> Reduction::advance(const RunClock& clock, const Placement& p
   }
   if (end < first || end == open_) return std::nullopt;
   open_ = end;
-  if (children_.empty()) return std::exchange(local_, {end});
+  if (children_.empty()) {
+    local_.jump_reason = std::exchange(jump_reason_, {});
+    return std::exchange(local_, {end});
+  }
 
   const auto drop_before = [&](std::uint64_t generation) {
     local_.drop_before(generation);
@@ -206,11 +228,29 @@ std::optional<Rows> Reduction::advance(const RunClock& clock, const Placement& p
   drop_before(first);
   Rows merged = merge(first, end, placement.self(), tie_ns);
   drop_before(end);
+  merged.jump_reason = std::exchange(jump_reason_, {});
   return merged;
 }
 
 std::uint64_t Reduction::entered_here() const {
   return std::ranges::max_element(columns_, {}, &Column::end)->end();
+}
+
+std::uint64_t Reduction::entered_by_all_here() const {
+  return std::ranges::min_element(columns_, {}, &Column::end)->end();
+}
+
+void Reduction::shed() {
+  for (Column& column : columns_) column.drop_before(std::midpoint(column.first(), column.end()));
+  local_.drop_before(std::midpoint(local_.first, local_.end()));
+  for (auto& [agent, child] : children_) child.drop_before(std::midpoint(child.first, child.end()));
+}
+
+void Reduction::abandon(std::optional<std::uint64_t> end) {
+  for (Column& column : columns_) column.drop_before(column.end());
+  local_ = {end.value_or(local_.end())};
+  for (auto& [agent, child] : children_) child = {child.end()};
+  open_ = end.value_or(open_);
 }
 
 NodeSet Reduction::missing_here() const {

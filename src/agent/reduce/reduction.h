@@ -26,9 +26,16 @@ class Column {
   // Those of the next generations.
   void add(const timeline::Arrivals& arrivals);
   // False if it has been reduced already.
-  bool take_back_last() { return size_ > 0 && size_-- > 0; }
+  bool take_back_last() {
+    latest_ticks_ = 0;
+    return size_ > 0 && size_-- > 0;
+  }
   // It may lie beyond end().
   void drop_before(std::uint64_t generation);
+
+  // Its end and its latest entry, in whose generation the member may wait for hours.
+  void save(ByteWriter& out) const;
+  void restore(ByteReader& in);
 
   // From first() on.
   [[nodiscard]] const std::uint64_t* ticks() const { return ticks_.data(); }
@@ -43,6 +50,8 @@ class Column {
   std::size_t size_ = 0;
   std::vector<std::uint64_t> ticks_;  // These two never shrink, which spares filling them again.
   std::vector<Work> work_;
+  std::uint64_t latest_ticks_ = 0;  // Of the entry before end(), or zero.
+  Work latest_work_{};
 };
 
 class Reduction {
@@ -52,7 +61,16 @@ class Reduction {
   [[nodiscard]] const Group* group() const { return group_; }
   // For a member on this host. The reference stays valid.
   Column& column(NodeId rank);
+  std::span<Column> columns() { return columns_; }
   void add(NodeId child, Rows rows) { children_[child].append(std::move(rows)); }
+  // For the next rows that advance() gives. The first reason stands.
+  void explain_jump(std::string_view reason) {
+    if (jump_reason_.empty()) jump_reason_ = reason;
+  }
+  // Forgets the older half of what each member and child is ahead by.
+  void shed();
+  // Forgets all that is held. With `end`, no generation before that is awaited any more.
+  void abandon(std::optional<std::uint64_t> end);
 
   // Does the part of advance() that needs only this host.
   void reduce_columns(const RunClock& clock, Nanos tie_ns);
@@ -66,7 +84,9 @@ class Reduction {
   [[nodiscard]] std::uint64_t open() const { return open_; }
   // How many generations the furthest member here has entered.
   [[nodiscard]] std::uint64_t entered_here() const;
-  // Who has not entered that one: members here, and children with any below them.
+  // And how many all of them have.
+  [[nodiscard]] std::uint64_t entered_by_all_here() const;
+  // Who has not entered the open one: members here, and children with any below them.
   [[nodiscard]] NodeSet missing_here() const;
   [[nodiscard]] std::vector<NodeId> awaited_children() const;
   // The most generations that any member or child is ahead.
@@ -82,6 +102,7 @@ class Reduction {
   Rows local_;
   std::map<NodeId, Rows> children_;
   std::uint64_t open_ = 0;
+  std::string jump_reason_;
   RunTime previous_ = kNobody;  // The last merged row's time.
 };
 

@@ -31,9 +31,10 @@ struct Row {
 };
 
 struct Rows {
-  std::uint64_t first = 0;  // A jump means that the generations between were overwritten.
+  std::uint64_t first = 0;  // A jump means that the generations between are lost.
   std::vector<Row> rows;
   std::vector<Contender> ties;
+  std::string jump_reason;  // If it is known here.
 
   [[nodiscard]] std::uint64_t end() const { return first + rows.size(); }
   // Throws Malformed if `more` begins before end().

@@ -17,10 +17,22 @@ std::optional<std::uint64_t> Strand::number_of(std::uint64_t generation) const {
   return generation + run->shift;
 }
 
+void Strand::add(Rows rows) {
+  rows.drop_before(passed_);
+  held_.push_back(std::move(rows));
+}
+
+void Strand::skip_to(std::uint64_t end) {
+  entered_ = passed_ = end;
+  held_.clear();
+  ties_passed_ = 0;
+}
+
 std::optional<Rows> Strand::take(std::uint64_t end) {
   if (held_.empty()) return std::nullopt;
   const Rows& oldest = held_.front();
   Rows some{std::clamp(oldest.first, passed_, end)};
+  some.jump_reason = oldest.jump_reason;
   for (passed_ = some.first; passed_ < std::min(end, oldest.end()); ++passed_) {
     const Row& row = some.rows.emplace_back(oldest.rows[passed_ - oldest.first]);
     const auto ties = std::span(oldest.ties).subspan(ties_passed_, row.ties);
@@ -53,6 +65,11 @@ void Strands::take_back(Strand& strand) {
   if (order_.back().second.first == order_.back().second.end) return;
   --entered_;
   strand.entered_ = strand.latest_.back().end = --order_.back().second.end;
+}
+
+void Strands::abandon() {
+  for (const auto& [strand, run] : order_) strand->skip_to(strand->entered_);
+  order_.clear();
 }
 
 void Strands::pass_on(const std::function<void(const Rows&, std::uint64_t, std::uint64_t)>& take) {

@@ -18,7 +18,10 @@ class Strand {
   Strand(std::uint64_t communicator, std::uint64_t first)
       : communicator_(communicator), first_(first), entered_(first), passed_(first) {}
 
-  void add(Rows rows) { held_.push_back(std::move(rows)); }
+  void add(Rows rows);
+  [[nodiscard]] std::uint64_t entered() const { return entered_; }
+  // Those before `end` count as entered and passed on, under numbers that are not known.
+  void skip_to(std::uint64_t end);
   // That generation's number among those of all strands. Nothing if it is not known any more, or
   // not yet.
   [[nodiscard]] std::optional<std::uint64_t> number_of(std::uint64_t generation) const;
@@ -55,6 +58,9 @@ class Strands {
   void take_back(Strand& strand);
   // Gives `take` all rows that are next in order, with their communicator and their shift.
   void pass_on(const std::function<void(const Rows&, std::uint64_t, std::uint64_t)>& take);
+  // Waits no longer for any that have been entered.
+  void abandon();
+  [[nodiscard]] std::uint64_t entered() const { return entered_; }
   [[nodiscard]] bool idle() const { return order_.empty(); }
 
  private:

@@ -43,12 +43,21 @@ Outbox::Outbox(Log log, std::size_t buffer_records, std::size_t batch_records)
       batch_(std::clamp<std::size_t>(batch_records, 1, kBatchRecords)) {}
 
 Outbox::Outbox(Log log, const std::vector<Entry>& entries) : Outbox(std::move(log), 0) {
-  for (const Entry& entry : entries) {
+  resume({.entries = entries, .closed = true});
+}
+
+void Outbox::resume(const LogTail& tail) {
+  for (const Entry& entry : tail.entries) {
     if (entry.kind != EntryKind::closing) delivery_.undelivered += entry.count;
     push(entry, 1);
   }
-  next_ = due_ = sealed_;
-  closed_ = true;
+  next_ = due_ = sealed_ = std::max(sealed_, tail.end.generation);
+  triggered_ns_ = tail.end.triggered_ns;
+  closed_ = tail.closed;
+}
+
+LogTail Outbox::tail(Generation from) const {
+  return {log_, oldest(), entries(from, SIZE_MAX), {sealed_, triggered_ns_}, closed_};
 }
 
 std::uint64_t Outbox::weight_of(const RecordColumns& batch) const {
@@ -165,6 +174,9 @@ void Outbox::seal_batch() {
   const RecordColumns& columns = batch_.columns();
   if (columns.size() == 0) return;
   push({EntryKind::batch, sealed_, columns.size(), encode_columns(columns)}, weight_of(columns));
+  const bool ends_walked =
+      !columns.walked.empty() && columns.walked.back().generation + 1 == sealed_;
+  triggered_ns_ = ends_walked ? columns.walked.back().triggered_ns : columns.triggered_ns.back();
   batch_.clear();
 }
 
@@ -184,6 +196,7 @@ void Outbox::push(Entry entry, std::uint64_t weight) {
   weights_.back() = weight;
   const Entry& held = held_.emplace_back(std::move(entry));
   sealed_ = held.end();
+  triggered_ns_.reset();
   unconfirmed_weight_ += weight;
   waiting_weight_ += weight;
   unconfirmed_bytes_ += held.bytes.size();

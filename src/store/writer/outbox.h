@@ -19,11 +19,24 @@ struct Delivery {
   std::uint64_t undelivered = 0;
 };
 
+// All that another outbox needs to go on with a log.
+struct LogTail {
+  Log log;
+  Generation oldest{};  // Those before it are on two collectors.
+  std::vector<Entry> entries;
+  LogEnd end;
+  bool closed = false;
+};
+
 class Outbox {
  public:
   Outbox(Log log, std::size_t buffer_records, std::size_t batch_records = kBatchRecords);
   // With entries that an earlier writer of this log had sealed.
   Outbox(Log log, const std::vector<Entry>& entries);
+  // Before any other call.
+  void resume(const LogTail& tail);
+  // It lists only the entries from there on.
+  [[nodiscard]] LogTail tail(Generation from) const;
 
   // Generations that were skipped count as dropped, and those given twice are ignored. No chain
   // is left to go on in a dropped one.
@@ -83,6 +96,7 @@ class Outbox {
   std::size_t waiting_bytes_ = 0;  // After `due_`.
   std::uint64_t waiting_weight_ = 0;
   Generation sealed_;
+  std::optional<Nanos> triggered_ns_;  // Of the last that is sealed, unless that was dropped.
   Generation due_;
   Generation next_;
   Generation dropped_to_{};  // The end of the latest dropped range.

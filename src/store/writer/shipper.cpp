@@ -63,6 +63,7 @@ class ThreadedShipper final : public Shipper {
         channel_(config.collectors, std::move(config.key)),
         inbox_(std::max(config.buffer_records, kLeastInboxRecords)),
         taken_(inbox_) {
+    if (config.redo != nullptr) writer_.succeed(*config.redo);
     try {
       thread_ = start_thread([this] {
         pthread_setname_np(pthread_self(), "lastin-ship");

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/redo_log.h"
 #include "record/sink.h"
 #include "store/writer/outbox.h"
 
@@ -22,6 +23,7 @@ struct ShipperConfig {
   // The most records in a batch. A producer that outruns time lowers it to store as a real run
   // does.
   std::size_t batch_records = kBatchRecords;
+  RedoLog* redo = nullptr;  // As in Writer::succeed(). It is the shipper's alone while that lives.
 };
 
 class Shipper : public RecordSink {

@@ -76,12 +76,30 @@ Outbox* Writer::find(BarrierId barrier) {
 void Writer::open(BarrierId barrier, const BarrierInfo& info) {
   if (opened_.contains(barrier)) return;
   const LogId id{run_.info.id, barrier};
-  const Log log{id, info, place(id, hosts_)};
+  add_log({id, info, place(id, hosts_)});
+}
+
+Outbox& Writer::add_log(const Log& log) {
+  const BarrierId barrier = log.id.barrier;
   for (const Slot slot : log.replicas) peers_[raw(slot)].used = true;
-  logs_.emplace(barrier,
-                Outgoing{Outbox(log, buffer_records_, batch_records_), {}, may_have_rival(info)});
+  logs_.emplace(
+      barrier,
+      Outgoing{Outbox(log, buffer_records_, batch_records_), {}, may_have_rival(log.info)});
   if (stopped_) find(barrier)->stop(*stopped_);
   opened_.insert(barrier);
+  return *find(barrier);
+}
+
+void Writer::succeed(RedoLog& redo) {
+  for (const auto& [barrier, tail] : sealed_.emplace(redo).tails()) add_log(tail.log).resume(tail);
+}
+
+void Writer::write_ahead() {
+  if (!sealed_) return;
+  // A successor records again what was not sealed, and would count it in a second window.
+  if (std::exchange(has_new_path_totals_, false)) seal();
+  for (const auto& [barrier, log] : logs_) sealed_->note(log.outbox);
+  sealed_->commit();
 }
 
 void Writer::append(BarrierId barrier, Record record) {
@@ -104,6 +122,7 @@ void Writer::close(BarrierId barrier, const std::string& failure) {
 
 void Writer::add_totals(TotalsWindow window) {
   if (stopped_) return;
+  has_new_path_totals_ = has_new_path_totals_ || window.path;
   const std::string log = totals_log_of(heartbeat_->node).name;
   for (std::string& piece : encode_totals(std::move(window))) add_piece(log, std::move(piece));
 }
@@ -190,6 +209,7 @@ std::optional<Request> Writer::ask(Slot slot, LocalTime now) {
   Peer& peer = peers_[raw(slot)];
   if (!peer.used || peer.busy || now < peer.not_before) return std::nullopt;
   peer.not_before = {};
+  write_ahead();
   Write write;
   if (!peer.failing && !placing_) write.parcels = parcels_for(slot);
   if (write.parcels.empty() && now < peer.heartbeat_due) return std::nullopt;
@@ -332,7 +352,8 @@ Delivery Writer::delivery() const {
   return delivery;
 }
 
-Write Writer::spool() const {
+Write Writer::spool() {
+  write_ahead();
   Write write{{run_}};
   for (const auto& [barrier, log] : logs_) {
     if (log.outbox.settled()) continue;

@@ -8,7 +8,7 @@
 
 #include "clock/time.h"
 #include "store/log/protocol.h"
-#include "store/writer/outbox.h"
+#include "store/writer/sealed_logs.h"
 
 namespace lastin {
 
@@ -24,6 +24,9 @@ class Writer {
          std::size_t batch_records = kBatchRecords);
   // Sends what spool() gave. Throws BadInput if that was meant for more collectors.
   Writer(const Write& spool, std::size_t slots);
+  // Before any other call: goes on with the logs of the dead writer that last had `redo`, if any,
+  // and keeps there what its own successor will need.
+  void succeed(RedoLog& redo);
 
   // As in RecordSink. A barrier that has been opened before is ignored.
   void open(BarrierId barrier, const BarrierInfo& info);
@@ -65,7 +68,7 @@ class Writer {
   // The names of the logs that it has given up, since another writer has them. Each comes once.
   std::vector<std::string> take_disputed() { return std::exchange(disputed_, {}); }
   // What is not known to be on two collectors, and a little more.
-  [[nodiscard]] Write spool() const;
+  [[nodiscard]] Write spool();
 
  private:
   struct Outgoing {
@@ -96,6 +99,8 @@ class Writer {
   std::vector<Parcel> parcels_for(Slot slot);
   [[nodiscard]] bool may_have_rival(const BarrierInfo& info) const;
   void place_all(const CollectorState& state);
+  Outbox& add_log(const Log& log);
+  void write_ahead();
   void heartbeat_soon();
   void review();
 
@@ -111,6 +116,8 @@ class Writer {
   // Open logs with nothing to seal, send or confirm are kept apart, so that they cost no time.
   std::map<BarrierId, Outgoing> quiet_logs_;
   std::set<BarrierId> opened_;
+  std::optional<SealedLogs> sealed_;
+  bool has_new_path_totals_ = false;
   std::optional<std::string> stopped_;
   std::vector<Peer> peers_;
   LocalTime advanced_at_;

@@ -1,0 +1,49 @@
+#include "agent/recovery.h"
+
+#include <fmt/format.h>
+
+namespace lastin::agent {
+namespace {
+
+// An incarnation is a count of epochs, then the cause, then the agent.
+constexpr std::uint32_t kEpochUnit = 2 * kMaxNodes;
+// An agent may die so often at once, and then once in each period. That is long enough to save
+// most of what it reads.
+constexpr int kMostDeathsAtOnce = 10;
+constexpr Nanos kForgivenAfterNs = 5 * kSecond;
+
+}  // namespace
+
+std::string agent_name(NodeId agent) {
+  return fmt::format("the agent on rank {}'s host", raw(agent));
+}
+
+Epoch Epoch::next(Cause cause, NodeId agent) const {
+  return Epoch((incarnation_ / kEpochUnit + 1) * kEpochUnit + raw(cause) * kMaxNodes + raw(agent));
+}
+
+std::string Epoch::reason() const {
+  const auto cause = static_cast<Cause>(incarnation_ % kEpochUnit / kMaxNodes);
+  return agent_name(NodeId{incarnation_ % kMaxNodes}) +
+         (cause == Cause::death ? " died, and was started again"
+                                : " lost contact with other hosts' agents");
+}
+
+void RestartPolicy::on_rejoin(Epoch epoch) {
+  next_.epoch = epoch;
+  next_.is_successor = true;
+}
+
+bool RestartPolicy::on_death(LocalTime now) {
+  if (next_.duty == Duty::announce) return false;
+  on_rejoin(next_.epoch.next(Epoch::Cause::death, self_));
+  forgiven_at_ = std::max(forgiven_at_.value_or(now), now) + kForgivenAfterNs;
+  if (next_.duty == Duty::count) {
+    next_.duty = Duty::announce;
+  } else if (*forgiven_at_ - now > kMostDeathsAtOnce * kForgivenAfterNs) {
+    next_.duty = Duty::count;
+  }
+  return true;
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,64 @@
+#include "agent/reduce/walk_budget.h"
+
+#include <cmath>
+
+namespace lastin::agent {
+namespace {
+
+struct Allowance {
+  Nanos percent_of_a_core;
+  Nanos most_saved_ns;
+  // Walks that need a host which is out of reach wait, in memory, until it is back.
+  std::size_t most_under_way;
+};
+constexpr std::array<Allowance, 3> kAllowances{
+    {{4, 100 * kMilli, 8'192}, {5, 400 * kMilli, 8'192}, {30, 2 * kSecond, 16'384}}};
+
+constexpr Nanos kCostOfARecordNs = 30 * kMicro;
+constexpr double kCostOfAnEntryNs = 60;
+constexpr double kMostEntriesWalked = decltype(timeline::Lane::entries)::kSize;
+// So a barrier's generations, which do not overlap, are charged less than any allowance.
+constexpr Nanos kDurationToCost = 32;
+constexpr std::size_t kTurnsKept = 600;
+
+}  // namespace
+
+WalkBudget::WalkBudget() {
+  std::ranges::transform(kAllowances, credit_ns_.begin(), &Allowance::most_saved_ns);
+}
+
+void WalkBudget::on_turn(RunTime now, std::uint64_t entries) {
+  const Nanos passed_ns = now - turns_.back().first;
+  if (passed_ns <= 0) return;
+  for (std::size_t kind = 0; kind < credit_ns_.size(); ++kind) {
+    credit_ns_[kind] =
+        std::min(credit_ns_[kind] + passed_ns / 100 * kAllowances[kind].percent_of_a_core,
+                 kAllowances[kind].most_saved_ns);
+  }
+  turns_.emplace_back(now, entries);
+  if (turns_.size() > kTurnsKept) turns_.pop_front();
+}
+
+double WalkBudget::entries_by(RunTime time) const {
+  const auto after =
+      std::ranges::upper_bound(turns_, time, {}, [](const auto& turn) { return turn.first; });
+  if (after == turns_.begin()) return 0;
+  const auto [since, entries] = after[-1];
+  if (after == turns_.end()) return static_cast<double>(entries);
+  return std::lerp(static_cast<double>(entries), static_cast<double>(after->second),
+                   static_cast<double>(time - since) / static_cast<double>(after->first - since));
+}
+
+bool WalkBudget::take(Kind kind, RunTime from, RunTime to) {
+  Nanos& credit_ns = credit_ns_[raw(kind)];
+  if (credit_ns <= 0 || under_way_ >= kAllowances[raw(kind)].most_under_way) return false;
+  const double entries = kind == Kind::ordinary ? 0
+                                                : std::clamp(entries_by(to) - entries_by(from), 0.0,
+                                                             kMostEntriesWalked);
+  credit_ns -= std::min(kCostOfARecordNs + static_cast<Nanos>(entries * kCostOfAnEntryNs),
+                        (to - from) / kDurationToCost);
+  ++under_way_;
+  return true;
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,38 @@
+// One budget for the walks of all the barriers whose root an agent is. A thousand barriers'
+// generations span the same calls, and each walk would go over all of them again. So what does not
+// fit is shed in order: first full walks of ordinary generations, then their chains, and only then
+// unusual generations. A single barrier always fits.
+//
+// Costs are estimated from how many entries the ranks here wrote, so they are the same in the
+// simulator. Generations under a millisecond are sampled by their recorder, and do not count here.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "agent/run_clock.h"
+
+namespace lastin::agent {
+
+class WalkBudget {
+ public:
+  // `unusual` includes those that have no baseline yet.
+  enum class Kind : std::uint8_t { ordinary_in_full, ordinary, unusual };
+
+  WalkBudget();
+
+  // After each refresh of the ranks, with Ranks::churn().
+  void on_turn(RunTime now, std::uint64_t entries);
+  // Whether the generation between those two times may be walked so. Then release() must follow.
+  bool take(Kind kind, RunTime from, RunTime to);
+  void release(std::size_t generations) { under_way_ -= generations; }
+
+ private:
+  [[nodiscard]] double entries_by(RunTime time) const;
+
+  std::deque<std::pair<RunTime, std::uint64_t>> turns_{{}};
+  std::array<Nanos, 3> credit_ns_{};
+  std::size_t under_way_ = 0;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,211 @@
+// Simulated jobs whose agents are killed, stopped and cut off. LASTIN_SEEDS=N searches longer.
+#include <gmock/gmock.h>
+
+#include "mpi_sim/judge.h"
+#include "support/seeds.h"
+
+namespace lastin::mpi_sim {
+namespace {
+
+using sim::FaultKind;
+using testing::AllOf;
+using testing::Each;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Key;
+using testing::Not;
+
+// Each generation is saved rightly or dropped, and the run reads as complete.
+struct RecoveredJob {
+  explicit RecoveredJob(const Scenario& scenario, std::vector<AgentKill> kills = {})
+      : execution(scenario), job(execution, ledger, {.spills = true, .kills = std::move(kills)}) {
+    EXPECT_TRUE(job.finish());
+    findings = judge(execution, job, ledger);
+    EXPECT_THAT(findings.complaints, IsEmpty());
+  }
+
+  Execution execution;
+  Ledger ledger;
+  Job job;
+  Findings findings;
+};
+
+Scenario three_hosts(std::uint32_t steps, Nanos work_ns) {
+  Scenario scenario{
+      .ranks = 6, .ranks_per_host = 2, .step = {{Verb::allreduce, work_ns}}, .steps = steps};
+  scenario.conditions.clocks = {kSecond, 500, 1};
+  return scenario;
+}
+
+// Its halves have roots of their own and want one name, and a third barrier is made in each step.
+Scenario coupled_at_40_a_second(std::uint32_t steps) {
+  Scenario scenario = three_hosts(steps, 21 * kMilli);
+  scenario.splits = {{2, false, "half"}, {1}};
+  scenario.prologue = {{Verb::split, kMilli, 1}};
+  scenario.step.insert(scenario.step.end(), {{Verb::allreduce, kMilli, 1},
+                                             {Verb::split, kMilli, 2},
+                                             {Verb::allreduce, kMilli, 2},
+                                             {Verb::free, kMilli, 2}});
+  return scenario;
+}
+
+TEST(Recovery, AKillAtAnyPointCostsNoGenerationAtFortyASecond) {
+  Scenario scenario = coupled_at_40_a_second(40);
+  scenario.delays = {{1 + 5 * 35, 3, DelayKind::extra_work, 20 * kMilli}};
+  const auto stride = static_cast<std::uint32_t>(1 + 250 / seed_count(25));
+  for (const NodeId agent : {NodeId{0}, NodeId{2}, NodeId{4}}) {
+    const auto dies_at = [&](std::uint32_t point) {
+      SCOPED_TRACE(testing::Message() << "agent " << raw(agent) << ", point " << point);
+      const RecoveredJob run(scenario, {{agent, {-kSecond}, point}});
+      EXPECT_EQ(run.findings.dropped, 0);
+      EXPECT_GT(run.findings.named, 0);
+      std::set<std::string> names;
+      for (const auto& [id, log] : run.ledger.logs()) names.insert(log.info.name);
+      EXPECT_EQ(names.size(), run.ledger.logs().size());
+      return run.job.deaths() > 0 && !HasFailure();
+    };
+    // From before the agents have met, and then each of the last points, in MPI_Finalize.
+    std::uint32_t point = 0;
+    while (dies_at(point)) point += stride;
+    ASSERT_GT(point, stride + 40);
+    for (point -= stride + 40; dies_at(point);) point += 1 + stride / 16;
+  }
+}
+
+TEST(Recovery, ASecondKillDuringARecoveryCostsNoneEither) {
+  const Scenario scenario = coupled_at_40_a_second(60);
+  for (const NodeId second : {NodeId{0}, NodeId{2}}) {
+    for (std::uint32_t point = 0; point < 120; point += sanitized() ? 29 : 3) {
+      SCOPED_TRACE(point);
+      const RecoveredJob run(scenario, {{NodeId{0}, {kSecond}}, {second, {kSecond}, point}});
+      ASSERT_EQ(run.job.deaths(), 2);
+      ASSERT_EQ(run.findings.dropped, 0);
+    }
+  }
+}
+
+TEST(Recovery, ASuccessorKnowsCommunicatorsWhoseMakingIsLongOverwritten) {
+  Scenario scenario = coupled_at_40_a_second(16'000);
+  for (Statement& statement : scenario.step) statement.work_ns = 50 * kMicro;
+  scenario.delays = {{1 + 5 * 15'900, 5, DelayKind::extra_work, 5 * kMilli}};
+  for (const NodeId agent : {NodeId{0}, NodeId{4}}) {
+    // The pause leaves the hosts' checkpoints far apart.
+    scenario.conditions.faults = {{FaultKind::pause, agent, {}, {2'500 * kMilli}, {3 * kSecond}}};
+    const RecoveredJob run(scenario, {{agent, {3 * kSecond}}});
+    EXPECT_GT(run.findings.named, 0);
+    EXPECT_THAT(run.ledger.world().dropped,
+                AllOf(Not(IsEmpty()),
+                      Each(Key(agent::agent_name(agent) + " died, and was started again"))));
+    EXPECT_GT(run.ledger.world().records.size(), 12'000);
+  }
+}
+
+TEST(Recovery, RandomJobsLiveThroughRandomKills) {
+  Findings sum;
+  for (std::uint64_t seed = 0; seed < std::max<std::uint64_t>(seed_count(32), 4); ++seed) {
+    const Scenario scenario = random_scenario(seed, 2 + seed * 7 % 24, 30'000,
+                                              seed % 2 == 0 ? Weather::calm : Weather::rough);
+    SCOPED_TRACE(testing::Message() << "seed " << seed << ": " << describe(scenario));
+    sim::Random random(seed);
+    const Nanos length_ns = Execution(scenario).end().ns + 200 * kMilli;
+    std::vector<AgentKill> kills(1 + seed % 5);
+    for (AgentKill& kill : kills) {
+      kill = {scenario.agent(random.up_to(scenario.hosts() - 1)),
+              {random.up_to(length_ns)},
+              static_cast<std::uint32_t>(random.up_to(30))};
+    }
+    std::ranges::sort(kills, {}, &AgentKill::at);
+    sum.add(RecoveredJob(scenario, kills).findings);
+  }
+  EXPECT_GT(sum.named, 20 * sum.unknown);
+  EXPECT_GT(sum.generations, 10 * sum.dropped);
+}
+
+TEST(Recovery, AnAgentThatKeepsDyingIsTheReasonForTheRest) {
+  for (const NodeId agent : {NodeId{0}, NodeId{4}}) {
+    const Execution execution(three_hosts(200, 25 * kMilli));
+    Ledger ledger;
+    Job job(execution, ledger, {.kills = std::vector(11, AgentKill{agent, {2 * kSecond}})});
+    job.run_until({4 * kSecond});
+    EXPECT_GT(ledger.world().next, 120);
+    EXPECT_TRUE(job.finish());
+    EXPECT_EQ(ledger.world().next, 200);
+    EXPECT_GT(ledger.world().records.size(), 50);
+    const std::string reason = "recording stopped when " + agent::agent_name(agent) + " kept dying";
+    EXPECT_THAT(ledger.world().dropped, testing::ElementsAre(Key(reason)));
+    EXPECT_EQ(ledger.world().closed, reason);
+  }
+}
+
+TEST(Recovery, AnAgentThatDiesNowAndThenIsAlwaysStartedAgain) {
+  std::vector<AgentKill> kills;
+  for (int i = 1; i <= 30; ++i) kills.push_back({NodeId{2}, {5 * kSecond * i}});
+  const RecoveredJob run(three_hosts(1'600, 100 * kMilli), kills);
+  EXPECT_EQ(run.job.deaths(), 30);
+  EXPECT_EQ(run.findings.dropped, 0);
+}
+
+TEST(Recovery, ACutOrAPauseThatOutlastsTheNodeTimeoutCostsNothing) {
+  for (const FaultKind kind : {FaultKind::cut, FaultKind::pause}) {
+    for (const SimTime from : {SimTime{-kSecond}, SimTime{5 * kSecond}}) {
+      Scenario scenario = three_hosts(1'500, 100 * kMilli);
+      scenario.conditions.faults = {{kind, NodeId{2}, {}, from, {135 * kSecond}}};
+      scenario.delays = {{1'450, 3, DelayKind::extra_work, 50 * kMilli}};
+      const RecoveredJob run(scenario);
+      EXPECT_EQ(run.findings.generations, 1'500);
+      EXPECT_EQ(run.findings.named, 1);
+    }
+  }
+}
+
+TEST(Recovery, RecordingBeginsWhenAFirewallIsLiftedAfterTheRanksHaveRunOutOfRoom) {
+  Scenario scenario = three_hosts(3'000, 20 * kMicro);
+  scenario.ranks = 2;
+  scenario.ranks_per_host = 1;
+  scenario.splits = {{1}};
+  scenario.step.resize(100, scenario.step[0]);
+  for (const Verb verb : {Verb::split, Verb::allreduce, Verb::free})
+    scenario.step.push_back({verb, 20 * kMicro, 1});
+  const SimTime lifted{Execution(scenario).end().ns / 100 * 85};
+  scenario.conditions.faults = {{FaultKind::cut, NodeId{1}, {}, {-kSecond}, lifted}};
+  const RecoveredJob run(scenario);
+  ASSERT_THAT(run.ledger.world().records, Not(IsEmpty()));
+  EXPECT_EQ(raw(run.ledger.world().records.back().generation), 299'999);
+  EXPECT_THAT(run.ledger.world().dropped,
+              AllOf(Not(IsEmpty()), Each(Key(HasSubstr("could not reach")))));
+}
+
+TEST(Recovery, AnOutageThatLastsToTheEndLeavesNothingPending) {
+  Scenario scenario = three_hosts(200, 25 * kMilli);
+  scenario.conditions.faults = {{FaultKind::cut, NodeId{4}, {}, {kSecond}}};
+  const RecoveredJob run(scenario);
+  EXPECT_EQ(run.ledger.world().next, 200);
+  EXPECT_THAT(run.ledger.world().dropped, Each(Key(HasSubstr("could not reach host host2"))));
+}
+
+TEST(Recovery, OnlyALateRankIsWaitedForWhileAnAgentIsAway) {
+  for (const Nanos step_ns : {5 * kMilli, 700 * kMilli}) {
+    Scenario scenario = three_hosts(6 * kSecond / step_ns, step_ns);
+    scenario.jitter = 0;
+    scenario.conditions.faults = {{FaultKind::pause, NodeId{4}, {}, {kSecond}, {5 * kSecond}}};
+    const Execution execution(scenario);
+    Ledger ledger;
+    Job job(execution, ledger);
+    for (SimTime now{kSecond}; !job.run_until(now); now = now + 50 * kMilli) {
+      ASSERT_EQ(ledger.world().waiting.second.to_string(), "") << now.ns << " " << step_ns;
+    }
+  }
+}
+
+TEST(Epoch, EachIsAfterTheOneBeforeThoughNumbersWrapRound) {
+  agent::Epoch epoch;
+  for (std::uint32_t i = 0; i < 5'000; ++i) {
+    const agent::Epoch next =
+        epoch.next(agent::Epoch::Cause::death, NodeId{(kMaxNodes - 1) * (i % 2)});
+    ASSERT_TRUE(next.is_after(epoch) && !epoch.is_after(next));
+    epoch = next;
+  }
+}
+
+}  // namespace
+}  // namespace lastin::mpi_sim

@@ -1,0 +1,196 @@
+"""An MPI job on eight hosts, in which only lastin's own parts fail, at random.
+`python3 -m tests.history.night FOLDER [--faults N] [--solver]` records one, and judges it."""
+
+import argparse
+import contextlib
+import mmap
+import os
+import sys
+import threading
+import time
+from collections import defaultdict
+
+from . import recorders, solvers
+from .events import Log, load, now
+from .history import SECOND, History, is_charged, rows
+from .machines import DICE, Machines, agent_of, freeze
+from .scenarios import SLOWNESS, enter_namespaces
+
+HOSTS = 8
+DELAY_NS = 150_000_000  # As in night.c.
+KINDS = ["kill_writer", "kill_agent", "kill_twice", "pause_agent", "deaf", "kill_collector"]
+
+
+def until(probe, what):
+    deadline = time.time() + 60
+    while not (found := probe()):
+        assert time.time() < deadline, f"no {what}"
+        time.sleep(0.05)
+    return found
+
+
+class Night:
+    def __init__(self, log, scratch, sleep_us):
+        self.log, self.site = log, Machines(log, scratch, apps=HOSTS, disk_mib=1024)
+        self.store = [*self.site.store, "--json"]
+        recorders.await_whole(log, self.site.store)
+        solvers.build("openmpi", "night.c", log.folder / "night")
+        (log.folder / "control").write_bytes(bytes(16))
+        with open(log.folder / "control", "r+b") as file:
+            self.control = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
+        flags, on_first = self.site.mpi_hosts(ranks_each=1)
+        command = [*solvers.launcher("openmpi"), *flags, log.folder / "night", log.folder, sleep_us]
+        self.job = threading.Thread(target=recorders.write, daemon=True, args=(
+            log, self.site.store, "night", ["mpi", "--", *command],
+            [*on_first, *solvers.ENVIRONMENT]))
+        self.job.start()
+        until(self.generation, "first step")
+        self.await_saving()
+
+    def generation(self):
+        return self.control[1]
+
+    def read(self, first, last):
+        got = self.log.command("records", ["list", "world", "--from", max(first, 0), "--to", last,
+                                           *self.store], first=first, last=last)
+        return rows(got)
+
+    def await_saving(self):
+        """Until a generation that has yet to come is saved."""
+        first = self.generation()
+
+        def is_saved():
+            self.log.command("status", ["status", *self.store])
+            end = sum(run["saved"] + run["dropped"]
+                      for run in rows(self.log.command("runs", ["runs", *self.store])))
+            return end > first and self.read(end - 1, end - 1)[0]["state"] == "saved"
+
+        until(is_saved, "saved generation")
+
+    def agent(self, rank):
+        def find():
+            with contextlib.suppress(StopIteration, OSError):  # It is being started again.
+                return agent_of(self.pids()[rank])
+
+        return until(find, "agent")
+
+    def pids(self):
+        return {one["node"]: one["pid"] for one in load(self.log.folder, "ranks.jsonl")}
+
+    def strike(self, kind, rank):
+        """Returns when the fault is over."""
+        if kind == "pause_agent":
+            undo = freeze(self.agent(rank))
+        elif kind == "deaf":
+            undo = self.site.lose_datagrams(self.site.apps[rank])
+        elif kind == "kill_collector":
+            undo = self.site.break_collectors("kill", rank % 3)
+        else:
+            for victim in {"kill_writer": [0], "kill_agent": [rank]}.get(kind, [rank, 0]):
+                time.sleep(DICE.uniform(0, 0.3))
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(self.agent(victim), 9)
+            return
+        for _ in range(DICE.randrange(1, 8)):
+            time.sleep(0.25)
+            self.log.command("status", ["status", *self.store])
+        undo()
+
+    def delay(self, rank):
+        def entries():
+            return [one for one in load(self.log.folder, "ranks.jsonl")
+                    if one["generation"] >= first]
+
+        first = self.generation()
+        self.control[0] = rank + 1
+        until(lambda: len(entries()) == HOSTS, "delay")
+        generation = entries()[0]["generation"]
+        until(lambda: [one for one in self.read(generation, generation)
+                       if one["state"] != "pending"], "record of the delay")
+
+    def suffer(self, kind, rank):
+        began, first = now(), self.generation()
+        self.read(first - 200, first)
+        self.strike(kind, rank)
+        ended = now()
+        self.await_saving()
+        self.log.add("outage", kind=kind, node=rank, began=began, ended=ended, recovered=now(),
+                     first=first, last=self.generation())
+        self.read(first - 200, first + 200)
+        self.delay(DICE.randrange(HOSTS))
+
+    def finish(self):
+        self.control[0] = -1
+        self.job.join(60)
+        self.log.add("made", generations=self.generation())
+        for span in {(got["first"], got["last"]) for got in load(self.log.folder)
+                     if got["event"] == "records"}:
+            self.read(*span)
+        self.log.command("runs", ["runs", *self.store])
+        recorders.await_whole(self.log, self.site.store)
+        self.site.stop()
+
+
+def broken_promises(history, solver):
+    events = history.events
+    final = {}
+    for record in (row for got in events["records"] for row in rows(got)):
+        if final.get(record["generation"], record) != record:
+            yield f"{final[record['generation']]} became {record}"
+        if record["state"] != "pending":
+            final[record["generation"]] = record
+    for outage in events["outage"]:
+        if history.elapsed(outage["ended"], outage["recovered"]) > 5 * SECOND:
+            yield f"saving took too long after {outage}"
+
+    (launcher,), (made,), (run,) = events["run"], events["made"], rows(events["runs"][-1])
+    if launcher["status"] != 0 or run["state"] != "ended" \
+            or run["saved"] + run["dropped"] != made["generations"]:
+        yield f"of {made}, the store has {run}: {launcher}"
+    # What was on its way to the store is part of an outage, and takes no longer than the recovery.
+    in_outages = sum(2 * (outage["last"] - outage["first"]) for outage in events["outage"])
+    if run["dropped"] > in_outages * solver:
+        yield f"{run['dropped']} generations are dropped"
+
+    steps, judged = defaultdict(list), 0
+    for entry in events["entry"]:
+        steps[entry["generation"]].append(entry)
+    for generation, entries in steps.items():
+        *_, second, last = sorted(entries, key=lambda entry: entry["entered"])
+        if last["node"] != last["delayed"] or last["entered"] - second["entered"] < DELAY_NS / 2:
+            continue  # Another rank lost about as much.
+        judged += 1
+        record = final[generation]
+        if sum(cause["excess_ns"] for cause in record.get("causes") or []
+               if cause["node"] == last["node"] and is_charged(cause)) < DELAY_NS / 2:
+            yield f"{last} is not named in {record}"
+    if judged < 0.8 * len(steps):
+        yield f"only {judged} of {len(steps)} delays have one answer"
+
+
+def main():
+    parser = argparse.ArgumentParser()
+    parser.add_argument("folder", type=os.path.abspath)
+    parser.add_argument("--faults", type=int, default=200)
+    parser.add_argument("--solver", action="store_true", help="no work, in place of 25 ms a step")
+    options = enter_namespaces(parser, __spec__.name)
+    log = Log(options.folder)
+    log.add("setup", slowness=SLOWNESS)
+    log.watch_for_stalls()
+    night = Night(log, options.scratch, 0 if options.solver else 25_000)
+    night.delay(0)
+    for kind in (KINDS + DICE.choices(KINDS, k=options.faults))[:options.faults]:
+        night.suffer(kind, DICE.randrange(HOSTS))
+    night.finish()
+
+    history = History(load(options.folder))
+    times = sorted(one["recovered"] - one["ended"] for one in history.events["outage"])
+    run, = rows(history.events["runs"][-1])
+    print(f"{len(times)} faults; saving again after {times[len(times) // 2] / SECOND:.2f} s "
+          f"(median), {times[-1] / SECOND:.2f} s (longest); {run['saved']} generations saved, "
+          f"{run['dropped']} dropped")
+    sys.exit("\n".join(broken_promises(history, options.solver)) or 0)
+
+
+if __name__ == "__main__":
+    main()
