@@ -11,7 +11,7 @@ DOWNLOADS = $(MPI_LIBRARIES) build-sqlite build-perfetto
 OTHER_SUITES = test-asan test-tsan test-sqlite test-mpi test-dist test-perfetto
 
 .PHONY: all demo package dist downloads $(BUILDS) test test-programs $(OTHER_SUITES) test-aarch64 \
-  test-slurm lint format bench clean
+  test-slurm test-sabotage check lint format bench clean
 .NOTPARALLEL:
 
 all:
@@ -88,6 +88,17 @@ test-slurm: build-release dist build-openmpi5 build-mpich5
 	@scripts/install-packages.sh slurm
 	LASTIN_MPI_PREFIXES=$(CURDIR)/build-openmpi5:$(CURDIR)/build-mpich5 \
 	  $(PYTEST) tests/e2e/slurm_checks.py
+
+# Each patch in tests/history/sabotage must be caught by the test that it names, at the last commit.
+test-sabotage:
+	@scripts/install-packages.sh build package test
+	tests/history/sabotage/run.sh build-sabotage $(PATCHES)
+
+# The quick part of .ci/run, for what differs from BASE.
+BASE = main
+check: build-release
+	@scripts/install-packages.sh lint
+	scripts/check.sh $(BASE)
 
 lint:
 	@scripts/install-packages.sh build package test lint

@@ -1,15 +1,20 @@
 #!/usr/bin/env bash
-# Format, lint and type checks of all code. Needs a configured build-lint/, as `make lint` gives.
+# Usage: lint.sh [--format | FILE...]
+# Format, lint and type checks of all code, which needs a configured build-lint/, as `make lint`
+# gives. Or of those files alone, which needs build/.
 # Every check runs, whatever became of the others. With --format, only rewrites C and C++ layout.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
+
+everything=true
+places=(.ci bench examples include journal scripts src tests web)
+[[ ${1:---format} == --format ]] || everything=false places=("$@")
 
 # sources PATTERN...: the project's own files with such names. This works outside git too.
 sources() {
   local pattern
   for pattern in "$@"; do
-    find .ci bench examples include journal scripts src tests web \
-      -name node_modules -prune -o -type f -name "$pattern" -print 2>/dev/null
+    find "${places[@]}" -name node_modules -prune -o -type f -name "$pattern" -print 2>/dev/null
   done
 }
 
@@ -25,15 +30,17 @@ check() {
 }
 
 tidy() {
-  local log=build-lint/clang-tidy.log
-  run-clang-tidy -p build-lint -quiet -j "${JOBS:-$(nproc)}" >"$log" 2>&1 && return
+  local log=build-lint/clang-tidy.log units=(-p build-lint)
+  # A header is read with the source of its name.
+  $everything || units=(-p build "${c_family[@]/%.h/.cpp}")
+  run-clang-tidy -quiet -j "${JOBS:-$(nproc)}" "${units[@]}" >"$log" 2>&1 && return
   sed 's/\x1b\[[0-9;]*m//g' "$log" | grep -E 'error: |warning: ' | sort -u
   return 1
 }
 
 # Tests need no annotations. Programs share file names, so mypy takes one folder at a time.
 types() {
-  printf '%s\n' "${python[@]}" | xargs dirname | sort -u | grep -Ev '^(journal|tests)/' |
+  printf '%s\n' "${python[@]}" | xargs dirname | sort -u | sed -E '/^(journal|tests)\//d' |
     xargs -I{} sh -c 'mypy --no-error-summary "$1"/*.py' mypy {}
 }
 
@@ -63,13 +70,14 @@ includes() {
   return $status
 }
 
+mkdir -p build-lint
 check includes
-check clang-format --dry-run --Werror "${c_family[@]}"
-check shellcheck "${shell[@]}"
-check flake8 "${python[@]}"
-check types
-check page
-check tidy
+((${#c_family[@]})) && check clang-format --dry-run --Werror "${c_family[@]}"
+((${#shell[@]})) && check shellcheck "${shell[@]}"
+((${#python[@]})) && check flake8 "${python[@]}"
+((${#python[@]})) && check types
+[[ " ${places[*]}" == *" web"* ]] && check page
+((${#c_family[@]})) && check tidy
 
 if ((${#failed[@]})); then
   echo "Failed: ${failed[*]}" >&2

@@ -9,20 +9,27 @@ shift
 (($#)) || set -- "$here"/*.patch
 mapfile -t patches < <(realpath "$@")
 
-[[ -d $scratch ]] || git clone -q "$here/../../.." "$scratch"
+[[ -d $scratch/.git ]] || git clone -q "$here/../../.." "$scratch"
 cd "$scratch"
+git fetch -q "$here/../../.." HEAD
+git checkout -q --force --detach FETCH_HEAD
 cmake --preset release >/dev/null
 mkdir -p build/sabotage
 targets=(lastin_cli lastin-agent lastin-mpi lastin-for-openmpi lastin-for-mpich history_witness
-  history_lossy_disk lastin-regions fill_night sample_node shared_fs)
+  history_guest history_lossy_disk faulty_disk lastin-regions channel fill_night ocean placed_ends
+  sample_node shared_fs)
 named() { sed -n "s/^$1: //p" "$patch"; }
 missed=0
 for patch in "${patches[@]}"; do
   name=$(basename "$patch" .patch)
   history=build/sabotage/$name
   rm -rf "$history"
-  git apply "$patch"
-  cmake --build build -j8 --target "${targets[@]}" >/dev/null
+  if ! git apply "$patch"; then
+    echo "STALE $name"
+    missed=1
+    continue
+  fi
+  cmake --build build --target "${targets[@]}" >/dev/null
   git apply --reverse "$patch"
   export LASTIN_BUILD=$scratch/build
   test=$(named Test)
