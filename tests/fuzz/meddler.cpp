@@ -95,6 +95,7 @@ std::vector<std::string> Meddler::meddle(std::string_view message) {
   // Whatever some other node was sent, or this one earlier.
   if (how == 3) messages.push_back(seen_[below(seen_.size())]);
   if (how == 2 || how > 3) damage(messages.back());
+  changed_a_type_ |= !messages.empty() && messages.back().front() != message.front();
   return messages;
 }
 

@@ -29,6 +29,8 @@ class Meddler {
   // And only those whose second byte is this.
   void only_topic(std::uint8_t topic) { topic_ = static_cast<char>(topic); }
   [[nodiscard]] std::size_t damaged() const { return damaged_; }
+  // Whether it has ever made a message of another type than the target.
+  [[nodiscard]] bool changed_a_type() const { return changed_a_type_; }
 
  private:
   struct Stream {
@@ -48,6 +50,7 @@ class Meddler {
   double odds_;
   std::optional<char> topic_;
   bool only_garble_ = false;
+  bool changed_a_type_ = false;
   std::map<std::tuple<NodeId, NodeId, std::size_t>, Stream> streams_;
   std::vector<std::string> seen_;
   std::size_t damaged_ = 0;

@@ -21,7 +21,8 @@ class ForeignLine {
     }
   }
 
-  // Each node sends to each now and then. Returns whether none failed.
+  // Each node sends to each now and then. Returns whether none failed, and all stopped. They need
+  // not if a message's type was changed, since as work it never balances.
   bool run() {
     for (Station& station : stations_) station.node.start();
     for (int round = 0; round < 80; ++round) {
@@ -30,15 +31,11 @@ class ForeignLine {
     }
     for (Station& station : stations_) station.node.finish();
     for (int round = 0; round < 60; ++round) pass();
-    return std::ranges::none_of(
-        stations_, [](const Station& station) { return station.node.failure().has_value(); });
+    return std::ranges::all_of(stations_, [this](const Station& station) {
+      return !station.node.failure() && (station.node.stopped() || meddler_.changed_a_type());
+    });
   }
 
-  // Not if the meddler has made work of a message, which then never balances.
-  [[nodiscard]] bool stopped() const {
-    return std::ranges::all_of(stations_,
-                               [](const Station& station) { return station.node.stopped(); });
-  }
   [[nodiscard]] std::size_t warnings() const { return warnings_; }
 
  private:
@@ -119,7 +116,7 @@ TEST(RootClockFuzz, AMessageThatDoesNotDecodeStopsOnlyTheRecording) {
     Meddler meddler(seed, MessageType::root_clock, seed == 0 ? 0 : 1);
     meddler.only_garble();
     ForeignLine line(meddler);
-    EXPECT_TRUE(line.run() && line.stopped()) << "seed " << seed;
+    EXPECT_TRUE(line.run()) << "seed " << seed;
     EXPECT_EQ(line.warnings(), seed == 0 ? 0 : 1) << "seed " << seed;
   }
 }

@@ -314,9 +314,12 @@ def state_says_how_it_ended(history):
             if not launchers:
                 continue
             if kinds - AGENT_LOSSES:
-                # With too few collectors then, the launcher could leave no note.
-                right = {"failed"} | ({"open", "ended"} if history.outages() else set())
-                if history.outages() and "no word of the run's end" in (row["note"] or ""):
+                # With too few collectors as it ended, the launcher could leave no note.
+                died = min(fault["began"] for fault in history.deaths(row["run"]))
+                unheard = any(began < launcher["ended"] and died < ended
+                              for began, ended in history.outages() for launcher in launchers)
+                right = {"failed"} | ({"open", "ended"} if unheard else set())
+                if unheard and "no word of the run's end" in (row["note"] or ""):
                     right.add("incomplete")
             elif kinds and row["saved"] < sum(history.lengths(row["run"]).values()):
                 right = {"incomplete"}

@@ -11,6 +11,8 @@ from .history import AGENT_LOSSES, SECOND, clock, is_charged, rows
 # If another was often named, wide brackets would be hiding wrong answers.
 WAY_IN_NS = 5000
 OVERTAKEN_SHARE = 0.005
+# Of such calls in which the named rank's bracket does not show that it was held up for that long.
+UNSEEN_SHARE = 0.001
 # The solver makes each kind of call, and so uses each connection, once in ten steps.
 STEPS_AFTER_A_CUT = 10
 
@@ -45,7 +47,7 @@ def results_keep_their_bits(history):
 
 
 def last_rank_is_the_truth(history):
-    overtaken = []
+    clear, overtaken, widths_ns = 0, [], []
     for answer, record, ranks in called(history):
         earliest = column(ranks, "earliest", answer.generation)
         # A rank can be killed before it has noted the second time.
@@ -62,10 +64,19 @@ def last_rank_is_the_truth(history):
             yield record["ready_last"] == [last] or record["error_ns"] * 4 > gap, \
                 f"{answer}: a gap of {gap} ns is called a tie of {record['ready_last']}"
         if earliest[last] - sorted(earliest)[-2] > WAY_IN_NS + history.slack:
-            overtaken.append(last not in record["ready_last"])
-    if overtaken:
-        yield sum(overtaken) <= 5 + len(overtaken) * OVERTAKEN_SHARE, \
-            f"in {sum(overtaken)} of {len(overtaken)} calls the last rank to set out is not named"
+            clear += 1
+            widths_ns.append(latest[last] - earliest[last])
+            if last not in record["ready_last"]:
+                overlap_ns = max(latest[rank] for rank in record["ready_last"]) - earliest[last]
+                overtaken.append((overlap_ns + history.slack, f"{answer}: {earliest} to {latest}"))
+    if clear:
+        yield len(overtaken) <= 5 + clear * OVERTAKEN_SHARE, \
+            f"in {len(overtaken)} of {clear} calls the last rank to set out is not named"
+        # A rank that truly entered later ends its bracket a usual width after the other set out.
+        usual_ns = sorted(widths_ns)[clear // 4]
+        unseen = [call for overlap_ns, call in overtaken if overlap_ns < usual_ns]
+        yield len(unseen) <= 1 + clear * UNSEEN_SHARE, \
+            f"{len(unseen)} of {clear} calls name a rank that nothing held up: {unseen[:3]}"
 
 
 def generations_are_the_calls(history):
