@@ -63,16 +63,18 @@ def show_pace(machines: list[Json]) -> None:
           f"median machine, {max(trips_ns, default=0) / 1e6:.1f} from the furthest.\n")
 
 
-def held_up(model: StepModel, runs: Runs, task: Task, margin_us: int) -> bool:
-    def end(one: Task) -> int:
-        return runs[one][1]
+def true_path(model: StepModel, runs: Runs) -> list[Task]:
+    """From the last arrival back to the step's start."""
+    path = [max(runs, key=lambda one: runs[one][1])]
+    while model.waits[path[-1]]:
+        path.append(max(model.waits[path[-1]], key=lambda one: runs[one][1]))
+    return path
 
-    link = last = max(runs, key=end)
-    while link != task and model.waits[link]:
-        link = max(model.waits[link], key=end)
-    dependants = model.held_up_by(task)
-    others_us = max(end(one) for one in runs if one not in dependants)
-    return link == task and end(last) - others_us >= margin_us
+
+def held_up(model: StepModel, runs: Runs, task: Task, margin_us: int) -> bool:
+    path, dependants = true_path(model, runs), model.held_up_by(task)
+    others_us = max(ended_us for one, (_, ended_us) in runs.items() if one not in dependants)
+    return task in path and runs[path[0]][1] - others_us >= margin_us
 
 
 def verdict(record: Json, task: Task) -> str:

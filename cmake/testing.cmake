@@ -23,8 +23,8 @@ endforeach()
 # lastin_queue(NAME COMMAND WORD... KIND unit|e2e CORES N [FIXED] [TIMED|ALONE] [SUITE NAME]
 #              [ENVIRONMENT NAME=VALUE...])
 #
-# Within a phase, the longest test in tests/times.txt starts first. A test books the cores that it
-# used there, up to N. It books all N if it is FIXED, TIMED, or not measured yet.
+# Within a phase, the longest test in tests/times.txt starts first. A test books half as many cores
+# again as it used there, for its bursts, up to N. It books N if it is FIXED, TIMED or new.
 # A SUITE other than the build's own needs downloads, so ctest runs it only with `-C variants`.
 function(lastin_queue name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "FIXED;TIMED;ALONE" "KIND;CORES;SUITE" "COMMAND;ENVIRONMENT")
@@ -43,7 +43,7 @@ function(lastin_queue name)
   set(wall_s 60)
   if(lastin_test_times MATCHES "\n${name} +([0-9]+) +([0-9]+)")
     set(wall_s ${CMAKE_MATCH_1})
-    math(EXPR used "(${CMAKE_MATCH_2} + ${wall_s} - 1) / ${wall_s}")
+    math(EXPR used "(3 * ${CMAKE_MATCH_2} / 2 + ${wall_s} - 1) / ${wall_s}")
     if(used LESS cores AND NOT arg_FIXED AND NOT arg_TIMED)
       set(cores ${used})
     endif()

@@ -5,6 +5,7 @@ fails. A sanitizer's report from any of its processes fails it. The last line sa
 """
 
 import ctypes
+import heapq
 import math
 import os
 import shlex
@@ -12,7 +13,10 @@ import subprocess
 import sys
 import tempfile
 import time
+from operator import attrgetter
 from pathlib import Path
+
+import machine_stalls
 
 PR_SET_CHILD_SUBREAPER = 36
 SETTINGS = ("LASTIN_", "GTEST_", "RC_PARAMS", "LD_LIBRARY_PATH", "OMPI_CC", "MPICH_CC")
@@ -27,14 +31,6 @@ def run(command: list[str]) -> int:
     return os.waitstatus_to_exitcode(ended[1])
 
 
-def machine_s() -> tuple[float, float]:
-    """For how long all cores together have been busy, and withheld by a hypervisor."""
-    user, nice, system, _, _, irq, softirq, steal = (
-        int(ticks) / os.sysconf("SC_CLK_TCK")
-        for ticks in Path("/proc/stat").read_text().split()[1:9])
-    return user + nice + system + irq + softirq, steal
-
-
 def main(build: Path, name: str, command: list[str]) -> bool:
     reports = f"sanitizer-report.{name}"
     for report in build.glob(f"{reports}.*"):
@@ -45,12 +41,14 @@ def main(build: Path, name: str, command: list[str]) -> bool:
     folder = os.environ["TMPDIR"] = tempfile.mkdtemp(prefix="t")
     os.chmod(folder, 0o1777)  # Some tests act as other users.
 
-    began, before, machine_before = time.strftime("%T"), os.times(), machine_s()
-    status = run(command)
-    after = os.times()
+    began, before, cores_before = time.strftime("%T"), os.times(), machine_stalls.read_cores()
+    with machine_stalls.watching() as stalls:
+        status = run(command)
+    after, cores = os.times(), machine_stalls.read_cores()
     wall_s = max(after.elapsed - before.elapsed, 0.01)
     cpu_s = max(after.children_user + after.children_system, 0.01)
-    busy, stolen = ((now - then) / wall_s for now, then in zip(machine_s(), machine_before))
+    busy = sum(cores[one].busy_s - cores_before[one].busy_s for one in cores) / wall_s
+    stolen = sum(cores[one].stolen_s - cores_before[one].stolen_s for one in cores) / wall_s
 
     found = [report.read_text(errors="replace") for report in build.glob(f"{reports}.*")]
     passed = status == 0 and not any(found)
@@ -62,7 +60,8 @@ def main(build: Path, name: str, command: list[str]) -> bool:
                     if key.startswith(SETTINGS)]
         print(*found, f"{name} ended with status {status}, and {len(found)} sanitizer reports.",
               f"Its files are kept in {folder}", f"It ran as: {shlex.join(settings + command)}",
-              sep="\n")
+              f"The machine stalled {len(stalls)} times meanwhile. The longest:",
+              *heapq.nlargest(10, stalls, key=attrgetter("length_s")), sep="\n")
     print(f"\nTook: {name:40} {math.ceil(wall_s):6} {math.ceil(cpu_s):6} {began:>9} "
           f"{busy:10.1f} {stolen:12.2f}")
     return passed

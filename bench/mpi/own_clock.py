@@ -65,7 +65,7 @@ class Step:
 
     def names_a_healthy_rank(self, work_ns: int = 0) -> bool:
         """One that lost under half of what it is charged."""
-        if self.cause["kind"] in ("unknown", "profiler"):
+        if self.cause["kind"] == "unknown":
             return False
         rank = self.cause["node"]
         unseen_ns = self.unexplained_ns(work_ns)

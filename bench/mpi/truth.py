@@ -86,7 +86,7 @@ class Step:
     def cause_is_wrong(self, record: Json) -> bool:
         """The rank that is charged lost under half of that."""
         cause = record["cause"]
-        if not cause or cause["kind"] in ("unknown", "profiler"):
+        if not cause or cause["kind"] == "unknown":
             return False
         lost_ns = self.most_lost_ns[cause["node"]] + self.delay_ns * (cause["node"] == self.slow)
         return bool(cause["excess_ns"] > max(2 * lost_ns, LONG_INTERRUPT_NS))

@@ -8,6 +8,8 @@ set(with_faults
     killed_jobs launch mpi_churn mpi_edges mpi_hangs mpi_harmless mpi_start_and_end mpi_step_shapes
     night node_faults one_account operating pipeline_outage serve signals sites status_of_jobs
     store_evidence store_folder transport viewer_faults)
+# These take an injected delay for the truth, so they keep four too.
+set(without_witness accounts examples mpi_neighbours mpi_own_code mpi_steps mpi_uneven_models)
 # In one piece these would run on alone for minutes.
 set(parts_of_mpi_causes 4)
 set(parts_of_mpi_states 2)
@@ -19,7 +21,7 @@ function(add_pytest name file)
   string(REGEX REPLACE "^e2e_" "" topic ${name})
   if(topic IN_LIST timed)
     set(booking CORES 8 TIMED)
-  elseif(topic IN_LIST with_faults OR name MATCHES "^known_")
+  elseif(topic IN_LIST with_faults OR topic IN_LIST without_witness OR name MATCHES "^known_")
     set(booking CORES 4 FIXED)
   elseif(topic STREQUAL "history") # It records several schedules at once.
     set(booking CORES 12 FIXED)

@@ -49,6 +49,9 @@ def pytest_runtest_makereport(item, call):
     report = (yield).get_result()
     if not (call.when == "call" and call.excinfo and is_known_issue(item, call.excinfo.value)):
         fail_if_skipped(report)
+    if report.failed:  # To be held against the machine's stalls, which ctest's output lists.
+        times = (time.strftime("%T", time.localtime(when)) for when in (call.start, call.stop))
+        report.sections.append(("When", " to ".join(times)))
 
 
 @pytest.hookimpl(hookwrapper=True)

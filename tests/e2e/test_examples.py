@@ -1,14 +1,15 @@
 """The ocean model, the corrin generator and the demo, on real processes."""
 
 import json
+import statistics
 import subprocess
 import sys
 
 import pytest
 from conftest import BUILD, CORES, ROOT
 
-from bench import causes
-from bench.critical_path import Place, StepModel
+from bench import held_up, op_logs
+from bench.critical_path import StepModel
 
 OCEAN = BUILD / "bin" / "ocean"
 CORRIN = ROOT / "examples" / "corrin" / "corrin.py"
@@ -51,15 +52,36 @@ def test_each_op_injected_into_ocean_is_the_cause(lastin):
 
 
 def test_corrins_delays_are_found(lastin):
-    # Slow steps make the delays stand out on a loaded machine.
+    """By the nodes' own logs. Slow steps make the delays stand out on a loaded machine."""
     flags = ["--nodes", str(min(64, 8 * CORES)), "--steps", "40", "--rate", "4",
              "--delayed-share", "0.5"]
     workload = json.loads(subprocess.check_output([sys.executable, CORRIN, *flags]))
-    lastin.run("replay", lastin.workload(workload))
+    logs = lastin.folder / "logs"
+    logs.mkdir()
+    lastin.run("replay", lastin.workload(workload), "--op-log", logs)
+    steps = [{} for _ in range(workload["steps"])]
+    for log in logs.iterdir():
+        for op, step, began_ns, ended_ns in op_logs.logged_runs(log):
+            steps[step][workload["ops"][op]["name"], int(log.name)] = began_ns / 1e3, ended_ns / 1e3
+    model = StepModel(workload, 0)
+
+    def lost_us(step):
+        path = held_up.true_path(model, steps[step])
+        began_us = max(ended_us for _, ended_us in steps[step - 1].values())
+        return steps[step][path[0]][1] - began_us - sum(
+            statistics.median(runs[task][1] - runs[task][0] for runs in steps) for task in path)
+
     records = lastin.json("list", "step", "--chains")
-    score = causes.score_of(StepModel(workload, margin_ns=20_000_000), records, 60_000_000)
-    assert score.report(workload["steps"])
-    assert score.blamed[Place.CRITICAL] > score.places[Place.CRITICAL] / 2 > 2
+    assert [record["state"] for record in records] == ["saved"] * len(steps)
+    verdicts = []
+    for delay in workload["delays"][1:]:
+        step, task = delay["step"], (delay["op"], delay["node"])
+        if delay["us"] >= 60_000 and held_up.held_up(model, steps[step], task, 20_000):
+            verdicts.append(held_up.verdict(records[step], task))
+            # The logs do not say when the first step began.
+            if step > 0 and lost_us(step) < 1.5 * delay["us"]:
+                assert verdicts[-1] == "cause", (delay, lost_us(step), records[step])
+    assert verdicts.count("cause") > len(verdicts) / 2 > 2, verdicts
 
 
 def test_corrin_refuses_a_bad_size_in_one_line():

@@ -21,7 +21,7 @@ def test_the_work_of_every_step_is_not_called_seldom_beside_a_lone_solver(lastin
 def test_a_rank_that_is_always_slow_is_not_named_after_its_one_off(lastin, model):
     model("always_slow")
     row = next(row for row in lastin.json("top", "--by", "node") if row["node"] == 1)
-    assert row["worst"]["op"] == "physics" or not row["usual"]
+    assert row["usual"] and row["worst"]["op"] == "physics", row
 
 
 def test_a_thread_that_waits_in_mpi_leads_to_the_late_ranks_thread(lastin, model):

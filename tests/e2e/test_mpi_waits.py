@@ -179,4 +179,7 @@ def test_a_balanced_program_is_not_blamed(lastin, build):  # noqa: F811
     check_no_healthy_rank_is_named(
         [step for step in steps if step.length_ns > own_clock.SHORTEST_NS], 20)
     shares = stalls.shares_by_kind(lastin.folder, steps, 20)
-    assert shares["op"] < 0.01 and shares["profiler"] > 0, shares
+    assert shares["op"] < 0.01, shares
+    # On cores of the test's own, only lastin keeps a rank queued.
+    held_up_ns = sum(min(step.queued_ns[step.last], step.margin_ns) for step in steps)
+    assert shares["profiler"] > 0 or held_up_ns < own_clock.CALM_NS, (shares, held_up_ns)

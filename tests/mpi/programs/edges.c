@@ -136,11 +136,16 @@ static void many_communicators(void) {
 
 /* Rank 1 is late ten steps before the end. Rank 0 prints its peak memory halfway and at the end. */
 static void communicator_per_step(int count, int work_us) {
+  long long slept_ns = 0;
   for (int step = 0; step < count; ++step) {
     work(work_us);
     MPI_Comm comm;
     MPI_Comm_dup(MPI_COMM_WORLD, &comm);
-    if (rank == 1 && step == count - 10) usleep(500000);
+    if (rank == 1 && step == count - 10) {
+      slept_ns -= now_ns();
+      usleep(500000);
+      slept_ns += now_ns();
+    }
     MPI_Barrier(comm);
     MPI_Comm_free(&comm);
     MPI_Barrier(MPI_COMM_WORLD);
@@ -150,6 +155,7 @@ static void communicator_per_step(int count, int work_us) {
     printf("%ld%c", usage.ru_maxrss, step == count - 1 ? '\n' : ' ');
     if (step == count - 1) fflush(stdout);
   }
+  write_times(&slept_ns, 1);
 }
 
 /* Right after generation 99, with no MPI_Finalize. */

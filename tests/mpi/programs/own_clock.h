@@ -25,6 +25,8 @@ static int world_rank, size;
 static cpu_set_t own_core;
 static int schedstat;
 static long long notable_loss_ns = kMilli / 2; /* A program may want lesser ones printed too. */
+/* A program whose ops are all alike sets this. Any time beyond the shortest is then a loss. */
+static long long shortest_op_ns;
 static long long interrupted_ns; /* In this step's work. An interrupt is on the CPU clock. */
 /* So far. A program whose hog is another process points this at memory that they share. */
 static volatile long long* injected_ns = &(long long){0};
@@ -62,7 +64,7 @@ static void read_clocks(long long* now) {
 
 /* Returns the most that any rank lost. */
 static long long end_step(const char* label, int delayed) {
-  static long long generation, triggered_ns, before[kColumns];
+  static long long generation, triggered_ns, left_ns, before[kColumns];
   long long all[kMostRanks][kColumns] = {{0}};
   long long* const own = all[world_rank];
   long long now[kColumns] = {[kQueued] = before[kQueued], [kSleeps] = before[kSleeps]};
@@ -78,9 +80,16 @@ static long long end_step(const char* label, int delayed) {
     own[column] = now[column] - before[column];
     before[column] = now[column];
   }
+  if (left_ns > 0) {
+    const long long op_ns = own[kArrival] - left_ns;
+    if (op_ns < shortest_op_ns) shortest_op_ns = op_ns;
+    /* Nothing has told whether so short a time off the core was lastin's. */
+    interrupted_ns = op_ns - shortest_op_ns - (own[kLost] > kGapNs ? 0 : own[kLost]);
+  }
   if (interrupted_ns > own[kLost]) own[kLost] = interrupted_ns;
   interrupted_ns = 0;
   MPI_Allreduce(MPI_IN_PLACE, all, kColumns * size, MPI_LONG_LONG, MPI_SUM, MPI_COMM_WORLD);
+  if (shortest_op_ns > 0) left_ns = read_ns(CLOCK_MONOTONIC);
 
   int last = 0;
   long long most_lost_ns = 0;
