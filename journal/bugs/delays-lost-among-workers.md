@@ -37,3 +37,6 @@ In the others a hog's pieces add up to under half of the loss, or to a loss that
 
 Seeds 7000 to 7999, which no fix had seen, fail in 1 run with a delay on one node and in 5 with one on all, as they did before. Three are double charges, and two have a wrong scope.
 In the first, the op's ordinary runs also count as occasional, on a worker that is never idle, and are summed with the delay.
+
+Since then, time that any two nodes lost in one op at once is charged once. A node's cause stays the sum of its links, and its typical time takes the shared part (`SideBySide`).
+Of seeds 0 to 999, that leaves one, 915, in which a hog's pieces add up to under half of the loss.

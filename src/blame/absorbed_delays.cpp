@@ -5,8 +5,6 @@
 #include <limits>
 #include <span>
 
-#include "blame/cause.h"
-
 namespace lastin {
 namespace {
 
@@ -23,9 +21,9 @@ constexpr float kCycleErrors = 8;
 constexpr Nanos kOutOfTurnPart = 8;
 
 // Whether most of each of its runs' excess was over when the generation began.
-bool came_before(const Cause& cause, const Record& record) {
+bool came_before(const Cause& cause, const Record& record, const CommonExcess& common) {
   if (!cause.link) return false;
-  return std::ranges::all_of(delays_of(cause, record), [&](const TimedDelay& delay) {
+  return std::ranges::all_of(delays_of(cause, record, common), [&](const TimedDelay& delay) {
     return delay.to_ns - delay.excess_ns / 2 < record.triggered_ns - record.duration_ns;
   });
 }
@@ -62,13 +60,13 @@ bool AbsorbedDelays::is_out_of_turn(Nanos duration_ns) const {
   return static_cast<float>(duration_ns) > expected_ns + kCycleErrors * least_error_ns;
 }
 
-void AbsorbedDelays::remove_from(Record& record) {
+void AbsorbedDelays::remove_from(Record& record, const CommonExcess& common) {
   Nanos own_ns = record.duration_ns;
   if (record.cause) {
     std::vector<CauseSum> kept;
     record.each_cause([&](const Cause& cause) {
       const Nanos excess_ns = cause.excess_ns();
-      if (excess_ns >= kLeastJudgedNs && came_before(cause, record) &&
+      if (excess_ns >= kLeastJudgedNs && came_before(cause, record, common) &&
           is_ordinary(record.duration_ns - excess_ns / kAbsorbedPart) &&
           !is_out_of_turn(record.duration_ns - excess_ns / kOutOfTurnPart)) {
         return;

@@ -5,14 +5,14 @@
 
 #include <array>
 
-#include "record/record.h"
+#include "blame/cause.h"
 
 namespace lastin {
 
 class AbsorbedDelays {
  public:
   // For each saved record in turn.
-  void remove_from(Record& record);
+  void remove_from(Record& record, const CommonExcess& common);
 
  private:
   [[nodiscard]] bool is_ordinary(Nanos duration_ns) const;

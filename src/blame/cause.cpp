@@ -48,6 +48,13 @@ void add_delays(std::vector<CauseSum>& sums, const Chain& chain, const ChainTail
   }
 }
 
+// To the part of a run that its scope has. The node's own is the last, since its peers had ended.
+void narrow(TimedDelay& run, Nanos common_ns) {
+  const Nanos own_ns = run.excess_ns - common_ns;
+  run.excess_ns = run.alike ? common_ns : own_ns;
+  (run.alike ? run.to_ns : run.from_ns) = std::max(run.to_ns - own_ns, run.from_ns);
+}
+
 }  // namespace
 
 bool choose_cause(Record& record, std::span<const ChainTail> tails, std::size_t waited_chain,
@@ -93,7 +100,7 @@ void replace_causes(Record& record, std::span<const CauseSum> kept) {
   if (first != record.chains.end()) std::rotate(record.chains.begin(), first, first + 1);
 }
 
-std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record) {
+std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record, const CommonExcess& common) {
   Nanos at_ns = std::max<Nanos>(record.triggered_ns, 0);
   // Bounded, since a damaged message can hold any times.
   const auto go_back = [&](Nanos ns) { return at_ns -= std::clamp<Nanos>(ns, 0, at_ns); };
@@ -114,8 +121,10 @@ std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record) {
     if (cause.kind == CauseKind::op && link.unusual && link.node == cause.node &&
         same_op(link.op, cause.op)) {
       const Stall took{.duration_ns = link.duration_ns, .typical_ns = link.typical_ns.value_or(0)};
-      delays.push_back({cause.node, began_ns, ended_ns, excess_ns(took), hog,
-                        cause.scope == CauseScope::all, link.op, index});
+      TimedDelay delay{cause.node, began_ns, ended_ns, excess_ns(took), hog,
+                     cause.scope == CauseScope::all, link.op, index};
+      if (const auto part = common.find(index); part != common.end()) narrow(delay, part->second);
+      if (delay.excess_ns > 0) delays.push_back(std::move(delay));
     }
     for (const Stall& stall : link.stalls) {
       if (stall.kind != cause.kind || stall.node != cause.node) continue;
@@ -142,7 +151,7 @@ Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay, bool on_others) 
   for (auto earlier = ops_.rbegin(); earlier != ops_.rend() && earlier->to_ns > delay.from_ns;
        ++earlier) {
     const bool here = earlier->node == delay.node;
-    const bool same = here ? earlier->hog : on_others && (earlier->alike || delay.alike);
+    const bool same = here ? earlier->hog : on_others;
     if (!same || earlier->op != delay.op) continue;
     const Nanos shared_ns = std::max<Nanos>(
         std::min(std::min(earlier->to_ns, delay.to_ns) - std::max(earlier->from_ns, delay.from_ns),
@@ -157,7 +166,7 @@ Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay, bool on_others) 
   return std::max<Nanos>(std::min(as_hog_ns + elsewhere_ns, delay.excess_ns), 0);
 }
 
-void RepeatedPauses::remove_from(Record& record) {
+void RepeatedPauses::remove_from(Record& record, const CommonExcess& common) {
   if (!record.cause) return;
   std::vector<CauseSum> kept;
   std::vector<TimedDelay> fresh;
@@ -165,7 +174,7 @@ void RepeatedPauses::remove_from(Record& record) {
   record.each_cause([&](Cause cause) {
     const bool op = cause.kind == CauseKind::op;
     if (!op && !cause.charged_to_node()) return kept.push_back({cause});
-    const std::vector<TimedDelay> delays = delays_of(cause, record);
+    const std::vector<TimedDelay> delays = delays_of(cause, record, common);
     Nanos repeated_ns = 0;
     Nanos op_ns = 0;
     Nanos taken_off_ns = 0;
@@ -173,12 +182,15 @@ void RepeatedPauses::remove_from(Record& record) {
       if (cause.charged_to_node()) repeated_ns += charged_ns(delay);
       if (!op) continue;
       op_ns += charged_to_op_ns(delay, true);
-      // A node's own cause is the sum of its links, whatever the others had at the same time.
       taken_off_ns += charged_to_op_ns(delay, delay.alike);
     }
     if (std::max(repeated_ns, op_ns) > cause.excess_ns() - cause.excess_ns() / 10) return;
     // An op that ran much longer than a pause was slow by itself.
     cause.duration_ns -= op ? taken_off_ns : repeated_ns;
+    // A node's own cause stays the sum of its links. What others had meanwhile was typical then.
+    // Runs are placed back from their triggers, so a slight overlap may be none.
+    if (op_ns - taken_off_ns >= std::max(kLeastJudgedNs, cause.excess_ns() / 10))
+      cause.typical_ns += op_ns - taken_off_ns;
     if (cause.charged_to_node()) fresh.insert(fresh.end(), delays.begin(), delays.end());
     if (op) ops.insert(ops.end(), delays.begin(), delays.end());
     kept.push_back({cause});

@@ -2,6 +2,7 @@
 // typical, summed over a path.
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "blame/cause_sum.h"
@@ -55,16 +56,21 @@ struct TimedDelay {
   std::uint32_t link = 0;  // Of an op's run.
 };
 
-std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record);
+// By the link on a record's first chain, for runs whose op has a cause of each scope on their node.
+using CommonExcess = std::map<std::uint32_t, Nanos>;
+
+// Without `common`, each of two such causes has all the runs of both, in full.
+std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record,
+                                  const CommonExcess& common = {});
 
 // A pause holds up every branch on its node, and the paths of two generations can lead to it by
 // different ones. This takes it out of the causes of the later record: a node is not charged twice
 // with the same time. Nor is an op that kept a worker, when a later generation waits for its end,
-// nor one that all nodes were slow in, when a later generation's path passes another of them.
+// nor one that several nodes were slow in at once, when a later generation's path passes another of them.
 class RepeatedPauses {
  public:
   // For each saved record in turn.
-  void remove_from(Record& record);
+  void remove_from(Record& record, const CommonExcess& common = {});
   // How much of an op's run the earlier records have charged as a hog, and maybe on other nodes.
   [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, bool on_others) const;
 

@@ -13,10 +13,10 @@ constexpr Nanos kLeastScatterNs = 2 * kMilli;
 
 Nanos bounded_excess_ns(Nanos ns) { return std::clamp<Nanos>(ns, 0, kLongestPeerExcessNs); }
 
-// Nodes differ in proportion to what they all lost: by a twelfth to a quarter of it.
+// Nodes differ in proportion to what they all lost: by 4 to 25% of it.
 Nanos scatter_ns(const PeerExcess& peers, Nanos common_ns) {
   const Nanos seen_ns = kSpreadsOfPeers * bounded_excess_ns(peers.spread_ns);
-  return std::clamp(std::max(seen_ns, kLeastScatterNs), common_ns / 12, common_ns / 4);
+  return std::clamp(std::max(seen_ns, kLeastScatterNs), common_ns / 25, common_ns / 4);
 }
 
 }  // namespace

@@ -137,7 +137,7 @@ Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
   }
   const std::uint64_t place = std::rotl(from + waits, 1) ^ (last ? ~subject : subject);
   if (const auto found = places_.find(place); found != places_.end()) return *found->second;
-  if (places_.size() >= kMaxPlaces) return tracer_.kind(kOwnThreadOp);
+  if (places_.size() >= kMaxPlaces) return tracer_.kind(kind_id(kOtherPlaces), Label(kOwnThreadOp, kOtherPlaces));
   const Label label(kOwnThreadOp,
                     fmt::format("after {}{}, before {}{}", name_of(from), waits_text(waits),
                                 name_of(subject), last ? ", on the last thread" : ""));

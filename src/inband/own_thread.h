@@ -15,6 +15,8 @@ inline constexpr std::uint64_t kSendCall = hash_name("send");
 inline constexpr std::uint64_t kWaitCall = hash_name("wait");
 inline constexpr std::uint64_t kMessageWaitCall = hash_name("wait for a message");
 inline constexpr std::uint64_t kReceiveCall = hash_name("receive");
+// The source of the stretches that got no place of their own. They cannot be compared.
+inline constexpr std::string_view kOtherPlaces = "at one of too many places";
 
 // Calls are about the thread that makes them. Threads that wait, and use the same ops or barriers,
 // take turns on one path, as in a pool, unless they wait at the same time. One that never waits is

@@ -32,7 +32,7 @@ class ClosestRun {
 };
 
 std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question,
-                                LocalTime now) {
+                                LocalTime now, bool& forgot) {
   Ring& ring = tracer.ring();
   const Nanos from_ns = question.end_ns - question.duration_ns;
   ClosestRun closest(question);
@@ -59,8 +59,8 @@ std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQues
     }
     if (closest.overlaps()) return closest.duration_ns();
     const std::optional<Baseline>& baseline = kind.durations.baseline();
-    if (!baseline || runs.may_lack(from_ns, (question.duration_ns - baseline->median_ns) / 2))
-      return std::nullopt;
+    forgot = baseline && runs.may_lack(from_ns, (question.duration_ns - baseline->median_ns) / 2);
+    if (!baseline || forgot) return std::nullopt;
     return baseline->median_ns;
   }
   if (closest.overlaps()) return closest.duration_ns();
@@ -114,11 +114,13 @@ void PeerAnswer::encode(ByteWriter& out) const {
   out.id(peer);
   out.u8(runs_it ? 1 : 0);
   out.zigzag(duration_ns.value_or(-1));
+  out.u8(forgot ? 1 : 0);
 }
 
 PeerAnswer PeerAnswer::decode(ByteReader& in) {
   PeerAnswer answer{in.node(), in.u8() != 0};
   if (const Nanos duration_ns = in.span_ns(); duration_ns >= 0) answer.duration_ns = duration_ns;
+  answer.forgot = in.u8() != 0;
   return answer;
 }
 
@@ -132,7 +134,7 @@ void answer_peer_question(Tracer& tracer, Post& post, ByteReader& in) {
     // hog's.
     const bool hog = question.hog && kind->durations.baseline().value_or(Baseline{}).median_ns > 0;
     answer.duration_ns = hog ? own_hog_ns(tracer, *kind, question, post.now())
-                             : own_run_ns(tracer, *kind, question, post.now());
+                             : own_run_ns(tracer, *kind, question, post.now(), answer.forgot);
   }
   ByteWriter& out = post.compose(MessageType::peer_answer);
   out.bytes(in.rest());

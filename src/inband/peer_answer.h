@@ -20,6 +20,7 @@ struct PeerAnswer {
   NodeId peer{};
   bool runs_it = false;
   std::optional<Nanos> duration_ns;  // Of its own run at about that time, if it had one.
+  bool forgot = false;               // It may have had a long one.
 
   void encode(ByteWriter& out) const;
   static PeerAnswer decode(ByteReader& in);

@@ -1,10 +1,10 @@
 #include "inband/peer_check.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
-#include "blame/mixed_runs.h"
+#include "blame/cause_parts.h"
+#include "inband/own_thread.h"
 
 namespace lastin {
 namespace {
@@ -72,28 +72,29 @@ NodeSet only(NodeId node) { return NodeSet::of_range(node, node); }
 
 }  // namespace
 
-// With this one, three quarters of them lost at least half as much. Of an occasional op, half of
-// the nodes that ever run it ran it then.
-bool PeerCheck::Inquiry::alike() const {
-  if (suspect.occasional ? quicker_peers_ns().has_value() : !suspect.typical_ns) return false;
-  const Nanos half_ns = std::midpoint(suspect.expected_ns(), suspect.question.duration_ns);
-  const auto slow = static_cast<std::size_t>(
-      std::ranges::count_if(peers_ns, [&](Nanos peer_ns) { return peer_ns >= half_ns; }));
-  if (slow == 0) return false;
-  return suspect.occasional ? 2 * (slow + 1) >= runners.size() + 1
-                            : 4 * (slow + 1) >= 3 * (peers_ns.size() + 1);
+std::optional<PeerExcess> PeerCheck::Inquiry::peers() const {
+  if (peers_ns.empty() && forgotten) return std::nullopt;
+  // Then what they took is its typical time.
+  if (quicker_peers_ns()) return PeerExcess{};
+  std::vector<Nanos> excess_ns = peers_ns;
+  for (Nanos& one_ns : excess_ns) one_ns -= suspect.expected_ns();
+  // A node that left an occasional op out this time lost nothing.
+  if (suspect.occasional) excess_ns.resize(runners.size());
+  return PeerExcess::of(std::move(excess_ns));
+}
+
+bool PeerCheck::Inquiry::is_mostly_common() const {
+  const Nanos excess_ns = suspect.question.duration_ns - suspect.expected_ns();
+  return 2 * split_excess({.excess_ns = excess_ns, .peers = peers()}).common_ns >= excess_ns;
 }
 
 std::optional<Nanos> PeerCheck::Inquiry::quicker_peers_ns() const {
   if (suspect.typical_ns || peers_ns.empty()) return std::nullopt;
-  std::vector<Nanos> sorted_ns = peers_ns;
-  std::ranges::sort(sorted_ns);
-  const Nanos typical_ns = sorted_ns[(sorted_ns.size() - 1) / 2];
+  const PeerExcess theirs = PeerExcess::of(peers_ns);
   // So few runs say little about jitter.
-  const Nanos ordinary_ns =
-      std::max({kLeastJudgedNs, typical_ns / 5, 4 * (typical_ns - sorted_ns.front())});
-  if (suspect.question.duration_ns - typical_ns <= ordinary_ns) return std::nullopt;
-  return typical_ns;
+  const Nanos ordinary_ns = std::max({kLeastJudgedNs, theirs.median_ns / 5, 4 * theirs.spread_ns});
+  if (suspect.question.duration_ns - theirs.median_ns <= ordinary_ns) return std::nullopt;
+  return theirs.median_ns;
 }
 
 std::optional<Nanos> PeerCheck::Inquiry::exceeded_ns() const {
@@ -144,6 +145,8 @@ void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail>
   suspects_.clear();
   inquiries_.clear();
   unjudged_.clear();
+  unsearched_.clear();
+  gave_up_ = false;
   for (std::size_t i = 0; i < record.chains.size(); ++i) {
     const NodeId head = record.chains[i].links.front().node;
     // The chain of a mere tie holds no cause.
@@ -160,8 +163,9 @@ void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail>
 }
 
 void PeerCheck::ask_about_more_links() {
-  while (!unjudged_.empty() && !awaits_answers()) {
+  while (!(unjudged_.empty() && unsearched_.empty()) && !awaits_answers() && !gave_up_) {
     searched_nodes_ = 0;
+    for (const std::size_t inquiry : std::exchange(unsearched_, {})) search(inquiry);
     for (std::size_t left = std::min(unjudged_.size(), kLinksInARound); left > 0; --left) {
       inquire(*unjudged_.back());
       unjudged_.pop_back();
@@ -258,7 +262,8 @@ void PeerCheck::inquire(const Suspect& suspect) {
 void PeerCheck::search(std::size_t inquiry) {
   Inquiry& open = inquiries_[inquiry];
   Recent& recent = recent_of(open.suspect);
-  if (triggered_ns_ < recent.next_search_ns || searched_nodes_ >= kMostSearchedNodes) return;
+  if (triggered_ns_ < recent.next_search_ns) return;
+  if (searched_nodes_ >= kMostSearchedNodes) return unsearched_.push_back(inquiry);
   open.searched = true;
   const std::size_t before = unanswered_;
   send(inquiry, spread_over(world_, open.suspect.run.node, kSearchedNodes, kSearchedNeighbours,
@@ -293,6 +298,7 @@ void PeerCheck::on_answer(ByteReader& in) {
   open.awaited = open.awaited.without(only(answer.peer));
   --unanswered_;
   if (answer.runs_it) open.runners.add(answer.peer);
+  open.forgotten = open.forgotten || answer.forgot;
   if (answer.duration_ns) open.peers_ns.push_back(*answer.duration_ns);
   if (open.awaited.empty() && !open.searched && open.runners.size() < kEnoughRunners) {
     search(inquiry);
@@ -301,37 +307,88 @@ void PeerCheck::on_answer(ByteReader& in) {
 }
 
 void PeerCheck::give_up() {
-  unjudged_.clear();
+  gave_up_ = true;
   if (std::exchange(unanswered_, 0) == 0) return;
   for (Inquiry& inquiry : inquiries_) silent_.add(std::exchange(inquiry.awaited, {}));
 }
 
-void PeerCheck::set_scope(Cause& cause, Record& record, const RepeatedPauses& earlier) const {
-  if (cause.kind != CauseKind::op || !cause.link) return;
-  const std::vector<Link>& links = record.chains.front().links;
-  const Inquiry* worst = inquiry_of(links[*cause.link]);
-  if (worst == nullptr || worst->peers_ns.empty()) return;
-  std::vector<JudgedRun> runs;
-  for (TimedDelay& run : largest_runs(cause, record)) {
-    const Inquiry* inquiry = inquiry_of(links[run.link]);
-    if (inquiry == nullptr || inquiry->peers_ns.empty()) continue;
-    run.alike = inquiry->alike();
-    runs.push_back({run, earlier.charged_to_op_ns(run, run.alike)});
-  }
-  const auto differs = [&](const JudgedRun& run) { return run.delay.alike != runs[0].delay.alike; };
-  if (std::ranges::any_of(runs, differs)) return settle_scope(cause, runs, record);
-  // A node that lost twice as much as the slowest of its peers has a delay of its own.
-  const Nanos theirs_ns = std::ranges::max(worst->peers_ns) - worst->suspect.expected_ns();
-  if (worst->alike() && cause.excess_ns() / cause.runs <= 2 * theirs_ns)
-    cause.scope = CauseScope::all;
+Blamed PeerCheck::split_run(const Link& run, Nanos job_paused_ns) const {
+  const Inquiry* inquiry = inquiry_of(run);
+  const Nanos typical_ns = run.typical_ns.value_or(0);
+  Lateness late{.excess_ns = run.duration_ns - typical_ns, .job_paused_ns = job_paused_ns};
+  if (run.op.source() != kOtherPlaces)
+    late.peers = inquiry != nullptr ? inquiry->peers() : PeerExcess{};
+  Blamed parts = split_excess(late);
+  // The lesser part is no cause by itself if it may be jitter, or the error of an estimate: of what
+  // an op cost by keeping a worker, or from answers about an earlier run.
+  const bool estimated = typical_ns == 0 || (inquiry != nullptr && inquiry->asked.empty());
+  Nanos& lesser_ns = parts.common_ns < parts.own_ns ? parts.common_ns : parts.own_ns;
+  Nanos& greater_ns = parts.common_ns < parts.own_ns ? parts.own_ns : parts.common_ns;
+  if (estimated || lesser_ns < std::max(kLeastJudgedNs, typical_ns / 5))
+    greater_ns += std::exchange(lesser_ns, 0);
+  return parts;
 }
 
-void PeerCheck::set_scopes(Record& record, const RepeatedPauses& earlier) {
-  if (record.cause) set_scope(*record.cause, record, earlier);
-  for (Cause& cause : record.other_causes) set_scope(cause, record, earlier);
+std::vector<Cause> PeerCheck::divide(Cause cause, Nanos job_paused_ns, const Record& record,
+                                     CommonExcess& common) const {
+  if (cause.kind != CauseKind::op || !cause.link) return {cause};
+  const std::vector<Link>& links = record.chains.front().links;
+  const Blamed worst = split_run(links[*cause.link], job_paused_ns);
+  if (worst.unknown_ns > 0) {
+    cause.kind = CauseKind::unknown;
+    return {cause};
+  }
+  std::vector<JudgedRun> judged{{*cause.link, worst.common_ns}};
+  for (const TimedDelay& run : largest_runs(cause, record)) {
+    const Inquiry* inquiry = inquiry_of(links[run.link]);
+    if (run.link == cause.link || inquiry == nullptr || inquiry->peers_ns.empty()) continue;
+    judged.push_back({run.link, split_run(links[run.link], 0).common_ns});
+  }
+  return divide_cause(cause, judged, record, common);
+}
+
+// On the longest run that there was no time to ask about. Those may hold what is unexplained.
+std::optional<Cause> PeerCheck::unjudged_cause(const Record& record) const {
+  std::vector<const Suspect*> left = unjudged_;
+  for (const std::size_t inquiry : unsearched_) left.push_back(&inquiries_[inquiry].suspect);
+  std::ranges::stable_sort(left, std::greater{}, &Suspect::excess_ns);
+  const Chain& chain = record.chains.front();
+  for (const Suspect* suspect : left) {
+    const auto link = std::ranges::find_if(
+        chain.links, [&](const Link& one) { return !one.unusual && suspect->is(one); });
+    if (link == chain.links.end()) continue;
+    const Nanos time_ns =
+        record.usual_ns ? unexplained_ns(record, chain) : link->duration_ns;
+    if (time_ns < kLeastJudgedNs) break;
+    return Cause{.kind = CauseKind::unknown,
+                 .node = link->node,
+                 .peer = link->node,
+                 .op = link->op,
+                 .duration_ns = std::min(time_ns, link->duration_ns),
+                 .link = static_cast<std::uint32_t>(link - chain.links.begin()),
+                 .op_id = link->op_id};
+  }
+  return std::nullopt;
+}
+
+CommonExcess PeerCheck::divide_causes(Record& record, std::span<const Nanos> job_paused_ns) {
+  CommonExcess common;
+  std::vector<CauseSum> parts;
+  std::size_t index = 0;
+  record.each_cause([&](const Cause& cause) {
+    for (Cause& part : divide(cause, job_paused_ns[index++], record, common))
+      parts.push_back({std::move(part)});
+  });
+  if (const std::optional<Cause> unjudged = unjudged_cause(record)) parts.push_back({*unjudged});
+  parts.resize(rank_causes(parts));
+  set_causes(record, parts);
+  remember_answers();
+  return common;
+}
+
+void PeerCheck::remember_answers() {
   for (Inquiry& inquiry : inquiries_) {
     const Suspect& suspect = inquiry.suspect;
-    const bool alike = inquiry.alike();
     if (inquiry.asked.empty() || inquiry.lesser) continue;
     Recent& recent = recent_of(suspect);
     if (inquiry.searched) {
@@ -342,7 +399,7 @@ void PeerCheck::set_scopes(Record& record, const RepeatedPauses& earlier) {
     if (!suspect.typical_ns || suspect.occasional) continue;
     recent.until_ns = triggered_ns_ + kAnswerLifeNs;
     recent.node = suspect.run.node;
-    recent.alike = alike;
+    recent.alike = inquiry.is_mostly_common();
     recent.excess_ns = suspect.excess_ns();
     recent.peers_ns = std::move(inquiry.peers_ns);
   }

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "blame/cause.h"
+#include "blame/split.h"
 #include "inband/peer_answer.h"
 
 namespace lastin {
@@ -24,7 +25,8 @@ class PeerCheck {
   // Once the causes are chosen. For a record that is `behind`, the answers about a recent, like run
   // will do.
   void ask_about_causes(const Record& record, bool behind);
-  void set_scopes(Record& record, const RepeatedPauses& earlier);
+  // Splits each op's cause between all nodes and its own. `job_paused_ns` has one for each cause.
+  CommonExcess divide_causes(Record& record, std::span<const Nanos> job_paused_ns);
 
   // Takes an answer, after its barrier's id.
   void on_answer(ByteReader& in);
@@ -52,10 +54,12 @@ class PeerCheck {
     NodeSet asked;  // Empty if those are of an earlier run.
     NodeSet awaited;
     NodeSet runners;  // Those who answered that they run the op.
+    bool forgotten = false;  // By some of those.
     bool searched = false;
     bool lesser = false;  // It is not its cause's worst run.
 
-    [[nodiscard]] bool alike() const;
+    [[nodiscard]] std::optional<PeerExcess> peers() const;
+    [[nodiscard]] bool is_mostly_common() const;
     // For a run with no baseline: what the peers took, if that was clearly less.
     [[nodiscard]] std::optional<Nanos> quicker_peers_ns() const;
     // What the run should have taken, if by the answers it took unusually long.
@@ -80,7 +84,11 @@ class PeerCheck {
   [[nodiscard]] const Inquiry* inquiry_of(const Link& link) const;
   void ask_about_cause(const Suspect& suspect, bool behind);
   void ask_about_lesser_runs(const Cause& cause, const Record& record);
-  void set_scope(Cause& cause, Record& record, const RepeatedPauses& earlier) const;
+  [[nodiscard]] Blamed split_run(const Link& run, Nanos job_paused_ns) const;
+  std::vector<Cause> divide(Cause cause, Nanos job_paused_ns, const Record& record,
+                            CommonExcess& common) const;
+  [[nodiscard]] std::optional<Cause> unjudged_cause(const Record& record) const;
+  void remember_answers();
   void inquire(const Suspect& suspect);
   void search(std::size_t inquiry);
   void send(std::size_t inquiry, const NodeSet& peers);
@@ -98,8 +106,10 @@ class PeerCheck {
   std::vector<Suspect> suspects_;
   std::vector<const Suspect*> unjudged_;  // Yet to be asked about, the shortest first.
   std::vector<Inquiry> inquiries_;
+  std::vector<std::size_t> unsearched_;  // Those whose searches are left for the next round.
   std::size_t unanswered_ = 0;
   std::size_t searched_nodes_ = 0;
+  bool gave_up_ = false;
 };
 
 }  // namespace lastin

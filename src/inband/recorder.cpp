@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "blame/cause_parts.h"
+
 namespace lastin {
 namespace {
 
@@ -236,9 +238,10 @@ bool Recorder::hand_over(Record& record) {
   // The sender in a long delay is waited for as a walk is, or the wrong thing may be blamed.
   if (closed_) peers_.give_up();
   if (peers_.awaits_answers() || (senders_.awaits_answers() && !closed_)) return false;
-  peers_.set_scopes(record, repeated_pauses_);
-  absorbed_delays_.remove_from(record);
-  repeated_pauses_.remove_from(record);
+  const CommonExcess common = peers_.divide_causes(record, senders_.job_paused_ns());
+  absorbed_delays_.remove_from(record, common);
+  repeated_pauses_.remove_from(record, common);
+  unmark_uncharged_runs(common, record);
   held_.add(record,
             std::clamp(kAllHeldLinks / shared_.recorders, kFewestHeldLinks, kMostHeldLinks));
   account_for(record);

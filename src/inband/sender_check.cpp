@@ -10,6 +10,8 @@ namespace {
 
 // A shorter pause can fall between two of a node's ticks.
 constexpr Nanos kLongDelayNs = 200 * kMilli;
+// Up to a tick and its slack go by before a node can be sure of a pause.
+constexpr Nanos kUnseenPauseNs = 300 * kMilli;
 constexpr std::size_t kWitnesses = 8;
 constexpr std::uint64_t kLongestAgeNs = std::uint64_t{1} << 56;
 
@@ -114,9 +116,10 @@ void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record&
 
 void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind) {
   unanswered_ = brief_unanswered_ = 0;
-  unsure_.assign(record.cause ? record.other_causes.size() + 1 : 0, 0);
+  witnesses_.assign(record.cause ? record.other_causes.size() + 1 : 0, {});
+  job_paused_ns_.assign(witnesses_.size(), 0);
   if (record.cause) asked_at_ = post_.now();
-  for (std::size_t index = 0; index < unsure_.size(); ++index) {
+  for (std::size_t index = 0; index < witnesses_.size(); ++index) {
     Cause& cause = cause_at(record, index);
     const bool known = raw(std::max(cause.node, cause.peer)) < layout_.nodes();
     const bool far =
@@ -127,14 +130,14 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
     if (brief && (!far || rests || cause.excess_ns() < kLeastJudgedNs)) continue;
     const Interval time = time_of(cause, record.chains.front(), way_up, triggered);
     if (far) ask_node(cause.node, brief ? Role::brief_sender : Role::sender, time, record, index);
-    if (brief || layout_.nodes() == 1 ||
-        !stood_still(pauses_.stopped_ns(time.earliest, time.latest), cause)) {
-      continue;
-    }
+    if (brief || layout_.nodes() == 1) continue;
+    const Nanos stopped_ns = pauses_.stopped_ns(time.earliest, time.latest);
+    if (stopped_ns < std::min(cause.excess_ns() / 2, kLongDelayNs)) continue;
     const std::vector<NodeId> nodes = layout_.world().members().nodes();
-    unsure_[index] = std::min(nodes.size(), kWitnesses);
-    for (std::size_t i = 1; i <= unsure_[index]; ++i) {
-      ask_node(nodes[i * nodes.size() / unsure_[index] - 1], Role::witness, time, record, index);
+    const std::size_t count = std::min(nodes.size(), kWitnesses);
+    witnesses_[index] = {count, stopped_ns};
+    for (std::size_t i = 1; i <= count; ++i) {
+      ask_node(nodes[i * nodes.size() / count - 1], Role::witness, time, record, index);
     }
   }
 }
@@ -153,7 +156,11 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
 
   Cause& cause = cause_at(record, index);
   if (role == Role::witness) {
-    if (stood_still(stopped_ns, cause) && --unsure_.at(index) == 0) charge_to_all(cause, record);
+    auto& [awaited, least_ns] = witnesses_.at(index);
+    least_ns = std::min(least_ns, stopped_ns);
+    if (--awaited > 0) return;
+    job_paused_ns_[index] = least_ns + std::min(least_ns, kUnseenPauseNs);
+    if (cause.kind != CauseKind::op && stood_still(least_ns, cause)) charge_to_all(cause, record);
     return;
   }
   // A pause that only held the question up could pass for a brief delay's.

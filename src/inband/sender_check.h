@@ -4,6 +4,7 @@
 #pragma once
 
 #include <limits>
+#include <span>
 #include <vector>
 
 #include "arrival/layout.h"
@@ -31,6 +32,8 @@ class SenderCheck {
   [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0 || awaits_brief_answers(); }
   // About brief delays, of which a lossy network has too many to wait for each.
   [[nodiscard]] bool awaits_brief_answers() const { return brief_unanswered_ > 0; }
+  // For each cause, how much of it all nodes stood still for.
+  [[nodiscard]] std::span<const Nanos> job_paused_ns() const { return job_paused_ns_; }
   // Those stay their links'.
   void give_up(LocalTime now);
 
@@ -44,8 +47,13 @@ class SenderCheck {
   const Layout& layout_;
   const PauseDetector& pauses_;
   Post& post_;
-  std::vector<std::size_t>
-      unsure_;  // For each cause, the witnesses yet to say that they stood still.
+  // Those that have yet to answer, and the least that the others stood still for.
+  struct Witnesses {
+    std::size_t awaited = 0;
+    Nanos stopped_ns = 0;
+  };
+  std::vector<Witnesses> witnesses_;  // These two have one for each cause.
+  std::vector<Nanos> job_paused_ns_;
   std::size_t unanswered_ = 0;
   std::size_t brief_unanswered_ = 0;
   LocalTime asked_at_;

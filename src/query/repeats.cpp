@@ -103,13 +103,18 @@ class Repeats {
   bool match(std::size_t barrier, const Delay& delay, bool last, Series& series) {
     const DelayKey key{delay.op_id, delay.culprit.node, delay.peer, delay.culprit.kind};
     const Charge own{delay.culprit, barrier, delay.generation, barrier};
-    const auto found = charges_.find(key);
-    if (found == charges_.end()) {
-      if (!last) charges_.emplace(key, own);
+    // One run can have a cause of each scope, and two barriers may also differ about a run's scope.
+    const auto [first, end] = charges_.equal_range(key);
+    const auto found = std::ranges::min_element(first, end, {}, [&](const auto& one) {
+      return std::pair(one.second.seen_in == barrier, one.second.largest.scope != own.largest.scope);
+    });
+    if (found == end || found->second.seen_in == barrier) {
+      if (!last && (found == end || found->second.largest.scope != own.largest.scope))
+        charges_.emplace(key, own);
       return false;
     }
     Charge& charge = found->second;
-    if (std::exchange(charge.seen_in, barrier) == barrier) return false;
+    charge.seen_in = barrier;
     const Nanos surplus_ns = charge.largest.excess_ns - delay.culprit.excess_ns;
     discount_(surplus_ns < 0 ? std::exchange(charge, own).largest : delay.culprit);
     series.matches.push_back({&charge, delay.op_id, surplus_ns});
@@ -163,7 +168,7 @@ class Repeats {
 
   std::span<const Source> sources_;
   const Discount& discount_;
-  std::unordered_map<DelayKey, Charge, DelayHash> charges_;
+  std::unordered_multimap<DelayKey, Charge, DelayHash> charges_;
 };
 
 }  // namespace

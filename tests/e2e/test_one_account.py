@@ -141,3 +141,18 @@ def test_a_slow_node_is_not_charged_for_dropped_steps(lastin):
     assert rows
     for row in rows:
         assert row["steps"] <= row["of_steps"] and row["standing_ns"] < 2.5 * MS * row["of_steps"]
+
+
+def test_a_nodes_own_delay_and_the_common_spell_around_it_are_each_charged_once(lastin):
+    # Node 2 is a little slower throughout the spell, so that the path stays on it.
+    spell = [delay("advect", node, [205, 212], 20 + 0.6 * (node == 2)) for node in range(6)]
+    workload = one_op(6, 230, *spell, delay("advect", 2, 210, 50), us=5000)
+    workload["barriers"]["out"] = "all"
+    workload["ops"].append(
+        {"name": "write", "us": 100, "every": 20, "after": [{"op": "advect"}], "arrive": "out"})
+    simulate(lastin, workload)
+    [record] = lastin.json("why", "out", 11)
+    assert {cause["scope"]: cause["excess_ns"] for cause in record["causes"]} \
+        == pytest.approx({"node": 50.6 * MS, "all": 164.2 * MS}, abs=MS)
+    assert costs(lastin)[2] == pytest.approx(52 * MS, abs=4 * MS)
+    assert costs(lastin, "op")["advect"] == pytest.approx(215 * MS, abs=5 * MS)

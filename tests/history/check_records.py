@@ -10,6 +10,7 @@ CHAIN_FIELDS = {"chain", "other_chains", "other_chain_ends", "continues_in", "fo
 # Totals are by the second, so taking the causes out of them is exact only to a part of those.
 BLURRED_SHARE = 0.1
 MOST_CAUSES = 8
+JUDGED_RUNS = 8
 # A rank's stalls are left out of a run even if they are too short to be listed.
 UNLISTED_STALLS_NS = 250_000
 # Peers did alike if they had this much of a run's excess. The rest can be jitter, and in no cause.
@@ -204,6 +205,23 @@ def is_the_sum(record, cause, links, mpi):
         or earlier_ns and abs(left_ns - earlier_ns - cause["duration_ns"]) <= unlisted_ns
 
 
+def are_the_parts(record, own, common, links):
+    """The runtime divides an op's runs between a cause on their node and one on all. It judges the
+    largest one by one, and the rest together. The node's has the whole length of each of its runs.
+    """
+    runs = own["runs"] + common["runs"]
+    if record["fold"] and runs > len(links):
+        return True
+    excess_ns = sum(link["duration_ns"] - link["typical_ns"] for link in links)
+    links = sorted(links, key=lambda link: link["typical_ns"] - link["duration_ns"])
+    judged, rest = links[:JUDGED_RUNS], links[JUDGED_RUNS:]
+    choices = ([*some, *more] for more in ([], rest) if len(more) <= own["runs"]
+               for some in combinations(judged, own["runs"] - len(more)))
+    return common["runs"] <= len(links) <= runs \
+        and own["excess_ns"] + common["excess_ns"] <= excess_ns \
+        and any(sum(link["duration_ns"] for link in one) == own["duration_ns"] for one in choices)
+
+
 def causes_are_their_links(history):
     """An op's cause sums its unusual runs on the chain. Stalls in them may be causes apart."""
     for answer in saved(history):
@@ -234,6 +252,12 @@ def causes_are_their_links(history):
                     and (not seldom or link["typical_ns"] or link["op_id"] == cause["op_id"])]
             yield link in like and all(link[key] == cause[key] for key in ("node", "op_id")), \
                 f"{answer}: {cause} is not its link, {link}"
+            parts = {one["scope"]: one for one in record["causes"]
+                     if all(one[key] == cause[key] for key in ("kind", "node", "op"))}
+            if not mpi and len(parts) == 2:
+                yield are_the_parts(record, parts["node"], parts["all"], like), \
+                    f"{answer}: {parts} are not the sum of {like}"
+                continue
             others = [one for one in like if mpi and one is not link
                       and are_of_the_other_scope(record, cause, [one])]
             choices = combinations(others, max(len(like) - cause["runs"], 0))

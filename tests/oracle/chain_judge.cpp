@@ -4,41 +4,14 @@
 
 #include <algorithm>
 
+#include "oracle/cause_judge.h"
+
 namespace lastin::oracle {
 namespace {
 
 // Lengths are measured on clocks that may be off by 500 ppm, and tick in whole nanoseconds.
 bool measured_as(Nanos true_ns, Nanos measured_ns, Nanos slack_ns = 0) {
   return std::abs(measured_ns - true_ns) <= true_ns / 2'000 + 2 + slack_ns;
-}
-
-// What the earlier records charged the cause's op on its node for keeping a worker, or on others
-// for being slow alike, at most.
-Nanos charged_before_ns(const Cause& cause, std::span<const Record> earlier) {
-  Nanos sum_ns = 0;
-  for (const Record& record : earlier) {
-    for (const Link& link : record.chains.at(0).links) {
-      const bool alike = cause.scope == CauseScope::all;
-      const bool charged = link.node == cause.node ? link.typical_ns == 0 : alike && link.unusual;
-      if (charged && link.op == cause.op) sum_ns += link.duration_ns;
-    }
-  }
-  return sum_ns;
-}
-
-// A fold's link can stand for more runs than its own.
-bool sums_up(const Cause& cause, const Chain& chain, std::span<const Record> earlier) {
-  Nanos duration_ns = 0;
-  std::uint32_t runs = 0;
-  for (const Link& link : chain.links) {
-    if (!link.unusual || link.node != cause.node || link.op != cause.op) continue;
-    duration_ns += link.duration_ns;
-    ++runs;
-  }
-  const bool has_more = chain.fold && cause.runs > runs;
-  if (!has_more && cause.runs != runs) return false;
-  if (cause.duration_ns >= duration_ns) return has_more == (cause.duration_ns > duration_ns);
-  return duration_ns - cause.duration_ns <= charged_before_ns(cause, earlier);
 }
 
 bool same_run(const Link& a, const Link& b) { return a.node == b.node && a.op_id == b.op_id; }
@@ -61,16 +34,18 @@ void ChainJudge::judge(std::uint32_t barrier, const Record& record, std::span<co
   if (!complaints.empty()) return;
 
   const std::vector<Link>& links = record.chains[0].links;
-  if (!record.cause) {
-    if (links[0].node != record.ready_last) complaints.emplace_back("the wrong chain comes first");
-  } else if (record.cause->kind == CauseKind::op) {
-    const Cause& cause = *record.cause;
+  if (!record.cause && links[0].node != record.ready_last)
+    complaints.emplace_back("the wrong chain comes first");
+  record.each_cause([&](const Cause& cause) {
+    if (cause.kind != CauseKind::op) return;
     const std::size_t index = cause.link.value_or(links.size());
     if (index >= links.size() || links[index].node != cause.node || links[index].op != cause.op ||
-        !links[index].unusual || !sums_up(cause, record.chains[0], earlier)) {
-      complaints.emplace_back("the cause is not the link that it points to");
+        !links[index].unusual) {
+      complaints.emplace_back("a cause is not the link that it points to");
+    } else if (!sums_up(cause, record, earlier, history_)) {
+      complaints.push_back(fmt::format("the cause on link {} is not the sum of its runs", index));
     }
-  }
+  });
 }
 
 std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,

@@ -11,6 +11,24 @@ testing::AssertionResult has_scope(const Record& record, CauseScope scope, std::
   return testing::AssertionFailure() << describe(record);
 }
 
+Nanos charged_ns(const Record& record, CauseScope scope, CauseKind kind = CauseKind::op) {
+  Nanos sum_ns = 0;
+  record.each_cause([&](const Cause& cause) {
+    if (cause.kind == kind && cause.scope == scope) sum_ns += cause.excess_ns();
+  });
+  return sum_ns;
+}
+
+// The last of them arrives.
+void add_chained_ops(Json& workload, int count) {
+  for (int op = 0; op < count; ++op) {
+    workload["ops"].push_back({{"name", "op" + std::to_string(op)},
+                               {"us", 10'000},
+                               {"after", {{{"op", workload["ops"].back()["name"]}}}}});
+  }
+  workload["ops"].back()["arrive"] = "step";
+}
+
 class Peers : public Scenario {
  protected:
   static void delay_all(Json& workload, std::string_view op, NodeRange nodes, std::uint64_t step,
@@ -46,12 +64,7 @@ TEST_P(Peers, AreAskedAboutAFirstRunHoweverManyOthersAreLonger) {
   Json workload = calm(R"({"nodes": 4, "steps": 1, "barriers": {"step": "all"}, "ops": [
     {"name": "first", "us": 1000}]})");
   workload["delays"] = {delay("first", 2, 0, 7'000)};
-  for (int op = 0; op < 200; ++op) {
-    workload["ops"].push_back({{"name", "op" + std::to_string(op)},
-                               {"us", 10'000},
-                               {"after", {{{"op", workload["ops"].back()["name"]}}}}});
-  }
-  workload["ops"].back()["arrive"] = "step";
+  add_chained_ops(workload, 200);
   Trial trial(workload);
   expect_sound(trial);
   EXPECT_TRUE(blames(trial.records().at(0), CauseKind::op, 2, "first"));
@@ -101,9 +114,61 @@ TEST_P(Peers, TellACommonSpellFromANodesOwnDelayAmidIt) {
     Trial trial(workload);
     expect_sound(trial);
     const Record& record = trial.ledger().log("out").records.at(11);
-    ASSERT_TRUE(has_scope(record, CauseScope::node, "work"));
-    EXPECT_NEAR(record.cause.value().excess_ns(), (own_us + 20'600) * 1e3, 1e6);
+    EXPECT_NEAR(charged_ns(record, CauseScope::node), (own_us + 600) * 1e3, 1e6);
+    EXPECT_NEAR(charged_ns(record, CauseScope::all), 12 * 20.6e6 - 0.6e6, 1e6);
   }
+}
+
+TEST_P(Peers, DivideOneRunBetweenAllNodesAndTwoThatAreSlowerStill) {
+  Json workload = calm(R"({"nodes": 8, "steps": 230, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 5000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+  delay_all(workload, "work", {0, 7}, kSettled, 30'000);
+  delay_all(workload, "work", {4, 5}, kSettled, 6'000);
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_NEAR(charged_ns(trial.records().at(kSettled), CauseScope::node), 6e6, 1e5);
+  EXPECT_NEAR(charged_ns(trial.records().at(kSettled), CauseScope::all), 30e6, 1e5);
+}
+
+TEST_P(Peers, TakeAStopOfTheWholeRunOutOfANodesDelay) {
+  Json workload = calm(R"({"nodes": 4, "steps": 230, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 5000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+  workload["delays"] = {delay("work", 2, kSettled, 6e6)};
+  for (int node = 0; node < 4; ++node) {
+    workload["simulation"]["faults"].push_back(
+        {{"kind", "pause"}, {"node", node}, {"at_us", 2e6}, {"us", 2.5e6}});
+  }
+  Trial trial(workload);
+  expect_sound(trial);
+  const Record& record = trial.records().at(kSettled);
+  EXPECT_TRUE(blames(record, CauseKind::op, 2, "work"));
+  EXPECT_NEAR(charged_ns(record, CauseScope::all), 2.5e9, 0.31e9);
+  EXPECT_NEAR(charged_ns(record, CauseScope::node), record.duration_ns - 2'500 * kMilli, 0.32e9);
+}
+
+TEST_P(Peers, ThatHaveForgottenTheirRunsLeaveADelayUnknown) {
+  Json workload = calm(R"({"nodes": 3, "steps": 9001, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 100, "after": [{"op": "work", "offset": 1, "lag": 1}]},
+    {"name": "log", "every": 2, "us": 10, "after": [{"op": "work"}]},
+    {"name": "check", "every": 9000, "us": 10, "after": [{"op": "work"}], "arrive": "step"}]})");
+  delay_all(workload, "work", {0, 2}, 500, 3'000);
+  for (std::uint64_t step = 3'000; step < 9'000; step += 10) {
+    delay_all(workload, "log", {0, 2}, step, 2'900);
+  }
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_EQ(charged_ns(trial.records().at(1), CauseScope::node), 0) << describe(trial.records().at(1));
+  EXPECT_NEAR(charged_ns(trial.records().at(1), CauseScope::node, CauseKind::unknown), 3e6, 1e5);
+}
+
+TEST_P(Peers, ThatThereIsNoTimeToAskLeaveAFirstRunUnknown) {
+  Json workload = Json::parse(R"({"nodes": 4, "steps": 1, "barriers": {"step": "all"}, "ops": [
+    {"name": "first", "us": 1000}], "simulation": {"nodes_per_host": 1}})");
+  workload["delays"] = {delay("first", 2, 0, 7'000)};
+  add_chained_ops(workload, 1'000);
+  Trial trial(workload, {.link_ns = 40 * kMilli});
+  expect_sound(trial);
+  EXPECT_GT(charged_ns(trial.records().at(0), CauseScope::node, CauseKind::unknown), 0);
 }
 
 TEST_P(Peers, AreTheNodesThatRunTheOpAndNotTheBarriersMembers) {

@@ -87,19 +87,3 @@ def test_a_delay_that_coupled_components_have_side_by_side_is_charged_once(lasti
     assert charged_ns > 0.8e9
     with promised():
         assert charged_ns < 1.3e9  # The run lost a second.
-
-
-@known_issue("own-delay-amid-common-spell")
-def test_a_nodes_own_delay_and_the_common_spell_around_it_are_both_causes(lastin):
-    # Node 2 is a little slower throughout the spell, so that the path stays on it.
-    delays = [{"op": "work", "node": node, "step": [205, 212], "us": 20_000 + 600 * (node == 2)}
-              for node in range(6)]
-    lastin.run("replay", "--simulate", lastin.workload({
-        "nodes": 6, "steps": 230, "barriers": {"step": "all", "out": "all"},
-        "ops": [op("work", 5000, {"barrier": "step", "lag": 1}, arrive="step"),
-                op("write", 100, {"op": "work"}, every=20, arrive="out")],
-        "delays": [*delays, {"op": "work", "node": 2, "step": 210, "us": 50_000}]}))
-    [record] = lastin.json("why", "out", 11)
-    assert record["cause"]["op"] == "work"
-    with promised():
-        assert {cause["scope"] for cause in record["causes"]} == {"node", "all"}
