@@ -34,6 +34,9 @@ class PauseDetector {
     return sum_ns;
   }
 
+  // Only a node whose application reads its messages, and says when they came, beats this often.
+  [[nodiscard]] bool watches_a_reader() const { return period_ns_ < kLeastSureNs; }
+
   // An application's reading thread stops too, and then gives the time of its waking for every
   // message that came meanwhile. For one that left at `sent`: the last beat before the stop, if the
   // process had only just woken from one at `read`. Either thread may be the first to run again,

@@ -23,20 +23,25 @@ bool stood_still(Nanos stopped_ns, const Cause& cause) {
   return stopped_ns >= cause.excess_ns() / 2;
 }
 
-// A message that the whole run stood still for was not slow: its sender sat on it.
-void charge_to_all(Cause& cause, Record& record) {
-  cause.scope = CauseScope::all;
-  if (cause.kind != CauseKind::message) return;
+// Makes a message's cause, and its stalls on the chain, one of another kind at one of its ends.
+void put_down_to(CauseKind kind, NodeId node, Cause& cause, Record& record) {
   for (Link& link : record.chains.front().links) {
     for (Stall& stall : link.stalls) {
       if (stall.kind != cause.kind || stall.node != cause.node || stall.peer != cause.peer)
         continue;
-      stall.kind = CauseKind::relay;
-      stall.peer = stall.node;
+      stall.kind = kind;
+      stall.node = stall.peer = node;
     }
   }
-  cause.kind = CauseKind::relay;
-  cause.peer = cause.node;
+  cause.kind = kind;
+  cause.node = cause.peer = node;
+  cause.scope = CauseScope::node;
+}
+
+// A message that the whole run stood still for was not slow: its sender sat on it.
+void charge_to_all(Cause& cause, Record& record) {
+  if (cause.kind == CauseKind::message) put_down_to(CauseKind::relay, cause.node, cause, record);
+  cause.scope = CauseScope::all;
 }
 
 // The run or the wait of which the cause is a part, on the root's clock.
@@ -126,6 +131,9 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
         cause.kind == CauseKind::message && known && !layout_.same_host(cause.node, cause.peer);
     if (far) cause.scope = CauseScope::link;
     const bool brief = cause.excess_ns() < kLongDelayNs;
+    // The time of its coming may be that of its reading, by a thread that was briefly stopped.
+    if (cause.kind == CauseKind::message && brief && !far && pauses_.watches_a_reader())
+      put_down_to(CauseKind::unknown, cause.peer, cause, record);
     const bool rests = behind && asked_at_ < rests_until_;
     if (brief && (!far || rests || cause.excess_ns() < kLeastJudgedNs)) continue;
     const Interval time = time_of(cause, record.chains.front(), way_up, triggered);

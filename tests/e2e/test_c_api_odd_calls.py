@@ -1,7 +1,7 @@
 """Calls of the C API that come late, first, in a cancelled thread or after a failure."""
 
 import pytest
-from star_run import cause_of, odd_step, star_program, start_hosts  # noqa: F401
+from star_run import ODD_STEP, cause_of, odd_step, star_program, start_hosts  # noqa: F401
 
 
 def test_a_root_that_arrives_long_after_its_op_is_the_one_that_was_waited_on(lastin, star):
@@ -25,6 +25,16 @@ def test_a_delay_is_found_at_the_first_message_between_two_hosts(lastin, star, d
     assert [host.wait(60) for host in hosts] == [0] * 3
     record = odd_step(lastin)
     assert cause_of(record) == cause and record["cause"]["excess_ns"] > 200e6
+
+
+def test_a_brief_stop_of_a_reader_is_not_charged_to_the_sender(lastin, star):
+    lastin.run("run", "-n", 3, "--", star, "brief-stop", "acquainted")
+    [record] = lastin.json("why", "step", ODD_STEP)
+    assert ("message", "node") not in {(one["kind"], one["scope"]) for one in record["causes"]}
+    for link in record["chain"]:
+        if (link["node"], link["delayed_by"]) == (2, "message"):
+            assert {(one["kind"], one["node"]) for one in link["stalls"]} \
+                & {("unknown", 2), ("relay", 2)}
 
 
 def test_a_node_that_sends_long_after_its_op_is_blamed_and_not_the_link(lastin, star):

@@ -2,7 +2,6 @@
 
 from known_issues import known_issue, promised
 from live_run import SAMPLE_NODE
-from star_run import ODD_STEP, cause_of, star_program  # noqa: F401
 
 
 def op(name, us, *after, **more):
@@ -58,14 +57,6 @@ def test_a_delay_that_makes_the_queues_slower_for_good_is_a_cause(lastin):
     assert ends_ns[1] - ends_ns[0] > 15e6
     with promised():
         assert any(cause["op"] == "op3" for record in records for cause in record["causes"])
-
-
-@known_issue("short-pauses-put-on-messages", always=False)
-def test_a_brief_stop_of_a_reader_on_the_c_api_is_charged_to_it(lastin, star):
-    lastin.run("run", "-n", 3, "--", star, "brief-stop", "acquainted")
-    [record] = lastin.json("why", "step", ODD_STEP)
-    with promised():
-        assert cause_of(record) == ("relay", 2)
 
 
 @known_issue("coupled-output-twice")
