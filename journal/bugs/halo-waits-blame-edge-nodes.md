@@ -17,13 +17,15 @@ on a node with one neighbour, before the others' second.
 A wait for a message ends other places than any other wait does, and for what follows, a row of such waits counts as the most that one node sent. The count goes up to 32.
 
 Work that ends in a further wait for a message, with no send between, still goes by the exact count. So does work after waits for ops.
-There nodes with different numbers of neighbours can still share a place wrongly.
+So those places also go by the number of calls before the waits, which in a stencil follows the number of neighbours. A node that sends as much as another, and waits for
+less, can still share a place wrongly.
 
 ## Rejected
 
 - Counting any row of messages as one wait, which was the first fix. A model testing it found that stages which differ only in their number of fields then
   shared a place, and 196 of 200 healthy steps had a cause.
 - Counting waits that are under 20 us apart as one. An interrupt would move the work after them to another place.
+- Naming a wait by its tag. Tags often hold the step's number.
 - Naming a wait by its caller's address. A wrapper has only one, and two builds would not match in `compare`.
 
 ## Test

@@ -59,6 +59,7 @@ class OwnThread {
     std::uint64_t rounds = 0;  // Here a row of messages counts as the most that one node sent.
     std::uint64_t before_row = 0;
     std::vector<NodeId> row;
+    std::uint64_t calls_before = 0;  // In a row, since the waits before these.
 
     void add(std::optional<NodeId> sender);
   };

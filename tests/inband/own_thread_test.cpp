@@ -132,6 +132,21 @@ TEST_F(Stencils, CompareWorkAfterHalosAlikeWhateverTheNumberOfNeighbours) {
   EXPECT_EQ(rim->totals.runs, 4);
 }
 
+TEST_F(Stencils, DoNotCompareWorkAfterAllHalosWithAGapBetweenTwo) {
+  for (const bool for_ops : {false, true}) {
+    // The place that follows two waits, and ends in a third of their kind.
+    const auto place_with = [&](int neighbours) {
+      for (int sent = 0; sent < neighbours; ++sent) call(kSendCall, ++at_ms_);
+      for (const NodeId from : {NodeId{1}, NodeId{2}})
+        own_.wait(false, {at_ms_ * kMilli}, for_ops ? std::nullopt : std::optional(from));
+      return call(for_ops ? kWaitCall : kMessageWaitCall, ++at_ms_).kind;
+    };
+    const Kind* const in_a_corner = place_with(2);
+    EXPECT_NE(place_with(4), in_a_corner);
+    EXPECT_EQ(place_with(2), in_a_corner);
+  }
+}
+
 TEST_F(Stencils, TellStagesApartByTheirNumberOfFields) {
   EXPECT_NE(after_halos(2, 2), after_halos(4, 1));
 }
