@@ -20,7 +20,7 @@ Its excess is what the team lost, whichever thread was delayed. Stretches that e
 
 ## Test
 
-`ThatWaitForOneTriggerKeepTheirOwnStretches` and `OfATeamWithUnequalWorkShowADelayInTheLast` in `tests/inband/own_thread_test.cpp`.
+`ThatWaitForOneTriggerKeepTheirOwnStretches` and `OfATeamWithUnequalWorkShowADelayInTheLast` in `tests/inband/own_thread_test.cpp`, and `tests/e2e/test_own_threads.py` on real processes.
 
 ## Cost
 

@@ -17,7 +17,7 @@ by the net growth of all regular ops, since the path may only have moved to othe
 
 ## Test
 
-`test_a_solver_is_charged_its_further_iterations_after_they_have_become_usual` in `tests/e2e/test_mpi_one_account.py`. Other delays count towards its sum, so on a loaded machine it passed without the fix too.
+`test_a_solver_is_charged_its_further_iterations_after_they_have_become_usual` in `tests/e2e/test_mpi_one_account.py`. It asks for `drift_ns`, since on a loaded machine other delays made up the sum without the fix.
 
 ## Cost
 

@@ -16,4 +16,4 @@ In a wait for a message, a peer that was away at one go for three quarters of it
 
 ## Test
 
-None in the gate, since the simulator's ranks do not take turns. With this and a mend of the probe's test for a wait in the run queue, ROMS had 8 of 8 stops right. They were not measured apart.
+`tests/agent/sole_pause_test.cpp`. With this and a mend of the probe's test for a wait in the run queue, ROMS had 8 of 8 stops right. They were not measured apart.

@@ -17,11 +17,12 @@ def model(lastin, build):  # noqa: F811
 
 
 def test_a_solver_is_charged_its_further_iterations_after_they_have_become_usual(model):
-    def solver_ns(*window):
-        return sum(row["lost_ns"] for row in model.json("top", "--by", "op", *window)
+    def solver_ns(*window, part="lost_ns"):
+        return sum(row[part] for row in model.json("top", "--by", "op", *window)
                    if row["op"] == "solver")
     assert solver_ns() > 0.8 * 200 * 4 * MS
     assert solver_ns("--from", 351, "--to", 399) > 0.8 * 49 * 4 * MS
+    assert solver_ns("--from", 351, "--to", 399, part="drift_ns") > 0.8 * 49 * 4 * MS
 
 
 def test_no_part_exceeds_its_whole_and_the_api_agrees(model):

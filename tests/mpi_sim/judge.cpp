@@ -105,11 +105,13 @@ class Judge {
                                                           const Part& members, Span window) const;
   std::string check_cause(const Record& record, const Delay* worst, Span window,
                           std::span<const Delay* const> earlier);
+  bool is_charged_once(const Cause& cause, Span window, std::span<const Delay* const> delays);
   std::string check_record(const TrueBarrier& barrier, const Record& record);
 
   const Execution& execution_;
   const Job& job_;
   Findings findings_;
+  std::map<const Delay*, Nanos> charged_ns_;  // By the records of the current barrier.
 };
 
 // The delay that takes most of the window, on the path to that rank's entry into that call.
@@ -174,21 +176,42 @@ std::string Judge::check_chain(const Record& record) const {
   return fault;
 }
 
+// A cause from before the window gets no more than the generation took, nor than the earlier
+// records have left of its delays.
+bool Judge::is_charged_once(const Cause& cause, Span window, std::span<const Delay* const> delays) {
+  const Scenario& scenario = execution_.scenario();
+  Nanos left_ns = cause.excess_ns();
+  bool earlier = false;
+  for (const Delay* delay : delays) {
+    const auto work_ns = static_cast<double>(scenario.statement(delay->call).work_ns);
+    // Clocks may be off by a part in a thousand.
+    const Nanos whole_ns = delay->length_ns + delay->length_ns / 1'000 + static_cast<Nanos>(scenario.jitter * work_ns);
+    const Nanos part_ns = std::min(left_ns, whole_ns - charged_ns_[delay]);
+    charged_ns_[delay] += part_ns;
+    left_ns -= part_ns;
+    earlier = earlier || execution_.span(*delay).overlap_ns(window) <= 0;
+  }
+  return !earlier || std::max(left_ns, cause.excess_ns() - (window.to - window.from)) < kLeastDelayNs / 4;
+}
+
 std::string Judge::check_cause(const Record& record, const Delay* worst, Span window,
                                std::span<const Delay* const> earlier) {
   const Scenario& scenario = execution_.scenario();
-  const auto delayed = [&](const Cause& cause) {
-    return std::ranges::any_of(scenario.delays, [&](const Delay& delay) {
-      return NodeId{delay.rank} == cause.node &&
-             (execution_.span(delay).overlap_ns(window) > 0 ||
-              std::ranges::count(earlier, &delay) > 0) &&
-             cause.op.name().find(function_of(scenario.site_of(delay.call))) != std::string::npos;
-    });
-  };
   bool innocent = false;
+  bool twice = false;
   record.each_cause([&](const Cause& cause) {
     const bool matters = cause.excess_ns() >= kLeastDelayNs || (worst && &cause == &*record.cause);
-    innocent = innocent || (matters && cause.charged_to_node() && !delayed(cause));
+    if (!matters || !cause.charged_to_node()) return;
+    std::vector<const Delay*> its_own;
+    for (const Delay& delay : scenario.delays) {
+      if (NodeId{delay.rank} == cause.node &&
+          (execution_.span(delay).overlap_ns(window) > 0 || std::ranges::count(earlier, &delay) > 0) &&
+          cause.op.name().find(function_of(scenario.site_of(delay.call))) != std::string::npos) {
+        its_own.push_back(&delay);
+      }
+    }
+    innocent = innocent || its_own.empty();
+    twice = !is_charged_once(cause, window, its_own) || twice;
   });
   const auto truth = [&] {
     return worst == nullptr ? ""
@@ -197,6 +220,7 @@ std::string Judge::check_cause(const Record& record, const Delay* worst, Span wi
                                           worst->call, scenario.site_of(worst->call));
   };
   if (innocent) return "it blames a healthy rank" + truth();
+  if (twice) return "it charges an earlier delay again, or for more than it cost";
   if (worst == nullptr) return "";
   ++findings_.held_up;
   if (!record.cause) return "it has no cause" + truth();
@@ -228,8 +252,20 @@ std::string Judge::check_record(const TrueBarrier& barrier, const Record& record
     const std::uint32_t before = barrier.calls[generation - 1];
     window.from = execution_.visit(before, last_rank(*barrier.members, before)).entered;
   }
-  const std::string fault = check_cause(record, worst_on_path(call, last, window), window,
-                                        earlier_on_path(call, last, *barrier.members, window));
+  // No delay counts that was over before the last generation at this place in the program began.
+  const auto site_of = [&](std::uint64_t at) { return execution_.scenario().site_of(barrier.calls[at]); };
+  std::uint64_t like = generation;
+  while (like > 1 && (like == generation || site_of(like) != site_of(generation) ||
+                      site_of(like - 1) != site_of(generation - 1))) {
+    --like;
+  }
+  std::vector<const Delay*> earlier = earlier_on_path(call, last, *barrier.members, window);
+  if (like > 1) {
+    const std::uint32_t before = barrier.calls[like - 1];
+    const SimTime began = execution_.visit(before, last_rank(*barrier.members, before)).entered;
+    std::erase_if(earlier, [&](const Delay* delay) { return execution_.span(*delay).to < began; });
+  }
+  const std::string fault = check_cause(record, worst_on_path(call, last, window), window, earlier);
   return fault.empty() ? check_chain(record) : fault;
 }
 
@@ -252,6 +288,7 @@ void Judge::check_run(const Ledger& ledger) {
       continue;
     }
     ++found;
+    charged_ns_.clear();
     const Ledger::Log& log = entry->second;
     if (log.next < barrier.calls.size() && (!doomed || reads_complete || log.closed == "")) {
       complain(fmt::format("{} has {} of {} generations, and ends with '{}'", barrier.name,

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "agent/stacks/activity.h"
+#include "agent/walk/sole_pause.h"
 
 namespace lastin::agent {
 namespace {
@@ -68,30 +69,6 @@ PathKind kind_of_call(const Stretch& call) {
   const bool of_all = call.awaited.empty() ? call.entered_collective
                                            : std::ranges::any_of(call.awaited, collective);
   return of_all ? PathKind::barrier : PathKind::message;
-}
-
-bool is_ours(const LostTime& lost) { return 2 * lost.ours_ns > lost.total_ns(); }
-
-// If two ranks were off their cores alike, as when a library sleeps while it waits, neither is why.
-// Of ranks that a signal stopped, either is, unless it stopped all.
-// One that took turns may only have been waiting, unless another shows that the call could end.
-// A message needs its peer, in whichever call that is.
-const Answer::Pause* sole_pause(const Answer& answer, const Stretch& call, Nanos window_ns) {
-  const std::vector<Answer::Pause>& pauses = answer.pauses;
-  if (pauses.empty()) return nullptr;
-  if (answer.some_stopped && !answer.some_ran) return nullptr;
-  if (pauses[0].role == Role::taking_turns) {
-    if (kind_of_call(call) == PathKind::message && 4 * pauses[0].lost.sure_ns < window_ns &&
-        4 * pauses.back().lost.sure_ns >= 3 * window_ns) {
-      return &pauses.back();
-    }
-    const bool alone = pauses.size() == 1 && answer.could_end;
-    return alone || pauses.back().role == Role::bystander ? pauses.data() : nullptr;
-  }
-  const bool alike = pauses.size() > 1 && pauses[0].role == pauses[1].role &&
-                     10 * (pauses[0].lost.weight_ns() - pauses[1].lost.weight_ns()) < window_ns;
-  const bool struck = pauses[0].lost.stopped && answer.some_ran;
-  return alike && !struck && !is_ours(pauses[0].lost) ? nullptr : pauses.data();
 }
 
 }  // namespace
@@ -379,10 +356,10 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
   if (!found.pauses.empty()) found.some_ran |= ranks_.halted_ns(lane, wait.released, call.to) == 0;
   Nanos rest_ns = call.to - wait.released;
   const auto find_pause = [&] {
-    if (rest_ns <= kCallFloorNs) return sole_pause(found, call, rest_ns);
+    if (rest_ns <= kCallFloorNs) return sole_pause(found, kind_of_call(call), rest_ns);
     if (const auto own = pause_in(rank, walk.lane, call, wait.released, call.to, true))
       found.add(*own);
-    return sole_pause(found, call, rest_ns);
+    return sole_pause(found, kind_of_call(call), rest_ns);
   };
   const Answer::Pause* pause = find_pause();
   // Whoever queues for a lock may sleep meanwhile.
