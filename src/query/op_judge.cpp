@@ -262,13 +262,14 @@ class OpJudge {
         path_ns += sums.path_ns;
         sum.node = static_cast<NodeId>(node);
         if (sums.caused_ns <= 0 || now.nodes < 2 || !has_run(sums)) continue;
-        // Without its causes, its runs on the path would have been quicker than its peers'. Both
-        // figures are bounds: the op gets the higher, and the node is let off the lower.
-        const double short_ns = std::clamp<double>(
+        // Without its causes, its runs would have been quicker than its peers', in all and on the
+        // path. So the causes hold that much of the drift.
+        const double on_path_ns = std::clamp<double>(
             sums.path_runs * now.lower_median_ns - sums.path_ns, 0, sums.caused_ns);
+        const double short_ns =
+            std::clamp(sums.runs * (now.lower_median_ns - sums.usual_ns()), 0.0, on_path_ns);
         path_ns += short_ns;
-        in_causes_ns[node] +=
-            std::clamp(sums.runs * (now.lower_median_ns - sums.usual_ns()), 0.0, short_ns);
+        in_causes_ns[node] += short_ns;
       }
       sum.early_ns = early->lower_median_ns;
       sum.late_ns = now.lower_median_ns;
