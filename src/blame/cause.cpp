@@ -100,7 +100,8 @@ void replace_causes(Record& record, std::span<const CauseSum> kept) {
   if (first != record.chains.end()) std::rotate(record.chains.begin(), first, first + 1);
 }
 
-std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record, const CommonExcess& common) {
+std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record,
+                                  const CommonExcess& common) {
   Nanos at_ns = std::max<Nanos>(record.triggered_ns, 0);
   // Bounded, since a damaged message can hold any times.
   const auto go_back = [&](Nanos ns) { return at_ns -= std::clamp<Nanos>(ns, 0, at_ns); };
@@ -121,8 +122,9 @@ std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record, cons
     if (cause.kind == CauseKind::op && link.unusual && link.node == cause.node &&
         same_op(link.op, cause.op)) {
       const Stall took{.duration_ns = link.duration_ns, .typical_ns = link.typical_ns.value_or(0)};
-      TimedDelay delay{cause.node, began_ns, ended_ns, excess_ns(took), hog,
-                     cause.scope == CauseScope::all, link.op, index};
+      TimedDelay delay{cause.node,      began_ns, ended_ns,
+                       excess_ns(took), hog,      cause.scope == CauseScope::all,
+                       link.op,         index};
       if (const auto part = common.find(index); part != common.end()) narrow(delay, part->second);
       if (delay.excess_ns > 0) delays.push_back(std::move(delay));
     }

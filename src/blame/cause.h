@@ -66,7 +66,8 @@ std::vector<TimedDelay> delays_of(const Cause& cause, const Record& record,
 // A pause holds up every branch on its node, and the paths of two generations can lead to it by
 // different ones. This takes it out of the causes of the later record: a node is not charged twice
 // with the same time. Nor is an op that kept a worker, when a later generation waits for its end,
-// nor one that several nodes were slow in at once, when a later generation's path passes another of them.
+// nor one that several nodes were slow in at once, when a later generation's path passes another of
+// them.
 class RepeatedPauses {
  public:
   // For each saved record in turn.

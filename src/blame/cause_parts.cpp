@@ -47,7 +47,8 @@ std::vector<Cause> divide_cause(const Cause& cause, std::span<const JudgedRun> j
       return {cause};
     }
     const auto known = std::ranges::find(judged, delay.link, &JudgedRun::link);
-    found[delay.link] = known != judged.end() ? known->common_ns : like_the_last_ns(delay.excess_ns);
+    found[delay.link] =
+        known != judged.end() ? known->common_ns : like_the_last_ns(delay.excess_ns);
     add(run, found[delay.link], true);
     unlisted.duration_ns -= run.duration_ns;
     unlisted.typical_ns -= run.typical_ns;

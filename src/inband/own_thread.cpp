@@ -132,21 +132,26 @@ Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
   // Between two waits that are counted one by one, a node with few neighbours may be at work where
   // another has yet to wait for more. The calls before them tell such nodes apart.
   const Waits& since = thread.waits_since;
-  const bool counted = is_about_a_message(subject) ? since.all > 0 : is_wait(subject) && since.before_row > 0;
+  const bool counted =
+      is_about_a_message(subject) ? since.all > 0 : is_wait(subject) && since.before_row > 0;
   const std::uint64_t calls = counted && since.calls_before > 1 ? since.calls_before : 0;
   const bool last = completes_team(thread, subject);
   // Whether a receive ends a stretch is a matter of chance, which must not change the next place.
   if (!is_wait(subject) && subject != kReceiveCall) {
     thread.previous_subject = subject;
-    thread.waits_since = {.calls_before = since.all > 0 ? 1 : std::min(since.calls_before + 1, kMaxWaits)};
+    thread.waits_since = {.calls_before =
+                              since.all > 0 ? 1 : std::min(since.calls_before + 1, kMaxWaits)};
   }
-  const std::uint64_t place = std::rotl(from + waits + (calls << 8), 1) ^ (last ? ~subject : subject);
+  const std::uint64_t place =
+      std::rotl(from + waits + (calls << 8), 1) ^ (last ? ~subject : subject);
   if (const auto found = places_.find(place); found != places_.end()) return *found->second;
-  if (places_.size() >= kMaxPlaces) return tracer_.kind(kind_id(kOtherPlaces), Label(kOwnThreadOp, kOtherPlaces));
-  const Label label(kOwnThreadOp,
-                    fmt::format("after {}{}{}, before {}{}", name_of(from),
-                                calls > 0 ? fmt::format(" (the last of {} calls)", calls) : "", waits_text(waits),
-                                name_of(subject), last ? ", on the last thread" : ""));
+  if (places_.size() >= kMaxPlaces)
+    return tracer_.kind(kind_id(kOtherPlaces), Label(kOwnThreadOp, kOtherPlaces));
+  const Label label(
+      kOwnThreadOp,
+      fmt::format("after {}{}{}, before {}{}", name_of(from),
+                  calls > 0 ? fmt::format(" (the last of {} calls)", calls) : "", waits_text(waits),
+                  name_of(subject), last ? ", on the last thread" : ""));
   Kind& kind = tracer_.kind(KindId{hash_name(kOwnThreadOp) ^ place}, label);
   places_.emplace(place, &kind);
   return kind;

@@ -357,8 +357,7 @@ std::optional<Cause> PeerCheck::unjudged_cause(const Record& record) const {
     const auto link = std::ranges::find_if(
         chain.links, [&](const Link& one) { return !one.unusual && suspect->is(one); });
     if (link == chain.links.end()) continue;
-    const Nanos time_ns =
-        record.usual_ns ? unexplained_ns(record, chain) : link->duration_ns;
+    const Nanos time_ns = record.usual_ns ? unexplained_ns(record, chain) : link->duration_ns;
     if (time_ns < kLeastJudgedNs) break;
     return Cause{.kind = CauseKind::unknown,
                  .node = link->node,

@@ -53,7 +53,7 @@ class PeerCheck {
     std::vector<Nanos> peers_ns;
     NodeSet asked;  // Empty if those are of an earlier run.
     NodeSet awaited;
-    NodeSet runners;  // Those who answered that they run the op.
+    NodeSet runners;         // Those who answered that they run the op.
     bool forgotten = false;  // By some of those.
     bool searched = false;
     bool lesser = false;  // It is not its cause's worst run.

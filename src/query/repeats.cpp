@@ -106,7 +106,8 @@ class Repeats {
     // One run can have a cause of each scope, and two barriers may also differ about a run's scope.
     const auto [first, end] = charges_.equal_range(key);
     const auto found = std::ranges::min_element(first, end, {}, [&](const auto& one) {
-      return std::pair(one.second.seen_in == barrier, one.second.largest.scope != own.largest.scope);
+      return std::pair(one.second.seen_in == barrier,
+                       one.second.largest.scope != own.largest.scope);
     });
     if (found == end || found->second.seen_in == barrier) {
       if (!last && (found == end || found->second.largest.scope != own.largest.scope))

@@ -131,9 +131,11 @@ Nanos PathShares::add_chain(const Record& record, const LinkKind& mpi_kind) {
           [&](const Cause& cause) { return cause.charged_to_node() && cause.node == link.node; });
       meet([](const Cause& cause) { return cause.scope == CauseScope::all; });
     }
-    take_up_to(own_ns, unmet.meet(own_ns - bounded_ns(link.typical_ns.value_or(0)), [&](const Cause& cause) {
-      return !mpi && cause.kind == CauseKind::unknown && cause.op == link.op;
-    }));
+    take_up_to(
+        own_ns,
+        unmet.meet(own_ns - bounded_ns(link.typical_ns.value_or(0)), [&](const Cause& cause) {
+          return !mpi && cause.kind == CauseKind::unknown && cause.op == link.op;
+        }));
     PathShare& share = at(mpi ? mpi_kind(link.op) : PathKind::op, link.node, link.op);
     ++share.runs;
     share.path_ns += static_cast<double>(own_ns);

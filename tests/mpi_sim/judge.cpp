@@ -185,13 +185,15 @@ bool Judge::is_charged_once(const Cause& cause, Span window, std::span<const Del
   for (const Delay* delay : delays) {
     const auto work_ns = static_cast<double>(scenario.statement(delay->call).work_ns);
     // Clocks may be off by a part in a thousand.
-    const Nanos whole_ns = delay->length_ns + delay->length_ns / 1'000 + static_cast<Nanos>(scenario.jitter * work_ns);
+    const Nanos whole_ns =
+        delay->length_ns + delay->length_ns / 1'000 + static_cast<Nanos>(scenario.jitter * work_ns);
     const Nanos part_ns = std::min(left_ns, whole_ns - charged_ns_[delay]);
     charged_ns_[delay] += part_ns;
     left_ns -= part_ns;
     earlier = earlier || execution_.span(*delay).overlap_ns(window) <= 0;
   }
-  return !earlier || std::max(left_ns, cause.excess_ns() - (window.to - window.from)) < kLeastDelayNs / 4;
+  return !earlier ||
+         std::max(left_ns, cause.excess_ns() - (window.to - window.from)) < kLeastDelayNs / 4;
 }
 
 std::string Judge::check_cause(const Record& record, const Delay* worst, Span window,
@@ -205,7 +207,8 @@ std::string Judge::check_cause(const Record& record, const Delay* worst, Span wi
     std::vector<const Delay*> its_own;
     for (const Delay& delay : scenario.delays) {
       if (NodeId{delay.rank} == cause.node &&
-          (execution_.span(delay).overlap_ns(window) > 0 || std::ranges::count(earlier, &delay) > 0) &&
+          (execution_.span(delay).overlap_ns(window) > 0 ||
+           std::ranges::count(earlier, &delay) > 0) &&
           cause.op.name().find(function_of(scenario.site_of(delay.call))) != std::string::npos) {
         its_own.push_back(&delay);
       }
@@ -253,7 +256,9 @@ std::string Judge::check_record(const TrueBarrier& barrier, const Record& record
     window.from = execution_.visit(before, last_rank(*barrier.members, before)).entered;
   }
   // No delay counts that was over before the last generation at this place in the program began.
-  const auto site_of = [&](std::uint64_t at) { return execution_.scenario().site_of(barrier.calls[at]); };
+  const auto site_of = [&](std::uint64_t at) {
+    return execution_.scenario().site_of(barrier.calls[at]);
+  };
   std::uint64_t like = generation;
   while (like > 1 && (like == generation || site_of(like) != site_of(generation) ||
                       site_of(like - 1) != site_of(generation - 1))) {

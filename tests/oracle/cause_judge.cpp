@@ -28,7 +28,8 @@ struct ListedRuns {
     Nanos sum_ns = 0;
     for (const auto& [from_ns, to_ns] : true_spans) {
       for (const auto& [other_from_ns, other_to_ns] : others.true_spans)
-        sum_ns += std::max<Nanos>(std::min(to_ns, other_to_ns) - std::max(from_ns, other_from_ns), 0);
+        sum_ns +=
+            std::max<Nanos>(std::min(to_ns, other_to_ns) - std::max(from_ns, other_from_ns), 0);
     }
     return sum_ns;
   }

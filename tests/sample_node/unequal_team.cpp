@@ -32,5 +32,6 @@ int main() {
   }
   team.clear();
   runtime.finish();
-  std::cout << std::to_string(runtime.node()) + " " + std::to_string(std::ranges::max(took).count()) + "\n";
+  std::cout << std::to_string(runtime.node()) + " " +
+                   std::to_string(std::ranges::max(took).count()) + "\n";
 }

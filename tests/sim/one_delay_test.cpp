@@ -249,7 +249,8 @@ INSTANTIATE_TEST_SUITE_P(SameHog, OneDelay, testing::Values(323));
 INSTANTIATE_TEST_SUITE_P(HogsAlike, OneDelay, testing::Values(104, 258));
 // One node has it first, and is charged alone. Then the others have it too.
 INSTANTIATE_TEST_SUITE_P(OneFirst, OneDelay, testing::Values(2'649, 2'704));
-// Two nodes have it at one time, too few for a delay of all, and two generations' paths meet one each.
+// Two nodes have it at one time, too few for a delay of all, and two generations' paths meet one
+// each.
 INSTANTIATE_TEST_SUITE_P(SideBySide, OneDelay, testing::Values(244, 665, 1'774, 2'147, 2'880));
 
 }  // namespace

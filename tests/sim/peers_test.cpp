@@ -157,7 +157,8 @@ TEST_P(Peers, ThatHaveForgottenTheirRunsLeaveADelayUnknown) {
   }
   Trial trial(workload);
   expect_sound(trial);
-  EXPECT_EQ(charged_ns(trial.records().at(1), CauseScope::node), 0) << describe(trial.records().at(1));
+  EXPECT_EQ(charged_ns(trial.records().at(1), CauseScope::node), 0)
+      << describe(trial.records().at(1));
   EXPECT_NEAR(charged_ns(trial.records().at(1), CauseScope::node, CauseKind::unknown), 3e6, 1e5);
 }
 
