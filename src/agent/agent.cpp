@@ -52,7 +52,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       names_(mesh(), placement_, *inheritance_.names),
       facts_([&host]() -> RecordSink& { return host.sink(); }),
       barriers_(names_, placement_, clock_, kinds_, facts_, config.node.buffer_records,
-                {ranks_, clock_}, inheritance_),
+                {ranks_, clock_, surveys_}, inheritance_),
       communicators_(mesh(), ranks_, clock_, kinds_, placement_, barriers_, config.node.tie_ns,
                      *inheritance_.communicators),
       surveys_(mesh(), ranks_, clock_, kinds_, placement_),

@@ -111,6 +111,10 @@ Nanos LogHistogram::quantile_ns(double share) const {
   return duration_at(positions_[at]);
 }
 
+Nanos LogHistogram::nth_ns(std::uint64_t place) const {
+  return empty() ? 0 : quantile_ns((static_cast<double>(place) + 0.5) / total_weight());
+}
+
 Baseline LogHistogram::baseline_at(double share) const {
   const Nanos middle_ns = quantile_ns(share);
   LogHistogram deviations;

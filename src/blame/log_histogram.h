@@ -40,6 +40,8 @@ class LogHistogram {
   // The duration with that share of the runs below it. These give zeros if it is empty.
   [[nodiscard]] Nanos quantile_ns(double share) const;
   [[nodiscard]] Nanos median_ns() const { return quantile_ns(0.5); }
+  // That of the run with so many shorter ones.
+  [[nodiscard]] Nanos nth_ns(std::uint64_t place) const;
   // When half the runs are far slower than the rest, as with one slow node of two, the median could
   // fall on either side of the gap, so the quick half is taken. `previous` steadies that choice.
   [[nodiscard]] Baseline baseline(const Baseline& previous = {}) const;

@@ -8,13 +8,15 @@ namespace lastin::mpi_sim {
 namespace {
 
 // Each wait for the slow rank is too short to be followed, so the path hardly has that rank.
-TEST(SeldomWork, IsChargedToItsSlowRankWhereverThatIsOnTheHost) {
+TEST(SeldomWork, IsChargedToItsSlowRankOnWhicheverHost) {
   constexpr std::uint32_t kStepsBefore = 60;
   constexpr std::uint32_t kOutputCalls = 1'000;
   constexpr std::uint32_t kOutputOps = 10;
   constexpr Nanos kMoreNs = 4 * kMicro;
-  for (const std::uint32_t slow : {3, 12, 30}) {
-    Scenario scenario{.ranks = 32, .ranks_per_host = 32};
+  for (const auto& [slow, ranks_per_host] :
+       {std::pair(3U, 32U), {12U, 32U}, {30U, 32U}, {3U, 8U}, {12U, 8U}, {30U, 8U}, {17U, 1U}}) {
+    SCOPED_TRACE(ranks_per_host);
+    Scenario scenario{.ranks = 32, .ranks_per_host = ranks_per_host};
     scenario.step = {{Verb::sendrecv, 4 * kMicro}, {Verb::allreduce, 2 * kMilli}};
     scenario.step.resize(2 + kOutputOps, {Verb::sendrecv, 4 * kMicro, 0, 1, "output"});
     const auto run_steps = [&](std::uint32_t steps) {

@@ -38,8 +38,10 @@ Execution::Execution(Scenario scenario, std::uint32_t jittered)
     const auto jitter_ns = static_cast<Nanos>(static_cast<double>(work_ns) * scenario_.jitter);
     if (scenario_.common_ns.contains(call)) work_ns += scenario_.common_ns.at(call);
     for (std::uint32_t rank = 0; rank < scenario_.ranks; ++rank) {
+      const auto uneven = scenario_.uneven_ns.find({call, rank});
       edit(call, rank).entered =
           (call == 0 ? SimTime{} : visit(call - 1, rank).left) + work_ns +
+          (uneven != scenario_.uneven_ns.end() ? uneven->second : 0) +
           (rank < jittered ? random_.up_to(jitter_ns) : -scenario_.fabric_ns / 4) +
           delay_ns(delay(call, rank), DelayKind::extra_work, DelayKind::preempted_at_work);
     }

@@ -39,7 +39,8 @@ ScriptedProbe::ScriptedProbe(const Execution& execution, std::uint32_t rank, con
     note.text("");
     note.fixed(std::uint16_t{0});
     note.text(function_of(site) + statements[site].function);
-    note.text("model.f90");
+    const std::uint32_t program = rank * scenario.programs / scenario.ranks;
+    note.text(program == 0 ? "model.f90" : "model" + std::to_string(program) + ".f90");
     note.fixed(site + 1);
     writer_.add_site(note);
   }

@@ -360,14 +360,23 @@ void ColumnRecorder::on_walked(Walk&& walk) {
   }
 }
 
+void ColumnRecorder::inquire(Batch& batch) {
+  if (std::exchange(batch.inquired, true)) return;
+  for (std::size_t i = 0; i < batch.followed.size(); ++i) {
+    batch.followed[i].dropped =
+        batch.walks[i].chains > 0 || batch.dropped.contains(batch.columns.walked[i].generation);
+  }
+  account_.inquire(batch.columns, batch.ops, batch.followed);
+}
+
 void ColumnRecorder::hand_over(Batch& batch, const std::string& unwalked_reason) {
+  inquire(batch);
   RecordColumns& columns = batch.columns;
   budget_.release(batch.budgeted);
   last_walked_ = columns.walked.size();
   for (std::size_t i = 0; i < columns.walked.size(); ++i) {
     Record& record = columns.walked[i];
     if (batch.walks[i].chains > 0) batch.dropped[record.generation] = unwalked_reason;
-    batch.followed[i].dropped = batch.dropped.contains(record.generation);
     for (Chain& chain : record.chains) {
       if (chain.links.empty()) continue;
       std::optional<Crossing>& crossed = chain.links.back().crossed;
@@ -392,9 +401,14 @@ void ColumnRecorder::hand_over(Batch& batch, const std::string& unwalked_reason)
 
 void ColumnRecorder::flush() {
   sealed_ = true;
+  for (Batch& batch : batches_) {
+    if (sink_ == nullptr || batch.unwalked > 0) break;
+    inquire(batch);
+  }
   for (; sink_ != nullptr && !batches_.empty(); batches_.pop_front()) {
     Batch& oldest = batches_.front();
-    if (oldest.unwalked > 0 && next_ - raw(oldest.columns.first) <= most_held_) return;
+    const bool waits = oldest.unwalked > 0 || account_.awaits_answers(oldest.followed);
+    if (waits && next_ - raw(oldest.columns.first) <= most_held_) return;
     hand_over(oldest, "its walk did not come back in time");
   }
 }

@@ -78,6 +78,7 @@ class ColumnRecorder {
     std::size_t budgeted = 0;
     std::uint64_t lost_after = 0;
     std::string lost_reason;
+    bool inquired = false;
   };
 
   static constexpr std::uint32_t kNoKey = timeline::kNoGeneration - 1;
@@ -91,6 +92,7 @@ class ColumnRecorder {
   Depth choose_depth(Usual& usual, RunTime triggered);
   void start_walks(const Row& row, std::span<const Contender> ties, Usual& usual, Batch& batch,
                    bool skims, Walker& walker);
+  void inquire(Batch& batch);
   void hand_over(Batch& batch, const std::string& unwalked_reason);
   std::uint64_t random();
 

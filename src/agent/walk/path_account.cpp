@@ -35,11 +35,14 @@ const UsualPath* PathAccount::learn_lead_in(const Record& record, const Walked& 
 }
 
 // First all are learnt from, so that a run's first generations are judged too.
-void PathAccount::charge_seldom_work(RecordColumns& columns, std::span<PlaceAccount* const> places,
-                                     std::span<Walked> walked) {
+void PathAccount::inquire(const RecordColumns& columns, std::span<const OpKind* const> ops,
+                          std::span<Walked> walked) {
   const auto row_of = [&](std::size_t i) { return columns.walked[i].generation - columns.first; };
+  const auto place_of = [&](std::size_t i) -> PlaceAccount& {
+    return places_[ops[columns.place[row_of(i)]]->key];
+  };
   for (std::size_t i = 0; i < walked.size(); ++i) {
-    if (walked[i].is_sample()) places[columns.place[row_of(i)]]->usual.learn(walked[i].shares);
+    if (walked[i].is_sample()) place_of(i).usual.learn(walked[i].shares);
   }
   std::vector<std::uint64_t*> counts;
   counts.reserve(columns.places.size());
@@ -49,16 +52,26 @@ void PathAccount::charge_seldom_work(RecordColumns& columns, std::span<PlaceAcco
     for (; counted < row; ++counted) ++*counts[columns.place[counted]];
     if (row > 0) last_call_ = columns.places[columns.place[row - 1]].call.hash();
   };
+  std::vector<std::pair<std::size_t, const UsualPath*>> unexplained;
   for (std::size_t i = 0; i < walked.size(); ++i) {
     if (!walked[i].unusual || walked[i].dropped) continue;
-    Record& record = columns.walked[i];
+    const Record& record = columns.walked[i];
     if (SeldomWork::unexplained_ns(record) == 0) continue;
     count_until(row_of(i));
-    PlaceAccount& place = *places[columns.place[row_of(i)]];
+    PlaceAccount& place = place_of(i);
     const UsualPath* lead_in = learn_lead_in(record, walked[i], place, last_call_);
-    seldom_.charge(lead_in != nullptr ? *lead_in : place.usual, record, walked[i].shares);
+    unexplained.emplace_back(i, lead_in != nullptr ? lead_in : &place.usual);
   }
   count_until(columns.size());
+  for (const auto& [i, usual] : unexplained) {
+    const Record& record = columns.walked[i];
+    walked[i].inquiry = seldom_.inquire(*usual, record, walked[i].shares, calls_[record.call.hash()]);
+  }
+}
+
+bool PathAccount::awaits_answers(std::span<const Walked> walked) const {
+  return std::ranges::any_of(
+      walked, [&](const Walked& one) { return one.inquiry && seldom_.awaits(*one.inquiry); });
 }
 
 void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAccount& place) {
@@ -100,7 +113,9 @@ std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
                                            std::span<Walked> walked, std::string_view barrier) {
   std::vector<PlaceAccount*> places;
   for (const OpKind* op : ops) places.push_back(&places_[op->key]);
-  charge_seldom_work(columns, places, walked);
+  for (std::size_t i = 0; i < walked.size(); ++i) {
+    if (walked[i].inquiry) seldom_.charge(*walked[i].inquiry, columns.walked[i], walked[i].shares);
+  }
   std::vector<TotalsWindow> windows;
   const auto count = [&](std::size_t row) {
     window_.count(columns.first + row, columns.triggered_ns[row], columns.duration_ns(row));

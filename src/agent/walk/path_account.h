@@ -18,15 +18,20 @@ class PathAccount {
     bool whole = false;  // Every stretch was followed.
     bool unusual = false;
     bool dropped = false;
+    std::shared_ptr<SeldomWork::Inquiry> inquiry;
     [[nodiscard]] bool is_sample() const { return whole && !unusual && !dropped; }
   };
 
   PathAccount(std::uint64_t members, SeldomWork seldom)
       : window_(Generation{}, members), seldom_(seldom) {}
 
-  // Batches come in order. `ops` has one for each place, and `walked` for each walked
-  // record. Adds the causes that only a whole path shows (seldom_work.h), and returns the windows
-  // that are complete.
+  // Batches come in order, first to inquire() and then to add(). `ops` has one for each place, and
+  // `walked` for each walked record.
+  void inquire(const RecordColumns& columns, std::span<const OpKind* const> ops,
+               std::span<Walked> walked);
+  [[nodiscard]] bool awaits_answers(std::span<const Walked> walked) const;
+  // Adds the causes that only a whole path shows (seldom_work.h), and returns the windows that are
+  // complete.
   std::vector<TotalsWindow> add(RecordColumns& columns, std::span<const OpKind* const> ops,
                                 std::span<Walked> walked, std::string_view barrier);
   std::optional<TotalsWindow> finish(std::string_view barrier);
@@ -72,8 +77,6 @@ class PathAccount {
 
   const UsualPath* learn_lead_in(const Record& record, const Walked& walked, PlaceAccount& place,
                                  std::uint64_t call_before);
-  void charge_seldom_work(RecordColumns& columns, std::span<PlaceAccount* const> places,
-                          std::span<Walked> walked);
   void add_walked(const Record& record, const Walked& walked, PlaceAccount& place);
   void stand_in();
 

@@ -13,16 +13,10 @@ constexpr Nanos kLongestUnkeptNs = kMilli;
 
 void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank,
                 RunTime from, RunTime to) {
-  Peers one{.ranks = 1, .with_op = rank.has_run(question.op) ? 1U : 0U};
-  const auto take = [&](Nanos length_ns) {
-    one.with_op = 1;
-    if (length_ns < question.late_ns) return;
-    one.late = 1;
-    one.shortest_ns = one.longest_ns = std::max(one.longest_ns, length_ns);
-    if (length_ns < question.alike_ns) return;
-    one.alike = 1;
-    one.alike_ns = length_ns;
-  };
+  Peers one{.ranks = 1};
+  const Nanos halfway_ns = (question.typical_ns + (to - from)) / 2;
+  Nanos longest_ns = 0;
+  const auto take = [&](Nanos length_ns) { longest_ns = std::max(longest_ns, length_ns); };
   for (const LaneHistory& lane : rank.lanes()) {
     Nanos in_calls_ns = 0;
     // A rank that is waiting already may have done the same work just before.
@@ -40,13 +34,15 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
       }
     }
     one.waited_ns = std::max(one.waited_ns, in_calls_ns);
-    if (one.alike == 0 && question.alike_ns < kLongestUnkeptNs) {
-      const Nanos length_ns = lane.longest_run_ns(
+    if (longest_ns < halfway_ns && halfway_ns < kLongestUnkeptNs) {
+      take(lane.longest_run_ns(
           std::min(since, from - (to - from)), to,
-          [&](timeline::OpIndex op) { return rank.op(op).kind->key == question.op; });
-      if (length_ns > 0) take(length_ns);
+          [&](timeline::OpIndex op) { return rank.op(op).kind->key == question.op; }));
     }
   }
+  one.with_op = rank.has_run(question.op) ? 1 : 0;
+  if (longest_ns >= question.late_ns)
+    (late ? *late : late.emplace()).add(longest_ns - question.typical_ns);
   const Nanos halted_ns = rank.lanes().empty() ? 0 : host.halted_ns(rank.lanes()[0], from, to);
   if (4 * halted_ns > to - from) {
     one.stopped = 1;
@@ -59,41 +55,34 @@ void Peers::add(const Peers& others) {
   ranks += others.ranks;
   waited_ns = std::min(waited_ns + others.waited_ns, kMostSummedNs);
   with_op += others.with_op;
-  alike += others.alike;
-  alike_ns = std::min(alike_ns + others.alike_ns, kMostSummedNs);
   stopped += others.stopped;
   stopped_ns = std::min(stopped_ns + others.stopped_ns, kMostSummedNs);
-  if (others.late == 0) return;
-  shortest_ns = late > 0 ? std::min(shortest_ns, others.shortest_ns) : others.shortest_ns;
-  longest_ns = std::max(longest_ns, others.longest_ns);
-  late += others.late;
+  if (others.late) (late ? *late : late.emplace()).merge(*others.late);
+}
+
+PeerExcess Peers::excess() const {
+  if (!late) return {};
+  const std::uint64_t in_time = with_op - std::min(late->runs(), with_op);
+  return PeerExcess::of(with_op, [&](std::size_t place) {
+    return place < in_time ? 0 : late->nth_ns(place - in_time);
+  });
 }
 
 void Peers::encode(ByteWriter& out) const {
   out.varint(ranks);
   out.varint(waited_ns);
   out.varint(with_op);
-  out.varint(alike);
-  out.varint(alike_ns);
   out.varint(stopped);
   out.varint(stopped_ns);
-  out.varint(late);
-  out.varint(shortest_ns);
-  out.varint(longest_ns);
+  out.u8(late ? 1 : 0);
+  if (late) late->encode(out);
 }
 
 Peers Peers::decode(ByteReader& in) {
   const auto sum_ns = [&] { return static_cast<Nanos>(in.at_most(kMostSummedNs)); };
-  return {in.at_most(kMaxNodes),
-          sum_ns(),
-          in.at_most(kMaxNodes),
-          in.at_most(kMaxNodes),
-          sum_ns(),
-          in.at_most(kMaxNodes),
-          sum_ns(),
-          in.at_most(kMaxNodes),
-          sum_ns(),
-          sum_ns()};
+  Peers peers{in.at_most(kMaxNodes), sum_ns(), in.at_most(kMaxNodes), in.at_most(kMaxNodes), sum_ns()};
+  if (in.u8() != 0) peers.late = LogHistogram::decode(in);
+  return peers;
 }
 
 }  // namespace lastin::agent

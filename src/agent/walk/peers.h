@@ -3,34 +3,30 @@
 #pragma once
 
 #include "agent/timelines/ranks.h"
+#include "blame/split.h"
 
 namespace lastin::agent {
 
 struct Peers {
   struct Question {
     std::uint64_t op = 0;  // Its kind's key.
-    Nanos alike_ns = 0;  // A run of it that is this long, and overlaps or led to a wait that does.
-    Nanos late_ns = 0;   // The same for a lesser delay. It is at most the other.
+    Nanos typical_ns = 0;
+    Nanos late_ns = 0;  // A run of it that is this long, and overlaps or led to a wait that does.
   };
 
   std::uint64_t ranks = 0;
   Nanos waited_ns = 0;        // Inside long calls, summed over them.
-  std::uint64_t with_op = 0;  // Those that have ever run the op,
-  std::uint64_t alike = 0;    // those that did alike,
-  Nanos alike_ns = 0;         // and those runs' lengths, summed.
+  std::uint64_t with_op = 0;  // Those that have ever run the op.
   std::uint64_t stopped = 0;  // Those that were stopped for much of the time,
   Nanos stopped_ns = 0;       // and for how long, summed.
-  std::uint64_t late = 0;     // Those that had at least the lesser delay,
-  Nanos shortest_ns = 0;      // and the least and the most that their runs took.
-  Nanos longest_ns = 0;
+  // The excess of each that had a late run. Most answers are about something else, and have none.
+  std::optional<LogHistogram> late;
 
   void add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank, RunTime from,
            RunTime to);
   void add(const Peers& others);
-  // Three quarters of those that have the op did.
-  [[nodiscard]] bool did_alike() const { return alike > 0 && 4 * (alike + 1) >= 3 * (with_op + 1); }
-  [[nodiscard]] bool were_late() const { return late > 0 && 4 * (late + 1) >= 3 * (with_op + 1); }
-  [[nodiscard]] Nanos mean_alike_ns() const { return alike_ns / static_cast<Nanos>(alike); }
+  // Of those that have the op.
+  [[nodiscard]] PeerExcess excess() const;
 
   // As when a batch system suspends the job.
   [[nodiscard]] bool all_stopped() const { return stopped > 0 && stopped == ranks; }

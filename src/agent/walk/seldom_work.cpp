@@ -3,18 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <utility>
 
-#include "agent/walk/path.h"
+#include "agent/walk/walker.h"
 
 namespace lastin::agent {
 namespace {
 
 constexpr std::uint32_t kLeastPathSamples = 3;
 constexpr std::uint32_t kPathSamplesToHalve = 32;
-constexpr double kLeastSeldomNs = kMilli;
-constexpr std::size_t kEnoughPeers = 4;
+// A host that is paused or cut off holds a record up for no longer.
+constexpr Nanos kSeldomSurveyNs = 400 * kMilli;
 
 // Of one label.
 struct SeldomOp {
@@ -22,41 +23,54 @@ struct SeldomOp {
   double path_ns = 0;
   double runs = 0;  // On the path.
   const SiteName* site = nullptr;
-  double ranks_runs = 0;  // These two are of the rank that is being looked at.
-  double ranks_ns = 0;
-  double long_ns = 0;  // In the long runs that it made in this generation.
 };
 using SeldomOps = std::map<std::uint64_t, SeldomOp>;
 
-// One rank's work in such ops.
-struct SeldomTime {
-  double sum_ns = 0;
-  double most_ns = 0;  // In any one of them,
-  Link mean_run;       // of which this is.
+// The shares of a path whose ops are `wanted`.
+struct SeldomShares {
+  SeldomOps ops;
+  double path_ns = 0;
+  NodeSet ranks;
+  SeldomAnswer::Work busiest;
 
-  void add(NodeId rank, const Label& op, double time_ns, double runs) {
-    sum_ns += time_ns;
-    if (time_ns <= most_ns) return;
-    most_ns = time_ns;
-    mean_run = {rank, op, {}, static_cast<Nanos>(time_ns / std::max(runs, 1.0))};
+  SeldomShares(const PathShares& shares, auto wanted) {
+    std::map<NodeId, SeldomAnswer::Work> by_rank;
+    for (const PathShare& share : shares.all()) {
+      // A walk that has changed hosts has left its calls' names behind.
+      if (share.path_ns < 1 || share.op.name().empty() || !wanted(share.op)) continue;
+      SeldomOp& op = ops.try_emplace(share.op.hash(), SeldomOp{share.op}).first->second;
+      op.path_ns += share.path_ns;
+      op.runs += share.runs;
+      path_ns += share.path_ns;
+      if (share.kind != PathKind::op || share.node == kNoRank) continue;
+      ranks.add(share.node);
+      SeldomAnswer::Work& work = by_rank.insert({share.node, {share.node}}).first->second;
+      work.add(share.op.hash(), static_cast<Nanos>(share.path_ns), std::llround(share.runs));
+      if (work.sum_ns > busiest.sum_ns) busiest = work;
+    }
+  }
+
+  [[nodiscard]] bool matter_in(double unexplained_ns) const {
+    return !ranks.empty() && path_ns >= std::max<double>(kLeastSeldomNs, unexplained_ns / 10);
   }
 };
 
-// Which of those an op's work and call are. Ranks mostly number their ops alike, so one rank's
-// serve the next.
-struct Match {
-  const OpKind* kind = nullptr;
-  SeldomOp* work = nullptr;
-  SeldomOp* call = nullptr;
-};
+bool is_nameless_wait(const PathShare& share) {
+  return share.op.name().empty() &&
+         (share.kind == PathKind::message || share.kind == PathKind::barrier);
+}
 
-// Calls take(index, kind) for each op that the rank has run.
-void each_op_of(Rank& rank, auto take) {
-  for (timeline::OpIndex index = rank.ops(); index > 0; --index) {
-    if (rank.known_kind(index) != nullptr ||
-        rank.reader().segment().ops[index].runs.load(std::memory_order_acquire) > 0) {
-      take(index, *rank.op(index).kind);
-    }
+// As far as this host's ranks have run the ops.
+void find_sites(SeldomOps& ops, Ranks& host) {
+  std::vector<const OpKind*> seen;  // By index, since ranks mostly number their ops alike.
+  for (Rank& rank : host.all()) {
+    each_op_of(rank, [&](timeline::OpIndex index, const OpKind& kind) {
+      if (index >= seen.size()) seen.resize(index + 1);
+      if (std::exchange(seen[index], &kind) == &kind) return;
+      for (const Label* label : {&kind.work, &kind.call}) {
+        if (const auto op = ops.find(label->hash()); op != ops.end()) op->second.site = kind.to;
+      }
+    });
   }
 }
 
@@ -72,74 +86,6 @@ std::vector<std::uint64_t> functions_on(const UsualPath& usual, Rank& rank) {
     }
   });
   return functions;
-}
-
-// The lower one, so that a stall in one of two runs does not count.
-std::uint64_t recent_median_ticks(const timeline::OpTotals& totals, std::uint64_t runs) {
-  // Packing keeps the order. Counting takes no branch, where sorting would guess half of them
-  // wrong.
-  std::array<std::uint16_t, timeline::OpTotals::kRecent> packed{};
-  packed.fill(UINT16_MAX);
-  const std::size_t count = std::min(runs, packed.size());
-  for (std::size_t i = 0; i < count; ++i)
-    packed[i] = totals.recent[i].load(std::memory_order_relaxed);
-  std::uint16_t median = 0;
-  for (const std::uint16_t one : packed) {
-    std::uint16_t shorter = 0;
-    for (const std::uint16_t other : packed) shorter += other < one ? 1 : 0;
-    median = std::max<std::uint16_t>(median, 2U * shorter < count ? one : 0);
-  }
-  return timeline::unpack_ticks(median);
-}
-
-// What the rank needs for as many runs of the ops as the path has. Fills in their sites.
-SeldomTime work_of(Rank& rank, const Record& record, SeldomOps& ops, std::vector<Match>& matches,
-                   const RunClock& clock) {
-  const auto find = [&](const Label& label) {
-    const auto found = ops.find(label.hash());
-    return found != ops.end() ? &found->second : nullptr;
-  };
-  std::vector<std::pair<SeldomOp*, const timeline::OpTotals*>> works;
-  each_op_of(rank, [&](timeline::OpIndex index, const OpKind& kind) {
-    if (index >= matches.size()) matches.resize(index + 1);
-    Match& match = matches[index];
-    if (match.kind != &kind) match = {&kind, find(kind.work), find(kind.call)};
-    if (match.call != nullptr) match.call->site = kind.to;
-    if (match.work == nullptr) return;
-    match.work->site = kind.to;
-    __builtin_prefetch(works.emplace_back(match.work, &rank.reader().segment().ops[index]).second);
-  });
-  for (const auto& [op, totals] : works) {
-    const std::uint64_t runs = totals->runs.load(std::memory_order_acquire);
-    op->ranks_runs += static_cast<double>(runs);
-    op->ranks_ns += static_cast<double>(runs) *
-                    static_cast<double>(clock.length_ns(recent_median_ticks(*totals, runs)));
-  }
-  // Long runs are known one by one, so what the rank took in earlier generations does not count.
-  const RunTime to{record.triggered_ns};
-  for (const LaneHistory& lane : rank.lanes()) {
-    for (const Stretch& run : lane.kept(to - record.duration_ns, to)) {
-      if (run.call || run.op >= matches.size() || matches[run.op].work == nullptr) continue;
-      const LostTime lost = lane.lost(run.from, run.to);
-      matches[run.op].work->long_ns +=
-          static_cast<double>(run.to - run.from - lost.ours_ns - lost.runnable_ns);
-    }
-  }
-  record.each_cause([&](const Cause& known) {
-    if (known.kind != CauseKind::op || !known.charged_to_node() || known.node != rank.id()) return;
-    if (SeldomOp* op = find(known.op))
-      op->long_ns = std::max(op->long_ns - static_cast<double>(known.excess_ns()), 0.0);
-  });
-  SeldomTime work;
-  for (const auto& [op, totals] : works) {
-    if (op->ranks_runs == 0) continue;
-    const double mean_ns = op->ranks_ns / op->ranks_runs;
-    const bool is_long = std::max(mean_ns, op->path_ns / std::max(op->runs, 1.0)) >= kLeastSeldomNs;
-    work.add(rank.id(), op->label, is_long ? op->long_ns : op->runs * mean_ns, op->runs);
-    op->ranks_runs = op->ranks_ns = 0;
-  }
-  for (auto& [hash, op] : ops) op.long_ns = 0;
-  return work;
 }
 
 // The op that leads back into the loop also does the work of the usual op that ends there.
@@ -226,6 +172,28 @@ void insert_cause(Record& record, Cause cause) {
   record.other_causes.insert(place, std::move(cause));
 }
 
+// On the link at which the path leaves the barrier's members, or else on its first.
+void insert_unknown_cause(Record& record, const NodeSet& members, double time_ns) {
+  std::vector<Link>& links = record.chains.front().links;
+  auto link = std::ranges::adjacent_find(
+      links, [&](const Link& /*later*/, const Link& one) { return !members.contains(one.node); });
+  if (link == links.end()) link = links.begin();
+  Cause cause = cause_of(CauseKind::unknown, *link, static_cast<Nanos>(time_ns));
+  cause.link = static_cast<std::uint32_t>(link - links.begin());
+  link->stalls.push_back({cause.kind, cause.node, cause.peer, cause.duration_ns});
+  insert_cause(record, std::move(cause));
+}
+
+// Takes that part of each share that is `wanted` away, for a cause.
+void take_from(PathShares& shares, double part, auto wanted) {
+  for (const PathShare& listed : shares.all()) {
+    if (!wanted(listed)) continue;
+    PathShare& share = shares.at(listed.kind, listed.node, listed.op);
+    share.path_ns *= 1 - part;
+    share.folded_ns *= 1 - part;
+  }
+}
+
 }  // namespace
 
 void UsualPath::learn(const PathShares& sample) {
@@ -254,82 +222,106 @@ double SeldomWork::unexplained_ns(const Record& record) {
   return left_ns >= kLeastSeldomNs ? left_ns : 0;
 }
 
-// Others may run other code, and serve only if a member has no peer.
-std::vector<Rank*> SeldomWork::ranks_to_compare() const {
-  std::vector<Rank*> ranks;
-  for (Rank& rank : ranks_.all()) {
-    if (group_ == nullptr || group_->local.size() < 2 || group_->members.contains(rank.id()))
-      ranks.push_back(&rank);
+struct SeldomWork::Inquiry {
+  std::shared_ptr<const SeldomQuestion> question;
+  const UsualPath* usual = nullptr;
+  RunTime due;
+  std::optional<SeldomAnswer> answer;
+};
+
+std::shared_ptr<SeldomWork::Inquiry> SeldomWork::inquire(const UsualPath& usual, const Record& record,
+                                                         const PathShares& shares,
+                                                         std::uint64_t generations) const {
+  if (!usual.known()) return nullptr;
+  const SeldomShares seldom(shares, [&](const Label& op) { return !usual.has(op); });
+  if (!seldom.matter_in(unexplained_ns(record))) return nullptr;
+  SeldomQuestion about{.members = group_->members, .on_path = seldom.ranks, .generations = generations};
+  for (const auto& [hash, op] : seldom.ops) {
+    about.ops[hash] = {static_cast<std::uint64_t>(std::llround(op.runs)), static_cast<Nanos>(op.path_ns)};
   }
-  return ranks;
+  record.each_cause([&](const Cause& known) {
+    if (known.kind == CauseKind::op && known.charged_to_node())
+      about.charged_ns[{known.node, known.op.hash()}] += known.excess_ns();
+  });
+  // Others may run other code, and serve only if the path has some, or a member has no peer.
+  const bool of_all = about.members.size() < 2 || !about.on_path.without(about.members).empty();
+  const RunTime to{record.triggered_ns};
+  const Question question{
+      .about = Question::About::seldom_work,
+      .waiter = record.ready_last,
+      .from = to - record.duration_ns,
+      .to = to,
+      .awaited = {{timeline::Action::progress, 0, of_all ? &surveys_.world() : group_}},
+      .seldom = std::make_shared<const SeldomQuestion>(std::move(about))};
+  auto inquiry = std::make_shared<Inquiry>(Inquiry{question.seldom, &usual, clock_.horizon() + kSeldomSurveyNs});
+  const auto take = [inquiry](const Answer& answer) {
+    if (answer.seldom) inquiry->answer = *answer.seldom;
+  };
+  surveys_.is_local(question) ? take(surveys_.answer(question)) : surveys_.ask(question, Stretch{}, take);
+  return inquiry;
 }
 
-void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shares) const {
-  const double left_ns = unexplained_ns(record);
-  if (!usual.known() || left_ns == 0) return;
+bool SeldomWork::awaits(const Inquiry& inquiry) const {
+  return !inquiry.answer && clock_.horizon() < inquiry.due;
+}
 
-  SeldomOps ops;
-  std::map<NodeId, SeldomTime> by_rank;
-  double seldom_ns = 0;
-  for (const PathShare& share : shares.all()) {
-    // A walk that has changed hosts has left its calls' names behind.
-    if (share.path_ns <= 0 || share.op.name().empty() || usual.has(share.op)) continue;
-    SeldomOp& op = ops.try_emplace(share.op.hash(), SeldomOp{share.op}).first->second;
-    op.path_ns += share.path_ns;
-    op.runs += share.runs;
-    if (share.kind == PathKind::op && share.node != kNoRank)
-      by_rank[share.node].add(share.node, share.op, share.path_ns, share.runs);
-    seldom_ns += share.path_ns;
-  }
-  if (by_rank.empty() || seldom_ns < std::max(kLeastSeldomNs, left_ns / 10)) return;
-  const auto busiest_so_far = [&] {
-    const auto sum_ns = [](const auto& one) { return one.second.sum_ns; };
-    return std::ranges::max_element(by_rank, {}, sum_ns)->second;
+void SeldomWork::charge(const Inquiry& inquiry, Record& record, PathShares& shares) const {
+  const SeldomAnswer answer = inquiry.answer.value_or(SeldomAnswer{});
+  const auto is_asked = [&](const Label& op) { return inquiry.question->ops.contains(op.hash()); };
+  const auto is_seldom = [&](const Label& op) {
+    return inquiry.answer && is_asked(op) && !answer.regular.contains(op.hash());
   };
-  const Link on_path = busiest_so_far().mean_run;
+  // With one rank, it cannot be told whether all did alike.
+  if (answer.sums.runs() + answer.idle_members + answer.idle_others > 1)
+    charge_ops(*inquiry.usual, answer, is_seldom, record, shares);
 
-  // A walk passes over short waits, so the rank that they were for may hardly be on the path.
-  const std::vector<Rank*> compared = ranks_to_compare();
-  std::vector<Match> matches;
-  std::map<NodeId, double> local_ns;
-  for (Rank* rank : compared) {
-    const SeldomTime own = work_of(*rank, record, ops, matches, clock_);
-    local_ns[rank->id()] = own.sum_ns;
-    if (own.sum_ns > by_rank[rank->id()].sum_ns) by_rank[rank->id()] = own;
-  }
-  const SeldomTime most = busiest_so_far();
-  const NodeId busiest = most.mean_run.node;
-  std::vector<double> peers_ns;
-  for (const auto& [rank, time_ns] : local_ns) {
-    if (rank != busiest) peers_ns.push_back(time_ns);
-  }
-  // Then it cannot be told whether all ranks did alike.
-  if (peers_ns.empty()) return;
-  // In a coupled job most may run another program, so a few that did the work too are enough.
-  std::ranges::sort(peers_ns, std::greater());
-  const auto working = static_cast<std::size_t>(
-      std::ranges::count_if(peers_ns, [](double time_ns) { return time_ns > 0; }));
-  if (working >= kEnoughPeers) peers_ns.resize(working);
-  const double peer_ns = peers_ns[(peers_ns.size() - 1) / 2];
-  const double scale = std::min(left_ns / seldom_ns, 1.0);
-  const double whole_ns = scale * seldom_ns;
-  double own_ns = std::min(scale * (most.sum_ns - peer_ns), whole_ns);
-  if (own_ns < std::max(whole_ns / 20, peer_ns / 2)) own_ns = 0;
+  // Another model's regular ops came late, for a reason that the walk has not found.
+  const auto is_other = [&](const Label& op) { return is_asked(op) && !is_seldom(op); };
+  const SeldomShares others(shares, is_other);
+  const double left_ns = unexplained_ns(record);
+  if (left_ns == 0 || !others.matter_in(left_ns)) return;
+  const double part = std::min(left_ns / others.path_ns, 1.0);
+  take_from(shares, part, [&](const PathShare& share) { return is_other(share.op); });
+  insert_unknown_cause(record, group_->members, part * others.path_ns);
+}
 
-  for (std::size_t i = 0; i < shares.all().size(); ++i) {
-    const PathShare& listed = shares.all()[i];
-    if (!ops.contains(listed.op.hash())) continue;
-    PathShare& share = shares.at(listed.kind, listed.node, listed.op);
-    if (share.kind == PathKind::op && share.node == busiest)
-      share.caused_ns += share.path_ns * own_ns / most.sum_ns;
-    share.path_ns *= 1 - scale;
-    share.folded_ns *= 1 - scale;
+void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
+                            const std::function<bool(const Label&)>& is_seldom, Record& record,
+                            PathShares& shares) const {
+  const double left_ns = unexplained_ns(record);
+  SeldomShares seldom(shares, is_seldom);
+  if (!seldom.matter_in(left_ns)) return;
+  SeldomOps& ops = seldom.ops;
+  const bool hidden = answer.busiest.sum_ns > seldom.busiest.sum_ns && ops.contains(answer.busiest.op);
+  const SeldomAnswer::Work& busiest = hidden ? answer.busiest : seldom.busiest;
+  const auto most_ns = static_cast<double>(busiest.sum_ns);
+
+  // The waits for a rank on another host are part of its work.
+  double nameless_ns = 0;
+  for (const PathShare& share : shares.all()) nameless_ns += is_nameless_wait(share) ? share.path_ns : 0;
+  const double waited_ns = std::max(std::min(most_ns - seldom.path_ns, nameless_ns), 0.0);
+  const double whole_ns = std::min(left_ns, seldom.path_ns + waited_ns);
+  const double scale = whole_ns / (seldom.path_ns + waited_ns);
+  const Blamed parts = split_excess(
+      {.excess_ns = busiest.sum_ns, .peers = answer.peers(group_->members.contains(busiest.rank))});
+  double own_ns = std::min(scale * static_cast<double>(parts.own_ns), whole_ns);
+  // The ranks' times are estimates from their latest few runs.
+  if (own_ns < std::max(whole_ns / 20, static_cast<double>(parts.common_ns) / 2)) own_ns = 0;
+
+  for (const PathShare& share : shares.all()) {
+    if (share.kind == PathKind::op && share.node == busiest.rank && is_seldom(share.op))
+      shares.at(share.kind, share.node, share.op).caused_ns += share.path_ns * own_ns / most_ns;
   }
-  take_off_usual_work(ops, *compared.front(), clock_);
-  const Label label = common_label(ops, functions_on(usual, *compared.front()));
+  take_from(shares, scale, [&](const PathShare& share) { return is_seldom(share.op); });
+  if (waited_ns > 0) take_from(shares, scale * waited_ns / nameless_ns, is_nameless_wait);
+  find_sites(ops, ranks_);
+  Rank& member = ranks_.find(group_->local.front());
+  take_off_usual_work(ops, member, clock_);
+  const Label label = common_label(ops, functions_on(usual, member));
   Chain& chain = record.chains.front();
-  const auto add = [&](CauseScope scope, const Link& run, double time_ns) {
+  const auto add = [&](CauseScope scope, const SeldomAnswer::Work& work, double time_ns) {
     if (time_ns < 1) return;
+    const Link run{work.rank, ops.at(work.op).label, {}, work.run_ns};
     Cause cause{.node = run.node,
                 .peer = run.node,
                 .op = label,
@@ -343,8 +335,8 @@ void SeldomWork::charge(const UsualPath& usual, Record& record, PathShares& shar
     }
     insert_cause(record, std::move(cause));
   };
-  add(CauseScope::node, most.mean_run, own_ns);
-  add(CauseScope::all, on_path, whole_ns - own_ns);
+  add(CauseScope::node, busiest, own_ns);
+  add(CauseScope::all, seldom.busiest, whole_ns - own_ns);
   for (Link& link : chain.links) {
     if (link.unusual || !ops.contains(link.op.hash())) continue;
     link.unusual = true;

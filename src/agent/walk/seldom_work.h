@@ -4,7 +4,7 @@
 
 #include <unordered_map>
 
-#include "agent/timelines/ranks.h"
+#include "agent/walk/survey.h"
 #include "record/path_shares.h"
 
 namespace lastin::agent {
@@ -29,8 +29,9 @@ class UsualPath {
 
 class SeldomWork {
  public:
-  // This host's ranks tell where the ops are in the program, and what they take on other ranks.
-  SeldomWork(Ranks& ranks, const RunClock& clock) : ranks_(ranks), clock_(clock) {}
+  // This host's ranks tell where the ops are in the program.
+  SeldomWork(Ranks& ranks, const RunClock& clock, Surveys& surveys)
+      : ranks_(ranks), clock_(clock), surveys_(surveys) {}
   // For the generations of that group.
   [[nodiscard]] SeldomWork among(const Group& group) const {
     SeldomWork copy = *this;
@@ -40,16 +41,26 @@ class SeldomWork {
 
   // Its time beyond the usual and its causes, or zero if that is too little to look into.
   static double unexplained_ns(const Record& record);
+  // For a record with such time: asks every host what its ranks took for the ops. Null if the path
+  // has too little of them. `generations` have ended at its call. `usual` must outlast the charge.
+  struct Inquiry;
+  [[nodiscard]] std::shared_ptr<Inquiry> inquire(const UsualPath& usual, const Record& record,
+                                                 const PathShares& shares,
+                                                 std::uint64_t generations) const;
+  [[nodiscard]] bool awaits(const Inquiry& inquiry) const;
   // Gives the record up to two more causes, for one rank and for all, and takes their time out of
   // `shares`. They are named after the function that the ops have in common, and each links to
-  // a run of the op that took its rank most time.
-  void charge(const UsualPath& usual, Record& record, PathShares& shares) const;
+  // a run of the op that took its rank most time. With no answer, that time is `unknown`.
+  void charge(const Inquiry& inquiry, Record& record, PathShares& shares) const;
 
  private:
-  [[nodiscard]] std::vector<Rank*> ranks_to_compare() const;
+  void charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
+                  const std::function<bool(const Label&)>& is_seldom, Record& record,
+                  PathShares& shares) const;
 
   Ranks& ranks_;
   const RunClock& clock_;
+  Surveys& surveys_;
   const Group* group_ = nullptr;
 };
 

@@ -40,8 +40,9 @@ void encode(const Question& question, ByteWriter& out) {
   }
   question.followed.encode(out);
   out.varint(question.peers.op);
-  out.varint(question.peers.alike_ns);
+  out.varint(question.peers.typical_ns);
   out.varint(question.peers.late_ns);
+  if (question.seldom) question.seldom->encode(out);
 }
 
 Question decode_question(ByteReader& in, Placement& placement) {
@@ -67,13 +68,19 @@ Question decode_question(ByteReader& in, Placement& placement) {
   }
   question.followed = Followed::decode(in);
   question.peers = {in.varint(), length(in), length(in)};
+  if (question.about == Question::About::seldom_work) {
+    if (question.awaited.size() != 1 || question.awaited.front().group == nullptr)
+      throw Malformed("a question is about no group of ranks");
+    question.seldom = std::make_shared<const SeldomQuestion>(SeldomQuestion::decode(in));
+  }
   return question;
 }
 
 void encode(const Answer& answer, ByteWriter& out) {
-  out.u8((answer.some_stopped ? 16 : 0) | (answer.some_ran ? 8 : 0) | (answer.could_end ? 4 : 0) |
+  out.u8((answer.seldom ? 32 : 0) | (answer.some_stopped ? 16 : 0) | (answer.some_ran ? 8 : 0) | (answer.could_end ? 4 : 0) |
          (answer.forgotten ? 2 : 0) | (answer.lead ? 1 : 0));
   answer.peers.encode(out);
+  if (answer.seldom) answer.seldom->encode(out);
   if (const auto& lead = answer.lead) {
     out.id(lead->rank);
     out.varint(lead->lane);
@@ -100,6 +107,8 @@ Answer decode_answer(ByteReader& in, const Placement& placement, OpKinds& kinds)
                 .some_stopped = (flags & 16) != 0,
                 .forgotten = (flags & 2) != 0,
                 .peers = Peers::decode(in)};
+  if ((flags & 32) != 0)
+    answer.seldom = std::make_shared<SeldomAnswer>(SeldomAnswer::decode(in, placement));
   if ((flags & 1) != 0) {
     answer.lead = {placement.read_rank(in),
                    static_cast<std::uint16_t>(in.at_most(0xffff)),
@@ -171,6 +180,7 @@ void Answer::add(const Answer& other) {
   some_stopped = some_stopped || other.some_stopped;
   forgotten = forgotten || other.forgotten;
   peers.add(other.peers);
+  if (seldom && other.seldom) seldom->add(*other.seldom);
 }
 
 std::optional<Answer::Pause> pause_in(Rank& rank, std::uint16_t lane, const Stretch& call,
@@ -302,6 +312,11 @@ void Surveys::find_absence(const Question& question, const Question::Awaited& aw
 Answer Surveys::answer(const Question& question) {
   Answer answer;
   if (question.about == Question::About::last_entry) return answer;
+  if (question.seldom) {
+    answer.seldom = std::make_shared<SeldomAnswer>(SeldomAnswer::of(
+        *question.seldom, question.awaited.front().group->local, ranks_, clock_, question.from, question.to));
+    return answer;
+  }
   const bool of_all = question.about == Question::About::entries;
   for (const Question::Awaited& awaited : question.awaited) {
     const auto look_at = [&](NodeId peer) {

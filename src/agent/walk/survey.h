@@ -10,6 +10,7 @@
 
 #include "agent/topics.h"
 #include "agent/walk/peers.h"
+#include "agent/walk/seldom_survey.h"
 
 namespace lastin::agent {
 
@@ -42,6 +43,7 @@ struct Question {
   // `last_entry` goes up a collective's tree, whose root asks all for their `entries`.
   enum class About : std::uint8_t {
     peers,
+    seldom_work,
     posts,
     last_entry,
     entries,
@@ -64,6 +66,7 @@ struct Question {
   std::vector<Awaited> awaited;
   Followed followed;
   Peers::Question peers;
+  std::shared_ptr<const SeldomQuestion> seldom;
 };
 
 // Of a rank that lost time in a call, from the least likely to have held up the waiter. A
@@ -95,6 +98,7 @@ struct Answer {
   bool forgotten = false;     // Some peer's entries have been overwritten.
 
   Peers peers;
+  std::shared_ptr<SeldomAnswer> seldom;
 
   void add(const Lead& other);
   void add(const Pause& other);
@@ -118,6 +122,9 @@ class Surveys {
   Surveys(Post& post, Ranks& ranks, const RunClock& clock, OpKinds& kinds, Placement& placement)
       : post_(post), ranks_(ranks), clock_(clock), kinds_(kinds), placement_(placement) {}
 
+  [[nodiscard]] const Group& world() const {
+    return placement_.world();
+  }
   // It concerns no other agent.
   [[nodiscard]] bool is_local(const Question& question) const;
   // From this host alone.

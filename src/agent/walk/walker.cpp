@@ -83,7 +83,7 @@ bool Walk::may_ask_about(Nanos excess_ns) const {
 void Walk::charge(const Cause& cause) {
   if (!path.reaches_back()) {
     path.charge(cause);
-  } else if (cause.kind != CauseKind::unknown && cause.excess_ns() >= kFirstExcessNs / 2) {
+  } else if (cause.kind != CauseKind::unknown) {
     // The rank may have had some time to spare.
     Cause part = cause;
     part.duration_ns -= std::max<Nanos>(cause.excess_ns() - (origin.slow_ns - path.named_ns()), 0);

@@ -42,12 +42,11 @@ bool is_common_jitter(const Walk& walk, const Link& run, Nanos common_ns) {
   return common_ns < least_ns && 3 * run.duration_ns <= 2 * (walk.triggered - walk.since);
 }
 
-// Ranks differ among themselves in proportion to what they all lost. But if the others agree, a
-// run that is well beyond all of theirs is not like them.
-bool is_one_of_them(const Peers& peers, Nanos run_ns, Nanos common_ns) {
-  const Nanos least_gap_ns =
-      std::max({2 * kFirstExcessNs, common_ns / 12, 2 * (peers.longest_ns - peers.shortest_ns)});
-  return run_ns - peers.mean_alike_ns() < common_ns / 4 && run_ns - peers.longest_ns < least_gap_ns;
+// The signal does not reach all ranks at the same moment.
+Nanos job_paused_ns(const Peers& peers, const LostTime& lost) {
+  if (!peers.all_stopped()) return 0;
+  const Nanos theirs_ns = peers.stopped_ns / static_cast<Nanos>(peers.stopped);
+  return std::min(lost.blocked_ns, theirs_ns + theirs_ns / 4);
 }
 
 // The innermost of the program's own, or empty.
@@ -91,22 +90,25 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
   // Most of these are interrupts, and there are many.
   if (is_short && (!baseline || (excess_ns < kInterruptNs && was_waited_for(walk, excess_ns))))
     return end_work(wait, {}), true;
-  const Nanos alike_ns = (typical_ns + duration_ns) / 2;
+  const Nanos halfway_ns = (typical_ns + duration_ns) / 2;
   const Nanos late_ns = baseline
                             ? std::clamp(baseline->limit_ns(),
-                                         std::min(typical_ns + kFirstExcessNs, alike_ns), alike_ns)
-                            : alike_ns;
+                                         std::min(typical_ns + kFirstExcessNs, halfway_ns), halfway_ns)
+                            : halfway_ns;
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
                    .to = work.to,
                    .awaited = {{timeline::Action::progress, 0, &world_}},
-                   .peers = {wait.op->key, alike_ns, late_ns}};
-  // If the ranks of this host did otherwise, the others need not be asked.
+                   .peers = {wait.op->key, typical_ns, late_ns}};
+  // If the ranks of this host did otherwise, the others are asked only about a long delay that not
+  // all of them are known to have waited for.
   const Peers near = surveys_.answer(wait.question).peers;
-  const bool settled = baseline ? near.with_op > 0 && !near.were_late()
-                                : near.ranks > 0 && 2 * near.waited_ns / near.ranks >
-                                                        static_cast<std::uint64_t>(duration_ns);
+  const bool spared = baseline ? near.with_op > 0 && near.excess().common_ns() == 0
+                               : near.ranks > 0 && 2 * near.waited_ns / near.ranks >
+                                                       static_cast<std::uint64_t>(duration_ns);
+  const bool settled = spared && (!baseline || is_short || !walk.may_ask_about(excess_ns) ||
+                                  4 * walk.origin.margin_ns >= 3 * excess_ns);
   if ((settled && !near.all_stopped()) || world_.agents.size() == 1)
     return end_work(wait, near), true;
   if (is_short && compare_short(wait, near, excess_ns)) return true;
@@ -130,7 +132,7 @@ bool Walker::compare_short(Wait& wait, const Peers& near, Nanos excess_ns) {
   Walk::Compared* known = compared_with(walk, wait.op);
   const bool first = known == nullptr;
   if (first) known = &walk.compared.emplace_back(Walk::Compared{wait.op, walk.rank});
-  if (!near.did_alike() && was_waited_for(walk, excess_ns)) known->peers = near;
+  if (2 * near.excess().common_ns() < excess_ns && was_waited_for(walk, excess_ns)) known->peers = near;
   // One run with so little excess is charged to nobody.
   if (!known->peers && !(first && excess_ns < kInterruptNs)) return false;
   return end_work(wait, known->peers.value_or(near)), true;
@@ -173,7 +175,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     // The average rank was done that much sooner.
     const Nanos idle_ns = peers.ranks > 0 ? peers.waited_ns / static_cast<Nanos>(peers.ranks) : 0;
     const Nanos beyond_theirs_ns =
-        link.duration_ns - (peers.did_alike() ? peers.mean_alike_ns() : 0);
+        link.duration_ns - peers.excess().common_ns();
     const Nanos sooner_ns = std::min(beyond_theirs_ns, std::max(idle_ns, walk.waited_for_ns));
     const bool stands_out = sooner_ns >= std::max(kFirstExcessNs, link.duration_ns / 10);
     // The rank's own clocks show this, however far off the hosts' are.
@@ -185,13 +187,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   }
 
   // What lies before the previous trigger did not lengthen this generation.
-  Nanos excess_ns =
-      std::max<Nanos>(std::min(link.duration_ns - *link.typical_ns, wait.call.to - walk.since), 0);
-  const auto take = [&](Nanos part_ns) {
-    part_ns = std::clamp<Nanos>(part_ns, 0, excess_ns);
-    excess_ns -= part_ns;
-    return part_ns;
-  };
+  const Nanos excess_ns = std::min(link.duration_ns - *link.typical_ns, wait.call.to - walk.since);
   const LostTime lost = rank.lanes()[walk.lane].lost(wait.call.from, wait.call.to);
   if (lost.stopped) ordinary_excess_ns = std::min(ordinary_excess_ns, kFirstExcessNs / 2);
   const auto charge = [&](Cause cause) {
@@ -199,31 +195,23 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
     walk.charge(cause);
   };
-  const Nanos ours_ns = take(lost.ours_ns);
-  const Nanos runnable_ns = take(lost.runnable_ns);
-  Nanos common_ns = 0;
-  if (peers.all_stopped()) {
-    // The signal does not reach them all at the same moment.
-    const Nanos theirs_ns = peers.stopped_ns / static_cast<Nanos>(peers.stopped);
-    common_ns = take(std::min(lost.blocked_ns, theirs_ns + theirs_ns / 4));
-  }
   // Another rank's thread that only idles between its calls takes as long.
-  const bool compared = baseline && (walk.lane == 0 || !was_waited_for(walk, excess_ns));
-  if (compared && peers.did_alike()) {
-    const Nanos theirs_ns = peers.mean_alike_ns() - *link.typical_ns - common_ns;
-    common_ns += take(is_one_of_them(peers, *link.typical_ns + common_ns + excess_ns, theirs_ns)
-                          ? excess_ns
-                          : theirs_ns);
-  } else if (compared && peers.were_late()) {
-    common_ns += take(peers.shortest_ns - *link.typical_ns - common_ns);
-  }
+  const bool compared =
+      baseline &&
+      (walk.lane == 0 || !was_waited_for(walk, excess_ns - lost.ours_ns - lost.runnable_ns));
+  const Blamed parts = split_excess({.excess_ns = excess_ns,
+                                     .profiler_ns = lost.ours_ns,
+                                     .off_core_ns = lost.runnable_ns,
+                                     .job_paused_ns = job_paused_ns(peers, lost),
+                                     .peers = compared ? peers.excess() : PeerExcess{}});
+  const Nanos common_ns = parts.common_ns;
   const bool shared = !is_common_jitter(walk, link, common_ns);
-  link.unusual = (shared ? common_ns : 0) + excess_ns > ordinary_excess_ns;
+  link.unusual = (shared ? common_ns : 0) + parts.own_ns > ordinary_excess_ns;
   list_work(walk, Link(link), wait.call);
 
-  if (ours_ns > 0) walk.charge(cause_of(CauseKind::profiler, link, ours_ns));
-  if (runnable_ns > 0) {
-    Cause cause = cause_of(CauseKind::relay, link, runnable_ns);
+  if (parts.profiler_ns > 0) walk.charge(cause_of(CauseKind::profiler, link, parts.profiler_ns));
+  if (parts.off_core_ns > 0) {
+    Cause cause = cause_of(CauseKind::relay, link, parts.off_core_ns);
     cause.state = ThreadState::runnable;
     charge(cause);
   }
@@ -236,8 +224,8 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
     walk.charge(cause);
   }
-  if (excess_ns > ordinary_excess_ns) {
-    charge(cause_of(CauseKind::op, link, excess_ns, *link.typical_ns + common_ns));
+  if (parts.own_ns > ordinary_excess_ns) {
+    charge(cause_of(CauseKind::op, link, parts.own_ns, *link.typical_ns + common_ns));
   }
 }
 

@@ -1,0 +1,222 @@
+#include "agent/walk/seldom_survey.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+// In a coupled job most may run another program, so this many that did the work too are enough.
+constexpr std::uint64_t kEnoughPeers = 4;
+// Sums stay far from overflowing, whatever a timeline or a message holds.
+constexpr Nanos kMostSeldomNs = Nanos{1} << 46;
+
+Nanos read_seldom_ns(ByteReader& in) { return std::clamp<Nanos>(in.span_ns(), 0, kMostSeldomNs); }
+
+// Looks at one rank after another.
+class SeldomTally {
+ public:
+  SeldomTally(const SeldomQuestion& question, const RunClock& clock)
+      : question_(question), clock_(clock) {
+    for (const auto& [hash, op] : question.ops) sums_.emplace(hash, Sum{op});
+  }
+
+  // Without the ops that the rank runs all the time, if it is no member. Those go to `regular`.
+  SeldomAnswer::Work work_of(Rank& rank, RunTime from, RunTime to, std::set<std::uint64_t>& regular);
+
+ private:
+  // Of one label, on the rank that is being looked at.
+  struct Sum {
+    SeldomQuestion::Op on_path;
+    double runs = 0;
+    double work_ns = 0;
+    Nanos long_ns = 0;  // In the long runs that it made in this generation.
+  };
+  // Which of those an op's work and call are. Ranks mostly number their ops alike, so one rank's
+  // serve the next.
+  struct Match {
+    const OpKind* kind = nullptr;
+    Sum* work = nullptr;
+    Sum* call = nullptr;
+  };
+
+  void add_totals(Rank& rank);
+  void add_long_runs(const LaneHistory& lane, RunTime from, RunTime to);
+
+  const SeldomQuestion& question_;
+  const RunClock& clock_;
+  std::map<std::uint64_t, Sum> sums_;
+  std::vector<Match> matches_;
+};
+
+void SeldomTally::add_totals(Rank& rank) {
+  const auto find = [&](const Label& label) {
+    const auto found = sums_.find(label.hash());
+    return found != sums_.end() ? &found->second : nullptr;
+  };
+  std::vector<std::pair<Match, const timeline::OpTotals*>> found;
+  each_op_of(rank, [&](timeline::OpIndex index, const OpKind& kind) {
+    if (index >= matches_.size()) matches_.resize(index + 1);
+    Match& match = matches_[index];
+    if (match.kind != &kind) match = {&kind, find(kind.work), find(kind.call)};
+    if (match.work == nullptr && match.call == nullptr) return;
+    __builtin_prefetch(found.emplace_back(match, &rank.reader().segment().ops[index]).second);
+  });
+  for (const auto& [match, totals] : found) {
+    const std::uint64_t runs = totals->runs.load(std::memory_order_acquire);
+    if (match.call != nullptr) match.call->runs += static_cast<double>(runs);
+    if (match.work == nullptr) continue;
+    match.work->runs += static_cast<double>(runs);
+    match.work->work_ns += static_cast<double>(runs) *
+                           static_cast<double>(clock_.length_ns(recent_median_ticks(*totals, runs)));
+  }
+}
+
+// Long runs are known one by one, so what the rank took in earlier generations does not count.
+void SeldomTally::add_long_runs(const LaneHistory& lane, RunTime from, RunTime to) {
+  for (const Stretch& run : lane.kept(from, to)) {
+    if (run.call || run.op >= matches_.size() || matches_[run.op].work == nullptr) continue;
+    const LostTime lost = lane.lost(run.from, run.to);
+    matches_[run.op].work->long_ns += run.to - run.from - lost.ours_ns - lost.runnable_ns;
+  }
+}
+
+SeldomAnswer::Work SeldomTally::work_of(Rank& rank, RunTime from, RunTime to,
+                                        std::set<std::uint64_t>& regular) {
+  add_totals(rank);
+  for (const LaneHistory& lane : rank.lanes()) add_long_runs(lane, from, to);
+  const bool member = question_.members.contains(rank.id());
+  SeldomAnswer::Work work{rank.id()};
+  for (auto& [hash, kept] : sums_) {
+    const Sum sum = std::exchange(kept, {kept.on_path});
+    if (sum.runs == 0) continue;
+    const auto path_runs = static_cast<double>(std::max<std::uint64_t>(sum.on_path.runs, 1));
+    if (!member && 2 * sum.runs >= path_runs * static_cast<double>(question_.generations)) {
+      if (question_.on_path.contains(rank.id())) regular.insert(hash);
+      continue;
+    }
+    double time_ns = path_runs * sum.work_ns / sum.runs;
+    if (std::max(time_ns, static_cast<double>(sum.on_path.path_ns)) >= path_runs * kLeastSeldomNs) {
+      const auto charged = question_.charged_ns.find({rank.id(), hash});
+      time_ns = static_cast<double>(
+          sum.long_ns - (charged != question_.charged_ns.end() ? charged->second : 0));
+    }
+    work.add(hash, static_cast<Nanos>(std::clamp<double>(time_ns, 0, kMostSeldomNs)), sum.on_path.runs);
+  }
+  return work;
+}
+
+}  // namespace
+
+std::uint64_t recent_median_ticks(const timeline::OpTotals& totals, std::uint64_t runs) {
+  // Packing keeps the order. Counting takes no branch, where sorting would guess half of them
+  // wrong.
+  std::array<std::uint16_t, timeline::OpTotals::kRecent> packed{};
+  packed.fill(UINT16_MAX);
+  const std::size_t count = std::min(runs, packed.size());
+  for (std::size_t i = 0; i < count; ++i)
+    packed[i] = totals.recent[i].load(std::memory_order_relaxed);
+  std::uint16_t median = 0;
+  for (const std::uint16_t one : packed) {
+    std::uint16_t shorter = 0;
+    for (const std::uint16_t other : packed) shorter += other < one ? 1 : 0;
+    median = std::max<std::uint16_t>(median, 2U * shorter < count ? one : 0);
+  }
+  return timeline::unpack_ticks(median);
+}
+
+void SeldomQuestion::encode(ByteWriter& out) const {
+  out.varint(ops.size());
+  for (const auto& [hash, op] : ops) {
+    out.fixed(hash);
+    out.varint(op.runs);
+    out.zigzag(op.path_ns);
+  }
+  out.varint(charged_ns.size());
+  for (const auto& [whose, time_ns] : charged_ns) {
+    out.id(whose.first);
+    out.fixed(whose.second);
+    out.zigzag(time_ns);
+  }
+  members.encode(out);
+  on_path.encode(out);
+  out.varint(generations);
+}
+
+SeldomQuestion SeldomQuestion::decode(ByteReader& in) {
+  SeldomQuestion question;
+  for (std::size_t left = in.count(); left > 0; --left)
+    question.ops.insert({in.fixed<std::uint64_t>(), {in.varint(), read_seldom_ns(in)}});
+  for (std::size_t left = in.count(); left > 0; --left)
+    question.charged_ns.insert({{in.node(), in.fixed<std::uint64_t>()}, read_seldom_ns(in)});
+  question.members = NodeSet::decode(in);
+  question.on_path = NodeSet::decode(in);
+  question.generations = in.varint();
+  return question;
+}
+
+void SeldomAnswer::Work::add(std::uint64_t of, Nanos time_ns, std::uint64_t runs) {
+  sum_ns = std::min(sum_ns + time_ns, kMostSeldomNs);
+  if (time_ns <= op_ns) return;
+  op = of;
+  op_ns = time_ns;
+  run_ns = static_cast<Nanos>(time_ns / std::max<std::uint64_t>(runs, 1));
+}
+
+SeldomAnswer SeldomAnswer::of(const SeldomQuestion& question, std::span<const NodeId> ranks,
+                              Ranks& host, const RunClock& clock, RunTime from, RunTime to) {
+  SeldomAnswer answer;
+  SeldomTally tally(question, clock);
+  for (const NodeId rank : ranks) {
+    const Work work = tally.work_of(host.find(rank), from, to, answer.regular);
+    if (work.sum_ns > answer.busiest.sum_ns) answer.busiest = work;
+    if (work.sum_ns > 0) {
+      answer.sums.add(work.sum_ns);
+    } else {
+      ++(question.members.contains(rank) ? answer.idle_members : answer.idle_others);
+    }
+  }
+  return answer;
+}
+
+void SeldomAnswer::add(const SeldomAnswer& others) {
+  if (others.busiest.sum_ns > busiest.sum_ns) busiest = others.busiest;
+  sums.merge(others.sums);
+  idle_members += others.idle_members;
+  idle_others += others.idle_others;
+  regular.insert(others.regular.begin(), others.regular.end());
+}
+
+PeerExcess SeldomAnswer::peers(bool of_a_member) const {
+  const std::uint64_t working = std::max<std::uint64_t>(sums.runs(), 1) - 1;
+  const std::uint64_t idle = working >= kEnoughPeers ? 0 : of_a_member ? idle_members : idle_others;
+  return PeerExcess::of(idle + working, [&](std::size_t place) {
+    return place < idle ? 0 : sums.nth_ns(place - idle);
+  });
+}
+
+void SeldomAnswer::encode(ByteWriter& out) const {
+  out.id(busiest.rank);
+  out.zigzag(busiest.sum_ns);
+  out.fixed(busiest.op);
+  out.zigzag(busiest.op_ns);
+  out.zigzag(busiest.run_ns);
+  sums.encode(out);
+  out.varint(idle_members);
+  out.varint(idle_others);
+  out.varint(regular.size());
+  for (const std::uint64_t op : regular) out.fixed(op);
+}
+
+SeldomAnswer SeldomAnswer::decode(ByteReader& in, const Placement& placement) {
+  SeldomAnswer answer{{placement.read_rank(in), read_seldom_ns(in), in.fixed<std::uint64_t>(),
+                       read_seldom_ns(in), read_seldom_ns(in)},
+                      LogHistogram::decode(in),
+                      in.at_most(kMaxNodes),
+                      in.at_most(kMaxNodes)};
+  for (std::size_t left = in.count(); left > 0; --left)
+    answer.regular.insert(in.fixed<std::uint64_t>());
+  return answer;
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,112 @@
+// Who is charged when several ranks, a host or a whole model are slow.
+#include <gtest/gtest.h>
+
+#include "mpi_sim/judge.h"
+
+namespace lastin::mpi_sim {
+namespace {
+
+// One record's causes, summed.
+struct Charges {
+  Charges(const Scenario& scenario, std::string_view barrier, std::size_t generation) {
+    const Execution execution(scenario);
+    Ledger ledger;
+    EXPECT_TRUE(Job(execution, ledger).finish());
+    const Ledger::Log& log = ledger.logs().at(BarrierId{hash_name(barrier)});
+    log.records.at(generation).each_cause([&](const Cause& cause) {
+      if (cause.kind == CauseKind::unknown) return void(unknown_ns += cause.excess_ns());
+      (cause.charged_to_node() ? own_ns[raw(cause.node)] : common_ns) += cause.excess_ns();
+      if (cause.typical_ns == 0) seldom_ns += cause.excess_ns();
+    });
+  }
+
+  std::map<std::uint32_t, Nanos> own_ns;
+  Nanos common_ns = 0;
+  Nanos unknown_ns = 0;
+  Nanos seldom_ns = 0;
+};
+
+TEST(UnevenRanks, ThatAreSlowAlikeDoNotHideEachOther) {
+  for (const std::uint32_t ranks_per_host : {8U, 2U, 1U}) {
+    Charges charged({.ranks = 8,
+                     .ranks_per_host = ranks_per_host,
+                     .step = {{Verb::allreduce, 5 * kMilli}},
+                     .steps = 60,
+                     .jitter = 0.01,
+                     .common_ns = {{50, 30 * kMilli}},
+                     .uneven_ns = {{{50, 4}, 6 * kMilli}, {{50, 5}, 6 * kMilli}}},
+                    "world", 50);
+    EXPECT_NEAR(charged.own_ns[4] + charged.own_ns[5], 6 * kMilli, kMilli / 2) << ranks_per_host;
+    EXPECT_NEAR(charged.common_ns, 30 * kMilli, kMilli / 2) << ranks_per_host;
+  }
+}
+
+// Its one neighbour on the host is all that was spared.
+TEST(UnevenRanks, OneIsHeldAgainstThoseOfAllHosts) {
+  const Charges charged({.ranks = 8,
+                         .ranks_per_host = 2,
+                         .step = {{Verb::allreduce, 5 * kMilli}},
+                         .steps = 60,
+                         .jitter = 0.01,
+                         .common_ns = {{50, 30 * kMilli}},
+                         .uneven_ns = {{{50, 4}, kMilli}, {{50, 5}, -30 * kMilli}}},
+                        "world", 50);
+  EXPECT_TRUE(charged.own_ns.empty());
+  EXPECT_NEAR(charged.common_ns, 31 * kMilli, kMilli / 2);
+}
+
+// Each of two models makes many short ops, sums by itself, and then they exchange. The second is
+// usually the quicker.
+constexpr std::uint32_t kShortOps = 40;
+constexpr std::uint32_t kCallsOfACoupledStep = kShortOps + 2;
+constexpr std::uint32_t kOddCall = 1 + 40 * kCallsOfACoupledStep;
+
+Scenario coupled_models(std::uint32_t ranks_per_host) {
+  Scenario scenario{.ranks = 4,
+                    .ranks_per_host = ranks_per_host,
+                    .splits = {{2}},
+                    .prologue = {{Verb::split, kMilli, 1}},
+                    .jitter = 0.01,
+                    .programs = 2};
+  scenario.step.assign(4, {Verb::reduce, 50 * kMicro, 1});
+  scenario.step.push_back({Verb::allreduce, 20 * kMilli, 1});
+  scenario.step.push_back({Verb::sendrecv, 100 * kMicro, 0, 2});
+  for (std::uint32_t step = 0; step < 50; ++step) {
+    for (std::uint32_t op = 0; op < kShortOps; ++op) scenario.order.push_back(op % 4);
+    scenario.order.insert(scenario.order.end(), {4, 5});
+  }
+  for (std::uint32_t call = 1 + kShortOps; call < scenario.calls(); call += kCallsOfACoupledStep) {
+    for (const std::uint32_t rank : {0, 1}) scenario.uneven_ns[{call, rank}] = 2 * kMilli;
+  }
+  return scenario;
+}
+
+TEST(UnevenRanks, AnotherModelsManyShortDelaysAreSummed) {
+  for (const std::uint32_t ranks_per_host : {4U, 2U}) {
+    Scenario scenario = coupled_models(ranks_per_host);
+    for (std::uint32_t call = kOddCall; call < kOddCall + kShortOps; ++call)
+      scenario.uneven_ns[{call, 3}] = 300 * kMicro;
+    Charges charged(scenario, "world.split0.rank0", 41);
+    EXPECT_NEAR(charged.own_ns[3], 10 * kMilli, 1'500 * kMicro) << ranks_per_host;
+    EXPECT_EQ(charged.seldom_ns, 0) << ranks_per_host;
+  }
+}
+
+// Its short ops vary so much that none of the slow runs is unusual.
+TEST(UnevenRanks, AnotherModelsRegularOpsAreNotSeldomWork) {
+  for (const std::uint32_t ranks_per_host : {4U, 2U}) {
+    Scenario scenario = coupled_models(ranks_per_host);
+    for (std::uint32_t call = 1; call < scenario.calls(); ++call) {
+      if ((call - 1) % kCallsOfACoupledStep >= kShortOps) continue;
+      const Nanos usual_ns = 100 * kMicro * (call % 5);
+      scenario.common_ns[call] = usual_ns;
+      if (call - kOddCall < kShortOps) scenario.uneven_ns[{call, 3}] = 500 * kMicro - usual_ns;
+    }
+    const Charges charged(scenario, "world.split0.rank0", 41);
+    EXPECT_EQ(charged.seldom_ns, 0) << ranks_per_host;
+    EXPECT_NEAR(charged.unknown_ns, 10 * kMilli, 1'500 * kMicro) << ranks_per_host;
+  }
+}
+
+}  // namespace
+}  // namespace lastin::mpi_sim
