@@ -188,7 +188,6 @@ void StepBuilder::add_piece(const Piece& piece) {
       for (CauseSum& known : leg.causes) known.cause.link.reset();
     }
     record->each_cause([&](Cause cause) {
-      if (output_) judge_.learn(cause);
       if (lies_outside(*record, cause, piece.start_ns, piece.end_ns)) return;
       if (!longest) cause.link.reset();
       add_cause(leg.causes, {cause});
@@ -399,8 +398,8 @@ void StepBuilder::add_record(bool grew) {
   step.grown.resize(std::min(step.grown.size(), kMostGrownPhases));
 
   StepJudge::Verdict verdict =
-      judge_.judge({usual_, std::span(phases_).first(comparable ? phases_.size() : 0), legs_,
-                    record.duration_ns, record.ready_last});
+      StepJudge::judge({usual_, std::span(phases_).first(comparable ? phases_.size() : 0), legs_,
+                        record.duration_ns, record.ready_last});
   std::vector<CauseSum>& causes = verdict.causes;
   causes.resize(std::min(causes.size(), kMostStepCauses));
   const Nanos least_ns = causes.empty() ? 0 : causes[0].cause.excess_ns() / kNegligibleStepCause;

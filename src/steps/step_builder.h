@@ -154,7 +154,6 @@ class StepBuilder {
   std::map<std::string, std::size_t, std::less<>> site_by_call_;
   UsualStep usual_;
   UsualWork usual_work_;
-  StepJudge judge_;
 
   std::optional<OpenStep> open_;
   std::optional<End> known_end_;  // At its latest call that earlier steps made too,

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
+#include <utility>
+
+#include "blame/split.h"
 
 namespace lastin {
 namespace {
@@ -36,18 +40,33 @@ std::vector<CauseSum> ops_on(const Chain& chain) {
   return ops;
 }
 
-// For an op that fills the chain with runs that are each a little slow: whether other nodes' runs
-// on it were so too. Nothing if it has none of theirs.
-std::optional<CauseScope> scope_by_other_runs(const Chain& chain, const Cause& op,
-                                              Nanos excess_ns) {
+// For an op that fills the chain with runs that are each a little slow: what other nodes would have
+// lost in as many of their runs on it. Nothing if it has none of theirs.
+std::optional<PeerExcess> peers_on(const Chain& chain, const Cause& op, Nanos excess_ns) {
   std::vector<Nanos> others_ns;
   for (const Link& link : chain.links) {
-    if (link.op == op.op && link.node != op.node) others_ns.push_back(link.duration_ns);
+    if (link.op == op.op && link.node != op.node)
+      others_ns.push_back(link.duration_ns * op.runs - (op.duration_ns - excess_ns));
   }
   if (others_ns.empty()) return std::nullopt;
-  std::ranges::sort(others_ns);
-  const Nanos halfway_ns = (op.duration_ns - excess_ns / 2) / op.runs;
-  return others_ns[(others_ns.size() - 1) / 2] < halfway_ns ? CauseScope::node : CauseScope::all;
+  return PeerExcess::of(std::move(others_ns));
+}
+
+// By how much the other ranks were done with those runs sooner. `margin_ns` is what is left of the
+// record's, once its causes have theirs.
+Nanos others_lead_ns(const Record& record, const CauseSum& runs, Nanos margin_ns) {
+  const Cause& op = runs.cause;
+  const std::vector<Link>& links = record.chains.front().links;
+  const bool like_the_arrival = op.op == links.front().op && 2 * runs.worst_ns < op.duration_ns;
+  if ((op.link == 0U || like_the_arrival) && op.node == record.ready_last) return margin_ns;
+  const Link& worst = links[op.link.value_or(0)];
+  if (!worst.activity || !worst.activity->peers_ns) return 0;
+  Nanos lead_ns = op.duration_ns - *worst.activity->peers_ns * op.runs;
+  record.each_cause([&](const Cause& known) {
+    if (known.op == op.op && known.node == op.node && known.scope == CauseScope::node)
+      lead_ns -= known.excess_ns();
+  });
+  return lead_ns;
 }
 
 // The node on which nearly all of a chain lies.
@@ -157,44 +176,12 @@ struct StepJudge::Grown {
   }
 };
 
-void StepJudge::learn(const Cause& cause) {
-  if (cause.kind != CauseKind::op) return;
-  if (cause.excess_ns() < kMilli || cause.excess_ns() < 4 * cause.typical_ns) return;
-  if (cause.charged_to_node()) {
-    lone_.insert_or_assign(std::string(cause.op.name()), Lone{cause.node, cause.duration_ns});
-  } else if (const auto lone = lone_.find(cause.op.name()); lone != lone_.end()) {
-    lone_.erase(lone);
-  }
-}
-
 void StepJudge::add_seldom(StepLeg& leg, NodeId last, Nanos margin_ns, Nanos op_ns,
                            const Record* walked) {
   if (margin_ns > 0) leg.waited_for_ns[last] += margin_ns;
   leg.alike_ns += std::max<Nanos>(op_ns - margin_ns, 0);
   if (walked == nullptr || walked->chains.empty()) return;
   if (const auto node = busiest_of(walked->chains.front())) leg.busiest.add(*node);
-}
-
-// How much of `part_ns` the other ranks waited for.
-Nanos StepJudge::own_part_ns(const Record& record, const CauseSum& runs, Nanos part_ns,
-                             Nanos margin_ns) {
-  const Cause& op = runs.cause;
-  const std::vector<Link>& links = record.chains.front().links;
-  const bool like_the_arrival = op.op == links.front().op && 2 * runs.worst_ns < op.duration_ns;
-  if ((op.link == 0U || like_the_arrival) && op.node == record.ready_last) {
-    return std::clamp<Nanos>(margin_ns, 0, part_ns);
-  }
-  const auto lone = lone_.find(op.op.name());
-  if (lone == lone_.end()) return 0;
-  // Until an op has a baseline, each long run is held against the other ranks, and this one has
-  // been. After that, one that is usual for the op and was lone until then is still lone.
-  const Link& worst = links[op.link.value_or(0)];
-  // A far shorter run only shows that the long one was a delay.
-  const bool same =
-      lone->second.node == op.node && 4 * worst.duration_ns > lone->second.duration_ns;
-  if (same && worst.typical_ns && !worst.unusual) return part_ns;
-  if (lone->second.node != op.node || !worst.unusual) lone_.erase(lone);
-  return 0;
 }
 
 // An op that outlasts the whole usual leg cannot have run like that in the usual step.
@@ -224,26 +211,30 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held) {
       add_cause(held.causes, {op});
       continue;
     }
-    if (op.runs >= kManyRuns && grown.usual.runs > 0) {
-      grown.left_ns -= part_ns;
-      std::optional<CauseScope> scope = scope_by_other_runs(record.chains.front(), op, part_ns);
-      if (op.node == record.ready_last && 2 * margin_ns > part_ns) scope = CauseScope::node;
-      if (!scope) continue;
-      op.scope = *scope;
-      op.typical_ns = op.duration_ns - part_ns;
-      add_cause(held.causes, {op});
-      continue;
-    }
-    Nanos own_ns = own_part_ns(record, runs, part_ns, margin_ns);
-    if (own_ns <= grown.least_ns()) own_ns = 0;
-    if (10 * own_ns >= 9 * part_ns) own_ns = part_ns;
     grown.left_ns -= part_ns;
-    for (const auto& [scope, time_ns] :
-         {std::pair(CauseScope::node, own_ns), std::pair(CauseScope::all, part_ns - own_ns)}) {
-      op.scope = scope;
-      op.duration_ns = time_ns;
-      if (time_ns > 0) add_cause(held.causes, {op});
+    const bool timed = op.runs >= kManyRuns && grown.usual.runs > 0;
+    Lateness late{part_ns};
+    if (!timed) {
+      late.peers = PeerExcess::of({part_ns - others_lead_ns(record, runs, margin_ns)});
+    } else if (op.node == record.ready_last && 2 * margin_ns > part_ns) {
+      late.peers = PeerExcess::of({part_ns - margin_ns});
+    } else {
+      late.peers = peers_on(record.chains.front(), op, part_ns);
     }
+    Blamed parts = split_excess(late);
+    if (parts.own_ns <= grown.least_ns()) parts.common_ns += std::exchange(parts.own_ns, 0);
+    if (parts.common_ns <= part_ns / kLeastRemainderPart)
+      parts.own_ns += std::exchange(parts.common_ns, 0);
+    op.typical_ns = timed ? op.duration_ns - part_ns : 0;
+    const auto add = [&](CauseKind kind, CauseScope scope, Nanos time_ns) {
+      op.kind = kind;
+      op.scope = scope;
+      op.duration_ns = op.typical_ns + time_ns;
+      if (time_ns > 0) add_cause(held.causes, {op});
+    };
+    add(CauseKind::op, CauseScope::node, parts.own_ns);
+    add(CauseKind::op, CauseScope::all, parts.common_ns);
+    add(CauseKind::unknown, CauseScope::node, parts.unknown_ns);
   }
 }
 

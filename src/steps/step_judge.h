@@ -5,8 +5,6 @@
 // what is unusual at its place may happen in every step, which makes it no step's cause.
 #pragma once
 
-#include <map>
-
 #include "steps/usual_step.h"
 
 namespace lastin {
@@ -25,9 +23,7 @@ class StepJudge {
     const StepLeg* lead = nullptr;  // Has the worst. Links are into its longest generation's chain.
   };
 
-  // Takes each cause that a walk found, since only a walk can ask what the other ranks did.
-  void learn(const Cause& cause);
-  Verdict judge(const Facts& step);
+  static Verdict judge(const Facts& step);
 
   // Takes note of a generation that ends at a call which most steps do not make.
   static void add_seldom(StepLeg& leg, NodeId last, Nanos margin_ns, Nanos op_ns,
@@ -41,17 +37,10 @@ class StepJudge {
   struct Held;
   struct Grown;
 
-  void add_new_causes(Grown& grown, NodeId on_path);
-  void charge_long_ops(Grown& grown, Held& held);
-  Nanos own_part_ns(const Record& record, const CauseSum& runs, Nanos part_ns, Nanos margin_ns);
+  static void add_new_causes(Grown& grown, NodeId on_path);
+  static void charge_long_ops(Grown& grown, Held& held);
   static void charge_extra_runs(Grown& grown, NodeId on_path);
   static void charge_new_phase(Grown& grown, NodeId on_path);
-
-  struct Lone {
-    NodeId node{};
-    Nanos duration_ns = 0;
-  };
-  std::map<std::string, Lone, std::less<>> lone_;  // Ops that one rank runs while others wait.
 };
 
 }  // namespace lastin

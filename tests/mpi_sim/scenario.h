@@ -85,8 +85,8 @@ struct Scenario {
   std::vector<Delay> delays;                 // One to a call at most.
   std::map<std::uint32_t, Nanos> common_ns;  // More work for all ranks, by the call that ends it.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Nanos> uneven_ns;  // Or by call and rank.
-  std::uint32_t programs = 1;  // Blocks of ranks that make the same calls from other code.
-  std::optional<SimTime> sigterm;            // Ends all ranks.
+  std::uint32_t programs = 1;      // Blocks of ranks that make the same calls from other code.
+  std::optional<SimTime> sigterm;  // Ends all ranks.
 
   // Of the agents, whose faults name them by their lowest ranks. Ranks begin at time zero.
   sim::Conditions conditions{.links = {.latency_ns = 10 * kMicro}};

@@ -29,7 +29,7 @@ TEST(StepJudge, ANodesPartOfASeldomRunOpIsChargedOnce) {
 
     std::map<CauseScope, Nanos> charged_ns;
     const StepJudge::Facts step{usual, {&phase, 1}, {&leg, 1}, record.duration_ns, regrid.node};
-    for (const CauseSum& sum : StepJudge().judge(step).causes)
+    for (const CauseSum& sum : StepJudge::judge(step).causes)
       charged_ns[sum.cause.scope] += sum.cause.excess_ns();
     EXPECT_EQ(charged_ns[CauseScope::node], 2 * kMilli) << found_by_its_walk;
     EXPECT_EQ(charged_ns[CauseScope::all], 40 * kMilli) << found_by_its_walk;

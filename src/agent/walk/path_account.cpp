@@ -65,7 +65,8 @@ void PathAccount::inquire(const RecordColumns& columns, std::span<const OpKind* 
   count_until(columns.size());
   for (const auto& [i, usual] : unexplained) {
     const Record& record = columns.walked[i];
-    walked[i].inquiry = seldom_.inquire(*usual, record, walked[i].shares, calls_[record.call.hash()]);
+    walked[i].inquiry =
+        seldom_.inquire(*usual, record, walked[i].shares, calls_[record.call.hash()]);
   }
 }
 

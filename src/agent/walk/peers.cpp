@@ -35,9 +35,9 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
     }
     one.waited_ns = std::max(one.waited_ns, in_calls_ns);
     if (longest_ns < halfway_ns && halfway_ns < kLongestUnkeptNs) {
-      take(lane.longest_run_ns(
-          std::min(since, from - (to - from)), to,
-          [&](timeline::OpIndex op) { return rank.op(op).kind->key == question.op; }));
+      take(lane.longest_run_ns(std::min(since, from - (to - from)), to, [&](timeline::OpIndex op) {
+        return rank.op(op).kind->key == question.op;
+      }));
     }
   }
   one.with_op = rank.has_run(question.op) ? 1 : 0;
@@ -80,7 +80,8 @@ void Peers::encode(ByteWriter& out) const {
 
 Peers Peers::decode(ByteReader& in) {
   const auto sum_ns = [&] { return static_cast<Nanos>(in.at_most(kMostSummedNs)); };
-  Peers peers{in.at_most(kMaxNodes), sum_ns(), in.at_most(kMaxNodes), in.at_most(kMaxNodes), sum_ns()};
+  Peers peers{in.at_most(kMaxNodes), sum_ns(), in.at_most(kMaxNodes), in.at_most(kMaxNodes),
+              sum_ns()};
   if (in.u8() != 0) peers.late = LogHistogram::decode(in);
   return peers;
 }

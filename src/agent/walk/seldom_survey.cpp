@@ -22,7 +22,8 @@ class SeldomTally {
   }
 
   // Without the ops that the rank runs all the time, if it is no member. Those go to `regular`.
-  SeldomAnswer::Work work_of(Rank& rank, RunTime from, RunTime to, std::set<std::uint64_t>& regular);
+  SeldomAnswer::Work work_of(Rank& rank, RunTime from, RunTime to,
+                             std::set<std::uint64_t>& regular);
 
  private:
   // Of one label, on the rank that is being looked at.
@@ -67,8 +68,9 @@ void SeldomTally::add_totals(Rank& rank) {
     if (match.call != nullptr) match.call->runs += static_cast<double>(runs);
     if (match.work == nullptr) continue;
     match.work->runs += static_cast<double>(runs);
-    match.work->work_ns += static_cast<double>(runs) *
-                           static_cast<double>(clock_.length_ns(recent_median_ticks(*totals, runs)));
+    match.work->work_ns +=
+        static_cast<double>(runs) *
+        static_cast<double>(clock_.length_ns(recent_median_ticks(*totals, runs)));
   }
 }
 
@@ -98,10 +100,11 @@ SeldomAnswer::Work SeldomTally::work_of(Rank& rank, RunTime from, RunTime to,
     double time_ns = path_runs * sum.work_ns / sum.runs;
     if (std::max(time_ns, static_cast<double>(sum.on_path.path_ns)) >= path_runs * kLeastSeldomNs) {
       const auto charged = question_.charged_ns.find({rank.id(), hash});
-      time_ns = static_cast<double>(
-          sum.long_ns - (charged != question_.charged_ns.end() ? charged->second : 0));
+      time_ns = static_cast<double>(sum.long_ns -
+                                    (charged != question_.charged_ns.end() ? charged->second : 0));
     }
-    work.add(hash, static_cast<Nanos>(std::clamp<double>(time_ns, 0, kMostSeldomNs)), sum.on_path.runs);
+    work.add(hash, static_cast<Nanos>(std::clamp<double>(time_ns, 0, kMostSeldomNs)),
+             sum.on_path.runs);
   }
   return work;
 }

@@ -229,15 +229,18 @@ struct SeldomWork::Inquiry {
   std::optional<SeldomAnswer> answer;
 };
 
-std::shared_ptr<SeldomWork::Inquiry> SeldomWork::inquire(const UsualPath& usual, const Record& record,
+std::shared_ptr<SeldomWork::Inquiry> SeldomWork::inquire(const UsualPath& usual,
+                                                         const Record& record,
                                                          const PathShares& shares,
                                                          std::uint64_t generations) const {
   if (!usual.known()) return nullptr;
   const SeldomShares seldom(shares, [&](const Label& op) { return !usual.has(op); });
   if (!seldom.matter_in(unexplained_ns(record))) return nullptr;
-  SeldomQuestion about{.members = group_->members, .on_path = seldom.ranks, .generations = generations};
+  SeldomQuestion about{
+      .members = group_->members, .on_path = seldom.ranks, .generations = generations};
   for (const auto& [hash, op] : seldom.ops) {
-    about.ops[hash] = {static_cast<std::uint64_t>(std::llround(op.runs)), static_cast<Nanos>(op.path_ns)};
+    about.ops[hash] = {static_cast<std::uint64_t>(std::llround(op.runs)),
+                       static_cast<Nanos>(op.path_ns)};
   }
   record.each_cause([&](const Cause& known) {
     if (known.kind == CauseKind::op && known.charged_to_node())
@@ -253,11 +256,13 @@ std::shared_ptr<SeldomWork::Inquiry> SeldomWork::inquire(const UsualPath& usual,
       .to = to,
       .awaited = {{timeline::Action::progress, 0, of_all ? &surveys_.world() : group_}},
       .seldom = std::make_shared<const SeldomQuestion>(std::move(about))};
-  auto inquiry = std::make_shared<Inquiry>(Inquiry{question.seldom, &usual, clock_.horizon() + kSeldomSurveyNs});
+  auto inquiry = std::make_shared<Inquiry>(
+      Inquiry{question.seldom, &usual, clock_.horizon() + kSeldomSurveyNs});
   const auto take = [inquiry](const Answer& answer) {
     if (answer.seldom) inquiry->answer = *answer.seldom;
   };
-  surveys_.is_local(question) ? take(surveys_.answer(question)) : surveys_.ask(question, Stretch{}, take);
+  surveys_.is_local(question) ? take(surveys_.answer(question))
+                              : surveys_.ask(question, Stretch{}, take);
   return inquiry;
 }
 
@@ -292,13 +297,15 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
   SeldomShares seldom(shares, is_seldom);
   if (!seldom.matter_in(left_ns)) return;
   SeldomOps& ops = seldom.ops;
-  const bool hidden = answer.busiest.sum_ns > seldom.busiest.sum_ns && ops.contains(answer.busiest.op);
+  const bool hidden =
+      answer.busiest.sum_ns > seldom.busiest.sum_ns && ops.contains(answer.busiest.op);
   const SeldomAnswer::Work& busiest = hidden ? answer.busiest : seldom.busiest;
   const auto most_ns = static_cast<double>(busiest.sum_ns);
 
   // The waits for a rank on another host are part of its work.
   double nameless_ns = 0;
-  for (const PathShare& share : shares.all()) nameless_ns += is_nameless_wait(share) ? share.path_ns : 0;
+  for (const PathShare& share : shares.all())
+    nameless_ns += is_nameless_wait(share) ? share.path_ns : 0;
   const double waited_ns = std::max(std::min(most_ns - seldom.path_ns, nameless_ns), 0.0);
   const double whole_ns = std::min(left_ns, seldom.path_ns + waited_ns);
   const double scale = whole_ns / (seldom.path_ns + waited_ns);

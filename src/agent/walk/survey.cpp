@@ -77,8 +77,8 @@ Question decode_question(ByteReader& in, Placement& placement) {
 }
 
 void encode(const Answer& answer, ByteWriter& out) {
-  out.u8((answer.seldom ? 32 : 0) | (answer.some_stopped ? 16 : 0) | (answer.some_ran ? 8 : 0) | (answer.could_end ? 4 : 0) |
-         (answer.forgotten ? 2 : 0) | (answer.lead ? 1 : 0));
+  out.u8((answer.seldom ? 32 : 0) | (answer.some_stopped ? 16 : 0) | (answer.some_ran ? 8 : 0) |
+         (answer.could_end ? 4 : 0) | (answer.forgotten ? 2 : 0) | (answer.lead ? 1 : 0));
   answer.peers.encode(out);
   if (answer.seldom) answer.seldom->encode(out);
   if (const auto& lead = answer.lead) {
@@ -313,8 +313,9 @@ Answer Surveys::answer(const Question& question) {
   Answer answer;
   if (question.about == Question::About::last_entry) return answer;
   if (question.seldom) {
-    answer.seldom = std::make_shared<SeldomAnswer>(SeldomAnswer::of(
-        *question.seldom, question.awaited.front().group->local, ranks_, clock_, question.from, question.to));
+    answer.seldom = std::make_shared<SeldomAnswer>(
+        SeldomAnswer::of(*question.seldom, question.awaited.front().group->local, ranks_, clock_,
+                         question.from, question.to));
     return answer;
   }
   const bool of_all = question.about == Question::About::entries;

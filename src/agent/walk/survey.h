@@ -122,9 +122,7 @@ class Surveys {
   Surveys(Post& post, Ranks& ranks, const RunClock& clock, OpKinds& kinds, Placement& placement)
       : post_(post), ranks_(ranks), clock_(clock), kinds_(kinds), placement_(placement) {}
 
-  [[nodiscard]] const Group& world() const {
-    return placement_.world();
-  }
+  [[nodiscard]] const Group& world() const { return placement_.world(); }
   // It concerns no other agent.
   [[nodiscard]] bool is_local(const Question& question) const;
   // From this host alone.

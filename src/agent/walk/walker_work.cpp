@@ -42,6 +42,23 @@ bool is_common_jitter(const Walk& walk, const Link& run, Nanos common_ns) {
   return common_ns < least_ns && 3 * run.duration_ns <= 2 * (walk.triggered - walk.since);
 }
 
+// How much sooner the average rank was done with a run that has no typical time.
+Nanos done_sooner_ns(const Peers& peers, const Walk& walk, Nanos run_ns) {
+  const Nanos idle_ns = peers.ranks > 0 ? peers.waited_ns / static_cast<Nanos>(peers.ranks) : 0;
+  return std::clamp<Nanos>(run_ns - peers.excess().common_ns(), 0,
+                           std::max(idle_ns, walk.waited_for_ns));
+}
+
+// An op with no baseline and no peers, as in a model of one rank, has only its own latest runs.
+bool is_like_its_other_runs(Rank& rank, const Stretch& work, const RunClock& clock) {
+  constexpr std::uint64_t kLeastRuns = 3;
+  const timeline::OpTotals& totals = rank.reader().segment().ops[work.op];
+  const std::uint64_t runs = totals.runs.load(std::memory_order_acquire);
+  const Nanos length_ns = work.to - work.from;
+  return runs >= kLeastRuns &&
+         length_ns - length_ns / 5 <= clock.length_ns(recent_median_ticks(totals, runs));
+}
+
 // The signal does not reach all ranks at the same moment.
 Nanos job_paused_ns(const Peers& peers, const LostTime& lost) {
   if (!peers.all_stopped()) return 0;
@@ -91,10 +108,10 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
   if (is_short && (!baseline || (excess_ns < kInterruptNs && was_waited_for(walk, excess_ns))))
     return end_work(wait, {}), true;
   const Nanos halfway_ns = (typical_ns + duration_ns) / 2;
-  const Nanos late_ns = baseline
-                            ? std::clamp(baseline->limit_ns(),
-                                         std::min(typical_ns + kFirstExcessNs, halfway_ns), halfway_ns)
-                            : halfway_ns;
+  const Nanos late_ns =
+      baseline ? std::clamp(baseline->limit_ns(), std::min(typical_ns + kFirstExcessNs, halfway_ns),
+                            halfway_ns)
+               : halfway_ns;
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
@@ -119,10 +136,30 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
   return true;
 }
 
+// Every long run on a path gets this, so only a few of this host's ranks are looked at.
+Nanos Walker::peers_lead_ns(const Walk& walk, const Stretch& work) {
+  constexpr std::size_t kLookedAt = 4;
+  const Nanos duration_ns = work.to - work.from;
+  const Peers::Question question{ranks_.find(walk.rank).op(work.op).kind->key, 0, duration_ns / 2};
+  std::deque<Rank>& ranks = ranks_.all();
+  const std::size_t count = std::min(ranks.size(), kLookedAt);
+  Peers peers;
+  for (std::size_t i = 0; i < count; ++i) {
+    Rank& peer = ranks[i * ranks.size() / count];
+    if (peer.id() != walk.rank) peers.add(question, ranks_, clock_, peer, work.from, work.to);
+  }
+  return done_sooner_ns(peers, walk, duration_ns);
+}
+
 // A step may be slow for having this op at all, whatever its generation is charged.
 void Walker::list_work(Walk& walk, Link&& link, const Stretch& work) {
-  if (link.duration_ns >= kLeastDescribedNs)
-    link.activity = activity_in(ranks_.find(walk.rank), walk.lane, work, ranks_.host(), clock_);
+  const Nanos lead_ns = link.duration_ns >= kFirstExcessNs ? peers_lead_ns(walk, work) : 0;
+  if (link.duration_ns >= kLeastDescribedNs || lead_ns >= kFirstExcessNs) {
+    Activity activity =
+        *activity_in(ranks_.find(walk.rank), walk.lane, work, ranks_.host(), clock_);
+    activity.peers_ns = link.duration_ns - lead_ns;
+    link.activity = std::make_shared<const Activity>(std::move(activity));
+  }
   walk.add_work(std::move(link), work.to);
 }
 
@@ -132,7 +169,8 @@ bool Walker::compare_short(Wait& wait, const Peers& near, Nanos excess_ns) {
   Walk::Compared* known = compared_with(walk, wait.op);
   const bool first = known == nullptr;
   if (first) known = &walk.compared.emplace_back(Walk::Compared{wait.op, walk.rank});
-  if (2 * near.excess().common_ns() < excess_ns && was_waited_for(walk, excess_ns)) known->peers = near;
+  if (2 * near.excess().common_ns() < excess_ns && was_waited_for(walk, excess_ns))
+    known->peers = near;
   // One run with so little excess is charged to nobody.
   if (!known->peers && !(first && excess_ns < kInterruptNs)) return false;
   return end_work(wait, known->peers.value_or(near)), true;
@@ -172,12 +210,13 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     link.typical_ns = baseline->median_ns;
     ordinary_excess_ns = baseline->limit_ns() - baseline->median_ns;
   } else {
-    // The average rank was done that much sooner.
-    const Nanos idle_ns = peers.ranks > 0 ? peers.waited_ns / static_cast<Nanos>(peers.ranks) : 0;
-    const Nanos beyond_theirs_ns =
-        link.duration_ns - peers.excess().common_ns();
-    const Nanos sooner_ns = std::min(beyond_theirs_ns, std::max(idle_ns, walk.waited_for_ns));
-    const bool stands_out = sooner_ns >= std::max(kFirstExcessNs, link.duration_ns / 10);
+    const Nanos beyond_theirs_ns = link.duration_ns - peers.excess().common_ns();
+    const Nanos sooner_ns = done_sooner_ns(peers, walk, link.duration_ns);
+    const bool routine = peers.with_op == 0 && (walk.ordinary || walk.origin.slow_ns == 0) &&
+                         !walk.path.empty() && walk.path.first().node != walk.rank &&
+                         is_like_its_other_runs(rank, wait.call, clock_);
+    const bool stands_out =
+        !routine && sooner_ns >= std::max(kFirstExcessNs, link.duration_ns / 10);
     // The rank's own clocks show this, however far off the hosts' are.
     const Nanos stalled_ns =
         std::min(beyond_theirs_ns, stall_ns(rank.lanes()[walk.lane], wait.call));
