@@ -12,7 +12,7 @@ All were read in the code, and none was driven past its bound unless it says so.
 | `kMostLibraryFrames` (probe) | The op is named by the library's inner functions. |
 | `kMostFunctionBytes`, `kMostPathBytes`, `kMostPathFrames` | Names are shortened. Ops are still told apart by their whole stacks. |
 | `kMaxKinds` | Further ops are `other ops`. |
-| `kMostRanksLookedAt` | [Gone](../bugs/seldom-work-of-eight-ranks.md): all members on the root's host are compared. |
+| `kMostRanksLookedAt` | [Gone](../bugs/seldom-work-of-eight-ranks.md): all members are compared. |
 | `kMostShared` | A survey is asked again. |
 | `kMostLost`, `kMostBacklog` | Recording stops, and says why. |
 | `kMostUnread` | Generations read `dropped`, with the reason. Driven with one rank. |

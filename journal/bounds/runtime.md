@@ -11,15 +11,15 @@
 | `kMaxChains`, `kMaxListed` | Further ties have no chain, and are still in the set. | `tests/sim/last_test.cpp` |
 | `kMostListedCauses` | Smaller causes are not listed, as the manual says. | Read |
 | `kMostHeldLinks` | The walkers' marks still end a chain at an earlier record. | Read |
-| `kLinksInARound` | [Further rounds](../bugs/peers-not-asked-past-a-bound.md) follow. Links that the peers' time does not reach are no cause, in silence. | `tests/sim/peers_test.cpp` |
-| `kMostSearchedNodes` | Causes have enough. Past eight first runs in a round, of ops that few of over 256 nodes run, the shorter are no cause, in silence. | Read |
-| `LongRuns::kMostKept` | Lesser runs make way. After 256 of like size, a delay of all nodes is charged to one, in silence. | `tests/sim/peers_test.cpp` |
+| `kLinksInARound` | [Further rounds](../bugs/peers-not-asked-past-a-bound.md) follow. Links that the peers' time does not reach give a cause of kind `unknown`. | `tests/sim/peers_test.cpp` |
+| `kMostSearchedNodes` | Causes have enough. Further searches wait for the next round. | Read |
+| `LongRuns::kMostKept` | Lesser runs make way. After 256 of like size, a delay is `unknown`. | `tests/sim/peers_test.cpp` |
 | `kJudgedRuns` | A cause's lesser runs count as the least of those that were judged. | Read |
 | `kKeptLateSends` | An older late send reads as a slow link. | Read |
 | `kMostRecentOps` | Peers are asked again. | Read |
 | `kMaxSeries` | New ops get no baseline, and are held against peers. | Read |
 | `StartTable::kMaxBarriers` | Summaries [take any place for a start](../bugs/unnoted-barrier-loses-its-cause.md). | `tests/inband/start_table_test.cpp` |
-| `kMaxPlaces` | Further stretches of the own thread share one typical time, so a long one can be a false cause. It was 128, and is 512 since waits make places too. | Read |
+| `kMaxPlaces` | Further stretches of the own thread share one typical time, so a long one is `unknown`. It was 128, and is 512 since waits make places too. | Read |
 | `kMaxWaits` | Stretches after three waits or more in a row share a place, which their source says. | Read |
 | `kMaxThreads`, `kMaxSubjects` | A thread goes on from the one that waited last, or is not seen to take turns. | Read |
 | `kMaxAhead`, `kFarAhead`, 8 and 64 MiB of mail | Ops are held back. The far limits double if the run stands still, or an op is held for long. | `tests/sim/flow_test.cpp` |

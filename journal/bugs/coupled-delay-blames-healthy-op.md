@@ -20,6 +20,7 @@ The simulator's judge took such causes for wrong, and now allows those that are 
 
 `ACoupledModelsDelayBeforeThePreviousTriggerIsTheCause` in `tests/agent/walk_test.cpp`.
 
-## Left
+## Many short ops
 
-If the other model was late by many short ops before the trigger, its ops after the trigger can still be called seldom run.
+The second walk left out runs with under half a millisecond of excess, and now sums them too. If none is unusual, the other model's ops after the trigger were still called seldom run.
+An op that a non-member has run half as often as if every generation had it is now regular, and that time is `unknown`. See `tests/agent/uneven_ranks_test.cpp`.

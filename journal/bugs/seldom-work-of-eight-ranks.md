@@ -12,4 +12,5 @@ Fixed. Found by a model going through the bounds.
 
 **Cost.** A cache miss for each seldom op of each rank, in a generation that has a millisecond of such work. Not measured.
 
-**Left.** A rank on another host is known only by the path. If each wait for it is under 25 us, its time was unexplained in seven of eight simulated cases. In the eighth, half of it went to all ranks.
+**Other hosts.** A rank on another host was known only by the path. If each wait for it is under 25 us, its time was unexplained in seven of eight simulated cases. In the eighth, half of it went to all ranks.
+Now the root asks every host (`seldom_survey.h`), which holds such a record back for a turn. With no answer in 0.4 s, the time is `unknown`.

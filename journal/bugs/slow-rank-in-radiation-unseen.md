@@ -18,6 +18,6 @@ Not if the run is beyond the longest of theirs by 2 ms, a twelfth, and twice the
 
 `ARankIsChargedOnlyWhatItHadBeyondADelayOfAll` in `tests/agent/walk_test.cpp`.
 
-## Left
+## Several slow ranks
 
-Two ranks that are slow alike by under a quarter hide each other.
+They hid each other, until [the one split](../one-split.md) held each against the median. See `tests/agent/uneven_ranks_test.cpp`.
