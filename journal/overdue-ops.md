@@ -3,7 +3,7 @@
 A slow restart file was put on the solver, since an op was named after the call that ended it and nothing said what ran
 within it. The state was nearly there: a thread already compares its CPU clock with the time that has passed. The stack was
 not, and it had to come with no root, no perf events, no effect on the program and almost no cost when all is well.
-Figures are from a shared virtual machine with a 250 Hz kernel.
+Figures are from a shared virtual machine with a 250 Hz kernel. [Perf events](perf-sampling.md) came later, where a site allows them.
 
 ## Reaching a running thread
 

@@ -8,4 +8,4 @@ Fixed. Found by a model testing the fix of [early-delay-has-later-stack](early-d
 
 **Fix.** That fix was undone (f102534).
 
-**Test.** None of its own. [sample-meets-blocked-signal](sample-meets-blocked-signal.md) has the same race in a late op.
+**Test.** `test_a_long_op_that_is_on_time_gets_no_signal` in `tests/e2e/test_mpi_sampling.py`.

@@ -6,6 +6,6 @@ Fixed. Found by a model testing the fix of [radiation-step-gives-wrong-stack](ra
 
 **Cause.** A call's usual time was the mean over unlike runs.
 
-**Fix.** Runs that are on time are no longer sampled, and a call counts as grown only beyond every usual run (f59f4d7).
+**Fix.** A run is held against its own rank's earlier ones first, and against none that it does not resemble outside its delay.
 
-**Test.** None in the repository. The tester's program was right in 20 of 20 steps.
+**Test.** `UsualRunsOfOtherRoutinesAreNoEvidence` in `tests/agent/delay_place_test.cpp`, and the case `unlike_ranks` in `tests/e2e/test_mpi_grown_calls.py`.

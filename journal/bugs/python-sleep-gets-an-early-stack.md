@@ -8,4 +8,4 @@ Fixed. Found by a model testing the fix of [early-delay-has-later-stack](early-d
 
 **Fix.** That fix was undone (f102534).
 
-**Test.** None of its own. The tester's program passed again.
+**Test.** `test_python_sleep_after_long_work_has_its_own_stack` in `tests/e2e/test_mpi_states.py`.

@@ -1,6 +1,6 @@
 # sample-cuts-stopped-call
 
-Open. Found by a model testing 1593be0, in the code.
+Fixed. Found by a model testing 1593be0, in the code.
 
 **How it shows.** A rank that is stopped and continued a thousand times a second, in a late op that polls 1,000 files, had 43 to 59 polls end in
 `EINTR` in 4 s. Alone it had none.
@@ -14,4 +14,7 @@ The handler cannot restart the call: the kernel has overwritten its number, and 
 Reading the number from the instruction before the call, and restarting unless another signal is pending, was thought through and not built: a handler of the program's that ran first, with `SIGURG` masked,
 leaves no trace, and the job would then hang in `pause`.
 
-**Test.** `test_a_call_in_which_a_rank_is_stopped_is_not_cut_short` in `tests/e2e/known/test_probe.py`.
+**Fix.** A perf event needs no signal. Where one is still used, a thread that has slept of late gets the timer on its user time.
+Asking only whether it had slept since the last look failed on a busy machine, where it may not have run either. A first sleep after a long time awake is still open to the race.
+
+**Test.** `test_a_call_in_which_a_rank_is_stopped_is_not_cut_short` in `tests/e2e/test_mpi_sampling.py`.

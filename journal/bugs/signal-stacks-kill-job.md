@@ -13,4 +13,8 @@ It first followed `ulimit -s` up to 64 MB. A model found that 32 threads then to
 
 **Test.** `test_odd_threads_and_stacks_work_as_they_do_alone` in `tests/e2e/test_mpi_harmless.py`.
 
-**Cost.** That much address space for each thread that calls MPI. A small stack that an OpenMP worker has set before `MPI_Init` is not seen.
+**Cost.** That much address space for each thread that calls MPI.
+
+**Later.** A small stack that a worker had set before `MPI_Init` was not seen, and one small stack moved all threads' samples onto their ordinary stacks, a coroutine's too.
+The preloaded library now notes signal stacks from the start, by thread, and threads with unlike needs are not signalled at once:
+`test_a_workers_tiny_signal_stack_kills_no_thread` in `tests/e2e/test_mpi_sampling.py`.

@@ -236,6 +236,12 @@ std::string what_it_was_doing(const Cause& cause, std::string_view noun) {
   if (!cause.state && cause.stack.empty()) return "";
   std::string text = fmt::format(" For most of the delay, {} {} was", noun, raw(cause.node));
   if (cause.state) text += fmt::format(" {}", kStates.at(raw(*cause.state)));
+  if (cause.sampled_ns) {
+    text += fmt::format(
+        ". Where is not known: only the op's last {} were sampled closely, which may "
+        "have been its usual work. That was",
+        time_text(*cause.sampled_ns));
+  }
   for (std::size_t i = 0; i < std::min(cause.stack.size(), kShownFrames); ++i) {
     text += (i == 0 ? " in " : i == 1 ? ", called from " : ", from ") + with_source(cause.stack[i]);
   }

@@ -82,6 +82,7 @@ void cause(Buffer& out, const Cause& found, std::string_view host, bool format_1
     optional_text(out, R"(,"source":)", frame.source());
     append(out, "}");
   });
+  if (found.sampled_ns) number(out, R"(,"sampled_ns":)", *found.sampled_ns);
   append(out, "}");
 }
 

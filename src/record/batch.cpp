@@ -7,7 +7,7 @@
 // added to it. Other batches spend no bit on those fields.
 //
 // Version 1 has no ordinary rows nor their number, and less about a cause. Version 3 adds links'
-// activities, and is used only for batches that have one.
+// activities and causes' sampled parts, and is used only for batches that have one.
 #include "record/batch.h"
 
 #include <fmt/format.h>
@@ -198,6 +198,8 @@ class RecordCoder {
     if (code_.flag(found.op_id != OpId{})) counter(found.op_id, op.cause_id);
     if (code_.present(found.state)) code_.choice(*found.state, ThreadState::stopped);
     stack(found.stack);
+    if (with_activities_ && code_.present(found.sampled_ns))
+      code_.number(*found.sampled_ns, excess_);
   }
 
   void stack(Field<std::vector<Label>>& frames) {
@@ -350,6 +352,9 @@ bool has_calls(const RecordColumns& columns) {
 }
 
 bool has_activities(const Record& record) {
+  const auto in_part = [](const Cause& cause) { return cause.sampled_ns.has_value(); };
+  if ((record.cause && in_part(*record.cause)) || std::ranges::any_of(record.other_causes, in_part))
+    return true;
   return std::ranges::any_of(record.chains, [](const Chain& chain) {
     return std::ranges::any_of(chain.links,
                                [](const Link& one) { return one.activity != nullptr; });

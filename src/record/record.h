@@ -111,7 +111,9 @@ struct Cause {
   CauseScope scope = CauseScope::node;
   std::uint32_t runs = 1;            // Of the op on the path. The two times are sums over them.
   std::optional<ThreadState> state;  // In which most of the excess was spent.
-  std::vector<Label> stack;          // Functions and their sources while overdue, innermost first.
+  std::vector<Label> stack;          // Functions and their sources in the delay, innermost first.
+  // If so, the stack is only that of so much of the op's end, and the delay may have been earlier.
+  std::optional<Nanos> sampled_ns;
 
   [[nodiscard]] bool charged_to_node() const { return is_charged_to_node(kind, scope); }
   // Unsigned, since a collector sums up whatever values a batch decodes to.

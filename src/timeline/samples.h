@@ -1,5 +1,5 @@
-// The stacks of overdue threads. A sample is only registers and a copy of the stack's top, which is
-// safe to take at any moment. The agent unwinds the few that a cause needs.
+// The stacks of threads in long or overdue stretches. A sample is only registers and a copy of the
+// stack's top, which is safe to take at any moment. The agent unwinds the few that a cause needs.
 //
 // This header needs no C++ runtime, since it is compiled into probes.
 #pragma once
@@ -37,6 +37,7 @@ struct Sample {
     std::uint16_t lane;  // The one that is overdue,
     bool worker;         // which may be waiting for this other thread.
     Kind kind;
+    bool on_time;  // The lane was not overdue yet.
   };
 
   Header header;
@@ -61,6 +62,13 @@ class SampleRing {
   [[nodiscard]] bool holds(std::uint64_t position) const {
     return written_[position % kSize].load() == position + 1 && head() - position <= kSize;
   }
+  // `visit` gets the position and the Sample of all that it holds, oldest first.
+  void each(auto visit) const {
+    const std::uint64_t end = head();
+    for (std::uint64_t position = end - std::min(end, kSize); position < end; ++position) {
+      if (holds(position)) visit(position, at(position));
+    }
+  }
   [[nodiscard]] const Sample& at(std::uint64_t position) const {
     return samples_[position % kSize];
   }
@@ -81,7 +89,8 @@ struct Watched {
   std::array<std::atomic<std::int32_t>, kThreads> threads;  // By lane; 0 if it is not watched.
   std::atomic<std::uint32_t> wanted;  // The agent counts the delays that it needed a stack for.
   Ring<std::uint64_t, 8> continued;   // The ticks at which stops ended.
-  SampleRing samples;
+  SampleRing samples;                 // Of stretches that have become overdue, from their start.
+  SampleRing on_time;                 // Of all long stretches, where that needs no signal.
 };
 
 }  // namespace lastin::timeline

@@ -10,7 +10,9 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <ctime>
 #include <optional>
+#include <string_view>
 
 #include "timeline/samples.h"
 
@@ -26,6 +28,17 @@ LASTIN_FILLS_SAMPLE inline void copy_stack(pid_t process, Sample& sample) {
   iovec from{reinterpret_cast<void*>(sample.registers[Sample::kStackPointer]), to.iov_len};
   const long size = syscall(SYS_process_vm_readv, process, &to, 1, &from, 1, 0);
   sample.header.size = size > 0 ? static_cast<std::uint32_t>(size) : 0;
+}
+
+// As from pthread_getcpuclockid, for a thread of this process that is known only by its number.
+inline clockid_t cpu_clock_of(pid_t thread, bool user_time_only) {
+  return static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3 | (user_time_only ? 5 : 6));
+}
+
+inline std::uint64_t cpu_ns_of(pid_t thread) {
+  timespec cpu{};
+  clock_gettime(cpu_clock_of(thread, false), &cpu);
+  return static_cast<std::uint64_t>(cpu.tv_sec * 1'000'000'000 + cpu.tv_nsec);
 }
 
 class ThreadPeek {
@@ -51,6 +64,14 @@ class ThreadPeek {
     }
     status.blocked_signals = std::strtoull(field, nullptr, 10);
     return status;
+  }
+
+  // How often it has slept or been stopped.
+  [[nodiscard]] std::int64_t sleeps() const {
+    constexpr std::string_view kField = "\nvoluntary_ctxt_switches:";
+    const Text text = read_file("status");
+    const char* const field = std::strstr(text.data(), kField.data());
+    return field != nullptr ? std::strtoll(field + kField.size(), nullptr, 10) : 0;
   }
 
   // Where a thread that is blocked or stopped left the program.
@@ -83,7 +104,7 @@ class ThreadPeek {
   }
 
  private:
-  using Text = std::array<char, 1'024>;
+  using Text = std::array<char, 4'096>;
 
   [[nodiscard]] Text read_file(const char* name) const {
     std::array<char, 64> path{};

@@ -14,6 +14,7 @@ from step_clocks import Witness
 
 from bench.mpi import jobs
 from mpi_programs import RANKS, each_library, record, sanitizer_options, saved  # noqa: F401
+from perf_sites import each_site, site  # noqa: F401
 
 FIRST_DELAY = 20
 PYTHON = "/usr/bin/python3", jobs.PROGRAMS / "states.py"
@@ -159,6 +160,14 @@ def test_python(lastin, kind, state):
     check_nearly_always(lastin, [*PYTHON, kind], state, doing(state, f"in_{kind}", "run"))
 
 
+def test_python_sleep_after_long_work_has_its_own_stack(lastin):
+    job = Job(lastin, [*PYTHON, "late_sleep"], Delays(8, 15, every=3))
+    stacks = [functions(cause["stack"]) for step in job.delays.steps
+              for cause in causes(job.records[step], 1) if cause["state"] == "blocked"]
+    assert [stack for stack in stacks if "compute_for" in stack] == []
+    assert sum("in_late_sleep" in stack for stack in stacks) >= 4, stacks
+
+
 def test_python_frames_of_calls_through_ctypes(lastin, compile_c):
     check_nearly_always(lastin, [*PYTHON, "sleep"], "blocked",
                         {"op": lambda op: " > run:" in op and " > meet_the_others:" in op},
@@ -175,9 +184,25 @@ def test_the_openmp_thread_waited_for(lastin, compile_c, compiler, marks, op, de
         delays=replace(DELAYS, length_ms=20), ranks=RANKS // 2)
 
 
+@pytest.mark.parametrize("site", ["user_code", "none"], indirect=True)
+@pytest.mark.parametrize("kind", ["faults", "subnormals"])
+def test_the_guilty_function_at_a_stricter_site(lastin, compile_c, site, kind):  # noqa: F811
+    check_nearly_always(lastin, [*site.prefix, compile_c("states.c"), kind], "running",
+                        doing("running", f"in_{kind}", "main"))
+
+
+@pytest.mark.parametrize("site", ["user_code", "none"], indirect=True)
+def test_the_openmp_thread_at_a_stricter_site(lastin, compile_c, site):  # noqa: F811
+    check_nearly_always(
+        lastin, [*site.prefix, compile_c("team.c", "-fopenmp"), "plain", "compute"], "running",
+        {"op": lambda name: name.startswith("biology"), **doing("running", "biology")},
+        delays=replace(DELAYS, length_ms=20), ranks=RANKS // 2)
+
+
+@each_site
 @pytest.mark.parametrize("manner", ["plain", "own_signal", "held_signal"])
-def test_the_program_notices_nothing(lastin, compile_c, manner):
+def test_the_program_notices_nothing(lastin, compile_c, site, manner):  # noqa: F811
     """One stack among ten delays shows that it was sampled, and no one stall takes them all."""
-    record(lastin, jobs.OPENMPI, 2, compile_c("undisturbed.c"), manner)
+    record(lastin, jobs.OPENMPI, 2, *site.prefix, compile_c("undisturbed.c"), manner)
     assert any("nap_often" in functions(cause["stack"])
                for generation in saved(lastin)[3:42:4] for cause in causes(generation, 1))

@@ -78,6 +78,7 @@ export interface Cause extends Culprit {
   runs?: number;
   state?: "running" | "runnable" | "blocked" | "stopped" | null;
   stack?: { function: string; source: string | null }[];
+  sampled_ns?: number;
 }
 
 export interface Bucket {

@@ -44,24 +44,23 @@ std::vector<Label> stack_of(const Trace* trace) {
 
 Samples::Samples(Rank& rank, std::uint16_t lane, const Stretch& work, Nanos typical_ns,
                  HostView& host, const RunClock& clock)
-    : rank_(rank),
-      host_(host),
-      typical_ns_(typical_ns),
-      ring_(rank.reader().segment().watched.samples) {
+    : rank_(rank), host_(host), typical_ns_(typical_ns) {
   const std::uint64_t from = clock.ticks_at(work.from);
   const std::uint64_t to = clock.ticks_at(work.to);
-  const std::uint64_t head = ring_.head();
-  for (std::uint64_t position = head - std::min(head, SampleRing::kSize); position < head;
-       ++position) {
-    if (!ring_.holds(position)) continue;
-    const Sample::Header header = ring_.at(position).header;
-    if (header.lane != lane || header.ticks <= from || header.ticks >= to) continue;
-    // Looks are 3 ms apart at first, and then a part of the time so far. The last ones may show
-    // only the op's usual work, which the delay has put off.
-    const Nanos into_run_ns = clock.length_ns(header.ticks - from);
-    const Nanos weight_ns = std::max(3 * kMilli, (into_run_ns - typical_ns) / 4 - kMilli);
-    const bool last = clock.length_ns(to - header.ticks) <= typical_ns + typical_ns / 4;
-    taken_.push_back({position, header, last ? weight_ns / 4 : weight_ns, into_run_ns});
+  const timeline::Watched& watched = rank.reader().segment().watched;
+  for (const SampleRing* ring : {&watched.samples, &watched.on_time}) {
+    ring->each([&](std::uint64_t position, const Sample& sample) {
+      const Sample::Header header = sample.header;
+      if (header.lane != lane || header.ticks <= from || header.ticks >= to) return;
+      const auto is_copy = [&](const Taken& one) { return one.header.ticks == header.ticks; };
+      if (ring == &watched.on_time && std::ranges::any_of(taken_, is_copy)) return;
+      // Looks are 3 ms apart at first, and then a part of the time so far. The last ones may show
+      // only the op's usual work, which the delay has put off.
+      const Nanos into_run_ns = clock.length_ns(header.ticks - from);
+      const Nanos weight_ns = std::max(3 * kMilli, (into_run_ns - typical_ns) / 4 - kMilli);
+      const bool last = clock.length_ns(to - header.ticks) <= typical_ns + typical_ns / 4;
+      taken_.push_back({ring, position, header, last ? weight_ns / 4 : weight_ns, into_run_ns});
+    });
   }
 }
 
@@ -73,7 +72,7 @@ std::vector<Trace> Samples::traces(bool workers) {
   std::vector<Trace> traces;
   for (std::size_t i = taken_.size(); i-- > 0 && traces.size() < kMostUnwound;) {
     const Sample::Header& header = taken_[i].header;
-    if (header.worker == workers && header.kind != Sample::Kind::none &&
+    if (header.worker == workers && !header.on_time && header.kind != Sample::Kind::none &&
         header.kind < Sample::Kind::python) {
       add_trace(taken_[i], traces);
     }
@@ -94,16 +93,17 @@ std::vector<Trace> Samples::running_traces() {
 void Samples::add_trace(const Taken& one, std::vector<Trace>& traces) {
   Trace trace = trace_of(one);
   const bool known = trace.first_own < trace.places.size();
-  if (known && ring_.holds(one.position)) traces.push_back(std::move(trace));
+  if (known && one.ring->holds(one.position)) traces.push_back(std::move(trace));
 }
 
 Trace Samples::trace_of(const Taken& one) {
   Trace trace{.kind = one.header.kind,
               .weight_ns = one.weight_ns,
               .into_run_ns = one.into_run_ns,
-              .past_usual = one.into_run_ns > typical_ns_};
+              .past_usual = one.into_run_ns > typical_ns_,
+              .on_time = one.header.on_time};
   const std::vector<timeline::ReturnAddress> frames =
-      host_.unwind(rank_.id(), ring_.at(one.position));
+      host_.unwind(rank_.id(), one.ring->at(one.position));
   const auto own = std::ranges::find_if_not(frames, timeline::is_system_library,
                                             &timeline::ReturnAddress::module);
   if (own == frames.end()) return trace;
@@ -137,9 +137,9 @@ bool Samples::add_python(const Taken& one, Trace& trace) const {
     return other.header.kind == Sample::Kind::python && other.header.ticks <= one.header.ticks;
   });
   if (latest == taken_.rend() || one.header.worker) return false;
-  const auto& bytes = ring_.at(latest->position).bytes;
+  const auto& bytes = latest->ring->at(latest->position).bytes;
   const std::string note(bytes.data(), std::min<std::size_t>(latest->header.size, bytes.size()));
-  if (!ring_.holds(latest->position)) return false;
+  if (!latest->ring->holds(latest->position)) return false;
   std::erase_if(trace.places, [](const SourcePlace& place) {
     return is_nameless(place) || place.function.starts_with("_Py") ||
            place.function.starts_with("Py");

@@ -20,6 +20,7 @@ struct Trace {
   Nanos weight_ns = 0;
   Nanos into_run_ns = 0;
   bool past_usual = false;
+  bool on_time = false;  // The run was not overdue yet.
 
   [[nodiscard]] const std::string& function() const { return places[first_own].function; }
   [[nodiscard]] Calls calls() const;
@@ -34,13 +35,14 @@ class Samples {
           const RunClock& clock);
 
   [[nodiscard]] bool any(timeline::Sample::Kind kind) const;
-  // Both are in the order of time. These are the latest,
+  // Both are in the order of time. These are the latest of those taken while it was overdue,
   std::vector<Trace> traces(bool workers);
   // and these all that found the lane's own thread running.
   std::vector<Trace> running_traces();
 
  private:
   struct Taken {
+    const timeline::SampleRing* ring = nullptr;
     std::uint64_t position = 0;
     timeline::Sample::Header header{};
     Nanos weight_ns = 0;  // The time that it stands for.
@@ -54,7 +56,6 @@ class Samples {
   Rank& rank_;
   HostView& host_;
   Nanos typical_ns_;
-  const timeline::SampleRing& ring_;
   std::vector<Taken> taken_;
 };
 

@@ -131,6 +131,7 @@ void code_culprit(auto& coder, auto& culprit) {
   coder.number(cause.runs, ~0U);
   coder.maybe(cause.state, [&](auto& state) { coder.number(state, ThreadState::stopped); });
   coder.list(cause.stack, [&](auto& frame) { coder.label(frame); });
+  coder.maybe(cause.sampled_ns, [&](auto& time_ns) { coder.time(time_ns); });
   coder.time(culprit.worst_ns);
   coder.time(culprit.taken_ns);
   code_link(coder, culprit.link);

@@ -5,8 +5,9 @@
 #include <new>
 #include <utility>
 
+#include "probe/mpi/python_frames.h"
 #include "probe/mpi/python_sampler.h"
-#include "probe/mpi/signal_stacks.h"
+#include "probe/mpi/signal_guards.h"
 #include "probe/watch/watchdog.h"
 #include "timeline/thread_peek.h"
 
@@ -76,9 +77,11 @@ void start_new_thread(Thread::Lane& writer, const Birth& birth) {
 
 void Thread::prepare() {
   session_ticks = process.system.ticks();
-  watch_signal_stacks();
+  const bool python = python_frames_are_known();
   watch::start_watchdog({&process.segment->watched, [] { return process.system.ticks(); },
-                         process.system.ticks_per_ms(), ask_python_for_sample, prompt_python});
+                         process.system.ticks_per_ms(), python ? ask_python_for_sample : nullptr,
+                         prompt_python});
+  guard_signal();
   System::wake_agent();
   pthread_key_create(&thread_end, [](void* ended) {
     const Lock lock(process.notes_mutex);

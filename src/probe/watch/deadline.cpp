@@ -4,15 +4,18 @@
 #include <utility>
 
 #include "probe/watch/sampler.h"
+#include "probe/watch/timer_signal.h"
 
 namespace lastin::watch {
 namespace {
 
 constexpr std::uint64_t kLongMs = 2;  // And so often the alarm is pushed back.
-// A running thread is sampled at the next tick, up to 4 ms later, and a delay of 10 ms must last.
+// A signal comes at the next tick, up to 4 ms later, and a delay of 10 ms must last.
 constexpr std::uint64_t kGraceUs = 2'500;
 // Moving a timer that is due before the kernel's next tick costs several times as much.
 constexpr std::uint64_t kPushedGraceUs = 4'100;
+// In a shorter stretch, a delay that matters is still under way when that is overdue.
+constexpr std::uint64_t kSampledOnTimeMs = 8;
 constexpr std::uint8_t kRunsRemembered = 0b1111;
 constexpr std::uint8_t kLastTwoRuns = 0b11;
 // So many long runs, each soon after the last.
@@ -48,8 +51,13 @@ void Deadline::watch(std::uint16_t lane) {
 }
 
 void Deadline::release() {
+  end_sampling();
   if (ticks_per_ms_ != 0) remove_thread(lane_);
   ticks_per_ms_ = 0;
+}
+
+void Deadline::end_sampling() {
+  if (std::exchange(sampled_, false)) end_long_stretch(lane_);
 }
 
 void Deadline::turn(std::uint16_t stretch, std::uint64_t ticks, std::uint64_t ended_ticks) {
@@ -65,6 +73,8 @@ void Deadline::turn(std::uint16_t stretch, std::uint64_t ticks, std::uint64_t en
     const bool wary = history.wary_runs > 0;
     history.wary_runs -= wary ? 1 : 0;
     expect(ticks, due_in_ticks, wary ? grace_ticks : due_in_ticks);
+    sampled_ = history.long_ticks() >= kSampledOnTimeMs * ticks_per_ms_;
+    if (sampled_) begin_long_stretch(lane_, ticks, history.long_ticks());
   } else {
     if ((runs & kHabit) != 0 && ticks < history.lapses_at_ticks && over_budget(ticks)) {
       wanted_ticks_ = std::max(wanted_ticks_, history.long_ticks());
@@ -116,6 +126,7 @@ void Deadline::expect(std::uint64_t ticks, std::uint64_t due_in_ticks,
   progress_.due_ticks.store(ticks + due_in_ticks, std::memory_order_relaxed);
   progress_.serial.store(progress_.serial + 1, std::memory_order_release);
   const int saved = errno;
+  end_sampling();
   set_alarm(lane_, ring_in_ticks);
   on_progress(lane_);
   errno = saved;

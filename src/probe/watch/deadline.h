@@ -58,6 +58,7 @@ class Deadline {
   static std::size_t stretch_of(std::size_t op, bool call) { return 2 * op + (call ? 1 : 0); }
   void turn(std::uint16_t stretch, std::uint64_t ticks, std::uint64_t ended_ticks);
   void learn(std::uint64_t ticks, std::uint64_t ended_ticks);
+  void end_sampling();
   void push_back(std::uint64_t ticks);
   void expect(std::uint64_t ticks, std::uint64_t due_in_ticks, std::uint64_t ring_in_ticks);
 
@@ -73,6 +74,7 @@ class Deadline {
   std::uint64_t blocked_ticks_ = 0;
   std::uint64_t ticks_per_ms_ = 0;  // 0 while the thread is not watched.
   std::uint16_t lane_ = 0;
+  bool sampled_ = false;  // The present stretch is, though it is on time.
 };
 
 }  // namespace lastin::watch

@@ -1,311 +1,229 @@
 #include "probe/watch/sampler.h"
 
-#include <dirent.h>
-#include <link.h>
-#include <pthread.h>
-#include <sched.h>
-#include <sys/auxv.h>
-#include <sys/mman.h>
-#include <sys/utsname.h>
-#include <ucontext.h>
+#include <sys/epoll.h>
 
-#include <cerrno>
-#include <csignal>
 #include <span>
+#include <utility>
 
-#include "timeline/libraries.h"
+#include "probe/watch/perf_event.h"
+#include "probe/watch/timer_signal.h"
 #include "timeline/thread_peek.h"
 
 namespace lastin::watch {
 namespace {
 
 using timeline::Sample;
+using timeline::SampleRing;
 using timeline::ThreadPeek;
+using timeline::Watched;
 
-// Few programs use it, and one that puts its default back, or calls exec, is not killed by it.
-constexpr int kSignal = SIGURG;
-constexpr std::size_t kMostTimers = 512;
-// While more are at work, the overdue thread is waiting for no one in particular.
-constexpr int kMostWorkersInALook = 4;
-constexpr int kWorkerFlag = 1 << 16;
-// The program's handlers run on a lent stack too, if they ask for a signal stack and it has set
-// none. So it is as large as the thread's own, within these, since `ulimit -v` counts it.
-constexpr std::size_t kLeastLentBytes = std::size_t{1} << 20;
-constexpr std::size_t kMostLentBytes = std::size_t{8} << 20;
-constexpr std::size_t kGuardBytes = std::size_t{64} << 10;
-constexpr unsigned long kSignalFrameKey = 51;  // AT_MINSIGSTKSZ, which older headers lack.
+// A sample takes up to 30 us of a virtual machine's core. The period varies, so that samples do not
+// fall on the same few places of an op whose length is a multiple of it.
+constexpr std::uint64_t kOnTimePeriodNs = 26'000'000;
+constexpr std::uint64_t kMostAddedToPeriodNs = 8'000'000;
+// The agent is left no more of one run, so that the ring holds several.
+constexpr std::uint64_t kMostOnTimeInARun = 16;
+constexpr std::uint32_t kOnTimeRoom = 4;
+// An overdue thread is sampled once it has run for so long. Where samples in the kernel are left
+// out, it is interrupted so often until one counts.
+constexpr std::uint64_t kOverduePeriodNs = 500'000;
+constexpr std::size_t kMostSampledThreads = 512;
+constexpr std::uint64_t kNoStretch = ~std::uint64_t{0};
 
-struct Timer {
-  int id;
-  pid_t thread;
-  std::uint16_t lane;
+// What the site lets a perf event sample.
+enum class PerfAccess : std::uint8_t { none, user_code, all };
+
+struct Source {
+  PerfEvent event;
+  Target target;
+  bool on_time = false;
+  // An overdue thread's CPU time when a sample was asked for, until that has come.
+  std::optional<std::uint64_t> asked_at_ns;
 };
 
-struct LaneSignal {
-  std::atomic<int> timer = 0;  // Its id plus 1, while the thread has one.
-  // Only the thread knows: during a call such as ppoll, /proc shows that call's mask.
-  std::atomic<bool> held = false;
-  void* stack = nullptr;  // It serves the lane's threads in turn.
-  std::size_t stack_bytes = 0;
+struct LongStretches {
+  std::atomic<std::uint64_t> began_ticks = kNoStretch;  // Until it ends or is overdue.
+  std::atomic<std::uint64_t> spacing_ticks = 0;
+  std::uint64_t kept_ticks = 0;  // Of the latest sample.
 };
 
 struct Sampler {
   const Setup* setup = nullptr;
   pid_t process = 0;
-  bool signals_are_safe = false;
-  std::atomic<bool> any_small_stack = false;
-  std::uintptr_t openmp_begin = 0;  // The runtime's code, if there is one.
-  std::uintptr_t openmp_size = 0;
-  std::atomic<int> workers_left = 0;
-  std::atomic<bool> wants_one_in_runtime = false;
-  std::array<Timer, kMostTimers> timers{};
-  std::size_t timers_used = 0;
-  std::array<LaneSignal, timeline::Watched::kThreads> lanes{};
+  int events = 0;
+  PerfAccess access = PerfAccess::none;
+  // First each lane's for its long stretches, and then those of overdue threads.
+  std::array<Source, Watched::kThreads + kMostSampledThreads> sources{};
 };
-constinit Sampler sampler;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+// NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
+constinit Sampler sampler;
+constinit std::array<LongStretches, Watched::kThreads> long_stretches{};
+// NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
-Sample::Header header_now(Sample::Kind kind, std::uint16_t lane, bool worker) {
-  return {sampler.setup->ticks(), 0, lane, worker, kind};
-}
-
-// A worker that is in the runtime itself mostly has nothing to do, so those must not crowd out the
-// others. But it may be in a function such as omp_get_wtime, which the agent can tell.
-bool wants_worker_at(std::uintptr_t code) {
-  constexpr std::uintptr_t kYieldBytes = 32;
-  if (code - reinterpret_cast<std::uintptr_t>(&sched_yield) < kYieldBytes) return false;
-  if (code - sampler.openmp_begin < sampler.openmp_size) {
-    return sampler.wants_one_in_runtime.exchange(false);
+bool open_source(Source& source, const Target& target, bool on_time) {
+  source.target = target;
+  source.on_time = on_time;
+  source.asked_at_ns.reset();
+  if (sampler.access == PerfAccess::none ||
+      !source.event.open({target.thread, sampler.access == PerfAccess::all,
+                          on_time ? kOnTimePeriodNs : kOverduePeriodNs,
+                          on_time ? kOnTimeRoom : 1})) {
+    return false;
   }
-  return sampler.workers_left.fetch_sub(1) > 0;
+  epoll_event wanted{EPOLLIN | EPOLLET,
+                     {.u64 = static_cast<std::uint64_t>(&source - sampler.sources.data()) + 1}};
+  epoll_ctl(sampler.events, EPOLL_CTL_ADD, source.event.descriptor(), &wanted);
+  return true;
 }
 
-Sample::Registers registers_of(const mcontext_t& context) {
-  Sample::Registers registers{};
-#ifdef __aarch64__
-  std::ranges::copy(context.regs, registers.begin());
-  registers[Sample::kStackPointer] = context.sp;
-  registers[Sample::kProgramCounter] = context.pc;
-#else
-  static constexpr std::array<int, Sample::kRegisters> kPlaces{
-      REG_RAX, REG_RDX, REG_RCX, REG_RBX, REG_RSI, REG_RDI, REG_RBP, REG_RSP, REG_R8,
-      REG_R9,  REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15, REG_RIP};
-  for (std::size_t i = 0; i < kPlaces.size(); ++i) registers[i] = context.gregs[kPlaces[i]];
-#endif
-  return registers;
-}
-
-void on_signal(int /*signal*/, siginfo_t* info, void* context) {
-  const auto registers = registers_of(static_cast<const ucontext_t*>(context)->uc_mcontext);
-  const bool worker = (info->si_value.sival_int & kWorkerFlag) != 0;
-  if (info->si_code != SI_TIMER) return;
-  if (worker && !wants_worker_at(registers[Sample::kProgramCounter])) return;
-  const int saved = errno;
-  sampler.setup->shared->samples.add([&](Sample& sample) {
-    sample.header = header_now(Sample::Kind::running,
-                               static_cast<std::uint16_t>(info->si_value.sival_int), worker);
-    sample.registers = registers;
-    timeline::copy_stack(sampler.process, sample);
+void take_sample(Source& source, std::uint64_t ticks, SampleRing& ring) {
+  ring.add([&](Sample& sample) {
+    sample.header = {
+        ticks, 0, source.target.lane, source.target.worker, Sample::Kind::running, source.on_time};
+    source.event.take(sample);
   });
-  if (!worker && sampler.setup->on_signal != nullptr) sampler.setup->on_signal();
-  errno = saved;
 }
 
-// The program may take the signal for itself at any time, and then keeps it.
-bool own_the_signal() {
-  struct sigaction action {};
-  if (!sampler.signals_are_safe || sigaction(kSignal, nullptr, &action) != 0) return false;
-  if (action.sa_handler != SIG_DFL && action.sa_sigaction != on_signal) return false;
-  const int stack = sampler.any_small_stack ? 0 : SA_ONSTACK;
-  if (action.sa_handler != SIG_DFL && (action.sa_flags & SA_ONSTACK) == stack) return true;
-  action.sa_sigaction = on_signal;
-  // A look often comes at the same tick as a sample, and must not find the signal blocked by us.
-  action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NODEFER | stack;
-  sigfillset(&action.sa_mask);
-  sigdelset(&action.sa_mask, kSignal);
-  return sigaction(kSignal, &action, nullptr) == 0;
-}
-
-void delete_timers(auto unwanted) {
-  for (std::size_t i = sampler.timers_used; i-- > 0;) {
-    if (!unwanted(sampler.timers[i])) continue;
-    syscall(SYS_timer_delete, sampler.timers[i].id);
-    sampler.timers[i] = sampler.timers[--sampler.timers_used];
+void collect(Source& source) {
+  Watched& shared = *sampler.setup->shared;
+  LongStretches& lane = long_stretches[source.target.lane];
+  while (const auto age_ns = source.event.oldest_age_ns()) {
+    const std::uint64_t now = sampler.setup->ticks();
+    const std::uint64_t ticks =
+        now - std::min(now, *age_ns / 1'000 * sampler.setup->ticks_per_ms / 1'000);
+    if (source.asked_at_ns) source.event.stop();
+    if (source.on_time && ticks - lane.kept_ticks >= lane.spacing_ticks) {
+      take_sample(source, lane.kept_ticks = ticks, shared.on_time);
+    } else if (std::exchange(source.asked_at_ns, std::nullopt) &&
+               (!source.target.worker || wants_worker_at(source.event.oldest_code()))) {
+      take_sample(source, ticks, shared.samples);
+    } else {
+      source.event.skip();
+    }
   }
 }
 
-bool is_spent(const Timer& timer) {
-  itimerspec left{};
-  syscall(SYS_timer_gettime, timer.id, &left);
-  return left.it_value.tv_sec == 0 && left.it_value.tv_nsec == 0;
+// The stretch is overdue, so its samples must outlast those of healthy ones.
+void keep_early_samples(std::uint16_t lane) {
+  const std::uint64_t began_ticks = long_stretches[lane].began_ticks.exchange(kNoStretch);
+  if (began_ticks == kNoStretch) return;
+  collect(sampler.sources[lane]);
+  Watched& shared = *sampler.setup->shared;
+  shared.on_time.each([&](std::uint64_t /*position*/, const Sample& early) {
+    if (early.header.lane != lane || early.header.ticks < began_ticks) return;
+    shared.samples.add([&](Sample& kept) {
+      kept.header = early.header;
+      kept.registers = early.registers;
+      std::copy_n(early.bytes.begin(), std::min<std::size_t>(early.header.size, early.bytes.size()),
+                  kept.bytes.begin());
+    });
+  });
 }
 
-// A timer that is still waiting for its tick stays, since a new one could just miss that.
-void signal_when_running(pid_t thread, std::uint16_t lane, bool worker) {
-  const std::span<const Timer> timers(sampler.timers.data(), sampler.timers_used);
-  if (timers.size() == kMostTimers || std::ranges::count(timers, thread, &Timer::thread) > 0)
-    return;
-  sigevent event{};
-  event.sigev_value.sival_int = lane | (worker ? kWorkerFlag : 0);
-  event.sigev_signo = kSignal;
-  event.sigev_notify = SIGEV_THREAD_ID;
-  event._sigev_un._tid = thread;
-  // What pthread_getcpuclockid gives, for a thread that is known only by its number.
-  const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3 | 6);
-  int id = 0;
-  if (syscall(SYS_timer_create, clock, &event, &id) != 0) return;
-  sampler.timers[sampler.timers_used++] = {id, thread, lane};
-  if (!worker) sampler.lanes[lane].timer = id + 1;
-  const itimerspec soon{{}, {0, 1}};
-  syscall(SYS_timer_settime, id, 0, &soon, nullptr);
+// Returns whether a sample can be expected.
+bool ask_perf_event(const Target& target) {
+  const auto overdue = std::span(sampler.sources).subspan(Watched::kThreads);
+  auto source = std::ranges::find_if(overdue, [&](const Source& one) {
+    return one.event.is_open() && one.target.thread == target.thread;
+  });
+  if (source == overdue.end()) {
+    source = std::ranges::find_if(overdue, [](const Source& one) { return !one.event.is_open(); });
+    if (source == overdue.end() || !open_source(*source, target, false)) return false;
+  }
+  collect(*source);
+  source->target = target;
+  const std::uint64_t cpu_ns = timeline::cpu_ns_of(target.thread);
+  if (!source->asked_at_ns) {
+    source->asked_at_ns = cpu_ns;
+    source->event.start();
+  }
+  // A worker that stays in the kernel is only yielding, as a rule.
+  return sampler.access == PerfAccess::all || target.worker ||
+         cpu_ns - *source->asked_at_ns < 4 * kOverduePeriodNs;
 }
 
-// How runtimes and libraries' own threads wait for something to do.
-bool is_idling(long call) {
-#ifdef __aarch64__
-  if (call == SYS_ppoll) return true;
-#else
-  if (call == SYS_poll || call == SYS_epoll_wait) return true;
-#endif
-  return call == SYS_futex || call == SYS_epoll_pwait;
-}
-
-void sample_thread(pid_t thread, std::uint16_t lane, bool worker, bool may_signal) {
-  const ThreadPeek peek(sampler.process, thread);
+// Returns whether it was.
+bool take_if_blocked(const Target& target) {
+  const ThreadPeek peek(sampler.process, target.thread);
   const auto halt = peek.halt();
-  if (!halt && may_signal) {
-    // A signal that is held back would be found by sigwait, or end a later sigsuspend.
-    const ThreadPeek::Status status = peek.status();
-    if (status.state != 0 && (status.blocked_signals >> (kSignal - 1) & 1) == 0) {
-      return signal_when_running(thread, lane, worker);
-    }
-    if (!worker) sampler.lanes[lane].held = true;
-  }
-  delete_timers([&](const Timer& timer) { return timer.thread == thread; });
-  if (!halt || (worker && (is_idling(halt->call) || !wants_worker_at(halt->code)))) return;
-  peek.sample(*halt, header_now(Sample::Kind::blocked, lane, worker),
+  if (!halt) return false;
+  cancel_signal(target.thread);
+  if (target.worker && (is_idling(halt->call) || !wants_worker_at(halt->code))) return true;
+  peek.sample(*halt, {sampler.setup->ticks(), 0, target.lane, target.worker, Sample::Kind::blocked},
               sampler.setup->shared->samples);
+  return true;
 }
 
-// Not with opendir, since the overdue thread may hold the allocator's lock.
-void sample_workers(pid_t overdue, std::uint16_t lane, bool may_signal) {
-  sampler.workers_left = kMostWorkersInALook;
-  sampler.wants_one_in_runtime = true;
-  const int folder = open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (folder < 0) return;
-  const long own = syscall(SYS_gettid);
-  alignas(dirent64) std::array<char, 4'096> entries{};
-  for (long size = 0; (size = syscall(SYS_getdents64, folder, &entries, sizeof entries)) > 0;) {
-    for (long place = 0; place < size;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(&entries[place]);
-      const auto thread = static_cast<pid_t>(std::strtol(entry->d_name, nullptr, 10));
-      if (thread > 0 && thread != overdue && thread != own) {
-        sample_thread(thread, lane, true, may_signal);
-      }
-      place += entry->d_reclen;
-    }
-  }
-  close(folder);
+bool is_interpreted(const Target& target) {
+  return sampler.setup->on_look != nullptr && target.thread == sampler.process && !target.worker;
 }
 
-std::size_t bytes_to_lend() {
-  std::size_t own = 0;
-  if (pthread_attr_t thread; pthread_getattr_np(pthread_self(), &thread) == 0) {
-    pthread_attr_getstacksize(&thread, &own);
-    pthread_attr_destroy(&thread);
-  }
-  return std::clamp(own, kLeastLentBytes, kMostLentBytes);
-}
-
-int find_openmp(dl_phdr_info* object, std::size_t /*size*/, void* /*unused*/) {
-  if (!timeline::is_openmp_runtime(object->dlpi_name)) return 0;
-  for (const ElfW(Phdr) & part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-    if (part.p_type != PT_LOAD || (part.p_flags & PF_X) == 0) continue;
-    sampler.openmp_begin = object->dlpi_addr + part.p_vaddr;
-    sampler.openmp_size = part.p_memsz;
-  }
-  return 1;
+void sample_thread(const Target& target) {
+  if (take_if_blocked(target)) return;
+  if (is_interpreted(target) || sampler.access == PerfAccess::none)
+    return signal_when_running(target, false);
+  if (!ask_perf_event(target)) signal_when_running(target, true);
 }
 
 }  // namespace
 
-void prepare_sampler(const Setup& setup) {
+void prepare_sampler(const Setup& setup, int events) {
   sampler.setup = &setup;
   sampler.process = getpid();
-  utsname system{};
-  uname(&system);
-  char* minor = nullptr;
-  const long major = std::strtol(system.release, &minor, 10);
-  sampler.signals_are_safe =
-      std::pair(major, std::strtol(minor + 1, nullptr, 10)) >= std::pair(5L, 10L);
-  dl_iterate_phdr(find_openmp, nullptr);
-}
-
-void note_signal_stack(const stack_t& stack) {
-  // Two of the kernel's frames, since signals nest, and the handler's own.
-  const std::size_t needed = 2 * std::max(getauxval(kSignalFrameKey), 4'096UL) + 8'192;
-  if ((stack.ss_flags & SS_DISABLE) != 0 || stack.ss_size >= needed) return;
-  sampler.any_small_stack = true;
-  struct sigaction action {};
-  if (sigaction(kSignal, nullptr, &action) == 0 && action.sa_sigaction == on_signal)
-    own_the_signal();
-}
-
-void lend_signal_stack(std::uint16_t lane) {
-  stack_t stack{};
-  if (sigaltstack(nullptr, &stack) != 0) return;
-  if ((stack.ss_flags & SS_DISABLE) == 0) return note_signal_stack(stack);
-  LaneSignal& own = sampler.lanes[lane];
-  if (const std::size_t bytes = bytes_to_lend(); bytes > own.stack_bytes) {
-    void* const mapped = mmap(nullptr, kGuardBytes + bytes, PROT_READ | PROT_WRITE,
-                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE, -1, 0);
-    if (mapped == MAP_FAILED) return;
-    madvise(mapped, kGuardBytes + bytes, MADV_NOHUGEPAGE);
-    mprotect(mapped, kGuardBytes, PROT_NONE);
-    if (own.stack != nullptr) {
-      munmap(static_cast<char*>(own.stack) - kGuardBytes, kGuardBytes + own.stack_bytes);
-    }
-    own.stack = static_cast<char*>(mapped) + kGuardBytes;
-    own.stack_bytes = bytes;
+  sampler.events = events;
+  find_openmp_runtime();
+  // A host's first perf event is slow to open, so that is not left until a thread is overdue.
+  for (const PerfAccess access : {PerfAccess::all, PerfAccess::user_code, PerfAccess::none}) {
+    sampler.access = access;
+    if (open_source(sampler.sources[Watched::kThreads], {static_cast<pid_t>(syscall(SYS_gettid))},
+                    false))
+      break;
   }
-  stack = {.ss_sp = own.stack, .ss_size = own.stack_bytes};
-  sigaltstack(&stack, nullptr);
+  if (sampler.access != PerfAccess::all || setup.on_look != nullptr) prepare_signal(setup);
 }
 
-void take_back_signal_stack(std::uint16_t lane) {
-  stack_t stack{};
-  if (sigaltstack(nullptr, &stack) != 0 || stack.ss_sp != sampler.lanes[lane].stack) return;
-  stack.ss_flags = SS_DISABLE;
-  sigaltstack(&stack, nullptr);
+void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks) {
+  long_stretches[lane].began_ticks = ticks;
+  long_stretches[lane].spacing_ticks = usual_ticks / kMostOnTimeInARun;
+  sampler.sources[lane].event.start();
 }
 
-void on_progress(std::uint16_t lane) {
-  LaneSignal& own = sampler.lanes[lane];
-  const itimerspec never{};
-  if (const int timer = own.timer.exchange(0))
-    syscall(SYS_timer_settime, timer - 1, 0, &never, nullptr);
-  sigset_t blocked;
-  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
-  own.held = sigismember(&blocked, kSignal) != 0;
-}
-
-void cancel_samples(std::uint16_t lane) {
-  sampler.lanes[lane].timer = 0;
-  delete_timers([&](const Timer& timer) { return timer.lane == lane; });
+void end_long_stretch(std::uint16_t lane) {
+  long_stretches[lane].began_ticks = kNoStretch;
+  sampler.sources[lane].event.stop();
 }
 
 void sample_if_blocked(std::uint16_t lane) {
-  sample_thread(sampler.setup->shared->threads[lane], lane, false, false);
+  take_if_blocked({sampler.setup->shared->threads[lane], lane});
 }
 
 void sample_overdue(std::uint16_t lane, const Progress& progress) {
-  const pid_t thread = sampler.setup->shared->threads[lane];
-  if (thread == sampler.process && sampler.setup->on_look != nullptr) {
-    sampler.setup->on_look(header_now(Sample::Kind::python, lane, false), progress);
-  }
-  delete_timers(is_spent);
-  const bool may_signal = !sampler.lanes[lane].held && own_the_signal();
-  sample_thread(thread, lane, false, may_signal);
-  if (sampler.openmp_size > 0) sample_workers(thread, lane, may_signal);
+  const Target own{sampler.setup->shared->threads[lane], lane};
+  if (own.thread == 0) return;
+  if (is_interpreted(own))
+    sampler.setup->on_look({sampler.setup->ticks(), 0, lane, false, Sample::Kind::python},
+                           progress);
+  keep_early_samples(lane);
+  sample_thread(own);
+  look_at_workers(own, sample_thread);
+  // Every long stretch is overdue in its first run.
+  if (Source& source = sampler.sources[lane]; !source.event.is_open() && !is_interpreted(own))
+    open_source(source, own, true);
+}
+
+// The number may be anything, if the program has closed the epoll and made one of its own.
+void collect_samples(std::uint64_t number, bool ended) {
+  if (number > sampler.sources.size()) return;
+  Source& source = sampler.sources[number - 1];
+  collect(source);
+  if (ended) return source.event.close();
+  const std::uint64_t random = timeline::mixed(sampler.setup->ticks(), 0);
+  if (source.on_time) source.event.set_period(kOnTimePeriodNs + random % kMostAddedToPeriodNs);
+}
+
+void stop_sampler() {
+  for (std::uint16_t lane = 0; lane < Watched::kThreads; ++lane) cancel_signals(lane);
+  for (Source& source : sampler.sources) source.event.close();
 }
 
 }  // namespace lastin::watch

@@ -1,32 +1,29 @@
 // Samples this process's threads so that the program cannot tell.
 //
-// A blocked thread is read from outside. A running one must be signalled, and a signal that met a
-// system call would cut it short. So it comes from a timer on the thread's own CPU clock, which
-// Linux from 5.10 on fires only as the thread goes back to the program.
+// A blocked thread is read from outside, and a running one is sampled by a perf event. Those do no
+// harm, so a long stretch is also sampled now and then while it is on time. A signal serves only
+// for an overdue stretch that a perf event cannot reach: where the site forbids them, or forbids
+// them in the kernel and the thread stays there, or where an interpreter must be prompted.
 #pragma once
-
-#include <csignal>
 
 #include "probe/watch/watchdog.h"
 
 namespace lastin::watch {
 
-// `setup` is never destroyed.
-void prepare_sampler(const Setup& setup);
-// On the lane's own thread, whose stack may be too small for a signal. One that has a signal stack
-// keeps that.
-void lend_signal_stack(std::uint16_t lane);
-void take_back_signal_stack(std::uint16_t lane);
-// On any thread that has that signal stack, or is about to. If it is too small, samples are taken
-// on the threads' ordinary stacks from then on.
-void note_signal_stack(const stack_t& stack);
-// On the lane's own thread, which has gone on: it is to get no signal for what is past.
-void on_progress(std::uint16_t lane);
+// `setup` is never destroyed. The sampler adds its descriptors to `events`, an epoll, each with a
+// number that is not 0. It can take tens of milliseconds.
+void prepare_sampler(const Setup& setup, int events);
 
-// The rest are for the watchdog. This withdraws the signals that have not come yet.
-void cancel_samples(std::uint16_t lane);
-// These are for the lane's thread. The second also takes any OpenMP threads that are at work.
+// On the lane's own thread, around a stretch that usually takes `usual_ticks`.
+void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks);
+void end_long_stretch(std::uint16_t lane);
+
+// The rest are for the watchdog. These are for the lane's thread, and the second also takes any
+// OpenMP threads that are at work.
 void sample_if_blocked(std::uint16_t lane);
 void sample_overdue(std::uint16_t lane, const Progress& progress);
+// With the number of a descriptor that is readable, or has hung up since its thread has `ended`.
+void collect_samples(std::uint64_t number, bool ended);
+void stop_sampler();
 
 }  // namespace lastin::watch

@@ -9,6 +9,7 @@
 
 #include "base/start.h"
 #include "probe/watch/sampler.h"
+#include "probe/watch/timer_signal.h"
 #include "timeline/short_slices.h"
 
 namespace lastin::watch {
@@ -23,7 +24,7 @@ constexpr std::uint64_t kOverdueToALook = 3;
 constexpr std::uint64_t kTicksToOneSpent = 2'000;
 constexpr std::uint64_t kSavedUpMs = 8;
 constexpr std::uint64_t kLooksToADelay = 12;  // Given back for each that the agent wanted.
-constexpr std::uint64_t kWakingUs = 30;       // What a look costs beyond its own time.
+constexpr std::uint64_t kWakingUs = 60;  // What a look and its sample cost beyond its own time.
 
 struct Alarm {
   std::atomic<int> timer = 0;  // Its descriptor, plus 1.
@@ -32,7 +33,8 @@ struct Alarm {
 
 struct Watchdog {
   Setup setup;
-  int alarms = -1;
+  int alarms = -1;  // Apart from the other events, since the agent waits for these too.
+  int events = -1;
   std::atomic<bool> running = false;
   std::array<Alarm, Watched::kThreads> by_lane{};
   std::atomic<std::uint64_t> paid_until_ticks = 0;  // When the looks so far will have been earned.
@@ -42,7 +44,7 @@ constinit Watchdog watchdog;  // NOLINT(cppcoreguidelines-avoid-non-const-global
 
 // Returns in how long to look again, or 0 for never.
 std::uint64_t look(std::uint16_t lane, const Progress& progress) {
-  if (progress.in_call()) return cancel_samples(lane), 0;
+  if (progress.in_call()) return cancel_signals(lane), 0;
   const std::uint64_t ms = watchdog.setup.ticks_per_ms;
   const std::uint64_t now = watchdog.setup.ticks();
   const std::uint64_t due = progress.due_ticks;
@@ -65,10 +67,18 @@ void* run_watchdog(void* /*unused*/) {
   timeline::ask_for_short_slices(kWatchdogSliceNs);
   while (watchdog.running) {
     epoll_event rung{};
-    if (epoll_wait(watchdog.alarms, &rung, 1, -1) < 0) {
+    if (epoll_wait(watchdog.events, &rung, 1, -1) < 0) {
       // With all signals blocked, only a stop interrupts it. Else the program closed the file.
       if (errno != EINTR) break;
       watchdog.setup.shared->continued.push(watchdog.setup.ticks());
+      continue;
+    }
+    if (rung.data.u64 != 0) {
+      collect_samples(rung.data.u64, (rung.events & EPOLLHUP) != 0);
+      continue;
+    }
+    if (const int count = epoll_wait(watchdog.alarms, &rung, 1, 0); count != 1) {
+      if (count < 0) break;
       continue;
     }
     const auto lane = static_cast<std::uint16_t>(rung.data.u32 % Watched::kThreads);
@@ -78,7 +88,7 @@ void* run_watchdog(void* /*unused*/) {
     const std::uint64_t again_in_ticks = look(lane, *progress);
     if (again_in_ticks != 0 && progress->serial == serial) set_alarm(lane, again_in_ticks);
   }
-  for (std::uint16_t lane = 0; lane < Watched::kThreads; ++lane) cancel_samples(lane);
+  stop_sampler();
   watchdog.running = false;
   return nullptr;
 }
@@ -88,8 +98,10 @@ void* run_watchdog(void* /*unused*/) {
 void start_watchdog(const Setup& setup) {
   watchdog.setup = setup;
   watchdog.alarms = epoll_create1(EPOLL_CLOEXEC);
-  if (watchdog.alarms < 0) return;
-  prepare_sampler(watchdog.setup);
+  watchdog.events = epoll_create1(EPOLL_CLOEXEC);
+  epoll_event any_alarm{EPOLLIN, {.u64 = 0}};
+  if (epoll_ctl(watchdog.events, EPOLL_CTL_ADD, watchdog.alarms, &any_alarm) != 0) return;
+  prepare_sampler(watchdog.setup, watchdog.events);
   pthread_atfork(nullptr, nullptr, [] { watchdog.running = false; });
   const SignalsBlocked inherited;
   watchdog.running = true;

@@ -4,16 +4,7 @@ from bench import culprits
 from conftest import LASTIN
 from known_issues import known_issue, promised
 from mpi_programs import build, record, saved  # noqa: F401
-from test_mpi_grown_calls import routines, run
 from test_mpi_uneven_models import model  # noqa: F401
-
-
-@known_issue("early-delay-has-later-stack", always=False)
-def test_a_delay_early_in_a_long_op_has_its_own_stack(lastin):
-    run(lastin, "first")
-    found = routines(lastin, "node")
-    with promised():
-        assert "refine" in found
 
 
 @known_issue("work-between-polls-is-waiting", always=False)

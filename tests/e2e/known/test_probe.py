@@ -50,15 +50,3 @@ def test_a_call_from_a_patched_library_does_not_wait_for_the_loaders_lock(lastin
         assert status == 0
 
 
-@known_issue("sample-meets-blocked-signal", always=False)
-def test_a_late_op_that_blocks_signals_for_a_while_finds_none_pending(lastin, build):
-    found = record(lastin, MPICH, 1, build(MPICH, "masked_sections.c")).stdout
-    with promised():
-        assert found == "0"
-
-
-@known_issue("sample-cuts-stopped-call", always=False)
-def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(lastin, build):
-    cut = record(lastin, MPICH, 1, build(MPICH, "often_stopped.c")).stdout
-    with promised():
-        assert cut == "0"

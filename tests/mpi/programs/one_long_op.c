@@ -3,6 +3,8 @@
 #include <string.h>
 #include <time.h>
 
+#include "step_clocks.h"
+
 #define ROUTINE static __attribute__((noipa, optimize("no-optimize-sibling-calls"))) void
 
 static double cpu_ms(void) {
@@ -27,19 +29,28 @@ int main(int argc, char** argv) {
   int rank;
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  for (int step = 0; step <= 70; ++step) {
+  enum { kSteps = 101 };
+  start_clocks(kSteps);
+  for (int step = 0; step < kSteps; ++step) {
     const int late = rank == 1 && step >= 30 && step % 10 == 0;
     if (IS("radiation")) {
       if (step % 5 == 0) radiation(16);
       physics(3);
       dynamics(late ? 25 : 1);
+    } else if (IS("unlike_ranks")) {
+      /* Rank 1 is late in the routine that its peer runs in every step. */
+      if (rank == 1) physics(30);
+      dynamics(rank == 0 ? 30 : late ? 20 : 0);
     } else {
       if (late && IS("first")) refine(40);
       physics(25);
       if (late && IS("middle")) refine(60);
       dynamics(late && IS("last") ? 45 : 25);
     }
+    mark(step, kArrived);
     MPI_Barrier(MPI_COMM_WORLD);
+    mark(step, kLeft);
   }
+  write_clocks(rank, kSteps);
   return MPI_Finalize();
 }

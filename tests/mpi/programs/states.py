@@ -29,6 +29,10 @@ def in_sleep():
     time.sleep(DELAY_S)
 
 
+def in_late_sleep():
+    time.sleep(DELAY_S)
+
+
 def in_loop():
     compute_for(DELAY_S)
 
@@ -42,6 +46,8 @@ def mark():
 def run(delay, steps, barrier):
     rank, lines = MPI.COMM_WORLD.rank, []
     for step in range(steps):
+        if delay is in_late_sleep:
+            compute_for(0.035)
         if rank == MPI.COMM_WORLD.size - 1 and step in range(FIRST_DELAY, steps, EVERY):
             delay()
         compute_for(0.001)

@@ -20,6 +20,8 @@ function Stack({ cause, open }: { cause: Cause; open: boolean }): JSX.Element | 
       <summary className="soft">
         In <Name text={cause.stack[0].function} />: {count(cause.stack.length, "frame")}, innermost
         first
+        {cause.sampled_ns !== undefined &&
+          `. This is only the op's last ${duration(cause.sampled_ns)}, and may be its usual work`}
       </summary>
       <ol>
         {cause.stack.map((frame, depth) => (

@@ -101,8 +101,11 @@ std::uintptr_t LoadedObject::address_of(const char* name) const {
 }
 
 bool LoadedObject::redefine(const char* name, std::uintptr_t address) const {
-  const Elf64_Sym* symbol = definition(name);
-  return symbol == nullptr || overwrite(symbol->st_value, address - base_);
+  for (const Elf64_Sym* symbol = definition(name); symbol != nullptr;
+       symbol = definition(name, symbol)) {
+    if (!overwrite(symbol->st_value, address - base_)) return false;
+  }
+  return true;
 }
 
 bool LoadedObject::rebind(Choose* choose) const {
@@ -121,9 +124,10 @@ bool LoadedObject::rebind(Choose* choose) const {
   return true;
 }
 
-const Elf64_Sym* LoadedObject::definition(const char* name) const {
+const Elf64_Sym* LoadedObject::definition(const char* name, const Elf64_Sym* after) const {
   const auto matches = [&](std::uint32_t index) {
     const Elf64_Sym& symbol = symbols_[index];
+    if (after != nullptr) return after = &symbol == after ? nullptr : after, false;
     // An indirect function's value is its resolver, which must not be taken for the function.
     return symbol.st_shndx != SHN_UNDEF && ELF64_ST_TYPE(symbol.st_info) != STT_GNU_IFUNC &&
            std::strcmp(names_ + symbol.st_name, name) == 0;

@@ -44,7 +44,9 @@ class LoadedObject {
   [[nodiscard]] bool rebind(Choose* choose) const;
 
  private:
-  [[nodiscard]] const Elf64_Sym* definition(const char* name) const;
+  // A name has one for each of its versions.
+  [[nodiscard]] const Elf64_Sym* definition(const char* name,
+                                            const Elf64_Sym* after = nullptr) const;
   [[nodiscard]] const Elf64_Phdr* segment_holding(std::uintptr_t address) const;
   [[nodiscard]] int protection_at(std::uintptr_t page, const Elf64_Phdr& segment) const;
   [[nodiscard]] bool overwrite(const std::uintptr_t& word, std::uintptr_t value) const;

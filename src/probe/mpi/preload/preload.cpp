@@ -16,6 +16,7 @@
 
 #include "probe/mpi/preload/abi.h"
 #include "probe/mpi/preload/loaded_object.h"
+#include "probe/mpi/preload/signal_stacks.h"
 #include "probe/mpi/preload/slots.h"
 #include "probe/mpi/preload/stubs.h"
 
@@ -166,6 +167,7 @@ bool is_mpi_library(const LoadedObject& object) {
   // Its calls lead elsewhere already: here, or to another install's copy, which then does the work.
   if (!found || !found->holds(found->address_of("PMPI_Init"))) return;
   library = found;
+  note_signal_stacks();
   if (!redirect()) redirect_error = errno;
 }
 

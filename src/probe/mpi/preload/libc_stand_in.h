@@ -1,0 +1,39 @@
+// Leads the program's calls of one of libc's functions to another, without exporting its name.
+#pragma once
+
+#include <cstring>
+
+#include "probe/mpi/preload/loaded_object.h"
+#include "timeline/libraries.h"
+
+namespace lastin::mpi {
+
+// `StandIn` has the function's `kName`, and its replacement, `call`.
+template <class StandIn>
+class LibcFunction {
+ public:
+  // Once. It covers libraries that are opened later too.
+  static void replace() {
+    const auto libc = LoadedObject::find([](const LoadedObject& object) {
+      return timeline::file_starts_with(object.path(), {"libc.", "libc-", "libpthread"}) &&
+             object.defines(StandIn::kName);
+    });
+    if (!libc) return;
+    address_ = libc->address_of(StandIn::kName);
+    // The first is for references that are not bound yet, and the second for those that are.
+    if (libc->redefine(StandIn::kName, reinterpret_cast<std::uintptr_t>(StandIn::call)))
+      LoadedObject::find([](const LoadedObject& object) { return !object.rebind(choose); });
+  }
+  static auto original() { return reinterpret_cast<decltype(&StandIn::call)>(address_); }
+
+ private:
+  static std::uintptr_t choose(const char* name, std::uintptr_t bound) {
+    const bool is_it = bound == address_ && std::strcmp(name, StandIn::kName) == 0;
+    return is_it ? reinterpret_cast<std::uintptr_t>(StandIn::call) : bound;
+  }
+
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
+  static inline std::uintptr_t address_ = 0;
+};
+
+}  // namespace lastin::mpi

@@ -1,0 +1,87 @@
+#include "probe/watch/team.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <link.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cstdlib>
+#include <span>
+
+#include "timeline/libraries.h"
+
+namespace lastin::watch {
+namespace {
+
+// While more are at work, the overdue thread is waiting for no one in particular.
+constexpr int kMostWorkersInALook = 4;
+
+struct Team {
+  std::uintptr_t openmp_begin = 0;  // The runtime's code, if there is one.
+  std::uintptr_t openmp_size = 0;
+  std::atomic<int> workers_left = 0;
+  std::atomic<bool> wants_one_in_runtime = false;
+};
+constinit Team team;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+int find_openmp(dl_phdr_info* object, std::size_t /*size*/, void* /*unused*/) {
+  if (!timeline::is_openmp_runtime(object->dlpi_name)) return 0;
+  for (const ElfW(Phdr) & part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    if (part.p_type != PT_LOAD || (part.p_flags & PF_X) == 0) continue;
+    team.openmp_begin = object->dlpi_addr + part.p_vaddr;
+    team.openmp_size = part.p_memsz;
+  }
+  return 1;
+}
+
+}  // namespace
+
+void find_openmp_runtime() { dl_iterate_phdr(find_openmp, nullptr); }
+
+// A worker that is in the runtime itself mostly has nothing to do, so those must not crowd out the
+// others. But it may be in a function such as omp_get_wtime, which the agent can tell.
+bool wants_worker_at(std::uintptr_t code) {
+  constexpr std::uintptr_t kYieldBytes = 32;
+  if (code - reinterpret_cast<std::uintptr_t>(&sched_yield) < kYieldBytes) return false;
+  if (code - team.openmp_begin < team.openmp_size) {
+    return team.wants_one_in_runtime.exchange(false);
+  }
+  return team.workers_left.fetch_sub(1) > 0;
+}
+
+bool is_idling(long call) {
+#ifdef __aarch64__
+  if (call == SYS_ppoll) return true;
+#else
+  if (call == SYS_poll || call == SYS_epoll_wait) return true;
+#endif
+  return call == SYS_futex || call == SYS_epoll_pwait;
+}
+
+// Not with opendir, since the overdue thread may hold the allocator's lock.
+void look_at_workers(const Target& overdue, void (*visit)(const Target& worker)) {
+  if (team.openmp_size == 0) return;
+  team.workers_left = kMostWorkersInALook;
+  team.wants_one_in_runtime = true;
+  const int folder = open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (folder < 0) return;
+  const long own = syscall(SYS_gettid);
+  alignas(dirent64) std::array<char, 4'096> entries{};
+  for (long size = 0; (size = syscall(SYS_getdents64, folder, &entries, sizeof entries)) > 0;) {
+    for (long place = 0; place < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&entries[place]);
+      const auto thread = static_cast<pid_t>(std::strtol(entry->d_name, nullptr, 10));
+      if (thread > 0 && thread != overdue.thread && thread != own) {
+        visit({thread, overdue.lane, true});
+      }
+      place += entry->d_reclen;
+    }
+  }
+  close(folder);
+}
+
+}  // namespace lastin::watch

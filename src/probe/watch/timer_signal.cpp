@@ -1,0 +1,325 @@
+#include "probe/watch/timer_signal.h"
+
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/utsname.h>
+#include <ucontext.h>
+
+#include <cerrno>
+#include <span>
+#include <utility>
+
+#include "os/own_stack.h"
+#include "timeline/thread_peek.h"
+
+namespace lastin::watch {
+namespace {
+
+using timeline::Sample;
+using timeline::ThreadPeek;
+
+// Few programs use it, and one that puts its default back, or calls exec, is not killed by it.
+constexpr int kSignal = SIGURG;
+constexpr std::size_t kMostTimers = 512;
+constexpr int kWorkerFlag = 1 << 16;
+// The program's handlers run on a lent stack too, if they ask for a signal stack and it has set
+// none. So it is as large as the thread's own, within these, since `ulimit -v` counts it.
+constexpr std::size_t kLeastLentBytes = std::size_t{1} << 20;
+constexpr std::size_t kMostLentBytes = std::size_t{8} << 20;
+constexpr std::size_t kGuardBytes = std::size_t{64} << 10;
+constexpr unsigned long kSignalFrameKey = 51;  // AT_MINSIGSTKSZ, which older headers lack.
+
+// Where a thread needs the handler to run. All threads share one choice at a time.
+enum class HandlerStack : std::uint8_t { either, signal, ordinary };
+
+// Its own thread reads the first two, to delete it.
+struct Timer {
+  std::atomic<int> id = 0;
+  std::atomic<pid_t> thread = 0;  // 0 if this one is free.
+  std::uint16_t lane = 0;
+  bool user_time = false;
+  HandlerStack stack = HandlerStack::either;
+};
+
+// Tells whether a thread is likely to sleep soon, from how it has slept of late.
+class SleepHabit {
+ public:
+  bool may_sleep_soon(std::int64_t sleeps, std::uint64_t cpu_ns) {
+    if (sleeps != sleeps_) {
+      const bool often =
+          static_cast<std::uint64_t>(sleeps - sleeps_) * kLeastAwakeNs > cpu_ns - cpu_ns_;
+      wakeful_from_ns_ = cpu_ns + (often ? kLeastAwakeAfterManyNs : kLeastAwakeNs);
+      sleeps_ = sleeps;
+      cpu_ns_ = cpu_ns;
+    }
+    return cpu_ns < wakeful_from_ns_;
+  }
+
+ private:
+  static constexpr std::uint64_t kLeastAwakeNs = 2'000'000;
+  static constexpr std::uint64_t kLeastAwakeAfterManyNs = 30'000'000;
+
+  std::int64_t sleeps_ = 0;
+  std::uint64_t cpu_ns_ = 0;  // When that count was first seen.
+  std::uint64_t wakeful_from_ns_ = 0;
+};
+
+struct LaneSignal {
+  std::atomic<int> timer = 0;  // Its id plus 1, while the thread has one.
+  // Only the thread knows: during a call such as ppoll, /proc shows that call's mask.
+  std::atomic<bool> held = false;
+  void* stack = nullptr;  // It serves the lane's threads in turn.
+  std::size_t stack_bytes = 0;
+};
+
+struct Signaller {
+  const Setup* setup = nullptr;  // Null if no signal may be used.
+  pid_t process = 0;
+  std::array<Timer, kMostTimers> timers{};
+  std::atomic<std::size_t> timers_used = 0;
+  std::atomic<int> masks_changing = 0;
+  std::array<std::atomic<pid_t>, kMostTimers> small_stacks{};  // The threads that have one.
+  std::atomic<std::size_t> small_stacks_seen = 0;
+  std::array<SleepHabit, kMostTimers> habits{};  // By a thread's low bits.
+  std::array<LaneSignal, timeline::Watched::kThreads> lanes{};
+};
+// NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
+constinit Signaller signaller;
+[[gnu::tls_model("initial-exec")]] constinit thread_local LaneSignal* own_lane = nullptr;
+// NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
+
+Sample::Registers registers_of(const mcontext_t& context) {
+  Sample::Registers registers{};
+#ifdef __aarch64__
+  std::ranges::copy(context.regs, registers.begin());
+  registers[Sample::kStackPointer] = context.sp;
+  registers[Sample::kProgramCounter] = context.pc;
+#else
+  static constexpr std::array<int, Sample::kRegisters> kPlaces{
+      REG_RAX, REG_RDX, REG_RCX, REG_RBX, REG_RSI, REG_RDI, REG_RBP, REG_RSP, REG_R8,
+      REG_R9,  REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15, REG_RIP};
+  for (std::size_t i = 0; i < kPlaces.size(); ++i) registers[i] = context.gregs[kPlaces[i]];
+#endif
+  return registers;
+}
+
+void on_signal(int /*signal*/, siginfo_t* info, void* context) {
+  const auto registers = registers_of(static_cast<const ucontext_t*>(context)->uc_mcontext);
+  const bool worker = (info->si_value.sival_int & kWorkerFlag) != 0;
+  if (info->si_code != SI_TIMER) return;
+  if (worker && !wants_worker_at(registers[Sample::kProgramCounter])) return;
+  const int saved = errno;
+  signaller.setup->shared->samples.add([&](Sample& sample) {
+    sample.header = {signaller.setup->ticks(), 0,
+                     static_cast<std::uint16_t>(info->si_value.sival_int), worker,
+                     Sample::Kind::running};
+    sample.registers = registers;
+    timeline::copy_stack(signaller.process, sample);
+  });
+  if (!worker && signaller.setup->on_signal != nullptr) signaller.setup->on_signal();
+  errno = saved;
+}
+
+// The program may take the signal for itself at any time, and then keeps it.
+bool own_the_signal(HandlerStack needed) {
+  struct sigaction action {};
+  if (sigaction(kSignal, nullptr, &action) != 0) return false;
+  if (action.sa_handler != SIG_DFL && action.sa_sigaction != on_signal) return false;
+  const int stack = needed == HandlerStack::ordinary ? 0 : SA_ONSTACK;
+  if (action.sa_handler != SIG_DFL &&
+      (needed == HandlerStack::either || (action.sa_flags & SA_ONSTACK) == stack)) {
+    return true;
+  }
+  action.sa_sigaction = on_signal;
+  // A look often comes at the same tick as a sample, and must not find the signal blocked by us.
+  action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NODEFER | stack;
+  sigfillset(&action.sa_mask);
+  sigdelset(&action.sa_mask, kSignal);
+  return sigaction(kSignal, &action, nullptr) == 0;
+}
+
+std::span<Timer> timers() { return {signaller.timers.data(), signaller.timers_used}; }
+
+void delete_timers(auto unwanted) {
+  for (Timer& timer : timers()) {
+    if (timer.thread == 0 || !unwanted(timer)) continue;
+    syscall(SYS_timer_delete, timer.id.load());
+    timer.thread = 0;
+  }
+}
+
+// On any thread. The watchdog then fails to set that timer, or finds it spent.
+void withdraw_timer_of(pid_t thread) {
+  for (const Timer& timer : timers()) {
+    if (timer.thread == thread) syscall(SYS_timer_delete, timer.id.load());
+  }
+}
+
+bool is_spent(const Timer& timer) {
+  itimerspec left{};
+  syscall(SYS_timer_gettime, timer.id.load(), &left);
+  return left.it_value.tv_sec == 0 && left.it_value.tv_nsec == 0;
+}
+
+bool has_small_stack(pid_t thread) {
+  const std::size_t seen = signaller.small_stacks_seen;
+  return seen > signaller.small_stacks.size() ||
+         std::count(signaller.small_stacks.data(), signaller.small_stacks.data() + seen, thread) >
+             0;
+}
+
+// Null if there is no room, or the system refuses. It is not set yet.
+Timer* add_timer(const Target& target, bool user_time, HandlerStack stack) {
+  auto* const timer =
+      std::ranges::find_if(signaller.timers, [](const Timer& one) { return one.thread == 0; });
+  if (timer == signaller.timers.end()) return nullptr;
+  sigevent event{};
+  event.sigev_value.sival_int = target.lane | (target.worker ? kWorkerFlag : 0);
+  event.sigev_signo = kSignal;
+  event.sigev_notify = SIGEV_THREAD_ID;
+  event._sigev_un._tid = target.thread;
+  int id = 0;
+  if (syscall(SYS_timer_create, timeline::cpu_clock_of(target.thread, user_time), &event, &id) != 0)
+    return nullptr;
+  timer->lane = target.lane;
+  timer->user_time = user_time;
+  timer->stack = stack;
+  timer->id = id;
+  timer->thread = target.thread;
+  if (timer == timers().data() + timers().size()) ++signaller.timers_used;
+  return timer;
+}
+
+}  // namespace
+
+void prepare_signal(const Setup& setup) {
+  signaller.process = getpid();
+  utsname system{};
+  uname(&system);
+  char* minor = nullptr;
+  const long major = std::strtol(system.release, &minor, 10);
+  if (std::pair(major, std::strtol(minor + 1, nullptr, 10)) >= std::pair(5L, 10L))
+    signaller.setup = &setup;
+}
+
+bool may_use_signal() { return signaller.setup != nullptr; }
+
+void signal_when_running(const Target& target, bool only_for_kernel) {
+  if (!may_use_signal() || signaller.lanes[target.lane].held) return cancel_signal(target.thread);
+  const ThreadPeek peek(signaller.process, target.thread);
+  // A timer that expires in a call which then sleeps would end that call if the process were
+  // stopped. One on user time cannot, but never finds a thread that stays in the kernel.
+  const bool user_time = signaller.habits[target.thread % kMostTimers].may_sleep_soon(
+      peek.sleeps(), timeline::cpu_ns_of(target.thread));
+  if (user_time && only_for_kernel) return cancel_signal(target.thread);
+  delete_timers([&](const Timer& timer) {
+    return (timer.thread == target.thread && timer.user_time != user_time) ||
+           ((timer.thread == target.thread || !target.worker) && is_spent(timer));
+  });
+  const auto needed_stack = [&] {
+    return has_small_stack(target.thread) ? HandlerStack::ordinary
+           : target.worker                ? HandlerStack::either
+                                          : HandlerStack::signal;
+  };
+  const HandlerStack stack = needed_stack();
+  // A timer that is still waiting for its tick stays, since a new one could just miss that.
+  const bool must_wait = std::ranges::any_of(timers(), [&](const Timer& timer) {
+    return timer.thread == target.thread ||
+           (timer.thread != 0 && timer.stack != stack && timer.stack != HandlerStack::either &&
+            stack != HandlerStack::either);
+  });
+  const Timer* const timer = must_wait ? nullptr : add_timer(target, user_time, stack);
+  if (timer == nullptr) return;
+
+  // A signal that is held back would be found by sigwait, or end a later sigsuspend. A change of
+  // the mask or the stack that these checks miss has begun after the timer was made, and deletes
+  // it.
+  if (signaller.masks_changing > 0 || needed_stack() != stack) return cancel_signal(target.thread);
+  const ThreadPeek::Status status = peek.status();
+  const bool held = status.state == 0 || (status.blocked_signals >> (kSignal - 1) & 1) != 0;
+  if (held && !target.worker) signaller.lanes[target.lane].held = true;
+  if (held || !own_the_signal(stack)) return cancel_signal(target.thread);
+  if (!target.worker) signaller.lanes[target.lane].timer = timer->id + 1;
+  const itimerspec soon{{}, {0, 1}};
+  syscall(SYS_timer_settime, timer->id.load(), 0, &soon, nullptr);
+}
+
+void cancel_signal(pid_t thread) {
+  delete_timers([&](const Timer& timer) { return timer.thread == thread; });
+}
+
+void cancel_signals(std::uint16_t lane) {
+  signaller.lanes[lane].timer = 0;
+  delete_timers([&](const Timer& timer) { return timer.lane == lane; });
+}
+
+int change_mask(ChangeMask* change, int how, const sigset_t* signals, sigset_t* before) {
+  const bool named = signals != nullptr && sigismember(signals, kSignal) == 1;
+  if (!named && (signals == nullptr || how != SIG_SETMASK)) return change(how, signals, before);
+  const bool blocks = named && how != SIG_UNBLOCK;
+  ++signaller.masks_changing;
+  if (blocks && std::ranges::any_of(timers(), [](const Timer& one) { return one.thread != 0; })) {
+    const int saved = errno;
+    withdraw_timer_of(static_cast<pid_t>(syscall(SYS_gettid)));
+    errno = saved;
+  }
+  const int result = change(how, signals, before);
+  if (own_lane != nullptr && result == 0) own_lane->held = blocks;
+  --signaller.masks_changing;
+  return result;
+}
+
+void note_signal_stack(pid_t thread, std::size_t bytes) {
+  // Two of the kernel's frames, since signals nest, and the handler's own.
+  const std::size_t needed = 2 * std::max(getauxval(kSignalFrameKey), 4'096UL) + 8'192;
+  if (bytes >= needed || has_small_stack(thread)) return;
+  if (const std::size_t place = signaller.small_stacks_seen++; place < kMostTimers)
+    signaller.small_stacks[place] = thread;
+  withdraw_timer_of(thread);
+}
+
+void lend_signal_stack(std::uint16_t lane) {
+  if (!may_use_signal()) return;
+  own_lane = &signaller.lanes[lane];
+  stack_t stack{};
+  if (sigaltstack(nullptr, &stack) != 0) return;
+  if ((stack.ss_flags & SS_DISABLE) == 0)
+    return note_signal_stack(static_cast<pid_t>(syscall(SYS_gettid)), stack.ss_size);
+  LaneSignal& own = signaller.lanes[lane];
+  if (const std::size_t bytes = std::clamp(own_stack().size(), kLeastLentBytes, kMostLentBytes);
+      bytes > own.stack_bytes) {
+    void* const mapped = mmap(nullptr, kGuardBytes + bytes, PROT_READ | PROT_WRITE,
+                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE, -1, 0);
+    if (mapped == MAP_FAILED) return;
+    madvise(mapped, kGuardBytes + bytes, MADV_NOHUGEPAGE);
+    mprotect(mapped, kGuardBytes, PROT_NONE);
+    if (own.stack != nullptr) {
+      munmap(static_cast<char*>(own.stack) - kGuardBytes, kGuardBytes + own.stack_bytes);
+    }
+    own.stack = static_cast<char*>(mapped) + kGuardBytes;
+    own.stack_bytes = bytes;
+  }
+  stack = {.ss_sp = own.stack, .ss_size = own.stack_bytes};
+  sigaltstack(&stack, nullptr);
+}
+
+void take_back_signal_stack(std::uint16_t lane) {
+  if (std::exchange(own_lane, nullptr) == nullptr) return;
+  stack_t stack{};
+  if (sigaltstack(nullptr, &stack) != 0 || stack.ss_sp != signaller.lanes[lane].stack) return;
+  stack.ss_flags = SS_DISABLE;
+  sigaltstack(&stack, nullptr);
+}
+
+void on_progress(std::uint16_t lane) {
+  if (!may_use_signal()) return;
+  LaneSignal& own = signaller.lanes[lane];
+  const itimerspec never{};
+  if (const int timer = own.timer.exchange(0))
+    syscall(SYS_timer_settime, timer - 1, 0, &never, nullptr);
+  sigset_t blocked;
+  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  own.held = sigismember(&blocked, kSignal) != 0;
+}
+
+}  // namespace lastin::watch

@@ -1,0 +1,39 @@
+// Samples a running thread by a signal, where a perf event cannot.
+//
+// A signal that met a system call would cut it short. So it comes from a timer on the thread's own
+// CPU clock, which Linux from 5.10 on fires only as the thread goes back to the program.
+#pragma once
+
+#include <csignal>
+
+#include "probe/watch/team.h"
+#include "probe/watch/watchdog.h"
+
+namespace lastin::watch {
+
+// Without this, all the rest do nothing. `setup` is never destroyed.
+void prepare_signal(const Setup& setup);
+bool may_use_signal();
+
+// On the lane's own thread, whose stack may be too small for a signal. One that has a signal stack
+// keeps that.
+void lend_signal_stack(std::uint16_t lane);
+void take_back_signal_stack(std::uint16_t lane);
+// On the lane's own thread, which has gone on: it is to get no signal for what is past.
+void on_progress(std::uint16_t lane);
+
+// The thread has a signal stack of that size, or is about to. If that is too small, it is sampled
+// on its ordinary stack from then on.
+void note_signal_stack(pid_t thread, std::size_t bytes);
+// Makes the program's call of `change`, such that the thread is left no signal that it has blocked.
+using ChangeMask = int(int how, const sigset_t* signals, sigset_t* before);
+int change_mask(ChangeMask* change, int how, const sigset_t* signals, sigset_t* before);
+
+// The rest are for the watchdog. The first is for a thread that is running, of which the
+// program's own code may be sampled in another way,
+void signal_when_running(const Target& target, bool only_for_kernel);
+// and the others withdraw the signals that have not come yet.
+void cancel_signal(pid_t thread);
+void cancel_signals(std::uint16_t lane);
+
+}  // namespace lastin::watch

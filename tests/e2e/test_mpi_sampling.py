@@ -1,0 +1,42 @@
+"""Sampling harms no job, whether by a perf event or by a signal."""
+
+import pytest
+
+from bench.mpi.jobs import OPENMPI
+from mpi_programs import record, sanitizer_options, saved  # noqa: F401
+from perf_sites import each_site, site  # noqa: F401
+from test_mpi_harmless import build_plain
+
+pytestmark = each_site
+
+
+@pytest.fixture
+def run(lastin, site):  # noqa: F811
+    def run_there(source, *arguments, ranks=1, flags=()):
+        program = build_plain(lastin.folder / "task", source, "-D_GNU_SOURCE", *flags)
+        return record(lastin, OPENMPI, ranks, *site.prefix, program, *arguments).stdout
+    return run_there
+
+
+def test_a_late_op_that_blocks_signals_for_a_while_finds_none_pending(run):
+    assert run("masked_sections.c") == "0"
+
+
+def test_a_long_op_that_is_on_time_gets_no_signal(run):
+    assert run("masked_sections.c", "on_time") == "0"
+
+
+def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(run):
+    assert run("often_stopped.c") == "0"
+
+
+@pytest.mark.parametrize("case", ["plain", "coroutine"])
+def test_a_workers_tiny_signal_stack_kills_no_thread(lastin, run, case):
+    run("odd_team.c", case, flags=["-fopenmp", "-Wl,-z,now"])
+    assert len(saved(lastin)) == 30
+
+
+@pytest.mark.parametrize("case", ["small_stack", "small_stack_early", "deep_handler"])
+def test_odd_signal_stacks_work_as_they_do_alone(lastin, run, case):
+    run("own_habits.c", case)
+    assert len(saved(lastin)) == 30
