@@ -19,6 +19,7 @@ waited for is not held against peers, whose threads idle as long.
 
 `test_a_thread_that_waits_in_mpi_leads_to_the_late_ranks_thread` in `tests/e2e/test_mpi_uneven_models.py`.
 
-## Left
+## Short waits
 
-It needs a sample of the master, so a delay of about 10 ms.
+That needed a sample of the master, so a delay of about 10 ms. Without a sample, it is now enough that the other thread's call has OpenMP's runtime on its stack:
+`test_a_short_wait_for_a_thread_in_mpi_leads_to_the_late_rank` in `tests/e2e/test_mpi_threads.py`.

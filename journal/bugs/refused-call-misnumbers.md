@@ -11,4 +11,6 @@ Fixed. Found by a model testing the fix of [caught-mpi-error-misnumbers-generati
 
 **Test.** `test_a_call_that_is_refused_on_one_rank_shifts_no_generation` in `tests/e2e/test_mpi_harmless.py`.
 
-**Cost.** Two stores in each collective. Handlers that Open MPI's Fortran and C++ bindings make pass no wrapper, and are as before.
+**Cost.** Two stores in each collective.
+
+**Later.** Handlers that Open MPI's Fortran and C++ bindings make pass no wrapper, so the probe also stands in for `ompi_errhandler_invoke`, which runs them all (the case `fortran`).

@@ -17,4 +17,5 @@ A model then had a rank wait for a flag in a window, with `MPI_Iprobe` for progr
 **Cost.** One more clock reading in a failed poll. A poll of about 70 ns took 3 to 7 ns longer.
 
 **Left.** A loop that works until its own poll succeeds is a wait, as it should be: it would have ended sooner with the message. In those two other cases a delay between polls still reads `unknown`.
-`tests/e2e/known/test_mpi_answers.py` shows that for a window.
+No times can tell those from backing off, so that is a limit, and a region around the work settles it. Both have tests beside the others.
+The reverse holds too: a rank that waits outside MPI, and backs off for 20 us or more between polls, writes the same entries as one that works. It counts as working, as it would with no polls at all.

@@ -1,9 +1,10 @@
 # A test for each file, or for each part of a long one. cmake/testing.cmake says how they are queued.
 
 # These judge time. Each has eight cores of its own, of which its jobs leave half idle.
-set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_waits)
+set(timed mpi_threads mpi_uneven_models
+          mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_waits)
 # These have fault tests, whose deadlines count on four cores however few they use on average.
-set(with_faults
+set(with_faults mpi_sampling
     c_api collector_delays collector_faults collector_outages collectors hosts job_collectors
     killed_jobs launch mpi_churn mpi_edges mpi_hangs mpi_harmless mpi_start_and_end mpi_step_shapes
     night node_faults one_account operating pipeline_outage serve signals sites status_of_jobs

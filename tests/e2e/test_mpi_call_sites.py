@@ -1,6 +1,8 @@
 """A call is known by its whole stack."""
 
 import re
+import struct
+import subprocess
 
 import pytest
 
@@ -28,3 +30,19 @@ def test_collectives_keep_their_names_after_odd_stacks(lastin, case):
     assert calls == [f"main > {name} > MPI_Barrier" for name in ["check"] + ["solve"] * 3] * 60
     if case != "pairs":
         assert "(MPI_Send to check)" in records[4]["chain"][0]["op"]
+
+
+def test_a_call_from_a_patched_library_does_not_wait_for_the_loaders_lock(lastin):
+    """Such a library is looked up as all are before glibc 2.35."""
+    library = build_plain(lastin.folder / "libtask.so", "own_habits.c", "-D_GNU_SOURCE", "-shared",
+                          "-fPIC")
+    program = lastin.folder / "task"
+    subprocess.run([OPENMPI.tool("mpicc"), library, "-o", program], check=True)
+    image = bytearray(library.read_bytes())
+    headers, = struct.unpack_from("Q", image, 32)
+    size, count = struct.unpack_from("HH", image, 54)
+    struct.pack_into("Q", image, 32, len(image))
+    library.write_bytes(image + image[headers:headers + size * count])
+    record(lastin, OPENMPI, 1, program, "loaders_lock", timeout=60)
+    calls = [re.sub(r":\d+", "", one["call"]) for one in saved(lastin)]
+    assert calls == ["main > steps > MPI_Barrier"] * 30

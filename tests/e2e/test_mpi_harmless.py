@@ -72,7 +72,8 @@ def test_odd_threads_and_stacks_work_as_they_do_alone(lastin, case):
 
 
 @pytest.mark.parametrize("case, library", [
-    ("jump", OPENMPI), ("jump", MPICH), ("slow", OPENMPI), ("group", OPENMPI), ("group", MPICH)])
+    ("jump", OPENMPI), ("jump", MPICH), ("slow", OPENMPI), ("group", OPENMPI), ("group", MPICH),
+    ("fortran", OPENMPI)])
 def test_a_call_that_is_refused_on_one_rank_shifts_no_generation(lastin, build, case, library):
     record(lastin, library, 2, build(library, "refused.c"), case, timeout=60)
     records = saved(lastin, "world.dup0" if case == "group" else "world")

@@ -4,6 +4,7 @@ import pytest
 
 from bench.mpi.jobs import OPENMPI
 from mpi_programs import SANITIZER, build, record, sanitizer_options  # noqa: F401
+from step_clocks import Witness
 
 
 @pytest.fixture
@@ -42,13 +43,34 @@ def test_thousands_of_names_do_not_stall_the_agent(lastin, model):
     assert (run["state"], run["saved"]) == ("ended", 500 if SANITIZER else 15_000)
 
 
+def steps_late_between_polls(lastin):
+    """Those in which, by their own clocks, the ranks lost little but rank 1's 40 ms of work."""
+    witness = Witness(lastin.folder, 2)
+    clean = [step for step in range(50, 100, 5)
+             if witness.lost_ns(step, 0) + witness.lost_ns(step, 1) < 48_000_000]
+    assert clean, "free some cores"
+    return [lastin.json("why", "step", step)[0] for step in clean]
+
+
 @pytest.mark.parametrize("name", ["polls", "polls_twice"])
 def test_a_rank_that_works_longer_between_polls_is_the_cause(lastin, model, name):
     model(name)
-    [step] = lastin.json("why", "step", 80)
-    assert any((cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1)
-               and not cause["op"].startswith("MPI_") and cause["excess_ns"] > 200_000_000
-               for cause in step["causes"]), step["causes"]
+    for step in steps_late_between_polls(lastin):
+        cause = step["cause"]
+        assert (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1), cause
+        assert not cause["op"].startswith("MPI_") and cause["excess_ns"] > 30_000_000, cause
+
+
+def test_with_a_window_it_is_not_known_whether_that_was_work(lastin, model):
+    model("polls_and_window")
+    for step in steps_late_between_polls(lastin):
+        assert (step["cause"]["kind"], step["cause"]["node"]) == ("unknown", 1), step["cause"]
+
+
+def test_a_region_between_polls_says_that_it_is_work(lastin, model):
+    model("polls_and_regions")
+    work_ns = {row["node"]: row["work_ns"] for row in lastin.json("profile", "--by", "rank")}
+    assert work_ns[1] > (100 * 10 + 11 * 200) * 190_000
 
 
 @pytest.mark.parametrize("name", ["backoff", "flag"])

@@ -12,7 +12,7 @@ import pytest
 
 from bench.mpi import jobs, own_clock, stalls
 from conftest import ROOT
-from mpi_programs import RANKS, SANITIZER, build, sanitizer_options  # noqa: F401
+from mpi_programs import RANKS, SANITIZER, build, record, sanitizer_options, saved  # noqa: F401
 from rates import RATE_95, RATE_99, Trial, Verdict, check_no_wrong_answer, check_rate
 
 # Of each row of waits.def.
@@ -24,7 +24,7 @@ DELAYS_FROM_GROUPS = 8
 # They cannot wait for a rank of the job, or have tests of their own.
 NO_ROW = re.compile(
     "MPI_(Init_thread|Abort|Grequest_start|Comm_(set_name|accept|connect|join|spawn.*)|Session_.*"
-    "|Keyval_create|.*_create_(errhandler|keyval))")
+    "|Comm_(i?agree|shrink)|Keyval_create|.*_create_(errhandler|keyval))")
 
 
 @pytest.fixture
@@ -110,6 +110,17 @@ def test_the_delayed_rank_is_named(run_job, build, library, transport, flags):  
     check_no_wrong_answer([judge_delay(step) for step in aside])
     assert ({(step.label, step.delayed) for step in aside if step.culprit() == step.delayed}
             == {(step.label, step.delayed) for step in aside})
+
+
+@pytest.mark.parametrize("library", [
+    one for one in (jobs.LIBRARIES if SANITIZER else jobs.INSTALLED) if "openmpi" in one.name
+], ids=lambda one: one.name)
+@pytest.mark.parametrize("call", ["agree", "iagree", "shrink"])
+def test_a_wait_for_an_agreement_is_no_work(lastin, build, library, call):  # noqa: F811
+    """MPICH has these names too, but aborts in them."""
+    record(lastin, library, 2, build(library, "agreements.c"), call)
+    cause = saved(lastin)[20]["cause"]
+    assert (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1), cause
 
 
 def test_every_wrapped_call_has_a_row():

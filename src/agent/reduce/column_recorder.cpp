@@ -323,12 +323,17 @@ void ColumnRecorder::on_walked(Walk&& walk) {
 
   // Much of a slow generation may lie where only long stretches are still known.
   const Nanos slow_ns = record.usual_ns ? record.duration_ns - *record.usual_ns : 0;
-  const Nanos unexplained_ns = std::min(slow_ns - walk.path.explained_ns(), walk.path.gaps_ns());
+  // Or in the op of a thread that has no lane, of which only the length is known.
+  const Nanos unseen_ns =
+      walk.origin.lane >= timeline::Segment::kLanes ? walk.path.first().duration_ns : 0;
+  const Nanos unexplained_ns =
+      std::min(slow_ns - walk.path.explained_ns(), walk.path.gaps_ns() + unseen_ns);
   if (walk.id.chain == 0 && followed.unusual && 2 * unexplained_ns > slow_ns) {
     if (walk.began_late && slow_ns >= kSlowNs && previous_ - walk.triggered > kLongestLateTurnNs) {
       batch->dropped[generation] = "its path was overwritten before it could be walked";
     }
-    walk.path.charge({CauseKind::unknown, walk.rank, walk.rank, Label("(folded)"), unexplained_ns});
+    const Label op = unseen_ns > walk.path.gaps_ns() ? walk.path.first().op : Label("(folded)");
+    walk.path.charge({CauseKind::unknown, walk.rank, walk.rank, op, unexplained_ns});
   }
   if (raw(generation) == 0 || walk.reached_start) {
     walk.path.released_by(DelayedBy::start);

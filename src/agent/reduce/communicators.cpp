@@ -46,7 +46,7 @@ std::string made_name(const timeline::Change::Creation& creation, const Communic
     const std::uint64_t groups =
         hash_name(fmt::format("{} {} {}", std::min(local, remote).to_string(),
                               std::max(local, remote).to_string(), creation.tag));
-    return fmt::format("{}{}.rank{}.{:08x}", word, creation.ordinal, lowest, groups >> 32);
+    return fmt::format("{}{}.rank{}.{:016x}", word, creation.ordinal, lowest, groups);
   }
   if (parent == nullptr) throw Malformed("a communicator has no parent");
   std::string suffix = fmt::format("{}{}", word, creation.ordinal);

@@ -175,7 +175,7 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
   const std::optional<Baseline>& baseline = rank.op(work.op).kind->work_series->baseline();
   const Nanos typical_ns = baseline ? baseline->median_ns : rank.lanes()[lane_index].mean_ns(work);
   const Nanos excess_ns = work.to - work.from - typical_ns;
-  if (excess_ns < kLeastDescribedNs) return std::nullopt;
+  if (excess_ns <= 0) return std::nullopt;
   std::optional<TeamCall> latest;
   const auto lanes = static_cast<std::uint16_t>(rank.lanes().size());
   for (std::uint16_t lane = 0; lane < lanes; ++lane) {
@@ -190,7 +190,12 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
   }
   if (!latest) return std::nullopt;
   Samples samples(rank, lane_index, work, typical_ns, host, clock);
-  return lead_of_waiting_ns(samples.traces(false)) > 0 ? latest : std::nullopt;
+  const std::vector<Trace> traces = samples.traces(false);
+  // A short wait has no sample. But a parallel region cannot end before a call that is made in it.
+  const SiteName* const site = rank.op(latest->call->op).kind->to;
+  const bool waited = traces.empty() ? site != nullptr && site->in_team && lane_index == 0
+                                     : lead_of_waiting_ns(traces) > 0;
+  return waited ? latest : std::nullopt;
 }
 
 std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index,

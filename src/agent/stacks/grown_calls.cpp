@@ -105,8 +105,6 @@ void find_grown_calls(Cause& cause, Ranks& ranks, std::uint16_t lane, const Stre
   if (cause.scope == CauseScope::all && run.own_ns() - cause.duration_ns >= cause.excess_ns() / 2) {
     const auto like = peers_runs_like(run, ranks, cause.duration_ns, cause.excess_ns() / 4);
     if (!like.empty()) run = like.front();
-  } else if (cause.typical_ns < kLeastDescribedNs) {
-    return;
   }
   const Nanos own_ns = std::max(run.own_ns(), cause.excess_ns());
   const std::vector<Trace> traces = traces_of(run, own_ns, ranks.host(), clock);

@@ -17,6 +17,11 @@ using SiteFrames = std::vector<SiteName::Frame>;
 
 bool has_line(const SiteName::Frame& frame) { return frame.place.line > 0; }
 
+bool is_openmps(const timeline::Frame& frame) {
+  const auto* address = std::get_if<timeline::ReturnAddress>(&frame);
+  return address != nullptr && timeline::is_openmp_runtime(address->module);
+}
+
 // Fortran's own main program, which a generated main() calls.
 bool is_fortran_main(const SiteName::Frame& frame) { return frame.place.function == "MAIN"; }
 
@@ -82,6 +87,8 @@ const SiteName& OpKinds::resolve(const timeline::Site& site, const Program& prog
     name.identity = mixed(name.identity, program.build);
     name.program = program.path;
   }
+  name.in_team =
+      std::ranges::any_of(site.frames, is_openmps) || std::ranges::any_of(site.callers, is_openmps);
   name.short_identity = name.identity;
   if (std::ranges::none_of(name.frames, is_fortran_main)) name.callers = callers_of(site);
   name.identity = finish_frames(name.callers, name.identity);

@@ -41,6 +41,7 @@ struct SiteName {
   // names.
   std::string program;
   std::uint64_t short_identity = 0;  // Of all but `callers`. Namesakes have the same.
+  bool in_team = false;              // It is made in one of OpenMP's parallel regions.
 };
 
 // "file:line", or empty if it has none.

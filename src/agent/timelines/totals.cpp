@@ -3,7 +3,19 @@
 #include <algorithm>
 #include <utility>
 
+#include "timeline/call_names.h"
+
 namespace lastin::agent {
+namespace {
+
+// What one thread has done since the last window.
+struct LaneShare {
+  std::uint64_t generations = 0;
+  std::uint64_t calls = 0;
+  Nanos time_ns = 0;
+};
+
+}  // namespace
 
 std::uint32_t Totals::place_of(const OpKind& kind, TotalsWindow& window) {
   const auto [known, added] = places_.try_emplace(&kind);
@@ -21,12 +33,13 @@ std::uint32_t Totals::place_of(const OpKind& kind, TotalsWindow& window) {
   return known->second = named->second;
 }
 
-// A rank's time is that of one thread, the one that has spent most of the window in calls.
+// A rank's time is that of one thread, the one that entered most generations. Failing that, it
+// stays the same thread's. A helper that only listens spends longer in calls than any.
 void Totals::add_rows(Rank& rank, TotalsWindow& window) {
   std::vector<Counts>& told = told_[rank.id()];
   told.resize(std::max<std::size_t>(told.size(), rank.ops() + 1));
   std::vector<std::pair<std::uint16_t, OpTotals>> changed;
-  std::array<Nanos, timeline::Segment::kLanes> in_calls_ns{};
+  std::array<LaneShare, timeline::Segment::kLanes> shares{};
   for (std::size_t place = 1; place < told.size(); ++place) {
     const auto index = static_cast<timeline::OpIndex>(place);
     const timeline::OpTotals& totals = rank.reader().segment().ops[index];
@@ -37,17 +50,32 @@ void Totals::add_rows(Rank& rank, TotalsWindow& window) {
     const Counts now{runs, totals.work_ticks.load(std::memory_order_relaxed), call_ticks,
                      op.off_cpu_ns};
     const Counts before = std::exchange(told[index], now);
-    if (op.lane >= in_calls_ns.size()) continue;
+    if (op.lane >= shares.size()) continue;
     const Nanos work_ns = clock_.length_ns(now.work_ticks - before.work_ticks);
     changed.emplace_back(op.lane,
                          OpTotals{rank.id(), place_of(*op.kind, window),
                                   std::min<std::uint64_t>(runs - before.runs, ~0U), work_ns,
                                   std::min(now.off_cpu_ns - before.off_cpu_ns, work_ns),
                                   clock_.length_ns(call_ticks - before.call_ticks)});
-    in_calls_ns[op.lane] =
-        std::min(in_calls_ns[op.lane] + changed.back().second.wait_ns, clock_.horizon().ns);
+    const OpTotals& row = changed.back().second;
+    LaneShare& share = shares[op.lane];
+    share.calls += row.runs;
+    if (op.kind->to != nullptr && timeline::may_begin_generation(op.kind->to->call))
+      share.generations += row.runs;
+    for (const Nanos time_ns : {row.work_ns, row.wait_ns})
+      share.time_ns = std::min(share.time_ns + time_ns, window.to_ns);
   }
-  const auto lane = std::ranges::max_element(in_calls_ns) - in_calls_ns.begin();
+  Counted& counted = counted_[rank.id()];
+  const auto merit = [&](const LaneShare& share) {
+    const bool same = &share == &shares[counted.lane];
+    // Another's stretch that has only now ended can reach back over time that is counted already.
+    const bool fits =
+        share.time_ns > 0 && (same || share.time_ns <= 2 * (window.to_ns - counted.until_ns));
+    return std::tuple(fits, fits ? share.generations : 0, same, share.calls);
+  };
+  const auto lane = counted.lane =
+      static_cast<std::uint16_t>(std::ranges::max_element(shares, {}, merit) - shares.begin());
+  if (shares[lane].time_ns > 0) counted.until_ns = window.to_ns;
   std::vector<OpTotals> by_place(window.ops.size());
   for (const auto& [its_lane, row] : changed) {
     if (its_lane != lane) continue;

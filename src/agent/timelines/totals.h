@@ -16,6 +16,11 @@ class Totals {
   std::optional<TotalsWindow> advance(bool last);
 
  private:
+  // Whose time has been a rank's of late, and up to when.
+  struct Counted {
+    std::uint16_t lane = 0;
+    Nanos until_ns = 0;
+  };
   struct Counts {
     std::uint64_t runs = 0;
     std::uint64_t work_ticks = 0;
@@ -32,6 +37,7 @@ class Totals {
   RunTime from_;
   std::uint64_t rows_ = 0;                      // Of the whole run, by this host's share.
   std::map<NodeId, std::vector<Counts>> told_;  // By op.
+  std::map<NodeId, Counted> counted_;
   // In the window that is being made. Ops that have one name are one there.
   std::unordered_map<const OpKind*, std::uint32_t> places_;
   std::map<std::pair<std::string_view, std::string_view>, std::uint32_t> places_by_name_;

@@ -13,7 +13,8 @@ set(LASTIN_MPI_PACKAGES "ompi-c;mpich" CACHE STRING "The pkg-config names of the
 if(NOT TARGET lastin-agent OR NOT CMAKE_SYSTEM_PROCESSOR MATCHES "^(x86_64|aarch64)$")
   return()
 endif()
-file(GLOB probe_sources CONFIGURE_DEPENDS *.cpp ../watch/*.cpp preload/loaded_object.cpp)
+file(GLOB probe_sources CONFIGURE_DEPENDS *.cpp ../watch/*.cpp preload/loaded_object.cpp
+     preload/mapped_files.cpp)
 
 # These run inside programs, launchers and shells, where no sanitizer's runtime has a place. Stubs
 # and wrappers leave the frames that call sites are found by only if they are optimised.
@@ -84,7 +85,8 @@ foreach(package IN LISTS LASTIN_MPI_PACKAGES)
 endforeach()
 
 if(probes)
-  add_library(lastin-mpi MODULE preload/loaded_object.cpp preload/open_mpi_lists.cpp
+  add_library(lastin-mpi MODULE preload/loaded_object.cpp preload/mapped_files.cpp
+                                preload/open_mpi_lists.cpp
                                 preload/preload.cpp preload/srun_exports.cpp preload/signal_stacks.cpp preload/stubs.cpp)
   runs_in_programs(lastin-mpi)
   add_dependencies(lastin-mpi lastin-agent ${probes})

@@ -4,6 +4,7 @@
 
 #include "os/own_stack.h"
 #include "probe/mpi/python_frames.h"
+#include "timeline/call_names.h"
 #include "timeline/libraries.h"
 
 namespace lastin::mpi {
@@ -11,6 +12,7 @@ namespace {
 
 using timeline::kInnerFrames;
 using timeline::kMaxIndexes;
+using timeline::may_begin_generation;
 using timeline::mixed;
 using timeline::Note;
 using timeline::OpIndex;
@@ -34,14 +36,6 @@ constexpr std::size_t kMostOwnStackBytes = std::size_t{1} << 30;
 
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): under `notes_mutex`.
 constinit FlatMap<SiteIndex> sites;
-
-// A persistent collective begins in MPI_Start.
-bool may_begin_generation(std::string_view call) {
-  constexpr std::array kStems{"arrier",  "llreduce",      "llgather",
-                              "lltoall", "educe_scatter", "_Start"};
-  return std::ranges::any_of(
-      kStems, [&](const char* stem) { return call.find(stem) != std::string_view::npos; });
-}
 
 SiteIndex index_of(SiteFrames& frames, std::string_view call, bool begins_region) {
   Note& note = frames.note();

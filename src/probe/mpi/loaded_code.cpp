@@ -2,10 +2,9 @@
 
 #include <link.h>
 
-#include <cstdio>
-
 #include "probe/mpi/flat_map.h"
 #include "probe/mpi/preload/loaded_object.h"
+#include "probe/mpi/preload/mapped_files.h"
 #include "probe/mpi/process.h"
 
 namespace lastin::mpi {
@@ -17,24 +16,9 @@ constinit FlatMap<bool> layers;            // These two are by load address.
 constinit FlatMap<bool> programs;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
-// The kernel's name for the file holds in any working folder, and follows a file that is replaced.
 std::uint16_t add_module_at(std::uintptr_t address, std::string_view loaders_name) {
-  const Uncancelled meanwhile;
-  std::string_view path = loaders_name;
-  char* line = nullptr;
-  if (std::FILE* const maps = std::fopen("/proc/self/maps", "re")) {
-    for (std::size_t room = 0; getline(&line, &room, maps) > 0;) {
-      char* rest = nullptr;
-      if (std::strtoull(line, &rest, 16) > address) break;
-      if (std::strtoull(rest + 1, nullptr, 16) <= address) continue;
-      if (const char* file = std::strchr(line, '/')) path = {file, std::strcspn(file, "\n")};
-      break;
-    }
-    std::fclose(maps);
-  }
-  const std::uint16_t module = process.writer->add_module(path);
-  std::free(line);
-  return module;
+  const MappedFile file(address);
+  return process.writer->add_module(file.path() != nullptr ? file.path() : loaders_name);
 }
 
 }  // namespace

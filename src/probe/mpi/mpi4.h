@@ -78,3 +78,10 @@ int PMPI_Request_get_status_any(int, const MPI_Request*, int*, int*, MPI_Status*
 int PMPI_Request_get_status_some(int, const MPI_Request*, int*, int*, MPI_Status*);
 }
 #endif
+
+// No standard has these yet, and the libraries' names for them begin with MPIX_.
+extern "C" {
+int PMPI_Comm_agree(MPI_Comm, int*);
+int PMPI_Comm_iagree(MPI_Comm, int*, MPI_Request*);
+int PMPI_Comm_shrink(MPI_Comm, MPI_Comm*);
+}

@@ -1,6 +1,6 @@
 #include "probe/mpi/signal_guards.h"
 
-#include "probe/mpi/preload/libc_stand_in.h"
+#include "probe/mpi/preload/replaced_function.h"
 #include "probe/mpi/preload/signal_stacks.h"
 #include "probe/watch/timer_signal.h"
 
@@ -11,7 +11,7 @@ template <bool OfThread>
 struct SetMask {
   static constexpr const char* kName = OfThread ? "pthread_sigmask" : "sigprocmask";
   static int call(int how, const sigset_t* signals, sigset_t* before) {
-    return watch::change_mask(LibcFunction<SetMask>::original(), how, signals, before);
+    return watch::change_mask(ReplacedFunction<SetMask>::original(), how, signals, before);
   }
 };
 
@@ -20,8 +20,8 @@ struct SetMask {
 void guard_signal() {
   if (!watch::may_use_signal()) return;
   lastin_watch_signal_stacks(watch::note_signal_stack);
-  LibcFunction<SetMask<true>>::replace();
-  LibcFunction<SetMask<false>>::replace();
+  ReplacedFunction<SetMask<true>>::replace();
+  ReplacedFunction<SetMask<false>>::replace();
 }
 
 }  // namespace lastin::mpi

@@ -62,7 +62,9 @@ bool SiteFrames::add(std::uintptr_t address, std::uintptr_t pointer) {
   const auto base = reinterpret_cast<std::uintptr_t>(stack_);
   if (pointer < base) return true;  // One of our own.
   const Code code(address);
-  if (address == 0 || code.file_contains("/libc.so") || pointer - base > INT_MAX) return false;
+  if (address == 0 || code.file_contains("/libc.so") || code.file_contains("/libc-2.") ||
+      pointer - base > INT_MAX)
+    return false;
   const bool inner = frames_used_ < kInnerFrames;
   const bool again = !inner && std::ranges::count(frames(), address) > 0;
   if (again && recursion_ == Recursion::stop) return false;

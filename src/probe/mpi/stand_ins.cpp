@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "probe/mpi/preload/replaced_function.h"
 #include "probe/mpi/thread.h"
 
 namespace lastin::mpi {
@@ -20,14 +21,29 @@ constinit Functions<DeleteFunction> delete_functions{};
 constinit std::atomic<int> worlds_delete_result = MPI_SUCCESS;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
+void run_handler(int code, auto handler) {
+  Thread* const thread = Thread::of_caller();
+  const bool refused = thread != nullptr && thread->take_back_if_refused(code);
+  handler();
+  if (refused) thread->note_taken_back();
+}
+
 // Open MPI adds the call's name and a null, and MPICH a null. Both come in registers.
 [[gnu::noinline]] void handle_error(std::size_t index, void* handle, int* code, void* first,
                                     void* second) {
-  Thread* const thread = Thread::of_caller();
-  const bool refused = thread != nullptr && thread->take_back_if_refused(*code);
-  handlers[index].load()(handle, code, first, second);
-  if (refused) thread->note_taken_back();
+  run_handler(*code, [&] { handlers[index].load()(handle, code, first, second); });
 }
+
+struct InvokeHandler {
+  static constexpr const char* kName = "ompi_errhandler_invoke";
+  static int call(void* handler, void* object, int kind, int code, const char* message) {
+    int result = 0;
+    run_handler(code, [&] {
+      result = ReplacedFunction<InvokeHandler>::original()(handler, object, kind, code, message);
+    });
+    return result;
+  }
+};
 
 template <std::size_t Index>
 void handler_stand_in(void* handle, int* code, ...) {  // NOLINT(cert-dcl50-cpp)
@@ -101,6 +117,8 @@ ErrorHandler* stand_in_for(ErrorHandler* handler) {
   if (process.recording) process.give_up();
   return handler;
 }
+
+void watch_open_mpis_handlers() { ReplacedFunction<InvokeHandler>::replace({"lib"}); }
 
 DeleteFunction* stand_in_for(DeleteFunction* function) {
   if (function == nullptr) return delete_nothing;

@@ -10,6 +10,9 @@ using ErrorHandler = void(void* handle, int* code, ...);
 // The probe must learn that a collective was refused before the handler runs, since that may take
 // long, make collectives, or never return.
 ErrorHandler* stand_in_for(ErrorHandler* handler);
+// Once. Those that Open MPI's Fortran and C++ bindings make pass no wrapper, so the probe also
+// stands in for the function by which that library runs them.
+void watch_open_mpis_handlers();
 
 // Of an attribute. C's has four arguments, and Fortran's five, all of which come in registers.
 using DeleteFunction = int(void*, void*, void*, void*, void*);

@@ -8,6 +8,7 @@
 #include "probe/mpi/python_frames.h"
 #include "probe/mpi/python_sampler.h"
 #include "probe/mpi/signal_guards.h"
+#include "probe/mpi/stand_ins.h"
 #include "probe/watch/watchdog.h"
 #include "timeline/thread_peek.h"
 
@@ -82,6 +83,7 @@ void Thread::prepare() {
                          process.system.ticks_per_ms(), python ? ask_python_for_sample : nullptr,
                          prompt_python});
   guard_signal();
+  watch_open_mpis_handlers();
   System::wake_agent();
   pthread_key_create(&thread_end, [](void* ended) {
     const Lock lock(process.notes_mutex);

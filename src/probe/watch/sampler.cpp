@@ -25,8 +25,10 @@ constexpr std::uint64_t kMostAddedToPeriodNs = 8'000'000;
 constexpr std::uint64_t kMostOnTimeInARun = 16;
 constexpr std::uint32_t kOnTimeRoom = 4;
 // An overdue thread is sampled once it has run for so long. Where samples in the kernel are left
-// out, it is interrupted so often until one counts.
-constexpr std::uint64_t kOverduePeriodNs = 500'000;
+// out, it is interrupted so often until one counts, and less often once it has stayed there.
+constexpr std::uint64_t kOverduePeriodNs = 150'000;
+constexpr std::uint64_t kStayInKernelNs = 2'000'000;
+constexpr std::uint64_t kPeriodInKernelNs = 1'000'000;
 constexpr std::size_t kMostSampledThreads = 512;
 constexpr std::uint64_t kNoStretch = ~std::uint64_t{0};
 
@@ -135,11 +137,13 @@ bool ask_perf_event(const Target& target) {
   const std::uint64_t cpu_ns = timeline::cpu_ns_of(target.thread);
   if (!source->asked_at_ns) {
     source->asked_at_ns = cpu_ns;
+    source->event.set_period(kOverduePeriodNs);
     source->event.start();
   }
-  // A worker that stays in the kernel is only yielding, as a rule.
-  return sampler.access == PerfAccess::all || target.worker ||
-         cpu_ns - *source->asked_at_ns < 4 * kOverduePeriodNs;
+  if (sampler.access == PerfAccess::all || cpu_ns - *source->asked_at_ns < kStayInKernelNs)
+    return true;
+  source->event.set_period(kPeriodInKernelNs);
+  return target.worker;  // One that stays in the kernel is only yielding, as a rule.
 }
 
 // Returns whether it was.

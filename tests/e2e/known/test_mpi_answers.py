@@ -7,14 +7,6 @@ from mpi_programs import build, record, saved  # noqa: F401
 from test_mpi_uneven_models import model  # noqa: F401
 
 
-@known_issue("work-between-polls-is-waiting", always=False)
-def test_work_between_polls_is_the_cause_on_a_rank_with_a_window(lastin, model):  # noqa: F811
-    model("polls_and_window")
-    [step] = lastin.json("why", "step", 80)
-    with promised():
-        assert (step["cause"]["kind"], step["cause"]["node"]) == ("op", 1)
-
-
 @known_issue("bare-collectives-are-dropped", always=False)
 def test_ten_million_collectives_a_second_are_saved(lastin, model):  # noqa: F811
     model("bare", 1)

@@ -1,4 +1,5 @@
 /* refused CASE: rank 1 alone makes a call that the library refuses. Then ranks are last in turn. */
+#include <dlfcn.h>
 #include <mpi.h>
 #include <setjmp.h>
 #include <string.h>
@@ -9,6 +10,15 @@ static void jump_out(MPI_Comm* comm, int* code, ...) { longjmp(recovery, 1); }
 /* The other rank is in the same generation meanwhile, for longer than an agent's turn. */
 static void dawdle(MPI_Comm* comm, int* code, ...) { usleep(600000); }
 
+/* As a Fortran program does. The handler reads none of its arguments, so C's serves. */
+static MPI_Errhandler made_in_fortran(MPI_Comm_errhandler_function* function) {
+  void (*const create)(void*, MPI_Fint*, MPI_Fint*) =
+      dlsym(dlopen("libmpi_mpifh.so.40", RTLD_NOW), "mpi_comm_create_errhandler_");
+  MPI_Fint handler, error;
+  create(function, &handler, &error);
+  return MPI_Errhandler_f2c(handler);
+}
+
 int main(int argc, char** argv) {
 #define IS(name) (strcmp(argv[1], name) == 0)
   static int rank, sum;
@@ -17,6 +27,7 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (!IS("group")) MPI_Comm_create_errhandler(IS("jump") ? jump_out : dawdle, &handler);
+  if (IS("fortran")) handler = made_in_fortran(jump_out);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
   if (rank == 1 && IS("group")) {
     MPI_Comm_create(MPI_COMM_WORLD, MPI_GROUP_NULL, &made);

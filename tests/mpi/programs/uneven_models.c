@@ -7,6 +7,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "step_clocks.h"
+
 #if defined __SANITIZE_ADDRESS__ || defined __SANITIZE_THREAD__
 #define NAMES_IN_A_STEP 5
 #else
@@ -72,28 +74,34 @@ static void __attribute__((no_sanitize_thread)) tiles(int step) {
   sum();
 }
 
-/* Rank 1 works between polls in every step, and for 400 ms longer in step 80. */
-static void work_and_poll(int step, int ends_in_tests) {
+/* Rank 1 works between polls in every step, and for 40 ms longer in every fifth from 50 on. */
+static void work_and_poll(int step, int ends_in_tests, int in_regions) {
   MPI_Request request;
   int value = 0, done = 0;
   MPI_Irecv(&value, 1, MPI_INT, rank, 1, MPI_COMM_WORLD, &request);
   MPI_Send(&done, 1, MPI_INT, rank, 1, MPI_COMM_WORLD);
-  for (int left = rank == 1 && step == 80 ? 2010 : 10; left > 0; --left) {
+  for (int left = rank == 1 && step >= 50 && step % 5 == 0 ? 210 : 10; left > 0; --left) {
+    if (in_regions) lastin_region_begin("piece");
     spin(200);
+    if (in_regions) lastin_region_end();
     MPI_Iprobe(MPI_ANY_SOURCE, 2, MPI_COMM_WORLD, &done, MPI_STATUS_IGNORE);
   }
   while (ends_in_tests && !done) MPI_Test(&request, &done, MPI_STATUS_IGNORE);
   if (!ends_in_tests) MPI_Wait(&request, MPI_STATUS_IGNORE);
+  mark(step, kArrived);
   sum();
+  mark(step, kLeft);
 }
-static void polls(int step) { work_and_poll(step, 0); }
-static void polls_twice(int step) { work_and_poll(step, 1); }
-static void polls_and_window(int step) {
+static void polls(int step) { work_and_poll(step, 0, 0); }
+static void polls_twice(int step) { work_and_poll(step, 1, 0); }
+static void poll_with_window(int step, int in_regions) {
   void* base;
   MPI_Win window;
   if (step == 1) MPI_Win_allocate_shared(1, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &base, &window);
-  polls(step);
+  work_and_poll(step, 0, in_regions);
 }
+static void polls_and_window(int step) { poll_with_window(step, 0); }
+static void polls_and_regions(int step) { poll_with_window(step, 1); }
 
 /* Rank 0 spins between its polls for rank 1, which is late in step 80. */
 static void backoff(int step) {
@@ -182,11 +190,15 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   void (*const take_step)(int) = STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles)
-      STEP_OF(polls) STEP_OF(polls_twice) STEP_OF(polls_and_window) STEP_OF(backoff) STEP_OF(flag)
-          STEP_OF(many_tags) STEP_OF(names) bare;
+      STEP_OF(polls) STEP_OF(polls_twice) STEP_OF(polls_and_window) STEP_OF(polls_and_regions)
+          STEP_OF(backoff) STEP_OF(flag) STEP_OF(many_tags) STEP_OF(names) bare;
+  start_clocks(101);
+  mark(0, kArrived);
+  mark(0, kLeft);
   for (int step = 1; step <= 100; ++step) {
     lastin_step(step);
     take_step(step);
   }
+  write_clocks(rank, 101);
   return MPI_Finalize();
 }

@@ -7,6 +7,8 @@
 #include <array>
 #include <cstring>
 
+#include "probe/mpi/preload/mapped_files.h"
+
 namespace lastin::mpi {
 
 // As glibc 2.35 declares them. With an older one the function is null.
@@ -78,7 +80,13 @@ std::optional<LoadedObject> LoadedObject::holding(std::uintptr_t address) {
 }
 
 int LoadedObject::visit_holder(std::uintptr_t address, Visit* visit, void* state) {
-  if (find_object == nullptr) return dl_iterate_phdr(visit, state);
+  const auto visit_mapped = [&] {
+    const dl_phdr_info* const mapped = mapped_object_holding(address);
+    if (mapped == nullptr) return 0;
+    dl_phdr_info copy = *mapped;
+    return visit(&copy, offsetof(dl_phdr_info, dlpi_adds), state);
+  };
+  if (find_object == nullptr) return visit_mapped();
   FoundObject found{};
   if (find_object(address, &found) != 0) return 0;
   dl_phdr_info object{found.map->l_addr, found.map->l_name};
@@ -90,7 +98,7 @@ int LoadedObject::visit_holder(std::uintptr_t address, Visit* visit, void* state
     object.dlpi_phdr = reinterpret_cast<const Elf64_Phdr*>(found.begin + 1);
     object.dlpi_phnum = found.begin->e_phnum;
   } else {
-    return dl_iterate_phdr(visit, state);  // A tool such as patchelf has moved its headers.
+    return visit_mapped();  // A tool such as patchelf has moved its headers.
   }
   return visit(&object, offsetof(dl_phdr_info, dlpi_adds), state);
 }

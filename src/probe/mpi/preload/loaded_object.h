@@ -1,7 +1,7 @@
 // The dynamic symbols and bindings of an ELF object that the loader has mapped and relocated.
 //
-// Nothing here allocates or calls dlsym, so it works before any constructor has run, sees objects
-// that were opened privately, and leaves dlerror() as the program had it.
+// Nothing here calls dlsym, nor allocates unless it says so, so it works before any constructor has
+// run, sees objects that were opened privately, and leaves dlerror() as the program had it.
 #pragma once
 
 #include <elf.h>
@@ -21,7 +21,7 @@ class LoadedObject {
   // The first in the order of loading for which `test` holds.
   template <class Test>
   static std::optional<LoadedObject> find(Test test);
-  // These two do not take the loader's lock, from glibc 2.35 on. The program may hold that while it
+  // These two do not take the loader's lock, and may allocate. The program may hold that while it
   // waits for the caller. The second is as dl_iterate_phdr, but may leave out all other objects.
   static std::optional<LoadedObject> holding(std::uintptr_t address);
   using Visit = int(dl_phdr_info* object, std::size_t size, void* state);

@@ -30,8 +30,11 @@ int redirect_error = 0;
 bool started = false;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
-// Open MPI 4 has the persistent collectives as extensions, under MPIX_.
-bool may_be_extension(std::string_view call) { return call.ends_with("_init"); }
+// Open MPI 4 has the persistent collectives as extensions, under MPIX_, and all libraries fault
+// tolerance.
+bool may_be_extension(std::string_view call) {
+  return call.ends_with("_init") || call.ends_with("agree") || call.ends_with("_shrink");
+}
 
 // The slot of the call with this name or profiling name.
 std::optional<std::size_t> slot_named(const char* name) {

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <csignal>
 
-#include "probe/mpi/preload/libc_stand_in.h"
+#include "probe/mpi/preload/replaced_function.h"
 
 namespace lastin::mpi {
 namespace {
@@ -40,7 +40,8 @@ struct SetSignalStack {
 }  // namespace
 
 void note_signal_stacks() {
-  if (LibcFunction<SetSignalStack>::original() == nullptr) LibcFunction<SetSignalStack>::replace();
+  if (ReplacedFunction<SetSignalStack>::original() == nullptr)
+    ReplacedFunction<SetSignalStack>::replace();
 }
 
 void lastin_watch_signal_stacks(SignalStackListener* listener) {

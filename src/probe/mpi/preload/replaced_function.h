@@ -1,4 +1,4 @@
-// Leads the program's calls of one of libc's functions to another, without exporting its name.
+// Leads the program's calls of a library's function to another, without exporting its name.
 #pragma once
 
 #include <cstring>
@@ -10,18 +10,19 @@ namespace lastin::mpi {
 
 // `StandIn` has the function's `kName`, and its replacement, `call`.
 template <class StandIn>
-class LibcFunction {
+class ReplacedFunction {
  public:
-  // Once. It covers libraries that are opened later too.
-  static void replace() {
-    const auto libc = LoadedObject::find([](const LoadedObject& object) {
-      return timeline::file_starts_with(object.path(), {"libc.", "libc-", "libpthread"}) &&
-             object.defines(StandIn::kName);
+  // Once. It covers libraries that are opened later too. `files` are how the names of those that
+  // may define it begin. If none does, nothing changes.
+  static void replace(std::initializer_list<std::string_view> files = {"libc.", "libc-",
+                                                                       "libpthread"}) {
+    const auto library = LoadedObject::find([&](const LoadedObject& object) {
+      return timeline::file_starts_with(object.path(), files) && object.defines(StandIn::kName);
     });
-    if (!libc) return;
-    address_ = libc->address_of(StandIn::kName);
+    if (!library) return;
+    address_ = library->address_of(StandIn::kName);
     // The first is for references that are not bound yet, and the second for those that are.
-    if (libc->redefine(StandIn::kName, reinterpret_cast<std::uintptr_t>(StandIn::call)))
+    if (library->redefine(StandIn::kName, reinterpret_cast<std::uintptr_t>(StandIn::call)))
       LoadedObject::find([](const LoadedObject& object) { return !object.rebind(choose); });
   }
   static auto original() { return reinterpret_cast<decltype(&StandIn::call)>(address_); }

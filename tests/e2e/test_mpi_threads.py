@@ -1,0 +1,39 @@
+"""Ranks in which several threads call MPI."""
+
+import pytest
+
+from bench.mpi.jobs import OPENMPI
+from mpi_programs import record, sanitizer_options, saved  # noqa: F401
+from step_clocks import Witness
+from test_mpi_harmless import build_plain
+
+
+@pytest.fixture
+def run(lastin):
+    program = build_plain(lastin.folder / "model", "helper_threads.c", "-fopenmp")
+    return lambda case: record(
+        lastin, OPENMPI, 2, "env", "OMP_WAIT_POLICY=passive", program, case).stdout
+
+
+@pytest.mark.parametrize("helper", ["listener", "server"])
+def test_a_helper_that_waits_in_mpi_leaves_the_efficiency_as_it_is(lastin, run, helper):
+    worked = float(run(helper))
+    [summary] = lastin.json("profile", "--summary")
+    assert summary["parallel_efficiency"] == pytest.approx(worked, abs=0.15)
+
+
+def test_a_short_wait_for_a_thread_in_mpi_leads_to_the_late_rank(lastin, run):
+    run("tiles")
+    records, witness = saved(lastin), Witness(lastin.folder, 2)
+    late = sorted(range(40, 100, 3), key=lambda step: max(
+        witness.lost_ns(step, rank) for rank in witness.ranks))
+    # The eight to which the machine added least.
+    causes = [records[step]["cause"] or {} for step in late[:8]]
+    found = [(cause.get("scope"), cause.get("node")) for cause in causes]
+    assert found.count(("node", 1)) >= 6, causes
+
+
+def test_a_delay_of_the_128th_thread_has_a_cause(lastin, run):
+    run("crowd")
+    cause = saved(lastin)[80]["cause"]
+    assert cause and cause["node"] == 1 and cause["excess_ns"] > 300_000_000, cause
