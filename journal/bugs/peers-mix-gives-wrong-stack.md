@@ -6,6 +6,6 @@ Fixed. Found by a model testing the fix of [radiation-step-gives-wrong-stack](ra
 
 **Cause.** A call's usual time was the mean over unlike runs.
 
-**Fix.** A run is held against its own rank's earlier ones first, and against none that it does not resemble outside its delay.
+**Fix.** A run is held against its own rank's others first, and against none that it does not resemble outside its delay.
 
 **Test.** `UsualRunsOfOtherRoutinesAreNoEvidence` in `tests/agent/delay_place_test.cpp`, and the case `unlike_ranks` in `tests/e2e/test_mpi_grown_calls.py`.

@@ -43,9 +43,11 @@ std::vector<OpRun> runs_like(const OpRun& run, Rank& rank, std::span<const Stret
   return like;
 }
 
-std::vector<OpRun> earlier_runs_like(const OpRun& run, Nanos length_ns, Nanos within_ns) {
+// Later ones too, whose samples may have taken the earlier ones' place.
+std::vector<OpRun> own_runs_like(const OpRun& run, RunTime horizon, Nanos length_ns,
+                                 Nanos within_ns) {
   const LaneHistory& lane = run.rank->lanes()[run.lane];
-  return runs_like(run, *run.rank, lane.kept(run.work->from - kComparedWithinNs, run.work->from),
+  return runs_like(run, *run.rank, lane.kept(run.work->from - kComparedWithinNs, horizon),
                    length_ns, within_ns);
 }
 
@@ -76,7 +78,7 @@ std::vector<Trace> traces_of(const OpRun& run, Nanos as_long_as_ns, HostView& ho
 // Peers may run other routines in the same op, so they serve only if the rank has no such run.
 std::vector<Trace> usual_traces(const OpRun& run, const LateRun& late, Ranks& ranks,
                                 const RunClock& clock) {
-  std::vector<OpRun> runs = earlier_runs_like(run, late.usual_ns, late.delay_ns / 4);
+  std::vector<OpRun> runs = own_runs_like(run, clock.horizon(), late.usual_ns, late.delay_ns / 4);
   if (runs.empty()) runs = peers_runs_like(run, ranks, late.usual_ns, late.delay_ns / 4);
   std::vector<Trace> usual;
   for (const OpRun& like : runs) {
