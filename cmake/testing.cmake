@@ -48,8 +48,6 @@ function(lastin_queue name)
       set(cores ${used})
     endif()
   endif()
-  # ctest fills free cores with whatever fits, so a wide test would wait for the queue's end.
-  math(EXPR cost "${wall_s} * ((${cores} + 3) / 4)")
 
   set(environment LASTIN_BUILD=${PROJECT_BINARY_DIR} LASTIN_SANITIZER=${LASTIN_SANITIZER}
                   RC_PARAMS=seed=1 ${arg_ENVIRONMENT})
@@ -67,7 +65,12 @@ function(lastin_queue name)
     set_tests_properties(${name} PROPERTIES FIXTURES_REQUIRED untimed)
   endif()
   set_tests_properties(${name} PROPERTIES LABELS "${suite};${arg_KIND}" PROCESSORS ${cores}
-                                          COST ${cost} TIMEOUT 1200 ENVIRONMENT "${environment}")
+                                          COST ${wall_s} TIMEOUT 1200 ENVIRONMENT "${environment}")
+  # ctest fills free cores with whatever fits, so a wider test than the rest would wait for the
+  # queue's end. Such tests go first, and each hands its cores to the next.
+  if(cores GREATER 4 AND NOT arg_TIMED)
+    set_tests_properties(${name} PROPERTIES COST 10000 RESOURCE_LOCK wide)
+  endif()
 
   if(name MATCHES "^(store|shipper|e2e_collector.*|e2e_store_folder)(_[0-9]+)?$")
     lastin_queue(${ARGV} SUITE sqlite ENVIRONMENT LASTIN_LEAST_SQLITE=3046000
