@@ -58,7 +58,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       surveys_(mesh(), ranks_, clock_, kinds_, placement_),
       walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
       totals_(ranks_, clock_, placement_),
-      marks_(facts_, placement_, barriers_, walker_, *inheritance_.marks),
+      marks_(facts_, placement_, barriers_, walker_, inheritance_),
       born_(host.now()) {
   // The timer is slack enough for the next turn to find the rest due.
   profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);

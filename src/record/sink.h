@@ -40,6 +40,9 @@ inline std::string loop_name(std::string_view stem, std::size_t index) {
   return std::string(stem) + (index == 0 ? "" : std::to_string(index + 1));
 }
 
+// For a log of totals or facts. Not the hash of the name, which a program could give to a barrier.
+inline BarrierId id_of_pieces(std::string_view log) { return BarrierId{~hash_name(log)}; }
+
 struct HostInfo {
   std::string name;
   NodeSet nodes;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "mpi_sim/judge.h"
+#include "mpi_sim/kept_run.h"
 #include "support/seeds.h"
 
 namespace lastin::mpi_sim {
@@ -195,6 +196,77 @@ TEST(Recovery, OnlyALateRankIsWaitedForWhileAnAgentIsAway) {
       ASSERT_EQ(ledger.world().waiting.second.to_string(), "") << now.ns << " " << step_ns;
     }
   }
+}
+
+TEST(Recovery, StepsKeepTheirNumbersAndTheirCauses) {
+  for (const auto& [verb, marked] :
+       {std::pair(Verb::allreduce, false), {Verb::allreduce, true}, {Verb::sendrecv, true}}) {
+    SCOPED_TRACE(testing::Message() << "verb " << int{raw(verb)} << ", marked " << marked);
+    Scenario scenario = three_hosts(1'500, 200 * kMilli);
+    scenario.jitter = 0.001;
+    scenario.step[0].verb = verb;
+    for (std::uint32_t step = 0; marked && step < scenario.steps; ++step)
+      scenario.marks.emplace(step, Mark{step});
+    scenario.delays = {{1'400, 3, DelayKind::extra_work, 300 * kMilli}};
+    const KeptSteps calm = steps_of(scenario);
+    std::vector<AgentKill> kills;
+    for (std::uint32_t i = 0; i < 9; ++i)
+      kills.push_back({NodeId{i % 3 * 2}, {(i + 1) * 30'110 * kMilli}});
+    const Execution execution(scenario);
+    KeptRun kept;
+    ASSERT_TRUE(Job(execution, kept, {.kills = kills}).finish());
+    const KeptSteps found = kept.steps();
+    // A step with no collective is walked once, so those that were on their way to the store are
+    // lost.
+    EXPECT_LE(found.dropped.size(), verb == Verb::sendrecv ? 3 * kills.size() : 0);
+    ASSERT_EQ(found.steps.size() + found.dropped.size(), calm.steps.size());
+    for (const Record& step : found.steps) {
+      ASSERT_NEAR(step.duration_ns,
+                  calm.steps.at(step.generation - calm.steps[0].generation).duration_ns, 2 * kMilli)
+          << raw(step.generation);
+    }
+    EXPECT_EQ(std::ranges::max(found.steps, {}, &Record::duration_ns).cause.value().node,
+              NodeId{3});
+  }
+}
+
+TEST(Overload, OrdinaryChainsAreShedBeforeAnyGeneration) {
+  Scenario scenario{
+      .ranks = 2, .ranks_per_host = 2, .step = {{Verb::allreduce, 50 * kMilli}}, .steps = 300};
+  scenario.jitter = 0.001;
+  scenario.splits.resize(60);
+  for (std::uint32_t communicator = 1; communicator <= scenario.splits.size(); ++communicator) {
+    scenario.prologue.push_back({Verb::split, kMicro, communicator});
+    scenario.step.push_back({Verb::allreduce, 2 * kMicro, communicator});
+  }
+  scenario.delays = {{60 + 61 * 290, 1, DelayKind::extra_work, 30 * kMilli}};
+  const RecoveredJob run(scenario);
+  EXPECT_EQ(run.findings.named, 61);
+  std::size_t chains = 0;
+  for (const auto& [id, log] : run.ledger.logs()) {
+    for (const Record& record : std::span(log.records).subspan(200, 80)) {
+      chains += record.chains.at(0).links.size() > 1 ? 1 : 0;
+    }
+  }
+  // In those four seconds.
+  EXPECT_GT(chains, 4 * 40);
+  EXPECT_LT(chains, 4 * 600);
+}
+
+TEST(Overload, UnusualGenerationsAreRefusedLastAndOnlyForAWhile) {
+  using Kind = agent::WalkBudget::Kind;
+  agent::WalkBudget budget;
+  const auto take_all = [&](Kind kind) {
+    std::size_t taken = 0;
+    while (budget.take(kind, {}, {kSecond})) ++taken;
+    budget.release(taken);
+    return taken;
+  };
+  budget.on_turn({kSecond}, 10'000);
+  EXPECT_GT(take_all(Kind::unusual), 10 * take_all(Kind::ordinary_in_full));
+  EXPECT_EQ(take_all(Kind::unusual), 0);
+  budget.on_turn({2 * kSecond}, 20'000);
+  EXPECT_GT(take_all(Kind::unusual), 40);
 }
 
 TEST(Epoch, EachIsAfterTheOneBeforeThoughNumbersWrapRound) {

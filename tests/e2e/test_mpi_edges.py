@@ -6,7 +6,6 @@ import select
 import shutil
 import signal
 import time
-from pathlib import Path
 
 import psutil
 import pytest
@@ -114,9 +113,42 @@ def test_an_agent_that_is_away_past_the_timeout_costs_nothing(lastin, edges, fau
     assert_all_is_saved(lastin)
 
 
+def kill_together(*processes):
+    """So that none can start another again."""
+    for process in processes:
+        process.suspend()
+        wait_until(lambda: process.status() == "stopped")
+    for process in reversed(processes):
+        process.kill()
+
+
 def assert_all_is_saved(lastin):
     run, = lastin.json("runs")
     assert (run["state"], run["saved"], run["dropped"]) == ("ended", 40, 0), run
+
+
+def test_successors_number_persistent_and_remade_collectives_alike(lastin, build, monkeypatch):
+    monkeypatch.setenv("LASTIN_TRANSPORT", "udp")
+    job = lastin.start("mpi", "--", *mpirun(MPICH, 2, build(MPICH, "restarts.c")))
+
+    def saved_so_far():
+        return sum(run["saved"] for run in lastin.json("runs", status=None))
+
+    for victim in (0, 1, None):
+        # Enough for two checkpoints.
+        enough = saved_so_far() + 2500
+        wait_until(lambda: saved_so_far() > enough, 60, "more records")
+        ranks = [child for child in psutil.Process(job.pid).children(recursive=True)
+                 if child.name() == "restarts"]
+        if victim is not None:
+            agent_of(ranks[victim]).kill()
+    (lastin.folder / "go").touch()
+    rounds = int(job.communicate(timeout=60)[0])
+    assert {one["barrier"]: one["saved"] + one["dropped"] for one in lastin.json("barriers")} == {
+        "world": 3 * rounds, "copy": rounds}
+    assert {(one["generation"] % 3, "MPI_Barrier" in one["call"])
+            for one in lastin.json("list", "world") if one["state"] == "saved"} == {
+                (0, False), (1, True), (2, False)}
 
 
 def test_an_agent_that_keeps_dying_is_the_reason_for_the_rest(lastin, edges, monkeypatch):
@@ -141,15 +173,14 @@ def test_an_agent_that_keeps_dying_is_the_reason_for_the_rest(lastin, edges, mon
     assert lastin.json("runs")[0]["state"] == "incomplete"
 
 
-def test_an_agent_goes_on_without_its_keeper(lastin, edges):
+def test_a_keeper_is_replaced_by_its_agent(lastin, edges, monkeypatch):
+    # The new keeper is forked from a process that has threads.
+    monkeypatch.setenv("TSAN_OPTIONS", "die_after_fork=0", prepend=":")
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
-    agent = agent_of(rank_process(job, 1))
-    keeper = agent.parent()
-    keeper.kill()
-    wait_until(lambda: agent.ppid() != keeper.pid and "ShdPnd:\t" + 16 * "0" in Path(
-        f"/proc/{agent.pid}/status").read_text() and agent.status() == "sleeping",
-        what="the agent's return from the signal that tells it so")
+    agent_of(rank_process(job, 1)).parent().kill()
+    assert "lost its keeper" in job.stderr.readline()
+    agent_of(rank_process(job, 1)).kill()
     (lastin.folder / "go").touch()
     assert job.wait(timeout=30) == 0
     assert_all_is_saved(lastin)
@@ -159,8 +190,7 @@ def test_the_job_ends_and_says_so_when_its_keeper_is_lost_too(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
     agent = agent_of(rank_process(job, 1))
-    agent.parent().kill()
-    agent.kill()
+    kill_together(agent.parent(), agent)
     (lastin.folder / "go").touch()
     assert job.wait(timeout=20) == 0
     assert job.stderr.read().count("stopped: the agent on rank 0's host died") == 1
@@ -338,8 +368,7 @@ def test_a_run_with_no_launcher_is_closed_when_its_writer_is_killed(lastin, edge
     agent = agent_of(rank_process(job, 0))
     keeper = agent.parent()
     others = [child for child in keeper.children() if child != agent]
-    for process in [*others * (transport == "udp"), keeper, agent]:
-        process.kill()
+    kill_together(*others * (transport == "udp"), keeper, agent)
     if transport == "udp":
         job.terminate()
     wait_until(lambda: lastin.json("runs", *store)[0]["state"] != "open", 60, "the run's end")

@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 
 from . import recorders, solvers
+from .check_runs import node_set
 from .events import Log, load, now
 from .history import SECOND, History, is_charged, rows
 from .machines import DICE, Machines, agent_of, freeze
@@ -60,7 +61,6 @@ class Night:
         first = self.generation()
 
         def is_saved():
-            self.log.command("status", ["status", *self.store])
             end = sum(run["saved"] + run["dropped"]
                       for run in rows(self.log.command("runs", ["runs", *self.store])))
             return end > first and self.read(end - 1, end - 1)[0]["state"] == "saved"
@@ -93,7 +93,8 @@ class Night:
             return
         for _ in range(DICE.randrange(1, 8)):
             time.sleep(0.25)
-            self.log.command("status", ["status", *self.store])
+            self.log.command("status", ["status", *self.store], away=rank,
+                             generation=self.generation())
         undo()
 
     def delay(self, rank):
@@ -131,6 +132,10 @@ class Night:
         self.site.stop()
 
 
+def blames_its_rank(status):
+    return any(status["away"] in node_set(row.get("waiting_for", "")) for row in rows(status))
+
+
 def broken_promises(history, solver):
     events = history.events
     final = {}
@@ -142,6 +147,11 @@ def broken_promises(history, solver):
     for outage in events["outage"]:
         if history.elapsed(outage["ended"], outage["recovered"]) > 5 * SECOND:
             yield f"saving took too long after {outage}"
+
+    for before, got in zip(events["status"], events["status"][1:]):
+        if blames_its_rank(before) and blames_its_rank(got) \
+                and got["generation"] > before["generation"] + 3:
+            yield f"status blames the rank whose agent is away: {got}"
 
     (launcher,), (made,), (run,) = events["run"], events["made"], rows(events["runs"][-1])
     if launcher["status"] != 0 or run["state"] != "ended" \

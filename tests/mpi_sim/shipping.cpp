@@ -22,7 +22,8 @@ Reply Collectors::take(Slot slot, const Write& write) {
     for (const Entry& entry : entries) {
       if (entry.first == end) {
         end = held.emplace_back(entry).end();
-        has_records ? pass_on(log.id.barrier, entry) : sink_.add_facts(log.info.name, entry.bytes);
+        if (has_records) pass_on(log.id.barrier, entry);
+        if (entry.kind == EntryKind::totals) sink_.add_facts(log.info.name, entry.bytes);
       } else if (std::ranges::count(held, entry) == 0) {
         throw std::logic_error("an entry of " + log.info.name +
                                " has two versions, or follows a gap");

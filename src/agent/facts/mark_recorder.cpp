@@ -16,13 +16,18 @@ constexpr Nanos kLastReportsNs = 3 * kBeatNs;
 // delay can take to reach them all.
 constexpr Nanos kLongestUnmarkedNs = 2 * kSecond;
 constexpr Nanos kBetweenMarkPiecesNs = 5 * kBeatNs;
+constexpr std::size_t kMostUnsealedPieces = 6;
 
 }  // namespace
 
 MarkRecorder::MarkRecorder(RecordSink& sink, Placement& placement, Barriers& barriers,
-                           Walker& walker, RedoLog& redo)
-    : sink_(sink), placement_(placement), barriers_(barriers), walker_(walker), redo_(redo) {
-  const std::string bytes = redo.contents();
+                           Walker& walker, const Inheritance& inheritance)
+    : sink_(sink),
+      placement_(placement),
+      barriers_(barriers),
+      walker_(walker),
+      redo_(*inheritance.marks) {
+  const std::string bytes = redo_.contents();
   std::string_view latest;
   for (ByteReader in(bytes); !in.done();) latest = in.text();
   for (ByteReader in(latest); !in.done();) {
@@ -34,6 +39,20 @@ MarkRecorder::MarkRecorder(RecordSink& sink, Placement& placement, Barriers& bar
     counter.latest = MarkReport{.step = {.number = in.id<Generation>(), .end_ns = in.zigzag()},
                                 .next = in.id<Generation>()};
     counter.resuming = true;
+    if (const std::string_view unsent = in.text(); !unsent.empty())
+      counter.unsent = decode_marked_steps(unsent);
+
+    tell(counter, {});
+    const auto sealed = inheritance.log_ends.find(id_of_pieces(counter.told->log()));
+    if (sealed != inheritance.log_ends.end()) counter.pieces = raw(sealed->second.generation);
+    const std::uint64_t sent = in.varint();
+    const std::uint64_t unsealed = sent - std::min(sent, counter.pieces);
+    for (std::size_t left = in.count(); left > 0; --left) {
+      const std::string& piece = counter.latest_pieces.emplace_back(in.text());
+      if (left > unsealed) continue;
+      sink_.add_facts(counter.told->log(), piece);
+      ++counter.pieces;
+    }
   }
 }
 
@@ -50,6 +69,10 @@ void MarkRecorder::write_ahead() {
     state.id(counter.latest->step.number);
     state.zigzag(counter.latest->step.end_ns);
     state.id(counter.latest->next);
+    state.text(counter.unsent.empty() ? "" : encode_marked_steps(counter.unsent));
+    state.varint(counter.pieces);
+    state.varint(counter.latest_pieces.size());
+    for (const std::string& piece : counter.latest_pieces) state.text(piece);
   }
   ByteWriter framed;
   framed.text(state.view());
@@ -144,8 +167,7 @@ void MarkRecorder::advance(RunTime now, bool ended) {
         continue;
       }
       counter.told = {counter.ranks, counter.key.among};
-      sink_.add_facts(std::string(kFactsLog),
-                      encode_facts({.at_ns = now.ns, .markers = {*counter.told}}));
+      tell(counter, now);
     }
     if (counter.resuming) resume(counter);
     for (auto& open = counter.open; !open.empty(); complete_first(counter)) {
@@ -163,11 +185,19 @@ void MarkRecorder::advance(RunTime now, bool ended) {
   if (walks_unkept_steps_) write_ahead();
 }
 
+void MarkRecorder::tell(const Counter& counter, RunTime now) {
+  sink_.add_facts(std::string(kFactsLog),
+                  encode_facts({.at_ns = now.ns, .markers = {counter.told.value()}}));
+}
+
 void MarkRecorder::send(Counter& counter) {
   if (counter.unsent.empty()) return;
-  write_ahead();
-  sink_.add_facts(counter.told.value().log(), encode_marked_steps(counter.unsent));
+  if (counter.latest_pieces.size() == kMostUnsealedPieces) counter.latest_pieces.pop_front();
+  counter.latest_pieces.push_back(encode_marked_steps(counter.unsent));
+  ++counter.pieces;
   counter.unsent.clear();
+  write_ahead();
+  sink_.add_facts(counter.told.value().log(), counter.latest_pieces.back());
 }
 
 void MarkRecorder::flush() {

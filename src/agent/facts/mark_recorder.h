@@ -10,9 +10,9 @@ namespace lastin::agent {
 
 class MarkRecorder {
  public:
-  // `redo` says how far its predecessors got, so that no step is saved twice.
+  // It goes on where its predecessors stopped, so that no step is saved twice.
   MarkRecorder(RecordSink& sink, Placement& placement, Barriers& barriers, Walker& walker,
-               RedoLog& redo);
+               const Inheritance& inheritance);
 
   void add(MarkReports reports, RunTime now);
   // Call it in each turn. This host's ranks may have `ended`.
@@ -33,6 +33,8 @@ class MarkRecorder {
     std::optional<MarkReport> latest;  // That is complete.
     std::vector<MarkedStep> unsent;
     RunTime send_due;
+    std::uint64_t pieces = 0;               // How many were sent,
+    std::deque<std::string> latest_pieces;  // and those that the writer may not have sealed yet.
     bool resuming = false;  // Hosts go on from different steps, and not all have reported yet.
 
     [[nodiscard]] NodeSet missing() const;
@@ -42,6 +44,7 @@ class MarkRecorder {
   void complete_first(Counter& counter);
   static void resume(Counter& counter);
   void write_ahead();
+  void tell(const Counter& counter, RunTime now);
   void send(Counter& counter);
 
   RecordSink& sink_;

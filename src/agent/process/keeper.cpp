@@ -8,7 +8,6 @@
 #include <csignal>
 #include <thread>
 
-#include "os/inherited_redo_log.h"
 #include "store/writer/sealed_logs.h"
 
 namespace lastin::agent {
@@ -25,15 +24,30 @@ bool has_ended(const AttachedRank& rank) {
          poll(&socket, 1, 0) > 0;
 }
 
-// A rank that has waited too long for its agent kills the keeper, which is all that it knows. At
-// any other time, an agent can do without one.
-void follow_keeper_at_the_end(const std::vector<AttachedRank>& ranks) {
-  static const std::vector<AttachedRank>* const watched = &ranks;
-  static const pid_t keeper = getppid();
-  std::signal(SIGRTMIN, [](int) {
-    if (getppid() != keeper && std::ranges::any_of(*watched, has_ended)) _exit(1);
-  });
-  prctl(PR_SET_PDEATHSIG, SIGRTMIN);
+// What an agent's signal handler needs.
+struct KeeperWatch {
+  const std::vector<AttachedRank>* ranks = nullptr;
+  pid_t keeper = 0;
+  std::atomic<bool> lost = false;
+};
+
+KeeperWatch& keeper_watch() {
+  static KeeperWatch watch;
+  return watch;
+}
+
+// A rank that has waited too long for its agent kills the keeper, which is all that it knows.
+void check_on_keeper(int /*signal*/) {
+  KeeperWatch& watch = keeper_watch();
+  watch.lost = getppid() != watch.keeper;
+  if (watch.lost && std::ranges::any_of(*watch.ranks, has_ended)) _exit(1);
+}
+
+// Its ends for reading and for writing.
+std::pair<Fd, Fd> make_pipe(int flags) {
+  std::array<int, 2> ends{};
+  checked(pipe2(ends.data(), O_CLOEXEC | flags), "pipe");
+  return {Fd(ends[0]), Fd(ends[1])};
 }
 
 void say_of(NodeId agent, const std::string& what) {
@@ -73,52 +87,72 @@ pid_t fork_when_possible(const std::vector<AttachedRank>& ranks) {
 
 }  // namespace
 
-bool keep_agents(const std::vector<AttachedRank>& ranks, HostView& view, const AgentMain& main) {
-  const NodeId self{ranks.front().hello.rank};
+Keeper::Keeper(const std::vector<AttachedRank>& ranks, HostView& view, AgentMain main)
+    : ranks_(ranks),
+      view_(view),
+      main_(std::move(main)),
+      self_{ranks.front().hello.rank},
+      policy_(self_) {
   std::signal(SIGCHLD, SIG_DFL);
   for (const AttachedRank& rank : ranks) madvise(rank.segment, sizeof *rank.segment, MADV_DOFORK);
-  std::array<int, 2> ends{};
-  checked(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "pipe");
-  const Fd from_agent(ends[0]);
-  const Fd to_keeper(ends[1]);
-  const Rejoin rejoin = [&](Epoch epoch) {
-    std::ignore = write(to_keeper.get(), &epoch, sizeof epoch);
-    _exit(1);
-  };
-  InheritedRedoLog communicators;
-  InheritedRedoLog barriers;
-  InheritedRedoLog names;
-  InheritedRedoLog marks;
-  InheritedRedoLog sealed;
+  std::tie(from_agent_, to_keeper_) = make_pipe(O_NONBLOCK);
+  keeper_watch().ranks = &ranks;
+}
 
-  for (RestartPolicy policy(self);;) {
-    const pid_t agent = fork_when_possible(ranks);
-    if (agent == 0) {
-      Inheritance own = policy.next();
-      // Whatever keeps killing agents may go by their name.
-      if (own.duty == Duty::record) prctl(PR_SET_NAME, timeline::kAgentProgram);
-      TurnLog::take_over();
-      follow_keeper_at_the_end(ranks);
-      own.communicators = &communicators;
-      own.barriers = &barriers;
-      own.names = &names;
-      own.marks = &marks;
-      own.log_ends = log_ends_in(sealed);
-      main(own, sealed, rejoin);
-      return true;
-    }
-    const int status = await_end(agent, ranks, view);
-    if (status == 0) return true;
-    if (Epoch wanted; read(from_agent.get(), &wanted, sizeof wanted) > 0) {
-      policy.on_rejoin(wanted);
-    } else if (!policy.on_death(raw_now())) {
-      return false;
-    } else if (policy.next().duty == Duty::record) {
-      say_of(self, (WIFSIGNALED(status) ? "died of signal " + std::to_string(WTERMSIG(status))
-                                        : "failed") +
-                       ", and is started again");
+void Keeper::run() {
+  keeper_watch().keeper = getpid();
+  while (true) {
+    const pid_t agent = fork_when_possible(ranks_);
+    if (agent == 0) be_agent();
+    const int status = await_end(agent, ranks_, view_);
+    if (status == 0) _exit(0);
+    if (Epoch wanted; read(from_agent_.get(), &wanted, sizeof wanted) > 0) {
+      policy_.on_rejoin(wanted);
+    } else if (!policy_.on_death(raw_now())) {
+      _exit(1);
+    } else if (policy_.next().duty == Duty::record) {
+      const std::string how =
+          WIFSIGNALED(status) ? "died of signal " + std::to_string(WTERMSIG(status)) : "failed";
+      say_of(self_, how + ", and is started again");
     }
   }
+}
+
+void Keeper::be_agent() {
+  Inheritance own = policy_.next();
+  // Whatever keeps killing agents may go by their name.
+  if (own.duty == Duty::record) prctl(PR_SET_NAME, timeline::kAgentProgram);
+  TurnLog::take_over();
+  std::signal(SIGRTMIN, check_on_keeper);
+  prctl(PR_SET_PDEATHSIG, SIGRTMIN);
+  check_on_keeper(0);
+  own.communicators = &communicators_;
+  own.barriers = &barriers_;
+  own.names = &names_;
+  own.marks = &marks_;
+  own.log_ends = log_ends_in(sealed_);
+  main_(*this, own, sealed_);
+  std::exit(0);
+}
+
+bool Keeper::is_lost() { return keeper_watch().lost; }
+
+void Keeper::rejoin(Epoch epoch) {
+  if (!is_lost()) {
+    std::ignore = write(to_keeper_.get(), &epoch, sizeof epoch);
+    _exit(1);
+  }
+  // A child has all that the keeper had, and none of this process's threads.
+  auto [ended, alive] = make_pipe(0);
+  if (fork_when_possible(ranks_) != 0) _exit(1);
+  prctl(PR_SET_NAME, kKeeperProcessName);
+  std::signal(SIGRTMIN, SIG_IGN);
+  alive = {};
+  char nothing = 0;
+  checked(read(ended.get(), &nothing, 1), "read");
+  say_of(self_, "lost its keeper, and both are started again");
+  policy_.on_rejoin(epoch);
+  run();
 }
 
 }  // namespace lastin::agent

@@ -8,19 +8,45 @@
 
 #include "agent/process/join.h"
 #include "agent/recovery.h"
+#include "os/inherited_redo_log.h"
 
 namespace lastin::agent {
 
 // Not the agents' name, so that it is spared when they are killed by name.
 inline constexpr const char* kKeeperProcessName = "lastin-keeper";
 
-// Ends an agent's process at once, to be started again in that epoch.
-using Rejoin = std::function<void(Epoch)>;
-// Runs in a child, and returns at the run's end. The log is for its writer.
-using AgentMain = std::function<void(const Inheritance&, RedoLog& sealed, const Rejoin&)>;
+class Keeper {
+ public:
+  // Runs in a child, and returns at the run's end. The log is for its writer.
+  using AgentMain = std::function<void(Keeper&, const Inheritance&, RedoLog& sealed)>;
 
-// True once an agent has seen the run to its end, both in that agent's process and in the keeper's.
-// False if they kept dying. The process must have only this thread.
-bool keep_agents(const std::vector<AttachedRank>& ranks, HostView& view, const AgentMain& main);
+  // `ranks` and `view` must outlive this.
+  Keeper(const std::vector<AttachedRank>& ranks, HostView& view, AgentMain main);
+
+  // Ends the process once an agent has seen the run to its end, or all have died. The process must
+  // have only this thread.
+  [[noreturn]] void run();
+
+  // These two are for the agent's process.
+  [[nodiscard]] static bool is_lost();
+  // Ends it at once, to be started again in that epoch. A keeper that is lost is replaced first.
+  [[noreturn]] void rejoin(Epoch epoch);
+
+ private:
+  [[noreturn]] void be_agent();
+
+  const std::vector<AttachedRank>& ranks_;
+  HostView& view_;
+  AgentMain main_;
+  NodeId self_;
+  RestartPolicy policy_;
+  Fd from_agent_;
+  Fd to_keeper_;
+  InheritedRedoLog communicators_;
+  InheritedRedoLog barriers_;
+  InheritedRedoLog names_;
+  InheritedRedoLog marks_;
+  InheritedRedoLog sealed_;
+};
 
 }  // namespace lastin::agent

@@ -75,7 +75,8 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   std::array<epoll_event, 64> ready{};
   std::array<char, 64> ignored{};
   LocalTime may_move_at;
-  for (host.flush(agent); !agent.stopped() && !agent.next_epoch(); host.flush(agent)) {
+  for (host.flush(agent); !agent.stopped() && !agent.next_epoch() && !Keeper::is_lost();
+       host.flush(agent)) {
     const int count = TurnLog::sleep_in(
         [&] { return epoll_wait(sources.get(), ready.data(), ready.size(), -1); });
     if (count <= 0) continue;
@@ -107,25 +108,37 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   }
 }
 
+[[noreturn]] void die_of(const std::exception& error) {
+  std::fprintf(stderr, "lastin: a host's agent stops: %s\n", error.what());
+  _exit(1);
+}
+
 void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& sealed,
-               const Rejoin& rejoin, const LostWriterNote& note) {
+               Keeper& keeper, const LostWriterNote& note) {
   timeline::ask_for_short_slices(timeline::kHelperSliceNs);
   joined.collectors->pass_on_messages();
   const auto layout = std::make_shared<Layout>(joined.membership.run, config.fan_in,
                                                agents_among(*config.agent_of));
   ReachCheck reach(joined.membership.addresses, raw_now());
-  // Not destroyed by an exception, since its shipper would then close the logs for good.
-  static auto* const host = new PosixHost(std::move(joined.membership), {}, &sealed);
-  config.node = host->node_config();
+  PosixHost host(joined.membership, {}, &sealed);
+  config.node = host.node_config();
   config.node.layout = layout;
   StopSampler stops(machine.ticks(), joined.ranks);
-  Agent agent(config, *host, machine);
-  serve(agent, *host, joined.ranks, stops, reach);
-  if (const std::optional<Epoch> epoch = agent.next_epoch()) rejoin(*epoch);
-  if (agent.failure() && !agent.ended_early() && agent.config().self == NodeId{0}) {
-    host->warn("recording has stopped: " + agent.failure()->sentence());
+  Agent agent(config, host, machine);
+  try {
+    serve(agent, host, joined.ranks, stops, reach);
+  } catch (const std::exception& error) {
+    die_of(error);  // Before the host's shipper can close the logs for good.
   }
-  host->finish();
+  if (!agent.stopped()) {
+    keeper.rejoin(agent.next_epoch().value_or(
+        config.inheritance.epoch.next(Epoch::Cause::death, config.node.self)));
+  }
+  if (agent.failure() && !agent.ended_early() && agent.config().self == NodeId{0}) {
+    host.warn("recording has stopped: " + agent.failure()->sentence());
+  }
+  host.finish();
+  note.dismiss();
   for (const AttachedRank& rank : joined.ranks) {
     timeline::send_all(rank.socket.get(), "", 1);
     shutdown(rank.socket.get(), SHUT_WR);  // The keeper has it open too.
@@ -156,11 +169,10 @@ void run() {
     machine.add_rank(NodeId{rank.hello.rank}, process);
     config.ranks.push_back({NodeId{rank.hello.rank}, rank.segment, program_of(process)});
   }
-  const auto main = [&](const Inheritance& inheritance, RedoLog& sealed, const Rejoin& rejoin) {
-    config.inheritance = inheritance;
-    run_agent(*joined, machine, config, sealed, rejoin, note);
-  };
-  if (keep_agents(joined->ranks, machine, main)) note.dismiss();
+  Keeper(joined->ranks, machine, [&](Keeper& keeper, const Inheritance& own, RedoLog& sealed) {
+    config.inheritance = own;
+    run_agent(*joined, machine, config, sealed, keeper, note);
+  }).run();
 }
 
 }  // namespace
@@ -170,6 +182,5 @@ int main() try {
   lastin::agent::run();
   return 0;
 } catch (const std::exception& error) {
-  std::fprintf(stderr, "lastin: a host's agent stops: %s\n", error.what());
-  return 1;
+  lastin::agent::die_of(error);
 }

@@ -12,13 +12,14 @@ struct Allowance {
   std::size_t most_under_way;
 };
 constexpr std::array<Allowance, 3> kAllowances{
-    {{4, 100 * kMilli, 8'192}, {5, 400 * kMilli, 8'192}, {30, 2 * kSecond, 16'384}}};
+    {{2, 200 * kMilli, 8'192}, {3, 600 * kMilli, 8'192}, {50, 5 * kSecond, 16'384}}};
 
-constexpr Nanos kCostOfARecordNs = 30 * kMicro;
-constexpr double kCostOfAnEntryNs = 60;
+// With cold caches, and the shipper's part.
+constexpr Nanos kCostOfARecordNs = 100 * kMicro;
+constexpr double kCostOfAnEntryNs = 200;
 constexpr double kMostEntriesWalked = decltype(timeline::Lane::entries)::kSize;
 // So a barrier's generations, which do not overlap, are charged less than any allowance.
-constexpr Nanos kDurationToCost = 32;
+constexpr Nanos kDurationToCost = 64;
 constexpr std::size_t kTurnsKept = 600;
 
 }  // namespace

@@ -50,9 +50,7 @@ void SealedLogs::commit() {
 std::map<BarrierId, LogEnd> log_ends_in(RedoLog& redo) {
   const SealedLogs logs(redo);
   std::map<BarrierId, LogEnd> ends;
-  for (const auto& [barrier, tail] : logs.tails()) {
-    if (tail.log.is_barrier()) ends[barrier] = tail.end;
-  }
+  for (const auto& [barrier, tail] : logs.tails()) ends[barrier] = tail.end;
   return ends;
 }
 

@@ -29,7 +29,6 @@ class SealedLogs {
   ByteWriter changes_;
 };
 
-// Of the barriers' logs.
 std::map<BarrierId, LogEnd> log_ends_in(RedoLog& redo);
 
 }  // namespace lastin

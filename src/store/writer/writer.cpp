@@ -129,8 +129,7 @@ void Writer::add_totals(TotalsWindow window) {
 
 void Writer::add_piece(const std::string& log, std::string piece) {
   if (stopped_) return;
-  // Not the hash of the name, which a program could give to a barrier.
-  const BarrierId id{~hash_name(log)};
+  const BarrierId id = id_of_pieces(log);
   open(id, {log, {}, heartbeat_->node});
   if (Outbox* outbox = find(id)) outbox->append_totals(std::move(piece));
 }
