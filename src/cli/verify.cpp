@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <set>
 #include <thread>
@@ -12,6 +13,7 @@
 #include "query/escape.h"
 #include "query/json.h"
 #include "query/words.h"
+#include "store/collector/repair.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/job_repair.h"
 #include "store/reader/status.h"
@@ -133,6 +135,15 @@ bool names_a_job(Channel& channel, const StoreFolder& store, const std::string& 
   return false;
 }
 
+// Even a deleted run leaves its row.
+bool was_emptied_by_damage(Channel& channel, const StoreFolder& store) {
+  const auto was_repaired = [&](Slot slot) {
+    return access((store.collector(slot) / kDamagedFile).c_str(), F_OK) == 0;
+  };
+  return std::ranges::count_if(all_slots(kReplicas), was_repaired) >= 2 &&
+         read_catalogue(channel, std::nullopt).runs.empty();
+}
+
 int run_verify(const VerifyOptions& options) {
   const std::unique_ptr<Channel> channel = connect_to(options.store)();
   std::optional<Recording> collectors;
@@ -203,6 +214,11 @@ int run_verify(const VerifyOptions& options) {
         "backup, or remove the run with `lastin "
         "delete`",
         lost));
+  }
+  if (options.store.collectors.empty() && was_emptied_by_damage(*channel, store)) {
+    throw std::runtime_error(
+        "damage has left no run that can be read; restore the store from a backup, or to go on "
+        "without its runs, remove the collectors' damaged.db");
   }
   if (runs.items.empty() && runs.doubt.empty() && !options.json)
     fmt::print("The store is empty.\n");

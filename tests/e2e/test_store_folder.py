@@ -151,6 +151,25 @@ def test_a_name_that_every_disk_has_lost_fails_verify_until_its_run_is_deleted(l
     assert [row["run"] for row in lastin.json("runs")] == ["kept"]
 
 
+def test_disks_that_have_all_lost_their_first_page_are_repaired(lastin):
+    record(lastin, generations=100)
+    before = listing(lastin)
+    for slot in range(3):
+        with disk(lastin, slot).open("r+b") as file:
+            file.write(bytes(4096))
+    lastin.run("verify", "--repair")
+    assert listing(lastin) == before
+
+
+def test_disks_of_which_nothing_can_be_read_do_not_pass_for_an_empty_store(lastin):
+    record(lastin, generations=100)
+    for slot in range(3):
+        disk(lastin, slot).write_bytes(b"x" * disk(lastin, slot).stat().st_size)
+        disk(lastin, slot).with_suffix(".db-wal").unlink(missing_ok=True)
+    assert lastin.run("verify", "--repair", status=None).returncode != 0
+    assert "damaged.db" in lastin.refused("verify", status=1)
+
+
 def test_deleting_a_run_gives_its_space_back_and_leaves_the_others(lastin):
     record(lastin, "--run", "kept", generations=100)
     kept, size = listing(lastin, "--run", "kept"), disk(lastin, 0).stat().st_size

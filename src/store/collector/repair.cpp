@@ -1,5 +1,6 @@
 #include "store/collector/repair.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "os/small_file.h"
@@ -12,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kDraftFile = "draft.db";
+constexpr std::string_view kReheadedFile = "reheaded.db";
 
 bool is_damaged(const fs::path& dir) try {
   if (SqliteDisk::exists_in(dir)) SqliteDisk(dir, SqliteDisk::Access::read).check_structure();
@@ -24,17 +26,48 @@ void remove_side_files(const fs::path& path) {
   for (const char* suffix : {"-wal", "-shm", "-journal"}) fs::remove(fs::path(path) += suffix);
 }
 
-void write_draft(const fs::path& dir) {
-  SqliteDisk draft(dir, kDraftFile, SqliteDisk::Access::write);
-  std::optional<SqliteDisk> damaged;
-  // SQLite reports a failed read as damage, so the first report is not believed.
-  for (int tries = 2; tries > 0 && !damaged; --tries) {
+void remove_database(const fs::path& path) {
+  remove_side_files(path);
+  fs::remove(path);
+}
+
+// SQLite reports a failed read as damage, so the first report is not believed.
+template <class... File>
+std::unique_ptr<SqliteDisk> open_damaged(const fs::path& dir, File... file) {
+  for (int tries = 2; tries > 0; --tries) {
     try {
-      damaged.emplace(dir, SqliteDisk::Access::read);
+      return std::make_unique<SqliteDisk>(dir, file..., SqliteDisk::Access::read);
     } catch (const DiskCorrupt&) {
-      // Then all rows come from the peers.
+      continue;
     }
   }
+  return nullptr;
+}
+
+// The first page holds only the header and the schema, which are the same in every store. So a copy
+// with that page of the empty draft opens, and has all the rows.
+void write_reheaded_copy(const fs::path& dir) {
+  constexpr std::size_t kPageSizeAt = 16;
+  constexpr std::size_t kPageCountAt = 28;  // Zero there means as many as the file has.
+  std::string page = read_file_if_present(dir / kDraftFile).value();
+  page.resize(std::size_t{static_cast<std::uint8_t>(page.at(kPageSizeAt))} << 8);
+  page.replace(kPageCountAt, 4, 4, '\0');
+  const fs::path copy = dir / kReheadedFile;
+  fs::copy_file(dir / kDataFile, copy);
+  write_all(Fd(checked(open(copy.c_str(), O_WRONLY | O_CLOEXEC), "open")), page, "write");
+  const fs::path log = (dir / kDataFile) += "-wal";
+  if (fs::exists(log)) fs::copy_file(log, fs::path(copy) += "-wal");
+}
+
+void write_draft(const fs::path& dir) {
+  std::unique_ptr<SqliteDisk> damaged = open_damaged(dir);
+  if (!damaged) {
+    SqliteDisk(dir, kDraftFile, SqliteDisk::Access::write).empty_log();
+    write_reheaded_copy(dir);
+    damaged = open_damaged(dir, kReheadedFile);
+  }
+  SqliteDisk draft(dir, kDraftFile, SqliteDisk::Access::write);
+  // Otherwise all rows come from the peers.
   if (damaged) damaged->copy_whole_rows(draft);
   Archive(draft).set_loss_mark(true);
   draft.commit();
@@ -49,16 +82,19 @@ void repair_disk(const fs::path& dir) try {
   finish_repair(dir);
   if (!is_damaged(dir)) return;
   const fs::path draft = dir / kDraftFile;
-  remove_side_files(draft);
-  fs::remove(draft);
+  remove_database(draft);
+  remove_database(dir / kReheadedFile);
   write_draft(dir);
+  remove_database(dir / kReheadedFile);
   remove_side_files(draft);
   fs::rename(draft, dir / kRepairedFile);
   finish_repair(dir);
 } catch (const std::runtime_error& failure) {
-  // The draft is only a copy, and may be what fills the disk.
+  // These are only copies, and may be what fills the disk.
   std::error_code ignored;
-  for (const char* suffix : {"-wal", ""}) fs::remove((dir / kDraftFile) += suffix, ignored);
+  for (const std::string_view file : {kDraftFile, kReheadedFile}) {
+    for (const char* suffix : {"-wal", ""}) fs::remove((dir / file) += suffix, ignored);
+  }
   throw DiskFailure(fmt::format("cannot repair: {}", failure.what()));
 }
 
@@ -68,7 +104,7 @@ void finish_repair(const fs::path& dir) try {
   const fs::path log = fs::path(file) += "-wal";
   const bool has_log = fs::exists(log) && !fs::is_empty(log);
   // The log moves first, so that after a kill the file is given the same name.
-  fs::path kept = dir / "damaged.db";
+  fs::path kept = dir / kDamagedFile;
   for (int n = 2; fs::exists(kept) || (has_log && fs::exists(fs::path(kept) += "-wal")); ++n) {
     kept = dir / fmt::format("damaged-{}.db", n);
   }

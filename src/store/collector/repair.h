@@ -10,6 +10,7 @@
 namespace lastin {
 
 inline constexpr const char* kRepairedFile = "repaired.db";
+inline constexpr const char* kDamagedFile = "damaged.db";
 
 // Does nothing unless a check of its own finds the damage too. The old file is kept as damaged.db,
 // or if that is taken as damaged-2.db, and so on.

@@ -16,6 +16,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kDraftSuffix = ".draft-";
+constexpr const char* kOldSuffix = ".old-";
+
 void fill_log(ReplicaIndex& index, JobStore& job, const Slice& log) {
   index.stage(log.log, {});
   for (Generation from = log.log.info.first; from < log.extent.end; index.commit()) {
@@ -56,8 +59,8 @@ bool are_alike(const fs::path& one, const fs::path& other) {
 void rebuild(const JobFolder& folder, JobStore& job, const JobStore::Whole& whole, Slot slot) {
   const fs::path file = folder.disk(slot);
   const std::string mark = fmt::format("{:08x}", random_value<unsigned>());
-  const fs::path draft = fs::path(file) += ".draft-" + mark;
-  const fs::path old = fs::path(file) += ".old-" + mark;
+  const fs::path draft = fs::path(file) += kDraftSuffix + mark;
+  const fs::path old = fs::path(file) += kOldSuffix + mark;
   try {
     fill_from_copies(draft, job, whole, slot);
   } catch (const std::exception&) {
@@ -94,6 +97,19 @@ void refuse_if_running(const JobFolder& folder) {
                              folder.dir.string()));
 }
 
+// A repair that was killed between its two renames has left a slot's file under its old name only.
+void undo_cut_repairs(const JobFolder& folder) {
+  for (const Slot slot : all_slots(kReplicas)) {
+    const fs::path file = folder.disk(slot);
+    const std::string drafts = file.string() + kDraftSuffix;
+    for (const fs::directory_entry& other : fs::directory_iterator(folder.dir)) {
+      if (!other.path().string().starts_with(drafts) || fs::exists(file)) continue;
+      const fs::path old = file.string() + kOldSuffix + other.path().string().substr(drafts.size());
+      if (fs::exists(old)) fs::rename(old, file);
+    }
+  }
+}
+
 void repair_manifest(const JobFolder& folder) {
   const std::optional<Manifest> stored = folder.manifest();
   std::optional<Manifest> manifest = stored ? stored : JobStore(folder).survey().manifest;
@@ -109,6 +125,7 @@ void repair_manifest(const JobFolder& folder) {
 
 void repair_job(const StoreFolder& store, RunId run) {
   const JobFolder folder = JobFolder::of(store.dir, run);
+  undo_cut_repairs(folder);
   repair_manifest(folder);
   const std::set<Slot> flawed = flawed_slots(store, run);
   if (flawed.empty()) return;
