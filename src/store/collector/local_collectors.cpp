@@ -78,21 +78,41 @@ pid_t spawn(const fs::path& program, std::vector<std::string> words, const fs::p
 
 }  // namespace
 
-LocalCollectors::LocalCollectors(const StoreFolder& folder, const fs::path& program) try {
+LocalCollectors::LocalCollectors(const StoreFolder& folder, const fs::path& program) try
+    : folder_(folder), executable_(fs::canonical(program)) {
   join(folder);
-  const fs::path executable = fs::canonical(program);
-  for (const Slot slot : all_slots(kReplicas)) {
-    const fs::path dir = folder.collector(slot);
-    children_.push_back(
-        spawn(executable,
-              {executable, "collector", "--data", dir, "--listen", addresses_[raw(slot)],
-               "--collectors", fmt::format("{}", fmt::join(addresses_, ",")), "--key-file",
-               folder.key_file(), "--standby"},
-              dir / "log"));
-  }
+  for (const Slot slot : all_slots(kReplicas)) start(slot);
 } catch (const std::system_error& failure) {
   throw BadInput(fmt::format("cannot keep a store in {}: {}; choose another folder with --store",
                              folder.dir.string(), failure.code().message()));
+}
+
+void LocalCollectors::start(Slot slot) {
+  const fs::path dir = folder_.collector(slot);
+  Child& child = children_[raw(slot)];
+  child.started_at = std::chrono::steady_clock::now();
+  child.pid = spawn(executable_,
+                    {executable_, "collector", "--data", dir, "--listen", addresses_[raw(slot)],
+                     "--collectors", fmt::format("{}", fmt::join(addresses_, ",")), "--key-file",
+                     folder_.key_file(), "--standby"},
+                    dir / "log");
+}
+
+void LocalCollectors::restart_dead() {
+  constexpr int kMostQuickRestarts = 8;
+  for (const Slot slot : all_slots(kReplicas)) {
+    Child& child = children_[raw(slot)];
+    if (child.pid && waitpid(*child.pid, nullptr, WNOHANG) == 0) continue;
+    child.pid.reset();
+    const bool quick =
+        std::chrono::steady_clock::now() - child.started_at < std::chrono::seconds(1);
+    child.quick_restarts = quick ? child.quick_restarts + 1 : 0;
+    try {
+      if (child.quick_restarts <= kMostQuickRestarts) start(slot);
+    } catch (const std::system_error&) {
+      continue;  // The next call tries again.
+    }
+  }
 }
 
 void LocalCollectors::join(const StoreFolder& folder) {
@@ -128,9 +148,13 @@ void LocalCollectors::join(const StoreFolder& folder) {
 
 LocalCollectors::~LocalCollectors() {
   using namespace std::chrono_literals;
-  for (const pid_t child : children_) kill(child, kLaunchersStop);
+  std::vector<pid_t> running;
+  for (const Child& child : children_) {
+    if (child.pid) running.push_back(*child.pid);
+  }
+  for (const pid_t child : running) kill(child, kLaunchersStop);
   const auto deadline = std::chrono::steady_clock::now() + 500ms;
-  for (const pid_t child : children_) {
+  for (const pid_t child : running) {
     while (waitpid(child, nullptr, WNOHANG) == 0) {
       const auto late = std::chrono::steady_clock::now() - deadline;
       if (late >= 0ms) kill(child, SIGKILL);

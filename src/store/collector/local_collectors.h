@@ -8,6 +8,8 @@
 
 #include <csignal>
 
+#include <chrono>
+
 #include "store/collector/folder.h"
 
 namespace lastin {
@@ -26,13 +28,25 @@ class LocalCollectors {
 
   [[nodiscard]] const std::vector<std::string>& addresses() const { return addresses_; }
 
- private:
-  void join(const StoreFolder& folder);
+  // Call it after SIGCHLD and now and then. One that keeps dying waits for a call a second later.
+  void restart_dead();
 
+ private:
+  struct Child {
+    std::optional<pid_t> pid;
+    std::chrono::steady_clock::time_point started_at;
+    int quick_restarts = 0;  // In a row.
+  };
+
+  void join(const StoreFolder& folder);
+  void start(Slot slot);
+
+  StoreFolder folder_;
+  std::filesystem::path executable_;
   Fd membership_;             // A lock that all the folder's launchers share.
   std::vector<Fd> reserved_;  // Bound, so that nothing else takes the ports.
   std::vector<std::string> addresses_;
-  std::vector<pid_t> children_;
+  std::array<Child, kReplicas> children_;
 };
 
 }  // namespace lastin

@@ -171,6 +171,7 @@ void Recording::outlived_nodes() {
 }
 
 void Recording::stay_connected() {
+  if (state_->local) state_->local->restart_dead();
   if (!state_->presence) return;
   SocketChannel& channel = *state_->presence;
   channel.wait({});

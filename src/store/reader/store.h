@@ -58,8 +58,9 @@ class Recording {
   // Enters the run in the catalogue, which shippers also do by themselves.
   // It cannot be deleted then while this object lasts, unless it has a note.
   void begin(const RunInfo& run);
-  // After begin(), now and then. It reaches the collectors that were slow or have started again,
-  // so that they can tell whether this process lives. It never blocks.
+  // After SIGCHLD, and now and then. It starts this object's collectors again if they have died.
+  // After begin() it also reaches those that were slow or are new, so that they can tell whether
+  // this process lives. It never blocks.
   void stay_connected();
   // Once this host's nodes have ended. The end of this process then says nothing of the run, since
   // they may have left records for `lastin recover`.
