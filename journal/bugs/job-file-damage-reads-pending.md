@@ -16,7 +16,8 @@ can be written.
 `tests/store/job_damage_test.cpp`, which is seeded.
 
 **Cost.** Three more small files for each job, and one more open for each question. A cut exactly between two
-commits of a killed collector's last second still goes unnoticed.
+commits of a killed collector's last second cannot be seen. So the collectors that were killed with their job are given whatever another holds
+(`JobDamage.ACutBetweenAKilledJobsLastCommitsTurnsNothingPending`). Noting the size after each commit would have put a second file on the writers' path.
 
 **On the way.** A killed job's torn ends were first called damage, which left a job on a full disk in doubt for good.
 Treating every file's lack as unsure would make two copies on one host saved whenever the other

@@ -10,4 +10,6 @@ Fixed. Found by a model testing f195e2d. The fix of [removed-addition-reads-pend
 
 **Test.** `test_recover_does_not_confirm_the_one_copy_for_which_there_is_room` in `tests/e2e/test_operating.py`.
 
-**Cost.** If two of a recovery's three files are gone and the disk is full, its generations read `pending` until there is room. That state looks exactly like the one above.
+**Later.** With two of a recovery's three files gone and the disk full, its generations read `pending`: that state looked exactly like the one above.
+A `recover` that succeeds now leaves an empty file, and with that the answer is status 3. A reader that may not write at all took the lone copy for saved, and gives status 3 too
+(`JobDamage.AReaderThatCannotWriteDoesNotCallALoneAdditionSaved`).

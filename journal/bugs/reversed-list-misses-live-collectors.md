@@ -11,6 +11,6 @@ Fixed. Found by a model testing 1593be0.
 **Test.** `test_dead_collectors_hide_no_live_ones_from_a_list_in_another_order` in
 `tests/e2e/test_store_evidence.py`.
 
-That test passes without the fix too: only the tester's script, with 40 runs, showed the bug and its end.
+Its first form passed without the fix, with one dead collector of six. With three dead, every live one is hidden.
 
 **Cost.** Up to five tries a second at each dead address.

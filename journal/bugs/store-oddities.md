@@ -12,7 +12,8 @@ looked; a draft was not removed after an error; the collector closed the connect
 **Fix.** The log's index is then kept in memory; all but one refusing is enough; it looks first; the draft is
 removed; the collector logs the version and answers with its own.
 
-**Test.** The first two have tests in `tests/e2e/test_store_evidence.py`. The other three have none.
+**Test.** The first two have tests in `tests/e2e/test_store_evidence.py`. The others are held by `Evidence.RecoveryIntoTheWrongStoreLeavesNothingThere`,
+`JobDamage.AReaderThatCannotWriteDoesNotCallALoneAdditionSaved` and `Daemon.ACallerOfAnotherProtocolVersionIsToldThisOnes`.
 
 ## Four more
 

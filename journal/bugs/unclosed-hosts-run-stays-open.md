@@ -9,6 +9,6 @@ same.
 **Cause,** as read in the code. `Launch::run` leaves a note after a clean exit only if it is the run's one launcher.
 
 **Fix.** Launchers report a clean end up their tree, and host 0 leaves the note once all have. It waits up to 5 s for
-them, so a run whose hosts end further apart, or have lost a link, gets none.
+them, so a run whose hosts end further apart, or have lost a link, gets none. It then reads `incomplete` or [`silent`](wholly-killed-run-stays-open.md).
 
 **Test.** `test_a_run_over_hosts_is_over_when_all_its_nodes_have_exited` in `tests/e2e/test_hosts.py`.

@@ -1,6 +1,6 @@
 # A run stays `open` if its launcher dies together with its nodes
 
-Fixed where there is proof of the death, and otherwise open. Found by a model testing 1593be0.
+Fixed: it is over where there is proof of its death, and otherwise `silent`. Found by a model testing 1593be0.
 
 **How it showed.** `--follow` never ended.
 
@@ -19,12 +19,15 @@ The note first said that no process was left, which a tester showed to be false 
 The first form broke the fault schedules `outages`, `endings` and `c_api`. A run that ended by itself while its collectors were paused or cut off had also closed in good order,
 so it was called abandoned, and `--follow` ended before `lastin recover` had delivered the rest. Now a writer that leaves a file, and a launcher that outlives its nodes, reset their connections.
 
-**Still open.** A writer that dies with replies unread resets its connections, which proves nothing; one of five jobs with no launcher stayed open, probably so.
+**Without proof** the run reads `silent`, since when, and may come back. A follower ends once the silence has grown by ten seconds under its eyes.
+Its age alone would not do, since a host whose clock is behind seems silent all night. Asking Slurm was left out: readers may have no way to it.
+
+A writer that dies with replies unread resets its connections, which proves nothing; one of five jobs with no launcher stayed open, probably so.
 A host without power looks exactly like one that is cut off, which may go on; to end its run would lose its records. A free lock
 proves nothing on another machine, since NFS and Lustre may be mounted with local locks, and drop the locks of a host that is cut off.
 A process proves nothing outside its own machine and container.
 Probing the collectors' ports was rejected: readers need no network to the job, and a port may be another program's by then.
 
-**Test.** `tests/e2e/test_killed_jobs.py`. The open part is in `tests/e2e/known/test_store.py`.
+**Test.** `tests/e2e/test_killed_jobs.py`.
 
 **Cost.** Readers read up to six small files for each job that has no note. `status` still lists such a run's root as silent.

@@ -5,6 +5,7 @@
 #include "cli/options.h"
 #include "query/escape.h"
 #include "query/json.h"
+#include "query/step_cache.h"
 #include "store/reader/admin.h"
 #include "store/reader/catalogue.h"
 
@@ -55,9 +56,11 @@ int run_delete(const DeleteOptions& options) {
   const RunInfo run = find_doomed(connect, options.run);
   if (const JobFolder job = JobFolder::of(options.store.dir, run.id);
       options.store.collectors.empty() && job.exists()) {
-    await_end_of_job(job, run);
+    delete_job(job, run);
+  } else {
+    delete_run(*connect(), run);
   }
-  delete_run(*connect(), run);
+  query::StepCache::forget(run.id);
   if (options.json) {
     fmt::print("{}\n", query::dump({{"run", run.name}, {"id", to_hex(run.id)}, {"deleted", true}}));
   } else {

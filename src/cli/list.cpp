@@ -1,5 +1,7 @@
 #include "query/list.h"
 
+#include <fmt/format.h>
+
 #include <chrono>
 #include <thread>
 
@@ -30,6 +32,10 @@ query::Source await_source(Reading& reading) {
   }
 }
 
+void say_if_silent(const Progress& progress) {
+  if (progress.silent_ns) fmt::print(stderr, "lastin: {}\n", progress.pending_reason());
+}
+
 }  // namespace
 
 Action define_list(CLI::App& command) {
@@ -46,8 +52,9 @@ Action define_list(CLI::App& command) {
   add_json_flag(command, flags->json);
   return [flags] {
     const auto format = flags->json ? query::ListFormat::json : query::ListFormat::text;
-    query::list(flags->follow ? await_source(*flags) : flags->source(),
-                {flags->range, format, flags->chains, flags->follow}, print);
+    const query::Source source = flags->follow ? await_source(*flags) : flags->source();
+    query::list(source, {flags->range, format, flags->chains, flags->follow}, print);
+    if (flags->follow) say_if_silent(source.progress());
     return 0;
   };
 }

@@ -39,9 +39,12 @@ Write read_spool(const std::filesystem::path& path) {
 }
 
 Delivery deliver(const Write& spool, const StoreAddress& store) {
-  if (store.collectors.empty() && JobFolder::of(store.dir, spool.runs[0].info.id).exists()) {
+  const JobFolder job = JobFolder::of(store.dir, spool.runs[0].info.id);
+  if (store.collectors.empty() && job.exists()) {
     StoreChannel channel({store.dir}, StoreChannel::Role::deliverer);
-    return recover(channel, spool);
+    const Delivery delivery = recover(channel, spool);
+    job.mark_recovered();
+    return delivery;
   }
   const Recording recording(store);
   SocketChannel channel(recording.collectors(), recording.key());

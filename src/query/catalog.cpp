@@ -6,6 +6,7 @@
 
 #include "clock/calendar.h"
 #include "query/at_time.h"
+#include "query/gaps.h"
 #include "query/step_source.h"
 #include "query/words.h"
 #include "record/facts.h"
@@ -13,13 +14,71 @@
 namespace lastin::query {
 namespace {
 
+constexpr std::size_t kMostGapsInRow = 100;
+constexpr std::size_t kMostGapsInText = 5;
+
+std::string utc_text(Nanos unix_ns) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(unix_ns / kSecond));
+}
+
 // With doubt, what is seen to be saved is the least that is. But no row can say "unknown".
 bool can_be_shown(const Progress& progress) {
   return progress.doubt.empty() || (!progress.over && progress.saved + progress.dropped > 0);
 }
 
+// Version 0.1 gave a script's failure to each of its programs, and so did not hold a note against a
+// barrier that had closed in good order.
+Listing<Progress> barriers_of(Reader& reader, RunId run) {
+  Listing<Progress> logs = reader.barriers(run);
+  const auto sample = std::ranges::find_if(logs.items, [](const Progress& progress) {
+    return progress.failed_afterwards && progress.saved > 0;
+  });
+  try {
+    if (sample == logs.items.end()) return logs;
+    const Entry first = reader.entry(sample->log, sample->log.info.first).value_or(Entry{});
+    if (first.kind != EntryKind::batch || !first.bytes.starts_with('\1')) return logs;
+  } catch (const Unsure&) {
+    return logs;
+  }
+  for (Progress& progress : logs.items) {
+    if (progress.failed_afterwards) progress.failure.clear();
+  }
+  return logs;
+}
+
+Json gaps_json(Reader& reader, std::span<const Progress> barriers) {
+  Json gaps = Json::array();
+  std::uint64_t unlisted = 0;
+  for (const Progress& progress : barriers) {
+    unlisted += progress.dropped;
+    if (gaps.size() == kMostGapsInRow || !progress.doubt.empty()) continue;
+    try {
+      for (const Gap& gap : find_gaps(reader, progress, kMostGapsInRow - gaps.size())) {
+        unlisted -= gap.span.size();
+        gaps.push_back({{"barrier", progress.log.info.name},
+                        {"first", gap.span.from},
+                        {"last", gap.span.last()},
+                        {"reason", gap.reason}});
+      }
+    } catch (const Unsure&) {
+      continue;  // The counts still hold.
+    }
+  }
+  return {{"gaps", std::move(gaps)}, {"more_gaps", unlisted > 0}};
+}
+
+Json silence_json(std::span<const Progress> barriers) {
+  const auto open = std::ranges::find(barriers, false, &Progress::over);
+  if (open == barriers.end() || !open->silent_ns) return Json::object();
+  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  const Nanos since = now.count() - *open->silent_ns;
+  return {{"state", "silent"},
+          {"note", "nothing has been heard of it since " + utc_text(since)},
+          {"silent_since_unix_ns", since}};
+}
+
 // The counts and state of one barrier, or of all of a run's together.
-Json state_json(const Run& run, std::span<const Progress> barriers) {
+Json state_json(Reader& reader, const Run& run, std::span<const Progress> barriers) {
   Progress all = barriers.empty() ? Progress{} : barriers.front();
   for (const Progress& one : barriers.subspan(barriers.empty() ? 0 : 1)) {
     all.saved += one.saved;
@@ -41,9 +100,28 @@ Json state_json(const Run& run, std::span<const Progress> barriers) {
                             : !all.incomplete.empty() ? std::pair("incomplete", all.incomplete)
                                                       : std::pair(all.over ? "ended" : "open",
                                                                   note == kAbandoned ? "" : note);
-  return {{"saved", all.saved},       {"dropped", all.dropped}, {"pending", all.pending},
-          {"copies", all.copies},     {"hosts", all.hosts},     {"state", state},
-          {"note", text_or_null(how)}};
+  Json row = {{"saved", all.saved},       {"dropped", all.dropped}, {"pending", all.pending},
+              {"copies", all.copies},     {"hosts", all.hosts},     {"state", state},
+              {"note", text_or_null(how)}};
+  if (row["state"] == "open") row.update(silence_json(barriers));
+  row.emplace("silent_since_unix_ns", nullptr);
+  row.update(gaps_json(reader, barriers));
+  return row;
+}
+
+void remark_on_gaps(Table& table, const Json& row) {
+  std::uint64_t unlisted = row["dropped"];
+  for (std::size_t index = 0; index < std::min(row["gaps"].size(), kMostGapsInText); ++index) {
+    const Json& gap = row["gaps"][index];
+    const std::uint64_t first = gap["first"];
+    const std::uint64_t last = gap["last"];
+    unlisted -= last - first + 1;
+    table.remark(fmt::format("  dropped {} {}{}: {}", text_of(gap["barrier"]), first,
+                             last == first ? "" : fmt::format(" to {}", last),
+                             text_of(gap["reason"])));
+  }
+  if (unlisted > 0)
+    table.remark(fmt::format("  {} in other gaps", count_text(unlisted, "generation")));
 }
 
 // A table that starts with the given columns and goes on with those of state_json().
@@ -61,6 +139,7 @@ std::string state_table(const std::vector<Json>& rows, std::vector<std::string> 
                   fmt::format("{} on {}", text_of(row["copies"]), count_text(row["hosts"], "host")),
                   text_of(row["state"]) + (plain ? "" : ": " + text_of(row["note"]))});
     table.row(std::move(cells));
+    remark_on_gaps(table, row);
   }
   return table.str();
 }
@@ -102,7 +181,7 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
   }
   Listing<Json> result{.doubt = all.doubt};
   for (const Run& run : all.items) {
-    const Listing<Progress> logs = reader.barriers(run.info.id);
+    const Listing<Progress> logs = barriers_of(reader, run.info.id);
     if (result.doubt.empty()) result.doubt = logs.doubt;
     Json names = Json::array();
     for (const Progress& progress : logs.items) {
@@ -112,22 +191,21 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
     if (!std::ranges::all_of(logs.items, can_be_shown) ||
         (logs.items.empty() && !logs.doubt.empty()))
       continue;
-    Json row = {
-        {"run", run.info.name},
-        {"id", to_hex(run.info.id)},
-        {"selector", run.selector},
-        {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(run.info.started_unix_ns / kSecond))},
-        {"started_unix_ns", run.info.started_unix_ns},
-        {"utc_offset_s", local_calendar(run.info.started_unix_ns / kSecond).tm_gmtoff},
-        {"set_up_ns", set_up_json(reader, run.info, result.doubt)},
-        {"nodes", run.info.nodes},
-        {"mpi", run.info.mpi}};
+    Json row = {{"run", run.info.name},
+                {"id", to_hex(run.info.id)},
+                {"selector", run.selector},
+                {"started", utc_text(run.info.started_unix_ns)},
+                {"started_unix_ns", run.info.started_unix_ns},
+                {"utc_offset_s", local_calendar(run.info.started_unix_ns / kSecond).tm_gmtoff},
+                {"set_up_ns", set_up_json(reader, run.info, result.doubt)},
+                {"nodes", run.info.nodes},
+                {"mpi", run.info.mpi}};
     // Steps are not counted, wherever they come from.
     std::vector<Progress> collectives = logs.items;
     std::erase_if(collectives, [&](const Progress& one) {
       return run.info.mpi && one.log.info.name.starts_with(kMarkCall);
     });
-    row.update(state_json(run, collectives));
+    row.update(state_json(reader, run, collectives));
     add_steps(row, reader, run.info, result.doubt);
     row["barriers"] = std::move(names);
     result.items.push_back(std::move(row));
@@ -137,7 +215,7 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
 
 Listing<Json> barriers(Reader& reader, std::string_view run) {
   const Run found = reader.find_run(run);
-  const Listing<Progress> logs = reader.barriers(found.info.id);
+  const Listing<Progress> logs = barriers_of(reader, found.info.id);
   Listing<Json> result{.doubt = logs.doubt};
   for (const Progress& progress : logs.items) {
     if (result.doubt.empty()) result.doubt = progress.doubt;
@@ -152,7 +230,7 @@ Listing<Json> barriers(Reader& reader, std::string_view run) {
                 {"root", info.root},
                 {"first", info.first},
                 {"last", known.empty() ? Json() : Json(known.last())}};
-    row.update(state_json(found, {&progress, 1}));
+    row.update(state_json(reader, found, {&progress, 1}));
     result.items.push_back(std::move(row));
   }
   return result;

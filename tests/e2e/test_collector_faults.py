@@ -75,7 +75,7 @@ def disk_removed_while_running(lastin, collectors):
     yield
 
 
-def survive(lastin, collectors, fault):
+def survive(lastin, collectors, fault, stays_sure=True):
     load = start_load(lastin, *collectors.flags, "--readers", 4)
     wait_for_saved(lastin, RATE, *collectors.flags)
     before = listing(lastin, "--to", RATE - 1, *collectors.flags)
@@ -89,7 +89,8 @@ def survive(lastin, collectors, fault):
     collectors.wipe(0)
     saving_goes_on(lastin, collectors)
     result = finish_cleanly(load)
-    assert result["reads"]["checked"] > 0 and result["reads"]["unsure"] == 0
+    assert result["reads"]["checked"] > 0
+    assert result["reads"]["unsure"] == 0 or not stays_sure
     assert listing(lastin, "--to", RATE - 1, *collectors.flags) == before
     flaws = lastin.json("verify", *collectors.flags, status=3)[0]["flaws"]
     assert [(flaw["collector"], flaw["kind"]) for flaw in flaws] == [
@@ -115,6 +116,34 @@ def test_nothing_is_lost_to_a_cut_cable_and_then_a_crash(lastin):
     near.ip("address add 10.9.0.3/24 dev cable")
     places = [(near, near.address), (far, far.address), (near, "10.9.0.3")]
     survive(near, Collectors(near, places=places).start().ready(), cut_off)
+
+
+def test_saving_pauses_while_the_cable_to_the_second_of_two_hosts_is_cut(lastin):
+    near, far = two_machines(lastin)
+    places = [(near, near.address), (far, far.address), (near, near.address)]
+
+    def cut_off(near, collectors):
+        def stored():
+            rows = near.json("verify", *collectors.flags, status=None)
+            return max(row["generations"] for row in rows if row["barrier"] == "step")
+
+        far.ip("link set cable down")
+        # It triggers over a second after the cut.
+        unsent = wait_for_more(stored, RATE)
+        wait_for_more(stored, 1)
+        near.run("why", "step", unsent, *collectors.flags, status=3)
+        far.ip("link set cable up")
+        collectors.ready()
+        wait_until(lambda: near.run("why", "step", unsent, *collectors.flags,
+                                    status=None).returncode == 0, what="saving again")
+        yield
+
+    def wait_for_more(count, more):
+        goal = count() + more
+        wait_until(lambda: count() > goal, what="more entries on the near host")
+        return goal
+
+    survive(near, Collectors(near, places=places).start().ready(), cut_off, stays_sure=False)
 
 
 def test_a_replacement_at_another_address_takes_the_slot(lastin):

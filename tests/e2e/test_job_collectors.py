@@ -121,7 +121,10 @@ def test_nothing_saved_is_lost_with_a_host_and_then_the_job(lastin, build, slot)
     assert len(seen[0]) > 200 and seen[1][:len(seen[0])] == seen[0]
     assert seen[2][:len(seen[1])] == seen[1]
     assert hub.json("why", "world", FOREVER, *STORE)[0]["state"] == "pending"
-    assert len(list(job_folder(lastin).iterdir())) <= 7
+    # A reader copies a log's last entry if only one of the two had stored it.
+    added = list(job_folder(lastin).glob("*.added-*"))
+    assert len(list(job_folder(lastin).iterdir())) - len(added) <= 7
+    assert len(added) <= len(hub.json("verify", *STORE, status=None))
 
     # Even without one of the two files that have it all.
     (job_folder(lastin) / f"collector-{(slot + 1) % 3}.rows").unlink()

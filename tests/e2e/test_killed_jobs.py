@@ -70,6 +70,34 @@ def test_delete_spares_a_silent_job_that_it_cannot_see(lastin):
     wait_for_saved(lastin, saved(lastin, *NO_LOCKS) + 20, *NO_LOCKS)
 
 
+def test_on_another_machine_a_job_that_was_killed_whole_is_silent_and_its_follower_ends(lastin):
+    processes = start_with_own_collectors(lastin)
+    far = OtherMachine(lastin)
+    follower = far.start("list", "step", "--follow", stdout=subprocess.DEVNULL)
+    [before] = far.json("runs")
+    assert (before["state"], before["silent_since_unix_ns"]) == ("open", None)
+    with suspended(processes):
+        for process in reversed(processes):
+            process.kill()
+    killed_ns = time.time_ns()
+    wait_until(lambda: state(far) == "silent", 6)
+    assert before["started_unix_ns"] < far.json("runs")[0]["silent_since_unix_ns"] < killed_ns + 2e9
+    assert "silent" in follower.communicate(timeout=60)[1] and follower.returncode == 0
+
+
+def test_delete_spares_a_run_of_one_machine_whose_collectors_are_dead(lastin):
+    processes, _ = start_job(lastin, "local")
+    collectors = [one for one in processes if "collector" in one.cmdline()]
+    assert len(collectors) == 3
+    with suspended(processes):
+        for collector in collectors:
+            collector.kill()
+        wait_until(lambda: all(map(is_gone, collectors)))
+        assert "still recording" in lastin.refused("delete", "--run", "night", status=3)
+    # Its launcher starts them again.
+    wait_for_saved(lastin, saved(lastin) + 20)
+
+
 def test_a_job_that_outlives_its_collectors_stays_open(lastin):
     processes = start_with_own_collectors(lastin)
     for collector in processes[:3]:

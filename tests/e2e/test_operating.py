@@ -268,6 +268,17 @@ def test_a_job_on_a_disk_with_no_room_at_all_can_be_deleted(lastin):
     assert disks.free_bytes("full") > 0
 
 
+def test_deleting_a_job_on_a_full_disk_spares_a_backup_of_hard_links(lastin):
+    disks = SmallDisks(lastin, ["full"])
+    store = record_job(lastin, "night", hosts=3).parent
+    copies = f'cp -r "{store}" full/store && cp -al full/store full/backup'
+    assert disks.spawn("sh", "-c", copies).wait() == 0
+    disks.leave_free("full", 0)
+    deletion = disks.run("delete", "--run", "night", "--store", "full/store", status=None)
+    assert [run["saved"] for run in disks.json("runs", "--store", "full/backup")] == [50]
+    assert deletion.returncode != 0 and "hard link" in deletion.stderr
+
+
 def test_a_store_that_is_nearly_full_is_named_at_the_start(lastin):
     disks = SmallDisks(lastin, ["small"])
     disks.leave_free("small", 64 << 10)
@@ -300,6 +311,14 @@ def test_recover_does_not_confirm_the_one_copy_for_which_there_is_room(lastin):
     disks.path(f"{STORE}/other").unlink()
     disks.run("recover", file)
     assert disks.json("runs")[0]["saved"] == 500
+
+    # Now that they have been confirmed, one copy and no room for another is no longer `pending`.
+    for addition in disks.path(STORE).glob("job-*/collector-[12].added-*"):
+        addition.unlink()
+    disks.leave_free(STORE, 0)
+    disks.run("why", "step", 499, status=3)
+    disks.path(f"{STORE}/other").unlink()
+    assert disks.json("why", "step", 499)[0]["state"] == "saved"
 
 
 def test_a_recovered_job_reads_the_same_without_any_one_addition(lastin):

@@ -32,6 +32,10 @@ def test_dead_collectors_hide_no_live_ones_from_a_list_in_another_order(lastin):
     collectors.start(5).ready()
     assert [row["saved"] for row in lastin.json("runs", *collectors.flags)] == [5] * 6
 
+    # Now each live one's place has a dead address. Half of all runs have two live replicas.
+    collectors.kill(3, 4, 5)
+    assert any(lastin.json("replay", workload, *flags)[0]["saved"] == 5 for _ in range(24))
+
 
 def test_a_run_whose_records_all_wait_in_a_file_is_incomplete(lastin):
     collectors = Collectors(lastin).start().ready()

@@ -24,6 +24,11 @@ class Site : public store_sim::Cluster {
   }
 
   void pass(Nanos length_ns) { network.run(network.now() + length_ns); }
+  void restart_collectors() {
+    for (store_sim::CollectorProcess& collector : collectors) collector.die();
+    for (store_sim::CollectorProcess& collector : collectors) collector.start();
+    pass(2 * kSecond);
+  }
   Reader& reader() { return reader_; }
   std::unique_ptr<Channel> channel() { return connect(place_); }
 
@@ -239,6 +244,90 @@ TEST(Evidence, AFullStoreIsNotCalledTheWrongOneHoweverLongItsDisksTakeToFail) {
     } catch (const Unsure& unsure) {
       EXPECT_NE(std::string(unsure.what()).find("is full"), std::string::npos) << unsure.what();
     }
+  }
+}
+
+TEST(Evidence, RecoveryIntoTheWrongStoreLeavesNothingThere) {
+  Site site(1, {"a", "b", "c"});
+  Write later_part = another_version(site);
+  later_part.parcels[0].entries.erase(later_part.parcels[0].entries.begin());
+  EXPECT_THROW(recover(*site.channel(), later_part), BadInput);
+  EXPECT_TRUE(site.reader().runs().items.empty());
+}
+
+TEST(Evidence, TwoAddressesOfOneMachineAreOneHost) {
+  Site site(1, {"a", "b", "also-a"});
+  site.collectors[2].machine = site.collectors[0].machine;
+  site.restart_collectors();
+  site.collectors[1].die();
+  WriterProcess& root = site.add_writer(site.run, 10);
+  Site::record(root, BarrierId{1}, {"step"});
+  site.pass(kSecond);
+  EXPECT_EQ(root.writer.delivery().dropped, 0U);
+  site.collectors[1].start();
+  site.pass(2 * kSecond);
+  EXPECT_EQ(root.writer.delivery().dropped, 1U);
+}
+
+TEST(Evidence, CollectorsThatHaveJustStartedDoNotTakeASuspendedRunForDead) {
+  Site site(1, {"a", "b", "c"});
+  Site::record(site.add_writer(site.run, 10), BarrierId{1}, {"step"});
+  site.pass(kSecond);
+  site.writers[0].die();
+  site.pass(kSecond);
+  site.restart_collectors();
+  ASSERT_THROW(delete_run(*site.channel(), site.run), Unsure);
+  site.pass(kLongSilence);
+  delete_run(*site.channel(), site.run);
+  EXPECT_TRUE(site.reader().runs().items.empty());
+}
+
+TEST(Evidence, ARunThatIsCutOffForLongIsSilentUntilItIsBack) {
+  Site site(1, {"a", "b", "c"});
+  Site::record(site.add_writer(site.run, 10), BarrierId{1}, {"step"});
+  site.pass(kSecond);
+  const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+  const auto follow = [&](Nanos limit_ns) {
+    return site.reader().wait_for(log, Generation{1}, limit_ns);
+  };
+  for (const store_sim::Place collector : {0, 1, 2})
+    site.network.cuts.emplace(site.places() - 1, collector);
+  site.pass(kLongSilence - 5 * kSecond);
+  EXPECT_FALSE(follow(0).silent_ns);
+  EXPECT_FALSE(follow(10 * kSecond).over);
+  EXPECT_NEAR(follow(0).silent_ns.value_or(0), kLongSilence + 5 * kSecond, 3 * kSecond);
+  EXPECT_TRUE(follow(10 * kSecond).over);
+  site.network.cuts.clear();
+  site.pass(10 * kSecond);
+  EXPECT_FALSE(follow(0).silent_ns);
+  EXPECT_FALSE(follow(0).over);
+}
+
+// Collector 2 never had the entries, 1 has lost its disk, and one of 0's rows is damaged.
+TEST(Evidence, AnEmptyDiskDoesNotCutOffTheOnlyCopy) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed, {"a", "b", "c"});
+    site.collectors[2].die();
+    WriterProcess& root = site.add_writer(site.run, 10);
+    root.writer.open(BarrierId{1}, {"step"});
+    for (Generation generation{}; raw(generation) < 4; ++generation) {
+      root.writer.drop(BarrierId{1}, generation, 1, "a reason");
+      root.writer.seal();
+      root.step();
+      site.pass(kSecond);
+    }
+    ASSERT_EQ(root.writer.delivery().dropped, 4U);
+    root.die();
+    site.collectors[0].disk.rows().at(rows::key(rows::kEntries, {1, 1, 1})).back() ^= 1;
+    site.collectors[1].disk.rows().clear();
+    site.restart_collectors();
+    site.pass(10 * kSecond);
+    EXPECT_EQ(site.reader().runs().doubt, "");
+    const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+    EXPECT_THROW(site.reader().entry(log, Generation{1}), Unsure);
+    site.collectors[0].die();
+    EXPECT_TRUE(site.reader().entry(log, Generation{3}));
   }
 }
 

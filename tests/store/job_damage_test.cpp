@@ -60,6 +60,12 @@ class EndedJob {
     if (harm == Harm::removed) fs::remove(file);
   }
 
+  void cut_after(Slot slot, std::uint64_t entries) const {
+    fs::resize_file(folder_.disk(slot), commits_[raw(slot)].at(entries - 1));
+  }
+  // As a delivery to one slot does it.
+  void add_all_to(Slot slot) const { folder_.add(slot, {{log_, entries_}}); }
+
   // The entries that some file still has a whole row of, as well as a row that says they were
   // stored.
   [[nodiscard]] std::set<std::uint64_t> whole_entries() const {
@@ -218,19 +224,26 @@ TEST(JobDamage, WhatAReaderOrARepairAddsIsOpenToTheJobsReaders) {
   }
 }
 
+void with_small_files(rlim_t most_bytes, const std::function<void()>& work) {
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit small{most_bytes, before.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small);
+  work();
+  setrlimit(RLIMIT_FSIZE, &before);
+  std::signal(SIGXFSZ, handler);
+}
+
 TEST(JobDamage, ANoteOfFailureIsKeptThoughItsLogsFindNoRoom) {
   const EndedJob job(0, 3, false);
   const RunInfo run = job.folder().manifest().value().run.info;
   const Log waiting{{run.id, BarrierId{2}}, {std::string(200, 'x')}, {Slot{0}, Slot{1}, Slot{2}}};
   const Write note{{{run, "node 1 was killed"}}, std::vector<Parcel>(20, {waiting})};
-  rlimit before{};
-  getrlimit(RLIMIT_FSIZE, &before);
-  const rlimit small{1'000, before.rlim_max};
-  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
-  setrlimit(RLIMIT_FSIZE, &small);
-  StoreChannel({job.folder().dir.parent_path()}, StoreChannel::Role::deliverer).send(Slot{0}, note);
-  setrlimit(RLIMIT_FSIZE, &before);
-  std::signal(SIGXFSZ, handler);
+  with_small_files(1'000, [&] {
+    StoreChannel({job.folder().dir.parent_path()}, StoreChannel::Role::deliverer)
+        .send(Slot{0}, note);
+  });
   EXPECT_TRUE(job.folder().additions(Slot{0}).empty());
   EXPECT_EQ(job.runs().items.at(0).note, note.runs[0].note);
 }
@@ -287,10 +300,11 @@ TEST(JobDamage, ZerosThatBeginInsideACommitAreNoTornWrite) {
   EXPECT_NE(logs.doubt, "");
 }
 
-// As a collector that was killed long ago leaves it, with a file that was a byte longer.
-void leave_old_status(const JobFolder& folder, Slot slot, const JobProcesses& processes) {
+// As a collector that was killed long ago leaves it, with a file that was so much longer.
+void leave_old_status(const JobFolder& folder, Slot slot, const JobProcesses& processes,
+                      std::uint64_t more_bytes = 1) {
   const Health health{.logs = 1,
-                      .disk_bytes = fs::file_size(folder.disk(slot)) + 1,
+                      .disk_bytes = fs::file_size(folder.disk(slot)) + more_bytes,
                       .generations_stored = EndedJob::kEntries};
   folder.show_status({.state = {slot, std::vector<Incarnation>(kReplicas)}, .health = health}, {},
                      processes);
@@ -373,6 +387,55 @@ TEST(JobDamage, AFolderThatCannotBeReadPutsTheListOfRunsInDoubt) {
   const Listing<lastin::Run> runs = job.runs();
   EXPECT_EQ(runs.items.size(), 1U);
   EXPECT_NE(runs.doubt.find(loop.string()), std::string::npos) << runs.doubt;
+}
+
+Progress progress_without_writing(const EndedJob& job) {
+  Progress progress;
+  with_small_files(0, [&] { progress = job.progress(); });
+  return progress;
+}
+
+TEST(JobDamage, ACutBetweenAKilledJobsLastCommitsTurnsNothingPending) {
+  for (const int hosts : {2, 3}) {
+    const EndedJob job(0, hosts, false);
+    Manifest manifest = job.folder().manifest().value();
+    manifest.run.note = "srun was killed";
+    job.folder().put(manifest);
+    // One lagged, and one has lost what it had synced.
+    for (const Slot slot : {Slot{0}, Slot{2}}) job.cut_after(slot, EndedJob::kEntries - 2);
+    for (const Slot slot : all_slots(kReplicas)) {
+      leave_old_status(job.folder(), slot, {ProcessMark::of(0), ProcessMark::of(0)}, 0);
+      job.folder().remove_footprint(slot);
+    }
+    EXPECT_NE(progress_without_writing(job).doubt, "");
+    EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
+  }
+}
+
+TEST(JobDamage, AReaderThatCannotWriteDoesNotCallALoneAdditionSaved) {
+  const EndedJob job(0, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    job.cut_after(slot, 5);
+    job.folder().leave_footprint(slot, fs::file_size(job.folder().disk(slot)), 1);
+  }
+  job.add_all_to(Slot{1});
+  const Progress progress = progress_without_writing(job);
+  EXPECT_EQ(progress.saved, 5U);
+  EXPECT_NE(progress.doubt, "");
+  for (const fs::directory_entry& file : fs::directory_iterator(job.folder().dir))
+    EXPECT_FALSE(file.path().filename().string().starts_with("draft")) << file;
+  EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
+}
+
+TEST(JobDamage, ARepairThatWasKilledBetweenItsRenamesLosesNothing) {
+  EndedJob job(0, 3, true);
+  job.damage(Slot{1}, Harm::removed);
+  const std::string only_copy = job.folder().disk(Slot{0});
+  fs::copy_file(only_copy, only_copy + ".draft-0badc0de");
+  fs::rename(only_copy, only_copy + ".old-0badc0de");
+  job.repair();
+  EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
+  EXPECT_EQ(job.good_copies(), kReplicas);
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ void Process::die() {
 void CollectorProcess::start(Nanos clock_error_ns) {
   if (running()) return;
   const Identity self{kFormatVersion, static_cast<Slot>(place_), static_cast<std::uint32_t>(slots_),
-                      std::to_string(place_)};
+                      machine};
   const auto time_of_day =
       static_cast<Incarnation>(network_.now().ns + 1000 * kSecond + clock_error_ns);
   try {

@@ -49,6 +49,7 @@ class CollectorProcess : public Process {
 
   FakeDisk disk;
   std::vector<std::string> slot_hosts;  // As its list names them, if any are shared.
+  std::string machine = std::to_string(place_);
 
  private:
   void step() override;

@@ -23,16 +23,41 @@ Faults::Faults(Cluster& cluster, History& history, Counts& counts, bool one_at_a
   network_.after(kMilli, [this] { next(); });
 }
 
+std::vector<Generation> Faults::damage_in(Place place, const Replica& replica) {
+  Archive archive(cluster_.collectors[place].disk);
+  std::vector<Generation> spots;
+  for (Generation from = replica.log.info.first; from < replica.extent.end;) {
+    const Slice slice = archive.read(replica, from, replica.extent.end);
+    from =
+        slice.damaged_at ? spots.emplace_back(*slice.damaged_at) + 1 : slice.entries.back().end();
+  }
+  return spots;
+}
+
+bool Faults::is_on_no_disk(const Replica& replica, Generation generation) {
+  return std::ranges::all_of(cluster_.collectors, [&](CollectorProcess& collector) {
+    return Archive(collector.disk).read(replica, generation, generation + 1).entries.empty();
+  });
+}
+
+void Faults::note_ruined_entries(Place victim) {
+  for (const Replica& replica : Archive(cluster_.collectors[victim].disk).replicas().items) {
+    for (const Generation at : damage_in(victim, replica)) {
+      if (at >= history_.logs.at(replica.log.id).promised && is_on_no_disk(replica, at))
+        ruined_[replica.log.id].insert(at);
+    }
+  }
+}
+
 // It has met all its peers, and every row that its catalogue promises can be read.
-bool Faults::whole(Place place) {
+bool Faults::whole(Place place, bool but_for_ruins) {
   CollectorProcess& collector = cluster_.collectors[place];
   if (!collector.recovered()) return false;
-  Archive archive(collector.disk);
-  for (const Replica& replica : archive.replicas().items) {
-    for (Generation from = replica.log.info.first; bereft_ == place && from < replica.extent.end;) {
-      const Slice slice = archive.read(replica, from, replica.extent.end);
-      if (slice.damaged_at) return false;
-      from = slice.entries.back().end();
+  if (bereft_ != place) return true;
+  for (const Replica& replica : Archive(collector.disk).replicas().items) {
+    for (const Generation at : damage_in(place, replica)) {
+      if (!but_for_ruins || !ruined_[replica.log.id].contains(at) || !is_on_no_disk(replica, at))
+        return false;
     }
   }
   return true;
@@ -125,6 +150,7 @@ void Faults::lose_disk(Place victim, Nanos length_ns) {
   for (auto flips = how == 2 ? 1 + network_.below(12) : 0; flips > 0; --flips) {
     collector.disk.flip_bit(network_.random);
   }
+  note_ruined_entries(victim);
   restart(victim, length_ns);
 }
 
@@ -146,7 +172,7 @@ void Faults::mend() {
   network_.run(std::max(calm_from_, network_.now()) + 6 * kSecond);
   history_.fault("all is mended");
   for (Place place = 0; place < cluster_.collectors.size(); ++place) {
-    history_.require(whole(place), "a collector catches up, and repairs its damage");
+    history_.require(whole(place, true), "a collector catches up, and repairs its damage");
   }
   bereft_.reset();
 }

@@ -15,6 +15,10 @@ class Faults {
   [[nodiscard]] std::optional<Place> bereft() const { return bereft_; }
   // Ends all faults.
   void mend();
+  // The generations whose only copy was damaged before they were saved. If another collector then
+  // starts, the store cannot tell that from the loss of its disk, and must go on calling them
+  // damaged.
+  const std::set<Generation>& ruined(LogId log) { return ruined_[log]; }
 
  private:
   void next();
@@ -22,7 +26,10 @@ class Faults {
   void lose_disk(Place victim, Nanos length_ns);
   void cut(const std::vector<std::pair<Place, Place>>& links, Nanos length_ns);
   void restart(Place victim, Nanos after_ns);
-  bool whole(Place place);
+  std::vector<Generation> damage_in(Place place, const Replica& replica);
+  bool is_on_no_disk(const Replica& replica, Generation generation);
+  void note_ruined_entries(Place victim);
+  bool whole(Place place, bool but_for_ruins = false);
 
   Cluster& cluster_;
   Network& network_;
@@ -31,6 +38,7 @@ class Faults {
   bool one_at_a_time_;
   LocalTime end_;
   LocalTime calm_from_;
+  std::map<LogId, std::set<Generation>> ruined_;
   std::optional<Place> bereft_;
   std::vector<FakeDisk::Rows> backups_;
 };

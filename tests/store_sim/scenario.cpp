@@ -183,15 +183,20 @@ class Scenario {
     throw NotFound("no such barrier");
   }
 
-  void list(Reader& reader, const History::Call& call, const Log& log, const Progress& progress,
-            Generation from) {
-    history_.confirmed(log.id, progress.end);
-    reader.read(log, from, progress.end, [&](const Entry& entry) {
+  void read(Reader& reader, const History::Call& call, const Log& log, Generation from,
+            Generation end) {
+    reader.read(log, from, end, [&](const Entry& entry) {
       history_.require(entry.first <= from && from < entry.end(), "a list has no gap or disorder");
       history_.got(call, log.id, entry);
       from = entry.end();
     });
-    history_.require(from >= progress.end, "a list reaches its end");
+    history_.require(from >= end, "a list reaches its end");
+  }
+
+  void list(Reader& reader, const History::Call& call, const Log& log, const Progress& progress,
+            Generation from) {
+    history_.confirmed(log.id, progress.end);
+    read(reader, call, log, from, progress.end);
     if (!progress.doubt.empty()) throw Unsure(progress.doubt);
     history_.pending(call, log.id, progress.end);
   }
@@ -201,8 +206,17 @@ class Scenario {
     Reader& reader = readers_[0];
     const History::Call call = history_.begin(0, log.id);
     const Progress progress = reader.progress(log);
-    list(reader, call, log, progress, log.info.first);
     const bool crashed = crashed_.contains(log.id.run);
+    try {
+      list(reader, call, log, progress, log.info.first);
+    } catch (const Unsure&) {
+      // Any other writer has delivered what was ruined again.
+      if (!crashed || faults_.ruined(log.id).empty()) throw;
+      Generation from = log.info.first;
+      for (const Generation ruined : faults_.ruined(log.id))
+        read(reader, call, log, std::exchange(from, ruined + 1), std::min(ruined, progress.end));
+      return list(reader, call, log, progress, from);
+    }
     history_.require(crashed || (progress.closed && progress.end == facts.triggered),
                      "after recovery every generation is saved or dropped");
     Unreachable unreachable;

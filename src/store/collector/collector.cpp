@@ -9,8 +9,21 @@ namespace lastin {
 namespace {
 
 constexpr std::size_t kMaxSuspects = 4096;
-constexpr Nanos kHeartbeatExpiry = 10 * kSecond;
 constexpr Nanos kPauseAfterDiskFailure = 500 * kMilli;
+
+// A peer that asks for an entry which is damaged everywhere would never get those that follow.
+void read_past_damage(Archive archive, const Read& read, Reply& reply) try {
+  for (Slice& slice : reply.slices) {
+    if (!slice.damaged_at || !slice.entries.empty()) continue;
+    const LogId log = slice.log.id;
+    const Generation end =
+        std::min(std::ranges::find(read.ranges, log, &ReadRange::log)->end, slice.extent.end);
+    const Generation next = archive.next_row(log, *slice.damaged_at, end);
+    slice.entries = archive.read({slice.log, slice.extent}, next, end).entries;
+  }
+} catch (const DiskFailure& failure) {
+  reply.problem = failure.what();
+}
 
 bool was_unreadable(const std::pair<const Parcel* const, Overlap>& compared) {
   return compared.second == Overlap::unreadable;
@@ -25,6 +38,7 @@ Collector::Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTi
       index_(disk, self_.slot),
       peers_(index_, self_, incarnation, twins, std::move(slot_hosts)),
       maintenance_(index_, now),
+      signs_(now),
       state_(peers_.state()) {
   const std::optional<Identity> stored = index_.archive().identity();
   if (stored && (stored->slot != self_.slot || stored->slots != self_.slots)) {
@@ -69,9 +83,7 @@ std::vector<Reply> Collector::serve(std::span<const Request> requests, LocalTime
       peers_.asked_by(peer->asker, peer->incarnation);
     }
     const auto* write = std::get_if<Write>(&request);
-    if (write != nullptr && write->heartbeat) {
-      heartbeats_[{write->heartbeat->run, write->heartbeat->node}] = {*write->heartbeat, now};
-    }
+    if (write != nullptr && write->heartbeat) signs_.hear(*write->heartbeat, now);
   }
   // Before the sync, so that no query shows what it stores together with a replaced incarnation.
   share_state();
@@ -123,9 +135,7 @@ Reply Collector::reply_to(const Request& request, LocalTime now) {
       const bool same_life = changes->asked == reply.state.incarnations[raw(self_.slot)];
       index_.changes(changes->asker, same_life ? changes->after : 0, reply);
     } else {
-      for (const auto& [who, heard] : heartbeats_) {
-        reply.heartbeats.push_back({heard.first, now - heard.second});
-      }
+      reply.heartbeats = signs_.latest(index_.runs(), now);
       reply.problem = problem_;
       reply.health = health();
     }
@@ -159,6 +169,7 @@ Reply Collector::query(const Request& request, Disk& view, const Overdue& overdu
   const ReplicaIndex::Least least = index_.least_for(request);
   view.refresh();
   Reply reply = answer(Archive(view), request, overdue);
+  if (const auto* read = std::get_if<Read>(&request)) read_past_damage(Archive(view), *read, reply);
   if (reply.problem.empty() &&
       (reply.runs.size() < least.runs || reply.slices.size() < least.slices)) {
     reply.problem = "its catalogue is damaged";
@@ -177,6 +188,10 @@ Reply Collector::query(const Request& request, Disk& view, const Overdue& overdu
     if (const auto seen = elsewhere_.find(slice.log.id); seen != elsewhere_.end()) {
       reply.elsewhere.push_back({seen->first, seen->second});
     }
+  }
+  for (const HeardHeartbeat& last : long_silences_) {
+    if (!reply.slices.empty() && reply.slices[0].log.id.run == last.heartbeat.run)
+      reply.heartbeats.push_back(last);
   }
   lacks_names_ = lacks_names_ || !reply.orphans.empty();
   if (!reply.problem.empty()) {
@@ -211,7 +226,7 @@ void Collector::on_reply(Slot peer, const Reply& reply, LocalTime now) {
     return counts_.entries_repaired != repaired_before;
   });
   if (stored) {
-    for (const Slice& slice : reply.slices) admit_loss(slice, now);
+    for (const Slice& slice : reply.slices) admit_loss(peer, slice, now);
     peers_.on_reply(peer, reply, now);
     note_sightings(reply);
     for (const Slice& slice : reply.slices) review_damage(reply, slice, now);
@@ -242,12 +257,15 @@ void Collector::note_sightings(const Reply& reply) {
 }
 
 // The entry may have been saved on just these two. To stop before it would be to say it never was.
-void Collector::admit_loss(const Slice& theirs, LocalTime now) {
+void Collector::admit_loss(Slot peer, const Slice& theirs, LocalTime now) {
   const LogId log = theirs.log.id;
   const Replica* replica = index_.find(log);
-  if (!index_.has_loss_mark() || replica == nullptr || theirs.damaged_at != replica->extent.end) {
-    return;
-  }
+  if (replica == nullptr || theirs.damaged_at != replica->extent.end) return;
+  // A disk that is old or empty has no mark. It waits until nothing else keeps it from catching up.
+  CollectorState otherwise = peers_.state();
+  otherwise.heard |= damage_.note_unreadable(peer, {log, *theirs.damaged_at});
+  const bool held_up = !peers_.state().sure_of(theirs.log) && otherwise.sure_of(theirs.log);
+  if (!index_.has_loss_mark() && !held_up) return;
   const bool admitted = transact([&] {
     index_.stage_extent(log, theirs.extent);
     index_.stage(theirs.log, {});  // Its own rows may go further still.
@@ -299,12 +317,19 @@ void Collector::note_if_abandoned(RunId run, const std::set<NodeId>& ended) {
   });
 }
 
+void Collector::review_silences(LocalTime now) {
+  if (now < review_silences_at_) return;
+  review_silences_at_ = now + kSecond;
+  signs_.expire(index_.runs(), now);
+  std::vector<HeardHeartbeat> silences = signs_.long_silences(index_.runs(), now);
+  const std::lock_guard lock(mutex_);
+  long_silences_ = std::move(silences);
+}
+
 void Collector::maintain(const Maintenance::Clock& clock) {
   const LocalTime now = clock();
+  review_silences(now);
   if (now < maintain_after_) return;
-  std::erase_if(heartbeats_, [&](const auto& heartbeat) {
-    return now - heartbeat.second.second > kHeartbeatExpiry;
-  });
   damage_.forget_deleted(index_);
   std::unique_lock lock(mutex_);
   const std::set<Spot> suspects = std::exchange(suspects_, {});

@@ -7,6 +7,7 @@
 
 #include "store/collector/maintenance.h"
 #include "store/collector/peers.h"
+#include "store/collector/signs_of_life.h"
 
 namespace lastin {
 
@@ -61,10 +62,11 @@ class Collector {
   Reply reply_to(const Request& request, LocalTime now);
   Health health();
   // Takes the peer's extent if that reaches past an entry that damage may have taken from both.
-  void admit_loss(const Slice& theirs, LocalTime now);
+  void admit_loss(Slot peer, const Slice& theirs, LocalTime now);
   // Once a slice of a peer's reply has been stored.
   void review_damage(const Reply& reply, const Slice& slice, LocalTime now);
   void note_sightings(const Reply& reply);
+  void review_silences(LocalTime now);
   void share_state();
 
   Disk& disk_;
@@ -74,7 +76,8 @@ class Collector {
   Peers peers_;
   Maintenance maintenance_;
   Damage damage_;
-  std::map<std::pair<RunId, NodeId>, std::pair<Heartbeat, LocalTime>> heartbeats_;
+  SignsOfLife signs_;
+  LocalTime review_silences_at_;
   Health counts_;
   std::string problem_;  // Why the last attempt to sync failed, if it did.
   LocalTime maintain_after_;
@@ -82,6 +85,7 @@ class Collector {
   std::mutex mutex_;  // Guards the rest, which queries share.
   CollectorState state_;
   std::map<LogId, Extent> elsewhere_;  // As in Reply.
+  std::vector<HeardHeartbeat> long_silences_;
   std::set<Spot> suspects_;
   bool suspect_catalogue_ = false;
   bool suspect_hosts_ = false;

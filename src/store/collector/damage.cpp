@@ -1,5 +1,7 @@
 #include "store/collector/damage.h"
 
+#include <utility>
+
 namespace lastin {
 
 // Past the bound, the scrub that follows each repair finds the rest.
@@ -23,8 +25,16 @@ std::optional<Generation> Damage::forget(LogId log, Generation from, Generation 
 }
 
 void Damage::forget_deleted(const ReplicaIndex& index) {
-  std::erase_if(spots_, [&](const Spot& spot) { return index.find(spot.first) == nullptr; });
-  std::erase_if(peers_, [&](const auto& log) { return index.find(log.first) == nullptr; });
+  const auto deleted = [&](const auto& of_log) { return index.find(of_log.first) == nullptr; };
+  std::erase_if(spots_, deleted);
+  std::erase_if(peers_, deleted);
+  std::erase_if(unreadable_, deleted);
+}
+
+std::uint64_t Damage::note_unreadable(Slot peer, Spot spot) {
+  auto& [at, peers] = unreadable_[spot.first];
+  if (std::exchange(at, spot.second) != spot.second) peers = 0;
+  return peers |= 1ULL << raw(peer);
 }
 
 std::optional<Extent> Damage::hopeless(const Reply& reply, const Slice& theirs) {
@@ -32,7 +42,7 @@ std::optional<Extent> Damage::hopeless(const Reply& reply, const Slice& theirs) 
   if (!at) return std::nullopt;
   std::map<Slot, Extent>& extents = peers_[theirs.log.id];
   extents[reply.state.slot] = theirs.extent;
-  if (!reply.problem.empty()) extents.erase(reply.state.slot);
+  if (!reply.problem.empty() || !reply.state.sure_of(theirs.log)) extents.erase(reply.state.slot);
   if (extents.size() < kReplicas - 1) return std::nullopt;
   const Extent& one = extents.begin()->second;
   const Extent& other = extents.rbegin()->second;

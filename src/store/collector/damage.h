@@ -19,12 +19,16 @@ class Damage {
 
   // Notes how far a peer's replica goes. If neither peer has the log's first damaged entry, then
   // it was never saved and cannot be repaired, and this gives the extent that ends before it.
-  // A peer with a problem may have had the entry, and so does not count.
+  // A peer with a problem may have had the entry, and so does not count. Nor does one that has not
+  // caught up from here since it started, since its disk may be old.
   std::optional<Extent> hopeless(const Reply& reply, const Slice& theirs);
+  // Notes that a peer cannot read an entry, and gives a bit for each that has said so of that one.
+  std::uint64_t note_unreadable(Slot peer, Spot spot);
 
  private:
   std::set<Spot> spots_;
   std::map<LogId, std::map<Slot, Extent>> peers_;
+  std::map<LogId, std::pair<Generation, std::uint64_t>> unreadable_;
 };
 
 }  // namespace lastin

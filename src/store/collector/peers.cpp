@@ -23,7 +23,10 @@ Peers::Peers(const ReplicaIndex& index, const Identity& self, Incarnation incarn
       state_{self.slot, std::vector<Incarnation>(self.slots),
              false,     1ULL << raw(self.slot),
              self.host, twins},
-      peers_(self.slots) {
+      peers_(self.slots),
+      listed_hosts_(slot_hosts),
+      machines_(self.slots) {
+  machines_[raw(self.slot)] = self.host;
   own() = incarnation;
   if (hosts_matter(slot_hosts)) state_.slot_hosts = std::move(slot_hosts);
   peers_[raw(self.slot)].due = LocalTime::never();
@@ -50,6 +53,18 @@ void Peers::note(Slot slot, Incarnation incarnation) {
   if (incarnation <= known) return;
   known = incarnation;
   peers_[raw(slot)].due = {};
+}
+
+// A list may give one machine under two addresses.
+void Peers::note_machine(Slot slot, const std::string& name) {
+  if (listed_hosts_.empty() || std::exchange(machines_[raw(slot)], name) == name ||
+      std::ranges::any_of(machines_, &std::string::empty)) {
+    return;
+  }
+  std::vector<std::string> hosts;
+  for (const std::string& machine : machines_)
+    hosts.push_back(listed_hosts_[std::ranges::find(machines_, machine) - machines_.begin()]);
+  if (hosts_matter(hosts)) state_.slot_hosts = std::move(hosts);
 }
 
 void Peers::asked_by(Slot slot, Incarnation incarnation) {
@@ -135,6 +150,7 @@ void Peers::on_reply(Slot slot, const Reply& reply, LocalTime now) {
   const Incarnation theirs = reply.state.incarnations[raw(slot)];
   const Incarnation mine = reply.state.incarnations[raw(state_.slot)];
   note(slot, theirs);
+  note_machine(slot, reply.state.host);
   if (mine > own() && standing_ != Standing::called) {
     standing_ = Standing::outdone;
     start_over();
@@ -176,7 +192,7 @@ void Peers::on_changes(Peer& peer, const Reply& reply, LocalTime now) {
 void Peers::on_entries(Peer& peer, const Read& read, const Reply& reply, LocalTime now) {
   const bool helped = std::ranges::any_of(read.ranges, [&](const ReadRange& want) {
     const Slice* slice = reply.find(want.log);
-    return slice != nullptr && !slice->entries.empty();
+    return slice != nullptr && !slice->entries.empty() && slice->entries[0].first <= want.from;
   });
   peer.fetch_next = helped;
   peer.excused = !helped;

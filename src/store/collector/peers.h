@@ -51,6 +51,7 @@ class Peers {
   };
 
   void note(Slot slot, Incarnation incarnation);
+  void note_machine(Slot slot, const std::string& name);
   void start_over();
   std::vector<ReadRange> ranges(Slot slot, const std::set<Spot>& damage);
   void on_changes(Peer& peer, const Reply& reply, LocalTime now);
@@ -62,7 +63,9 @@ class Peers {
   const ReplicaIndex& index_;
   CollectorState state_;
   std::vector<Peer> peers_;
-  bool damaged_ = false;  // Some entries are waiting for repair.
+  std::vector<std::string> listed_hosts_;  // By slot, as the list has them,
+  std::vector<std::string> machines_;      // and as each calls itself.
+  bool damaged_ = false;                   // Some entries are waiting for repair.
   // A peer knows a later incarnation of this slot. That had a faster clock, if a peer then calls
   // here, and otherwise it may have replaced this one at another address.
   enum class Standing : std::uint8_t { latest, outdone, called } standing_ = Standing::latest;

@@ -39,6 +39,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kFolderPrefix = "job-";
 constexpr std::string_view kManifestFile = "run";
 constexpr std::string_view kAddition = "added";
+constexpr std::string_view kRecoveredFile = "recovered";
 constexpr std::string_view kStatus = "status";
 // It stands in the status file's place before the collector starts, and after it has ended.
 constexpr std::string_view kFootprint = "size";
@@ -196,6 +197,19 @@ std::optional<Shown> shown_in(const fs::path& file) {
   return std::nullopt;
 }
 
+// Zero if no collector has shown anything.
+Nanos last_sign_unix_ns(const fs::path& dir) {
+  Nanos latest = 0;
+  for (const Slot slot : all_slots(kReplicas)) {
+    for (const std::string_view kind : {kStatus, kFootprint}) {
+      const std::optional<Shown> shown = shown_in(dir / file_of(slot, kind));
+      if (shown && shown->inspection.health)
+        latest = std::max({latest, shown->at_unix_ns, shown->whereabouts.ended_at_unix_ns});
+    }
+  }
+  return latest;
+}
+
 }  // namespace
 
 JobFolder JobFolder::of(const fs::path& store, RunId run) {
@@ -253,6 +267,8 @@ void JobFolder::put(const Manifest& manifest) const {
     put_durably(manifest_file(), copy + copy);
   } catch (const std::system_error& failure) {
     if (!is_lack_of_room(failure)) throw;
+    if (manifest.run.deleted && fs::hard_link_count(manifest_file()) > 1)
+      throw std::system_error(failure.code(), "cannot delete it and spare its copy of hard links");
     put_in_place(manifest_file(), copy + copy);
   }
 }
@@ -404,5 +420,24 @@ Fate JobFolder::fate() const {
   }
   return out_of_sight && !sign_of_end ? Fate::unknown : Fate::gone;
 }
+
+std::optional<Nanos> JobFolder::silent_ns() const {
+  if (is_running()) return std::nullopt;
+  const Nanos last = last_sign_unix_ns(dir);
+  const Nanos age_ns = unix_now_ns() - last;
+  if (last == 0 || age_ns < kStatusLife || fate() == Fate::alive) return std::nullopt;
+  return age_ns;
+}
+
+bool JobFolder::was_killed_with_the_rest(Slot slot) const {
+  const std::optional<Shown> shown = shown_in(dir / file_of(slot, kStatus));
+  return shown && !shown->fresh() && shown->at_unix_ns >= last_sign_unix_ns(dir) - 2 * kSecond;
+}
+
+void JobFolder::mark_recovered() const {
+  if (create(dir / kRecoveredFile)) sync_names(dir / kRecoveredFile);
+}
+
+bool JobFolder::was_recovered() const { return fs::exists(dir / kRecoveredFile); }
 
 }  // namespace lastin

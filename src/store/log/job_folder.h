@@ -101,6 +101,15 @@ struct JobFolder {
   // starters is seen, and else gone on any sign of its end. Version 0.1 leaves no other signs than
   // that silence, so its jobs count as gone.
   [[nodiscard]] Fate fate() const;
+  // The time since any collector last showed its status or ended. Nothing if that was only seconds
+  // ago, or the job is seen to be alive.
+  [[nodiscard]] std::optional<Nanos> silent_ns() const;
+  // It was killed, and no other collector outlived it by more than the period of their statuses.
+  [[nodiscard]] bool was_killed_with_the_rest(Slot slot) const;
+
+  // Whether `lastin recover` has ever confirmed entries here. The mark takes no room on the disk.
+  void mark_recovered() const;
+  [[nodiscard]] bool was_recovered() const;
 };
 
 }  // namespace lastin

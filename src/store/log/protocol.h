@@ -119,7 +119,8 @@ struct Slice {
   Log log;
   Extent extent;
   std::vector<Entry> entries;
-  std::optional<Generation> damaged_at;  // The entries stop here because the next is damaged.
+  // The entries stop here because the next is damaged. If that is the first, later ones may come.
+  std::optional<Generation> damaged_at;
 
   // The reply to a parcel that differs from what the replica holds. It acknowledges nothing.
   static Slice refusal(const Parcel& parcel) {
@@ -161,6 +162,7 @@ struct Reply {
   // For Changes, the next `after`. For Summaries, how many blocks were looked at.
   std::uint64_t cursor = 0;
   bool more = false;  // There are changes past the cursor.
+  // In the answer to a query, only the last of the slices' run, if that has long been silent.
   std::vector<HeardHeartbeat> heartbeats;
   std::optional<Health> health;
   // Logs that have entries here, though the row of the log or of its run is gone.

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "store/collector/signs_of_life.h"
 #include "store/log/exchange.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/folder_channel.h"
@@ -62,8 +63,14 @@ void refuse_wrong_store(Channel& channel, const Write& spool) {
   if (catalogue.runs.empty() && catalogue.doubt.empty()) throw wrong_store(spool.runs[0].info);
 }
 
-// Whether any heartbeat of the run reaches a collector from now on. Throws Unsure.
-bool is_heard(Channel& channel, const RunInfo& run) {
+enum class Hearing : std::uint8_t {
+  heard,        // A heartbeat has come meanwhile.
+  fell_silent,  // A collector has heard it stop, or has listened for kLongSilence.
+  never_heard   // They have all just started, and a process that is suspended cannot reconnect.
+};
+
+// Throws Unsure.
+Hearing listen_for(Channel& channel, const RunInfo& run) {
   struct Witness {
     bool asked = false;
     LocalTime asked_at;
@@ -73,6 +80,7 @@ bool is_heard(Channel& channel, const RunInfo& run) {
     std::string error;
   };
   std::vector<Witness> witnesses(channel.slots());
+  Hearing hearing = Hearing::never_heard;
   const LocalTime start = channel.now();
   while (std::ranges::count(witnesses, false, &Witness::sure) > 1) {
     const auto away = [](const Witness& one) { return !one.error.empty(); };
@@ -86,7 +94,7 @@ bool is_heard(Channel& channel, const RunInfo& run) {
     for (const Slot slot : all_slots(channel.slots())) {
       Witness& witness = witnesses[raw(slot)];
       if (channel.busy(slot) || channel.now() < witness.asked_at + kHeartbeatPeriod / 4) continue;
-      channel.send(slot, Inspect{});
+      channel.send(slot, Inspect{run.id});
       witness.asked = true;
       witness.asked_at = channel.now();
     }
@@ -101,14 +109,47 @@ bool is_heard(Channel& channel, const RunInfo& run) {
       witness.error.clear();
       const LocalTime since =
           *(witness.first_reply_at = witness.first_reply_at.value_or(channel.now()));
-      const auto is_new = [&](const HeardHeartbeat& heard) {
-        return heard.heartbeat.run == run.id && heard.age_ns < channel.now() - start;
-      };
-      if (outcome.reply && std::ranges::any_of(outcome.reply->heartbeats, is_new)) return true;
+      const Reply reply = outcome.reply.value_or(Reply{});
+      for (const HeardHeartbeat& heard : reply.heartbeats) {
+        if (heard.heartbeat.run != run.id) continue;
+        if (heard.age_ns < channel.now() - start) return Hearing::heard;
+        hearing = Hearing::fell_silent;
+      }
       witness.sure = ++witness.replies >= kInspections && witness.asked_at - since >= kSilence;
     }
   }
-  return false;
+  return hearing;
+}
+
+void refuse_if_recording(Channel& channel, const RunInfo& run) {
+  const Catalogue catalogue = read_catalogue(channel, run.id);
+  const auto known = catalogue.runs.find(run.id);
+  if (known != catalogue.runs.end() && known->second.has_launchers_note()) return;
+  const Hearing hearing = listen_for(channel, run);
+  if (hearing == Hearing::heard) throw still_recording(run);
+  const auto closed = [](const auto& log) { return log.second.progress().closed; };
+  if (hearing == Hearing::fell_silent || known == catalogue.runs.end() || known->second.note ||
+      (!catalogue.logs.empty() && std::ranges::all_of(catalogue.logs, closed))) {
+    return;
+  }
+  throw Unsure(
+      fmt::format("the collectors have only just started, and cannot tell yet whether run {} is "
+                  "still recording; ask again in {} s",
+                  run.name, kLongSilence / kSecond));
+}
+
+void await_end_of_job(const JobFolder& job, const RunInfo& run) {
+  const std::optional<Manifest> manifest = job.manifest();
+  if (manifest && manifest->run.has_launchers_note()) return;
+  // A killed collector's status counts for 4 s, and one that is left alone lingers for 2.4 s.
+  if (job_is_alive(job, 5 * kSecond)) throw still_recording(run);
+  const Fate fate = job.fate();
+  if (fate == Fate::gone || JobStore(job).survey().ended) return;
+  if (fate == Fate::alive) throw still_recording(run);
+  throw Unsure(
+      fmt::format("this machine cannot tell whether the job of run {} was killed or is suspended; "
+                  "run this where its collectors ran, or if the job is gone, remove {}",
+                  run.name, job.dir.string()));
 }
 
 // A writer that no collector has answered has had to guess which slots share a host.
@@ -178,28 +219,15 @@ bool job_is_alive(const JobFolder& job, Nanos patience_ns) {
   return false;
 }
 
-void await_end_of_job(const JobFolder& job, const RunInfo& run) {
-  const std::optional<Manifest> manifest = job.manifest();
-  if (manifest && manifest->run.has_launchers_note()) return;
-  // A killed collector's status counts for 4 s, and one that is left alone lingers for 2.4 s.
-  if (job_is_alive(job, 5 * kSecond)) throw still_recording(run);
-  const Fate fate = job.fate();
-  if (fate == Fate::gone || JobStore(job).survey().ended) return;
-  if (fate == Fate::alive) throw still_recording(run);
-  throw Unsure(
-      fmt::format("this machine cannot tell whether the job of run {} was killed or is suspended; "
-                  "run this where its collectors ran, or if the job is gone, remove {}",
-                  run.name, job.dir.string()));
-}
-
 void delete_run(Channel& channel, const RunInfo& run) {
-  const Catalogue catalogue = read_catalogue(channel, run.id);
-  const auto known = catalogue.runs.find(run.id);
-  if ((known == catalogue.runs.end() || !known->second.has_launchers_note()) &&
-      is_heard(channel, run))
-    throw still_recording(run);
+  refuse_if_recording(channel, run);
   const std::string doubt = publish(channel, {run, std::nullopt, true}, kSlowDiskLimit);
   if (!doubt.empty()) throw Unsure(doubt);
+}
+
+void delete_job(const JobFolder& job, const RunInfo& run) {
+  await_end_of_job(job, run);
+  JobStore(job).add_facts({run, std::nullopt, true});
 }
 
 Delivery recover(Channel& channel, const Write& spool) {

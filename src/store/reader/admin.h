@@ -21,9 +21,9 @@ void delete_run(Channel& channel, const RunInfo& run);
 // a second to be sure that one was killed.
 bool job_is_alive(const JobFolder& job, Nanos patience_ns);
 
-// For a run that has collectors of its own, before delete_run(). Unless it has a note, this throws
+// As delete_run(), for a run that has collectors of its own. Unless it has a note, this throws
 // BadInput if its job is still there after some seconds, and Unsure if nothing shows its end.
-void await_end_of_job(const JobFolder& job, const RunInfo& run);
+void delete_job(const JobFolder& job, const RunInfo& run);
 
 // Returns once all of a spool file's entries are on two collectors, or throws Unsure when the
 // collectors have stopped taking them.

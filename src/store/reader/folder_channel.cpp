@@ -113,7 +113,8 @@ void FolderChannel::send(Slot slot, const Request& request) {
       from_disk_[raw(slot)] = outcome.reply;
       return forward(slot, request);
     }
-    if (!outcome.reply) outcome.error = kNotRunning;
+    if (!outcome.reply)
+      outcome.error = folder_.has_launcher() ? "it is not running, though a run is" : kNotRunning;
   } catch (const std::runtime_error& failure) {
     outcome.error = failure.what();
   }

@@ -85,15 +85,24 @@ void JobStore::gather() {
   whole_ = std::move(whole);
 }
 
+void JobStore::note_killed_collectors() {
+  for (const Slot slot : all_slots(kReplicas)) {
+    const bool killed = folder_.was_killed_with_the_rest(slot);
+    if (std::exchange(killed_[raw(slot)], killed) != killed) whole_.reset();
+  }
+}
+
 // Nothing in a slot tells of an addition that has been removed, so those of the others must.
 bool JobStore::may_have_lost(const JobCopy& one) const {
-  return one.may_have_lost() || std::ranges::any_of(copies_, &JobCopy::has_added_entries);
+  return one.may_have_lost() || killed_[raw(one.slot())] ||
+         std::ranges::any_of(copies_, &JobCopy::has_added_entries);
 }
 
 const JobStore::Whole& JobStore::survey() {
   if (std::optional<Manifest> manifest = folder_.manifest()) manifest_ = std::move(manifest);
   for (const Slot slot : all_slots(kReplicas)) refresh(slot);
-  if (whole_) return *whole_;
+  // There may be room by now.
+  if (whole_ && std::ranges::all_of(whole_->unsure, &std::string::empty)) return *whole_;
   gather();
   if (std::ranges::any_of(copies_, [&](const JobCopy& one) { return may_have_lost(one); })) {
     for (const auto& [id, log] : whole_->logs) make_good(log);
@@ -125,6 +134,24 @@ Generation JobStore::next_row(const Slice& log, Generation from) {
   return next;
 }
 
+// A store that is full or read-only must not hide what was saved, nor call saved what never was.
+bool JobStore::may_presume(const Slice& log, Slot lacking, const std::system_error& failure) {
+  std::vector<Slot> behind = all_slots(kReplicas);
+  std::erase_if(behind, [&](Slot slot) { return extent_in(slot, log.log) == log.extent; });
+  if (std::ranges::any_of(behind, [&](Slot slot) { return copy(slot).may_have_lost(); }))
+    return true;
+  if (!killed_[raw(lacking)]) {
+    if (behind.size() == 1) return true;
+    // A delivery that has run out of room leaves a lone copy, which it has not confirmed.
+    if (is_lack_of_room(failure) && !folder_.was_recovered()) return false;
+  }
+  for (const Slot slot : behind) {
+    whole_->unsure[raw(slot)] = fmt::format(
+        "it may have lost its last records, and cannot be given them: {}", failure.what());
+  }
+  return false;
+}
+
 void JobStore::make_good(const Slice& log) {
   const auto has_all = [&](Slot slot) { return extent_in(slot, log.log) == log.extent; };
   std::optional<Slot> lacking;
@@ -145,13 +172,7 @@ void JobStore::make_good(const Slice& log) {
       folder_.add(*lacking, {{log.log, std::move(some)}});
     }
   } catch (const std::system_error& failure) {
-    // A store that is full or read-only must not hide what was saved. But a lone copy on a full
-    // disk, with no sign of a loss, is what a delivery leaves that has run out of room.
-    const auto shows_loss = [&](Slot slot) { return !has_all(slot) && copy(slot).may_have_lost(); };
-    const std::vector<Slot> slots = all_slots(kReplicas);
-    if (is_lack_of_room(failure) && std::ranges::count_if(slots, has_all) == 1 &&
-        std::ranges::none_of(slots, shows_loss))
-      return;
+    if (!may_presume(log, *lacking, failure)) return;
   }
   if (!delivers_) copy(*lacking).presume(log.log, log.extent);
 }
@@ -162,10 +183,11 @@ Reply JobStore::query(Slot slot, const Request& request) {
   const bool abandoned = manifest_ && !manifest_->run.note && folder_.is_deserted();
   if (manifest_ && manifest_->run.deleted)
     return {disk_state(slot, true, ""), "", {manifest_->run}};
+  if (abandoned || (manifest_ && manifest_->run.note)) note_killed_collectors();
   refresh(slot);
   JobCopy& own = copy(slot);
   const auto has_additions = [&](Slot one) { return !folder_.additions(one).empty(); };
-  if (!manifest_ || own.may_have_lost() || own.host().empty() ||
+  if (!manifest_ || own.may_have_lost() || killed_[raw(slot)] || own.host().empty() ||
       std::ranges::any_of(all_slots(kReplicas), has_additions)) {
     survey();
   }
@@ -174,6 +196,7 @@ Reply JobStore::query(Slot slot, const Request& request) {
   if (reply.problem.empty() && !own.problem().empty() && !(lists && whole_->ended)) {
     reply.problem = own.problem();
   }
+  if (reply.problem.empty() && whole_) reply.problem = whole_->unsure[raw(slot)];
   for (Slice& slice : reply.slices) {
     if (!slice.damaged_at || !slice.entries.empty() || !survey().logs.contains(slice.log.id))
       continue;
@@ -196,6 +219,8 @@ Reply JobStore::query(Slot slot, const Request& request) {
   if (reply.runs.empty()) reply.runs.push_back({manifest_->run});
   reply.runs[0].merge(manifest_->run);
   if (abandoned) reply.runs[0].merge({run, kAbandoned});
+  if (const auto silent_ns = reply.runs[0].note ? std::nullopt : folder_.silent_ns())
+    reply.heartbeats.push_back({{run.id, kLauncher}, *silent_ns});
   if (lists && reply.runs[0].info.hosts.empty()) reply.runs[0].info.hosts = run.hosts;
   return reply;
 }

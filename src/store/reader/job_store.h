@@ -2,7 +2,8 @@
 // whether they are running, or can be reached. One thread.
 //
 // An entry that no two files hold may have been saved all the same, if one that lacks it is damaged
-// or may be cut short. It is then added to that slot, and counts as saved even if that fails.
+// or may be cut short. It is then added to that slot. If that fails, it counts as saved where a
+// loss can be seen, and is otherwise in doubt.
 #pragma once
 
 #include <algorithm>
@@ -21,6 +22,7 @@ class JobStore {
   // Nobody can know that a collector has ended for good, so its file is left alone: facts go into
   // the manifest, and entries into files of their own. Throws std::runtime_error.
   Reply write(Slot slot, const Write& write);
+  void add_facts(const RunFacts& run);
   // Until they are next needed, so that a reader that is idle holds no deleted run's space.
   void close_files() { std::ranges::for_each(copies_, &JobCopy::close_files); }
 
@@ -30,6 +32,7 @@ class JobStore {
     std::map<LogId, Slice> logs;       // Each at its furthest, without entries.
     bool ended = false;                // Each log is closed, and none seems to be missing.
     bool sure = false;                 // So, or enough files are sound that no more was saved.
+    std::array<std::string, kReplicas> unsure;  // Why what a sound slot lacks proves nothing.
   };
   const Whole& survey();
   // After survey(): some entries from `from` on, from whichever slot has that one whole.
@@ -46,15 +49,19 @@ class JobStore {
   CollectorState state_of(Slot slot);
   void gather();
   [[nodiscard]] bool may_have_lost(const JobCopy& one) const;
-  void add_facts(const RunFacts& run);
   [[nodiscard]] std::optional<Manifest> manifest_from_rows();
   Extent extent_in(Slot slot, const Log& log);
+  void note_killed_collectors();
+  // For a log that could not be added to a slot. If not, it may put slots in doubt.
+  bool may_presume(const Slice& log, Slot lacking, const std::system_error& failure);
   void make_good(const Slice& log);
 
   JobFolder folder_;
   bool delivers_;
   std::optional<Manifest> manifest_;
   std::array<JobCopy, kReplicas> copies_;
+  // Killed with their job. Their footprints are up to a second old, and a cut there is not seen.
+  std::array<bool, kReplicas> killed_{};
   std::optional<Whole> whole_;  // Until any file changes.
 };
 

@@ -11,6 +11,7 @@ void Quorum::add(const Reply& reply, const Slice* slice) {
   }
   Copy added{reply.state, {}, reply.state.sure_of(log_) && reply.problem.empty()};
   if (slice != nullptr && slice->log == log_) added.extent = slice->extent;
+  if (!reply.heartbeats.empty()) added.silent_ns = reply.heartbeats[0].age_ns;
   const auto seen = std::ranges::find(reply.elsewhere, log_.id, &Sighting::log);
   if (seen != reply.elsewhere.end()) added.elsewhere = seen->extent;
   std::erase_if(copies_, [&](const Copy& old) { return old.state.slot == added.state.slot; });
@@ -56,6 +57,7 @@ Progress Quorum::progress() const {
     const std::string closing = extent.closing.value_or("");
     if (tells_of_failure(closing) || tells_of_failure(note)) {
       progress.failure = tells_of_failure(closing) ? closing : note;
+      progress.failed_afterwards = extent.closing == "";
     } else if (progress.closed || note.starts_with(kRecordingStopped)) {
       progress.incomplete = progress.closed ? closing : note;
     } else if (sure) {
@@ -71,6 +73,8 @@ Progress Quorum::progress() const {
     hosts.insert(copy.state.host);
     ++progress.copies;
   }
+  if (!progress.over && sure)
+    progress.silent_ns = std::ranges::min_element(copies_, {}, &Copy::silent_ns)->silent_ns;
   progress.hosts = static_cast<std::uint32_t>(hosts.size());
   return progress;
 }

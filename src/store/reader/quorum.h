@@ -31,6 +31,7 @@ class Quorum {
     std::optional<Extent> extent;  // Nothing if it lacks the log.
     bool sure = false;
     std::optional<Extent> elsewhere;  // As in Reply.
+    std::optional<Nanos> silent_ns;
   };
   // The furthest first.
   [[nodiscard]] const std::vector<Copy>& copies() const { return copies_; }

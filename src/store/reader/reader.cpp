@@ -14,6 +14,7 @@ namespace lastin {
 namespace {
 
 constexpr Nanos kFollowPause = 50 * kMilli;
+constexpr Nanos kFollowedSilence = 10 * kSecond;
 // For the last collector's answer, which only the count of copies needs.
 constexpr Nanos kGrace = 50 * kMilli;
 constexpr std::size_t kMaxRemembered = 4096;
@@ -28,6 +29,7 @@ struct Reader::State {
   std::mutex mutex;
   std::vector<std::unique_ptr<Channel>> idle;
   std::map<LogId, Generation> final_to;  // Before this, any one replica's word will do.
+  std::map<LogId, Nanos> first_silence_ns;
 
   // A channel, for one thread until the result is destroyed.
   auto lease() {
@@ -52,6 +54,16 @@ struct Reader::State {
     return progress;
   }
 
+  // The silence must have grown, since a host's clock that is behind gives one that stays the same.
+  bool has_stayed_silent(const Progress& progress) {
+    const std::lock_guard lock(mutex);
+    if (!progress.silent_ns) return first_silence_ns.erase(progress.log.id), false;
+    if (first_silence_ns.size() >= kMaxRemembered) first_silence_ns.clear();
+    const Nanos first_ns =
+        first_silence_ns.try_emplace(progress.log.id, *progress.silent_ns).first->second;
+    return *progress.silent_ns - first_ns >= kFollowedSilence;
+  }
+
   bool known_final(LogId log, Generation generation) {
     const std::lock_guard lock(mutex);
     const auto found = final_to.find(log);
@@ -61,6 +73,7 @@ struct Reader::State {
 
 std::string Progress::pending_reason() const {
   if (!doubt.empty()) throw Unsure(doubt);
+  if (silent_ns) return "the run is silent: its job is gone, suspended or cut off";
   if (!over) return "it has not been triggered yet, or its record is on its way";
   if (!incomplete.empty()) return fmt::format("the recording ends before it: {}", incomplete);
   if (closed && failure.empty()) return "the run ended before it";
@@ -150,6 +163,7 @@ Progress Reader::wait_for(const Log& log, Generation generation, Nanos timeout_n
       progress = state_->remember(survey(*channel, log));
       progress.over = progress.closed || !writes;
     }
+    progress.over = state_->has_stayed_silent(progress) || progress.over;
     const LocalTime asked = channel->now();
     const bool over = progress.over && progress.doubt.empty();
     if (generation < progress.end || over || asked - start >= timeout_ns) return progress;
