@@ -13,6 +13,7 @@ set(with_faults mpi_sampling
 set(without_witness accounts examples mpi_neighbours mpi_own_code mpi_steps mpi_uneven_models)
 # In one piece these would run on alone for minutes.
 set(parts_of_mpi_causes 4)
+set(parts_of_mpi_grown_calls 2)
 set(parts_of_mpi_states 2)
 set(parts_of_mpi_waits 2)
 

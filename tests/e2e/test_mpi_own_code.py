@@ -7,6 +7,9 @@ import pytest
 
 from bench.mpi.jobs import OPENMPI, PROGRAMS
 from mpi_programs import build, record, sanitizer_options  # noqa: F401
+from unstalled import unstalled
+
+HALF_AN_OUTPUT_S = 0.075
 
 each_transport = pytest.mark.parametrize("transport", ["auto", "udp"])
 
@@ -18,7 +21,9 @@ def over(transport):
 @each_transport
 @pytest.mark.parametrize("every, writer", [(45, -1), (45, 1), (10, -1)])
 def test_output_has_its_state_and_stack(lastin, build, every, writer, transport):  # noqa: F811
-    record(lastin, OPENMPI, 2, build(OPENMPI, "sleepers.c"), every, writer, **over(transport))
+    program = build(OPENMPI, "sleepers.c"), every, writer
+    unstalled(lastin, HALF_AN_OUTPUT_S,
+              lambda: record(lastin, OPENMPI, 2, *program, **over(transport)))
     [step] = lastin.json("why", "step", 90)
     cause = next(one for one in step["causes"] if one["kind"] == "op")
     assert cause["excess_ns"] > 75_000_000 and cause["state"] == "blocked"

@@ -2,7 +2,6 @@
 
 import contextlib
 import select
-import shutil
 
 import psutil
 import pytest
@@ -11,20 +10,9 @@ from bench.mpi.jobs import OPENMPI
 from edge_jobs import agent_of, edges, rank_process, wait_for_saved  # noqa: F401
 from mpi_programs import (  # noqa: F401
     SANITIZER, build, counts, mpirun, record, sanitizer_options)
-from scripts import machine_stalls
+from unstalled import unstalled
 
 HALF_A_RING_S = 0.05
-
-
-def with_its_cores(lastin, run_job):
-    """A job is void, and its record is not read, if a hypervisor took a core for half a ring."""
-    for _ in range(10):
-        with machine_stalls.watching() as stalls:
-            result = run_job()
-        if all(stall.core is None or stall.length_s < HALF_A_RING_S for stall in stalls):
-            return result
-        shutil.rmtree(lastin.folder / "lastin-data")
-    raise AssertionError(f"the machine stalls too much: {stalls}")
 
 
 @pytest.mark.parametrize("transport", ["auto", "udp"])
@@ -32,7 +20,7 @@ def test_four_times_a_solvers_rate_drops_none(lastin, edges, transport, monkeypa
     monkeypatch.setenv("LASTIN_TRANSPORT", transport)
     count = 50_000 if SANITIZER else 500_000
     program = edges(), "burst", count, 20 if SANITIZER else 5
-    with_its_cores(lastin, lambda: record(lastin, OPENMPI, 2, *program))
+    unstalled(lastin, HALF_A_RING_S, lambda: record(lastin, OPENMPI, 2, *program))
     assert counts(lastin) == {"world": count}
 
 
@@ -55,7 +43,7 @@ def test_a_communicator_made_in_every_step(lastin, edges):
         assert job.wait(timeout=60 if SANITIZER else 5) == 0
         return agent_bytes, peaks_kb
 
-    agent_bytes, peaks_kb = with_its_cores(lastin, run_job)
+    agent_bytes, peaks_kb = unstalled(lastin, HALF_A_RING_S, run_job)
     assert SANITIZER or max(agent_bytes) < 30e6, agent_bytes
     assert counts(lastin) == {"world": steps, "world.dup0": steps}
     assert SANITIZER or peaks_kb[1] - peaks_kb[0] < 1_000, peaks_kb

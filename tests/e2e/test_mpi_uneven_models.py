@@ -5,12 +5,15 @@ import pytest
 from bench.mpi.jobs import OPENMPI
 from mpi_programs import SANITIZER, build, record, sanitizer_options  # noqa: F401
 from step_clocks import Witness
+from unstalled import unstalled
+
+HALF_A_DELAY_S = 0.2
 
 
 @pytest.fixture
 def model(lastin, build):  # noqa: F811
-    return lambda name, ranks=2: record(
-        lastin, OPENMPI, ranks, build(OPENMPI, "uneven_models.c", "-fopenmp"), name)
+    return lambda name, ranks=2: unstalled(lastin, HALF_A_DELAY_S, lambda: record(
+        lastin, OPENMPI, ranks, build(OPENMPI, "uneven_models.c", "-fopenmp"), name))
 
 
 def test_the_work_of_every_step_is_not_called_seldom_beside_a_lone_solver(lastin, model):
