@@ -39,10 +39,21 @@ they take one test together, and a call that had a miss then takes its own.
 - ctest's `PROCESSOR_AFFINITY` does nothing in Debian's build. Tests claim their cores as they claim ports.
 - Running the test of stops many times found a fault in the product ([overdue-ops.md](overdue-ops.md)).
 
+## Whose the void trials are
+
+Whole runs failed with over a fifth of a case's trials void, and no wrong answer. So the witnesses now split a loss into running,
+queued, asleep and the rest, which only a hypervisor can have taken. A trial that the rest alone would void is left out of the fifth.
+
+That was not the whole cause. In the `threads` scenario, two ranks' second threads could land on one core and poll for each other,
+and both main threads then lost 8.6 ms waiting for them. Each second thread now has its own core. The wait still counts as a loss,
+since the main thread's op is truly that much longer.
+
+`MPI_Comm_create_from_group` sleeps in Open MPI 5, so all 68 trials of three jobs were void. It also takes longer each time: about
+10 ms at first on a loaded machine, and over 100 ms by the 190th. Sleep that all ranks share is no longer a rival, and its jobs are short.
+
 ## Still to do
 
 - There are three witnesses (`own_clock.h`, `losses.h`, `step_clocks.h`), where one might serve.
 - `own_clock.py` takes from the record's durations whether a stall fell just before a call.
-- `test_corrins_delays_are_found` has no witness, and `test_mpi_pace.py` still holds claims of speed. One of those failed beside other
-  tests on eight cores: at 170,000 new communicators a second the rings last 56 ms, and a lost creation stops the recording.
+- `test_mpi_pace.py` still holds claims of speed, though only in jobs from which no core was stolen for 50 ms.
 - `dropped_only_past_the_buffer` allows one second on the wall clock, where the other checks go through `History.elapsed`.

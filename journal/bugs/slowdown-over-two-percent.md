@@ -14,4 +14,4 @@ that was for correctness only.
 
 ## Test
 
-`test_a_solver_on_a_full_node_is_slowed_by_under_two_percent` in `tests/e2e/known/test_slowdown.py`.
+`test_a_solver_on_small_tiles_is_slowed_by_under_two_percent` in `tests/e2e/known/test_slowdown.py`.

@@ -36,10 +36,10 @@ def promised():
         raise BrokenPromise(failure) from failure
 
 
-def known_issue(name, always=True):
-    """If the bug shows `always`, a pass fails too, so that no fixed bug stays listed."""
+def known_issue(name):
+    """A pass fails too, so the bug must show every time, and no fixed bug stays listed."""
     marked.add(name)
-    return pytest.mark.xfail(reason=name, raises=BrokenPromise, strict=always)
+    return pytest.mark.xfail(reason=name, raises=BrokenPromise, strict=True)
 
 
 def is_known_issue(item, error):

@@ -39,12 +39,11 @@ def test_pytest(lastin, source, passes):
 
 @pytest.mark.parametrize("folder, mark, body, passes", [
     ("known", "known_issue('a')", "with promised(): assert False", True),
-    ("known", "known_issue('a', always=False)", "with promised(): assert True", True),
     ("known", "known_issue('a')", "with promised(): assert True", False),
-    ("known", "known_issue('a', always=False)", "assert False", False),
-    ("known", "known_issue('a', always=False)", "with promised(): {}['a']", False),
-    ("known", "known_issue('a', always=False)", "pytest.skip('no')", False),
-    ("known", "known_issue('a', always=False)", "pytest.xfail('no')", False),
+    ("known", "known_issue('a')", "assert False", False),
+    ("known", "known_issue('a')", "with promised(): {}['a']", False),
+    ("known", "known_issue('a')", "pytest.skip('no')", False),
+    ("known", "known_issue('a')", "pytest.xfail('no')", False),
     ("known", "pytest.mark.xfail", "with promised(): assert False", False),
     (".", "known_issue('a')", "with promised(): assert False", False),
 ])

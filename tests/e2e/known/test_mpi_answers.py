@@ -1,18 +1,25 @@
 """Open bugs in what lastin says about MPI programs, and in `top`."""
 
+import os
+
 from bench import culprits
+from bench.mpi.jobs import OPENMPI
 from conftest import LASTIN
 from known_issues import known_issue, promised
-from mpi_programs import build, record, saved  # noqa: F401
-from test_mpi_uneven_models import model  # noqa: F401
+from mpi_programs import build, mpirun  # noqa: F401
 
 
-@known_issue("bare-collectives-are-dropped", always=False)
-def test_ten_million_collectives_a_second_are_saved(lastin, model):  # noqa: F811
-    model("bare", 1)
+@known_issue("bare-collectives-are-dropped")
+def test_ten_million_collectives_a_second_are_saved(lastin, build):  # noqa: F811
+    """On one core, so that whatever slows the rank slows its agent too."""
+    program = build(OPENMPI, "uneven_models.c", "-fopenmp")
+    job = lastin.spawn("taskset", "-c", max(os.sched_getaffinity(0)), LASTIN, "mpi", "--",
+                       *mpirun(OPENMPI, 1, program, "bare"))
+    job.communicate(timeout=120)
+    assert job.returncode == 0
     rows = lastin.json("barriers")
     with promised():
-        assert [row["dropped"] for row in rows] == [0]
+        assert sum(row["dropped"] for row in rows) == 0
 
 
 @known_issue("top-undercharges-equally-slow-nodes")

@@ -1,18 +1,22 @@
-"""The promised slowdown, in one short run. `make bench` measures it properly."""
+"""The promised slowdown, in instructions, which no noise moves. `make bench` measures the time."""
 
-import os
+import re
 
-from conftest import LASTIN
+from conftest import ROOT
 from known_issues import known_issue, promised
+from mpi_programs import counts, record
+from test_mpi_cost import callgrind, own_instructions
 
-from bench.mpi import applications, overhead
+from bench.mpi.jobs import OPENMPI
 
 
-@known_issue("slowdown-over-two-percent", always=False)
-def test_a_solver_on_a_full_node_is_slowed_by_under_two_percent(tmp_path):
-    bench = overhead.Bench(tmp_path, sorted(os.sched_getaffinity(0))[-2:],
-                           {"lastin": f"{LASTIN} mpi --store out -- {overhead.PLAIN}"})
-    ratio, _ = bench.run("lastin", applications.solver(tmp_path, 10, 20_000, switched=True))
-    assert bench.generations()[0] > 0
+@known_issue("slowdown-over-two-percent")
+def test_a_solver_on_small_tiles_is_slowed_by_under_two_percent(lastin, tmp_path):
+    """The wrappers alone, without what the agent and the collectors take on a full node."""
+    solver, output = OPENMPI.build(ROOT / "bench" / "mpi" / "cg.c", tmp_path), tmp_path / "counts"
+    record(lastin, OPENMPI, 1, *callgrind(output), solver, 10, 128, 5_000)
+    assert counts(lastin)["world"] > 10_000
+    [total] = re.findall(r"^totals: (\d+)", output.read_text(), re.MULTILINE)
+    share = own_instructions(output, "wrapper<") / int(total)
     with promised():
-        assert ratio < 1.02
+        assert share < 0.02
