@@ -59,6 +59,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
       totals_(ranks_, clock_, placement_),
       marks_(facts_, placement_, barriers_, walker_, inheritance_),
+      most_backlog_(config.most_backlog),
       born_(host.now()) {
   // The timer is slack enough for the next turn to find the rest due.
   profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);
@@ -169,6 +170,7 @@ void Agent::read_timelines() {
   // A predecessor's last window is lost, and so reads as not known.
   if (!has_read_ && inheritance_.is_successor) totals_.advance(true);
   barriers_.budget().on_turn(clock_.horizon(), ranks_.churn());
+  if (ended_) barriers_.budget().hurry();
   has_read_ = stirred_ = true;
   if (const std::vector<LaneHistory>& lanes = ranks_.all().front().lanes(); !lanes.empty()) {
     if (const std::optional<RunTime> began = lanes.front().began()) {
@@ -341,7 +343,9 @@ void Agent::settle() {
     marks_.advance(clock_.horizon(), ended_);
     if (!walker_.idle() && walks_may_run()) {
       held_since_.reset();
+      const LocalTime began = mesh().now();
       walker_.run();
+      barriers_.budget().on_walked(mesh().now() - began);
     }
     barriers_.flush();
     if (const auto facts = facts_.take(std::max<Nanos>(clock_.horizon().ns, 0), ended_))
@@ -376,6 +380,7 @@ void Agent::on_tick(LocalTime /*now*/) {
   watch_contact();
   guard([&] {
     if (!has_read_) return;
+    communicators_.shed_backlog(most_backlog_);
     communicators_.review(unheard());
     barriers_.flush();
   });

@@ -20,6 +20,8 @@ struct AgentConfig {
   std::vector<RankSegment> ranks;  // Ascending.
   HostView::Reading origin;        // Before any rank wrote.
   Inheritance inheritance;
+  // Rows that wait for another agent's, over all communicators. This is over a minute of a solver.
+  std::uint64_t most_backlog = 4'000'000;
 };
 
 class Agent final : public Core, Walker::Listener {
@@ -88,6 +90,7 @@ class Agent final : public Core, Walker::Listener {
   Totals totals_;
   MarkRecorder marks_;
 
+  std::uint64_t most_backlog_;
   LocalTime born_;
   std::optional<Epoch> next_epoch_;
   std::string stop_reason_;  // Once recording has stopped.

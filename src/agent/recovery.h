@@ -22,7 +22,8 @@ class Epoch {
  public:
   enum class Cause : std::uint8_t { death, lost_contact };
 
-  explicit Epoch(std::uint32_t incarnation = 1) : incarnation_(incarnation) {}
+  Epoch() = default;
+  explicit Epoch(std::uint32_t incarnation) : incarnation_(incarnation) {}
 
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
   [[nodiscard]] Epoch next(Cause cause, NodeId agent) const;
@@ -34,7 +35,7 @@ class Epoch {
   [[nodiscard]] std::string reason() const;
 
  private:
-  std::uint32_t incarnation_;
+  std::uint32_t incarnation_ = 1;
 };
 
 // A damaged timeline would kill each successor, so those that keep dying are given less to do.

@@ -176,6 +176,22 @@ TEST(Recovery, RecordingBeginsWhenAFirewallIsLiftedAfterTheRanksHaveRunOutOfRoom
               AllOf(Not(IsEmpty()), Each(Key(HasSubstr("could not reach")))));
 }
 
+TEST(Recovery, RowsThatOutgrowTheirRoomAreDroppedFromTheOldest) {
+  Scenario scenario = three_hosts(30'000, 100 * kMicro);
+  scenario.conditions.faults = {{FaultKind::cut, NodeId{4}, {}, {500 * kMilli}, {2'500 * kMilli}}};
+  scenario.delays = {{29'000, 5, DelayKind::extra_work, 5 * kMilli}};
+  const Execution execution(scenario);
+  Ledger ledger;
+  Job job(execution, ledger, {.most_backlog = 8'000});
+  ASSERT_TRUE(job.finish());
+  const Findings findings = judge(execution, job, ledger);
+  EXPECT_THAT(findings.complaints, IsEmpty());
+  EXPECT_EQ(findings.named, 1);
+  EXPECT_LT(findings.dropped, 18'000);
+  EXPECT_THAT(ledger.world().dropped,
+              testing::ElementsAre(Key(HasSubstr("rank 4's host was stopped, cut off"))));
+}
+
 TEST(Recovery, AnOutageThatLastsToTheEndLeavesNothingPending) {
   Scenario scenario = three_hosts(200, 25 * kMilli);
   scenario.conditions.faults = {{FaultKind::cut, NodeId{4}, {}, {kSecond}}};

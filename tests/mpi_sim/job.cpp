@@ -187,7 +187,7 @@ Job::Job(const Execution& execution, RecordSink& sink, JobOptions options)
     agent_of.push_back(placement_.agent(host));
   }
 
-  agent::AgentConfig config{.fan_in = placement_.fan_in};
+  agent::AgentConfig config{.fan_in = placement_.fan_in, .most_backlog = options_.most_backlog};
   config.node.layout = std::make_shared<Layout>(run, config.fan_in, agent::agents_among(agent_of));
   config.agent_of = std::make_shared<std::vector<NodeId>>(std::move(agent_of));
   for (; running_ < hosts_.size(); ++running_) {

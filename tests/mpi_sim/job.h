@@ -35,7 +35,8 @@ struct JobOptions {
   // Makes a job of this many hosts, of `ranks_per_host` each, out of few timelines. The first ranks
   // of the execution are each host's first rank, and the rest stand in for every host's others.
   std::uint32_t cloned_hosts = 0;
-  std::vector<RankEnd> ends;     // In order of time. Each wakes its agent.
+  std::vector<RankEnd> ends;  // In order of time. Each wakes its agent.
+  std::uint64_t most_backlog = agent::AgentConfig().most_backlog;
   bool spills = false;           // Ranks can keep for a late agent what their rings cannot.
   std::vector<AgentKill> kills;  // In order of time. With any, records take the way of shipping.h.
 };

@@ -15,8 +15,10 @@ TEST(InheritedRedoLog, AChangeIsWholeOrAbsentWhereverItsWriterIsKilled) {
   for (int round = 0; round < 30; ++round) {
     const std::string before = log.contents();
     const pid_t writer = checked(fork(), "fork");
-    for (char letter = 0; writer == 0; ++letter) {
-      log.write(std::string(kBlock, letter), [&] { return std::string(kBlock, letter); });
+    if (writer == 0) {
+      for (char letter = 0;; ++letter) {
+        log.write(std::string(kBlock, letter), [&] { return std::string(kBlock, letter); });
+      }
     }
     // A reader beside the writer may find a file cut short, which shows that it has begun too.
     try {

@@ -11,8 +11,7 @@ using timeline::Origin;
 
 constexpr std::array kOriginWords{"dup",   "split", "create", "cart",
                                   "graph", "merge", "group",  "inter"};
-// Over a minute of a solver, for which an agent may be cut off. It is for all communicators.
-constexpr std::uint64_t kMostBacklog = 4'000'000;
+constexpr std::uint64_t kFurthestCrossing = 4'000'000;
 // Walks may still cross a communicator that has been freed.
 constexpr std::size_t kKeptRetired = 2'048;
 constexpr std::size_t kMostSearchedForCrossing = 4'096;
@@ -320,10 +319,10 @@ void Communicators::give_up_forgotten() {
   }
 }
 
-void Communicators::shed_backlog() {
+void Communicators::shed_backlog(std::uint64_t most) {
   std::uint64_t backlog = 0;
   for (const auto& [place, communicator] : all_) backlog += communicator.reduction.backlog();
-  if (backlog <= kMostBacklog) return;
+  if (backlog <= most) return;
   for (auto& [place, communicator] : all_) {
     Reduction& reduction = communicator.reduction;
     if (2 * reduction.backlog() < backlog / all_.size()) continue;
@@ -500,7 +499,6 @@ void Communicators::report_laggards(Communicator& communicator, const Unheard& u
 }
 
 void Communicators::review(const Unheard& unheard) {
-  shed_backlog();
   reviews_in_touch_ = unheard.agents.empty() ? reviews_in_touch_ + 1 : 0;
   if (reviews_in_touch_ >= kReviewsForRows) give_up_forgotten();
   count_collectives();
@@ -548,7 +546,7 @@ std::optional<Crossing> Communicators::crossing(const Group& group, std::uint32_
     const std::uint64_t entered = communicator.reduction.entered_here();
     const std::uint32_t back =
         (timeline::generation_key(communicator.id, entered) - key) & ~timeline::kNoGeneration;
-    if (back == 0 || back > std::min(entered, kMostBacklog)) continue;
+    if (back == 0 || back > std::min(entered, kFurthestCrossing)) continue;
     return crossing_at(communicator, entered - back);
   }
   return std::nullopt;

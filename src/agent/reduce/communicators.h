@@ -39,6 +39,8 @@ class Communicators {
   void on_missing(NodeId from, ByteReader& in);
   // Passes on the generations that have become complete.
   void advance(Walker& walker);
+  // If more rows than that wait, those that have most lose their older half.
+  void shed_backlog(std::uint64_t most);
   // A few times a second: reports who is missing from generations that stay open.
   void review(const Unheard& unheard);
 
@@ -64,7 +66,6 @@ class Communicators {
   void on_all_freed(Communicator& communicator);
   void abandon(Communicator& communicator, const std::string& reason);
   void give_up_before(const Communicator& later);
-  void shed_backlog();
   void forget_retired();
   // In the order of making.
   std::vector<Communicator*> live();

@@ -20,6 +20,9 @@ constexpr double kCostOfAnEntryNs = 200;
 constexpr double kMostEntriesWalked = decltype(timeline::Lane::entries)::kSize;
 // So a barrier's generations, which do not overlap, are charged less than any allowance.
 constexpr Nanos kDurationToCost = 64;
+// Beyond this the agent was stopped, and walks are no dearer for that.
+constexpr Nanos kMostOverrun = 4;
+constexpr Nanos kCreditAtTheEndNs = kSecond;
 constexpr std::size_t kTurnsKept = 600;
 
 }  // namespace
@@ -56,10 +59,22 @@ bool WalkBudget::take(Kind kind, RunTime from, RunTime to) {
   const double entries = kind == Kind::ordinary ? 0
                                                 : std::clamp(entries_by(to) - entries_by(from), 0.0,
                                                              kMostEntriesWalked);
-  credit_ns -= std::min(kCostOfARecordNs + static_cast<Nanos>(entries * kCostOfAnEntryNs),
-                        (to - from) / kDurationToCost);
+  const Nanos cost_ns = std::min(kCostOfARecordNs + static_cast<Nanos>(entries * kCostOfAnEntryNs),
+                                 (to - from) / kDurationToCost);
+  credit_ns -= cost_ns;
+  estimated_ns_ += cost_ns;
   ++under_way_;
   return true;
+}
+
+void WalkBudget::on_walked(Nanos took_ns) {
+  const Nanos estimated_ns = std::exchange(estimated_ns_, 0);
+  credit_ns_[raw(Kind::unusual)] -=
+      std::clamp<Nanos>(took_ns - estimated_ns, 0, kMostOverrun * estimated_ns);
+}
+
+void WalkBudget::hurry() {
+  for (Nanos& credit_ns : credit_ns_) credit_ns = std::min(credit_ns, kCreditAtTheEndNs);
 }
 
 }  // namespace lastin::agent

@@ -25,6 +25,11 @@ class WalkBudget {
   void on_turn(RunTime now, std::uint64_t entries);
   // Whether the generation between those two times may be walked so. Then release() must follow.
   bool take(Kind kind, RunTime from, RunTime to);
+  // How long those that were taken since the last call kept the agent busy. On a crowded host that
+  // is several times the estimate.
+  void on_walked(Nanos took_ns);
+  // The ranks have ended, and wait only so long.
+  void hurry();
   void release(std::size_t generations) { under_way_ -= generations; }
 
  private:
@@ -32,6 +37,7 @@ class WalkBudget {
 
   std::deque<std::pair<RunTime, std::uint64_t>> turns_{{}};
   std::array<Nanos, 3> credit_ns_{};
+  Nanos estimated_ns_ = 0;
   std::size_t under_way_ = 0;
 };
 

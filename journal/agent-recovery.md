@@ -1,0 +1,44 @@
+# Agents come back
+
+## The problem
+
+One host's agent was killed five seconds into a job, and nothing more was saved on any host. A cut of 130 s did the same, and so did a
+pause of a minute under a solver. The lost generations read `pending` for ever. Agents shared the application's fail-stop lifecycle, were
+started only in `MPI_Init`, and kept in memory the one copy of what each communicator is.
+
+## Options
+
+These were weighed by reading. Only the chosen ones were built.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Who forgets when one agent dies? | All. They share an epoch, and end when they hear of a later one. | Mending each conversation. Rows, walks, surveys, name claims, baselines and the census would each need a resend of their own. |
+| How does a survivor forget? | It exits, and its keeper forks another. | A new `Agent` in the same process would keep its symbol tables, but make two ways back, of which the rarer is the one that matters. |
+| Who knows the live communicators? | The agent, in a checkpoint every 4,096 arrivals. | Ranks could publish them. That adds work to the probe, and says only what lives now, so nothing could be read again. |
+| Where does a successor begin? | At the last checkpoint but one. Each root skips what its log holds. | Agreeing on one generation drops all that was on its way, and needs a round of messages. The reduction already meets at the highest first row. |
+| Where does a log end? | In a redo log that is written before any send. | Asking the collectors. One that is down may hold an entry that the others lack. |
+| What does the node timeout do? | It prints a line. | A new epoch at the timeout would stop the barriers whose hosts all still answer. |
+
+The time between checkpoints follows the ring and not the clock. So at 40 generations a second a successor reads 100 to 200 s again, which
+also gives it its baselines, and under a solver a turn or two.
+
+## What it gives
+
+| Case | Before | After |
+| --- | --- | --- |
+| An agent of three killed after 5 s of 140, at 40 a second | The rest pending | 5,347 of 5,347 saved |
+| An agent stopped for 60 s of 90, at 100,000 a second | The rest pending | 3.13 million saved, 6.15 million dropped, none pending |
+
+## What was wrong at first
+
+- The previous trigger was taken from a batch's column of times, which is zero for a walked row. A successor's first generation then lasted
+  from the run's start, and blamed every delay so far. The simulator's random kills showed it at once.
+- A communicator that one host has finished and forgotten is awaited for ever by a host whose checkpoint is older. A question to the child
+  was drafted. It is simpler to give it up when a later one's rows come, or after five seconds in which all agents answer.
+- A walk was taken to cost 60 ns an entry and 30 us a record. With 1,000 communicators on a busy machine, a profile showed over three times
+  that. The budget now also charges what walks really took.
+
+## What is left
+
+Each host's open window of totals is lost with an epoch, and reads as not known. A step with no collective is walked once, so the few that
+were on their way are dropped. An agent that is stopped until its ranks have overwritten changes of communicators still ends the recording.
