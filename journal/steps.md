@@ -8,17 +8,8 @@ those were called slow. A generation is compared with others at its place in the
 
 ## Where steps are made
 
-| | Cut by each reader | A log that the root writes (chosen) |
-| --- | --- | --- |
-| Step 9,000 of 10,000, among 3 million generations | 539 ms, and growing with the step's number | 46 ms, which is one look-up |
-| Numbers | Could change as more of the run is seen | Are stored once |
-| `top`, `list`, the overview | Need a scan | Use the log's summaries, unchanged |
-
-Both are built, since `--step-at` needs the first, and they share `steps/step_builder.cpp`. The times are whole commands on
-a busy machine. Among a billion generations the look-up takes no longer.
-
-An ordinary step is a row with two more columns. Batches without call paths keep their bytes, so older stores of
-format 2 still open.
+At first the root wrote a log of steps, since a reader that cut them took 539 ms for step 9,000 of 10,000, against 46 ms for a look-up.
+[steps-from-facts.md](steps-from-facts.md) says why readers now cut them after all, and how that became as quick.
 
 ## Finding the loop
 

@@ -60,9 +60,10 @@ Delivery ship_solver(const SolverOptions& options) {
     sink.append(id, std::move(columns));
     if (const auto news = facts.take(now_ns, done + options.rows >= options.generations))
       shipper.add_facts(std::string(kFactsLog), encode_facts(*news));
-    if (done / options.rows % 64 == 63) shipper.add_totals(solver.totals());
+    // Beside these totals, rankings would need those of the path, which only an agent makes.
+    if (!options.steps && done / options.rows % 64 == 63) shipper.add_totals(solver.totals());
   }
-  shipper.add_totals(solver.totals());
+  if (!options.steps) shipper.add_totals(solver.totals());
   shipper.close(id, "");
   return shipper.finish();
 }

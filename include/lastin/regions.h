@@ -13,7 +13,7 @@ extern "C" {
 __attribute__((visibility("default"))) void lastin_region_begin(const char* name);
 __attribute__((visibility("default"))) void lastin_region_end(void);
 
-/* Time step `n` begins here. Any or all ranks may say so, and the earliest counts. A number that is
+/* Time step `n` begins here. Any or all ranks may say so, and the last one counts. A number that is
  * negative, or no higher than an earlier one, is ignored. In Fortran it is a default integer. */
 __attribute__((visibility("default"))) void lastin_step(long n);
 

@@ -7,12 +7,13 @@
 | `kMostStages`, 4 in a row | Each is a step, and the steps name the other reading. | Generated models |
 | `kMostFixedIterations`, 64 | A rarer call is still named as the other reading, unless it is named like output or came under 8 times. | Reading |
 | `kMostRuns`, 256 turns | Medians are of a sample. | Reading |
-| `kMostRivals`, 32 barriers of one size with a loop each | Those with fewest turns are not tried as the loop around the others, and nothing says so. | Reading |
-| `kMostFastSteps`, 20,000 | No steps, and readers are told how to name them. | `ASolverAloneGivesNoSteps` |
-| `kMostHeldBytes`, 24 MiB | The loop is chosen, or a leap judged, on what has been seen. | Reading |
-| `kMostMarks`, 2^18 with no generation | The oldest are forgotten. Their steps made no collective. | Reading |
-| `kMostTailCalls`, 2^20 | More than the 2 s that are held. | Reading |
-| `kMostStepsLogs`, 9 | Marked steps read `dropped`, with the reason. A tenth loop that is not marked is in no step, as the manual says. | `MarkedStepsThatAreFollowedNoFurtherReadDropped` |
+| `kCandidatesOfOneSize`, 12, and `kMostCandidates`, 64 | The smaller barriers, and those with fewest generations, are not tried. `--component` and `--step-at` reach them. | Reading |
+| 20,000 turns of under 0.1 ms | No steps, and readers are told how to name them. | `ASolverAloneGivesNoSteps` |
+| `kMostGuessEffort`, 600,000 rows | The loop is chosen on what has been seen. | Reading |
+| `kMostLaterLoops`, 8 | A further loop is not listed. `--step-at` reaches it. | Reading |
+| `kMostUses`, 64 communicators in a marked step | If none of those covers it, it is walked from its mark. | `test_thousands_of_names_do_not_stall_the_agent` |
+| `kLongestUnmarkedNs`, 2 s | A rank that has ceased to mark is no longer waited for. Steps then read as if only some ranks marked. | Reading |
+| The budgets of `CallTimer` | `--step-at` ends with status 3, and says how many calls were timed. | `AHaloIsTimedOnlyWithinABudget` |
 | `kHighestStep` | No `long` is higher. | `test_step_numbers_may_jump_as_far_as_a_long_goes` |
 | `kMostStepCauses`, 16 | The rest is `unexplained_ns`. | Reading |
 | `kMostGrownPhases`, 4 | The worst are listed, and the table of phases has all. | Reading |

@@ -16,6 +16,6 @@ A last step that leaves out all its messages still looks like output, and is non
 
 **Tests.** `tests/agent/last_step_test.cpp`, and `test_a_final_output_as_long_as_a_step_is_no_step` in `tests/e2e/test_mpi_step_shapes.py`.
 
-**Still open.** `check; if done, leave; work; sum` with a step's length of output behind it makes the same calls at the same times as `check; work; if last, leave; sum` with one more step and no output.
+**What the calls cannot tell.** `check; if done, leave; work; sum` with a step's length of output behind it makes the same calls at the same times as `check; work; if last, leave; sum` with one more step and no output.
 No rule gets both right. Dropping the turn would mend the first, and lose the second's last step with no record left to carry a doubt.
-See `test_a_final_output_is_no_step_where_steps_send_no_messages` in `tests/e2e/known/test_steps.py`.
+See `test_a_final_output_that_nothing_tells_from_a_step_is_in_doubt` in `tests/e2e/test_mpi_step_shapes.py`.

@@ -8,4 +8,4 @@ Fixed. Found by a model testing the fix of [marked-steps-follow-early-diagnostic
 
 **Fix.** They leave it after three skips in a short while.
 
-**Test.** `SteadyBarriers.OneIsLeftOnlyIfItSkipsOften`.
+**Test.** `OutlastEarlyChecksOnTheWorld`, now that [each step names its barrier](../steps-from-facts.md).

@@ -1,11 +1,11 @@
 # overlapping-communicators-share-the-steps
 
-Open. Found by a model mending [communicator-made-before-free-halves-steps](communicator-made-before-free-halves-steps.md).
+Fixed.
 
-**How it showed.** A model replaces its communicator again and again, and makes a collective on the new one before it frees the old. Marked steps on every second one read `dropped`. Found steps leave those out, and say so.
+**How it showed.** A model replaces its communicator again and again, and makes a collective on the new one before it frees the old. Marked steps on every second one read `dropped`.
 
-**Cause.** Both are in use at once, so they are two barriers, which then take turns. A log of steps is cut from one.
+**Cause.** Both are in use at once, so they are two barriers, which then take turns. A log of steps was cut from one, and moving at each turn used up the nine logs.
 
-**Tried.** Moving at each turn uses up the nine logs, as it did for [marked steps](marked-steps-end-with-their-communicator.md). One log for both needs `profile` and `compare` to read a range of steps from two barriers, which was not built.
+**Fix.** Each marked step names its own barrier: [steps-from-facts](../steps-from-facts.md). Guessed steps still leave out the turns on the other barrier, and say so.
 
-**Test.** `test_steps_on_communicators_that_overlap_are_all_saved` in `tests/e2e/known/test_steps.py`.
+**Test.** `overlapping marked` in `tests/e2e/test_mpi_step_communicators.py`, and `MoveBetweenAnyNumberOfCommunicatorsAndBack` in `tests/agent/marked_steps_test.cpp`.

@@ -8,4 +8,4 @@ Fixed. Found by a model testing the fixes of steps. f195e2d has it too.
 
 **Fix.** Any of two ranks or more will do.
 
-**Test.** `SteadyBarriers.TheMarkersOwnIsTakenBesideAFarLargerComponent`.
+**Test.** `MayBeThoseOfAComponentWithoutRank0`, now that [each step names its barrier](../steps-from-facts.md).

@@ -1,20 +1,11 @@
 # steps-without-a-collective
 
-Open. Found by a model testing 1593be0.
+Fixed where the program or the reader tells the steps.
 
-## How it showed
+**How it showed.** LAMMPS's melt as shipped has 5 steps for 250. Marked steps with no collective read `dropped`.
 
-LAMMPS's melt as shipped has 5 steps for 250. `why` and the run's last lines say that each holds about 50 turns.
+**Cause.** It makes collectives only to print, and a step needed a generation.
 
-## Cause
+**Fix.** A marked step is walked from its mark, and `--step-at` can name any call: [steps-from-facts](../steps-from-facts.md). With neither, 50 steps and a printout look like one step with 50 sub-steps, so the answers say how many turns each step holds.
 
-It makes collectives only to print, and a step needs a generation.
-
-## Fix
-
-None. Steps would have to be cut from messages and walked without a generation, and 50 steps with a printout still
-look like one step with 50 sub-steps.
-
-## Test
-
-`tests/e2e/known/test_steps.py`.
+**Test.** `test_steps_need_no_collective` in `tests/e2e/test_mpi_steps.py`, and `test_it_says_when_its_steps_hold_a_loop_with_no_collective` in `tests/e2e/test_mpi_accounts.py`.

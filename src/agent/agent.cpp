@@ -180,6 +180,8 @@ void Agent::read_timelines() {
   }
   communicators_.read(walker_);
   send_marks(communicators_.take_marks(ended_));
+  const auto part_of = [&](NodeId rank) { return communicators_.part_of(rank); };
+  for (const TimedCalls& calls : call_timers_.advance(part_of, ended_)) send_calls(calls);
   // Ranks whose rings fill fast ask for further turns, which baselines have no need of.
   if (const LocalTime now = mesh().now(); now >= sample_due_ || now < settled_) {
     sample_due_ = now + 3 * kTurnEveryNs / 4;
@@ -187,6 +189,8 @@ void Agent::read_timelines() {
   }
   if (read_all_) return;
   if (auto window = totals_.advance(ended_)) send_totals(std::move(*window));
+  if (std::ranges::any_of(ranks_.all(), &Rank::has_spawned))
+    send_facts({.at_ns = std::max<Nanos>(clock_.horizon().ns, 0), .spawned = true});
   read_all_ = ended_;
 }
 
@@ -208,9 +212,18 @@ void Agent::send_marks(MarkReports reports) {
 }
 
 void Agent::send_facts(const Facts& facts) {
-  const std::string piece = encode_facts(facts);
-  if (config().self == NodeId{0}) return facts_.add_facts(std::string(kFactsLog), piece);
-  ByteWriter& out = compose(mesh(), Topic::facts);
+  if (facts.spawned && std::exchange(told_of_spawn_, true)) return;
+  if (facts.spawned && config().self == NodeId{0}) host().warn(kSpawned);
+  send_piece(Topic::facts, std::string(kFactsLog), encode_facts(facts));
+}
+
+void Agent::send_calls(const TimedCalls& calls) {
+  send_piece(Topic::calls, TimedCalls::log_of(calls.rank), encode_timed_calls(calls));
+}
+
+void Agent::send_piece(Topic topic, const std::string& log, const std::string& piece) {
+  if (config().self == NodeId{0}) return facts_.add_facts(log, piece);
+  ByteWriter& out = compose(mesh(), topic);
   out.bytes(piece);
   mesh().route(NodeId{0}, out.view());
 }
@@ -319,6 +332,8 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
       return send_marks(decode_reports(in, placement_, kinds_));
     case Topic::facts:
       return send_facts(decode_facts(in.rest()));
+    case Topic::calls:
+      return send_calls(decode_timed_calls(in.rest()));
     case Topic::callbacks:
       return wait_for_callbacks(envelope.from);
     case Topic::answer:

@@ -4,6 +4,7 @@
 // Agents are the nodes of a run, each under the number of its lowest rank.
 #pragma once
 
+#include "agent/facts/call_timer.h"
 #include "agent/facts/mark_recorder.h"
 #include "agent/missing/early_ends.h"
 #include "agent/reduce/communicators.h"
@@ -68,6 +69,8 @@ class Agent final : public Core, Walker::Listener {
   void send_totals(TotalsWindow window);
   void send_marks(MarkReports reports);
   void send_facts(const Facts& facts);
+  void send_calls(const TimedCalls& calls);
+  void send_piece(Topic topic, const std::string& log, const std::string& piece);
   void read_sync_calls();
   void send_fix(std::optional<NodeId> only_to = {});
   void ask_for_fix();
@@ -81,6 +84,7 @@ class Agent final : public Core, Walker::Listener {
   RunClock clock_;
   OpKinds kinds_;
   Ranks ranks_;
+  CallTimers call_timers_{ranks_, clock_, placement_};
   NameRegistry names_;
   FactRecorder facts_;
   Barriers barriers_;
@@ -115,6 +119,7 @@ class Agent final : public Core, Walker::Listener {
   EarlyEnds early_ends_;
   bool ended_ = false;  // All ranks here have.
   bool read_all_ = false;
+  bool told_of_spawn_ = false;
 };
 
 }  // namespace lastin::agent

@@ -20,6 +20,7 @@ enum class Topic : std::uint8_t {
   laggards,  // Who is behind in collectives that are no generation, up a communicator's tree.
   marks,     // The steps that ranks have marked and ended, to the first agent,
   facts,     // and the other facts that readers need for steps.
+  calls,     // When a rank made calls that are no generation, to the first agent.
   callbacks  // A rank is still in the program's part of MPI_Finalize, to all.
 };
 

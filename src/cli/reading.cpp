@@ -36,7 +36,7 @@ void add_step_options(CLI::App& command, Reading& reading) {
   CLI::Option* at =
       command
           .add_option("--step-at", reading.step_at,
-                      "Under MPI, begin a step at each collective whose call path holds this")
+                      "Under MPI, begin a step at each MPI call whose path holds this")
           ->type_name("TEXT");
   add_generation_option(command, "--first-step", reading.first_step,
                         "The number of the first such step (default: 1)")

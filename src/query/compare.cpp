@@ -186,7 +186,7 @@ Listing<Json> compare_all(std::span<const Source> before, std::span<const Source
     return nearest_saved(source, window.settled, Direction::forward).has_value();
   };
   for (const Source& earlier : before) {
-    // The main loop may be `step` in one run, and `step2` in one whose set-up took longer.
+    // The main loop may be `step` in one run, and `step@main:9` in one whose set-up took longer.
     const auto later = std::ranges::find_if(after, [&](const Source& one) {
       return one.barrier() == earlier.barrier() ||
              (one.log.holds_steps() && earlier.log.holds_steps());

@@ -15,8 +15,8 @@ namespace {
 
 // A shorter run is read whole in about a tenth of a second, and leaves no files.
 constexpr std::uint64_t kLeastIndexedGenerations = 50'000;
-// Steps of so many generations each are kept in files too, since a summary stands for a thousand.
-constexpr std::uint64_t kLeastCachedStepGenerations = 1'000;
+// Steps of so many generations each are far quicker to read from a file than to work out again.
+constexpr std::uint64_t kLeastCachedStepGenerations = 32;
 constexpr std::size_t kMostBlocksKept = 256;
 constexpr int kMostCuttingThreads = 16;
 constexpr auto kBetweenLooks = std::chrono::milliseconds(100);
@@ -31,8 +31,11 @@ std::size_t cutting_threads() {
 std::string key_of(const StepRule& rule) {
   return fmt::format("{} {} {} {} {} {} {} {} {} {} {}", rule.members.to_string(), rule.marks,
                      rule.barrier, raw(rule.from), rule.loop.once.name(), rule.loop.begins.name(),
-                     rule.loop.at_top, rule.loop.steps, rule.named, raw(rule.first),
-                     rule.step_effort);
+                     rule.loop.at_top, rule.loop.steps,
+                     rule.timed_rank ? 2 + raw(*rule.timed_rank)
+                     : rule.named    ? 1
+                                     : 0,
+                     raw(rule.first), rule.step_effort);
 }
 
 std::string encode_entries(const std::vector<Entry>& entries) {

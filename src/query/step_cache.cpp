@@ -12,7 +12,7 @@
 namespace lastin::query {
 namespace {
 
-constexpr std::size_t kMostCachedRuns = 32;
+constexpr std::uintmax_t kMostCachedBytes = 512U << 20;  // Beside the run that is being read.
 
 // Empty if there is none.
 std::filesystem::path cache_of(RunId run) {
@@ -29,8 +29,10 @@ void evict_old_runs(const std::filesystem::path& folder) {
   for (const auto& entry : std::filesystem::directory_iterator(folder))
     runs.emplace_back(entry.last_write_time(), entry.path());
   std::ranges::sort(runs, std::greater());
-  for (; runs.size() > kMostCachedRuns; runs.pop_back())
-    std::filesystem::remove_all(runs.back().second);
+  for (std::uintmax_t bytes = 0; const auto& [time, run] : runs) {
+    for (const auto& file : std::filesystem::directory_iterator(run)) bytes += file.file_size();
+    if (bytes > kMostCachedBytes) std::filesystem::remove_all(run);
+  }
 }
 
 }  // namespace

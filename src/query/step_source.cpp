@@ -126,10 +126,10 @@ Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
     }
   }
   if (!doubt.empty()) throw Unsure(doubt);
-  throw NotFound(fmt::format(
-      "no step of run {} begins at a collective whose call path holds '{}'; `lastin list BARRIER "
-      "--json` gives each generation's as `call`",
-      info->name, choice.at));
+  throw NotFound(
+      fmt::format("no step of run {} begins at a call whose path holds '{}'; `lastin list BARRIER "
+                  "--json` gives each generation's as `call`",
+                  info->name, choice.at));
 }
 
 }  // namespace lastin::query

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "query/derived_steps.h"
 #include "query/step_source.h"
 #include "query/words.h"
 
@@ -77,6 +78,10 @@ std::string origin_text(const Source& source, const Record& record) {
       step.first == step.last
           ? fmt::format("generation {}", raw(step.first))
           : fmt::format("generations {} to {}", raw(step.first), raw(step.last));
+  if (const auto rank = source.derived ? source.derived->rule().timed_rank : std::nullopt) {
+    return fmt::format("It lies in {} of {}. A step ends as rank {} returns from {}.", generations,
+                       step.barrier.name(), raw(*rank), call_text(record.call));
+  }
   const std::string how =
       source.was_chosen()
           ? fmt::format("A step begins at each collective whose call path holds '{}'",

@@ -32,6 +32,8 @@ StoredRun::StoredRun(Reader& reader, RunId run) : reader_(reader) {
   over = progress_.over && progress_.doubt.empty();
   closed = over && progress_.closed;
   read_facts();
+  if (progress_.incomplete.empty() && std::ranges::any_of(facts, &Facts::spawned))
+    progress_.incomplete = kSpawned;
 }
 
 void StoredRun::read(const std::string& barrier, Generation from, Generation end, Detail detail,

@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "record/sink.h"
 
 namespace lastin {
@@ -63,6 +65,7 @@ std::string encode_facts(const Facts& facts) {
     markers.ranks.encode(out);
     markers.among.encode(out);
   });
+  if (facts.spawned) out.u8(1);
   return out.str();
 }
 
@@ -90,6 +93,7 @@ Facts decode_facts(std::string_view piece) {
     if (markers.ranks.empty()) throw Malformed("steps are marked by no rank");
     return markers;
   });
+  facts.spawned = !in.done() && in.at_most(1) != 0;
   if (!in.done()) throw Malformed("facts have bytes after their end");
   return facts;
 }
@@ -132,6 +136,45 @@ std::vector<MarkedStep> decode_marked_steps(std::string_view piece) {
     step.ranks = static_cast<std::uint32_t>(in.at_most(kMaxNodes));
   }
   return steps;
+}
+
+std::string TimedCalls::log_of(NodeId rank) {
+  return fmt::format("{} calls of rank {}", kFactsLog, raw(rank));
+}
+
+std::string encode_timed_calls(const TimedCalls& calls) {
+  ByteWriter out;
+  out.u8(kFactsFormat);
+  out.id(calls.rank);
+  write_facts(out, calls.ops, [&](const TimedCalls::Op& op) {
+    out.varint(op.index);
+    out.varint(op.first_run);
+    out.text(op.call);
+    out.varint(op.began_ns);
+    write_facts(out, op.left_ns, [&, before = Nanos{0}](Nanos left_ns) mutable {
+      const Nanos micros = std::max(left_ns / kMicro, before);
+      out.varint(micros - std::exchange(before, micros));
+    });
+    out.u8(op.last ? 1 : 0);
+  });
+  return out.str();
+}
+
+TimedCalls decode_timed_calls(std::string_view piece) {
+  ByteReader in = open_facts(piece);
+  TimedCalls calls{in.node()};
+  read_facts(in, calls.ops, [&] {
+    TimedCalls::Op op{static_cast<std::uint32_t>(in.at_most(UINT32_MAX)), in.at_most(kLargestFact),
+                      std::string(in.text()), read_fact_ns(in)};
+    read_facts(in, op.left_ns, [&, micros = std::uint64_t{0}]() mutable {
+      micros += in.at_most(kLargestFact / kMicro - micros);
+      return static_cast<Nanos>(micros) * kMicro;
+    });
+    op.last = in.at_most(1) != 0;
+    return op;
+  });
+  if (!in.done()) throw Malformed("timed calls have bytes after their end");
+  return calls;
 }
 
 }  // namespace lastin

@@ -15,6 +15,8 @@ namespace lastin {
 // The call path of a mark. It also begins the name of each barrier whose generations are marked
 // steps that no communicator covers.
 inline constexpr std::string_view kMarkCall = "lastin_step";
+inline constexpr std::string_view kSpawned =
+    "the program called MPI_Comm_spawn, and collectives with spawned processes are not recorded";
 inline constexpr std::uint64_t kHighestStep = INT64_MAX;
 
 // How often each collective was called in some generations of a barrier, saved or not.
@@ -52,6 +54,7 @@ struct Facts {
   std::vector<CallCounts> counts;
   std::vector<CommunicatorMade> made;
   std::vector<Markers> markers;
+  bool spawned = false;  // A rank has started processes, whose communicators are not recorded.
   bool operator==(const Facts&) const = default;
 };
 
@@ -76,10 +79,32 @@ struct MarkedStep {
   bool operator==(const MarkedStep&) const = default;
 };
 
+// When one rank returned from its calls that are no generation: a piece of a log of its own.
+struct TimedCalls {
+  // A call that is reached from one other.
+  struct Op {
+    std::uint32_t index = 0;
+    std::uint64_t first_run = 0;  // Counts from 0. Only then are the next two given.
+    std::string call;
+    Nanos began_ns = 0;          // The work before that run.
+    std::vector<Nanos> left_ns;  // Ascending. They are saved to a microsecond.
+    bool last = false;           // The rank has ended, and made no more.
+    bool operator==(const Op&) const = default;
+  };
+
+  NodeId rank{};
+  std::vector<Op> ops;
+
+  static std::string log_of(NodeId rank);
+  bool operator==(const TimedCalls&) const = default;
+};
+
+std::string encode_timed_calls(const TimedCalls& calls);
 std::string encode_facts(const Facts& facts);
 // Takes rising numbers.
 std::string encode_marked_steps(std::span<const MarkedStep> steps);
-// Both are safe on any bytes: they throw Malformed.
+// These are safe on any bytes: they throw Malformed.
+TimedCalls decode_timed_calls(std::string_view piece);
 Facts decode_facts(std::string_view piece);
 std::vector<MarkedStep> decode_marked_steps(std::string_view piece);
 

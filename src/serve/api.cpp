@@ -122,7 +122,7 @@ Response at_time(const Call& call) {
   return json({{"generation", found}, {"from_ns", period.from_ns}, {"to_ns", period.to_ns}});
 }
 
-// The main loop may be `step` in one run, and `step2` in one whose set-up took longer.
+// The main loop may be `step` in one run, and `step@main:9` in one whose set-up took longer.
 query::Source counterpart(const query::Source& source, const std::string& run, const Call& call) {
   Reader& reader = call.sources.reader();
   if (source.log.holds_steps()) {

@@ -1,9 +1,5 @@
 #include "steps/loop_cut.h"
 
-#include <utility>
-
-#include "steps/step_builder.h"
-
 namespace lastin {
 
 LoopCalls::LoopCalls(const SavedRun& run, const StepRule& rule)
@@ -30,28 +26,6 @@ std::optional<std::uint64_t> LoopCalls::turns_in(const CallCounts& counts) const
     turns += once_.contains(call) ? runs : 0;
   }
   return turns;
-}
-
-std::optional<Generation> LoopCut::take(LoopCalls::Role role, Nanos end_ns, const Record* walked) {
-  const MainLoop& loop = rule_->loop;
-  // A late rank may be charged the physics too, so that tells only before a solve's usual end.
-  const bool delayed = walked != nullptr && calls_in_step_ < loop.usual_calls &&
-                       walked->duration_ns - faults_of(*walked) < loop.least_gap_ns / 4;
-  const bool in_solve = calls_in_step_ > 0 && loop.least_calls > 0 &&
-                        (!role.once || calls_in_step_ < loop.least_calls ||
-                         end_ns - once_ns_ < loop.least_gap_ns || delayed);
-  // A step that skips its first call, as one with no iteration does, begins at `once`.
-  std::optional<Generation> step;
-  if (armed_ && !in_solve && (role.begins || (role.once && !loop.repeats)))
-    step = std::exchange(next_, next_ + 1);
-  if (role.once) {
-    ++turns_;
-    calls_in_step_ = step ? 1 : calls_in_step_ + 1;
-    once_ns_ = end_ns;
-  }
-  armed_ = role.once || (armed_ && !step);
-  if (loop.at_top) std::swap(due_, step);
-  return step;
 }
 
 void LoopCut::resume(std::uint64_t steps) {

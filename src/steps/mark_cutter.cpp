@@ -205,7 +205,7 @@ std::vector<CutPart> MarkCutter::cut(StepRange block) const {
   };
   StepBuilder builder("");
   if (first_piece == 0) feed(builder, first_steps_, std::nullopt);
-  feed(builder, steps, {{saved, dropped}});
+  feed(builder, steps, {{saved, dropped, block.first}});
   fill_until(bounds_.end);
   return parts.take();
 }

@@ -139,6 +139,7 @@ void StepBuilder::begin_step(Generation number, const Piece& first) {
     barrier_ = *moved_to_;
     moved_to_.reset();
   }
+  usual_.set_rough(!output_ || number < output_->wanted_from);
   open_ = {number, first.generation, first.generation, first.start_ns};
   known_end_.reset();
   next_end_.reset();

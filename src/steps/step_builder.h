@@ -46,6 +46,7 @@ class StepBuilder {
   struct Output {
     std::function<void(RecordColumns)> saved;
     std::function<void(Generation step, const std::string& reason)> dropped;
+    Generation wanted_from{};  // Earlier steps only teach what is usual, and are judged roughly.
   };
 
   // `begins_at` is each step's Record::call.

@@ -7,6 +7,7 @@
 namespace lastin {
 
 std::unique_ptr<StepCutter> StepCutter::of(const SavedRun& run, const StepRule& rule) {
+  if (rule.timed_rank) return call_cutter(run, rule);
   return rule.marks.empty() ? loop_cutter(run, rule) : mark_cutter(run, rule);
 }
 
@@ -32,7 +33,8 @@ StepBuilder::Output CutParts::output() {
           [this](Generation step, const std::string& reason) {
             drop_until(step, kAmongDropped);
             drop_until(step + 1, reason);
-          }};
+          },
+          next_};
 }
 
 void CutParts::drop_until(Generation end, std::string_view reason) {

@@ -43,6 +43,7 @@ class StepCutter {
   [[nodiscard]] virtual std::string doubt() const { return ""; }
 };
 
+std::unique_ptr<StepCutter> call_cutter(const SavedRun& run, const StepRule& rule);
 std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule);
 std::unique_ptr<StepCutter> mark_cutter(const SavedRun& run, const StepRule& rule);
 

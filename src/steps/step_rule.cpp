@@ -4,6 +4,7 @@
 
 #include "steps/loop_guess.h"
 #include "steps/loop_moves.h"
+#include "steps/timed_calls.h"
 
 namespace lastin {
 namespace {
@@ -60,6 +61,47 @@ std::string name_among(const StepRule& rule, std::span<const StepRule> earlier) 
     path.remove_prefix(std::min(path.size(), frame.size() + kBetween.size()));
   }
   return std::string(whole);
+}
+
+// Of the rank's calls that hold the text and go on for long, the one that is made least often: a
+// halo exchange posts many messages, and waits once.
+std::optional<StepRule> rule_of_call(const SavedRun& run, const StepChoice& choice, NodeId rank) {
+  std::map<std::string, TimedCall> calls = timed_calls(run, TimedCalls::log_of(rank), choice.at);
+  const auto covers_ns = [](const TimedCall& call) {
+    return call.left_ns.empty() ? 0 : call.left_ns.back() - call.left_ns.front();
+  };
+  Nanos longest_ns = 1;
+  for (const auto& [path, call] : calls) longest_ns = std::max(longest_ns, covers_ns(call));
+  const auto best = std::ranges::min_element(calls, {}, [&](const auto& one) {
+    return std::tuple(one.first != choice.at, 2 * covers_ns(one.second) < longest_ns,
+                      one.second.left_ns.size(), -one.second.began_ns);
+  });
+  if (best == calls.end() || best->second.left_ns.empty()) return std::nullopt;
+  // Its generations should reach furthest into the loop, and then be the shortest.
+  const auto around = std::ranges::max_element(run.barriers, {}, [&](const auto& one) {
+    const SavedBarrier& barrier = one.second;
+    const Nanos until_ns = barrier.counts.empty() ? 0 : barrier.counts.back()->to_ns;
+    const Nanos left_ns = std::max<Nanos>(best->second.left_ns.back() - until_ns, 0);
+    return std::tuple(barrier.members.contains(rank), -(8 * left_ns / longest_ns), barrier.end);
+  });
+  if (around == run.barriers.end()) return std::nullopt;
+  return StepRule{.members = around->second.members,
+                  .barrier = around->first,
+                  .loop = {.once = Label(best->first)},
+                  .named = true,
+                  .timed_rank = rank,
+                  .first = choice.first};
+}
+
+// That of the lowest rank whose calls were timed and hold the text.
+std::optional<StepRule> rule_of_call(const SavedRun& run, const StepChoice& choice) {
+  const auto world = run.barriers.find("world");
+  if (world == run.barriers.end()) return std::nullopt;
+  for (const NodeId rank : (choice.ranks.empty() ? world->second.members : choice.ranks).nodes()) {
+    if (!run.pieces.contains(TimedCalls::log_of(rank))) continue;
+    if (std::optional<StepRule> rule = rule_of_call(run, choice, rank)) return rule;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -147,7 +189,9 @@ std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice
   }
   std::ranges::stable_sort(ranked, std::greater(), [](const auto& one) { return one.first; });
   std::vector<StepRule> rules;
-  rules.reserve(ranked.size());
+  if (ranked.empty() || ranked.front().second.loop.steps < 2) {
+    if (std::optional<StepRule> rule = rule_of_call(run, choice)) rules.push_back(std::move(*rule));
+  }
   for (auto& [standing, rule] : ranked) rules.push_back(std::move(rule));
   return rules;
 }

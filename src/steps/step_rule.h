@@ -19,6 +19,8 @@ struct StepRule {
   MainLoop loop;
   bool named = false;  // `loop.once` is a reader's text: a call path, or else a part of some.
   std::string tail;    // Another barrier, if its calls end each step.
+  // The named call is no generation, and was timed on that rank. Then `barrier` only has causes.
+  std::optional<NodeId> timed_rank;
   Generation first{1};
   std::uint64_t step_effort = 1;  // About what it takes to read one, as effort_of() counts.
 

@@ -1,6 +1,7 @@
 #include "steps/usual_step.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "blame/log_histogram.h"
 
@@ -44,6 +45,10 @@ Nanos UsualStep::excess_ns(const StepLeg& leg, const Cause& cause) const {
   return found != causes_.end() ? found->second.duration_ns : 0;
 }
 
+void UsualStep::set_rough(bool rough) {
+  if (std::exchange(rough_, rough) && !rough) refresh();
+}
+
 void UsualStep::learn(std::span<const StepPhase> phases, Nanos duration_ns,
                       std::span<const StepLeg> legs) {
   if (to_skip_ > 0) return void(--to_skip_);
@@ -60,7 +65,10 @@ void UsualStep::learn(std::span<const StepPhase> phases, Nanos duration_ns,
       sample.causes.push_back({culprit_key(leg, known.cause), {1, known.cause.excess_ns()}});
     }
   }
-  if (learnt_ <= kSamples || learnt_ % kStepSamplesToRefresh == 0) refresh();
+  if (rough_ ? learnt_ == kLeastStepSamples || learnt_ == kSamples
+             : learnt_ <= kSamples || learnt_ % kStepSamplesToRefresh == 0) {
+    refresh();
+  }
   if (!full()) return;
   // The stride varies, so as not to fall in step with the program's output.
   const Nanos stride = kStepSampleEveryNs / std::max(duration_ns_.value_or(0), kMicro);
@@ -71,8 +79,12 @@ void UsualStep::learn(std::span<const StepPhase> phases, Nanos duration_ns,
 std::map<std::uint64_t, UsualStep::Part> UsualStep::medians(Parts Sample::*parts) const {
   std::map<std::uint64_t, std::pair<std::vector<std::uint64_t>, std::vector<Nanos>>> by_key;
   for (const Sample& sample : samples_) {
-    for (const auto& [key, part] : sample.*parts) {
-      auto& [runs, times_ns] = by_key[key];
+    // Most steps have the same parts in the same order.
+    for (auto hint = by_key.begin(); const auto& [key, part] : sample.*parts) {
+      hint = by_key.try_emplace(hint, key);
+      auto& [runs, times_ns] = (hint++)->second;
+      runs.reserve(samples_.size());
+      times_ns.reserve(samples_.size());
       runs.push_back(part.runs);
       times_ns.push_back(part.duration_ns);
     }

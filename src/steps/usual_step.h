@@ -48,6 +48,8 @@ class UsualStep {
 
   void learn(std::span<const StepPhase> phases, Nanos duration_ns,
              std::span<const StepLeg> legs = {});
+  // While it is `rough`, what follows is worked out anew only now and then, which is far quicker.
+  void set_rough(bool rough);
   [[nodiscard]] bool full() const { return samples_.size() == kSamples; }
   // Counts the changes to what follows.
   [[nodiscard]] std::uint64_t version() const { return version_; }
@@ -80,6 +82,7 @@ class UsualStep {
   std::vector<Sample> samples_;
   std::uint64_t learnt_ = 0;
   std::uint64_t to_skip_ = 0;
+  bool rough_ = false;
   std::uint64_t version_ = 0;
   std::optional<Nanos> duration_ns_;
   Nanos jitter_limit_ns_ = 0;

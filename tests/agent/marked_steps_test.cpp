@@ -4,6 +4,7 @@
 #include "mpi_sim/job.h"
 #include "mpi_sim/kept_run.h"
 #include "record/batch.h"
+#include "steps/step_cutter.h"
 
 namespace lastin::mpi_sim {
 namespace {
@@ -183,7 +184,50 @@ TEST_P(MarkedSteps, ShowWhileTheRunGoesOnAndNeverChange) {
     EXPECT_EQ(encode_batch(earlier), encode_batch(std::span(all).first(earlier.size())));
 }
 
+// They are not marked, but named by a reader.
+TEST_P(MarkedSteps, MayBeToldByAHaloAlone) {
+  scenario.step = {{Verb::sendrecv, kWorkNs}, {Verb::allreduce, kMicro}};
+  loop([](std::uint32_t step) { return step % 40 == 0 ? std::vector{0U, 1U} : std::vector{0U}; });
+  delay(50, 0);
+  delay(100, 7);
+  KeptRun kept;
+  run_into(kept, scenario);
+  const KeptSteps named = kept.steps(chosen_rules(*kept.saved(), {"MPI_Sendrecv"}).at(0));
+  expect_steps(named, {{50, 0}, {100, 7}});
+  EXPECT_EQ(named.steps.at(49).call.source(), "");
+  EXPECT_NE(named.steps.at(99).call.source(), "");
+}
+
+TEST_P(MarkedSteps, ThatAHaloTellsHaveNoCauseIfTwoFit) {
+  scenario.step = {{Verb::sendrecv, kWorkNs}, {Verb::allreduce, kMicro}};
+  loop([](std::uint32_t step) { return step % 40 == 0 ? std::vector{0U, 1U} : std::vector{0U}; });
+  delay(85, 0);
+  delay(110, 7);
+  KeptRun kept;
+  run_into(kept, scenario);
+  const KeptSteps named = kept.steps(chosen_rules(*kept.saved(), {"MPI_Sendrecv"}).at(0));
+  for (const std::size_t step : {85, 110})
+    EXPECT_EQ(named.steps.at(step - 1).cause.value().kind, CauseKind::unknown);
+}
+
 INSTANTIATE_TEST_SUITE_P(Steps, MarkedSteps, testing::Values(1, 4, 8));
+
+TEST(NamedSteps, AHaloIsTimedOnlyWithinABudget) {
+  Scenario scenario{.ranks_per_host = 2, .step = {{Verb::sendrecv, 2 * kMilli}}, .steps = 4'000};
+  scenario.step.resize(40, {Verb::sendrecv, kMicro});
+  KeptRun kept;
+  run_into(kept, scenario);
+  const std::unique_ptr<SavedRun> run = kept.saved();
+  std::uint32_t whole = 0;
+  for (std::uint32_t site = 0; site < scenario.step.size(); ++site) {
+    const StepRule rule = chosen_rules(*run, {function_of(site)}).at(0);
+    const std::unique_ptr<StepCutter> cutter = StepCutter::of(*run, rule);
+    EXPECT_EQ(cutter->doubt().empty(), cutter->count() == scenario.steps);
+    whole += cutter->doubt().empty() ? 1 : 0;
+    ASSERT_GT(whole, 0U) << "the call that follows most work is kept";
+  }
+  EXPECT_LE(whole, 3U);
+}
 
 }  // namespace
 }  // namespace lastin::mpi_sim

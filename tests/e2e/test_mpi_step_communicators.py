@@ -26,7 +26,7 @@ def test_each_step_is_saved_with_its_own_number(lastin, build, shape):  # noqa: 
            env={**os.environ, "LASTIN_TRANSPORT": "udp" if "udp" in shape else "auto"})
     steps = saved_steps(lastin)
     assert list(steps) == [*range(1, STEPS + 1)]
-    assert is_late(steps[LATE])
+    assert is_late(lastin, steps[LATE], LATE)
 
 
 @pytest.mark.parametrize("shape", ["coupled", "overlapping"])

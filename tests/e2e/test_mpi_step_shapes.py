@@ -32,14 +32,19 @@ def charged_ns(step, rank):
                if (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", rank))
 
 
-def is_late(step):
-    return step["duration_ns"] > 0.9 * LATE_NS and charged_ns(step, 1) > LATE_NS / 2
+def is_late(lastin, step, turn=LATE):
+    """By the ranks' own clocks, rank 1 ended that turn's work so long after all others."""
+    ended_ns = {path.suffix: int(path.read_text().splitlines()[turn].split()[0])
+                for path in lastin.folder.glob("clocks.*")}
+    late_ns = ended_ns.pop(".1") - max(ended_ns.values())
+    assert late_ns > LATE_NS / 4, "another rank lost about as much"
+    return step["duration_ns"] > 0.9 * late_ns and charged_ns(step, 1) > late_ns / 2
 
 
 @pytest.mark.parametrize("shape", ["call_first", "one_marks"])
 def test_work_after_a_steps_last_collective_is_that_steps(lastin, model, shape):
     model(shape)
-    assert is_late(lastin.json("why", "step", LATE)[0])
+    assert is_late(lastin, lastin.json("why", "step", LATE)[0])
     profile = lastin.json("profile", "--from", LATE, "--to", LATE)
     assert max(row["path_ns"] for row in profile) > LATE_NS / 2
 
@@ -57,7 +62,7 @@ def test_step_numbers_may_jump_as_far_as_a_long_goes(lastin, model):
     model("far_apart")
     assert counts(lastin) == {"world": STEPS}
     late = LATE * 86400 + 2**62
-    assert is_late(lastin.json("why", "step", late)[0])
+    assert is_late(lastin, lastin.json("why", "step", late)[0])
     assert lastin.json("why", "step", late + 1)[0]["state"] == "dropped"
     assert late in [row["generation"] for row in lastin.json("top")]
     assert 1 in [row["node"] for row in lastin.json("top", "--by", "node")]
@@ -69,14 +74,14 @@ def test_step_numbers_may_jump_as_far_as_a_long_goes(lastin, model):
 def test_a_communicator_that_is_made_at_its_first_use_shifts_no_number(lastin, model):
     model("lazy")
     steps = lastin.json("list", "step")
-    assert len(steps) == STEPS and is_late(steps[LATE - 1])
+    assert len(steps) == STEPS and is_late(lastin, steps[LATE - 1])
 
 
 def test_naming_the_call_that_was_found_gives_the_same_steps(lastin, model):
     model("unmarked_call_first")
     found = lastin.json("list", "step")
     named = lastin.json("list", "step", "--step-at", "agree")
-    assert is_late(named[3])
+    assert is_late(lastin, named[3], 4)
     assert [step["generations"] for step in named] == [step["generations"] for step in found]
 
 
@@ -87,7 +92,7 @@ def test_marked_steps_outlast_their_communicator(lastin, model):
         assert [(step["generation"], step["state"]) for step in lastin.json("list", "step", *flags)
                 ] == [(number, "saved") for number in numbers]
     assert "Step 170 took" in lastin.run("why", "step", 170).stdout
-    assert is_late(lastin.json("why", "step", LATE)[0])
+    assert is_late(lastin, lastin.json("why", "step", LATE)[0])
 
 
 @pytest.mark.parametrize("ending", ["halos_and_final_output", "one_call_halos_and_final_output"])
@@ -113,7 +118,7 @@ def test_a_marked_steps_phases_add_up_to_it(lastin, model):
 
 def test_a_rank_that_was_slow_once_is_not_charged_when_all_are(lastin, model):
     model("slow_once")
-    assert is_late(lastin.json("why", "step", 20)[0])
+    assert is_late(lastin, lastin.json("why", "step", 20)[0], 20)
     [step] = lastin.json("why", "step", 40)
     assert charged_ns(step, 1) < LATE_NS / 2 and step["cause"]["scope"] == "all"
 

@@ -81,6 +81,23 @@ def test_one_rank_marks_the_steps(lastin, model, transport):
     assert "steps count from 1001" in lastin.refused("why", "step", 3)
 
 
+@pytest.mark.parametrize("shape, flags", [("marked_halos", []),
+                                          ("halos", ["--step-at", "exchange"])])
+def test_steps_need_no_collective(lastin, model, shape, flags):
+    model(shape, env={**os.environ, "LASTIN_TRANSPORT": "udp"})
+    steps = lastin.json("list", "step", *flags)
+    assert [(step["generation"], step["state"]) for step in steps] == [
+        (number, "saved") for number in range(1, STEPS + 1)]
+    assert is_the_fault(steps[FAULTY - 1])
+    assert 1 in [row["node"] for row in lastin.json("top", "--by", "rank", *flags)]
+    assert lastin.run("why", "step", FAULTY, *flags).stdout.startswith(f"Step {FAULTY} took")
+
+
+def test_a_spawn_is_named_where_steps_may_be_missing(lastin, model):
+    assert model("spawns").stderr.count("MPI_Comm_spawn, and") == 1
+    assert "MPI_Comm_spawn" in why(lastin, 2 * STEPS)["reason"]
+
+
 def test_the_http_api_gives_the_same_step(lastin, model):
     model("plain")
     _, url = serve(lastin)

@@ -102,7 +102,7 @@ def generations_are_the_calls(history):
 
 
 def steps_are_their_generations(history):
-    """Steps are a log of their own, which goes through the same faults."""
+    """Steps are worked out from facts that go through the same faults."""
     for got in history.events["steps"]:
         # A run can end before its loop has been found.
         yield got["status"] in (0, 2), f"{got['run']}: status {got['status']}: {got['err']}"

@@ -13,6 +13,7 @@
 #include "query/profile.h"
 #include "query/run_summary.h"
 #include "query/step_source.h"
+#include "query/sweep.h"
 #include "store/reader/store.h"
 #include "store/writer/shipper.h"
 
@@ -53,6 +54,8 @@ class StepNumbers : public testing::Test {
 
   void SetUp() override {
     ASSERT_NE(mkdtemp(folder_.data()), nullptr);
+    cache = folder_ + "-cache";
+    setenv("XDG_CACHE_HOME", cache.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): none runs yet.
     const RunInfo run{RunId{7}, "model", 1, 2, {{"h", NodeSet::of_range({}, NodeId{1})}}, true};
     recording_.emplace(StoreAddress{folder_},
                        std::filesystem::path(FILL_SOLVER).replace_filename("lastin"));
@@ -66,6 +69,7 @@ class StepNumbers : public testing::Test {
     sink_.shipper.reset();
     recording_.reset();
     std::filesystem::remove_all(folder_);
+    std::filesystem::remove_all(cache);
   }
 
   void call(std::string_view path, Nanos work_ns, Fate fate = Fate::saved) {
@@ -151,6 +155,7 @@ class StepNumbers : public testing::Test {
   }
 
   std::unique_ptr<Reader> reader;
+  std::string cache;
   Generation next{};
   std::map<std::uint64_t, Generation> firsts;  // Of the model's own steps.
 
@@ -307,6 +312,34 @@ TEST_F(StepNumbers, ALongOutputChangesNeitherTheNumbersNorTheDefault) {
   ASSERT_EQ(main.barrier(), "step");
   for (const auto& [number, first] : firsts) EXPECT_EQ(first_of(main, number), first);
   EXPECT_TRUE(rival_loops(main).empty());
+}
+
+TEST_F(StepNumbers, AnIndexChangesNoAnswerEvenIfItIsDamaged) {
+  for (std::uint64_t n = 1; n <= 2'200; ++n) {
+    const Fate fate = n > 1'500 && n <= 1'510 ? Fate::unstored : Fate::saved;
+    call("main:8 > cfl:3 > MPI_Allreduce", (n % 700 == 0 ? 400 : 100) * kMilli, fate);
+    turn("main:9 > solve:4 > MPI_Allreduce", 32 + static_cast<int>(n % 3), 20 * kMicro);
+  }
+  end();
+  const auto sum = [&](int level) {
+    const Source steps = recorded();
+    const SpanSums sums =
+        sum_span(steps, resolve(steps, {}).settled, Detail::with_chains, SummaryPart::paths, level);
+    return std::pair(sums.steps, sums.tallies);
+  };
+  const auto scanned = sum(kEntriesOnly);
+  EXPECT_EQ(std::tuple(scanned.first.saved, scanned.first.slow), std::tuple(2'189U, 3U));
+  EXPECT_EQ(sum(kTopLevel), scanned);
+  EXPECT_EQ(recorded().summaries({0, 0}, 16).size(), 2U);
+  EXPECT_EQ(sum(kTopLevel), scanned);
+  std::size_t files = 0;
+  for (const auto& file : std::filesystem::recursive_directory_iterator(cache)) {
+    if (!file.is_regular_file()) continue;
+    ++files;
+    std::filesystem::resize_file(file, file.file_size() / 2);
+  }
+  EXPECT_GT(files, 2U);
+  EXPECT_EQ(sum(kTopLevel), scanned);
 }
 
 TEST_F(StepNumbers, ABriefLoopAtTheEndGivesNoSteps) {

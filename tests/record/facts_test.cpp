@@ -47,6 +47,14 @@ TEST(Facts, MarkedStepsReadAsTheyWereWritten) {
   expect_refused_or_read(encode_marked_steps(steps), decode_marked_steps);
 }
 
+TEST(Facts, TimedCallsReadAsTheyWereWritten) {
+  const TimedCalls calls{NodeId{4},
+                         {{7, 0, "halo:3 > MPI_Wait", 50, {kMicro, kMilli, kMilli, kSecond}},
+                          {.index = 9, .first_run = 80, .last = true}}};
+  EXPECT_EQ(decode_timed_calls(encode_timed_calls(calls)), calls);
+  expect_refused_or_read(encode_timed_calls(calls), decode_timed_calls);
+}
+
 TEST(Facts, WhatALongRunDidIsSavedWithItsLink) {
   Link link{.op = Label("output")};
   link.activity = std::make_shared<const Activity>(

@@ -101,7 +101,7 @@ MarkRecorder::Counter& MarkRecorder::counter_of(const MarkersKey& key, const Nod
   return found != counters_.end() ? *found : counters_.emplace_back(Counter{key, now});
 }
 
-void MarkRecorder::add(MarkReports reports, RunTime now) {
+void MarkRecorder::add(MarkReports&& reports, RunTime now) {
   for (auto& [key, steps] : reports) {
     if (steps.empty()) continue;
     Counter& counter = counter_of(key, steps.begin()->second.ranks, now);

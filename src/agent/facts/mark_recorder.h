@@ -14,7 +14,7 @@ class MarkRecorder {
   MarkRecorder(RecordSink& sink, Placement& placement, Barriers& barriers, Walker& walker,
                const Inheritance& inheritance);
 
-  void add(MarkReports reports, RunTime now);
+  void add(MarkReports&& reports, RunTime now);
   // Call it in each turn. This host's ranks may have `ended`.
   void advance(RunTime now, bool ended);
   // Hands over the steps that are complete and have waited to share a piece.

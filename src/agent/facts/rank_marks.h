@@ -38,6 +38,8 @@ class RankMarks {
   void skip_all();
 
   [[nodiscard]] bool idle() const;
+  // The part of the world with which the rank takes its steps, or null.
+  const Group* part_of(NodeId rank) { return markers_[rank].part; }
 
  private:
   struct Entered {

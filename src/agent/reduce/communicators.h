@@ -32,6 +32,7 @@ class Communicators {
   MarkReports take_marks(bool ended) {
     return marks_.take([this](std::uint64_t id) { return find(id); }, ended);
   }
+  const Group* part_of(NodeId rank) { return marks_.part_of(rank); }
   [[nodiscard]] bool holds_marks() const { return !marks_.idle(); }
   // Takes a Topic::rows, Topic::bound or Topic::laggards.
   void on_message(Topic topic, NodeId from, ByteReader& in);

@@ -44,6 +44,8 @@ Rank::Op& Rank::describe(timeline::OpIndex index) {
   kinds_run_.insert(op.kind->key);
   if (op.kind->to != nullptr && op.kind->to->call.starts_with("MPI_Win_allocate_shared"))
     shares_memory_ = true;
+  if (op.kind->to != nullptr && op.kind->to->call.starts_with("MPI_Comm_spawn"))
+    has_spawned_ = true;
   return op;
 }
 

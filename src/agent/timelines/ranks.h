@@ -49,6 +49,7 @@ class Rank {
   [[nodiscard]] bool has_run(std::uint64_t kind) const { return kinds_run_.contains(kind); }
   // Likewise. Then it may wait for another rank by spinning on their memory.
   [[nodiscard]] bool shares_memory() const { return shares_memory_; }
+  [[nodiscard]] bool has_spawned() const { return has_spawned_; }  // Likewise.
   // The highest index.
   [[nodiscard]] timeline::OpIndex ops() const;
 
@@ -61,6 +62,7 @@ class Rank {
   NodeId id_;
   Program program_;
   bool shares_memory_ = false;
+  bool has_spawned_ = false;
   bool wrote_ = false;  // Since find_stopped().
   timeline::SegmentReader reader_;
   OpKinds& kinds_;

@@ -5,6 +5,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "step_clocks.h"
+
 enum { kSteps = 120, kLateStep = 100, kLateUs = 400000, kWorkUs = 3000 };
 
 static int rank;
@@ -19,6 +21,7 @@ int main(int argc, char** argv) {
 #define IS(shape) (strcmp(argv[1], #shape) == 0)
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  start_clocks(kSteps + 1);
   const int rolls = IS(rolling) || IS(overlapping);
   MPI_Comm comm = MPI_COMM_NULL;
   if (IS(others_mark)) divide(rank % 2, &comm);
@@ -39,10 +42,12 @@ int main(int argc, char** argv) {
     if (IS(others_mark) && rank % 2 == 0) usleep(kWorkUs / 4);
     if (IS(side_by_side) && rank >= 2) usleep(step == 1 ? 2 * kWorkUs : 100);
     usleep(step == kLateStep && rank == 1 ? kLateUs : IS(early_checks) ? 4 * kWorkUs : kWorkUs);
+    mark(step, kArrived);
     agree(comm);
     if (IS(server) && step % 30 == 0) agree(MPI_COMM_WORLD);
     if (IS(early_checks) && (step <= 60 || step % 10 == 0)) agree(MPI_COMM_WORLD);
     if ((IS(checks) || IS(coupled)) && step % 4 == 0) agree(MPI_COMM_WORLD);
   }
+  write_clocks(rank, kSteps);
   return MPI_Finalize();
 }

@@ -6,6 +6,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "step_clocks.h"
+
 enum { kSteps = 60, kLateStep = 40, kLateUs = 400000 };
 
 static int rank;
@@ -17,7 +19,10 @@ ROUTINE agree(void) {
   MPI_Allgather(&rank, 1, MPI_INT, all, 1, MPI_INT, MPI_COMM_WORLD);
 }
 
-ROUTINE work(int step) { usleep(step == kLateStep && rank == 1 ? kLateUs : 2000); }
+ROUTINE work(int step) {
+  usleep(step == kLateStep && rank == 1 ? kLateUs : 2000);
+  mark(step, kArrived);
+}
 
 ROUTINE call_first(int only_rank_0) {
   for (int step = 1; step <= kSteps; step++) {
@@ -72,6 +77,7 @@ ROUTINE unmarked_call_first(void) {
   for (int step = 1; step <= 10; step++) {
     agree();
     usleep(step == 4 && rank == 1 ? 2 * kLateUs : kLateUs / 2);
+    mark(step, kArrived);
   }
 }
 
@@ -96,9 +102,10 @@ ROUTINE numbered_regions(void) {
   }
 }
 
-ROUTINE output(int length_us) {
+ROUTINE output(int step, int length_us) {
   MPI_Bcast(&length_us, 0, MPI_INT, 0, MPI_COMM_WORLD);
   usleep(length_us);
+  mark(step, kArrived);
   MPI_Reduce(&rank, &length_us, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD);
 }
 
@@ -106,8 +113,8 @@ ROUTINE output(int length_us) {
 ROUTINE slow_once(void) {
   for (int step = 1; step <= kSteps; step++) {
     usleep(2000);
-    if (step == 20) output(rank == 1 ? kLateUs : 0);
-    if (step == 40) output(kLateUs + (rank == 1 ? 10000 : 0));
+    if (step == 20) output(step, rank == 1 ? kLateUs : 0);
+    if (step == 40) output(step, kLateUs + (rank == 1 ? 10000 : 0));
     agree();
   }
 }
@@ -159,6 +166,7 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const char* shape = argv[1];
+  start_clocks(3 * kSteps + 1);
   if (!strcmp(shape, "call_first") || !strcmp(shape, "one_marks")) call_first(shape[0] == 'o');
   if (!strcmp(shape, "bare") || !strcmp(shape, "persistent")) bare(shape[0] == 'p');
   if (!strcmp(shape, "far_apart")) far_apart();
@@ -170,4 +178,5 @@ int main(int argc, char** argv) {
   if (!strcmp(shape, "suspended")) suspended();
   if (!strcmp(shape, "spinning")) spinning();
   MPI_Finalize();
+  write_clocks(rank, kSteps);
 }

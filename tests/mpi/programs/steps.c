@@ -63,6 +63,12 @@ ROUTINE exchange(void) {
   MPI_Sendrecv_replace(&(int){0}, 1, MPI_INT, 1 - rank, 0, 1 - rank, 0, model, MPI_STATUS_IGNORE);
 }
 
+ROUTINE spawn(char* program) {
+  MPI_Comm child;
+  MPI_Comm_spawn(program, (char*[]){"no_loop", NULL}, 1, MPI_INFO_NULL, 0, model, &child,
+                 MPI_ERRCODES_IGNORE);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -73,6 +79,14 @@ int main(int argc, char** argv) {
   MPI_Barrier(MPI_COMM_WORLD);
   for (int step = 1; step <= kSteps && strcmp(shape, "no_loop"); step++) {
     if (!strcmp(shape, "marked") && rank == 1) lastin_step(1000 + step);
+    if (!strcmp(shape, "marked_halos")) lastin_step(step);
+    if (strstr(shape, "halos")) {
+      usleep(2000);
+      write_restart(step);
+      exchange();
+      continue;
+    }
+    if (!strcmp(shape, "spawns") && step == 31) spawn(argv[0]);
     if (!strcmp(shape, "output") && step % 40 == 0) write_fields();
     if (!strcmp(shape, "output")) exchange();
     if (!strcmp(shape, "seldom_agrees") && step % 20 != 0) {

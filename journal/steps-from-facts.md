@@ -1,0 +1,51 @@
+# Steps are worked out from saved facts
+
+## The problem
+
+The first agent guessed one barrier early in a run, cut [steps](steps.md) from it for good, and threw the marks away. It saw only barriers whose
+root was on its host. So a coupler alone on that host meant no steps, a step with no collective was dropped, and each change of communicator began
+another log, up to nine. About 35 of the files in [bugs/](bugs) are repairs of that one design. It also held up to 24 MB of generations, which an
+agent that starts again would not have.
+
+## What is saved
+
+**Marks.** Three ways were weighed by reading, and the last was built.
+
+| | For | Against |
+| --- | --- | --- |
+| Every host saves its marks | No merging in the job | 128 hosts and 864,000 steps make about 900 MB. Nobody knows from which rank to walk a step with no collective. |
+| Marks ride on each communicator's rows, and are saved in its batches | The tree merges them, and components stay apart | Steps with no collective need a second mechanism. A reader must choose a barrier for each step, and on a live run cannot know whether an idle one has a generation on its way. |
+| The first agent merges the hosts' reports, and saves the last rank's own generations | One mechanism. The reader chooses nothing, and no clocks are compared. | It must tell which ranks count together, and when one has ceased to mark. It still gets a message from each host in each turn. |
+
+A step that no communicator covers is a row of an ordinary `ColumnRecorder`, so it has walks, path totals and a profile with no more code. Making the
+mark a call site would have made that walk simpler, but ranks that mark would then have had other ops than ranks that do not.
+
+**Counts of calls** are for stated ranges of generations, not running sums, so a lost piece or a new agent costs only the reading of that range. Counts
+inside each batch lost: a batch that lacks the call gives a search no direction.
+
+**Other calls** are timed on one rank of each part, within a budget. Timing them on all ranks would give the step in which a delay began, and not the one
+in which it arrived, but the agent would then read every entry of every rank.
+
+## Why numbers and answers never change
+
+The guess needs to know that its stretch is complete, and an idle barrier never says so. Watermarks from every agent were the first idea. But the log of
+facts already has one order, so the stretch is whatever its first pieces have counted. The guess is then a function of a prefix, and need not be written to a store
+that may be read-only.
+
+The usual step was a running sample, which depends on the whole past. Now each block of steps learns it afresh from up to 64 steps before it.
+
+The price is that a set-up loop of over 5 s keeps the name `step`, even against marks that follow it. Letting later marks win would renumber what a live reader has seen.
+
+## Speed
+
+[benchmarks.md](../docs/benchmarks.md) has the times. At first a quarter of the time of making an index went to the medians of the usual step, which were worked out after each of a block's first
+64 steps. Now that is done three times.
+
+A first version kept only summaries in the cache. Rankings and overviews also read the ends of many ranges, and each end cost a block of 800,000 generations. So blocks
+are kept too, where a step has 32 generations or more.
+
+## What is left
+
+- Where only the pauses between solves tell the steps, no count finds a step, and each command reads the run from its start.
+- Calls that an agent never saw are not counted. Each rank has its own totals, which would make the count exact, but they are not written at one moment with its arrivals.
+- Nothing is recorded between a rank's last MPI call and `MPI_Finalize`, so a delay there is in no step.

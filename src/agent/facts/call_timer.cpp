@@ -1,0 +1,127 @@
+#include "agent/facts/call_timer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+// Reading then takes under 0.05% of a core, and six hours take 50 MB at most.
+constexpr Nanos kRunNsForEntry = 10 * kMicro;
+constexpr std::uint64_t kFirstEntriesRead = 1'000'000;
+constexpr Nanos kRunNsForTimedCall = kMilli;
+constexpr Nanos kFirstTimedCalls = 100'000;
+
+}  // namespace
+
+CallTimer::CallTimer(Rank& rank, const RunClock& clock, double share)
+    : rank_(rank), clock_(clock), share_(share), due_{kSecond} {}
+
+void CallTimer::leave() {
+  if (inside_ != 0) ops_[std::exchange(inside_, 0)].left_ns.push_back(clock_.at(last_ticks_).ns);
+}
+
+void CallTimer::read() {
+  using timeline::Action;
+  const auto& entries = rank_.reader().segment().lanes[0].entries;
+  const std::uint64_t head = entries.head();
+  const auto elapsed_ns = static_cast<std::uint64_t>(std::max<Nanos>(clock_.horizon().ns, 0));
+  stopped_ = head > kFirstEntriesRead + elapsed_ns / kRunNsForEntry || entries.lapped(position_);
+  const std::uint64_t first = position_;
+  for (; position_ < head && !stopped_; ++position_) {
+    const timeline::Entry entry = entries.at(position_);
+    if (entry.ticks > clock_.horizon_ticks()) break;
+    if (entry.op != 0) leave();
+    const std::uint64_t before_ticks =
+        std::exchange(last_ticks_, std::max(last_ticks_, entry.ticks));
+    const timeline::Post post = entry.post();
+    if (post.action == Action::leave) leave();
+    if (entry.op <= timeline::kOtherOps ||
+        (post.action == Action::collective && (post.key & timeline::kNoGeneration) == 0)) {
+      continue;
+    }
+    if (entry.op >= ops_.size()) ops_.resize(entry.op + 1);
+    TimedOp& op = ops_[entry.op];
+    if (op.given_up) continue;
+    if (op.told + op.left_ns.size() == 0) op.began_ns = clock_.at(before_ticks).ns;
+    op.work_ns += clock_.length_ns(last_ticks_ - before_ticks);
+    inside_ = static_cast<timeline::OpIndex>(entry.op);
+  }
+  stopped_ = stopped_ || entries.lapped(first);
+}
+
+// Those that follow most work are the likeliest to be made once in a step.
+void CallTimer::keep_within_budget() {
+  const Nanos calls =
+      kFirstTimedCalls + std::max<Nanos>(clock_.horizon().ns, 0) / kRunNsForTimedCall;
+  const auto budget = static_cast<std::uint64_t>(share_ * static_cast<double>(calls));
+  struct Site {
+    Nanos work_ns = 0;
+    Nanos runs = 0;
+    std::vector<TimedOp*> ops;
+  };
+  std::map<std::uint64_t, Site> by_identity;
+  for (std::size_t index = 0; index < ops_.size(); ++index) {
+    TimedOp& op = ops_[index];
+    if (op.left_ns.empty()) continue;
+    Site& site = by_identity[rank_.op(static_cast<timeline::OpIndex>(index)).kind->site];
+    site.work_ns += op.work_ns;
+    site.runs += static_cast<Nanos>(op.told + op.left_ns.size());
+    site.ops.push_back(&op);
+    told_ += op.left_ns.size();
+  }
+  std::multimap<Nanos, const Site*> by_work;
+  for (const auto& [identity, site] : by_identity) by_work.emplace(site.work_ns / site.runs, &site);
+  for (auto site = by_work.begin(); told_ > budget && site != by_work.end(); ++site) {
+    for (TimedOp* op : site->second->ops) {
+      op->given_up = true;
+      told_ -= op->left_ns.size() - 1;
+      op->left_ns.resize(1);  // So that a reader knows of it.
+    }
+  }
+}
+
+std::optional<TimedCalls> CallTimer::advance(bool ended) {
+  if (!stopped_) read();
+  if (stopped_ || (!ended && clock_.horizon() < due_)) return std::nullopt;
+  due_ = clock_.horizon() + kSecond;
+  stopped_ = ended;
+  if (ended) leave();
+  keep_within_budget();
+  TimedCalls news{rank_.id()};
+  for (std::size_t index = 0; index < ops_.size(); ++index) {
+    TimedOp& op = ops_[index];
+    const bool last = ended && !op.given_up;
+    if (op.left_ns.empty() && (!last || op.told == 0)) continue;
+    TimedCalls::Op& told = news.ops.emplace_back(TimedCalls::Op{
+        .index = static_cast<std::uint32_t>(index), .first_run = op.told, .last = last});
+    if (op.told == 0) {
+      const SiteName* const site = rank_.op(static_cast<timeline::OpIndex>(index)).kind->to;
+      told.call = site != nullptr ? site->path.name() : "";
+      told.began_ns = std::max<Nanos>(op.began_ns, 0);
+    }
+    op.told += op.left_ns.size();
+    told.left_ns = op.left_ns;
+    op.left_ns.clear();
+  }
+  return news.ops.empty() ? std::nullopt : std::optional(std::move(news));
+}
+
+std::vector<TimedCalls> CallTimers::advance(const PartOf& part_of, bool ended) {
+  for (Rank& rank : ranks_.all()) {
+    const Group* const part = part_of(rank.id());
+    if (rank.id() == NodeId{0}) {
+      timers_.try_emplace(rank.id(), rank, clock_, 1);
+    } else if (part != nullptr && part->members.ranges().front().first == raw(rank.id())) {
+      timers_.try_emplace(rank.id(), rank, clock_,
+                          static_cast<double>(part->members.size()) / placement_.ranks());
+    }
+  }
+  std::vector<TimedCalls> news;
+  for (auto& [rank, timer] : timers_) {
+    if (std::optional<TimedCalls> calls = timer.advance(ended)) news.push_back(std::move(*calls));
+  }
+  return news;
+}
+
+}  // namespace lastin::agent

@@ -1,0 +1,65 @@
+// Notes when one rank returned from its calls that are no generation, so that a reader can begin
+// steps at any of them.
+//
+// A model may make a million a second, so reading and saving each have a budget. When that for
+// saving runs out, the calls that follow least work are given up. When that for reading does, all
+// are.
+#pragma once
+
+#include "agent/timelines/ranks.h"
+#include "record/facts.h"
+
+namespace lastin::agent {
+
+class CallTimer {
+ public:
+  // The rank stands for that share of the job, and has as much of the budget for saving.
+  CallTimer(Rank& rank, const RunClock& clock, double share);
+
+  // Call it in each turn, after the ranks' refresh. What is new, if that is due.
+  std::optional<TimedCalls> advance(bool ended);
+
+ private:
+  struct TimedOp {
+    bool given_up = false;
+    std::uint64_t told = 0;  // Runs.
+    Nanos work_ns = 0;
+    Nanos began_ns = 0;
+    std::vector<Nanos> left_ns;
+  };
+
+  void read();
+  void leave();
+  void keep_within_budget();
+
+  Rank& rank_;
+  const RunClock& clock_;
+  double share_;
+  bool stopped_ = false;
+  std::uint64_t position_ = 0;
+  std::uint64_t last_ticks_ = 0;  // Of the entry before that.
+  timeline::OpIndex inside_ = 0;  // The op whose call has not been seen to return.
+  std::vector<TimedOp> ops_;      // By index.
+  std::uint64_t told_ = 0;
+  RunTime due_;
+};
+
+// For rank 0, and the lowest rank of each part of a split world, if they are on this host.
+class CallTimers {
+ public:
+  // Gives null for a rank that is in no part.
+  using PartOf = std::function<const Group*(NodeId rank)>;
+
+  CallTimers(Ranks& ranks, const RunClock& clock, const Placement& placement)
+      : ranks_(ranks), clock_(clock), placement_(placement) {}
+
+  std::vector<TimedCalls> advance(const PartOf& part_of, bool ended);
+
+ private:
+  Ranks& ranks_;
+  const RunClock& clock_;
+  const Placement& placement_;
+  std::map<NodeId, CallTimer> timers_;
+};
+
+}  // namespace lastin::agent

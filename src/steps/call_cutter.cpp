@@ -1,0 +1,172 @@
+// The steps of one rank, which end as it returns from a call that is no generation. They were not
+// walked, so a slow one gets the cause that fits it of the generations around it.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "steps/step_cutter.h"
+#include "steps/timed_calls.h"
+
+namespace lastin {
+namespace {
+
+constexpr std::uint64_t kCalledStepsInBlock = 256;
+
+// The generations that overlap some steps.
+class GenerationsAround {
+ public:
+  GenerationsAround(const SavedRun& run, const std::string& barrier, Nanos from_ns, Nanos to_ns)
+      : end_(run.barriers.at(barrier).end) {
+    const auto take = [&](const SavedRows& rows) {
+      each_call(rows,
+                [&](const Label& /*call*/, Nanos end_ns, Generation at, const Record* walked) {
+                  triggers_.emplace_back(end_ns, at);
+                  if (walked != nullptr && walked->cause) with_causes_.push_back(*walked);
+                });
+      return triggers_.back().first < to_ns;
+    };
+    run.read(barrier, run.generation_after(barrier, from_ns), end_, Detail::with_chains, {take});
+  }
+
+  [[nodiscard]] Generation under_way_at(Nanos time_ns) const {
+    const auto found = std::ranges::lower_bound(triggers_, std::pair(time_ns, Generation{}));
+    return found != triggers_.end() ? found->second : end_;
+  }
+
+  // It is `unknown` unless just one culprit has a cause of about the step's excess.
+  void explain(Record& step, Nanos excess_ns) const {
+    const Cause* found = nullptr;
+    const Record* found_in = nullptr;
+    bool alone = true;
+    for (const Record& record : with_causes_) {
+      if (record.triggered_ns <= step.triggered_ns - step.duration_ns) continue;
+      if (record.triggered_ns - record.duration_ns >= step.triggered_ns) break;
+      record.each_cause([&](const Cause& cause) {
+        if (2 * cause.excess_ns() < excess_ns ||
+            cause.excess_ns() / 2 / std::max(cause.runs, 1U) > excess_ns)
+          return;
+        alone = alone && (found == nullptr || std::tie(found->kind, found->node, found->op) ==
+                                                  std::tie(cause.kind, cause.node, cause.op));
+        found = &cause;
+        found_in = &record;
+      });
+    }
+    if (found == nullptr || !alone) {
+      step.cause = {CauseKind::unknown, step.ready_last, step.ready_last,
+                    step.chains.at(0).links.at(0).op, excess_ns};
+      return;
+    }
+    step.chains = found_in->chains;
+    Cause& cause = step.cause.emplace(*found);
+    if (cause.runs > 1 && 2 * cause.excess_ns() > 3 * excess_ns)
+      cause.typical_ns /= std::exchange(cause.runs, 1);
+    cause.duration_ns = cause.typical_ns + std::min(found->excess_ns(), excess_ns);
+  }
+
+ private:
+  Generation end_;
+  std::vector<std::pair<Nanos, Generation>> triggers_;
+  std::vector<Record> with_causes_;
+};
+
+class CallCutter final : public StepCutter {
+ public:
+  CallCutter(const SavedRun& run, const StepRule& rule);
+
+  [[nodiscard]] StepRange bounds() const override { return {rule_.first, rule_.first + count()}; }
+  [[nodiscard]] std::uint64_t count() const override { return call_.left_ns.size(); }
+  [[nodiscard]] StepRange block_of(Generation step) const override {
+    const Generation first =
+        rule_.first + (step - rule_.first) / kCalledStepsInBlock * kCalledStepsInBlock;
+    return {first, first + kCalledStepsInBlock};
+  }
+  [[nodiscard]] std::vector<CutPart> cut(StepRange block) const override;
+  [[nodiscard]] std::string doubt() const override {
+    if (call_.whole || !run_.over) return "";
+    return fmt::format(
+        "only the first {} such calls of rank {} were timed; name a collective, or call "
+        "lastin_step(n) in the program",
+        count(), raw(rank_));
+  }
+
+ private:
+  [[nodiscard]] Nanos start_ns(std::size_t step) const {
+    return step == 0 ? std::min(call_.began_ns, call_.left_ns[0]) : call_.left_ns[step - 1];
+  }
+  [[nodiscard]] Nanos duration_ns(std::size_t step) const {
+    return call_.left_ns[step] - start_ns(step);
+  }
+
+  const SavedRun& run_;
+  const StepRule& rule_;
+  NodeId rank_;
+  TimedCall call_;
+};
+
+CallCutter::CallCutter(const SavedRun& run, const StepRule& rule)
+    : run_(run), rule_(rule), rank_(rule.timed_rank.value()) {
+  const std::string path(rule.loop.once.name());
+  call_ = std::move(timed_calls(run, TimedCalls::log_of(rank_), path)[path]);
+  if (run.over) return;
+  // A step's cause is not known until the generation around it has ended.
+  const SavedBarrier& barrier = run.barriers.at(rule.barrier);
+  const auto unsaved = std::ranges::upper_bound(barrier.counts, barrier.end, {}, &CallCounts::end);
+  const Nanos saved_ns = unsaved == barrier.counts.begin() ? 0 : unsaved[-1]->to_ns;
+  call_.left_ns.erase(std::ranges::upper_bound(call_.left_ns, saved_ns), call_.left_ns.end());
+}
+
+std::vector<CutPart> CallCutter::cut(StepRange block) const {
+  const std::size_t first = block.first - rule_.first;
+  const std::size_t end = std::min(block.end - rule_.first, count());
+  const GenerationsAround around(run_, rule_.barrier, start_ns(first), call_.left_ns.at(end - 1));
+  UsualStep usual;
+  const std::size_t learnt_from = first - std::min(first, UsualStep::kSamples);
+  for (std::size_t step = learnt_from; step < end && !usual.full(); ++step)
+    usual.learn({}, duration_ns(step));
+
+  RecordColumns steps{.first = block.first, .previous_triggered_ns = start_ns(first)};
+  const Label op(fmt::format("all up to {}", rule_.loop.once.name()));
+  const Label barrier(rule_.barrier);
+  for (std::size_t step = first; step < end; usual.learn({}, duration_ns(step++))) {
+    if (steps.places.empty() || steps.places.back().usual_ns != usual.duration_ns()) {
+      steps.places.push_back({op, usual.duration_ns(), usual.duration_ns(), rule_.loop.once,
+                              barrier, usual.jitter_limit_ns()});
+    }
+    steps.triggered_ns.push_back(call_.left_ns[step]);
+    steps.ready_last.push_back(rank_);
+    steps.place.push_back(static_cast<std::uint32_t>(steps.places.size() - 1));
+    steps.margin_ns.push_back(kNoTime);
+    steps.error_ns.push_back(0);
+    steps.op_ns.push_back(round_to_5_bits(duration_ns(step)));
+    // Any rank may have been last.
+    steps.tie_ranges.push_back(static_cast<std::uint32_t>(rule_.members.ranges().size()));
+    std::ranges::copy(rule_.members.ranges(), std::back_inserter(steps.ties));
+    steps.steps.emplace_back(around.under_way_at(start_ns(step)),
+                             around.under_way_at(call_.left_ns[step]));
+    const Nanos usual_ns = usual.duration_ns().value_or(duration_ns(step));
+    if (!StepJudge::grew(duration_ns(step), usual_ns) ||
+        duration_ns(step) <= usual.jitter_limit_ns())
+      continue;
+    Record record = std::move(steps.records(step - first, step - first + 1).front());
+    around.explain(record, duration_ns(step) - usual_ns);
+    if (record.cause.value().node != rank_) {
+      record.call = Label(record.call.name(),
+                          fmt::format("it is rank {}'s step, which another rank's delay may have "
+                                      "taken some steps to reach",
+                                      raw(rank_)));
+    }
+    steps.walked.push_back(std::move(record));
+  }
+  CutParts parts(block);
+  parts.add_saved(std::move(steps));
+  return parts.take();
+}
+
+}  // namespace
+
+std::unique_ptr<StepCutter> call_cutter(const SavedRun& run, const StepRule& rule) {
+  return std::make_unique<CallCutter>(run, rule);
+}
+
+}  // namespace lastin
