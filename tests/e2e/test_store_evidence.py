@@ -6,7 +6,7 @@ import shutil
 import signal
 
 import pytest
-from conftest import LASTIN, free_ports, wait_until
+from conftest import LASTIN, free_ports, json_lines, wait_until
 from live_run import SAMPLE_NODE, family, is_gone, lockstep, wait_for_saved
 from standing import RATE, Collectors, record, start_load
 
@@ -32,9 +32,17 @@ def test_dead_collectors_hide_no_live_ones_from_a_list_in_another_order(lastin):
     collectors.start(5).ready()
     assert [row["saved"] for row in lastin.json("runs", *collectors.flags)] == [5] * 6
 
-    # Now each live one's place has a dead address. Half of all runs have two live replicas.
+    # Now each live one's place has a dead address. A writer of one log, which has no totals, asks
+    # too few places to come upon two. Half of all logs have two live replicas.
     collectors.kill(3, 4, 5)
-    assert any(lastin.json("replay", workload, *flags)[0]["saved"] == 5 for _ in range(24))
+
+    def any_saves():
+        loads = [start_load(lastin, *flags, "--barriers", 1, rate=100, seconds=0.1)
+                 for _ in range(4)]
+        outputs = [json_lines(load.communicate(timeout=120)[0]) for load in loads]
+        return any(result["saved"] > 0 for output in outputs for result in output)
+
+    assert any(any_saves() for _ in range(6))
 
 
 def test_a_run_whose_records_all_wait_in_a_file_is_incomplete(lastin):
