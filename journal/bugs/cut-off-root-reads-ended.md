@@ -1,6 +1,6 @@
 # A run reads `ended` though one host's barriers never reached the store
 
-Fixed. Found by a model testing b8ab7e0.
+Fixed for `--hosts`, and open under `srun` and `mpirun`. Found by a model testing b8ab7e0.
 
 **How it showed.** One host of two could not reach the standing collectors, and `--leftover-dir` was local to each. `runs` said `ended`, and
 `why` that the run has no such barrier, while its generations waited in a file.
@@ -13,3 +13,4 @@ Fixed. Found by a model testing b8ab7e0.
 
 **Cost.** With standing collectors, each launcher waits for host 0's, for 5 s at most. Hosts that end further apart, a failed run, and jobs
 of `srun` or `mpirun` still name only the files that the launcher sees.
+`tests/e2e/known/test_store.py` shows that. Writers could name their logs in the job's shared folder, but that may be the very file system that hangs.
