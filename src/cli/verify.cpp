@@ -85,16 +85,19 @@ Catalogue read_names(Channel& channel, RunId run, bool until_mended) {
   }
 }
 
-// For as long as each goes on storing what it had missed.
-void await_catching_up(Channel& channel) {
+// For as long as each goes on storing what it had missed. Those that were `just_started` may not
+// answer until they have repaired their files, and are soon to meet.
+void await_catching_up(Channel& channel, bool just_started) {
   constexpr Nanos kStallLimit = 20 * kSecond;
   std::map<std::string, std::uint64_t> syncs;
   for (LocalTime moved_at = channel.now(); channel.now() - moved_at < kStallLimit;) {
     bool waiting = false;
     for (const CollectorStatus& collector : inspect_collectors(channel)) {
       const std::optional<Reply>& reply = collector.reply;
-      waiting = waiting || (reply ? !reply->state.caught_up && reply->problem.empty()
-                                  : collector.error == kSlowToAnswer);
+      const bool ready =
+          reply && (just_started ? reply->state.sure_of_all() : reply->state.caught_up);
+      waiting = waiting || (reply ? !ready && reply->problem.empty()
+                                  : just_started || collector.error == kSlowToAnswer);
       if (!reply || reply->state.caught_up || !reply->health) continue;
       if (std::exchange(syncs[collector.name], reply->health->syncs) != reply->health->syncs)
         moved_at = channel.now();
@@ -158,7 +161,7 @@ int run_verify(const VerifyOptions& options) {
     }
   }
   if (options.repair) {
-    await_catching_up(*channel);
+    await_catching_up(*channel, collectors.has_value());
     await_names(*channel);
   }
   Listing<Run> runs = list_runs(read_catalogue(*channel, std::nullopt));
