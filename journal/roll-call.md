@@ -25,6 +25,6 @@ The folder, wherever the name service is not used. A host's ranks append to one 
 The verdict is a symbolic link. Making one is atomic, so any rank may give up at any time, and all still agree. 1,200 threads as ranks took
 0.7 s on a local disk. It has not run on NFS or Lustre.
 
-The name service stays for `mpirun`, because it needs no folder. A job under `srun` with standing collectors and no shared folder
+The name service stays for `mpirun`, because it needs no folder, though [not for a large job that has one](start-and-end-by-tree.md). A job under `srun` with standing collectors and no shared folder
 now needs `LASTIN_ROLL_CALL=off`. Falling back to the barrier by itself is not safe: a rank that cannot see the folder would wait
 there for ranks that had given it up.

@@ -13,10 +13,10 @@ that rank's wildcard receives would take any message.
 
 ## Fix
 
-None. Letting the setting skip only the folder, and still asking the name service of an `mpirun`, mended those jobs. It was taken out when a model
+None for `srun` and Hydra. Letting the setting skip only the folder, and still asking the name service of an `mpirun`, mended those jobs. It was taken out when a model
 found that Hydra ends a job whose name server is down, and no setting avoided that. Without a name service or a shared folder the ranks would have to find each other through the collectors, which
 needs a new protocol. [roll-call.md](../roll-call.md) has the other ways.
-Asking only Open MPI's name service would mend the test, and not the jobs under `srun` for which the setting exists.
+Open MPI's name service is now asked whatever the setting. That mends its `mpirun`, and not the jobs under `srun` for which the setting exists.
 
 ## Test
 

@@ -77,6 +77,15 @@ Json silence_json(std::span<const Progress> barriers) {
           {"silent_since_unix_ns", since}};
 }
 
+// For a run with no barrier, only its closed totals show that.
+bool ended_without_launcher(Reader& reader, const Run& run) {
+  if (run.note.value_or(kAbandoned) != kAbandoned) return false;
+  const Listing<Progress> totals = reader.totals(run.info.id);
+  return !totals.items.empty() && std::ranges::all_of(totals.items, [](const Progress& one) {
+    return one.closed && one.failure.empty() && one.incomplete.empty();
+  });
+}
+
 // The counts and state of one barrier, or of all of a run's together.
 Json state_json(Reader& reader, const Run& run, std::span<const Progress> barriers) {
   Progress all = barriers.empty() ? Progress{} : barriers.front();
@@ -90,8 +99,9 @@ Json state_json(Reader& reader, const Run& run, std::span<const Progress> barrie
     if (all.failure.empty()) all.failure = one.failure;
     if (all.incomplete.empty()) all.incomplete = one.incomplete;
   }
-  const std::string note = run.note.value_or("");
-  if (barriers.empty()) all.over = run.note.has_value();
+  const bool ended_bare = barriers.empty() && ended_without_launcher(reader, run);
+  const std::string note = ended_bare ? "" : run.note.value_or("");
+  if (barriers.empty()) all.over = ended_bare || run.note;
   if (barriers.empty() && tells_of_failure(note)) all.failure = note;
   if (barriers.empty() && note.starts_with(kRecordingStopped)) all.incomplete = note;
   if (barriers.empty() && run.info.mpi && note == kJobEnded)

@@ -12,7 +12,7 @@ import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import wait_until
-from edge_jobs import agent_of
+from edge_jobs import agent_of, wait_for_saved
 from mpi_programs import SANITIZER, build, mpirun, record, sanitizer_options, saved  # noqa: F401
 from test_mpi_harmless import build_plain
 
@@ -127,3 +127,19 @@ def test_the_agent_and_collectors_outgrow_a_ranks_stack_limit(lastin):
     script = f'ulimit -s {512 if SANITIZER else 48}; LASTIN_COLLECTORS_ON=elsewhere exec "$0"'
     record(lastin, OPENMPI, 1, "sh", "-c", script, program)
     assert len(saved(lastin)) == 1
+
+
+def test_no_rank_is_blamed_when_lastin_is_killed(lastin, build):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, "env", "LASTIN_COLLECTORS_ON=elsewhere",
+                                            build(OPENMPI, "edges.c"), "endless"))
+    wait_for_saved(lastin, 1)
+    job.kill()
+    note = wait_until(lambda: lastin.json("runs", status=None)[0]["note"], 60, "the run's end")
+    assert "launcher was killed" in note and "rank" not in note
+
+
+def test_open_mpis_mpirun_calls_the_roll_whatever_the_setting(lastin, build):
+    rank = [build(OPENMPI, "edges.c"), "steps"]
+    done = record(lastin, OPENMPI, 1, "env", "LASTIN_ROLL_CALL=off", *rank, ":", "-n", 1,
+                  "env", "-u", "LD_PRELOAD", *rank, timeout=60)
+    assert "rank 1 has not loaded lastin" in done.stderr

@@ -226,6 +226,14 @@ def test_a_taken_name_stops_no_job_under_a_bare_mpirun(lastin, standing):
         ("night", 5), ("night", 7)]
 
 
+def test_a_run_with_no_barrier_and_no_launcher_reads_ended(lastin):
+    store = {"LASTIN_STORE": "lastin-data", "LASTIN_PROGRAM": str(LASTIN)}
+    job = lastin.spawn(*mpirun(MPICH, 2, BUILD / "bin" / "signalled_node", "no-barrier"),
+                       env={**os.environ, **store})
+    assert job.wait(60) == 0
+    wait_until(lambda: [run["state"] for run in lastin.json("runs", status=None)] == ["ended"])
+
+
 def test_host_0_gives_the_status_of_a_node_that_fails_after_its_own_have_ended(lastin):
     hosts, key = ",".join(f"127.0.0.1:{port}" for port in free_ports(2)), lastin.key_file()
     os.mkfifo(lastin.folder / "alive")

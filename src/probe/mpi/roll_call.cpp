@@ -173,18 +173,20 @@ bool call_roll_in_folder(const RankTree& world) {
 bool all_ranks_have_lastin(const RankTree& world) {
   const int rank = world.rank();
   const int size = world.size();
-  if (size == 1 || std::string_view(setting("LASTIN_ROLL_CALL")) == "off") return true;
-  // Under other launchers a name may be accepted and yet not reach all machines.
+  if (size == 1) return true;
+  const bool off = std::string_view(setting("LASTIN_ROLL_CALL")) == "off";
+  // Under other launchers a name may be accepted and yet not reach all machines. Hydra ends a job
+  // whose name server is down, so there must be a way not to ask.
   const Launcher* const launcher = own_launcher();
   const bool shares_store = *setting("LASTIN_STORE") != 0 && *setting(kJobDirVariable) != 0;
-  if ((launcher == kOpenMpi || launcher == kHydra) &&
-      size <= (shares_store ? kFewRanks : kMaxCalledRanks)) {
+  if ((launcher == kOpenMpi || (launcher == kHydra && !off)) &&
+      size <= (shares_store && !off ? kFewRanks : kMaxCalledRanks)) {
     const NameService names(job_in_name_service(launcher, size));
     const std::optional<bool> verdict = call_roll(names, rank, size);
     if (verdict == true && launcher == kHydra) withdraw_names(names, world);
     if (verdict) return *verdict;
   }
-  return call_roll_in_folder(world);
+  return off || call_roll_in_folder(world);
 }
 
 }  // namespace lastin::mpi

@@ -1,6 +1,7 @@
 // signalled_node MODE:
 //   capi, runtime  Block SIGUSR1 once lastin's threads run, send it to the process, and collect it.
 //   finish         Print the node's number and process id just before finish().
+//   no-barrier     Finish at once.
 //   give-up        The last node leaves with 7 by an exception, and is the last to exit.
 #include <lastin/lastin.h>
 #include <unistd.h>
@@ -36,6 +37,11 @@ int with_c_api() {
 
 int with_runtime(const std::string& mode) {
   lastin::Runtime runtime;
+  if (mode == "no-barrier") {
+    runtime.wait(runtime.start());
+    runtime.finish();
+    return 0;
+  }
   const lastin::Op work = runtime.op("work");
   const lastin::Barrier step = runtime.barrier("step");
   runtime.wait(runtime.start());
