@@ -12,7 +12,9 @@ The walked generations stand in for the others, and had lost that time to their 
 
 ## Fix
 
-A sample keeps it. The rank is charged 119 ms. The rest was not traced, and may lie in waits too brief to be followed.
+A sample keeps it. The rank is charged 119 ms. The simulator shows no such rest on one host, for ranks that are 3 to 200 us slow.
+Between hosts it showed worse: a wait under 25 us was not followed, so a rank that cost a fifth of each iteration was on no path. A sample now follows one that is an eighth of its generation.
+What those messages cost has not been measured. A smaller share still shows only in the rank's own totals.
 
 ## Test
 

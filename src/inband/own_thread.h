@@ -36,6 +36,8 @@ class OwnThread {
   void resume(const Origin& event, LocalTime now);
   // For each event of the node, in case a thread waits for it by means of its own.
   void notice(const Origin& event, bool polled) {
+    // No thread can learn of a message without asking for it.
+    if (event.release.by == DelayedBy::message && !polled && blocked_.none()) return;
     if (event.summary.end.excess_ns > leader_->origin.summary.end.excess_ns) delayed_ = event;
     if (polled) polled_ = event;
   }

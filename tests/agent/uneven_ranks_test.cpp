@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mpi_sim/judge.h"
+#include "mpi_sim/kept_run.h"
 
 namespace lastin::mpi_sim {
 namespace {
@@ -36,8 +37,8 @@ TEST(UnevenRanks, ThatAreSlowAlikeDoNotHideEachOther) {
                      .common_ns = {{50, 30 * kMilli}},
                      .uneven_ns = {{{50, 4}, 6 * kMilli}, {{50, 5}, 6 * kMilli}}},
                     "world", 50);
-    EXPECT_NEAR(charged.own_ns[4] + charged.own_ns[5], 6 * kMilli, kMilli / 2) << ranks_per_host;
-    EXPECT_NEAR(charged.common_ns, 30 * kMilli, kMilli / 2) << ranks_per_host;
+    EXPECT_NEAR(charged.own_ns[4] + charged.own_ns[5], 6 * kMilli, 500 * kMicro) << ranks_per_host;
+    EXPECT_NEAR(charged.common_ns, 30 * kMilli, 500 * kMicro) << ranks_per_host;
   }
 }
 
@@ -52,7 +53,7 @@ TEST(UnevenRanks, OneIsHeldAgainstThoseOfAllHosts) {
                          .uneven_ns = {{{50, 4}, kMilli}, {{50, 5}, -30 * kMilli}}},
                         "world", 50);
   EXPECT_TRUE(charged.own_ns.empty());
-  EXPECT_NEAR(charged.common_ns, 31 * kMilli, kMilli / 2);
+  EXPECT_NEAR(charged.common_ns, 31 * kMilli, 500 * kMicro);
 }
 
 // Each of two models makes many short ops, sums by itself, and then they exchange. The second is
@@ -105,6 +106,47 @@ TEST(UnevenRanks, AnotherModelsRegularOpsAreNotSeldomWork) {
     const Charges charged(scenario, "world.split0.rank0", 41);
     EXPECT_EQ(charged.seldom_ns, 0) << ranks_per_host;
     EXPECT_NEAR(charged.unknown_ns, 10 * kMilli, 1'500 * kMicro) << ranks_per_host;
+  }
+}
+
+// Its ops have no baseline yet, and no peer.
+TEST(UnevenRanks, ASteadyModelOfOneRankIsNoCause) {
+  Scenario scenario{.ranks = 3,
+                    .ranks_per_host = 3,
+                    .splits = {{2}},
+                    .prologue = {{Verb::split, kMilli, 1}},
+                    .step = {{Verb::sendrecv, 5 * kMilli}, {Verb::allreduce, 10 * kMicro, 1}},
+                    .steps = 12,
+                    .programs = 2};
+  for (std::uint32_t call = 1; call < scenario.calls(); call += 2)
+    scenario.uneven_ns[{call, 2}] = 10 * kMilli;
+  EXPECT_TRUE(Charges(scenario, "world.split0.rank0", 8).own_ns.empty());
+  scenario.uneven_ns[{1 + 2 * 8, 2}] += 30 * kMilli;
+  EXPECT_TRUE(Charges(scenario, "world.split0.rank0", 8).own_ns.contains(2));
+}
+
+// Rank 0 writes in every tenth step, and then tells the others. By the end that is usual for the
+// op.
+TEST(UnevenRanks, OneThatWritesAloneIsTheCauseOfItsStepsThroughout) {
+  for (const std::uint32_t ranks_per_host : {4U, 1U}) {
+    Scenario scenario{.ranks = 4,
+                      .ranks_per_host = ranks_per_host,
+                      .step = {{Verb::allreduce, 3 * kMilli},
+                               {Verb::bcast, 10 * kMicro, 0, 0, "output"},
+                               {Verb::allreduce, 10 * kMicro}},
+                      .programs = 4};
+    for (std::uint32_t step = 1; step <= 305; ++step) {
+      scenario.marks.emplace(scenario.order.size(), Mark{step});
+      scenario.order.push_back(0);
+      if (step % 10 != 0) continue;
+      scenario.uneven_ns[{scenario.order.size(), 0}] = 30 * kMilli;
+      scenario.order.insert(scenario.order.end(), {1, 2});
+    }
+    const std::vector<Record> steps = steps_of(scenario).steps;
+    const auto last = std::ranges::find(steps, Generation{300}, &Record::generation);
+    ASSERT_TRUE(last != steps.end() && last->cause) << ranks_per_host;
+    EXPECT_TRUE(last->cause->charged_to_node() && last->cause->node == NodeId{0}) << ranks_per_host;
+    EXPECT_NEAR(last->cause->excess_ns(), 30 * kMilli, kMilli) << ranks_per_host;
   }
 }
 

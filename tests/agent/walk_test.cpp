@@ -209,6 +209,18 @@ TEST(AgentWalk, ASolversSlowRankKeepsItsTimeInTheGenerationsThatAreNotWalked) {
   EXPECT_NEAR(most.path_ns / most.runs, 300 * kMicro, 30 * kMicro);
 }
 
+// Its neighbour waits only 10 us for it, and then arrives last.
+TEST(AgentWalk, ASolversSlowRankIsOnThePathThroughABriefWaitBetweenHosts) {
+  Scenario scenario{.ranks = 4,
+                    .step = {{Verb::sendrecv, 20 * kMicro}, {Verb::allreduce, 20 * kMicro}},
+                    .steps = 4'000};
+  for (std::uint32_t step = 0; step < scenario.steps; ++step)
+    scenario.delays.push_back({2 * step, 1, DelayKind::extra_work, 10 * kMicro});
+  const PathShare most = std::ranges::max(path_of(scenario).all(), {}, &PathShare::path_ns);
+  EXPECT_EQ(most.node, NodeId{1});
+  EXPECT_NEAR(most.path_ns / scenario.steps, 30 * kMicro, 3 * kMicro);
+}
+
 TEST(AgentWalk, BriefCollectivesAreNoMessages) {
   const PathShares shares = path_of({.ranks = 2,
                                      .ranks_per_host = 2,

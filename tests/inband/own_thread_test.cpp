@@ -109,6 +109,19 @@ TEST_F(OwnThreads, CompareWorkAfterAWaitOnlyWithWorkAfterAWait) {
   EXPECT_EQ(work.kind->label, Label("(main)", "after send and a wait, before send"));
 }
 
+// A neighbour was as late, and its halo comes just before the stretch ends.
+TEST_F(OwnThreads, WaitedForALateMessageOnlyIfTheyAskedForIt) {
+  Nanos at_ms = 0;
+  for (int step = 0; step < 30; ++step) call(kSendCall, at_ms += 5);
+  typicals_.on_timer(typicals_.next_timer());
+  for (const bool polled : {false, true}) {
+    Origin halo{{.by = DelayedBy::message}, {(at_ms + 44) * kMilli}};
+    halo.summary.end.excess_ns = (polled ? 80 : 40) * kMilli;
+    own_.notice(halo, polled);
+    EXPECT_EQ(call(kSendCall, at_ms += 45).duration_ns, (polled ? 1 : 45) * kMilli);
+  }
+}
+
 class Stencils : public OwnThreads {
  protected:
   // The place of the work that ends in a further wait.

@@ -51,6 +51,13 @@ Nanos threshold_ns(std::uint32_t effort) {
   return std::min(kFirstThresholdNs << std::min(effort / kEffortToDouble, 16U), kLastThresholdNs);
 }
 
+// A sample stands for many generations, so a brief wait counts if it is much of a short one.
+bool is_worth_messages(const Walk& walk) {
+  const bool sample = walk.ordinary && !walk.skims;
+  return walk.unfollowed_ns >= kWorthMessagesNs ||
+         (sample && kAlwaysAskedOneIn * walk.unfollowed_ns >= walk.triggered - walk.since);
+}
+
 Nanos call_limit_ns(const OpKind& op, Nanos without_baseline_ns) {
   const std::optional<Baseline>& baseline = op.call_series->baseline();
   return baseline ? baseline->limit_ns(std::max(kCallFloorNs, baseline->median_ns / 2))
@@ -274,7 +281,7 @@ bool Walker::begin_wait(Wait& wait, Rank& rank) {
 
   walk.unfollowed_ns += length_ns;
   if (walk.unfollowed_ns < threshold_ns(walk.effort) || walk.effort > kMostEffort ||
-      (walk.unfollowed_ns < kWorthMessagesNs && !surveys_.is_local(question))) {
+      (!is_worth_messages(walk) && !surveys_.is_local(question))) {
     walk.path.add_wait(length_ns);
     walk.path.spend(kind_of_call(call), walk.rank, wait.op->call, length_ns);
     return true;
