@@ -28,6 +28,8 @@ also gives it its baselines, and under a solver a turn or two.
 | --- | --- | --- |
 | An agent of three killed after 5 s of 140, at 40 a second | The rest pending | 5,347 of 5,347 saved |
 | An agent stopped for 60 s of 90, at 100,000 a second | The rest pending | 3.13 million saved, 6.15 million dropped, none pending |
+| Eight hosts and 200 random faults, at 40 a second (`tests/history/night.py`) | | None dropped. Saving again after 0.60 s at the median, and 1.41 s at most. |
+| The same with no work in a step, which on four shared cores made about 2,000 a second | | None dropped; 0.71 s and 1.31 s |
 
 ## What was wrong at first
 

@@ -218,12 +218,12 @@ TEST(Recovery, StepsKeepTheirNumbersAndTheirCauses) {
   for (const auto& [verb, marked] :
        {std::pair(Verb::allreduce, false), {Verb::allreduce, true}, {Verb::sendrecv, true}}) {
     SCOPED_TRACE(testing::Message() << "verb " << int{raw(verb)} << ", marked " << marked);
-    Scenario scenario = three_hosts(1'500, 200 * kMilli);
+    Scenario scenario = three_hosts(sanitized() ? 200 : 1'500, 200 * kMilli);
     scenario.jitter = 0.001;
     scenario.step[0].verb = verb;
     for (std::uint32_t step = 0; marked && step < scenario.steps; ++step)
       scenario.marks.emplace(step, Mark{step});
-    scenario.delays = {{1'400, 3, DelayKind::extra_work, 300 * kMilli}};
+    scenario.delays = {{scenario.steps - 20, 3, DelayKind::extra_work, 300 * kMilli}};
     const KeptSteps calm = steps_of(scenario);
     std::vector<AgentKill> kills;
     for (std::uint32_t i = 0; i < 9; ++i)
