@@ -16,7 +16,7 @@ All were read in the code, and none was driven past its bound unless it says so.
 | `kMostShared` | A survey is asked again. |
 | `kMostLost`, `kMostBacklog` | Recording stops, and says why. |
 | `kMostUnread` | Generations read `dropped`, with the reason. Driven with one rank. |
-| `kMostJudgedOps`, `kMostCells`, `kMostSlices` (standing) | Only the ops with most time on the path are judged, in coarser slices. Those that are left out have under 0.2% of it each up to 976 nodes, and 0.8% at 4,096. Nothing says so. |
+| `kMostJudgedOps`, `kMostCells`, `kMostSlices` (standing) | Only the ops with most time on the path are judged, in coarser slices. Those that are left out have under 0.2% of it each up to 976 nodes, and 0.8% at 4,096. `top` says how many, and `profile` gives them no imbalance. `test_spells_and_ranges.py` drives it. |
 | `kMostRecordsRead`, `kMostUnsummarised` | A stored window stands in for the range, in proportion, as docs/cli.md says. |
 | `kMostCompared` (shadow) | `gain_ns`, an estimate, looks at 16 rivals. |
 | `kMaxTopRows`, `kMaxRows`, `kMaxBuckets`, `kMaxColumns`, `kMaxHeatRows`, `kMaxBreakdownColumns`, `kMaxTraceGenerations`, `kMaxTokenBytes` | The request is refused, with the limit. |

@@ -1,6 +1,6 @@
 # top-undercharges-equally-slow-nodes
 
-Open. Found by a model testing 1593be0.
+A limit of the method, in docs/answers.md. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -27,4 +27,4 @@ The gain beyond the difference is node 6's jitter, which leaves the path once it
 
 ## Test
 
-`test_top_charges_no_less_than_mending_gains` in `tests/e2e/known/test_mpi_answers.py`.
+`test_nodes_that_are_all_slow_from_the_start_are_charged_only_their_difference` in `tests/e2e/test_spells_and_ranges.py` holds the answer.

@@ -25,4 +25,4 @@ Each says or does what is true. A step's table is headed as being of the whole s
 
 ## Test
 
-`tests/e2e/test_viewer_figures.py` has the first three, and `tests/e2e/test_viewer_loops.py` the fourth. The last four have no test of their own.
+`tests/e2e/test_viewer_figures.py` has the first three, and `tests/e2e/test_viewer_loops.py` the fourth. `tests/e2e/test_viewer_notices.py` has the next three, and `tests/query/cause_words_test.cpp` the last.

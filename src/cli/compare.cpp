@@ -52,6 +52,7 @@ Action define_compare(CLI::App& command) {
     flags->run = flags->before;
     const auto before = flags->sources();
     if (!flags->after.empty()) flags->run = flags->after;
+    flags->component.reset();  // The other run may call it otherwise. compare_all() finds it.
     const auto after = flags->sources();
     print_rows(query::compare_all(before, after, flags->limit, flags->windows), flags->json,
                [&](const auto& rows) {

@@ -4,9 +4,21 @@
 
 #include "cli/commands.h"
 #include "cli/reading.h"
+#include "query/components.h"
 #include "query/words.h"
 
 namespace lastin::cli {
+namespace {
+
+std::optional<NodeSet> chosen_nodes(const Reading& flags, const query::Source& source) {
+  if (flags.component) {
+    return query::ranks_of_component(*source.reader, *source.run, *flags.component);
+  }
+  if (flags.barrier.empty() && source.run->mpi) return query::all_nodes(*source.run);
+  return std::nullopt;
+}
+
+}  // namespace
 
 Action define_profile(CLI::App& command) {
   struct Flags : Reading {
@@ -18,7 +30,7 @@ Action define_profile(CLI::App& command) {
   add_barrier_options(command, *flags)->description("A barrier (default: step, or the longest)");
   CLI::Option* by = command.add_option("--by", flags->by, "A row for each (default: op)")
                         ->type_name("")
-                        ->check(CLI::IsMember({"op", "node", "rank", "host"}));
+                        ->check(CLI::IsMember({"op", "node", "rank", "host", "component"}));
   command.add_flag("--summary", flags->summary, "Elapsed time, load balance and efficiency")
       ->excludes(by);
   add_limit_option(command, flags->limit, "How many rows; JSON has all unless this is given");
@@ -27,18 +39,22 @@ Action define_profile(CLI::App& command) {
   return [flags, limit = command.get_option("--limit")] {
     const auto source = flags->main_source();
     const std::string_view noun = query::node_word(*source.run);
+    const std::optional<NodeSet> nodes = chosen_nodes(*flags, source);
     if (flags->summary) {
-      print_rows(query::profile_summary(source, flags->range), flags->json,
+      print_rows(query::profile_summary(source, flags->range, nodes), flags->json,
                  [&](const auto& rows) { return query::profile_summary_text(rows.at(0), noun); });
       return 0;
     }
-    const query::By row_for = query::parse_by(flags->by);
-    Listing<query::Json> listing = query::profile(source, row_for, flags->range);
+    const bool by_component = flags->by == "component";
+    Listing<query::Json> listing =
+        by_component ? query::profile_by_component(source, flags->range)
+                     : query::profile(source, query::parse_by(flags->by), flags->range, nodes);
     const std::size_t all = listing.items.size();
     if (!flags->json || limit->count() > 0) listing.items.resize(std::min(all, flags->limit));
     print_rows(listing, flags->json, [&](const auto& rows) {
       const std::size_t hidden = all - rows.size();
-      return query::profile_text(rows, row_for, noun) +
+      return (by_component ? query::profile_by_component_text(rows, noun)
+                           : query::profile_text(rows, query::parse_by(flags->by), noun)) +
              (hidden == 0 ? "" : fmt::format("And {} more: --limit shows them.\n", hidden));
     });
     return 0;

@@ -4,6 +4,7 @@
 #include <system_error>
 
 #include "cli/decimal.h"
+#include "query/components.h"
 #include "query/profile.h"
 
 namespace lastin::cli {
@@ -14,22 +15,28 @@ Reader& Reading::reader() {
 }
 
 query::Source Reading::source() {
-  if (!step_at) return query::open_barrier(reader(), run, barrier);
+  if (!step_at && !component) return query::open_barrier(reader(), run, barrier);
   if (!barrier.empty() && barrier != query::kStep) {
-    throw BadInput("--step-at chooses steps; give `step` in place of the barrier");
+    throw BadInput(std::string(step_at ? "--step-at" : "--component") +
+                   " chooses steps; give `step` in place of the barrier");
   }
-  return query::cut_steps(
-      reader(), run,
-      {*step_at, first_step.value_or(Generation{1}), first_generation.value_or(Generation{})},
-      range.to);
+  if (!step_at) return query::open_component(reader(), run, *component);
+  const NodeSet ranks =
+      component ? query::ranks_of_component(reader(), reader().find_run(run).info, *component)
+                : NodeSet();
+  return query::cut_steps(reader(), run,
+                          {*step_at, first_step.value_or(Generation{1}),
+                           first_generation.value_or(Generation{}), ranks},
+                          range.to);
 }
 
 query::Source Reading::main_source() {
-  return step_at ? source() : query::open_main_barrier(reader(), run, barrier);
+  return step_at || component ? source() : query::open_main_barrier(reader(), run, barrier);
 }
 
 std::vector<query::Source> Reading::sources() {
-  return step_at ? std::vector{source()} : query::open_barriers(reader(), run, barrier);
+  return step_at || component ? std::vector{source()}
+                              : query::open_barriers(reader(), run, barrier);
 }
 
 void add_step_options(CLI::App& command, Reading& reading) {
@@ -45,6 +52,8 @@ void add_step_options(CLI::App& command, Reading& reading) {
   add_generation_option(command, "--first-generation", reading.first_generation,
                         "Count such steps from this generation on (default: the first)")
       ->needs(at);
+  command.add_option("--component", reading.component, "In a coupled job, whose steps to read")
+      ->type_name("NAME");
 }
 
 CLI::Option* add_barrier_options(CLI::App& command, Reading& reading) {

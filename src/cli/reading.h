@@ -15,6 +15,7 @@ struct Reading {
   std::string run;
   std::string barrier;
   query::Range range;
+  std::optional<std::string> component;
   std::optional<std::string> step_at;
   std::optional<Generation> first_step;
   std::optional<Generation> first_generation;
@@ -33,7 +34,7 @@ struct Reading {
 
 // The store's flags, --run and the argument BARRIER, which is returned.
 CLI::Option* add_barrier_options(CLI::App& command, Reading& reading);
-// --step-at and the flags that go with it, which add_barrier_options() adds too.
+// --component, --step-at and the flags that go with it, which add_barrier_options() adds too.
 void add_step_options(CLI::App& command, Reading& reading);
 // --from and --to.
 void add_range_options(CLI::App& command, query::Range& range);

@@ -64,6 +64,8 @@ Nanos parse_time_in_run(std::string_view text, const Source& source) {
     day.tm_year = std::stoi(parts[1]) - 1900;
     day.tm_mon = std::stoi(parts[2]) - 1;
     day.tm_mday = std::stoi(parts[3]);
+    if (!(std::chrono::year(day.tm_year + 1900) / (day.tm_mon + 1) / day.tm_mday).ok())
+      throw BadInput(fmt::format("the time is '{}', and that month has no such day", whole));
   }
   const auto since_launch_ns = [&](int days_later) {
     std::tm minute{.tm_min = std::stoi(parts[5]),

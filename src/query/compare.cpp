@@ -4,8 +4,9 @@
 #include <array>
 #include <cmath>
 #include <map>
-#include <regex>
 
+#include "query/components.h"
+#include "query/counterpart.h"
 #include "query/escape.h"
 #include "query/path_rows.h"
 #include "query/profile.h"
@@ -30,12 +31,6 @@ struct Times {
 
 Nanos mean_ns(Nanos total_ns, std::uint64_t count) {
   return count == 0 ? 0 : total_ns / static_cast<Nanos>(count);
-}
-
-// An edit moves an op's lines, and a new build its addresses. Under MPI its name has them.
-std::string without_lines(std::string_view op) {
-  static const std::regex place(R"(:\d+(-\d+)?|\+0x[0-9a-f]+)");
-  return std::regex_replace(std::string(op), place, "");
 }
 
 class Comparison {
@@ -82,10 +77,12 @@ class Comparison {
     return rows;
   }
 
-  [[nodiscard]] Json nodes(const Source& after, std::uint64_t limit) const {
+  [[nodiscard]] Json nodes(const Source& before, const Source& after, std::uint64_t limit) const {
     Json rows = Json::array();
     for (const auto* node : most_changed(nodes_, limit)) {
-      Json row = {{"node", node->first}, {"host", text_or_null(after.host_of(node->first))}};
+      Json row = {{"node", node->first},
+                  {"host", text_or_null(after.host_of(node->first))},
+                  {"before_host", text_or_null(before.host_of(node->first))}};
       row.update(times_json(node->second));
       rows.push_back(std::move(row));
     }
@@ -159,6 +156,11 @@ class Comparison {
 
 std::string run_cell(const Json& run_ns) { return run_ns.is_null() ? "-" : time_text(run_ns); }
 
+std::string hosts_cell(const Json& row) {
+  if (row["before_host"] == row["host"]) return text_of(row["host"]);
+  return fmt::format("{}, then {}", text_of(row["before_host"]), text_of(row["host"]));
+}
+
 }  // namespace
 
 Json compare(const Source& before, const Source& after, std::uint64_t limit,
@@ -167,13 +169,15 @@ Json compare(const Source& before, const Source& after, std::uint64_t limit,
   Comparison comparison(after.run->mpi && before.run->id != after.run->id);
   const Json earlier = comparison.add_run(before, windows.before, 0);
   const Json later = comparison.add_run(after, windows.after, 1);
+  const std::vector<Component> components = components_of(*after.reader, *after.run);
   return {{"barrier", after.barrier()},
+          {"component", text_or_null(owner_name(components, after))},
           {"doubt", text_or_null(comparison.doubt())},
           {"before", earlier},
           {"after", later},
           {"change_ns", later["mean_step_ns"].get<Nanos>() - earlier["mean_step_ns"].get<Nanos>()},
           {"ops", comparison.ops(limit)},
-          {"nodes", comparison.nodes(after, limit)}};
+          {"nodes", comparison.nodes(before, after, limit)}};
 }
 
 Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
@@ -191,10 +195,10 @@ Listing<Json> compare_all(std::span<const Source> before, std::span<const Source
       return one.barrier() == earlier.barrier() ||
              (one.log.holds_steps() && earlier.log.holds_steps());
     });
-    if (later != after.end() && has_saved(earlier, windows.before) &&
-        has_saved(*later, windows.after)) {
-      result.items.push_back(compare(earlier, *later, limit, windows));
-    }
+    if (later == after.end()) continue;
+    const Source like = counterpart(earlier, *later);
+    if (has_saved(earlier, windows.before) && has_saved(like, windows.after))
+      result.items.push_back(compare(earlier, like, limit, windows));
   }
   if (result.items.empty() && result.doubt.empty()) {
     const bool ranged =
@@ -215,11 +219,15 @@ std::string compare_text(const Json& comparison, std::string_view node_word) {
                ? text_of(one["run"])
                : fmt::format("{} to {}", text_of(one["from"]), text_of(one["to"]));
   };
-  std::string text = printable(fmt::format(
-      "A generation of {} took {} on average in {}, and {} in {}: {} ({:+.1f}%).",
-      text_of(comparison["barrier"]), time_text(before["mean_step_ns"]), side(before),
-      time_text(after["mean_step_ns"]), side(after), change_text(comparison["change_ns"]),
-      100 * comparison["change_ns"].get<double>() / before_ns));
+  std::string text = printable(
+      fmt::format("A generation of {} took {} on average in {}, and {} in {}: {} ({:+.1f}%).",
+                  text_of(comparison["barrier"]) +
+                      (comparison["component"].is_null()
+                           ? ""
+                           : fmt::format(" ({})", text_of(comparison["component"]))),
+                  time_text(before["mean_step_ns"]), side(before), time_text(after["mean_step_ns"]),
+                  side(after), change_text(comparison["change_ns"]),
+                  100 * comparison["change_ns"].get<double>() / before_ns));
 
   Table ops({"op", ">before", ">after", ">change", ">one run before", ">after"});
   for (const Json& row : comparison["ops"]) {
@@ -234,7 +242,7 @@ std::string compare_text(const Json& comparison, std::string_view node_word) {
 
   Table nodes({fmt::format(">{}", node_word), "host", ">before", ">after", ">change"});
   for (const Json& row : comparison["nodes"]) {
-    nodes.row({text_of(row["node"]), text_of(row["host"]), time_text(row["before_ns"]),
+    nodes.row({text_of(row["node"]), hosts_cell(row), time_text(row["before_ns"]),
                time_text(row["after_ns"]), change_text(row["change_ns"])});
   }
   return fmt::format("{}\n{}s, by the excess that they caused in a mean generation:\n{}", text,

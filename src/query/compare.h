@@ -16,10 +16,11 @@ struct Windows {
 // What changed from `before` to `after`. Times are for each saved step, so that runs of different
 // lengths compare. Each list holds the `limit` rows that changed most, from worse to better.
 //
-// {barrier, doubt, before and after: {run, from, to, saved, mean_step_ns, slow_steps}, change_ns,
+// {barrier, component, doubt, before and after: {run, from, to, saved, mean_step_ns, slow_steps},
+// change_ns,
 //  ops: [{kind, op, before_op, source, before_ns, after_ns, change_ns, before_run_ns,
 //  after_run_ns}],
-//  nodes: [{node, host, before_ns, after_ns, change_ns}]}
+//  nodes: [{node, host, before_host, before_ns, after_ns, change_ns}]}
 //
 // The ops' rows are those of `profile`, so an op that became slower everywhere shows although it is
 // never unusual; *_run_ns is the mean of one run there, or null. A node's time is what `top`

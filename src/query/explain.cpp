@@ -6,6 +6,7 @@
 #include <array>
 #include <numeric>
 
+#include "query/components.h"
 #include "query/message_loop.h"
 #include "query/recorded_steps.h"
 #include "query/step_count.h"
@@ -172,7 +173,33 @@ std::string no_cause(const Record& record) {
                          : "Nothing on the way took unusually long.";
 }
 
-std::string what_took_long(const Source& source, const Record& record) {
+// A cause holds only the part of a run that delayed this generation, and its link the whole run.
+std::string times_of_op(const Record& record, const Link* link) {
+  const Cause& cause = *record.cause;
+  const std::string took = time_text(cause.duration_ns);
+  const std::string usual = time_text(cause.typical_ns);
+  if (link != nullptr && link->op == cause.op &&
+      link->duration_ns - link->duration_ns / 50 > cause.duration_ns) {
+    const std::string_view unit = record.step ? "step" : "generation";
+    return fmt::format("took {}, of which {} delayed this {}. {}", time_text(link->duration_ns),
+                       time_text(cause.excess_ns()), unit,
+                       link->duration_ns > record.duration_ns
+                           ? fmt::format("It began during an earlier {}", unit)
+                           : "The rest is usual, or passed while others were still at work");
+  }
+  if (record.step && cause.typical_ns == 0) return fmt::format("added {} to the usual step", took);
+  const auto is_its_common_part = [&](const Cause& other) {
+    return other.scope == CauseScope::all && other.op == cause.op;
+  };
+  if (cause.charged_to_node() && std::ranges::any_of(record.other_causes, is_its_common_part))
+    return fmt::format("took {} where the others took {}", took, usual);
+  if (cause.runs == 1) return fmt::format("took {} and usually takes {}", took, usual);
+  return fmt::format("took {} over {}, where {} is usual", took, count_text(cause.runs, "run"),
+                     usual);
+}
+
+// `component` is that of the cause's node, if the run has several.
+std::string what_took_long(const Source& source, const Record& record, std::string_view component) {
   const Cause& cause = *record.cause;
   const std::string_view noun = node_word(*source.run);
   const std::string_view host = source.run->hosts.size() > 1 ? source.host_of(cause.node) : "";
@@ -218,10 +245,11 @@ std::string what_took_long(const Source& source, const Record& record) {
           node, took, usual, held_up);
   }
   const std::string times =
-      record.step && cause.typical_ns == 0 ? fmt::format("added {} to the usual step", took)
-      : cause.runs > 1                     ? fmt::format("took {} over {}, where {} is usual", took,
-                                                         count_text(cause.runs, "run"), usual)
-                       : fmt::format("took {} and usually takes {}", took, usual);
+      times_of_op(record, on_chain ? &record.chains.front().links[*cause.link] : nullptr);
+  if (cause.scope == CauseScope::all && !component.empty()) {
+    return fmt::format("The cause is component {}, whose {} {}.", component, with_source(cause.op),
+                       times);
+  }
   if (cause.scope == CauseScope::all) {
     return fmt::format("The cause is {}, which {}.", with_source(cause.op), times);
   }
@@ -251,8 +279,17 @@ std::string what_it_was_doing(const Cause& cause, std::string_view noun) {
 std::string the_cause(const Source& source, const Record& record) {
   if (!record.cause) return no_cause(record);
   const std::string_view noun = node_word(*source.run);
-  std::string text = what_took_long(source, record);
-  if (!record.cause->charged_to_node()) {
+  std::vector<Component> components;
+  record.each_cause([&](const Cause& one) {
+    if (one.scope == CauseScope::all && source.reader != nullptr && components.empty())
+      components = components_of(*source.reader, *source.run);
+  });
+  const std::string_view component = component_name(components, record.cause->node);
+  std::string text = what_took_long(source, record, component);
+  if (record.cause->kind == CauseKind::op && record.cause->scope == CauseScope::all &&
+      !component.empty()) {
+    text += " Its ranks shared that delay, so no single one is charged for it.";
+  } else if (!record.cause->charged_to_node()) {
     const bool part = std::ranges::any_of(record.other_causes, &Cause::charged_to_node);
     text += record.cause->scope != CauseScope::all ? fmt::format(" No {} is charged for it.", noun)
             : part                                 ? fmt::format(
@@ -268,7 +305,7 @@ std::string the_cause(const Source& source, const Record& record) {
       others.push_back(fmt::format("and {} more", record.other_causes.size() - others.size()));
       break;
     }
-    others.push_back(cause_text(Culprit::of(other), noun));
+    others.push_back(cause_text(Culprit::of(other), noun, component_name(components, other.node)));
   }
   return others.empty() ? text
                         : fmt::format("{} Also on the path: {}.", text, fmt::join(others, "; "));

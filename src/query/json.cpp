@@ -18,4 +18,6 @@ Json culprit_json(const Culprit& culprit) {
           {"scope", word(culprit.scope)}};
 }
 
+std::string time_cell(const Json& time_ns) { return time_ns.is_null() ? "?" : time_text(time_ns); }
+
 }  // namespace lastin::query

@@ -31,4 +31,7 @@ inline std::string text_of(const Json& value) {
   return value.is_string() ? value.get<std::string>() : value.is_null() ? "-" : dump(value);
 }
 
+// The same for a time, with a question mark for null.
+std::string time_cell(const Json& time_ns);
+
 }  // namespace lastin::query

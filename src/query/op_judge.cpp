@@ -238,16 +238,30 @@ class OpJudge {
     load.path_runs = sums.path_runs;
   }
 
+  // An op with no usual time yet can be a cause with all of its length. What that leaves of its
+  // runs is not what they took, so the causes stay in.
+  [[nodiscard]] PeerTimes as_early(std::size_t slice) const {
+    std::vector<double> means_ns;
+    for (std::size_t node = 0; node < nodes_; ++node) {
+      if (has_run(at(slice, node))) means_ns.push_back(at(slice, node).mean_ns());
+    }
+    PeerTimes early = peers_[slice];
+    const double quickest_ns = std::ranges::min(means_ns);
+    early.median_ns = std::max(early.median_ns, quickest_ns);
+    early.lower_median_ns = std::max(early.lower_median_ns, quickest_ns);
+    return early;
+  }
+
   void add_drift(Standing& standing) {
     StandingExcess sum{.op = table_.op, .drift = true};
     std::map<std::size_t, double> in_causes_ns;  // By node.
-    const PeerTimes* early = nullptr;
+    std::optional<PeerTimes> early;
     bool drifted = false;
     for (std::size_t slice = 0, seen = 0; slice < peers_.size(); ++slice) {
       const PeerTimes& now = peers_[slice];
       if (now.runs < 1 || now.runs < now.nodes / 2) continue;
-      if (seen++ < kEarlySlices && (early == nullptr || now.median_ns < early->median_ns))
-        early = &now;
+      if (seen++ < kEarlySlices && (!early || as_early(slice).median_ns < early->median_ns))
+        early = as_early(slice);
       const double more_ns = now.lower_median_ns - early->lower_median_ns;
       const double error_ns = now.deviation_ns * std::sqrt(1 / now.runs + 1 / early->runs);
       sum.ended = more_ns <= kLeastDrift / 2 * early->median_ns;

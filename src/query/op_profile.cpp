@@ -13,6 +13,8 @@
 namespace lastin::query {
 namespace {
 
+constexpr double kRarestHabit = 0.1;
+
 // How much of an op's excess as a cause may be what some node usually needs: never the worst
 // delay's, and less of the rest if the op was seldom a cause. But where a node is known to be slow,
 // each of its causes holds that slowness, however seldom jitter lifts it over the threshold.
@@ -33,6 +35,11 @@ double habitual_excess_ns(const Tallies& tallies, const Standing& standing, cons
   const auto steps = static_cast<double>(tally->blame.steps);
   const double chances = std::min(std::max(row.runs, 1.0), static_cast<double>(saved));
   const auto lesser_ns = static_cast<double>(tally->blame.excess_ns - tally->blame.worst.excess_ns);
+  // Delays that come to one node after another are no node's habit.
+  std::uint64_t most_of_a_node = 0;
+  for (const NodeTally& node : tallies.nodes)
+    most_of_a_node = std::max(most_of_a_node, node.blame.steps);
+  if (static_cast<double>(most_of_a_node) < kRarestHabit * chances) return slowness_ns;
   return std::max(slowness_ns,
                   lesser_ns * steps / (steps - 1) * std::min(2 * steps / chances, 1.0));
 }
@@ -85,18 +92,19 @@ std::vector<Json> op_rows(const Source& source, const RunTotals& run_totals, Spa
       imbalance_ns = std::min(usual_ns + std::min(habitual_ns, caused_part_ns) * (1 - 1 / members),
                               std::max(row.path_ns - noise_ns, 0.0));
     }
-    result.items.push_back(
-        {{"run", source.run->name},
-         {"barrier", source.barrier()},
-         {"kind", word(row.kind)},
-         {"op", op ? Json(row.op.name()) : Json()},
-         {"source", text_or_null(row.op.source())},
-         {"runs", op ? Json(std::llround(row.runs)) : Json()},
-         {"path_ns", std::llround(row.path_ns)},
-         {"share", row.path_ns / elapsed_ns},
-         {"imbalance_ns", run_totals.has_nodes() ? Json(std::llround(imbalance_ns)) : Json()},
-         {"noise_ns", std::llround(noise_ns)},
-         {"elapsed_ns", path.period().length_ns()}});
+    const bool judged =
+        run_totals.has_nodes() && std::ranges::count(standing.unjudged_ops, row.op.hash()) == 0;
+    result.items.push_back({{"run", source.run->name},
+                            {"barrier", source.barrier()},
+                            {"kind", word(row.kind)},
+                            {"op", op ? Json(row.op.name()) : Json()},
+                            {"source", text_or_null(row.op.source())},
+                            {"runs", op ? Json(std::llround(row.runs)) : Json()},
+                            {"path_ns", std::llround(row.path_ns)},
+                            {"share", row.path_ns / elapsed_ns},
+                            {"imbalance_ns", judged ? Json(std::llround(imbalance_ns)) : Json()},
+                            {"noise_ns", std::llround(noise_ns)},
+                            {"elapsed_ns", path.period().length_ns()}});
   }
   return std::move(result.items);
 }

@@ -19,7 +19,7 @@ void add_scaled(PathShares& rows, const PathShares& part, double to_ns) {
 }
 
 SpanSums sums_of(const CriticalPath& path) {
-  return sum_span(path.source(), path.span(), Detail::without_chains, SummaryPart::cells_and_ops);
+  return path.sums(Detail::without_chains, SummaryPart::cells_and_ops);
 }
 
 PathShares excess_of_causes(const Tallies& tallies) {

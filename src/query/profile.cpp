@@ -7,8 +7,8 @@
 #include <map>
 #include <numeric>
 
-#include "query/node_times.h"
 #include "query/path_rows.h"
+#include "query/range_times.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
 #include "query/windows.h"
@@ -29,12 +29,17 @@ struct NodeUse : NodeTimes {
   }
 };
 
-// Indexed by node, up to the barrier's last member.
-std::vector<NodeUse> uses_in(const Source& source, const RunTotals& totals, Period period) {
-  const auto& members = source.log.info.members.ranges();
+NodeSet default_nodes(const Source& source) {
+  return source.log.holds_steps() ? all_nodes(*source.run) : source.log.info.members;
+}
+
+// Indexed by node.
+std::vector<NodeUse> uses_in(const Source& source, const NodeSet& nodes, const RunTotals& totals,
+                             Period period) {
+  const auto& members = nodes.ranges();
   std::vector<NodeUse> uses;
   for (const NodeTimes& times :
-       node_times(totals, members.empty() ? 0 : members.back().last + 1, period)) {
+       range_times(source, totals, members.empty() ? 0 : members.back().last + 1, period)) {
     uses.push_back({times});
   }
   return uses;
@@ -80,16 +85,13 @@ void fit_into_path(std::vector<NodeUse>& uses, const CriticalPath& path, bool ha
   for (NodeUse& use : uses) use.path_ns *= scale;
 }
 
-std::vector<PathTally> paths_in(const Source& steps, Span of_steps) {
-  if (of_steps.empty()) return {};
-  const auto [source, range] = generations_of(steps, {of_steps.from, of_steps.last()});
-  const Span span = resolve(source, range).settled;
-  SpanSums sum = sum_span(source, span, Detail::with_chains, SummaryPart::paths);
+std::vector<PathTally> paths_in(const CriticalPath& path) {
+  SpanSums sum = path.sums(Detail::with_chains, SummaryPart::paths);
   std::uint64_t counted = 0;
   for (const PathTally& tally : sum.tallies.paths) counted += tally.last;
   // Summaries of format 1 do not tell.
   if (counted < sum.steps.saved) {
-    sum = sum_span(source, span, Detail::with_chains, SummaryPart::paths, kEntriesOnly);
+    sum = path.sums(Detail::with_chains, SummaryPart::paths, kEntriesOnly);
   }
   return std::move(sum.tallies.paths);
 }
@@ -107,9 +109,11 @@ Json use_json(Json row, const NodeUse& use, const RunInfo& run) {
   return row;
 }
 
-std::string time_cell(const Json& time_ns) { return time_ns.is_null() ? "?" : time_text(time_ns); }
-
 }  // namespace
+
+NodeSet all_nodes(const RunInfo& run) {
+  return NodeSet::of_range({}, NodeId{std::clamp(run.nodes, 1U, kMaxNodes) - 1});
+}
 
 Source open_main_barrier(Reader& reader, std::string_view run, std::string_view barrier) {
   if (!barrier.empty()) return open_barrier(reader, run, barrier);
@@ -120,32 +124,32 @@ Source open_main_barrier(Reader& reader, std::string_view run, std::string_view 
   if (all.items.empty()) {
     throw NotFound(fmt::format("none of the barriers of run {} has reached the store", info->name));
   }
-  const auto main = std::ranges::max_element(all.items, {}, [](const Progress& progress) {
-    return std::pair(progress.log.info.name == "step", progress.saved);
-  });
+  const auto main = std::ranges::max_element(all.items, {}, claim_to_be_main);
   return {&reader, info, main->log};
 }
 
-Listing<Json> profile(const Source& source, By by, Range range) {
+Listing<Json> profile(const Source& source, By by, Range range,
+                      const std::optional<NodeSet>& nodes) {
   if (by == By::op) return profile_by_op(source, range);
   if (by == By::step) throw BadInput("a profile is by op, node, rank or host");
   const Window window = resolve(source, range);
   const RunTotals totals(source);
   Listing<Json> result{.doubt = window.doubt.empty() ? totals.doubt() : window.doubt};
-  std::vector<NodeUse> uses = uses_in(source, totals, period_of(source, window.settled));
+  const NodeSet listed = nodes.value_or(default_nodes(source));
+  std::vector<NodeUse> uses = uses_in(source, listed, totals, period_of(source, window.settled));
   const CriticalPath path(source, totals, window.settled);
   if (source.run->mpi) add_folded(uses, path);
-  for (const PathTally& tally : paths_in(source, window.settled)) {
+  for (const PathTally& tally : paths_in(path)) {
     if (raw(tally.node) < uses.size())
       uses[raw(tally.node)].merge({{}, tally.last, static_cast<double>(tally.path_ns)});
   }
   fit_into_path(uses, path, totals.has_nodes());
   const Json start = {{"run", source.run->name}, {"barrier", source.barrier()}};
   std::map<std::string_view, std::pair<NodeSet, NodeUse>> hosts;
-  for (const NodeId node : source.log.info.members.nodes()) {
+  for (const NodeId node : listed.nodes()) {
     if (by == By::host) {
-      auto& [nodes, use] = hosts[source.host_of(node)];
-      nodes.add(node);
+      auto& [its_nodes, use] = hosts[source.host_of(node)];
+      its_nodes.add(node);
       use.merge(uses[raw(node)]);
       continue;
     }
@@ -165,13 +169,15 @@ Listing<Json> profile(const Source& source, By by, Range range) {
   return result;
 }
 
-Listing<Json> profile_summary(const Source& source, Range range) {
+Listing<Json> profile_summary(const Source& source, Range range,
+                              const std::optional<NodeSet>& nodes) {
   const Window window = resolve(source, range);
   const RunTotals totals(source);
   Listing<Json> result{.doubt = window.doubt.empty() ? totals.doubt() : window.doubt};
   const Period period = period_of(source, window.settled);
-  const std::vector<NodeUse> uses = uses_in(source, totals, period);
-  const std::vector<NodeId> members = source.log.info.members.nodes();
+  const NodeSet listed = nodes.value_or(default_nodes(source));
+  const std::vector<NodeUse> uses = uses_in(source, listed, totals, period);
+  const std::vector<NodeId> members = listed.nodes();
   Nanos covered_ns = members.empty() ? 0 : period.length_ns();
   double mean = 0;
   double most = 0;

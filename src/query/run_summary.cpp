@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "query/coupling.h"
 #include "query/escape.h"
 #include "query/message_loop.h"
 #include "query/profile.h"
@@ -14,18 +15,29 @@ namespace lastin::query {
 namespace {
 
 constexpr std::size_t kSummaryNameColumns = 56;
+constexpr std::uint64_t kQuicklySummedSteps = 1024;
 // Less than this share of the run is OS noise, which some node always has most of.
 constexpr double kLeastCulpritShare = 0.01;
 
-std::string time_line(const Source& source, const SpanSums& sum) {
+std::string time_line(const Source& source, Span settled, std::string_view component) {
+  // The first sum over a long run's steps takes longer than these lines may.
+  Cell steps{.saved = settled.size(), .total_ns = period_of(source, settled).length_ns()};
+  const std::vector<Progress> barriers = source.reader->barriers(source.run->id).items;
+  if (settled.size() <= kQuicklySummedSteps || source.progress().dropped > 0 ||
+      std::ranges::any_of(barriers, [](const Progress& one) { return one.dropped > 0; }))
+    steps = sum_span(source, settled, Detail::without_chains).steps;
   const std::string_view noun = node_word(*source.run);
   std::string text = fmt::format(
       "{} took {}",
       source.reads_as_steps()
-          ? count_text(sum.steps.saved, "step")
-          : fmt::format("{} of {}", count_text(sum.steps.saved, "generation"), source.barrier()),
-      time_text(sum.steps.total_ns));
-  const Json summary = profile_summary(source, {}).items.at(0);
+          ? fmt::format("{}{}{}", count_text(steps.saved, "step"), component.empty() ? "" : " of ",
+                        component)
+          : fmt::format("{} of {}", count_text(steps.saved, "generation"), source.barrier()),
+      time_text(steps.total_ns));
+  const Json summary =
+      profile_summary(source, {},
+                      source.run->mpi ? all_nodes(*source.run) : source.log.info.members)
+          .items.at(0);
   if (summary["parallel_efficiency"].is_number()) {
     text += fmt::format("; {}s worked for {:.0f}% of that, and load balance was {:.0f}%", noun,
                         100 * summary["parallel_efficiency"].get<double>(),
@@ -40,9 +52,7 @@ std::string largest_part_line(const Source& source, const Json& part) {
                      last_columns(name, kSummaryNameColumns));
 }
 
-std::string culprit_line(const Source& source) {
-  const std::string_view noun = node_word(*source.run);
-  const Ranking nodes = top({&source, 1}, {.by = By::node, .limit = 1});
+std::string culprit_line(const Ranking& nodes, std::string_view noun) {
   if (nodes.items.empty() || nodes.items[0]["share"] < kLeastCulpritShare) {
     return fmt::format("no {} cost as much as 1% of the time", noun);
   }
@@ -59,9 +69,15 @@ void write_run_summary(Reader& reader, std::string_view run, std::string_view fl
   const auto line = [&](const std::string& text) { write("lastin: " + printable(text) + '\n'); };
   const Source source = open_main_barrier(reader, run, "");
   const Span settled = resolve(source, {}).settled;
-  const SpanSums sum = sum_span(source, settled, Detail::without_chains);
-  if (sum.steps.saved == 0) return;
-  line(time_line(source, sum));
+  const Period period = period_of(source, settled);
+  if (period.length_ns() == 0) return;
+  const std::vector<Component> components = components_of(reader, *source.run);
+  line(time_line(source, settled, owner_name(components, source)));
+  if (components.size() > 1) {
+    const std::string pace =
+        pace_text(component_times(source, RunTotals(source), components, period), period);
+    if (!pace.empty()) line(pace);
+  }
   if (const std::string other = other_loop_text(source); !other.empty()) line(other);
   if (const std::optional<Record> first = nearest_saved(source, settled, Direction::forward);
       first && first->step_was_found() && !step_doubt(*first).empty()) {
@@ -72,7 +88,8 @@ void write_run_summary(Reader& reader, std::string_view run, std::string_view fl
     line(message_loop_text("each", turns));
   }
   line(largest_part_line(source, parts.at(0)));
-  line(culprit_line(source));
+  const Ranking nodes = top({&source, 1}, {.by = By::node, .limit = 1});
+  line(culprit_line(nodes, node_word(*source.run)));
 
   // The first has the program's start in it.
   const Span later{settled.from + (settled.size() > 1 ? 1 : 0), settled.end};
@@ -83,7 +100,8 @@ void write_run_summary(Reader& reader, std::string_view run, std::string_view fl
   std::string text = fmt::format("the slowest {} is {}, at {} ({})", unit, raw(record.generation),
                                  time_text(record.duration_ns), change_text(slowest[0].score_ns));
   if (record.cause && record.cause->excess_ns() >= slowest[0].score_ns / 10) {
-    text += ": " + last_columns(cause_text(Culprit::of(*record.cause), node_word(*source.run)),
+    text += ": " + last_columns(cause_text(Culprit::of(*record.cause), node_word(*source.run),
+                                           component_name(components, record.cause->node)),
                                 kSummaryNameColumns);
   }
   line(text);

@@ -59,7 +59,8 @@ class Slices {
 using OpTables = std::unordered_map<std::uint64_t, OpTable>;
 
 // Without cells, for the ops with most time on the paths.
-OpTables tables_for(std::span<const CriticalPath> paths, std::size_t most) {
+OpTables tables_for(std::span<const CriticalPath> paths, std::size_t most,
+                    std::vector<std::uint64_t>& left_out) {
   std::unordered_map<std::uint64_t, std::pair<double, Label>> shares;
   for (const CriticalPath& path : paths) {
     const auto elapsed_ns = static_cast<double>(std::max<Nanos>(path.period().length_ns(), 1));
@@ -81,7 +82,7 @@ OpTables tables_for(std::span<const CriticalPath> paths, std::size_t most) {
     if (op.first >= kLeastShare) ranked.push_back(std::move(op));
   }
   std::ranges::sort(ranked, std::greater(), [](const auto& op) { return op.first; });
-  ranked.resize(std::min(ranked.size(), most));
+  for (; ranked.size() > most; ranked.pop_back()) left_out.push_back(ranked.back().second.hash());
   OpTables tables;
   for (const auto& [share, op] : ranked) tables[op.hash()].op = op;
   return tables;
@@ -238,8 +239,9 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
               std::max(period.to_ns, path.period().to_ns)};
   }
   const std::size_t nodes = std::clamp(paths.front().source().run->nodes, 1U, kMaxNodes);
-  OpTables tables =
-      tables_for(paths, std::clamp<std::size_t>(kMostCells / 4 / nodes, 4, kMostJudgedOps));
+  std::vector<std::uint64_t> unjudged;
+  OpTables tables = tables_for(
+      paths, std::clamp<std::size_t>(kMostCells / 4 / nodes, 4, kMostJudgedOps), unjudged);
   if (tables.empty()) return;
   const auto [covered, window_ns] = totals.windows_around(period);
   const bool in_part = !paths.front().beside(totals, covered).empty();
@@ -268,7 +270,7 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     const NodeSet& members = paths[i].source().log.info.members;
     const std::vector<double> shares = in_part ? slices.shares_of(paths[i].period(), covered)
                                                : std::vector<double>(slices.size(), 1);
-    Standing found;
+    Standing found{.unjudged_ops = unjudged};
     for (const auto& [hash, table] : tables)
       judge_op(table, {spans, least_ns, i == 0 ? nullptr : &members, shares}, found, loads);
     found.shadows_ns = sum_shadows(loads, nodes, members);

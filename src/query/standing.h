@@ -40,6 +40,8 @@ struct Standing {
   std::unordered_map<std::uint64_t, double> imbalance_ns;
   // What that would add, if it were part of those nodes' usual time.
   std::unordered_map<std::uint64_t, double> caused_imbalance_ns;
+  // The hashes of ops that matter on the path, but for which the bound on memory left no room.
+  std::vector<std::uint64_t> unjudged_ops;
 };
 
 // Calls `take` for each path in turn, by its index, unless the totals have nothing on its ops.

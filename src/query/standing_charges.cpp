@@ -116,6 +116,7 @@ std::vector<Charge> standing_charges(std::vector<BarrierSums>& barriers, Standin
       return index == 0 || (members.contains(node) && !in_wider.contains(node));
     });
     in_wider.add(members);
+    of_nodes.unjudged_ops = standing.unjudged_ops;
     for (StandingExcess& excess : standing.excesses) {
       excess.span = in_proportion(excess.span, path.span(), barrier->span);
       for (Spell& spell : excess.spells)

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "query/components.h"
+#include "query/sweep.h"
 #include "query/words.h"
 
 namespace lastin::query {
@@ -46,12 +48,28 @@ void check_filter(const RunInfo& run, const CauseFilter& filter) {
   }
 }
 
+void check_op(std::span<const Source> sources, const std::string& name) {
+  bool found = false;
+  for (const Source& source : sources) {
+    const SpanSums sums = sum_span(source, resolve(source, {}).settled, Detail::with_chains,
+                                   SummaryPart::cells_and_ops);
+    for (const OpTally& tally : sums.tallies.ops) found = found || tally.op.name() == name;
+  }
+  if (found || sources.empty()) return;
+  RunTotals(sources[0]).each_of_nodes_backwards(0, [&](const TotalsWindow& window) {
+    found = found || std::ranges::count(window.ops, name, &Label::name) > 0;
+  });
+  if (!found)
+    throw NotFound(fmt::format("the run has no op '{}'; see `lastin profile --json`", name));
+}
+
 Listing<Json> top_steps(std::span<const Source> sources, const TopOptions& options) {
   Listing<Json> result;
   std::vector<std::pair<const Source*, RankedStep>> steps;
+  const std::vector<Window> windows = resolve_all(sources, options.range);
   for (const Source& source : sources) {
     check_filter(*source.run, options.filter);
-    const Window window = resolve(source, options.range);
+    const Window& window = windows[&source - sources.data()];
     if (result.doubt.empty()) result.doubt = window.doubt;
     for (RankedStep& step : worst_steps(source, window.settled, options.filter, options.limit)) {
       steps.emplace_back(&source, std::move(step));
@@ -60,8 +78,22 @@ Listing<Json> top_steps(std::span<const Source> sources, const TopOptions& optio
                              [](const auto& step) { return step.second.score_ns; });
     steps.resize(std::min(steps.size(), options.limit));
   }
+  if (steps.empty() && options.filter.op && result.doubt.empty())
+    check_op(sources, *options.filter.op);
   for (const auto& [source, step] : steps) result.items.push_back(step_json(*source, step));
   return result;
+}
+
+// What all ranks did alike, they did within their component.
+void name_components(std::vector<Json>& rows, const char* field, const Source& source) {
+  std::optional<std::vector<Component>> components;
+  for (Json& row : rows) {
+    Json& cause = row[field];
+    if (cause.is_null() || cause["scope"] != word(CauseScope::all)) continue;
+    if (!components) components = components_of(*source.reader, *source.run);
+    const std::string_view name = component_name(*components, cause["node"]);
+    if (!name.empty()) cause["component"] = name;
+  }
 }
 
 }  // namespace
@@ -85,11 +117,13 @@ CauseKind parse_cause_kind(std::string_view text) {
 
 Ranking top(std::span<const Source> sources, const TopOptions& options) {
   check_limit(options.limit, kMaxTopRows, "the limit");
-  if (options.by == By::step) return {top_steps(sources, options)};
-  if (options.filter.any()) {
+  const bool by_step = options.by == By::step;
+  if (!by_step && options.filter.any()) {
     throw BadInput("a node, host, op or kind chooses among steps; rank by step, or leave it out");
   }
-  return top_costs(sources, options);
+  Ranking ranking = by_step ? Ranking{top_steps(sources, options)} : top_costs(sources, options);
+  if (!sources.empty()) name_components(ranking.items, by_step ? "cause" : "worst", sources[0]);
+  return ranking;
 }
 
 }  // namespace lastin::query

@@ -33,12 +33,16 @@ struct Ranking : Listing<Json> {
   Json hidden_leader;
   // By node, for one barrier: when it had its standing_ns and drift_ns, in proportion.
   std::map<NodeId, std::vector<Spell>> spells;
+  std::size_t unjudged_ops = 0;  // See Standing.
+  std::string pace;              // Of a coupled job, and not by step: see coupling.h.
 };
 
-// {rows, doubt, uncharged_ns}
+// {rows, doubt, uncharged_ns}, and where they apply pace and unjudged_ops.
 inline Json ranking_json(const Ranking& ranking) {
   Json answer = rows_json(ranking);
   answer["uncharged_ns"] = ranking.uncharged_ns;
+  if (!ranking.pace.empty()) answer["pace"] = ranking.pace;
+  if (ranking.unjudged_ops > 0) answer["unjudged_ops"] = ranking.unjudged_ops;
   return answer;
 }
 
@@ -57,9 +61,9 @@ inline Json ranking_json(const Ranking& ranking) {
 // of it, the pattern can be "drift" too, and `worst` is the mean run of their op, with `usual`
 // true. For drift it has early_ns and late_ns too: what a run took at first, and at last.
 //
-// A node's row has gain_ns, an estimate of what mending it alone would gain (shadow.h). The node
-// with most of that comes first, and the rest by lost_ns. It also has all_standing_ns: what it
-// usually needed beyond its peers, summed over all its runs, on the path or not.
+// A node's row has gain_ns, an estimate of what mending it alone would gain (shadow.h, slack.h).
+// The node with most of that comes first, and the rest by lost_ns. It also has all_standing_ns:
+// what it usually needed beyond its peers, summed over all its runs, on the path or not.
 Ranking top(std::span<const Source> sources, const TopOptions& options);
 // Its part for nodes, hosts and ops, which checks no option.
 Ranking top_costs(std::span<const Source> sources, const TopOptions& options);

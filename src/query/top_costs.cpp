@@ -3,9 +3,11 @@
 #include <cmath>
 #include <map>
 
+#include "query/coupling.h"
 #include "query/host_steps.h"
 #include "query/more_runs.h"
 #include "query/repeats.h"
+#include "query/side_by_side.h"
 #include "query/standing_charges.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
@@ -82,6 +84,11 @@ Nanos uncharged_ns(const Tallies& tallies) {
   return sum_ns;
 }
 
+Nanos excess_of_kind_ns(const Tallies& tallies, CauseKind kind) {
+  const auto found = std::ranges::find(tallies.ops, kind, &OpTally::kind);
+  return found == tallies.ops.end() ? 0 : found->blame.excess_ns;
+}
+
 // One of its many ops may always be a little slower than its peers', and another quicker.
 bool is_trifle(const Cost& cost) {
   constexpr Nanos kTriflePart = 500;
@@ -132,8 +139,8 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
     worst["early_ns"] = std::llround(cost.drift->early_ns);
     worst["late_ns"] = std::llround(cost.drift->late_ns);
   }
-  const double share =
-      static_cast<double>(blame.excess_ns) / static_cast<double>(std::max<Nanos>(cost.total_ns, 1));
+  const double share = static_cast<double>(std::min(blame.excess_ns, cost.lost_ns)) /
+                       static_cast<double>(std::max<Nanos>(cost.total_ns, 1));
   row.update({{"lost_ns", cost.lost_ns},
               {"steps", cost.steps},
               {"barrier", source.barrier()},
@@ -151,21 +158,20 @@ Json cost_json(const Who& who, const Cost& cost, By by) {
 }
 
 // For each node or host, the op in which its causes had most excess.
-std::map<Who, Culprit> main_causes(const Source& source, Span span, const Tallies& tallies, By by) {
+std::map<Who, Culprit> main_causes(const CriticalPath& path, const Tallies& tallies, By by) {
   PathShares caused;
-  const RunTotals totals(source);
-  CriticalPath(source, totals, span).each_window([&](const TotalsWindow& window) {
+  path.each_window([&](const TotalsWindow& window) {
     for (const PathTotals& row : window.path->rows) {
       if (row.caused_ns <= 0 || window.path->kinds[row.op] != PathKind::op) continue;
       caused.at(PathKind::op, row.node, window.ops[row.op]).caused_ns +=
           static_cast<double>(row.caused_ns);
     }
   });
-  std::map<Who, Blame> of_ops = blames(source, span, tallies, By::op);
+  std::map<Who, Blame> of_ops = blames(path.source(), path.span(), tallies, By::op);
   std::map<Who, Culprit> mains;
   for (const PathShare& share : caused.all()) {
     const Nanos excess_ns = std::llround(share.caused_ns);
-    Culprit& main = mains[who_is(source, share.node, by)];
+    Culprit& main = mains[who_is(path.source(), share.node, by)];
     if (excess_ns <= main.excess_ns) continue;
     // The totals have the time that a node was kept from its core as the op's too.
     const bool own = 2 * of_ops[who_is(CauseKind::op, share.op)].excess_ns >= excess_ns;
@@ -176,15 +182,18 @@ std::map<Who, Culprit> main_causes(const Source& source, Span span, const Tallie
 
 // A step's causes are what set it apart from the usual step. So they leave out a delay that is in
 // every step, which its generations' causes have, and take in some of the standing excess.
-void add_generations_causes(const BarrierSums& steps, By by,
-                            std::map<Who, std::vector<Charge>>& charged) {
-  if (steps.span.empty()) return;
-  const auto [source, range] = generations_of(*steps.source, {steps.span.from, steps.span.last()});
-  const Span span = resolve(source, range).settled;
-  const SpanSums sum = sum_span(source, span, Detail::without_chains);
+// Returns by how much those that are charged to no node exceed the steps'.
+Nanos add_generations_causes(const BarrierSums& steps, By by,
+                             std::map<Who, std::vector<Charge>>& charged) {
+  if (steps.span.empty()) return 0;
+  const RunTotals totals(*steps.source);
+  const CriticalPath path(*steps.source, totals, steps.span);
+  const Span span = path.span();
+  const SpanSums sum = path.sums(Detail::without_chains);
   const std::map<Who, Culprit> mains =
-      by == By::op ? std::map<Who, Culprit>() : main_causes(source, span, sum.tallies, by);
-  for (const auto& [who, blame] : blames(source, span, sum.tallies, by)) {
+      by == By::op ? std::map<Who, Culprit>() : main_causes(path, sum.tallies, by);
+  for (const auto& [who, blame] :
+       blames(path.source(), span.within(resolve(path.source(), {}).settled), sum.tallies, by)) {
     // Its worst cause may be a one-off, and then does not stand for the sum.
     const auto main = mains.find(who);
     const bool one_of_many = 2 * blame.worst.excess_ns < blame.excess_ns && main != mains.end();
@@ -195,6 +204,15 @@ void add_generations_causes(const BarrierSums& steps, By by,
                              in_proportion({blame.first, blame.last + 1}, span, steps.span)},
                             worst.kind});
   }
+  const Tallies known = sum_span(*steps.source, steps.span, Detail::without_chains).tallies;
+  Nanos rest_ns = uncharged_ns(sum.tallies) - uncharged_ns(known);
+  Nanos more_ns = 0;
+  for (const CauseKind kind : {CauseKind::unknown, CauseKind::profiler}) {
+    const Nanos of_kind_ns = excess_of_kind_ns(sum.tallies, kind) - excess_of_kind_ns(known, kind);
+    rest_ns -= of_kind_ns;
+    more_ns += std::max<Nanos>(of_kind_ns, 0);
+  }
+  return more_ns + std::max<Nanos>(rest_ns, 0);
 }
 
 // Returns how much of them is in no step's causes.
@@ -305,15 +323,15 @@ Json add_all_standing(const Standing& standing, std::map<Who, Cost>& costs) {
           {"excess_ns", std::llround(sum.largest->excess_ns / sum.largest->runs)}};
 }
 
-}  // namespace
-
-Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
-  Ranking result;
+// Fills in all of `result` but its rows and its pace.
+std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& options,
+                             Ranking& result) {
   std::vector<Span> spans;
   std::vector<BarrierSums> barriers;
   std::map<Who, Cost> costs;
+  const std::vector<Window> windows = resolve_all(sources, options.range);
   for (const Source& source : sources) {
-    const Window window = resolve(source, options.range);
+    const Window& window = windows[&source - sources.data()];
     if (result.doubt.empty()) result.doubt = window.doubt;
     const SpanSums sum = sum_span(source, window.settled, Detail::without_chains);
     spans.push_back(window.settled);
@@ -328,14 +346,16 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
       cost.steps += blame.steps;
     }
   }
-  find_repeats(sources, spans, [&](const Culprit& repeat) {
+  const auto discount = [&](const Culprit& repeat) {
     const bool charged = is_charged_to_node(repeat.kind, repeat.scope);
     if (!charged) result.uncharged_ns = add_times(result.uncharged_ns, -repeat.excess_ns);
     if (!charged && options.by != By::op) return;
     Cost& cost = costs.at(options.by == By::op ? who_is(repeat.kind, repeat.op)
                                                : who_is(sources[0], repeat.node, options.by));
     cost.lost_ns = add_times(cost.lost_ns, -repeat.excess_ns);
-  });
+  };
+  find_repeats(sources, spans, discount);
+  find_side_by_side(sources, spans, discount);
   std::map<Who, std::vector<Charge>> charged;
   Standing of_nodes;
   for (Charge& charge : standing_charges(barriers, of_nodes, result.doubt)) {
@@ -348,9 +368,11 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
                                          : who_is(sources[0], excess.node, options.by);
     charged[who].push_back(std::move(charge));
   }
+  result.unjudged_ops = of_nodes.unjudged_ops.size();
   const bool of_steps = sources.size() == 1 && sources[0].log.holds_steps();
   if (of_steps) {
-    add_generations_causes(barriers[0], options.by, charged);
+    result.uncharged_ns =
+        add_times(result.uncharged_ns, add_generations_causes(barriers[0], options.by, charged));
     result.uncharged_ns =
         add_times(result.uncharged_ns, add_more_runs(barriers[0], options.by, charged));
   }
@@ -371,17 +393,93 @@ Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
     cost.lost_ns -= part_ns;
     cost.blame.excess_ns -= std::min(cost.blame.excess_ns, part_ns);
   }
-  if (options.by == By::node) result.hidden_leader = add_all_standing(of_nodes, costs);
+  if (options.by != By::node) return costs;
+  result.hidden_leader = add_all_standing(of_nodes, costs);
+  for (auto& [who, cost] : costs) {
+    if (raw(who.node) < of_nodes.shadows_ns.size())
+      cost.shadow_ns = std::llround(of_nodes.shadows_ns[raw(who.node)]);
+  }
+  return costs;
+}
+
+// A cost on another component's own barrier, as one of `steps`. The two differ in their numbers.
+Cost restated(Cost cost, const ComponentTimes& home, const Source& steps, Span span) {
+  const auto step_of = [&](Generation generation) {
+    const Nanos end_ns = period_of(*home.barrier, {home.span.from, generation + 1}).to_ns;
+    const std::optional<Record> step = first_saved_after(steps, span, end_ns - 1);
+    return step ? step->generation : span.last();
+  };
+  for (Generation* one : {&cost.blame.worst_at, &cost.blame.first, &cost.blame.last})
+    *one = step_of(*one);
+  const Cell all = sum_span(steps, span, Detail::without_chains, SummaryPart::cells_and_ops).steps;
+  cost.source = &steps;
+  cost.saved = all.saved;
+  cost.total_ns = all.total_ns;
+  cost.steps = cost.blame.steps = std::min(cost.steps, cost.blame.last - cost.blame.first + 1);
+  cost.blame.excess_ns = cost.lost_ns;
+  cost.drift_ns = std::min(cost.drift_ns, cost.lost_ns);
+  cost.standing_ns = std::min(cost.standing_ns, cost.lost_ns - cost.drift_ns);
+  return cost;
+}
+
+// The path of `steps` holds only the end of what another component did while they waited, so a slow
+// rank there can be missing from it. Its own barrier's path has that rank, and its rivals.
+void add_other_component(const ComponentTimes& other, const Source& steps, Span span, By by,
+                         std::map<Who, Cost>& costs) {
+  for (auto& [who, cost] : costs) {
+    if (by == By::node && other.component.ranks.contains(who.node)) cost.shadow_ns = 0;
+  }
+  if (!other.barrier || !steps.log.holds_steps() || !holds_up(other, period_of(steps, span)))
+    return;
+  Ranking unused;
+  const TopOptions options{.by = by, .range = {other.span.from, other.span.last()}};
+  for (auto& [who, cost] : costs_of({&*other.barrier, 1}, options, unused)) {
+    if (!other.component.ranks.contains(cost.blame.worst.node)) continue;
+    const Nanos gain_ns = cost.gain_ns();
+    const bool has_rival = cost.shadow_ns > 0;
+    cost.lost_ns = std::min<Nanos>(cost.lost_ns, std::llround(other.gain_ns));
+    const auto known = costs.find(who);
+    if (cost.lost_ns > (known == costs.end() ? 0 : known->second.lost_ns))
+      costs[who] = restated(cost, other, steps, span);
+    if (has_rival && costs.contains(who))
+      costs[who].shadow_ns = std::max<Nanos>(costs[who].lost_ns - gain_ns, 0);
+  }
+}
+
+// Returns Ranking::pace.
+std::string add_coupling(const Source& source, const TopOptions& options,
+                         std::map<Who, Cost>& costs) {
+  const std::vector<Component> components = components_of(*source.reader, *source.run);
+  if (components.size() < 2) return "";
+  const Span span = resolve(source, options.range).settled;
+  const Period period = period_of(source, span);
+  const std::vector<ComponentTimes> all =
+      component_times(source, RunTotals(source), components, period);
+  if (!all_work_is_known(all)) return "";
+  for (const ComponentTimes& one : all) {
+    const NodeSet& ranks = one.component.ranks;
+    const NodeSet& members = source.log.info.members;
+    if (one.barrier ? !members.without(ranks).empty() : members.without(ranks) == members)
+      add_other_component(one, source, span, options.by, costs);
+    for (auto& [who, cost] : costs) {
+      if (options.by == By::node && ranks.contains(who.node))
+        cost.shadow_ns = std::max<Nanos>(cost.shadow_ns, cost.lost_ns - std::llround(one.gain_ns));
+    }
+  }
+  return pace_text(all, period);
+}
+
+}  // namespace
+
+Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
+  Ranking result;
+  std::map<Who, Cost> costs = costs_of(sources, options, result);
+  if (sources.size() == 1 && sources[0].run->mpi)
+    result.pace = add_coupling(sources[0], options, costs);
   std::vector<CostRow> rows(costs.begin(), costs.end());
   std::ranges::stable_sort(rows, std::greater(),
                            [](const auto& row) { return row.second.lost_ns; });
-  if (options.by == By::node) {
-    for (auto& [who, cost] : rows) {
-      if (raw(who.node) < of_nodes.shadows_ns.size())
-        cost.shadow_ns = std::llround(of_nodes.shadows_ns[raw(who.node)]);
-    }
-    promote_best_gain(rows);
-  }
+  if (options.by == By::node) promote_best_gain(rows);
   rows.resize(std::min(rows.size(), options.limit));
   for (const auto& [who, cost] : rows) result.items.push_back(cost_json(who, cost, options.by));
   return result;

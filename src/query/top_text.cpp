@@ -18,7 +18,7 @@ std::string cause_cell(const Json& cause, std::string_view noun) {
                                                                       : CauseScope::node;
   return cause_text({parse_cause_kind(text_of(cause["kind"])), cause["node"],
                      Label(text_of(cause["op"])), cause["excess_ns"], scope},
-                    noun);
+                    noun, cause.value("component", ""));
 }
 
 std::string steps_text(const std::vector<Json>& rows, std::string_view noun) {
@@ -43,12 +43,6 @@ std::pair<std::string, std::string> worst_cell(const Json& row, std::string_view
   return {fmt::format("{} {}: ", last_columns(printable(text_of(row["barrier"])), kShortColumns),
                       text_of(row["worst"]["generation"])),
           cause};
-}
-
-// Cut between two ranges, since a part of a number would read as another.
-std::string nodes_cell(const std::string& nodes) {
-  if (nodes.size() <= kShortColumns) return nodes;
-  return nodes.substr(0, nodes.rfind(',', kShortColumns - 4)) + ",...";
 }
 
 std::vector<std::string> who_cells(const Json& row, By by, std::string_view noun) {
@@ -78,6 +72,14 @@ std::string hidden_leader_text(const Json& leader, std::string_view noun) {
       time_text(leader["all_standing_ns"]), noun, time_text(leader["lost_ns"]));
 }
 
+std::string unjudged_text(std::size_t ops) {
+  if (ops == 0) return "";
+  return fmt::format(
+      "For the {} with least time, only single delays count: the run has too many to judge their "
+      "usual runs.\n",
+      count_text(ops, "op"));
+}
+
 }  // namespace
 
 std::string top_text(const Ranking& ranking, By by, std::string_view node_word) {
@@ -88,7 +90,9 @@ std::string top_text(const Ranking& ranking, By by, std::string_view node_word) 
           ? ""
           : fmt::format("Delays of up to {} are charged to no {}: see --by op.\n",
                         time_text(ranking.uncharged_ns), node_word);
-  const std::string hidden = hidden_leader_text(ranking.hidden_leader, node_word);
+  const std::string hidden =
+      hidden_leader_text(ranking.hidden_leader, node_word) + unjudged_text(ranking.unjudged_ops) +
+      (ranking.pace.empty() ? "" : printable("In this job, " + ranking.pace) + ".\n");
   if (rows.empty())
     return (uncharged.empty() ? "No saved step has a cause.\n" : uncharged) + hidden;
   Table table({by == By::node   ? fmt::format(">{}", node_word)

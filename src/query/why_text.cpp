@@ -18,8 +18,8 @@ constexpr std::size_t kShortNameBytes = 40;
 // A sentence a line, so that no phrase is split from a search for it.
 std::string paragraph(std::string_view sentences) {
   std::string text = printable(sentences) + '\n';
-  for (std::size_t stop = text.find(". "); stop != text.npos; stop = text.find(". ", stop)) {
-    text[stop + 1] = '\n';
+  for (std::size_t stop = text.find(". "); stop != text.npos; stop = text.find(". ", stop + 1)) {
+    if (text.compare(stop, 3, ". >") != 0) text[stop + 1] = '\n';
   }
   return text;
 }

@@ -103,6 +103,34 @@ std::optional<Record> first_saved_after(const Source& source, Span settled, Nano
   return found;
 }
 
+Span generations_in(const Source& source, Period period) {
+  const Span all = resolve(source, {}).settled;
+  // Each counts for the side of the period's end that has most of it.
+  const auto nearest_start = [&](Nanos time_ns) {
+    const std::optional<Record> next = first_saved_after(source, all, time_ns);
+    if (!next) return all.end;
+    return next->generation + (next->triggered_ns - next->duration_ns / 2 < time_ns ? 1 : 0);
+  };
+  return {nearest_start(period.from_ns), nearest_start(period.to_ns)};
+}
+
+std::vector<Window> resolve_all(std::span<const Source> sources, Range range) {
+  if (sources.size() == 1) return {resolve(sources[0], range)};
+  std::vector<Window> windows;
+  for (const Source& source : sources) windows.push_back(resolve(source, {}));
+  if (windows.empty() || (!range.from && !range.to)) return windows;
+  Window& main = *std::ranges::max_element(
+      windows, {}, [](const Window& one) { return claim_to_be_main(one.progress); });
+  const Source& main_source = sources[&main - windows.data()];
+  main = resolve(main_source, range);
+  const Period period = period_of(main_source, main.settled);
+  for (std::size_t i = 0; i < windows.size(); ++i) {
+    if (&windows[i] != &main)
+      windows[i].all = windows[i].settled = generations_in(sources[i], period);
+  }
+  return windows;
+}
+
 RunTotals::RunTotals(const Source& source) {
   const Listing<Progress> logs = source.reader->totals(source.run->id);
   doubt_ = logs.doubt;
@@ -111,6 +139,7 @@ RunTotals::RunTotals(const Source& source) {
     source.reader->read(progress.log, Generation{}, progress.end, [&](const Entry& entry) {
       if (entry.kind != EntryKind::totals) return;
       const TotalsWindow head = decode_totals_head(entry.bytes);
+      if (!head.programs.empty()) return;
       (head.path ? of_paths_[head.path->barrier] : of_nodes_).push_back({head, entry.bytes});
     });
   }
@@ -148,9 +177,11 @@ void RunTotals::each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) 
 CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span settled)
     : source_(source), has_nodes_(totals.has_nodes()) {
   if (source.log.holds_steps() && !settled.empty()) {
-    const Stretch stretch = generations_of(source, {settled.from, settled.last()});
-    source_ = stretch.source;
-    settled = resolve(source_, stretch.range).settled;
+    const std::vector<Stretch> stretches = stretches_of(source, {settled.from, settled.last()});
+    source_ = stretches.at(0).source;
+    settled = resolve(source_, stretches[0].range).settled;
+    for (const auto& [barrier, range] : std::span(stretches).subspan(1))
+      later_.emplace_back(barrier, totals, resolve(barrier, range).settled);
   }
   span_ = settled;
   period_ = period_of(source_, settled);
@@ -235,15 +266,49 @@ std::vector<CriticalPath> CriticalPath::beside(const RunTotals& totals, Period a
   const Span all = resolve(source_, {}).settled;
   if (const auto first = first_saved_after(source_, {all.from, span_.from}, around.from_ns))
     paths.emplace_back(source_, totals, Span{first->generation, span_.from});
-  const auto next = first_saved_after(source_, {span_.end, all.end}, around.to_ns);
-  if (const Span after{span_.end, next ? next->generation : all.end}; !after.empty())
-    paths.emplace_back(source_, totals, after);
+  const CriticalPath& last = last_stretch();
+  Span after{last.span_.end, last.source_.progress().end};
+  if (const auto next = first_saved_after(last.source_, after, around.to_ns))
+    after.end = next->generation;
+  if (!after.empty()) paths.emplace_back(last.source_, totals, after);
   return paths;
 }
 
 void CriticalPath::each_window(const TakeWindow& take) const {
   for (const Piece* piece : inside_) take(decode_totals(piece->bytes));
   std::ranges::for_each(around_, take);
+  Generation next = span_.end;
+  for (const CriticalPath& later : later_) {
+    later.each_window([&](TotalsWindow window) {
+      window.path->first = next + (window.path->first - later.span_.from);
+      take(window);
+    });
+    next = next + later.span_.size();
+  }
+}
+
+Span CriticalPath::span() const {
+  Span all = span_;
+  for (const CriticalPath& later : later_) all.end = all.end + later.span_.size();
+  return all;
+}
+
+SpanSums CriticalPath::sums(Detail detail, SummaryPart part, int level) const {
+  SpanSums all = sum_span(source_, span_, detail, part, level);
+  Generation next = span_.end;
+  for (const CriticalPath& later : later_) {
+    SpanSums more = later.sums(detail, part, level);
+    const auto renumber = [&](auto& tally) {
+      for (Generation* one : {&tally.blame.first, &tally.blame.last, &tally.blame.worst_at})
+        *one = next + (*one - later.span_.from);
+    };
+    std::ranges::for_each(more.tallies.nodes, renumber);
+    std::ranges::for_each(more.tallies.ops, renumber);
+    all.steps.merge(more.steps);
+    all.tallies.merge(more.tallies);
+    next = next + later.span_.size();
+  }
+  return all;
 }
 
 }  // namespace lastin::query

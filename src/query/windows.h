@@ -4,7 +4,7 @@
 #include <map>
 #include <span>
 
-#include "query/source.h"
+#include "query/sweep.h"
 #include "record/path_shares.h"
 
 namespace lastin::query {
@@ -31,6 +31,18 @@ Period period_of(const Source& source, Span settled);
 
 // The span's first saved generation that ended after that time.
 std::optional<Record> first_saved_after(const Source& source, Span settled, Nanos time_ns);
+
+// The generations that took that time.
+Span generations_in(const Source& source, Period period);
+
+// A run's main barrier is the one with most of this.
+inline std::pair<bool, std::uint64_t> claim_to_be_main(const Progress& progress) {
+  return {progress.log.info.name == kStep, progress.saved};
+}
+
+// For each barrier. The range numbers the generations of the main one. For the others it stands for
+// the time that those took.
+std::vector<Window> resolve_all(std::span<const Source> sources, Range range);
 
 // Of an MPI run's link: it is time inside a call, and no op of the program's.
 inline bool is_mpi_call(const Label& op) { return op.name().starts_with("MPI_"); }
@@ -74,8 +86,12 @@ class CriticalPath {
   CriticalPath(const Source& source, const RunTotals& totals, Span settled);
 
   [[nodiscard]] const Source& source() const { return source_; }
-  [[nodiscard]] Span span() const { return span_; }
-  [[nodiscard]] Period period() const { return period_; }
+  // Where steps move to another barrier, its generations count on from the first one's.
+  [[nodiscard]] Span span() const;
+  [[nodiscard]] Period period() const { return {period_.from_ns, last_stretch().period_.to_ns}; }
+  // As sum_span(), for its generations.
+  [[nodiscard]] SpanSums sums(Detail detail, SummaryPart part = SummaryPart::nodes,
+                              int level = kTopLevel) const;
   // The paths of the barrier's other generations in a longer period: none, one or two.
   [[nodiscard]] std::vector<CriticalPath> beside(const RunTotals& totals, Period around) const;
   // In no order. Each has a `path`.
@@ -84,6 +100,9 @@ class CriticalPath {
  private:
   using Piece = RunTotals::Piece;
 
+  [[nodiscard]] const CriticalPath& last_stretch() const {
+    return later_.empty() ? *this : later_.back();
+  }
   void fill_in(Span span, std::span<const Piece> stored);
   void read_records(Span span, const PathShares& like);
 
@@ -93,6 +112,7 @@ class CriticalPath {
   Period period_;
   std::vector<const Piece*> inside_;
   std::vector<TotalsWindow> around_;
+  std::vector<CriticalPath> later_;  // On the barriers that the steps moved to.
 };
 
 }  // namespace lastin::query

@@ -92,6 +92,13 @@ std::string nodes_text(const NodeSet& nodes) {
   return fmt::format("{} and {} more", shown.to_string(), nodes.size() - shown.size());
 }
 
+// Cut between two ranges, since a part of a number would read as another.
+std::string nodes_cell(const std::string& nodes) {
+  constexpr std::size_t kNodesColumns = 24;
+  if (nodes.size() <= kNodesColumns) return nodes;
+  return nodes.substr(0, nodes.rfind(',', kNodesColumns - 4)) + ",...";
+}
+
 std::string op_row_text(std::string_view kind, std::string_view op, std::string_view node_word) {
   if (kind == word(CauseKind::op)) return std::string(op);
   if (kind == word(CauseKind::profiler)) return "(lastin itself)";
@@ -100,7 +107,8 @@ std::string op_row_text(std::string_view kind, std::string_view op, std::string_
   return node_word == kRank ? "(pauses of ranks)" : "(stalled relays)";
 }
 
-std::string cause_text(const Culprit& culprit, std::string_view node_word) {
+std::string cause_text(const Culprit& culprit, std::string_view node_word,
+                       std::string_view component) {
   const std::string excess = change_text(culprit.excess_ns);
   if (culprit.kind == CauseKind::profiler) return "lastin itself, " + excess;
   if (culprit.kind == CauseKind::unknown) return "a wait of unknown cause, " + excess;
@@ -109,6 +117,8 @@ std::string cause_text(const Culprit& culprit, std::string_view node_word) {
                            : culprit.kind == CauseKind::message ? "a slow message at"
                            : node_word == kRank                 ? "a pause on"
                                                                 : "a stalled relay at";
+  if (culprit.scope == CauseScope::all && !component.empty())
+    return fmt::format("{} all of {}, {}", what, component, excess);
   if (culprit.scope == CauseScope::all)
     return fmt::format("{} all {}s, {}", what, node_word, excess);
   return fmt::format("{} {} {}, {}", what, node_word, raw(culprit.node), excess);
@@ -120,10 +130,22 @@ std::string last_columns(std::string_view text, std::size_t columns) {
   const auto continues = [](char byte) {
     return (static_cast<unsigned char>(byte) & 0xc0) == 0x80;
   };
+  // As in "step:80-95 (advect to mix > halo)".
+  std::string_view lead = text.substr(0, text.find(" (") + 2);
+  if (text.find(" > ... > ") == text.find(' ')) lead = text.substr(0, text.find(' ') + 3);
+  // A cause ends with its rank and its excess, which matter more.
+  const std::string_view culprit = text.substr(std::min(text.rfind(") on "), text.size()));
+  if (text.find(' ') == std::string_view::npos || lead.size() > text.find(' ') + 3 ||
+      lead.find(':') == std::string_view::npos ||
+      columns_of(lead) + kCut.size() + columns_of(culprit) > columns) {
+    lead = {};
+  }
+  text.remove_prefix(lead.size());
+  columns -= columns_of(lead);
   while (!text.empty() && (continues(text.front()) || columns_of(text) + kCut.size() > columns)) {
     text.remove_prefix(1);
   }
-  return fmt::format("{}{}", kCut, text);
+  return fmt::format("{}{}{}", lead, kCut, text);
 }
 
 std::string shell_word(std::string_view text) {

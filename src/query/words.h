@@ -31,14 +31,19 @@ std::string change_text(Nanos change_ns);
 std::string count_text(std::uint64_t count, std::string_view noun);
 // "0-3,7", cut short after a few ranges.
 std::string nodes_text(const NodeSet& nodes);
+// The same from NodeSet::to_string(), cut to fit a table.
+std::string nodes_cell(const std::string& nodes);
 // What a ranking calls an op's row: its name, or what stands for all causes of its kind.
 std::string op_row_text(std::string_view kind, std::string_view op, std::string_view node_word);
 
 // A few words, as in "advect on node 5, +6.0 ms".
-std::string cause_text(const Culprit& culprit, std::string_view node_word);
+// `component` is that of its node, if the run has several.
+std::string cause_text(const Culprit& culprit, std::string_view node_word,
+                       std::string_view component = {});
 
 inline constexpr std::size_t kTerminalColumns = 120;
-// Printable text, cut to that many columns. A name loses its start, since its end says most.
+// Printable text, cut to that many columns. A path loses its start, since its end says most.
+// An op keeps the routine and lines that it leads with, and loses its middle.
 std::string last_columns(std::string_view text, std::size_t columns);
 // Quoted, unless a shell would take it as it is.
 std::string shell_word(std::string_view text);

@@ -16,7 +16,7 @@
 namespace lastin {
 namespace {
 
-enum class PieceFormat : std::uint8_t { nodes = 1, nodes_with_spreads, path };
+enum class PieceFormat : std::uint8_t { nodes = 1, nodes_with_spreads, path, programs };
 constexpr std::size_t kPieceRows = 4096;  // Exceeded only to keep a node's rows together.
 constexpr std::size_t kMaxPieceRows = 1U << 18;
 constexpr Nanos kMaxTotalNs = Nanos{1} << 58;
@@ -116,12 +116,30 @@ std::vector<std::string> encode_pieces(const TotalsWindow& window, std::span<Row
   return pieces;
 }
 
+std::string encode_programs(const TotalsWindow& window) {
+  ByteWriter out;
+  out.id(PieceFormat::programs);
+  for (const auto& [path, ranks] : window.programs) {
+    out.text(path);
+    ranks.encode(out);
+  }
+  return out.str();
+}
+
+TotalsWindow read_programs(ByteReader& in) {
+  TotalsWindow window;
+  while (window.programs.empty() || !in.done())
+    window.programs.push_back({std::string(in.text()), NodeSet::decode(in)});
+  return window;
+}
+
 TotalsWindow read_head(ByteReader& in) {
   const auto format = static_cast<PieceFormat>(in.u8());
-  if (format < PieceFormat::nodes || format > PieceFormat::path) {
+  if (format < PieceFormat::nodes || format > PieceFormat::programs) {
     throw Malformed(
         fmt::format("totals have format {}: read them with a newer lastin", raw(format)));
   }
+  if (format == PieceFormat::programs) return read_programs(in);
   TotalsWindow window{static_cast<Nanos>(in.at_most(kMaxTotalNs))};
   window.to_ns = window.from_ns + static_cast<Nanos>(in.at_most(kMaxTotalNs - window.from_ns));
   if (format == PieceFormat::path) {
@@ -175,7 +193,11 @@ Nanos totals_window_end_ns(Nanos from_ns, std::uint64_t rows) {
 
 std::vector<std::string> encode_totals(TotalsWindow window) {
   if (!window.spreads_ns.empty()) window.spreads_ns.resize(window.ops.size());
-  if (!window.path) return encode_pieces(window, std::span(window.rows));
+  if (!window.path) {
+    std::vector<std::string> pieces = encode_pieces(window, std::span(window.rows));
+    if (!window.programs.empty()) pieces.insert(pieces.begin(), encode_programs(window));
+    return pieces;
+  }
   window.path->kinds.resize(window.ops.size());
   return encode_pieces(window, std::span(window.path->rows));
 }
@@ -188,6 +210,7 @@ TotalsWindow decode_totals_head(std::string_view piece) {
 TotalsWindow decode_totals(std::string_view piece) {
   ByteReader in(piece);
   TotalsWindow window = read_head(in);
+  if (!window.programs.empty()) return window;
   std::vector<std::uint32_t> ops(window.path ? read_rows(in, unit_bits(window), window.path->rows)
                                              : read_rows(in, unit_bits(window), window.rows));
   std::iota(ops.begin(), ops.end(), 0);

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/label.h"
+#include "base/node_set.h"
 
 namespace lastin {
 
@@ -70,6 +71,14 @@ struct TotalsWindow {
     bool operator==(const Path&) const = default;
   };
   std::optional<Path> path;
+
+  // In a host's first window under MPI. They are stored as a piece of their own, with no time.
+  struct Program {
+    std::string path;
+    NodeSet ranks;
+    bool operator==(const Program&) const = default;
+  };
+  std::vector<Program> programs;
   bool operator==(const TotalsWindow&) const = default;
 
   // Node 0's first window, but under MPI. It is as long as the time from the launch to the run's

@@ -12,6 +12,8 @@
 #include "query/barrier_status.h"
 #include "query/catalog.h"
 #include "query/compare.h"
+#include "query/components.h"
+#include "query/counterpart.h"
 #include "query/explain.h"
 #include "query/list.h"
 #include "query/overview.h"
@@ -89,15 +91,23 @@ Response top(const Call& call) { return top_of({call.source()}, call); }
 Response profile(const Call& call) {
   const auto by = call.text("by");
   if (by && call.flag("summary")) throw BadInput("give by or summary=true, not both");
-  if (call.flag("summary")) return rows(query::profile_summary(call.source(), call.range()));
+  const query::Source source = call.source();
+  std::optional<NodeSet> nodes;
+  if (const auto name = call.text("component"))
+    nodes = query::ranks_of_component(*source.reader, *source.run, *name);
+  if (call.flag("summary")) return rows(query::profile_summary(source, call.range(), nodes));
   Listing<Json> listing =
-      query::profile(call.source(), query::parse_by(by.value_or("op")), call.range());
+      by == "component"
+          ? query::profile_by_component(source, call.range())
+          : query::profile(source, query::parse_by(by.value_or("op")), call.range(), nodes);
   if (call.text("limit")) {
     query::check_limit(call.limit(), query::kMaxTopRows, "the limit");
     listing.items.resize(std::min(listing.items.size(), call.limit()));
   }
   return rows(listing);
 }
+
+Response components(const Call& call) { return rows(query::component_list(call.source())); }
 
 Response overview(const Call& call) {
   return json(query::overview(call.source(), call.range(), call.number("buckets").value_or(500)));
@@ -123,13 +133,15 @@ Response at_time(const Call& call) {
 }
 
 // The main loop may be `step` in one run, and `step@main:9` in one whose set-up took longer.
-query::Source counterpart(const query::Source& source, const std::string& run, const Call& call) {
+query::Source namesake(const query::Source& source, const std::string& run, const Call& call) {
   Reader& reader = call.sources.reader();
   if (source.log.holds_steps()) {
     const auto own = query::find_steps(reader, source.run);
     const auto others =
         query::find_steps(reader, std::make_shared<const RunInfo>(reader.find_run(run).info));
-    if (own && own->log == source.log && others && others->log.holds_steps()) return *others;
+    if ((call.text("component") || (own && own->log == source.log)) && others &&
+        others->log.holds_steps())
+      return *others;
   }
   return call.sources.open(run, call.barrier());
 }
@@ -141,7 +153,8 @@ Response compare(const Call& call) {
   if (const auto from = call.number("before_from")) windows.before.from = Generation{*from};
   if (const auto to = call.number("before_to")) windows.before.to = Generation{*to};
   const query::Source after = call.source();
-  return json(query::compare(counterpart(after, *before, call), after, call.limit(), windows));
+  return json(query::compare(query::counterpart(after, namesake(after, *before, call)), after,
+                             call.limit(), windows));
 }
 
 Response why(const Call& call) {
@@ -212,6 +225,7 @@ const std::vector<Route>& routes() {
       {{"api", "runs", "RUN", "top"}, ranking(), run_top},
       {of_barrier({"top"}), ranking(), top},
       {of_barrier({"profile"}), {"by", "summary", "from", "to", "limit"}, profile},
+      {of_barrier({"components"}), {}, components},
       {of_barrier({"overview"}), {"from", "to", "buckets"}, overview},
       {of_barrier({"heatmap"}), {"from", "to", "columns", "rows"}, heatmap},
       {of_barrier({"breakdown"}), {"from", "to", "columns"}, breakdown},
@@ -255,6 +269,7 @@ bool reads_totals(const Route& route, const Call& call) {
 void check_parameters(const Route& route, const Request& request) {
   for (const auto& [name, value] : request.query) {
     if (name == "token" || name == "run" || name == "barrier") continue;
+    if (name == "component" && std::ranges::count(route.path, "BARRIER") > 0) continue;
     if (std::ranges::count(route.parameters, name) > 0) continue;
     throw BadInput(fmt::format("unknown parameter {:?}: this route takes {}{}", name,
                                route.parameters.empty() ? "none" : "",

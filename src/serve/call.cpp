@@ -38,7 +38,7 @@ std::string Call::run() const { return text("run").value_or(request.path.at(2));
 
 std::string Call::barrier() const { return text("barrier").value_or(request.path.at(4)); }
 
-query::Source Call::source() const { return sources.open(run(), barrier()); }
+query::Source Call::source() const { return sources.open(run(), barrier(), text("component")); }
 
 Generation Call::generation() const {
   return query::parse_generation(request.path.at(6), "the generation");

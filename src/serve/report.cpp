@@ -75,6 +75,9 @@ class Report {
     add_run();
     add("breakdown", query::breakdown(source_, {}, 48));
     add_rows("profile?summary=true", query::profile_summary(source_, {}));
+    add_rows("components", query::component_list(source_));
+    if (source_.run->mpi)
+      add_rows("profile?by=component", query::profile_by_component(source_, {}));
     std::vector<Generation> later;
     add_rankings(later);
     add("heatmap", query::heatmap(source_, {}, 160, kReportCulprits));

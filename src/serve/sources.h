@@ -20,14 +20,15 @@ class Sources {
 
   [[nodiscard]] Reader& reader() { return reader_; }
   [[nodiscard]] std::unique_ptr<Channel> connect() const { return connect_(); }
-  // As query::open_barrier(), from any thread.
-  query::Source open(const std::string& run, const std::string& barrier);
+  // As query::open_barrier(), or with a component open_component(), from any thread.
+  query::Source open(const std::string& run, const std::string& barrier,
+                     const std::optional<std::string>& component = {});
 
  private:
   Reader::Connect connect_;
   Reader reader_;
   std::mutex mutex_;
-  std::map<std::pair<std::string, std::string>, query::Source> kept_;
+  std::map<std::tuple<std::string, std::string, std::optional<std::string>>, query::Source> kept_;
   std::chrono::steady_clock::time_point kept_until_;
 };
 

@@ -31,11 +31,11 @@ def test_no_part_exceeds_its_whole_and_the_api_agrees(model):
     def api(route, **query):
         return requests.get(f"{url}/{route}", params=query, timeout=60).json()
 
-    for first, last in (1, 400), (190, 260), (300, 300):
+    for first, last in (1, 400), (90, 110), (190, 260), (300, 300):
         window, query = ("step", "--from", first, "--to", last), {"from": first, "to": last}
         steps = model.json("list", *window)
         most_ns = 1.001 * sum(step["duration_ns"] for step in steps)
-        for by in "node", "op":
+        for by in "node", "host", "op":
             rows = model.json("top", *window, "--by", by)
             assert api("top", by=by, **query)["rows"] == rows
             assert all(row["steps"] <= row["of_steps"] == len(steps) for row in rows)

@@ -300,8 +300,13 @@ def test_a_profile_is_the_same_from_the_command_and_the_route(lastin):
     assert [row["node"] for row in ranks] == [7, 6, 5, 4, 3, 2, 1, 0]
     assert sum(row["last"] for row in ranks) == 20_000
     assert requests.get(route, {"by": "node", "limit": 3}).json()["rows"] == ranks[:3]
+    [whole] = lastin.json("profile", "--summary")
+    assert whole["load_balance"] == pytest.approx(11.5 / 15, abs=1e-4)
     summary = lastin.json("profile", "--summary", "--from", 5000)
-    assert summary[0]["load_balance"] == pytest.approx(11.5 / 15, abs=1e-4)
+    work_ns = [row["work_ns"] for row in lastin.json("profile", "--by", "rank", "--from", 5000)]
+    assert summary[0]["load_balance"] == pytest.approx(sum(work_ns) / 8 / max(work_ns), abs=1e-4)
+    # A range has its own delays, and not its share of the whole run's.
+    assert summary[0]["load_balance"] == pytest.approx(whole["load_balance"], abs=0.01)
     assert requests.get(route, {"summary": "true", "from": 5000}).json()["rows"] == summary
     assert requests.get(route, {"by": "step"}).status_code == 400
     assert requests.get(route).json()["rows"] == lastin.json("profile")

@@ -163,7 +163,7 @@ def test_dropped_and_pending_steps_are_shown_as_such(page, lastin):
     assert filler.wait() == 0
     url = serve(lastin)[1]
     page.open(url)
-    page.shows("[role=alert]", "stopped early", "killed")
+    page.shows("[role=alert]", "This run failed", "killed")
     page.shows(".figures div", "20dropped")
     ActionChains(page.driver).click(page.find(".chart .dropped")).perform()
     page.shows("h1", "dropped", "did not answer")

@@ -2,6 +2,7 @@
 import { FormEvent, useContext, useRef, useState } from "react";
 import { api, barriersOf, Run } from "./api";
 import { dayAndZone, timeOfDay } from "./clock";
+import { Components } from "./components";
 import { ask, OVERDUE, useAnswer } from "./fetching";
 import { count, visible } from "./format";
 import { PageProblem, StepWord } from "./parts";
@@ -126,6 +127,19 @@ function GoToStep({ place, range }: { place: Place; range: Range }): JSX.Element
   );
 }
 
+function ComponentChoice({ place, view }: { place: Place; view: string }): JSX.Element | null {
+  const components = useContext(Components).filter((one) => one.steps !== null);
+  if (components.length === 0 || place.barrier !== "step") return null;
+  return (
+    <Choice
+      label="of"
+      value={place.component ?? components.find((one) => one.shown)?.component ?? "the whole job"}
+      options={components.map(({ component }) => [component, component])}
+      linkTo={(component) => viewLink(view, { ...place, component })}
+    />
+  );
+}
+
 function ReportOf({ run }: { run: Run }): JSX.Element {
   const launch = { ...run, set_up_ns: 0 };
   return (
@@ -145,9 +159,10 @@ export function Header(props: {
 }): JSX.Element {
   const { runs, run, place, route } = props;
   const view = route.view === "step" || route.view === "steps" ? "overview" : route.view;
+  const wayBack = view === route.view ? {} : rangeOf(route);
   return (
     <header className="row">
-      <a className="brand" href={viewLink("overview", place)}>
+      <a className="brand" href={viewLink("overview", place, wayBack)}>
         lastin
       </a>
       {IS_REPORT ? (
@@ -166,16 +181,13 @@ export function Header(props: {
             options={barriersOf(run).map((name) => [name, name])}
             linkTo={(barrier) => viewLink(view, { ...place, barrier })}
           />
+          <ComponentChoice place={place} view={view} />
           {run?.state === "open" && <LiveState place={place} />}
         </>
       )}
       <nav>
         {TABS.filter(([tab]) => !IS_REPORT || tab !== "compare").map(([tab, title]) => (
-          <a
-            key={tab}
-            href={viewLink(tab, place, { ...rangeOf(route), axis: route.fields.get("axis") })}
-            aria-current={tab === route.view}
-          >
+          <a key={tab} href={viewLink(tab, place, rangeOf(route))} aria-current={tab === route.view}>
             {title}
           </a>
         ))}

@@ -10,6 +10,16 @@ export interface Rows<Row> {
   most_rows?: number;
   /** Of a ranking by cost: the delays that no node is charged for. */
   uncharged_ns?: number;
+  /** Likewise, in a coupled job: which component sets the pace. */
+  pace?: string;
+}
+
+/** Generations that were dropped. */
+export interface Gap {
+  barrier: string;
+  first: number;
+  last: number;
+  reason: string;
 }
 
 export interface Run {
@@ -21,7 +31,9 @@ export interface Run {
   utc_offset_s: number;
   set_up_ns: number | null;
   nodes: number;
-  state: "open" | "ended" | "incomplete" | "failed";
+  state: "open" | "ended" | "incomplete" | "failed" | "silent";
+  gaps?: Gap[];
+  more_gaps?: boolean;
   mpi: boolean;
   note: string | null;
   barriers: string[];
@@ -29,6 +41,10 @@ export interface Run {
   /** Where several loops have steps, their names, with the one that lasted longest first. */
   loops?: string[];
 }
+
+/** A silent run may be heard of again. */
+export const mayGrow = (run: Run | undefined): boolean =>
+  run?.state === "open" || run?.state === "silent";
 
 /** The names that an MPI run's time steps are read by. */
 export function loopsOf(run: Run | undefined): string[] {
@@ -175,6 +191,22 @@ export interface NodeTime {
   off_cpu_ns: number | null;
 }
 
+export interface Component {
+  component: string;
+  ranks: string;
+  steps: number | null;
+  /** The barrier that was asked about is its own. */
+  shown?: boolean;
+}
+
+export interface ComponentTime extends Component {
+  work_ns: number | null;
+  wait_ns: number | null;
+  waits_for: { component: string; wait_ns: number }[];
+  gain_ns: number | null;
+  elapsed_ns: number;
+}
+
 export interface ProfileSummary {
   elapsed_ns: number;
   covered_ns: number;
@@ -279,8 +311,9 @@ export interface Comparison {
 }
 
 /** A browser would read the names "." and ".." as steps up the path. */
-function ofBarrier<Answer>(place: Place, rest: (string | number)[], fields?: Fields): Url<Answer> {
+function ofBarrier<Answer>(place: Place, rest: (string | number)[], asked?: Fields): Url<Answer> {
   const { run, barrier } = place;
+  const fields = { ...asked, component: barrier === "step" ? place.component : null };
   return [run, barrier].some((name) => name === "." || name === "..")
     ? apiUrl(["runs", "-", "barriers", "-", ...rest], { ...fields, run, barrier })
     : apiUrl(["runs", run, "barriers", barrier, ...rest], fields);
@@ -303,6 +336,9 @@ export const api = {
     ofBarrier(place, ["profile"], { ...fields, by: "op" }),
   nodeTimes: (place: Place, fields: Fields): Url<Rows<NodeTime>> =>
     ofBarrier(place, ["profile"], { ...fields, by: "node" }),
+  components: (place: Place): Url<Rows<Component>> => ofBarrier(place, ["components"]),
+  componentTimes: (place: Place, fields: Fields): Url<Rows<ComponentTime>> =>
+    ofBarrier(place, ["profile"], { ...fields, by: "component" }),
   profileSummary: (place: Place, fields: Fields): Url<Rows<ProfileSummary>> =>
     ofBarrier(place, ["profile"], { ...fields, summary: "true" }),
   at: (place: Place, time: string): Url<{ generation: number; from_ns: number }> =>

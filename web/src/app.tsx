@@ -1,8 +1,9 @@
 // The page: finds the run and barrier that the address names, and shows the view that it asks for.
 import { useEffect } from "react";
 import { createRoot } from "react-dom/client";
-import { api, barriersOf, loopsOf, Rows, Run } from "./api";
+import { api, barriersOf, loopsOf, mayGrow, Rows, Run } from "./api";
 import { CompareView } from "./compare/CompareView";
+import { Components } from "./components";
 import { CulpritsView } from "./culprits/CulpritsView";
 import { StepsView } from "./culprits/StepsView";
 import { NEEDS_TOKEN, useAnswer } from "./fetching";
@@ -14,6 +15,7 @@ import { findRun, fullName } from "./place";
 import { Boundary, DeadEnd, GoneRun, TokenForm } from "./refusals";
 import { IS_REPORT, NOT_IN_REPORT } from "./report";
 import { faultIn, redirect, Route, useRoute } from "./route";
+import { RunNotices } from "./RunNotices";
 import { manageScrolling } from "./scrolling";
 import { StepView } from "./step/StepView";
 import { TimeView } from "./time/TimeView";
@@ -62,6 +64,15 @@ function Views({ store, route }: { store: Rows<Run>; route: Route }): JSX.Elemen
     document.title = visible(title.filter(Boolean).join(" · "));
   });
 
+  // For an unknown name the views show the server's error, which lists the near matches.
+  const component = route.fields.get("component") ?? undefined;
+  const place = { run: name ?? "", barrier: barrier ?? "step", component };
+  const asked = useAnswer(
+    run?.mpi && barrier !== undefined ? api.components(place) : undefined,
+    mayGrow(run),
+  );
+  const components = run?.mpi && !asked.stale && asked.answer?.rows[1] ? asked.answer.rows : [];
+
   if (name === null) {
     return (
       <main>
@@ -71,37 +82,35 @@ function Views({ store, route }: { store: Rows<Run>; route: Route }): JSX.Elemen
       </main>
     );
   }
-  // For an unknown name the views show the server's error, which lists the near matches.
-  const place = { run: name, barrier: barrier ?? "step" };
   const ofSteps = ["step", ...loopsOf(run)].includes(place.barrier);
   const View = VIEWS.get(route.view);
   const gone = goneRun(store, route);
   const held = !IS_REPORT || barriersOf(run).includes(place.barrier);
   const fault = faultIn(route) ?? (held ? undefined : NOT_IN_REPORT);
-  const ending = { failed: "This run stopped early", incomplete: "This recording is incomplete" };
   return (
     <NodeWord.Provider value={run?.mpi ? "rank" : "node"}>
       <StepWord.Provider value={run?.mpi && !ofSteps ? "generation" : "step"}>
-        <Header runs={runs} run={run} place={place} route={route} />
-        <main key={JSON.stringify(place)}>
-          {(run?.state === "failed" || run?.state === "incomplete") &&
-            route.view === "overview" && <Problem text={`${ending[run.state]}: ${run.note}`} />}
-          <Boundary>
-            {!View || fault ? (
-              <DeadEnd text={fault ?? `There is no view named “${route.view}”.`} />
-            ) : gone ? (
-              <GoneRun name={gone} runs={runs} />
-            ) : run && barrier === undefined ? (
-              !store.doubt && <p className="card">This run has saved no barrier so far.</p>
-            ) : (
-              <View
-                {...{ place, route, run, runs }}
-                live={run?.state === "open"}
-                ended={run?.state === "ended"}
-              />
-            )}
-          </Boundary>
-        </main>
+        <Components.Provider value={components}>
+          <Header runs={runs} run={run} place={place} route={route} />
+          <main key={JSON.stringify(place)}>
+            {run && <RunNotices run={run} brief={route.view !== "overview"} />}
+            <Boundary>
+              {!View || fault ? (
+                <DeadEnd text={fault ?? `There is no view named “${route.view}”.`} />
+              ) : gone ? (
+                <GoneRun name={gone} runs={runs} />
+              ) : run && barrier === undefined ? (
+                !store.doubt && <p className="card">This run has saved no barrier so far.</p>
+              ) : (
+                <View
+                  {...{ place, route, run, runs }}
+                  live={mayGrow(run)}
+                  ended={run?.state === "ended"}
+                />
+              )}
+            </Boundary>
+          </main>
+        </Components.Provider>
       </StepWord.Provider>
     </NodeWord.Provider>
   );

@@ -1,6 +1,7 @@
 // Small pieces that several views use.
 import { createContext, MouseEvent, ReactNode, useContext } from "react";
 import { CauseKind, Culprit } from "./api";
+import { componentOf, Components } from "./components";
 import { Asked, doubtOf } from "./fetching";
 import { capital, count, shortPath, shortSource, visible } from "./format";
 import { rangeOf } from "./place";
@@ -61,9 +62,12 @@ export function CauseWords(props: {
 }): JSX.Element {
   const { cause } = props;
   const word = useContext(NodeWord);
+  const components = useContext(Components);
   if (!cause)
     return <span className="soft">{props.unjudged ? "not known" : "no cause found"}</span>;
-  const who = cause.scope === "all" ? `all ${word}s` : `${word} ${cause.node}`;
+  const component = componentOf(components, cause.node);
+  const all = component === undefined ? `all ${word}s` : `all of ${visible(component)}`;
+  const who = cause.scope === "all" ? all : `${word} ${cause.node}`;
   if (cause.kind === "profiler") return <>lastin itself</>;
   if (cause.kind === "unknown") return <>a wait of unknown cause</>;
   if (cause.kind === "relay") return <>{who} stalled</>;

@@ -1,11 +1,13 @@
 // The barrier that is being looked at, and links to its views.
 import { Run } from "./api";
-import { Fields, link, numberField, Route } from "./route";
+import { currentRoute, Fields, link, numberField, Route } from "./route";
 
 export interface Place {
   /** NAME@ID, so that no link ever leads to a later run of the same name. */
   readonly run: string;
   readonly barrier: string;
+  /** Whose steps, in a coupled job. Any other barrier has no use for it. */
+  readonly component?: string;
 }
 
 export interface ViewProps {
@@ -36,8 +38,10 @@ export function rangeOf(route: Route): Range {
 
 export const isByClock = (route: Route): boolean => route.fields.get("axis") === "clock";
 
+/** The choice of axis lasts from view to view. */
 export function viewLink(view: string, place: Place, fields: Fields = {}): string {
-  return link(view, { ...place, ...fields });
+  const component = place.barrier === "step" ? place.component : null;
+  return link(view, { ...place, component, axis: currentRoute().fields.get("axis"), ...fields });
 }
 
 /** The step's view carries `range` along, so that its tabs lead back to the same steps. */

@@ -48,6 +48,7 @@ const FIELDS = new Map(
     run: TEXT,
     before: TEXT,
     barrier: TEXT,
+    component: TEXT,
     host: TEXT,
     op: TEXT,
     from: WHOLE_NUMBER,

@@ -96,6 +96,11 @@ std::optional<TotalsWindow> Totals::advance(bool last) {
   const Nanos end_ns = last ? from_.ns + 1 : totals_window_end_ns(from_.ns, rows_);
   if (clock_.horizon().ns < end_ns) return std::nullopt;
   TotalsWindow window{std::exchange(from_, clock_.horizon()).ns, clock_.horizon().ns};
+  if (told_.empty()) {
+    std::map<std::string, NodeSet> by_program;
+    for (const Rank& rank : ranks_.all()) by_program[rank.program().path].add(rank.id());
+    for (const auto& [path, ranks] : by_program) window.programs.push_back({path, ranks});
+  }
   for (Rank& rank : ranks_.all()) add_rows(rank, window);
   rows_ = window.rows.size() * placement_.ranks() / ranks_.all().size();
   places_.clear();

@@ -1,8 +1,7 @@
-"""Open bugs in what lastin says about MPI programs, and in `top`."""
+"""Open bugs in what lastin says about MPI programs."""
 
 import os
 
-from bench import culprits
 from bench.mpi.jobs import OPENMPI
 from conftest import LASTIN
 from known_issues import known_issue, promised
@@ -20,10 +19,3 @@ def test_ten_million_collectives_a_second_are_saved(lastin, build):  # noqa: F81
     rows = lastin.json("barriers")
     with promised():
         assert sum(row["dropped"] for row in rows) == 0
-
-
-@known_issue("top-undercharges-equally-slow-nodes")
-def test_top_charges_no_less_than_mending_gains():
-    verdict = culprits.judge(LASTIN, 2055)
-    with promised():
-        assert verdict.undercharged() == []

@@ -17,6 +17,7 @@ import {
   StepWord,
 } from "../parts";
 import { findRun, fullName, Place, rangeOf, viewLink, ViewProps } from "../place";
+import { DeadEnd } from "../refusals";
 import { changed, redirect, Route } from "../route";
 
 // A change of less than this share of a step is not coloured, or noise would look like news.
@@ -142,6 +143,8 @@ export function CompareView({ place, route, live, run, runs }: ViewProps): JSX.E
     pinned ? api.compare(place, { before, ...rangeOf(route), limit }) : undefined,
     live || other?.state === "open",
   );
+  const unknown = !run ? place.run : named !== null && !other ? named : undefined;
+  if (unknown !== undefined) return <DeadEnd text={`The store has no run named “${unknown}”.`} />;
   if (!paired)
     return (
       <p className="card">

@@ -23,6 +23,8 @@ export function StepsView({ place, route, live }: ViewProps): JSX.Element {
   const limit = limitOf(route, 50);
   const range = rangeOf(route);
   const asked = useAnswer(api.slowSteps(place, { ...who, except, on_path, ...range, limit }), live);
+  const noneOwn = filtered && !asked.stale && asked.answer?.rows.length === 0;
+  const slowest = useAnswer(noneOwn ? api.slowSteps(place, { ...range, limit }) : undefined, live);
   return (
     <section className="card">
       <div className="row">
@@ -46,10 +48,16 @@ export function StepsView({ place, route, live }: ViewProps): JSX.Element {
         {({ rows, most_rows }) => {
           if (rows.length === 0 && filtered)
             return (
-              <p className="soft">
-                No single {word} stands out for it. Time that it takes in all of them alike is in{" "}
-                <a href={viewLink("time", place, range)}>Where the time went</a>.
-              </p>
+              <>
+                <p className="soft">
+                  No single {word} stands out for it. Time that it takes in all of them alike is in{" "}
+                  <a href={viewLink("time", place, range)}>Where the time went</a>. These are the
+                  slowest, whatever their cause.
+                </p>
+                <Await asked={slowest}>
+                  {(all) => <StepTable rows={all.rows} place={place} range={range} />}
+                </Await>
+              </>
             );
           const barrier = rows[0]?.barrier ?? place.barrier;
           const own = barrier === place.barrier;

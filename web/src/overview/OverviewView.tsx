@@ -5,7 +5,7 @@ import { api, Overview } from "../api";
 import { BlameTable, Uncharged } from "../culprits/BlameTable";
 import { StepTable } from "../culprits/StepTable";
 import { useAnswer } from "../fetching";
-import { capital, count, duration, percent, steps } from "../format";
+import { capital, count, duration, percent, steps, visible } from "../format";
 import { Await, NodeWord, Noun, StepWord } from "../parts";
 import { isByClock, Place, rangeOf, stepLink, viewLink, ViewProps } from "../place";
 import { sizeOf, Window } from "../plot/window";
@@ -104,6 +104,12 @@ export function OverviewView(props: ViewProps): JSX.Element {
             return (
               <>
                 <Figures overview={answer} />
+                {nodes.answer?.pace && (
+                  <p className="pace">
+                    In this job, {visible(nodes.answer.pace)}.{" "}
+                    <a href={viewLink("time", place, range)}>See the components</a>
+                  </p>
+                )}
                 <div className="row">
                   <h2>
                     {capital(word)} time, {steps(word, zoom.shown.from, zoom.shown.to)}

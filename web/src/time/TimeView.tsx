@@ -1,11 +1,13 @@
 // Where the time went: the profile of any window, over time, by op, and by node and host.
 import { useContext } from "react";
 import { api, ProfileSummary } from "../api";
+import { Components } from "../components";
 import { useAnswer } from "../fetching";
 import { duration, percent, steps } from "../format";
 import { Await, NodeWord, Noun, StepWord, Toggle } from "../parts";
 import { isByClock, rangeOf, ViewProps } from "../place";
 import { NoSteps, useZoom } from "../plot/Zoom";
+import { ComponentTable } from "./ComponentTable";
 import { NodeTable } from "./NodeTable";
 import { OpTable } from "./OpTable";
 import { Parts } from "./Parts";
@@ -43,6 +45,8 @@ export function TimeView(props: ViewProps): JSX.Element {
   const summary = useAnswer(api.profileSummary(place, range), live);
   const ops = useAnswer(api.opTimes(place, range), live);
   const nodes = useAnswer(api.nodeTimes(place, range), live);
+  const coupled = useContext(Components).length > 0;
+  const components = useAnswer(coupled ? api.componentTimes(place, range) : undefined, live);
   const zoom = useZoom(props, overview);
   if (!zoom || !run) {
     return (
@@ -74,6 +78,14 @@ export function TimeView(props: ViewProps): JSX.Element {
       </section>
       {overview.answer?.saved !== 0 && (
         <>
+          {coupled && (
+            <section className="card">
+              <h2>Components, with the one that sets the pace first</h2>
+              <Await asked={components}>
+                {({ rows }) => <ComponentTable rows={rows} place={place} />}
+              </Await>
+            </section>
+          )}
           <section className="card">
             <h2>Ops on the critical path</h2>
             <Await asked={ops}>{({ rows }) => <OpTable {...props} rows={rows} />}</Await>

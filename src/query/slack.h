@@ -1,0 +1,19 @@
+// What quickening one component of a coupled job can gain, before another sets the pace.
+#pragma once
+
+#include <span>
+#include <vector>
+
+namespace lastin::query {
+
+// One component's part in a period. What is left of the period lies outside its loop.
+struct ComponentLoad {
+  double own_ns = 0;   // What its loop would take if it never waited for another component.
+  double work_ns = 0;  // The part of that which is not spent in its own messages.
+  std::vector<double> waits_ns;  // For each component, how long that kept all of this one waiting.
+};
+
+// For each component: by how much the period would shrink if its work took no time.
+std::vector<double> component_gains_ns(std::span<const ComponentLoad> loads, double elapsed_ns);
+
+}  // namespace lastin::query

@@ -1,0 +1,92 @@
+#include "steps/components.h"
+
+#include <gmock/gmock.h>
+
+#include "query/slack.h"
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+NodeSet ranks_of(std::initializer_list<std::uint32_t> numbers) {
+  NodeSet ranks;
+  for (const std::uint32_t number : numbers) ranks.add(NodeId{number});
+  return ranks;
+}
+
+// Each letter of `code` is a rank's one op.
+std::vector<std::string> components_found(std::string_view code,
+                                          std::vector<ComponentFacts::Barrier> barriers,
+                                          std::vector<std::string> programs = {}) {
+  programs.resize(code.size());
+  std::vector<WorkByOp> work;
+  for (const char op : code) work.push_back({{op, 1e9}});
+  std::vector<std::string> found;
+  for (const Component& one :
+       find_components({std::move(barriers), programs, [&] { return work; }}))
+    found.push_back(one.name + "=" + one.ranks.to_string());
+  return found;
+}
+
+TEST(FindComponents, TakesRowsAndColumnsForOneModel) {
+  EXPECT_THAT(components_found("aaaa", {{"row.rank0", ranks_of({0, 1}), 900},
+                                        {"row.rank2", ranks_of({2, 3}), 900},
+                                        {"column.rank0", ranks_of({0, 2}), 100}}),
+              ElementsAre("ranks0-3=0-3"));
+}
+
+TEST(FindComponents, KeepsRanksThatOnlySendHalosWithTheirModel) {
+  EXPECT_THAT(components_found("aaaa", {{"boundary", ranks_of({0, 1}), 100}}),
+              ElementsAre("ranks0-3=0-3"));
+  EXPECT_THAT(components_found("abbc", {}), ElementsAre("ranks0-3=0-3"));
+}
+
+TEST(FindComponents, IsNotMisledByACouplersCommunicator) {
+  EXPECT_THAT(components_found("cooaas", {{"world", ranks_of({0, 1, 2, 3, 4, 5}), 900},
+                                          {"ocean", ranks_of({1, 2}), 100},
+                                          {"world.split0.rank3", ranks_of({3, 4}), 800},
+                                          {"roots", ranks_of({0, 1, 3}), 50}}),
+              UnorderedElementsAre("ranks3-4=3-4", "ocean=1-2", "rank0=0", "rank5=5"));
+}
+
+TEST(FindComponents, TellsTheMembersOfAnEnsembleApart) {
+  EXPECT_THAT(components_found("aaa", {{"world.split0.rank0", ranks_of({0, 1}), 100},
+                                       {"world.split0.rank2", ranks_of({2}), 100},
+                                       {"world", ranks_of({0, 1, 2}), 2}}),
+              ElementsAre("ranks0-1=0-1", "rank2=2"));
+}
+
+TEST(FindComponents, NamesProgramsByWhatTellsThemApart) {
+  EXPECT_THAT(
+      components_found("aaaa", {}, {"/x/ocn/bin/uv", "/x/ocn/bin/uv", "/x/atm/bin/uv", "/xios"}),
+      UnorderedElementsAre("ocn=0-1", "atm=2", "xios=3"));
+}
+
+// The first two run in sequence, and the third beside them.
+TEST(ComponentGains, EndWhereAChainOfOthersTakesOver) {
+  const std::vector<ComponentLoad> third_is_slowest{
+      {3, 3, {0, 0, 7}}, {4, 4, {3, 0, 3}}, {10, 10, {0, 0, 0}}};
+  EXPECT_THAT(component_gains_ns(third_is_slowest, 10), ElementsAre(0, 0, 3));
+  const std::vector<ComponentLoad> chain_is_slowest{
+      {2, 2, {0, 8, 0}}, {8, 8, {2, 0, 0}}, {7, 7, {0, 3, 0}}};
+  EXPECT_THAT(component_gains_ns(chain_is_slowest, 10), ElementsAre(2, 3, 0));
+}
+
+TEST(ComponentGains, ReachThoseThatWaitOnlyThroughAThird) {
+  const std::vector<ComponentLoad> loads{{10, 10, {0, 0, 0}}, {8, 8, {2, 0, 0}}, {6, 6, {0, 4, 0}}};
+  EXPECT_THAT(component_gains_ns(loads, 10), ElementsAre(2, 0, 0));
+}
+
+TEST(CutNames, KeepTheModelsOwnRoutine) {
+  EXPECT_EQ(last_columns("step:80-95 (advect to mix > exchange > send)", 24),
+            "step:80-95 (...e > send)");
+  EXPECT_EQ(last_columns("step:80-95 (advect to mix) on rank 3, +2.0 ms", 24),
+            "...x) on rank 3, +2.0 ms");
+  EXPECT_EQ(last_columns("/home/me/model/step.f90:80", 15), ".../step.f90:80");
+}
+
+}  // namespace
+}  // namespace lastin::query

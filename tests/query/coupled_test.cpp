@@ -1,0 +1,189 @@
+// Generated coupled models. Each gain that lastin promises is checked by mending and running again.
+#include <gmock/gmock.h>
+
+#include "query/compare.h"
+#include "query/components.h"
+#include "query/explain.h"
+#include "query/profile.h"
+#include "query/simulated_store.h"
+#include "support/seeds.h"
+
+namespace lastin::query {
+namespace {
+
+using mpi_sim::Execution;
+using mpi_sim::Verb;
+using testing::HasSubstr;
+using testing::Not;
+
+enum class Coupling : std::uint8_t { side_by_side, in_sequence, output_server };
+
+struct CoupledModel {
+  Coupling coupling = Coupling::side_by_side;
+  std::uint32_t ranks = 6;
+  std::vector<Nanos> work_ns;  // Of each component, from one coupling to the next.
+  bool by_collective = false;  // Else by messages.
+  std::uint32_t slow_rank = 0;
+  double slowness = 0;
+  std::uint64_t seed = 1;
+
+  static CoupledModel random(Coupling coupling, std::uint64_t seed) {
+    sim::Random random(seed);
+    const auto up_to = [&](Nanos most) { return static_cast<std::uint32_t>(random.up_to(most)); };
+    const std::uint32_t components = coupling == Coupling::output_server ? 2 : 2 + up_to(1);
+    CoupledModel model{coupling, components * (2 + up_to(2))};
+    if (coupling == Coupling::output_server) --model.ranks;
+    for (std::uint32_t i = 0; i < components; ++i)
+      model.work_ns.push_back(20 * kMilli + random.up_to(25 * kMilli));
+    model.by_collective = up_to(1) == 0 || coupling == Coupling::output_server;
+    // A server's only rank has no peer to be slower than.
+    model.slow_rank = up_to(model.ranks == 3 ? 1 : model.ranks - 1);
+    model.slowness = 0.1 + 0.01 * up_to(100);
+    model.seed = seed;
+    return model;
+  }
+
+  [[nodiscard]] std::size_t component_of(std::size_t rank) const {
+    return rank * work_ns.size() / ranks;
+  }
+
+  // Its share of the component's work, of `turns` between two couplings.
+  [[nodiscard]] double share_of(std::size_t component, std::uint32_t turn,
+                                std::uint32_t turns) const {
+    if (coupling == Coupling::in_sequence) return component == turn ? 1 : 0.001;
+    if (coupling == Coupling::output_server && component == 1) return turn == 0 ? 1 : 0.001;
+    return 1.0 / turns;
+  }
+
+  [[nodiscard]] mpi_sim::Scenario scenario() const {
+    const auto components = static_cast<std::uint32_t>(work_ns.size());
+    mpi_sim::Scenario made{.ranks = ranks,
+                           .ranks_per_host = 4,
+                           .splits = {{components}},
+                           .prologue = {{Verb::split, kMicro, 1}},
+                           .steps = 100};
+    made.programs = components;
+    made.conditions.seed = seed;
+    const std::uint32_t turns = coupling == Coupling::in_sequence ? components : 1 + seed % 3;
+    std::vector<std::uint32_t> sites;
+    for (std::uint32_t turn = 0; turn < turns; ++turn) {
+      sites.push_back(static_cast<std::uint32_t>(made.step.size()));
+      made.step.push_back({Verb::allreduce, 10 * kMicro, 1});
+      if (coupling != Coupling::in_sequence && turn + 1 < turns) continue;
+      made.step.push_back(
+          {by_collective ? Verb::allreduce : Verb::sendrecv, 10 * kMicro, 0, ranks / components});
+    }
+    sim::Random jitter(seed);
+    for (std::uint32_t turn = 0; turn < made.steps * turns; ++turn) {
+      const auto call =
+          static_cast<std::uint32_t>(1 + turn / turns * made.step.size() + sites[turn % turns]);
+      for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+        const std::size_t own = component_of(rank);
+        const Nanos ns =
+            std::llround(static_cast<double>(work_ns[own]) * share_of(own, turn % turns, turns) *
+                         (rank == slow_rank ? 1 + slowness : 1));
+        made.uneven_ns[{call, rank}] = ns + jitter.up_to(ns / 50);
+      }
+    }
+    return made;
+  }
+
+  [[nodiscard]] Nanos elapsed_ns() const { return Execution(scenario()).end() - sim::SimTime{}; }
+};
+
+struct GainScore {
+  int trials = 0;
+  std::vector<std::string> misses;
+
+  void add(Nanos said_ns, const CoupledModel& model, const CoupledModel& mended) {
+    const Nanos elapsed_ns = model.elapsed_ns();
+    const Nanos real_ns = elapsed_ns - mended.elapsed_ns();
+    ++trials;
+    if (std::abs(said_ns - real_ns) <= std::max(real_ns / 5, elapsed_ns / 50)) return;
+    misses.push_back(fmt::format("seed {}: said {} ms, gained {} of {}", model.seed,
+                                 said_ns / kMilli, real_ns / kMilli, elapsed_ns / kMilli));
+  }
+  void expect_nine_in_ten(const std::string& whose) const {
+    testing::Test::RecordProperty(whose, fmt::format("{} misses in {}", misses.size(), trials));
+    EXPECT_THAT(misses, testing::SizeIs(testing::Le(trials / 10))) << whose;
+  }
+};
+
+class CoupledGains : public testing::TestWithParam<Coupling> {};
+
+TEST_P(CoupledGains, AreWhatMendingGives) {
+  GainScore of_ranks;
+  GainScore of_components;
+  for (std::uint64_t seed = 1; seed <= seed_count(10); ++seed) {
+    const CoupledModel model = CoupledModel::random(GetParam(), seed);
+    SimulatedStore store;
+    const Source steps = open_main_barrier(store.record(Execution(model.scenario())), "", "");
+    Nanos said_ns = 0;
+    for (const Json& row : top({&steps, 1}, {.by = By::node, .limit = model.ranks}).items) {
+      if (row["node"] == model.slow_rank) said_ns = row["gain_ns"];
+    }
+    CoupledModel mended = model;
+    mended.slowness = 0;
+    of_ranks.add(said_ns, model, mended);
+
+    const std::vector<Json> rows = profile_by_component(steps, {}).items;
+    ASSERT_EQ(rows.size(), model.work_ns.size()) << "seed " << seed;
+    for (const Json& row : rows) {
+      mended = model;
+      mended.work_ns[model.component_of(std::stoul(text_of(row["ranks"])))] = 0;
+      of_components.add(row["gain_ns"], model, mended);
+    }
+  }
+  of_ranks.expect_nine_in_ten("ranks");
+  of_components.expect_nine_in_ten("components");
+}
+
+INSTANTIATE_TEST_SUITE_P(All, CoupledGains,
+                         testing::Values(Coupling::side_by_side, Coupling::in_sequence,
+                                         Coupling::output_server));
+
+TEST(CoupledJob, HasAllItsRanksInTheProfile) {
+  SimulatedStore store;
+  const CoupledModel model{.ranks = 3, .work_ns = {10 * kMilli, 50 * kMilli}, .seed = 3};
+  const Source steps = open_main_barrier(store.record(Execution(model.scenario())), "", "");
+  EXPECT_EQ(profile(steps, By::node, {}).items.size(), 3U);
+  EXPECT_NEAR(profile_summary(steps, {}).items.at(0)["load_balance"], 0.467, 0.01);
+
+  const std::vector<Json> rows = profile_by_component(steps, {}).items;
+  EXPECT_EQ(rows.at(0)["component"], "rank2");
+  const Json& wait = rows.at(1)["waits_for"].at(0);
+  EXPECT_EQ(wait["component"], "rank2");
+  EXPECT_NEAR(wait["wait_ns"], 4e9, 0.1e9);
+  const Ranking ranks = top({&steps, 1}, {.by = By::node});
+  EXPECT_THAT(ranks.pace, HasSubstr("component rank2 sets the pace"));
+  for (const Json& row : ranks.items) EXPECT_NE(row["pattern"], "drift");
+}
+
+TEST(CoupledJob, NamesTheComponentWhoseRanksWereAllSlow) {
+  mpi_sim::Scenario scenario =
+      CoupledModel{.work_ns = {20 * kMilli, 20 * kMilli}, .seed = 3}.scenario();
+  for (const std::uint32_t rank : {3, 4, 5}) scenario.uneven_ns.at({121, rank}) += 300 * kMilli;
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(Execution(scenario)), "", "");
+  const Ranking slowest = top({&steps, 1}, {.limit = 1});
+  EXPECT_THAT(top_text(slowest, By::step, "rank"), HasSubstr("on all of ranks3-5"));
+  const std::string words = explain(steps, why(steps, slowest.items.at(0)["generation"])).cause;
+  EXPECT_THAT(words, HasSubstr("The cause is component ranks3-5"));
+  EXPECT_THAT(words, Not(HasSubstr("alike")));
+}
+
+TEST(LongerSolves, AreChargedAfterTheyHaveBecomeUsual) {
+  mpi_sim::Scenario scenario{
+      .step = {{Verb::allreduce, 8 * kMilli}, {Verb::allreduce, 300 * kMicro}}, .jitter = 0};
+  for (std::uint32_t step = 1; step <= 400; ++step) {
+    scenario.marks.insert({static_cast<std::uint32_t>(scenario.order.size()), {step}});
+    scenario.order.push_back(0);
+    scenario.order.insert(scenario.order.end(), step > 200 ? 15 : 5, 1);
+  }
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(Execution(scenario)), "", "");
+  EXPECT_NEAR(top({&steps, 1}, {.by = By::op}).items.at(0)["lost_ns"], 200 * 10 * 300e3, 60e6);
+}
+
+}  // namespace
+}  // namespace lastin::query

@@ -1,0 +1,47 @@
+// A simulated MPI job, recorded through the real agents into a real store.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "mpi_sim/job.h"
+#include "store/reader/store.h"
+#include "store/writer/shipper.h"
+
+namespace lastin::query {
+
+class SimulatedStore {
+ public:
+  SimulatedStore() { EXPECT_NE(mkdtemp(folder_.data()), nullptr); }
+  SimulatedStore(const SimulatedStore&) = delete;
+  SimulatedStore& operator=(const SimulatedStore&) = delete;
+  ~SimulatedStore() {
+    reader_.reset();
+    std::filesystem::remove_all(folder_);
+  }
+
+  // The reader lasts until the next call.
+  Reader& record(const mpi_sim::Execution& execution, const std::string& name = "model") {
+    reader_.reset();
+    const std::uint32_t ranks = execution.scenario().ranks;
+    ++runs_;
+    const RunInfo run{
+        RunId{runs_}, name, runs_, ranks, {{"h", NodeSet::of_range({}, NodeId{ranks - 1})}}, true};
+    {
+      Recording recording({folder_}, std::filesystem::path(FILL_SOLVER).replace_filename("lastin"));
+      recording.begin(run);
+      const auto shipper = start_shipper({run, {}, recording.collectors(), recording.key()});
+      EXPECT_TRUE(mpi_sim::Job(execution, *shipper).finish());
+      shipper->wait_for_room();
+      EXPECT_EQ(shipper->finish().undelivered, 0U);
+    }
+    reader_ = open_store({folder_});
+    return *reader_;
+  }
+
+ private:
+  std::string folder_ = testing::TempDir() + "lastin-job-XXXXXX";
+  std::uint32_t runs_ = 0;
+  std::unique_ptr<Reader> reader_;
+};
+
+}  // namespace lastin::query
