@@ -16,16 +16,11 @@ constexpr double kLeastLonger = 1.05;
 constexpr double kLeastOftener = 1.2;
 constexpr double kLeastPathShare = 0.002;
 
-// Without pauses of ranks, which in the early steps would hide a later growth. Zero if any was
-// dropped.
+// Zero if any was dropped.
 double mean_step_ns(const Source& source, Span span) {
-  auto [steps, tallies] =
-      sum_span(source, span, Detail::without_chains, SummaryPart::cells_and_ops);
+  const Cell steps =
+      sum_span(source, span, Detail::without_chains, SummaryPart::cells_and_ops).steps;
   if (steps.saved == 0 || steps.dropped > 0) return 0;
-  for (const OpTally& tally : tallies.ops) {
-    if (tally.kind == CauseKind::relay)
-      steps.total_ns = add_times(steps.total_ns, -tally.blame.excess_ns);
-  }
   return static_cast<double>(steps.total_ns) / static_cast<double>(steps.saved);
 }
 
