@@ -79,11 +79,11 @@ std::uint64_t links_of(const Record& record) {
   return record.chains.front().links.size() + record.chains.front().fold.value_or(Fold{}).links;
 }
 
-// A chain's last link may have begun before its generation did, so the members' time is summed.
+// Once a path has left the members, only the links that are listed are known to be theirs.
 Nanos time_on_others_ns(const Record& record, const NodeSet& members) {
   if (record.chains.empty()) return 0;
   const Chain& chain = record.chains.front();
-  Nanos own_ns = chain.fold.value_or(Fold{}).total_ns;
+  Nanos own_ns = 0;
   bool leaves = false;
   for (const Link& link : chain.links) {
     leaves = leaves || !members.contains(link.node);
@@ -271,8 +271,9 @@ class CallHistory::Search {
       const auto next = std::ranges::upper_bound(begins.at, once.at[i]);
       if (next == begins.at.end()) break;
       // A coupled model need not wait for the other in its first step.
-      durations_ns.push_back(details(*next).duration_ns - details(*next).others_ns);
-      if (links.size() < kSettledTurns) links.push_back(details(*next).links);
+      const Details its = details(*next);
+      durations_ns.push_back(its.duration_ns - its.others_ns);
+      if (links.size() < kSettledTurns) links.push_back(its.others_ns > 0 ? 0 : its.links);
     }
     if (durations_ns.empty()) return;
     std::ranges::sort(durations_ns);

@@ -146,9 +146,9 @@ TEST_F(StepsTest, AFirstStepThatNeedNotWaitForTheOtherModelIsAStep) {
   for (int n = 1; n <= 80; ++n) {
     const Nanos own_ns = (n == 50 ? 300 : 3) * kMilli;
     const Nanos others_ns = n == 1 ? 0 : 27 * kMilli;
-    walk(kCfl,
-         {{{NodeId{1}, Label("ocean"), {}, own_ns}, {NodeId{9}, Label("air"), {}, others_ns}}},
-         own_ns + others_ns);
+    Chain chain{{{NodeId{1}, Label("ocean"), {}, own_ns}, {NodeId{9}, Label("air")}}};
+    if (n > 1) chain.fold = {200, others_ns};
+    walk(kCfl, std::move(chain), own_ns + others_ns);
   }
   ASSERT_EQ(close(), 80U);
   EXPECT_TRUE(is_slow(step(50)));

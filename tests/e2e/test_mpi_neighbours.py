@@ -96,7 +96,8 @@ def check_unharmed(lastin, mpi, *arguments):
     command = [*mpi.launcher(), "-n", 2, *arguments]
     alone = run_alone(lastin, *command)
     profiled = lastin.run("mpi", "--", *command)
-    closing = r"(?m)^lastin: \d.* took .*\n(lastin: (the|no) .*\n){3}lastin: for more: .*\n\Z"
+    closing = (r"(?m)^lastin: \d.* took .*\n(lastin: these steps may not be the model's: .*\n)?"
+               r"(lastin: (the|no) .*\n){3}lastin: for more: .*\n\Z")
     assert profiled.stdout == alone and "lastin" not in re.sub(closing, "", profiled.stderr)
     check_recorded(lastin)
     return alone
