@@ -13,6 +13,9 @@ Two stacks that differ only in an outer frame can be told apart only by reading 
 | A digest of all return addresses | Not built. Their offsets do not fit an op's cache line, and reading them all at once is [unsafe on a coroutine's stack](bugs/remade-coroutine-stack-kills-job.md). |
 | Eight words by a digest, and the rest one by one from a list | Chosen. The first word is always at the same offset, so the list's index took its place in the line. |
 
+A solver's wrapper takes 217.7 instructions for 215.7, by callgrind: the test for a list. Deeper stacks were not counted.
+MITgcm on eight ranks has as many rows in its profile as before, and the same output.
+
 The first try ended a stack where a recursion came to one place for the third time. A library that recursed on its way to MPI then lost the program's
 own frames, which an existing test caught. Repeated places are now only left out of the identity. A recursion that branches still has a new stack for each call, so the stack
 ends there once one place has been reached in 64 ways.

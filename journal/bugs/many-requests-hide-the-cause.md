@@ -11,4 +11,5 @@ in every kept call, and a search of the peer's calls for each.
 
 **Test.** `test_a_wait_for_hundreds_of_requests_leads_to_the_late_rank` in `tests/e2e/test_mpi_uneven_models.py`, and `AWaitForThousandsOfPeersIsForTheirWholeGroup`.
 
-**Cost.** In such a wait, another message to the waiter that is posted between the awaited one and the wait's end is followed in its place.
+**Later.** In such a wait, another message to the waiter could be followed in the awaited one's place. The search is still by wildcards, but what it finds must be in the
+exact list, which calls that await the same share (`src/agent/timelines/awaited_messages.h`).

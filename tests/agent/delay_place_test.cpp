@@ -72,6 +72,8 @@ TEST(DelayPlace, UsualRunsOfOtherRoutinesAreNoEvidence) {
   for (int phase_ms = 0; phase_ms < 30; ++phase_ms) {
     const Placed found = placed({{"ice", 100}}, {{"ocean", 100}, {"refine", 20}}, phase_ms);
     EXPECT_EQ(found.routine, "refine") << phase_ms;
+    const Placed early = placed({{"ice", 100}}, {{"refine", 20}, {"ocean", 100}}, phase_ms);
+    EXPECT_FALSE(early.routine == "ocean" && early.sure) << phase_ms;
   }
 }
 

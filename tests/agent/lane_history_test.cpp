@@ -82,6 +82,16 @@ TEST(LaneHistory, AWaitForThousandsOfPeersIsForTheirWholeGroup) {
   const timeline::Post any{Action::receive, 1,
                            timeline::message_key(timeline::kAnyPeer, timeline::kAnyTag)};
   EXPECT_EQ(call->awaited, std::vector{any});
+
+  ByteWriter out;
+  call->exactly.encode(out);
+  ByteReader in(out.view());
+  const AwaitedMessages sent = AwaitedMessages::decode(in);
+  EXPECT_TRUE(sent.may_include(Action::receive, NodeId{1'999}, 7));
+  EXPECT_TRUE(sent.may_include(Action::receive, NodeId{1'999}, timeline::kAnyTag));
+  EXPECT_FALSE(sent.may_include(Action::receive, NodeId{1'999}, 8));
+  EXPECT_FALSE(sent.may_include(Action::receive, NodeId{2'000}, 7));
+  EXPECT_FALSE(sent.may_include(Action::send, NodeId{0}, 7));
 }
 
 // The kernel takes the core whenever the thread reads its CPU clock.

@@ -1,8 +1,8 @@
 # A test for each file, or for each part of a long one. cmake/testing.cmake says how they are queued.
 
 # These judge time. Each has eight cores of its own, of which its jobs leave half idle.
-set(timed mpi_threads mpi_uneven_models
-          mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_waits)
+set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_threads mpi_uneven_models
+          mpi_waits)
 # These have fault tests, whose deadlines count on four cores however few they use on average.
 set(with_faults mpi_sampling
     c_api collector_delays collector_faults collector_outages collectors hosts job_collectors
@@ -10,7 +10,7 @@ set(with_faults mpi_sampling
     night node_faults one_account operating pipeline_outage serve signals sites status_of_jobs
     store_evidence store_folder transport viewer_faults)
 # These take an injected delay for the truth, so they keep four too.
-set(without_witness accounts examples mpi_neighbours mpi_own_code mpi_steps mpi_uneven_models)
+set(without_witness accounts examples mpi_neighbours mpi_own_code mpi_steps)
 # In one piece these would run on alone for minutes.
 set(parts_of_mpi_causes 4)
 set(parts_of_mpi_grown_calls 2)

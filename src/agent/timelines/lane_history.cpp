@@ -55,6 +55,7 @@ class AwaitedPosts {
     }
     return posts_.size() <= kMostAwaited;
   }
+  [[nodiscard]] bool is_blurred() const { return wildcard_ != 0; }
 
  private:
   static constexpr std::uint32_t kAnyMessage =
@@ -122,15 +123,23 @@ void LaneHistory::read_awaited(Stretch& call) const {
   call.synchronised = false;
   const std::optional<Entry> first = at(call.position);
   call.entered_collective = first && first->post().action == Action::collective;
-  for (std::uint64_t position = call.position + 1;; ++position) {
-    const std::optional<Entry> entry = at(position);
-    if (!entry || entry->op != 0) return;
+  std::uint64_t end = call.position + 1;
+  for (;; ++end) {
+    const std::optional<Entry> entry = at(end);
+    if (!entry || entry->op != 0) break;
     if (entry->post().action == Action::leave) {
       call.synchronised = entry->key == timeline::kSynchronised;
-      return;
+      break;
     }
-    if (entry->awaited != 0 && !awaited.add(entry->post())) return;
+    if (entry->awaited != 0 && !awaited.add(entry->post())) break;
   }
+  call.exactly = {};
+  if (!awaited.is_blurred()) return;
+  std::vector<timeline::Post> all;
+  for (std::uint64_t position = call.position + 1; position < end; ++position) {
+    if (const auto entry = at(position); entry && entry->awaited != 0) all.push_back(entry->post());
+  }
+  call.exactly = latest_exactly_ = AwaitedMessages(all, latest_exactly_);
 }
 
 // It takes entries to come at an even rate.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "agent/run_clock.h"
+#include "agent/timelines/awaited_messages.h"
 #include "timeline/format.h"
 
 namespace lastin::agent {
@@ -25,6 +26,7 @@ struct Stretch {
   std::vector<timeline::Post> awaited;
   bool synchronised = false;  // It is a blocking collective that ends only once all have entered.
   bool entered_collective = false;  // A brief call does not say what it awaited.
+  AwaitedMessages exactly;          // If `awaited` has had to make wildcards of them.
 };
 
 // A moment between two stretches. Without a position, only the kept ones lie before it.
@@ -184,6 +186,7 @@ class LaneHistory {
   std::uint64_t marks_head_ = 0;
   std::uint64_t marks_read_ = 0;
   mutable std::uint64_t searched_ = 0;  // Where the last search ended. The next is seldom far off.
+  mutable AwaitedMessages latest_exactly_;
   Stretch current_;
   std::vector<Stretch> kept_;  // These two ascend.
   std::vector<Loss> losses_;

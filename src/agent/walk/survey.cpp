@@ -39,6 +39,7 @@ void encode(const Question& question, ByteWriter& out) {
     if (awaited.group != nullptr) awaited.group->members.encode(out);
   }
   question.followed.encode(out);
+  question.exactly.encode(out);
   out.varint(question.peers.op);
   out.varint(question.peers.typical_ns);
   out.varint(question.peers.late_ns);
@@ -67,6 +68,7 @@ Question decode_question(ByteReader& in, Placement& placement) {
     throw Malformed("a question is about no collective of several hosts");
   }
   question.followed = Followed::decode(in);
+  question.exactly = AwaitedMessages::decode(in);
   question.peers = {in.varint(), length(in), length(in)};
   if (question.about == Question::About::seldom_work) {
     if (question.awaited.size() != 1 || question.awaited.front().group == nullptr)
@@ -236,7 +238,8 @@ void Surveys::find_post(const Question& question, const Question::Awaited& await
   const Nanos reach_ns =
       std::min(error_ns, std::max(kAlwaysReachedNs, 4 * (question.to - question.from)));
   const auto matches = [&](const timeline::Post& post) {
-    return fits(awaited, question.waiter, post);
+    return fits(awaited, question.waiter, post) &&
+           question.exactly.may_include(awaited.action, peer.id(), timeline::tag_of(post.key));
   };
   const auto lanes = static_cast<std::uint16_t>(peer.lanes().size());
   for (std::uint16_t lane = 0; lane < lanes; ++lane) {

@@ -66,6 +66,7 @@ struct Question {
   std::vector<Awaited> awaited;
   Followed followed;
   Peers::Question peers;
+  AwaitedMessages exactly;
   std::shared_ptr<const SeldomQuestion> seldom;
 };
 

@@ -255,6 +255,7 @@ bool Walker::begin_wait(Wait& wait, Rank& rank) {
   wait.lead.reset();
   wait.previous = false;
   question.awaited.clear();
+  question.exactly = call.exactly;
   for (const timeline::Post& post : call.awaited) {
     if (post.action == Action::none || post.action > Action::own || post.group == 0) continue;
     const std::uint32_t peer = timeline::peer_of(post.key);

@@ -53,8 +53,8 @@ class CallSites {
     std::uint32_t outer = 0;  // Where the others begin in `outer_words_`, if there are any.
 
     [[nodiscard]] std::uint64_t digest_now(const Caller& caller) const {
-      auto sum = reinterpret_cast<std::uint64_t>(caller.call) + caller.region_hash;
-      sum = std::rotl(sum, 24) + caller.stack[-1];
+      auto sum =
+          reinterpret_cast<std::uint64_t>(caller.call) + caller.region_hash + caller.stack[-1];
 #pragma GCC unroll 8
       for (const std::int32_t offset : offsets) sum = std::rotl(sum, 24) + caller.stack[offset];
       return sum;

@@ -1,12 +1,13 @@
 #include "probe/mpi/roomy_stack.h"
 
-#include <pthread.h>
 #include <sys/mman.h>
 #include <ucontext.h>
 
 #include <cstddef>
 #include <cstdint>
 #include <new>
+
+#include "os/own_stack.h"
 
 namespace lastin::mpi {
 
@@ -36,15 +37,11 @@ struct Excursion {
 
 // A coroutine's stack is of unknown size, and is taken to be small.
 bool has_room() {
-  pthread_attr_t thread;
-  if (pthread_getattr_np(pthread_self(), &thread) != 0) return true;
-  void* lowest = nullptr;
-  std::size_t size = 0;
-  pthread_attr_getstack(&thread, &lowest, &size);
-  pthread_attr_destroy(&thread);
+  const std::span<const char> own = own_stack();
+  if (own.empty()) return true;
   const std::uintptr_t left = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) -
-                              reinterpret_cast<std::uintptr_t>(lowest);
-  return left >= kRoomBytes && left <= size;
+                              reinterpret_cast<std::uintptr_t>(own.data());
+  return left >= kRoomBytes && left <= own.size();
 }
 
 void make_excursion() {

@@ -17,9 +17,9 @@ using timeline::SampleRing;
 using timeline::ThreadPeek;
 using timeline::Watched;
 
-// A sample takes up to 30 us of a virtual machine's core. The period varies, so that samples do not
+// A sample takes about 40 us of a virtual machine's core. The period varies, so that samples do not
 // fall on the same few places of an op whose length is a multiple of it.
-constexpr std::uint64_t kOnTimePeriodNs = 26'000'000;
+constexpr std::uint64_t kOnTimePeriodNs = 32'000'000;
 constexpr std::uint64_t kMostAddedToPeriodNs = 8'000'000;
 // The agent is left no more of one run, so that the ring holds several.
 constexpr std::uint64_t kMostOnTimeInARun = 16;

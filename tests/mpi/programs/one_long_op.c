@@ -13,9 +13,10 @@ static double cpu_ms(void) {
   return 1e3 * now.tv_sec + 1e-6 * now.tv_nsec;
 }
 
+/* It seldom reads the clock, since at most sites no sample is taken in that system call. */
 ROUTINE spin(int ms) {
   for (const double end = cpu_ms() + ms; cpu_ms() < end;) {
-    for (volatile int i = 0; i < 5000; ++i) continue;
+    for (volatile int i = 0; i < 100000; ++i) continue;
   }
 }
 

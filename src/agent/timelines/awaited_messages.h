@@ -1,0 +1,33 @@
+// All the peers and tags that a call waited for, where those are too many to search for one by one.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "timeline/format.h"
+
+namespace lastin::agent {
+
+// Immutable, and cheap to copy. An empty one rules nothing out.
+class AwaitedMessages {
+ public:
+  AwaitedMessages() = default;
+  // It shares `earlier`'s memory if they are the same, as in every step of most programs.
+  AwaitedMessages(std::span<const timeline::Post> posts, const AwaitedMessages& earlier);
+
+  // `action` is the waiter's, and `tag` that of the peer's post.
+  [[nodiscard]] bool may_include(timeline::Action action, NodeId peer, std::uint32_t tag) const;
+
+  void encode(ByteWriter& out) const;
+  static AwaitedMessages decode(ByteReader& in);
+
+ private:
+  using Codes = std::vector<std::uint64_t>;  // Each an action above a key. They ascend.
+
+  std::shared_ptr<const Codes> codes_;
+};
+
+}  // namespace lastin::agent
