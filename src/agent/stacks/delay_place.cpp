@@ -109,8 +109,9 @@ class DelaySearch {
       : run_(run), late_(in_order(run.traces)) {
     const std::vector<TimedCalls> usual = in_order(usual_traces);
     const auto held_against = [&](const TimedCalls& one, Nanos at_ns) {
-      return at_ns >= 0 && at_ns <= run.usual_ns
-                 ? mismatch_at(usual, at_ns, run.usual_ns / kPartsToABlur, one.calls)
+      return at_ns >= -slack_ns() && at_ns <= run.usual_ns
+                 ? mismatch_at(usual, std::max<Nanos>(at_ns, 0), run.usual_ns / kPartsToABlur,
+                               one.calls)
                  : Mismatch{};
     };
     for (const TimedCalls& one : late_) {
@@ -118,7 +119,7 @@ class DelaySearch {
       if_after_.push_back(held_against(one, one.at_ns - run.delay_ns));
     }
     // Only these places differ in which samples they hold.
-    add_window(0);
+    add_window(-slack_ns());
     add_window(run.usual_ns);
     for (const TimedCalls& one : late_) {
       for (const Nanos edge_ns : {one.at_ns, one.at_ns - run.delay_ns}) {
@@ -157,6 +158,9 @@ class DelaySearch {
   }
 
  private:
+  // Some of the excess is jitter, so a delay at the start can have ended so much sooner.
+  [[nodiscard]] Nanos slack_ns() const { return run_.delay_ns / kPartsToABlur; }
+
   [[nodiscard]] Mismatch outside(const DelayWindow& window, std::size_t sample) const {
     return sample < window.first  ? if_before_[sample]
            : sample >= window.end ? if_after_[sample]
@@ -164,7 +168,7 @@ class DelaySearch {
   }
 
   void add_window(Nanos from_ns) {
-    from_ns = std::clamp<Nanos>(from_ns, 0, run_.usual_ns);
+    from_ns = std::clamp<Nanos>(from_ns, -slack_ns(), run_.usual_ns);
     const Nanos to_ns = from_ns + run_.delay_ns;
     DelayWindow window{from_ns, to_ns, count_before(late_, from_ns), count_before(late_, to_ns)};
     for (std::size_t i = 0; i < late_.size(); ++i) window.surprise += outside(window, i).surprise;

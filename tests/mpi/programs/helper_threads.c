@@ -71,7 +71,7 @@ int main(int argc, char** argv) {
   if (IS("crowd")) crowd();
   for (int step = 0; !IS("crowd") && step < kSteps; ++step) {
     work_s -= MPI_Wtime();
-    has_helper ? (void)usleep(20000) : tiles(rank == 1 && step >= 40 && step % 3 == 1);
+    has_helper ? (void)usleep(20000) : tiles(rank == 1 && step >= 40 && step % 6 == 4);
     work_s += MPI_Wtime();
     for (int i = 0; IS("server") && i < 3; ++i) tell_helper();
     end_step(step);
