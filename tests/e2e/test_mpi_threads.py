@@ -30,8 +30,11 @@ def test_a_short_wait_for_a_thread_in_mpi_leads_to_the_late_rank(lastin, run):
     causes = [records[step]["cause"] or {} for step in late]
     found = [(cause.get("scope"), cause.get("node")) for cause in causes]
     assert ("node", 1) in found, causes
-    # In the five to which the machine added least. So short a delay can be within the jitter.
-    assert set(found[:5]) <= {("node", 1), (None, None)}, causes
+    # In the five to which the machine added least. Rank 0 can lose its core to its other thread,
+    # which the witness does not see, but its wait for that thread is never work.
+    waits = [cause for cause in causes[:5]
+             if cause.get("kind") == "op" and cause["op"].endswith("(tiles to end_step)")]
+    assert all((cause["scope"], cause["node"]) == ("node", 1) for cause in waits), causes
 
 
 def test_a_delay_of_the_128th_thread_has_a_cause(lastin, run):
