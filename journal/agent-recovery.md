@@ -39,6 +39,9 @@ also gives it its baselines, and under a solver a turn or two.
   was drafted. It is simpler to give it up when a later one's rows come, or after five seconds in which all agents answer.
 - A walk was taken to cost 60 ns an entry and 30 us a record. With 1,000 communicators on a busy machine, a profile showed over three times
   that. The budget now also charges what walks really took.
+- Unusual generations first had half a core. That dropped 6% of a healthy run with 1,000 communicators, whose first generations have no
+  baseline. With 85%, one run dropped none, in 132 MB. With 5,000 it drops a quarter, and leaves none pending. Both still take a core,
+  since the walks of barriers that span the same calls are not shared.
 
 ## What is left
 

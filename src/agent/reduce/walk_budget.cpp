@@ -12,7 +12,7 @@ struct Allowance {
   std::size_t most_under_way;
 };
 constexpr std::array<Allowance, 3> kAllowances{
-    {{2, 200 * kMilli, 8'192}, {3, 600 * kMilli, 8'192}, {50, 5 * kSecond, 16'384}}};
+    {{2, 200 * kMilli, 8'192}, {3, 600 * kMilli, 8'192}, {85, 5 * kSecond, 16'384}}};
 
 // With cold caches, and the shipper's part.
 constexpr Nanos kCostOfARecordNs = 100 * kMicro;
