@@ -92,9 +92,12 @@ class Step:
 
     def culprit(self) -> int | None:
         """The rank that lost twice as much of this step as all others, and most of the step. If all
-        slept, that is how the library waits in their call, and only the run queue is a loss."""
-        awake = replace(self, lost_ns=self.queued_ns) if all(self.sleeps) else self
-        late_ns = [min(one, self.length_ns) for one in awake.late_ns]
+        slept, that is how the library waits in their call, and no loss. But then all of the step
+        beside the delay may be anyone's."""
+        if self.delayed >= 0 and all(self.sleeps):
+            alone = 3 * self.injected_ns[self.delayed] >= 2 * self.length_ns
+            return self.delayed if alone else None
+        late_ns = [min(one, self.length_ns) for one in self.late_ns]
         most_ns = max(late_ns)
         alone = most_ns >= 2 * (sum(late_ns) - most_ns) and 2 * most_ns > self.length_ns
         return late_ns.index(most_ns) if alone else None
