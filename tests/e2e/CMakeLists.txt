@@ -33,7 +33,7 @@ function(add_pytest name file)
     set(booking CORES 4)
   endif()
   set(test KIND e2e ${booking} ${ARGN}
-           COMMAND /usr/bin/python3 -B -m pytest -q --tb=short --durations=5
+           COMMAND /usr/bin/python3 -B -m pytest -q --tb=short --durations=0 --durations-min=1
                    ${CMAKE_CURRENT_SOURCE_DIR}/${file})
   if(NOT parts_of_${topic})
     lastin_queue(${name} ${test})
