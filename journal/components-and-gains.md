@@ -14,7 +14,7 @@ and runs the model again. A miss is off by over a fifth and by over 2% of the ru
 | Rule | Side by side | In sequence | Output server |
 | --- | --- | --- | --- |
 | Each other component keeps its waits for a third that is off the job's path | 23 | 0 | 3 |
-| It keeps them only if it waits for all of that third's work (chosen) | 5 | not rerun | 3 |
+| It keeps them only if it waits for all of that third's work (chosen) | 4 | 0 | 3 |
 
 The first rule is right for an ice model and an atmosphere in sequence beside a slower ocean. It passed the first ten seeds, and was
 wrong wherever a component waits for the slowest only through a third. The records do not say which of the two it is; the length of the wait is the best sign.

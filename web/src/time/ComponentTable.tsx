@@ -33,9 +33,13 @@ export function ComponentTable(props: {
         {props.rows.map(({ component, steps, gain_ns, elapsed_ns, ...row }) => (
           <tr key={component}>
             <td className="words">
-              <a href={steps === null || IS_REPORT ? undefined : itsSteps(component)}>
+              {steps === null || IS_REPORT ? (
                 <Name text={component} />
-              </a>
+              ) : (
+                <a href={itsSteps(component)}>
+                  <Name text={component} />
+                </a>
+              )}
             </td>
             <td className="words">
               <Name text={row.ranks} />
