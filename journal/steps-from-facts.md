@@ -44,6 +44,8 @@ The price is that a set-up loop of over 5 s keeps the name `step`, even against 
 A first version kept only summaries in the cache. Rankings and overviews also read the ends of many ranges, and each end cost a block of 800,000 generations. So blocks
 are kept too, where a step has 32 generations or more.
 
+Twelve readers that began together took 65 s on 4 cores, since each made the whole index. Taking turns, they take 7.5 s.
+
 ## What is left
 
 - Where only the pauses between solves tell the steps, no count finds a step, and each command reads the run from its start.

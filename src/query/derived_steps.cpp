@@ -208,17 +208,19 @@ void DerivedSteps::read(Generation from, Generation end, const Reader::Visit& vi
   }
 }
 
-// Readers that do this at the same time take over from whichever is furthest.
+// Readers that do this at the same time take turns, and each goes on from the furthest.
 void DerivedSteps::extend_index(Generation end) {
   StepIndex& index = index_ ? *index_ : index_.emplace(log_.info.first);
   struct Pause {};
   ProgressLine line;
   while (index.end() < end) {
+    const Fd turn = cache_.take_turn();
     if (const std::optional<std::string> filed = cache_.get("index")) {
-      if (StepIndex other = StepIndex::decode(*filed); other.end() > index.end())
+      if (StepIndex other = StepIndex::decode(*filed); other.end() > index.end()) {
         index = std::move(other);
+        continue;
+      }
     }
-    if (index.end() >= end) return;
     try {
       read(index.end(), end, [&, due = Clock::now() + kBetweenIndexFiles](const Entry& entry) {
         index.add(entry, end);

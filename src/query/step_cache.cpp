@@ -1,9 +1,12 @@
 #include "query/step_cache.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <thread>
 
 #include "os/small_file.h"
 #include "store/log/checksum.h"
@@ -59,6 +62,17 @@ void StepCache::put(std::string_view name, std::string_view bytes) const try {
   put_file(folder_ / file, with_checksum(file, bytes));
 } catch (const std::system_error&) {
   return;  // As when the quota is full. The answer only takes longer next time.
+}
+
+Fd StepCache::take_turn() const {
+  constexpr int kTries = 250;
+  put("turn", "");  // It makes the folder.
+  Fd folder(open(folder_.c_str(), O_RDONLY | O_CLOEXEC));
+  for (int left = kTries; left > 0; --left) {
+    if (flock(folder.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return folder;
 }
 
 void StepCache::forget(RunId run) {

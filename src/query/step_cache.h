@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "os/fd.h"
 #include "record/sink.h"
 
 namespace lastin::query {
@@ -18,6 +19,9 @@ class StepCache {
   // Neither fails: without a folder that can be written, nothing is kept.
   [[nodiscard]] std::optional<std::string> get(std::string_view name) const;
   void put(std::string_view name, std::string_view bytes) const;
+  // Others who call this wait while the result lasts. They do so for a few seconds at most, since
+  // its holder may be stopped.
+  [[nodiscard]] Fd take_turn() const;
 
   static void forget(RunId run);
 
