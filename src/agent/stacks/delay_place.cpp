@@ -19,7 +19,8 @@ constexpr double kAsGoodWithin = std::numbers::ln2;
 // Usual runs are at one place within such a part of their length of each other.
 constexpr Nanos kPartsToABlur = 8;
 constexpr std::size_t kNeighboursOnEachSide = 2;
-// One sample alone can be of some rare part of the usual work, so it needs one in 25.
+// One sample alone can be of usual work that ran a little late, or of some rare part of it. So it
+// needs a new call, and one in 25.
 constexpr double kLeastLoneSurprise = 3.2;
 constexpr double kNearlyAll = 0.8;
 
@@ -64,7 +65,8 @@ double surprise_of_new_call(TimedSpan usual, CallSpan outer) {
 // How unlike the usual samples around `at_ns` a stack is.
 struct Mismatch {
   double surprise = 0;
-  CallSpan calls;  // Down to the first that they lack.
+  CallSpan calls;       // Down to the first that they lack.
+  bool is_new = false;  // No usual run made that call at any time.
 };
 
 Mismatch mismatch_at(TimedSpan usual, Nanos at_ns, Nanos blur_ns, CallSpan calls) {
@@ -89,7 +91,7 @@ Mismatch mismatch_at(TimedSpan usual, Nanos at_ns, Nanos blur_ns, CallSpan calls
     const double surprise = share > 0 ? std::min(-count_in(near, outer) * std::log(1 - share),
                                                  std::log(count_in(usual, outer) + 1))
                                       : surprise_of_new_call(usual, outer);
-    return surprise >= kLeastSurprise ? Mismatch{surprise, own} : Mismatch{};
+    return surprise >= kLeastSurprise ? Mismatch{surprise, own, share == 0} : Mismatch{};
   }
   return {};
 }
@@ -203,8 +205,8 @@ class DelaySearch {
       if (windows_with(i) < best_.size()) continue;
       for (const Mismatch& odd : {if_before_[i], if_after_[i]}) {
         const CallSpan own = odd.calls;
-        if (own.empty() || (odd.surprise < kLeastLoneSurprise && count_in(late_, own) < 2))
-          continue;
+        const bool telling = odd.is_new && odd.surprise >= kLeastLoneSurprise;
+        if (own.empty() || (!telling && count_in(late_, own) < 2)) continue;
         for (const DelayWindow& window : best_) {
           const double share = share_of(window, own);
           if (share > most) std::tie(calls, most) = std::pair(own, share);
