@@ -95,7 +95,9 @@ std::vector<std::string> Meddler::meddle(std::string_view message) {
   // Whatever some other node was sent, or this one earlier.
   if (how == 3) messages.push_back(seen_[below(seen_.size())]);
   if (how == 2 || how > 3) damage(messages.back());
-  changed_a_type_ |= !messages.empty() && messages.back().front() != message.front();
+  if (messages.empty() || messages.back().front() == message.front()) return messages;
+  if (keep_types_) messages.pop_back();
+  changed_a_type_ |= !keep_types_;
   return messages;
 }
 

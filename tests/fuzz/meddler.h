@@ -28,6 +28,8 @@ class Meddler {
   void only_garble() { only_garble_ = true; }
   // And only those whose second byte is this.
   void only_topic(std::uint8_t topic) { topic_ = static_cast<char>(topic); }
+  // From now on it drops a message that it has made of another type.
+  void keep_types() { keep_types_ = true; }
   [[nodiscard]] std::size_t damaged() const { return damaged_; }
   // Whether it has ever made a message of another type than the target.
   [[nodiscard]] bool changed_a_type() const { return changed_a_type_; }
@@ -50,6 +52,7 @@ class Meddler {
   double odds_;
   std::optional<char> topic_;
   bool only_garble_ = false;
+  bool keep_types_ = false;
   bool changed_a_type_ = false;
   std::map<std::tuple<NodeId, NodeId, std::size_t>, Stream> streams_;
   std::vector<std::string> seen_;

@@ -97,9 +97,13 @@ TEST(RootClockFuzz, DamageIsSurvived) {
   std::size_t damaged = 0;
   for (std::uint64_t seed = first; seed <= last; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    Meddler meddler(seed, MessageType::root_clock, std::array{0.1, 0.3, 0.8}[seed % 3]);
-    ASSERT_NO_THROW(ASSERT_TRUE(ForeignLine(meddler).run()));
-    damaged += meddler.damaged();
+    // A third of the seeds change a type, which would excuse a hang from any other damage.
+    for (const bool keep_types : {false, true}) {
+      Meddler meddler(seed, MessageType::root_clock, std::array{0.1, 0.3, 0.8}[seed % 3]);
+      if (keep_types) meddler.keep_types();
+      ASSERT_NO_THROW(ASSERT_TRUE(ForeignLine(meddler).run()));
+      damaged += meddler.damaged();
+    }
   }
   if (last - first > 30) {
     EXPECT_GT(damaged, 0);
