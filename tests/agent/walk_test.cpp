@@ -82,6 +82,22 @@ TEST(AgentWalk, AnEarlyDelayIsNamedAfterPoorFirstRoundTrips) {
   }
 }
 
+TEST(AgentWalk, TimeThatLastinTookIsPutOnLastinAndNotOnTheOp) {
+  for (const bool by_the_probe : {false, true}) {
+    Scenario scenario{.ranks = 4, .step = {{Verb::allreduce, kMilli}}, .steps = 100, .jitter = 0};
+    scenario.delays = {{90, 2, DelayKind::extra_work, 5 * kMilli, by_the_probe}};
+    const Execution execution(scenario);
+    Ledger ledger;
+    ASSERT_TRUE(Job(execution, ledger).finish());
+    const Record& record = ledger.logs().at(BarrierId{hash_name("world")}).records.at(90);
+    ASSERT_TRUE(record.cause);
+    EXPECT_EQ(record.cause->kind, by_the_probe ? CauseKind::profiler : CauseKind::op);
+    EXPECT_EQ(record.cause->node, NodeId{2});
+    EXPECT_NEAR(record.cause->excess_ns(), 5 * kMilli, 100 * kMicro);
+    EXPECT_THAT(record.other_causes, testing::IsEmpty());
+  }
+}
+
 // It is far less than a tenth of the op, which would otherwise pass for jitter.
 TEST(AgentWalk, AStallIsNamedInALongOpWithNoBaseline) {
   Scenario scenario{.ranks = 4, .step = {{Verb::allreduce, 100 * kMilli}}, .jitter = 0};

@@ -64,6 +64,7 @@ struct Delay {
   std::uint32_t rank = 0;
   DelayKind kind = DelayKind::extra_work;
   Nanos length_ns = 0;
+  bool by_the_probe = false;  // The extra work is lastin's own.
 };
 
 struct Scenario {
