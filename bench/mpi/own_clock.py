@@ -28,6 +28,7 @@ class Step:
     lost_ns: list[int]  # Off its core, by rank.
     injected_ns: list[int]  # For how long the program's own delay or hog ran, by rank.
     queued_ns: list[int]  # The part of `lost_ns` in which another thread had the core.
+    # These two are empty unless the program tells stolen time.
     sleeps: list[int]  # How often each rank slept or was stopped.
     off_core_ns: list[int]  # `lost_ns` without interrupts.
     # A stall between the program's clock reading and its call shows in the next step's `lost_ns`.
@@ -90,17 +91,20 @@ class Step:
                         if rank != self.delayed and sleeps == 0)
         return 2 * stolen_ns > self.late_ns[self.delayed]
 
+    @property
+    def all_slept(self) -> bool:
+        return self.delayed >= 0 and all(self.sleeps)
+
     def culprit(self) -> int | None:
         """The rank that lost twice as much of this step as all others, and most of the step. If all
         slept, that is how the library waits in their call, and no loss. But then all of the step
         beside the delay may be anyone's."""
-        if self.delayed >= 0 and all(self.sleeps):
-            alone = 3 * self.injected_ns[self.delayed] >= 2 * self.length_ns
-            return self.delayed if alone else None
         late_ns = [min(one, self.length_ns) for one in self.late_ns]
         most_ns = max(late_ns)
-        alone = most_ns >= 2 * (sum(late_ns) - most_ns) and 2 * most_ns > self.length_ns
-        return late_ns.index(most_ns) if alone else None
+        if most_ns >= 2 * (sum(late_ns) - most_ns) and 2 * most_ns > self.length_ns:
+            return late_ns.index(most_ns)
+        alone = self.all_slept and 3 * self.injected_ns[self.delayed] >= 2 * self.length_ns
+        return self.delayed if alone else None
 
     def stalled(self, work_ns: int) -> int | None:
         """The rank that alone lost 1 ms or more, if the step was that much longer."""
@@ -135,7 +139,7 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
         assert record["state"] == "saved", record
         line = lines.pop(record["generation"], None)
         if line and (line[0] != "-" or int(line[5]) > shortest_ns):
-            generation, delayed, last, end_ns, length_ns, *columns = map(int, line[1:])
+            generation, delayed, last, end_ns, length_ns, *columns, margin_ns = map(int, line[1:])
             lost_ns, injected_ns, queued_ns, sleeps, off_core_ns = (
                 columns[at * ranks:][:ranks] for at in range(5))
             next_lost_ns = list(map(int, lines.get(generation + 1, [])[6:][:ranks])) or [0] * ranks
@@ -146,7 +150,7 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
                 steps[-1] = replace(steps[-1], lost_ns=both)
             steps.append(Step(line[0], generation, delayed, last, end_ns, length_ns, lost_ns,
                               injected_ns, queued_ns, sleeps, off_core_ns, next_lost_ns,
-                              columns[-1], previous if early else record))
+                              margin_ns, previous if early else record))
         previous = record
     assert not lines, "some steps have no record"
     return steps

@@ -79,7 +79,7 @@ def test_corrins_delays_are_found(lastin):
         if delay["us"] >= 60_000 and held_up.held_up(model, steps[step], task, 20_000):
             verdicts.append(held_up.verdict(records[step], task))
             # The logs do not say when the first step began.
-            if step > 0 and lost_us(step) < 1.5 * delay["us"]:
+            if step > 0 and lost_us(step) < 1.8 * delay["us"]:
                 assert verdicts[-1] == "cause", (delay, lost_us(step), records[step])
     assert verdicts.count("cause") > len(verdicts) / 2 > 2, verdicts
 

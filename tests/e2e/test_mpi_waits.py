@@ -70,6 +70,18 @@ def judge_delay(step):
     return Trial(Verdict.RIGHT, step)
 
 
+def judge_delay_in_one_call(step):
+    """A call in which all sleep takes a delay's length by itself, and would void every trial. The
+    delay came on top of that, so it must be among the causes."""
+    trial = replace(judge_delay(step), case=step.label)
+    if trial.verdict is not Verdict.VOID or not step.all_slept:
+        return trial
+    listed = any((cause["kind"], cause["node"]) == ("op", step.delayed)
+                 and 2 * cause["excess_ns"] > step.injected_ns[step.delayed]
+                 for cause in step.record["causes"])
+    return replace(trial, verdict=Verdict.RIGHT if listed else Verdict.MISS)
+
+
 @pytest.mark.parametrize("library, transport, flags", jobs_to_run())
 def test_the_delayed_rank_is_named(run_job, build, library, transport, flags):  # noqa: F811
     """The calls are too many for a test of the rate each. So they take one together, and then each
@@ -103,7 +115,7 @@ def test_the_delayed_rank_is_named(run_job, build, library, transport, flags):  
 
     for row in {step.label for step in judged if judge_delay(step).verdict is Verdict.MISS}:
         own = jobs_of(row)
-        check_rate(RATE_99, lambda: (replace(judge_delay(step), case=row) for step in next(own)))
+        check_rate(RATE_99, lambda: map(judge_delay_in_one_call, next(own)))
 
     # Time in these waits counts as lost. If it were spent on the delayed rank, all would be void.
     aside = delays(10 * VARIANTS, "own_files/File_i*")

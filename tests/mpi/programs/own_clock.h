@@ -2,11 +2,15 @@
  *
  * Rank 0 prints a line for each step that has a label, took over 0.5 ms or lost a rank that much:
  * the label, the generation, the rank that was delayed on purpose or -1, the last rank, the step's
- * end and length, and five figures for each rank about the time since its previous arrival. First
+ * end and length, and three figures for each rank about the time since its previous arrival. First
  * come the times that the ranks spent off their cores or in interrupts, then those for which the
  * program's own delay or hog ran there, then those for which they were queued behind another
- * thread, how often they slept, and their times off the core alone. Last comes the time by which
- * the last rank arrived after all others. Times are in ns. */
+ * thread. Last comes the time by which the last rank arrived after all others. Times are in ns.
+ *
+ * A program that defines TELLS_STOLEN_TIME has two more figures: how often each rank slept, and its
+ * time off the core alone. A fault test's program does not, since stolen time excuses nothing
+ * there.
+ */
 #pragma once
 
 #include <mpi.h>
@@ -19,7 +23,12 @@
 #include "scheduler.h"
 
 enum { kMostRanks = 64, kMicro = 1000, kMilli = 1000000, kGapNs = 20 * kMicro };
-enum { kArrival, kLost, kInjected, kQueued, kSleeps, kOffCore, kColumns };
+enum { kArrival, kLost, kInjected, kQueued, kSleeps, kOffCore, kMostColumns };
+#ifdef TELLS_STOLEN_TIME
+enum { kColumns = kMostColumns };
+#else
+enum { kColumns = kSleeps };
+#endif
 
 static int world_rank, size;
 static cpu_set_t own_core;
@@ -64,15 +73,17 @@ static void read_clocks(long long* now) {
 
 /* Returns the most that any rank lost. */
 static long long end_step(const char* label, int delayed) {
-  static long long generation, triggered_ns, left_ns, before[kColumns];
+  static long long generation, triggered_ns, left_ns, before[kMostColumns];
   long long all[kMostRanks][kColumns] = {{0}};
   long long* const own = all[world_rank];
-  long long now[kColumns] = {[kQueued] = before[kQueued], [kSleeps] = before[kSleeps]};
+  long long now[kMostColumns] = {[kQueued] = before[kQueued], [kSleeps] = before[kSleeps]};
   read_clocks(now);
   /* The file takes too long to read in every step. */
   if (now[kLost] - before[kLost] > kGapNs) {
     now[kQueued] = read_queued_ns(schedstat);
+#ifdef TELLS_STOLEN_TIME
     now[kSleeps] = read_sleeps();
+#endif
     read_clocks(now);
   }
   own[kArrival] = now[kArrival];

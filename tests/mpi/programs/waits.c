@@ -6,6 +6,7 @@
  * calls are used. */
 #include <fnmatch.h>
 
+#define TELLS_STOLEN_TIME
 #include "own_clock.h"
 
 #define HAS_MPI_4_0 (MPI_VERSION >= 4 || OMPI_MAJOR_VERSION >= 5)
