@@ -222,10 +222,15 @@ static void* chatter(void* loss) {
   return NULL;
 }
 
-/* A new thread in each step sends beside the main one. Each rank's has a core of its own, since two
- * that poll for each other on one core take a time slice a message, and so outdo the delay. */
+/* A new thread in each step sends beside the main one. No two ranks' threads share a core, since
+ * one that polls would keep the other waiting for a time slice, and so outdo the delay. */
 static void threads(void) {
-  const cpu_set_t core = core_of(rank);
+  static cpu_set_t core;
+  if (step == 0) {
+    core = core_of(size + rank);
+    const cpu_set_t main_core = core_of(rank);
+    sched_setaffinity(0, sizeof main_core, &main_core);
+  }
   pthread_attr_t placed;
   pthread_attr_init(&placed);
   pthread_attr_setaffinity_np(&placed, sizeof core, &core);
@@ -235,10 +240,11 @@ static void threads(void) {
   pthread_attr_destroy(&placed);
   end_lap_of(0, 0);
   blocking();
-  end_lap();
+  const long long joining_ns = end_lap();
   pthread_join(thread, NULL);
   end_lap_of(0, 0);
-  note_loss(loss);
+  /* One that was done before it was needed has cost its rank nothing. */
+  if (loss.to_ns > joining_ns) note_loss(loss);
 }
 
 static void regions(void) {
