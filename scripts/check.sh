@@ -17,7 +17,7 @@ names() { ctest --test-dir build --show-only "$@" | sed -nE '/\./!s/^ *Test +#[0
 touched=$(printf '%s\n' "${changed[@]}" | sed -nE -e 's,^tests/(e2e/)?(e2e|known)/test_(\w+)\.py$,\2_\3,p' \
   -e 's,^tests/(\w+)/[^/]+\.(cpp|h)$,\1,p' | paste -sd'|')
 changed_tests=$(names -R "^($touched)(_[0-9]+)?$")
-chief='e2e_(history|killed_jobs|no_skips|operating|store_evidence'
+chief='e2e_(history|killed_jobs|no_skips|operating|simulated_histories|store_evidence'
 chief+='|mpi_harmless|mpi_start_and_end|mpi_step_communicators|mpi_step_shapes)'
 schedules='[nodes] or [blackouts] or [outages] or [endings] or [c_api] or [mpi_agents]'
 

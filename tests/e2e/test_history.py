@@ -3,15 +3,16 @@
 import os
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from tests.history import check, simulated
+from tests.history import check
 from tests.history.events import load
 from tests.history.scenarios import SCENARIOS
 
+AT_ONCE = max(2, len(os.sched_getaffinity(0)) // 4)
 ALWAYS = ("chains_are_whole final_never_changes final_is_never_lost in_order_with_no_gap "
           "all_is_there_in_the_end summaries_match_the_records causes_are_their_links "
           "totals_charge_only_lost_time state_says_how_it_ended")
@@ -68,27 +69,29 @@ def recordings(request, tmp_path_factory):
 
     wanted = [item.callspec.params["name"] for item in request.session.items
               if item.originalname == "test_real_processes"]
-    with ThreadPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 4)) as pool:
+    with ThreadPoolExecutor(AT_ONCE) as pool:
         started = {name: pool.submit(record, name, tmp_path_factory.mktemp(name))
                    for name in wanted}
     return started
 
 
+def judge(folder):
+    return check.judge(load(folder))
+
+
+@pytest.fixture(scope="module")
+def verdicts(recordings):
+    """After the last recording, so that no schedule shares its cores with a judge."""
+    with ProcessPoolExecutor(AT_ONCE) as pool:
+        return {name: recording if recording.exception() else pool.submit(judge, recording.result())
+                for name, recording in recordings.items()}
+
+
 @pytest.mark.parametrize("name", EXERCISED)
-def test_real_processes(recordings, name):
+def test_real_processes(verdicts, name):
     own = MPI if name.startswith("mpi") else "" if name == "repairs" else RUNTIME
-    expect(check.judge(load(recordings[name].result())), f"{ALWAYS} {own} {EXERCISED[name]}")
+    expect(verdicts[name].result(), f"{ALWAYS} {own} {EXERCISED[name]}")
 
 
 def test_no_schedule_is_forgotten():
     assert {name.partition("-")[0] for name in EXERCISED} == SCENARIOS.keys()
-
-
-def test_simulated_replay(tmp_path):
-    simulated.record_replay(tmp_path, seed=1, steps=600)
-    expect(check.judge(load(tmp_path)), "last_is_the_truth chains_are_whole final_never_changes")
-
-
-@pytest.mark.parametrize("seed", range(1, 4))
-def test_store_simulator(seed):
-    expect(simulated.judge_store_seed(seed), "record_is_what_was_sent final_never_changes")
