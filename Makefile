@@ -64,7 +64,7 @@ test-programs: $(NEEDED)
 
 test: test-programs
 	scripts/run-tests.sh $(subst -release,,$(sort $(filter $(BUILDS),$(NEEDED)))) \
-	  -C variants -L '^($(subst $() ,|,$(strip $(SUITES))))$$'
+	  -C variants -L '^($(subst $() ,|,$(strip $(SUITES))))$$' $(CTEST_OPTIONS)
 	@/usr/bin/python3 -B tests/e2e/known_issues.py
 
 $(OTHER_SUITES): test-%:

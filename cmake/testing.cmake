@@ -15,19 +15,22 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS tests/times.txt)
 file(READ tests/times.txt lastin_test_times)
 
 # ctest runs a fixture's clean-up after all tests that require it, passed or not, of any build.
+# Whatever .ci/run has started beside the queue holds a lock on this file.
 foreach(phase untimed alone)
-  add_test(NAME ${lastin_suite}.after_${phase} COMMAND true)
+  add_test(NAME ${lastin_suite}.after_${phase} COMMAND flock ${CMAKE_CURRENT_LIST_FILE} true)
   set_tests_properties(${lastin_suite}.after_${phase} PROPERTIES FIXTURES_CLEANUP ${phase})
 endforeach()
 
-# lastin_queue(NAME COMMAND WORD... KIND unit|e2e CORES N [FIXED] [TIMED|ALONE] [SUITE NAME]
-#              [ENVIRONMENT NAME=VALUE...])
+# lastin_queue(NAME COMMAND WORD... KIND unit|e2e CORES N [FIXED] [TIMED|ALONE|SIMULATED]
+#              [SUITE NAME] [ENVIRONMENT NAME=VALUE...])
 #
 # Within a phase, the longest test in tests/times.txt starts first. A test books half as many cores
 # again as it used there, for its bursts, up to N. It books N if it is FIXED, TIMED or new.
+# One that is SIMULATED judges no real time, so it may be slowed, and has that label too.
 # A SUITE other than the build's own needs downloads, so ctest runs it only with `-C variants`.
 function(lastin_queue name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "FIXED;TIMED;ALONE" "KIND;CORES;SUITE" "COMMAND;ENVIRONMENT")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "FIXED;TIMED;ALONE;SIMULATED" "KIND;CORES;SUITE"
+                        "COMMAND;ENVIRONMENT")
   set(suite ${lastin_suite})
   set(only_with "")
   if(arg_SUITE)
@@ -66,10 +69,15 @@ function(lastin_queue name)
   endif()
   set_tests_properties(${name} PROPERTIES LABELS "${suite};${arg_KIND}" PROCESSORS ${cores}
                                           COST ${wall_s} TIMEOUT 1200 ENVIRONMENT "${environment}")
+  if(arg_SIMULATED)
+    set_property(TEST ${name} APPEND PROPERTY LABELS simulated)
+  endif()
   # ctest fills free cores with whatever fits, so a wider test than the rest would wait for the
-  # queue's end. Such tests go first, and each hands its cores to the next.
+  # queue's end. Such tests go first, and each hands its cores to the next. The lightest leads,
+  # since lint may still be running.
   if(cores GREATER 4 AND NOT arg_TIMED)
-    set_tests_properties(${name} PROPERTIES COST 10000 RESOURCE_LOCK wide)
+    math(EXPR cost "10000 - ${wall_s}")
+    set_tests_properties(${name} PROPERTIES COST ${cost} RESOURCE_LOCK wide)
   endif()
 
   if(name MATCHES "^(store|shipper|e2e_collector.*|e2e_store_folder)(_[0-9]+)?$")
@@ -78,15 +86,18 @@ function(lastin_queue name)
   endif()
 endfunction()
 
-# lastin_test(NAME LIBRARY... [SHARDS N]): the GoogleTest program NAME_test, from this folder's
-# sources. A slow one is split into N shards, which run side by side.
+# lastin_test(NAME LIBRARY... [SHARDS N] [SIMULATED]): the GoogleTest program NAME_test, from this
+# folder's sources. A slow one is split into N shards, which run side by side.
 function(lastin_test name)
-  cmake_parse_arguments(arg "" SHARDS "" ${ARGN})
+  cmake_parse_arguments(arg SIMULATED SHARDS "" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock
                                              ${arg_UNPARSED_ARGUMENTS})
   set(test COMMAND $<TARGET_FILE:${name}_test> --gtest_brief=1 KIND unit CORES 1)
+  if(arg_SIMULATED)
+    list(APPEND test SIMULATED)
+  endif()
   if(NOT arg_SHARDS)
     lastin_queue(${name} ${test})
     return()

@@ -2,7 +2,7 @@
 # Usage: run-tests.sh BUILD_FOLDER... [CTEST_OPTION...]
 # Runs those builds' tests in one queue of ctest's, and also fails on what ctest lets pass: a skipped
 # or disabled test, and a sanitizer's report from a process that outlived its test. Ends with the
-# tests that were left out. build-logs/ gets each test's output, and its time in times.txt.
+# tests that were left out. $TEST_LOGS, or build-logs/, gets each test's output, and times.txt.
 set -uo pipefail
 
 builds=()
@@ -10,7 +10,7 @@ while [[ ${1:--} != -* ]]; do
   builds+=("$(realpath "$1")")
   shift
 done
-logs=$PWD/build-logs
+logs=$PWD/${TEST_LOGS:-build-logs}
 output=$logs/Testing/Temporary/LastTest.log
 mkdir -p "$logs"
 rm -rf "$logs/Testing" "$logs/results.xml"

@@ -4,13 +4,13 @@
 set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_threads mpi_uneven_models
           mpi_waits)
 # These have fault tests, whose deadlines count on four cores however few they use on average.
-set(with_faults mpi_sampling
+set(with_faults mpi_neighbours mpi_sampling
     c_api collector_delays collector_faults collector_outages collectors hosts job_collectors
     killed_jobs launch mpi_churn mpi_edges mpi_hangs mpi_harmless mpi_start_and_end mpi_step_shapes
     night node_faults one_account operating pipeline_outage serve signals sites status_of_jobs
     store_evidence store_folder transport viewer_faults)
 # These take an injected delay for the truth, so they keep four too.
-set(without_witness accounts examples mpi_neighbours mpi_own_code mpi_steps)
+set(without_witness examples mpi_own_code mpi_steps)
 # In one piece these would run on alone for minutes.
 set(parts_of_mpi_causes 4)
 set(parts_of_mpi_grown_calls 2)
@@ -29,6 +29,8 @@ function(add_pytest name file)
     set(booking CORES 12 FIXED)
   elseif(topic STREQUAL "full_size") # A thousand processes would stall the tests beside them.
     set(booking CORES 4 ALONE)
+  elseif(topic MATCHES "^(accounts|simulated_histories)$")
+    set(booking CORES 2 SIMULATED)
   else()
     set(booking CORES 4)
   endif()

@@ -1,1 +1,1 @@
-lastin_test(record lastin_record test_support)
+lastin_test(record lastin_record test_support SIMULATED)

@@ -1,1 +1,1 @@
-lastin_test(sim lastin_oracle SHARDS 11)
+lastin_test(sim lastin_oracle SHARDS 11 SIMULATED)

@@ -12,4 +12,5 @@ if(LASTIN_SANITIZER)
 else()
   set(seeds 200)
 endif()
-lastin_queue(store_sim COMMAND $<TARGET_FILE:store_sim> --seeds ${seeds} KIND unit CORES 1)
+lastin_queue(store_sim COMMAND $<TARGET_FILE:store_sim> --seeds ${seeds} KIND unit CORES 1
+             SIMULATED)
