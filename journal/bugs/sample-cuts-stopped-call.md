@@ -17,4 +17,7 @@ leaves no trace, and the job would then hang in `pause`.
 **Fix.** A perf event needs no signal. Where one is still used, a thread that has slept of late gets the timer on its user time.
 Asking only whether it had slept since the last look failed on a busy machine, where it may not have run either. A first sleep after a long time awake is still open to the race.
 
-**Test.** `test_a_call_in_which_a_rank_is_stopped_is_not_cut_short` in `tests/e2e/test_mpi_sampling.py`.
+**A second cause.** The test still failed now and then. After a stop, the kernel returns to the program's `syscall` instruction to run `restart_syscall`. A tick can find the thread there, in user time,
+and the return from any handler then turns that call into `EINTR`. This case can be told from the registers, so the handler now makes the call itself.
+
+**Test.** `test_a_call_in_which_a_rank_is_stopped_is_not_cut_short` and `test_a_call_that_is_restarted_after_a_stop_is_not_cut_short` in `tests/e2e/test_mpi_sampling.py`.

@@ -30,6 +30,15 @@ def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(run):
     assert run("often_stopped.c") == "0"
 
 
+def test_a_call_that_is_restarted_after_a_stop_is_not_cut_short(run):
+    assert run("often_stopped.c", "without_pauses") == "0"
+
+
+def test_a_program_that_starts_all_its_perf_events_is_not_sampled_without_end(run):
+    """The watchdog wakes for each sample, and 200 ms have room for 1,300."""
+    assert int(run("own_counters.c")) < 400
+
+
 @pytest.mark.parametrize("case", ["plain", "coroutine"])
 def test_a_workers_tiny_signal_stack_kills_no_thread(lastin, run, case):
     run("odd_team.c", case, flags=["-fopenmp", "-Wl,-z,now"])

@@ -93,7 +93,8 @@ void collect(Source& source) {
     const std::uint64_t now = sampler.setup->ticks();
     const std::uint64_t ticks =
         now - std::min(now, *age_ns / 1'000 * sampler.setup->ticks_per_ms / 1'000);
-    if (source.asked_at_ns) source.event.stop();
+    // Also if it was not asked, since a program can start all of its thread's events at once.
+    if (!source.on_time) source.event.stop();
     if (source.on_time && ticks - lane.kept_ticks >= lane.spacing_ticks) {
       take_sample(source, lane.kept_ticks = ticks, shared.on_time);
     } else if (std::exchange(source.asked_at_ns, std::nullopt) &&

@@ -103,20 +103,52 @@ Sample::Registers registers_of(const mcontext_t& context) {
   return registers;
 }
 
-void on_signal(int /*signal*/, siginfo_t* info, void* context) {
-  const auto registers = registers_of(static_cast<const ucontext_t*>(context)->uc_mcontext);
-  const bool worker = (info->si_value.sival_int & kWorkerFlag) != 0;
-  if (info->si_code != SI_TIMER) return;
+// After a stop, the kernel sends a thread back to make its timed call again, as restart_syscall. A
+// tick that was due meanwhile finds it there, and a handler's return makes the kernel forget which
+// call that was. So the handler makes it, under the program's mask.
+void finish_restarted_call(ucontext_t& context) {
+#ifdef __aarch64__
+  constexpr std::array<unsigned char, 4> kInstruction{0x01, 0x00, 0x00, 0xd4};
+  const auto call = context.uc_mcontext.regs[8];
+  auto& result = context.uc_mcontext.regs[0];
+  auto& code = context.uc_mcontext.pc;
+#else
+  constexpr std::array<unsigned char, 2> kInstruction{0x0f, 0x05};
+  const auto call = context.uc_mcontext.gregs[REG_RAX];
+  auto& result = context.uc_mcontext.gregs[REG_RAX];
+  auto& code = context.uc_mcontext.gregs[REG_RIP];
+#endif
+  if (call != SYS_restart_syscall) return;
+  // Byte by byte, since a shorter instruction may be the last that is mapped.
+  const auto* next = reinterpret_cast<const unsigned char*>(code);
+  for (const unsigned char byte : kInstruction) {
+    if (*next++ != byte) return;
+  }
+  constexpr std::size_t kMaskBytes = 8;
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &context.uc_sigmask, nullptr, kMaskBytes);
+  const long returned = syscall(SYS_restart_syscall);
+  result = returned < 0 ? -errno : returned;
+  code += kInstruction.size();
+}
+
+void add_own_sample(int timers_value, const Sample::Registers& registers) {
+  const bool worker = (timers_value & kWorkerFlag) != 0;
   if (worker && !wants_worker_at(registers[Sample::kProgramCounter])) return;
-  const int saved = errno;
   signaller.setup->shared->samples.add([&](Sample& sample) {
-    sample.header = {signaller.setup->ticks(), 0,
-                     static_cast<std::uint16_t>(info->si_value.sival_int), worker,
+    sample.header = {signaller.setup->ticks(), 0, static_cast<std::uint16_t>(timers_value), worker,
                      Sample::Kind::running};
     sample.registers = registers;
     timeline::copy_stack(signaller.process, sample);
   });
   if (!worker && signaller.setup->on_signal != nullptr) signaller.setup->on_signal();
+}
+
+void on_signal(int /*signal*/, siginfo_t* info, void* interrupted) {
+  if (info->si_code != SI_TIMER) return;
+  const int saved = errno;
+  ucontext_t& context = *static_cast<ucontext_t*>(interrupted);
+  add_own_sample(info->si_value.sival_int, registers_of(context.uc_mcontext));
+  finish_restarted_call(context);
   errno = saved;
 }
 
