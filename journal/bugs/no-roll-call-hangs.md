@@ -15,7 +15,8 @@ that rank's wildcard receives would take any message.
 
 None for `srun` and Hydra. Letting the setting skip only the folder, and still asking the name service of an `mpirun`, mended those jobs. It was taken out when a model
 found that Hydra ends a job whose name server is down, and no setting avoided that. Without a name service or a shared folder the ranks would have to find each other through the collectors, which
-needs a new protocol. [roll-call.md](../roll-call.md) has the other ways.
+needs a new protocol. That was not built. A job's own collectors start only after the ranks have met, so it would serve only standing ones, and one that died as it gave the verdict
+would hang a healthy job. [roll-call.md](../roll-call.md) has the other ways.
 Open MPI's name service is now asked whatever the setting. That mends its `mpirun`, and not the jobs under `srun` for which the setting exists.
 
 ## Test

@@ -87,7 +87,7 @@ def test_rank_0_does_not_connect_to_every_rank(lastin, build):
                  "btl_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", 1,
                  build(OPENMPI, "open_files.c"))
     alone = int(lastin.spawn(*job).communicate(timeout=120)[0])
-    children, for_the_agent = 9, 4
+    children, for_the_agent = 9, 1
     assert int(lastin.run("mpi", "--", *job).stdout) <= alone + children + for_the_agent
     assert len(saved(lastin)) == 1
 
@@ -113,6 +113,13 @@ def test_a_program_can_still_map_all_that_its_limit_allows(lastin, limit, genera
     done = record(lastin, OPENMPI, 1, "sh", "-c", script, "sh", *job)
     assert ("ulimit -v" in done.stderr) == (limit == "hard")
     assert [run["saved"] for run in lastin.json("runs")] == generations
+
+
+def test_a_host_is_recorded_whose_timelines_exceed_a_ranks_hard_limit(lastin):
+    program = build_plain(lastin.folder / "program", "open_files.c")
+    record(lastin, OPENMPI, 16, "--mca", "mpi_yield_when_idle", 1, "sh", "-c",
+           'ulimit -v 1200000; exec "$0"', program)
+    assert len(saved(lastin)) == 1
 
 
 def test_a_sanitized_program_on_a_small_stack_gets_no_warning(lastin):

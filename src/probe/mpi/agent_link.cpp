@@ -14,6 +14,7 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <bit>
 #include <climits>
 #include <csignal>
 #include <cstdio>
@@ -73,6 +74,16 @@ bool make_address_space() {
       std::strtoull(start_of("/proc/self/statm").data(), nullptr, 10) * getpagesize();
   errno = ENOMEM;
   return mapped + kLeastRoomBytes <= limit.rlim_cur;
+}
+
+// An agent maps all its ranks' timelines, under their hard `ulimit -v`. Where that would not hold a
+// full host's, blocks of so many ranks have an agent each.
+std::uint32_t most_ranks_of_an_agent() {
+  constexpr rlim_t kFullHost = 512;
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  getrlimit(RLIMIT_AS, &limit);
+  const rlim_t ranks = std::max<rlim_t>(limit.rlim_max / 2 / sizeof(timeline::Segment), 1);
+  return ranks < kFullHost ? static_cast<std::uint32_t>(std::bit_floor(ranks)) : UINT32_MAX;
 }
 
 // It has no name, so it is private, and gone with the last process that has it. Its size is sealed,
@@ -247,7 +258,8 @@ const char* attach(std::uint64_t job, timeline::Hello hello) {
 
   // A host's processes read one clock. One that cannot join the others is a host of its own.
   const std::uint64_t host =
-      mixed(mixed(job, network_identity()), hash_of_namespace("/proc/self/ns/time"));
+      mixed(mixed(mixed(job, network_identity()), hash_of_namespace("/proc/self/ns/time")),
+            hello.rank / most_ranks_of_an_agent());
   const bool alone = std::string_view(setting("LASTIN_TRANSPORT")) == "udp";
   bool attached = (!alone && connect_to_agent(host)) || connect_to_agent(mixed(host, hello.rank));
   if (attached) {

@@ -1,7 +1,7 @@
-// After a session that a library might open and close, prints how many files rank 0 has open.
-#include <fcntl.h>
+// After a session that a library might open and close, prints how many sockets rank 0 has open.
 #include <mpi.h>
 #include <stdio.h>
+#include <sys/stat.h>
 
 int main(int argc, char** argv) {
 #if MPI_VERSION >= 4
@@ -19,7 +19,10 @@ int main(int argc, char** argv) {
   int files = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Allreduce(MPI_IN_PLACE, &files, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
-  for (int file = 0; file < 1024; ++file) files += fcntl(file, F_GETFD) >= 0;
+  for (int file = 0; file < 1024; ++file) {
+    struct stat status;
+    files += fstat(file, &status) == 0 && S_ISSOCK(status.st_mode);
+  }
   if (rank == 0) printf("%d\n", files);
   return MPI_Finalize();
 }
