@@ -35,3 +35,20 @@ On 1,000 seeded ops of up to eight routines, with delays of 10 to 80 ms (`tests/
 | No evidence from where usual runs have a gap | 697 | 5 |
 
 Four of those five ops were a multiple of the period long, so the probe now varies it. On real processes one sample of a rare leaf of the usual work passed for the delay, so a lone sample must be more surprising.
+
+That test had the rule's own premises: one delay in one piece, and runs that never differ. On real processes the rule named a healthy routine as sure three times, and it was replaced.
+The present rule compares bounds on a call's time, and is sure only if the late run's least exceeds the usual runs' most. Anything else is given as the likeliest, with a warning.
+Two guesses are left: that a delay of three times its op fills that op's middle, and that a lone sample of a new call is the delay if nothing else has room for it.
+
+On 5,000 seeded ops for each row, whose routines vary by 3%, with a perf event:
+
+| Ops | Sure and wrong, before | Now | Named rightly, sure or not, before | Now |
+| --- | --- | --- | --- | --- |
+| Routines in a row | 21 | 1 | 3,652 | 4,362 |
+| With a rare callee | 62 | 0 | 3,660 | 4,362 |
+| In a loop over seven tiles | 158 | 6 | 3,738 | 3,846 |
+| With two delays | 351 | 5 | 4,320 | 4,889 |
+
+With only a signal, the four had 385 sure and wrong, and now have 2. The price is that only about a third as many answers are sure there.
+A lone sample at first needed only room of its own, and the first three rows then had 4, 5 and 23. Most were a short routine that no usual sample had met, beside one that had grown.
+Peers' runs no longer stand in for a rank's own, and a wait for a core is no longer spread evenly over its op, which had put usual work into the delay's place.

@@ -83,3 +83,17 @@ def test_a_delay_after_all_ranks_radiation(lastin, site):  # noqa: F811
     records = late_steps(lastin, site, "radiation", (20, 44))
     check(records, "node", "dynamics")
     assert "dynamics" not in dict(check(records, "all", "radiation"))
+
+
+@by_event_and_signal
+def test_work_that_is_seldom_run_has_not_the_stack_of_its_end(lastin, site):  # noqa: F811
+    program = build_plain(lastin.folder / "model", "one_long_op.c")
+    record(lastin, OPENMPI, 1, *site.prefix, program, "output")
+    witness = Witness(lastin.folder, 1)
+    steps = lastin.json("list", "step", "--chains", "--step-at", saved(lastin)[-1]["call"])
+    outputs = [one for one in steps if one["duration_ns"] > 250_000_000]
+    found = [frame["function"] for step, one in zip(range(100, 30, -10), reversed(outputs))
+             if witness.work_ns(step, 0) < 380_000_000
+             for cause in one["causes"] if cause["excess_ns"] > 150_000_000
+             for frame in cause["stack"] if frame["function"] in ROUTINES]
+    assert set(found) == (set() if site.access == "none" else {"refine"}), found

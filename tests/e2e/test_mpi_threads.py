@@ -4,7 +4,7 @@ import pytest
 
 from bench.mpi.jobs import OPENMPI
 from mpi_programs import record, sanitizer_options, saved  # noqa: F401
-from step_clocks import Witness
+from step_clocks import TIE_NS, Witness
 from test_mpi_harmless import build_plain
 
 
@@ -22,19 +22,27 @@ def test_a_helper_that_waits_in_mpi_leaves_the_efficiency_as_it_is(lastin, run, 
     assert summary["parallel_efficiency"] == pytest.approx(worked, abs=0.15)
 
 
+def most_own_ns(witness, step):
+    """The join of rank 0's threads, less what the second spent on its core in MPI meanwhile."""
+    marks = witness.steps[step][0]
+    joining_ns = marks.first_ended.wall_ns
+    in_mpi_ns = (marks.second_ended.wall_ns - max(marks.second_began.wall_ns, joining_ns)
+                 - marks.second_ended.off_core_ns(since=marks.second_began))
+    return marks.arrived.wall_ns - joining_ns - max(in_mpi_ns, 0)
+
+
 def test_a_short_wait_for_a_thread_in_mpi_leads_to_the_late_rank(lastin, run):
     run("tiles")
     records, witness = saved(lastin), Witness(lastin.folder, 2)
-    late = sorted(range(40, 100, 6), key=lambda step: max(
-        witness.lost_ns(step, rank) for rank in witness.ranks))
+    late = range(40, 100, 6)
+    for step in late:
+        for cause in records[step]["causes"]:
+            if (cause["kind"] == "op" and cause["op"].endswith("(tiles to end_step)")
+                    and (cause["scope"], cause["node"]) != ("node", 1)):
+                most_ns = max(TIE_NS, 2 * most_own_ns(witness, step))
+                assert cause["excess_ns"] <= most_ns, witness.evidence(step, records[step])
     causes = [records[step]["cause"] or {} for step in late]
-    found = [(cause.get("scope"), cause.get("node")) for cause in causes]
-    assert ("node", 1) in found, causes
-    # In the five to which the machine added least. Rank 0 can lose its core to its other thread,
-    # which the witness does not see, but its wait for that thread is never work.
-    waits = [cause for cause in causes[:5]
-             if cause.get("kind") == "op" and cause["op"].endswith("(tiles to end_step)")]
-    assert all((cause["scope"], cause["node"]) == ("node", 1) for cause in waits), causes
+    assert ("node", 1) in [(cause.get("scope"), cause.get("node")) for cause in causes], causes
 
 
 def test_a_delay_of_the_128th_thread_has_a_cause(lastin, run):

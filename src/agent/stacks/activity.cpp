@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "agent/stacks/traces.h"
+#include "agent/stacks/delay_place.h"
 
 namespace lastin::agent {
 namespace {
@@ -17,6 +17,9 @@ using timeline::SourcePlace;
 constexpr Nanos kWantedExcessNs = 8 * kMilli;
 constexpr Nanos kEarlierRunsWithinNs = 60 * kSecond;
 constexpr std::size_t kEarlierRuns = 3;
+// A run that was not expected to be long has its first sample by then.
+constexpr Nanos kFirstSampleNs = 10 * kMilli;
+constexpr std::size_t kLeastSamplesOfARun = 3;
 
 // Of the wanted traces, one in the function that has most of their time. Null if none is. It is the
 // first past the op's usual length, where a long delay is under way wherever it began.
@@ -89,16 +92,18 @@ LostTime unusually_lost(const LaneHistory& lane, const Stretch& work, Nanos typi
   return lost;
 }
 
-// Makes the cause the region on another thread that ended within `work`, and was late by the most,
-// if that explains half of it.
-bool blame_region(Cause& cause, Rank& rank, const LaneHistory& own, const Stretch& work) {
+bool is_in_team(const SiteName* site) { return site != nullptr && site->in_team; }
+
+// Makes the cause the wanted op on another thread that ended within `work`, and was late by the
+// most, if that explains half of it.
+bool blame_other_thread(Cause& cause, Rank& rank, const LaneHistory& own, const Stretch& work,
+                        auto wanted) {
   const Nanos excess_ns = cause.excess_ns();
   Nanos most_ns = excess_ns / 2;
   for (const LaneHistory& lane : rank.lanes()) {
     if (&lane == &own) continue;
     for (const Stretch& other : lane.kept(work.from, work.to)) {
-      const auto& totals = rank.reader().segment().ops[other.op % timeline::kMaxIndexes];
-      if (other.call || other.to > work.to || totals.ends.load().region == 0) continue;
+      if (other.call || other.to > work.to || !wanted(other.op)) continue;
       const OpKind& kind = *rank.op(other.op).kind;
       const std::optional<Baseline>& baseline = kind.work_series->baseline();
       const Nanos typical_ns = baseline ? baseline->median_ns : lane.mean_ns(other);
@@ -156,7 +161,16 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
   std::vector<Trace> workers = samples.traces(true);
   std::erase_if(workers,
                 [](const Trace& trace) { return trace.waits_for_team || trace.team_frames == 0; });
-  if (blame_region(cause, rank, lane, work)) {
+  const auto is_region = [&](timeline::OpIndex op) {
+    return rank.reader().segment().ops[op % timeline::kMaxIndexes].ends.load().region != 0;
+  };
+  // A short delay has no sample. But a parallel region cannot end before a call that is made in it.
+  const auto ends_in_this_team = [&](timeline::OpIndex op) {
+    return cause.kind == CauseKind::op && lane_index == 0 &&
+           is_in_team(rank.op(work.op).kind->from) && !is_in_team(rank.op(work.op).kind->to) &&
+           is_in_team(rank.op(op).kind->to);
+  };
+  if (blame_other_thread(cause, rank, lane, work, is_region)) {
     cause.stack = stack_of(trace_in_state(workers, *cause.state));
   } else if (const Trace* worker = commonest(workers, [](const Trace&) { return true; })) {
     cause.kind = CauseKind::op;
@@ -164,7 +178,7 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
     cause.state =
         worker->kind == Sample::Kind::blocked ? ThreadState::blocked : ThreadState::running;
     cause.stack = stack_of(worker);
-  } else {
+  } else if (!blame_other_thread(cause, rank, lane, work, ends_in_this_team)) {
     cause.stack = stack_of(trace_in_state(own, *cause.state));
   }
 }
@@ -193,8 +207,8 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
   const std::vector<Trace> traces = samples.traces(false);
   // A short wait has no sample. But a parallel region cannot end before a call that is made in it.
   const SiteName* const site = rank.op(latest->call->op).kind->to;
-  const bool waited = traces.empty() ? site != nullptr && site->in_team && lane_index == 0
-                                     : lead_of_waiting_ns(traces) > 0;
+  const bool waited =
+      traces.empty() ? is_in_team(site) && lane_index == 0 : lead_of_waiting_ns(traces) > 0;
   return waited ? latest : std::nullopt;
 }
 
@@ -203,6 +217,14 @@ std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index
                                             const RunClock& clock) {
   Cause whole{.duration_ns = work.to - work.from, .scope = CauseScope::all};
   describe_work(whole, rank, lane_index, work, host, clock);
+  // A run that is always long is overdue only at its end, if at all.
+  if (whole.state == ThreadState::running && whole.duration_ns > kFirstSampleNs) {
+    Samples samples(rank, lane_index, work, 0, host, clock);
+    if (!samples.overdue_by(std::max(whole.duration_ns / 2, kFirstSampleNs))) {
+      const std::vector<Trace> traces = samples.on_time_traces(kLeastSamplesOfARun);
+      whole.stack = stack_of(place_delay({traces, 0, whole.duration_ns}, {}).trace);
+    }
+  }
   return std::make_shared<const Activity>(Activity{whole.state.value(), std::move(whole.stack)});
 }
 

@@ -1,269 +1,280 @@
 #include "agent/stacks/delay_place.h"
 
 #include <algorithm>
-#include <cmath>
 #include <map>
-#include <numbers>
 #include <numeric>
 
 namespace lastin::agent {
 namespace {
 
 using Call = Trace::Calls::value_type;
-using CallSpan = std::span<const Call>;
+using SampleIndexes = std::vector<std::size_t>;  // In rising order.
 
-// A surprise is the negative logarithm of a chance. One in four is the least that counts,
-constexpr double kLeastSurprise = 2 * std::numbers::ln2 - 1e-9;
-// and a place for the delay that is half as likely as the best is as good.
-constexpr double kAsGoodWithin = std::numbers::ln2;
-// Usual runs are at one place within such a part of their length of each other.
-constexpr Nanos kPartsToABlur = 8;
-constexpr std::size_t kNeighboursOnEachSide = 2;
-// One sample alone can be of usual work that ran a little late, or of some rare part of it. So it
-// needs a new call, and one in 25.
-constexpr double kLeastLoneSurprise = 3.2;
-constexpr double kNearlyAll = 0.8;
+// Of a run's excess, such a part may be jitter.
+constexpr Nanos kPartsToJitter = 8;
+// Fewer in a row can fall in one of a loop's many short calls by chance.
+constexpr std::size_t kLeastInARow = 3;
+// A call that no usual sample has is news only if usual work has such a call once in so many.
+constexpr std::size_t kSamplesToANewCall = 18;
 
-struct TimedCalls {
-  Nanos at_ns = 0;
-  Trace::Calls calls;
-
-  explicit TimedCalls(const Trace& trace) : at_ns(trace.into_run_ns), calls(trace.calls()) {
-    calls.emplace_back();  // Its innermost function's own code.
-  }
-  [[nodiscard]] bool is_in(CallSpan outer) const {
-    return std::ranges::mismatch(outer, calls).in1 == outer.end();
-  }
-};
-using TimedSpan = std::span<const TimedCalls>;
-
-std::vector<TimedCalls> in_order(std::span<const Trace> traces) {
-  std::vector<TimedCalls> all(traces.begin(), traces.end());
-  std::ranges::stable_sort(all, {}, &TimedCalls::at_ns);
-  return all;
-}
-
-std::size_t count_before(TimedSpan samples, Nanos time_ns) {
-  return std::ranges::lower_bound(samples, time_ns, {}, &TimedCalls::at_ns) - samples.begin();
-}
-
-double count_in(TimedSpan samples, CallSpan outer) {
-  return static_cast<double>(
-      std::ranges::count_if(samples, [&](const TimedCalls& one) { return one.is_in(outer); }));
-}
-
-// Good and Turing's estimate: new calls turn up about as often as those that were seen only once.
-double surprise_of_new_call(TimedSpan usual, CallSpan outer) {
-  std::map<Call, int> counts;
-  for (const TimedCalls& one : usual) {
-    if (one.is_in(outer) && one.calls.size() > outer.size()) ++counts[one.calls[outer.size()]];
-  }
-  const auto once = std::ranges::count(counts, 1, &decltype(counts)::value_type::second);
-  return std::log((count_in(usual, outer) + 1) / static_cast<double>(once + 1));
-}
-
-// How unlike the usual samples around `at_ns` a stack is.
-struct Mismatch {
-  double surprise = 0;
-  CallSpan calls;       // Down to the first that they lack.
-  bool is_new = false;  // No usual run made that call at any time.
-};
-
-Mismatch mismatch_at(TimedSpan usual, Nanos at_ns, Nanos blur_ns, CallSpan calls) {
-  const std::size_t middle = count_before(usual, at_ns);
-  const std::size_t first =
-      std::clamp(middle - std::min(middle, kNeighboursOnEachSide),
-                 count_before(usual, at_ns - 4 * blur_ns), count_before(usual, at_ns - blur_ns));
-  const std::size_t end =
-      std::clamp(middle + kNeighboursOnEachSide, count_before(usual, at_ns + blur_ns),
-                 count_before(usual, at_ns + 4 * blur_ns));
-  // Of a part that no usual run was sampled in, nothing is known.
-  const Nanos gap_ns = (middle < usual.size() ? usual[middle].at_ns : blur_ns * kPartsToABlur) -
-                       (middle > 0 ? usual[middle - 1].at_ns : 0);
-  if (usual.empty() || 2 * gap_ns > 3 * blur_ns) return {};
-  const TimedSpan near = usual.subspan(first, end - first);
-  for (std::size_t depth = 1; depth <= calls.size(); ++depth) {
-    const CallSpan own = calls.first(depth);
-    const CallSpan outer = calls.first(depth - 1);
-    if (count_in(near, own) > 0) continue;
-    const double share = count_in(usual, own) / count_in(usual, outer);
-    // Runs differ, so that nothing is rarer than a call which none of them made.
-    const double surprise = share > 0 ? std::min(-count_in(near, outer) * std::log(1 - share),
-                                                 std::log(count_in(usual, outer) + 1))
-                                      : surprise_of_new_call(usual, outer);
-    return surprise >= kLeastSurprise ? Mismatch{surprise, own, share == 0} : Mismatch{};
-  }
-  return {};
-}
-
-// A place for the delay, and the samples in it.
-struct DelayWindow {
-  Nanos from_ns = 0;
-  Nanos to_ns = 0;
-  std::size_t first = 0;
-  std::size_t end = 0;
-  double surprise = 0;  // Of those outside it.
-};
-
-class DelaySearch {
+// The samples of one run, or of several that are laid over each other, and what some of them show
+// of the time in the call that they share.
+class SampledRun {
  public:
-  DelaySearch(const LateRun& run, std::span<const Trace> usual_traces)
-      : run_(run), late_(in_order(run.traces)) {
-    const std::vector<TimedCalls> usual = in_order(usual_traces);
-    const auto held_against = [&](const TimedCalls& one, Nanos at_ns) {
-      return at_ns >= -slack_ns() && at_ns <= run.usual_ns
-                 ? mismatch_at(usual, std::max<Nanos>(at_ns, 0), run.usual_ns / kPartsToABlur,
-                               one.calls)
-                 : Mismatch{};
-    };
-    for (const TimedCalls& one : late_) {
-      if_before_.push_back(held_against(one, one.at_ns));
-      if_after_.push_back(held_against(one, one.at_ns - run.delay_ns));
+  SampledRun(std::span<const Trace> traces, Nanos length_ns) : length_ns_(length_ns) {
+    for (const Trace& trace : traces) {
+      // The last call is its innermost function's own code.
+      samples_.emplace_back(Taken{&trace, trace.calls()}).calls.emplace_back();
     }
-    // Only these places differ in which samples they hold.
-    add_window(-slack_ns());
-    add_window(run.usual_ns);
-    for (const TimedCalls& one : late_) {
-      for (const Nanos edge_ns : {one.at_ns, one.at_ns - run.delay_ns}) {
-        add_window(edge_ns - 1);
-        add_window(edge_ns + 1);
-      }
-    }
-    const double least = std::ranges::min(best_, {}, &DelayWindow::surprise).surprise;
-    std::erase_if(best_,
-                  [&](const DelayWindow& one) { return one.surprise > least + kAsGoodWithin; });
+    std::ranges::stable_sort(samples_, {}, [](const Taken& one) { return one.trace->into_run_ns; });
   }
 
-  // Whether the run, without its delay, is like the usual ones at all.
-  [[nodiscard]] bool fits() const {
-    const DelayWindow& best = *std::ranges::min_element(best_, {}, &DelayWindow::surprise);
-    std::size_t misfits = 0;
-    for (std::size_t i = 0; i < late_.size(); ++i) misfits += outside(best, i).surprise > 0 ? 1 : 0;
-    return 4 * misfits <= late_.size() - (best.end - best.first);
+  [[nodiscard]] std::size_t size() const { return samples_.size(); }
+  [[nodiscard]] const Trace& trace(std::size_t i) const { return *samples_[i].trace; }
+  [[nodiscard]] const Trace::Calls& calls(std::size_t i) const { return samples_[i].calls; }
+  [[nodiscard]] SampleIndexes all() const {
+    SampleIndexes indexes(size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    return indexes;
   }
 
-  [[nodiscard]] DelayPlace place() const {
-    // Wherever a delay began that is longer than the usual run, it was under way between the two.
-    if (const Trace* trace = commonest([&](std::size_t i) {
-          return late_[i].at_ns >= run_.usual_ns && late_[i].at_ns < run_.delay_ns;
-        })) {
-      return {trace, true};
+  // The run's end comes after the last sample.
+  [[nodiscard]] Nanos gap_before_ns(std::size_t i) const {
+    return (i < size() ? at_ns(i) : length_ns_) - (i > 0 ? at_ns(i - 1) : 0);
+  }
+  [[nodiscard]] Nanos widest_gap_ns() const {
+    Nanos widest_ns = 0;
+    for (std::size_t i = 0; i <= size(); ++i) widest_ns = std::max(widest_ns, gap_before_ns(i));
+    return widest_ns;
+  }
+
+  // The longest row of them with no other sample, and no gap of `gap_ns`, in between.
+  [[nodiscard]] Nanos least_ns(const SampleIndexes& some, Nanos gap_ns) const {
+    Nanos longest_ns = 0;
+    for (std::size_t first = 0, last = 1; last < some.size(); ++last) {
+      if (some[last] != some[last - 1] + 1 || gap_before_ns(some[last]) >= gap_ns) first = last;
+      if (last - first + 1 >= kLeastInARow)
+        longest_ns = std::max(longest_ns, at_ns(some[last]) - at_ns(some[first]));
     }
-    for (const CallSpan calls : {unusual_calls(), calls_in_every_window()}) {
-      if (calls.empty()) continue;
-      return {
-          commonest([&](std::size_t i) { return windows_with(i) > 0 && late_[i].is_in(calls); }),
-          true};
-    }
-    return {
-        commonest([&](std::size_t i) { return windows_with(i) > 0 && !run_.traces[i].on_time; })};
+    return longest_ns;
+  }
+  [[nodiscard]] Nanos likely_ns(const SampleIndexes& some) const {
+    Nanos sum_ns = 0;
+    for (const std::size_t i : some) sum_ns += (gap_before_ns(i) + gap_before_ns(i + 1)) / 2;
+    return sum_ns;
+  }
+  [[nodiscard]] Nanos most_ns(const SampleIndexes& some) const {
+    if (some.empty()) return widest_gap_ns();
+    return gap_before_ns(some.front()) + at_ns(some.back()) - at_ns(some.front()) +
+           gap_before_ns(some.back() + 1);
   }
 
  private:
-  // Some of the excess is jitter, so a delay at the start can have ended so much sooner.
-  [[nodiscard]] Nanos slack_ns() const { return run_.delay_ns / kPartsToABlur; }
+  struct Taken {
+    const Trace* trace = nullptr;
+    Trace::Calls calls;
+  };
 
-  [[nodiscard]] Mismatch outside(const DelayWindow& window, std::size_t sample) const {
-    return sample < window.first  ? if_before_[sample]
-           : sample >= window.end ? if_after_[sample]
-                                  : Mismatch{};
-  }
+  [[nodiscard]] Nanos at_ns(std::size_t i) const { return trace(i).into_run_ns; }
 
-  void add_window(Nanos from_ns) {
-    from_ns = std::clamp<Nanos>(from_ns, -slack_ns(), run_.usual_ns);
-    const Nanos to_ns = from_ns + run_.delay_ns;
-    DelayWindow window{from_ns, to_ns, count_before(late_, from_ns), count_before(late_, to_ns)};
-    for (std::size_t i = 0; i < late_.size(); ++i) window.surprise += outside(window, i).surprise;
-    best_.push_back(window);
-  }
+  Nanos length_ns_;
+  std::vector<Taken> samples_;
+};
 
-  [[nodiscard]] std::size_t windows_with(std::size_t sample) const {
-    return std::ranges::count_if(
-        best_, [&](const DelayWindow& one) { return one.first <= sample && sample < one.end; });
-  }
+// The samples that share their outermost calls, to some depth.
+struct CallBranch {
+  std::size_t depth = 0;
+  SampleIndexes late;
+  SampleIndexes usual;
+};
 
-  // Each moment counts for the nearest sample.
-  [[nodiscard]] double share_of(const DelayWindow& window, CallSpan calls) const {
-    const auto edge_ns = [&](std::size_t i) {
-      return i == window.first ? window.from_ns
-             : i == window.end ? window.to_ns
-                               : std::midpoint(late_[i - 1].at_ns, late_[i].at_ns);
-    };
-    Nanos time_ns = 0;
-    for (std::size_t i = window.first; i < window.end; ++i) {
-      if (late_[i].is_in(calls)) time_ns += edge_ns(i + 1) - edge_ns(i);
+bool share_a_stack(std::span<const Trace> some, std::span<const Trace> others) {
+  const auto alike = [](const Trace& one, const Trace& other) {
+    return one.function() == other.function() && one.calls() == other.calls();
+  };
+  return std::ranges::find_first_of(some, others, alike) != some.end();
+}
+
+class DelaySearch {
+ public:
+  // Runs that did something else altogether are no evidence.
+  DelaySearch(const LateRun& run, std::span<const Trace> usual)
+      : run_(run),
+        late_(run.traces, run.usual_ns + run.delay_ns + run.waited_ns),
+        usual_(share_a_stack(run.traces, usual) ? usual : usual.first(0), run.usual_ns),
+        root_{0, late_.all(), usual_.all()} {}
+
+  [[nodiscard]] DelayPlace place() const {
+    if (outweighs_usual_work(run_.delay_ns, run_.usual_ns)) {
+      const Trace* const trace = commonest(past_usual_work(root_, least_delay_ns()));
+      if (trace != nullptr && is_in_most_sampled_callee(*trace)) return {trace, true};
     }
-    return static_cast<double>(time_ns) /
-           static_cast<double>(std::max<Nanos>(window.to_ns - window.from_ns, 1));
+    for (const auto find : {&DelaySearch::grown_call, &DelaySearch::new_call}) {
+      if (const auto call = (this->*find)(root_)) return {commonest(*call), true};
+    }
+    return {likeliest()};
   }
 
-  // Those of a sample that fits nowhere but in the delay, if they can have filled most of it.
-  [[nodiscard]] CallSpan unusual_calls() const {
-    CallSpan calls;
-    double most = 0.5;
-    for (std::size_t i = 0; i < late_.size(); ++i) {
-      if (windows_with(i) < best_.size()) continue;
-      for (const Mismatch& odd : {if_before_[i], if_after_[i]}) {
-        const CallSpan own = odd.calls;
-        const bool telling = odd.is_new && odd.surprise >= kLeastLoneSurprise;
-        if (own.empty() || (!telling && count_in(late_, own) < 2)) continue;
-        for (const DelayWindow& window : best_) {
-          const double share = share_of(window, own);
-          if (share > most) std::tie(calls, most) = std::pair(own, share);
-        }
+ private:
+  [[nodiscard]] Nanos least_delay_ns() const {
+    return run_.delay_ns - run_.delay_ns / kPartsToJitter;
+  }
+
+  [[nodiscard]] std::vector<CallBranch> callees_of(const CallBranch& caller) const {
+    std::map<Call, CallBranch> by_call;
+    const auto sort_out = [&](const SampledRun& run, SampleIndexes CallBranch::*side) {
+      for (const std::size_t i : caller.*side) {
+        if (caller.depth < run.calls(i).size())
+          (by_call[run.calls(i)[caller.depth]].*side).push_back(i);
       }
-    }
-    return calls;
+    };
+    sort_out(late_, &CallBranch::late);
+    sort_out(usual_, &CallBranch::usual);
+    std::vector<CallBranch> callees;
+    for (auto& [call, callee] : by_call)
+      callees.emplace_back(std::move(callee)).depth = caller.depth + 1;
+    return callees;
   }
 
-  [[nodiscard]] CallSpan calls_in_every_window() const {
-    for (std::size_t i = best_.front().first; i < best_.front().end; ++i) {
-      const auto fills = [&](const DelayWindow& one) {
-        return share_of(one, late_[i].calls) >= kNearlyAll;
-      };
-      if (std::ranges::all_of(best_, fills)) return late_[i].calls;
-    }
-    return {};
+  [[nodiscard]] CallBranch only(CallBranch call, auto wanted) const {
+    std::erase_if(call.late, [&](std::size_t i) { return !wanted(late_.trace(i)); });
+    return call;
   }
 
-  // From the outside in, the call that the wanted samples put most time in. Null if none is wanted.
-  [[nodiscard]] const Trace* commonest(auto wanted) const {
-    std::vector<std::size_t> left;
-    for (std::size_t i = 0; i < late_.size(); ++i) {
-      if (wanted(i)) left.push_back(i);
-    }
-    for (std::size_t depth = 0; left.size() > 1 && depth < late_[left[0]].calls.size(); ++depth) {
-      const auto call_of = [&](std::size_t i) {
-        return depth < late_[i].calls.size() ? late_[i].calls[depth] : Call();
-      };
-      std::map<Call, Nanos> times_ns;
-      for (const std::size_t i : left) times_ns[call_of(i)] += stands_for_ns(i);
-      const Call most =
-          call_of(std::ranges::max(left, {}, [&](std::size_t i) { return times_ns[call_of(i)]; }));
-      std::erase_if(left, [&](std::size_t i) { return call_of(i) != most; });
-    }
-    return left.empty() ? nullptr : &run_.traces[left[0]];
+  // A delay in one piece has begun by then, wherever it lies.
+  [[nodiscard]] CallBranch past_usual_work(const CallBranch& call, Nanos until_ns) const {
+    return only(call, [&](const Trace& trace) {
+      return trace.into_run_ns >= run_.usual_ns + run_.waited_ns && trace.into_run_ns < until_ns;
+    });
   }
 
-  // Looks grow sparser as a delay goes on.
-  [[nodiscard]] Nanos stands_for_ns(std::size_t sample) const {
-    const Nanos next_ns =
-        sample + 1 < late_.size() ? late_[sample + 1].at_ns : run_.usual_ns + run_.delay_ns;
-    return next_ns - late_[sample].at_ns;
+  // Where the samples first part. If the delay is in pieces, usual work can lie between those.
+  [[nodiscard]] bool is_in_most_sampled_callee(const Trace& trace) const {
+    std::vector<CallBranch> callees{{0, root_.late, {}}};
+    while (callees.size() == 1) callees = callees_of(callees.front());
+    std::size_t own = 0;
+    std::size_t most = 0;
+    for (const CallBranch& callee : callees) {
+      most = std::max(most, callee.late.size());
+      if (std::ranges::any_of(callee.late,
+                              [&](std::size_t i) { return &late_.trace(i) == &trace; }))
+        own = callee.late.size();
+    }
+    return own == most;
+  }
+
+  // A gap that could hold the delay is not counted, since that may have been another call.
+  [[nodiscard]] Nanos least_late_ns(const CallBranch& call) const {
+    return late_.least_ns(call.late, least_delay_ns()) - run_.waited_ns;
+  }
+  [[nodiscard]] Nanos most_growth_ns(const CallBranch& call) const {
+    return late_.most_ns(call.late) - usual_.least_ns(call.usual, run_.usual_ns);
+  }
+  [[nodiscard]] bool has_grown(const CallBranch& call) const {
+    return 4 * (least_late_ns(call) - usual_.most_ns(call.usual)) >= run_.delay_ns &&
+           2 * most_growth_ns(call) > run_.delay_ns;
+  }
+
+  // One that has grown in its own code, or by so much that its usual callees are outweighed.
+  [[nodiscard]] std::optional<CallBranch> grown_call(const CallBranch& call) const {
+    if (call.late.size() < kLeastInARow) return std::nullopt;
+    std::vector<CallBranch> callees = callees_of(call);
+    const Nanos usual_ns = usual_.most_ns(call.usual);
+    if (has_grown(call) && (callees.empty() || outweighs_usual_work(least_late_ns(call) - usual_ns,
+                                                                    usual_ns + run_.waited_ns))) {
+      return call;
+    }
+    std::ranges::stable_sort(callees, std::greater(),
+                             [&](const CallBranch& one) { return likely_growth_ns(one); });
+    for (const CallBranch& callee : callees) {
+      if (auto grown = grown_call(callee)) return grown;
+    }
+    return std::nullopt;
+  }
+
+  // If the delay cannot have fallen between the samples, the only call that may hold it, if usual
+  // runs lack that. Its caller must hold the delay, or it is just a rare part of usual work.
+  [[nodiscard]] std::optional<CallBranch> new_call(const CallBranch& caller) const {
+    const Nanos jitter_ns = run_.delay_ns / kPartsToJitter;
+    if (late_.widest_gap_ns() > run_.delay_ns + jitter_ns || run_.waited_ns > jitter_ns)
+      return std::nullopt;
+    std::vector<CallBranch> callees = callees_of(caller);
+    // Good and Turing's estimate: new calls turn up about as often as those that were seen once.
+    const auto seen_once = static_cast<std::size_t>(
+        std::ranges::count_if(callees, [](const auto& one) { return one.usual.size() == 1; }));
+    for (const CallBranch& callee : callees) {
+      if (!callee.usual.empty() && (callee.late.size() == late_.size() || has_grown(callee)))
+        return new_call(callee);
+    }
+    std::erase_if(callees, [&](const CallBranch& one) {
+      return one.usual.empty() ? most_growth_ns(one) < least_delay_ns()
+                               : 3 * likely_growth_ns(one) < 2 * run_.delay_ns;
+    });
+    if (callees.size() != 1 || !callees.front().usual.empty() ||
+        caller.usual.size() < kSamplesToANewCall * (seen_once + 1))
+      return std::nullopt;
+    return callees.front();
+  }
+
+  [[nodiscard]] Nanos likely_growth_ns(const CallBranch& call) const {
+    return late_.likely_ns(call.late) - usual_.likely_ns(call.usual);
+  }
+
+  [[nodiscard]] const Trace* likeliest() const {
+    CallBranch call = root_;
+    while (usual_.size() > 0) {
+      std::vector<CallBranch> callees = callees_of(call);
+      const auto most = std::ranges::max_element(
+          callees, {}, [&](const CallBranch& one) { return likely_growth_ns(one); });
+      if (most == callees.end() || most->late.empty() ||
+          (2 * likely_growth_ns(*most) < run_.delay_ns && most->late != call.late)) {
+        break;
+      }
+      call = std::move(*most);
+    }
+    if (const Trace* trace = commonest(past_usual_work(call, run_.delay_ns))) return trace;
+    const CallBranch overdue = only(call, [](const Trace& trace) { return !trace.on_time; });
+    if (call.late != root_.late) return commonest(overdue.late.empty() ? call : overdue);
+    return commonest(without_usual_work(overdue, callees_of(call)));
+  }
+
+  // What was merely put off by the delay cannot have grown much.
+  [[nodiscard]] CallBranch without_usual_work(CallBranch call,
+                                              std::span<const CallBranch> callees) const {
+    for (const CallBranch& callee : callees) {
+      if (callee.usual.empty() || 4 * most_growth_ns(callee) >= run_.delay_ns) continue;
+      for (const std::size_t i : callee.late) std::erase(call.late, i);
+    }
+    return call;
+  }
+
+  // From the outside in, the call that those late samples put most time in. Null if there are none.
+  [[nodiscard]] const Trace* commonest(CallBranch call) const {
+    // Looks grow sparser as a delay goes on.
+    const auto time_ns = [&](const CallBranch& one) {
+      Nanos sum_ns = 0;
+      for (const std::size_t i : one.late) sum_ns += late_.gap_before_ns(i + 1);
+      return sum_ns;
+    };
+    call.usual.clear();
+    while (call.late.size() > 1) {
+      std::vector<CallBranch> callees = callees_of(call);
+      if (callees.empty()) break;
+      call = std::move(*std::ranges::max_element(callees, {}, time_ns));
+    }
+    return call.late.empty() ? nullptr : &late_.trace(call.late.front());
   }
 
   const LateRun& run_;
-  std::vector<TimedCalls> late_;
-  std::vector<Mismatch> if_before_;  // For each sample, were it before the delay.
-  std::vector<Mismatch> if_after_;
-  std::vector<DelayWindow> best_;
+  SampledRun late_;
+  SampledRun usual_;
+  CallBranch root_;
 };
 
 }  // namespace
 
 DelayPlace place_delay(const LateRun& run, std::span<const Trace> usual) {
-  const DelaySearch search(run, usual);
-  return search.fits() ? search.place() : DelaySearch(run, {}).place();
+  return DelaySearch(run, usual).place();
 }
 
 }  // namespace lastin::agent

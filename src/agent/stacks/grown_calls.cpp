@@ -25,7 +25,8 @@ struct OpRun {
     const LostTime lost = rank->lanes()[lane].lost(work->from, work->to);
     return lost.runnable_ns + lost.ours_ns;
   }
-  [[nodiscard]] Nanos own_ns() const { return work->to - work->from - waited_ns(); }
+  [[nodiscard]] Nanos length_ns() const { return work->to - work->from; }
+  [[nodiscard]] Nanos own_ns() const { return length_ns() - waited_ns(); }
 };
 
 // The runs of the same op by `rank` that took about `length_ns`, latest first.
@@ -63,29 +64,24 @@ std::vector<OpRun> peers_runs_like(const OpRun& run, Ranks& ranks, Nanos length_
   return like;
 }
 
-// Their times leave out the run's waits for a core. It is known only how long those were in all.
-std::vector<Trace> traces_of(const OpRun& run, Nanos as_long_as_ns, HostView& host,
-                             const RunClock& clock) {
-  std::vector<Trace> traces =
-      Samples(*run.rank, run.lane, *run.work, 0, host, clock).running_traces();
-  const double scale = static_cast<double>(as_long_as_ns) /
-                       static_cast<double>(std::max<Nanos>(run.work->to - run.work->from, 1));
-  for (Trace& trace : traces)
-    trace.into_run_ns = static_cast<Nanos>(scale * static_cast<double>(trace.into_run_ns));
-  return traces;
+std::vector<Trace> traces_of(const OpRun& run, HostView& host, const RunClock& clock) {
+  return Samples(*run.rank, run.lane, *run.work, 0, host, clock).running_traces();
 }
 
-// Peers may run other routines in the same op, so they serve only if the rank has no such run.
-std::vector<Trace> usual_traces(const OpRun& run, const LateRun& late, Ranks& ranks,
+// Of the rank's own runs, since its peers may run other routines in the same op. Their times are
+// scaled to the usual length.
+std::vector<Trace> usual_traces(const OpRun& run, const LateRun& late, HostView& host,
                                 const RunClock& clock) {
-  std::vector<OpRun> runs = own_runs_like(run, clock.horizon(), late.usual_ns, late.delay_ns / 4);
-  if (runs.empty()) runs = peers_runs_like(run, ranks, late.usual_ns, late.delay_ns / 4);
   std::vector<Trace> usual;
-  for (const OpRun& like : runs) {
+  for (const OpRun& like : own_runs_like(run, clock.horizon(), late.usual_ns, late.delay_ns / 4)) {
     if (usual.size() >= kMostUsualTraces) break;
     if (4 * like.waited_ns() > late.usual_ns) continue;
-    std::ranges::move(traces_of(like, late.usual_ns, ranks.host(), clock),
-                      std::back_inserter(usual));
+    const double scale = static_cast<double>(late.usual_ns) /
+                         static_cast<double>(std::max<Nanos>(like.length_ns(), 1));
+    for (Trace& trace : traces_of(like, host, clock)) {
+      trace.into_run_ns = static_cast<Nanos>(scale * static_cast<double>(trace.into_run_ns));
+      usual.push_back(std::move(trace));
+    }
   }
   return usual;
 }
@@ -98,26 +94,33 @@ void find_grown_calls(Cause& cause, Ranks& ranks, std::uint16_t lane, const Stre
   if (cause.state != ThreadState::running || cause.excess_ns() < kLeastDescribedNs) return;
   // It has become another thread's, and those are sampled only while the op is overdue.
   if (cause.op != run.rank->op(work.op).kind->work) {
-    if (!cause.stack.empty() && cause.typical_ns > cause.excess_ns())
+    if (!cause.stack.empty() && !outweighs_usual_work(cause.excess_ns(), cause.typical_ns))
       cause.sampled_ns = cause.excess_ns();
     return;
   }
 
   // What all did is best seen on a rank that did no more.
-  if (cause.scope == CauseScope::all && run.own_ns() - cause.duration_ns >= cause.excess_ns() / 2) {
+  const auto did_more = [&](const OpRun& one) {
+    return cause.scope == CauseScope::all &&
+           one.own_ns() - cause.duration_ns >= cause.excess_ns() / 2;
+  };
+  if (did_more(run)) {
     const auto like = peers_runs_like(run, ranks, cause.duration_ns, cause.excess_ns() / 4);
     if (!like.empty()) run = like.front();
   }
   const Nanos own_ns = std::max(run.own_ns(), cause.excess_ns());
-  const std::vector<Trace> traces = traces_of(run, own_ns, ranks.host(), clock);
-  const LateRun late{traces, own_ns - cause.excess_ns(), cause.excess_ns()};
+  const std::vector<Trace> traces = traces_of(run, ranks.host(), clock);
+  const LateRun late{traces, own_ns - cause.excess_ns(), cause.excess_ns(),
+                     std::max<Nanos>(run.length_ns() - own_ns, 0)};
   DelayPlace place = place_delay(late, {});
   if (!place.sure && !traces.empty() && late.delay_ns >= kLeastPlacedNs)
-    place = place_delay(late, usual_traces(run, late, ranks, clock));
+    place = place_delay(late, usual_traces(run, late, ranks.host(), clock));
   cause.stack = stack_of(place.trace);
-  if (place.trace != nullptr && !place.sure)
-    cause.sampled_ns =
-        std::max<Nanos>(own_ns - std::ranges::find(traces, false, &Trace::on_time)->into_run_ns, 1);
+  if (place.trace == nullptr || (place.sure && !did_more(run))) return;
+  const auto overdue = std::ranges::find(traces, false, &Trace::on_time);
+  cause.sampled_ns = overdue != traces.end()
+                         ? std::max<Nanos>(run.length_ns() - overdue->into_run_ns, 1)
+                         : cause.excess_ns();
 }
 
 }  // namespace lastin::agent

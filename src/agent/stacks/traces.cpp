@@ -68,6 +68,12 @@ bool Samples::any(Sample::Kind kind) const {
   return std::ranges::any_of(taken_, [&](const Taken& one) { return one.header.kind == kind; });
 }
 
+bool Samples::overdue_by(Nanos into_run_ns) const {
+  return std::ranges::any_of(taken_, [&](const Taken& one) {
+    return !one.header.on_time && one.into_run_ns <= into_run_ns;
+  });
+}
+
 std::vector<Trace> Samples::traces(bool workers) {
   std::vector<Trace> traces;
   for (std::size_t i = taken_.size(); i-- > 0 && traces.size() < kMostUnwound;) {
@@ -87,6 +93,15 @@ std::vector<Trace> Samples::running_traces() {
     if (!one.header.worker && one.header.kind == Sample::Kind::running) add_trace(one, traces);
   }
   std::ranges::sort(traces, {}, &Trace::into_run_ns);
+  return traces;
+}
+
+std::vector<Trace> Samples::on_time_traces(std::size_t least) {
+  const auto is_on_time = [](const Taken& one) { return one.header.on_time; };
+  std::vector<Trace> traces;
+  if (static_cast<std::size_t>(std::ranges::count_if(taken_, is_on_time)) >= least)
+    traces = running_traces();
+  std::erase_if(traces, [](const Trace& trace) { return !trace.on_time; });
   return traces;
 }
 

@@ -35,10 +35,14 @@ class Samples {
           const RunClock& clock);
 
   [[nodiscard]] bool any(timeline::Sample::Kind kind) const;
-  // Both are in the order of time. These are the latest of those taken while it was overdue,
+  // Whether the run was sampled as overdue so far into it, or sooner.
+  [[nodiscard]] bool overdue_by(Nanos into_run_ns) const;
+  // All are in the order of time. These are the latest of those taken while it was overdue,
   std::vector<Trace> traces(bool workers);
-  // and these all that found the lane's own thread running.
+  // these all that found the lane's own thread running,
   std::vector<Trace> running_traces();
+  // and these the evenly spaced ones, or none if there are fewer than `least`.
+  std::vector<Trace> on_time_traces(std::size_t least);
 
  private:
   struct Taken {

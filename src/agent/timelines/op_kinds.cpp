@@ -119,6 +119,7 @@ const OpKind& OpKinds::kind(const SiteName* from, const SiteName* to, const Site
   if (const auto known = kinds_.find(key); known != kinds_.end()) {
     // Another host may have told of it before its site had a name here.
     if (known->second.to == nullptr) known->second.to = to;
+    if (region == nullptr) known->second.from = from;
     return known->second;
   }
   if (to == nullptr) return add({key, 0, Label("other ops"), Label("other calls")});
@@ -130,8 +131,11 @@ const OpKind& OpKinds::kind(const SiteName* from, const SiteName* to, const Site
   const bool first =
       !between_namesakes &&
       short_ends_.emplace(from != nullptr ? from->short_identity : 0, to->short_identity).second;
-  return add({key, to->identity, first ? work_label(from, *to) : namesakes_work_label(from, *to),
-              call_label(*to)});
+  return add({.key = key,
+              .site = to->identity,
+              .work = first ? work_label(from, *to) : namesakes_work_label(from, *to),
+              .call = call_label(*to),
+              .from = from});
 }
 
 const OpKind& OpKinds::add(OpKind kind) {

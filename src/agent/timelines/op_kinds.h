@@ -22,7 +22,8 @@ struct OpKind {
   Label call;                    // Time inside that call.
   const SiteName* to = nullptr;  // Unless no rank of this host has made that call.
   Series* work_series = nullptr;
-  Series* call_series = nullptr;  // Of the call's time after it was released.
+  Series* call_series = nullptr;   // Of the call's time after it was released.
+  const SiteName* from = nullptr;  // As `to`, but not for a region's op.
 };
 
 // All references stay valid.

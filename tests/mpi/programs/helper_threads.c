@@ -28,13 +28,15 @@ static void* serve(void* unused) {
 static void tell_helper(void) { MPI_Send(NULL, 0, MPI_INT, rank, 9, MPI_COMM_WORLD); }
 
 /* Each thread exchanges its own halo. The delay is too short for a sample. */
-static void tiles(int late) {
+static void tiles(int step, int late) {
 #pragma omp parallel num_threads(2)
   {
     const int tile = omp_get_thread_num();
     usleep(late && tile == 1 ? 3000 : 200);
+    if (tile == 1) mark(step, kSecondBegan);
     MPI_Sendrecv_replace(NULL, 0, MPI_INT, 1 - rank, tile, 1 - rank, tile, MPI_COMM_WORLD,
                          MPI_STATUS_IGNORE);
+    mark(step, tile == 1 ? kSecondEnded : kFirstEnded);
   }
 }
 
@@ -71,7 +73,7 @@ int main(int argc, char** argv) {
   if (IS("crowd")) crowd();
   for (int step = 0; !IS("crowd") && step < kSteps; ++step) {
     work_s -= MPI_Wtime();
-    has_helper ? (void)usleep(20000) : tiles(rank == 1 && step >= 40 && step % 6 == 4);
+    has_helper ? (void)usleep(20000) : tiles(step, rank == 1 && step >= 40 && step % 6 == 4);
     work_s += MPI_Wtime();
     for (int i = 0; IS("server") && i < 3; ++i) tell_helper();
     end_step(step);

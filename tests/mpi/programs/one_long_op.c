@@ -25,6 +25,14 @@ ROUTINE radiation(int ms) { spin(ms); }
 ROUTINE physics(int ms) { spin(ms); }
 ROUTINE dynamics(int ms) { spin(ms); }
 
+/* It has an op of its own, which is a little longer each time, and so is overdue at its end. */
+ROUTINE write_output(int step) {
+  MPI_Barrier(MPI_COMM_WORLD);
+  refine(250);
+  dynamics(10 + step / 2);
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
 int main(int argc, char** argv) {
 #define IS(name) (strcmp(argv[1], name) == 0)
   int rank;
@@ -38,6 +46,9 @@ int main(int argc, char** argv) {
       if (step % 5 == 0) radiation(16);
       physics(3);
       dynamics(late ? 25 : 1);
+    } else if (IS("output")) {
+      physics(2);
+      if (step > 0 && step % 10 == 0) write_output(step);
     } else if (IS("unlike_ranks")) {
       /* Rank 1 is late in the routine that its peer runs in every step. */
       if (rank == 1) physics(30);

@@ -21,7 +21,7 @@ function Stack({ cause, open }: { cause: Cause; open: boolean }): JSX.Element | 
         In <Name text={cause.stack[0].function} />: {count(cause.stack.length, "frame")}, innermost
         first
         {cause.sampled_ns !== undefined &&
-          `. This is only the op's last ${duration(cause.sampled_ns)}, and may be its usual work`}
+          `. It may be usual work: only the last ${duration(cause.sampled_ns)} were well sampled`}
       </summary>
       <ol>
         {cause.stack.map((frame, depth) => (
