@@ -80,13 +80,14 @@ MarkCutter::MarkCutter(const SavedRun& run, const StepRule& rule) : run_(run), l
     return;
   }
   first_steps_.resize(std::min(first_steps_.size(), UsualStep::kSamples));
-  // Marks and generations are saved apart, so the latest of either may lack the other.
+  // Marks and generations are saved apart, so the latest of either may lack the other. Unless the
+  // writers have closed their logs, `lastin recover` may yet bring it.
   for (std::uint64_t end = pieces_; end > 0;) {
     const std::uint64_t from = end - std::min(end, 2 * kPiecesInBlock);
     std::vector<MarkedStep> steps;
     read(from, std::exchange(end, from), steps);
     count_ = std::max(count_, steps.size() * pieces_ / std::min(pieces_, 2 * kPiecesInBlock));
-    const auto after = run.over ? std::find_if(steps.rbegin(), steps.rend(), saved).base()
+    const auto after = run.closed ? std::find_if(steps.rbegin(), steps.rend(), saved).base()
                                 : std::ranges::find_if_not(steps, saved);
     if (after == steps.begin()) continue;
     bounds_.end = after[-1].number + 1;
@@ -147,7 +148,9 @@ void MarkCutter::feed_barrier(StepBuilder& builder, MarkedSteps steps) const {
     builder.add(rows.columns, rows.begin, rows.end);
     return true;
   };
-  const auto dropped = [&](Generation /*first*/, Generation /*end*/, const std::string& reason) {
+  const auto dropped = [&](Generation first, Generation /*end*/, const std::string& reason) {
+    // A live reader has been shown the open step if it needs none of these.
+    if (next != steps.begin() && end_of(next[-1]) <= first) builder.end_step();
     builder.add_dropped(reason);
     return true;
   };

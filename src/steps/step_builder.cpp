@@ -367,15 +367,13 @@ void StepBuilder::add_row(const OpenStep& step) {
   out_.steps.emplace_back(step.first, step.last);
 }
 
+// A marked step is made either of a communicator's generations or of just one of the marks'.
 bool StepBuilder::is_cut_as_usual() const {
-  const auto is_usual = [&](std::size_t site) {
-    return usual_.part(site).runs > 0 && sites_[site].call != mark_call_;
-  };
-  if (std::ranges::any_of(phases_, is_usual, &StepPhase::site)) return true;
-  for (std::size_t site = 0; site < sites_.size(); ++site) {
-    if (is_usual(site)) return false;
-  }
-  return !splits_ || phases_.size() == 1;
+  const auto is_collective = [&](std::size_t site) { return sites_[site].call != mark_call_; };
+  bool usual_has_one = false;
+  for (std::size_t site = 0; site < sites_.size(); ++site)
+    usual_has_one = usual_has_one || (is_collective(site) && usual_.part(site).runs > 0);
+  return !splits_ || usual_has_one == std::ranges::any_of(phases_, is_collective, &StepPhase::site);
 }
 
 // Stands in for the last row.
@@ -384,7 +382,7 @@ void StepBuilder::add_record(bool grew) {
   Step& step = record.step.value();
   const Nanos excess_ns = record.duration_ns - record.usual_ns.value_or(record.duration_ns);
   if (grew && 2 * open_->unplaced_ns > excess_ns) record.call = Label("", kUnplacedDelay);
-  // Which ops are new to a step cannot be told if it is cut at other calls than the usual one.
+  // Which ops are new to a step cannot be told if it is cut in another way than the usual one.
   const bool comparable = is_cut_as_usual();
   for (const StepPhase& phase : phases_) {
     const UsualStep::Part usual = usual_.part(phase.site);

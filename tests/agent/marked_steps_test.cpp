@@ -154,6 +154,51 @@ TEST_P(MarkedSteps, EachComponentHasItsOwnCounter) {
   expect_steps(kept.steps(NodeSet::of_range(NodeId{4}, NodeId{7})), {{100, 6}}, 51);
 }
 
+TEST_P(MarkedSteps, ComponentsThatMeetInEachStepMayCountApart) {
+  split_in_two();
+  scenario.step = {{Verb::allreduce, kWorkNs, 1}, {Verb::allreduce, kMicro}};
+  loop({0, 1});
+  delay(40, 1);
+  delay(100, 6);
+  for (const std::uint32_t ahead : {1, 1'000}) {
+    scenario.marks.clear();
+    for (std::uint32_t rank = 0; rank < scenario.ranks; ++rank)
+      mark({.step = rank < 4 ? 0U : ahead, .only_rank = rank});
+    KeptRun kept;
+    run_into(kept, scenario);
+    for (const std::uint32_t lowest : {0, 4}) {
+      expect_steps(kept.steps(NodeSet::of_range(NodeId{lowest}, NodeId{lowest + 3})),
+                   {{40, 1}, {100, 6}}, lowest == 0 ? 1 : ahead + 1);
+    }
+  }
+}
+
+TEST_P(MarkedSteps, AWorldThatIsSplitOnlyForOutputCountsAsOne) {
+  scenario.splits = {{.parts = 4}};
+  scenario.prologue = {{Verb::split, kMicro, 1}};
+  scenario.step = {{Verb::sendrecv, kWorkNs}, {Verb::allreduce, kMicro, 1}};
+  loop([](std::uint32_t step) { return step % 50 == 0 ? std::vector{0U, 1U} : std::vector{0U}; });
+  mark();
+  delay(30, 4);
+  delay(70, 0);
+  expect_steps(steps_of(scenario), {{30, 4}, {70, 0}});
+}
+
+TEST_P(MarkedSteps, OneWithOtherCollectivesThanUsualHasItsOutputAsTheCause) {
+  scenario.step = {{Verb::allreduce, kWorkNs}, {Verb::allreduce, kLateNs}};
+  loop([](std::uint32_t step) { return std::vector{step == 80 ? 1U : 0U}; });
+  mark();
+  KeptRun kept;
+  run_into(kept, scenario);
+  for (const KeptSteps& cut :
+       {kept.steps(), kept.steps(chosen_rules(*kept.saved(), {"MPI_Allreduce"}).at(0))}) {
+    const std::optional<Cause>& cause = cut.steps.at(79).cause;
+    ASSERT_TRUE(cause);
+    EXPECT_EQ(cause.value().scope, CauseScope::all);
+    EXPECT_GT(cause.value().excess_ns(), 0.8 * kLateNs);
+  }
+}
+
 TEST_P(MarkedSteps, SomeRanksMayMarkSeldomOrCease) {
   scenario.step = {{Verb::allreduce, kWorkNs}};
   loop(std::vector{0U});

@@ -126,6 +126,22 @@ TEST_F(StepsTest, AStepThatWasSkippedOrLostAGenerationIsDropped) {
                               {25, "its marks were lost, if the program made any"}}));
 }
 
+TEST_F(StepsTest, AMarkedStepThatWasShownStaysSavedIfTheNextIsDropped) {
+  const Markers all{NodeSet::of_range({}, NodeId{3}), all.ranks};
+  store.add_facts(std::string(kFactsLog), encode_facts({.markers = {all}}));
+  std::vector<Record> shown;
+  for (std::uint64_t n = 1; n <= 30; ++n) {
+    const Generation at{n};
+    const Nanos start_ns = now_ns;
+    n == 20 ? lose_one() : call(kMarkCall, kMilli);
+    const MarkedStep marked{at, start_ns, now_ns, Label("world"), at, at, MarkedStep::End::with_last};
+    store.add_facts(all.log(), encode_marked_steps({&marked, 1}));
+    if (n == 19) shown = store.steps().steps;
+  }
+  ASSERT_EQ(close(), 29U);
+  EXPECT_EQ(step(19), shown.at(18));
+}
+
 // Steps of a varying solver and a check, in several blocks.
 class LongRuns : public StepsTest, public testing::WithParamInterface<bool> {
  protected:

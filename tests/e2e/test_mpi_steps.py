@@ -84,7 +84,8 @@ def test_one_rank_marks_the_steps(lastin, model, transport):
 @pytest.mark.parametrize("shape, flags", [("marked_halos", []),
                                           ("halos", ["--step-at", "exchange"])])
 def test_steps_need_no_collective(lastin, model, shape, flags):
-    model(shape, env={**os.environ, "LASTIN_TRANSPORT": "udp"})
+    ended = model(shape, env={**os.environ, "LASTIN_TRANSPORT": "udp"})
+    assert "no generation" not in ended.stderr
     steps = lastin.json("list", "step", *flags)
     assert [(step["generation"], step["state"]) for step in steps] == [
         (number, "saved") for number in range(1, STEPS + 1)]

@@ -1,6 +1,7 @@
 #include "agent/facts/mark_recorder.h"
 
 #include <algorithm>
+#include <unordered_set>
 #include <utility>
 
 #include "clock/beat.h"
@@ -32,7 +33,7 @@ MarkRecorder::MarkRecorder(RecordSink& sink, Placement& placement, Barriers& bar
   for (ByteReader in(bytes); !in.done();) latest = in.text();
   for (ByteReader in(latest); !in.done();) {
     Counter& counter =
-        counters_.emplace_back(Counter{{in.fixed<std::uint64_t>(), NodeSet::decode(in)}});
+        counters_.emplace_back(Counter{{in.fixed<std::uint64_t>(), NodeSet::decode(in), in.fixed<std::uint64_t>()}});
     counter.told = {NodeSet::decode(in), counter.key.among};
     counter.ranks = NodeSet::decode(in);
     counter.awaited = NodeSet::decode(in);
@@ -62,8 +63,9 @@ void MarkRecorder::write_ahead() {
   for (const Counter& counter : counters_) {
     if (!counter.latest) continue;
     state.fixed(counter.key.build);
-    for (const NodeSet* ranks :
-         {&counter.key.among, &counter.told.value().ranks, &counter.ranks, &counter.awaited}) {
+    counter.key.among.encode(state);
+    state.fixed(counter.key.numbering);
+    for (const NodeSet* ranks : {&counter.told.value().ranks, &counter.ranks, &counter.awaited}) {
       ranks->encode(state);
     }
     state.id(counter.latest->step.number);
@@ -97,8 +99,58 @@ MarkRecorder::Counter& MarkRecorder::counter_of(const MarkersKey& key, const Nod
   auto found = std::ranges::find_if(counters_, [&](const Counter& counter) {
     return counter.ranks.contains(NodeId{ranks.ranges().front().first});
   });
-  if (found == counters_.end()) found = std::ranges::find(counters_, key, &Counter::key);
-  return found != counters_.end() ? *found : counters_.emplace_back(Counter{key, now});
+  if (found == counters_.end()) {
+    found = std::ranges::find_if(
+        counters_, [&](const Counter& counter) { return counter.key.counts_with(key); });
+  }
+  if (found == counters_.end()) {
+    newest_heard_ = now;
+    return counters_.emplace_back(Counter{key});
+  }
+  if (found->key.numbering == 0) found->key.numbering = key.numbering;
+  return *found;
+}
+
+// A model whose steps only send messages may have split its world for another purpose, such as
+// output. The counters that it takes in are left with no ranks.
+void MarkRecorder::join_neighbours(Counter& counter) {
+  const auto halos_of = [](const Counter& one) {
+    return one.told || one.open.empty() ? std::span<const std::uint64_t>()
+                                        : one.open.begin()->second.halos;
+  };
+  std::unordered_set<std::uint64_t> halos(halos_of(counter).begin(), halos_of(counter).end());
+  const auto is_known = [&](std::uint64_t halo) { return halos.contains(halo); };
+  for (bool grew = !halos.empty(); std::exchange(grew, false);) {
+    for (Counter& other : counters_) {
+      if (&other == &counter || std::ranges::none_of(halos_of(other), is_known)) continue;
+      grew = true;
+      halos.insert(halos_of(other).begin(), halos_of(other).end());
+      counter.key.among.add(other.key.among);
+      counter.awaited.add(other.awaited);
+      counter.ranks.add(std::exchange(other.ranks, {}));
+      counter.last_heard = std::max(counter.last_heard, other.last_heard);
+      for (auto& [number, report] : std::exchange(other.open, {}))
+        add_report(counter.open, std::move(report));
+    }
+  }
+}
+
+// Of counters that are as wide, readers take the first that they are told of.
+void MarkRecorder::tell_of_new(RunTime now, bool ended) {
+  if (std::ranges::all_of(counters_, [](const Counter& one) { return one.told.has_value(); }))
+    return;
+  std::ranges::sort(counters_, std::greater(), [](const Counter& one) {
+    return std::pair(one.ranks.size(), one.key.numbering);
+  });
+  const bool all_heard = now - newest_heard_ >= (ended ? kLastReportsNs : kFirstReportsNs);
+  for (Counter& counter : counters_) {
+    if (counter.told || counter.ranks.empty()) continue;
+    if (!all_heard && counter.ranks.size() < placement_.ranks()) continue;
+    join_neighbours(counter);
+    counter.told = {counter.ranks, counter.key.among};
+    tell(counter, now);
+  }
+  std::erase_if(counters_, [](const Counter& counter) { return counter.ranks.empty(); });
 }
 
 void MarkRecorder::add(MarkReports&& reports, RunTime now) {
@@ -159,16 +211,10 @@ void MarkRecorder::complete_first(Counter& counter) {
 }
 
 void MarkRecorder::advance(RunTime now, bool ended) {
+  tell_of_new(now, ended);
   for (Counter& counter : counters_) {
     const bool last = ended && now - counter.last_heard >= kLastReportsNs;
-    if (!counter.told) {
-      if (!last && counter.ranks != counter.key.among &&
-          now - counter.first_heard < kFirstReportsNs) {
-        continue;
-      }
-      counter.told = {counter.ranks, counter.key.among};
-      tell(counter, now);
-    }
+    if (!counter.told) continue;
     if (counter.resuming) resume(counter);
     for (auto& open = counter.open; !open.empty(); complete_first(counter)) {
       const NodeSet missing = counter.missing();

@@ -24,7 +24,6 @@ class MarkRecorder {
  private:
   struct Counter {
     MarkersKey key;
-    RunTime first_heard;
     RunTime last_heard;
     NodeSet ranks;    // That have marked a step,
     NodeSet awaited;  // and those of them that are expected to go on.
@@ -41,6 +40,8 @@ class MarkRecorder {
   };
 
   Counter& counter_of(const MarkersKey& key, const NodeSet& ranks, RunTime now);
+  void join_neighbours(Counter& counter);
+  void tell_of_new(RunTime now, bool ended);
   void complete_first(Counter& counter);
   static void resume(Counter& counter);
   void write_ahead();
@@ -55,6 +56,7 @@ class MarkRecorder {
   bool walks_unkept_steps_ = false;
   SiteName mark_site_{.path = Label(kMarkCall)};
   std::vector<Counter> counters_;
+  RunTime newest_heard_;  // When the latest of those was first heard of.
 };
 
 }  // namespace lastin::agent

@@ -9,6 +9,7 @@ void MarkReport::merge(MarkReport other) {
   if (std::pair(next, other.step.end_ns) > std::pair(other.next, step.end_ns))
     std::swap(*this, other);
   ranks.add(other.ranks);
+  halos.insert(halos.end(), other.halos.begin(), other.halos.end());
   if (other.next != next) return;
   step.ranks = std::min(step.ranks + other.step.ranks, kMaxNodes);
   step.start_ns = std::max(step.start_ns, other.step.start_ns);
@@ -31,6 +32,7 @@ void encode_reports(const MarkReports& reports, ByteWriter& out) {
   for (const auto& [key, steps] : reports) {
     out.fixed(key.build);
     key.among.encode(out);
+    out.fixed(key.numbering);
     out.varint(steps.size());
     for (const auto& [number, report] : steps) {
       out.text(encode_marked_steps({&report.step, 1}));
@@ -43,6 +45,8 @@ void encode_reports(const MarkReports& reports, ByteWriter& out) {
       out.varint(report.row.op_ns);
       out.u8(report.row.op != op ? 1 : 0);
       if (report.row.op != op) OpKinds::encode(*(op = report.row.op), out);
+      out.varint(report.halos.size());
+      for (const std::uint64_t halo : report.halos) out.fixed(halo);
     }
   }
 }
@@ -58,7 +62,7 @@ MarkReports decode_reports(ByteReader& in, const Placement& placement, OpKinds& 
   MarkReports reports;
   const OpKind* op = &kinds.kind(nullptr, nullptr, nullptr);
   while (!in.done()) {
-    auto& steps = reports[{in.fixed<std::uint64_t>(), ranks()}];
+    auto& steps = reports[{in.fixed<std::uint64_t>(), ranks(), in.fixed<std::uint64_t>()}];
     for (std::size_t left = in.count(); left > 0; --left) {
       MarkReport report{decode_marked_steps(in.text()).front(), in.fixed<std::uint64_t>(),
                         in.id(MarkReport::kNoNext), ranks()};
@@ -69,6 +73,8 @@ MarkReports decode_reports(ByteReader& in, const Placement& placement, OpKinds& 
       report.row.op_ns = length();
       if (in.u8() != 0) op = &kinds.decode(in);
       report.row.op = op;
+      report.halos.resize(in.count());
+      for (std::uint64_t& halo : report.halos) halo = in.fixed<std::uint64_t>();
       add_report(steps, std::move(report));
     }
   }

@@ -6,10 +6,18 @@
 
 namespace lastin::agent {
 
-// Ranks count their steps together if they agree in this.
+// What a rank's first step tells about the ranks that count with it.
 struct MarkersKey {
   std::uint64_t build = 0;
   NodeSet among;  // As in Markers.
+  // Parts of a split world that meet in each step may still have a counter each. For a rank of
+  // such a part, this is a hash of how it numbers its first generations. Otherwise it is zero.
+  std::uint64_t numbering = 0;
+
+  [[nodiscard]] bool counts_with(const MarkersKey& other) const {
+    return build == other.build && among == other.among &&
+           (numbering == other.numbering || numbering == 0 || other.numbering == 0);
+  }
   auto operator<=>(const MarkersKey&) const = default;
 };
 
@@ -23,6 +31,9 @@ struct MarkReport {
   Generation next = kNoNext;  // The number that ended it.
   NodeSet ranks;
   Row row;  // That rank's mark, as an arrival.
+  // Only in a first step that no communicator covers: a hash for each pair of ranks that exchanged
+  // messages in it and in the next. Both have the same one if they number those steps alike.
+  std::vector<std::uint64_t> halos;
 
   // Takes in other ranks' report of the same step.
   void merge(MarkReport other);

@@ -30,7 +30,11 @@ RunTime end_of_last_step(Rank& rank, RunTime marked) {
 
 void RankMarks::OwnStep::add(const Use& more) {
   const auto known = std::ranges::find(uses, more.communicator, &Use::communicator);
-  if (known != uses.end()) return void(known->last = more.last);
+  if (known != uses.end()) {
+    known->last = more.last;
+    known->entries += more.entries;
+    return;
+  }
   // A step that makes thousands of communicators is covered by none of them.
   constexpr std::size_t kMostUses = 64;
   if (uses.size() < kMostUses) uses.push_back(more);
@@ -117,8 +121,10 @@ void RankMarks::on_arrivals(const Rank& rank, const Communicator& part, const Co
     const auto entered = [&](auto at) {
       return Entered{part.id, first + static_cast<std::uint64_t>(at - ticks.begin()), *at};
     };
-    if (next != steps.begin())
-      next[-1].add({whole.id, whole.reduction.group(), entered(from), entered(end - 1)});
+    if (next != steps.begin()) {
+      next[-1].add({whole.id, whole.reduction.group(), entered(from), entered(end - 1),
+                    static_cast<std::uint64_t>(end - from)});
+    }
     from = end;
   }
 }
@@ -131,7 +137,7 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
   const RunTime began = std::max(clock_.at(own.mark.ticks), RunTime{});
   const Use* use = marker.cover(true);
   if (!ended && marker.steps.size() < 3) {
-    if (next == nullptr) return std::nullopt;
+    if (next == nullptr || (use == nullptr && marker.among == nullptr)) return std::nullopt;
     // A walk from the mark needs the end of the op that it lies in.
     if (use != nullptr ? next->find(use->communicator) == nullptr
                        : rank.lanes().empty() ||
@@ -171,12 +177,49 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
     if (next != nullptr)
       step.ahead_ns = clock_.length_ns(next->find(whole->id)->first.ticks - next->mark.ticks);
   }
-  if (marker.among == nullptr) {
-    marker.among = marker.part != nullptr ? marker.part : &placement_.world();
-    if (use != nullptr && use->group->members.size() > marker.among->members.size())
-      marker.among = use->group;
-  }
+  if (marker.among == nullptr) introduce(rank, marker, use, report);
   return report;
+}
+
+// From a rank's first step, works out with whom it may count.
+void RankMarks::introduce(Rank& rank, Marker& marker, const Use* cover, MarkReport& first) const {
+  using timeline::mixed;
+  marker.among = marker.part != nullptr ? marker.part : &placement_.world();
+  if (cover == nullptr) {
+    first.halos = halos_of(rank, marker);
+  } else if (cover->group->members.size() > marker.among->members.size()) {
+    marker.among = cover->group;
+    marker.numbering = mixed(mixed(cover->entries, raw(first.step.number)), raw(first.next)) | 1;
+  }
+}
+
+std::vector<std::uint64_t> RankMarks::halos_of(Rank& rank, const Marker& marker) const {
+  using timeline::mixed;
+  constexpr std::size_t kMostHalos = 8;
+  if (marker.steps.size() < 3 || rank.lanes().empty()) return {};
+  std::map<std::uint32_t, std::array<std::uint64_t, 2>> posts;  // By peer, in each of two steps.
+  for (const std::size_t step : {0, 1}) {
+    const auto count = [&](const timeline::Post& post) {
+      if (post.action == timeline::Action::send || post.action == timeline::Action::receive)
+        ++posts[timeline::peer_of(post.key)][step];
+      return false;
+    };
+    const RunTime end = clock_.at(marker.steps[step + 1].mark.ticks);
+    rank.lanes().front().find_posts(clock_.at(marker.steps[step].mark.ticks), end, end, count);
+  }
+  std::vector<std::uint64_t> halos;
+  for (const auto& [peer, counts] : posts) {
+    if (counts[0] == 0 || counts[1] == 0 || halos.size() == kMostHalos) continue;
+    if (marker.part != nullptr && marker.part->members.contains(NodeId{peer})) continue;
+    const std::uint64_t lower = std::min(peer, raw(rank.id()));
+    const std::uint64_t higher = std::max(peer, raw(rank.id()));
+    std::uint64_t& halo = halos.emplace_back(rank.program().build);
+    for (const std::uint64_t part : {lower, higher, counts[0], counts[1], marker.steps[0].mark.step,
+                                     marker.steps[1].mark.step}) {
+      halo = mixed(halo, part);
+    }
+  }
+  return halos;
 }
 
 // Only a step that is walked from its mark needs the op, which takes cache misses to find.
@@ -202,7 +245,7 @@ MarkReports RankMarks::take(const FindCommunicator& find, bool ended) {
     for (; !marker.order.on_trial() && !marker.steps.empty(); marker.steps.pop_front()) {
       std::optional<MarkReport> made = report(rank, marker, find, ended);
       if (!made) break;
-      if (own == nullptr) own = &reports[{rank.program().build, marker.among->members}];
+      if (own == nullptr) own = &reports[{rank.program().build, marker.among->members, marker.numbering}];
       add_report(*own, std::move(*made));
       marker.before = std::move(marker.steps.front());
     }
@@ -218,6 +261,7 @@ void RankMarks::save(ByteWriter& out) {
     const Marker& marker = markers_[rank.id()];
     out.varint(marker.position);
     out.fixed(marker.order);
+    out.fixed(marker.numbering);
     for (const Group* group : {marker.part, marker.among}) {
       (group != nullptr ? group->members : NodeSet()).encode(out);
     }
@@ -229,6 +273,7 @@ void RankMarks::restore(ByteReader& in) {
     Marker& marker = markers_[rank.id()];
     marker.position = in.varint();
     marker.order = std::bit_cast<MarkOrder>(in.fixed<std::array<std::byte, sizeof(MarkOrder)>>());
+    marker.numbering = in.fixed<std::uint64_t>();
     for (const Group** group : {&marker.part, &marker.among}) {
       const NodeSet members = NodeSet::decode(in);
       if (!members.empty()) *group = &placement_.group(members);

@@ -53,6 +53,7 @@ class RankMarks {
     const Group* group = nullptr;
     Entered first;
     Entered last;
+    std::uint64_t entries = 0;
   };
   struct OwnStep {
     timeline::StepMark mark;
@@ -67,7 +68,8 @@ class RankMarks {
     std::optional<OwnStep> before;  // The last that was reported.
     std::deque<OwnStep> steps;
     const Group* part = nullptr;  // The first part of the world that the rank became a member of.
-    const Group* among = nullptr;
+    const Group* among = nullptr;  // These two are as in MarkersKey.
+    std::uint64_t numbering = 0;
 
     void apply(const MarkOrder::Verdict& verdict);
     // The widest that covers the first of `steps`, or would if it is entered in the next.
@@ -76,6 +78,8 @@ class RankMarks {
 
   std::optional<MarkReport> report(Rank& rank, Marker& marker, const FindCommunicator& find,
                                    bool ended) const;
+  void introduce(Rank& rank, Marker& marker, const Use* cover, MarkReport& first) const;
+  [[nodiscard]] std::vector<std::uint64_t> halos_of(Rank& rank, const Marker& marker) const;
   void add_op(MarkReport& report);
 
   Ranks& ranks_;

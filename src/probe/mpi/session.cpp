@@ -139,9 +139,14 @@ AgentEnd leave(Ending how, int limit_ms) {
   leave(stage == Stage::finalizing ? Ending::finalized : Ending::exited, kExitLimitMs);
 }
 
+// A marked step is a generation too.
+bool has_generation() {
+  return process.any_generation || (process.recording && process.segment->step_marks.head() > 0);
+}
+
 AgentEnd finish_recording() {
   stage = Stage::ended;
-  if (had_no_generation && !process.any_generation && own_rank == 0) {
+  if (had_no_generation && !has_generation() && own_rank == 0) {
     std::fprintf(stderr,
                  "lastin: no generation was recorded, since the program made no collective that "
                  "waits for all ranks, such as MPI_Allreduce or MPI_Barrier; mpi4py makes its "
@@ -168,7 +173,7 @@ void part_from_agent(AgentEnd end) {
 int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/) {
   const Uncancelled meanwhile;
   // The agents' time limit must not run while other ranks are still at work.
-  had_no_generation = meetings.least(process.any_generation ? 0 : 1, kCallbacksLimitMs) == 1;
+  had_no_generation = meetings.least(has_generation() ? 0 : 1, kCallbacksLimitMs) == 1;
   if (LastMeetings::may_have_later_callbacks()) {
     // A rank that has given up still does its part of that meeting, from inside the library's own.
     const std::optional<int> over =

@@ -76,7 +76,7 @@ int main(int argc, char** argv) {
   model = MPI_COMM_WORLD;
   if (!strcmp(shape, "solver") || !strcmp(shape, "named")) MPI_Comm_dup(MPI_COMM_WORLD, &model);
   if (!strcmp(shape, "named")) MPI_Comm_set_name(model, "step");
-  MPI_Barrier(MPI_COMM_WORLD);
+  if (strcmp(shape, "marked_halos")) MPI_Barrier(MPI_COMM_WORLD);
   for (int step = 1; step <= kSteps && strcmp(shape, "no_loop"); step++) {
     if (!strcmp(shape, "marked") && rank == 1) lastin_step(1000 + step);
     if (!strcmp(shape, "marked_halos")) lastin_step(step);
