@@ -48,6 +48,6 @@ Twelve readers that began together took 65 s on 4 cores, since each made the who
 
 ## What is left
 
-- Where only the pauses between solves tell the steps, no count finds a step, and each command reads the run from its start.
+- Where only the pauses between solves tell the steps, no count finds a step, so the first command reads the run from its start. The cache keeps the state of the cut at the end of each counted range.
 - Calls that an agent never saw are not counted. Each rank has its own totals, which would make the count exact, but they are not written at one moment with its arrivals.
 - Nothing is recorded between a rank's last MPI call and `MPI_Finalize`, so a delay there is in no step.

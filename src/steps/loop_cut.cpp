@@ -38,4 +38,22 @@ void LoopCut::resume(std::uint64_t steps) {
   if (!armed_) ++next_;
 }
 
+void LoopCut::save(ByteWriter& out) const {
+  out.id(next_);
+  out.u8(due_ ? 1 : 0);
+  out.u8(armed_ ? 1 : 0);
+  out.varint(turns_);
+  out.varint(calls_in_step_);
+  out.zigzag(once_ns_);
+}
+
+void LoopCut::restore(ByteReader& in) {
+  next_ = in.id<Generation>();
+  due_ = in.u8() != 0 ? std::optional(Generation{raw(next_) - 1}) : std::nullopt;
+  armed_ = in.u8() != 0;
+  turns_ = in.varint();
+  calls_in_step_ = in.varint();
+  once_ns_ = in.zigzag();
+}
+
 }  // namespace lastin

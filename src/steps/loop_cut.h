@@ -60,6 +60,9 @@ class LoopCut {
   // Generations were passed over, after which steps() is that.
   void resume(std::uint64_t steps);
 
+  void save(ByteWriter& out) const;
+  void restore(ByteReader& in);
+
  private:
   const StepRule* rule_;
   Generation next_;

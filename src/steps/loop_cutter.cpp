@@ -54,10 +54,10 @@ class TailCalls {
 
 class LoopCutter final : public StepCutter {
  public:
-  LoopCutter(const SavedRun& run, const StepRule& rule)
+  LoopCutter(const SavedRun& run, const StepRule& rule, const Memo& memo)
       : run_(run),
         rule_(rule),
-        index_(run, rule),
+        index_(run, rule, memo),
         block_steps_(
             std::clamp(kBlockEffort / rule.step_effort, kLeastStepsInBlock, kMostStepsInBlock)) {}
 
@@ -176,8 +176,8 @@ std::vector<CutPart> LoopCutter::cut(StepRange block) const {
 
 }  // namespace
 
-std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule) {
-  return std::make_unique<LoopCutter>(run, rule);
+std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule, const Memo& memo) {
+  return std::make_unique<LoopCutter>(run, rule, memo);
 }
 
 }  // namespace lastin

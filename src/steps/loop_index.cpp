@@ -5,14 +5,28 @@
 
 namespace lastin {
 
-LoopIndex::LoopIndex(const SavedRun& run, const StepRule& rule)
+LoopIndex::LoopIndex(const SavedRun& run, const StepRule& rule, const Memo& memo)
     : run_(run), rule_(rule), calls_(run, rule), moves_(moves_of(run, rule, calls_)) {
+  constexpr std::uint64_t kLeastNewInMemo = 100'000;
   LoopCut cut(rule);
+  const std::string known = memo.get();
+  for (ByteReader in(known); !in.done();) {
+    const std::pair<std::size_t, Generation> place{in.varint(), in.id<Generation>()};
+    memo_.try_emplace(place, rule).first->second.restore(in);
+  }
   for (std::size_t index = 0; index < moves_.stretches.size(); ++index) {
     if (add_stretch(index, cut)) continue;
     moves_.stretches.resize(index + 1);
     moves_.stretches.back().end = anchors_.back().generation;
   }
+  if (new_in_memo_ < kLeastNewInMemo) return;
+  ByteWriter out;
+  for (const auto& [place, its_cut] : memo_) {
+    out.varint(place.first);
+    out.id(place.second);
+    its_cut.save(out);
+  }
+  memo.put(out.view());
 }
 
 // False if the numbers are known only up to the last anchor.
@@ -30,11 +44,28 @@ bool LoopIndex::add_stretch(std::size_t index, LoopCut& cut) {
     if (turns && cut.goes_by_count() && counts->first >= stretch.from) {
       cut.resume(cut.steps() + *turns);
       anchors_.push_back({index, counts->end, cut});
-    } else if (!read_uncounted(index, counts->end, true, cut)) {
+    } else if (!read_once(index, counts->end, cut)) {
       return false;
     }
   }
   return read_uncounted(index, stretch.end, run_.over || index + 1 < moves_.stretches.size(), cut);
+}
+
+// It leaves the same anchors with a memo as without, since estimates depend on them.
+bool LoopIndex::read_once(std::size_t index, Generation end, LoopCut& cut) {
+  if (const auto found = memo_.find({index, end}); found != memo_.end()) {
+    cut = found->second;
+  } else {
+    const auto earlier = std::ssize(anchors_);
+    const std::uint64_t gaps = gaps_;
+    if (!read_uncounted(index, end, true, cut)) return false;
+    if (gaps != gaps_) return true;
+    anchors_.erase(anchors_.begin() + earlier, anchors_.end());
+    memo_.try_emplace({index, end}, cut);
+    new_in_memo_ += end - anchors_.back().generation;
+  }
+  anchors_.push_back({index, end, cut});
+  return true;
 }
 
 // From the last anchor on. Unless that is `final`, a count of these generations may yet come.
@@ -51,6 +82,7 @@ bool LoopIndex::read_uncounted(std::size_t index, Generation end, bool final, Lo
   const auto dropped = [&](Generation first, Generation stop, const std::string& /*reason*/) {
     known = final && !rule_.named;
     if (!final) return false;
+    ++gaps_;
     const Generation step{raw(rule_.first) + std::max<std::uint64_t>(cut.steps(), 1) - 1};
     if (!uncounted_) uncounted_ = {barrier, first, stop, step};
     if (uncounted_->barrier == barrier && uncounted_->end == first) uncounted_->end = stop;

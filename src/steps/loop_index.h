@@ -1,6 +1,7 @@
 // The generations at which a loop's step number is known, so that a step is found without reading
 // the run from its start, and across dropped generations. They come from the counts of calls, and
-// from reading only what was not counted.
+// from reading only what was not counted. Where no count tells the steps, the run is read once, and
+// a memo keeps what was found.
 #pragma once
 
 #include "steps/loop_moves.h"
@@ -23,7 +24,7 @@ class LoopIndex {
   };
 
   // The run and the rule must outlive it.
-  LoopIndex(const SavedRun& run, const StepRule& rule);
+  LoopIndex(const SavedRun& run, const StepRule& rule, const Memo& memo);
 
   [[nodiscard]] const LoopCalls& calls() const { return calls_; }
   // The last stretch ends where the numbers are no longer known, or not yet.
@@ -41,6 +42,7 @@ class LoopIndex {
 
  private:
   bool add_stretch(std::size_t index, LoopCut& cut);
+  bool read_once(std::size_t index, Generation end, LoopCut& cut);
   bool read_uncounted(std::size_t index, Generation end, bool final, LoopCut& cut);
   [[nodiscard]] std::uint64_t estimated_steps(std::uint64_t generations) const;
 
@@ -50,6 +52,9 @@ class LoopIndex {
   LoopMoves moves_;
   std::vector<Anchor> anchors_;
   std::optional<Uncounted> uncounted_;
+  std::uint64_t gaps_ = 0;
+  std::map<std::pair<std::size_t, Generation>, LoopCut> memo_;  // As an anchor has them.
+  std::uint64_t new_in_memo_ = 0;                               // Generations.
 };
 
 }  // namespace lastin

@@ -27,6 +27,12 @@ struct SavedRows {
   [[nodiscard]] Generation first() const { return columns.first + begin; }
 };
 
+// Bytes that spare a later reader of the same steps some reading. They may be lost at any time.
+struct Memo {
+  std::function<std::string()> get = [] { return std::string(); };
+  std::function<void(std::string_view)> put = [](std::string_view /*bytes*/) {};
+};
+
 class SavedRun {
  public:
   // Each returns whether to go on. Without `dropped`, such generations are passed over.

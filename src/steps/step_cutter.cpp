@@ -6,9 +6,9 @@
 
 namespace lastin {
 
-std::unique_ptr<StepCutter> StepCutter::of(const SavedRun& run, const StepRule& rule) {
+std::unique_ptr<StepCutter> StepCutter::of(const SavedRun& run, const StepRule& rule, const Memo& memo) {
   if (rule.timed_rank) return call_cutter(run, rule);
-  return rule.marks.empty() ? loop_cutter(run, rule) : mark_cutter(run, rule);
+  return rule.marks.empty() ? loop_cutter(run, rule, memo) : mark_cutter(run, rule);
 }
 
 std::uint64_t steps_to_learn_from(std::uint64_t step_effort) {

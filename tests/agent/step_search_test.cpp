@@ -1,4 +1,5 @@
 // Which loop is taken for the time steps.
+#include "steps/step_cutter.h"
 #include "steps_fixture.h"
 
 namespace lastin::agent {
@@ -141,6 +142,25 @@ TEST_P(LongSolves, OfAFixedLengthAreStepsThoughTheyOutlastTheRest) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Steps, LongSolves, testing::Bool());
+
+TEST_F(StepsTest, ARunWhoseStepsOnlyPausesTellIsReadFromItsStartOnce) {
+  constexpr std::string_view kIteration = "main:9 > solve:4 > MPI_Allreduce";
+  for (int n = 1; n <= 1'100; ++n) {
+    store.down = n == 700;
+    walk(kIteration, {{}, Label("physics"), OpId{1}, 20 * kMilli});
+    for (int i = 0; i < 100 + n % 7; ++i) call(kIteration, 5 * kMicro);
+  }
+  ASSERT_GT(end(), 1'090U);
+  const std::unique_ptr<SavedRun> run = store.saved();
+  const StepRule rule = first_rule(*run).value();
+  std::string bytes;
+  const Memo memo{[&] { return bytes; }, [&](std::string_view more) { bytes = more; }};
+  const std::uint64_t steps = StepCutter::of(*run, rule, memo)->count();
+  store.rows_read = 0;
+  EXPECT_EQ(StepCutter::of(*run, rule, memo)->count(), steps);
+  EXPECT_LT(store.rows_read, 10'000U);
+  EXPECT_TRUE(store.steps(rule, memo).steps == kept.steps);
+}
 
 TEST_F(StepsTest, AFirstStepThatNeedNotWaitForTheOtherModelIsAStep) {
   for (int n = 1; n <= 80; ++n) {

@@ -318,8 +318,7 @@ void Judge::check_run(const Ledger& ledger) {
 }  // namespace
 
 void Ledger::open(BarrierId barrier, const BarrierInfo& info) {
-  const Log log{.info = info, .next = info.name == kStepsLog ? raw(info.first) : 0};
-  breaches_ += logs_.try_emplace(barrier, log).second ? 0 : 1;
+  breaches_ += logs_.try_emplace(barrier, Log{.info = info}).second ? 0 : 1;
 }
 
 Ledger::Log& Ledger::take(BarrierId barrier, Generation generation) {

@@ -26,10 +26,7 @@ class Ledger final : public RecordSink {
   void silent(const Silence& /*silence*/) override {}
 
   [[nodiscard]] const std::map<BarrierId, Log>& logs() const { return logs_; }
-  // How many logs there are, but for that of the steps.
-  [[nodiscard]] std::size_t barriers() const {
-    return logs_.size() - logs_.count(BarrierId{hash_name(kStepsLog)});
-  }
+  [[nodiscard]] std::size_t barriers() const { return logs_.size(); }
   [[nodiscard]] const Log& world() const { return logs_.at(BarrierId{hash_name("world")}); }
   // How often the sink's contract was broken, as by a generation out of turn.
   [[nodiscard]] std::uint64_t breaches() const { return breaches_; }

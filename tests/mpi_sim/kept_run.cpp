@@ -27,6 +27,7 @@ class KeptRun::Saved final : public SavedRun {
          from = (part++)->end) {
       const Generation stop = std::min(end, part->end);
       if (part->dropped.empty()) {
+        kept_.rows_read += stop - from;
         more = visit.saved({part->saved, from - part->first, stop - part->first});
       } else if (visit.dropped) {
         more = visit.dropped(from, stop, part->dropped);
@@ -78,9 +79,9 @@ KeptSteps KeptRun::steps(const NodeSet& ranks) const {
   return rule ? steps(*rule) : KeptSteps();
 }
 
-KeptSteps KeptRun::steps(const StepRule& rule) const {
+KeptSteps KeptRun::steps(const StepRule& rule, const Memo& memo) const {
   const Saved run(*this);
-  const std::unique_ptr<StepCutter> cutter = StepCutter::of(run, rule);
+  const std::unique_ptr<StepCutter> cutter = StepCutter::of(run, rule, memo);
   KeptSteps kept;
   for (Generation next = cutter->bounds().first; next < cutter->bounds().end;) {
     const StepRange block = cutter->block_of(next);

@@ -30,9 +30,10 @@ class KeptRun final : public RecordSink {
   [[nodiscard]] std::unique_ptr<SavedRun> saved() const;
   // So far. With no rule, those that `step` names.
   [[nodiscard]] KeptSteps steps(const NodeSet& ranks = {}) const;
-  [[nodiscard]] KeptSteps steps(const StepRule& rule) const;
+  [[nodiscard]] KeptSteps steps(const StepRule& rule, const Memo& memo = {}) const;
 
   bool down = false;  // Meanwhile generations are dropped, as by a writer whose buffer is full.
+  mutable std::uint64_t rows_read = 0;
 
  private:
   class Saved;
