@@ -283,7 +283,8 @@ class CallHistory::Search {
     const std::uint64_t usual_links = median_of(std::move(links));
     Details first = details(begins.at[0]);
     const Nanos more_ns = lead_in_ns(begins, usual_ns);
-    first = {first.duration_ns + more_ns, more_ns > 0 ? 0 : first.links};
+    // A path through another model's set-up may be short though this one has done a step's work.
+    first = {first.duration_ns + more_ns, more_ns > 0 || first.others_ns > 0 ? 0 : first.links};
     if (4 * usual_ns <= turn_ns) return;
     const bool links_tell = first.links > 0 && usual_links >= kLongPath;
     loop.at_top =

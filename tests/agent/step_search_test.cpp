@@ -162,6 +162,13 @@ TEST_F(StepsTest, ARunWhoseStepsOnlyPausesTellIsReadFromItsStartOnce) {
   EXPECT_TRUE(store.steps(rule, memo).steps == kept.steps);
 }
 
+TEST_F(StepsTest, AFirstStepWithAShortPathThroughTheOtherModelIsAStep) {
+  walk(kCfl, {{{NodeId{1}, Label("air"), {}, kMilli}, {NodeId{9}, Label("ocean")}}}, 25 * kMilli);
+  for (int n = 2; n <= 80; ++n) sweep((n == 50 ? 20'000 : 200) * kMicro, 200 * kMicro);
+  ASSERT_EQ(close(), 80U);
+  EXPECT_TRUE(is_slow(step(50)));
+}
+
 TEST_F(StepsTest, AFirstStepThatNeedNotWaitForTheOtherModelIsAStep) {
   for (int n = 1; n <= 80; ++n) {
     const Nanos own_ns = (n == 50 ? 300 : 3) * kMilli;
