@@ -129,7 +129,8 @@ class RecordCoder {
   }
 
   void call(Field<Label>& path) {
-    if (code_.flag(!path.name().empty())) label(path, call_label_);
+    // A marked step has no path, but may have a doubt as its source.
+    if (code_.flag(path != Label())) label(path, call_label_);
   }
 
   void step(Field<Step>& one) {

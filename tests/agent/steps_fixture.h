@@ -85,6 +85,7 @@ class StepsTest : public testing::Test {
     save_facts(true);
     recorder.close(barrier, "");
     kept = store.steps();
+    EXPECT_FALSE(kept.changed_by_codec);
     return kept.steps.size();
   }
   // Turns of a loop that begins with three reductions. The last one's work is still to come.

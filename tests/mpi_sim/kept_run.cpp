@@ -88,10 +88,11 @@ KeptSteps KeptRun::steps(const StepRule& rule, const Memo& memo) const {
     for (const CutPart& part : cutter->cut(block)) {
       if (std::exchange(next, part.steps.end) != part.steps.first)
         throw std::logic_error("steps are out of order");
-      std::vector<Record> steps = part.saved.records(0, part.saved.size());
-      if (!steps.empty() && decode_batch(encode_columns(part.saved), Detail::with_chains) != steps)
-        throw std::logic_error("the codec changes steps");
-      std::ranges::move(steps, std::back_inserter(kept.steps));
+      if (part.dropped.empty()) {
+        std::vector<Record> steps = decode_batch(encode_columns(part.saved), Detail::with_chains);
+        kept.changed_by_codec |= steps != part.saved.records(0, part.saved.size());
+        std::ranges::move(steps, std::back_inserter(kept.steps));
+      }
       const Generation end = std::min(part.steps.end, part.steps.first + 1'000);
       for (Generation step = part.steps.first; !part.dropped.empty() && step < end; ++step)
         kept.dropped[raw(step)] = part.dropped;

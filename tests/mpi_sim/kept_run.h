@@ -9,6 +9,7 @@ namespace lastin::mpi_sim {
 struct KeptSteps {
   std::vector<Record> steps;
   std::map<std::uint64_t, std::string> dropped;  // Of each range, the first thousand.
+  bool changed_by_codec = false;
 };
 
 // All that it is given goes through the codecs.
