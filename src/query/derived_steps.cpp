@@ -99,8 +99,8 @@ std::shared_ptr<const DerivedSteps::View> DerivedSteps::look(std::shared_ptr<con
                                                              Clock::time_point began) {
   auto seen = std::make_shared<View>(View{.run = std::move(saved)});
   seen->cutter = StepCutter::of(*seen->run, rule_,
-      {[&] { return cache_.get("memo").value_or(""); },
-       [&](std::string_view bytes) { cache_.put("memo", bytes); }});
+                                {[&] { return cache_.get("memo").value_or(""); },
+                                 [&](std::string_view bytes) { cache_.put("memo", bytes); }});
   const StepRange bounds = seen->cutter->bounds();
   Progress& progress = seen->progress = seen->run->progress();
   progress.log = log_;

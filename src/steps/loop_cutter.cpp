@@ -176,7 +176,8 @@ std::vector<CutPart> LoopCutter::cut(StepRange block) const {
 
 }  // namespace
 
-std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule, const Memo& memo) {
+std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule,
+                                        const Memo& memo) {
   return std::make_unique<LoopCutter>(run, rule, memo);
 }
 

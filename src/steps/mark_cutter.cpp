@@ -88,7 +88,7 @@ MarkCutter::MarkCutter(const SavedRun& run, const StepRule& rule) : run_(run), l
     read(from, std::exchange(end, from), steps);
     count_ = std::max(count_, steps.size() * pieces_ / std::min(pieces_, 2 * kPiecesInBlock));
     const auto after = run.closed ? std::find_if(steps.rbegin(), steps.rend(), saved).base()
-                                : std::ranges::find_if_not(steps, saved);
+                                  : std::ranges::find_if_not(steps, saved);
     if (after == steps.begin()) continue;
     bounds_.end = after[-1].number + 1;
     break;

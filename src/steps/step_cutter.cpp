@@ -6,7 +6,8 @@
 
 namespace lastin {
 
-std::unique_ptr<StepCutter> StepCutter::of(const SavedRun& run, const StepRule& rule, const Memo& memo) {
+std::unique_ptr<StepCutter> StepCutter::of(const SavedRun& run, const StepRule& rule,
+                                           const Memo& memo) {
   if (rule.timed_rank) return call_cutter(run, rule);
   return rule.marks.empty() ? loop_cutter(run, rule, memo) : mark_cutter(run, rule);
 }

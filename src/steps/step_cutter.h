@@ -28,7 +28,8 @@ struct CutPart {
 class StepCutter {
  public:
   // The run and the rule must outlive it.
-  static std::unique_ptr<StepCutter> of(const SavedRun& run, const StepRule& rule, const Memo& memo = {});
+  static std::unique_ptr<StepCutter> of(const SavedRun& run, const StepRule& rule,
+                                        const Memo& memo = {});
   virtual ~StepCutter() = default;
 
   // The first step, and a bound on those that are complete. The last few before it may not be.
@@ -44,7 +45,8 @@ class StepCutter {
 };
 
 std::unique_ptr<StepCutter> call_cutter(const SavedRun& run, const StepRule& rule);
-std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule, const Memo& memo);
+std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule,
+                                        const Memo& memo);
 std::unique_ptr<StepCutter> mark_cutter(const SavedRun& run, const StepRule& rule);
 
 // How many steps before a block it learns from, if each takes that effort to read.

@@ -134,7 +134,8 @@ TEST_F(StepsTest, AMarkedStepThatWasShownStaysSavedIfTheNextIsDropped) {
     const Generation at{n};
     const Nanos start_ns = now_ns;
     n == 20 ? lose_one() : call(kMarkCall, kMilli);
-    const MarkedStep marked{at, start_ns, now_ns, Label("world"), at, at, MarkedStep::End::with_last};
+    const MarkedStep marked{
+        at, start_ns, now_ns, Label("world"), at, at, MarkedStep::End::with_last};
     store.add_facts(all.log(), encode_marked_steps({&marked, 1}));
     if (n == 19) shown = store.steps().steps;
   }

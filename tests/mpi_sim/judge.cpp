@@ -318,7 +318,8 @@ void Judge::check_run(const Ledger& ledger) {
 }  // namespace
 
 void Ledger::open(BarrierId barrier, const BarrierInfo& info) {
-  breaches_ += logs_.try_emplace(barrier, Log{.info = info}).second ? 0 : 1;
+  const Log log{.info = info, .next = info.name == kStepsLog ? raw(info.first) : 0};
+  breaches_ += logs_.try_emplace(barrier, log).second ? 0 : 1;
 }
 
 Ledger::Log& Ledger::take(BarrierId barrier, Generation generation) {

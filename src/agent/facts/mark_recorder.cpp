@@ -32,8 +32,8 @@ MarkRecorder::MarkRecorder(RecordSink& sink, Placement& placement, Barriers& bar
   std::string_view latest;
   for (ByteReader in(bytes); !in.done();) latest = in.text();
   for (ByteReader in(latest); !in.done();) {
-    Counter& counter =
-        counters_.emplace_back(Counter{{in.fixed<std::uint64_t>(), NodeSet::decode(in), in.fixed<std::uint64_t>()}});
+    Counter& counter = counters_.emplace_back(
+        Counter{{in.fixed<std::uint64_t>(), NodeSet::decode(in), in.fixed<std::uint64_t>()}});
     counter.told = {NodeSet::decode(in), counter.key.among};
     counter.ranks = NodeSet::decode(in);
     counter.awaited = NodeSet::decode(in);

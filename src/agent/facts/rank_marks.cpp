@@ -245,7 +245,8 @@ MarkReports RankMarks::take(const FindCommunicator& find, bool ended) {
     for (; !marker.order.on_trial() && !marker.steps.empty(); marker.steps.pop_front()) {
       std::optional<MarkReport> made = report(rank, marker, find, ended);
       if (!made) break;
-      if (own == nullptr) own = &reports[{rank.program().build, marker.among->members, marker.numbering}];
+      if (own == nullptr)
+        own = &reports[{rank.program().build, marker.among->members, marker.numbering}];
       add_report(*own, std::move(*made));
       marker.before = std::move(marker.steps.front());
     }

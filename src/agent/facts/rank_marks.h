@@ -67,7 +67,7 @@ class RankMarks {
     MarkOrder order;
     std::optional<OwnStep> before;  // The last that was reported.
     std::deque<OwnStep> steps;
-    const Group* part = nullptr;  // The first part of the world that the rank became a member of.
+    const Group* part = nullptr;   // The first part of the world that the rank became a member of.
     const Group* among = nullptr;  // These two are as in MarkersKey.
     std::uint64_t numbering = 0;
 
