@@ -50,7 +50,7 @@ since the main thread's op is truly that much longer.
 
 `MPI_Comm_create_from_group` sleeps in Open MPI 5, so all 68 trials of three jobs were void. It also takes longer each time: about
 10 ms at first on a loaded machine, and over 100 ms by the 190th. Sleep that all ranks share is no longer a rival, and its jobs are short.
-Most of its trials are still void on a full node, since the call itself takes as long as the delay. So a miss there still fails the test.
+That left most of its trials void, and too many of `threads`. [The second check](testing/replaced-tests-and-the-queue.md) has what followed.
 
 ## Still to do
 
