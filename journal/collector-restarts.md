@@ -27,5 +27,8 @@ A writer that takes over a log may not know what the last one had sent. Collecto
 | A running hash in each extent | It would also cover what peers copy from each other, but changes the format and the protocol. Not built. |
 | Compare what overlaps, and acknowledge no more than was sent (chosen) | No new field. The usual write overlaps nothing, and reads nothing more. |
 
-This is a guard, and no licence. If two writers each get their own version to a different replica first, the replicas differ, and only `verify` says so.
+Peers at first compared nothing. A collector that had been down with a lone first version came back, put the second version's later entries after it, and served the mixture.
+Now each fetch overlaps by one entry, in the same request. One that both peers contradict takes back its last row, as a new incarnation, and compares again.
+
+This is a guard, and no licence. Replicas that differ but end at the same place, or in the same entry, are not compared, and only `verify` shows them.
 So a successor must still send the same bytes again.

@@ -216,6 +216,29 @@ TEST(Evidence, CollectorsRefuseAnotherVersionOfWhatTheyHold) {
   EXPECT_EQ(site.reader().entry(progress.log, {}).value().bytes, "0");
 }
 
+TEST(Evidence, ACollectorThatCatchesUpGivesUpAVersionThatBothPeersContradict) {
+  for (const std::size_t lone : {0, 1, 2}) {
+    Site site(lone, {"a", "b", "c"});
+    const auto others = {(lone + 1) % kReplicas, (lone + 2) % kReplicas};
+    for (const std::size_t slot : others) site.collectors[slot].die();
+    Site::record(site.add_writer(site.run, 10), BarrierId{1}, {"step"});
+    site.pass(kSecond);
+    site.writers[0].die();
+    site.collectors[lone].die();
+    for (const std::size_t slot : others) site.collectors[slot].start();
+    site.pass(2 * kSecond);
+    const Write saved = another_version(site);
+    ASSERT_EQ(recover(*site.channel(), saved).dropped, 2U);
+
+    site.collectors[lone].start();
+    site.pass(2 * kSecond);
+    Archive archive(site.collectors[lone].disk);
+    const Replica replica = archive.replica(saved.parcels[0].log.id).items.at(0);
+    EXPECT_EQ(archive.read(replica, {}, replica.extent.end).entries, saved.parcels[0].entries);
+    EXPECT_EQ(replica.extent.dropped, 2U);
+  }
+}
+
 TEST(Evidence, ACollectorDoesNotAcknowledgeAnEntryThatItCannotRead) {
   Site site(1, {"a", "b", "c"});
   const Write spool = another_version(site);
@@ -304,6 +327,28 @@ TEST(Evidence, ARunThatIsCutOffForLongIsSilentUntilItIsBack) {
 }
 
 // Collector 2 never had the entries, 1 has lost its disk, and one of 0's rows is damaged.
+TEST(Evidence, ADamagedEntryThatWasNeverSavedIsPendingIfNoOtherCollectorHasRestarted) {
+  Site site(1, {"a", "b", "c"});
+  WriterProcess& root = site.add_writer(site.run, 10);
+  Site::record(root, BarrierId{1}, {"step"});
+  site.pass(kSecond);
+  for (const std::size_t slot : {1, 2}) site.collectors[slot].disk.full = true;
+  root.writer.drop(BarrierId{1}, Generation{1}, 1, "a reason");
+  root.writer.seal();
+  root.step();
+  site.pass(kSecond);
+  root.die();
+  site.collectors[0].die();
+  site.pass(kSecond);
+  site.collectors[0].disk.rows().at(rows::key(rows::kEntries, {1, 1, 1})).back() ^= 1;
+  for (const std::size_t slot : {1, 2}) site.collectors[slot].disk.full = false;
+  site.collectors[0].start();
+  site.pass(10 * kSecond);
+  const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+  EXPECT_TRUE(site.reader().entry(log, {}));
+  EXPECT_FALSE(site.reader().entry(log, Generation{1}));
+}
+
 TEST(Evidence, AnEmptyDiskDoesNotCutOffTheOnlyCopy) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
     SCOPED_TRACE(seed);

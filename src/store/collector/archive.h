@@ -92,6 +92,8 @@ class Archive {
   Slice read(const Replica& replica, Generation from, Generation end);
   // Entries past the replica's end count as the same.
   Overlap compare(const Replica& replica, std::span<const Entry> entries);
+  // Erases the row that ends the replica, and gives the extent without it.
+  Extent erase_last_row(const Replica& replica);
   // Where the first row past `generation` begins, or else `end`.
   Generation next_row(LogId log, Generation generation, Generation end);
   // The entries must continue the replica. The caller then puts the changed replica.

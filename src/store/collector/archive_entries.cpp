@@ -86,6 +86,19 @@ Overlap Archive::compare(const Replica& replica, std::span<const Entry> entries)
   return overlap;
 }
 
+Extent Archive::erase_last_row(const Replica& replica) {
+  const LogId log = replica.log.id;
+  Extent extent = replica.extent;
+  for (const Entry& entry : row_holding(log, Generation{raw(replica.extent.end) - 1})) {
+    if (entry.first >= replica.extent.end) break;
+    extent.end = std::min(extent.end, entry.first);
+    extent.dropped -= entry.kind == EntryKind::dropped ? entry.count : 0;
+    extent.closing.reset();
+  }
+  disk_.erase(entry_key(log, extent.end), entry_key(log, replica.extent.end));
+  return extent;
+}
+
 Generation Archive::next_row(LogId log, Generation generation, Generation end) {
   const std::string from = entry_key(log, generation + 1);
   for (Generation empty_to = generation + 1; empty_to < end;) {

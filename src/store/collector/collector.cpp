@@ -213,12 +213,18 @@ std::optional<Request> Collector::ask(Slot peer, LocalTime now) {
 }
 
 void Collector::on_reply(Slot peer, const Reply& reply, LocalTime now) {
+  std::set<LogId> differing;
   const bool stored = transact([&] {
     const std::uint64_t repaired_before = counts_.entries_repaired;
     for (const RunFacts& run : reply.runs) index_.stage(run);
     for (const Slice& slice : reply.slices) {
       const Replica* replica = index_.find(slice.log.id);
-      if (replica != nullptr && replica->log == slice.log && damage_.first_in(slice.log.id)) {
+      const bool held = replica != nullptr && replica->log == slice.log;
+      if (held && index_.archive().compare(*replica, slice.entries) == Overlap::different) {
+        differing.insert(slice.log.id);
+        continue;
+      }
+      if (held && damage_.first_in(slice.log.id)) {
         counts_.entries_repaired += index_.archive().mend(*replica, slice.entries);
       }
       index_.stage(slice.log, slice.entries);
@@ -227,9 +233,11 @@ void Collector::on_reply(Slot peer, const Reply& reply, LocalTime now) {
   });
   if (stored) {
     for (const Slice& slice : reply.slices) admit_loss(peer, slice, now);
+    for (const LogId log : differing) peers_.on_difference(peer, log);
     peers_.on_reply(peer, reply, now);
     note_sightings(reply);
     for (const Slice& slice : reply.slices) review_damage(reply, slice, now);
+    for (const LogId log : differing) review_difference(peer, *reply.find(log));
     if (index_.has_loss_mark() && peers_.state().sure_of_all()) {
       index_.stage_caught_up();
       transact([] { return false; });
@@ -292,6 +300,21 @@ void Collector::review_damage(const Reply& reply, const Slice& slice, LocalTime 
     return false;
   });
   if (shortened) damage_.forget(log, shorter->end, Generation{~0ULL});
+}
+
+void Collector::review_difference(Slot peer, const Slice& theirs) {
+  const LogId log = theirs.log.id;
+  const Replica* replica = index_.find(log);
+  if (replica == nullptr || theirs.extent.end < replica->extent.end ||
+      !damage_.note_contradicted(peer, {log, replica->extent.end})) {
+    return;
+  }
+  peers_.renew({});
+  share_state();
+  transact([&] {
+    index_.stage_extent(log, index_.archive().erase_last_row(*replica));
+    return true;
+  });
 }
 
 void Collector::on_failure(Slot peer, LocalTime now) {

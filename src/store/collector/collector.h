@@ -65,6 +65,8 @@ class Collector {
   void admit_loss(Slot peer, const Slice& theirs, LocalTime now);
   // Once a slice of a peer's reply has been stored.
   void review_damage(const Reply& reply, const Slice& slice, LocalTime now);
+  // Gives up the replica's last entries once both peers hold others in their place.
+  void review_difference(Slot peer, const Slice& theirs);
   void note_sightings(const Reply& reply);
   void review_silences(LocalTime now);
   void share_state();

@@ -1,5 +1,6 @@
 #include "store/collector/damage.h"
 
+#include <bit>
 #include <utility>
 
 namespace lastin {
@@ -29,12 +30,23 @@ void Damage::forget_deleted(const ReplicaIndex& index) {
   std::erase_if(spots_, deleted);
   std::erase_if(peers_, deleted);
   std::erase_if(unreadable_, deleted);
+  std::erase_if(contradicted_, deleted);
+}
+
+std::uint64_t Damage::add_report(Reports& reports, Slot peer, Spot spot) {
+  auto& [at, peers] = reports[spot.first];
+  if (std::exchange(at, spot.second) != spot.second) peers = 0;
+  return peers |= 1ULL << raw(peer);
 }
 
 std::uint64_t Damage::note_unreadable(Slot peer, Spot spot) {
-  auto& [at, peers] = unreadable_[spot.first];
-  if (std::exchange(at, spot.second) != spot.second) peers = 0;
-  return peers |= 1ULL << raw(peer);
+  return add_report(unreadable_, peer, spot);
+}
+
+bool Damage::note_contradicted(Slot peer, Spot end) {
+  const bool by_both = !std::has_single_bit(add_report(contradicted_, peer, end));
+  if (by_both) contradicted_.erase(end.first);
+  return by_both;
 }
 
 std::optional<Extent> Damage::hopeless(const Reply& reply, const Slice& theirs) {

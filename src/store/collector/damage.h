@@ -24,11 +24,18 @@ class Damage {
   std::optional<Extent> hopeless(const Reply& reply, const Slice& theirs);
   // Notes that a peer cannot read an entry, and gives a bit for each that has said so of that one.
   std::uint64_t note_unreadable(Slot peer, Spot spot);
+  // Notes that a peer has another version of the entry that ends there. True once both have.
+  bool note_contradicted(Slot peer, Spot end);
 
  private:
+  // For each log a generation, and a bit for each peer that has said the same of it.
+  using Reports = std::map<LogId, std::pair<Generation, std::uint64_t>>;
+  static std::uint64_t add_report(Reports& reports, Slot peer, Spot spot);
+
   std::set<Spot> spots_;
   std::map<LogId, std::map<Slot, Extent>> peers_;
-  std::map<LogId, std::pair<Generation, std::uint64_t>> unreadable_;
+  Reports unreadable_;
+  Reports contradicted_;
 };
 
 }  // namespace lastin

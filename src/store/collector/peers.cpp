@@ -110,8 +110,12 @@ std::vector<ReadRange> Peers::ranges(Slot slot, const std::set<Spot>& damage) {
   const auto want = [&](LogId log, Generation from, Generation end) {
     if (found.size() < kMaxRanges && taken.insert(log).second) found.push_back({log, from, end});
   };
-  for (const auto& [log, end] : peers_[raw(slot)].ahead) {
-    want(log, index_.find(log)->extent.end, end);
+  Peer& peer = peers_[raw(slot)];
+  for (const auto& [log, end] : peer.ahead) {
+    const Replica& own = *index_.find(log);
+    // With the last entry that is here, so that no other version's entries are put after it.
+    const bool overlaps = own.extent.end > std::max(own.log.info.first, peer.compared_at[log]);
+    want(log, Generation{raw(own.extent.end) - (overlaps ? 1 : 0)}, end);
   }
   for (const auto& [log, at] : damage) {
     const Replica* replica = index_.find(log);
@@ -190,13 +194,27 @@ void Peers::on_changes(Peer& peer, const Reply& reply, LocalTime now) {
 }
 
 void Peers::on_entries(Peer& peer, const Read& read, const Reply& reply, LocalTime now) {
-  const bool helped = std::ranges::any_of(read.ranges, [&](const ReadRange& want) {
+  bool helped = false;
+  for (const ReadRange& want : read.ranges) {
     const Slice* slice = reply.find(want.log);
-    return slice != nullptr && !slice->entries.empty() && slice->entries[0].first <= want.from;
-  });
+    const Replica* own = index_.find(want.log);
+    if (slice == nullptr || own == nullptr) continue;
+    const bool gave = !slice->entries.empty() && slice->entries[0].first <= want.from;
+    if (!gave && !slice->damaged_at) continue;
+    // An entry that the peer cannot read is not compared, and the next request begins after it.
+    const bool only_overlapped =
+        peer.ahead.contains(want.log) &&
+        std::exchange(peer.compared_at[want.log], own->extent.end) != own->extent.end;
+    helped = helped || gave || only_overlapped;
+  }
   peer.fetch_next = helped;
   peer.excused = !helped;
   peer.due = helped ? now : now + kShortPause;
+}
+
+void Peers::on_difference(Slot slot, LogId log) {
+  peers_[raw(slot)].ahead.erase(log);
+  peers_[raw(slot)].compared_at.erase(log);
 }
 
 void Peers::on_failure(Slot slot, bool its_fault, LocalTime now) {
@@ -218,6 +236,7 @@ void Peers::review() {
       const Replica* replica = index_.find(target.first);
       return replica == nullptr || replica->extent.end >= target.second;
     });
+    if (peer.ahead.empty()) peer.compared_at.clear();
     if (peer.listed && peer.ahead.empty()) state_.heard |= 1ULL << slot;
     if (heard(slot)) continue;
     ++unheard;

@@ -30,6 +30,8 @@ class Peers {
   std::optional<Request> ask(Slot slot, const std::set<Spot>& damage, LocalTime now);
   // Call it once the reply's contents have been committed.
   void on_reply(Slot slot, const Reply& reply, LocalTime now);
+  // Its copy of the log differs, so nothing of it is fetched until it has changed again.
+  void on_difference(Slot slot, LogId log);
   // The peer did not answer, or its answer could not be stored.
   void on_failure(Slot slot, bool its_fault, LocalTime now);
   [[nodiscard]] LocalTime due() const;
@@ -41,6 +43,8 @@ class Peers {
     bool listed = false;                // Its changes have been read to their end, and
     std::map<LogId, Generation> ahead;  // these logs went further there.
     std::set<LogId> closed;
+    // Where this collector's replicas of those ended when they were last compared with the peer's.
+    std::map<LogId, Generation> compared_at;
     std::optional<Request> asked;
     bool fetch_next = false;
     bool hurried = false;
