@@ -40,13 +40,30 @@ bool Faults::is_on_no_disk(const Replica& replica, Generation generation) {
   });
 }
 
-void Faults::note_ruined_entries(Place victim) {
+void Faults::note_lone_damage(Place victim) {
   for (const Replica& replica : Archive(cluster_.collectors[victim].disk).replicas().items) {
     for (const Generation at : damage_in(victim, replica)) {
       if (at >= history_.logs.at(replica.log.id).promised && is_on_no_disk(replica, at))
-        ruined_[replica.log.id].insert(at);
+        lone_damage_[replica.log.id].insert(at);
     }
   }
+}
+
+void Faults::note_ruins() {
+  for (Place place = 0; place < cluster_.collectors.size() && !lone_damage_.empty(); ++place) {
+    if (place == bereft_ || cluster_.collectors[place].recovered()) continue;
+    for (auto& [log, generations] : std::exchange(lone_damage_, {}))
+      ruined_[log].merge(generations);
+  }
+}
+
+bool Faults::has_three_copies_but_for_ruins(const Log& log, Generation end) {
+  return std::ranges::all_of(log.replicas, [&](Slot slot) {
+    const Replica replica =
+        Archive(cluster_.collectors[raw(slot)].disk).replica(log.id).items.at(0);
+    return replica.extent.end == end &&
+           std::ranges::includes(ruined_[log.id], damage_in(raw(slot), replica));
+  });
 }
 
 // It has met all its peers, and every row that its catalogue promises can be read.
@@ -67,6 +84,7 @@ void Faults::next() {
   if (network_.now() >= end_) return;
   network_.after(static_cast<Nanos>(network_.below(900 * kMilli)), [this] { next(); });
   if (bereft_ && whole(*bereft_)) bereft_.reset();
+  if (!bereft_) lone_damage_.clear();
   const Place victim = network_.below(cluster_.collectors.size());
   if (network_.one_in(3) && bereft_ != victim)
     backups_[victim] = cluster_.collectors[victim].disk.rows();
@@ -81,6 +99,7 @@ void Faults::next() {
   calm_from_ = network_.now() + length_ns + 4 * kSecond;
   ++counts_.faults;
   strike(victim, length_ns);
+  note_ruins();
 }
 
 void Faults::strike(Place victim, Nanos length_ns) {
@@ -150,7 +169,7 @@ void Faults::lose_disk(Place victim, Nanos length_ns) {
   for (auto flips = how == 2 ? 1 + network_.below(12) : 0; flips > 0; --flips) {
     collector.disk.flip_bit(network_.random);
   }
-  note_ruined_entries(victim);
+  note_lone_damage(victim);
   restart(victim, length_ns);
 }
 

@@ -15,10 +15,11 @@ class Faults {
   [[nodiscard]] std::optional<Place> bereft() const { return bereft_; }
   // Ends all faults.
   void mend();
-  // The generations whose only copy was damaged before they were saved. If another collector then
-  // starts, the store cannot tell that from the loss of its disk, and must go on calling them
-  // damaged.
+  // The generations whose only copy was damaged before they were saved, while another collector had
+  // yet to catch up. The store cannot tell that from the loss of that one's disk, and may go on
+  // calling them damaged.
   const std::set<Generation>& ruined(LogId log) { return ruined_[log]; }
+  bool has_three_copies_but_for_ruins(const Log& log, Generation end);
 
  private:
   void next();
@@ -28,7 +29,8 @@ class Faults {
   void restart(Place victim, Nanos after_ns);
   std::vector<Generation> damage_in(Place place, const Replica& replica);
   bool is_on_no_disk(const Replica& replica, Generation generation);
-  void note_ruined_entries(Place victim);
+  void note_lone_damage(Place victim);
+  void note_ruins();
   bool whole(Place place, bool but_for_ruins = false);
 
   Cluster& cluster_;
@@ -38,6 +40,7 @@ class Faults {
   bool one_at_a_time_;
   LocalTime end_;
   LocalTime calm_from_;
+  std::map<LogId, std::set<Generation>> lone_damage_;  // Of the collector that is bereft.
   std::map<LogId, std::set<Generation>> ruined_;
   std::optional<Place> bereft_;
   std::vector<FakeDisk::Rows> backups_;

@@ -212,6 +212,8 @@ class Scenario {
     } catch (const Unsure&) {
       // Any other writer has delivered what was ruined again.
       if (!crashed || faults_.ruined(log.id).empty()) throw;
+      history_.require(faults_.has_three_copies_but_for_ruins(log, progress.end),
+                       "all but what was ruined has three copies again");
       Generation from = log.info.first;
       for (const Generation ruined : faults_.ruined(log.id))
         read(reader, call, log, std::exchange(from, ruined + 1), std::min(ruined, progress.end));
