@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "record/reason.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -82,10 +84,9 @@ void Agent::restore_once() {
 }
 
 std::string Agent::outage_reason() const {
-  if (silence().unreachable.empty()) return "the job's agents could not all reach each other";
+  if (silence().unreachable.empty()) return std::string(drop_text::kAgentsApart);
   const auto& [observer, agents] = *silence().unreachable.begin();
-  return fmt::format("{} could not reach {}", agent_name(observer),
-                     agent_name(agents.nodes().at(0)));
+  return fmt::format(drop_text::kAgentUnreachable, raw(observer), raw(agents.nodes().at(0)));
 }
 
 void Agent::wait_for_meeting() {

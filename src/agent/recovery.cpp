@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "record/reason.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -24,9 +26,9 @@ Epoch Epoch::next(Cause cause, NodeId agent) const {
 
 std::string Epoch::reason() const {
   const auto cause = static_cast<Cause>(incarnation_ % kEpochUnit / kMaxNodes);
-  return agent_name(NodeId{incarnation_ % kMaxNodes}) +
-         (cause == Cause::death ? " died, and was started again"
-                                : " lost contact with other hosts' agents");
+  const std::uint32_t agent = incarnation_ % kMaxNodes;
+  return cause == Cause::death ? fmt::format(drop_text::kAgentDied, agent)
+                               : fmt::format(drop_text::kAgentCutOff, agent);
 }
 
 void RestartPolicy::on_rejoin(Epoch epoch) {

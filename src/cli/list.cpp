@@ -33,7 +33,7 @@ query::Source await_source(Reading& reading) {
 }
 
 void say_if_silent(const Progress& progress) {
-  if (progress.silent_ns) fmt::print(stderr, "lastin: {}\n", progress.pending_reason());
+  if (progress.silent_ns) fmt::print(stderr, "lastin: {}\n", progress.pending_reason().text);
 }
 
 }  // namespace

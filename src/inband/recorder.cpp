@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "blame/cause_parts.h"
+#include "record/reason.h"
 
 namespace lastin {
 namespace {
@@ -180,7 +181,7 @@ bool Recorder::finish(Draft& draft) {
   Record& record = draft.record;
   if (const auto gone = std::ranges::find_if(chains, &Assembly::empty); gone != chains.end()) {
     const NodeId node = draft.heads[static_cast<std::size_t>(gone - chains.begin())].node;
-    drop(fmt::format("node {} could not be reached before it forgot this arrival", raw(node)));
+    drop(fmt::format(drop_text::kArrivalForgotten, raw(node)));
     return true;
   }
   bool named = true;
@@ -224,7 +225,7 @@ bool Recorder::conclude(Draft& draft) {
   Record& record = draft.record;
   peers_.judge_links(record);
   if (!choose_cause(record, tails_, draft.waited_chain, draft.way_up)) {
-    drop("its cause had left the rings, and too many other delays had to be kept");
+    drop(std::string(drop_text::kTooManyDelays));
     return true;
   }
   draft.has_causes = true;
@@ -270,8 +271,7 @@ void Recorder::retire_front() {
   held_up_ = now - std::exchange(retired_, now) > kPeerTimeoutNs || held_up_;
   for (const Generation next = drafts_.empty() ? next_ : drafts_.front().record.generation;
        owed_ < next;) {
-    drop(held_up_ ? "too many earlier records were waiting for a node that did not answer"
-                  : "generations triggered faster than their chains could be followed");
+    drop(std::string(held_up_ ? drop_text::kWalksHeldUp : drop_text::kTooManyTriggers));
   }
   const bool drops_to_come = next_ - owed_ > drafts_.size();
   if (drafts_.size() < kBatchGenerations && !drops_to_come) held_up_ = false;
@@ -296,11 +296,11 @@ void Recorder::close(const std::string& failure) {
   unwalked_ = 0;
   try {
     for (; !drafts_.empty(); retire_front()) {
-      if (!finish(drafts_.front())) drop("its chain could not be walked: " + failure);
+      if (!finish(drafts_.front())) drop(std::string(drop_text::kUnwalkedSince) + failure);
     }
     if (!stopped_ && window_.worth_storing()) sink_.add_totals(window_.take(name_));
   } catch (const std::exception& error) {
-    stop(std::string("the recorder had an error: ") + error.what());
+    stop(fmt::format(drop_text::kRecorderFailed, error.what()));
   }
   if (stopped_) drop_the_rest();
   // With generations unaccounted for, the barrier must not read as complete.

@@ -55,10 +55,13 @@ Json gaps_json(Reader& reader, std::span<const Progress> barriers) {
     try {
       for (const Gap& gap : find_gaps(reader, progress, kMostGapsInRow - gaps.size())) {
         unlisted -= gap.span.size();
+        const Reason reason = Reason::of_drop(gap.reason);
         gaps.push_back({{"barrier", progress.log.info.name},
                         {"first", gap.span.from},
                         {"last", gap.span.last()},
-                        {"reason", gap.reason}});
+                        {"reason", reason.text},
+                        {"reason_code", reason.code},
+                        {"reason_nodes", reason.nodes.to_string()}});
       }
     } catch (const Unsure&) {
       continue;  // The counts still hold.

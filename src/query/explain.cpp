@@ -35,14 +35,14 @@ std::string headline(const Source& source, const Answer& answer) {
           : fmt::format("{} {} of {}", source.reads_as_steps() ? "Step" : "Generation",
                         raw(record.generation), source.barrier());
   if (answer.state == State::dropped) {
-    return fmt::format("{} happened, but its record was dropped: {}.", subject, answer.reason);
+    return fmt::format("{} happened, but its record was dropped: {}.", subject, answer.reason.text);
   }
   if (answer.state == State::pending && source.log.holds_steps()) {
     return fmt::format("{} is pending: {}. `lastin why {} {}` says what was taken for a step.",
-                       subject, answer.reason, source.barrier(), raw(source.log.info.first));
+                       subject, answer.reason.text, source.barrier(), raw(source.log.info.first));
   }
   if (answer.state == State::pending)
-    return fmt::format("{} is pending: {}.", subject, answer.reason);
+    return fmt::format("{} is pending: {}.", subject, answer.reason.text);
   const std::string took = fmt::format("{} took {}", subject, time_text(record.duration_ns));
   if (record.step ? record.triggered_ns == record.duration_ns
                   : record.generation == source.log.info.first)

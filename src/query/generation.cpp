@@ -196,7 +196,8 @@ Answer why(const Source& source, Generation generation) {
       return {State::pending, progress.pending_reason(), {generation}};
     }
   }
-  if (entry->kind == EntryKind::dropped) return {State::dropped, entry->bytes, {generation}};
+  if (entry->kind == EntryKind::dropped)
+    return {State::dropped, Reason::of_drop(entry->bytes), {generation}};
   const std::size_t row = generation - entry->first;
   return {State::saved,
           {},
@@ -257,10 +258,12 @@ void GenerationJson::saved(Buffer& out, const Record& record) const {
 }
 
 void GenerationJson::unsaved(Buffer& out, Generation generation, State state,
-                             std::string_view reason) const {
+                             const Reason& reason) const {
   number(out, opening_, generation);
   text(out, R"(,"state":)", word(state));
-  text(out, R"(,"reason":)", reason);
+  text(out, R"(,"reason":)", reason.text);
+  text(out, R"(,"reason_code":)", reason.code);
+  text(out, R"(,"reason_nodes":)", reason.nodes.to_string());
   append(out, "}\n");
 }
 

@@ -5,6 +5,7 @@
 
 #include "query/source.h"
 #include "record/batch.h"
+#include "record/reason.h"
 
 namespace lastin::query {
 
@@ -14,8 +15,8 @@ std::string_view word(State state);
 
 struct Answer {
   State state = State::pending;
-  std::string reason;  // Unless it is saved.
-  Record record;       // Only the generation is set unless it is saved.
+  Reason reason;  // Unless it is saved.
+  Record record;  // Only the generation is set unless it is saved.
 };
 
 Answer why(const Source& source, Generation generation);
@@ -37,7 +38,7 @@ class GenerationJson {
 
   void saved(fmt::memory_buffer& out, const Record& record) const;
   void unsaved(fmt::memory_buffer& out, Generation generation, State state,
-               std::string_view reason) const;
+               const Reason& reason) const;
 
  private:
   const Source& source_;

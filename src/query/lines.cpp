@@ -49,9 +49,9 @@ void GenerationText::saved(Buffer& out, const Record& record) const {
 }
 
 void GenerationText::unsaved(Buffer& out, Generation generation, State state,
-                             std::string_view reason) {
+                             const Reason& reason) {
   fmt::format_to(fmt::appender(out), "{:>10}  {:>8}  {}\n", raw(generation), word(state),
-                 printable(reason));
+                 printable(reason.text));
 }
 
 GenerationCsv::GenerationCsv(const Source& source) : source_(source) {
@@ -105,11 +105,11 @@ void GenerationCsv::saved(Buffer& out, const Record& record) const {
 }
 
 void GenerationCsv::unsaved(Buffer& out, Generation generation, State state,
-                            std::string_view reason) const {
+                            const Reason& reason) const {
   append(out, opening_);
   number(out, generation);
   text(out, word(state));
-  text(out, reason);
+  text(out, reason.text);
   append(out, ",,,,,,,,,,,,,,,,,,,,,,\n");
 }
 

@@ -15,7 +15,7 @@ class GenerationText {
 
   void saved(fmt::memory_buffer& out, const Record& record) const;
   static void unsaved(fmt::memory_buffer& out, Generation generation, State state,
-                      std::string_view reason);
+                      const Reason& reason);
 
  private:
   Detail detail_;
@@ -35,7 +35,7 @@ class GenerationCsv {
 
   void saved(fmt::memory_buffer& out, const Record& record) const;
   void unsaved(fmt::memory_buffer& out, Generation generation, State state,
-               std::string_view reason) const;
+               const Reason& reason) const;
 
  private:
   const Source& source_;

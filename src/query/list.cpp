@@ -33,21 +33,25 @@ void stream(Source source, const ListOptions& options, const Format& format,
   }
 
   Output out(write);
-  const auto unsaved = [&](Span span, State state, const std::string& reason) {
+  const auto unsaved = [&](Span span, State state, const Reason& reason) {
     // Steps that are numbered by date or in seconds skip millions.
     constexpr std::uint64_t kMostSkippedListed = 1'000;
-    if ((reason == kSkippedNumber || reason == kNotMarked) && span.size() > kMostSkippedListed) {
+    if ((reason.text == kSkippedNumber || reason.text == kNotMarked) &&
+        span.size() > kMostSkippedListed) {
       return format.unsaved(out.buffer(), span.from, state,
-                            fmt::format("{}, nor any step up to {}", reason, raw(span.last())));
+                            Reason(reason.code, fmt::format("{}, nor any step up to {}",
+                                                            reason.text, raw(span.last()))));
     }
     for (Generation g = span.from; g < span.end; ++g)
       format.unsaved(out.buffer(), g, state, reason);
   };
-  const Sweep sweep{
-      .level = kEntriesOnly,
-      .detail = options.chains ? Detail::with_chains : Detail::without_chains,
-      .saved = [&](const Record& record) { format.saved(out.buffer(), record); },
-      .dropped = [&](Span span, const auto& reason) { unsaved(span, State::dropped, reason); }};
+  const Sweep sweep{.level = kEntriesOnly,
+                    .detail = options.chains ? Detail::with_chains : Detail::without_chains,
+                    .saved = [&](const Record& record) { format.saved(out.buffer(), record); },
+                    .dropped =
+                        [&](Span span, const auto& reason) {
+                          unsaved(span, State::dropped, Reason::of_drop(reason));
+                        }};
 
   append(out.buffer(), heading);
   Span left{window.all.from, options.range.to ? window.all.end : Generation{UINT64_MAX}};
@@ -81,7 +85,7 @@ void stream(Source source, const ListOptions& options, const Format& format,
     over = progress.over;
   }
 
-  const std::string reason = progress.pending_reason();
+  const Reason reason = progress.pending_reason();
   if (!options.range.to || too_far(left, progress)) left.end = progress.end + progress.pending;
   unsaved(left, State::pending, reason);
   out.flush();

@@ -53,7 +53,7 @@ void add_reasons(const Source& source, const Window& window, const Grid& grid,
   for (std::size_t i = 0; i < cells.size(); ++i) {
     const Span span = grid.part(i);
     if (span.end > window.progress.end && window.doubt.empty()) {
-      reasons[i] = window.progress.pending_reason();
+      reasons[i] = window.progress.pending_reason().text;
     } else if (reasons[i].empty() && cells[i].dropped == span.size()) {
       if ((!entry || entry->end() <= span.from) && lookups_left-- > 0) {
         entry = source.entry(span.from);

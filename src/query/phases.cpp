@@ -104,7 +104,8 @@ Json phases(const Source& source, Generation step) {
   if (const auto later = marked_steps_after(source, step)) return phases(*later, step);
   const Answer answer = why(source, step);
   if (!answer.record.step) {
-    throw BadInput(fmt::format("step {} is {}: {}", raw(step), word(answer.state), answer.reason));
+    throw BadInput(
+        fmt::format("step {} is {}: {}", raw(step), word(answer.state), answer.reason.text));
   }
   const Step& own = *answer.record.step;
   PhaseReader reader(generations_of(source, {step, step}).source);

@@ -12,8 +12,6 @@ namespace {
 constexpr std::uint64_t kPiecesInBlock = 32;
 // The first steps are held against so many, and are not shown before.
 constexpr std::size_t kFirstMarkedSteps = 8;
-constexpr std::string_view kLostMarks = "its marks were lost, if the program made any";
-constexpr std::string_view kUnsavedGenerations = "the run ended before its generations were saved";
 
 using MarkedSteps = std::span<const MarkedStep>;
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "record/reason.h"
+
 namespace lastin {
 namespace {
 
@@ -257,7 +259,7 @@ void StepBuilder::doubt(std::string_view clause) {
 
 void StepBuilder::add_dropped(const std::string& reason) {
   if (!open_ || !open_->dropped.empty()) return;
-  open_->dropped = "a generation of it was dropped, since " + reason;
+  open_->dropped = std::string(drop_text::kPartDroppedSince) + reason;
 }
 
 bool StepBuilder::has_call_of_loop() const {

@@ -7,6 +7,7 @@
 
 #include <memory>
 
+#include "record/reason.h"
 #include "steps/step_builder.h"
 #include "steps/step_rule.h"
 
@@ -75,9 +76,9 @@ class CutParts {
 // The doubt about a reader's steps after those dropped generations.
 std::string uncounted_text(std::string_view barrier, Generation first, Generation end);
 
-// Reasons for dropped steps.
-inline constexpr std::string_view kSkippedNumber = "the program did not mark it";
-inline constexpr std::string_view kAmongDropped =
-    "it lies among dropped generations, or next to them";
+using drop_text::kAmongDropped;
+using drop_text::kLostMarks;
+using drop_text::kSkippedNumber;
+using drop_text::kUnsavedGenerations;
 
 }  // namespace lastin

@@ -42,5 +42,7 @@ def test_drops_behind_a_paused_node_name_it_though_the_barrier_has_stopped_since
         "simulation": {"faults": [{"kind": "pause", "node": 2, "at_us": 800_000,
                                    "us": 4_000_000}]}})
     lastin.run("replay", "--simulate", workload, "--buffer-records", 4_096)
-    reasons = {row["reason"] for row in lastin.json("list", "step") if row["state"] == "dropped"}
-    assert reasons == {"too many earlier records were waiting for a node that did not answer"}
+    reasons = {(row["reason_code"], row["reason"]) for row in lastin.json("list", "step")
+               if row["state"] == "dropped"}
+    assert reasons == {
+        ("unreachable", "too many earlier records were waiting for a node that did not answer")}

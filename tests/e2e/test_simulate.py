@@ -58,6 +58,7 @@ def test_a_killed_node_is_named_and_the_records_stay(lastin):
     assert lastin.json("why", "step", 100)[0]["state"] == "saved"
     [later] = lastin.json("why", "step", 200)
     assert later["state"] == "pending" and "node 7" in later["reason"]
+    assert (later["reason_code"], later["reason_nodes"]) == ("run_failed", "7")
 
 
 def test_bad_conditions_are_refused_before_anything_is_recorded(lastin):

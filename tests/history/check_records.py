@@ -113,6 +113,7 @@ def records_are_well_formed(history):
         if answer.state != "saved":
             record = answer.record
             yield answer.state in ("dropped", "pending") and record.get("reason") \
+                and record.get("reason_code", "other") != "other" \
                 and not {"last", "cause", "chain"} & set(record), f"{answer}: {answer.text}"
     for answer in saved(history):
         record = answer.record

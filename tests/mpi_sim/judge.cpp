@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "record/reason.h"
+
 namespace lastin::mpi_sim {
 namespace {
 
@@ -334,7 +336,8 @@ void Ledger::append(BarrierId barrier, Record record) {
 }
 
 void Ledger::drop(BarrierId barrier, Generation generation, const std::string& reason) {
-  ++take(barrier, generation).dropped[reason];
+  const bool is_new = take(barrier, generation).dropped[reason]++ == 0;
+  if (is_new && Reason::of_drop(reason).code == kOtherReason) ++breaches_;
 }
 
 void Ledger::close(BarrierId barrier, const std::string& failure) {

@@ -45,7 +45,7 @@ class Golden : public testing::Test {
   Source source_{nullptr, std::make_shared<RunInfo>(RunInfo{.name = "night"}), {{}, {"step"}}};
   Answer answer_{
       State::saved,
-      "",
+      {},
       {.generation = Generation{17},
        .triggered_ns = 231'500'000,
        .duration_ns = 18'960'000,
@@ -175,7 +175,7 @@ TEST_F(Golden, folded) {
 }
 
 TEST_F(Golden, dropped) {
-  answer_ = {State::dropped, "no collector answered", {Generation{1ULL << 40}}};
+  answer_ = {State::dropped, Reason::of_drop("no collector answered"), {Generation{1ULL << 40}}};
   check();
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "record/reason.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -32,9 +34,6 @@ constexpr std::uint64_t kSamplesToHalve = 512;
 
 // Twenty seconds of a solver.
 constexpr std::size_t kLeastHeld = std::size_t{1} << 20;
-
-constexpr const char* kTooManyWalks =
-    "more generations needed their paths followed at once than the agent had time or room for";
 
 // Up, since it is a bound.
 Nanos stored_error(Nanos error_ns) { return round_to_5_bits(error_ns + error_ns / 15); }
@@ -187,7 +186,7 @@ void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint
     if (std::exchange(previous_lost_, false)) {
       lose(1, jump_reason_);  // Its duration is not known.
     } else if (depth == Depth::dropped) {
-      lose(1, kTooManyWalks);
+      lose(1, std::string(drop_text::kTooManyWalks));
     } else {
       Batch& batch = sealed_ ? open_batch(rows.rows.size() - i) : batches_.back();
       RecordColumns& columns = batch.columns;
@@ -330,7 +329,7 @@ void ColumnRecorder::on_walked(Walk&& walk) {
       std::min(slow_ns - walk.path.explained_ns(), walk.path.gaps_ns() + unseen_ns);
   if (walk.id.chain == 0 && followed.unusual && 2 * unexplained_ns > slow_ns) {
     if (walk.began_late && slow_ns >= kSlowNs && previous_ - walk.triggered > kLongestLateTurnNs) {
-      batch->dropped[generation] = "its path was overwritten before it could be walked";
+      batch->dropped[generation] = drop_text::kPathOverwritten;
     }
     const Label op = unseen_ns > walk.path.gaps_ns() ? walk.path.first().op : Label("(folded)");
     walk.path.charge({CauseKind::unknown, walk.rank, walk.rank, op, unexplained_ns});
@@ -431,7 +430,7 @@ void ColumnRecorder::give_up_walks(const std::string& reason) {
 
 void ColumnRecorder::close(const std::string& failure) {
   if (sink_ == nullptr) return;
-  give_up_walks(failure.empty() ? "the run ended before its walk did" : failure);
+  give_up_walks(failure.empty() ? std::string(drop_text::kEndedBeforeWalk) : failure);
   if (const auto window = account_.finish(name_->name())) sink_->add_totals(*window);
   std::exchange(sink_, nullptr)->close(id_, failure);
 }

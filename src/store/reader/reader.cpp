@@ -71,14 +71,14 @@ struct Reader::State {
   }
 };
 
-std::string Progress::pending_reason() const {
+Reason Progress::pending_reason() const {
   if (!doubt.empty()) throw Unsure(doubt);
-  if (silent_ns) return "the run is silent: its job is gone, suspended or cut off";
-  if (!over) return "it has not been triggered yet, or its record is on its way";
-  if (!incomplete.empty()) return fmt::format("the recording ends before it: {}", incomplete);
-  if (closed && failure.empty()) return "the run ended before it";
-  if (closed) return fmt::format("the run ended before it: {}", failure);
-  return fmt::format("the run ended before it was saved: {}", failure);
+  if (silent_ns) return {"run_silent", "the run is silent: its job is gone, suspended or cut off"};
+  if (!over) return {"run_open", "it has not been triggered yet, or its record is on its way"};
+  if (!incomplete.empty()) return {"run_incomplete", "the recording ends before it: " + incomplete};
+  if (closed && failure.empty()) return {"run_ended", "the run ended before it"};
+  if (closed) return {"run_failed", "the run ended before it: " + failure};
+  return {"run_failed", "the run ended before it was saved: " + failure};
 }
 
 Reader::Reader(Connect connect) : state_(std::make_unique<State>()) {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "record/reason.h"
 #include "store/log/log.h"
 
 namespace lastin {
@@ -50,7 +51,7 @@ struct Progress {
   std::optional<Nanos> silent_ns;
 
   // Why a generation from `end` on is pending. Throws Unsure if there is doubt.
-  [[nodiscard]] std::string pending_reason() const;
+  [[nodiscard]] Reason pending_reason() const;
 };
 
 template <class Item>

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "record/reason.h"
+
 namespace lastin {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr std::size_t kSpareDrops = 1'024;
 bool Inbox::overflows(BarrierId barrier, Generation first, std::uint64_t count) {
   if (size() < most_records_) return false;
   if (!overflow_.contains(barrier)) {
-    calls_.emplace_back(barrier, Dropped{first, 0, "records came faster than they were sent"});
+    calls_.emplace_back(barrier, Dropped{first, 0, std::string(drop_text::kInboxFull)});
     overflow_.emplace(barrier, calls_.size() - 1);
   }
   auto& range = std::get<Dropped>(calls_[overflow_[barrier]].second);

@@ -6,6 +6,7 @@
 
 #include "record/batch.h"
 #include "record/lost_record.h"
+#include "record/reason.h"
 #include "store/log/codec.h"
 
 namespace lastin {
@@ -120,7 +121,7 @@ void Outbox::append_totals(std::string piece) {
 void Outbox::drop(Generation first, std::uint64_t count, const std::string& reason) {
   if (closed_ || first < next_) return;
   if (first > next_) {
-    drop(next_, first - next_, stopped_.value_or("its record never reached the barrier's writer"));
+    drop(next_, first - next_, stopped_.value_or(std::string(drop_text::kNeverHandedOver)));
   }
   if (count == 0) return;
   seal_batch();
@@ -128,10 +129,7 @@ void Outbox::drop(Generation first, std::uint64_t count, const std::string& reas
       !reason.empty() && unconfirmed_weight_ < (buffer_records_ + kSpareRanges) * record_weight_;
   if (own_reason || !(overflowing_ && crowded())) {
     const bool overflows = !own_reason && full();
-    std::string why = overflows ? fmt::format(
-                                      "the collectors were down, cut off or too slow, and "
-                                      "the buffer of {} records was full",
-                                      buffer_records_)
+    std::string why = overflows ? fmt::format(drop_text::kBufferFull, buffer_records_)
                                 : reason.substr(0, kMaxReasonBytes);
     if (why != drop_reason_) seal_dropped();
     drop_reason_ = std::move(why);
