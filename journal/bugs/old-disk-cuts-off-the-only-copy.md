@@ -13,4 +13,4 @@ Fixed. Found by a model reading the code.
 **On the way.** The first form let only one peer take the hole, and the third never caught up. Nor was anything past a hole fetched. The simulator showed both, in 6 of 6,000 seeds.
 
 **Cost.** An entry that was never saved, whose one copy is damaged while another collector restarts, looks just the same. It used to be cut off, and now gives status 3 unless its writer sends it again.
-The simulator knows which entries those are, and excuses only them.
+The simulator knows which entries those are, and excuses only them, and only if another collector did restart.

@@ -128,6 +128,8 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   void on_work_done() final;
   void on_recording_stopped(const std::string& reason) final;
   bool drain() final;
+  std::string unannounced_logs() final { return host_.unannounced_logs(); }
+  bool announce_logs(std::string_view logs) final { return host_.announce_logs(logs); }
   [[nodiscard]] bool idle() const final;
   void report_silence();
 

@@ -41,6 +41,11 @@ class Host : public Wire {
   virtual void warn(std::string_view /*line*/) {}
   // The sink has had its last record. True once the process could be killed without losing one.
   virtual bool try_to_finish() { return true; }
+  // After that: some of the barriers of which the store may never have heard, encoded. Without
+  // them, a run whose other barriers are whole would read as ended.
+  virtual std::string unannounced_logs() { return {}; }
+  // Takes those of several nodes, end to end. True if this node has told the store of them.
+  virtual bool announce_logs(std::string_view /*logs*/) { return false; }
 };
 
 }  // namespace lastin

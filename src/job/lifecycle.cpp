@@ -19,12 +19,18 @@ constexpr Nanos kTellPeriodNs = 10 * kMilli;
 constexpr Nanos kLeastCensusPauseNs = 2 * kMilli;
 constexpr Nanos kMostCensusPauseNs = 100 * kMilli;
 constexpr Nanos kDrainPeriodNs = 2 * kMilli;
+// One log is enough to show that the run is incomplete, and `lastin recover` brings the others.
+constexpr std::size_t kEnoughUnannouncedBytes = 8U << 10;
 
 }  // namespace
 
 void Stranded::add(const Stranded& more) {
   if (more.ops > 0 && (ops == 0 || more.first < first)) first = more.first;
   ops += more.ops;
+}
+
+void Lifecycle::Tally::add_unannounced(std::string_view logs) {
+  if (unannounced_logs.size() < kEnoughUnannouncedBytes) unannounced_logs += logs;
 }
 
 Lifecycle::Lifecycle(const Layout& layout, Mesh& mesh, const FailureDetector& detector,
@@ -92,6 +98,7 @@ void Lifecycle::answer_census() {
   // The profiler's messages may then have been lost uncounted.
   if (recording_stopped_) tally_.work[raw(Lane::profiler)] = {};
   tally_.stranded.add({listener_.unfinished_ops(), mesh_.self()});
+  if (last_census_) tally_.add_unannounced(listener_.unannounced_logs());
   const bool same = std::exchange(previous_tally_, tally_) == tally_;
   if (parent_) {
     ByteWriter& out = mesh_.compose(MessageType::tally);
@@ -101,6 +108,7 @@ void Lifecycle::answer_census() {
     }
     out.varint(tally_.stranded.ops);
     out.id(tally_.stranded.first);
+    out.bytes(tally_.unannounced_logs);
     mesh_.send(*parent_, out.view());
   } else if (last_census_) {
     stop();
@@ -119,7 +127,11 @@ void Lifecycle::answer_census() {
 }
 
 void Lifecycle::stop() {
-  tell_children(mesh_.compose(MessageType::stop));
+  std::string& logs = tally_.unannounced_logs;
+  if (!logs.empty() && listener_.announce_logs(logs)) logs.clear();
+  ByteWriter& out = mesh_.compose(MessageType::stop);
+  out.bytes(logs);
+  tell_children(out);
   end(0);
 }
 
@@ -225,8 +237,10 @@ bool Lifecycle::on_message(MessageType type, NodeId from, ByteReader& in) {
       count.received += in.varint();
     }
     tally_.stranded.add({in.varint(), in.node()});
+    tally_.add_unannounced(in.rest());
     --*untallied_;
   } else if (type == MessageType::stop) {
+    tally_.unannounced_logs = in.rest();
     stop();
   } else {
     stop_recording(std::string(in.text()));

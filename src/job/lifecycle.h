@@ -33,6 +33,9 @@ class Lifecycle {
     virtual void on_recording_stopped(const std::string& reason) = 0;
     // No more records can be completed. Called until it says that this node's are safe.
     virtual bool drain() = 0;
+    // After that, as in job/host.h.
+    virtual std::string unannounced_logs() = 0;
+    virtual bool announce_logs(std::string_view logs) = 0;
     // Nothing can happen here until a message comes.
     [[nodiscard]] virtual bool idle() const = 0;
     [[nodiscard]] virtual std::size_t unfinished_ops() const { return 0; }
@@ -79,6 +82,10 @@ class Lifecycle {
   struct Tally {
     std::array<WorkCount, kLanes> work;
     Stranded stranded;
+    // They go up with the last census, and down with the word to stop until a node announces them.
+    std::string unannounced_logs;
+
+    void add_unannounced(std::string_view logs);
     bool operator==(const Tally&) const = default;
   };
 

@@ -6,9 +6,12 @@
 
 #include <cstdio>
 
+#include "job/environment.h"
 #include "job/exit_notice.h"
 #include "job/failure_file.h"
 #include "net/sodium.h"
+#include "store/log/codec.h"
+#include "store/writer/spool_file.h"
 
 namespace lastin {
 namespace {
@@ -183,6 +186,28 @@ RecordSink& PosixHost::sink() {
                        settings.buffer_records, settings.leftover_dir, kBatchRecords, sealed_});
   }
   return *shipper_;
+}
+
+std::string PosixHost::unannounced_logs() try {
+  if (!shipper_) return {};
+  ByteWriter out;
+  for (const Log& log : shipper_->unannounced_logs()) codec::put(out, log);
+  return out.str();
+} catch (const std::bad_alloc&) {
+  return {};
+}
+
+bool PosixHost::announce_logs(std::string_view logs) try {
+  Write names{{{membership_.run}}};
+  for (ByteReader in(logs); !in.done();) codec::get(in, names.parcels.emplace_back().log);
+  if (shipper_ && shipper_->announce(names)) return true;
+  // With a --store, the launcher's folder may be on the very file system that does not answer.
+  const std::string job_dir = variable(kJobDirVariable);
+  if (membership_.self == NodeId{0} && membership_.settings.store.empty() && !job_dir.empty())
+    write_log_names(job_dir, std::move(names));
+  return false;
+} catch (const std::exception&) {
+  return false;  // The files for `lastin recover` still have them.
 }
 
 }  // namespace lastin

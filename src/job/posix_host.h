@@ -60,6 +60,8 @@ class PosixHost final : public Host {
   Nanos since_launch_ns() override;
   void warn(std::string_view line) override;
   bool try_to_finish() override { return !shipper_ || shipper_->try_to_finish(); }
+  std::string unannounced_logs() override;
+  bool announce_logs(std::string_view logs) override;
 
  private:
   void receive_from_socket(Core& core);

@@ -1,6 +1,7 @@
 """Jobs of which no process is left to say that they ended, and those that only look so."""
 
 import contextlib
+import contextlib
 import socket
 import subprocess
 import threading
@@ -8,9 +9,11 @@ import time
 
 import psutil
 import pytest
+from bench.mpi.jobs import MPICH
 from conftest import preloading, wait_until
 from live_run import (FOREVER, SAMPLE_NODE, family, is_gone, lockstep, saved, start_collectors,
                       wait_for_saved)
+from mpi_programs import mpirun
 from standing import Collectors
 from whole_job import NO_LOCKS, OtherMachine, kill_for_good, start_with_own_collectors, suspended
 
@@ -95,6 +98,23 @@ def test_delete_spares_a_run_of_one_machine_whose_collectors_are_dead(lastin):
         wait_until(lambda: all(map(is_gone, collectors)))
         assert "still recording" in lastin.refused("delete", "--run", "night", status=3)
     # Its launcher starts them again.
+    wait_for_saved(lastin, saved(lastin) + 20)
+
+
+def test_collectors_of_one_machine_that_keep_dying_are_back_within_five_seconds(lastin):
+    job = lastin.start("run", "--", *mpirun(MPICH, 2, SAMPLE_NODE, FOREVER))
+    wait_for_saved(lastin, 1)
+    killed = set()
+
+    def successors():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return {one for one in psutil.Process(job.pid).children()
+                    if "collector" in one.cmdline()} - killed
+
+    while len(killed) < 36:
+        for collector in wait_until(successors, 5, "a successor"):
+            collector.kill()
+            killed.add(collector)
     wait_for_saved(lastin, saved(lastin) + 20)
 
 

@@ -6,8 +6,10 @@ import shutil
 import signal
 
 import pytest
+from bench.mpi.jobs import MPICH
 from conftest import LASTIN, free_ports, json_lines, wait_until
 from live_run import SAMPLE_NODE, family, is_gone, lockstep, wait_for_saved
+from mpi_programs import mpirun
 from standing import RATE, Collectors, record, start_load
 
 
@@ -177,6 +179,25 @@ def test_the_barriers_of_a_host_that_is_cut_off_from_the_collectors_are_pending(
     assert "lastin recover" in errors[cut], errors
     wait_until(lambda: lastin.json("runs", *collectors.flags)[0]["state"] == "incomplete")
     assert lastin.json("why", names[cut], 3, *collectors.flags)[0]["state"] == "pending"
+
+
+@pytest.mark.parametrize("cut", ["0", "1", "01"])
+def test_under_mpirun_too_the_barriers_of_roots_that_are_cut_off_are_pending(lastin, cut):
+    """Each rank is the root of one barrier. The launcher cannot see the files that they leave."""
+    store = Collectors(lastin).start().ready().flags
+    nowhere = ",".join(f"127.0.0.1:{port}" for port in free_ports(3))
+    script = (f"case {cut} in *$PMI_RANK*) export LASTIN_COLLECTORS={nowhere};; esac; "
+              'LASTIN_LEFTOVER_DIR=local exec "$0" 5 root 1 0')
+    lastin.run("run", *store, "--", *mpirun(MPICH, 2, "sh", "-c", script, SAMPLE_NODE))
+    files = list(lastin.folder.glob("local/*.undelivered"))
+    assert len(files) == len(cut)
+    assert [run["state"] for run in lastin.json("runs", *store)] == ["incomplete"]
+    for root, barrier in enumerate(["step", "own"]):
+        [answer] = lastin.json("why", barrier, 0, *store)
+        assert answer.get("reason_code") == ("run_incomplete" if str(root) in cut else None)
+    for file in files:
+        lastin.run("recover", file, *store)
+    assert [(run["state"], run["saved"]) for run in lastin.json("runs", *store)] == [("ended", 6)]
 
 
 def test_a_replaced_collector_that_is_back_at_its_old_address_stands_aside(lastin):

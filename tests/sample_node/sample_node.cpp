@@ -2,12 +2,14 @@
 //
 // Each step sleeps 2 ms and sums node + step over all nodes at the barrier "step". On NODE, FAULT
 // is `throw` (the op fails in step NUMBER), `quit` (exits with 0 in step NUMBER) or `status` (exits
-// with NUMBER after a clean finish). With NODE `odd`, that is every odd node.
+// with NUMBER after a clean finish). With NODE `odd`, that is every odd node. `root` is no fault:
+// NODE also has a barrier to itself, named "own", and arrives there once.
 #include <unistd.h>
 
 #include <array>
 #include <cstdio>
 #include <lastin/lastin.hpp>
+#include <optional>
 #include <thread>
 
 int main(int argc, char** argv) {
@@ -22,7 +24,10 @@ int main(int argc, char** argv) {
     const std::uint64_t number = fault.empty() ? 0 : std::stoull(words[3]);
     const lastin::Op work = runtime.op("work");
     const lastin::Barrier barrier = runtime.barrier("step", {.values = 1});
+    std::optional<lastin::Barrier> own;
+    if (fault == "root") own = runtime.barrier("own", {.members = {{node, node}}});
     lastin::Event after = runtime.start();
+    if (own) runtime.spawn(work, after, [barrier = *own] { barrier.arrive(0); });
     double total = 0;
     for (std::uint64_t step = 0; step < std::stoull(words.at(0)); ++step) {
       runtime.spawn(work, after, [=] {

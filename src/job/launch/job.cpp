@@ -11,11 +11,13 @@
 #include "job/launch/supervise.h"
 #include "net/key.h"
 #include "store/log/job_folder.h"
+#include "store/writer/spool_file.h"
 
 namespace lastin {
 namespace {
 
 constexpr int kRenewalCheckMs = 60'000;
+constexpr int kRestartCheckMs = 100;
 constexpr Patience kPatienceWhenKilled{std::chrono::seconds(1), std::chrono::seconds(1)};
 
 // The store is the one folder that all hosts of an MPI job must share. Null if none can be written.
@@ -64,7 +66,8 @@ std::string close_runs(RunSetup& setup, const std::string& job_dir, const Termin
       continue;
     // A script's earlier programs are not to blame for its status.
     const bool failed = ending.status != 0 && &run == &runs.back();
-    answered = setup.leave_note(run.info, failed ? ending.how : kJobEnded);
+    answered = setup.leave_note(run.info, failed ? ending.how : kJobEnded,
+                                logs_in_spool_files(job_dir, run.info.id));
   }
   if (runs.empty()) return "";
   ByteWriter out;
@@ -105,7 +108,8 @@ JobResult run_job(RunSetup& setup, Meeting meeting, const std::vector<std::strin
     renewed = now;
     work_aside(store, kPatienceAtEnd, [&] { return dir->renew(now), std::string(); });
   };
-  JobResult result{supervise(children, {.blame = blame, .tick = tick, .tick_ms = kRenewalCheckMs})};
+  const auto tick_ms = [&] { return setup.lacks_collector() ? kRestartCheckMs : kRenewalCheckMs; };
+  JobResult result{supervise(children, {.blame = blame, .tick = tick, .tick_ms = tick_ms})};
   if (!dir) return result;
   const auto closed = work_aside(store, kPatienceAtEnd, [&] {
     const std::unique_ptr<JobDir> removed_last = std::move(dir);

@@ -40,6 +40,7 @@ class RunSetup {
   // As in Recording.
   void begin(const RunInfo& run);
   void stay_connected();
+  [[nodiscard]] bool lacks_collector() const { return recording_ && recording_->lacks_collector(); }
   void outlived_nodes();
   // `how` it ended, as in "node 5 was killed by signal 9". Never throws. False if the store is
   // silent.

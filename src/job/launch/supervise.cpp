@@ -23,7 +23,7 @@ class Supervisor {
   Termination run() {
     while (children_.alive() > 0 || awaits_descendants()) {
       std::array<pollfd, 2> watched{{{children_.signal_fd(), POLLIN}, {hooks_.wake_fd, POLLIN}}};
-      const int usual_ms = hooks_.tick ? hooks_.tick_ms : -1;
+      const int usual_ms = hooks_.tick ? hooks_.tick_ms() : -1;
       poll(watched.data(), watched.size(), ending_.status != 0 ? kEndingTickMs : usual_ms);
       std::optional<pid_t> changed;
       while (const auto caught = children_.next_signal()) {

@@ -14,9 +14,9 @@ struct Supervision {
   std::function<void(const Children::Exit&)> exited = [](const Children::Exit&) {};
   // One on another host, after which the children are ended as after one of their own.
   std::function<std::optional<Termination>()> failure = [] { return std::nullopt; };
-  // If set, called every `tick_ms` at least, and whenever `wake_fd` is readable.
+  // If set, called every `tick_ms()` at least, and whenever `wake_fd` is readable.
   std::function<void()> tick;
-  int tick_ms = 50;
+  std::function<int()> tick_ms = [] { return 50; };
   int wake_fd = -1;
   // After a failure or a signal, nodes and their descendants have this long to end by themselves.
   // Another launcher is never killed, and this only limits the wait for what it leaves behind.

@@ -115,6 +115,10 @@ void LocalCollectors::restart_dead() {
   }
 }
 
+bool LocalCollectors::any_dead() const {
+  return std::ranges::any_of(children_, [](const Child& child) { return !child.pid; });
+}
+
 void LocalCollectors::join(const StoreFolder& folder) {
   for (const Slot slot : all_slots(kReplicas)) {
     refuse_if_anothers(folder, folder.collector(slot) / kDataFile, W_OK);

@@ -28,8 +28,9 @@ class LocalCollectors {
 
   [[nodiscard]] const std::vector<std::string>& addresses() const { return addresses_; }
 
-  // Call it after SIGCHLD and now and then. One that keeps dying waits for a call a second later.
+  // Call it after SIGCHLD, and often while any_dead(). One that keeps dying starts once a second.
   void restart_dead();
+  [[nodiscard]] bool any_dead() const;
 
  private:
   struct Child {

@@ -19,7 +19,7 @@ namespace {
 // A batch system that kills the job reaches its other processes meanwhile.
 constexpr std::chrono::milliseconds kLeastRestartPause{100};
 // The pause doubles for as long as each successor dies young.
-constexpr std::chrono::milliseconds kLongestRestartPause{3'000};
+constexpr std::chrono::milliseconds kLongestRestartPause{800};
 constexpr std::chrono::milliseconds kYoungCollector{1'000};
 // Each has told the job's standard error why, and the next would do the same.
 constexpr int kMostFailedStarts = 3;

@@ -183,6 +183,8 @@ void Recording::stay_connected() {
   }
 }
 
+bool Recording::lacks_collector() const { return state_->local && state_->local->any_dead(); }
+
 bool Recording::leave_note(const RunInfo& run, const std::string& how,
                            const std::filesystem::path& leftover_dir,
                            std::vector<Log> elsewhere) try {

@@ -62,6 +62,8 @@ class Recording {
   // After begin() it also reaches those that were slow or are new, so that they can tell whether
   // this process lives. It never blocks.
   void stay_connected();
+  // One that kept dying waits for a later call of that, which no signal will prompt.
+  [[nodiscard]] bool lacks_collector() const;
   // Once this host's nodes have ended. The end of this process then says nothing of the run, since
   // they may have left records for `lastin recover`.
   void outlived_nodes();

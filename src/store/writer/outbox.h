@@ -69,6 +69,7 @@ class Outbox {
   [[nodiscard]] Generation due() const { return due_; }
   [[nodiscard]] bool closed() const { return closed_; }
   [[nodiscard]] bool settled() const { return confirmed_ && unconfirmed_weight_ == 0; }
+  [[nodiscard]] bool is_known_to_store() const { return confirmed_; }
   // It holds no entry, and no generation that is yet to be sealed.
   [[nodiscard]] bool empty() const { return held_.empty() && sealed_ == next_; }
   [[nodiscard]] bool crowded() const;

@@ -129,6 +129,31 @@ class ThreadedShipper final : public Shipper {
     return finished_ || !thread_.joinable();
   }
 
+  [[nodiscard]] std::vector<Log> unannounced_logs() const override {
+    return writer_.unannounced_logs();
+  }
+
+  bool announce(Write names) override {
+    if (!finished_ || !writer_.settled()) return false;
+    for (Parcel& parcel : names.parcels) writer_.correct_places(parcel.log);
+    const Request request = std::move(names);
+    const LocalTime limit = channel_.now() + kFinishGrace;
+    std::set<Slot> asked;
+    std::size_t ended = 0;
+    std::size_t taken = 0;
+    while (ended < channel_.slots() && channel_.now() < limit) {
+      for (const Slot slot : all_slots(channel_.slots())) {
+        if (!channel_.busy(slot) && asked.insert(slot).second) channel_.send(slot, request);
+      }
+      for (const Outcome& outcome : channel_.wait(limit)) {
+        if (!asked.contains(outcome.slot)) continue;
+        ++ended;
+        if (outcome.reply && outcome.reply->problem.empty()) ++taken;
+      }
+    }
+    return taken >= 2;
+  }
+
  private:
   // A process that is the root of no barrier has no timer, so `rouse` starts it.
   template <class Call>

@@ -9,6 +9,7 @@
 
 #include "base/redo_log.h"
 #include "record/sink.h"
+#include "store/log/protocol.h"
 #include "store/writer/outbox.h"
 
 namespace lastin {
@@ -33,6 +34,11 @@ class Shipper : public RecordSink {
   virtual Delivery finish() = 0;
   // Starts the same without waiting. True once finish() would return at once.
   virtual bool try_to_finish() = 0;
+  // After that, as in Writer.
+  [[nodiscard]] virtual std::vector<Log> unannounced_logs() const = 0;
+  // After that too: tells the collectors of other writers' logs, unless they have not even taken
+  // this one's. It waits under half a second, and gives whether two have them.
+  virtual bool announce(Write names) = 0;
   // For producers that are not an application, such as the simulator: blocks while a buffer is
   // over half full and collectors are taking records. After it, finish() too waits while they are.
   virtual void wait_for_room() = 0;

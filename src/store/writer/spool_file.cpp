@@ -10,6 +10,8 @@
 namespace lastin {
 namespace {
 
+std::string spool_prefix(RunId run) { return fmt::format("lastin-{}-", to_hex(run)); }
+
 std::filesystem::path write_new(const std::filesystem::path& dir, const std::string& name,
                                 std::string_view bytes) {
   std::filesystem::create_directories(dir);
@@ -30,7 +32,7 @@ std::filesystem::path write_new(const std::filesystem::path& dir, const std::str
 
 std::filesystem::path write_spool_file(const std::filesystem::path& dir, NodeId node, Write spool) {
   const std::string name =
-      fmt::format("lastin-{}-{}.undelivered", to_hex(spool.runs.at(0).info.id), raw(node));
+      fmt::format("{}{}.undelivered", spool_prefix(spool.runs.at(0).info.id), raw(node));
   const std::string bytes = encode_spool(std::move(spool));
   try {
     return write_new(dir.empty() ? "." : dir, name, bytes);
@@ -39,9 +41,14 @@ std::filesystem::path write_spool_file(const std::filesystem::path& dir, NodeId 
   }
 }
 
+void write_log_names(const std::filesystem::path& dir, Write names) {
+  const std::string name = spool_prefix(names.runs.at(0).info.id) + "names";
+  put_file(dir / name, encode_spool(std::move(names)));
+}
+
 std::vector<Log> logs_in_spool_files(const std::filesystem::path& dir, RunId run) {
   std::vector<Log> logs;
-  const std::string prefix = fmt::format("lastin-{}-", to_hex(run));
+  const std::string prefix = spool_prefix(run);
   std::error_code unreadable;
   for (const auto& file : std::filesystem::directory_iterator(dir, unreadable)) {
     if (!file.path().filename().string().starts_with(prefix)) continue;

@@ -351,6 +351,21 @@ Delivery Writer::delivery() const {
   return delivery;
 }
 
+std::vector<Log> Writer::unannounced_logs() const {
+  constexpr std::size_t kMostListed = 64;
+  std::vector<Log> found;
+  for (const auto& [barrier, log] : logs_) {
+    if (found.size() < kMostListed && log.outbox.log().is_barrier() &&
+        !log.outbox.is_known_to_store())
+      found.push_back(log.outbox.log());
+  }
+  return found;
+}
+
+void Writer::correct_places(Log& log) const {
+  if (is_placed_badly(log, hosts_)) log.replicas = place(log.id, hosts_);
+}
+
 Write Writer::spool() {
   write_ahead();
   Write write{{run_}};

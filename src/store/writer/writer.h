@@ -69,6 +69,10 @@ class Writer {
   std::vector<std::string> take_disputed() { return std::exchange(disputed_, {}); }
   // What is not known to be on two collectors, and a little more.
   [[nodiscard]] Write spool();
+  // The first few dozen barriers that two collectors have never confirmed to know.
+  [[nodiscard]] std::vector<Log> unannounced_logs() const;
+  // For such a log of another writer, which has had to guess which slots share a host.
+  void correct_places(Log& log) const;
 
  private:
   struct Outgoing {
