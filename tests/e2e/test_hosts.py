@@ -148,7 +148,8 @@ def test_a_host_that_is_given_another_store_is_named(lastin):
 
 def test_a_run_over_hosts_is_over_when_all_its_nodes_have_exited(lastin):
     assert [host.wait(60) for host in start_hosts(lastin, 2, "--", "true")] == [0, 0]
-    wait_until(lambda: [run["state"] != "open" for run in lastin.json("runs")] == [True])
+    wait_until(lambda: [run["state"] in ("open", "silent")
+                        for run in lastin.json("runs")] == [False])
 
 
 def test_a_store_that_cannot_be_made_stops_no_host(lastin):

@@ -371,7 +371,8 @@ def test_a_run_with_no_launcher_is_closed_when_its_writer_is_killed(lastin, edge
     kill_together(*others * (transport == "udp"), keeper, agent)
     if transport == "udp":
         job.terminate()
-    wait_until(lambda: lastin.json("runs", *store)[0]["state"] != "open", 60, "the run's end")
+    wait_until(lambda: lastin.json("runs", *store)[0]["state"] not in ("open", "silent"), 60,
+               "the run's end")
     run, = lastin.json("runs", *store)
     assert run["state"] == "incomplete" and "the agent on rank 0's host" in run["note"], run
     job.terminate()

@@ -321,15 +321,48 @@ def test_recover_does_not_confirm_the_one_copy_for_which_there_is_room(lastin):
     assert disks.json("why", "step", 499)[0]["state"] == "saved"
 
 
+def lone_collector_of(folder):
+    """Of a job on two hosts."""
+    def hosts_of_three():
+        with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
+            hosts = {one: os.readlink(f"/proc/{one.pid}/ns/uts") for one in collectors_of(folder)
+                     if one.parent().name() == "lastin-warden"}
+            return len(hosts) == 3 and hosts
+
+    hosts = wait_until(hosts_of_three, what="three collectors")
+    [lone] = [one for one in hosts if list(hosts.values()).count(hosts[one]) == 1]
+    return lone
+
+
+def test_a_job_that_ends_well_with_a_file_is_incomplete_and_can_be_made_whole(lastin):
+    launchers = start_job(lastin, "night", hosts=2, steps=3000)
+    [folder] = wait_until(lambda: list(lastin.folder.glob(f"{STORE}/job-*")), what="its folder")
+    kill_for_good(lone_collector_of(folder))
+    wait_until(lambda: lastin.json("barriers", status=None), what="its barrier")
+    follower = lastin.start("list", "step", "--follow", stdout=subprocess.DEVNULL)
+    assert [launcher.wait(120) for launcher in launchers] == [0, 0]
+    assert "silent" not in follower.communicate(timeout=20)[1] and follower.returncode == 0
+    [run] = lastin.json("runs")
+    assert run["state"] == "incomplete" and "exited" in run["note"], run
+
+    wait_until(lambda: not collectors_of(folder), what="the collectors' end")
+    lastin.run("recover", *lastin.folder.glob("*.undelivered"))
+    lastin.run("verify", "--repair")
+    addition = next(folder.glob("*.added-*"))
+    damaged = bytearray(addition.read_bytes())
+    damaged[30] ^= 1
+    addition.write_bytes(damaged)
+    lastin.run("verify", status=1)
+    lastin.run("verify", "--repair")
+    assert [(run["state"], run["saved"]) for run in lastin.json("runs")] == [("ended", 3000)]
+
+
 def test_a_recovered_job_reads_the_same_without_any_one_addition(lastin):
     launchers = start_job(lastin, "night", hosts=2, steps=1_000_000)
     wait_for_saved(lastin, 1)
     folder = folder_of(lastin, "night")
     try:
-        wait_until(lambda: len(collectors_of(folder)) == 3, what="three collectors")
-        hosts = {one: os.readlink(f"/proc/{one.pid}/ns/uts") for one in collectors_of(folder)}
-        [lone] = [one for one in hosts if list(hosts.values()).count(hosts[one]) == 1]
-        kill_for_good(lone)
+        kill_for_good(lone_collector_of(folder))
         wait_until(lambda: any(row["pending"] > 100 for row in lastin.json("runs", status=None)))
         launchers[1].terminate()
         for launcher in launchers:
