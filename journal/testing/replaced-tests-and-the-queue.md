@@ -10,7 +10,7 @@ build, unless a witness shows that the old one was wrong?
 | The hog, and a rank that loses its core (fault tests) | Their program summed six columns a rank, not four, and made one more system call after a loss. Probably harmless, but they used neither. | Only the rate test's program does so. |
 | `own_clock.Step.culprit` | If all ranks had slept at all, a trial that the old rule judged could be void. | The old rule comes first. The new one only adds trials. |
 | The root clock's fuzz | 13 of its 40 seeds changed a type, and so let any hang pass. | Each seed runs again with types kept. Seeds 0 to 5,000 pass. It fails if a stopped recording keeps nodes from ending. |
-| Corrin's delays | Other losses of half the delay excused a miss. Before, it took one as long as the delay, though by the record's word. | Four fifths, by the nodes' logs. The rest is room for their jitter. |
+| Corrin's delays | Other losses of half the delay excused a miss. Before, it took one as long as the delay, though by the record's word. | Four fifths, by the nodes' logs. The rest is room for their jitter. It catches every-fifth-cause-is-lost. |
 
 ## As strict, or stricter
 
@@ -21,7 +21,7 @@ build, unless a witness shows that the old one was wrong?
 | The always slow rank | It passed whenever the row was not `usual`. | one-off-stands-for-the-sum |
 | The pace, a communicator in every step, uneven models, output | A job is void before its record is read, so no outcome is chosen. The limits are the old ones. | short-backlog-is-shed, long-delay-is-undercharged, and a sleep called `running` |
 | The balanced program | It no longer demands that lastin disturb a rank. A test in the simulator now holds the `profiler` cause. | own-time-is-put-on-the-op |
-| `last_rank_is_the_truth` (fault test) | The old share holds again, but for calls whose bracket shows a hold-up. | Its author's patch |
+| `last_rank_is_the_truth` (fault test) | The old share holds again, but for calls whose bracket shows a hold-up. | runner-up-is-seldom-last |
 | `state_says_how_it_ended` (fault test) | Fewer outages excuse a state. | failure-is-not-told, which does not exercise that excuse |
 
 ## The fault tests' places
