@@ -52,8 +52,10 @@ Blamed split_excess(const Lateness& run) {
     parts.unknown_ns = left_ns;
     return parts;
   }
-  // The peers' runs hold the pause too.
-  const Nanos theirs_ns = take(run.peers->common_ns() - parts.common_ns);
+  // The peers' runs hold the pause too, and may hold lost cores as this one does.
+  const Nanos lost_alike_ns =
+      std::clamp<Nanos>(run.peers->off_core_ns, 0, parts.profiler_ns + parts.off_core_ns);
+  const Nanos theirs_ns = take(run.peers->common_ns() - parts.common_ns - lost_alike_ns);
   parts.common_ns += theirs_ns;
   (left_ns < scatter_ns(*run.peers, theirs_ns) ? parts.common_ns : parts.own_ns) += left_ns;
   return parts;

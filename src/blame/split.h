@@ -15,6 +15,7 @@ struct PeerExcess {
   Nanos median_ns = 0;
   Nanos quartile_ns = 0;  // With the late node, three quarters lost at least this.
   Nanos spread_ns = 0;    // Of the quicker half, so that slow peers cannot hide each other.
+  Nanos off_core_ns = 0;  // Of common_ns(): how much less it is without the cores that they lost.
 
   // One for each peer, in any order. A peer that lost nothing counts too.
   static PeerExcess of(std::vector<Nanos> excess_ns);

@@ -56,6 +56,29 @@ TEST(UnevenRanks, OneIsHeldAgainstThoseOfAllHosts) {
   EXPECT_NEAR(charged.common_ns, 31 * kMilli, 500 * kMicro);
 }
 
+TEST(UnevenRanks, CoresThatAllLostHideNoDelayOfOne) {
+  for (const std::uint32_t ranks_per_host : {4U, 1U}) {
+    Scenario scenario{.ranks = 4,
+                      .ranks_per_host = ranks_per_host,
+                      .step = {{Verb::allreduce, 5 * kMilli}},
+                      .steps = 60,
+                      .jitter = 0.01,
+                      .uneven_ns = {{{50, 2}, 12 * kMilli}}};
+    for (std::uint32_t rank = 0; rank < 4; ++rank)
+      scenario.delays.push_back({50, rank, DelayKind::preempted_at_work, 12 * kMilli});
+    Charges alone(scenario, "world", 50);
+    EXPECT_NEAR(alone.own_ns[2], 24 * kMilli, kMilli) << ranks_per_host;
+
+    scenario.uneven_ns.clear();
+    scenario.common_ns[50] = 12 * kMilli;
+    scenario.delays[2].length_ns = 50 * kMilli;
+    scenario.delays[3].length_ns = 45 * kMilli;
+    Charges alike(scenario, "world", 50);
+    EXPECT_NEAR(alike.own_ns[2], 50 * kMilli, kMilli) << ranks_per_host;
+    EXPECT_NEAR(alike.common_ns, 12 * kMilli, kMilli) << ranks_per_host;
+  }
+}
+
 // Each of two models makes many short ops, sums by itself, and then they exchange. The second is
 // usually the quicker.
 constexpr std::uint32_t kShortOps = 40;

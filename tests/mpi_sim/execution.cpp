@@ -31,7 +31,7 @@ Execution::Execution(Scenario scenario, std::uint32_t jittered)
       parts[part_index(split, rank, scenario_.ranks)].push_back(rank);
     }
   }
-  for (const Delay& delay : scenario_.delays) delays_.at(delay.call) = &delay;
+  for (const Delay& delay : scenario_.delays) delays_.at(delay.call).push_back(&delay);
 
   for (std::uint32_t call = 0; call < scenario_.calls(); ++call) {
     Nanos work_ns = scenario_.statement(call).work_ns;
@@ -56,7 +56,8 @@ const Part& Execution::part_of(std::uint32_t communicator, std::uint32_t rank) c
 }
 
 const Delay* Execution::delay(std::uint32_t call, std::uint32_t rank) const {
-  return delays_[call] != nullptr && delays_[call]->rank == rank ? delays_[call] : nullptr;
+  const auto found = std::ranges::find(delays_[call], rank, &Delay::rank);
+  return found != delays_[call].end() ? *found : nullptr;
 }
 
 Span Execution::span(const Delay& delay) const {

@@ -69,7 +69,7 @@ class Execution {
   Scenario scenario_;
   sim::Random random_;
   std::vector<std::vector<Part>> parts_;
-  std::vector<const Delay*> delays_;  // By call.
+  std::vector<std::vector<const Delay*>> delays_;  // By call.
   std::vector<Visit> visits_;
   std::uint32_t started_ = 0;  // The latest call that did not block.
   SimTime end_;

@@ -83,7 +83,7 @@ struct Scenario {
   double jitter = 0.05;                      // Work takes up to this share longer.
   Nanos fabric_ns = 3 * kMicro;              // No call returns sooner after its release.
   bool synchronising = true;                 // Its allreduces are of a kind that brackets clocks.
-  std::vector<Delay> delays;                 // One to a call at most.
+  std::vector<Delay> delays;                 // One to a call and rank at most.
   std::map<std::uint32_t, Nanos> common_ns;  // More work for all ranks, by the call that ends it.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Nanos> uneven_ns;  // Or by call and rank.
   std::uint32_t programs = 1;      // Blocks of ranks that make the same calls from other code.

@@ -16,7 +16,12 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
   Peers one{.ranks = 1};
   const Nanos halfway_ns = (question.typical_ns + (to - from)) / 2;
   Nanos longest_ns = 0;
-  const auto take = [&](Nanos length_ns) { longest_ns = std::max(longest_ns, length_ns); };
+  Nanos off_core_ns = 0;
+  const auto take = [&](Nanos length_ns, const LostTime& lost = {}) {
+    if (length_ns <= longest_ns) return;
+    longest_ns = length_ns;
+    off_core_ns = lost.ours_ns + lost.runnable_ns;
+  };
   for (const LaneHistory& lane : rank.lanes()) {
     Nanos in_calls_ns = 0;
     // A rank that is waiting already may have done the same work just before.
@@ -30,7 +35,7 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
       } else if (length_ns >= question.late_ns && rank.op(stretch.op).kind->key == question.op) {
         const auto index = static_cast<std::uint16_t>(&lane - rank.lanes().data());
         const auto team = awaited_team_call(rank, index, stretch, host.host(), clock);
-        take(length_ns - (team ? team->call->to - std::max(team->call->from, stretch.from) : 0));
+        take(length_ns - (team ? team->call->to - std::max(team->call->from, stretch.from) : 0), lane.lost(stretch.from, stretch.to));
       }
     }
     one.waited_ns = std::max(one.waited_ns, in_calls_ns);
@@ -41,8 +46,11 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
     }
   }
   one.with_op = rank.has_run(question.op) ? 1 : 0;
-  if (longest_ns >= question.late_ns)
-    (late ? *late : late.emplace()).add(longest_ns - question.typical_ns);
+  if (longest_ns >= question.late_ns) {
+    if (!late) late.emplace();
+    late->excess.add(longest_ns - question.typical_ns);
+    late->with_core.add(std::max<Nanos>(longest_ns - question.typical_ns - off_core_ns, 0));
+  }
   const Nanos halted_ns = rank.lanes().empty() ? 0 : host.halted_ns(rank.lanes()[0], from, to);
   if (4 * halted_ns > to - from) {
     one.stopped = 1;
@@ -57,15 +65,23 @@ void Peers::add(const Peers& others) {
   with_op += others.with_op;
   stopped += others.stopped;
   stopped_ns = std::min(stopped_ns + others.stopped_ns, kMostSummedNs);
-  if (others.late) (late ? *late : late.emplace()).merge(*others.late);
+  if (!others.late) return;
+  if (!late) late.emplace();
+  late->excess.merge(others.late->excess);
+  late->with_core.merge(others.late->with_core);
 }
 
 PeerExcess Peers::excess() const {
   if (!late) return {};
-  const std::uint64_t in_time = with_op - std::min(late->runs(), with_op);
-  return PeerExcess::of(with_op, [&](std::size_t place) {
-    return place < in_time ? 0 : late->nth_ns(place - in_time);
-  });
+  const auto of = [&](const LogHistogram& excess) {
+    const std::uint64_t in_time = with_op - std::min(excess.runs(), with_op);
+    return PeerExcess::of(with_op, [&](std::size_t place) {
+      return place < in_time ? 0 : excess.nth_ns(place - in_time);
+    });
+  };
+  PeerExcess peers = of(late->excess);
+  peers.off_core_ns = peers.common_ns() - of(late->with_core).common_ns();
+  return peers;
 }
 
 void Peers::encode(ByteWriter& out) const {
@@ -75,14 +91,16 @@ void Peers::encode(ByteWriter& out) const {
   out.varint(stopped);
   out.varint(stopped_ns);
   out.u8(late ? 1 : 0);
-  if (late) late->encode(out);
+  if (!late) return;
+  late->excess.encode(out);
+  late->with_core.encode(out);
 }
 
 Peers Peers::decode(ByteReader& in) {
   const auto sum_ns = [&] { return static_cast<Nanos>(in.at_most(kMostSummedNs)); };
   Peers peers{in.at_most(kMaxNodes), sum_ns(), in.at_most(kMaxNodes), in.at_most(kMaxNodes),
               sum_ns()};
-  if (in.u8() != 0) peers.late = LogHistogram::decode(in);
+  if (in.u8() != 0) peers.late = {LogHistogram::decode(in), LogHistogram::decode(in)};
   return peers;
 }
 

@@ -19,8 +19,12 @@ struct Peers {
   std::uint64_t with_op = 0;  // Those that have ever run the op.
   std::uint64_t stopped = 0;  // Those that were stopped for much of the time,
   Nanos stopped_ns = 0;       // and for how long, summed.
-  // The excess of each that had a late run. Most answers are about something else, and have none.
-  std::optional<LogHistogram> late;
+  // Of each that had a late run. Most answers are about something else, and have none.
+  struct Late {
+    LogHistogram excess;
+    LogHistogram with_core;  // That less the time for which its core was taken.
+  };
+  std::optional<Late> late;
 
   void add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank, RunTime from,
            RunTime to);
