@@ -79,6 +79,35 @@ TEST(UnevenRanks, CoresThatAllLostHideNoDelayOfOne) {
   }
 }
 
+// Two members of an ensemble, of four ranks each. All of the second lose 30 ms in one step.
+Scenario ensemble(std::uint32_t ranks_per_host) {
+  Scenario scenario{.ranks = 8,
+                    .ranks_per_host = ranks_per_host,
+                    .splits = {{2}},
+                    .prologue = {{Verb::split, kMilli, 1}},
+                    .step = {{Verb::allreduce, 5 * kMilli, 1}},
+                    .steps = 60,
+                    .jitter = 0.01};
+  for (const std::uint32_t rank : {4, 5, 6, 7}) scenario.uneven_ns[{51, rank}] = 30 * kMilli;
+  return scenario;
+}
+
+TEST(UnevenRanks, ComponentsThatShareTheirCodeAreNotEachOthersPeers) {
+  for (const std::uint32_t ranks_per_host : {8U, 2U}) {
+    Scenario scenario = ensemble(ranks_per_host);
+    scenario.uneven_ns[{51, 6}] += 10 * kMilli;
+    Charges charged(scenario, "world.split0.rank4", 50);
+    EXPECT_NEAR(charged.own_ns[6], 10 * kMilli, kMilli) << ranks_per_host;
+    EXPECT_NEAR(charged.common_ns, 30 * kMilli, kMilli) << ranks_per_host;
+  }
+}
+
+TEST(UnevenRanks, AComponentOnOneHostDoesNotHideThatItsHostIsSlow) {
+  const Charges charged(ensemble(4), "world.split0.rank4", 50);
+  EXPECT_EQ(charged.own_ns.size(), 1U);
+  EXPECT_EQ(charged.common_ns, 0);
+}
+
 // Each of two models makes many short ops, sums by itself, and then they exchange. The second is
 // usually the quicker.
 constexpr std::uint32_t kShortOps = 40;

@@ -6,6 +6,7 @@
 
 #include "agent/placement.h"
 #include "agent/timelines/lane_history.h"
+#include "agent/timelines/meetings.h"
 #include "agent/timelines/op_kinds.h"
 
 namespace lastin::agent {
@@ -29,6 +30,7 @@ class Rank {
   [[nodiscard]] const Program& program() const { return program_; }
   timeline::SegmentReader& reader() { return reader_; }
   std::vector<LaneHistory>& lanes() { return lanes_; }
+  Meetings& meetings() { return meetings_; }
 
   struct Op {
     const OpKind* kind = nullptr;
@@ -68,6 +70,7 @@ class Rank {
   OpKinds& kinds_;
   Placement& placement_;
   std::vector<LaneHistory> lanes_;
+  Meetings meetings_;
   std::vector<const SiteName*> sites_;  // These three are by index, and filled as needed.
   std::vector<Op> ops_;
   std::vector<const Group*> groups_;

@@ -23,6 +23,15 @@ Nanos stall_ns(const LaneHistory& lane, const Stretch& work) {
   return kept_off_ns >= kLeastStallNs ? kept_off_ns : 0;
 }
 
+// Another component may run the same code on other data. But one that has only one of the job's
+// hosts would hide that this host is slow.
+const Group& peers_of(Rank& rank, const Group& world) {
+  const Group* component = rank.meetings().component();
+  return component != nullptr && (component->agents.size() > 1 || world.agents.size() == 1)
+             ? *component
+             : world;
+}
+
 // Then they did not do alike.
 bool was_waited_for(const Walk& walk, Nanos excess_ns) {
   return 4 * walk.waited_for_ns >= 3 * excess_ns;
@@ -112,11 +121,12 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
       baseline ? std::clamp(baseline->limit_ns(), std::min(typical_ns + kFirstExcessNs, halfway_ns),
                             halfway_ns)
                : halfway_ns;
+  const Group& peers = peers_of(rank, world_);
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
                    .to = work.to,
-                   .awaited = {{timeline::Action::progress, 0, &world_}},
+                   .awaited = {{timeline::Action::progress, 0, &peers}},
                    .peers = {wait.op->key, typical_ns, late_ns}};
   // If the ranks of this host did otherwise, the others are asked only about a long delay that not
   // all of them are known to have waited for.
@@ -126,7 +136,7 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
                                                        static_cast<std::uint64_t>(duration_ns);
   const bool settled = spared && (!baseline || is_short || !walk.may_ask_about(excess_ns) ||
                                   4 * walk.origin.margin_ns >= 3 * excess_ns);
-  if ((settled && !near.all_stopped()) || world_.agents.size() == 1)
+  if ((settled && !near.all_stopped()) || peers.agents.size() == 1)
     return end_work(wait, near), true;
   if (is_short && compare_short(wait, near, excess_ns)) return true;
   if (walk.may_ask_about(excess_ns)) return ask_others(wait);
