@@ -15,7 +15,7 @@
 | `kMostSearchedNodes` | Causes have enough. Further searches wait for the next round. | Read |
 | `LongRuns::kMostKept` | Lesser runs make way. After 256 of like size, a delay is `unknown`. | `tests/sim/peers_test.cpp` |
 | `kJudgedRuns` | A cause's lesser runs count as the least of those that were judged. | Read |
-| `kKeptLateSends` | An older late send reads as a slow link. | Read |
+| `kKeptLateSends` | A slow message from before those is `unknown`, unless its sender stood still. | `tests/inband/sender_check_test.cpp` |
 | `kMostRecentOps` | Peers are asked again. | Read |
 | `kMaxSeries` | New ops get no baseline, and are held against peers. | Read |
 | `StartTable::kMaxBarriers` | Summaries [take any place for a start](../bugs/unnoted-barrier-loses-its-cause.md). | `tests/inband/start_table_test.cpp` |

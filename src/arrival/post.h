@@ -30,6 +30,7 @@ struct LateSend {
   NodeId to{};
   Interval time;
 };
+inline constexpr std::size_t kKeptLateSends = 512;
 
 // Delivers each message once, and in order for each sender, receiver and lane.
 class Post {
@@ -49,7 +50,7 @@ class Post {
   // Along the world tree, for nodes that should not become peers. Only for the profiler's lane.
   virtual void route(NodeId to, std::string_view message) = 0;
 
-  // The latest, oldest first.
+  // The latest kKeptLateSends, oldest first.
   [[nodiscard]] virtual std::span<const LateSend> late_sends() const { return {}; }
 
   // False if an application carries the messages, and so may give them to others, or in any order.

@@ -83,6 +83,12 @@ Nanos late_send_lead_ns(std::span<const LateSend> sends, const SlowMessage& slow
   return found == sends.rend() ? -1 : std::max<Nanos>(slow.time.earliest - found->time.latest, 0);
 }
 
+// The same, at least, for a late send that has been forgotten.
+Nanos forgotten_lead_ns(std::span<const LateSend> sends, const SlowMessage& slow) {
+  if (sends.size() < kKeptLateSends) return -1;
+  return std::max<Nanos>(slow.time.earliest - sends.front().time.latest, 0);
+}
+
 }  // namespace
 
 // Times travel as ages, since the two nodes may have no bracket. The question's own way makes them
@@ -98,6 +104,7 @@ void answer_pause_question(const PauseDetector& pauses, Post& post, ByteReader& 
   out.bytes(question.rest());
   out.zigzag(pauses.stopped_ns(slow.time.earliest, slow.time.latest));
   out.zigzag(late_send_lead_ns(post.late_sends(), slow));
+  out.zigzag(forgotten_lead_ns(post.late_sends(), slow));
   post.route(root, out.view());
 }
 
@@ -156,6 +163,7 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   const Role role = in.id(Role::witness);
   const Nanos stopped_ns = in.span_ns();
   const Nanos lead_ns = in.span_ns();
+  const Nanos forgotten_ns = in.span_ns();
   const bool brief = role == Role::brief_sender;
   std::size_t& unanswered = brief ? brief_unanswered_ : unanswered_;
   if (unanswered == 0) return;
@@ -175,7 +183,12 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   const Nanos round_trip_ns = now - asked_at_;
   const bool paused = stood_still(brief ? stopped_ns - round_trip_ns : stopped_ns, cause) ||
                       (lead_ns >= 0 && lead_ns <= round_trip_ns);
-  if (paused && cause.scope == CauseScope::link) cause.scope = CauseScope::node;
+  if (cause.scope != CauseScope::link) return;
+  if (paused) {
+    cause.scope = CauseScope::node;
+  } else if (forgotten_ns >= 0 && forgotten_ns <= round_trip_ns) {
+    put_down_to(CauseKind::unknown, cause.peer, cause, record);
+  }
 }
 
 void SenderCheck::give_up(LocalTime now) {

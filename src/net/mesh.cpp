@@ -12,7 +12,6 @@ constexpr Nanos kBulkyNs = 60 * kSecond;
 constexpr Nanos kLossyNs = 30 * kSecond;
 // No datagram takes a running node this long.
 constexpr Nanos kLateSendNs = kMilli / 2;
-constexpr std::size_t kKeptLateSends = 512;
 
 MessageType type_of(std::string_view message) {
   return ByteReader(message).id(MessageType::silent);

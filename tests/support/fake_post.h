@@ -32,6 +32,7 @@ struct Sorting {
 
   LocalTime now{kSecond};
   std::deque<Letter> letters;
+  std::vector<LateSend> late_sends;
   Bracket bracket = Bracket::of_one_clock();
 };
 
@@ -45,6 +46,7 @@ class FakePost final : public Post {
     sorting_.letters.push_back({self_, to, std::string(message)});
   }
   void route(NodeId to, std::string_view message) override { send(to, message); }
+  [[nodiscard]] std::span<const LateSend> late_sends() const override { return sorting_.late_sends; }
 
  private:
   NodeId self_;
