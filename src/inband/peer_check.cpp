@@ -73,7 +73,7 @@ NodeSet only(NodeId node) { return NodeSet::of_range(node, node); }
 }  // namespace
 
 std::optional<PeerExcess> PeerCheck::Inquiry::peers() const {
-  if (peers_ns.empty() && forgotten) return std::nullopt;
+  if (peers_ns.empty() && (forgotten || (unheard && runners.empty()))) return std::nullopt;
   // Then what they took is its typical time.
   if (quicker_peers_ns()) return PeerExcess{};
   std::vector<Nanos> excess_ns = peers_ns;
@@ -273,7 +273,9 @@ void PeerCheck::search(std::size_t inquiry) {
 
 void PeerCheck::send(std::size_t inquiry, const NodeSet& peers) {
   Inquiry& open = inquiries_[inquiry];
-  open.awaited = peers.without(open.asked).without(silent_);
+  const NodeSet unasked = peers.without(open.asked);
+  open.awaited = unasked.without(silent_);
+  open.unheard = open.unheard || open.awaited.size() < unasked.size();
   open.asked.add(open.awaited);
   for (const NodeId peer : open.awaited.nodes()) {
     ByteWriter& out = post_.compose(MessageType::peer_question);
@@ -309,7 +311,10 @@ void PeerCheck::on_answer(ByteReader& in) {
 void PeerCheck::give_up() {
   gave_up_ = true;
   if (std::exchange(unanswered_, 0) == 0) return;
-  for (Inquiry& inquiry : inquiries_) silent_.add(std::exchange(inquiry.awaited, {}));
+  for (Inquiry& inquiry : inquiries_) {
+    inquiry.unheard = inquiry.unheard || !inquiry.awaited.empty();
+    silent_.add(std::exchange(inquiry.awaited, {}));
+  }
 }
 
 Blamed PeerCheck::split_run(const Link& run, Nanos job_paused_ns) const {

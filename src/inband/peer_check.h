@@ -55,6 +55,7 @@ class PeerCheck {
     NodeSet awaited;
     NodeSet runners;         // Those who answered that they run the op.
     bool forgotten = false;  // By some of those.
+    bool unheard = false;    // Some peer did not answer.
     bool searched = false;
     bool lesser = false;  // It is not its cause's worst run.
 

@@ -248,6 +248,24 @@ TEST_P(Peers, ThatArePausedHoldUpOneRecordOnly) {
   EXPECT_EQ(trial.records().size(), 1500U);
 }
 
+// Node 4 leads its host, so questions to the other nodes that write pass through it.
+TEST_P(Peers, BehindAPausedRelayLeaveNoNodeWithADelayOfAll) {
+  Json workload = calm(R"({"nodes": 8, "steps": 230, "groups": {"a": [0, 3], "writers": [3, 7]},
+    "barriers": {"step": "a"}, "ops": [
+    {"name": "write", "on": "writers", "us": 5000, "after": [{"op": "write", "lag": 1}]},
+    {"name": "end", "on": "a", "us": 10, "arrive": "step",
+     "after": [{"op": "write", "node": 3}, {"barrier": "step", "lag": 1}]}]})");
+  workload["simulation"]["nodes_per_host"] = 4;
+  workload["simulation"]["faults"] = {
+      {{"kind", "pause"}, {"node", 4}, {"at_us", 1.15e6}, {"us", 1e6}}};
+  delay_all(workload, "write", {3, 7}, kSettled, 100'000);
+  delay_all(workload, "write", {3, 7}, kSettled + 5, 100'000);
+  Trial trial(workload);
+  expect_sound(trial);
+  for (const std::uint64_t step : {kSettled, kSettled + 5})
+    EXPECT_TRUE(blames(trial.records().at(step), CauseKind::unknown, 3, "write"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Peers, seeds(1));
 
 class PeersOfAProgram : public Program {};
