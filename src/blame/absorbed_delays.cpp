@@ -28,14 +28,31 @@ bool came_before(const Cause& cause, const Record& record, const CommonExcess& c
   });
 }
 
+std::uint32_t tag_of(const Link& link) { return static_cast<std::uint32_t>(link.op.hash()); }
+
+// Of an op on the chain that typically takes most of that time. Otherwise zero.
+std::uint32_t tag_of_longest_op(const Record& record, Nanos time_ns) {
+  const std::vector<Link>& links = record.chains.front().links;
+  const auto longest = std::ranges::find_if(links, [&](const Link& link) {
+    return link.typical_ns > time_ns / 2 && link.typical_ns <= time_ns;
+  });
+  return longest != links.end() ? tag_of(*longest) : 0;
+}
+
 }  // namespace
 
-bool AbsorbedDelays::is_ordinary(Nanos duration_ns) const {
-  const std::size_t known = std::min(seen_, ordinary_ns_.size());
-  const auto as_long = static_cast<std::size_t>(std::ranges::count_if(
-      std::span(ordinary_ns_).first(known),
-      [&](float one_ns) { return one_ns >= static_cast<float>(duration_ns); }));
-  return as_long > 1 && as_long * kRhythmPart >= known;
+// A generation that one op made long, as output does, says nothing of one without that op.
+bool AbsorbedDelays::is_ordinary(Nanos duration_ns, const Chain& chain) const {
+  const std::size_t known = std::min(seen_, kKept);
+  std::size_t as_long = 0;
+  std::size_t alike = 0;
+  for (std::size_t i = 0; i < known; ++i) {
+    if (ordinary_ns_[i] < static_cast<float>(duration_ns)) continue;
+    ++as_long;
+    const std::uint32_t op = longest_ops_[i];
+    if (op == 0 || std::ranges::find(chain.links, op, tag_of) != chain.links.end()) ++alike;
+  }
+  return as_long > 1 && (2 * as_long >= known || (alike > 1 && alike * kRhythmPart >= known));
 }
 
 // Where the lengths come round, as with output in every tenth step, a long generation says nothing
@@ -67,7 +84,7 @@ void AbsorbedDelays::remove_from(Record& record, const CommonExcess& common) {
     record.each_cause([&](const Cause& cause) {
       const Nanos excess_ns = cause.excess_ns();
       if (excess_ns >= kLeastJudgedNs && came_before(cause, record, common) &&
-          is_ordinary(record.duration_ns - excess_ns / kAbsorbedPart) &&
+          is_ordinary(record.duration_ns - excess_ns / kAbsorbedPart, record.chains.front()) &&
           !is_out_of_turn(record.duration_ns - excess_ns / kOutOfTurnPart)) {
         return;
       }
@@ -76,6 +93,7 @@ void AbsorbedDelays::remove_from(Record& record, const CommonExcess& common) {
     });
     replace_causes(record, kept);
   }
+  longest_ops_[seen_ % kKept] = tag_of_longest_op(record, own_ns);
   ordinary_ns_[seen_++ % ordinary_ns_.size()] = static_cast<float>(own_ns);
 }
 

@@ -15,10 +15,12 @@ class AbsorbedDelays {
   void remove_from(Record& record, const CommonExcess& common);
 
  private:
-  [[nodiscard]] bool is_ordinary(Nanos duration_ns) const;
+  [[nodiscard]] bool is_ordinary(Nanos duration_ns, const Chain& chain) const;
   [[nodiscard]] bool is_out_of_turn(Nanos duration_ns) const;
 
-  std::array<float, 64> ordinary_ns_{};  // The latest generations, less their causes.
+  static constexpr std::size_t kKept = 64;
+  std::array<float, kKept> ordinary_ns_{};  // The latest generations, less their causes,
+  std::array<std::uint32_t, kKept> longest_ops_{};  // and the op that took most of each, if any did.
   std::size_t seen_ = 0;
 };
 

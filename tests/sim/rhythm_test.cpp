@@ -19,11 +19,20 @@ TEST_P(Rhythm, LongerStepsWithOutputHideNoDelayInAnother) {
      "after": [{"barrier": "step", "lag": 1}, {"op": "output"}, {"op": "forcing", "node": 4}]}]})");
   const std::uint32_t step = pick(265, 269);
   workload["delays"] = {delay("forcing", 4, step, pick(62'000, 78'000))};
-  Trial trial(workload);
-  expect_sound(trial);
-  const Record& record = trial.records().at(step);
-  ASSERT_GT(record.duration_ns, 20 * kMilli);
-  EXPECT_TRUE(blames(record, CauseKind::op, 4, "forcing"));
+  // With restart files too, the long steps come round only after 230.
+  for (const bool restarts : {false, true}) {
+    if (restarts) {
+      Json restart = workload["ops"][1];
+      restart.update({{"name", "restart"}, {"every", 23}});
+      workload["ops"][2]["after"].push_back({{"op", "restart"}});
+      workload["ops"].insert(workload["ops"].begin(), restart);
+    }
+    Trial trial(workload);
+    expect_sound(trial);
+    const Record& record = trial.records().at(step);
+    ASSERT_GT(record.duration_ns, 20 * kMilli);
+    EXPECT_TRUE(blames(record, CauseKind::op, 4, "forcing")) << restarts;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rhythm, seeds(4));
