@@ -37,6 +37,7 @@ In `OneDelay`, 4 of the 2,000 runs of seeds 0 to 999 failed before, and the two 
 - Any overlap with an earlier record's run counted at first. Clocks that drift made 75 ns of one between two steps in lockstep. It must now be a millisecond and a tenth of the cause.
 - `top` charged 265 ms for 215. It took a node's causes to hold the drift of all, as they used to, and gave that to the op once more.
 
-## Not by this rule
+## A phase of short ops
 
-A step's phase that the usual step lacks, if it is all short ops, is still divided by who was waited for (`charge_new_phase`). Its generations have no peers' times.
+A step's phase that the usual step lacks, if it is all short ops, has no peers' times. The sum of a rank's margins stands for how much sooner they were done (`charge_new_phase`).
+That sum once had to be a quarter of the phase, so a rank that cost 8 ms of 48 was not named.

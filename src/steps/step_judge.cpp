@@ -69,6 +69,15 @@ Nanos others_lead_ns(const Record& record, const CauseSum& runs, Nanos margin_ns
   return lead_ns;
 }
 
+// A part that is too small for a cause goes with the other.
+Blamed split_for_causes(const Lateness& late, Nanos least_own_ns) {
+  Blamed parts = split_excess(late);
+  if (parts.own_ns <= least_own_ns) parts.common_ns += std::exchange(parts.own_ns, 0);
+  if (parts.common_ns <= late.excess_ns / kLeastRemainderPart)
+    parts.own_ns += std::exchange(parts.common_ns, 0);
+  return parts;
+}
+
 // The node on which nearly all of a chain lies.
 std::optional<NodeId> busiest_of(const Chain& chain) {
   std::map<NodeId, Nanos> by_node;
@@ -221,10 +230,7 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held) {
     } else {
       late.peers = peers_on(record.chains.front(), op, part_ns);
     }
-    Blamed parts = split_excess(late);
-    if (parts.own_ns <= grown.least_ns()) parts.common_ns += std::exchange(parts.own_ns, 0);
-    if (parts.common_ns <= part_ns / kLeastRemainderPart)
-      parts.own_ns += std::exchange(parts.common_ns, 0);
+    const Blamed parts = split_for_causes(late, grown.least_ns());
     op.typical_ns = timed ? op.duration_ns - part_ns : 0;
     const auto add = [&](CauseKind kind, CauseScope scope, Nanos time_ns) {
       op.kind = kind;
@@ -282,9 +288,9 @@ void StepJudge::charge_new_phase(Grown& grown, NodeId on_path) {
     busiest.add(one->leg->busiest);
   }
   for (const auto& [node, time_ns] : waited_for_ns) {
-    if (4 * time_ns < grown.left_ns || grown.left_ns <= grown.least_ns()) continue;
-    add(CauseKind::op, CauseScope::node, node,
-        10 * time_ns >= 9 * grown.left_ns ? grown.left_ns : time_ns);
+    const Lateness late{.excess_ns = grown.left_ns, .peers = PeerExcess::of({grown.left_ns - time_ns})};
+    const Nanos own_ns = split_for_causes(late, grown.least_ns()).own_ns;
+    if (own_ns > 0) add(CauseKind::op, CauseScope::node, node, own_ns);
   }
   if (grown.left_ns <= grown.least_ns()) return;
 

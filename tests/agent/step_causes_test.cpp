@@ -101,5 +101,21 @@ TEST_F(StepsTest, AllRanksDidAlikeInARareLoopOnlyIfItsRowsShowThat) {
   EXPECT_EQ(step(250).cause.value().kind, CauseKind::unknown);
 }
 
+TEST_F(StepsTest, ARankThatIsSomewhatSlowInARareLoopOfAllHasItsOwnPart) {
+  for (int n = 1; n <= 400; ++n) {
+    call(kCfl, 5 * kMilli);
+    for (int field = 0; n == 150 && field < 80; ++field) {
+      row("main:12 > diagnose:4 > MPI_Allreduce", 600 * kMicro, NodeId{1}, 599 * kMicro,
+          100 * kMicro);
+    }
+  }
+  ASSERT_EQ(end(), 400U);
+  EXPECT_EQ(step(150).cause.value().scope, CauseScope::all);
+  ASSERT_EQ(step(150).other_causes.size(), 1U);
+  const Cause own = step(150).other_causes[0];
+  EXPECT_TRUE(own.charged_to_node() && own.node == NodeId{1});
+  EXPECT_NEAR(own.excess_ns(), 8 * kMilli, kMilli);
+}
+
 }  // namespace
 }  // namespace lastin::agent
