@@ -3,6 +3,8 @@
 import pytest
 from star_run import ODD_STEP, cause_of, odd_step, star_program, start_hosts  # noqa: F401
 
+BRIEF_STOP_NS = 8_000_000
+
 
 def test_a_root_that_arrives_long_after_its_op_is_the_one_that_was_waited_on(lastin, star):
     assert lastin.run("run", "-n", 3, "--", star, "late-arrival").stdout == ""
@@ -31,10 +33,12 @@ def test_a_brief_stop_of_a_reader_is_not_charged_to_the_sender(lastin, star):
     lastin.run("run", "-n", 3, "--", star, "brief-stop", "acquainted")
     [record] = lastin.json("why", "step", ODD_STEP)
     assert ("message", "node") not in {(one["kind"], one["scope"]) for one in record["causes"]}
-    for link in record["chain"]:
-        if (link["node"], link["delayed_by"]) == (2, "message"):
-            assert {(one["kind"], one["node"]) for one in link["stalls"]} \
-                & {("unknown", 2), ("relay", 2)}
+    waits_ns = [link["wait_ns"] for link in record["chain"]
+                if (link["node"], link["delayed_by"]) == (2, "message")]
+    # The path misses the stop only if the machine has held another node up for longer.
+    named_ns = sum(one["excess_ns"] for one in record["causes"] if not waits_ns
+                   or (one["kind"], one["node"]) in {("unknown", 2), ("relay", 2)})
+    assert named_ns > BRIEF_STOP_NS / 2, record
 
 
 def test_a_node_that_sends_long_after_its_op_is_blamed_and_not_the_link(lastin, star):

@@ -2,7 +2,7 @@
 
 import json
 from collections import Counter
-from itertools import combinations
+from itertools import combinations, pairwise
 
 from .history import FINAL, SECOND, is_charged, rows
 
@@ -206,21 +206,55 @@ def is_the_sum(record, cause, links, mpi):
         or earlier_ns and abs(left_ns - earlier_ns - cause["duration_ns"]) <= unlisted_ns
 
 
-def are_the_parts(record, own, common, links):
+def charged_meanwhile_ns(finals, answer, cause):
+    """What earlier records charged the op since this one's chain began."""
+    record = answer.record
+    began_ns = record["triggered_ns"] - (record["fold"] or {"total_ns": 0})["total_ns"] \
+        - sum(link["duration_ns"] + link["wait_ns"] for link in record["chain"]) \
+        - sum(one["excess_ns"] for one in record["causes"] if one["link"] is None)
+    sum_ns = 0
+    for generation in sorted(finals, reverse=True):
+        if generation >= answer.generation or finals[generation].state != "saved":
+            continue
+        earlier = finals[generation].record
+        if earlier["triggered_ns"] < began_ns:
+            break
+        sum_ns += sum(min(one["excess_ns"], earlier["triggered_ns"] - began_ns)
+                      for one in earlier["causes"]
+                      if (one["kind"], one["op"]) == ("op", cause["op"]))
+    return sum_ns
+
+
+def are_the_parts(record, own, common, links, shared_ns):
     """The runtime divides an op's runs between a cause on their node and one on all. It judges the
     largest one by one, and the rest together. The node's has the whole length of each of its runs.
+    The two may lack `shared_ns` of the excess. A link in the fold may stand for further runs, which
+    are among the rest.
     """
+    more_ns = own["excess_ns"] + common["excess_ns"] \
+        - sum(link["duration_ns"] - link["typical_ns"] for link in links)
+    in_fold = any(later["delayed_by"] == "folded" and link in links
+                  for later, link in pairwise(record["chain"]))
     runs = own["runs"] + common["runs"]
-    if record["fold"] and runs > len(links):
-        return True
-    excess_ns = sum(link["duration_ns"] - link["typical_ns"] for link in links)
+    has_more = in_fold and more_ns > -shared_ns
+    least = max(own["runs"] - len(links), common["runs"] - len(links), int(more_ns > 0))
+    unlisted = range(least, min(runs - len(links), runs if has_more else 0) + 1)
     links = sorted(links, key=lambda link: link["typical_ns"] - link["duration_ns"])
     judged, rest = links[:JUDGED_RUNS], links[JUDGED_RUNS:]
-    choices = ([*some, *more] for more in ([], rest) if len(more) <= own["runs"]
-               for some in combinations(judged, own["runs"] - len(more)))
-    return common["runs"] <= len(links) <= runs \
-        and own["excess_ns"] + common["excess_ns"] <= excess_ns \
-        and any(sum(link["duration_ns"] for link in one) == own["duration_ns"] for one in choices)
+
+    def is_the_nodes(some, with_rest):
+        listed = [*some, *rest * with_rest]
+        further = own["runs"] - len(listed)
+        beyond_ns = own["duration_ns"] - sum(link["duration_ns"] for link in listed)
+        if not with_rest or not further:
+            return not further and not beyond_ns
+        typical_ns = [further * link["typical_ns"] for link in links]
+        return further in unlisted \
+            and min(typical_ns) <= beyond_ns - more_ns <= max(typical_ns) + shared_ns
+
+    return bool(unlisted) and more_ns >= -shared_ns and any(
+        is_the_nodes(some, with_rest) for count in range(len(judged) + 1)
+        for some in combinations(judged, count) for with_rest in (False, True))
 
 
 def causes_are_their_links(history):
@@ -256,7 +290,8 @@ def causes_are_their_links(history):
             parts = {one["scope"]: one for one in record["causes"]
                      if all(one[key] == cause[key] for key in ("kind", "node", "op"))}
             if not mpi and len(parts) == 2:
-                yield are_the_parts(record, parts["node"], parts["all"], like), \
+                shared_ns = charged_meanwhile_ns(history.finals[answer.key], answer, cause)
+                yield are_the_parts(record, parts["node"], parts["all"], like, shared_ns), \
                     f"{answer}: {parts} are not the sum of {like}"
                 continue
             others = [one for one in like if mpi and one is not link
