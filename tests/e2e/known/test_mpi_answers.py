@@ -17,5 +17,6 @@ def test_ten_million_collectives_a_second_are_saved(lastin, build):  # noqa: F81
     job.communicate(timeout=120)
     assert job.returncode == 0
     rows = lastin.json("barriers")
+    assert sum(row["saved"] + row["dropped"] for row in rows) >= 5_000_000
     with promised():
         assert sum(row["dropped"] for row in rows) == 0
