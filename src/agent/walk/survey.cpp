@@ -8,6 +8,8 @@ namespace {
 using timeline::Action;
 
 constexpr Nanos kAlwaysReachedNs = 250 * kMicro;
+// A waiter that had its core for so long after a post, and went on waiting, needed another.
+constexpr Nanos kLongestUnnoticedNs = 250 * kMicro;
 constexpr std::size_t kFanOut = 16;
 
 bool fits(const Question::Awaited& awaited, NodeId waiter, const timeline::Post& post) {
@@ -251,7 +253,7 @@ void Surveys::find_post(const Question& question, const Question::Awaited& await
     if (before) answer.add(Answer::Lead{peer.id(), lane, *before, question.to - before->time});
     if (after && after->time > question.to && (!before || question.aim == question.to)) {
       answer.add(Answer::Lead{peer.id(), lane, *after, error_ns + (after->time - question.to)});
-    } else if (after && !before) {
+    } else if (after && (!before || (after->time <= question.to && question.aim - before->time > kLongestUnnoticedNs))) {
       answer.add(Answer::Lead{peer.id(), lane, *after, question.to - after->time});
     }
   }
