@@ -76,6 +76,7 @@ class LaneWriter {
   // it.
   void enter_after_polls(OpIndex op, Post post) {
     if (!polling_) return enter(op, post);
+    polls_.succeeded();
     extend_polls();
     enter_at(polls_.wait_for_poll_from_ticks(), op, post);
   }

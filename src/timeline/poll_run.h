@@ -18,12 +18,13 @@ class PollRun {
   void close() { last_ticks_ = 0; }
 
   // The run goes on until `ticks`, and has just been found to have lost so many off the CPU. Over a
-  // millisecond on it at one go, if that outlasts the run so far, is work and starts a new run.
+  // millisecond on it between polls, if that outlasts the run so far, is work and starts a new run.
   // Returns whether it did, or there was none.
   bool reach(std::uint64_t ticks, std::uint64_t lost_ticks, std::uint64_t ticks_per_ms) {
-    const std::uint64_t on_cpu = ticks - last_ticks_ - std::min(lost_ticks, ticks - last_ticks_);
-    const bool is_new =
-        last_ticks_ == 0 || on_cpu > std::max(ticks_per_ms, last_ticks_ - first_ticks_);
+    const std::uint64_t left = succeeded_ ? ticks : std::min(std::max(last_ticks_, failed_ticks_), ticks);
+    const std::uint64_t on_cpu = ticks - left - std::min(lost_ticks, ticks - left);
+    const bool is_new = last_ticks_ == 0 || on_cpu > std::max(ticks_per_ms, left - first_ticks_);
+    succeeded_ = false;
     if (is_new) {
       first_ticks_ = ticks;
       outside_ticks_ = lost_ticks_ = slept_ticks_ = places_used_ = 0;
@@ -50,6 +51,8 @@ class PollRun {
     }
   }
   void failed(std::uint64_t ticks) { failed_ticks_ = ticks; }
+  // Or it has succeeded, and the next reach() is to its end.
+  void succeeded() { succeeded_ = true; }
   // So much of what it is about to be told of as lost was a sleep.
   void slept(std::uint64_t ticks) { slept_ticks_ += ticks; }
 
@@ -80,6 +83,7 @@ class PollRun {
   std::uint64_t lost_ticks_ = 0;
   std::uint64_t slept_ticks_ = 0;
   std::uint64_t wait_from_ticks_ = 0;
+  bool succeeded_ = false;
   std::size_t places_used_ = 0;
   std::array<Place, 8> places_{};
 };

@@ -33,6 +33,20 @@ TEST(PollRun, ALoopThatEndsWithItsOwnPollWaitedWhateverItDidMeanwhile) {
   EXPECT_EQ(poller.run.wait_for_poll_from_ticks(), Poller::kBegan);
 }
 
+// A virtual machine's stall can count as time on the CPU.
+TEST(PollRun, TimeInsideAPollIsNoWorkBetweenPolls) {
+  constexpr std::uint64_t kLong = 5'000'000;
+  Poller poller;
+  poller.poll(1);
+  poller.run.failed(poller.now += kLong);
+  poller.poll(1);
+  EXPECT_EQ(poller.run.wait_for_poll_from_ticks(), Poller::kBegan);
+  poller.run.succeeded();
+  EXPECT_FALSE(poller.run.reach(poller.now += 2 * kLong, 0, 1'000'000));
+  poller.poll(1);
+  EXPECT_TRUE(poller.run.reach(poller.now + 4 * kLong, 0, 1'000'000));
+}
+
 TEST(PollRun, WorkIsNoPartOfTheWaitAfterItEvenOnASharedCore) {
   for (const std::uint64_t lost : {0, 600'000}) {
     Poller poller;
