@@ -20,7 +20,8 @@ class AbsorbedDelays {
 
   static constexpr std::size_t kKept = 64;
   std::array<float, kKept> ordinary_ns_{};  // The latest generations, less their causes,
-  std::array<std::uint32_t, kKept> longest_ops_{};  // and the op that took most of each, if any did.
+  std::array<std::uint32_t, kKept>
+      longest_ops_{};  // and the op that took most of each, if any did.
   std::size_t seen_ = 0;
 };
 

@@ -288,7 +288,8 @@ void StepJudge::charge_new_phase(Grown& grown, NodeId on_path) {
     busiest.add(one->leg->busiest);
   }
   for (const auto& [node, time_ns] : waited_for_ns) {
-    const Lateness late{.excess_ns = grown.left_ns, .peers = PeerExcess::of({grown.left_ns - time_ns})};
+    const Lateness late{.excess_ns = grown.left_ns,
+                        .peers = PeerExcess::of({grown.left_ns - time_ns})};
     const Nanos own_ns = split_for_causes(late, grown.least_ns()).own_ns;
     if (own_ns > 0) add(CauseKind::op, CauseScope::node, node, own_ns);
   }

@@ -21,7 +21,8 @@ class PollRun {
   // millisecond on it between polls, if that outlasts the run so far, is work and starts a new run.
   // Returns whether it did, or there was none.
   bool reach(std::uint64_t ticks, std::uint64_t lost_ticks, std::uint64_t ticks_per_ms) {
-    const std::uint64_t left = succeeded_ ? ticks : std::min(std::max(last_ticks_, failed_ticks_), ticks);
+    const std::uint64_t left =
+        succeeded_ ? ticks : std::min(std::max(last_ticks_, failed_ticks_), ticks);
     const std::uint64_t on_cpu = ticks - left - std::min(lost_ticks, ticks - left);
     const bool is_new = last_ticks_ == 0 || on_cpu > std::max(ticks_per_ms, left - first_ticks_);
     succeeded_ = false;

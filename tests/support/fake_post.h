@@ -46,7 +46,9 @@ class FakePost final : public Post {
     sorting_.letters.push_back({self_, to, std::string(message)});
   }
   void route(NodeId to, std::string_view message) override { send(to, message); }
-  [[nodiscard]] std::span<const LateSend> late_sends() const override { return sorting_.late_sends; }
+  [[nodiscard]] std::span<const LateSend> late_sends() const override {
+    return sorting_.late_sends;
+  }
 
  private:
   NodeId self_;

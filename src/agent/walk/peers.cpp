@@ -35,7 +35,8 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
       } else if (length_ns >= question.late_ns && rank.op(stretch.op).kind->key == question.op) {
         const auto index = static_cast<std::uint16_t>(&lane - rank.lanes().data());
         const auto team = awaited_team_call(rank, index, stretch, host.host(), clock);
-        take(length_ns - (team ? team->call->to - std::max(team->call->from, stretch.from) : 0), lane.lost(stretch.from, stretch.to));
+        take(length_ns - (team ? team->call->to - std::max(team->call->from, stretch.from) : 0),
+             lane.lost(stretch.from, stretch.to));
       }
     }
     one.waited_ns = std::max(one.waited_ns, in_calls_ns);

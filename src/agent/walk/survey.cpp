@@ -253,7 +253,8 @@ void Surveys::find_post(const Question& question, const Question::Awaited& await
     if (before) answer.add(Answer::Lead{peer.id(), lane, *before, question.to - before->time});
     if (after && after->time > question.to && (!before || question.aim == question.to)) {
       answer.add(Answer::Lead{peer.id(), lane, *after, error_ns + (after->time - question.to)});
-    } else if (after && (!before || (after->time <= question.to && question.aim - before->time > kLongestUnnoticedNs))) {
+    } else if (after && (!before || (after->time <= question.to &&
+                                     question.aim - before->time > kLongestUnnoticedNs))) {
       answer.add(Answer::Lead{peer.id(), lane, *after, question.to - after->time});
     }
   }
