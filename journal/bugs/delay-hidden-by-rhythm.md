@@ -14,7 +14,10 @@ A delay that was mostly over before its generation began was taken for absorbed 
 ## Fix
 
 The period that best fits the latest 64 lengths says what this generation should have taken. A cause stays if the generation is longer than that
-by eight mean errors of the fit and an eighth of the delay. Where long steps come at no fixed period the errors are large, and they still hide such a delay.
+by eight mean errors of the fit and an eighth of the delay.
+
+Where long steps come at no short period the errors are large. So each length is also kept with the op that took most of it, and counts only for a generation whose path has that op.
+Long steps with no period that are made of many short ops still hide such a delay.
 
 ## Tried
 

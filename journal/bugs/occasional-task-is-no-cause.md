@@ -1,6 +1,6 @@
 # occasional-task-is-no-cause
 
-Fixed. Found by a model testing 1593be0.
+Fixed for an op on the chain. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -21,7 +21,8 @@ most half the nodes run it, and the generation lost at least half its length wit
 
 ## Cost
 
-One that keeps one of several workers, off the chain, is still no cause unless it is overdue.
+One that keeps one of several workers, off the chain, is still no cause unless it is overdue (`tests/e2e/known/test_runtime.py`).
+Finding it needs a count at every op's start, or a search of the ring in every walk. Neither was built, since every program would pay.
 
 ## Tried
 

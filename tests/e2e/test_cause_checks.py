@@ -32,11 +32,13 @@ def test_a_pair_of_causes_is_the_sum_of_its_runs(lastin, folded, delayed_runs):
                 {"name": "sum", "us": 10, "every": 40, "arrive": "step",
                  "after": [{"op": "advect"}]}]}), "--simulate")
     [record] = lastin.json("why", "step", STEP // 40)
-    assert [cause["scope"] for cause in record["causes"]] == ["all", "node"]
+    assert sorted(cause["scope"] for cause in record["causes"]) == ["all", "node"]
     assert bool(record["fold"]) == folded
     assert holds(record)
+    # A fold lists eight runs. The lengths of the others are known only from the causes.
+    is_listed = not folded or delayed_runs <= 8
     for index, cause in enumerate(record["causes"]):
-        for off_ns in -1000, 1000:
+        for off_ns in [-1000, 1000] if is_listed else [1 - cause["excess_ns"]]:
             for field, sign in ("duration_ns", 1), ("typical_ns", -1):
                 causes = list(record["causes"])
                 causes[index] = {**cause, "excess_ns": cause["excess_ns"] + off_ns,

@@ -11,6 +11,7 @@ CHAIN_FIELDS = {"chain", "other_chains", "other_chain_ends", "continues_in", "fo
 BLURRED_SHARE = 0.1
 MOST_CAUSES = 8
 JUDGED_RUNS = 8
+LEAST_UNUSUAL_NS = 20_000
 # A rank's stalls are left out of a run even if they are too short to be listed.
 UNLISTED_STALLS_NS = 250_000
 # Peers did alike if they had this much of a run's excess. The rest can be jitter, and in no cause.
@@ -236,9 +237,9 @@ def are_the_parts(record, own, common, links, shared_ns):
     in_fold = any(later["delayed_by"] == "folded" and link in links
                   for later, link in pairwise(record["chain"]))
     runs = own["runs"] + common["runs"]
-    has_more = in_fold and more_ns > -shared_ns
+    most = (more_ns + shared_ns) // LEAST_UNUSUAL_NS if in_fold else 0
     least = max(own["runs"] - len(links), common["runs"] - len(links), int(more_ns > 0))
-    unlisted = range(least, min(runs - len(links), runs if has_more else 0) + 1)
+    unlisted = range(least, min(runs - len(links), most) + 1)
     links = sorted(links, key=lambda link: link["typical_ns"] - link["duration_ns"])
     judged, rest = links[:JUDGED_RUNS], links[JUDGED_RUNS:]
 

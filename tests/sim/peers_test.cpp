@@ -251,7 +251,7 @@ TEST_P(Peers, ThatArePausedHoldUpOneRecordOnly) {
 // Node 4 leads its host, so questions to the other nodes that write pass through it.
 TEST_P(Peers, BehindAPausedRelayLeaveNoNodeWithADelayOfAll) {
   Json workload = calm(R"({"nodes": 8, "steps": 230, "groups": {"a": [0, 3], "writers": [3, 7]},
-    "barriers": {"step": "a"}, "ops": [
+    "workers": 2, "barriers": {"step": "a"}, "ops": [
     {"name": "write", "on": "writers", "us": 5000, "after": [{"op": "write", "lag": 1}]},
     {"name": "end", "on": "a", "us": 10, "arrive": "step",
      "after": [{"op": "write", "node": 3}, {"barrier": "step", "lag": 1}]}]})");
