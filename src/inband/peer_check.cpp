@@ -393,7 +393,7 @@ CommonExcess PeerCheck::divide_causes(Record& record, std::span<const Nanos> job
 void PeerCheck::remember_answers() {
   for (Inquiry& inquiry : inquiries_) {
     const Suspect& suspect = inquiry.suspect;
-    if (inquiry.asked.empty() || inquiry.lesser) continue;
+    if (inquiry.asked.empty() || inquiry.lesser || !inquiry.peers()) continue;
     Recent& recent = recent_of(suspect);
     if (inquiry.searched) {
       inquiry.runners.add(suspect.run.node);

@@ -88,12 +88,12 @@ def test_a_delay_that_keeps_a_worker_is_charged_half_of_its_cost_or_more(lastin)
 @known_issue("occasional-task-is-no-cause")
 def test_an_occasional_op_that_keeps_one_of_two_workers_is_a_cause(lastin):
     tiles = [op(f"tile{index}", 2000, trigger("step", 1)) for index in range(4)]
-    lastin.run("replay", lastin.workload({
+    file = lastin.workload({
         "barriers": {"step": "all"}, "groups": {"writer": [0, 0]},
         "nodes": 4, "steps": 420, "workers": 2,
         "ops": [op("checkpoint", 8000, trigger("step", 1), every=14, on="writer"), *tiles,
-                op("sum", 10, *({"op": tile["name"]} for tile in tiles), arrive="step")]}),
-        "--simulate")
+                op("sum", 10, *({"op": tile["name"]} for tile in tiles), arrive="step")]})
+    lastin.run("replay", file, "--simulate")
     [record] = lastin.json("why", "step", 406)
     assert record["duration_ns"] > 1.8 * record["usual_ns"]
     with promised():
