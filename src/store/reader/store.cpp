@@ -106,7 +106,7 @@ struct Recording::State {
     if (notes.runs.empty()) return;
     SocketChannel sockets(local->addresses(), read_key_file(folder.key_file()));
     Poll poll(sockets, notes, all_slots(kReplicas));
-    poll.within(kStartLimit, [&] {
+    poll.within(kLocalStartLimit, [&] {
       return std::ranges::any_of(poll.voters(), [](auto& one) { return one.reply.has_value(); });
     });
   }
