@@ -14,6 +14,8 @@ jobs keep their status; a run's state says how it ended; `recover` and `verify -
 | One machine's: killed or paused | 25 | 124,027 | 0 |
 | Standing: drawn also from full, empty, old and damaged disks, and losses of power | 19 | 124,138 | 0 |
 
+A load that kills `verify --repair`, `recover` and `delete` half-way changed none of 476,000 answers in 30 s, after the fixes. A first try of 60 s had not ended at its limit of 110 s on a crowded machine, and why is not known.
+
 Standing collectors of 0.2.0 took a run of each version through an outage. They were then replaced one by one, and an empty disk of each version caught up from the other's.
 Both versions' readers printed the same bytes throughout, but for the two new fields.
 
@@ -49,4 +51,4 @@ Each stops at a premise that is gone, or takes the restart for the bug. With onl
 
 ## Not tried
 
-A reader whose clock is ahead, which by the code calls a live job `silent`; kills aimed at `MPI_Finalize`; five standing collectors. A load that kills `verify`, `recover` and `delete` half-way was cut off by its time limit, and gave no verdict.
+A reader whose clock is ahead, which by the code calls a live job `silent`; kills aimed at `MPI_Finalize`; five standing collectors.

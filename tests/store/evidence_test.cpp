@@ -347,6 +347,7 @@ TEST(Evidence, ADamagedEntryThatWasNeverSavedIsPendingIfNoOtherCollectorHasResta
   const Log log = site.reader().barriers(site.run.id).items.at(0).log;
   EXPECT_TRUE(site.reader().entry(log, {}));
   EXPECT_FALSE(site.reader().entry(log, Generation{1}));
+  EXPECT_EQ(Archive(site.collectors[0].disk).replica(log.id).items.at(0).extent.end, Generation{1});
 }
 
 TEST(Evidence, AnEmptyDiskDoesNotCutOffTheOnlyCopy) {
