@@ -15,12 +15,12 @@ These were weighed by reading. Only the chosen ones were built.
 | Who forgets when one agent dies? | All. They share an epoch, and end when they hear of a later one. | Mending each conversation. Rows, walks, surveys, name claims, baselines and the census would each need a resend of their own. |
 | How does a survivor forget? | It exits, and its keeper forks another. | A new `Agent` in the same process would keep its symbol tables, but make two ways back, of which the rarer is the one that matters. |
 | Who knows the live communicators? | The agent, in a checkpoint every 4,096 arrivals. | Ranks could publish them. That adds work to the probe, and says only what lives now, so nothing could be read again. |
-| Where does a successor begin? | At the last checkpoint but one. Each root skips what its log holds. | Agreeing on one generation drops all that was on its way, and needs a round of messages. The reduction already meets at the highest first row. |
+| Where does a successor begin? | At a checkpoint that is 5 s old, or the oldest that the rings still hold. Each root skips what its log holds. | Agreeing on one generation drops all that was on its way, and needs a round of messages. The reduction already meets at the highest first row. |
 | Where does a log end? | In a redo log that is written before any send. | Asking the collectors. One that is down may hold an entry that the others lack. |
 | What does the node timeout do? | It prints a line. | A new epoch at the timeout would stop the barriers whose hosts all still answer. |
 
 The time between checkpoints follows the ring and not the clock. So at 40 generations a second a successor reads 100 to 200 s again, which
-also gives it its baselines, and under a solver a turn or two.
+also gives it its baselines, and under a solver up to 49,152 arrivals.
 
 ## What it gives
 
@@ -42,8 +42,13 @@ also gives it its baselines, and under a solver a turn or two.
 - Unusual generations first had half a core. That dropped 6% of a healthy run with 1,000 communicators, whose first generations have no
   baseline. With 85%, one run dropped none, in 132 MB. With 5,000 it drops a quarter, and leaves none pending. Both still take a core,
   since the walks of barriers that span the same calls are not shared.
+- A successor began at the last checkpoint but one. Under a solver that is 80 ms back, and the writer seals every 400 ms, so each kill dropped
+  some generations, after which unmarked steps had only estimated numbers. It now keeps up to 13, and asks the ranks to keep the oldest the
+  moment it is born. Holding the rings back all the time was not tried, since ranks would then copy to their spill in a healthy run.
+- An unusual generation was walked in full or dropped. With half a core for that, on two busy cores, a healthy run with 1,000 communicators lost 22%, and one with 2,000 lost 60%, where
+  the last release had saved all, seconds late. A larger budget only moves that limit, since full walks cost the square of the count. They now skim first.
 
 ## What is left
 
 Each host's open window of totals is lost with an epoch, and reads as not known. A step with no collective is walked once, so the few that
-were on their way are dropped. An agent that is stopped until its ranks have overwritten changes of communicators still ends the recording.
+were on their way are dropped. Nothing starts a keeper that is killed together with its agent.

@@ -49,6 +49,12 @@ void Core::on_message(MessageType type, const Envelope& envelope, ByteReader& in
 
 void Core::on_broken(Lane lane, NodeId node, const std::string& how) {
   if (lane == Lane::application) return fail_program(node, how);
+  // A lasting fault meets the successor sooner, and then stops the recording.
+  constexpr Nanos kWorthStartingAgainNs = 30 * kSecond;
+  if (config_.recovers && recording() && !ending() && !draining_ && started_ &&
+      host_.now() - *started_ >= kWorthStartingAgainNs) {
+    throw NeedsSuccessor(fmt::format("{} {}", name_of(node), how));
+  }
   lifecycle_.stop_recording(fmt::format("recording stopped when {} {}", name_of(node), how));
 }
 

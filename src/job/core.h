@@ -11,6 +11,12 @@
 
 namespace lastin {
 
+// A node that `recovers`, and has recorded for a while, throws this and does not stop the
+// recording. Discard it without closing its logs.
+struct NeedsSuccessor : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 class Core : Mesh::Receiver, Lifecycle::Listener {
  public:
   static constexpr std::size_t kAllDeferred = ~std::size_t{0};

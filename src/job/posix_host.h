@@ -52,6 +52,10 @@ class PosixHost final : public Host {
   [[nodiscard]] int shippers_core() const { return shipper_ ? shipper_->core() : -1; }
   // Once the core has stopped, and so has drained.
   Delivery finish();
+  // As Shipper::abandon().
+  void abandon() {
+    if (shipper_) shipper_->abandon();
+  }
 
   LocalTime now() override { return clock_.now(); }  // Thread-safe.
   LocalTime rough_now() override { return clock_.local(ticks_.rough_now().ns); }

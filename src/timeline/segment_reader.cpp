@@ -112,6 +112,17 @@ void SegmentReader::keep_from(const Position& position) {
   release();
 }
 
+bool SegmentReader::keep_again_from(const Position& position) {
+  // What has been spilt may have been released, and is not spilt again.
+  const auto lasts = [&] {
+    return written_since(position) < kMostKeptAgain &&
+           segment_->spill.items().head() <= position.arrivals;
+  };
+  if (!lasts()) return false;
+  segment_->arrivals_read = kept_from_ = released_ = std::min(released_, position.arrivals);
+  return lasts();
+}
+
 void SegmentReader::release() {
   const std::uint64_t end = std::max(released_, std::min(arrivals_read_, kept_from_));
   segment_->arrivals_read.store(end, std::memory_order_release);

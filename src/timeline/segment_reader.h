@@ -89,6 +89,9 @@ class SegmentReader {
   }
   // From now on, the process is to keep what lies after that, even once it has been read.
   void keep_from(const Position& position);
+  // The same for a place that an earlier reader had let go of. False if it is too late for that.
+  [[nodiscard]] bool keep_again_from(const Position& position);
+  static constexpr std::uint64_t kMostKeptAgain = decltype(Segment::arrivals)::kSize / 4 * 3;
 
  private:
   static constexpr std::size_t kBatch = 512;

@@ -50,11 +50,12 @@ inline std::uint64_t hash_bytes(std::string_view bytes) {
   return mixed(hash, word);
 }
 
+// Beyond this the agent is not late, but stopped or dead.
+inline constexpr std::uint64_t kMostKeptUnread = 8 * decltype(Segment::arrivals)::kSize;
+
 [[gnu::noinline]] inline void spill_unread(Segment& segment) {
-  // Beyond this the agent is not late, but stopped or dead.
-  constexpr std::uint64_t kMostUnread = 8 * decltype(Segment::arrivals)::kSize;
   const std::uint64_t read = segment.arrivals_read;
-  if (segment.arrivals.head() - read <= kMostUnread)
+  if (segment.arrivals.head() - read <= kMostKeptUnread)
     segment.spill.take_from(segment.arrivals, read);
 }
 

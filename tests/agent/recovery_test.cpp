@@ -92,6 +92,9 @@ TEST(Recovery, ASuccessorKnowsCommunicatorsWhoseMakingIsLongOverwritten) {
   for (const NodeId agent : {NodeId{0}, NodeId{4}}) {
     // The pause leaves the hosts' checkpoints far apart.
     scenario.conditions.faults = {{FaultKind::pause, agent, {}, {2'500 * kMilli}, {3 * kSecond}}};
+    EXPECT_EQ(RecoveredJob(scenario, {{agent, {3 * kSecond}}}).findings.dropped, 0);
+    // And this one further than the others can go back.
+    scenario.conditions.faults[0].from = {1'200 * kMilli};
     const RecoveredJob run(scenario, {{agent, {3 * kSecond}}});
     EXPECT_GT(run.findings.named, 0);
     EXPECT_THAT(run.ledger.world().dropped,
@@ -99,6 +102,17 @@ TEST(Recovery, ASuccessorKnowsCommunicatorsWhoseMakingIsLongOverwritten) {
                       Each(Key(agent::agent_name(agent) + " died, and was started again"))));
     EXPECT_GT(run.ledger.world().records.size(), 12'000);
   }
+}
+
+TEST(Recovery, AKillCostsNoGenerationAtFiftyThousandASecond) {
+  Scenario scenario = three_hosts(150'000, 16 * kMicro);
+  scenario.ranks = 2;
+  scenario.ranks_per_host = 1;
+  // Each comes just before a delivery, when most is on its way.
+  const RecoveredJob run(scenario, {{NodeId{0}, {1'490 * kMilli}}, {NodeId{1}, {2'950 * kMilli}}});
+  EXPECT_NEAR(run.execution.end().ns, 3 * kSecond, 200 * kMilli);
+  EXPECT_EQ(run.job.deaths(), 2);
+  EXPECT_EQ(run.findings.dropped, 0);
 }
 
 TEST(Recovery, RandomJobsLiveThroughRandomKills) {
@@ -138,12 +152,37 @@ TEST(Recovery, AnAgentThatKeepsDyingIsTheReasonForTheRest) {
   }
 }
 
+TEST(Recovery, TheRestIsCountedByItsRootIfAnotherAgentCannotEvenCount) {
+  const Execution execution(three_hosts(200, 25 * kMilli));
+  Ledger ledger;
+  Job job(execution, ledger, {.kills = std::vector(12, AgentKill{NodeId{4}, {2 * kSecond}})});
+  EXPECT_TRUE(job.finish());
+  EXPECT_EQ(job.deaths(), 12);
+  EXPECT_EQ(ledger.world().next, 200);
+  EXPECT_THAT(ledger.world().dropped,
+              testing::ElementsAre(Key(HasSubstr("rank 4's host kept dying"))));
+}
+
 TEST(Recovery, AnAgentThatDiesNowAndThenIsAlwaysStartedAgain) {
   std::vector<AgentKill> kills;
   for (int i = 1; i <= 30; ++i) kills.push_back({NodeId{2}, {5 * kSecond * i}});
   const RecoveredJob run(three_hosts(1'600, 100 * kMilli), kills);
   EXPECT_EQ(run.job.deaths(), 30);
   EXPECT_EQ(run.findings.dropped, 0);
+}
+
+TEST(Recovery, AnErrorStopsTheRecordingOnlyIfTheSuccessorSoonHasOneToo) {
+  const Scenario scenario = three_hosts(400, 100 * kMilli);
+  const AgentKill error{.agent = NodeId{2}, .at = {35 * kSecond}, .by_error = true};
+  const RecoveredJob once(scenario, {error});
+  EXPECT_EQ(once.job.deaths(), 1);
+  EXPECT_EQ(once.ledger.world().records.size(), 400);
+
+  Ledger ledger;
+  EXPECT_TRUE(Job(once.execution, ledger, {.kills = {error, error}}).finish());
+  EXPECT_EQ(ledger.world().next, 400);
+  EXPECT_THAT(ledger.world().dropped,
+              testing::ElementsAre(Key(HasSubstr("rank 2's host had an error"))));
 }
 
 TEST(Recovery, ACutOrAPauseThatOutlastsTheNodeTimeoutCostsNothing) {
@@ -246,15 +285,38 @@ TEST(Recovery, StepsKeepTheirNumbersAndTheirCauses) {
   }
 }
 
-TEST(Overload, OrdinaryChainsAreShedBeforeAnyGeneration) {
+TEST(Recovery, MarkedStepsThatAreReadLateKeepTheirCommunicator) {
+  Scenario scenario = three_hosts(200, 25 * kMilli);
+  for (std::uint32_t step = 0; step < scenario.steps; ++step)
+    scenario.marks.emplace(step, Mark{step});
+  scenario.conditions.faults = {{FaultKind::cut, NodeId{4}, {}, {kSecond}, {4 * kSecond}}};
+  const RecoveredJob run(scenario, {{NodeId{2}, {2 * kSecond}}});
+  EXPECT_EQ(run.ledger.logs().size(), 1);
+}
+
+Scenario with_communicators(std::uint32_t count, std::uint32_t steps) {
   Scenario scenario{
-      .ranks = 2, .ranks_per_host = 2, .step = {{Verb::allreduce, 50 * kMilli}}, .steps = 300};
+      .ranks = 2, .ranks_per_host = 2, .step = {{Verb::allreduce, 50 * kMilli}}, .steps = steps};
   scenario.jitter = 0.001;
-  scenario.splits.resize(60);
-  for (std::uint32_t communicator = 1; communicator <= scenario.splits.size(); ++communicator) {
+  scenario.splits.resize(count);
+  for (std::uint32_t communicator = 1; communicator <= count; ++communicator) {
     scenario.prologue.push_back({Verb::split, kMicro, communicator});
     scenario.step.push_back({Verb::allreduce, 2 * kMicro, communicator});
   }
+  return scenario;
+}
+
+TEST(Overload, ADelayIsNamedOnEachOfHundredsOfCommunicators) {
+  constexpr std::uint32_t kCount = 800;
+  Scenario scenario = with_communicators(kCount, 24);
+  scenario.delays = {{kCount + (kCount + 1) * 22, 1, DelayKind::extra_work, 30 * kMilli}};
+  const RecoveredJob run(scenario);
+  EXPECT_EQ(run.findings.dropped, 0);
+  EXPECT_EQ(run.findings.named, kCount + 1);
+}
+
+TEST(Overload, OrdinaryChainsAreShedBeforeAnyGeneration) {
+  Scenario scenario = with_communicators(60, 300);
   scenario.delays = {{60 + 61 * 290, 1, DelayKind::extra_work, 30 * kMilli}};
   const RecoveredJob run(scenario);
   EXPECT_EQ(run.findings.named, 61);
@@ -274,12 +336,13 @@ TEST(Overload, UnusualGenerationsAreRefusedLastAndOnlyForAWhile) {
   agent::WalkBudget budget;
   const auto take_all = [&](Kind kind) {
     std::size_t taken = 0;
-    while (budget.take(kind, {}, {kSecond})) ++taken;
-    budget.release(taken);
+    for (; budget.take(kind, {}, {kSecond}); ++taken) budget.release(1);
     return taken;
   };
   budget.on_turn({kSecond}, 10'000);
-  EXPECT_GT(take_all(Kind::unusual), 10 * take_all(Kind::ordinary_in_full));
+  const std::size_t in_full = take_all(Kind::unusual_in_full);
+  EXPECT_GT(in_full, 4 * take_all(Kind::ordinary_in_full));
+  EXPECT_GT(take_all(Kind::unusual), 10 * in_full);
   EXPECT_EQ(take_all(Kind::unusual), 0);
   budget.on_turn({2 * kSecond}, 20'000);
   EXPECT_GT(take_all(Kind::unusual), 40);

@@ -6,6 +6,7 @@ import select
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -113,11 +114,15 @@ def test_an_agent_that_is_away_past_the_timeout_costs_nothing(lastin, edges, fau
     assert_all_is_saved(lastin)
 
 
-def kill_together(*processes):
-    """So that none can start another again."""
+def stop_together(*processes):
     for process in processes:
         process.suspend()
         wait_until(lambda: process.status() == "stopped")
+
+
+def kill_together(*processes):
+    """So that none can start another again."""
+    stop_together(*processes)
     for process in reversed(processes):
         process.kill()
 
@@ -173,9 +178,7 @@ def test_an_agent_that_keeps_dying_is_the_reason_for_the_rest(lastin, edges, mon
     assert lastin.json("runs")[0]["state"] == "incomplete"
 
 
-def test_a_keeper_is_replaced_by_its_agent(lastin, edges, monkeypatch):
-    # The new keeper is forked from a process that has threads.
-    monkeypatch.setenv("TSAN_OPTIONS", "die_after_fork=0", prepend=":")
+def test_a_keeper_is_replaced_by_its_agent(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
     agent_of(rank_process(job, 1)).parent().kill()
@@ -195,6 +198,42 @@ def test_the_job_ends_and_says_so_when_its_keeper_is_lost_too(lastin, edges):
     assert job.wait(timeout=20) == 0
     assert job.stderr.read().count("stopped: the agent on rank 0's host died") == 1
     assert lastin.json("runs")[0]["state"] == "incomplete"
+
+
+def test_a_job_leaves_no_stopped_keeper_or_agent_behind(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 1))
+    both = [agent.parent(), agent]
+    stop_together(*both)
+    (lastin.folder / "go").touch()
+    try:
+        assert job.wait(timeout=20) == 0
+        assert psutil.wait_procs(both, timeout=10)[1] == []
+    finally:
+        for process in both:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+    assert job.stderr.read().count("stopped: the agent on rank 0's host hung") == 1
+    assert lastin.json("runs")[0]["state"] == "incomplete"
+
+
+def test_a_keeper_that_is_killed_in_mpi_finalize_costs_nothing(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    rank = rank_process(job, 1)
+    agent = agent_of(rank)
+    keeper = agent.parent()
+    stop_together(keeper, agent)
+    try:
+        (lastin.folder / "go").touch()
+        wait_until(lambda: "poll" in Path(f"/proc/{rank.pid}/wchan").read_text(), what="its wait")
+    finally:
+        keeper.kill()
+        wait_until(lambda: agent.ppid() != keeper.pid)
+        agent.resume()
+    assert job.wait(timeout=20) == 0
+    assert_all_is_saved(lastin)
 
 
 @pytest.mark.parametrize("fault, word", [(signal.SIGSTOP, "hung"), (signal.SIGKILL, "died")])

@@ -46,9 +46,9 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     policy_.on_rejoin(*agent_->next_epoch());
     start_agent();
   } catch (const Killed&) {
-    ++job_.deaths_;
-    if (!policy_.on_death(now())) throw std::logic_error("a keeper has given up");
-    start_agent();
+    succeed();
+  } catch (const NeedsSuccessor&) {
+    succeed();
   }
 
   // Nobody else reads the segments, so they are written only when their agent is about to run.
@@ -88,8 +88,14 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     agent_.emplace(config_, *this, static_cast<HostView&>(*this));
     expect({.at = now_ + (config_.inheritance.is_successor ? 1 : 0), .kind = Kind::op_end});
   }
+  void succeed() {
+    ++job_.deaths_;
+    if (!policy_.on_death(now())) throw std::logic_error("a keeper has given up");
+    start_agent();
+  }
+  [[nodiscard]] bool is_doomed() const { return !kills_.empty() && now_ >= kills_.front().at; }
   void pass_point() {
-    if (kills_.empty() || now_ < kills_.front().at || kills_.front().points-- > 0) return;
+    if (!is_doomed() || kills_.front().by_error || kills_.front().points-- > 0) return;
     kills_.pop_front();
     throw Killed{};  // NOLINT(hicpp-exception-baseclass): no guard of the agent's may catch it.
   }
@@ -97,7 +103,11 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
   [[nodiscard]] Reading reading_at(SimTime time) const {
     return {ticks_at(tick_clock(), time), clock().local(time)};
   }
-  Reading read_clocks() override { return reading_at(now_); }
+  Reading read_clocks() override {
+    if (!is_doomed() || !kills_.front().by_error) return reading_at(now_);
+    kills_.pop_front();
+    throw std::bad_alloc();
+  }
   Nanos own_cpu_ns() override { return 0; }
   const std::vector<timeline::SourcePlace>& places(const timeline::ReturnAddress&) override {
     return unknown_place_;

@@ -24,6 +24,7 @@ struct AgentKill {
   NodeId agent{};
   SimTime at;
   std::uint32_t points = 0;
+  bool by_error = false;  // It is not killed, but its next turn runs out of memory.
 };
 
 struct JobOptions {

@@ -72,6 +72,7 @@ const RankMarks::Use* RankMarks::Marker::cover(bool if_entered_next) const {
 }
 
 void RankMarks::read() {
+  if (!first_read_) first_read_ = clock_.horizon();
   for (Rank& rank : ranks_.all()) {
     const auto& ring = rank.reader().segment().step_marks;
     const std::uint64_t head = ring.head();
@@ -159,7 +160,8 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
   report.ranks.add(rank.id());
   if (next != nullptr) report.next = Generation{next->mark.step};
   if (const Communicator* whole = use != nullptr ? find(use->communicator) : nullptr) {
-    if (!whole->barrier_name && clock_.horizon() - end < kLongestUnnamedNs) return std::nullopt;
+    const Nanos waited_ns = clock_.horizon() - std::max(end, first_read_.value());
+    if (!whole->barrier_name && waited_ns < kLongestUnnamedNs) return std::nullopt;
     const auto number_of = [&](const Entered& entered) {
       const Communicator* const part = find(entered.part);
       return part != nullptr ? part->number_of(entered.generation) : std::nullopt;

@@ -87,6 +87,8 @@ class RankMarks {
   Placement& placement_;
   std::unordered_map<NodeId, Marker> markers_;
   bool any_ = false;  // Has marked a step.
+  // No barrier's name could come before, however old a step is.
+  std::optional<RunTime> first_read_;
 };
 
 }  // namespace lastin::agent

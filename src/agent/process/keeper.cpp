@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "store/writer/sealed_logs.h"
+#include "timeline/segment_writer.h"
 
 namespace lastin::agent {
 namespace {
@@ -24,9 +25,17 @@ bool has_ended(const AttachedRank& rank) {
          poll(&socket, 1, 0) > 0;
 }
 
+// It has no room for more that is unread, and went on changing its communicators meanwhile.
+bool may_overwrite_changes(const AttachedRank& rank) {
+  const timeline::Segment& segment = *rank.segment;
+  const std::uint64_t read = segment.arrivals_read;
+  return segment.arrivals.head() - read > timeline::kMostKeptUnread &&
+         segment.changes.at(segment.changes.head() - 1).position >
+             read + decltype(segment.arrivals)::kSize;
+}
+
 // What an agent's signal handler needs.
 struct KeeperWatch {
-  const std::vector<AttachedRank>* ranks = nullptr;
   pid_t keeper = 0;
   std::atomic<bool> lost = false;
 };
@@ -36,11 +45,9 @@ KeeperWatch& keeper_watch() {
   return watch;
 }
 
-// A rank that has waited too long for its agent kills the keeper, which is all that it knows.
 void check_on_keeper(int /*signal*/) {
   KeeperWatch& watch = keeper_watch();
   watch.lost = getppid() != watch.keeper;
-  if (watch.lost && std::ranges::any_of(*watch.ranks, has_ended)) _exit(1);
 }
 
 // Its ends for reading and for writing.
@@ -55,7 +62,8 @@ void say_of(NodeId agent, const std::string& what) {
 }
 
 // Returns its wait status. One that is stopped while its ranks end, and not along with them, would
-// never save their last generations.
+// never save their last generations. And after a change of communicators that is overwritten,
+// nothing could be understood.
 int await_end(pid_t agent, const std::vector<AttachedRank>& ranks, HostView& view) {
   const auto is_stopped = [&](const AttachedRank& rank) {
     return view.is_stopped(NodeId{rank.hello.rank});
@@ -65,12 +73,15 @@ int await_end(pid_t agent, const std::vector<AttachedRank>& ranks, HostView& vie
     const int options = WUNTRACED | WCONTINUED | (WIFSTOPPED(status) ? WNOHANG : 0);
     checked(waitpid(agent, &status, options), "waitpid");
     if (WIFEXITED(status) || WIFSIGNALED(status)) return status;
+    const bool loses_track =
+        WIFSTOPPED(status) && std::ranges::any_of(ranks, may_overwrite_changes);
     const bool holds_up = WIFSTOPPED(status) && std::ranges::any_of(ranks, has_ended) &&
                           std::ranges::none_of(ranks, is_stopped);
     looks = holds_up ? looks + 1 : 0;
-    if (looks == kLooksAtStoppedAgent) {
+    if (looks == kLooksAtStoppedAgent || loses_track) {
       say_of(NodeId{ranks.front().hello.rank}, "hung, and is killed");
       kill(agent, SIGKILL);
+      status = 0;
     }
     if (WIFSTOPPED(status)) std::this_thread::sleep_for(kBetweenLooks);
   }
@@ -96,7 +107,6 @@ Keeper::Keeper(const std::vector<AttachedRank>& ranks, HostView& view, AgentMain
   std::signal(SIGCHLD, SIG_DFL);
   for (const AttachedRank& rank : ranks) madvise(rank.segment, sizeof *rank.segment, MADV_DOFORK);
   std::tie(from_agent_, to_keeper_) = make_pipe(O_NONBLOCK);
-  keeper_watch().ranks = &ranks;
 }
 
 void Keeper::run() {
@@ -135,14 +145,17 @@ void Keeper::be_agent() {
   std::exit(0);
 }
 
-bool Keeper::is_lost() { return keeper_watch().lost; }
+bool Keeper::must_be_replaced() const {
+  return keeper_watch().lost && std::ranges::none_of(ranks_, has_ended);
+}
 
-void Keeper::rejoin(Epoch epoch) {
-  if (!is_lost()) {
+void Keeper::rejoin(Epoch epoch, const std::function<void()>& end_threads) {
+  if (!keeper_watch().lost) {
     std::ignore = write(to_keeper_.get(), &epoch, sizeof epoch);
     _exit(1);
   }
-  // A child has all that the keeper had, and none of this process's threads.
+  end_threads();
+  // A child has all that the keeper had.
   auto [ended, alive] = make_pipe(0);
   if (fork_when_possible(ranks_) != 0) _exit(1);
   prctl(PR_SET_NAME, kKeeperProcessName);

@@ -28,9 +28,12 @@ class Keeper {
   [[noreturn]] void run();
 
   // These two are for the agent's process.
-  [[nodiscard]] static bool is_lost();
-  // Ends it at once, to be started again in that epoch. A keeper that is lost is replaced first.
-  [[noreturn]] void rejoin(Epoch epoch);
+
+  // It is lost, and the ranks go on. Once they end, the agent can finish without it.
+  [[nodiscard]] bool must_be_replaced() const;
+  // Ends it at once, to be started again in that epoch. A keeper that is lost is replaced first,
+  // by a fork, which must inherit no lock: hence `end_threads`.
+  [[noreturn]] void rejoin(Epoch epoch, const std::function<void()>& end_threads);
 
  private:
   [[noreturn]] void be_agent();

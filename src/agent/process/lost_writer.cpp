@@ -27,6 +27,7 @@ LostWriterNote::LostWriterNote(const Membership& own) {
   // If there is no room for another process, the run is still worth recording.
   if (fork() != 0) return;
   prctl(PR_SET_NAME, kNoteProcessName);
+  setsid();  // A rank kills the whole group of an agent that hangs.
   close_all_but({watched.get()});
   let_go_of_standard_error();
   if (char farewell = 0; read(watched.get(), &farewell, 1) == 0) leave();

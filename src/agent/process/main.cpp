@@ -58,7 +58,7 @@ void leave_core(int core) {
 }
 
 void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks,
-           StopSampler& stops, ReachCheck& reach) {
+           StopSampler& stops, ReachCheck& reach, const Keeper& keeper) {
   enum Source : std::uint64_t { kDatagrams = kMaxNodes, kCoreTimer, kTurnTimer };
   const Fd turns = start_turn_timer();
   const Fd sources(checked(epoll_create1(EPOLL_CLOEXEC), "epoll"));
@@ -75,7 +75,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   std::array<epoll_event, 64> ready{};
   std::array<char, 64> ignored{};
   LocalTime may_move_at;
-  for (host.flush(agent); !agent.stopped() && !agent.next_epoch() && !Keeper::is_lost();
+  for (host.flush(agent); !agent.stopped() && !agent.next_epoch() && !keeper.must_be_replaced();
        host.flush(agent)) {
     const int count = TurnLog::sleep_in(
         [&] { return epoll_wait(sources.get(), ready.data(), ready.size(), -1); });
@@ -123,16 +123,21 @@ void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& se
   PosixHost host(joined.membership, {}, &sealed);
   config.node = host.node_config();
   config.node.layout = layout;
-  StopSampler stops(machine.ticks(), joined.ranks);
+  std::optional<StopSampler> stops(std::in_place, machine.ticks(), joined.ranks);
   Agent agent(config, host, machine);
   try {
-    serve(agent, host, joined.ranks, stops, reach);
+    serve(agent, host, joined.ranks, *stops, reach, keeper);
   } catch (const std::exception& error) {
     die_of(error);  // Before the host's shipper can close the logs for good.
   }
   if (!agent.stopped()) {
+    const auto end_threads = [&] {
+      stops.reset();
+      host.abandon();
+    };
     keeper.rejoin(agent.next_epoch().value_or(
-        config.inheritance.epoch.next(Epoch::Cause::death, config.node.self)));
+                      config.inheritance.epoch.next(Epoch::Cause::death, config.node.self)),
+                  end_threads);
   }
   if (agent.failure() && !agent.ended_early() && agent.config().self == NodeId{0}) {
     host.warn("recording has stopped: " + agent.failure()->sentence());

@@ -1,8 +1,7 @@
 // A timeline tells of each communicator once, when it is made, and its ring soon overwrites that.
 // So now and then the agent writes down where it is in each rank's ring, and which communicators
-// live there. A successor goes back to the last such checkpoint but one, and reads the arrivals
-// again. That covers what was on its way to the store, unless generations come by the thousand a
-// second.
+// live there. A successor goes back to a checkpoint that is a few seconds old, or as far as the
+// rings allow, and reads the arrivals again. That covers what was on its way to the store.
 #include "agent/reduce/communicators.h"
 #include "store/log/codec.h"
 
@@ -18,10 +17,12 @@ namespace {
 
 using Position = timeline::SegmentReader::Position;
 
-constexpr std::uint64_t kRingItems = decltype(timeline::Segment::arrivals)::kSize;
-constexpr std::uint64_t kItemsBetweenCheckpoints = kRingItems / 16;
+constexpr std::uint64_t kItemsBetweenCheckpoints =
+    timeline::SegmentReader::kMostKeptAgain / (kMostCheckpoints - 1);
 // An arrival holds only the low bits of its time, and is placed less well as it ages.
 constexpr std::uint64_t kReadsBetweenCheckpoints = 1'024;
+// In which a row that has been read is sealed by its root, if all is well.
+constexpr Nanos kWayToTheStoreNs = 5 * kSecond;
 
 }  // namespace
 
@@ -52,6 +53,42 @@ void Communicators::restore_one(ByteReader& in) {
   stir(communicator);
 }
 
+void Communicators::Checkpoint::encode(ByteWriter& out) const {
+  out.fixed(taken);
+  for (const Position& position : positions) out.fixed(position);
+  out.text(state);
+}
+
+void Communicators::keep(Checkpoint checkpoint) {
+  const LocalTime now = checkpoints_.emplace_back(std::move(checkpoint)).taken;
+  while (checkpoints_.size() > kMostCheckpoints ||
+         (checkpoints_.size() > 2 && now - checkpoints_[1].taken >= kWayToTheStoreNs)) {
+    checkpoints_.pop_front();
+  }
+}
+
+// At once, since the rings may come round while agents meet.
+void Communicators::inherit_checkpoints() {
+  for (Rank& rank : ranks_.all()) rank.reader().seek({});
+  const std::vector<Position> start(ranks_.all().size());
+  const std::string bytes = redo_.contents();
+  if (bytes.empty()) keep({.positions = start});
+  for (ByteReader in(bytes); !in.done();) {
+    Checkpoint checkpoint{in.fixed<LocalTime>(), start};
+    for (Position& position : checkpoint.positions) position = in.fixed<Position>();
+    checkpoint.state = in.text();
+    keep(std::move(checkpoint));
+  }
+  // Ranks have kept what follows the latest.
+  const auto is_kept = [](Rank& rank, const Position& position) {
+    return rank.reader().keep_again_from(position);
+  };
+  while (checkpoints_.size() > 1 &&
+         !std::ranges::equal(ranks_.all(), checkpoints_.front().positions, is_kept)) {
+    checkpoints_.pop_front();
+  }
+}
+
 void Communicators::checkpoint_if_due() {
   std::vector<Position> positions;
   for (Rank& rank : ranks_.all()) positions.push_back(rank.reader().position());
@@ -59,12 +96,11 @@ void Communicators::checkpoint_if_due() {
     return now.arrivals < then.arrivals + kItemsBetweenCheckpoints;
   };
   if ((reads_ + 1) % kReadsBetweenCheckpoints != 0 &&
-      std::ranges::equal(positions, checkpointed_, is_near)) {
+      std::ranges::equal(positions, checkpoints_.back().positions, is_near)) {
     return;
   }
 
   ByteWriter out;
-  for (const Position& position : positions) out.fixed(position);
   std::vector<Communicator*> saved = live();
   std::erase_if(saved,
                 [&](Communicator* part) { return part->unfreed == 0 && whole_of(*part).retired; });
@@ -79,37 +115,25 @@ void Communicators::checkpoint_if_due() {
     }
   }
   marks_.save(out);
-  ByteWriter framed;
-  framed.text(out.view());
+  keep({post_.now(), std::move(positions), out.str()});
+  ByteWriter latest;
+  checkpoints_.back().encode(latest);
   barriers_.commit();
-  checkpoints_.write(framed.view(), [&] { return checkpoint_ + framed.str(); });
+  redo_.write(latest.view(), [&] {
+    ByteWriter all;
+    for (const Checkpoint& checkpoint : checkpoints_) checkpoint.encode(all);
+    return all.str();
+  });
   barriers_.after_checkpoint();
-  checkpoint_ = framed.view();
-  checkpointed_ = std::move(positions);
   for (Rank& rank : ranks_.all()) rank.reader().keep_from(rank.reader().position());
 }
 
 void Communicators::restore() {
-  const std::string bytes = checkpoints_.contents();
-  // An empty one stands for the timelines' start.
-  std::string_view earlier;
-  std::string_view latest;
-  for (ByteReader in(bytes); !in.done();) earlier = std::exchange(latest, in.text());
-  if (latest.empty()) return;
-  ByteWriter framed;
-  framed.text(latest);
-  checkpoint_ = framed.view();
-  for (ByteReader in(latest); Position & position : checkpointed_) position = in.fixed<Position>();
-
-  // Ranks keep what follows the latest. Anything older lasts only until their rings come round.
-  ByteReader in(earlier);
-  const bool lasts = std::ranges::all_of(ranks_.all(), [&](Rank& rank) {
-    return rank.reader().written_since(in.done() ? Position{} : in.fixed<Position>()) <
-           kRingItems / 2;
-  });
-  in = ByteReader(lasts ? earlier : latest);
-  if (in.done()) return;
-  for (Rank& rank : ranks_.all()) rank.reader().seek(in.fixed<Position>());
+  const Checkpoint& from = checkpoints_.front();
+  if (from.state.empty()) return;
+  auto position = from.positions.begin();
+  for (Rank& rank : ranks_.all()) rank.reader().seek(*position++);
+  ByteReader in(from.state);
   for (std::size_t left = in.count(); left > 0; --left) restore_one(in);
   for (const Rank& rank : ranks_.all()) {
     std::vector<Slot>& slots = slots_[rank.id()];

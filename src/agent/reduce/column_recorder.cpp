@@ -20,6 +20,7 @@ constexpr Nanos kSavedUpNs = 2 * kSecond;
 // Whatever that leaves, each place is walked in full so often, to stand for those that are not.
 constexpr Nanos kSampleAgeNs = 2 * kSecond;
 constexpr std::size_t kTiesWalked = 2;
+constexpr std::uint32_t kLinksInOverload = 8;  // Besides those of the causes.
 constexpr Nanos kSlowNs = kMilli;
 // A busy machine can keep an agent from its core for longer than a fast program's entries last. Its
 // generations are saved all the same, with their last ranks. Beyond this, the agent was stopped.
@@ -138,7 +139,8 @@ ColumnRecorder::Depth ColumnRecorder::choose_depth(Usual& usual, RunTime trigger
   };
   if (!usual.baseline || usual.baseline->unusual(duration_ns)) {
     if (!usual.baseline) usual.sample_due = triggered + kSampleAgeNs;
-    return affords(Kind::unusual) ? Depth::full : Depth::dropped;
+    if (affords(Kind::unusual_in_full)) return Depth::full;
+    return affords(Kind::unusual) ? Depth::skim : Depth::dropped;
   }
   if (triggered < std::min(full_walks_from_, usual.sample_due) ||
       !affords(Kind::ordinary_in_full)) {
@@ -280,6 +282,9 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
   const Nanos margin_ns = std::max<Nanos>(record.margin_ns.value_or(0), 0);
   const Nanos slow_ns =
       std::max<Nanos>(record.duration_ns - record.usual_ns.value_or(record.duration_ns), 0);
+  const std::uint32_t links = skims && !ordinary ? kLinksInOverload
+                              : slow             ? kLinksIfSlow
+                                                 : kLinksIfOrdinary;
   const auto start = [&](const Contender& from) {
     walker.add({.id = {placement_.self(), id_, record.generation, chains++},
                 .triggered = row.last.time,
@@ -290,14 +295,14 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
                 .cursor = {from.time},
                 .arrival = {from.rank, row.op->work, {}, row.op_ns},
                 .waited_for_ns = margin_ns,
-                .path = Path(slow ? kLinksIfSlow : kLinksIfOrdinary, skims),
+                .path = Path(links, skims),
                 .ordinary = ordinary,
                 .skims = skims,
                 .origin = {from.lane, from.time, margin_ns, slow_ns, usual.began, of_marks_}});
   };
   start(row.last);
   for (const Contender& tie : ties) {
-    if (slow && !tie.subtree && chains <= kTiesWalked) start(tie);
+    if (slow && !skims && !tie.subtree && chains <= kTiesWalked) start(tie);
   }
   record.chains.resize(chains);
 }

@@ -211,9 +211,8 @@ Communicators::Communicators(Post& post, Ranks& ranks, const RunClock& clock, Op
       tie_ns_(tie_ns),
       group_waits_(post, ranks, placement),
       marks_(ranks, clock, placement),
-      checkpoints_(checkpoints),
-      checkpointed_(ranks.all().size()) {
-  for (Rank& rank : ranks_.all()) rank.reader().seek({});
+      redo_(checkpoints) {
+  inherit_checkpoints();
 }
 
 Communicator& Communicators::make(std::uint64_t id, const Group& group) {

@@ -57,6 +57,13 @@ class Communicators {
     bool stood_in = false;  // A call that was refused has been reduced in place of the next.
   };
   class Reader;
+  struct Checkpoint {
+    LocalTime taken;
+    std::vector<timeline::SegmentReader::Position> positions;  // By rank.
+    std::string state;                                         // Empty at the timelines' start.
+
+    void encode(ByteWriter& out) const;
+  };
 
   // Null until a rank here has made it, and once it has been forgotten.
   Communicator* find(std::uint64_t id);
@@ -71,6 +78,8 @@ class Communicators {
   // In the order of making.
   std::vector<Communicator*> live();
   // These are in checkpoint.cpp.
+  void inherit_checkpoints();
+  void keep(Checkpoint checkpoint);
   void checkpoint_if_due();
   static void save(Communicator& communicator, ByteWriter& out);
   void restore_one(ByteReader& in);
@@ -104,9 +113,8 @@ class Communicators {
   std::unordered_map<NodeId, std::vector<Slot>> slots_;
   std::uint64_t serials_ = 0;
 
-  RedoLog& checkpoints_;
-  std::string checkpoint_;                                       // The latest,
-  std::vector<timeline::SegmentReader::Position> checkpointed_;  // and its ranks' positions.
+  RedoLog& redo_;
+  std::deque<Checkpoint> checkpoints_;  // A successor would begin at the first.
   std::uint64_t reads_ = 0;
   std::optional<std::string> gap_reason_;
   // By serial, those that predate the meeting and are freed here, until they finish.

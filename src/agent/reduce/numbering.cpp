@@ -67,11 +67,10 @@ void Numbering::on_finished(std::uint64_t communicator) {
   bindings_.at(communicator).finished_at = checkpoints_;
 }
 
-// A successor begins at the last checkpoint or the one before.
 void Numbering::on_checkpoint() {
   ++checkpoints_;
   std::erase_if(bindings_, [&](const auto& entry) {
-    return entry.second.finished_at && *entry.second.finished_at + 2 <= checkpoints_;
+    return entry.second.finished_at && *entry.second.finished_at + kMostCheckpoints <= checkpoints_;
   });
 }
 

@@ -12,6 +12,9 @@
 
 namespace lastin::agent {
 
+// A successor begins at one of the last so many checkpoints.
+inline constexpr std::size_t kMostCheckpoints = 13;
+
 struct BarrierIdentity {
   BarrierId id{};
   std::uint64_t key = 0;  // Of its place, its members and the name that it was given.

@@ -1,6 +1,7 @@
 #include "agent/reduce/walk_budget.h"
 
 #include <cmath>
+#include <numeric>
 
 namespace lastin::agent {
 namespace {
@@ -11,11 +12,14 @@ struct Allowance {
   // Walks that need a host which is out of reach wait, in memory, until it is back.
   std::size_t most_under_way;
 };
-constexpr std::array<Allowance, 3> kAllowances{
-    {{2, 200 * kMilli, 8'192}, {3, 600 * kMilli, 8'192}, {85, 5 * kSecond, 16'384}}};
+constexpr std::array<Allowance, 4> kAllowances{{{2, 200 * kMilli, 8'192},
+                                                {3, 600 * kMilli, 8'192},
+                                                {10, kSecond, 8'192},
+                                                {75, 5 * kSecond, 32'768}}};
 
 // With cold caches, and the shipper's part.
 constexpr Nanos kCostOfARecordNs = 100 * kMicro;
+constexpr Nanos kCostOfOneAmongManyNs = 20 * kMicro;
 constexpr double kCostOfAnEntryNs = 200;
 constexpr double kMostEntriesWalked = decltype(timeline::Lane::entries)::kSize;
 // So a barrier's generations, which do not overlap, are charged less than any allowance.
@@ -56,21 +60,26 @@ double WalkBudget::entries_by(RunTime time) const {
 bool WalkBudget::take(Kind kind, RunTime from, RunTime to) {
   Nanos& credit_ns = credit_ns_[raw(kind)];
   if (credit_ns <= 0 || under_way_ >= kAllowances[raw(kind)].most_under_way) return false;
-  const double entries = kind == Kind::ordinary ? 0
-                                                : std::clamp(entries_by(to) - entries_by(from), 0.0,
-                                                             kMostEntriesWalked);
-  const Nanos cost_ns = std::min(kCostOfARecordNs + static_cast<Nanos>(entries * kCostOfAnEntryNs),
-                                 (to - from) / kDurationToCost);
+  Nanos cost_ns = kind == Kind::unusual ? kCostOfOneAmongManyNs : kCostOfARecordNs;
+  if (kind == Kind::ordinary_in_full || kind == Kind::unusual_in_full) {
+    const double entries = std::clamp(entries_by(to) - entries_by(from), 0.0, kMostEntriesWalked);
+    cost_ns += static_cast<Nanos>(entries * kCostOfAnEntryNs);
+  }
+  cost_ns = std::min(cost_ns, (to - from) / kDurationToCost);
   credit_ns -= cost_ns;
-  estimated_ns_ += cost_ns;
+  estimated_ns_[raw(kind)] += cost_ns;
   ++under_way_;
   return true;
 }
 
 void WalkBudget::on_walked(Nanos took_ns) {
-  const Nanos estimated_ns = std::exchange(estimated_ns_, 0);
-  credit_ns_[raw(Kind::unusual)] -=
-      std::clamp<Nanos>(took_ns - estimated_ns, 0, kMostOverrun * estimated_ns);
+  const std::array estimated_ns = std::exchange(estimated_ns_, {});
+  Nanos overrun_ns = took_ns - std::reduce(estimated_ns.begin(), estimated_ns.end());
+  for (const Kind kind : {Kind::unusual_in_full, Kind::unusual}) {
+    const Nanos part_ns = std::clamp<Nanos>(overrun_ns, 0, kMostOverrun * estimated_ns[raw(kind)]);
+    credit_ns_[raw(kind)] -= part_ns;
+    overrun_ns -= part_ns;
+  }
 }
 
 void WalkBudget::hurry() {

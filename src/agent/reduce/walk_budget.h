@@ -1,7 +1,8 @@
 // One budget for the walks of all the barriers whose root an agent is. A thousand barriers'
 // generations span the same calls, and each walk would go over all of them again. So what does not
-// fit is shed in order: first full walks of ordinary generations, then their chains, and only then
-// unusual generations. A single barrier always fits.
+// fit is shed in order: first full walks of ordinary generations, then their chains, then full
+// walks of unusual ones, and only then those themselves. A walk that skims still finds a delay,
+// since that is a long stretch. A single barrier always fits.
 //
 // Costs are estimated from how many entries the ranks here wrote, so they are the same in the
 // simulator. Generations under a millisecond are sampled by their recorder, and do not count here.
@@ -17,7 +18,7 @@ namespace lastin::agent {
 class WalkBudget {
  public:
   // `unusual` includes those that have no baseline yet.
-  enum class Kind : std::uint8_t { ordinary_in_full, ordinary, unusual };
+  enum class Kind : std::uint8_t { ordinary_in_full, ordinary, unusual_in_full, unusual };
 
   WalkBudget();
 
@@ -36,8 +37,8 @@ class WalkBudget {
   [[nodiscard]] double entries_by(RunTime time) const;
 
   std::deque<std::pair<RunTime, std::uint64_t>> turns_{{}};
-  std::array<Nanos, 3> credit_ns_{};
-  Nanos estimated_ns_ = 0;
+  std::array<Nanos, 4> credit_ns_{};  // These two are by kind.
+  std::array<Nanos, 4> estimated_ns_{};
   std::size_t under_way_ = 0;
 };
 

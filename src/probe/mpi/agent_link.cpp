@@ -323,8 +323,8 @@ bool agent_is_held() {
 }
 
 void kill_agent() {
-  // While its socket is open, the number is still its own.
-  if (agent_process > 0 && await_agent(0) == AgentEnd::hung) kill(agent_process, SIGKILL);
+  // Keepers and agents are one group. While their socket is open, the number is still its own.
+  if (agent_process > 1 && await_agent(0) == AgentEnd::hung) killpg(agent_process, SIGKILL);
 }
 
 void detach() {

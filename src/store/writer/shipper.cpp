@@ -124,6 +124,11 @@ class ThreadedShipper final : public Shipper {
     return writer_.delivery();
   }
 
+  void abandon() override {
+    abandoned_ = true;
+    finish();
+  }
+
   bool try_to_finish() override {
     if (!std::exchange(told_to_finish_, true)) hand_over([&] { finishing_ = true; }, true);
     return finished_ || !thread_.joinable();
@@ -234,7 +239,7 @@ class ThreadedShipper final : public Shipper {
       if (finishing_) --last_tries;
     }
     try {
-      settle_file();
+      if (!abandoned_) settle_file();
     } catch (const std::exception& error) {
       fail(error.what());
     }
@@ -252,7 +257,7 @@ class ThreadedShipper final : public Shipper {
   void ship() {
     moved_at_ = channel_.now();
     on_beat_ ? ship_on_beat() : ship_promptly();
-    deliver_the_rest();
+    if (!abandoned_) deliver_the_rest();
   }
 
   void ship_promptly() {
@@ -354,6 +359,7 @@ class ThreadedShipper final : public Shipper {
 
   bool told_to_finish_ = false;
   std::atomic<bool> finished_ = false;
+  std::atomic<bool> abandoned_ = false;
   std::atomic<bool> producer_waits_ = false;  // The producer is no application.
   std::atomic<int> core_ = -1;
   Inbox taken_;

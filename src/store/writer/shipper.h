@@ -39,6 +39,8 @@ class Shipper : public RecordSink {
   // After that too: tells the collectors of other writers' logs, unless they have not even taken
   // this one's. It waits under half a second, and gives whether two have them.
   virtual bool announce(Write names) = 0;
+  // Ends its thread and leaves its logs open, for a successor that has the same redo log.
+  virtual void abandon() = 0;
   // For producers that are not an application, such as the simulator: blocks while a buffer is
   // over half full and collectors are taking records. After it, finish() too waits while they are.
   virtual void wait_for_room() = 0;

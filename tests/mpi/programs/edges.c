@@ -274,6 +274,19 @@ static void hang(void) {
   steps(20);
 }
 
+/* It begins when the file `go` appears, and ends once that is gone. */
+static void solves_on_cue(int solves, int iterations) {
+  steps(20);
+  while (access("go", F_OK) != 0) usleep(1000);
+  for (int i = 0; i < solves; ++i) {
+    MPI_Comm copy;
+    MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+    barriers(copy, iterations);
+    MPI_Comm_free(&copy);
+  }
+  while (access("go", F_OK) == 0) usleep(1000);
+}
+
 /* Messages pass round a ring 40,000 times between two barriers, and one is 100 ms late early on. */
 static void seldom(void) {
   MPI_Barrier(MPI_COMM_WORLD);
@@ -372,6 +385,7 @@ int main(int argc, char** argv) {
     communicator_per_step(atoi(argv[2]), 0);
     while (access("go", F_OK) == 0) usleep(1000);
   }
+  if (IS("solves_on_cue")) solves_on_cue(atoi(argv[2]), atoi(argv[3]));
   if (IS("sudden_end")) sudden_end(argv[2]);
   if (IS("scribble")) scribble((unsigned)atoi(argv[2]));
   if (IS("endless")) endless();
