@@ -266,8 +266,8 @@ std::string what_it_was_doing(const Cause& cause, std::string_view noun) {
   if (cause.state) text += fmt::format(" {}", kStates.at(raw(*cause.state)));
   if (cause.sampled_ns) {
     text += fmt::format(
-        ". Where is not known: only the op's last {} were sampled closely, which may "
-        "have been its usual work. That was",
+        ". Where is not sure, since only the op's last {} were sampled closely. The likeliest "
+        "sample, which may be of its usual work, was",
         time_text(*cause.sampled_ns));
   }
   for (std::size_t i = 0; i < std::min(cause.stack.size(), kShownFrames); ++i) {
