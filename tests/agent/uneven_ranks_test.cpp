@@ -81,18 +81,21 @@ TEST(UnevenRanks, CoresThatAllLostHideNoDelayOfOne) {
 
 // Rank 1's earlier message comes while rank 0 waits for the next, and rank 0 is briefly stopped.
 TEST(UnevenRanks, AWaitersBriefStopDoesNotHideTheMessageThatItAwaited) {
-  Charges charged(
-      {.ranks = 2,
-       .ranks_per_host = 2,
-       .step = {{Verb::post, kMilli},
-                {Verb::sendrecv, kMilli},
-                {Verb::waitall, 10 * kMicro},
-                {Verb::allreduce, kMilli}},
-       .steps = 60,
-       .jitter = 0.01,
-       .delays = {{201, 0, DelayKind::stopped_entering, 300 * kMicro}},
-       .uneven_ns = {{{200, 1}, 2 * kMilli}, {{201, 1}, 6 * kMilli}, {{203, 0}, 15 * kMicro}}},
-      "world", 50);
+  Charges charged({.ranks = 2,
+                   .ranks_per_host = 2,
+                   .step = {{Verb::post, kMilli},
+                            {Verb::reduce, 10 * kMicro},
+                            {Verb::sendrecv, kMilli},
+                            {Verb::waitall, 10 * kMicro},
+                            {Verb::allreduce, kMilli}},
+                   .steps = 60,
+                   .jitter = 0.01,
+                   .delays = {{252, 0, DelayKind::stopped_entering, 300 * kMicro}},
+                   .uneven_ns = {{{250, 1}, 2 * kMilli},
+                                 {{251, 1}, 3 * kMilli},
+                                 {{252, 1}, 3 * kMilli},
+                                 {{254, 0}, 15 * kMicro}}},
+                  "world", 50);
   EXPECT_NEAR(charged.own_ns[1], 8 * kMilli, 500 * kMicro);
   EXPECT_LT(charged.unknown_ns, 100 * kMicro);
 }
