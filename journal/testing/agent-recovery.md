@@ -12,7 +12,7 @@ A reader listed records throughout. All were held against the ranks' own logs. T
 | Last ranks, durations and causes are right around a recovery | None differed from the logs. |
 | Saving again within 5 s | 0.2 to 0.7 s after kills, double kills, lost keepers, and kills during a cut, a pause or an outage of the collectors |
 | A killed agent in `MPI_Init` or `MPI_Finalize` costs nothing | In 11 jobs |
-| MITgcm, with three kills | All 70,426 generations saved, and 700 steps of 700 |
+| MITgcm, with three kills | All 70,426 generations saved, 700 steps of 700, and the same bits as alone |
 
 ## What was mended
 
@@ -32,3 +32,4 @@ A reader listed records throughout. All were held against the ranks' own logs. T
 - Under TSan, at 5,400 new communicators a second, a root once saved nothing for a minute after a kill. Its reviews look at each waiting communicator five times a second, and are now paced by
   what they take. That cause was read in the code, and not measured. Nothing sheds a backlog of communicators that an agent is simply too slow for.
 - A successor cannot date a rank's early end before it has a clock. In the simulator it then listed that rank with one that ended a second later.
+- After two outages with kills, 21 of 360 steps said that a rank marks no steps, though all did. Their numbers and causes were right. The first host probably completes a backlog of steps before the others' reports come.
