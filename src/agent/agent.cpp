@@ -65,6 +65,10 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
       totals_(ranks_, clock_, placement_),
       marks_(facts_, placement_, barriers_, walker_, inheritance_),
+      stall_(mesh(),
+             {config.node.layout->world().parent(config.node.self),
+              config.node.layout->world().children(config.node.self)},
+             ranks_, clock_, placement_, facts_, inheritance_.is_successor),
       most_backlog_(config.most_backlog),
       born_(host.now()) {
   // The timer is slack enough for the next turn to find the rest due.
@@ -153,9 +157,12 @@ void Agent::take_turn(LocalTime unseen_since) {
   const LocalTime now = mesh().now();
   // First, so that all that an ended rank wrote is read below.
   ended_ = ended_ || check_endings(unseen_since);
+  if (ended_early()) stall_.keep_last();
+  if (ended_ || !recording()) stall_.withdraw();
   guard([&] {
     if (!started() || !clock_.known()) return wait_for_meeting();
     read_timelines();
+    stall_.review(silent_peers());
     names_.on_timer(now);
     ++turns_;
     const bool fix_due = turns_ < kTurnsWithFixes || turns_ % kTurnsBetweenFixes == 0;
@@ -339,6 +346,8 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
       return send_facts(decode_facts(in.rest()));
     case Topic::calls:
       return send_calls(decode_timed_calls(in.rest()));
+    case Topic::stall:
+      return stall_.on_report(envelope.from, in);
     case Topic::callbacks:
       return wait_for_callbacks(envelope.from);
     case Topic::answer:

@@ -7,6 +7,7 @@
 #include "agent/facts/call_timer.h"
 #include "agent/facts/mark_recorder.h"
 #include "agent/missing/early_ends.h"
+#include "agent/missing/stall_watch.h"
 #include "agent/reduce/communicators.h"
 #include "agent/timelines/totals.h"
 #include "clock/beat.h"
@@ -93,6 +94,7 @@ class Agent final : public Core, Walker::Listener {
   Walker walker_;
   Totals totals_;
   MarkRecorder marks_;
+  StallWatch stall_;
 
   std::uint64_t most_backlog_;
   LocalTime born_;

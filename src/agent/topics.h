@@ -21,6 +21,7 @@ enum class Topic : std::uint8_t {
   marks,     // The steps that ranks have marked and ended, to the first agent,
   facts,     // and the other facts that readers need for steps.
   calls,     // When a rank made calls that are no generation, to the first agent.
+  stall,     // Where ranks are that make no call, up the tree of all agents.
   callbacks  // A rank is still in the program's part of MPI_Finalize, to all.
 };
 

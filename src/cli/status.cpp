@@ -53,7 +53,7 @@ Json collector_json(const CollectorStatus& collector) {
   return line;
 }
 
-void print_text(const Status& status) {
+void print_text(const Status& status, const std::vector<query::StatusRow>& rows) {
   query::Table table({"collector", "state", ">barriers", ">MB", "remark"});
   for (const CollectorStatus& collector : status.collectors) {
     const Health* health =
@@ -63,8 +63,7 @@ void print_text(const Status& status) {
                remark_on(collector)});
   }
   fmt::print("{}\n", table.str());
-  for (const BarrierStatus& barrier : status.barriers)
-    fmt::print("{}", query::status_text(barrier));
+  for (const query::StatusRow& row : rows) fmt::print("{}", row.text);
   if (status.barriers.empty() && status.doubt.empty()) fmt::print("No run is recording.\n");
 }
 
@@ -75,12 +74,13 @@ int run_status(const StatusOptions& options) {
     only = choose_run(list_runs(read_catalogue(*channel, std::nullopt)), options.run).info.id;
   }
   const Status status = read_status(*channel, only);
+  Reader reader(connect_to(options.store));
+  const std::vector<query::StatusRow> rows = query::status_rows(reader, status.barriers);
   if (options.json) {
     for (const auto& one : status.collectors) fmt::print("{}\n", query::dump(collector_json(one)));
-    for (const auto& one : status.barriers)
-      fmt::print("{}\n", query::dump(query::status_json(one)));
+    for (const auto& row : rows) fmt::print("{}\n", query::dump(row.json));
   } else {
-    print_text(status);
+    print_text(status, rows);
   }
   if (!status.doubt.empty()) throw Unsure(status.doubt);
   return 0;

@@ -6,8 +6,12 @@
 
 namespace lastin::query {
 
-Json status_json(const BarrierStatus& barrier);
-// One line.
-std::string status_text(const BarrierStatus& barrier);
+struct StatusRow {
+  Json json;
+  std::string text;  // Whole lines.
+};
+
+// One for each barrier, and then one for each of their runs that stands still.
+std::vector<StatusRow> status_rows(Reader& reader, const std::vector<BarrierStatus>& barriers);
 
 }  // namespace lastin::query

@@ -7,6 +7,7 @@
 #include "clock/calendar.h"
 #include "query/at_time.h"
 #include "query/gaps.h"
+#include "query/hang.h"
 #include "query/step_source.h"
 #include "query/words.h"
 #include "record/facts.h"
@@ -122,6 +123,11 @@ Json state_json(Reader& reader, const Run& run, std::span<const Progress> barrie
   return row;
 }
 
+void remark_on_hang(Table& table, const Json& hang) {
+  table.remark("  When last seen it had " + text_of(hang["summary"]) + ".");
+  for (const std::string& line : hang_lines(hang)) table.remark("  " + line);
+}
+
 void remark_on_gaps(Table& table, const Json& row) {
   std::uint64_t unlisted = row["dropped"];
   for (std::size_t index = 0; index < std::min(row["gaps"].size(), kMostGapsInText); ++index) {
@@ -152,6 +158,7 @@ std::string state_table(const std::vector<Json>& rows, std::vector<std::string> 
                   fmt::format("{} on {}", text_of(row["copies"]), count_text(row["hosts"], "host")),
                   text_of(row["state"]) + (plain ? "" : ": " + text_of(row["note"]))});
     table.row(std::move(cells));
+    if (row.contains("hang")) remark_on_hang(table, row["hang"]);
     remark_on_gaps(table, row);
   }
   return table.str();
@@ -220,6 +227,9 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
     });
     row.update(state_json(reader, run, collectives));
     add_steps(row, reader, run.info, result.doubt);
+    if (row["state"] != "open" && row["state"] != "ended") {
+      if (Json hang = hang_json(reader, run.info); !hang.is_null()) row["hang"] = std::move(hang);
+    }
     row["barriers"] = std::move(names);
     result.items.push_back(std::move(row));
   }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "query/escape.h"
+#include "query/hang.h"
 #include "query/recorded_steps.h"
 #include "query/step_words.h"
 #include "query/sweep.h"
@@ -160,6 +161,14 @@ void chains(Buffer& out, std::span<const Chain> all) {
   });
 }
 
+Reason why_pending(const Source& source, const Progress& progress) {
+  Reason reason = progress.pending_reason();
+  if (progress.failure.empty() && progress.incomplete.empty()) return reason;
+  if (const Json hang = hang_json(*source.reader, *source.run); !hang.is_null())
+    reason.text += ". When last seen the job had " + text_of(hang["summary"]);
+  return reason;
+}
+
 }  // namespace
 
 std::string_view word(State state) {
@@ -193,7 +202,7 @@ Answer why(const Source& source, Generation generation) {
     if (generation < progress.end) entry = source.entry(generation);
     if (!entry) {
       if (const auto later = marked_steps_after(source, generation)) return why(*later, generation);
-      return {State::pending, progress.pending_reason(), {generation}};
+      return {State::pending, why_pending(source, progress), {generation}};
     }
   }
   if (entry->kind == EntryKind::dropped)

@@ -46,9 +46,9 @@ Response status(const Call& call) {
   const RunId run = call.sources.reader().find_run(call.run()).info.id;
   const Status now = read_status(*call.sources.connect(), run);
   Listing<Json> listing{.doubt = now.doubt};
-  for (const BarrierStatus& barrier : now.barriers) {
-    listing.items.push_back(query::status_json(barrier));
-    listing.items.back()["text"] = query::status_text(barrier);
+  for (const query::StatusRow& row : query::status_rows(call.sources.reader(), now.barriers)) {
+    listing.items.push_back(row.json);
+    listing.items.back()["text"] = row.text;
   }
   return rows(listing);
 }

@@ -128,6 +128,7 @@ struct Mark {
 // One thread's calls.
 struct Lane {
   alignas(64) std::atomic<std::uint64_t> seen;  // The head of `entries` when the agent last looked.
+  std::atomic<std::uint64_t> polled_ticks;  // Of the latest poll in a run that is mostly a wait.
   Ring<Mark, 12> marks;
   Ring<Entry, 16> entries;
 };
@@ -247,7 +248,8 @@ struct Segment {
   std::atomic<std::uint32_t> lanes_used;
   std::atomic<std::uint32_t> ops_used;  // The highest index.
   std::atomic<std::uint32_t> note_bytes;
-  Ring<ChangeCopy, 8> changes;  // Each is written here first.
+  std::atomic<std::uint32_t> finalizing;  // 1 once MPI_Finalize has been called.
+  Ring<ChangeCopy, 8> changes;            // Each is written here first.
 
   alignas(64) std::atomic<std::uint64_t> arrivals_read;  // By the agent.
   Ring<Arrival, 16> arrivals;

@@ -89,11 +89,13 @@ class LaneWriter {
   }
   void post(Post post) { push(entered_, 0, post); }
 
-  // Before a poll, and after one that fails. Nothing is written until their run ends.
+  // Before a poll, and after one that fails. No entry is written until their run ends.
   void poll(std::uint64_t place) {
     const bool first = extend_polls();
     polls_.poll_at(place);
-    if (!first && !polls_.is_mostly_work()) watch_.polled(polls_.last_ticks());
+    if (first || polls_.is_mostly_work()) return;
+    lane_->polled_ticks.store(polls_.last_ticks(), std::memory_order_relaxed);
+    watch_.polled(polls_.last_ticks());
   }
   void poll_failed() { polls_.failed(system_.ticks()); }
 

@@ -1,9 +1,10 @@
-"""`status` on a job that hangs in a collective which is no generation."""
+"""What `status`, `runs` and `why` tell of a job that hangs."""
 
 import pytest
 
 from bench.mpi.jobs import OPENMPI
 from conftest import json_lines, wait_until
+from edge_jobs import wait_for_saved
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
 
 
@@ -23,3 +24,58 @@ def test_status_names_who_has_not_entered(lastin, build, call, transport):  # no
     wait_until(lambda: awaited() == [""], 60, "status naming nobody")
     (lastin.folder / "end").touch()
     assert job.wait(timeout=60) == 0
+
+
+def status_rows(lastin, kind):
+    rows = json_lines(lastin.run("status", "--json", status=None).stdout)
+    return [row for row in rows if row["kind"] == kind]
+
+
+def start_stalled(lastin, program, how, transport, ends):
+    job = lastin.start("mpi", "--transport", transport, "--fan-in", 2, "--",
+                       *mpirun(OPENMPI, 4, program, how))
+    wait_for_saved(lastin, 20)
+    wait_until(lambda: [(row["held_up_by"], row["cycle"], row["unheard"])
+                        for row in status_rows(lastin, "hang")] == [(*ends, "")],
+               60, "status telling of the hang")
+    return job
+
+
+def kill(lastin, job):
+    job.terminate()
+    job.wait(timeout=60)
+    wait_until(lambda: lastin.json("runs")[0]["state"] == "failed", 60, "the run's end")
+    return lastin.json("runs")[0]
+
+
+@pytest.mark.parametrize("how, transport, others", [
+    ("sendrecv", "udp", "inside MPI, in MPI_Sendrecv"),
+    ("waitall", "auto", "inside MPI, in MPI_Waitall"),
+    ("poll", "auto", "polling MPI"),
+    ("finalize", "udp", "inside MPI, in MPI_Finalize")])
+def test_a_hung_rank_is_named_also_after_the_job_is_killed(lastin, build, how,  # noqa: F811
+                                                           transport, others):
+    job = start_stalled(lastin, build(OPENMPI, "stuck.c"), how, transport, ("2", ""))
+    wait_until(lambda: all(words in lastin.run("status", status=None).stdout
+                           for words in ("world: stalled", "held up by rank 2", "read_forcing")),
+               60, "status giving the stack")
+    hang = kill(lastin, job)["hang"]
+    assert (hang["held_up_by"], hang["cycle"], hang["waiting"]) == ("2", "", "0-1,3")
+    assert hang["duration_ns"] >= 1e9
+    hung, waiting = hang["groups"]
+    assert "read_forcing" in [frame["function"] for frame in hung["stack"]]
+    assert waiting["text"].startswith(f"ranks 0-1,3: {others}")
+    for command in (["runs"], ["why", "world", 20]):
+        assert "held up by rank 2" in lastin.run(*command).stdout
+
+
+def test_a_deadlock_is_told_apart_from_the_ranks_behind_it(lastin, build):  # noqa: F811
+    job = start_stalled(lastin, build(OPENMPI, "stuck.c"), "cycle", "udp", ("", "1-2"))
+    assert "ranks 1-2 waiting for each other" in kill(lastin, job)["hang"]["summary"]
+
+
+def test_a_long_step_that_ends_is_no_hang(lastin, build):  # noqa: F811
+    job = start_stalled(lastin, build(OPENMPI, "stuck.c"), "sendrecv", "auto", ("2", ""))
+    (lastin.folder / "go").touch()
+    wait_until(lambda: not status_rows(lastin, "hang"), 60, "status telling of no hang")
+    assert "hang" not in kill(lastin, job)

@@ -63,6 +63,7 @@ export function Choice(props: {
 const STATE_WORDS = {
   running: "● live",
   waiting: "waiting",
+  stalled: "stalled",
   root_silent: "not answering",
   unknown: "state unknown",
 };
@@ -74,14 +75,22 @@ function LiveState({ place }: { place: Place }): JSX.Element | null {
   if (stale) return null;
   const rows = error || !answer ? [] : answer.rows;
   const heldUp = rows.filter((row) => row.state !== "running");
-  const row = heldUp.find((one) => one.barrier === place.barrier) ?? heldUp[0] ?? rows[0];
+  const hang = rows.find((one) => one.kind === "hang");
+  const row = hang ?? heldUp.find((one) => one.barrier === place.barrier) ?? heldUp[0] ?? rows[0];
+  const [headline, ...groups] = row?.text.trim().split("\n") ?? [];
   const state = row?.state ?? "unknown";
   return (
     <>
       <span className={`tag state ${state}`}>{STATE_WORDS[state]}</span>
       {state !== "running" && (row || !pageProblem) && (
         <p className="status small" role="status">
-          {visible(row?.text.trim() ?? error ?? "No barrier of this run is being recorded.")}
+          {visible(headline ?? error ?? "No barrier of this run is being recorded.")}
+          {groups.map((line) => (
+            <span key={line}>
+              <br />
+              {visible(line)}
+            </span>
+          ))}
         </p>
       )}
     </>

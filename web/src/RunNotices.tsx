@@ -28,12 +28,26 @@ function Gaps({ gaps, more }: { gaps: readonly Gap[]; more?: boolean }): JSX.Ele
   );
 }
 
+function Hang({ hang, open }: { hang: NonNullable<Run["hang"]>; open: boolean }): JSX.Element {
+  return (
+    <details className="card hang small" open={open}>
+      <summary>When last seen it had {visible(hang.summary)}.</summary>
+      <ul>
+        {hang.groups.map(({ text }) => (
+          <li key={text}>{visible(text)}</li>
+        ))}
+      </ul>
+    </details>
+  );
+}
+
 export function RunNotices({ run, brief }: { run: Run; brief: boolean }): JSX.Element {
   const ending = ENDINGS[run.state];
   const stepless = run.mpi && !run.steps && !run.barriers.includes("step") && !IS_REPORT;
   return (
     <>
       {ending && <Problem text={`${ending}: ${run.note}`} />}
+      {run.hang && <Hang hang={run.hang} open={!brief} />}
       {!brief && stepless && run.barriers.length > 0 && (
         <p className="soft small stepless">
           No time steps were found in this run{run.state === "open" && " so far"}, so these are the

@@ -40,6 +40,8 @@ export interface Run {
   steps: boolean;
   /** Where several loops have steps, their names, with the one that lasted longest first. */
   loops?: string[];
+  /** If it stood still when it was last heard of. */
+  hang?: { summary: string; groups: { text: string }[] };
 }
 
 /** A silent run may be heard of again. */
@@ -65,8 +67,9 @@ export function counterpart(run: Run | undefined, barrier: string, other: Run): 
 
 /** A barrier of a run that has not ended. */
 export interface BarrierStatus {
-  barrier: string;
-  state: "running" | "waiting" | "root_silent" | "unknown";
+  kind: "barrier" | "hang";
+  barrier?: string;
+  state: "running" | "waiting" | "stalled" | "root_silent" | "unknown";
   text: string;
 }
 

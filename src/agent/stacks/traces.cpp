@@ -105,6 +105,21 @@ std::vector<Trace> Samples::on_time_traces(std::size_t least) {
   return traces;
 }
 
+std::optional<Trace> Samples::latest() {
+  std::vector<Taken> own = taken_;
+  std::erase_if(own, [](const Taken& one) {
+    const Sample::Kind kind = one.header.kind;
+    return one.header.worker || kind == Sample::Kind::none || kind >= Sample::Kind::python;
+  });
+  std::ranges::sort(own, std::greater(), &Taken::into_run_ns);
+  std::vector<Trace> traces;
+  for (const Taken& one : std::span(own).first(std::min(own.size(), kMostUnwound))) {
+    add_trace(one, traces);
+    if (!traces.empty()) return traces.front();
+  }
+  return std::nullopt;
+}
+
 void Samples::add_trace(const Taken& one, std::vector<Trace>& traces) {
   Trace trace = trace_of(one);
   const bool known = trace.first_own < trace.places.size();

@@ -43,6 +43,8 @@ class Samples {
   std::vector<Trace> running_traces();
   // and these the evenly spaced ones, or none if there are fewer than `least`.
   std::vector<Trace> on_time_traces(std::size_t least);
+  // Of the lane's own thread.
+  std::optional<Trace> latest();
 
  private:
   struct Taken {

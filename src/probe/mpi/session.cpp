@@ -238,6 +238,7 @@ void begin_session() {
 void before_finalize() {
   if (stage != Stage::joined) return;
   stage = Stage::finalizing;
+  if (process.segment != nullptr) process.segment->finalizing = 1;
   take_worlds_delete_result();
   meetings.announce();
 }

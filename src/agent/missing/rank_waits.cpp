@@ -1,0 +1,209 @@
+#include "agent/missing/rank_waits.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+#include <utility>
+
+#include "agent/stacks/traces.h"
+
+namespace lastin::agent {
+namespace {
+
+using Doing = JobStall::Doing;
+using WaitKind = JobStall::Wait::Kind;
+
+// A call says which requests it waited for only when it returns. Till then, any may be meant that
+// was started within so many entries.
+constexpr std::uint64_t kEntriesWithRequests = 2'048;
+// A thread that fell silent so long before its rank did is a helper, which may always be waiting.
+constexpr Nanos kIdleThreadNs = kSecond;
+// No key of a timeline's is negative.
+constexpr std::int64_t kKeyOfFinalize = -1;
+
+// These only start something, and write no `leave` unless they were slow.
+bool starts_a_request(std::string_view call) {
+  constexpr std::array kStarts{"MPI_I",    "MPI_Start",       "MPI_File_i",  "MPI_Rput",
+                               "MPI_Rget", "MPI_Raccumulate", "MPI_Grequest"};
+  if (call.starts_with("MPI_Intercomm")) return false;
+  return call.find("_iflush") != call.npos || call == "MPI_Comm_iagree" ||
+         std::ranges::any_of(kStarts, [&](const char* start) { return call.starts_with(start); });
+}
+
+std::vector<JobStall::Frame> frames_of_trace(const Trace& trace) {
+  std::vector<JobStall::Frame> frames;
+  for (const Label& frame : stack_of(&trace))
+    frames.push_back({std::string(frame.name()), std::string(frame.source())});
+  return frames;
+}
+
+// The latest entries of one thread.
+class LaneTail {
+ public:
+  LaneTail(Rank& rank, std::uint16_t index)
+      : rank_(&rank),
+        lane_(&rank.reader().segment().lanes.at(index)),
+        index_(index),
+        head_(lane_->entries.head()),
+        oldest_(head_ - std::min(head_, kEntriesWithRequests)),
+        opening_(head_) {
+    while (opening_ > oldest_ && op_ == 0) op_ = lane_->entries.at(--opening_).op;
+    if (op_ != 0) site_ = rank.op(op_).kind->to;
+  }
+
+  [[nodiscard]] std::uint16_t index() const { return index_; }
+  [[nodiscard]] std::uint64_t ticks() const { return last().ticks; }
+  [[nodiscard]] bool in_call() const {
+    if (op_ == 0 || last().post().action >= timeline::Action::leave) return false;
+    return site_ == nullptr || !(site_->call.empty() || starts_a_request(site_->call));
+  }
+  [[nodiscard]] bool polls(std::uint64_t now_ticks) const {
+    return lane_->polled_ticks.load(std::memory_order_relaxed) > std::midpoint(ticks(), now_ticks);
+  }
+  [[nodiscard]] bool is_in(std::string_view call) const {
+    return site_ != nullptr && site_->call.starts_with(call);
+  }
+
+  // Of the latest call.
+  [[nodiscard]] std::vector<JobStall::Frame> stack() const {
+    if (site_ == nullptr) return {};
+    Trace trace;
+    if (!site_->call.empty()) trace.places.push_back({site_->call});
+    for (const auto* frames : {&site_->frames, &site_->callers}) {
+      for (const SiteName::Frame& frame : *frames) trace.places.push_back(frame.place);
+    }
+    return frames_of_trace(trace);
+  }
+  [[nodiscard]] std::vector<timeline::Post> posts() const {
+    std::vector<timeline::Post> posts;
+    for (std::uint64_t position = opening_; position < head_; ++position) {
+      const timeline::Post post = lane_->entries.at(position).post();
+      if (has_peers(post)) posts.push_back(post);
+    }
+    return posts;
+  }
+
+  // What has been started, and is not known to be complete.
+  [[nodiscard]] std::vector<timeline::Post> requests() const {
+    std::vector<timeline::Post> open;
+    bool starting = false;
+    for (std::uint64_t position = oldest_; position < head_; ++position) {
+      const timeline::Entry entry = lane_->entries.at(position);
+      if (entry.op != 0) {
+        const SiteName* const site = rank_->op(entry.op).kind->to;
+        starting = site == nullptr || starts_a_request(site->call) ||
+                   site->call.starts_with("MPI_Comm_idup");
+      }
+      if (starting && entry.awaited == 0 && has_peers(entry.post())) open.push_back(entry.post());
+      if (starting || entry.awaited == 0) continue;
+      if (const auto done = std::ranges::find(open, entry.post()); done != open.end())
+        open.erase(done);
+    }
+    return open;
+  }
+
+  // The mean of the longest work that has followed the latest call before.
+  [[nodiscard]] std::uint64_t usual_work_ticks() const {
+    const auto& ops = rank_->reader().segment().ops;
+    const timeline::SiteIndex from = ops.at(op_).ends.load().to;
+    std::uint64_t longest = 0;
+    for (const timeline::OpTotals& op : std::span(ops).first(rank_->ops() + 1)) {
+      const std::uint64_t runs = op.runs.load();
+      if (runs > 0 && op.ends.load().from == from)
+        longest = std::max(longest, op.work_ticks.load() / runs);
+    }
+    return longest;
+  }
+
+ private:
+  static bool has_peers(const timeline::Post& post) {
+    return post.action >= timeline::Action::send && post.action <= timeline::Action::collective;
+  }
+  [[nodiscard]] timeline::Entry last() const { return lane_->entries.at(head_ - 1); }
+
+  Rank* rank_;
+  const timeline::Lane* lane_;
+  std::uint16_t index_;
+  std::uint64_t head_;
+  std::uint64_t oldest_;
+  std::uint64_t opening_;  // The latest call's first entry.
+  timeline::OpIndex op_ = 0;
+  const SiteName* site_ = nullptr;
+};
+
+// Of the threads that were active to the last, one that waits, or else the first.
+const LaneTail& leading_thread(const std::vector<LaneTail>& tails, std::uint64_t last_ticks,
+                               const RunClock& clock) {
+  return *std::ranges::max_element(tails, {}, [&](const LaneTail& tail) {
+    return std::pair(clock.length_ns(last_ticks - tail.ticks()) < kIdleThreadNs,
+                     tail.in_call() || tail.polls(clock.horizon_ticks()));
+  });
+}
+
+std::set<JobStall::Wait> waits_in_call(Rank& rank, const LaneTail& tail, const NodeSet& world) {
+  const bool for_requests = tail.is_in("MPI_Wait");
+  std::set<JobStall::Wait> waits;
+  for (const timeline::Post& post : for_requests ? tail.requests() : tail.posts()) {
+    const NodeSet& members = post.group != 0 ? rank.group(post.group).members : world;
+    const std::uint32_t peer = timeline::peer_of(post.key);
+    if (post.action == timeline::Action::collective && post.group != 0) {
+      waits.insert({WaitKind::collective, post.key, members});
+    } else if (post.action != timeline::Action::collective && peer < world.size()) {
+      waits.insert({WaitKind::maybe_peer, std::int64_t{peer} - raw(rank.id())});
+    } else {
+      waits.insert({WaitKind::any, 0, members});
+    }
+  }
+  if (waits.empty() && !tail.is_in("MPI_File_")) return {{WaitKind::any, 0, world}};
+  if (waits.size() == 1 && !for_requests && waits.begin()->kind == WaitKind::maybe_peer)
+    return {JobStall::Wait{WaitKind::peer, waits.begin()->key}};
+  return waits;
+}
+
+JobStall::Place place_at_work(Rank& rank, const LaneTail& tail, HostView& host,
+                              const RunClock& clock) {
+  const Stretch work{clock.at(tail.ticks()), clock.horizon()};
+  const std::optional<Trace> trace = Samples(rank, tail.index(), work, 0, host, clock).latest();
+  if (!trace) return {Doing::unsampled, tail.stack()};
+  return {trace->kind == timeline::Sample::Kind::blocked ? Doing::blocked : Doing::running,
+          frames_of_trace(*trace)};
+}
+
+}  // namespace
+
+JobStall stall_of(Rank& rank, const NodeSet& world, HostView& host, const RunClock& clock) {
+  std::vector<LaneTail> tails;
+  while (tails.size() < rank.lanes().size()) tails.emplace_back(rank, tails.size());
+  if (tails.empty()) return {};
+  const std::uint64_t last_ticks = std::ranges::max(tails, {}, &LaneTail::ticks).ticks();
+  const std::uint64_t now_ticks = clock.horizon_ticks();
+  if (last_ticks >= now_ticks) return {};
+  const LaneTail& tail = leading_thread(tails, last_ticks, clock);
+
+  JobStall::Place place;
+  std::set<JobStall::Wait> waits;
+  if (host.is_stopped(rank.id())) {
+    place = tail.in_call() ? JobStall::Place{Doing::in_call, tail.stack()}
+                           : place_at_work(rank, tail, host, clock);
+    if (std::exchange(place.doing, Doing::stopped) == Doing::unsampled) place.stack.clear();
+  } else if (tail.in_call()) {
+    place = {Doing::in_call, tail.stack()};
+    waits = waits_in_call(rank, tail, world);
+  } else if (rank.reader().segment().finalizing.load() != 0) {
+    place = {Doing::in_call, {{"MPI_Finalize"}}};
+    waits.insert({WaitKind::collective, kKeyOfFinalize, world});
+  } else if (tail.polls(now_ticks)) {
+    place = {Doing::polling};
+    waits.insert({WaitKind::any, 0, world});
+  } else if (now_ticks - tail.ticks() > 2 * tail.usual_work_ticks()) {
+    place = place_at_work(rank, tail, host, clock);
+  } else {
+    return {};
+  }
+  JobStall own{.since_ns = clock.at(last_ticks).ns};
+  own.places[place].add(rank.id());
+  for (const JobStall::Wait& wait : waits) own.waits[wait].add(rank.id());
+  return own;
+}
+
+}  // namespace lastin::agent

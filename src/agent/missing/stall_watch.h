@@ -1,0 +1,59 @@
+// Notices that the whole job stands still, and saves where its ranks are (record/job_stall.h).
+//
+// An agent whose ranks have long been silent tells its parent, once all its children have told it
+// the same. It takes that back as soon as a rank goes on. So a job that moves causes no message,
+// and like ranks are merged on the way up.
+#pragma once
+
+#include "agent/timelines/ranks.h"
+#include "arrival/post.h"
+#include "record/job_stall.h"
+#include "record/sink.h"
+
+namespace lastin::agent {
+
+class StallWatch {
+ public:
+  // In the tree of all agents.
+  struct Family {
+    std::optional<NodeId> parent;
+    std::vector<NodeId> children;
+  };
+
+  // A successor takes back whatever its predecessor may have saved.
+  StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& clock, Placement& placement,
+             RecordSink& sink, bool is_successor);
+
+  // Call it in each turn, after the ranks' refresh.
+  void review(const NodeSet& silent_agents);
+  // Takes a Topic::stall.
+  void on_report(NodeId child, ByteReader& in);
+  // After either of these it does nothing more. The job has been ended as it stood,
+  void keep_last();
+  // or else nothing can be said of it from now on.
+  void withdraw();
+
+ private:
+  void look();
+  void tell();
+
+  Post& post_;
+  Family family_;
+  Ranks& ranks_;
+  const RunClock& clock_;
+  Placement& placement_;
+  RecordSink& sink_;
+
+  std::uint64_t churn_ = 0;
+  RunTime moved_;
+  RunTime look_due_;
+  std::uint32_t still_turns_ = 0;
+  JobStall own_;
+  std::map<NodeId, JobStall> reports_;  // An empty one is of a child that has since been silent.
+  NodeSet silent_;                      // Children.
+  bool changed_ = false;                // Since tell().
+  bool told_;                           // Of a stall, and not yet of its end.
+  bool over_ = false;
+};
+
+}  // namespace lastin::agent

@@ -1,0 +1,118 @@
+#include "query/wait_graph.h"
+
+#include <algorithm>
+
+namespace lastin::query {
+namespace {
+
+// The first vertices are the ranks. Each further one stands between many ranks and all that they
+// wait for, so that a collective has as many edges as members.
+class WaitGraph {
+ public:
+  using Vertices = std::vector<std::uint32_t>;
+
+  explicit WaitGraph(std::uint32_t ranks) : awaits_(ranks), awaited_by_(ranks) {}
+
+  void add(const JobStall::Wait& wait, const NodeSet& waiters) {
+    if (wait.among.empty()) {
+      for (const NodeId rank : waiters.nodes())
+        join(raw(rank), static_cast<std::uint32_t>(raw(rank) + wait.key));
+      return;
+    }
+    const NodeSet awaited =
+        wait.kind == JobStall::Wait::Kind::any ? wait.among : wait.among.without(waiters);
+    if (awaited.empty()) return;
+    const auto between = static_cast<std::uint32_t>(awaits_.size());
+    awaits_.emplace_back();
+    awaited_by_.emplace_back();
+    for (const NodeId rank : waiters.nodes()) join(raw(rank), between);
+    for (const NodeId rank : awaited.nodes()) join(between, raw(rank));
+  }
+
+  [[nodiscard]] bool waits(NodeId rank) const { return !awaits_[raw(rank)].empty(); }
+  [[nodiscard]] bool is_awaited(NodeId rank) const { return !awaited_by_[raw(rank)].empty(); }
+
+  // The strongly connected components that no edge leaves. Of searches against the edges, the last
+  // begins in one. So does the last of those whose start does not lead to one that is known.
+  [[nodiscard]] std::vector<Vertices> sinks() const {
+    std::vector<bool> seen(awaits_.size());
+    Vertices starts;
+    for (std::uint32_t vertex = 0; vertex < awaits_.size(); ++vertex) {
+      if (!search(awaited_by_, vertex, seen).empty()) starts.push_back(vertex);
+    }
+    std::ranges::reverse(starts);
+    std::vector<bool> leads_to_sink(awaits_.size());
+    std::vector<bool> in_sink(awaits_.size());
+    std::vector<Vertices> sinks;
+    for (const std::uint32_t start : starts) {
+      if (!search(awaited_by_, start, leads_to_sink).empty())
+        sinks.push_back(search(awaits_, start, in_sink));
+    }
+    return sinks;
+  }
+
+ private:
+  // Returns those that it is the first to see.
+  static Vertices search(const std::vector<Vertices>& edges, std::uint32_t start,
+                         std::vector<bool>& seen) {
+    if (seen[start]) return {};
+    seen[start] = true;
+    Vertices found{start};
+    for (std::size_t next = 0; next < found.size(); ++next) {
+      for (const std::uint32_t vertex : edges[found[next]]) {
+        if (!seen[vertex]) found.push_back(vertex);
+        seen[vertex] = true;
+      }
+    }
+    return found;
+  }
+  void join(std::uint32_t waiter, std::uint32_t awaited) {
+    awaits_[waiter].push_back(awaited);
+    awaited_by_[awaited].push_back(waiter);
+  }
+
+  std::vector<Vertices> awaits_;
+  std::vector<Vertices> awaited_by_;
+};
+
+NodeSet ranks_among(WaitGraph::Vertices vertices, std::uint32_t ranks) {
+  std::ranges::sort(vertices);
+  NodeSet set;
+  for (const std::uint32_t vertex : vertices) {
+    if (vertex < ranks) set.add(NodeId{vertex});
+  }
+  return set;
+}
+
+}  // namespace
+
+WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
+  WaitEnds ends{.unheard = NodeSet::of_range(NodeId{0}, NodeId{ranks - 1})};
+  for (const auto& [place, there] : stall.places) {
+    ends.unheard = ends.unheard.without(there);
+    if (place.doing == JobStall::Doing::stopped) ends.holders.add(there);
+  }
+  WaitGraph graph(ranks);
+  NodeSet unsure;
+  for (const auto& [wait, waiters] : stall.waits) {
+    graph.add(wait, waiters);
+    if (wait.kind >= JobStall::Wait::Kind::maybe_peer) unsure.add(waiters);
+  }
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+    if (graph.waits(NodeId{rank})) ends.waiting.add(NodeId{rank});
+  }
+  const bool all_wait = ends.waiting.size() == ranks;
+  for (const WaitGraph::Vertices& sink : graph.sinks()) {
+    const NodeSet members = ranks_among(sink, ranks);
+    const NodeId first{members.ranges().front().first};
+    if (!graph.waits(first)) {
+      if (graph.is_awaited(first) && !ends.unheard.contains(first)) ends.holders.add(first);
+    } else if (all_wait || members.without(unsure) == members) {
+      // Otherwise a request that is too old to be known may lead to a rank that does not wait.
+      ends.cycle.add(members);
+    }
+  }
+  return ends;
+}
+
+}  // namespace lastin::query

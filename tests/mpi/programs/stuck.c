@@ -1,0 +1,53 @@
+/* A ring of four ranks that stands still in step 20: stuck HOW. Rank 2 stays in its own code until
+   the file `go` exists, and the job then steps on for ever. With `cycle`, it and rank 1 deadlock.
+ */
+#include <mpi.h>
+#include <string.h>
+#include <unistd.h>
+
+__attribute__((noinline)) static void read_forcing(void) {
+  while (access("go", F_OK) != 0) usleep(200000);
+}
+
+static void exchange(const char* how, int rank) {
+  const int left = (rank + 3) % 4;
+  const int right = (rank + 1) % 4;
+  int got = 0;
+  if (!strcmp(how, "sendrecv")) {
+    MPI_Sendrecv(&rank, 1, MPI_INT, right, 0, &got, 1, MPI_INT, left, 0, MPI_COMM_WORLD,
+                 MPI_STATUS_IGNORE);
+    return;
+  }
+  MPI_Request requests[2];
+  MPI_Irecv(&got, 1, MPI_INT, left, 0, MPI_COMM_WORLD, &requests[0]);
+  MPI_Isend(&rank, 1, MPI_INT, right, 0, MPI_COMM_WORLD, &requests[1]);
+  for (int done = strcmp(how, "poll"); !done; usleep(1000)) {
+    MPI_Testall(2, requests, &done, MPI_STATUSES_IGNORE);
+  }
+  MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  const char* how = argv[1];
+  int rank = 0;
+  int got = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  for (int step = 0;; ++step) {
+    if (step == 20 && !strcmp(how, "cycle") && (rank == 1 || rank == 2)) {
+      MPI_Recv(&got, 1, MPI_INT, 3 - rank, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    }
+    if (step == 20 && rank == 2) {
+      /* Its last call is one that is not seen to return. */
+      MPI_Request never;
+      MPI_Irecv(&got, 1, MPI_INT, 1, 1, MPI_COMM_WORLD, &never);
+      read_forcing();
+    }
+    if (step == 20 && !strcmp(how, "finalize")) break;
+    /* So often that no rank gets as far as the collective. */
+    for (int round = 0; round < 3; ++round) exchange(how, rank);
+    MPI_Barrier(MPI_COMM_WORLD);
+    usleep(2000);
+  }
+  MPI_Finalize();
+}

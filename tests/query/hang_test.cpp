@@ -1,0 +1,183 @@
+// From simulated jobs that stand still, through what their agents save, to who is named.
+#include <gmock/gmock.h>
+
+#include "mpi_sim/job.h"
+#include "query/wait_graph.h"
+
+namespace lastin::mpi_sim {
+namespace {
+
+using WaitKind = JobStall::Wait::Kind;
+
+struct StallLog final : RecordSink {
+  void open(BarrierId, const BarrierInfo& /*info*/) override {}
+  void append(BarrierId, Record /*record*/) override {}
+  void append(BarrierId, RecordColumns /*columns*/) override {}
+  void drop(BarrierId, Generation, const std::string& /*reason*/) override {}
+  void close(BarrierId, const std::string& /*failure*/) override {}
+  void waiting_for(BarrierId, Generation, const NodeSet& /*missing*/) override {}
+  void silent(const Silence& /*silence*/) override {}
+  void add_facts(const std::string& log, const std::string& piece) override {
+    if (log == kStallLog) pieces.push_back(piece);
+  }
+
+  std::vector<std::string> pieces;
+};
+
+struct WatchedJob {
+  explicit WatchedJob(const Scenario& scenario, const JobOptions& options = {})
+      : ranks(scenario.ranks), execution(scenario), job(execution, log, options) {}
+
+  JobStall at(Nanos time_ns) {
+    job.run_until(SimTime{} + time_ns);
+    return log.pieces.empty() ? JobStall() : decode_job_stall(log.pieces.back(), ranks);
+  }
+  query::WaitEnds ends_at(Nanos time_ns) { return query::follow_waits(at(time_ns), ranks); }
+
+  std::uint32_t ranks;
+  Execution execution;
+  StallLog log;
+  Job job;
+};
+
+// Rank 5 stays in its own code from its third step, some 25 ms into the job.
+Scenario halo_that_hangs(std::uint32_t ranks, Nanos length_ns) {
+  return {.ranks = ranks,
+          .ranks_per_host = 4,
+          .fan_in = 2,
+          .step = {{Verb::post, 10 * kMilli}, {Verb::waitall, kMilli}, {Verb::allreduce, kMilli}},
+          .steps = 5,
+          .delays = {{6, 5, DelayKind::extra_work, length_ns}}};
+}
+
+TEST(Hang, IsFollowedAcrossHostsAndOutlastsTheJob) {
+  Scenario scenario = halo_that_hangs(16, 60 * kSecond);
+  scenario.sigterm = SimTime{} + 3'500 * kMilli;
+  WatchedJob watched(scenario);
+  EXPECT_TRUE(watched.at(900 * kMilli).empty());
+  EXPECT_EQ(watched.ends_at(1'400 * kMilli).holders.to_string(), "5");
+
+  const JobStall last = watched.at(30 * kSecond);
+  EXPECT_NEAR(last.seen_ns - last.since_ns, 3'500 * kMilli, 150 * kMilli);
+  std::map<std::string, std::string> calls;
+  for (const auto& [place, ranks] : last.places) {
+    if (place.doing == JobStall::Doing::in_call)
+      calls[place.stack.at(0).function] = ranks.to_string();
+  }
+  EXPECT_THAT(calls, testing::ElementsAre(testing::Pair("MPI_Allreduce", "0-3,7-15"),
+                                          testing::Pair("MPI_Waitall", "4,6")));
+}
+
+TEST(Hang, IsTakenBackWhenTheStepEnds) {
+  WatchedJob watched(halo_that_hangs(8, 2 * kSecond));
+  EXPECT_FALSE(watched.at(1'900 * kMilli).empty());
+  EXPECT_TRUE(watched.at(2'300 * kMilli).empty());
+}
+
+TEST(Hang, IsNotWorkThatAlwaysTakesLong) {
+  Scenario scenario{.ranks = 4, .ranks_per_host = 2, .step = {{Verb::allreduce}}, .steps = 5};
+  for (std::uint32_t call = 0; call < 5; ++call) scenario.uneven_ns[{call, 3}] = 2 * kSecond;
+  WatchedJob watched(scenario);
+  EXPECT_TRUE(watched.at(4'500 * kMilli).empty());
+  const std::size_t while_new = watched.log.pieces.size();
+  ASSERT_TRUE(watched.job.finish());
+  EXPECT_EQ(watched.log.pieces.size(), while_new);
+}
+
+TEST(Hang, NamesNoRankWhoseAgentIsAway) {
+  Scenario scenario = halo_that_hangs(8, 60 * kSecond);
+  scenario.conditions.faults = {
+      {.node = NodeId{4}, .from = SimTime{} + 2 * kSecond, .until = SimTime{} + 6 * kSecond}};
+  WatchedJob watched(scenario);
+  const query::WaitEnds away = watched.ends_at(5'900 * kMilli);
+  EXPECT_EQ(away.unheard.to_string(), "4-7");
+  EXPECT_TRUE(away.holders.empty() && away.cycle.empty());
+  EXPECT_EQ(watched.ends_at(8 * kSecond).holders.to_string(), "5");
+}
+
+TEST(Hang, IsFoundAgainByTheFirstAgentsSuccessor) {
+  WatchedJob watched(halo_that_hangs(8, 60 * kSecond),
+                     {.kills = {{NodeId{0}, SimTime{} + 2 * kSecond}}});
+  const JobStall last = watched.at(6 * kSecond);
+  EXPECT_EQ(watched.job.deaths(), 1);
+  EXPECT_GT(last.seen_ns - last.since_ns, 4 * kSecond);
+  EXPECT_EQ(query::follow_waits(last, 8).holders.to_string(), "5");
+}
+
+TEST(Hang, CostsNoAgentMoreInALargerJob) {
+  const auto most_bytes = [](std::uint32_t ranks) {
+    WatchedJob watched(halo_that_hangs(ranks, 60 * kSecond));
+    const auto received = [&](std::uint32_t agent) {
+      return watched.job.host(NodeId{agent}).traffic().received_bytes;
+    };
+    // Between two windows of totals, which every host sends to the first.
+    EXPECT_TRUE(watched.at(kSecond).empty());
+    std::map<std::uint32_t, std::uint64_t> before;
+    for (std::uint32_t agent = 0; agent < ranks; agent += 4) before[agent] = received(agent);
+    EXPECT_EQ(watched.ends_at(1'800 * kMilli).holders.to_string(), "5");
+    std::uint64_t most = 0;
+    for (const auto& [agent, bytes] : before) most = std::max(most, received(agent) - bytes);
+    return std::pair(most, watched.log.pieces.at(0).size());
+  };
+  const auto [small_traffic, small_piece] = most_bytes(32);
+  const auto [large_traffic, large_piece] = most_bytes(256);
+  EXPECT_LT(large_traffic, small_traffic * 3 / 2);
+  EXPECT_LT(large_piece, small_piece + 16);
+}
+
+NodeSet from_to(std::uint32_t first, std::uint32_t last) {
+  return NodeSet::of_range(NodeId{first}, NodeId{last});
+}
+
+// Ranks 1 and 2 wait for each other, 0 waits for 1, and 3 is in its own code.
+JobStall pair_and_bystander(WaitKind kind) {
+  JobStall stall;
+  stall.places[{JobStall::Doing::in_call}] = from_to(0, 2);
+  stall.places[{JobStall::Doing::blocked}] = from_to(3, 3);
+  stall.waits[{kind, 1}] = from_to(0, 1);
+  stall.waits[{kind, -1}] = from_to(2, 2);
+  return stall;
+}
+
+TEST(WaitGraph, ACycleLeavesOutThoseBehindItAndThoseThatNobodyAwaits) {
+  const query::WaitEnds ends = query::follow_waits(pair_and_bystander(WaitKind::peer), 4);
+  EXPECT_EQ(ends.cycle.to_string(), "1-2");
+  EXPECT_TRUE(ends.holders.empty());
+}
+
+TEST(WaitGraph, ACycleOfUnsureWaitsCountsOnlyIfAllRanksWait) {
+  JobStall stall = pair_and_bystander(WaitKind::maybe_peer);
+  EXPECT_TRUE(query::follow_waits(stall, 4).cycle.empty());
+  stall.waits[{WaitKind::collective, 7, from_to(0, 3)}] = from_to(3, 3);
+  EXPECT_EQ(query::follow_waits(stall, 4).cycle.to_string(), "1-2");
+}
+
+TEST(WaitGraph, AnIrregularMeshIsBoundedAndKeepsItsHolder) {
+  constexpr std::uint32_t kRanks = 600;
+  JobStall all;
+  for (std::uint32_t rank = 0; rank < kRanks; ++rank) {
+    JobStall one;
+    one.places[{JobStall::Doing::in_call, {{std::to_string(rank)}}}] = from_to(rank, rank);
+    if (rank + 1 < kRanks) one.waits[{WaitKind::peer, kRanks - 1 - rank}] = from_to(rank, rank);
+    all.add(one);
+  }
+  EXPECT_LE(all.places.size(), JobStall::kMostStacks + 1);
+  EXPECT_LE(all.waits.size(), JobStall::kMostWaits + 1);
+  const query::WaitEnds ends = query::follow_waits(all, kRanks);
+  EXPECT_EQ(ends.holders.to_string(), "599");
+  EXPECT_EQ(ends.waiting.to_string(), "0-598");
+}
+
+TEST(StallPiece, IsRefusedIfCutShortOrAboutOtherRanks) {
+  JobStall stall = pair_and_bystander(WaitKind::peer);
+  const std::string piece = encode_job_stall(stall);
+  EXPECT_EQ(decode_job_stall(piece, 4), stall);
+  EXPECT_THROW(decode_job_stall(piece, 3), Malformed);
+  for (std::size_t size = 0; size < piece.size(); ++size)
+    EXPECT_THROW(decode_job_stall(piece.substr(0, size), 4), Malformed);
+  stall.waits[{WaitKind::peer, -2}] = from_to(1, 1);
+  EXPECT_THROW(decode_job_stall(encode_job_stall(stall), 4), Malformed);
+}
+
+}  // namespace
+}  // namespace lastin::mpi_sim
