@@ -31,7 +31,7 @@ std::vector<RunFacts> abandoned_runs(const StoreFolder& folder) {
   if (!folder.has_disks() || !folder.is_deserted()) return {};
   FolderChannel disks(folder);
   Poll poll(disks, List{}, all_slots(kReplicas));
-  poll.hear_most(kStartLimit);
+  poll.hear_most(kLocalStartLimit);
   std::vector<RunFacts> runs;
   for (const auto& [id, run] : catalogue_so_far(poll).runs) {
     if (!run.note && !run.deleted) runs.push_back({run.info, kAbandoned});
