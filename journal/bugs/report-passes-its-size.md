@@ -16,4 +16,4 @@ Each is left out unless 1 MB stays for steps, and the page then says that it is 
 
 ## Test
 
-None. A workload's 10,000 ops with the longest names come to under 3 MB by estimate.
+`tests/serve/report_test.cpp`, with a smaller bound.

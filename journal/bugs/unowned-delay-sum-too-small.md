@@ -6,4 +6,4 @@ Fixed. Found by a model testing 4885796.
 
 **Fix.** The sum takes in the generations' causes, as the rows by op do.
 
-**Test.** None of its own.
+**Test.** `UnchargedDelays.CountAlsoIfEveryStepHasOne`.

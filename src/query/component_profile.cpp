@@ -47,8 +47,8 @@ Listing<Json> profile_by_component(const Source& source, Range range) {
   const Window window = resolve(source, range);
   const RunTotals totals(source);
   Listing<Json> result{.doubt = window.doubt.empty() ? totals.doubt() : window.doubt};
-  const Period period = period_of(source, window.settled);
   const std::vector<Component> components = components_of(*source.reader, *source.run);
+  const Period period = coupled_period(source, range, components);
   const std::vector<ComponentTimes> all = component_times(source, totals, components, period);
   for (const ComponentTimes& one : all) {
     const auto known = [&](double time_ns) {

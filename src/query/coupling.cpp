@@ -8,6 +8,7 @@
 
 #include "query/path_rows.h"
 #include "query/range_times.h"
+#include "query/step_source.h"
 #include "query/words.h"
 
 namespace lastin::query {
@@ -81,7 +82,39 @@ std::string with_ranks(const Component& component) {
                      nodes_text(component.ranks));
 }
 
+std::optional<Source> widest_barrier(const Source& any, std::span<const Progress> barriers,
+                                     const Component& component) {
+  for (const Progress& barrier : barriers) {
+    if (!component.barriers.empty() && barrier.log.info.name == component.barriers[0])
+      return Source{any.reader, any.run, barrier.log};
+  }
+  return std::nullopt;
+}
+
+Nanos last_trigger_ns(const std::optional<Source>& source) {
+  return source ? period_of(*source, resolve(*source, {}).settled).to_ns : 0;
+}
+
 }  // namespace
+
+Period coupled_period(const Source& source, Range range, std::span<const Component> components) {
+  const Period period = period_of(source, resolve(source, range).settled);
+  if (range.to || !source.log.holds_steps() || components.size() < 2 || period.length_ns() == 0)
+    return period;
+  const std::vector<Progress> barriers = source.reader->barriers(source.run->id).items;
+  std::vector<Nanos> ends_ns;
+  ends_ns.reserve(components.size());
+  for (const Component& one : components)
+    ends_ns.push_back(last_trigger_ns(widest_barrier(source, barriers, one)));
+  const auto last = std::ranges::max_element(ends_ns);
+  const Nanos together_ns =
+      period.to_ns + std::llround(kLeastPaceShare * static_cast<double>(period.length_ns()));
+  if (*last <= together_ns) return period;
+  // Its last collectives may be those of the final output.
+  const Nanos end_ns = last_trigger_ns(
+      find_steps_of(*source.reader, source.run, components[last - ends_ns.begin()].ranks));
+  return {period.from_ns, end_ns > together_ns ? end_ns : period.to_ns};
+}
 
 std::vector<ComponentTimes> component_times(const Source& source, const RunTotals& totals,
                                             std::span<const Component> components, Period period) {
@@ -93,13 +126,11 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
   for (const Component& component : components) {
     ComponentTimes& one = all.emplace_back(ComponentTimes{component});
     PathOwners& path = paths.emplace_back(PathOwners{ByComponent(components.size())});
-    for (const Progress& barrier : barriers) {
-      if (component.barriers.empty() || barrier.log.info.name != component.barriers[0]) continue;
-      const Source own{source.reader, source.run, barrier.log};
-      one.span = generations_in(own, period);
-      if (one.span.empty()) break;
+    const std::optional<Source> own = widest_barrier(source, barriers, component);
+    if (own) one.span = generations_in(*own, period);
+    if (!one.span.empty()) {
       one.barrier = own;
-      path = owners_of(CriticalPath(own, totals, one.span), components);
+      path = owners_of(CriticalPath(*own, totals, one.span), components);
     }
     double busiest_ns = 0;
     Nanos covered_ns = period.length_ns();
@@ -114,6 +145,7 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
     }
     one.mean.covered_ns = covered_ns;
     one.load = own_load(path, all.size() - 1, busiest_ns, component.ranks.size() == 1);
+    one.load.serves = !one.barrier;
   }
   // One without a barrier goes by the path that is most like the job's own.
   const auto busiest = std::ranges::max_element(all, {}, [](const ComponentTimes& one) {

@@ -17,6 +17,10 @@ struct ComponentTimes {
   double gain_ns = 0;  // See slack.h.
 };
 
+// That of a range of generations. If they are steps and the range has no end, it lasts until all
+// components have taken theirs: an ensemble's members do not end together.
+Period coupled_period(const Source& source, Range range, std::span<const Component> components);
+
 // In the order of `components`. A wait is put on the component whose work was on the waiter's
 // critical path, and so not on a coupler that only passed the data on.
 std::vector<ComponentTimes> component_times(const Source& source, const RunTotals& totals,

@@ -4,6 +4,7 @@
 
 #include "query/grid.h"
 #include "query/path_rows.h"
+#include "query/step_source.h"
 #include "query/sweep.h"
 
 namespace lastin::query {
@@ -24,12 +25,26 @@ double mean_step_ns(const Source& source, Span span) {
   return static_cast<double>(steps.total_ns) / static_cast<double>(steps.saved);
 }
 
-std::vector<Span> longer_spells(const Source& source, Span span, double early_ns) {
+double mean_step_generations(const Source& source, Span span) {
+  std::uint64_t generations = 0;
+  for (const auto& [barrier, range] : stretches_of(source, {span.from, span.last()}))
+    generations += resolve(barrier, range).settled.size();
+  return static_cast<double>(generations) / static_cast<double>(span.size());
+}
+
+// In time or in collectives, since the early steps may have been slow for reasons of their own.
+std::vector<Span> longer_spells(const Source& source, Span span, Span early) {
+  const double early_ns = mean_step_ns(source, early);
+  if (early_ns == 0 || span.empty()) return {};
+  const double early_generations = mean_step_generations(source, early);
   std::vector<Span> spells;
   const Grid grid(span, kPartsLookedAt);
   for (std::size_t i = 0; i < grid.size(); ++i) {
     const Span part = grid.part(i);
-    if (mean_step_ns(source, part) <= kLeastLonger * early_ns) continue;
+    const double step_ns = mean_step_ns(source, part);
+    if (step_ns == 0 || (step_ns <= kLeastLonger * early_ns &&
+                         mean_step_generations(source, part) <= kLeastOftener * early_generations))
+      continue;
     if (spells.empty() || spells.back().end != part.from) spells.push_back(part);
     spells.back().end = part.end;
   }
@@ -88,10 +103,8 @@ std::vector<Charge> more_runs_charges(const BarrierSums& steps) {
   // The first step lacks the op that leads from one to the next.
   const Span early{whole.from + 1,
                    whole.from + 1 + std::max(kFewestEarlySteps, whole.size() / kEarlyOneIn)};
-  const double early_ns = mean_step_ns(source, early);
-  const Span later = steps.span.within({early.end, whole.end});
-  if (early_ns == 0 || later.empty()) return {};
-  const std::vector<Span> spells = longer_spells(source, later, early_ns);
+  const std::vector<Span> spells =
+      longer_spells(source, steps.span.within({early.end, whole.end}), early);
   if (spells.empty()) return {};
 
   const RunTotals totals(source);

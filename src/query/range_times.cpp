@@ -1,6 +1,8 @@
 #include "query/range_times.h"
 
 #include <algorithm>
+#include <unordered_set>
+#include <utility>
 
 #include "query/op_judge.h"
 #include "query/sweep.h"
@@ -12,6 +14,7 @@ namespace {
 // totals.
 constexpr double kLeastDelayShare = 0.01;
 constexpr double kLeastMisplacedShare = 0.02;
+constexpr double kLeastSetUpShare = 0.002;
 
 // The excess of the causes in some period.
 struct KnownDelays {
@@ -108,6 +111,42 @@ struct EdgeWindow {
   }
 };
 
+// The steps' part of the window in which the set-up ends. That is made of the ops that the next
+// window does not have.
+std::vector<NodeTimes> after_set_up(const RunTotals& totals, std::size_t nodes, Period whole,
+                                    Period part) {
+  std::unordered_set<std::uint64_t> of_loop;
+  totals.each_of_nodes({{whole.to_ns, whole.to_ns + whole.length_ns() / 2}},
+                       [&](const TotalsWindow& window) {
+                         if (Period::of(window).share_in(whole) > 0.5) return;
+                         for (const Label& op : window.ops) of_loop.insert(op.hash());
+                       });
+  std::vector<NodeTimes> outside(nodes);
+  totals.each_of_nodes({whole}, [&](const TotalsWindow& window) {
+    if (of_loop.empty() || Period::of(window).share_in(whole) <= 0.5) return;
+    for (const OpTotals& row : window.rows) {
+      if (raw(row.node) < nodes && !of_loop.contains(window.ops[row.op].hash()))
+        outside[raw(row.node)].add(
+            {static_cast<double>(row.work_ns), static_cast<double>(row.wait_ns)});
+    }
+  });
+  std::vector<NodeTimes> times = node_times(totals, nodes, whole);
+  const double share = whole.share_in(part);
+  for (std::size_t node = 0; node < nodes; ++node) {
+    NodeTimes all = std::exchange(times[node], {});
+    const double all_ns = all.work_ns + all.wait_ns;
+    const NodeTimes known{std::min(outside[node].work_ns, all.work_ns),
+                          std::min(outside[node].wait_ns, all.wait_ns)};
+    const double off_share = all.off_cpu_ns / std::max(all.work_ns, 1.0);
+    all.add(known,
+            -std::min((1 - share) * all_ns / std::max(known.work_ns + known.wait_ns, 1.0), 1.0));
+    all.off_cpu_ns = off_share * all.work_ns;
+    all.covered_ns = std::min(all.covered_ns, part.length_ns());
+    times[node].add(all, share * all_ns / std::max(all.work_ns + all.wait_ns, 1.0));
+  }
+  return times;
+}
+
 }  // namespace
 
 std::vector<NodeTimes> range_times(const Source& source, const RunTotals& totals, std::size_t nodes,
@@ -118,12 +157,21 @@ std::vector<NodeTimes> range_times(const Source& source, const RunTotals& totals
   const Period recorded = period_of(source, resolve(source, {}).settled);
   std::vector<NodeTimes> times(nodes);
   Period rest = period;
+  const auto range_ns = static_cast<double>(period.length_ns());
   for (const Period whole : windows) {
     const Period part = whole.within(period);
-    if (part.length_ns() == 0 || part.length_ns() == whole.within(recorded).length_ns()) continue;
+    if (part.length_ns() == 0) continue;
+    if (part.length_ns() == whole.within(recorded).length_ns()) {
+      const Nanos mixed_ns = std::min(part.length_ns(), part.from_ns - whole.from_ns);
+      if (!source.log.holds_steps() || windows.size() == 1 ||
+          static_cast<double>(mixed_ns) < kLeastSetUpShare * range_ns)
+        continue;
+      times = after_set_up(totals, nodes, whole, part);
+      rest.from_ns = part.to_ns;
+      continue;
+    }
     const EdgeWindow edge{whole, part, delays_in(source, nodes, whole),
                           delays_in(source, nodes, part)};
-    const auto range_ns = static_cast<double>(period.length_ns());
     if (edge.in_whole.worst_ns < kLeastDelayShare * range_ns &&
         edge.misplaced_ns() < kLeastMisplacedShare * range_ns)
       continue;

@@ -69,11 +69,11 @@ void write_run_summary(Reader& reader, std::string_view run, std::string_view fl
   const auto line = [&](const std::string& text) { write("lastin: " + printable(text) + '\n'); };
   const Source source = open_main_barrier(reader, run, "");
   const Span settled = resolve(source, {}).settled;
-  const Period period = period_of(source, settled);
-  if (period.length_ns() == 0) return;
+  if (period_of(source, settled).length_ns() == 0) return;
   const std::vector<Component> components = components_of(reader, *source.run);
   line(time_line(source, settled, owner_name(components, source)));
   if (components.size() > 1) {
+    const Period period = coupled_period(source, {}, components);
     const std::string pace =
         pace_text(component_times(source, RunTotals(source), components, period), period);
     if (!pace.empty()) line(pace);

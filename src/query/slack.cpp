@@ -22,7 +22,7 @@ double most_held_up_ns(std::span<const ComponentLoad> loads, double elapsed_ns, 
 
 // Each other component still needs its own time, and its waits for a third that runs in sequence
 // with it, as far as that third's time is not `on_path_ns`. Those that hold the job up together are
-// quickened together.
+// quickened together. But a coupler follows whichever of them is last.
 std::vector<double> gains_given(std::span<const ComponentLoad> loads, double elapsed_ns,
                                 std::span<const double> on_path_ns) {
   std::vector<double> gains_ns(loads.size());
@@ -32,7 +32,7 @@ std::vector<double> gains_given(std::span<const ComponentLoad> loads, double ela
     const auto lasting_ns = [&](std::size_t awaited) {
       const double wait_ns = loads[other].waits_ns[awaited];
       if (wait_ns < kInSequenceShare * loads[awaited].work_ns) return 0.0;
-      return std::max(wait_ns - on_path_ns[awaited], 0.0);
+      return loads[awaited].serves ? wait_ns : std::max(wait_ns - on_path_ns[awaited], 0.0);
     };
     double slack_ns = elapsed_ns - loads[other].own_ns;
     for (std::size_t awaited = 0; awaited < loads.size(); ++awaited)

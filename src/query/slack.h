@@ -11,6 +11,8 @@ struct ComponentLoad {
   double own_ns = 0;   // What its loop would take if it never waited for another component.
   double work_ns = 0;  // The part of that which is not spent in its own messages.
   std::vector<double> waits_ns;  // For each component, how long that kept all of this one waiting.
+  bool serves =
+      false;  // It has no loop of its own, so it works only once others have sent it data.
 };
 
 // For each component: by how much the period would shrink if its work took no time.

@@ -44,8 +44,9 @@ std::vector<Source> loops_of(Reader& reader, const std::shared_ptr<const RunInfo
         loops.push_back({&reader, run, log.log});
     }
   } else if (const std::optional<StepRule> first = first_rule(*saved, ranks)) {
-    loops = derived_loops(reader, run, saved, *first,
-                          name == kStep ? std::vector<StepRule>() : later_rules(*saved, *first));
+    loops =
+        derived_loops(reader, run, saved, *first,
+                      name == kStep ? std::vector<StepRule>() : later_rules(*saved, *first, ranks));
   }
   std::erase_if(loops, [&](const Source& loop) { return !name.empty() && loop.barrier() != name; });
   if (loops.empty() && !saved->progress().doubt.empty()) throw Unsure(saved->progress().doubt);

@@ -446,13 +446,37 @@ void add_other_component(const ComponentTimes& other, const Source& steps, Span 
   }
 }
 
+// A rank can gain no more than its component. Part of that may be a few delays of many steps'
+// length, which hold the job up whatever the slack, and which mending another rank leaves as they
+// are.
+void limit_gains(const ComponentTimes& home, Nanos step_ns, std::map<Who, Cost>& costs) {
+  constexpr std::size_t kMostLongDelays = 64;
+  const Nanos gain_ns = std::llround(home.gain_ns);
+  Nanos steady_ns = gain_ns;
+  std::map<NodeId, Nanos> long_ns;
+  if (home.barrier && gain_ns > step_ns) {
+    for (const RankedStep& slow : worst_steps(*home.barrier, home.span, {}, kMostLongDelays)) {
+      if (!slow.cause || !home.component.ranks.contains(slow.cause->node)) continue;
+      const Nanos delay_ns = std::min(slow.score_ns, slow.cause->excess_ns());
+      if (delay_ns < 2 * step_ns) continue;
+      steady_ns -= std::min(delay_ns, steady_ns);
+      if (slow.cause->charged_to_node()) long_ns[slow.cause->node] += delay_ns;
+    }
+  }
+  for (auto& [who, cost] : costs) {
+    if (!home.component.ranks.contains(who.node)) continue;
+    const Nanos most_ns = std::min(steady_ns + long_ns[who.node], gain_ns);
+    cost.shadow_ns = std::max(cost.shadow_ns, cost.lost_ns - most_ns);
+  }
+}
+
 // Returns Ranking::pace.
 std::string add_coupling(const Source& source, const TopOptions& options,
                          std::map<Who, Cost>& costs) {
   const std::vector<Component> components = components_of(*source.reader, *source.run);
   if (components.size() < 2) return "";
   const Span span = resolve(source, options.range).settled;
-  const Period period = period_of(source, span);
+  const Period period = coupled_period(source, options.range, components);
   const std::vector<ComponentTimes> all =
       component_times(source, RunTotals(source), components, period);
   if (!all_work_is_known(all)) return "";
@@ -461,10 +485,11 @@ std::string add_coupling(const Source& source, const TopOptions& options,
     const NodeSet& members = source.log.info.members;
     if (one.barrier ? !members.without(ranks).empty() : members.without(ranks) == members)
       add_other_component(one, source, span, options.by, costs);
-    for (auto& [who, cost] : costs) {
-      if (options.by == By::node && ranks.contains(who.node))
-        cost.shadow_ns = std::max<Nanos>(cost.shadow_ns, cost.lost_ns - std::llround(one.gain_ns));
-    }
+    if (options.by == By::node)
+      limit_gains(
+          one,
+          period_of(source, span).length_ns() / std::max<Nanos>(static_cast<Nanos>(span.size()), 1),
+          costs);
   }
   return pace_text(all, period);
 }

@@ -69,7 +69,10 @@ std::string packed(const std::string& text) {
 // web/src/report.ts looks them up.
 class Report {
  public:
-  explicit Report(const query::Source& source) : source_(source) {}
+  Report(const query::Source& source, std::size_t most_bytes)
+      : source_(source),
+        room_bytes_(most_bytes - std::min(most_bytes, kReportPage.size() + page_style().size() +
+                                                          page_script().size())) {}
 
   std::string html() {
     add_run();
@@ -193,14 +196,15 @@ class Report {
   }
 
   const query::Source& source_;
-  std::size_t room_bytes_ =
-      kMaxReportBytes - kReportPage.size() - page_style().size() - page_script().size();
+  std::size_t room_bytes_;
   std::vector<std::string> answers_;
   std::vector<Generation> steps_;  // That a view leads to, the most wanted first.
 };
 
 }  // namespace
 
-std::string report_html(const query::Source& source) { return Report(source).html(); }
+std::string report_html(const query::Source& source, std::size_t most_bytes) {
+  return Report(source, most_bytes).html();
+}
 
 }  // namespace lastin::serve

@@ -12,6 +12,6 @@ inline constexpr std::size_t kMaxReportBytes = 7'000'000;
 
 // The views of the whole barrier, then its steps from the worst on, as many as fit.
 // Throws Unsure rather than leave out what the collectors may hold.
-std::string report_html(const query::Source& source);
+std::string report_html(const query::Source& source, std::size_t most_bytes = kMaxReportBytes);
 
 }  // namespace lastin::serve

@@ -17,22 +17,26 @@ using BarrierFacts = ComponentFacts::Barrier;
 struct RankGroup {
   NodeSet ranks;
   WorkByOp work_ns;
+  const BarrierFacts* loop = nullptr;  // The first that it was found in.
 
   void add(const RankGroup& other) {
     ranks.add(other.ranks);
-    for (const auto& [op, time_ns] : other.work_ns) work_ns[op] += time_ns;
-  }
-  [[nodiscard]] bool mostly_runs_ops_of(const RankGroup& other) const {
-    double balance_ns = 0;
-    for (const auto& [op, time_ns] : work_ns)
-      balance_ns += other.work_ns.contains(op) ? time_ns : -time_ns;
-    return balance_ns > 0;
-  }
-  // One way is enough, since a rank that also writes the output has work of its own.
-  [[nodiscard]] bool has_code_of(const RankGroup& other) const {
-    return mostly_runs_ops_of(other) || other.mostly_runs_ops_of(*this);
+    work_ns.resize(std::max(work_ns.size(), other.work_ns.size()));
+    std::ranges::transform(other.work_ns, work_ns, work_ns.begin(), std::plus());
   }
 };
+
+bool mostly_in_ops_of(const WorkByOp& work_ns, const WorkByOp& other_ns) {
+  double balance_ns = 0;
+  for (std::size_t op = 0; op < work_ns.size(); ++op)
+    balance_ns += op < other_ns.size() && other_ns[op] > 0 ? work_ns[op] : -work_ns[op];
+  return balance_ns > 0;
+}
+
+// One way is enough, since a rank that also writes the output has work of its own.
+bool is_same_code(const WorkByOp& first, const WorkByOp& second) {
+  return mostly_in_ops_of(first, second) || mostly_in_ops_of(second, first);
+}
 
 NodeSet common_ranks(const NodeSet& one, const NodeSet& other) {
   return one.without(one.without(other));
@@ -41,23 +45,38 @@ NodeSet common_ranks(const NodeSet& one, const NodeSet& other) {
 // Divides the ranks of one program.
 class RankGrouping {
  public:
-  RankGrouping(const ComponentFacts& facts, const NodeSet& ranks) : left_(ranks) {
-    std::vector<NodeSet> loops;
-    std::set<NodeSet> seen;
+  // `activity` is read when a program first needs it.
+  RankGrouping(const ComponentFacts& facts, const NodeSet& ranks, RankActivity& activity)
+      : facts_(facts), activity_(activity), left_(ranks) {
+    std::vector<Loop> loops;
     NodeSet alone;  // In a loop on a communicator of their own.
     for (const BarrierFacts& barrier : facts.barriers) {
       const NodeSet members = common_ranks(barrier.members, ranks);
       if (barrier.generations < kFewestLoopGenerations) continue;
       if (barrier.members.size() == 1) alone.add(members);
-      if (members.size() > 1 && seen.insert(members).second) loops.push_back(members);
+      if (members.size() > 1) loops.push_back({&barrier, members});
     }
-    // The one of all ranks may be a coupler's, however busy it is.
+    if (std::ranges::all_of(loops, [&](const Loop& loop) { return loop.members == ranks; })) {
+      groups_.push_back({ranks});
+      return;
+    }
+    if (activity.work.empty()) activity = facts.read_activity();
+    // These may be a coupler's, however busy they are.
     std::stable_partition(loops.begin(), loops.end(),
-                          [&](const NodeSet& members) { return members != ranks; });
-    if (loops.empty()) loops.push_back(ranks);
-    if (loops.front() != ranks) work_ = facts.read_work();
-    work_.resize(facts.programs.size());
-    for (const NodeSet& members : loops) add_loop(members);
+                          [&](const Loop& loop) { return has_one_code(loop.members); });
+    std::stable_partition(loops.begin(), loops.end(),
+                          [&](const Loop& loop) { return loop.members != ranks; });
+    for (const Loop& loop : loops) {
+      if (!served_set_up(loop)) add_loop(loop);
+    }
+    // A model's rows, or its hosts, may be held together by nothing but halos.
+    for (const Loop& loop : loops) {
+      const auto awaited = activity.awaited.find(loop.barrier->name);
+      if (awaited == activity.awaited.end() || awaited->second.empty()) continue;
+      NodeSet linked = common_ranks(awaited->second, ranks);
+      linked.add(loop.members);
+      add_loop({loop.barrier, linked});
+    }
     for (const NodeId rank : left_.nodes())
       join_by_code(take(rank), alone.contains(rank) ? NodeSet() : ranks);
   }
@@ -65,20 +84,45 @@ class RankGrouping {
   [[nodiscard]] const std::vector<RankGroup>& groups() const { return groups_; }
 
  private:
+  struct Loop {
+    const BarrierFacts* barrier;
+    NodeSet members;  // Those that run the program.
+  };
+
+  [[nodiscard]] bool has_one_code(const NodeSet& members) const {
+    const WorkByOp& first = activity_.work[members.ranges().front().first];
+    return std::ranges::all_of(members.ranges(), [&](NodeSet::Range range) {
+      return is_same_code(first, activity_.work[range.last]);
+    });
+  }
+
+  // An ensemble's members read their input together, and then go their own ways.
+  [[nodiscard]] bool served_set_up(const Loop& loop) const {
+    const auto part = std::ranges::find_if(groups_, [&](const RankGroup& group) {
+      return group.loop != nullptr && !common_ranks(group.ranks, loop.members).empty();
+    });
+    return part != groups_.end() && !loop.members.without(part->ranks).empty() &&
+           activity_.awaited.contains(part->loop->name) &&
+           facts_.triggered_ns(*loop.barrier, loop.barrier->generations - kFewestLoopGenerations) <
+               facts_.triggered_ns(*part->loop, part->loop->generations / kFewestLoopGenerations);
+  }
+
   RankGroup take(NodeId rank) {
-    RankGroup single{NodeSet::of_range(rank, rank), std::move(work_[raw(rank)])};
+    RankGroup single{NodeSet::of_range(rank, rank), std::move(activity_.work[raw(rank)])};
     left_ = left_.without(single.ranks);
     return single;
   }
 
   void join_by_code(RankGroup group, const NodeSet& among) {
     const auto like = std::ranges::find_if(groups_, [&](const RankGroup& other) {
-      return !common_ranks(other.ranks, among).empty() && group.has_code_of(other);
+      return !common_ranks(other.ranks, among).empty() &&
+             is_same_code(group.work_ns, other.work_ns);
     });
     like != groups_.end() ? like->add(group) : groups_.push_back(std::move(group));
   }
 
-  void add_loop(const NodeSet& members) {
+  void add_loop(const Loop& loop) {
+    const NodeSet& members = loop.members;
     const auto met = std::stable_partition(groups_.begin(), groups_.end(), [&](const auto& group) {
       return common_ranks(group.ranks, members).empty();
     });
@@ -86,7 +130,7 @@ class RankGrouping {
                                  std::make_move_iterator(groups_.end()));
     groups_.erase(met, groups_.end());
     if (parts.empty()) {
-      RankGroup& group = groups_.emplace_back();
+      RankGroup& group = groups_.emplace_back(RankGroup{.loop = loop.barrier});
       for (const NodeId rank : members.nodes()) group.add(take(rank));
       return;
     }
@@ -94,7 +138,8 @@ class RankGrouping {
     for (RankGroup& part : parts) join_by_code(std::move(part), members);
   }
 
-  std::vector<WorkByOp> work_;
+  const ComponentFacts& facts_;
+  RankActivity& activity_;
   NodeSet left_;  // In no group yet.
   std::vector<RankGroup> groups_;
 };
@@ -139,8 +184,9 @@ std::vector<Component> find_components(const ComponentFacts& facts) {
 
   std::vector<std::pair<std::uint64_t, Component>> found;  // With its most generations.
   std::multiset<std::string> names;
+  RankActivity activity;
   for (const auto& [path, ranks] : programs) {
-    const RankGrouping grouping(sorted, ranks);
+    const RankGrouping grouping(sorted, ranks, activity);
     for (const RankGroup& group : grouping.groups()) {
       auto& [generations, component] = found.emplace_back();
       component = {group.ranks == ranks ? program_name(path, programs) : "", group.ranks};

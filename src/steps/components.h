@@ -3,8 +3,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "base/node_set.h"
@@ -18,8 +18,14 @@ struct Component {
   bool named_by_ranks = false;        // So the name means nothing in another run.
 };
 
-// A rank's work in each op, by the hash of the op's label.
-using WorkByOp = std::unordered_map<std::uint64_t, double>;
+// A rank's work in each of the run's ops. It is zero or missing only for those that it never ran.
+using WorkByOp = std::vector<float>;
+
+struct RankActivity {
+  std::vector<WorkByOp> work;  // By rank.
+  // By barrier, where its path is known: the other ranks that its members keep waiting for.
+  std::map<std::string, NodeSet> awaited;
+};
 
 struct ComponentFacts {
   struct Barrier {
@@ -29,13 +35,15 @@ struct ComponentFacts {
   };
   std::vector<Barrier> barriers;
   std::vector<std::string> programs;  // Each rank's path, or empty if that is not known.
-  // By rank. It is costly, and called only if communicators divide a program's ranks.
-  std::function<std::vector<WorkByOp>()> read_work;
+  // These are costly, and called only if communicators divide a program's ranks.
+  std::function<RankActivity()> read_activity;
+  std::function<Nanos(const Barrier&, std::uint64_t generation)> triggered_ns;
 };
 
 // Ranks are of one component if they run one program and keep meeting in one communicator. A
-// communicator that joins such groups makes them one only if they run the same code, so a coupler's
-// does not. Each rank is in exactly one. The component with the busiest barrier comes first.
+// communicator or messages that join such groups make them one only if they run the same code, so a
+// coupler's do not. Each rank is in exactly one. The component with the busiest barrier comes
+// first.
 std::vector<Component> find_components(const ComponentFacts& facts);
 
 }  // namespace lastin

@@ -39,6 +39,7 @@ class Guesser {
   void add_candidates();
   bool read_until(Nanos until_ns);
   [[nodiscard]] Making making_of(const LoopCandidate& candidate) const;
+  [[nodiscard]] bool was_made_before(const Label& call) const;
   [[nodiscard]] std::optional<LoopOption> best() const;
   [[nodiscard]] StepRule rule_of(LoopOption chosen) const;
   [[nodiscard]] std::size_t next_start(std::size_t start, std::size_t piece) const;
@@ -131,6 +132,14 @@ Making Guesser::making_of(const LoopCandidate& candidate) const {
           made_ns - before_ns};
 }
 
+// Another component may make the same call, and its agent may have told of it a little sooner.
+bool Guesser::was_made_before(const Label& call) const {
+  const auto known = run_.calls.find(hash_name(call.name()));
+  return scope_.after_ns && known != run_.calls.end() && known->second.piece < first_piece_ &&
+         std::ranges::all_of(run_.facts[known->second.piece].counts,
+                             [&](const CallCounts& one) { return one.to_ns <= scope_.after_ns; });
+}
+
 std::optional<LoopOption> Guesser::best() const {
   std::vector<LoopOption> options;
   Nanos longest_ns = 0;
@@ -138,8 +147,7 @@ std::optional<LoopOption> Guesser::best() const {
     std::optional<MainLoop> loop = candidate.calls.main_loop();
     if (!loop) continue;
     // Then it was a part of the earlier loop, as output is.
-    const auto call = run_.calls.find(hash_name(loop->once.name()));
-    if (scope_.after_ns && call != run_.calls.end() && call->second.piece < first_piece_) continue;
+    if (was_made_before(loop->once)) continue;
     longest_ns = std::max(longest_ns, loop->covers_ns);
     options.push_back({&candidate, std::move(*loop)});
   }
@@ -197,7 +205,9 @@ Guess Guesser::at_end() {
   const std::optional<LoopOption> found = best();
   if (!found || found->loop.is_too_fast()) return {};
   const Nanos least_ns = std::min(kLeastLoopNs, run_.latest_ns() / kLastLoopPart);
-  if (scope_.after_ns && found->loop.covers_ns < least_ns) return {};
+  // A coupler has no loop of its own, but takes part in those of the set-up.
+  const bool of_others = !scope_.ranks.empty() && !found->on->members.without(scope_.ranks).empty();
+  if ((scope_.after_ns || of_others) && found->loop.covers_ns < least_ns) return {};
   return {rule_of(*found)};
 }
 

@@ -127,12 +127,14 @@ std::optional<StepRule> first_rule(const SavedRun& run, const NodeSet& ranks) {
   return rule_of(*told->markers);
 }
 
-std::vector<StepRule> later_rules(const SavedRun& run, const StepRule& first) {
+std::vector<StepRule> later_rules(const SavedRun& run, const StepRule& first,
+                                  const NodeSet& ranks) {
   if (!first.marks.empty() || first.named) return {};
-  const std::optional<ToldMarkers> told = widest_markers(run, first.members);
+  const NodeSet& scope = ranks.empty() ? first.members : ranks;
+  const std::optional<ToldMarkers> told = widest_markers(run, scope);
   std::vector<StepRule> rules{first};
   while (rules.size() <= kMostLaterLoops) {
-    std::optional<StepRule> next = guess_loop(run, {.ranks = first.members,
+    std::optional<StepRule> next = guess_loop(run, {.ranks = scope,
                                                     .after_ns = last_turn_ns(run, rules.back()),
                                                     .end_piece = told ? told->piece : SIZE_MAX})
                                        .rule;
@@ -151,7 +153,7 @@ std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice
   if (choice.at == kMarkCall && told && told->markers != nullptr) return {rule_of(*told->markers)};
   std::vector<StepRule> found;
   if (std::optional<StepRule> first = first_rule(run, choice.ranks)) {
-    found = later_rules(run, *first);
+    found = later_rules(run, *first, choice.ranks);
     found.push_back(std::move(*first));
   }
   const Label text(choice.at);

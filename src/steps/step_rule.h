@@ -34,8 +34,9 @@ std::uint64_t effort_of(const SavedRows& rows);
 // Of those ranks, or with none of the run's widest loop. Nothing if there is none, or none yet.
 std::optional<StepRule> first_rule(const SavedRun& run, const NodeSet& ranks = {});
 // What was taken for the steps may have been a set-up. These are the loops that followed it, and
-// marks that began only once it had its numbers.
-std::vector<StepRule> later_rules(const SavedRun& run, const StepRule& first);
+// marks that began only once it had its numbers. `ranks` are those that `first` was asked for.
+std::vector<StepRule> later_rules(const SavedRun& run, const StepRule& first,
+                                  const NodeSet& ranks = {});
 
 // One for each barrier that may make the chosen calls, the likeliest first.
 std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice);

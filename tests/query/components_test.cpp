@@ -22,11 +22,11 @@ std::vector<std::string> components_found(std::string_view code,
                                           std::vector<ComponentFacts::Barrier> barriers,
                                           std::vector<std::string> programs = {}) {
   programs.resize(code.size());
-  std::vector<WorkByOp> work;
-  for (const char op : code) work.push_back({{op, 1e9}});
+  RankActivity activity;
+  for (const char op : code) activity.work.emplace_back(op - 'a').push_back(1e9);
   std::vector<std::string> found;
   for (const Component& one :
-       find_components({std::move(barriers), programs, [&] { return work; }}))
+       find_components({std::move(barriers), programs, [&] { return activity; }}))
     found.push_back(one.name + "=" + one.ranks.to_string());
   return found;
 }
@@ -50,6 +50,13 @@ TEST(FindComponents, IsNotMisledByACouplersCommunicator) {
                                           {"world.split0.rank3", ranks_of({3, 4}), 800},
                                           {"roots", ranks_of({0, 1, 3}), 50}}),
               UnorderedElementsAre("ranks3-4=3-4", "ocean=1-2", "rank0=0", "rank5=5"));
+}
+
+TEST(FindComponents, IsNotMisledByACouplersCommunicatorThatIsTheBusiest) {
+  EXPECT_THAT(components_found("ooaa", {{"roots", ranks_of({0, 2}), 900},
+                                        {"ocean", ranks_of({0, 1}), 100},
+                                        {"air", ranks_of({2, 3}), 300}}),
+              UnorderedElementsAre("ocean=0-1", "air=2-3"));
 }
 
 TEST(FindComponents, TellsTheMembersOfAnEnsembleApart) {
@@ -78,6 +85,12 @@ TEST(ComponentGains, EndWhereAChainOfOthersTakesOver) {
 TEST(ComponentGains, ReachThoseThatWaitOnlyThroughAThird) {
   const std::vector<ComponentLoad> loads{{10, 10, {0, 0, 0}}, {8, 8, {2, 0, 0}}, {6, 6, {0, 4, 0}}};
   EXPECT_THAT(component_gains_ns(loads, 10), ElementsAre(2, 0, 0));
+}
+
+TEST(ComponentGains, LeaveTheTimeOfACouplerThatAllWaitFor) {
+  const std::vector<ComponentLoad> loads{
+      {8, 8, {0, 0, 2}}, {5, 5, {3, 0, 2}}, {2, 2, {8, 0, 0}, true}};
+  EXPECT_THAT(component_gains_ns(loads, 10), ElementsAre(3, 0, 2));
 }
 
 TEST(CutNames, KeepTheModelsOwnRoutine) {

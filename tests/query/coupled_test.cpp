@@ -172,17 +172,117 @@ TEST(CoupledJob, NamesTheComponentWhoseRanksWereAllSlow) {
   EXPECT_THAT(words, Not(HasSubstr("alike")));
 }
 
+TEST(CoupledJob, GivesASlowRankNoPartOfAnothersLongDelay) {
+  CoupledModel model{.work_ns = {10 * kMilli, 30 * kMilli}, .slowness = 1.5, .seed = 3};
+  const auto scenario = [&] {
+    mpi_sim::Scenario made = model.scenario();
+    made.uneven_ns.at({121, 1}) += kSecond;
+    return made;
+  };
+  const Execution before(scenario());
+  model.slowness = 0;
+  ASSERT_LT(before.end() - Execution(scenario()).end(), 30 * kMilli);
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(before), "", "");
+  std::map<int, double> gains_ns;
+  for (const Json& row : top({&steps, 1}, {.by = By::node}).items)
+    gains_ns[row["node"].get<int>()] = row["gain_ns"];
+  EXPECT_LT(gains_ns[0], 80e6);
+  EXPECT_NEAR(gains_ns[1], 1e9, 0.1e9);
+}
+
+// Three pairs of ranks, which run the same code and have a communicator each.
+mpi_sim::Scenario three_pairs(std::size_t set_up_sums) {
+  mpi_sim::Scenario scenario{.ranks = 6,
+                             .ranks_per_host = 2,
+                             .splits = {{3}},
+                             .prologue = {set_up_sums, {Verb::allreduce, 10 * kMicro}},
+                             .step = {{Verb::allreduce, 20 * kMilli, 1}},
+                             .steps = 150};
+  scenario.prologue.push_back({Verb::split, kMicro, 1});
+  return scenario;
+}
+
+TEST(PlainModel, IsOneComponentIfOnlyHalosJoinItsRows) {
+  for (const std::size_t set_up_sums : {0, 20}) {
+    mpi_sim::Scenario scenario = three_pairs(set_up_sums);
+    scenario.step.push_back({Verb::sendrecv, kMilli, 0, 2});
+    SimulatedStore store;
+    const Source steps = open_main_barrier(store.record(Execution(scenario)), "", "");
+    EXPECT_EQ(components_of(*steps.reader, *steps.run).size(), 1U) << set_up_sums;
+  }
+}
+
+TEST(Ensemble, LastsAsLongAsItsSlowestMemberAfterACommonSetUp) {
+  mpi_sim::Scenario scenario = three_pairs(20);
+  for (std::uint32_t call = 21; call < scenario.calls(); ++call)
+    scenario.uneven_ns[{call, 3}] = 10 * kMilli;
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(Execution(scenario)), "", "");
+  const std::vector<Json> rows = profile_by_component(steps, {}).items;
+  ASSERT_EQ(rows.size(), 3U);
+  EXPECT_EQ(rows[0]["ranks"], "2-3");
+  EXPECT_NEAR(rows[0]["gain_ns"], 1.5e9, 0.1e9);
+  const Json worst = top({&steps, 1}, {.by = By::node}).items.at(0);
+  EXPECT_EQ(worst["node"], 3);
+  EXPECT_NEAR(worst["gain_ns"], 1.5e9, 0.15e9);
+}
+
+TEST(CoupledJob, GivesEachComponentItsOwnStepsAfterALongSetUpLoop) {
+  mpi_sim::Scenario scenario = three_pairs(0);
+  scenario.programs = 3;
+  scenario.step.push_back({Verb::allreduce, 100 * kMilli});
+  scenario.order.assign(100, 1);
+  scenario.order.resize(700, 0);
+  SimulatedStore store;
+  Reader& reader = store.record(Execution(scenario));
+  for (const std::string ranks : {"0-1", "2-3", "4-5"})
+    EXPECT_EQ(open_component(reader, "", "ranks" + ranks).log.info.members.to_string(), ranks);
+}
+
+TEST(RankTimes, LeaveOutTheWaitsOfTheSetUp) {
+  mpi_sim::Scenario scenario{.prologue = {3, {Verb::allreduce, kMilli}},
+                             .step = {{Verb::allreduce, 20 * kMilli}},
+                             .steps = 150,
+                             .jitter = 0};
+  scenario.uneven_ns[{1, 0}] = 400 * kMilli;
+  for (std::uint32_t step = 1; step <= scenario.steps; ++step)
+    scenario.marks.insert({2 + step, {step}});
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(Execution(scenario)), "", "");
+  const std::vector<Json> rows = profile(steps, By::node, {}).items;
+  EXPECT_NEAR(rows.at(0)["work_ns"], rows.at(1)["work_ns"], 20e6);
+  EXPECT_LT(rows[1]["wait_ns"], 20e6);
+}
+
 TEST(LongerSolves, AreChargedAfterTheyHaveBecomeUsual) {
-  mpi_sim::Scenario scenario{
-      .step = {{Verb::allreduce, 8 * kMilli}, {Verb::allreduce, 300 * kMicro}}, .jitter = 0};
-  for (std::uint32_t step = 1; step <= 400; ++step) {
-    scenario.marks.insert({static_cast<std::uint32_t>(scenario.order.size()), {step}});
-    scenario.order.push_back(0);
-    scenario.order.insert(scenario.order.end(), step > 200 ? 15 : 5, 1);
+  for (const Nanos slow_start_ns : {Nanos{0}, 200 * kMilli}) {
+    mpi_sim::Scenario scenario{
+        .step = {{Verb::allreduce, 8 * kMilli}, {Verb::allreduce, 300 * kMicro}}, .jitter = 0};
+    for (std::uint32_t step = 1; step <= 400; ++step) {
+      scenario.marks.insert({static_cast<std::uint32_t>(scenario.order.size()), {step}});
+      scenario.order.push_back(0);
+      scenario.order.insert(scenario.order.end(), step > 200 ? 15 : 5, 1);
+    }
+    scenario.uneven_ns[{60, 1}] = slow_start_ns;
+    SimulatedStore store;
+    const Source steps = open_main_barrier(store.record(Execution(scenario)), "", "");
+    EXPECT_NEAR(top({&steps, 1}, {.by = By::op}).items.at(0)["lost_ns"], 200 * 10 * 300e3, 60e6)
+        << slow_start_ns;
+  }
+}
+
+TEST(UnchargedDelays, CountAlsoIfEveryStepHasOne) {
+  constexpr std::uint32_t kCallsInStep = 20;
+  mpi_sim::Scenario scenario{.step = {{Verb::allreduce, 2 * kMilli}}, .steps = 100 * kCallsInStep};
+  sim::Random random(1);
+  for (std::uint32_t step = 0; step < 100; ++step) {
+    scenario.marks.insert({step * kCallsInStep, {step + 1}});
+    scenario.common_ns[step * kCallsInStep + random.up_to(kCallsInStep - 1)] = 10 * kMilli;
   }
   SimulatedStore store;
   const Source steps = open_main_barrier(store.record(Execution(scenario)), "", "");
-  EXPECT_NEAR(top({&steps, 1}, {.by = By::op}).items.at(0)["lost_ns"], 200 * 10 * 300e3, 60e6);
+  EXPECT_NEAR(top({&steps, 1}, {.by = By::node}).uncharged_ns, 1e9, 0.15e9);
 }
 
 }  // namespace
