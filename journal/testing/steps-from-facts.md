@@ -28,6 +28,7 @@ ran beside it. Their bytes were held against the last reading, and that against 
 | Stores of 0.2.0 | Six runs' steps are the same, byte for byte. With `--step-at`, six steps of five runs have their excess divided differently. |
 | Others' programs | LAMMPS has 500 steps for 500, GROMACS 401 for steps 0 to 400, and MITgcm's gyre 100 for 100 |
 | MITgcm's ocean on three hosts, in two layouts | 20 steps for 20. It waited 2.39 and 3.24 s for the others, and its timers say 2.34 and 3.19. |
+| A billion generations from `fill_solver` | `why step N` took 0.15 to 0.19 s with no index. The first `top` took 40 s, and 149 s of CPU, for a target of 30 s. The next took 0.16 s. |
 | `top --by rank` of 200 million generations | 0.15 s. It takes about 40 ns a generation if a store was filled faster than its collectors could summarise. |
 
 ## Left
