@@ -25,10 +25,6 @@ constexpr Nanos kLongestDrainNs = 6 * kSecond;
 constexpr Nanos kBetweenCallbackWordsNs = 500 * kMilli;
 // Agents that take longer to meet are in an outage. Until then, ranks keep all that they write.
 constexpr Nanos kPromptMeetingNs = kSecond;
-// A review looks at each communicator that waits, and must leave time to work off a backlog of
-// them.
-constexpr Nanos kPauseToReview = 10;
-constexpr Nanos kLongestReviewOfOneNs = 100 * kMicro;  // Or else the agent was held up.
 // What waits for agents that are out of reach is given up beyond these.
 constexpr std::size_t kMostQueuedBytes = std::size_t{128} << 20;
 constexpr std::size_t kMostCommunicators = 400'000;
@@ -408,13 +404,12 @@ void Agent::on_tick(LocalTime now) {
   if (++ticks_ % kTicksBetweenStopChecks == 0) set_stopped(ranks_.find_stopped());
   watch_contact();
   guard([&] {
-    if (!has_read_ || now < review_due_) return;
+    if (!has_read_ || !reviews_.is_due(now)) return;
     const LocalTime began = mesh().now();
     communicators_.shed_backlog(most_backlog_);
     communicators_.review(unheard());
     barriers_.flush();
-    const auto longest_ns = static_cast<Nanos>(communicators_.size()) * kLongestReviewOfOneNs;
-    review_due_ = began + kPauseToReview * std::min(mesh().now() - began, longest_ns);
+    reviews_.on_swept(began, mesh().now(), communicators_.size());
   });
   const auto is_in_callbacks = [](Rank& rank) {
     return rank.reader().segment().ending == Ending::in_callbacks;

@@ -113,7 +113,7 @@ class Agent final : public Core, Walker::Listener {
   // can.
   LocalTime settled_;
   LocalTime sample_due_;
-  LocalTime review_due_;
+  SweepPace reviews_;
   LocalTime callbacks_word_due_;
   std::optional<std::pair<LocalTime, std::uint64_t>> held_since_;  // With the ranks' churn then.
   NodeSet gone_;

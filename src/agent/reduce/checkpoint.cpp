@@ -90,6 +90,8 @@ void Communicators::inherit_checkpoints() {
 }
 
 void Communicators::checkpoint_if_due() {
+  const LocalTime began = post_.now();
+  if (!checkpoint_pace_.is_due(began)) return;
   std::vector<Position> positions;
   for (Rank& rank : ranks_.all()) positions.push_back(rank.reader().position());
   const auto is_near = [](const Position& now, const Position& then) {
@@ -126,6 +128,7 @@ void Communicators::checkpoint_if_due() {
   });
   barriers_.after_checkpoint();
   for (Rank& rank : ranks_.all()) rank.reader().keep_from(rank.reader().position());
+  checkpoint_pace_.on_swept(began, post_.now(), saved.size());
 }
 
 void Communicators::restore() {

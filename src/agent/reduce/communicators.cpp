@@ -31,6 +31,10 @@ std::pair<std::uint32_t, std::uint64_t> place_of(std::uint64_t id) {
   return {timeline::generation_key(id, 0), id};
 }
 
+std::pair<std::uint64_t, std::uint64_t> place_in_group(const Communicator& communicator) {
+  return {communicator.reduction.group()->hash, communicator.serial};
+}
+
 std::string made_name(const timeline::Change::Creation& creation, const Communicator* parent,
                       Rank& rank) {
   if (creation.origin == Origin::world) return "world";
@@ -296,20 +300,20 @@ void Communicators::abandon(Communicator& communicator, const std::string& reaso
 
 void Communicators::on_all_freed(Communicator& communicator) {
   if (!gap_reason_ || !communicator.predates_meeting) return;
-  maybe_forgotten_[communicator.serial] = &communicator;
+  maybe_forgotten_[place_in_group(communicator)] = &communicator;
   reviews_in_touch_ = 0;
 }
 
-// Agents pass rows on in the order of making. So if a later one's have come, these never will, and
-// their barriers must be vacant for it.
+// Agents pass rows on in the order of making. So if a later one's have come, these never will.
+// Their barriers must be vacant for it, and a persistent collective holds up all of its
+// communicator.
 void Communicators::give_up_before(const Communicator& later) {
-  for (auto next = maybe_forgotten_.begin();
-       next != maybe_forgotten_.end() && next->first < later.serial;) {
+  const auto place = place_in_group(later);
+  const std::uint64_t entered_ticks = later.whole ? later.created_ticks : later.first_entered_ticks;
+  for (auto next = maybe_forgotten_.lower_bound({place.first, 0});
+       next != maybe_forgotten_.end() && next->first < place;) {
     Communicator& earlier = *(next++)->second;
-    if (earlier.reduction.group() == later.reduction.group() && !earlier.whole && !later.whole &&
-        earlier.freed_ticks <= later.first_entered_ticks) {
-      abandon(earlier, *gap_reason_);
-    }
+    if (earlier.freed_ticks <= entered_ticks) abandon(earlier, *gap_reason_);
   }
 }
 
@@ -416,7 +420,7 @@ void Communicators::pass_on(Communicator& communicator, Rows& rows, Walker& walk
 void Communicators::retire_if_finished(Communicator& communicator) {
   if (!communicator.finished() || std::exchange(communicator.retired, true)) return;
   retired_.push_back(&communicator);
-  maybe_forgotten_.erase(communicator.serial);
+  maybe_forgotten_.erase(place_in_group(communicator));
   communicator.laggards.withdraw(communicator.id, *communicator.reduction.group(), post_);
   tell_laggards(communicator, {});
   barriers_.on_finished(communicator);

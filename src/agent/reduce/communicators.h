@@ -5,6 +5,7 @@
 #include "agent/facts/rank_marks.h"
 #include "agent/missing/group_waits.h"
 #include "agent/reduce/barriers.h"
+#include "agent/reduce/sweep_pace.h"
 
 namespace lastin::agent {
 
@@ -115,10 +116,11 @@ class Communicators {
 
   RedoLog& redo_;
   std::deque<Checkpoint> checkpoints_;  // A successor would begin at the first.
+  SweepPace checkpoint_pace_;
   std::uint64_t reads_ = 0;
   std::optional<std::string> gap_reason_;
-  // By serial, those that predate the meeting and are freed here, until they finish.
-  std::map<std::uint64_t, Communicator*> maybe_forgotten_;
+  // By group and serial, those that predate the meeting and are freed here, until they finish.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Communicator*> maybe_forgotten_;
   std::uint32_t reviews_in_touch_ = 0;  // Since that last grew.
 };
 
