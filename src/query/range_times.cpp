@@ -163,7 +163,8 @@ std::vector<NodeTimes> range_times(const Source& source, const RunTotals& totals
     if (part.length_ns() == 0) continue;
     if (part.length_ns() == whole.within(recorded).length_ns()) {
       const Nanos mixed_ns = std::min(part.length_ns(), part.from_ns - whole.from_ns);
-      if (!source.log.holds_steps() || windows.size() == 1 ||
+      // Step logs in released stores give the answers that they gave.
+      if (!source.derived || windows.size() == 1 ||
           static_cast<double>(mixed_ns) < kLeastSetUpShare * range_ns)
         continue;
       times = after_set_up(totals, nodes, whole, part);
