@@ -98,6 +98,6 @@ int main(int argc, char** argv) {
     if (!strcmp(shape, "solver") || !strcmp(shape, "marked")) solve(step);
     if (!strcmp(shape, "regrid") && step % 5 == 0) regrid();
   }
-  MPI_Barrier(MPI_COMM_WORLD);
+  if (strcmp(shape, "marked_halos")) MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();
 }
