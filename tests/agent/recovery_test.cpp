@@ -345,7 +345,8 @@ TEST(Overload, UnusualGenerationsAreRefusedLastAndOnlyForAWhile) {
   EXPECT_GT(take_all(Kind::unusual), 10 * in_full);
   EXPECT_EQ(take_all(Kind::unusual), 0);
   budget.on_turn({2 * kSecond}, 20'000);
-  EXPECT_GT(take_all(Kind::unusual), 40);
+  EXPECT_GT(take_all(Kind::unusual_in_full), 40);
+  EXPECT_GT(take_all(Kind::unusual), 4'000);
 }
 
 TEST(Epoch, EachIsAfterTheOneBeforeThoughNumbersWrapRound) {
