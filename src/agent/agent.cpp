@@ -70,6 +70,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
   // The timer is slack enough for the next turn to find the rest due.
   profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);
   kinds_.set_first_build(config.ranks.front().program.build);
+  clock_.restore(*inheritance_.clock);
   start();
   if (inheritance_.duty != Duty::record) stop_recording("kept dying");
 }
@@ -316,6 +317,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
     kinds_.set_first_build(build);
     clock_.on_fix(*envelope.bracket, in);
     read_sync_calls();
+    clock_.save(*inheritance_.clock);
     return clock_.known() ? send_fix() : ask_for_fix();
   }
   if (!has_read_) return void(early_.emplace_back(envelope.from, whole));

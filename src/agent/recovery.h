@@ -55,6 +55,7 @@ struct Inheritance {
   RedoLog* barriers = nullptr;
   RedoLog* names = nullptr;
   RedoLog* marks = nullptr;
+  RedoLog* clock = nullptr;
   std::map<BarrierId, LogEnd> log_ends;  // As its predecessors' writers left them.
 };
 

@@ -80,6 +80,17 @@ void RunClock::on_fix(const Bracket& edge, ByteReader& in) {
   fixed_ = here.error_ns() <= kGoodEdgeNs || (fixes_ >= kFixesAwaited && !worth_waiting);
 }
 
+void RunClock::save(RedoLog& log) const {
+  ByteWriter out;
+  out.fixed(bracket_);
+  log.write(out.view(), [&] { return out.str(); });
+}
+
+void RunClock::restore(const RedoLog& log) {
+  const std::string bytes = log.contents();
+  for (ByteReader in(bytes); !in.done();) bracket_ = in.fixed<Bracket>();
+}
+
 double RunClock::ns_per_tick_until(HostView::Reading now) const {
   return static_cast<double>(now.time - origin_.time) /
          static_cast<double>(std::max<std::uint64_t>(now.ticks - origin_.ticks, 1));

@@ -13,6 +13,7 @@
 
 #include "agent/host_view.h"
 #include "base/bytes.h"
+#include "base/redo_log.h"
 #include "clock/bracket.h"
 #include "timeline/sync_calls.h"
 
@@ -31,6 +32,10 @@ class RunClock {
   // Takes some local ranks' latest calls, up to `now`: on the first agent for its next fix, and on
   // the others to compare with the last one.
   void on_sync_calls(std::span<const timeline::SyncCall> calls, HostView::Reading now);
+  // What fixes have taught is handed to successors, since they place what they replay. Without the
+  // clock's rate, the error of that would grow by a millisecond for each second of its age.
+  void save(RedoLog& log) const;
+  void restore(const RedoLog& log);
   // The first estimate can only be mended slowly, so more fixes are awaited after a poor one.
   [[nodiscard]] bool known() const { return first_agent_ || fixed_; }
 

@@ -104,6 +104,17 @@ TEST(Recovery, ASuccessorKnowsCommunicatorsWhoseMakingIsLongOverwritten) {
   }
 }
 
+TEST(Recovery, ASuccessorPlacesWhatItReplaysByItsPredecessorsFixes) {
+  Scenario scenario = three_hosts(280, 25 * kMilli);
+  scenario.conditions.faults = {{FaultKind::pause, NodeId{0}, {}, {2 * kSecond}, {6 * kSecond}}};
+  const RecoveredJob run(scenario, {{NodeId{0}, {6 * kSecond}}});
+  EXPECT_EQ(run.findings.dropped, 0);
+  Nanos worst_ns = 0;
+  for (const Record& record : run.ledger.world().records)
+    worst_ns = std::max(worst_ns, record.error_ns);
+  EXPECT_LT(worst_ns, 100 * kMicro);
+}
+
 TEST(Recovery, AKillCostsNoGenerationAtFiftyThousandASecond) {
   Scenario scenario = three_hosts(150'000, 16 * kMicro);
   scenario.ranks = 2;

@@ -82,6 +82,7 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     config_.inheritance.barriers = &barriers_;
     config_.inheritance.names = &names_;
     config_.inheritance.marks = &marks_;
+    config_.inheritance.clock = &fixes_;
     config_.inheritance.log_ends = log_ends_in(sealed_);
     if (!job_.options_.kills.empty())
       shipping_.emplace(job_.run_, self_, sealed_, job_.collectors_);
@@ -159,6 +160,7 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
   MemoryRedoLog barriers_{at_point_};
   MemoryRedoLog names_{at_point_};
   MemoryRedoLog marks_{at_point_};
+  MemoryRedoLog fixes_{at_point_};
   MemoryRedoLog sealed_{at_point_};
   SimTime delivery_due_;
   std::optional<Shipping> shipping_;

@@ -140,6 +140,7 @@ void Keeper::be_agent() {
   own.barriers = &barriers_;
   own.names = &names_;
   own.marks = &marks_;
+  own.clock = &clock_;
   own.log_ends = log_ends_in(sealed_);
   main_(*this, own, sealed_);
   std::exit(0);

@@ -49,6 +49,7 @@ class Keeper {
   InheritedRedoLog barriers_;
   InheritedRedoLog names_;
   InheritedRedoLog marks_;
+  InheritedRedoLog clock_;
   InheritedRedoLog sealed_;
 };
 
