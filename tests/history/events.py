@@ -1,4 +1,4 @@
-"""A history is a folder of *.jsonl files, one event a line, with times from the wall clock.
+"""A history is a folder of *.jsonl files, one event a line, with monotonic times.
 
 README.md lists the events. Recorders write them and judge nothing.
 """
@@ -18,7 +18,7 @@ WITNESS = str(BUILD / "bin/history_witness")
 GUEST = str(BUILD / "bin/history_guest")
 HUNG_S = 60
 HUNG = -1000
-now = time.time_ns
+now = time.monotonic_ns  # The wall clock may be stepped.
 
 
 class Log:

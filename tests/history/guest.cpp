@@ -45,7 +45,7 @@ struct Broken : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-std::int64_t now_ns() { return std::chrono::system_clock::now().time_since_epoch().count(); }
+std::int64_t now_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
 void check(lastin_status status) {
   if (status == LASTIN_FAILED) throw Broken(lastin_error());

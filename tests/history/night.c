@@ -18,7 +18,7 @@ typedef struct {
 
 static int64_t now_ns(void) {
   struct timespec time;
-  clock_gettime(CLOCK_REALTIME, &time);
+  clock_gettime(CLOCK_MONOTONIC, &time);
   return time.tv_sec * 1000000000 + time.tv_nsec;
 }
 

@@ -33,7 +33,7 @@ struct Step {
   lastin::Event over;
 };
 
-std::int64_t now_ns() { return std::chrono::system_clock::now().time_since_epoch().count(); }
+std::int64_t now_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
 std::int64_t resident_bytes() {
   std::int64_t size = 0;
