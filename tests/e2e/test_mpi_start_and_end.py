@@ -41,6 +41,7 @@ def test_nothing_of_lastins_holds_an_mpich_ranks_standard_error(lastin, build):
     assert holders == [rank] and job.returncode == 0 and len(saved(lastin)) == 1
 
 
+@pytest.mark.fault
 def test_a_job_that_is_suspended_in_finalize_keeps_its_agent(lastin, build):
     job = lastin.start("mpi", "--", *mpirun(MPICH, 1, build(MPICH, "start_and_end.c"), "stay"),
                        stdin=subprocess.PIPE)
@@ -65,6 +66,7 @@ def test_collectives_in_a_callback_of_the_world_are_recorded(lastin, build, libr
     assert len(saved(lastin)) == 5
 
 
+@pytest.mark.fault
 def test_a_stopped_agent_is_killed_though_the_world_has_an_attribute(lastin, build):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, build(OPENMPI, "start_and_end.c"), "stay"),
                        stdin=subprocess.PIPE)
@@ -136,6 +138,7 @@ def test_the_agent_and_collectors_outgrow_a_ranks_stack_limit(lastin):
     assert len(saved(lastin)) == 1
 
 
+@pytest.mark.fault
 def test_no_rank_is_blamed_when_lastin_is_killed(lastin, build):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, "env", "LASTIN_COLLECTORS_ON=elsewhere",
                                             build(OPENMPI, "edges.c"), "endless"))
