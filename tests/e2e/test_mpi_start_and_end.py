@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
-from conftest import wait_until
+from conftest import LASTIN, wait_until
 from edge_jobs import agent_of, wait_for_saved
 from mpi_programs import SANITIZER, build, mpirun, record, sanitizer_options, saved  # noqa: F401
 from test_mpi_harmless import build_plain
@@ -77,6 +77,41 @@ def test_a_stopped_agent_is_killed_though_the_world_has_an_attribute(lastin, bui
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             agent.kill()
+
+
+@pytest.mark.parametrize("names", ["stderr", "keeper", "keeper agent"])
+def test_the_job_ends_though_helpers_are_stopped_for_good(lastin, build, names):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, build(OPENMPI, "start_and_end.c"), "stay"),
+                       stdin=subprocess.PIPE)
+    rank = psutil.Process(int(job.stdout.readline()))
+    launcher, keeper = rank.parent(), agent_of(rank).parent()
+    helpers = {one.name(): one for one in [*keeper.children(), keeper]}
+    stopped = [helpers[f"lastin-{name}"] for name in names.split()]
+    try:
+        for one in stopped:
+            one.suspend()
+        print(file=job.stdin, flush=True)
+        launcher.wait(timeout=8)
+        assert job.wait(timeout=60) == 0
+    finally:
+        for one in stopped:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                one.kill()
+    assert "agent" in names or len(saved(lastin)) == 1
+
+
+def test_all_helpers_have_started_when_mpi_init_returns(lastin, build):
+    """Later ones take the first steps' cores, and whoever suspends the job may miss them."""
+    slow = lastin.folder / "slow"
+    slow.write_text(f'#!/bin/sh\nsleep 0.2; echo >>{slow}.starts; exec {LASTIN} "$@"\n')
+    slow.chmod(0o755)
+    job = lastin.start("mpi", "--", *mpirun(
+        OPENMPI, 1, "env", "LASTIN_COLLECTORS_ON=elsewhere", f"LASTIN_PROGRAM={slow}",
+        build(OPENMPI, "start_and_end.c"), "stay"), stdin=subprocess.PIPE)
+    job.stdout.readline()
+    assert slow.with_suffix(".starts").read_text() == 3 * "\n"
+    job.communicate("\n", timeout=60)
+    assert len(saved(lastin)) == 1
 
 
 def test_a_session_that_ends_before_mpi_init_is_no_reason_to_complain(lastin, build):
@@ -152,4 +187,12 @@ def test_open_mpis_mpirun_calls_the_roll_whatever_the_setting(lastin, build):
     rank = [build(OPENMPI, "edges.c"), "steps"]
     done = record(lastin, OPENMPI, 1, "env", "LASTIN_ROLL_CALL=off", *rank, ":", "-n", 1,
                   "env", "-u", "LD_PRELOAD", *rank, timeout=60)
+    assert "rank 1 has not loaded lastin" in done.stderr
+
+
+def test_ranks_that_share_the_store_call_the_roll_whatever_the_setting(lastin, build):
+    as_by_srun = ["env", "-u", "OMPI_COMM_WORLD_LOCAL_SIZE"]
+    rank = [build(OPENMPI, "edges.c"), "steps"]
+    done = record(lastin, OPENMPI, 1, *as_by_srun, "LASTIN_ROLL_CALL=off", *rank, ":", "-n", 1,
+                  *as_by_srun, "-u", "LD_PRELOAD", *rank, timeout=60)
     assert "rank 1 has not loaded lastin" in done.stderr

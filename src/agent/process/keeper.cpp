@@ -15,8 +15,8 @@ namespace lastin::agent {
 namespace {
 
 constexpr std::chrono::milliseconds kBetweenLooks{100};
-// Two seconds, which leaves a successor time to finish before the other hosts give up on it.
-constexpr int kLooksAtStoppedAgent = 20;
+// That leaves a successor time to be heard before the other hosts give up on it.
+constexpr int kLooksAtStoppedAgent = 8;
 
 bool has_ended(const AttachedRank& rank) {
   pollfd socket{rank.socket.get(), POLLRDHUP, 0};

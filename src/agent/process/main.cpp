@@ -125,6 +125,10 @@ void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& se
   config.node.layout = layout;
   std::optional<StopSampler> stops(std::in_place, machine.ticks(), joined.ranks);
   Agent agent(config, host, machine);
+  for (const AttachedRank& rank : joined.ranks) {
+    const bool still_in_init = rank.segment->lanes_used == 0;
+    if (still_in_init) timeline::send_all(rank.socket.get(), &timeline::kServing, 1);
+  }
   try {
     serve(agent, host, joined.ranks, *stops, reach, keeper);
   } catch (const std::exception& error) {

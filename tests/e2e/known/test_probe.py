@@ -23,8 +23,8 @@ def status_within(job, limit_s):
 def test_without_a_roll_call_a_rank_without_the_preload_does_not_hang_the_job(lastin, edges):
     as_by_srun = ["env", "-u", "OMPI_COMM_WORLD_LOCAL_SIZE"]
     job = lastin.start("mpi", "--", *mpirun(
-        OPENMPI, 1, *as_by_srun, "LASTIN_ROLL_CALL=off", edges(), "steps", ":", "-n", 1,
-        *as_by_srun, "-u", "LD_PRELOAD", edges(), "steps"))
+        OPENMPI, 1, *as_by_srun, "LASTIN_JOB_DIR=/proc", "LASTIN_ROLL_CALL=off", edges(), "steps",
+        ":", "-n", 1, *as_by_srun, "-u", "LD_PRELOAD", edges(), "steps"))
     status = status_within(job, 12)
     with promised():
         assert status == 0
