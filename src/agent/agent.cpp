@@ -60,7 +60,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       surveys_(mesh(), ranks_, clock_, kinds_, placement_),
       walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
       totals_(ranks_, clock_, placement_),
-      marks_(facts_, placement_, barriers_, walker_, inheritance_),
+      marks_(mesh(), facts_, clock_, kinds_, placement_, barriers_, walker_, inheritance_),
       stall_(mesh(),
              {config.node.layout->world().parent(config.node.self),
               config.node.layout->world().children(config.node.self)},
@@ -70,6 +70,9 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
   // The timer is slack enough for the next turn to find the rest due.
   profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);
   kinds_.set_first_build(config.ranks.front().program.build);
+  for (const Rank& rank : ranks_.all()) {
+    if (rank.program().may_mark) facts_.may_mark(rank.id());
+  }
   clock_.restore(*inheritance_.clock);
   start();
   if (inheritance_.duty != Duty::record) stop_recording("kept dying");
@@ -188,7 +191,7 @@ void Agent::read_timelines() {
     }
   }
   communicators_.read(walker_);
-  send_marks(communicators_.take_marks(ended_));
+  marks_.channel().send(communicators_.take_marks(ended_));
   const auto part_of = [&](NodeId rank) { return communicators_.part_of(rank); };
   for (const TimedCalls& calls : call_timers_.advance(part_of, ended_)) send_calls(calls);
   // Ranks whose rings fill fast ask for further turns, which baselines have no need of.
@@ -210,14 +213,6 @@ void Agent::send_totals(TotalsWindow window) {
     out.bytes(piece);
     mesh().route(NodeId{0}, out.view());
   }
-}
-
-void Agent::send_marks(MarkReports reports) {
-  if (reports.empty()) return;
-  if (config().self == NodeId{0}) return marks_.add(std::move(reports), clock_.horizon());
-  ByteWriter& out = compose(mesh(), Topic::marks);
-  encode_reports(reports, out);
-  mesh().route(NodeId{0}, out.view());
 }
 
 void Agent::send_facts(const Facts& facts) {
@@ -339,7 +334,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
     case Topic::totals:
       return send_totals(decode_totals(in.rest()));
     case Topic::marks:
-      return send_marks(decode_reports(in, placement_, kinds_));
+      return marks_.channel().on_message(in);
     case Topic::facts:
       return send_facts(decode_facts(in.rest()));
     case Topic::calls:

@@ -68,7 +68,6 @@ class Agent final : public Core, Walker::Listener {
   [[nodiscard]] std::string outage_reason() const;
   [[nodiscard]] Unheard unheard();
   void send_totals(TotalsWindow window);
-  void send_marks(MarkReports reports);
   void send_facts(const Facts& facts);
   void send_calls(const TimedCalls& calls);
   void send_piece(Topic topic, const std::string& log, const std::string& piece);
@@ -85,7 +84,7 @@ class Agent final : public Core, Walker::Listener {
   RunClock clock_;
   OpKinds kinds_;
   Ranks ranks_;
-  CallTimers call_timers_{ranks_, clock_, placement_};
+  CallTimers call_timers_{ranks_, clock_, placement_, facts_};
   NameRegistry names_;
   FactRecorder facts_;
   Barriers barriers_;

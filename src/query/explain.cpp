@@ -388,12 +388,10 @@ Explanation explain(const Source& source, const Answer& answer) {
           "could not count the steps among them.",
           raw(*missed));
     }
-    if (!step_doubt(record).empty())
+    const std::uint64_t turns = source.was_chosen() ? 0 : message_loop_turns(record);
+    if (!step_doubt(record).empty() && (turns == 0 || step_doubt(record) != kHoldsMessageLoop))
       took += fmt::format(" Its number may not be the model's: {}.", step_doubt(record));
-    if (const std::uint64_t turns = source.was_chosen() ? 0 : message_loop_turns(record);
-        turns > 0) {
-      took += fmt::format(" {}.", message_loop_text("It", turns));
-    }
+    if (turns > 0) took += fmt::format(" {}.", message_loop_text("It", turns));
     std::string phases = phases_text(*record.step);
     if (phases.empty()) phases = who_was_last(record, kRank);
     return {took, phases, cause_of_step(source, record), {origin_text(source, record)}};

@@ -30,7 +30,7 @@ class Communicators {
   // Up to the ranks' last refresh.
   void read(Walker& walker);
   // The marked steps that have become complete. Once the ranks have `ended`, the last ones are.
-  MarkReports take_marks(bool ended) {
+  HostMarks take_marks(bool ended) {
     return marks_.take([this](std::uint64_t id) { return find(id); }, ended);
   }
   const Group* part_of(NodeId rank) { return marks_.part_of(rank); }
