@@ -32,4 +32,4 @@ A reader listed records throughout. All were held against the ranks' own logs. T
 - Under TSan, at 5,400 new communicators a second, a root once saved nothing for a minute after a kill. Its reviews look at each waiting communicator five times a second, and are now paced by
   what they take. That cause was read in the code, and not measured. Nothing sheds a backlog of communicators that an agent is simply too slow for.
 - A successor cannot date a rank's early end before it has a clock. In the simulator it then listed that rank with one that ended a second later.
-- After two outages with kills, 21 of 360 steps said that a rank marks no steps, though all did. Their numbers and causes were right. The first host probably completes a backlog of steps before the others' reports come.
+- After two outages with kills, 21 of 360 steps said that a rank marks no steps, though all did. Their numbers and causes were right. That has [been mended](../steps-from-facts.md#marks-in-an-outage).
