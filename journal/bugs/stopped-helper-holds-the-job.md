@@ -14,13 +14,13 @@ About two pairs of twenty never ended. Nobody saw their processes, and in 110 pa
 | --- | --- | --- |
 | `lastin-stderr` | Never. `mpirun` waits for the rank's standard error, and `SIGALRM` does not end a stopped process. | 0.4 s |
 | The keeper | 21 s | 0.4 s |
-| The keeper and the agent | 10.3 s | 2.1 s |
+| The keeper and the agent | 10.3 s, with the last records lost | 1 s, with all saved |
 | The agent | 2.4 s | 1.2 s |
 | All collectors | 3.1 s | The same |
 | The launcher's guard, or its witnesses | 0.4 s | The same |
 
 **Fix.** Ranks wait until their agent runs. When the rank that started a keeper has gone, the kernel continues the keeper's process group (`F_SETSIG` on the pipe between them), and the relay's
-own limit is a `SIGKILL`. A rank gives up on a keeper and an agent that were both held at 18 looks in a row. A host's silence before the ranks' end counts towards the 6 s that the others wait for it.
+own limit is a `SIGKILL`. A rank in `MPI_Finalize` continues a keeper and an agent that have both been held for 0.8 s, and kills them if they still are a second later. A host's silence before the ranks' end counts towards the 6 s that the others wait for it.
 
 **Not done.** A flat two seconds in `MPI_Finalize`. An agent that is working off a backlog, or reading a large program's symbols, is as silent as a lost one, and `srun` kills it when the ranks end. That would lose records of a healthy run.
 

@@ -214,8 +214,7 @@ def test_a_job_leaves_no_stopped_keeper_or_agent_behind(lastin, edges):
         for process in both:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
-    assert job.stderr.read().count("stopped: the agent on rank 0's host hung") == 1
-    assert lastin.json("runs")[0]["state"] == "incomplete"
+    assert_all_is_saved(lastin)
 
 
 def test_a_keeper_that_is_killed_in_mpi_finalize_costs_nothing(lastin, edges):

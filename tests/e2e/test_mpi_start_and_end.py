@@ -1,6 +1,7 @@
 """What lastin does in MPI_Init and MPI_Finalize changes nothing for the job."""
 
 import contextlib
+import ctypes
 import os
 import re
 import subprocess
@@ -12,7 +13,7 @@ import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import LASTIN, wait_until
-from edge_jobs import agent_of, wait_for_saved
+from edge_jobs import agent_of, rank_process, wait_for_saved
 from mpi_programs import SANITIZER, build, mpirun, record, sanitizer_options, saved  # noqa: F401
 from test_mpi_harmless import build_plain
 
@@ -97,7 +98,28 @@ def test_the_job_ends_though_helpers_are_stopped_for_good(lastin, build, names):
         for one in stopped:
             with contextlib.suppress(psutil.NoSuchProcess):
                 one.kill()
-    assert "agent" in names or len(saved(lastin)) == 1
+    assert len(saved(lastin)) == 1
+
+
+def test_a_keeper_and_an_agent_that_cannot_be_continued_are_killed(lastin, build):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, build(OPENMPI, "edges.c"), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 1))
+    both = [agent.parent(), agent]
+    attach = 16  # As a debugger does.
+    try:
+        for process in both:
+            assert ctypes.CDLL(None).ptrace(attach, process.pid, None, None) == 0
+            os.waitpid(process.pid, 0)
+        (lastin.folder / "go").touch()
+        assert job.wait(timeout=20) == 0
+        assert psutil.wait_procs(both, timeout=10)[1] == []
+    finally:
+        for process in both:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+    assert job.stderr.read().count("stopped: the agent on rank 0's host hung") == 1
+    assert lastin.json("runs")[0]["state"] == "incomplete"
 
 
 def test_all_helpers_have_started_when_mpi_init_returns(lastin, build):

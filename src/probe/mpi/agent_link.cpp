@@ -35,6 +35,7 @@ constexpr int kConnectTries = 2'000;  // A millisecond apart.
 constexpr std::int64_t kBetweenLooksMs = 100;
 // In a row, since a job's processes are suspended and continued one after the other.
 constexpr int kLooksAtHeldKeeper = 18;
+constexpr int kLooksBeforeContinuing = 8;
 
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
 int agent = -1;
@@ -331,7 +332,9 @@ AgentEnd await_agent(int limit_ms) {
        left_ms = limit_ms - 1 - waited.ms()) {
     const int ready = poll(&closing, 1, static_cast<int>(std::min(left_ms, kBetweenLooksMs)));
     if (ready > 0) break;
-    if (ready == 0) held_looks = agent_is_held() && is_held(first_agent) ? held_looks + 1 : 0;
+    if (ready < 0) continue;
+    held_looks = agent_is_held() && is_held(first_agent) ? held_looks + 1 : 0;
+    if (held_looks == kLooksBeforeContinuing) killpg(agent_process, SIGCONT);
   }
   if (closing.revents == 0) return AgentEnd::hung;
   char last = timeline::kServing;

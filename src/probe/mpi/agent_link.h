@@ -27,7 +27,7 @@ void await_agents_start();
 
 enum class AgentEnd : std::uint8_t { orderly, died, hung };
 // Tells the agent that the segment's ending has changed, and waits that long at most for it to go.
-// It gives up sooner if both the agent and its keeper are held all the while.
+// If both the agent and its keeper stay held, it continues them, and failing that gives up sooner.
 AgentEnd await_agent(int limit_ms);
 // By a signal or a debugger, or in a call that cannot be interrupted.
 bool agent_is_held();
