@@ -42,6 +42,7 @@ struct Statement {
   std::uint32_t distance = 1;      // For a rooted collective, the root's place among the members.
   std::string function{};          // That makes the call, if its name matters.
   Nanos call_ns = 0;               // How long `any` waits.
+  std::optional<std::uint32_t> apart{};  // A rank that makes the call from a function of its own.
 };
 
 // A call of lastin_step(), at the start of the work before a call or at its end.

@@ -38,7 +38,8 @@ ScriptedProbe::ScriptedProbe(const Execution& execution, std::uint32_t rank, con
     note.text(kCalls.at(raw(statements[site].verb)));
     note.text("");
     note.fixed(std::uint16_t{0});
-    note.text(function_of(site) + statements[site].function);
+    note.text(function_of(site) + statements[site].function +
+              (statements[site].apart == rank ? "_apart" : ""));
     const std::uint32_t program = rank * scenario.programs / scenario.ranks;
     note.text(program == 0 ? "model.f90" : "model" + std::to_string(program) + ".f90");
     note.fixed(site + 1);
