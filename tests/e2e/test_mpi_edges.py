@@ -13,7 +13,7 @@ import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import BUILD, LASTIN, free_ports, wait_until
-from edge_jobs import agent_of, edges, rank_process, wait_for_saved  # noqa: F401
+from edge_jobs import agent_of, edges, rank_process, standby_of, wait_for_saved  # noqa: F401
 from mpi_programs import (  # noqa: F401
     SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
 from standing import Collectors
@@ -189,11 +189,29 @@ def test_a_keeper_is_replaced_by_its_agent(lastin, edges):
     assert_all_is_saved(lastin)
 
 
+def test_any_one_of_a_keeper_its_agent_and_its_standby_brings_back_the_rest(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    standby = None
+    for spared in ("standby", "keeper", "agent", "standby"):
+        agent = agent_of(rank_process(job, 1))
+        standby = standby_of(agent.parent(), but=standby)
+        wait_until(lambda: "lastin-agent" not in " ".join(standby.cmdline()), what="its title")
+        family = {"standby": standby, "keeper": agent.parent(), "agent": agent}
+        kill_together(*(process for role, process in family.items() if role != spared))
+        assert "started again" in job.stderr.readline()
+    family = [*agent_of(rank_process(job, 1)).parent().children()]
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=30) == 0
+    assert_all_is_saved(lastin)
+    assert psutil.wait_procs(family, timeout=10)[1] == []
+
+
 def test_the_job_ends_and_says_so_when_its_keeper_is_lost_too(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
     agent = agent_of(rank_process(job, 1))
-    kill_together(agent.parent(), agent)
+    kill_together(standby_of(agent.parent()), agent.parent(), agent)
     (lastin.folder / "go").touch()
     assert job.wait(timeout=20) == 0
     assert job.stderr.read().count("stopped: the agent on rank 0's host died") == 1
@@ -325,6 +343,19 @@ def test_nothing_but_barriers_leaves_none_unaccounted(lastin, edges, transport, 
     assert world["saved"] > 0 and world["state"] == "ended", world
 
 
+def test_what_outruns_the_agent_is_dropped_with_that_reason(lastin, edges):
+    """A lone rank makes ten million barriers a second. It shares its core with the agent."""
+    count = 600_000 if SANITIZER else 5_000_000
+    job = lastin.spawn("taskset", "-c", max(os.sched_getaffinity(0)), LASTIN, "mpi", "--",
+                       *mpirun(OPENMPI, 1, edges(), "burst", count, 0))
+    job.communicate(timeout=120)
+    assert job.returncode == 0
+    run, = lastin.json("runs")
+    assert (run["state"], run["saved"] + run["dropped"]) == ("ended", count), run
+    assert {gap["reason_code"] for gap in run["gaps"]} <= {"overwritten", "overloaded"}, run
+    assert lastin.json("why", "world", count - 1)[0]["state"] == "saved"
+
+
 def test_a_run_without_a_generation_says_why(lastin, edges):
     done = record(lastin, OPENMPI, 2, edges(), "steps", 0)
     assert done.stderr.count("no generation was recorded") == 1
@@ -405,8 +436,9 @@ def test_a_run_with_no_launcher_is_closed_when_its_writer_is_killed(lastin, edge
     wait_until(lambda: any(run["saved"] for run in lastin.json("runs", *store)), what="a record")
     agent = agent_of(rank_process(job, 0))
     keeper = agent.parent()
-    others = [child for child in keeper.children() if child != agent]
-    kill_together(*others * (transport == "udp"), keeper, agent)
+    standby = standby_of(keeper)
+    others = [child for child in keeper.children() if child not in (agent, standby)]
+    kill_together(*others * (transport == "udp"), standby, keeper, agent)
     if transport == "udp":
         job.terminate()
     wait_until(lambda: lastin.json("runs", *store)[0]["state"] not in ("open", "silent"), 60,

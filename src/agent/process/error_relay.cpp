@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <cstdio>
 
 #include "job/launch/children.h"
+#include "os/process_title.h"
 
 namespace lastin::agent {
 namespace {
@@ -37,7 +37,7 @@ void continue_group_when_closed(const Fd& pipe) {
 }
 
 [[noreturn]] void relay(const Fd& words, const Fd& starter) {
-  prctl(PR_SET_NAME, kRelayProcessName);
+  ProcessTitle::current().replaced_by(kRelayProcessName).show();
   close_all_but({words.get(), starter.get()});
   std::array<pollfd, 2> sources{{{words.get(), POLLIN, 0}, {starter.get(), POLLIN, 0}}};
   std::array<char, PIPE_BUF> text{};

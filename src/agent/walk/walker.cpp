@@ -36,6 +36,9 @@ constexpr Nanos kLongestCountedAnswerNs = 50 * kMilli;
 // Each agent may hold new walks back for a while, which must not add up over a walk's hops.
 constexpr Nanos kOldestHeldNs = 200 * kMilli;
 
+// Brief calls make no links, so a chain of thousands of them would never be full.
+constexpr std::uint32_t kStretchesInOverload = 64;
+
 constexpr std::size_t kWalksAtOnce = 32;
 constexpr std::size_t kWalksKeptRoomFor = 256;
 constexpr int kApproaches = 3;
@@ -239,7 +242,8 @@ bool Walker::step(Wait& wait) {
   if (!whole && stretch->to < reached && !walk.path.reaches_back())
     walk.path.add_gap(reached - stretch->to);
   ++walk.stretches;
-  if (walk.skims && walk.path.folded()) walk.cursor.position = kNoPosition;
+  const bool out_of_time = !walk.ordinary && walk.stretches > kStretchesInOverload;
+  if (walk.skims && (walk.path.folded() || out_of_time)) walk.cursor.position = kNoPosition;
   if (!stretch->call) return begin_work(wait, rank, *stretch);
   wait.call = *stretch;
   wait.forgotten = !whole;

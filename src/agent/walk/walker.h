@@ -124,6 +124,8 @@ class Walker {
   // Takes each walk that was added as far as it can go for now.
   void run();
   [[nodiscard]] bool idle() const { return queue_.empty(); }
+  // For run(). Their roots may take some back.
+  std::vector<Walk>& waiting() { return queue_; }
 
  private:
   // A walk, at a call that may have waited, or at a long op.
