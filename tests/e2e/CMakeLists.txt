@@ -12,12 +12,11 @@ set(cores_of_mpi_uneven_models 6)
 # These have fault tests, whose deadlines count on four cores however few they use on average.
 set(with_faults
     c_api collector_delays collector_faults collector_outages collectors hosts job_collectors
-    killed_jobs mpi_churn mpi_edges mpi_hangs mpi_sampling mpi_step_shapes night node_faults
-    operating pipeline_outage serve signals sites status_of_jobs store_evidence store_folder
-    transport viewer_faults)
-# These have only a few, which are marked `fault`, and keep their cores in a test of their own.
-set(with_marked_faults launch mpi_causes mpi_harmless mpi_neighbours mpi_start_and_end mpi_states
-                       one_account)
+    killed_jobs mpi_churn mpi_hangs night node_faults operating pipeline_outage serve signals sites
+    status_of_jobs store_evidence store_folder transport viewer_faults)
+# In these they are marked `fault`, and keep their cores in a test of their own.
+set(with_marked_faults launch mpi_causes mpi_edges mpi_harmless mpi_neighbours mpi_sampling
+                       mpi_start_and_end mpi_states mpi_step_shapes one_account)
 # These take an injected delay for the truth, so they keep four too.
 set(without_witness examples mpi_own_code mpi_steps)
 # In one piece these would run on alone for minutes.

@@ -81,6 +81,7 @@ def test_a_stopped_agent_is_killed_though_the_world_has_an_attribute(lastin, bui
 
 
 @pytest.mark.parametrize("names", ["stderr", "keeper", "keeper agent"])
+@pytest.mark.fault
 def test_the_job_ends_though_helpers_are_stopped_for_good(lastin, build, names):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, build(OPENMPI, "start_and_end.c"), "stay"),
                        stdin=subprocess.PIPE)
@@ -101,6 +102,7 @@ def test_the_job_ends_though_helpers_are_stopped_for_good(lastin, build, names):
     assert len(saved(lastin)) == 1
 
 
+@pytest.mark.fault
 def test_a_keeper_and_an_agent_that_cannot_be_continued_are_killed(lastin, build):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, build(OPENMPI, "edges.c"), "hang"))
     wait_for_saved(lastin, 20)
