@@ -24,7 +24,8 @@ struct ChainTail {
   struct Notable {
     std::size_t link = 0;
     KindId kind{};
-    bool occasional = false;  // As in WalkedLink.
+    bool occasional = false;  // These two as in WalkedLink.
+    std::uint64_t number = 0;
   };
 
   OpId before{};                 // The op before the last walked link.

@@ -6,6 +6,17 @@
 #include "blame/cause.h"
 
 namespace lastin {
+namespace {
+
+// Of an unusual run that its kind has yet to count.
+Outlier outlier_of(const RingEntry& run, NodeId node) {
+  const Stall what{CauseKind::op, node, node, run.duration_ns, run.typical_ns};
+  Outlier outlier{what, run.kind->id, run.id, run.summary.end};
+  if (excess_ns(what) >= kLeastJudgedNs) outlier.number = run.kind->ended_runs() + 1;
+  return outlier;
+}
+
+}  // namespace
 
 void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out) {
   out.id(end.release.from.op);
@@ -187,8 +198,7 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
   if (!kind.judged) return entry;
   kind.has_run = true;
   if (entry.unusual && entry.duration_ns - entry.typical_ns >= kLeastJudgedNs) {
-    const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
-    long_runs_.add({what, kind.id, entry.id, entry.summary.end});
+    long_runs_.add(outlier_of(entry, self_));
   }
   typicals_.add(kind.durations, entry.duration_ns + polled_ns);
   const bool had_op = holder != nullptr && holder->end.release.from.op != OpId{};
@@ -216,10 +226,7 @@ void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const Path
   const std::optional<Baseline>& baseline = kind.durations.baseline();
   entry.typical_ns = baseline ? baseline->median_ns : RingEntry::kUnknown;
   entry.unusual = baseline && baseline->unusual(entry.duration_ns);
-  if (entry.unusual) {
-    const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
-    entry.summary.add({what, kind.id, entry.id, entry.summary.end}, starts_, &evictions_);
-  }
+  if (entry.unusual) entry.summary.add(outlier_of(entry, self_), starts_, &evictions_);
 }
 
 std::optional<Outlier> Tracer::overdue_run(const Kind& kind, LocalTime now) const {
@@ -229,16 +236,17 @@ std::optional<Outlier> Tracer::overdue_run(const Kind& kind, LocalTime now) cons
       std::ranges::max_element(holders_, {}, [](const Holder& one) { return one.end.at; })->end;
   if (latest.release.from.op == OpId{}) return std::nullopt;
   const Nanos typical_ns = kind.durations.baseline().value_or(Baseline{}).median_ns;
-  return Outlier{{CauseKind::op, self_, self_, typical_ns + (now - *due), typical_ns},
-                 kind.id,
-                 {},
-                 {.at_ns = latest.summary.end.at_ns + (now - latest.at)}};
+  return Outlier{.what = {CauseKind::op, self_, self_, typical_ns + (now - *due), typical_ns},
+                 .kind = kind.id,
+                 .end = {.at_ns = latest.summary.end.at_ns + (now - latest.at)},
+                 .number = kind.ended_runs() + 1};
 }
 
 void Tracer::take_totals(TotalsWindow& window) {
   for (auto& [id, kind] : kinds_) {
     if (kind.totals.runs == 0) continue;
     OpTotals& row = window.rows.emplace_back(std::exchange(kind.totals, {}));
+    kind.taken_runs += row.runs;
     row.node = self_;
     row.op = static_cast<std::uint32_t>(window.ops.size());
     window.ops.push_back(kind.label);

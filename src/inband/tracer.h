@@ -52,6 +52,9 @@ struct Kind {
   bool has_run = false;
   OpTotals totals;  // Since they were last taken.
   Label label;
+  std::uint64_t taken_runs = 0;
+
+  [[nodiscard]] std::uint64_t ended_runs() const { return taken_runs + totals.runs; }
 };
 
 // Why, and when, something happened on this node. Events pass it on to whatever they release.

@@ -32,6 +32,7 @@ struct WalkedLink {
   KindId kind{};
   BarrierId barrier{};
   bool occasional = false;  // It held up the next op's worker for long, and seldom runs.
+  std::uint64_t number = 0;  // As in Outlier.
 
   void encode(ByteWriter& out) const;
   static WalkedLink decode(ByteReader& in);

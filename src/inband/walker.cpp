@@ -27,6 +27,12 @@ std::size_t links_of(const RingEntry& entry) {
   return entry.release.stalls && entry.release.stalls->hog ? 2 : 1;
 }
 
+std::uint64_t run_number_of(const RingEntry& entry) {
+  if (!entry.unusual || entry.duration_ns - entry.typical_ns < kLeastJudgedNs) return 0;
+  const std::vector<Outlier> outliers = entry.summary.outliers();
+  return outliers.empty() ? 0 : outliers.back().number;
+}
+
 }  // namespace
 
 Walker::Mark& Walker::mark_of(const WalkId& walk, OpId op) {
@@ -70,7 +76,7 @@ void Walker::add_links(const RingEntry& entry, const Kind* queued, bool ends_wal
                      .wait_ns = entry.wait_ns},
                     entry.kind->id,
                     release.barrier,
-                    queued != nullptr && is_occasional(entry, *queued)};
+                    queued != nullptr && is_occasional(entry, *queued), run_number_of(entry)};
   Link& link = walked.link;
   if (entry.typical_ns != RingEntry::kUnknown) {
     link.typical_ns = entry.typical_ns;
@@ -90,6 +96,7 @@ void Walker::add_links(const RingEntry& entry, const Kind* queued, bool ends_wal
     walk.summary.end.at_ns -= link.duration_ns + link.wait_ns;
     walked.kind = hog.kind;
     walked.occasional = false;
+    walked.number = 0;
     link = {link.node, {},   entry.id,   hog.cost_ns,
             0,         true, release.by, std::max<Nanos>(entry.wait_ns - hog.queued_ns, 0)};
   }
