@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "oracle/cause_judge.h"
+#include "record/columns.h"
 
 namespace lastin::oracle {
 namespace {
@@ -20,6 +21,15 @@ bool same_run(const Link& a, const Link& b) { return a.node == b.node && a.op_id
 
 void ChainJudge::judge(std::uint32_t barrier, const Record& record, std::span<const Record> earlier,
                        Complaints& complaints) const {
+  if (is_ordinary(record)) {
+    const auto check = [&](NodeId node, const Label& op) {
+      const Run* arrival = history_.arrival(barrier, raw(record.generation), raw(node));
+      if (workload_.ops[arrival->op].name != op.name())
+        complaints.push_back(fmt::format("node {} did not arrive from {}", raw(node), op.name()));
+    };
+    check(record.ready_last, record.chains[0].links[0].op);
+    return check(record.waited_on.value().node, record.waited_on.value().op);
+  }
   for (const Chain& chain : record.chains) {
     const std::string wrong = judge_chain(barrier, record, chain);
     if (!wrong.empty()) complaints.push_back(wrong);

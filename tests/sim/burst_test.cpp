@@ -1,0 +1,23 @@
+// Generations that trigger faster than their chains can be followed.
+#include "scenario.h"
+
+namespace lastin::oracle {
+namespace {
+
+TEST(Burst, IsSavedWholeAndItsDelaysKeepTheirChains) {
+  Json workload = Json::parse(R"({"nodes": 2, "steps": 40000, "barriers": {"step": "all"},
+    "ops": [{"name": "work", "us": 1, "jitter_us": 0.5, "arrive": "step"}],
+    "simulation": {"nodes_per_host": 1}})");
+  constexpr std::array kDelayedSteps{20'000U, 39'000U};
+  for (const std::uint32_t step : kDelayedSteps)
+    workload["delays"].push_back(delay("work", 1, step, 500));
+  Trial trial(workload, {.link_ns = 2 * kMilli, .settings = {.buffer_records = 16'384}});
+  const Findings findings = trial.finish();
+  EXPECT_THAT(findings.complaints, testing::IsEmpty());
+  EXPECT_GT(findings.unwalked, 0);
+  for (const std::uint32_t step : kDelayedSteps)
+    EXPECT_TRUE(blames(trial.records().at(step), CauseKind::op, 1, "work"));
+}
+
+}  // namespace
+}  // namespace lastin::oracle
