@@ -137,7 +137,7 @@ void PeerCheck::list_suspects(const Record& record, std::size_t index, const Cha
       return;
     }
     suspects_.push_back(
-        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0, number}, occasional});
+        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0 && !occasional, number}, occasional});
   };
   const std::size_t walked = chain.links.size() - tail.folded.size();
   auto notable = tail.notable.begin();

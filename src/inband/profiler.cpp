@@ -13,7 +13,7 @@ Profiler::Profiler(const Layout& layout, std::size_t ring_ops, const PauseDetect
       start_table_(layout.world(), post),
       tracer_(ring_ops, typicals_, names_, start_table_.starts(), post.self()),
       totals_(layout.world(), post, tracer_),
-      walker_(tracer_.ring(), tracer_.evictions(), start_table_.starts(), post),
+      walker_(tracer_, start_table_.starts(), post),
       pauses_(pauses),
       shared_(layout, pauses, post, names_, ring_ops) {}
 

@@ -94,6 +94,9 @@ void Recorder::add(const Attribution& attribution, Nanos triggered_ns, LocalTime
   record.triggered_ns = triggered_ns;
   record.duration_ns = duration_ns;
   record.usual_ns = usual_ns(duration_ns);
+  const Nanos unexplained_ns = duration_ns - record.usual_ns.value_or(duration_ns) -
+      std::max<Nanos>(attribution.summary.end.excess_ns - since.excess_ns, 0);
+  if (unexplained_ns >= kLeastJudgedNs) draft.unexplained_ns = unexplained_ns;
   record.ready_last = standings.listed.front().arrival.node;
   record.error_ns =
       std::max(ready.estimate - ready.bounds.earliest, ready.bounds.latest - ready.estimate);
@@ -145,7 +148,7 @@ void Recorder::start_walks() {
     for (std::size_t chain = 0; chain < draft.chain_count; ++chain) {
       const WalkId walk{id_, draft.record.generation, static_cast<std::uint8_t>(chain)};
       ByteWriter& out = shared_.post.compose(MessageType::walk);
-      Walk{walk, shared_.post.self(), draft.heads[chain].op, draft.since.at_ns}.encode(out);
+      Walk{walk, shared_.post.self(), draft.heads[chain].op, draft.since.at_ns, draft.unexplained_ns}.encode(out);
       shared_.post.route(draft.heads[chain].node, out.view());
     }
   }

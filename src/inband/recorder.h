@@ -85,6 +85,7 @@ class Recorder {
     PathPosition since;
     LocalTime triggered;
     Nanos path_end_ns = 0;
+    Nanos unexplained_ns = 0;  // As in Walk.
     // Without a walk, the ops that these two arrivals came from.
     std::optional<KindId> ready_last_kind;
     std::optional<KindId> waited_on_kind;

@@ -229,16 +229,32 @@ void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const Path
   if (entry.unusual) entry.summary.add(outlier_of(entry, self_), starts_, &evictions_);
 }
 
+std::optional<Nanos> Tracer::path_time_ns(LocalTime time) const {
+  const auto latest =
+      std::ranges::max_element(holders_, {}, [](const Holder& one) { return one.end.at; });
+  if (latest == holders_.end() || latest->end.release.from.op == OpId{}) return std::nullopt;
+  return latest->end.summary.end.at_ns + (time - latest->end.at);
+}
+
+std::vector<RingEntry> Tracer::unended_runs(LocalTime now) const {
+  const std::optional<Nanos> now_ns = path_time_ns(now);
+  if (!now_ns) return {};
+  std::vector<RingEntry> runs;
+  for (const auto& [kind, began] : worker_log_.running()) {
+    runs.push_back({OpId{raw(ring_.newest()) + 1}, find_kind(kind), now - began});
+    runs.back().summary.end.at_ns = *now_ns;
+  }
+  return runs;
+}
+
 std::optional<Outlier> Tracer::overdue_run(const Kind& kind, LocalTime now) const {
   const std::optional<LocalTime> due = worker_log_.overdue_since(kind.id, now);
-  if (!due) return std::nullopt;
-  const Origin& latest =
-      std::ranges::max_element(holders_, {}, [](const Holder& one) { return one.end.at; })->end;
-  if (latest.release.from.op == OpId{}) return std::nullopt;
+  const std::optional<Nanos> now_ns = path_time_ns(now);
+  if (!due || !now_ns) return std::nullopt;
   const Nanos typical_ns = kind.durations.baseline().value_or(Baseline{}).median_ns;
   return Outlier{.what = {CauseKind::op, self_, self_, typical_ns + (now - *due), typical_ns},
                  .kind = kind.id,
-                 .end = {.at_ns = latest.summary.end.at_ns + (now - latest.at)},
+                 .end = {.at_ns = *now_ns},
                  .number = kind.ended_runs() + 1};
 }
 

@@ -140,6 +140,9 @@ class Tracer {
   [[nodiscard]] const Evictions& evictions() const { return evictions_; }
   // With several workers: the kind's run that is overdue and has yet to end, as if it ended now.
   [[nodiscard]] std::optional<Outlier> overdue_run(const Kind& kind, LocalTime now) const;
+  // The same for every op that has a worker, with only its kind and times.
+  [[nodiscard]] std::vector<RingEntry> unended_runs(LocalTime now) const;
+  [[nodiscard]] std::size_t workers() const { return holders_.size(); }
 
  private:
   // The op that last had a worker.
@@ -150,6 +153,8 @@ class Tracer {
     std::shared_ptr<const RingEntry> as_holder;  // See WaitStalls.
   };
 
+  // Nothing until an op has ended on a worker.
+  [[nodiscard]] std::optional<Nanos> path_time_ns(LocalTime time) const;
   // `holder` is null if the op needed no worker.
   const RingEntry& add_link(Kind& kind, const Origin& ready, Holder* holder, std::optional<Hog> hog,
                             LocalTime began, LocalTime ended, Nanos polled_ns = 0);

@@ -58,6 +58,7 @@ void Walk::encode(ByteWriter& out) const {
   out.id(root);
   out.id(next);
   out.zigzag(since_ns);
+  out.zigzag(unexplained_ns);
   out.varint(crossings);
   out.varint(sent);
   out.varint(found);
@@ -72,6 +73,7 @@ Walk Walk::decode(ByteReader& in, PathSummary& likely) {
   Walk walk{WalkId::decode(in),
             in.node(),
             in.id<OpId>(),
+            in.span_ns(),
             in.span_ns(),
             in.at_most(kMaxWalkedLinks),
             in.at_most(kMaxWalkedLinks),

@@ -17,6 +17,7 @@ struct WalkId {
 
   void encode(ByteWriter& out) const;
   static WalkId decode(ByteReader& in);
+  bool operator==(const WalkId&) const = default;
 };
 
 enum class WalkEnd : std::uint8_t {
@@ -43,6 +44,8 @@ struct Walk {
   NodeId root{};
   OpId next{};                // On the node that gets this message.
   Nanos since_ns = 0;         // Where the previous generation's path ended.
+  // What the generation took beyond its usual time and its path's excess, if a millisecond or more.
+  Nanos unexplained_ns = 0;
   std::size_t crossings = 0;  // Of other barriers, so far.
   std::size_t sent = 0;       // Links that the root has been sent.
   std::size_t found = 0;      // Those, and the ones in `links`.

@@ -62,6 +62,7 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
                                     const Chain& chain) const {
   if (chain.links.empty()) return "a chain is empty";
   const Run* previous = nullptr;
+  bool displaced = false;  // The link before stands for `previous` and the ops after it.
   for (std::size_t index = 0; index < chain.links.size(); ++index) {
     const Link& link = chain.links[index];
     const auto wrong = [&](std::string_view what) {
@@ -76,6 +77,12 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
         return wrong("is out of place");
       continue;
     }
+    if (run != nullptr && run == previous && link.typical_ns == 0) {
+      previous = first_displaced(link, *run);
+      if (previous == nullptr) return wrong("kept no worker for that long");
+      displaced = true;
+      continue;
+    }
     if (run == nullptr || workload_.ops[run->op].name != link.op.name()) return wrong("never ran");
     if (!measured_as(run->length_ns(), link.duration_ns)) {
       return wrong(fmt::format("took {} ns, not {}", run->length_ns(), link.duration_ns));
@@ -85,7 +92,7 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
     }
     if (index != 0) {
       Link released = chain.links[index - 1];
-      if (index > 1 && same_run(released, chain.links[index - 2])) {
+      if (!std::exchange(displaced, false) && index > 1 && same_run(released, chain.links[index - 2])) {
         released.wait_ns += released.duration_ns + chain.links[index - 2].wait_ns;
       }
       const std::string release = judge_release(released, *previous, *run);
@@ -96,7 +103,28 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
   return judge_end(barrier, record, chain, *previous);
 }
 
-// Whether a run of the link's op held a worker for at least the link's time while `queued` was
+// The link of an occasional op beside the path takes the place of the last ops before `queued`. This
+// is the first of those, if the link's op held a worker for half as long or more by then.
+const Run* ChainJudge::first_displaced(const Link& link, const Run& queued) const {
+  const auto op = std::ranges::find(workload_.ops, link.op.name(), &WorkloadOp::name);
+  if (op == workload_.ops.end() || workload_.workers == 1) return nullptr;
+  const Run* first = nullptr;
+  Nanos busy_from_ns = queued.begin_ns;
+  for (std::uint64_t id = raw(link.op_id) - 1; const Run* run = history_.find(link.node, OpId{id}); --id) {
+    if (run->end_ns < busy_from_ns) break;
+    if (workload_.ops[run->op].name == op->name) continue;
+    busy_from_ns = std::min(busy_from_ns, run->begin_ns);
+    if (measured_as(queued.begin_ns - run->begin_ns, link.duration_ns)) first = run;
+  }
+  const auto index = static_cast<std::uint32_t>(op - workload_.ops.begin());
+  for (std::uint64_t step = 0; const Run* hog = history_.find(queued.node, index, step); step += op->every) {
+    const Nanos held_ns = std::min(hog->end_ns, queued.begin_ns) - std::max(hog->begin_ns, busy_from_ns);
+    if (2 * held_ns >= link.duration_ns) return first;
+  }
+  return nullptr;
+}
+
+// Whether an overdue run of the link's op held a worker for at least the link's time while `queued` was
 // waiting for one.
 bool ChainJudge::took_a_worker(const Link& link, const Run& queued) const {
   const auto op = std::ranges::find(workload_.ops, link.op.name(), &WorkloadOp::name);
@@ -108,7 +136,7 @@ bool ChainJudge::took_a_worker(const Link& link, const Run& queued) const {
        step += op->every) {
     const Nanos held_ns =
         std::min(run->end_ns, queued.begin_ns) - std::max(run->begin_ns, ready_ns);
-    if (held_ns <= 0 || link.duration_ns <= 0) continue;
+    if (held_ns <= 0 || link.duration_ns <= 0 || run->length_ns() <= op->duration_ns + op->jitter_ns) continue;
     if (held_ns >= link.duration_ns || measured_as(held_ns, link.duration_ns)) return true;
   }
   return false;
