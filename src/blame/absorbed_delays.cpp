@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kRhythmPart = 16;
 // A generation may be longer than that by one part in this many of the delay.
 constexpr Nanos kAbsorbedPart = 50;
+constexpr float kWholeShare = 250;
 
 // Lengths that repeat must do so this often to be taken for a cycle.
 constexpr std::size_t kLeastCycles = 3;
@@ -28,29 +29,32 @@ bool came_before(const Cause& cause, const Record& record, const CommonExcess& c
   });
 }
 
-std::uint32_t tag_of(const Link& link) { return static_cast<std::uint32_t>(link.op.hash()); }
-
-// Of an op on the chain that typically takes most of that time. Otherwise zero.
-std::uint32_t tag_of_longest_op(const Record& record, Nanos time_ns) {
-  const std::vector<Link>& links = record.chains.front().links;
-  const auto longest = std::ranges::find_if(links, [&](const Link& link) {
-    return link.typical_ns > time_ns / 2 && link.typical_ns <= time_ns;
-  });
-  return longest != links.end() ? tag_of(*longest) : 0;
-}
-
 }  // namespace
 
-// A generation that one op made long, as output does, says nothing of one without that op.
+AbsorbedDelays::Work AbsorbedDelays::work_of(const Chain& chain, Nanos most_ns) {
+  Work work_ns{};
+  for (const Link& link : chain.links) {
+    if (most_ns <= 0) break;
+    const Nanos ns = std::clamp<Nanos>(link.typical_ns.value_or(link.duration_ns), 0, most_ns);
+    work_ns[link.op.hash() % work_ns.size()] += static_cast<float>(ns);
+    most_ns -= ns;
+  }
+  return work_ns;
+}
+
+// A generation that other work made long, as output does, says nothing of one without that work.
 bool AbsorbedDelays::is_ordinary(Nanos duration_ns, const Chain& chain) const {
+  const Work own_ns = work_of(chain, std::numeric_limits<Nanos>::max());
   const std::size_t known = std::min(seen_, kKept);
   std::size_t as_long = 0;
   std::size_t alike = 0;
   for (std::size_t i = 0; i < known; ++i) {
     if (ordinary_ns_[i] < static_cast<float>(duration_ns)) continue;
     ++as_long;
-    const std::uint32_t op = longest_ops_[i];
-    if (op == 0 || std::ranges::find(chain.links, op, tag_of) != chain.links.end()) ++alike;
+    float other_ns = 0;
+    for (std::size_t op = 0; op < own_ns.size(); ++op)
+      other_ns += std::max(ordinary_ns_[i] * static_cast<float>(shares_[i][op]) / kWholeShare - own_ns[op], 0.F);
+    if (2 * other_ns <= ordinary_ns_[i]) ++alike;
   }
   return as_long > 1 && (2 * as_long >= known || (alike > 1 && alike * kRhythmPart >= known));
 }
@@ -93,7 +97,9 @@ void AbsorbedDelays::remove_from(Record& record, const CommonExcess& common) {
     });
     replace_causes(record, kept);
   }
-  longest_ops_[seen_ % kKept] = tag_of_longest_op(record, own_ns);
+  const float share_per_ns = kWholeShare / static_cast<float>(std::max<Nanos>(own_ns, 1));
+  std::ranges::transform(work_of(record.chains.front(), own_ns), shares_[seen_ % kKept].begin(),
+                         [&](float ns) { return static_cast<std::uint8_t>(ns * share_per_ns); });
   ordinary_ns_[seen_++ % ordinary_ns_.size()] = static_cast<float>(own_ns);
 }
 
