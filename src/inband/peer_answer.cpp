@@ -34,23 +34,29 @@ class ClosestRun {
   std::uint64_t number_ = 0;
 };
 
+Nanos as_asked_ns(const PeerQuestion& question, Nanos duration_ns, Nanos typical_ns) {
+  if (question.stretch_typical_ns <= 0 || typical_ns <= 0) return duration_ns;
+  return std::max<Nanos>(duration_ns - typical_ns + question.stretch_typical_ns, 0);
+}
+
 // For a long run that has made way among those, but is still in the ring.
-std::optional<Nanos> long_run_in_ring_ns(Ring& ring, const Kind& kind, std::uint64_t number) {
-  std::uint64_t later_runs = kind.ended_runs() - number;
+std::optional<Nanos> long_run_in_ring_ns(Ring& ring, const Kind& kind, const PeerQuestion& question) {
+  std::uint64_t later_runs = kind.ended_runs() - question.number;
   if (kind.unlinked_ns || later_runs >= ring.capacity()) return std::nullopt;
   for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
     if (entry->kind != &kind || later_runs-- > 0) continue;
-    return entry->unusual ? std::optional(entry->duration_ns) : std::nullopt;
+    if (!entry->unusual) break;
+    return as_asked_ns(question, entry->duration_ns, entry->typical_ns);
   }
   return std::nullopt;
 }
 
-std::optional<Nanos> same_number_ns(Tracer& tracer, const Kind& kind, std::uint64_t number) {
+std::optional<Nanos> same_number_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question) {
   for (const Outlier& run : tracer.long_runs().all()) {
-    if (run.kind == kind.id && run.number == number) return run.what.duration_ns;
+    if (run.kind == kind.id && run.number == question.number) return as_asked_ns(question, run.what.duration_ns, run.what.typical_ns);
   }
   if (!tracer.long_runs().may_lack(0, 0)) return std::nullopt;
-  return long_run_in_ring_ns(tracer.ring(), kind, number);
+  return long_run_in_ring_ns(tracer.ring(), kind, question);
 }
 
 std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question,
@@ -62,7 +68,7 @@ std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQues
   const auto consider = [&](const Outlier& run) {
     const Nanos duration_ns = run.what.duration_ns;
     if (run.kind == kind.id)
-      closest.consider(run.end.at_ns - duration_ns, run.end.at_ns, duration_ns, run.number);
+      closest.consider(run.end.at_ns - duration_ns, run.end.at_ns, as_asked_ns(question, duration_ns, run.what.typical_ns), run.number);
   };
   if (const std::optional<Outlier> run = tracer.overdue_run(kind, now)) consider(*run);
   std::ranges::for_each(runs.all(), consider);
@@ -74,7 +80,7 @@ std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQues
     forgotten = forgotten && end_ns > from_ns;
     if (entry->kind != &kind) continue;
     if (end_ns <= closest.earliest_ns()) break;
-    closest.consider(end_ns - entry->duration_ns, end_ns, entry->duration_ns);
+    closest.consider(end_ns - entry->duration_ns, end_ns, as_asked_ns(question, entry->duration_ns, entry->typical_ns));
   }
   if (!closest.overlaps() && forgotten) {
     const std::optional<Baseline>& baseline = kind.durations.baseline();
@@ -124,10 +130,11 @@ void PeerQuestion::encode(ByteWriter& out) const {
   out.zigzag(duration_ns);
   out.u8(hog ? 1 : 0);
   out.varint(number);
+  out.zigzag(stretch_typical_ns);
 }
 
 PeerQuestion PeerQuestion::decode(ByteReader& in) {
-  return {in.fixed<KindId>(), in.span_ns(), in.span_ns(), in.u8() != 0, in.varint()};
+  return {in.fixed<KindId>(), in.span_ns(), in.span_ns(), in.u8() != 0, in.varint(), in.span_ns()};
 }
 
 void PeerAnswer::encode(ByteWriter& out) const {
@@ -161,7 +168,7 @@ void answer_peer_question(Tracer& tracer, Post& post, ByteReader& in) {
     answer.duration_ns = hog ? own_hog_ns(tracer, *kind, question, post.now())
                              : own_run_ns(tracer, *kind, question, post.now(), closest, answer.forgot);
     if (closest.overlaps()) answer.number = closest.number();
-    if (question.number > 0) answer.same_number_ns = same_number_ns(tracer, *kind, question.number);
+    if (question.number > 0) answer.same_number_ns = same_number_ns(tracer, *kind, question);
   }
   ByteWriter& out = post.compose(MessageType::peer_answer);
   out.bytes(in.rest());

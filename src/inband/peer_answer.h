@@ -12,6 +12,8 @@ struct PeerQuestion {
   Nanos duration_ns = 0;
   bool hog = false;  // Then the duration is what the op cost another, by keeping a worker.
   std::uint64_t number = 0;  // As in Outlier.
+  // If it is a stretch of the own thread. That has a shorter link where it had to poll.
+  Nanos stretch_typical_ns = 0;
 
   void encode(ByteWriter& out) const;
   static PeerQuestion decode(ByteReader& in);

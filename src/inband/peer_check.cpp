@@ -137,7 +137,7 @@ void PeerCheck::list_suspects(const Record& record, std::size_t index, const Cha
       return;
     }
     suspects_.push_back(
-        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0 && !occasional, number}, occasional});
+        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0 && !occasional, number, link.op.name() == kOwnThreadOp ? link.typical_ns.value_or(0) : 0}, occasional});
   };
   const std::size_t walked = chain.links.size() - tail.folded.size();
   auto notable = tail.notable.begin();
@@ -357,7 +357,7 @@ Blamed PeerCheck::split_run(const Link& run, Nanos job_paused_ns) const {
   const Inquiry* inquiry = inquiry_of(run);
   const Nanos typical_ns = run.typical_ns.value_or(0);
   Lateness late{.excess_ns = run.duration_ns - typical_ns, .job_paused_ns = job_paused_ns};
-  if (run.op.source() != kOtherPlaces)
+  if (can_be_compared(run.op.source()))
     late.peers = inquiry != nullptr ? inquiry->peers() : PeerExcess{};
   Blamed parts = split_excess(late);
   // The lesser part is no cause by itself if it may be jitter, or the error of an estimate: of what

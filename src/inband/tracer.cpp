@@ -97,8 +97,8 @@ Origin Tracer::origin_of(BarrierId barrier, const Trigger& trigger) {
 }
 
 Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
-                      Nanos polled_ns) {
-  const RingEntry& entry = add_link(kind, ready, nullptr, {}, began, ended, polled_ns);
+                      Nanos earlier_ns) {
+  const RingEntry& entry = add_link(kind, ready, nullptr, {}, began, ended, earlier_ns);
   return {{DelayedBy::event, {self_, entry.id}}, ended, 0, entry.summary};
 }
 
@@ -138,7 +138,7 @@ Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
 // their excess is what happened on one alone.
 const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
                                   std::optional<Hog> hog, LocalTime began, LocalTime ended,
-                                  Nanos polled_ns) {
+                                  Nanos earlier_ns) {
   Stalls stalls;
   if (ready.release.by == DelayedBy::message) {
     kind.waits.carried(ready.release.from.node, ready.far, ready.elapsed_ns, ready.held_up_ns,
@@ -184,7 +184,7 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
   if (by_worker) {
     fill_by_worker(entry);
   } else {
-    fill(entry, kind, ready, ready.summary, stalls, hog, began, ended);
+    fill(entry, kind, ready, ready.summary, stalls, hog, began, ended, earlier_ns);
   }
   if (only_reordered) {
     auto link = std::make_shared<RingEntry>(RingEntry{entry.id});
@@ -200,19 +200,22 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
   if (entry.unusual && entry.duration_ns - entry.typical_ns >= kLeastJudgedNs) {
     long_runs_.add(outlier_of(entry, self_));
   }
-  typicals_.add(kind.durations, entry.duration_ns + polled_ns);
+  typicals_.add(kind.durations, entry.duration_ns + earlier_ns);
   const bool had_op = holder != nullptr && holder->end.release.from.op != OpId{};
   ++kind.totals.runs;
-  kind.totals.work_ns += std::max<Nanos>(entry.duration_ns, 0);
-  kind.totals.wait_ns +=
-      std::max<Nanos>(began - (had_op ? holder->end.at : last_end_.value_or(began)), 0);
-  last_end_ = std::max(last_end_.value_or(ended), ended);
+  count_work(kind, had_op ? holder->end.at : last_end_.value_or(began), began, ended);
   return entry;
+}
+
+void Tracer::count_work(Kind& kind, LocalTime idle_since, LocalTime began, LocalTime ended) {
+  kind.totals.work_ns += std::max<Nanos>(ended - began, 0);
+  kind.totals.wait_ns += std::max<Nanos>(began - idle_since, 0);
+  last_end_ = std::max(last_end_.value_or(ended), ended);
 }
 
 void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
                   const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began,
-                  LocalTime ended) {
+                  LocalTime ended, Nanos earlier_ns) {
   entry.kind = &kind;
   entry.duration_ns = ended - began;
   entry.wait_ns = std::max<Nanos>(0, origin.elapsed_ns + (began - origin.at));
@@ -226,6 +229,11 @@ void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const Path
   const std::optional<Baseline>& baseline = kind.durations.baseline();
   entry.typical_ns = baseline ? baseline->median_ns : RingEntry::kUnknown;
   entry.unusual = baseline && baseline->unusual(entry.duration_ns);
+  if (baseline && earlier_ns > 0) {
+    // A typical time of zero is a hog's.
+    entry.typical_ns = std::max<Nanos>(baseline->median_ns - earlier_ns, 1);
+    entry.unusual = baseline->unusual(entry.duration_ns - entry.typical_ns + baseline->median_ns);
+  }
   if (entry.unusual) entry.summary.add(outlier_of(entry, self_), starts_, &evictions_);
 }
 
