@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kRhythmPart = 16;
 // A generation may be longer than that by one part in this many of the delay.
 constexpr Nanos kAbsorbedPart = 50;
+constexpr Nanos kPaceGenerations = 8;
 constexpr float kWholeShare = 250;
 
 // Lengths that repeat must do so this often to be taken for a cycle.
@@ -27,6 +28,12 @@ bool came_before(const Cause& cause, const Record& record, const CommonExcess& c
   return std::ranges::all_of(delays_of(cause, record, common), [&](const TimedDelay& delay) {
     return delay.to_ns - delay.excess_ns / 2 < record.triggered_ns - record.duration_ns;
   });
+}
+
+// What a hog cost the op that queued is an estimate, and that op may have had time to spare.
+bool only_kept_a_worker(const Cause& cause, const Record& record) {
+  return cause.kind == CauseKind::op && cause.link && cause.typical_ns == 0 &&
+         std::ranges::all_of(delays_of(cause, record), &TimedDelay::hog);
 }
 
 }  // namespace
@@ -53,7 +60,8 @@ bool AbsorbedDelays::is_ordinary(Nanos duration_ns, const Chain& chain) const {
     ++as_long;
     float other_ns = 0;
     for (std::size_t op = 0; op < own_ns.size(); ++op)
-      other_ns += std::max(ordinary_ns_[i] * static_cast<float>(shares_[i][op]) / kWholeShare - own_ns[op], 0.F);
+      other_ns += std::max(
+          ordinary_ns_[i] * static_cast<float>(shares_[i][op]) / kWholeShare - own_ns[op], 0.F);
     if (2 * other_ns <= ordinary_ns_[i]) ++alike;
   }
   return as_long > 1 && (2 * as_long >= known || (alike > 1 && alike * kRhythmPart >= known));
@@ -61,7 +69,7 @@ bool AbsorbedDelays::is_ordinary(Nanos duration_ns, const Chain& chain) const {
 
 // Where the lengths come round, as with output in every tenth step, a long generation says nothing
 // of one at another point of the cycle.
-bool AbsorbedDelays::is_out_of_turn(Nanos duration_ns) const {
+AbsorbedDelays::Turn AbsorbedDelays::next_turn() const {
   const std::size_t known = std::min(seen_, ordinary_ns_.size());
   const auto ago = [&](std::size_t back) {
     return ordinary_ns_[(seen_ - back) % ordinary_ns_.size()];
@@ -78,20 +86,33 @@ bool AbsorbedDelays::is_out_of_turn(Nanos duration_ns) const {
     least_error_ns = error_ns;
     expected_ns = std::max(ago(period), ago(2 * period));
   }
-  return static_cast<float>(duration_ns) > expected_ns + kCycleErrors * least_error_ns;
+  return {expected_ns, kCycleErrors * least_error_ns};
+}
+
+bool AbsorbedDelays::has_cost_nothing(Nanos excess_ns, const Record& record) const {
+  const Nanos duration_ns = record.duration_ns - excess_ns / kAbsorbedPart;
+  const auto length_ns = static_cast<float>(duration_ns);
+  if (length_ns > std::ranges::max(ordinary_ns_)) return false;
+  const auto [expected_ns, doubt_ns] = next_turn();
+  const Nanos least_ns = record.duration_ns - excess_ns / kOutOfTurnPart;
+  if (static_cast<float>(least_ns) > expected_ns + doubt_ns) return false;
+  const bool was_due = 2 * doubt_ns < expected_ns && length_ns <= expected_ns;
+  return was_due || is_ordinary(duration_ns, record.chains.front());
 }
 
 void AbsorbedDelays::remove_from(Record& record, const CommonExcess& common) {
   Nanos own_ns = record.duration_ns;
+  pace_ns_ += (record.duration_ns - pace_ns_) / kPaceGenerations;
+  const auto keeps_pace = [&](Nanos excess_ns) {
+    return pace_ns_ - excess_ns / kOutOfTurnPart <= record.usual_ns;
+  };
   if (record.cause) {
     std::vector<CauseSum> kept;
     record.each_cause([&](const Cause& cause) {
       const Nanos excess_ns = cause.excess_ns();
-      if (excess_ns >= kLeastJudgedNs && came_before(cause, record, common) &&
-          is_ordinary(record.duration_ns - excess_ns / kAbsorbedPart, record.chains.front()) &&
-          !is_out_of_turn(record.duration_ns - excess_ns / kOutOfTurnPart)) {
-        return;
-      }
+      const bool in_doubt = (excess_ns >= kLeastJudgedNs && came_before(cause, record, common)) ||
+                            (keeps_pace(excess_ns) && only_kept_a_worker(cause, record));
+      if (in_doubt && has_cost_nothing(excess_ns, record)) return;
       kept.push_back({cause});
       own_ns -= std::clamp<Nanos>(excess_ns, 0, std::max<Nanos>(own_ns, 0));
     });

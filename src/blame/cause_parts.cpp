@@ -16,7 +16,8 @@ std::vector<Cause> divide_cause(const Cause& cause, std::span<const JudgedRun> j
   const std::vector<Link>& links = record.chains.front().links;
   const auto nearest_to = [&](const TimedDelay& delay) {
     return std::ranges::min(judged, {}, [&](const JudgedRun& one) {
-      return std::tuple(one.link != delay.link, std::abs(excess_of(links[one.link]) - delay.excess_ns),
+      return std::tuple(one.link != delay.link,
+                        std::abs(excess_of(links[one.link]) - delay.excess_ns),
                         std::max(one.link, delay.link) - std::min(one.link, delay.link));
     });
   };

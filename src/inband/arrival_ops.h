@@ -1,5 +1,5 @@
-// Finds out which ops some arrivals came from, for generations that are saved without a walk. A node
-// is asked about many at once, at a few bytes each.
+// Finds out which ops some arrivals came from, for generations that are saved without a walk. A
+// node is asked about many at once, at a few bytes each.
 #pragma once
 
 #include <map>

@@ -10,9 +10,9 @@
 
 namespace lastin {
 
-// Whether the run is long, and its node made many steps without its kind before it. `queued` is a
-// kind that had to wait for it.
-bool is_occasional(Ring& ring, const RingEntry& run, const Kind& queued);
+// Whether the run is long, and its node made many steps without its kind before it, and for at
+// least that long. `queued` is a kind that had to wait for it.
+bool is_occasional(Ring& ring, const RingEntry& run, const Kind& queued, Nanos least_pause_ns = 0);
 
 // Those that kept one of several workers, and so are on no path.
 class OccasionalHogs {
@@ -24,9 +24,11 @@ class OccasionalHogs {
   std::optional<RingEntry> link_after(const RingEntry& queued, const Walk& walk);
 
  private:
-  void list_hogs(const Kind& queued, Nanos since_ns);
-  [[nodiscard]] std::vector<const RingEntry*> holders_before(const RingEntry& queued, Nanos from_ns) const;
-  [[nodiscard]] Nanos begin_without_hog_ns(const RingEntry& queued, Nanos from_ns, Nanos to_ns) const;
+  void list_hogs(const Kind& queued, const Walk& walk);
+  [[nodiscard]] std::vector<const RingEntry*> holders_before(const RingEntry& queued,
+                                                             Nanos from_ns) const;
+  [[nodiscard]] Nanos begin_without_hog_ns(const RingEntry& queued, Nanos from_ns,
+                                           Nanos to_ns) const;
 
   Tracer& tracer_;
   Post& post_;

@@ -48,8 +48,7 @@ void OwnThread::Waits::add(std::optional<NodeId> sender) {
 
 bool OwnThread::Thread::works_with(const Thread& other) const {
   if (beside[other.slot] || other.beside[slot]) return false;
-  return (subjects.empty() && other.subjects.empty()) ||
-         shares[other.slot];
+  return (subjects.empty() && other.subjects.empty()) || shares[other.slot];
 }
 
 OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
@@ -68,15 +67,18 @@ OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
       blocked_.reset(slot);
       for (Thread& other : threads_) other.beside[slot] = other.shares[slot] = false;
     }
-    threads_.push_front(
-        {.serial = serial, .slot = slot, .doubtful = serial <= forgotten_serial_, .since = {std::numeric_limits<Nanos>::min()}});
+    threads_.push_front({.serial = serial,
+                         .slot = slot,
+                         .doubtful = serial <= forgotten_serial_,
+                         .since = {std::numeric_limits<Nanos>::min()}});
   }
   Thread& thread = threads_.front();
   const bool named = subject != kSendCall && !is_wait(subject) && subject != kReceiveCall;
   if (named && !std::ranges::binary_search(thread.subjects, subject)) {
     thread.subjects.insert(std::ranges::lower_bound(thread.subjects, subject), subject);
     for (Thread& other : threads_) {
-      if (std::ranges::binary_search(other.subjects, subject)) thread.shares[other.slot] = other.shares[thread.slot] = true;
+      if (std::ranges::binary_search(other.subjects, subject))
+        thread.shares[other.slot] = other.shares[thread.slot] = true;
     }
   }
   const Thread* before = thread.waits ? nullptr : leader_;
@@ -195,7 +197,8 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
   }
   thread.blocked_at_call = blocked_;
   Kind& kind = kind_of(thread, subject);
-  Nanos earlier_ns = polled_.at > thread.since && polls_ != nullptr ? skip_polling(thread, kind, now) : 0;
+  Nanos earlier_ns =
+      polled_.at > thread.since && polls_ != nullptr ? skip_polling(thread, kind, now) : 0;
   if (only_waited(thread, kind, now)) {
     thread.go_on(delayed_, delayed_.at);
   } else if (!kind.durations.baseline() && polled_.at > thread.since) {

@@ -17,7 +17,8 @@ inline constexpr std::uint64_t kMessageWaitCall = hash_name("wait for a message"
 inline constexpr std::uint64_t kReceiveCall = hash_name("receive");
 // The source of the stretches that got no place of their own. They cannot be compared.
 inline constexpr std::string_view kOtherPlaces = "at one of too many places";
-// The same for those that may have begun at another time, since their threads could not be followed.
+// The same for those that may have begun at another time, since their threads could not be
+// followed.
 inline constexpr std::string_view kOtherThreads = "on one of too many threads";
 
 constexpr bool can_be_compared(std::string_view source) {
@@ -26,7 +27,7 @@ constexpr bool can_be_compared(std::string_view source) {
 
 // What a thread has spent on polling for events.
 struct PolledWaits {
-  Origin event;  // The last of them,
+  Origin event;     // The last of them,
   LocalTime until;  // and when the wait for that was over.
   Nanos total_ns = 0;
 };
@@ -89,8 +90,8 @@ class OwnThread {
     Threads in_this_wait;                 // those that have been during its latest wait,
     Threads beside;                       // and during any, since the one for its latest trigger.
     std::vector<std::uint64_t> subjects;  // The ops and barriers that it has used, sorted,
-    Threads shares;  // and those that have used one of them too.
-    bool doubtful = false;  // It is not known when its current stretch began.
+    Threads shares;                       // and those that have used one of them too.
+    bool doubtful = false;                // It is not known when its current stretch began.
     std::uint64_t previous_subject = 0;
     Waits waits_since;
     Origin origin;
@@ -122,7 +123,7 @@ class OwnThread {
   Tracer& tracer_;
   PollSource polls_;
   std::unordered_map<const Kind*, Nanos> before_polling_ns_;  // In its latest stretch that polled.
-  std::uint64_t forgotten_serial_ = 0;  // The highest.
+  std::uint64_t forgotten_serial_ = 0;                        // The highest.
   std::unordered_map<std::uint64_t, Kind*> places_;
   std::unordered_map<std::uint64_t, Team> teams_;  // By barrier.
   Threads blocked_;

@@ -40,7 +40,8 @@ Nanos as_asked_ns(const PeerQuestion& question, Nanos duration_ns, Nanos typical
 }
 
 // For a long run that has made way among those, but is still in the ring.
-std::optional<Nanos> long_run_in_ring_ns(Ring& ring, const Kind& kind, const PeerQuestion& question) {
+std::optional<Nanos> long_run_in_ring_ns(Ring& ring, const Kind& kind,
+                                         const PeerQuestion& question) {
   std::uint64_t later_runs = kind.ended_runs() - question.number;
   if (kind.unlinked_ns || later_runs >= ring.capacity()) return std::nullopt;
   for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
@@ -51,9 +52,11 @@ std::optional<Nanos> long_run_in_ring_ns(Ring& ring, const Kind& kind, const Pee
   return std::nullopt;
 }
 
-std::optional<Nanos> same_number_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question) {
+std::optional<Nanos> same_number_ns(Tracer& tracer, const Kind& kind,
+                                    const PeerQuestion& question) {
   for (const Outlier& run : tracer.long_runs().all()) {
-    if (run.kind == kind.id && run.number == question.number) return as_asked_ns(question, run.what.duration_ns, run.what.typical_ns);
+    if (run.kind == kind.id && run.number == question.number)
+      return as_asked_ns(question, run.what.duration_ns, run.what.typical_ns);
   }
   if (!tracer.long_runs().may_lack(0, 0)) return std::nullopt;
   return long_run_in_ring_ns(tracer.ring(), kind, question);
@@ -68,7 +71,8 @@ std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQues
   const auto consider = [&](const Outlier& run) {
     const Nanos duration_ns = run.what.duration_ns;
     if (run.kind == kind.id)
-      closest.consider(run.end.at_ns - duration_ns, run.end.at_ns, as_asked_ns(question, duration_ns, run.what.typical_ns), run.number);
+      closest.consider(run.end.at_ns - duration_ns, run.end.at_ns,
+                       as_asked_ns(question, duration_ns, run.what.typical_ns), run.number);
   };
   if (const std::optional<Outlier> run = tracer.overdue_run(kind, now)) consider(*run);
   std::ranges::for_each(runs.all(), consider);
@@ -80,7 +84,8 @@ std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQues
     forgotten = forgotten && end_ns > from_ns;
     if (entry->kind != &kind) continue;
     if (end_ns <= closest.earliest_ns()) break;
-    closest.consider(end_ns - entry->duration_ns, end_ns, as_asked_ns(question, entry->duration_ns, entry->typical_ns));
+    closest.consider(end_ns - entry->duration_ns, end_ns,
+                     as_asked_ns(question, entry->duration_ns, entry->typical_ns));
   }
   if (!closest.overlaps() && forgotten) {
     const std::optional<Baseline>& baseline = kind.durations.baseline();
@@ -165,8 +170,9 @@ void answer_peer_question(Tracer& tracer, Post& post, ByteReader& in) {
     // hog's.
     const bool hog = question.hog && kind->durations.baseline().value_or(Baseline{}).median_ns > 0;
     ClosestRun closest(question);
-    answer.duration_ns = hog ? own_hog_ns(tracer, *kind, question, post.now())
-                             : own_run_ns(tracer, *kind, question, post.now(), closest, answer.forgot);
+    answer.duration_ns =
+        hog ? own_hog_ns(tracer, *kind, question, post.now())
+            : own_run_ns(tracer, *kind, question, post.now(), closest, answer.forgot);
     if (closest.overlaps()) answer.number = closest.number();
     if (question.number > 0) answer.same_number_ns = same_number_ns(tracer, *kind, question);
   }

@@ -10,7 +10,7 @@ struct PeerQuestion {
   KindId kind{};
   Nanos end_ns = 0;
   Nanos duration_ns = 0;
-  bool hog = false;  // Then the duration is what the op cost another, by keeping a worker.
+  bool hog = false;          // Then the duration is what the op cost another, by keeping a worker.
   std::uint64_t number = 0;  // As in Outlier.
   // If it is a stretch of the own thread. That has a shorter link where it had to poll.
   Nanos stretch_typical_ns = 0;

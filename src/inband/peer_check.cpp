@@ -126,7 +126,8 @@ std::optional<Nanos> PeerCheck::Inquiry::exceeded_ns() const {
 void PeerCheck::list_suspects(const Record& record, std::size_t index, const ChainTail& tail,
                               Nanos end_ns) {
   const Chain& chain = record.chains[index];
-  const auto list = [&](const Link& link, KindId kind, Nanos at_ns, std::uint64_t number, bool occasional = false) {
+  const auto list = [&](const Link& link, KindId kind, Nanos at_ns, std::uint64_t number,
+                        bool occasional = false) {
     const OpRef run{link.node, link.op_id};
     occasional =
         occasional && !link.unusual && unexplained_ns(record, chain) >= link.duration_ns / 2;
@@ -136,8 +137,11 @@ void PeerCheck::list_suspects(const Record& record, std::size_t index, const Cha
         std::ranges::any_of(suspects_, [&](const Suspect& one) { return one.run == run; })) {
       return;
     }
-    suspects_.push_back(
-        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0 && !occasional, number, link.op.name() == kOwnThreadOp ? link.typical_ns.value_or(0) : 0}, occasional});
+    suspects_.push_back({run,
+                         link.typical_ns,
+                         {kind, at_ns, link.duration_ns, link.typical_ns == 0 && !occasional,
+                          number, link.op.name() == kOwnThreadOp ? link.typical_ns.value_or(0) : 0},
+                         occasional});
   };
   const std::size_t walked = chain.links.size() - tail.folded.size();
   auto notable = tail.notable.begin();
@@ -342,7 +346,8 @@ void PeerCheck::match_runs() {
   for (Inquiry& inquiry : inquiries_) {
     if (!inquiry.answers.empty()) numbered.push_back(&inquiry);
   }
-  std::ranges::stable_sort(numbered, {}, [](const Inquiry* one) { return one->suspect.question.number; });
+  std::ranges::stable_sort(numbered, {},
+                           [](const Inquiry* one) { return one->suspect.question.number; });
   for (Inquiry* inquiry : numbered) {
     const Suspect& suspect = inquiry->suspect;
     inquiry->peers_ns.clear();

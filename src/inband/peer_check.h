@@ -57,7 +57,7 @@ class PeerCheck {
     bool forgotten = false;  // By some of those.
     bool unheard = false;    // Some peer did not answer.
     bool searched = false;
-    bool lesser = false;  // It is not its cause's worst run.
+    bool lesser = false;              // It is not its cause's worst run.
     std::vector<PeerAnswer> answers;  // Only if the run has a number.
 
     [[nodiscard]] std::optional<PeerExcess> peers() const;

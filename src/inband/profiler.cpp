@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "inband/arrival_ops.h"
 #include "inband/peer_answer.h"
 
 namespace lastin {

@@ -35,7 +35,8 @@ constexpr Nanos kLeastDelayNs = 20 * kMicro;
 
 // Short, and with no delay on its path that can have made it longer. Paths that run side by side
 // differ in their excess for old reasons too.
-bool is_ordinary_generation(const Record& record, const Attribution& attribution, const PathPosition& since) {
+bool is_ordinary_generation(const Record& record, const Attribution& attribution,
+                            const PathPosition& since) {
   if (!record.usual_ns || record.duration_ns >= kLeastJudgedNs) return false;
   return record.duration_ns - *record.usual_ns < kLeastDelayNs ||
          (attribution.summary.end.excess_ns == since.excess_ns &&
@@ -94,9 +95,14 @@ void Recorder::add(const Attribution& attribution, Nanos triggered_ns, LocalTime
   record.triggered_ns = triggered_ns;
   record.duration_ns = duration_ns;
   record.usual_ns = usual_ns(duration_ns);
-  const Nanos unexplained_ns = duration_ns - record.usual_ns.value_or(duration_ns) -
+  const Nanos unexplained_ns =
+      duration_ns - record.usual_ns.value_or(duration_ns) -
       std::max<Nanos>(attribution.summary.end.excess_ns - since.excess_ns, 0);
-  if (unexplained_ns >= kLeastJudgedNs) draft.unexplained_ns = unexplained_ns;
+  if (unexplained_ns >= kLeastJudgedNs) {
+    draft.unexplained_ns = unexplained_ns;
+    for (std::uint64_t back = 2; back <= std::min(kOccasionalSteps + 1, durations_); ++back)
+      draft.recent_steps_ns += durations_ns_[(durations_ - back) % durations_ns_.size()];
+  }
   record.ready_last = standings.listed.front().arrival.node;
   record.error_ns =
       std::max(ready.estimate - ready.bounds.earliest, ready.bounds.latest - ready.estimate);
@@ -143,12 +149,19 @@ void Recorder::start_walks() {
     const Draft& draft = drafts_[drafts_.size() - unwalked_];
     if (draft.chain_count == 0) {
       questions.add(draft.record.generation, draft.heads[0]);
-      if (draft.waited_chain > 0) questions.add(draft.record.generation, draft.heads[draft.waited_chain]);
+      if (draft.waited_chain > 0)
+        questions.add(draft.record.generation, draft.heads[draft.waited_chain]);
     }
     for (std::size_t chain = 0; chain < draft.chain_count; ++chain) {
       const WalkId walk{id_, draft.record.generation, static_cast<std::uint8_t>(chain)};
       ByteWriter& out = shared_.post.compose(MessageType::walk);
-      Walk{walk, shared_.post.self(), draft.heads[chain].op, draft.since.at_ns, draft.unexplained_ns}.encode(out);
+      Walk{walk,
+           shared_.post.self(),
+           draft.heads[chain].op,
+           draft.since.at_ns,
+           draft.unexplained_ns,
+           draft.recent_steps_ns}
+          .encode(out);
       shared_.post.route(draft.heads[chain].node, out.view());
     }
   }
@@ -254,7 +267,8 @@ bool Recorder::finish_unwalked(Draft& draft) {
   if (ready_last_op == nullptr || waited_on_op == nullptr) return false;
   waited_on.op = *waited_on_op;
   Chain& chain = record.chains.emplace_back();
-  chain.links.push_back({.node = record.ready_last, .op = *ready_last_op, .delayed_by = DelayedBy::folded});
+  chain.links.push_back(
+      {.node = record.ready_last, .op = *ready_last_op, .delayed_by = DelayedBy::folded});
   chain.fold = Fold{.total_ns = record.duration_ns};
   save(record);
   return true;

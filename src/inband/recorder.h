@@ -24,8 +24,13 @@ class Recorder {
  public:
   // What a node's recorders have in common, so that a thousand cost little more than one.
   struct Shared {
-    Shared(const Layout& hosts, const PauseDetector& own_pauses, Post& by, Names& all_names, std::size_t ring_ops)
-        : layout(hosts), pauses(own_pauses), post(by), names(all_names), most_behind(ring_ops / 2) {}
+    Shared(const Layout& hosts, const PauseDetector& own_pauses, Post& by, Names& all_names,
+           std::size_t ring_ops)
+        : layout(hosts),
+          pauses(own_pauses),
+          post(by),
+          names(all_names),
+          most_behind(ring_ops / 2) {}
 
     const Layout& layout;
     const PauseDetector& pauses;
@@ -85,7 +90,8 @@ class Recorder {
     PathPosition since;
     LocalTime triggered;
     Nanos path_end_ns = 0;
-    Nanos unexplained_ns = 0;  // As in Walk.
+    Nanos unexplained_ns = 0;  // These two as in Walk.
+    Nanos recent_steps_ns = 0;
     // Without a walk, the ops that these two arrivals came from.
     std::optional<KindId> ready_last_kind;
     std::optional<KindId> waited_on_kind;

@@ -13,9 +13,10 @@ constexpr std::size_t kMostTakenRuns = 1'024;
 std::optional<Nanos> RunMatcher::match_ns(NodeId node, const PeerQuestion& run,
                                           const PeerAnswer& answer) {
   const auto misfit_ns = [&](Nanos duration_ns) { return std::abs(duration_ns - run.duration_ns); };
-  if (answer.same_number_ns && std::erase(taken_, Taken{node, answer.peer, run.kind, run.number}) == 0 &&
-      (!answer.duration_ns ||
-       misfit_ns(*answer.same_number_ns) / 2 <= misfit_ns(*answer.duration_ns) + run.duration_ns / 16)) {
+  if (answer.same_number_ns &&
+      std::erase(taken_, Taken{node, answer.peer, run.kind, run.number}) == 0 &&
+      (!answer.duration_ns || misfit_ns(*answer.same_number_ns) / 2 <=
+                                  misfit_ns(*answer.duration_ns) + run.duration_ns / 16)) {
     return answer.same_number_ns;
   }
   if (answer.number > run.number) {

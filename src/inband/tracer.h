@@ -164,7 +164,8 @@ class Tracer {
                             LocalTime began, LocalTime ended, Nanos earlier_ns = 0);
   // Sets all but the id. `stalls` are those of the wait.
   void fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
-            const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began, LocalTime ended, Nanos earlier_ns = 0);
+            const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began, LocalTime ended,
+            Nanos earlier_ns = 0);
   void count_work(Kind& kind, LocalTime idle_since, LocalTime began, LocalTime ended);
   void add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry);
 

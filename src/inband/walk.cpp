@@ -59,6 +59,7 @@ void Walk::encode(ByteWriter& out) const {
   out.id(next);
   out.zigzag(since_ns);
   out.zigzag(unexplained_ns);
+  out.zigzag(recent_steps_ns);
   out.varint(crossings);
   out.varint(sent);
   out.varint(found);
@@ -73,6 +74,7 @@ Walk Walk::decode(ByteReader& in, PathSummary& likely) {
   Walk walk{WalkId::decode(in),
             in.node(),
             in.id<OpId>(),
+            in.span_ns(),
             in.span_ns(),
             in.span_ns(),
             in.at_most(kMaxWalkedLinks),

@@ -61,7 +61,8 @@ void Walker::add_links(const RingEntry& entry, bool occasional, bool ends_walk, 
                      .wait_ns = entry.wait_ns},
                     entry.kind->id,
                     release.barrier,
-                    occasional, run_number_of(entry)};
+                    occasional,
+                    run_number_of(entry)};
   Link& link = walked.link;
   if (entry.typical_ns != RingEntry::kUnknown) {
     link.typical_ns = entry.typical_ns;
@@ -149,12 +150,16 @@ void Walker::on_walk(ByteReader& in) {
       return report(walk, WalkEnd::held, mark.generation);
     }
     const WaitStalls* stalls = entry->release.stalls.get();
-    const std::optional<RingEntry> hog = queued != nullptr ? hogs_.link_after(*queued, walk) : std::nullopt;
-    const RingEntry& link = hog ? *hog :
-        queued != nullptr && stalls != nullptr && stalls->as_holder ? *stalls->as_holder : *entry;
+    const std::optional<RingEntry> hog =
+        queued != nullptr ? hogs_.link_after(*queued, walk) : std::nullopt;
+    const RingEntry& link = hog ? *hog
+                            : queued != nullptr && stalls != nullptr && stalls->as_holder
+                                ? *stalls->as_holder
+                                : *entry;
     const Release& release = link.release;
     const bool ends_walk = ends_walk_of(walk.id.barrier, release);
-    add_links(link, hog || (queued != nullptr && is_occasional(ring_, link, *queued->kind)), ends_walk, walk);
+    add_links(link, hog || (queued != nullptr && is_occasional(ring_, link, *queued->kind)),
+              ends_walk, walk);
     queued = release.by == DelayedBy::worker ? entry : nullptr;
     if (ends_walk) return report(walk, WalkEnd::whole);
     if (release.from.node == post_.self()) continue;

@@ -10,7 +10,11 @@ namespace lastin {
 class Walker {
  public:
   Walker(Tracer& tracer, const GenerationStarts& starts, Post& post)
-      : ring_(tracer.ring()), evictions_(tracer.evictions()), starts_(starts), post_(post), hogs_(tracer, post) {}
+      : ring_(tracer.ring()),
+        evictions_(tracer.evictions()),
+        starts_(starts),
+        post_(post),
+        hogs_(tracer, post) {}
 
   void occupy_memory() { marks_.resize(ring_.capacity()); }
   void on_walk(ByteReader& in);

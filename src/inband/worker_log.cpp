@@ -59,8 +59,8 @@ Nanos WorkerLog::cost_ns(const Run& run, const Worker& queued, LocalTime ready) 
     return (until - from) / static_cast<Nanos>(count);
   }
   const std::uint64_t first = turns_until(from);
-  const std::uint64_t begun = std::min(turns_until(until), queued.turn + 1) - first;
-  const std::uint64_t places = places_lost(begun, count);
+  const std::uint64_t beside = std::min(turns_until(until), queued.turn + 1) - first;
+  const std::uint64_t places = places_lost(queued.turn + 1 - first, beside, count);
   const LocalTime instead = queued.turn < first + places ? from : began_at(queued.turn - places);
   return std::min(queued.began - instead, until - from);
 }

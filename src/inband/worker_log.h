@@ -26,9 +26,13 @@ class WorkerLog {
   // The kind and the start of each op that has yet to end.
   [[nodiscard]] std::vector<std::pair<KindId, LocalTime>> running() const;
 
-  // A worker that had been free would have taken so many of the ops that have begun.
-  static constexpr std::uint64_t places_lost(std::uint64_t begun, std::uint64_t workers) {
-    return std::max<std::uint64_t>((begun + workers - 1) / workers, 1);
+  // A worker that had been free would have taken so many of the ops that have `begun` since, of
+  // which some began `beside` its hog.
+  static constexpr std::uint64_t places_lost(std::uint64_t begun, std::uint64_t beside,
+                                             std::uint64_t workers) {
+    const std::uint64_t others = std::max<std::uint64_t>(workers - 1, 1);
+    return std::max<std::uint64_t>(
+        std::min((begun + workers - 1) / workers, (beside + others - 1) / others), 1);
   }
 
  private:

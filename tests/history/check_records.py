@@ -144,7 +144,9 @@ def chains_are_whole(history):
             yield not older or older.state == "saved", f"{answer}: a chain goes on in {older}"
         starts = {chain[0]["node"] for chain in chains if chain}
         first = record["ready_last"][0]
-        yield {(record["waited_on"] or {"node": first})["node"], first} <= starts, \
+        walked = record["cause"] or any(link["op_id"] for link in record["chain"])
+        waited_on = record["waited_on"] if walked else None
+        yield {(waited_on or {"node": first})["node"], first} <= starts, \
             f"{answer}: chains start only from {starts}"
 
 

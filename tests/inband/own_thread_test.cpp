@@ -104,7 +104,9 @@ TEST_F(OwnThreads, ThatWereForgottenSaySoInTheirNextStretch) {
   std::thread([&] {
     call(kSendCall, 2);
     for (int other = 0; other < 256; ++other)
-      std::thread([&] { EXPECT_TRUE(can_be_compared(call(kSendCall, 3).kind->label.source())); }).join();
+      std::thread([&] {
+        EXPECT_TRUE(can_be_compared(call(kSendCall, 3).kind->label.source()));
+      }).join();
     EXPECT_EQ(call(kSendCall, 4).kind->label.source(), "on one of too many threads");
     EXPECT_EQ(call(kSendCall, 5).kind->label.source(), "after send, before send");
   }).join();

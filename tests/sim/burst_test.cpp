@@ -6,11 +6,15 @@ namespace {
 
 TEST(Burst, IsSavedWholeAndItsDelaysKeepTheirChains) {
   Json workload = Json::parse(R"({"nodes": 2, "steps": 40000, "barriers": {"step": "all"},
-    "ops": [{"name": "work", "us": 1, "jitter_us": 0.5, "arrive": "step"}],
+    "ops": [{"name": "work", "us": 1, "jitter_us": 0.5, "after": [{"op": "sum", "lag": 1}]},
+    {"name": "pack", "us": 0.2, "after": [{"op": "work"}]},
+    {"name": "scale", "us": 0.2, "after": [{"op": "pack"}]},
+    {"name": "check", "us": 0.2, "after": [{"op": "scale"}]},
+    {"name": "sum", "us": 0.2, "after": [{"op": "check"}], "arrive": "step"}],
     "simulation": {"nodes_per_host": 1}})");
   constexpr std::array kDelayedSteps{20'000U, 39'000U};
   for (const std::uint32_t step : kDelayedSteps)
-    workload["delays"].push_back(delay("work", 1, step, 500));
+    workload["delays"].push_back(delay("work", 1, step, 30'000));
   Trial trial(workload, {.link_ns = 2 * kMilli, .settings = {.buffer_records = 16'384}});
   const Findings findings = trial.finish();
   EXPECT_THAT(findings.complaints, testing::IsEmpty());

@@ -127,7 +127,8 @@ class PeersApart : public Peers {
       {"name": "work", "us": 5000, "jitter_us": 20, "arrive": "step"},
       {"name": "write", "every": 800, "us": 10, "after": [{"op": "work"}], "arrive": "out"}]})");
   }
-  static void add_spell(Json& workload, NodeRange nodes, std::uint64_t first, std::uint64_t runs, double us) {
+  static void add_spell(Json& workload, NodeRange nodes, std::uint64_t first, std::uint64_t runs,
+                        double us) {
     for (std::uint64_t step = first; step < first + runs; ++step)
       delay_all(workload, "work", nodes, step, us);
   }

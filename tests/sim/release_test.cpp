@@ -118,9 +118,12 @@ TEST_P(Workers, AnOpThatOneNodeRunsNowAndThenIsTheCauseOfTheStepsThatItHoldsUp) 
 
 // It is shorter than the tiles together, as long, or still running when the walks come.
 TEST_P(Workers, AnOpThatKeepsOneOfThemNowAndThenIsTheCauseOfWhatStepsLose) {
-  for (const auto& [workers, tiles, checkpoint_us, last_writer] :
-       {std::array{2, 4, 8'000, 0}, {2, 2, 5'000, 0}, {2, 12, 7'000, 0}, {3, 9, 70'000, 0},
-        {16, 20, 8'000, 0}, {2, 4, 8'000, 3}}) {
+  for (const auto& [workers, tiles, checkpoint_us, last_writer] : {std::array{2, 4, 8'000, 0},
+                                                                   {2, 2, 5'000, 0},
+                                                                   {2, 12, 7'000, 0},
+                                                                   {3, 9, 70'000, 0},
+                                                                   {16, 20, 8'000, 0},
+                                                                   {2, 4, 8'000, 3}}) {
     Json workload = calm(R"({"nodes": 4, "steps": 200, "barriers": {"step": "all"}, "ops": [
       {"name": "checkpoint", "on": "writers", "every": 40, "after": [{"barrier": "step", "lag": 1}]}]})");
     workload["workers"] = workers;
@@ -129,7 +132,10 @@ TEST_P(Workers, AnOpThatKeepsOneOfThemNowAndThenIsTheCauseOfWhatStepsLose) {
     Json sum = {{"name", "sum"}, {"us", 10}, {"arrive", "step"}};
     for (int tile = 0; tile < tiles; ++tile) {
       const std::string name = "tile" + std::to_string(tile);
-      workload["ops"].push_back({{"name", name}, {"us", 2'000}, {"jitter_us", 20}, {"after", workload["ops"][0]["after"]}});
+      workload["ops"].push_back({{"name", name},
+                                 {"us", 2'000},
+                                 {"jitter_us", 20},
+                                 {"after", workload["ops"][0]["after"]}});
       sum["after"].push_back({{"op", name}});
     }
     workload["ops"].push_back(sum);

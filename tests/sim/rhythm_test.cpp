@@ -44,7 +44,10 @@ TEST_P(Rhythm, LongerStepsOfManyShortOpsAtNoPeriodHideNoDelayInAnother) {
     "arrive": "step", "after": [{"barrier": "step", "lag": 1}, {"op": "forcing", "node": 4}]})");
   for (int field = 0; field < 40; ++field) {
     const std::string name = "write" + std::to_string(field);
-    workload["ops"].push_back({{"name", name}, {"on", "ocean"}, {"us", 2'000}, {"every", field < 20 ? 10 : 23},
+    workload["ops"].push_back({{"name", name},
+                               {"on", "ocean"},
+                               {"us", 2'000},
+                               {"every", field < 20 ? 10 : 23},
                                {"after", Json::array({advect["after"][0]})}});
     advect["after"].push_back({{"op", name}});
   }

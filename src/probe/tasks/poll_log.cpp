@@ -25,7 +25,8 @@ PollLog* PollLog::of_this_thread() {
     ~OfThread() { gone = true; }
   };
   if (gone) return nullptr;
-  thread_local OfThread log({raw_now, [] { return MachineClock::read_ns(CLOCK_THREAD_CPUTIME_ID); }});
+  thread_local OfThread log(
+      {raw_now, [] { return MachineClock::read_ns(CLOCK_THREAD_CPUTIME_ID); }});
   return &log;
 }
 
@@ -45,7 +46,8 @@ void PollLog::end(const EventPtr& event) {
   const LocalTime until = std::max(last_, event->origin.at);
   // Otherwise it had stopped polling, and done something else.
   const bool still_polled = until - last_ < 2 * (last_ - first_);
-  if (still_polled && until - first_ > kLongestSpinNs && !has_worked(clocks_.now(), clocks_.thread_cpu_ns())) {
+  if (still_polled && until - first_ > kLongestSpinNs &&
+      !has_worked(clocks_.now(), clocks_.thread_cpu_ns())) {
     if (waits_.size() == kMostKeptWaits) {
       Interval& second = waits_[1].time;
       second.earliest = second.earliest - (waits_[0].time.latest - waits_[0].time.earliest);
@@ -64,7 +66,8 @@ void PollLog::add(const EventPtr& event, bool happened) {
   if (awaited_ && is_news) return end(event);
   if (awaited_ && awaited_->triggered.load(std::memory_order_acquire)) end(awaited_);
   if (happened) {
-    if (!awaited_ && !waits_.empty() && event == waits_.back().event && ++polls_after_end_ == kPollsOfNoWait)
+    if (!awaited_ && !waits_.empty() && event == waits_.back().event &&
+        ++polls_after_end_ == kPollsOfNoWait)
       waits_.pop_back();
     return;
   }
@@ -78,7 +81,8 @@ void PollLog::add(const EventPtr& event, bool happened) {
   if (gap_ns < kLongestSpinNs) spun_ns_ += gap_ns;
   if (now - checked_ < kCpuCheckPeriodNs) return;
   checked_ = now;
-  if (const Nanos cpu_ns = clocks_.thread_cpu_ns(); has_worked(now, cpu_ns)) begin(event, now, cpu_ns);
+  if (const Nanos cpu_ns = clocks_.thread_cpu_ns(); has_worked(now, cpu_ns))
+    begin(event, now, cpu_ns);
 }
 
 std::optional<PolledWaits> PollLog::take(LocalTime since) {

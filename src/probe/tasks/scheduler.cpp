@@ -63,7 +63,8 @@ EventPtr Scheduler::make_event() {
 
 void Scheduler::on_started() {
   // Polls are timed on the machine's clock, which says nothing about virtual time.
-  if (tracer_ != nullptr) own_thread_.emplace(*tracer_, *core_.started(), return_ns_ > 0 ? take_polled_waits : nullptr);
+  if (tracer_ != nullptr)
+    own_thread_.emplace(*tracer_, *core_.started(), return_ns_ > 0 ? take_polled_waits : nullptr);
   release(start_, {.at = *core_.started()});
 }
 
