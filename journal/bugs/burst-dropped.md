@@ -43,3 +43,7 @@ one that is short and no longer than usual gets none. It is saved with who was l
 The root does not know an arrival's op. Carrying that in band would cost every healthy message up to 16 bytes, so nodes are asked about up to 1,024 arrivals at once, at two bytes each way for each.
 
 "No new excess on the path" alone would not do as the test: nodes that run side by side each have their own sum of old excess, and the last node keeps changing.
+
+That mended the simulated burst, and real ones still dropped up to 47%. A log of the root's drafts showed walks to be back in time. Records were waiting, one after the other,
+for peers' and witnesses' answers about the many small delays of a busy machine. So a crowded recorder spends only half of its generations' own length on answers.
+Five such bursts on two busy cores then dropped nothing, where three had dropped 11 to 36% before both changes.

@@ -46,3 +46,6 @@ Seed 915 had been taken for a hog that was undercharged, but is this too: the ba
 
 On nodes whose workers are never idle, a delay changes which ops are ready on other nodes, and the path there queues behind more of them. No link of it is unusual, and
 it never meets the delayed node (`tests/e2e/known/test_runtime.py`).
+
+Of the same 8,000 runs, 22 still fail: 20 are charged too little, 1 too much where nodes have one delay at different times (3665), and 1 has the wrong scope (1017).
+Four of the misses are new (1027 twice, 1517, 1665), and came with the rule for a barrier that keeps its pace.

@@ -297,7 +297,7 @@ void PeerCheck::search(std::size_t inquiry) {
 void PeerCheck::send(std::size_t inquiry, const NodeSet& peers) {
   Inquiry& open = inquiries_[inquiry];
   const NodeSet unasked = peers.without(open.asked);
-  open.awaited = unasked.without(silent_);
+  open.awaited = has_time_ ? unasked.without(silent_) : NodeSet();
   open.unheard = open.unheard || open.awaited.size() < unasked.size();
   open.asked.add(open.awaited);
   for (const NodeId peer : open.awaited.nodes()) {

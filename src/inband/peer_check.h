@@ -32,6 +32,8 @@ class PeerCheck {
   void on_answer(ByteReader& in);
   [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0; }
   void give_up();
+  // With no time, peers count as if they had not answered.
+  void set_has_time(bool has_time) { has_time_ = has_time; }
 
  private:
   // A link that may be a cause.
@@ -114,6 +116,7 @@ class PeerCheck {
   std::size_t unanswered_ = 0;
   std::size_t searched_nodes_ = 0;
   bool gave_up_ = false;
+  bool has_time_ = true;
 };
 
 }  // namespace lastin

@@ -134,7 +134,7 @@ void Recorder::add(const Attribution& attribution, Nanos triggered_ns, LocalTime
 }
 
 bool Recorder::walks_are_behind() {
-  if (drafts_.size() > capacity_ / 2) return true;
+  if (crowded()) return true;
   if (drafts_.size() <= shared_.most_behind) return false;
   for (; returned_ + unwalked_ + 1 < drafts_.size(); ++returned_) {
     Draft& draft = drafts_[returned_];
@@ -283,15 +283,21 @@ void Recorder::take_chains(Draft& draft) {
     record.chains.push_back(chain.take());
   }
   record.waited_on.value().op = record.chains[draft.waited_chain].links.front().op;
+  // Records wait for their answers in turn, which must not take longer than they took to come.
+  const bool has_time = overdrawn_ns_ <= record.duration_ns;
+  peers_.set_has_time(has_time);
+  senders_.set_has_time(has_time);
   peers_.ask_about_links(record, tails_, draft.path_end_ns);
   await_peers(draft);
 }
 
 bool Recorder::behind(const Draft& draft) {
-  return shared_.post.now() - draft.triggered > kBehindNs || drafts_.size() > capacity_ / 4;
+  return shared_.post.now() - draft.triggered > kBehindNs || crowded();
 }
 
 void Recorder::await_peers(const Draft& draft) {
+  if (!asked_ && (peers_.awaits_answers() || senders_.awaits_answers()))
+    asked_ = shared_.post.now();
   if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
   answers_due_ = shared_.post.now() + (behind(draft) ? kHurriedPeerTimeoutNs : kPeerTimeoutNs);
   shared_.answers_due = std::min(shared_.answers_due, answers_due_);
@@ -344,9 +350,13 @@ void Recorder::drop(const std::string& reason) {
 }
 
 void Recorder::retire_front() {
+  const Nanos earned_ns = drafts_.front().record.duration_ns / 2;
   drafts_.pop_front();
   if (returned_ > 0) --returned_;
   const LocalTime now = shared_.post.now();
+  const Nanos waited_ns =
+      std::min(now - std::exchange(asked_, std::nullopt).value_or(now), kPeerTimeoutNs);
+  overdrawn_ns_ = crowded() ? std::max<Nanos>(overdrawn_ns_ + waited_ns - earned_ns, 0) : 0;
   held_up_ = now - std::exchange(retired_, now) > kPeerTimeoutNs || held_up_;
   for (const Generation next = drafts_.empty() ? next_ : drafts_.front().record.generation;
        owed_ < next;) {

@@ -105,6 +105,7 @@ class Recorder {
   bool finish(Draft& draft);
   bool finish_unwalked(Draft& draft);
   void take_chains(Draft& draft);
+  [[nodiscard]] bool crowded() const { return drafts_.size() > capacity_ / 4; }
   bool behind(const Draft& draft);
   void await_peers(const Draft& draft);
   bool conclude(Draft& draft);
@@ -138,6 +139,9 @@ class Recorder {
   PeerCheck peers_;
   SenderCheck senders_;
   LocalTime answers_due_;
+  std::optional<LocalTime> asked_;
+  // What records have waited for answers while it was crowded, beyond half of their own length.
+  Nanos overdrawn_ns_ = 0;
   std::array<ChainTail, kMaxChains> tails_;
   std::array<Nanos, 63> durations_ns_{};
   std::uint64_t durations_ = 0;
