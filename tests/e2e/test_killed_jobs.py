@@ -1,7 +1,6 @@
 """Jobs of which no process is left to say that they ended, and those that only look so."""
 
 import contextlib
-import contextlib
 import socket
 import subprocess
 import threading
@@ -86,6 +85,14 @@ def test_on_another_machine_a_job_that_was_killed_whole_is_silent_and_its_follow
     wait_until(lambda: state(far) == "silent", 6)
     assert before["started_unix_ns"] < far.json("runs")[0]["silent_since_unix_ns"] < killed_ns + 2e9
     assert "silent" in follower.communicate(timeout=60)[1] and follower.returncode == 0
+
+
+def test_a_live_job_is_open_on_a_machine_whose_clock_is_ahead(lastin):
+    start_with_own_collectors(lastin)
+    far, ahead = OtherMachine(lastin), preloading("clock_ahead")
+    wait_until(lambda: far.json("runs", env=ahead)[0]["state"] == "open")
+    wait_until(lambda: [row["state"] for row in far.json("status", env=ahead, status=None)
+                        if row["kind"] == "collector"] == ["up"] * 3)
 
 
 def test_delete_spares_a_run_of_one_machine_whose_collectors_are_dead(lastin):
