@@ -132,8 +132,8 @@ def test_a_job_that_outlives_its_collectors_stays_open(lastin):
     # It waits until their last statuses no longer count.
     assert "still recording" in lastin.refused("delete", "--run", "night")
     assert state(lastin) == "open"
-    with suspended(processes[3:]):
-        for process in processes[3:]:
+    with suspended(processes[6:]):
+        for process in processes[6:]:
             process.kill()
     wait_until(lambda: state(lastin) == "incomplete")
 
