@@ -3,9 +3,13 @@
 Fixed. Found by a model timing f430a28.
 
 **How it showed.** A plain and a profiled job took turns on 24 cores. A script listed each one's processes as its loop began, and stopped and continued those every 0.4 s.
-About two pairs of twenty never ended. Nobody saw their processes, and in 110 pairs on four cores it did not happen again. So the causes below fit it, and are not proven to be it.
+About two pairs of twenty never ended. In 110 pairs on four cores it did not happen again.
 
-**Causes.**
+**Wrong guess.** That hang was not the profiled job's. It came twice more in 28 pairs after the fix below, and then the profiled job had ended: what was left was the plain job's `mpirun`
+(Open MPI 4.1), with no ranks, waiting on a futex. It did not show in 32 pairs with 0.2.0, nor in 336 plain jobs on four cores that were stopped for up to 3 s at their end. But 70 of the 205 that were stopped
+about as they entered `MPI_Finalize` exited with 1. So a script that times jobs in this way must limit its wait for `mpirun`.
+
+**What the search found in lastin.**
 
 - Ranks left `MPI_Init` while their keeper was still starting collectors, and before it had forked the agent. In 11 of 14 jobs the script missed agents. Twice it took an agent, or a collector, for the other job's.
 - Each kind of helper was then stopped for good, just before `MPI_Finalize`:
