@@ -42,7 +42,8 @@ def ask(store: Path, cache: Path, question: str) -> Answer:
 
 def fill(store: Path, name: str, generations: int, *flags: object) -> Path:
     if not store.exists():
-        filled = json_result(program(name), "--store", store, "--generations", generations, *flags)
+        filled = json_result(program(name), "--store", store, "--summarised",
+                             "--generations", generations, *flags)
         if filled["saved"] < generations:
             raise SystemExit(f"{name} saved only {filled['saved']} generations")
     return store

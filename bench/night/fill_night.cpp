@@ -19,6 +19,7 @@ struct Options {
   double rate = 0;
   std::size_t batch = 4;  // As in a real run at 40 generations a second.
   std::uint32_t mpi_ops = 0;
+  bool summarised = false;
   NightShape shape;
 };
 
@@ -54,6 +55,7 @@ int fill(const Options& options) {
   mpi ? mpi->close()
       : shipper.close(id, options.shape.rough ? "node 7 was killed by signal 9" : "");
   const Delivery delivery = shipper.finish();
+  if (options.summarised) wait_for_summaries(options.store);
   fmt::print(R"({{"saved":{},"dropped":{},"undelivered":{},"seconds":{:.2f}}})"
              "\n",
              delivery.saved, delivery.dropped, delivery.undelivered,
@@ -85,6 +87,8 @@ int main(int argc, char** argv) {
   app.add_option("--seed", shape.seed, "Seeds jitter and delays");
   app.add_option("--delayed-share", shape.delayed_share, "The share of steps that hold a delay");
   app.add_option("--slower-ns", shape.slower_ns, "Added to every run of `correct`");
+  app.add_flag("--summarised", options.summarised,
+               "End only once the collectors have summed it up");
   app.add_flag("--even", shape.even, "Delay all nodes alike");
   app.add_flag("--odd-names", shape.odd_names, "Give the ops awkward names");
   app.add_flag("--rough", shape.rough, "Add very long chains, a dropped span and a failed end");
