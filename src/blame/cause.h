@@ -73,7 +73,8 @@ class RepeatedPauses {
  public:
   // For each saved record in turn.
   void remove_from(Record& record, const CommonExcess& common = {});
-  // How much of an op's run the earlier records have charged as a hog, and maybe on other nodes.
+  // How much of an op's run the earlier records have charged as a hog. With `on_others`, also
+  // on other nodes, and for a hog as a whole run.
   [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, bool on_others) const;
 
  private:
