@@ -13,7 +13,7 @@
 namespace lastin::timeline {
 
 // Raised with any change here or in handshake.h.
-inline constexpr std::uint32_t kVersion = 5;
+inline constexpr std::uint32_t kVersion = 6;
 
 // Adds to a hash of a sequence.
 constexpr std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
@@ -101,6 +101,7 @@ struct Entry {
 enum class MarkKind : std::uint8_t {
   // A long stretch, which the agent keeps after the entries have been overwritten.
   work,
+  between_polls,  // Work that may turn out to lie inside a call, which is their run.
   call,
   // Some of the interval was not spent on the program.
   blocked,    // It slept, or was stopped.

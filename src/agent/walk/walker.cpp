@@ -405,9 +405,13 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
     Link link{walk.rank, wait.op->call, op_id_of(call, walk.lane), rest_ns};
     if (baseline) link.typical_ns = typical_ns;
     const bool own = is_own(call);
-    link.unusual = own && rest_ns > limit_ns;
+    std::optional<Stretch> work;
+    if (!unmatched && (pause == nullptr || pause->rank != walk.rank))
+      work = lane.work_between_polls(call, wait.released);
+    if (work) link.op = wait.op->work, pause = nullptr;
+    link.unusual = (own || work) && rest_ns > limit_ns;
     walk.path.add(link);
-    walk.path.spend(kind_of_call(call), walk.rank, wait.op->call, rest_ns);
+    walk.path.spend(work ? PathKind::op : kind_of_call(call), walk.rank, link.op, rest_ns);
     Cause cause =
         cause_of(own ? CauseKind::op : CauseKind::unknown, link, rest_ns - typical_ns, typical_ns);
     if (pause != nullptr && (!own || 2 * pause->lost.blocked_ns < pause->lost.total_ns())) {
@@ -418,6 +422,9 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
       if (cause.kind != CauseKind::profiler) describe_call(cause, *pause->op, lost);
     } else if (own) {
       describe_call(cause, *wait.op, lane.lost(call.from, call.to));
+    } else if (work) {
+      cause.kind = CauseKind::op;
+      describe_work(cause, rank, walk.lane, *work, ranks_.host(), clock_);
     }
     if (rest_ns > limit_ns) walk.charge(cause);
   }

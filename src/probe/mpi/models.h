@@ -140,7 +140,7 @@ struct WithStatus : What {
 inline void end_polls(Thread& thread, const Caller& caller, const Plan& plan) {
   thread.lane().enter_after_polls(thread.op_ending_at(caller), {});
   if (thread.lane().returned_from_polls()) thread.await(plan);
-  thread.lane().leave();
+  thread.lane().leave_polls();
 }
 
 // The last argument says whether it succeeded.

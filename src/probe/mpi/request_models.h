@@ -151,7 +151,7 @@ struct Complete {
         thread.await(plan);
       });
     }
-    lane.leave();
+    Blocks ? lane.leave() : lane.leave_polls();
     return result;
   }
 };
