@@ -51,6 +51,7 @@ def kill(lastin, job):
 @pytest.mark.parametrize("how, transport, others", [
     ("sendrecv", "udp", "inside MPI, in MPI_Sendrecv"),
     ("waitall", "auto", "inside MPI, in MPI_Waitall"),
+    ("helpers", "udp", "inside MPI, in MPI_Waitall"),
     ("poll", "auto", "polling MPI"),
     ("finalize", "udp", "inside MPI, in MPI_Finalize")])
 def test_a_hung_rank_is_named_also_after_the_job_is_killed(lastin, build, how,  # noqa: F811

@@ -146,6 +146,7 @@ class LaneHistory {
     const std::optional<timeline::Entry> first = at(0);
     return first ? std::optional(clock_->at(first->ticks)) : std::nullopt;
   }
+  [[nodiscard]] std::uint64_t entries() const { return head_; }
   [[nodiscard]] bool wrote_since(RunTime time) const {
     return head_ticks_ > clock_->ticks_at(time);
   }
