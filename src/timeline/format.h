@@ -204,6 +204,7 @@ enum class NoteKind : std::uint8_t {
   site,    // Texts for the call and the region. Then frames, innermost first: a module, and an
            // offset in 64 bits, or else module 0, texts for function and file, and a 32-bit line.
            // Those name it. After kCallersFollow come all the frames beyond the inner ones.
+           // One of module 0 at their end stands for any that were left out.
   group,   // Pairs of a first and a last world rank, in 32 bits each.
   more     // More of the group before.
 };         // A text is its length in 8 bits, and its bytes.
