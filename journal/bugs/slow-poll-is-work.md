@@ -32,6 +32,8 @@ It began a new run, so the wait before it became work, and the poller was charge
 
 The last was built. The walk goes to the sender, and the poller is charged for what lies after the send. The totals count the piece as work.
 
+Likewise, 20 us between the last poll's start and a blocking call made work of the whole run, even if the core was lost meanwhile. Only time on the CPU counts now, from an eighth of the run.
+
 ## Left
 
 A stall within a loop's first 0.25 ms, or 32 times as long as the wait before it, is work as a whole, like one just before the loop. The rank did lose that time.

@@ -84,9 +84,8 @@ class LaneWriter {
   }
   // Likewise for a call that blocks until requests are complete.
   void enter_wait(OpIndex op) {
-    if (!polling_ || system_.ticks() - polls_.last_ticks() >= 4 * brief_ticks_)
-      return enter(op, {});
-    extend_polls();
+    if (polling_) extend_polls();
+    if (!polling_ || !polls_.adjoins()) return enter(op, {});
     enter_at(polls_.wait_for_call_from_ticks(), op, {});
   }
   void post(Post post) { push(entered_, 0, post); }

@@ -27,6 +27,7 @@ class PollRun {
     const std::uint64_t on_cpu = ticks - left - std::min(lost_ticks, ticks - left);
     const bool is_new = last_ticks_ == 0 || on_cpu > std::max(ticks_per_ms, left - first_.ticks);
     succeeded_ = false;
+    adjoins_ = on_cpu < std::max(ticks_per_ms / 50, (left - first_.ticks) / 8);
     latest_work_ticks_ = on_cpu > ticks_per_ms ? ticks - left : 0;
     work_ticks_ += latest_work_ticks_;
     if (is_new) {
@@ -78,6 +79,8 @@ class PollRun {
   }
   // The one that the latest reach() came to the end of, if it may lie inside a wait. Otherwise 0.
   [[nodiscard]] std::uint64_t latest_work_ticks() const { return latest_work_ticks_; }
+  // Whether the latest reach() came next to no work after the poll before.
+  [[nodiscard]] bool adjoins() const { return adjoins_; }
   // If a blocking call follows at once. The program did not go on for any poll's sake.
   [[nodiscard]] std::uint64_t wait_for_call_from_ticks() const {
     return is_mostly_work() ? last_ticks_ : first_.ticks;
@@ -108,6 +111,7 @@ class PollRun {
   std::uint64_t waited_ticks_ = 0;
   Moment wait_from_{};
   bool succeeded_ = false;
+  bool adjoins_ = false;
   std::size_t places_used_ = 0;
   std::array<Place, 8> places_{};
 };

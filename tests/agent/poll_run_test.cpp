@@ -64,6 +64,17 @@ TEST(PollRun, StallsBetweenPollsDoNotMakeWorkOfTheWaitBeforeThem) {
   }
 }
 
+TEST(PollRun, AStallAfterTheLastPollDoesNotPartItFromTheCallThatFollows) {
+  const auto adjoins = [](std::uint64_t on_cpu, std::uint64_t lost) {
+    Poller poller;
+    poller.loop(1, 10'000);
+    poller.run.reach(poller.now + on_cpu + lost, lost, 1'000'000);
+    return poller.run.adjoins();
+  };
+  EXPECT_TRUE(adjoins(100'000, 3'000'000));
+  EXPECT_FALSE(adjoins(500'000, 0));
+}
+
 TEST(PollRun, LongPiecesOfWorkWithAFewPollsBetweenAreNoWait) {
   Poller poller;
   for (int piece = 0; piece < 100; ++piece) {
