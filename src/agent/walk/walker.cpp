@@ -139,6 +139,7 @@ void Walker::run() {
     }
     for (Walk& walk : some) {
       wait.walk = std::move(walk);
+      wait.next_lane.reset();
       advance(wait);
     }
   }
@@ -206,6 +207,7 @@ void Walker::begin_at_mark(Walk& walk, const LaneHistory& lane) {
 // Takes one stretch. False if `wait` has been moved away, to go on when an answer comes.
 bool Walker::step(Wait& wait) {
   Walk& walk = wait.walk;
+  if (const auto lane = std::exchange(wait.next_lane, std::nullopt)) walk.lane = *lane;
   if (walk.cursor.time > clock_.horizon()) ranks_.refresh();
   Rank& rank = ranks_.find(walk.rank);
   LaneHistory* const lane = lane_of(walk);

@@ -139,6 +139,7 @@ class Walker {
     std::optional<Answer::Lead> lead;
     bool previous = false;  // It waited for the barrier's previous generation.
     bool forgotten = false;
+    std::optional<std::uint16_t> next_lane;  // Where the walk goes on, once the op has been judged.
   };
 
   [[nodiscard]] LaneHistory* lane_of(const Walk& walk);
@@ -147,6 +148,7 @@ class Walker {
   bool step(Wait& wait);
   static void begin_at_mark(Walk& walk, const LaneHistory& lane);
   bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
+  bool judge_work(Wait& wait, Rank& rank, const Stretch& work);
   Nanos peers_lead_ns(const Walk& walk, const Stretch& work);
   void list_work(Walk& walk, Link&& link, const Stretch& work);
   bool compare_short(Wait& wait, const Peers& near, Nanos excess_ns);

@@ -108,6 +108,17 @@ Nanos job_paused_ns(const Peers& peers, const LostTime& lost) {
   return std::min(lost.blocked_ns, theirs_ns + theirs_ns / 4);
 }
 
+void charge_lost_core(Walk& walk, const Link& link, const LostTime& lost) {
+  const Blamed parts = split_excess({.excess_ns = link.duration_ns,
+                                     .profiler_ns = lost.ours_ns,
+                                     .off_core_ns = lost.runnable_ns});
+  if (parts.profiler_ns + parts.off_core_ns < kFirstExcessNs / 2) return;
+  if (parts.profiler_ns > 0) walk.charge(cause_of(CauseKind::profiler, link, parts.profiler_ns));
+  Cause cause = cause_of(CauseKind::relay, link, parts.off_core_ns);
+  cause.state = ThreadState::runnable;
+  if (parts.off_core_ns > 0) walk.charge(cause);
+}
+
 // The innermost of the program's own, or empty.
 std::string_view function_of(const Cause& cause) {
   const auto own =
@@ -134,14 +145,24 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
     return list_work(walk, std::move(wait.work), work), true;
   }
 
-  if (const auto team = awaited_team_call(rank, walk.lane, work, ranks_.host(), clock_)) {
-    wait.work.duration_ns = work.to - team->call->to;
-    wait.work.typical_ns.reset();
-    walk.add_work(std::move(wait.work), work.to);
-    walk.lane = team->lane;
-    walk.cursor = rank.lanes()[team->lane].end_of(*team->call);
-    return walk.hopped = true;
-  }
+  const std::optional<TeamCall> team =
+      awaited_team_call(rank, walk.lane, work, ranks_.host(), clock_);
+  if (!team) return judge_work(wait, rank, work);
+  wait.next_lane = team->lane;
+  walk.cursor = rank.lanes()[team->lane].end_of(*team->call);
+  walk.hopped = true;
+  wait.work.duration_ns = work.to - team->call->to;
+  if (!team->explains_all && wait.work.duration_ns > wait.work.typical_ns.value_or(0))
+    return judge_work(wait, rank, {team->call->to, work.to, work.position, work.op});
+  wait.work.typical_ns.reset();
+  walk.add_work(Link(wait.work), work.to);
+  return charge_lost_core(walk, wait.work, team->lost_since), true;
+}
+
+bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
+  Walk& walk = wait.walk;
+  const Nanos duration_ns = work.to - work.from;
+  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
   wait.call = work;
   const Nanos typical_ns = wait.work.typical_ns.value_or(0);
   const Nanos excess_ns = duration_ns - typical_ns;
