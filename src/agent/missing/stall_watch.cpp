@@ -17,6 +17,14 @@ constexpr std::uint32_t kFewestStillTurns = 5;
 constexpr Nanos kClosestLooksNs = kSecond;
 constexpr Nanos kFurthestLooksNs = 60 * kSecond;
 
+// Of one rank that has not moved. Its samples get rare, and its helpers' can overwrite them.
+JobStall keeping_stack(JobStall now, const JobStall& before) {
+  const bool has_none =
+      !now.empty() && now.places.begin()->first.doing == JobStall::Doing::unsampled;
+  if (has_none && !before.empty() && before.waits.empty()) now.places = before.places;
+  return now;
+}
+
 }  // namespace
 
 StallWatch::StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& clock,
@@ -68,9 +76,11 @@ void StallWatch::review_ranks() {
     const Stillness::Turn turn =
         stillness.take_turn(rank.lanes()[rank.main_lane()].entries(), clock_.horizon());
     if (turn == Stillness::Turn::still) continue;
-    if (!unusual.empty()) unusual = {}, changed_ = true;
+    const JobStall before = std::exchange(unusual, {});
+    changed_ |= !before.empty();
     if (turn == Stillness::Turn::moved) continue;
-    unusual = unusual_stall_of(rank, placement_.world().members, ranks_.host(), clock_);
+    unusual = keeping_stack(
+        unusual_stall_of(rank, placement_.world().members, ranks_.host(), clock_), before);
     changed_ |= !unusual.empty();
   }
 }
@@ -78,10 +88,11 @@ void StallWatch::review_ranks() {
 void StallWatch::look() {
   changed_ = true;
   own_ = {};
+  auto watched = watched_.begin();
   for (Rank& rank : ranks_.all()) {
     const JobStall one = stall_of(rank, placement_.world().members, ranks_.host(), clock_);
     if (one.empty()) return void(own_ = {});
-    own_.add(one);
+    own_.add(keeping_stack(one, (watched++)->unusual));
   }
 }
 
