@@ -43,7 +43,8 @@ def test_a_short_wait_for_a_thread_in_mpi_leads_to_the_late_rank(lastin, run, ca
                        and (cause["scope"], cause["node"]) != ("node", 1))
         most_ns = max(TIE_NS, 2 * most_own_ns(witness, step))
         assert joins_ns <= most_ns, witness.evidence(step, records[step])
-    causes = [records[step]["cause"] or {} for step in late]
+    listed = 1 if case == "tiles" else None  # Of two late ranks, either may lead.
+    causes = [cause for step in late for cause in records[step]["causes"][:listed]]
     assert ("node", 1) in [(cause.get("scope"), cause.get("node")) for cause in causes], causes
 
 
