@@ -45,3 +45,6 @@ The last was built. The precedents are the long stretches that the agent keeps a
 Readers drop a report whose waits all lead to ranks that go on.
 
 A rank used to be judged by any thread that waited. So a hung rank with a listener in `MPI_Recv` read as waiting. It is now judged by the thread that makes most collectives.
+
+Once, under load, a killed job's last report had lost the stack that `status` had shown. Either the dying process could not be unwound, or a helper's samples had
+overwritten the main thread's. Neither was reproduced. A rank that has not moved now keeps its last stack.
