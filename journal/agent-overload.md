@@ -34,3 +34,4 @@ All figures here are of single runs on a crowded machine.
 
 With a thousand barriers in use, each still has its own batches, and walks over the same calls are not shared. Checkpoints write down idle communicators too.
 An agent that is too slow even to skim cannot number the generations, so that still stops the recording.
+That happened with a quarter of a core, for 53,000 communicators and as many persistent collectives a second.

@@ -30,6 +30,10 @@ also gives it its baselines, and under a solver up to 49,152 arrivals.
 | An agent stopped for 60 s of 90, at 100,000 a second | The rest pending | 3.13 million saved, 6.15 million dropped, none pending |
 | Eight hosts and 200 random faults, at 40 a second (`tests/history/night.py`) | | None dropped. Saving again after 0.60 s at the median, and 1.41 s at most. |
 | The same with no work in a step, which on four shared cores made about 2,000 a second | | None dropped; 0.71 s and 1.31 s |
+| At 40 a second, with keepers killed along with their agents too | | None dropped; 0.39 s and 0.63 s |
+| The same with a core for each rank and shared memory (`--fast`), at 117,000 a second | | 0.11% of 30 million dropped; 0.44 s and 1.27 s |
+
+The first run of that last row read 3.36 s and 5.19 s, and so failed. It watched by `lastin runs`, which by then took 2 s a call. It now lists one generation, which takes 10 ms.
 
 ## What was wrong at first
 

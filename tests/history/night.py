@@ -74,10 +74,13 @@ class Night:
         """Until a generation that has yet to come is saved."""
         first = self.generation()
 
+        # Not by `runs`, which takes seconds to look for the steps of millions of generations.
         def is_saved():
-            end = sum(run["saved"] + run["dropped"]
-                      for run in rows(self.log.command("runs", ["runs", *self.store])))
-            return end > first and self.read(end - 1, end - 1)[0]["state"] == "saved"
+            nonlocal first
+            states = [record["state"] for record in self.read(first, first)]
+            if states == ["dropped"]:
+                first = self.generation()
+            return states == ["saved"]
 
         until(is_saved, "saved generation")
 
