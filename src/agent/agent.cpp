@@ -57,7 +57,8 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       communicators_(mesh(), ranks_, clock_, kinds_, placement_, barriers_, config.node.tie_ns,
                      *inheritance_.communicators),
       surveys_(mesh(), ranks_, clock_, kinds_, placement_),
-      walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
+      links_(mesh(), ranks_, clock_, placement_),
+      walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, links_, placement_, *this),
       totals_(ranks_, clock_, placement_, *inheritance_.totals),
       marks_(mesh(), facts_, clock_, kinds_, placement_, barriers_, walker_, inheritance_),
       stall_(mesh(),
@@ -350,6 +351,8 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
       return walker_.on_message(topic, in);
     case Topic::question:
       return surveys_.on_question(envelope.from, in);
+    case Topic::links:
+      return links_.on_message(envelope, in);
     case Topic::totals:
       return send_totals({std::string(in.rest())});
     case Topic::marks:
@@ -436,8 +439,9 @@ void Agent::on_tick(LocalTime now) {
 }
 
 bool Agent::busy() const {
-  return recording() && (!read_all_ || !walker_.idle() || !surveys_.idle() || !names_.idle() ||
-                         !barriers_.idle() || communicators_.holds_marks() || !marks_.idle());
+  return recording() &&
+         (!read_all_ || !walker_.idle() || !surveys_.idle() || !links_.idle() || !names_.idle() ||
+          !barriers_.idle() || communicators_.holds_marks() || !marks_.idle());
 }
 
 void Agent::drop_the_rest(const std::string& reason) { stop_reason_ = reason; }

@@ -95,6 +95,7 @@ class Agent final : public Core, Walker::Listener {
   Barriers barriers_;
   Communicators communicators_;
   Surveys surveys_;
+  LinkInquiries links_;
   Walker walker_;
   Totals totals_;
   MarkRecorder marks_;

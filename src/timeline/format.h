@@ -31,6 +31,15 @@ constexpr std::uint64_t unpack_ticks(std::uint16_t packed) {
   return ((std::uint64_t{packed} % 512 + 512) << std::min(packed / 512, 48) >> 8) - 2;
 }
 
+// A message's size, rounded down by up to a fifth. Order is kept.
+enum class SizeClass : std::uint8_t { unknown };
+constexpr SizeClass size_class(std::uint64_t bytes) {
+  return static_cast<SizeClass>((pack_ticks(bytes) >> 7) + 1);
+}
+constexpr std::uint64_t bytes_of(SizeClass known) {
+  return unpack_ticks(static_cast<std::uint16_t>((static_cast<unsigned>(known) - 1) << 7));
+}
+
 // These index a process's tables, and count from 1.
 using SiteIndex = std::uint16_t;   // A call and the stack that made it.
 using OpIndex = std::uint16_t;     // One thread's work between two sites.
@@ -83,6 +92,15 @@ struct Post {
   bool operator==(const Post&) const = default;
 };
 
+// Whether a peer's post can be the other end of a message that `rank` sends or receives.
+constexpr bool is_other_end(const Post& post, Action action, std::uint32_t rank,
+                            std::uint32_t tag) {
+  const std::uint32_t peer = peer_of(post.key);
+  return post.action == (action == Action::send ? Action::receive : Action::send) &&
+         (peer == rank || peer == kAnyPeer) &&
+         (tag == tag_of(post.key) || std::max(tag, tag_of(post.key)) == kAnyTag);
+}
+
 // A call is an entry with an op, which is the work that ends there, and those up to the next such:
 // further posts, then what it awaited if it was long, then `leave` unless it was brief.
 struct Entry {
@@ -132,6 +150,8 @@ struct Lane {
   std::atomic<std::uint64_t> polled_ticks;  // Of the latest poll in a run that is mostly a wait.
   Ring<Mark, 12> marks;
   Ring<Entry, 16> entries;
+  // Beside each entry that posts a send. It is written before the thread's next call or `leave`.
+  std::array<std::atomic<SizeClass>, decltype(entries)::kSize> sent_sizes;
 };
 
 // One op's totals, and its latest lengths, from which the agent learns what is typical.

@@ -89,6 +89,11 @@ class LaneWriter {
     enter_at(polls_.wait_for_call_from_ticks(), op, {});
   }
   void post(Post post) { push(entered_, 0, post); }
+  // The latest post is a send, of this size.
+  void sent(SizeClass size) {
+    auto& sizes = lane_->sent_sizes;
+    sizes[(lane_->entries.head() - 1) % sizes.size()].store(size, std::memory_order_relaxed);
+  }
 
   // Before a poll, and after one that fails. No entry is written until their run ends.
   void poll(std::uint64_t place) {

@@ -2,7 +2,7 @@
 
 # These judge time, on eight cores of their own.
 set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_threads mpi_uneven_models
-          mpi_waits own_threads)
+          mpi_slow_link mpi_waits own_threads)
 # Or, but for their fault tests, on two more than their jobs keep busy.
 set(cores_of_mpi_accounts 6)
 set(cores_of_mpi_causes 6)

@@ -39,6 +39,7 @@ LEFT_OUT = {
     NO_NAMESPACES: {
         "calls two_machines": "each machine is a network namespace",
         "test_operating.py::*": "its hosts and disks are namespaces",
+        "test_mpi_slow_link.py::*": "each machine is a network namespace",
         "test_sites.py::*": "each machine is a network namespace",
         "calls OtherMachine": "its name and boot are those of namespaces",
         "calls cluster": "each machine is a network namespace",

@@ -141,7 +141,11 @@ void ScriptedProbe::enter() {
   if (statement.verb == Verb::wait || statement.verb == Verb::waitall) return lane_.enter(op(), {});
   plan(statement);
   lane_.enter(op(), posts_.front());
-  for (const Post& post : std::span(posts_).subspan(1)) lane_.post(post);
+  for (const Post& post : std::span(posts_).subspan(1)) {
+    lane_.post(post);
+    if (post.action == Action::send)
+      lane_.sent(timeline::size_class(execution_.scenario().bytes(call_, rank_)));
+  }
   if (statement.verb == Verb::free) release(statement.communicator);
   if (statement.verb == Verb::allreduce || statement.verb == Verb::iallreduce) {
     segment_.arrivals.push(lane_.arrival(slot_of(statement.communicator),

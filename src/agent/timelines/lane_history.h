@@ -157,6 +157,8 @@ class LaneHistory {
   [[nodiscard]] bool fell_behind(RunTime from, RunTime to, Nanos lag_ns, Nanos waited_ns) const;
 
  private:
+  friend class MessageLog;
+
   static constexpr std::uint64_t kMostSearched = 8'192;
 
   // Empty if it has been overwritten, which shows in a time that is too new: whatever is written

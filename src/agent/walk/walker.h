@@ -10,6 +10,7 @@
 
 #include <map>
 
+#include "agent/links/link_inquiries.h"
 #include "agent/walk/path.h"
 #include "agent/walk/survey.h"
 
@@ -116,7 +117,7 @@ class Walker {
   };
 
   Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals, Surveys& surveys,
-         Placement& placement, Listener& listener);
+         LinkInquiries& links, Placement& placement, Listener& listener);
 
   void add(Walk&& walk) { queue_.push_back(std::move(walk)); }
   // Takes a Topic::walk or Topic::walked.
@@ -140,6 +141,7 @@ class Walker {
     bool previous = false;  // It waited for the barrier's previous generation.
     bool forgotten = false;
     std::optional<std::uint16_t> next_lane;  // Where the walk goes on, once the op has been judged.
+    std::optional<SlowLink> slow_link;
   };
 
   [[nodiscard]] LaneHistory* lane_of(const Walk& walk);
@@ -161,7 +163,10 @@ class Walker {
   bool ask_others(Wait& wait);
   bool on_answer(Wait& wait, const Answer& answer);
   bool look_for_absences(Wait& wait);
-  void end_wait(Wait& wait, const Answer& absences);
+  bool on_absences(Wait& wait, const Answer& absences);
+  bool look_for_slow_link(Wait& wait);
+  bool follow_slow_link(Wait& wait);
+  void end_wait(Wait& wait, const Answer::Pause* pause);
   static bool stays_on_laggard(Wait& wait, const LaneHistory& lane, Nanos waited_ns);
   void send(Topic topic, NodeId agent, const Walk& walk);
 
@@ -170,6 +175,7 @@ class Walker {
   const RunClock& clock_;
   Typicals& typicals_;
   Surveys& surveys_;
+  LinkInquiries& links_;
   const Placement& placement_;
   Listener& listener_;
   const Group& world_;

@@ -27,6 +27,7 @@ struct Start {
     each([&](Pending& request) {
       request.spent = false;
       thread.start(request.other);
+      if (request.other.posts[0].action == Action::send) thread.lane().sent(request.size);
     });
     const int result = real(args...);
     if (!thread.lane().returned()) return thread.lane().pass(), result;
