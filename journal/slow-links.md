@@ -39,3 +39,6 @@ A message that arrives just after its sender's next call looks like one that nee
 the same tag has that effect too. Counting messages would settle it, at the cost that mpi-links.md describes.
 
 Steps that stayed slow after a throttle had ended were looked for, and not seen: LAMMPS went from 5 ms a step to 32 and back to 5.
+
+A known wrong answer: packing counts as transfer. One rank that sends or receives a strided type (100,000 single bytes, 160 apart), where the others
+use contiguous data of that size, reads as a slow link. Not tried: note beside each post whether its type is contiguous, and compare only like with like.
