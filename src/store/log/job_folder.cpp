@@ -115,7 +115,7 @@ struct Shown {
   Reply inspection;
   Whereabouts whereabouts;
   JobProcesses processes;
-  [[nodiscard]] Nanos age_ns() const { return unix_now_ns() - at_unix_ns; }
+  [[nodiscard]] Nanos age_ns() const { return unix_now_ns() - std::max<Nanos>(at_unix_ns, 0); }
 };
 
 // In place, which spares the file system's metadata server a new name each second.
