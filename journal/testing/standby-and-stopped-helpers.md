@@ -22,8 +22,7 @@ In those nine, the end took 10 s, and the run read `incomplete`, with its last g
 - All three were stopped after an earlier restart (two).
 - Three were stopped in a job with two agents (one).
 
-`await_agent` continues the helpers only if the first keeper and the first agent are both held, and by the code that explains the first eight.
-It could continue their group after any 0.8 s of waiting. That is not tried. The ninth is not explained.
+`await_agent` continued the helpers only if the first keeper and the first agent were both held. It now also continues their group after any 1.5 s of waiting.
 
 ## Changed tests, by reading
 

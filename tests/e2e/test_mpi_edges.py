@@ -246,6 +246,18 @@ def test_a_job_leaves_no_stopped_keeper_or_agent_behind(lastin, edges):
 
 
 @pytest.mark.fault
+def test_a_stopped_keeper_whose_agent_has_died_costs_nothing(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 1))
+    stop_together(agent.parent())
+    agent.kill()
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=20) == 0
+    assert_all_is_saved(lastin)
+
+
+@pytest.mark.fault
 def test_a_keeper_that_is_killed_in_mpi_finalize_costs_nothing(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)

@@ -36,6 +36,9 @@ constexpr std::int64_t kBetweenLooksMs = 100;
 // In a row, since a job's processes are suspended and continued one after the other.
 constexpr int kLooksAtHeldKeeper = 18;
 constexpr int kLooksBeforeContinuing = 8;
+// A rank cannot see the first keeper's and agent's successors. By then a keeper that runs has
+// replaced a stopped agent.
+constexpr int kLooksBeforeContinuingUnseen = 15;
 
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
 int agent = -1;
@@ -327,6 +330,7 @@ AgentEnd await_agent(int limit_ms) {
   System::wake_agent();
   pollfd closing{agent, POLLRDHUP, 0};
   Waited waited;
+  int looks = 0;
   int held_looks = 0;
   for (std::int64_t left_ms = limit_ms; left_ms >= 0 && held_looks < kLooksAtHeldKeeper;
        left_ms = limit_ms - 1 - waited.ms()) {
@@ -334,7 +338,9 @@ AgentEnd await_agent(int limit_ms) {
     if (ready > 0) break;
     if (ready < 0) continue;
     held_looks = agent_is_held() && is_held(first_agent) ? held_looks + 1 : 0;
-    if (held_looks == kLooksBeforeContinuing) killpg(agent_process, SIGCONT);
+    const bool due =
+        ++looks % kLooksBeforeContinuingUnseen == 0 || held_looks == kLooksBeforeContinuing;
+    if (due && agent_process > 1) killpg(agent_process, SIGCONT);
   }
   if (closing.revents == 0) return AgentEnd::hung;
   char last = timeline::kServing;
