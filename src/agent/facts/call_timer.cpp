@@ -33,8 +33,10 @@ void CallTimer::count_exchange(const timeline::Post& post, const Group& part) {
     return;
   const std::uint64_t count = ++posts_[message ? raw(peer) : kMaxNodes + post.group];
   if (count < kLeastExchanged || !std::has_single_bit(count)) return;
-  NodeSet peers = (message ? NodeSet::of_range(peer, peer) : rank_.group(post.group).members)
-                      .without(part.members);
+  const auto members = [&] {
+    return post.group != 0 ? rank_.group(post.group).members : NodeSet();
+  };
+  NodeSet peers = (message ? NodeSet::of_range(peer, peer) : members()).without(part.members);
   if (!peers.empty() && ++exchanges_ <= kMostExchangesInPiece)
     facts_.exchanged({rank_.id(), std::move(peers), std::max<Nanos>(clock_.at(last_ticks_).ns, 0)});
 }
