@@ -5,10 +5,8 @@ set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_thread
           mpi_slow_link mpi_waits own_threads)
 # Or, but for their fault tests, on two more than their jobs keep busy.
 set(cores_of_mpi_accounts 6)
-set(cores_of_mpi_causes 6)
 set(cores_of_mpi_grown_calls 4)
 set(cores_of_mpi_states 6)
-set(cores_of_mpi_uneven_models 6)
 set(cores_of_own_threads 4)
 # These have fault tests, whose deadlines count on four cores however few they use on average.
 set(with_faults
