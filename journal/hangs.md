@@ -29,3 +29,22 @@ bounded by 32 stacks and 256 waits. The graph, which does grow with the ranks, i
 
 Matching one rank's open receive with its peer's open send seemed a way to drop waits that are complete. But the two may belong to successive steps, and the ring has no
 absolute counts. Such waits are therefore only "maybe", and a cycle through them is told only if every rank waits.
+
+## A hang of a part
+
+One call that succeeded anywhere, as in a second component or a heartbeat thread, hid every hang.
+
+| Option | Against it |
+| --- | --- |
+| Judge each component by itself | Agents do not know the components, which readers derive. It does nothing for threads. |
+| Report every rank that has been still for a second | A coupled model or an output server waits that long in every cycle, so a healthy job would send and save reports all night. |
+| The first agent follows the waits, and saves only true hangs | Its work grows with the ranks. |
+| Report each rank whose stillness has no two precedents at that place | A hang in a wait that is often long is told only after twice that length. |
+
+The last was built. The precedents are the long stretches that the agent keeps anyway. A mean would not do: a server's receive is quick a hundred times, and then long once.
+Readers drop a report whose waits all lead to ranks that go on.
+
+A rank used to be judged by any thread that waited. So a hung rank with a listener in `MPI_Recv` read as waiting. It is now judged by the thread that makes most collectives.
+
+Once, under load, a killed job's last report had lost the stack that `status` had shown. Either the dying process could not be unwound, or a helper's samples had
+overwritten the main thread's. Neither was reproduced. A rank that has not moved now keeps its last stack.

@@ -5,10 +5,11 @@
 
 namespace lastin::query {
 
-// {since_ns, duration_ns, held_up_by, cycle, waiting, unheard, summary,
+// {since_ns, duration_ns, held_up_by, cycle, waiting, unheard, still, summary,
 // groups: [{ranks, state, stack: [{function, source}], text}]}, which docs/hangs.md explains.
 // Null unless the run stood still when it was last heard of, and enough collectors answer to tell.
-Json hang_json(Reader& reader, const RunInfo& run);
+// If only a part of it did, `going_on` gets the other ranks.
+Json hang_json(Reader& reader, const RunInfo& run, NodeSet* going_on = nullptr);
 
 // For the above: a few indented lines, one for each group of like ranks. They are not yet
 // printable.

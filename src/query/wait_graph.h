@@ -10,6 +10,9 @@ struct WaitEnds {
   NodeSet cycle;    // They wait for each other, and for nobody else.
   NodeSet waiting;  // All that wait for some other rank.
   NodeSet unheard;  // Nothing is known of these, so they are in none of the above.
+  NodeSet still;    // All others.
+  // Some waits end among those, and not at a rank that goes on or is unheard.
+  bool stuck = false;
 };
 
 // `stall` names only ranks of a job of so many.

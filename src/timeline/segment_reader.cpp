@@ -125,8 +125,9 @@ bool SegmentReader::keep_again_from(const Position& position) {
 
 void SegmentReader::release() {
   const std::uint64_t end = std::max(released_, std::min(arrivals_read_, kept_from_));
-  segment_->arrivals_read.store(end, std::memory_order_release);
+  // First, since a process that had given up spilling may begin again in that very memory.
   segment_->spill.release(std::exchange(released_, end), end);
+  segment_->arrivals_read.store(end, std::memory_order_release);
 }
 
 // These two return how many items before `end` they took, or none if those are overwritten.

@@ -144,7 +144,9 @@ def chains_are_whole(history):
             yield not older or older.state == "saved", f"{answer}: a chain goes on in {older}"
         starts = {chain[0]["node"] for chain in chains if chain}
         first = record["ready_last"][0]
-        yield {(record["waited_on"] or {"node": first})["node"], first} <= starts, \
+        walked = record["cause"] or any(link["op_id"] for link in record["chain"])
+        waited_on = record["waited_on"] if walked else None
+        yield {(waited_on or {"node": first})["node"], first} <= starts, \
             f"{answer}: chains start only from {starts}"
 
 
@@ -226,9 +228,20 @@ def charged_meanwhile_ns(finals, answer, cause):
     return sum_ns
 
 
+def is_a_sum_of(count, ascending, total):
+    """Of over 32 numbers, nearly any total between the least and the most is one."""
+    if len(ascending) > 32:
+        return count <= len(ascending) \
+            and sum(ascending[:count]) <= total <= sum(ascending[-count:])
+    halves = [{(0, 0)}, {(0, 0)}]
+    for place, number in enumerate(ascending):
+        halves[place % 2] |= {(used + 1, so_far + number) for used, so_far in halves[place % 2]}
+    return any((count - used, total - so_far) in halves[1] for used, so_far in halves[0])
+
+
 def are_the_parts(record, own, common, links, shared_ns):
     """The runtime divides an op's runs between a cause on their node and one on all. It judges the
-    largest one by one, and the rest together. The node's has the whole length of each of its runs.
+    largest one by one, and samples the rest. The node's has the whole length of each of its runs.
     The two may lack `shared_ns` of the excess. A link in the fold may stand for further runs, which
     are among the rest.
     """
@@ -253,9 +266,21 @@ def are_the_parts(record, own, common, links, shared_ns):
         return further in unlisted \
             and min(typical_ns) <= beyond_ns - more_ns <= max(typical_ns) + shared_ns
 
-    return bool(unlisted) and more_ns >= -shared_ns and any(
-        is_the_nodes(some, with_rest) for count in range(len(judged) + 1)
-        for some in combinations(judged, count) for with_rest in (False, True))
+    def has_part_of_the_rest(further):
+        lengths_ns = sorted(link["duration_ns"] for link in links)
+        count = own["runs"] - further
+        if not further:
+            return is_a_sum_of(count, lengths_ns, own["duration_ns"])
+        typical_ns = [further * link["typical_ns"] for link in links]
+        return 0 < count <= len(links) and sum(lengths_ns[:count]) + min(typical_ns) \
+            <= own["duration_ns"] - more_ns \
+            <= sum(lengths_ns[-count:]) + max(typical_ns) + shared_ns
+
+    if not unlisted or more_ns < -shared_ns:
+        return False
+    return any(is_the_nodes(some, with_rest) for count in range(len(judged) + 1)
+               for some in combinations(judged, count) for with_rest in (False, True)) \
+        or len(rest) > 1 and any(map(has_part_of_the_rest, {0, *unlisted}))
 
 
 def causes_are_their_links(history):

@@ -36,6 +36,10 @@ class ColumnRecorder {
   // For a barrier whose arrivals are marks: a generation that began at `start`.
   void add_mark(const Row& row, RunTime start, Walker& walker);
   void on_walked(Walk&& walk);
+  // Whether giving that walk's generation up makes room for an unusual one.
+  static bool is_worth_shedding(const Walk& walk);
+  // For such a walk that will not be begun.
+  void shed(Generation generation);
   void on_mark(Generation generation) { account_.on_mark(generation); }
   // Hands over what is complete.
   void flush();
@@ -82,7 +86,7 @@ class ColumnRecorder {
   };
 
   static constexpr std::uint32_t kNoKey = timeline::kNoGeneration - 1;
-  enum class Depth : std::uint8_t { row, skim, full, dropped };
+  enum class Depth : std::uint8_t { row, skim, full };
 
   Usual& learn(const Row& row, Nanos duration_ns);
   bool is_sampled(const Usual& usual);
@@ -92,6 +96,8 @@ class ColumnRecorder {
   Depth choose_depth(Usual& usual, RunTime triggered);
   void start_walks(const Row& row, std::span<const Contender> ties, Usual& usual, Batch& batch,
                    bool skims, Walker& walker);
+  // Null if it has been given up. Otherwise with its place among the batch's walked records.
+  std::pair<Batch*, std::size_t> find_walked(Generation generation);
   void inquire(Batch& batch);
   void hand_over(Batch& batch, const std::string& unwalked_reason);
   std::uint64_t random();

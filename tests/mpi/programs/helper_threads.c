@@ -74,6 +74,7 @@ int main(int argc, char** argv) {
   for (int step = 0; !IS("crowd") && step < kSteps; ++step) {
     work_s -= MPI_Wtime();
     has_helper ? (void)usleep(20000) : tiles(step, rank == 1 && step >= 40 && step % 6 == 4);
+    if (IS("tiles_and_more") && rank == 0 && step >= 40 && step % 6 == 4) usleep(1500);
     work_s += MPI_Wtime();
     for (int i = 0; IS("server") && i < 3; ++i) tell_helper();
     end_step(step);
