@@ -114,6 +114,14 @@ TEST(ComponentGains, LeaveTheTimeOfACouplerThatAllWaitFor) {
   EXPECT_THAT(component_gains_ns(loads, 10), ElementsAre(3, 0, 2));
 }
 
+// Ten batches, each of which the model makes in 10 and the server writes in 8.
+TEST(RankGains, LeaveAServersWaitForItsFirstBatch) {
+  const ComponentLoad model{100, 100};
+  const ComponentLoad server{72, 72};
+  EXPECT_EQ(gain_beside_server_ns(10, model, server, 10, 100), 10);
+  EXPECT_EQ(gain_beside_server_ns(40, model, server, 10, 100), 100 - (6 + 9 * 8));
+}
+
 TEST(CutNames, KeepTheModelsOwnRoutine) {
   EXPECT_EQ(last_columns("step:80-95 (advect to mix > exchange > send)", 24),
             "step:80-95 (...e > send)");
