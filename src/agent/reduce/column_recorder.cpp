@@ -336,7 +336,7 @@ void ColumnRecorder::on_walked(Walk&& walk) {
   const auto [batch, index] = find_walked(generation);
   if (batch == nullptr) return;
   Record& record = batch->columns.walked[index];
-  auto& [under_way, leading, usual] = batch->walks[index];
+  auto& [under_way, leading, usual, spare_ns] = batch->walks[index];
   PathAccount::Walked& followed = batch->followed[index];
   if (under_way == 0) return;
   if (walk.id.chain >= record.chains.size() || !record.chains[walk.id.chain].links.empty()) {
@@ -364,6 +364,7 @@ void ColumnRecorder::on_walked(Walk&& walk) {
     walk.path.released_by(DelayedBy::barrier, Crossing{{}, Generation{raw(generation) - 1}});
   }
   const bool whole = walk.path.gaps_ns() == 0 && !(walk.skims && walk.path.folded());
+  const bool went_back = walk.path.reaches_back();
   auto [chain, causes, shares] = std::move(walk.path).finish();
   record.chains[walk.id.chain] = std::move(chain);
   if (walk.ordinary && !walk.skims) usual->stretches = walk.stretches;
@@ -376,7 +377,10 @@ void ColumnRecorder::on_walked(Walk&& walk) {
     record.other_causes.assign(std::move_iterator(causes.begin() + 1),
                                std::move_iterator(causes.end()));
   }
-  if (leading == walk.id.chain) followed = {std::move(shares), whole, followed.unusual};
+  if (leading == walk.id.chain) {
+    followed = {std::move(shares), whole, followed.unusual};
+    spare_ns = went_back ? std::optional(walk.spare_ns) : std::nullopt;
+  }
   if (--under_way > 0) return;
   const auto first = record.chains.begin() + leading;
   std::rotate(record.chains.begin(), first, first + 1);
@@ -392,6 +396,8 @@ void ColumnRecorder::inquire(Batch& batch) {
   for (std::size_t i = 0; i < batch.followed.size(); ++i) {
     batch.followed[i].dropped =
         batch.walks[i].chains > 0 || batch.dropped.contains(batch.columns.walked[i].generation);
+    if (!batch.followed[i].dropped)
+      charged_.add(batch.columns.walked[i], batch.walks[i].spare_ns, batch.followed[i].shares);
   }
   account_.inquire(batch.columns, batch.ops, batch.followed);
 }

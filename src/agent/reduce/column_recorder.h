@@ -6,6 +6,7 @@
 
 #include "agent/reduce/rows.h"
 #include "agent/reduce/walk_budget.h"
+#include "agent/walk/charged_delays.h"
 #include "agent/walk/path_account.h"
 #include "agent/walk/walker.h"
 #include "record/sink.h"
@@ -71,6 +72,7 @@ class ColumnRecorder {
     std::uint32_t chains = 0;   // That are still under way.
     std::uint32_t leading = 0;  // The one that holds the cause so far.
     Usual* usual = nullptr;
+    std::optional<Nanos> spare_ns;  // The leading one's, if it went back past the previous trigger.
   };
   struct Batch {
     RecordColumns columns;
@@ -126,6 +128,7 @@ class ColumnRecorder {
   bool sealed_ = true;
   std::uint64_t random_ = 0;
   NodeSet missing_;
+  ChargedDelays charged_;
   PathAccount account_;
 };
 

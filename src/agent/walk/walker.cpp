@@ -97,6 +97,7 @@ void Walk::charge(const Cause& cause) {
     // The rank may have had some time to spare.
     Cause part = cause;
     part.duration_ns -= std::max<Nanos>(cause.excess_ns() - (origin.slow_ns - path.named_ns()), 0);
+    spare_ns += cause.duration_ns - part.duration_ns;
     if (part.excess_ns() > 0) path.charge(part);
   }
   waited_for_ns -= std::min(cause.excess_ns(), waited_for_ns);
@@ -540,6 +541,7 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   encode(walk.origin.earliest, out);
   walk.members.encode(out);
   out.varint(walk.owed_ns);
+  out.varint(walk.spare_ns);
   for (const bool flag : {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late,
                           walk.reached_start, walk.origin.at_mark})
     out.u8(flag ? 1 : 0);
@@ -574,6 +576,7 @@ void Walker::on_message(Topic topic, ByteReader& in) {
                  length(), decode_run_time(in)};
   walk.members = NodeSet::decode(in);
   walk.owed_ns = length();
+  walk.spare_ns = length();
   for (bool* flag : {&walk.ordinary, &walk.skims, &walk.stays, &walk.hopped, &walk.began_late,
                      &walk.reached_start, &walk.origin.at_mark})
     *flag = in.u8() != 0;

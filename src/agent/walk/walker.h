@@ -55,6 +55,8 @@ struct Walk {
   NodeSet members;
   // Once it has left a rank that lagged: how much its causes must come to, for that to be right.
   Nanos owed_ns = 0;
+  // Of the delays before the previous trigger, what was more than its generation could be charged.
+  Nanos spare_ns = 0;
 
   std::uint32_t stretches = 0;
   std::uint32_t effort = 0;  // Grows with each wait that is followed.
