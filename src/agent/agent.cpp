@@ -128,7 +128,7 @@ void Agent::count_generations(const std::string& reason) try {
   if (closed_) return;
   if (inheritance_.duty == Duty::announce) return close_all(reason);
   restore_once();
-  communicators_.skim(reason, false);
+  communicators_.count(reason);
   barriers_.open_all();
   barriers_.give_up_walks(reason);
 } catch (const std::exception&) {

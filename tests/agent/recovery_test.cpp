@@ -457,6 +457,30 @@ TEST(Overload, AnAgentThatFallsEverFurtherBehindSkipsAhead) {
     EXPECT_THAT(log.dropped, testing::ElementsAre(Key(drop_text::kAgentsBehind)));
 }
 
+TEST(Overload, TheWorldsRestIsDroppedIfMakingsAreOverwrittenUnread) {
+  for (const NodeId agent : {NodeId{0}, NodeId{2}}) {
+    Scenario scenario = three_hosts(30'000, 50 * kMicro);
+    scenario.ranks = 4;
+    scenario.splits = {{1}};
+    for (const Verb verb : {Verb::split, Verb::allreduce, Verb::free})
+      scenario.step.push_back({verb, 20 * kMicro, 1});
+    const Nanos length_ns = Execution(scenario).end().ns;
+    scenario.conditions.faults = {
+        {FaultKind::pause, agent, {}, {length_ns / 10}, {length_ns / 10 * 8}}};
+    const Execution execution(scenario);
+    Ledger ledger;
+    // As if it had come round, which takes two million items.
+    const auto empty_spill = [](std::uint32_t /*rank*/, timeline::Segment& segment) {
+      std::memset(static_cast<void*>(&segment.spill), 0, sizeof(std::uint64_t));
+    };
+    EXPECT_TRUE(Job(execution, ledger, {.on_written = empty_spill, .spills = true}).finish());
+    EXPECT_EQ(ledger.breaches(), 0);
+    EXPECT_EQ(ledger.world().next, scenario.steps);
+    EXPECT_THAT(ledger.world().dropped,
+                AllOf(Not(IsEmpty()), Each(Key(HasSubstr("overwritten before it could be read")))));
+  }
+}
+
 TEST(Overload, AnAgentThatGainsGroundIsLeftToCatchUp) {
   for (const Nanos gain_ns : {kMilli, -kMilli}) {
     agent::LagWatch watch;

@@ -81,6 +81,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
       : owner_(owner), rank_(rank), slots_(owner.slots_[rank.id()]) {}
 
   void on_arrivals(const timeline::Arrivals& read) override {
+    if (is_ignored(read.communicator)) return;
     timeline::Arrivals arrivals = read;
     Slot& slot = live(arrivals.communicator);
     if (std::exchange(slot.stood_in, false) &&
@@ -112,6 +113,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
 
   void on_created(std::uint16_t index, std::uint64_t ticks,
                   const timeline::Change::Creation& creation) override {
+    if (owner_.only_world_) return;
     Communicator& made = owner_.all_[place_of(creation.id)];
     const Group& group = rank_.group(creation.members);
     if (made.serial == 0) {
@@ -136,6 +138,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
   void on_named(std::uint16_t index, std::string_view name) override {
+    if (owner_.only_world_) return;
     Communicator& named = *live(index).communicator;
     if (!leads(named) || named.reduction.group()->parent || named.made_name == "world") return;
     if (named.entered || named.whole) return;
@@ -144,6 +147,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
   void on_freed(std::uint16_t index, std::uint64_t ticks, std::uint64_t generations) override {
+    if (is_ignored(index)) return;
     const Slot slot = live(index);
     slots_[index] = {};
     Communicator& freed = *slot.communicator;
@@ -159,6 +163,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
   void on_refused(std::uint16_t index, std::uint64_t generation) override {
+    if (is_ignored(index)) return;
     Slot& slot = live(index);
     if (generation + 1 == slot.column->end()) {
       slot.stood_in = !slot.column->take_back_last();
@@ -172,6 +177,10 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
  private:
+  [[nodiscard]] bool is_ignored(std::uint16_t index) const {
+    return owner_.only_world_ && (index >= slots_.size() || slots_[index].column == nullptr ||
+                                  slots_[index].communicator->made_name != "world");
+  }
   [[nodiscard]] Slot& live(std::uint16_t index) const {
     if (index >= slots_.size() || slots_[index].column == nullptr) [[unlikely]] {
       throw Malformed("a communicator is not known");
@@ -316,6 +325,24 @@ void Communicators::skim(const std::string& reason, bool keep_some) {
   }
   forget_abandoned(kKeptRetired);
   checkpoint_if_due();
+}
+
+void Communicators::count(const std::string& reason) {
+  const auto skip_lost_changes = [&] {
+    bool any = false;
+    for (Rank& rank : ranks_.all()) any = rank.reader().skip_lost_changes() || any;
+    only_world_ = only_world_ || any;
+    return any;
+  };
+  skip_lost_changes();
+  // Each rank's loss shows only when it is read. What is left waits for the next turn.
+  for (std::size_t tries = 0; tries <= ranks_.all().size(); ++tries) {
+    try {
+      return skim(reason, false);
+    } catch (const std::runtime_error&) {
+      if (!skip_lost_changes()) throw;
+    }
+  }
 }
 
 // While they are in the cache, which makes a skim several times as quick as reading.
