@@ -1,5 +1,5 @@
-// A delay on a rank that is no member of a barrier can hold up two of its generations: one directly,
-// and the next by way of other ranks. Together they are charged no more than it lasted.
+// A delay on a rank that is no member of a barrier can hold up two of its generations: one
+// directly, and the next by way of other ranks. Together they are charged no more than it lasted.
 #pragma once
 
 #include <vector>
