@@ -33,4 +33,4 @@ A reader listed records throughout. All were held against the ranks' own logs. T
   what they take. That cause was read in the code, and not measured.
 - A successor cannot date a rank's early end before it has a clock. In the simulator it then listed that rank with one that ended a second later.
 - After two outages with kills, 21 of 360 steps said that a rank marks no steps, though all did. Their numbers and causes were right. That has [been mended](../steps-from-facts.md#marks-in-an-outage).
-- Of 2,500 seeds of random kills in the simulator, 412, 856 and 2487 charge an earlier delay twice. They do so without the kills too.
+- Of 2,500 seeds of random kills in the simulator, 412, 856 and 2487 charge an earlier delay twice. They do so without the kills too. That has [been mended](../delay-charged-twice.md).
