@@ -48,3 +48,12 @@ A rank used to be judged by any thread that waited. So a hung rank with a listen
 
 Once, under load, a killed job's last report had lost the stack that `status` had shown. Either the dying process could not be unwound, or a helper's samples had
 overwritten the main thread's. Neither was reproduced. A rank that has not moved now keeps its last stack.
+
+## Naps, idle servers and a second hang
+
+A failed poll shows only that nothing had come by then. A server that slept for 2 s between polls read as part of a deadlock, though its message had been sent meanwhile.
+Counting only young polls would make a real deadlock with such a rank come and go, and its idle time a hang. So a poll older than half a second is saved with its time,
+in a field that such a wait did not use, and the reader drops the wait if any rank has made a call since.
+The latest poll would not do: Open MPI's `MPI_Iprobe` failed once more after the message had been sent. So it is the one before.
+
+A server that waits for a file makes the same calls as one that hangs. The answer says so. `watch` compared only times, so that answer hid a later hang. It now keeps the ranks that it has named.

@@ -3,7 +3,9 @@
 A model that had not written them tested c23dbb4, 5c3679a, 854dd26 and a7126c9 on 42 jobs of four Open MPI ranks. Their work was sleep, and up to four
 jobs shared four cores. The truth was each program's own log, and for a gain a plain run without that work. Each find was seen at least twice. The rest ran once.
 
-## Found, and not mended
+## Found
+
+[hangs.md](../hangs.md) has what was done about the first three.
 
 1. **A false deadlock.** Rank 2 is an output server: it sleeps for 2 s, calls `MPI_Iprobe`, and repeats. Rank 3 waits for its `MPI_Bcast`. Ranks 0 and 1
    end their loop, send it the last message and enter a barrier of the world. `status` then says `with ranks 0-3 waiting for each other`, though rank 2 is

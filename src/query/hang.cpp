@@ -71,7 +71,8 @@ std::string hang_verdict(const JobStall& stall, const WaitEnds& ends, const RunI
     parts.emplace_back(ends.waiting.empty() ? "with no rank missing from another's call"
                                             : "and the records do not tell who held it up");
   }
-  return fmt::to_string(fmt::join(parts, ", and "));
+  return fmt::format("{}{}", fmt::join(parts, ", and "),
+                     ends.may_be_idle ? "; the others go on, so this part may only be idle" : "");
 }
 
 // Those that hold the job up come first, and then the smaller groups.
@@ -109,12 +110,12 @@ JobStall last_stall(Reader& reader, const RunInfo& run) try {
 
 }  // namespace
 
-Json hang_json(Reader& reader, const RunInfo& run, NodeSet* going_on) {
+Json hang_json(Reader& reader, const RunInfo& run, WaitEnds* found) {
   const JobStall stall = run.mpi ? last_stall(reader, run) : JobStall();
   if (stall.empty()) return {};
   const WaitEnds ends = follow_waits(stall, run.nodes);
   if (stall.partial && !ends.stuck) return {};
-  if (stall.partial && going_on != nullptr) *going_on = ends.unheard;
+  if (found != nullptr) *found = ends;
   RunInfo with_hosts = run;
   try {
     if (run.hosts.empty())
@@ -123,8 +124,7 @@ Json hang_json(Reader& reader, const RunInfo& run, NodeSet* going_on) {
     with_hosts = run;  // The ranks are still right.
   }
   const Nanos duration_ns = stall.seen_ns - stall.since_ns;
-  const std::string part =
-      stall.partial && !ends.unheard.empty() ? " in " + ranks_phrase(ends.still) : "";
+  const std::string part = ends.going_on.empty() ? "" : " in " + ranks_phrase(ends.still);
   return {{"since_ns", stall.since_ns},
           {"duration_ns", duration_ns},
           {"held_up_by", ends.holders.to_string()},
@@ -132,6 +132,7 @@ Json hang_json(Reader& reader, const RunInfo& run, NodeSet* going_on) {
           {"waiting", ends.waiting.to_string()},
           {"unheard", stall.partial ? "" : ends.unheard.to_string()},
           {"still", ends.still.to_string()},
+          {"may_be_idle", ends.may_be_idle},
           {"summary", fmt::format("stood still{} for {}, {}", part, time_text(duration_ns),
                                   hang_verdict(stall, ends, with_hosts))},
           {"groups", like_ranks_json(stall, ends, with_hosts)}};

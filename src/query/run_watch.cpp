@@ -33,17 +33,24 @@ std::pair<Json, std::string> cause_of_spell(const Source& steps, const PaceWatch
 
 }  // namespace
 
-Json RunWatch::new_hang() {
-  const Json hang = hang_json(reader_, run_);
-  if (hang.is_null()) return hung_until_ns_.reset(), Json();
-  const Nanos since_ns = hang["since_ns"];
-  const Nanos duration_ns = hang["duration_ns"];
+bool HangNews::is_news(Nanos since_ns, Nanos duration_ns, const NodeSet& culprits) {
   // A hang that spreads to further ranks dates from when they stopped.
-  const bool known = hung_until_ns_ && since_ns <= *hung_until_ns_;
-  if (!known && duration_ns < options_.stalled_ns) return {};
+  if (hung_until_ns_ && since_ns > *hung_until_ns_) forget();
+  const bool known = hung_until_ns_ && culprits.without(told_).empty();
+  const bool news = !known && duration_ns >= stalled_ns_;
+  if (news) told_.add(culprits);
   // The next look is within that.
-  hung_until_ns_ = since_ns + duration_ns + std::max(kSecond, duration_ns / 8) + kSecond / 4;
-  if (known) return {};
+  if (news || hung_until_ns_)
+    hung_until_ns_ = since_ns + duration_ns + std::max(kSecond, duration_ns / 8) + kSecond / 4;
+  return news;
+}
+
+Json RunWatch::new_hang() {
+  WaitEnds ends;
+  const Json hang = hang_json(reader_, run_, &ends);
+  if (hang.is_null()) return hangs_.forget(), Json();
+  ends.holders.add(ends.cycle);
+  if (!hangs_.is_news(hang["since_ns"], hang["duration_ns"], ends.holders)) return {};
   Json event{
       {"kind", "hang"},
       {"run", run_.name},

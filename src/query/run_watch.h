@@ -7,6 +7,22 @@
 
 namespace lastin::query {
 
+// Picks, of successive looks at a job that stands still, those to tell: the first that has lasted
+// long enough, and each such one that names a further rank.
+class HangNews {
+ public:
+  explicit HangNews(Nanos stalled_ns) : stalled_ns_(stalled_ns) {}
+
+  bool is_news(Nanos since_ns, Nanos duration_ns, const NodeSet& culprits);
+  // The job has gone on.
+  void forget() { *this = HangNews(stalled_ns_); }
+
+ private:
+  Nanos stalled_ns_;
+  std::optional<Nanos> hung_until_ns_;  // As last seen, of a hang that has been told.
+  NodeSet told_;
+};
+
 class RunWatch {
  public:
   struct Options {
@@ -34,7 +50,7 @@ class RunWatch {
   RunInfo run_;
   Options options_;
   std::function<Source()> open_steps_;
-  std::optional<Nanos> hung_until_ns_;  // As last seen, of a hang that has been told.
+  HangNews hangs_{options_.stalled_ns};
   std::optional<Source> steps_;
   std::uint64_t looks_ = 0;
   Generation next_{};

@@ -87,6 +87,16 @@ NodeSet ranks_among(WaitGraph::Vertices vertices, std::uint32_t ranks) {
   return set;
 }
 
+// What they last polled for may have been sent since. If all others are still, those wait for them.
+NodeSet ranks_due_to_poll(const JobStall& stall) {
+  NodeSet due;
+  for (const auto& [wait, waiters] : stall.waits) {
+    if (wait.kind == JobStall::Wait::Kind::any && wait.key != 0 && wait.key <= stall.since_ns)
+      due.add(waiters);
+  }
+  return due;
+}
+
 }  // namespace
 
 WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
@@ -96,10 +106,16 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
     ends.still.add(there);
     if (place.doing == JobStall::Doing::stopped) ends.holders.add(there);
   }
+  if (stall.partial) ends.going_on = ends.unheard;
+  const bool any_stopped = !ends.holders.empty();
   WaitGraph graph(ranks);
   NodeSet unsure;
-  for (const auto& [wait, waiters] : stall.waits) {
-    graph.add(wait, waiters, stall.partial ? ends.unheard : NodeSet());
+  const NodeSet due_to_poll = ends.unheard.empty() ? ranks_due_to_poll(stall) : NodeSet();
+  for (const auto& [wait, all] : stall.waits) {
+    const NodeSet waiters =
+        wait.kind == JobStall::Wait::Kind::collective ? all : all.without(due_to_poll);
+    if (waiters.empty()) continue;
+    graph.add(wait, waiters, ends.going_on);
     if (wait.kind >= JobStall::Wait::Kind::maybe_peer) unsure.add(waiters);
   }
   for (std::uint32_t rank = 0; rank < ranks; ++rank) {
@@ -119,6 +135,7 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
     }
   }
   ends.stuck = any_cycle || !ends.holders.empty();
+  ends.may_be_idle = !ends.going_on.empty() && !any_cycle && !any_stopped;
   return ends;
 }
 

@@ -44,7 +44,9 @@ struct JobStall {
       any          // For some of `among`.
     };
     Kind kind{};
-    std::int64_t key = 0;  // A peer's rank less the waiter's, or what names a collective.
+    // A peer's rank less the waiter's, or what names a collective. For `any`, 0 or the time since
+    // which a rank that seldom polls may have missed a message.
+    std::int64_t key = 0;
     NodeSet among;
     auto operator<=>(const Wait&) const = default;
   };

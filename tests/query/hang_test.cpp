@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "mpi_sim/job.h"
+#include "query/run_watch.h"
 #include "query/wait_graph.h"
 #include "support/seeds.h"
 
@@ -239,6 +240,45 @@ TEST(WaitGraph, AWaitThatARankWhichGoesOnCanEndIsNoHang) {
   stall.waits = {{{WaitKind::peer, 2}, from_to(0, 0)}};
   EXPECT_FALSE(query::follow_waits(stall, 3).stuck);
   EXPECT_EQ(decode_job_stall(encode_job_stall(stall), 3), stall);
+}
+
+// Ranks 0 and 1 have sent to rank 2 and entered a barrier. Rank 3 waits for its broadcast.
+TEST(WaitGraph, ARankIsInNoDeadlockUntilItHasPolledAgain) {
+  for (const Nanos polled_ns : {9 * kSecond, 11 * kSecond}) {
+    JobStall stall{.since_ns = 10 * kSecond};
+    stall.places[{JobStall::Doing::in_call}] = from_to(0, 3).without(from_to(2, 2));
+    stall.places[{JobStall::Doing::polling}] = from_to(2, 2);
+    stall.waits = {{{WaitKind::collective, 1, from_to(0, 3)}, from_to(0, 1)},
+                   {{WaitKind::collective, 2, from_to(2, 3)}, from_to(3, 3)},
+                   {{WaitKind::any, 0, from_to(0, 3)}, from_to(2, 2)},
+                   {{WaitKind::any, polled_ns, from_to(0, 3)}, from_to(2, 2)}};
+    const query::WaitEnds ends = query::follow_waits(stall, 4);
+    EXPECT_EQ(ends.holders.to_string(), polled_ns < stall.since_ns ? "2" : "");
+    EXPECT_EQ(ends.cycle.to_string(), polled_ns < stall.since_ns ? "" : "0-3");
+  }
+}
+
+TEST(WaitGraph, APartThatWaitsOutsideMpiMayBeIdleWhileOthersGoOn) {
+  for (const JobStall::Doing doing : {JobStall::Doing::blocked, JobStall::Doing::stopped}) {
+    JobStall stall{.partial = true};
+    stall.places[{JobStall::Doing::in_call}] = from_to(0, 0);
+    stall.places[{doing}] = from_to(1, 1);
+    stall.waits[{WaitKind::peer, 1}] = from_to(0, 0);
+    EXPECT_EQ(query::follow_waits(stall, 3).may_be_idle, doing == JobStall::Doing::blocked);
+    EXPECT_FALSE(query::follow_waits(stall, 2).may_be_idle);
+  }
+}
+
+TEST(HangNews, ASecondCulpritIsToldOnceWhileTheFirstHangLasts) {
+  query::HangNews news(4 * kSecond);
+  std::vector<int> told;
+  for (int second = 1; second < 30; ++second) {
+    // Rank 1 stops at second 10, and a rank that only waits at 20.
+    const int since = (second - 1) / 10 * 10;
+    if (news.is_news(since * kSecond, (second - since) * kSecond, from_to(since == 0 ? 2 : 1, 2)))
+      told.push_back(second);
+  }
+  EXPECT_THAT(told, testing::ElementsAre(4, 14));
 }
 
 TEST(WaitGraph, AnIrregularMeshIsBoundedAndKeepsItsHolder) {

@@ -18,6 +18,8 @@ using WaitKind = JobStall::Wait::Kind;
 constexpr std::uint64_t kEntriesWithRequests = 2'048;
 // A thread that fell silent so long before the main one is a helper, which may always be waiting.
 constexpr Nanos kIdleThreadNs = kSecond;
+// A younger poll came after the calls of all ranks that count as still.
+constexpr Nanos kNapNs = kSecond / 2;
 // No key of a timeline's is negative.
 constexpr std::int64_t kKeyOfFinalize = -1;
 
@@ -57,8 +59,11 @@ class LaneTail {
     if (op_ == 0 || last().post().action >= timeline::Action::leave) return false;
     return site_ == nullptr || !(site_->call.empty() || starts_a_request(site_->call));
   }
+  [[nodiscard]] std::uint64_t polled_ticks() const {
+    return lane_->polled_ticks.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] bool polls(std::uint64_t now_ticks) const {
-    return lane_->polled_ticks.load(std::memory_order_relaxed) > std::midpoint(ticks(), now_ticks);
+    return polled_ticks() > std::midpoint(ticks(), now_ticks);
   }
   [[nodiscard]] const SiteName* site() const { return site_; }
   [[nodiscard]] bool in_team() const { return site_ != nullptr && site_->in_team; }
@@ -214,8 +219,8 @@ bool is_habit(Rank& rank, const LaneTail& tail, const RunClock& clock) {
   return precedents == 2;
 }
 
-JobStall stall_of_thread(Rank& rank, const LaneTail& tail, const NodeSet& world, HostView& host,
-                         const RunClock& clock) {
+JobStall stall_of_thread(Rank& rank, std::uint64_t earlier_poll_ticks, const LaneTail& tail,
+                         const NodeSet& world, HostView& host, const RunClock& clock) {
   const std::uint64_t now_ticks = clock.horizon_ticks();
   const std::uint64_t last_ticks = tail.ticks();
   if (last_ticks >= now_ticks) return {};
@@ -234,6 +239,11 @@ JobStall stall_of_thread(Rank& rank, const LaneTail& tail, const NodeSet& world,
   } else if (tail.polls(now_ticks)) {
     place = {Doing::polling};
     waits = waits_of(rank, tail, world);
+    // A library may look before it makes progress, so one poll can miss what has long been sent.
+    const RunTime polled =
+        clock.at(tail.index() == rank.main_lane() ? std::max(earlier_poll_ticks, last_ticks)
+                                                  : tail.polled_ticks());
+    if (clock.horizon() - polled > kNapNs) waits.insert({WaitKind::any, polled.ns, world});
   } else if (now_ticks - last_ticks > 2 * tail.usual_work_ticks()) {
     place = place_at_work(rank, tail, host, clock);
   } else {
@@ -247,20 +257,25 @@ JobStall stall_of_thread(Rank& rank, const LaneTail& tail, const NodeSet& world,
 
 }  // namespace
 
-JobStall stall_of(Rank& rank, const NodeSet& world, HostView& host, const RunClock& clock) {
+JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& world,
+                  HostView& host, const RunClock& clock) {
   const std::vector<LaneTail> tails = tails_of(rank);
   if (tails.empty()) return {};
-  return stall_of_thread(rank, leading_thread(rank, tails, world, clock), world, host, clock);
+  return stall_of_thread(rank, earlier_poll_ticks, leading_thread(rank, tails, world, clock), world,
+                         host, clock);
 }
 
-JobStall unusual_stall_of(Rank& rank, const NodeSet& world, HostView& host, const RunClock& clock) {
+JobStall unusual_stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& world,
+                          HostView& host, const RunClock& clock) {
   const std::vector<LaneTail> tails = tails_of(rank);
   const auto team_goes_on = [&](const LaneTail& tail) {
     return tail.in_team() && clock.horizon() - clock.at(tail.ticks()) < kIdleThreadNs / 2;
   };
   if (tails.empty() || std::ranges::any_of(tails, team_goes_on)) return {};
   const LaneTail& tail = leading_thread(rank, tails, world, clock);
-  return is_habit(rank, tail, clock) ? JobStall() : stall_of_thread(rank, tail, world, host, clock);
+  return is_habit(rank, tail, clock)
+             ? JobStall()
+             : stall_of_thread(rank, earlier_poll_ticks, tail, world, host, clock);
 }
 
 }  // namespace lastin::agent

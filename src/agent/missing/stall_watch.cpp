@@ -71,16 +71,20 @@ void StallWatch::review(const NodeSet& silent_agents) {
 void StallWatch::review_ranks() {
   auto watched = watched_.begin();
   for (Rank& rank : ranks_.all()) {
-    auto& [stillness, unusual] = *watched++;
+    auto& [stillness, unusual, latest_poll_ticks, earlier_poll_ticks] = *watched++;
     if (rank.lanes().empty()) continue;
     const Stillness::Turn turn =
         stillness.take_turn(rank.lanes()[rank.main_lane()].entries(), clock_.horizon());
+    const auto& polled_ticks = rank.reader().segment().lanes.at(rank.main_lane()).polled_ticks;
+    if (turn != Stillness::Turn::moved && polled_ticks != latest_poll_ticks)
+      earlier_poll_ticks = std::exchange(latest_poll_ticks, polled_ticks);
     if (turn == Stillness::Turn::still) continue;
     const JobStall before = std::exchange(unusual, {});
     changed_ |= !before.empty();
     if (turn == Stillness::Turn::moved) continue;
-    unusual = keeping_stack(
-        unusual_stall_of(rank, placement_.world().members, ranks_.host(), clock_), before);
+    unusual = keeping_stack(unusual_stall_of(rank, earlier_poll_ticks, placement_.world().members,
+                                             ranks_.host(), clock_),
+                            before);
     changed_ |= !unusual.empty();
   }
 }
@@ -90,7 +94,8 @@ void StallWatch::look() {
   own_ = {};
   auto watched = watched_.begin();
   for (Rank& rank : ranks_.all()) {
-    const JobStall one = stall_of(rank, placement_.world().members, ranks_.host(), clock_);
+    const JobStall one = stall_of(rank, watched->earlier_poll_ticks, placement_.world().members,
+                                  ranks_.host(), clock_);
     if (one.empty()) return void(own_ = {});
     own_.add(keeping_stack(one, (watched++)->unusual));
   }

@@ -51,6 +51,9 @@ class StallWatch {
   struct WatchedRank {
     Stillness stillness;
     JobStall unusual;
+    // Of its main thread, as turns have seen them while it was still.
+    std::uint64_t latest_poll_ticks = 0;
+    std::uint64_t earlier_poll_ticks = 0;
   };
   // Of an agent and those below it.
   struct Report {
