@@ -132,10 +132,10 @@ double first_wait_ns(const Source& source, Period period) {
   return static_cast<double>(others_ns);
 }
 
-// The window in which the set-up ends, or the one in which the steps do.
+// The window in which the set-up ends, or the steps do, or both.
 class LoopEdge {
  public:
-  // `inner` is beside it, among the steps.
+  // `inner` is beside it, among the steps. It is empty if they all lie in this window.
   LoopEdge(const Source& source, const RunTotals& totals, std::size_t nodes, Period whole,
            Period part, Period inner)
       : part_(part),
@@ -150,7 +150,7 @@ class LoopEdge {
     };
     std::unordered_set<std::uint64_t> of_loop;
     totals.each_of_nodes({inner}, [&](const TotalsWindow& window) {
-      if (Period::of(window).share_in(whole) > 0.5) return;
+      if (inner.length_ns() == 0 || Period::of(window).share_in(whole) > 0.5) return;
       for (const Label& op : window.ops) of_loop.insert(op.hash());
       for (const OpTotals& row : window.rows) {
         if (raw(row.node) < nodes) usual_[raw(row.node)].add(times_of(row));
@@ -234,10 +234,8 @@ std::vector<NodeTimes> range_times(const Source& source, const RunTotals& totals
     if (part.length_ns() >= whole.within(recorded).length_ns()) {
       const Nanos mixed_ns = whole.length_ns() - part.length_ns();
       // Step logs in released stores give the answers that they gave.
-      if (!source.derived || windows.size() == 1 ||
-          static_cast<double>(mixed_ns) < kLeastSetUpShare * range_ns)
-        continue;
-      const Nanos reach_ns = std::max(whole.length_ns(), kSecond) / 2;
+      if (!source.derived || static_cast<double>(mixed_ns) < kLeastSetUpShare * range_ns) continue;
+      const Nanos reach_ns = windows.size() == 1 ? 0 : std::max(whole.length_ns(), kSecond) / 2;
       if (part.from_ns > whole.from_ns) {
         LoopEdge(source, totals, nodes, whole, part, {whole.to_ns, whole.to_ns + reach_ns})
             .add_to(times);
