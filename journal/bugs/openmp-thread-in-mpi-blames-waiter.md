@@ -32,3 +32,9 @@ Of 400 steps, none then had the call's time on the master. The case `tiles_and_m
 
 In the others, the late thread's op was held against its own usual length, which takes in its idling. It is now also late by what it outlasts the master's usual end.
 A thread that neither calls MPI nor marks a region writes nothing, so without a sample its delay stays on the op that holds the parallel region.
+
+## A sample of the second delay
+
+`tiles_and_more` still failed now and then. In the kept store the master's only sample was in its own sleep, after the thread's call had ended, and that
+outvoted the wait: 2.8 ms went to "all ranks". Samples of serial code after the call now have no say. One inside the parallel region still has, since
+the master had then not joined yet. The case `tiles_and_sampled` makes the second delay long enough to be sampled.

@@ -31,9 +31,9 @@ def most_own_ns(witness, step):
     return marks.arrived.wall_ns - joining_ns - max(in_mpi_ns, 0)
 
 
-@pytest.mark.parametrize("case", ["tiles", "tiles_and_more"])
+@pytest.mark.parametrize("case", ["tiles", "tiles_and_more", "tiles_and_sampled"])
 def test_a_short_wait_for_a_thread_in_mpi_leads_to_the_late_rank(lastin, run, case):
-    """In the second, rank 0 is then late by itself too."""
+    """In the second, rank 0 is then late by itself too, and in the third that gets a sample."""
     run(case)
     records, witness = saved(lastin), Witness(lastin.folder, 2)
     late = range(40, 100, 6)

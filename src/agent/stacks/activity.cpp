@@ -216,7 +216,12 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
   }
   if (!latest) return std::nullopt;
   Samples samples(rank, lane_index, work, typical_ns, host, clock);
-  const std::vector<Trace> traces = samples.traces(false);
+  std::vector<Trace> traces = samples.traces(false);
+  // Serial code that runs after the call does not show what the thread did during it.
+  std::erase_if(traces, [&](const Trace& trace) {
+    return trace.into_run_ns > latest->call->to - work.from && !trace.waits_for_team &&
+           trace.team_frames == 0;
+  });
   // A short wait has no sample. But a parallel region cannot end before a call that is made in it.
   const SiteName* const site = rank.op(latest->call->op).kind->to;
   const bool waited =
