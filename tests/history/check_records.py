@@ -335,14 +335,31 @@ def passes_for_jitter(record, node, delay_ns):
         for link in record["chain"])
 
 
+def outdone_by_a_stall(history, answer, delayed):
+    """Whether the first cause outweighs the delay, and the program's own clock shows such a loss
+    besides. If the peers ran long too, the delay is two causes, and it need only outweigh each."""
+    causes, delay_ns = answer.record["causes"], delayed["delay_ns"]
+    if not causes:
+        return False
+    before = history.triggers[answer.key][answer.generation - 1].values()
+    lost_ns = history.triggered_at(answer.key, answer.generation) + history.slack \
+        - max(node["ready"][0] for node in before) \
+        - history.launchers[answer.key[0]][0]["work_ns"] - delay_ns
+    listed_ns = sum(one["excess_ns"] for one in causes
+                    if (one["kind"], one["node"]) == ("op", delayed["node"]))
+    first_ns = causes[0]["excess_ns"]
+    return max(first_ns, listed_ns) > 0.9 * delay_ns \
+        and max(one["excess_ns"] for one in causes) == first_ns < 2 * lost_ns
+
+
 def delays_are_the_cause(history):
     for answer, record, seen in witnessed(history):
         last, gap = surely_last(history, seen)
         settled = record["triggered_ns"] > 2 * SECOND and answer.generation >= 40
         if last["delay_ns"] and gap > 0 and settled and record["verdict"] == "clear":
-            cause = record["cause"] or {"kind": None, "node": None, "excess_ns": 0}
+            cause = record["cause"] or {"kind": None, "node": None}
             yield (cause["kind"], cause["node"]) == ("op", last["node"]) \
-                or cause["excess_ns"] > 0.9 * last["delay_ns"] \
+                or outdone_by_a_stall(history, answer, last) \
                 or history.drowns(answer.key, answer.generation, last["delay_ns"]) \
                 and passes_for_jitter(record, last["node"], last["delay_ns"]), \
                 f"{answer}: node {last['node']} was delayed, but the cause is {record['cause']}"
