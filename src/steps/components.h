@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "record/facts.h"
+#include "base/node_set.h"
 
 namespace lastin {
 
@@ -25,7 +25,6 @@ struct RankActivity {
   std::vector<WorkByOp> work;  // By rank.
   // By barrier, where its path is known: the other ranks that its members keep waiting for.
   std::map<std::string, NodeSet> awaited;
-  std::vector<Exchange> exchanges;
 };
 
 struct ComponentFacts {

@@ -7,7 +7,6 @@
 
 #include "agent/timelines/ranks.h"
 #include "blame/split.h"
-#include "record/record.h"
 
 namespace lastin::agent {
 
@@ -36,10 +35,9 @@ struct SeldomAnswer {
   struct Work {
     NodeId rank{};
     Nanos sum_ns = 0;
-    std::uint64_t op = 0;              // That took most,
-    Nanos op_ns = 0;                   // in all
-    Nanos run_ns = 0;                  // and in its mean run.
-    std::optional<ThreadState> state;  // Only of the busiest.
+    std::uint64_t op = 0;  // That took most,
+    Nanos op_ns = 0;       // in all
+    Nanos run_ns = 0;      // and in its mean run.
 
     void add(std::uint64_t of, Nanos time_ns, std::uint64_t runs);
   };

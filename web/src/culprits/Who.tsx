@@ -4,10 +4,9 @@ import { Blamed, OpTime } from "../api";
 import { Name, NodeWord, opName, Source } from "../parts";
 import { Fields } from "../route";
 
-export type Subject = Pick<Blamed, "node" | "host" | "hosts" | "nodes" | "kind" | "op" | "source">;
+export type Subject = Pick<Blamed, "node" | "host" | "nodes" | "kind" | "op" | "source">;
 
-export function filterOf({ node, host, hosts, kind, op }: Subject): Fields {
-  if (hosts) return { kind: "message" };
+export function filterOf({ node, host, kind, op }: Subject): Fields {
   if (node !== undefined) return { node };
   return kind ? { kind, op: kind === "op" ? op : null } : { host: host ?? "" };
 }
@@ -21,8 +20,7 @@ export function Who({
   href?: string;
   brief?: boolean;
 }): JSX.Element {
-  const { node, nodes, kind, op, source } = who;
-  const host = who.hosts?.join(" or ") ?? who.host;
+  const { node, host, nodes, kind, op, source } = who;
   const word = useContext(NodeWord);
   const name =
     node !== undefined ? `${word} ${node}` : kind ? opName(kind, op, word) : host || "unknown host";
