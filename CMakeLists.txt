@@ -20,6 +20,10 @@ if(LASTIN_SANITIZER)
   # GCC's guess goes wrong on instrumented std::optional. The release build keeps the warning.
   add_compile_options(-Wno-maybe-uninitialized)
   add_link_options(-fsanitize=${LASTIN_SANITIZER})
+  # UBSan's data has millions of pointers, and relocating them would be most of a command's time.
+  if(LASTIN_SANITIZER MATCHES undefined)
+    add_link_options($<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-no-pie>)
+  endif()
 endif()
 
 option(LASTIN_PORTABLE "Need no C++ library of the machine that runs it, as in the archive" OFF)
@@ -52,7 +56,13 @@ if(BUILD_TESTING)
 endif()
 foreach(part IN LISTS parts)
   cmake_path(GET part PARENT_PATH folder)
-  add_subdirectory(${folder})
+  cmake_path(RELATIVE_PATH folder)
+  # Tests run only the benchmarks of these two folders.
+  if(LASTIN_SANITIZER AND folder MATCHES "^bench/" AND NOT folder MATCHES "/(night|store)$")
+    add_subdirectory(${folder} EXCLUDE_FROM_ALL)
+  else()
+    add_subdirectory(${folder})
+  endif()
 endforeach()
 
 include(cmake/install.cmake)

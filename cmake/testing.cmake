@@ -26,7 +26,8 @@ endforeach()
 #
 # Within a phase, the longest test in tests/times.txt starts first. A test books half as many cores
 # again as it used there, for its bursts, up to N. It books N if it is FIXED, TIMED or new.
-# One that is SIMULATED judges no real time, so it may be slowed, and has that label too.
+# One that is SIMULATED judges no real time, so it may be slowed, and has that label too. Any other
+# that books by its use has the label `light`.
 # A SUITE other than the build's own needs downloads, so ctest runs it only with `-C variants`.
 function(lastin_queue name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "FIXED;TIMED;ALONE;SIMULATED" "KIND;CORES;SUITE"
@@ -71,6 +72,8 @@ function(lastin_queue name)
                                           COST ${wall_s} TIMEOUT 1200 ENVIRONMENT "${environment}")
   if(arg_SIMULATED)
     set_property(TEST ${name} APPEND PROPERTY LABELS simulated)
+  elseif(NOT (arg_FIXED OR arg_TIMED OR arg_ALONE))
+    set_property(TEST ${name} APPEND PROPERTY LABELS light)
   endif()
   # ctest fills free cores with whatever fits, so a wider test than the rest would wait for the
   # queue's end. Such tests go first, and each hands its cores to the next. The lightest leads,
@@ -86,14 +89,18 @@ function(lastin_queue name)
   endif()
 endfunction()
 
-# lastin_test(NAME LIBRARY... [SHARDS N] [SIMULATED]): the GoogleTest program NAME_test, from this
-# folder's sources. A slow one is split into N shards, which run side by side.
+# lastin_test(NAME LIBRARY... [SHARDS N] [SIMULATED] [RUNS PROGRAM...]): the GoogleTest program
+# NAME_test, from this folder's sources. A slow one is split into N shards, which run side by side.
 function(lastin_test name)
-  cmake_parse_arguments(arg SIMULATED SHARDS "" ${ARGN})
+  cmake_parse_arguments(arg SIMULATED SHARDS RUNS ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock
                                              ${arg_UNPARSED_ARGUMENTS})
+  # With add_dependencies(), its sources would not be compiled until those programs were linked.
+  foreach(program IN LISTS arg_RUNS)
+    set_property(TARGET ${name}_test APPEND PROPERTY LINK_DEPENDS $<TARGET_FILE:${program}>)
+  endforeach()
   set(test COMMAND $<TARGET_FILE:${name}_test> --gtest_brief=1 KIND unit CORES 1)
   if(arg_SIMULATED)
     list(APPEND test SIMULATED)

@@ -30,6 +30,10 @@ also gives it its baselines, and under a solver up to 49,152 arrivals.
 | An agent stopped for 60 s of 90, at 100,000 a second | The rest pending | 3.13 million saved, 6.15 million dropped, none pending |
 | Eight hosts and 200 random faults, at 40 a second (`tests/history/night.py`) | | None dropped. Saving again after 0.60 s at the median, and 1.41 s at most. |
 | The same with no work in a step, which on four shared cores made about 2,000 a second | | None dropped; 0.71 s and 1.31 s |
+| At 40 a second, with keepers killed along with their agents too | | None dropped; 0.39 s and 0.63 s |
+| The same with a core for each rank and shared memory (`--fast`), at 117,000 a second | | 0.11% of 30 million dropped; 0.44 s and 1.27 s |
+
+The first run of that last row read 3.36 s and 5.19 s, and so failed. It watched by `lastin runs`, which by then took 2 s a call. It now lists one generation, which takes 10 ms.
 
 ## What was wrong at first
 
@@ -48,7 +52,26 @@ also gives it its baselines, and under a solver up to 49,152 arrivals.
 - An unusual generation was walked in full or dropped. With half a core for that, on two busy cores, a healthy run with 1,000 communicators lost 22%, and one with 2,000 lost 60%, where
   the last release had saved all, seconds late. A larger budget only moves that limit, since full walks cost the square of the count. They now skim first.
 
+## A keeper that dies with its agent
+
+Nothing started them again, and barriers rooted on that host read `pending` for ever.
+
+| Option | Verdict |
+| --- | --- |
+| Another host marks the rest as dropped. | It cannot know what the dead writer had sent to one collector, nor the generations of communicators that it has no part in. |
+| A rank holds the redo logs and starts a new keeper. | It alone would outlive `pkill -9 lastin`. But it must spawn in mid-run, hold all its host's timelines, and watch for the keeper's end. Weighed by reading, and not built. |
+| A sleeping fork of the keeper waits for the end of a pipe that only keeper and agent hold. | Chosen. That end proves both dead, so there is still one author. It has its own name and command line, so `pkill -9 -f lastin-agent` spares it. |
+
+The standby's copy of the epoch is stale, so that is now in a redo log. Forking a new standby before each agent would have left a moment with none, just after a kill.
+It stays in the keeper's process group, since killing that is how a rank ends an agent that hangs.
+
+## Totals
+
+A successor threw the open window away, on every host, and windows on their way to the first agent were lost. The ranks' sums outlive it, so it needs only their values at the window's start.
+Windows are sent again until the fixes say that the first agent has had them for 5 s, and the writer notes each rank's last one together with the entry, and so takes it once.
+An acknowledgement for each window would have been one more message in a healthy job. Time off the CPU is summed by the agent, from a ring of 4,096 marks, so it is written down every 2 s.
+
 ## What is left
 
-Each host's open window of totals is lost with an epoch, and reads as not known. A step with no collective is walked once, so the few that
-were on their way are dropped. Nothing starts a keeper that is killed together with its agent.
+A step with no collective is walked once, so the few that were on their way are dropped. If a keeper, its agent and its standby die at once, that host is lost.
+[agent-overload.md](agent-overload.md) has what happens when agents are too slow.

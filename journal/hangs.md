@@ -29,3 +29,31 @@ bounded by 32 stacks and 256 waits. The graph, which does grow with the ranks, i
 
 Matching one rank's open receive with its peer's open send seemed a way to drop waits that are complete. But the two may belong to successive steps, and the ring has no
 absolute counts. Such waits are therefore only "maybe", and a cycle through them is told only if every rank waits.
+
+## A hang of a part
+
+One call that succeeded anywhere, as in a second component or a heartbeat thread, hid every hang.
+
+| Option | Against it |
+| --- | --- |
+| Judge each component by itself | Agents do not know the components, which readers derive. It does nothing for threads. |
+| Report every rank that has been still for a second | A coupled model or an output server waits that long in every cycle, so a healthy job would send and save reports all night. |
+| The first agent follows the waits, and saves only true hangs | Its work grows with the ranks. |
+| Report each rank whose stillness has no two precedents at that place | A hang in a wait that is often long is told only after twice that length. |
+
+The last was built. The precedents are the long stretches that the agent keeps anyway. A mean would not do: a server's receive is quick a hundred times, and then long once.
+Readers drop a report whose waits all lead to ranks that go on.
+
+A rank used to be judged by any thread that waited. So a hung rank with a listener in `MPI_Recv` read as waiting. It is now judged by the thread that makes most collectives.
+
+Once, under load, a killed job's last report had lost the stack that `status` had shown. Either the dying process could not be unwound, or a helper's samples had
+overwritten the main thread's. Neither was reproduced. A rank that has not moved now keeps its last stack.
+
+## Naps, idle servers and a second hang
+
+A failed poll shows only that nothing had come by then. A server that slept for 2 s between polls read as part of a deadlock, though its message had been sent meanwhile.
+Counting only young polls would make a real deadlock with such a rank come and go, and its idle time a hang. So a poll older than half a second is saved with its time,
+in a field that such a wait did not use, and the reader drops the wait if any rank has made a call since.
+The latest poll would not do: Open MPI's `MPI_Iprobe` failed once more after the message had been sent. So it is the one before.
+
+A server that waits for a file makes the same calls as one that hangs. The answer says so. `watch` compared only times, so that answer hid a later hang. It now keeps the ranks that it has named.

@@ -40,7 +40,40 @@ of timed ones. The queue is bound by bookings, not by CPU: for minutes the machi
 
 `nice` was chosen over `SCHED_IDLE`, since the kernel wakes threads on a core that runs the latter as readily as on an idle one.
 
+## The second whole run
+
+It took 29.6 minutes, so those estimates were wrong: 390 s of builds, 1,013 s of untimed tests and 372 s of timed ones. ctest gives freed
+cores to whatever fits, so once a booking of four had been split among small tests, it stayed split until they ran out. All cores were
+busy for most of eight minutes, and then two thirds were idle for nine. Builds and untimed tests used 32,000 core-seconds, or 16.5
+minutes of all cores. So no order of the queue could have reached 20 minutes.
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| Under ASan, `lastin` had 56 MB of data with 2 million relocations. The schedules, whose readers start it all the time, used 16 cores. | Executables are linked with `-no-pie`, and a command defines only its own flags. | A short `why` took 131 ms of CPU, and now 59. Under TSan, 56 and 39. |
+| Three test programs were compiled only once `lastin` was linked. | Only their link waits. | The builds' last 45 s, on three cores |
+| The sanitizers' builds had benchmarks that no test runs. | They are built on request. | About 500 core-seconds |
+| Small tests first, and fault tests last | Small tests have a ctest of their own, on a third of the cores. The archive is compiled beside them. | With the next row, 235 s of the queue and about 50 s of the builds |
+| Cases with no fault booked four cores with their file. | In ten files the fault tests have a mark. | |
+| Timed tests kept 8 of 32 cores busy. | Those with no fault have two cores more than their ranks. | 66 s |
+
+The seconds are from `.ci/run` with each test replaced by a sleep of its old length, with seven of the ten files split. It showed
+that every test runs once. It cannot show how tests slow each other.
+
+## What did not pay
+
+Compile times are of four files of `src/query` as one unit, on a busy machine.
+
+| Option | Measured | Why not |
+| --- | --- | --- |
+| `-Og` under ASan | 54 s became 33 | It changes the fault tests' build. |
+| ASan's checks as calls | 54 s became 45 | The same |
+| GCC without garbage collection | 54 s became 50 | Gigabytes for each of 80 compilers |
+| Precompiled standard headers | 0.9 s less for a small file | About 20 s of the gate, and it hides missing includes. |
+| TSan's runtime linked statically | No change | |
+| The release build in units of eight files | Not run; 50 s by estimate | Nothing else checks that each file compiles alone. |
+| Release tests beside the sanitizers' compilers | Not run; 100 s by estimate | They have the tightest deadlines, and would have no idle core. |
+
 ## What is left
 
-Booking two cores for a fault test would gain four minutes. Their deadlines were set with four, so those were kept. Giving the other
-cases of their files a smaller booking would gain under a minute, since the fault cases take most of the time.
+The gate is now bound by CPU as much as by bookings. It needs less work: the four builds take 10,000 core-seconds, and the simulators
+under ThreadSanitizer 2,250.

@@ -25,12 +25,26 @@ Under MPI the peers' times travel as a histogram, which hosts merge in bounded s
 
 ## Two causes for one op on the runtime
 
-Peers are asked about a cause's eight largest runs, and the others are divided like the least of those. The node's cause keeps its runs' whole length, and takes the common part as typical.
+Peers are asked about a cause's eight largest runs and a sample of the rest. The node's cause keeps its runs' whole length, and takes the common part as typical.
 So it is still the sum of links, which subtracting [had broken](bugs/cause-is-less-than-its-links.md). The same now takes out time that an earlier record charged to another node.
 
 No span is stored. Readers get a cause's spans from its chain, so the format is unchanged.
 
 In `OneDelay`, 4 of the 2,000 runs of seeds 0 to 999 failed before, and the two of seed 915 still do.
+
+## A node that has fallen behind
+
+Four nodes lost 20 ms in each of twelve runs with no message between them, and one lost 10 ms more each time. A peer answered with the run that overlapped most,
+so that node's last runs met healthy ones, and it was charged 180 ms for 120. These were weighed on examples, and the last was built.
+
+| Hold it against | Fails when |
+| --- | --- |
+| The peers' sum over the same time | The spell is one of time, such as a slow file system: a slow node makes fewer runs in it, and is charged a fifth of its loss. |
+| The peers' k-th long run since the chain began | Each generation's chain has only one of the runs. |
+| The longer of the run at that time and the one with that count | A peer's one long run excuses two: the node's own delay at that time, and its share later. |
+| The one with that count, unless the one at that time fits twice as well, and each only once (`RunMatcher`) | Nodes run the op unequally often, or lose under a millisecond a run. Then only the time counts, as before. |
+
+A count is made only for a run that lost a millisecond. In a summary it takes the place of the peer, which an op does not have, so healthy messages are no longer.
 
 ## What went wrong on the way
 

@@ -34,7 +34,33 @@ that may be read-only.
 
 The usual step was a running sample, which depends on the whole past. Now each block of steps learns it afresh from up to 64 steps before it.
 
-The price is that a set-up loop of over 5 s keeps the name `step`, even against marks that follow it. Letting later marks win would renumber what a live reader has seen.
+A run whose logs were not closed gets no guess from its end, since `recover` may bring more. Asking the launcher whether a file waits was weighed, but a file is left only if the
+collectors are down, and then its note is lost too.
+
+## Marks after a long set-up
+
+A set-up loop of over 5 s used to keep the name `step` against the marks that followed it. Real models set up for minutes.
+
+| Option | Outcome |
+| --- | --- |
+| Later marks win | It renumbers what a live reader has seen. |
+| No guess for a program that refers to `lastin_step` | One whose marks are switched off has no live steps. |
+| Such a program's guess has a name of its own, as `step@main:12` | Chosen. It is the default until a mark comes. The price is that, with marks switched off, the word `step` works only once the run is over. |
+
+If such a run is killed, and its first marks lie in a file for `recover`, `step` does change. Waiting for closed logs would take the word from every killed run with its marks off.
+
+## Marks in an outage
+
+The first agent took 2 s of silence to mean that a rank had ceased to mark. A host that was away looked the same, so steps were saved without its ranks. A beat from each host would
+cost every healthy job, so the first agent asks: once when marks begin on only some ranks, and then only when ranks are missing. A host's first report after lost marks says so, and the steps before it read `dropped`.
+
+Guessed steps were off by one in two ways. A killed agent lost the first piece of counts, and the guess began at the second, in silence: one simulated outage in 24 showed it.
+And the estimate across unseen generations rounded a length, where it must count from the last turn.
+
+## Rows of a grid
+
+Rows were joined into one component if their critical paths kept crossing. But paths have totals only after a first window, and only with many generations. The agent already reads each call of a part's lowest rank,
+so it now notes each doubling of that rank's messages with another part. One in the middle half of the loop joins them. Rows that exchange nothing are an ensemble, for all that the calls tell.
 
 ## Speed
 

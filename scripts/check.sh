@@ -18,7 +18,7 @@ touched=$(printf '%s\n' "${changed[@]}" | sed -nE -e 's,^tests/(e2e/)?(e2e|known
   -e 's,^tests/(\w+)/[^/]+\.(cpp|h)$,\1,p' | paste -sd'|')
 changed_tests=$(names -R "^($touched)(_[0-9]+)?$")
 chief='e2e_(history|killed_jobs|no_skips|operating|simulated_histories|store_evidence'
-chief+='|mpi_harmless|mpi_start_and_end|mpi_step_communicators|mpi_step_shapes)'
+chief+='|mpi_harmless|mpi_start_and_end|mpi_step_communicators|mpi_step_shapes)(_0)?'
 schedules='[nodes] or [blackouts] or [outages] or [endings] or [c_api] or [mpi_agents]'
 
 builds=(build)

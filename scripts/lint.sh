@@ -70,8 +70,19 @@ includes() {
   return $status
 }
 
+patches() {
+  local patch status=0
+  for patch in tests/history/sabotage/*.patch; do
+    git apply --check "$patch" && continue
+    echo "$patch no longer applies"
+    status=1
+  done
+  return $status
+}
+
 mkdir -p build-lint
 check includes
+check patches
 ((${#c_family[@]})) && check clang-format --dry-run --Werror "${c_family[@]}"
 ((${#shell[@]})) && check shellcheck "${shell[@]}"
 ((${#python[@]})) && check flake8 "${python[@]}"

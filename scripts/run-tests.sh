@@ -14,10 +14,7 @@ logs=$PWD/${TEST_LOGS:-build-logs}
 output=$logs/Testing/Temporary/LastTest.log
 mkdir -p "$logs"
 rm -rf "$logs/Testing" "$logs/results.xml"
-for build in "${builds[@]}"; do
-  rm -f "$build"/sanitizer-report.*
-  echo "subdirs([[$build]])"
-done >"$logs/CTestTestfile.cmake"
+printf 'subdirs([[%s]])\n' "${builds[@]}" >"$logs/CTestTestfile.cmake"
 
 ctest --test-dir "$logs" --output-on-failure --no-tests=error --output-junit "$logs/results.xml" "$@"
 status=$?
@@ -35,7 +32,8 @@ status=$?
 
 for build in "${builds[@]}"; do
   for report in "$build"/sanitizer-report.*; do
-    [[ -s $report ]] || continue
+    # Older ones are not removed, since another queue may be running these builds' tests.
+    [[ -s $report && $report -nt $logs/CTestTestfile.cmake ]] || continue
     echo "FAILED by a sanitizer's report: $report"
     cat "$report"
     status=1

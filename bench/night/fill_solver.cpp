@@ -21,6 +21,7 @@ struct SolverOptions {
   std::size_t rows = 1024;
   double rate = 0;
   bool steps = false;
+  bool summarised = false;
   SolverShape shape;
 };
 
@@ -65,7 +66,9 @@ Delivery ship_solver(const SolverOptions& options) {
   }
   if (!options.steps) shipper.add_totals(solver.totals());
   shipper.close(id, "");
-  return shipper.finish();
+  const Delivery delivery = shipper.finish();
+  if (options.summarised) wait_for_summaries(options.store);
+  return delivery;
 }
 
 int fill_solver(const SolverOptions& options) {
@@ -95,6 +98,8 @@ int main(int argc, char** argv) {
   app.add_option("--rate", options.rate, "Generations a second; 0 is as fast as they are saved");
   app.add_option("--rows", options.rows, "Generations in a hand-over")->check(CLI::PositiveNumber);
   app.add_flag("--steps", options.steps, "Count the calls too, so that readers find time steps");
+  app.add_flag("--summarised", options.summarised,
+               "End only once the collectors have summed it up");
   app.add_option("--ranks", shape.ranks, "How wide it is")
       ->check(CLI::Range(1U, lastin::kMaxNodes));
   app.add_option("--places", shape.places, "Collectives' call sites")->check(CLI::Range(2, 374));

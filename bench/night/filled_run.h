@@ -1,6 +1,8 @@
 // What the programs that fill a store share: a new run, its collectors and its shipper.
 #pragma once
 
+#include <thread>
+
 #include "job/address_table.h"
 #include "store/reader/store.h"
 #include "store/writer/shipper.h"
@@ -29,5 +31,16 @@ class FilledRun {
   Recording recording_;
   std::unique_ptr<Shipper> shipper_;
 };
+
+// Collectors keep up with a real run, but not with one that is filled in flat out. Call it for the
+// newest run, while they are still there.
+inline void wait_for_summaries(const StoreAddress& store) {
+  const std::unique_ptr<Reader> reader = open_store(store);
+  for (const Progress& barrier : reader->barriers(reader->find_run("").info.id).items) {
+    const std::uint64_t blocks = Block::holding(barrier.end, 1).index;
+    while (blocks > 0 && reader->summaries(barrier.log, {1, blocks - 1}, 1).empty())
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+}
 
 }  // namespace lastin::bench

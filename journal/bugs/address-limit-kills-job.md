@@ -1,6 +1,6 @@
 # A job that fitted `ulimit -v` alone ran out of memory
 
-Fixed. Found by a model testing 4885796.
+Open for a large hard limit. Found by a model testing 4885796.
 
 **How it showed.** A mapping that succeeds alone failed.
 
@@ -10,4 +10,12 @@ Fixed. Found by a model testing 4885796.
 
 **Test.** `test_a_program_can_still_map_all_that_its_limit_allows` in `tests/e2e/test_mpi_start_and_end.py`.
 
-**Left.** A program that later comes within 95 MB of a larger hard limit still fails. Mapping each thread's lane only when it is used would narrow that.
+**Left.** A program that later comes within 100 MB of a larger hard limit still fails: `test_a_program_can_map_all_that_a_large_hard_limit_allows` in `tests/e2e/known/test_probe.py`.
+
+| Tried | A rank maps, beyond what it does alone | Why not |
+| --- | --- | --- |
+| Today | 101 MB | |
+| [Mapping a thread's lane when it is first used](../alternatives/lanes_mapped_on_use.patch) | 66 MB | The same jobs but a few still fail. Any use of a lane at its place in the segment would crash the rank, and only under such a limit. |
+| Winning the space back, by one `malloc` arena for all threads | 30 MB less | It is what Open MPI's two threads had set aside. The setting holds for the program's threads too, which would queue for one lock. |
+
+Giving the timeline up when the program runs short needs word of that, and `malloc` calls `mmap` inside the C library.

@@ -1,6 +1,6 @@
 # burst-dropped
 
-Fixed in part. Found by a model testing b8ab7e0.
+Fixed. Found by a model testing b8ab7e0.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ On a loaded machine, `tests/sample_node/burst.cpp` lost 65% before, and nothing 
 ## Test
 
 `GenerationsThatAllTriggerAtOnceAreAllSaved` in `tests/sim/flow_test.cpp`, and `SendTheSameOutliersOnlyOnce` in `tests/inband/walker_test.cpp`.
-The delivery of deferred messages has only the test under "Still open".
+The delivery of deferred messages has only the burst in `tests/e2e/known/test_runtime.py`.
 
 ## Cost
 
@@ -35,7 +35,15 @@ A thread that keeps calling did all the profiler's work at every 1,024th call. O
 that time would read as the program's.
 The root could put triggers off, but then the profiler would hold the program up.
 
-## Still open
+## Triggers that outrun walks for good
 
-Two nodes that arrive at 500,000 generations side by side, without waiting, dropped 1 to 29% in most runs on a loaded machine, where it was 51%. Few are then open at once,
-and chains or collectors are slower than triggers for good. No bounded buffer holds that. See `tests/e2e/known/test_runtime.py`.
+Two nodes that arrived at 500,000 generations side by side still dropped 1 to 29%, and no bounded buffer holds that. So once 4,096 generations have overtaken a walk,
+one that is short and no longer than usual gets none. It is saved with who was last and the op, as under MPI (`tests/sim/burst_test.cpp`).
+
+The root does not know an arrival's op. Carrying that in band would cost every healthy message up to 16 bytes, so nodes are asked about up to 1,024 arrivals at once, at two bytes each way for each.
+
+"No new excess on the path" alone would not do as the test: nodes that run side by side each have their own sum of old excess, and the last node keeps changing.
+
+That mended the simulated burst, and real ones still dropped up to 47%. A log of the root's drafts showed walks to be back in time. Records were waiting, one after the other,
+for peers' and witnesses' answers about the many small delays of a busy machine. So a crowded recorder spends only half of its generations' own length on answers.
+Five such bursts on two busy cores then dropped nothing, where three had dropped 11 to 36% before both changes.

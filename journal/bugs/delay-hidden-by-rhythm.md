@@ -16,8 +16,10 @@ A delay that was mostly over before its generation began was taken for absorbed 
 The period that best fits the latest 64 lengths says what this generation should have taken. A cause stays if the generation is longer than that
 by eight mean errors of the fit and an eighth of the delay.
 
-Where long steps come at no short period the errors are large. So each length is also kept with the op that took most of it, and counts only for a generation whose path has that op.
-Long steps with no period that are made of many short ops still hide such a delay.
+Where long steps come at no short period the errors are large. So each length is also kept with the shares of its ops, in 16 groups, and counts only for a generation whose path has half of that work.
+Keeping just the longest op had left long steps of many short ops to hide a delay. The shares take 1 KB for each barrier at its root.
+
+The shares alone made an absorbed delay a cause in seed 2357, whose path had other work than the long generations before it. A generation that a sharp cycle foretold needs no like work.
 
 ## Tried
 

@@ -1,6 +1,6 @@
 # delays-lost-among-workers
 
-Fixed, but for delays that only reorder queues. Found by a model testing 1593be0, and by `tests/sim/one_delay_test.cpp`.
+Fixed, but for delays that act through the queues alone. Found by a model testing 1593be0, and by `tests/sim/one_delay_test.cpp`.
 
 ## How it showed
 
@@ -26,17 +26,26 @@ and no scope where the nodes had it at different times.
 
 256 bytes for each barrier at its root. An old delay that slows a generation by less than the program's rhythm does is no cause.
 
+## Hogs
+
+Time that any two nodes lost in one op at once is charged once (`OneFirst`, `SideBySide`). Taking it off a node's cause [had broken another promise](cause-is-less-than-its-links.md).
+After that, 25 of the 8,000 runs of seeds 0 to 3999 failed: 16 were charged too little, 5 were charged although nothing was lost, 3 twice, and 1 had the wrong scope.
+
+- A hog was a cause although the barrier kept its pace (`IdleHog`). Judging each generation by itself mended all five, but made 11 more misses,
+  since a barrier that triggers in bursts has its pieces in short generations. A moving average of eight must now be usual too.
+- A run that had been charged whole was charged again as a hog on its node (`RunThenHog`).
+- A hog that had ended cost too little: its share of the queue was taken only from the ops that began beside it.
+
+## A limit
+
+A delay can leave the queues in another order for good, so that later steps each take a little longer and no run on their paths is unusual. Only a second run could tell that.
+Seed 915 had been taken for a hog that was undercharged, but is this too: the barrier lost 0.4 ms while the hog lasted, and 0.2 ms in each of the 90 steps after it.
+`tests/e2e/test_worker_queues.py` checks that those steps blame nobody.
+
 ## Still open
 
-A delay can leave the queues in another order for good, so that later steps each take a little longer and no run on their
-paths is unusual. Only a second run could tell that. And where nodes have one delay at different times, it can be charged to two of them.
+On nodes whose workers are never idle, a delay changes which ops are ready on other nodes, and the path there queues behind more of them. No link of it is unusual, and
+it never meets the delayed node (`tests/e2e/known/test_runtime.py`).
 
-A cause of all nodes now also leaves out the time that one node was charged with before (`OneFirst`), which mended 4 of the 18 failing runs of seeds 2000 to 2999.
-Six of the rest are double charges in which the later cause is a node's. Taking the shared time off those [broke another promise](cause-is-less-than-its-links.md).
-In the others a hog's pieces add up to under half of the loss, or to a loss that there was not. The four that were looked at have two or three workers that are seldom idle.
-
-Seeds 7000 to 7999, which no fix had seen, fail in 1 run with a delay on one node and in 5 with one on all, as they did before. Three are double charges, and two have a wrong scope.
-In the first, the op's ordinary runs also count as occasional, on a worker that is never idle, and are summed with the delay.
-
-Since then, time that any two nodes lost in one op at once is charged once. A node's cause stays the sum of its links, and its typical time takes the shared part (`SideBySide`).
-Of seeds 0 to 999, that leaves one, 915, in which a hog's pieces add up to under half of the loss.
+Of the same 8,000 runs, 22 still fail: 20 are charged too little, 1 too much where nodes have one delay at different times (3665), and 1 has the wrong scope (1017).
+Four of the misses are new (1027 twice, 1517, 1665), and came with the rule for a barrier that keeps its pace.

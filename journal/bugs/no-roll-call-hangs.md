@@ -19,6 +19,11 @@ needs a new protocol. That was not built. A job's own collectors start only afte
 would hang a healthy job. [roll-call.md](../roll-call.md) has the other ways.
 Open MPI's name service is now asked whatever the setting. That mends its `mpirun`, and not the jobs under `srun` for which the setting exists.
 
+A job with a `--store` is recorded only if its hosts share that, so its roll is now called there whatever the setting. Only jobs with standing collectors are left.
+
+A prototype put a key into PMIx before `MPI_Init`, whose own fence spreads it. Under Open MPI 4.1, ranks found each other's keys within 4 ms. But a missing key showed only as a timeout
+of 2 s, which each rank meets by itself, so a stall would give a healthy job's ranks different verdicts and hang it. It would also do nothing for PMI-2.
+
 ## Test
 
 `test_without_a_roll_call_a_rank_without_the_preload_does_not_hang_the_job` in `tests/e2e/known/test_probe.py`.

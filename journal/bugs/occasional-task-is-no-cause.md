@@ -1,6 +1,6 @@
 # occasional-task-is-no-cause
 
-Fixed for an op on the chain. Found by a model testing 1593be0.
+Fixed. Found by a model testing 1593be0.
 
 ## How it showed
 
@@ -19,10 +19,13 @@ most half the nodes run it, and the generation lost at least half its length wit
 
 `AnOpThatOneNodeRunsNowAndThenIsTheCauseOfTheStepsThatItHoldsUp` in `tests/sim/release_test.cpp`.
 
-## Cost
+## With several workers
 
-One that keeps one of several workers, off the chain, is still no cause unless it is overdue (`tests/e2e/known/test_runtime.py`).
-Finding it needs a count at every op's start, or a search of the ring in every walk. Neither was built, since every program would pay.
+There it is on no path. Counting at every op's start, or searching the ring in every walk, would make every program pay. So the root tells a walk when its generation took a millisecond
+more than its path's excess explains, and only then is the ring searched (`OccasionalHogs`). The test is `AnOpThatKeepsOneOfThemNowAndThenIsTheCauseOfWhatStepsLose`.
+
+Counting steps by the node's arrivals alone made causes of ops that come in bursts beside a quick barrier. The op must also have paused for the length of this barrier's last eight generations.
+It is still a cause of over 3 ms in about 6 of 4,000 random coupled programs.
 
 ## Tried
 

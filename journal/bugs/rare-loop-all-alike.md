@@ -24,3 +24,8 @@ it, the walked paths lie on different ranks, or the rounds are long enough for a
 
 Short rounds whose work comes before a halo exchange can read `unknown`, whether one rank or all did it: their rows look
 the same, and few are walked.
+
+## Left
+
+With four yielding ranks, of which rank 0 and the working rank 1 are pinned to one core, about half of such steps are still put mostly on all ranks. With a core each, none is.
+No fix was tried.

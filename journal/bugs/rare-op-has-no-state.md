@@ -20,4 +20,6 @@ A link of 2 ms or more carries its state and stack as far as the step's judge. T
 
 ## Left
 
-A cause that is made of many short ops has no state. An op that was long in its last two runs is not overdue, so it has no stack.
+A cause that is made of many short ops takes its state from what the rank lost in the whole generation: `SeldomWorkOfManyShortRunsHasItsState`.
+"Little lost, so running" was wrong, since the probe notes only a part of sleeps that are usual for a short op. Those have no state.
+An op that was long in its last two runs is not overdue, so it has no stack.

@@ -22,6 +22,10 @@ so it was called abandoned, and `--follow` ended before `lastin recover` had del
 **Without proof** the run reads `silent`, since when, and may come back. A follower ends once the silence has grown by ten seconds under its eyes.
 Its age alone would not do, since a host whose clock is behind seems silent all night. Asking Slurm was left out: readers may have no way to it.
 
+Other commands did go by its age, so a login node that was four seconds ahead called every live job silent, and its collectors down. They now watch the statuses
+for 1.3 s, all of a store's at once. Only a status from another machine is watched, of a job with no note, and for five minutes, or every question about an
+old killed job would wait. The files' own times are no common clock: Lustre takes them from the writer.
+
 A writer that dies with replies unread resets its connections, which proves nothing; one of five jobs with no launcher stayed open, probably so.
 A host without power looks exactly like one that is cut off, which may go on; to end its run would lose its records. A free lock
 proves nothing on another machine, since NFS and Lustre may be mounted with local locks, and drop the locks of a host that is cut off.

@@ -28,8 +28,9 @@ A reader listed records throughout. All were held against the ranks' own logs. T
 
 ## What is open
 
-- A keeper that is killed together with its agent is not started again, and barriers rooted there stay `pending`. One that is killed inside `MPI_Init` leaves the job unrecorded, which lastin says.
+- A keeper that is killed inside `MPI_Init` leaves the job unrecorded, which lastin says.
 - Under TSan, at 5,400 new communicators a second, a root once saved nothing for a minute after a kill. Its reviews look at each waiting communicator five times a second, and are now paced by
-  what they take. That cause was read in the code, and not measured. Nothing sheds a backlog of communicators that an agent is simply too slow for.
+  what they take. That cause was read in the code, and not measured.
 - A successor cannot date a rank's early end before it has a clock. In the simulator it then listed that rank with one that ended a second later.
-- After two outages with kills, 21 of 360 steps said that a rank marks no steps, though all did. Their numbers and causes were right. The first host probably completes a backlog of steps before the others' reports come.
+- After two outages with kills, 21 of 360 steps said that a rank marks no steps, though all did. Their numbers and causes were right. That has [been mended](../steps-from-facts.md#marks-in-an-outage).
+- Of 2,500 seeds of random kills in the simulator, 412, 856 and 2487 charge an earlier delay twice. They do so without the kills too. That has [been mended](../delay-charged-twice.md).

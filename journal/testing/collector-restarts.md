@@ -37,6 +37,7 @@ From the kill until a follower had printed a generation that triggered after it.
 | `store_sim` excuses an unsaved entry whose only copy was damaged | Needed, but too wide. With another collector restarted, the store sees just what it would had a saved entry lost its second disk, so the old demand for `pending` would force a wrong answer there. But the excuse also held with no restart, and skipped the count of copies. Both are mended, and a unit test holds the case with no restart. Counts and summaries of such a log are still not judged. |
 | A killed job's folder may gain `.added-` files | As strict. A reader must copy a lone entry before it shows it. The bound is one file a log, and the other files' bound stands. |
 | Six tests kill the warden first | As strict. The fault is what it was: a collector that stays dead. |
+| A job that is killed whole loses its wardens too | Needed. On crowded cores a warden started a successor in 3 runs of 8, which lived for 2.4 s, so the job was rightly not yet `silent`. Just those runs failed, and had that collector's `.size` file. None of 16 did afterwards. |
 | None, but a run can now be `silent` | Two tests that waited for any state but `open` had become weaker. They now refuse `silent` too. |
 
 ## Four older reproducers
@@ -51,4 +52,4 @@ Each stops at a premise that is gone, or takes the restart for the bug. With onl
 
 ## Not tried
 
-A reader whose clock is ahead, which by the code calls a live job `silent`; kills aimed at `MPI_Finalize`; five standing collectors.
+Kills aimed at `MPI_Finalize`; five standing collectors.

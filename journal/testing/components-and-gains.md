@@ -55,6 +55,8 @@ Synthetic stores with 100 ops a rank, all of one executable. Figures are seconds
 
 ## Left open
 
+The gains, the atmosphere's waits and its charge were [mended later](../components-and-gains.md#on-real-processes), as was the report's heading. There is no `watch` command.
+
 - A healthy one-rank atmosphere is charged 5 to 8% of a five-second run, half of it in three steps.
 - A plain model with a sum on its rows in each step, and one on the world in every fourth, has 75 steps for 300.
 - `watch` takes no `--component`, and a report on one component does not name it in its heading.

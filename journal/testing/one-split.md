@@ -29,10 +29,9 @@ The gate showed [a miss](../bugs/stalled-waiter-follows-earlier-message.md) and 
   and have more only if one of its own links is in the fold. `tests/e2e/test_cause_checks.py` shifts true pairs by a microsecond.
 - The test of a brief stop on the C API passed with no cause at all. It now asks for half of the stop.
 
-## Open
+## On the runtime
 
-On the runtime a peer answers with the run that overlaps most. Four nodes lost 20 ms in each of twelve runs with no message between them, and one lost 10 ms more each time.
-It fell behind, its last runs met the peers' healthy ones, and it was charged 180 ms for 120.
+A node that fell behind in a spell of all nodes was charged 180 ms for 120. [That is mended](../one-split.md#a-node-that-has-fallen-behind).
 
 ## Not tried
 

@@ -33,8 +33,6 @@ ran beside it. Their bytes were held against the last reading, and that against 
 
 ## Left
 
-- Marks after a set-up loop of over 5 s are `step@lastin_step`. Holding the guess back for a program that links `lastin_step` was weighed. It would take live steps from
-  each program whose marks are switched off.
+Late marks, rows that counted as components and the guess of a killed run have [been mended since](../steps-from-facts.md).
+
 - With its cores badly overloaded, the atmosphere's solver passed for its steps: 2,561 for 160. The closing lines named the right call.
-- Rows of a grid that have a collective of their own in each step, and no wider one, count as components.
-- Read, not run: a run that is killed within its first seconds has its guess made from what was saved, so `recover` could change it.

@@ -1,6 +1,6 @@
 lastin_component(agent lastin_job lastin_steps)
 file(GLOB parts CONFIGURE_DEPENDS timelines/*.cpp reduce/*.cpp walk/*.cpp stacks/*.cpp missing/*.cpp
-     facts/*.cpp)
+     facts/*.cpp links/*.cpp)
 target_sources(lastin_agent PRIVATE ${parts})
 
 # The process around it, which probes look for beside themselves.

@@ -25,9 +25,8 @@ constexpr Nanos kLongestDrainNs = 6 * kSecond;
 constexpr Nanos kBetweenCallbackWordsNs = 500 * kMilli;
 // Agents that take longer to meet are in an outage. Until then, ranks keep all that they write.
 constexpr Nanos kPromptMeetingNs = kSecond;
-// What waits for agents that are out of reach is given up beyond these.
+// What waits for agents that are out of reach is given up beyond this.
 constexpr std::size_t kMostQueuedBytes = std::size_t{128} << 20;
-constexpr std::size_t kMostCommunicators = 400'000;
 
 NodeConfig node_config_of(const AgentConfig& agent) {
   NodeConfig config = agent.node;
@@ -58,18 +57,23 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       communicators_(mesh(), ranks_, clock_, kinds_, placement_, barriers_, config.node.tie_ns,
                      *inheritance_.communicators),
       surveys_(mesh(), ranks_, clock_, kinds_, placement_),
-      walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, placement_, *this),
-      totals_(ranks_, clock_, placement_),
-      marks_(facts_, placement_, barriers_, walker_, inheritance_),
+      links_(mesh(), ranks_, clock_, placement_),
+      walker_(mesh(), ranks_, clock_, profiler()->typicals(), surveys_, links_, placement_, *this),
+      totals_(ranks_, clock_, placement_, *inheritance_.totals),
+      marks_(mesh(), facts_, clock_, kinds_, placement_, barriers_, walker_, inheritance_),
       stall_(mesh(),
              {config.node.layout->world().parent(config.node.self),
               config.node.layout->world().children(config.node.self)},
              ranks_, clock_, placement_, facts_, inheritance_.is_successor),
       most_backlog_(config.most_backlog),
+      most_communicators_(config.most_communicators),
       born_(host.now()) {
   // The timer is slack enough for the next turn to find the rest due.
   profiler()->typicals().set_pace(kSeriesInATurn, 3 * kTurnEveryNs / 4);
   kinds_.set_first_build(config.ranks.front().program.build);
+  for (const Rank& rank : ranks_.all()) {
+    if (rank.program().may_mark) facts_.may_mark(rank.id());
+  }
   clock_.restore(*inheritance_.clock);
   start();
   if (inheritance_.duty != Duty::record) stop_recording("kept dying");
@@ -78,6 +82,10 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
 void Agent::on_other_incarnation(std::uint32_t incarnation) {
   const Epoch heard(incarnation);
   if (!ending() && heard.is_after(next_epoch_.value_or(inheritance_.epoch))) next_epoch_ = heard;
+}
+
+void Agent::begin_epoch(Epoch::Cause cause) {
+  if (!next_epoch_) next_epoch_ = inheritance_.epoch.next(cause, config().self);
 }
 
 // Only just before the timelines are read, since their rings may come round while agents meet.
@@ -105,12 +113,22 @@ void Agent::wait_for_meeting() {
   barriers_.flush();
 }
 
+// After an overload. Gives whether it must go on in the next turn.
+bool Agent::skip_ahead() {
+  if (has_read_ || inheritance_.epoch.cause() != Epoch::Cause::overload) return false;
+  if (!has_met() && !communicators_.must_skim()) return false;
+  restore_once();
+  communicators_.skim(inheritance_.epoch.reason(), false);
+  barriers_.flush();
+  return communicators_.must_skim();
+}
+
 // For when none can be recorded any more, so that they read as dropped and not as pending.
 void Agent::count_generations(const std::string& reason) try {
   if (closed_) return;
   if (inheritance_.duty == Duty::announce) return close_all(reason);
   restore_once();
-  communicators_.skim(reason, false);
+  communicators_.count(reason);
   barriers_.open_all();
   barriers_.give_up_walks(reason);
 } catch (const std::exception&) {
@@ -143,6 +161,7 @@ void Agent::send_fix(std::optional<NodeId> only_to) {
   if (config().self == NodeId{0}) read_sync_calls();
   ByteWriter& out = compose(mesh(), Topic::fix);
   out.fixed(kinds_.first_build());
+  out.zigzag(totals_.gathered_ns());
   clock_.encode_fix(mesh().now(), out);
   for (const NodeId child : config().layout->world().children(config().self)) {
     if (only_to.value_or(child) == child) mesh().send(child, out.view());
@@ -157,7 +176,8 @@ void Agent::take_turn(LocalTime unseen_since) {
   if (ended_early()) stall_.keep_last();
   if (ended_ || !recording()) stall_.withdraw();
   guard([&] {
-    if (!started() || !clock_.known()) return wait_for_meeting();
+    if (skip_ahead()) return;
+    if (!has_met()) return wait_for_meeting();
     read_timelines();
     stall_.review(silent_peers());
     names_.on_timer(now);
@@ -176,8 +196,7 @@ void Agent::take_turn(LocalTime unseen_since) {
 void Agent::read_timelines() {
   ranks_.refresh();
   restore_once();
-  // A predecessor's last window is lost, and so reads as not known.
-  if (!has_read_ && inheritance_.is_successor) totals_.advance(true);
+  if (!has_read_) send_totals(totals_.restore());
   barriers_.budget().on_turn(clock_.horizon(), ranks_.churn());
   if (ended_) barriers_.budget().hurry();
   has_read_ = stirred_ = true;
@@ -187,8 +206,8 @@ void Agent::read_timelines() {
       barriers_.began(*began);
     }
   }
-  communicators_.read(walker_);
-  send_marks(communicators_.take_marks(ended_));
+  if (!communicators_.read(walker_)) return begin_epoch(Epoch::Cause::overload);
+  marks_.channel().send(communicators_.take_marks(ended_));
   const auto part_of = [&](NodeId rank) { return communicators_.part_of(rank); };
   for (const TimedCalls& calls : call_timers_.advance(part_of, ended_)) send_calls(calls);
   // Ranks whose rings fill fast ask for further turns, which baselines have no need of.
@@ -197,27 +216,22 @@ void Agent::read_timelines() {
     if (ranks_.sample(profiler()->typicals())) settled_ = now + kSettlingNs;
   }
   if (read_all_) return;
-  if (auto window = totals_.advance(ended_)) send_totals(std::move(*window));
+  send_totals(totals_.advance(ended_));
   if (std::ranges::any_of(ranks_.all(), &Rank::has_spawned))
     send_facts({.at_ns = std::max<Nanos>(clock_.horizon().ns, 0), .spawned = true});
   read_all_ = ended_;
 }
 
-void Agent::send_totals(TotalsWindow window) {
-  if (config().self == NodeId{0}) return host().sink().add_totals(window);
-  for (const std::string& piece : encode_totals(std::move(window))) {
-    ByteWriter& out = compose(mesh(), Topic::totals);
-    out.bytes(piece);
-    mesh().route(NodeId{0}, out.view());
+void Agent::send_totals(const std::vector<std::string>& pieces) {
+  for (const std::string& piece : pieces) {
+    if (config().self != NodeId{0}) {
+      send_piece(Topic::totals, {}, piece);
+      continue;
+    }
+    const TotalsWindow window = decode_totals(piece);
+    totals_.on_window(window);
+    host().sink().add_totals(window);
   }
-}
-
-void Agent::send_marks(MarkReports reports) {
-  if (reports.empty()) return;
-  if (config().self == NodeId{0}) return marks_.add(std::move(reports), clock_.horizon());
-  ByteWriter& out = compose(mesh(), Topic::marks);
-  encode_reports(reports, out);
-  mesh().route(NodeId{0}, out.view());
 }
 
 void Agent::send_facts(const Facts& facts) {
@@ -312,9 +326,10 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
     // Ops are named by it, so what was skimmed before the first fix may have to be forgotten.
     const auto build = in.fixed<std::uint64_t>();
     if (restored_ && !has_read_ && build != kinds_.first_build()) {
-      next_epoch_ = inheritance_.epoch.next(Epoch::Cause::lost_contact, config().self);
+      begin_epoch(Epoch::Cause::lost_contact);
     }
     kinds_.set_first_build(build);
+    totals_.on_gathered(in.span_ns());
     clock_.on_fix(*envelope.bracket, in);
     read_sync_calls();
     clock_.save(*inheritance_.clock);
@@ -336,10 +351,12 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
       return walker_.on_message(topic, in);
     case Topic::question:
       return surveys_.on_question(envelope.from, in);
+    case Topic::links:
+      return links_.on_message(envelope, in);
     case Topic::totals:
-      return send_totals(decode_totals(in.rest()));
+      return send_totals({std::string(in.rest())});
     case Topic::marks:
-      return send_marks(decode_reports(in, placement_, kinds_));
+      return marks_.channel().on_message(in);
     case Topic::facts:
       return send_facts(decode_facts(in.rest()));
     case Topic::calls:
@@ -371,6 +388,7 @@ void Agent::settle() {
     if (!walker_.idle() && walks_may_run()) {
       held_since_.reset();
       const LocalTime began = mesh().now();
+      barriers_.shed_walks(walker_);
       walker_.run();
       barriers_.budget().on_walked(mesh().now() - began);
     }
@@ -396,9 +414,9 @@ void Agent::watch_contact() {
       config().self == NodeId{0}) {
     host().warn(outage_reason() + "; recording goes on once it can");
   }
-  if (!silent_peers().empty() && !next_epoch_ &&
-      (mesh().queued_bytes() > kMostQueuedBytes || communicators_.size() > kMostCommunicators)) {
-    next_epoch_ = inheritance_.epoch.next(Epoch::Cause::lost_contact, config().self);
+  if (!silent_peers().empty() &&
+      (mesh().queued_bytes() > kMostQueuedBytes || communicators_.size() > most_communicators_)) {
+    begin_epoch(Epoch::Cause::lost_contact);
   }
 }
 
@@ -421,8 +439,9 @@ void Agent::on_tick(LocalTime now) {
 }
 
 bool Agent::busy() const {
-  return recording() && (!read_all_ || !walker_.idle() || !surveys_.idle() || !names_.idle() ||
-                         !barriers_.idle() || communicators_.holds_marks() || !marks_.idle());
+  return recording() &&
+         (!read_all_ || !walker_.idle() || !surveys_.idle() || !links_.idle() || !names_.idle() ||
+          !barriers_.idle() || communicators_.holds_marks() || !marks_.idle());
 }
 
 void Agent::drop_the_rest(const std::string& reason) { stop_reason_ = reason; }

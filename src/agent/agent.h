@@ -24,6 +24,8 @@ struct AgentConfig {
   Inheritance inheritance;
   // Rows that wait for another agent's, over all communicators. This is over a minute of a solver.
   std::uint64_t most_backlog = 4'000'000;
+  // And communicators that wait for one that is out of reach.
+  std::size_t most_communicators = 400'000;
 };
 
 class Agent final : public Core, Walker::Listener {
@@ -59,16 +61,18 @@ class Agent final : public Core, Walker::Listener {
   }
 
   bool check_endings(LocalTime unseen_since);
+  void begin_epoch(Epoch::Cause cause);
   void restore_once();
   void read_timelines();
+  [[nodiscard]] bool has_met() const { return started() && clock_.known(); }
   void wait_for_meeting();
+  bool skip_ahead();
   void count_generations(const std::string& reason);
   void close_all(const std::string& failure);
   void watch_contact();
   [[nodiscard]] std::string outage_reason() const;
   [[nodiscard]] Unheard unheard();
-  void send_totals(TotalsWindow window);
-  void send_marks(MarkReports reports);
+  void send_totals(const std::vector<std::string>& pieces);
   void send_facts(const Facts& facts);
   void send_calls(const TimedCalls& calls);
   void send_piece(Topic topic, const std::string& log, const std::string& piece);
@@ -85,18 +89,20 @@ class Agent final : public Core, Walker::Listener {
   RunClock clock_;
   OpKinds kinds_;
   Ranks ranks_;
-  CallTimers call_timers_{ranks_, clock_, placement_};
+  CallTimers call_timers_{ranks_, clock_, placement_, facts_};
   NameRegistry names_;
   FactRecorder facts_;
   Barriers barriers_;
   Communicators communicators_;
   Surveys surveys_;
+  LinkInquiries links_;
   Walker walker_;
   Totals totals_;
   MarkRecorder marks_;
   StallWatch stall_;
 
   std::uint64_t most_backlog_;
+  std::size_t most_communicators_;
   LocalTime born_;
   std::optional<Epoch> next_epoch_;
   std::string stop_reason_;  // Once recording has stopped.

@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "base/bytes.h"
 #include "record/reason.h"
 
 namespace lastin::agent {
 namespace {
 
 // An incarnation is a count of epochs, then the cause, then the agent.
-constexpr std::uint32_t kEpochUnit = 2 * kMaxNodes;
+constexpr std::uint32_t kEpochUnit = 4 * kMaxNodes;
 // An agent may die so often at once, and then once in each period. That is long enough to save
 // most of what it reads.
 constexpr int kMostDeathsAtOnce = 10;
@@ -24,11 +25,15 @@ Epoch Epoch::next(Cause cause, NodeId agent) const {
   return Epoch((incarnation_ / kEpochUnit + 1) * kEpochUnit + raw(cause) * kMaxNodes + raw(agent));
 }
 
+Epoch::Cause Epoch::cause() const {
+  return static_cast<Cause>(incarnation_ % kEpochUnit / kMaxNodes);
+}
+
 std::string Epoch::reason() const {
-  const auto cause = static_cast<Cause>(incarnation_ % kEpochUnit / kMaxNodes);
+  if (cause() == Cause::overload) return std::string(drop_text::kAgentsBehind);
   const std::uint32_t agent = incarnation_ % kMaxNodes;
-  return cause == Cause::death ? fmt::format(drop_text::kAgentDied, agent)
-                               : fmt::format(drop_text::kAgentCutOff, agent);
+  return cause() == Cause::death ? fmt::format(drop_text::kAgentDied, agent)
+                                 : fmt::format(drop_text::kAgentCutOff, agent);
 }
 
 void RestartPolicy::on_rejoin(Epoch epoch) {
@@ -46,6 +51,23 @@ bool RestartPolicy::on_death(LocalTime now) {
     next_.duty = Duty::count;
   }
   return true;
+}
+
+void RestartPolicy::save(RedoLog& log) const {
+  ByteWriter out;
+  out.fixed(next_.epoch.incarnation());
+  out.id(next_.duty);
+  out.fixed(forgiven_at_.value_or(LocalTime{}));
+  log.write(out.view(), [&] { return out.str(); });
+}
+
+void RestartPolicy::restore(const RedoLog& log) {
+  const std::string bytes = log.contents();
+  for (ByteReader in(bytes); !in.done();) {
+    next_.epoch = Epoch(in.fixed<std::uint32_t>());
+    next_.duty = in.id(Duty::announce);
+    forgiven_at_ = in.fixed<LocalTime>();
+  }
 }
 
 }  // namespace lastin::agent

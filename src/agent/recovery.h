@@ -20,13 +20,15 @@ std::string agent_name(NodeId agent);
 // It travels as the incarnation in each datagram, and says why it began.
 class Epoch {
  public:
-  enum class Cause : std::uint8_t { death, lost_contact };
+  // After an overload, all agents drop what they have yet to read.
+  enum class Cause : std::uint8_t { death, lost_contact, overload };
 
   Epoch() = default;
   explicit Epoch(std::uint32_t incarnation) : incarnation_(incarnation) {}
 
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
   [[nodiscard]] Epoch next(Cause cause, NodeId agent) const;
+  [[nodiscard]] Cause cause() const;
   // Numbers wrap round, as TCP's do.
   [[nodiscard]] bool is_after(Epoch other) const {
     return static_cast<std::int32_t>(incarnation_ - other.incarnation_) > 0;
@@ -56,6 +58,7 @@ struct Inheritance {
   RedoLog* names = nullptr;
   RedoLog* marks = nullptr;
   RedoLog* clock = nullptr;
+  RedoLog* totals = nullptr;
   std::map<BarrierId, LogEnd> log_ends;  // As its predecessors' writers left them.
 };
 
@@ -70,6 +73,9 @@ class RestartPolicy {
   bool on_death(LocalTime now);
   // For the next agent, without the logs.
   [[nodiscard]] const Inheritance& next() const { return next_; }
+  // For whoever takes a keeper's place, since no two of a host's agents may have one epoch.
+  void save(RedoLog& log) const;
+  void restore(const RedoLog& log);
 
  private:
   NodeId self_;

@@ -15,6 +15,7 @@ enum class Topic : std::uint8_t {
   walked,    // and at last to the barrier's root.
   question,  // What a wait was for,
   answer,    // and back.
+  links,     // How long messages took between hosts.
   totals,    // A piece of a window, to the first agent.
   ending,    // Why the job ended early, to all.
   laggards,  // Who is behind in collectives that are no generation, up a communicator's tree.

@@ -153,7 +153,7 @@ Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay, bool on_others) 
   for (auto earlier = ops_.rbegin(); earlier != ops_.rend() && earlier->to_ns > delay.from_ns;
        ++earlier) {
     const bool here = earlier->node == delay.node;
-    const bool same = here ? earlier->hog : on_others;
+    const bool same = here ? earlier->hog || (delay.hog && on_others) : on_others;
     if (!same || earlier->op != delay.op) continue;
     const Nanos shared_ns = std::max<Nanos>(
         std::min(std::min(earlier->to_ns, delay.to_ns) - std::max(earlier->from_ns, delay.from_ns),

@@ -24,7 +24,8 @@ struct ChainTail {
   struct Notable {
     std::size_t link = 0;
     KindId kind{};
-    bool occasional = false;  // As in WalkedLink.
+    bool occasional = false;  // These two as in WalkedLink.
+    std::uint64_t number = 0;
   };
 
   OpId before{};                 // The op before the last walked link.
@@ -72,7 +73,8 @@ class RepeatedPauses {
  public:
   // For each saved record in turn.
   void remove_from(Record& record, const CommonExcess& common = {});
-  // How much of an op's run the earlier records have charged as a hog, and maybe on other nodes.
+  // How much of an op's run the earlier records have charged as a hog. With `on_others`, also
+  // on other nodes, and for a hog as a whole run.
   [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, bool on_others) const;
 
  private:

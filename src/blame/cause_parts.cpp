@@ -1,6 +1,8 @@
 #include "blame/cause_parts.h"
 
 #include <algorithm>
+#include <cstdlib>
+#include <tuple>
 
 namespace lastin {
 namespace {
@@ -12,11 +14,18 @@ Nanos excess_of(const Link& run) { return run.duration_ns - run.typical_ns.value
 std::vector<Cause> divide_cause(const Cause& cause, std::span<const JudgedRun> judged,
                                 const Record& record, CommonExcess& common) {
   const std::vector<Link>& links = record.chains.front().links;
-  const Nanos last_ns = excess_of(links[judged.back().link]);
-  const auto like_the_last_ns = [&](Nanos excess_ns) {
-    if (judged.back().common_ns >= last_ns) return excess_ns;
-    return static_cast<Nanos>(static_cast<double>(excess_ns) / static_cast<double>(last_ns) *
-                              static_cast<double>(judged.back().common_ns));
+  const auto nearest_to = [&](const TimedDelay& delay) {
+    return std::ranges::min(judged, {}, [&](const JudgedRun& one) {
+      return std::tuple(one.link != delay.link,
+                        std::abs(excess_of(links[one.link]) - delay.excess_ns),
+                        std::max(one.link, delay.link) - std::min(one.link, delay.link));
+    });
+  };
+  const auto common_like_ns = [&](const JudgedRun& like, Nanos excess_ns) {
+    const Nanos like_ns = excess_of(links[like.link]);
+    if (like.common_ns >= like_ns) return excess_ns;
+    return static_cast<Nanos>(static_cast<double>(excess_ns) / static_cast<double>(like_ns) *
+                              static_cast<double>(like.common_ns));
   };
   std::vector<CauseSum> sums;
   // Each cause points to its listed run with most excess.
@@ -32,6 +41,8 @@ std::vector<Cause> divide_cause(const Cause& cause, std::span<const JudgedRun> j
 
   CommonExcess found;
   Cause unlisted = cause;  // A fold's link can stand for more runs than its own.
+  JudgedRun like_unlisted = judged.back();
+  Nanos least_folded_ns = cause.excess_ns();
   for (const TimedDelay& delay : delays_of(cause, record)) {
     const Link& link = links[delay.link];
     Cause run = cause;
@@ -46,15 +57,18 @@ std::vector<Cause> divide_cause(const Cause& cause, std::span<const JudgedRun> j
         run.duration_ns > unlisted.duration_ns) {
       return {cause};
     }
-    const auto known = std::ranges::find(judged, delay.link, &JudgedRun::link);
-    found[delay.link] =
-        known != judged.end() ? known->common_ns : like_the_last_ns(delay.excess_ns);
+    const JudgedRun like = nearest_to(delay);
+    if (link.delayed_by == DelayedBy::folded && delay.excess_ns <= least_folded_ns) {
+      least_folded_ns = delay.excess_ns;
+      like_unlisted = like;
+    }
+    found[delay.link] = common_like_ns(like, delay.excess_ns);
     add(run, found[delay.link], true);
     unlisted.duration_ns -= run.duration_ns;
     unlisted.typical_ns -= run.typical_ns;
     --unlisted.runs;
   }
-  add(unlisted, like_the_last_ns(unlisted.excess_ns()), false);
+  add(unlisted, common_like_ns(like_unlisted, unlisted.excess_ns()), false);
 
   if (sums.empty()) return {cause};
   if (sums.size() == 1) return {sums[0].cause};

@@ -13,7 +13,7 @@ struct JudgedRun {
   Nanos common_ns = 0;  // Of its excess.
 };
 
-// `judged` has the worst run first, and the cause's other runs are divided as the last of them is.
+// Each of the cause's other runs is divided as the one of `judged` that is nearest in excess.
 // Returns one cause or two. The node's keeps its runs' whole length, with their common part as
 // typical. If there are two, `common` gets each of their runs.
 std::vector<Cause> divide_cause(const Cause& cause, std::span<const JudgedRun> judged,

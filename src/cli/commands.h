@@ -32,6 +32,7 @@ Action define_replay(CLI::App& command);
 Action define_runs(CLI::App& command);
 Action define_barriers(CLI::App& command);
 Action define_list(CLI::App& command);
+Action define_watch(CLI::App& command);
 Action define_why(CLI::App& command);
 Action define_top(CLI::App& command);
 Action define_profile(CLI::App& command);
@@ -56,6 +57,7 @@ inline std::vector<Command> commands() {
       {"profile", "Show each node's or host's work and waiting, or the load balance",
        define_profile},
       {"compare", "Show which ops and nodes got worse from one run to another", define_compare},
+      {"watch", "Follow a live run, and tell when it hangs or slows", define_watch},
       {"export", "Write generations as a Perfetto trace or as CSV", define_export},
       {"report", "Write the viewer's answers as one HTML file that needs no server", define_report},
       {"serve", "Serve the viewer and its HTTP API", define_serve},

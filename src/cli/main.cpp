@@ -39,7 +39,10 @@ int dispatch(int argc, char** argv) {
   std::map<const CLI::App*, Action> actions;
   for (const Command& command : commands()) {
     CLI::App* parser = app.add_subcommand(command.name, command.summary);
-    actions[parser] = command.define(*parser);
+    // Under a sanitizer, defining every command's flags would be a good part of a short answer.
+    if (std::count(argv, argv + argc, std::string_view(command.name)) > 0) {
+      actions[parser] = command.define(*parser);
+    }
   }
 
   try {

@@ -26,7 +26,7 @@ struct ReplayArguments {
   sim::SimulateOptions simulation;
 };
 
-void print(const ReplayOutcome& outcome, const ReplayArguments& arguments) {
+void print_outcome(const ReplayOutcome& outcome, const ReplayArguments& arguments) {
   const auto [saved, dropped, undelivered] = outcome.delivery;
   if (arguments.json) {
     fmt::print(
@@ -59,7 +59,7 @@ int run(const ReplayArguments& arguments) {
           ? sim::simulate(workload, arguments.recording, arguments.simulation, arguments.truth_file)
           : replay(workload, arguments.recording, arguments.placement, arguments.truth_file,
                    arguments.log_folder);
-  if (outcome.status == 0 && arguments.placement.host_index == 0) print(outcome, arguments);
+  if (outcome.status == 0 && arguments.placement.host_index == 0) print_outcome(outcome, arguments);
   return fail(outcome.status, outcome.failure);
 }
 

@@ -45,7 +45,7 @@ void Assembly::add(const Fragment& fragment, Names& names) {
     if (index == kMaxWalkedLinks) throw Malformed("a chain is too long");
     WalkedLink walked = WalkedLink::decode(in);
     if (walked.occasional || may_be_a_cause(walked.link)) {
-      extras().tail.notable.push_back({index, walked.kind, walked.occasional});
+      extras().tail.notable.push_back({index, walked.kind, walked.occasional, walked.number});
     }
     if (index == links_.size()) {
       links_.push_back(std::move(walked.link));

@@ -48,8 +48,7 @@ void OwnThread::Waits::add(std::optional<NodeId> sender) {
 
 bool OwnThread::Thread::works_with(const Thread& other) const {
   if (beside[other.slot] || other.beside[slot]) return false;
-  return (subjects.empty() && other.subjects.empty()) ||
-         std::ranges::find_first_of(subjects, other.subjects) != subjects.end();
+  return (subjects.empty() && other.subjects.empty()) || shares[other.slot];
 }
 
 OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
@@ -63,18 +62,24 @@ OwnThread::Thread& OwnThread::caller(std::uint64_t subject) {
     if (slot == kMaxThreads) {
       const auto oldest = std::prev(threads_.end(), &threads_.back() == leader_ ? 2 : 1);
       slot = oldest->slot;
+      forgotten_serial_ = std::max(forgotten_serial_, oldest->serial);
       threads_.erase(oldest);
       blocked_.reset(slot);
-      for (Thread& other : threads_) other.beside.reset(slot);
+      for (Thread& other : threads_) other.beside[slot] = other.shares[slot] = false;
     }
-    threads_.push_front(
-        {.serial = serial, .slot = slot, .since = {std::numeric_limits<Nanos>::min()}});
+    threads_.push_front({.serial = serial,
+                         .slot = slot,
+                         .doubtful = serial <= forgotten_serial_,
+                         .since = {std::numeric_limits<Nanos>::min()}});
   }
   Thread& thread = threads_.front();
   const bool named = subject != kSendCall && !is_wait(subject) && subject != kReceiveCall;
-  if (named && thread.subjects.size() < kMaxSubjects &&
-      std::ranges::count(thread.subjects, subject) == 0) {
-    thread.subjects.push_back(subject);
+  if (named && !std::ranges::binary_search(thread.subjects, subject)) {
+    thread.subjects.insert(std::ranges::lower_bound(thread.subjects, subject), subject);
+    for (Thread& other : threads_) {
+      if (std::ranges::binary_search(other.subjects, subject))
+        thread.shares[other.slot] = other.shares[thread.slot] = true;
+    }
   }
   const Thread* before = thread.waits ? nullptr : leader_;
   for (const Thread& other : threads_) {
@@ -144,6 +149,8 @@ Kind& OwnThread::kind_of(Thread& thread, std::uint64_t subject) {
   }
   const std::uint64_t place =
       std::rotl(from + waits + (calls << 8), 1) ^ (last ? ~subject : subject);
+  if (std::exchange(thread.doubtful, false))
+    return tracer_.kind(kind_id(kOtherThreads), Label(kOwnThreadOp, kOtherThreads));
   if (const auto found = places_.find(place); found != places_.end()) return *found->second;
   if (places_.size() >= kMaxPlaces)
     return tracer_.kind(kind_id(kOtherPlaces), Label(kOwnThreadOp, kOtherPlaces));
@@ -168,6 +175,18 @@ bool OwnThread::only_waited(const Thread& thread, const Kind& kind, LocalTime no
          now - delayed_.at <= baseline->median_ns + half_ns;
 }
 
+// A stretch keeps its place whether or not it had to poll, and its link begins after the last wait.
+// Returns its work before that. A delay there has held nothing up, and so is left out.
+Nanos OwnThread::skip_polling(Thread& thread, Kind& kind, LocalTime now) {
+  const std::optional<PolledWaits> waits = polls_(thread.since);
+  if (!waits || waits->until > now) return 0;
+  const Nanos work_ns = std::max<Nanos>(waits->until - thread.since - waits->total_ns, 0);
+  tracer_.count_work(kind, thread.since, thread.since + work_ns);
+  thread.go_on(waits->event, waits->until);
+  Nanos& previous_ns = before_polling_ns_.try_emplace(&kind, work_ns).first->second;
+  return std::min(std::exchange(previous_ns, work_ns), work_ns);
+}
+
 const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime now) {
   Thread& thread = caller(subject);
   // Those that it found waiting, and that it now waits with, are not taking turns with it.
@@ -178,20 +197,21 @@ const Origin& OwnThread::call(std::uint64_t subject, bool needs_op, LocalTime no
   }
   thread.blocked_at_call = blocked_;
   Kind& kind = kind_of(thread, subject);
-  Nanos polled_ns = 0;
+  Nanos earlier_ns =
+      polled_.at > thread.since && polls_ != nullptr ? skip_polling(thread, kind, now) : 0;
   if (only_waited(thread, kind, now)) {
     thread.go_on(delayed_, delayed_.at);
   } else if (!kind.durations.baseline() && polled_.at > thread.since) {
     // Nothing can be told to be late yet, and other nodes would make this wait look like work.
-    polled_ns = polled_.at - thread.since;
+    earlier_ns += polled_.at - thread.since;
     thread.go_on(polled_, polled_.at);
   }
   Origin& origin = thread.origin;
   if (needs_op || now - origin.at > kLeastLinkNs) {
-    origin = tracer_.record(kind, origin, thread.since, now, polled_ns);
+    origin = tracer_.record(kind, origin, thread.since, now, earlier_ns);
     origin.release.by = DelayedBy::spawn;
   } else {
-    tracer_.typicals().add(kind.durations, now - thread.since + polled_ns);
+    tracer_.typicals().add(kind.durations, now - thread.since + earlier_ns);
     origin.put_off(now);
     const Nanos at_ns = origin.summary.end.at_ns + origin.elapsed_ns;
     kind.unlinked_ns = {kind.unlinked_ns ? kind.unlinked_ns->first : at_ns, at_ns};

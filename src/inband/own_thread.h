@@ -17,6 +17,20 @@ inline constexpr std::uint64_t kMessageWaitCall = hash_name("wait for a message"
 inline constexpr std::uint64_t kReceiveCall = hash_name("receive");
 // The source of the stretches that got no place of their own. They cannot be compared.
 inline constexpr std::string_view kOtherPlaces = "at one of too many places";
+// The same for those that may have begun at another time, since their threads could not be
+// followed.
+inline constexpr std::string_view kOtherThreads = "on one of too many threads";
+
+constexpr bool can_be_compared(std::string_view source) {
+  return source != kOtherPlaces && source != kOtherThreads;
+}
+
+// What a thread has spent on polling for events.
+struct PolledWaits {
+  Origin event;     // The last of them,
+  LocalTime until;  // and when the wait for that was over.
+  Nanos total_ns = 0;
+};
 
 // Calls are about the thread that makes them. Threads that wait, and use the same ops or barriers,
 // take turns on one path, as in a pool, unless they wait at the same time. One that never waits is
@@ -24,8 +38,11 @@ inline constexpr std::string_view kOtherPlaces = "at one of too many places";
 // other thread's path.
 class OwnThread {
  public:
-  OwnThread(Tracer& tracer, LocalTime start)
-      : tracer_(tracer), threads_{{.origin = {.at = start}, .since = start}} {}
+  // Takes those of the calling thread since that time.
+  using PollSource = std::optional<PolledWaits> (*)(LocalTime since);
+
+  OwnThread(Tracer& tracer, LocalTime start, PollSource polls = nullptr)
+      : tracer_(tracer), polls_(polls), threads_{{.origin = {.at = start}, .since = start}} {}
 
   // The thread makes a call, whose origin this returns. A very short stretch only adds to the wait
   // of the next link, unless the call needs an op to start a chain at.
@@ -47,7 +64,6 @@ class OwnThread {
   static constexpr std::size_t kMaxPlaces = 512;
   // Past this, a thread is forgotten, and is new at its next call.
   static constexpr std::size_t kMaxThreads = 256;
-  static constexpr std::size_t kMaxSubjects = 16;
   // Further waits in a row end at one place.
   static constexpr std::uint64_t kMaxWaits = 32;
   static constexpr std::size_t kMaxRow = 256;
@@ -73,7 +89,9 @@ class OwnThread {
     Threads blocked_at_call;              // Those that were waiting at its latest call,
     Threads in_this_wait;                 // those that have been during its latest wait,
     Threads beside;                       // and during any, since the one for its latest trigger.
-    std::vector<std::uint64_t> subjects;  // The first ops and barriers that it used.
+    std::vector<std::uint64_t> subjects;  // The ops and barriers that it has used, sorted,
+    Threads shares;                       // and those that have used one of them too.
+    bool doubtful = false;                // It is not known when its current stretch began.
     std::uint64_t previous_subject = 0;
     Waits waits_since;
     Origin origin;
@@ -100,8 +118,12 @@ class OwnThread {
   bool completes_team(const Thread& thread, std::uint64_t subject);
   Kind& kind_of(Thread& thread, std::uint64_t subject);
   [[nodiscard]] bool only_waited(const Thread& thread, const Kind& kind, LocalTime now) const;
+  Nanos skip_polling(Thread& thread, Kind& kind, LocalTime now);
 
   Tracer& tracer_;
+  PollSource polls_;
+  std::unordered_map<const Kind*, Nanos> before_polling_ns_;  // In its latest stretch that polled.
+  std::uint64_t forgotten_serial_ = 0;                        // The highest.
   std::unordered_map<std::uint64_t, Kind*> places_;
   std::unordered_map<std::uint64_t, Team> teams_;  // By barrier.
   Threads blocked_;

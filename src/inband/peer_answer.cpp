@@ -15,12 +15,14 @@ class ClosestRun {
 
   // A quick run can be over before a slow one has begun, so those nearby count too.
   [[nodiscard]] Nanos earliest_ns() const { return from_ns_ - (to_ns_ - from_ns_); }
-  void consider(Nanos begin_ns, Nanos end_ns, Nanos duration_ns) {
+  void consider(Nanos begin_ns, Nanos end_ns, Nanos duration_ns, std::uint64_t number = 0) {
     const Nanos overlap_ns = std::min(end_ns, to_ns_) - std::max(begin_ns, from_ns_);
     if (overlap_ns <= overlap_ns_) return;
     overlap_ns_ = overlap_ns;
     duration_ns_ = duration_ns;
+    number_ = number;
   }
+  [[nodiscard]] std::uint64_t number() const { return number_; }
   [[nodiscard]] bool overlaps() const { return overlap_ns_ > 0; }
   [[nodiscard]] std::optional<Nanos> duration_ns() const { return duration_ns_; }
 
@@ -29,17 +31,51 @@ class ClosestRun {
   Nanos to_ns_;
   Nanos overlap_ns_;  // Negative for a gap.
   std::optional<Nanos> duration_ns_;
+  std::uint64_t number_ = 0;
 };
 
-std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question,
-                                LocalTime now, bool& forgot) {
-  Ring& ring = tracer.ring();
-  const Nanos from_ns = question.end_ns - question.duration_ns;
-  ClosestRun closest(question);
-  if (const std::optional<Outlier> run = tracer.overdue_run(kind, now)) {
-    const Nanos duration_ns = run->what.duration_ns;
-    closest.consider(run->end.at_ns - duration_ns, run->end.at_ns, duration_ns);
+Nanos as_asked_ns(const PeerQuestion& question, Nanos duration_ns, Nanos typical_ns) {
+  if (question.stretch_typical_ns <= 0 || typical_ns <= 0) return duration_ns;
+  return std::max<Nanos>(duration_ns - typical_ns + question.stretch_typical_ns, 0);
+}
+
+// For a long run that has made way among those, but is still in the ring.
+std::optional<Nanos> long_run_in_ring_ns(Ring& ring, const Kind& kind,
+                                         const PeerQuestion& question) {
+  std::uint64_t later_runs = kind.ended_runs() - question.number;
+  if (kind.unlinked_ns || later_runs >= ring.capacity()) return std::nullopt;
+  for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
+    if (entry->kind != &kind || later_runs-- > 0) continue;
+    if (!entry->unusual) break;
+    return as_asked_ns(question, entry->duration_ns, entry->typical_ns);
   }
+  return std::nullopt;
+}
+
+std::optional<Nanos> same_number_ns(Tracer& tracer, const Kind& kind,
+                                    const PeerQuestion& question) {
+  for (const Outlier& run : tracer.long_runs().all()) {
+    if (run.kind == kind.id && run.number == question.number)
+      return as_asked_ns(question, run.what.duration_ns, run.what.typical_ns);
+  }
+  if (!tracer.long_runs().may_lack(0, 0)) return std::nullopt;
+  return long_run_in_ring_ns(tracer.ring(), kind, question);
+}
+
+std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question,
+                                LocalTime now, ClosestRun& closest, bool& forgot) {
+  Ring& ring = tracer.ring();
+  const LongRuns& runs = tracer.long_runs();
+  const Nanos from_ns = question.end_ns - question.duration_ns;
+  // The long ones come first, since only they have their numbers.
+  const auto consider = [&](const Outlier& run) {
+    const Nanos duration_ns = run.what.duration_ns;
+    if (run.kind == kind.id)
+      closest.consider(run.end.at_ns - duration_ns, run.end.at_ns,
+                       as_asked_ns(question, duration_ns, run.what.typical_ns), run.number);
+  };
+  if (const std::optional<Outlier> run = tracer.overdue_run(kind, now)) consider(*run);
+  std::ranges::for_each(runs.all(), consider);
   bool forgotten = ring.find(OpId{1}) == nullptr;
   Nanos latest_ns = kind.unlinked_ns ? kind.unlinked_ns->second : 0;
   for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
@@ -48,16 +84,10 @@ std::optional<Nanos> own_run_ns(Tracer& tracer, const Kind& kind, const PeerQues
     forgotten = forgotten && end_ns > from_ns;
     if (entry->kind != &kind) continue;
     if (end_ns <= closest.earliest_ns()) break;
-    closest.consider(end_ns - entry->duration_ns, end_ns, entry->duration_ns);
+    closest.consider(end_ns - entry->duration_ns, end_ns,
+                     as_asked_ns(question, entry->duration_ns, entry->typical_ns));
   }
   if (!closest.overlaps() && forgotten) {
-    const LongRuns& runs = tracer.long_runs();
-    for (const Outlier& run : runs.all()) {
-      const Nanos duration_ns = run.what.duration_ns;
-      if (run.kind == kind.id)
-        closest.consider(run.end.at_ns - duration_ns, run.end.at_ns, duration_ns);
-    }
-    if (closest.overlaps()) return closest.duration_ns();
     const std::optional<Baseline>& baseline = kind.durations.baseline();
     forgot = baseline && runs.may_lack(from_ns, (question.duration_ns - baseline->median_ns) / 2);
     if (!baseline || forgot) return std::nullopt;
@@ -104,10 +134,12 @@ void PeerQuestion::encode(ByteWriter& out) const {
   out.zigzag(end_ns);
   out.zigzag(duration_ns);
   out.u8(hog ? 1 : 0);
+  out.varint(number);
+  out.zigzag(stretch_typical_ns);
 }
 
 PeerQuestion PeerQuestion::decode(ByteReader& in) {
-  return {in.fixed<KindId>(), in.span_ns(), in.span_ns(), in.u8() != 0};
+  return {in.fixed<KindId>(), in.span_ns(), in.span_ns(), in.u8() != 0, in.varint(), in.span_ns()};
 }
 
 void PeerAnswer::encode(ByteWriter& out) const {
@@ -115,12 +147,16 @@ void PeerAnswer::encode(ByteWriter& out) const {
   out.u8(runs_it ? 1 : 0);
   out.zigzag(duration_ns.value_or(-1));
   out.u8(forgot ? 1 : 0);
+  out.varint(number);
+  out.zigzag(same_number_ns.value_or(-1));
 }
 
 PeerAnswer PeerAnswer::decode(ByteReader& in) {
   PeerAnswer answer{in.node(), in.u8() != 0};
   if (const Nanos duration_ns = in.span_ns(); duration_ns >= 0) answer.duration_ns = duration_ns;
   answer.forgot = in.u8() != 0;
+  answer.number = in.varint();
+  if (const Nanos duration_ns = in.span_ns(); duration_ns >= 0) answer.same_number_ns = duration_ns;
   return answer;
 }
 
@@ -133,8 +169,12 @@ void answer_peer_question(Tracer& tracer, Post& post, ByteReader& in) {
     // In virtual time an op can typically take no time at all, and its link then looks like a
     // hog's.
     const bool hog = question.hog && kind->durations.baseline().value_or(Baseline{}).median_ns > 0;
-    answer.duration_ns = hog ? own_hog_ns(tracer, *kind, question, post.now())
-                             : own_run_ns(tracer, *kind, question, post.now(), answer.forgot);
+    ClosestRun closest(question);
+    answer.duration_ns =
+        hog ? own_hog_ns(tracer, *kind, question, post.now())
+            : own_run_ns(tracer, *kind, question, post.now(), closest, answer.forgot);
+    if (closest.overlaps()) answer.number = closest.number();
+    if (question.number > 0) answer.same_number_ns = same_number_ns(tracer, *kind, question);
   }
   ByteWriter& out = post.compose(MessageType::peer_answer);
   out.bytes(in.rest());

@@ -11,7 +11,9 @@ namespace {
 
 // A record's links with no baseline are asked about in rounds of so many, the longest first.
 constexpr std::size_t kLinksInARound = 128;
-constexpr std::size_t kJudgedRuns = 8;  // Of one cause.
+// Of one cause's runs, the largest are asked about, and a sample of the rest.
+constexpr std::size_t kLargestRuns = 8;
+constexpr std::size_t kSampledRuns = 24;
 constexpr std::size_t kSpreadPeers = 7;
 // If fewer of those run the op, it is some other nodes' work, and many more are asked:
 constexpr std::size_t kEnoughRunners = 3;
@@ -57,15 +59,32 @@ Nanos unexplained_ns(const Record& record, const Chain& chain) {
 }
 
 // Of an op's cause that sums several, the worst first.
-std::vector<TimedDelay> largest_runs(const Cause& cause, const Record& record) {
+std::vector<TimedDelay> runs_to_judge(const Cause& cause, const Record& record) {
   if (cause.runs == 1) return {};
   std::vector<TimedDelay> runs = delays_of(cause, record);
   // A hog's links are parts of one run.
   if (std::ranges::any_of(runs, &TimedDelay::hog)) return {};
-  std::erase_if(runs, [](const TimedDelay& run) { return run.excess_ns < kLeastJudgedNs; });
   std::ranges::stable_sort(runs, std::greater{}, &TimedDelay::excess_ns);
-  runs.resize(std::min(runs.size(), kJudgedRuns));
-  return runs;
+  std::size_t long_runs = 0;
+  Nanos brief_ns = 0;
+  for (const TimedDelay& run : runs) {
+    if (run.excess_ns >= kLeastJudgedNs) {
+      ++long_runs;
+    } else {
+      brief_ns += run.excess_ns;
+    }
+  }
+  std::vector<TimedDelay> judged;
+  const std::size_t largest = std::min(long_runs, kLargestRuns);
+  const std::size_t rest = long_runs - largest;
+  const std::size_t sampled = std::min(rest, kSampledRuns);
+  for (std::size_t i = 0; i < largest; ++i) judged.push_back(runs[i]);
+  for (std::size_t i = 0; i < sampled; ++i)
+    judged.push_back(runs[largest + (2 * i + 1) * rest / (2 * sampled)]);
+  // Brief delays beside long ones are likely to have another reason.
+  if (long_runs > 0 && brief_ns >= kLeastJudgedNs)
+    judged.push_back(runs[(long_runs + runs.size()) / 2]);
+  return judged;
 }
 
 NodeSet only(NodeId node) { return NodeSet::of_range(node, node); }
@@ -107,7 +126,8 @@ std::optional<Nanos> PeerCheck::Inquiry::exceeded_ns() const {
 void PeerCheck::list_suspects(const Record& record, std::size_t index, const ChainTail& tail,
                               Nanos end_ns) {
   const Chain& chain = record.chains[index];
-  const auto list = [&](const Link& link, KindId kind, Nanos at_ns, bool occasional = false) {
+  const auto list = [&](const Link& link, KindId kind, Nanos at_ns, std::uint64_t number,
+                        bool occasional = false) {
     const OpRef run{link.node, link.op_id};
     occasional =
         occasional && !link.unusual && unexplained_ns(record, chain) >= link.duration_ns / 2;
@@ -117,15 +137,18 @@ void PeerCheck::list_suspects(const Record& record, std::size_t index, const Cha
         std::ranges::any_of(suspects_, [&](const Suspect& one) { return one.run == run; })) {
       return;
     }
-    suspects_.push_back(
-        {run, link.typical_ns, {kind, at_ns, link.duration_ns, link.typical_ns == 0}, occasional});
+    suspects_.push_back({run,
+                         link.typical_ns,
+                         {kind, at_ns, link.duration_ns, link.typical_ns == 0 && !occasional,
+                          number, link.op.name() == kOwnThreadOp ? link.typical_ns.value_or(0) : 0},
+                         occasional});
   };
   const std::size_t walked = chain.links.size() - tail.folded.size();
   auto notable = tail.notable.begin();
   for (std::size_t i = 0; i < walked && notable != tail.notable.end(); ++i) {
     const Link& link = chain.links[i];
     if (notable->link == i) {
-      list(link, notable->kind, end_ns, notable->occasional);
+      list(link, notable->kind, end_ns, notable->number, notable->occasional);
       ++notable;
     }
     // Bounded, since a damaged message can hold any times.
@@ -134,7 +157,7 @@ void PeerCheck::list_suspects(const Record& record, std::size_t index, const Cha
   for (std::size_t i = 0; i < tail.folded.size(); ++i) {
     const Outlier& outlier = tail.folded[i];
     if (outlier.what.kind != CauseKind::op) continue;
-    list(chain.links[walked + i], outlier.kind, outlier.end.at_ns);
+    list(chain.links[walked + i], outlier.kind, outlier.end.at_ns, outlier.number);
   }
 }
 
@@ -217,7 +240,7 @@ void PeerCheck::ask_about_lesser_runs(const Cause& cause, const Record& record) 
   const std::vector<Link>& links = record.chains.front().links;
   const Inquiry* worst = inquiry_of(links[*cause.link]);
   if (worst == nullptr || worst->asked.empty()) return;
-  for (const TimedDelay& run : largest_runs(cause, record)) {
+  for (const TimedDelay& run : runs_to_judge(cause, record)) {
     const Suspect* suspect = suspect_of(links[run.link]);
     if (suspect == nullptr || inquiry_of(links[run.link]) != nullptr) continue;
     inquire(*suspect);
@@ -274,7 +297,7 @@ void PeerCheck::search(std::size_t inquiry) {
 void PeerCheck::send(std::size_t inquiry, const NodeSet& peers) {
   Inquiry& open = inquiries_[inquiry];
   const NodeSet unasked = peers.without(open.asked);
-  open.awaited = unasked.without(silent_);
+  open.awaited = has_time_ ? unasked.without(silent_) : NodeSet();
   open.unheard = open.unheard || open.awaited.size() < unasked.size();
   open.asked.add(open.awaited);
   for (const NodeId peer : open.awaited.nodes()) {
@@ -302,6 +325,7 @@ void PeerCheck::on_answer(ByteReader& in) {
   if (answer.runs_it) open.runners.add(answer.peer);
   open.forgotten = open.forgotten || answer.forgot;
   if (answer.duration_ns) open.peers_ns.push_back(*answer.duration_ns);
+  if (open.suspect.question.number > 0) open.answers.push_back(answer);
   if (open.awaited.empty() && !open.searched && open.runners.size() < kEnoughRunners) {
     search(inquiry);
   }
@@ -317,11 +341,28 @@ void PeerCheck::give_up() {
   }
 }
 
+void PeerCheck::match_runs() {
+  std::vector<Inquiry*> numbered;
+  for (Inquiry& inquiry : inquiries_) {
+    if (!inquiry.answers.empty()) numbered.push_back(&inquiry);
+  }
+  std::ranges::stable_sort(numbered, {},
+                           [](const Inquiry* one) { return one->suspect.question.number; });
+  for (Inquiry* inquiry : numbered) {
+    const Suspect& suspect = inquiry->suspect;
+    inquiry->peers_ns.clear();
+    for (const PeerAnswer& answer : inquiry->answers) {
+      if (const auto duration_ns = matcher_.match_ns(suspect.run.node, suspect.question, answer))
+        inquiry->peers_ns.push_back(*duration_ns);
+    }
+  }
+}
+
 Blamed PeerCheck::split_run(const Link& run, Nanos job_paused_ns) const {
   const Inquiry* inquiry = inquiry_of(run);
   const Nanos typical_ns = run.typical_ns.value_or(0);
   Lateness late{.excess_ns = run.duration_ns - typical_ns, .job_paused_ns = job_paused_ns};
-  if (run.op.source() != kOtherPlaces)
+  if (can_be_compared(run.op.source()))
     late.peers = inquiry != nullptr ? inquiry->peers() : PeerExcess{};
   Blamed parts = split_excess(late);
   // The lesser part is no cause by itself if it may be jitter, or the error of an estimate: of what
@@ -344,7 +385,7 @@ std::vector<Cause> PeerCheck::divide(Cause cause, Nanos job_paused_ns, const Rec
     return {cause};
   }
   std::vector<JudgedRun> judged{{*cause.link, worst.common_ns}};
-  for (const TimedDelay& run : largest_runs(cause, record)) {
+  for (const TimedDelay& run : runs_to_judge(cause, record)) {
     const Inquiry* inquiry = inquiry_of(links[run.link]);
     if (run.link == cause.link || inquiry == nullptr || inquiry->peers_ns.empty()) continue;
     judged.push_back({run.link, split_run(links[run.link], 0).common_ns});
@@ -376,6 +417,7 @@ std::optional<Cause> PeerCheck::unjudged_cause(const Record& record) const {
 }
 
 CommonExcess PeerCheck::divide_causes(Record& record, std::span<const Nanos> job_paused_ns) {
+  match_runs();
   CommonExcess common;
   std::vector<CauseSum> parts;
   std::size_t index = 0;

@@ -7,7 +7,7 @@
 
 #include "blame/cause.h"
 #include "blame/split.h"
-#include "inband/peer_answer.h"
+#include "inband/run_matcher.h"
 
 namespace lastin {
 
@@ -32,6 +32,8 @@ class PeerCheck {
   void on_answer(ByteReader& in);
   [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0; }
   void give_up();
+  // With no time, peers count as if they had not answered.
+  void set_has_time(bool has_time) { has_time_ = has_time; }
 
  private:
   // A link that may be a cause.
@@ -57,7 +59,8 @@ class PeerCheck {
     bool forgotten = false;  // By some of those.
     bool unheard = false;    // Some peer did not answer.
     bool searched = false;
-    bool lesser = false;  // It is not its cause's worst run.
+    bool lesser = false;              // It is not its cause's worst run.
+    std::vector<PeerAnswer> answers;  // Only if the run has a number.
 
     [[nodiscard]] std::optional<PeerExcess> peers() const;
     [[nodiscard]] bool is_mostly_common() const;
@@ -85,6 +88,7 @@ class PeerCheck {
   [[nodiscard]] const Inquiry* inquiry_of(const Link& link) const;
   void ask_about_cause(const Suspect& suspect, bool behind);
   void ask_about_lesser_runs(const Cause& cause, const Record& record);
+  void match_runs();
   [[nodiscard]] Blamed split_run(const Link& run, Nanos job_paused_ns) const;
   std::vector<Cause> divide(Cause cause, Nanos job_paused_ns, const Record& record,
                             CommonExcess& common) const;
@@ -99,6 +103,7 @@ class PeerCheck {
   const NodeSet& world_;
   Post& post_;
   std::unordered_map<KindId, Recent> recent_;
+  RunMatcher matcher_;
   std::size_t searches_ = 0;
   NodeSet silent_;  // They owe an answer, and until it comes are not asked again.
   // Of the current record.
@@ -111,6 +116,7 @@ class PeerCheck {
   std::size_t unanswered_ = 0;
   std::size_t searched_nodes_ = 0;
   bool gave_up_ = false;
+  bool has_time_ = true;
 };
 
 }  // namespace lastin

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "inband/arrival_ops.h"
 #include "inband/peer_answer.h"
 
 namespace lastin {
@@ -13,9 +14,9 @@ Profiler::Profiler(const Layout& layout, std::size_t ring_ops, const PauseDetect
       start_table_(layout.world(), post),
       tracer_(ring_ops, typicals_, names_, start_table_.starts(), post.self()),
       totals_(layout.world(), post, tracer_),
-      walker_(tracer_.ring(), tracer_.evictions(), start_table_.starts(), post),
+      walker_(tracer_, start_table_.starts(), post),
       pauses_(pauses),
-      shared_(layout, pauses, post, names_) {}
+      shared_(layout, pauses, post, names_, ring_ops) {}
 
 void Profiler::occupy_memory() {
   tracer_.ring().occupy_memory();
@@ -67,6 +68,12 @@ bool Profiler::on_message(MessageType type, ByteReader& in) {
       return true;
     case MessageType::pause_answer:
       recorder_of(in.fixed<BarrierId>()).on_pause_answer(in);
+      return true;
+    case MessageType::arrival_question:
+      answer_arrival_question(tracer_.ring(), shared_.post, in);
+      return true;
+    case MessageType::arrival_answer:
+      recorder_of(in.fixed<BarrierId>()).on_arrival_answer(in);
       return true;
     case MessageType::samples:
       typicals_.on_samples(in);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "blame/cause_parts.h"
+#include "inband/arrival_ops.h"
 #include "record/reason.h"
 
 namespace lastin {
@@ -29,6 +30,18 @@ constexpr Nanos kHurriedPeerTimeoutNs = 100 * kMilli;
 constexpr std::uint64_t kUsualEvery = 8;
 // A solver's generations take less time than finding their median does.
 constexpr Nanos kLeastUsualPeriodNs = kMilli;
+// No op is unusual for less.
+constexpr Nanos kLeastDelayNs = 20 * kMicro;
+
+// Short, and with no delay on its path that can have made it longer. Paths that run side by side
+// differ in their excess for old reasons too.
+bool is_ordinary_generation(const Record& record, const Attribution& attribution,
+                            const PathPosition& since) {
+  if (!record.usual_ns || record.duration_ns >= kLeastJudgedNs) return false;
+  return record.duration_ns - *record.usual_ns < kLeastDelayNs ||
+         (attribution.summary.end.excess_ns == since.excess_ns &&
+          attribution.waited_on.stalls.all().empty());
+}
 
 }  // namespace
 
@@ -82,6 +95,14 @@ void Recorder::add(const Attribution& attribution, Nanos triggered_ns, LocalTime
   record.triggered_ns = triggered_ns;
   record.duration_ns = duration_ns;
   record.usual_ns = usual_ns(duration_ns);
+  const Nanos unexplained_ns =
+      duration_ns - record.usual_ns.value_or(duration_ns) -
+      std::max<Nanos>(attribution.summary.end.excess_ns - since.excess_ns, 0);
+  if (unexplained_ns >= kLeastJudgedNs) {
+    draft.unexplained_ns = unexplained_ns;
+    for (std::uint64_t back = 2; back <= std::min(kOccasionalSteps + 1, durations_); ++back)
+      draft.recent_steps_ns += durations_ns_[(durations_ - back) % durations_ns_.size()];
+  }
   record.ready_last = standings.listed.front().arrival.node;
   record.error_ns =
       std::max(ready.estimate - ready.bounds.earliest, ready.bounds.latest - ready.estimate);
@@ -103,6 +124,7 @@ void Recorder::add(const Attribution& attribution, Nanos triggered_ns, LocalTime
   draft.heads[chains] = waited.arrival;
   while (draft.heads[draft.waited_chain] != waited.arrival) ++draft.waited_chain;
   chains = std::max<std::size_t>(chains, draft.waited_chain + 1);
+  if (walks_are_behind() && is_ordinary_generation(record, attribution, since)) chains = 0;
   draft.chain_count = static_cast<std::uint8_t>(chains);
 
   // Even a full batch waits for the timer, so that its walks do not hold up this trigger.
@@ -111,16 +133,39 @@ void Recorder::add(const Attribution& attribution, Nanos triggered_ns, LocalTime
   shared_.due = std::min(shared_.due, full ? now : now + kBatchNs);
 }
 
+bool Recorder::walks_are_behind() {
+  if (crowded()) return true;
+  if (drafts_.size() <= shared_.most_behind) return false;
+  for (; returned_ + unwalked_ + 1 < drafts_.size(); ++returned_) {
+    Draft& draft = drafts_[returned_];
+    if (!std::ranges::all_of(draft.chains(), &Assembly::whole)) break;
+  }
+  return drafts_.size() - returned_ > shared_.most_behind;
+}
+
 void Recorder::start_walks() {
+  ArrivalQuestions questions;
   for (; unwalked_ > 0; --unwalked_) {
     const Draft& draft = drafts_[drafts_.size() - unwalked_];
+    if (draft.chain_count == 0) {
+      questions.add(draft.record.generation, draft.heads[0]);
+      if (draft.waited_chain > 0)
+        questions.add(draft.record.generation, draft.heads[draft.waited_chain]);
+    }
     for (std::size_t chain = 0; chain < draft.chain_count; ++chain) {
       const WalkId walk{id_, draft.record.generation, static_cast<std::uint8_t>(chain)};
       ByteWriter& out = shared_.post.compose(MessageType::walk);
-      Walk{walk, shared_.post.self(), draft.heads[chain].op, draft.since.at_ns}.encode(out);
+      Walk{walk,
+           shared_.post.self(),
+           draft.heads[chain].op,
+           draft.since.at_ns,
+           draft.unexplained_ns,
+           draft.recent_steps_ns}
+          .encode(out);
       shared_.post.route(draft.heads[chain].node, out.view());
     }
   }
+  questions.send(id_, shared_.post);
 }
 
 Recorder::Draft* Recorder::find(Generation generation) {
@@ -164,6 +209,17 @@ void Recorder::on_pause_answer(ByteReader& in) {
   advance();
 }
 
+void Recorder::on_arrival_answer(ByteReader& in) {
+  const ArrivalAnswer answer = ArrivalAnswer::decode(in);
+  for (const auto& [generation, kind] : answer.kinds) {
+    Draft* draft = find(generation);
+    if (draft == nullptr) continue;
+    if (draft->heads[0].node == answer.node) draft->ready_last_kind = kind;
+    if (draft->heads[draft->waited_chain].node == answer.node) draft->waited_on_kind = kind;
+  }
+  advance();
+}
+
 void Recorder::review_peers(LocalTime now) {
   if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
   if (now < answers_due_)
@@ -174,6 +230,7 @@ void Recorder::review_peers(LocalTime now) {
 }
 
 bool Recorder::finish(Draft& draft) {
+  if (draft.chain_count == 0) return finish_unwalked(draft);
   if (draft.has_causes) return hand_over(draft.record);
   if (draft.has_chains) return conclude(draft);
   const std::span<Assembly> chains = draft.chains();
@@ -196,6 +253,27 @@ bool Recorder::finish(Draft& draft) {
   return conclude(draft);
 }
 
+// Its chain is that of an ordinary row, as in record/columns.h.
+bool Recorder::finish_unwalked(Draft& draft) {
+  if (draft.awaits_tie_overflow || !draft.ready_last_kind || !draft.waited_on_kind) return false;
+  const auto name = [&](KindId kind, NodeId node) {
+    static const Label kForgotten("(not known)");
+    return kind == KindId{} ? &kForgotten : shared_.names.find(raw(kind), node);
+  };
+  Record& record = draft.record;
+  WaitedOn& waited_on = record.waited_on.value();
+  const Label* ready_last_op = name(*draft.ready_last_kind, record.ready_last);
+  const Label* waited_on_op = name(*draft.waited_on_kind, waited_on.node);
+  if (ready_last_op == nullptr || waited_on_op == nullptr) return false;
+  waited_on.op = *waited_on_op;
+  Chain& chain = record.chains.emplace_back();
+  chain.links.push_back(
+      {.node = record.ready_last, .op = *ready_last_op, .delayed_by = DelayedBy::folded});
+  chain.fold = Fold{.total_ns = record.duration_ns};
+  save(record);
+  return true;
+}
+
 void Recorder::take_chains(Draft& draft) {
   Record& record = draft.record;
   draft.has_chains = true;
@@ -205,15 +283,21 @@ void Recorder::take_chains(Draft& draft) {
     record.chains.push_back(chain.take());
   }
   record.waited_on.value().op = record.chains[draft.waited_chain].links.front().op;
+  // Records wait for their answers in turn, which must not take longer than they took to come.
+  const bool has_time = overdrawn_ns_ <= record.duration_ns;
+  peers_.set_has_time(has_time);
+  senders_.set_has_time(has_time);
   peers_.ask_about_links(record, tails_, draft.path_end_ns);
   await_peers(draft);
 }
 
 bool Recorder::behind(const Draft& draft) {
-  return shared_.post.now() - draft.triggered > kBehindNs;
+  return shared_.post.now() - draft.triggered > kBehindNs || crowded();
 }
 
 void Recorder::await_peers(const Draft& draft) {
+  if (!asked_ && (peers_.awaits_answers() || senders_.awaits_answers()))
+    asked_ = shared_.post.now();
   if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
   answers_due_ = shared_.post.now() + (behind(draft) ? kHurriedPeerTimeoutNs : kPeerTimeoutNs);
   shared_.answers_due = std::min(shared_.answers_due, answers_due_);
@@ -245,18 +329,18 @@ bool Recorder::hand_over(Record& record) {
   unmark_uncharged_runs(common, record);
   held_.add(record,
             std::clamp(kAllHeldLinks / shared_.recorders, kFewestHeldLinks, kMostHeldLinks));
-  account_for(record);
-  sink_.append(id_, std::move(record));
-  ++owed_;
-  if (window_.full()) sink_.add_totals(window_.take(name_));
+  save(record);
   return true;
 }
 
-void Recorder::account_for(const Record& record) {
+void Recorder::save(Record& record) {
   if (const Nanos folded_ns = window_.shares().add_chain(record); folded_ns > 0) {
     window_.shares().add_like({}, &PathShare::path_ns, static_cast<double>(folded_ns));
   }
   window_.count(record.generation, record.triggered_ns, record.duration_ns);
+  sink_.append(id_, std::move(record));
+  ++owed_;
+  if (window_.full()) sink_.add_totals(window_.take(name_));
 }
 
 void Recorder::drop(const std::string& reason) {
@@ -266,8 +350,13 @@ void Recorder::drop(const std::string& reason) {
 }
 
 void Recorder::retire_front() {
+  const Nanos earned_ns = drafts_.front().record.duration_ns / 2;
   drafts_.pop_front();
+  if (returned_ > 0) --returned_;
   const LocalTime now = shared_.post.now();
+  const Nanos waited_ns =
+      std::min(now - std::exchange(asked_, std::nullopt).value_or(now), kPeerTimeoutNs);
+  overdrawn_ns_ = crowded() ? std::max<Nanos>(overdrawn_ns_ + waited_ns - earned_ns, 0) : 0;
   held_up_ = now - std::exchange(retired_, now) > kPeerTimeoutNs || held_up_;
   for (const Generation next = drafts_.empty() ? next_ : drafts_.front().record.generation;
        owed_ < next;) {
@@ -278,7 +367,7 @@ void Recorder::retire_front() {
 }
 
 void Recorder::stop(const std::string& reason) {
-  unwalked_ = 0;
+  unwalked_ = returned_ = 0;
   drafts_.clear();
   held_ = {};
   stopped_ = reason;

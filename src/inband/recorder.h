@@ -1,5 +1,6 @@
 // At a barrier's root: starts the walks for each triggered generation, a batch at a time, and hands
-// the finished records to the sink in order.
+// the finished records to the sink in order. While walks are far behind, ordinary generations are
+// saved without one.
 #pragma once
 
 #include <array>
@@ -23,13 +24,20 @@ class Recorder {
  public:
   // What a node's recorders have in common, so that a thousand cost little more than one.
   struct Shared {
-    Shared(const Layout& hosts, const PauseDetector& own_pauses, Post& by, Names& all_names)
-        : layout(hosts), pauses(own_pauses), post(by), names(all_names) {}
+    Shared(const Layout& hosts, const PauseDetector& own_pauses, Post& by, Names& all_names,
+           std::size_t ring_ops)
+        : layout(hosts),
+          pauses(own_pauses),
+          post(by),
+          names(all_names),
+          most_behind(ring_ops / 2) {}
 
     const Layout& layout;
     const PauseDetector& pauses;
     Post& post;
     Names& names;
+    // A walk that more generations have overtaken may no longer find its ops in the rings.
+    std::size_t most_behind;
     std::pmr::unsynchronized_pool_resource pool;
     std::size_t recorders = 0;
     // The next batch of walks.
@@ -55,6 +63,7 @@ class Recorder {
 
   void on_peer_answer(ByteReader& in);
   void on_pause_answer(ByteReader& in);
+  void on_arrival_answer(ByteReader& in);
   // Goes on without the peers that are overdue.
   void review_peers(LocalTime now);
 
@@ -68,7 +77,7 @@ class Recorder {
  private:
   // What a fragment needs comes first, since the draft has left the cache by then.
   struct Draft {
-    std::uint8_t chain_count = 0;
+    std::uint8_t chain_count = 0;  // Zero if it is not walked.
     std::uint8_t waited_chain = 0;
     bool awaits_tie_overflow = false;
     bool ended = false;
@@ -81,19 +90,27 @@ class Recorder {
     PathPosition since;
     LocalTime triggered;
     Nanos path_end_ns = 0;
+    Nanos unexplained_ns = 0;  // These two as in Walk.
+    Nanos recent_steps_ns = 0;
+    // Without a walk, the ops that these two arrivals came from.
+    std::optional<KindId> ready_last_kind;
+    std::optional<KindId> waited_on_kind;
 
     std::span<Assembly> chains() { return {assemblies.data(), chain_count}; }
   };
 
   Draft* find(Generation generation);
   std::optional<Nanos> usual_ns(Nanos duration_ns);
+  bool walks_are_behind();
   bool finish(Draft& draft);
+  bool finish_unwalked(Draft& draft);
   void take_chains(Draft& draft);
+  [[nodiscard]] bool crowded() const { return drafts_.size() > capacity_ / 4; }
   bool behind(const Draft& draft);
   void await_peers(const Draft& draft);
   bool conclude(Draft& draft);
   bool hand_over(Record& record);
-  void account_for(const Record& record);
+  void save(Record& record);
   void drop(const std::string& reason);
   void retire_front();
   void drop_the_rest() noexcept;
@@ -106,7 +123,8 @@ class Recorder {
   Generation next_;  // To trigger,
   Generation owed_;  // and to be handed to the sink.
   std::pmr::deque<Draft> drafts_{&shared_.pool};
-  std::size_t unwalked_ = 0;  // The newest drafts.
+  std::size_t unwalked_ = 0;  // The newest drafts,
+  std::size_t returned_ = 0;  // and the oldest, as far as their walks are known to be back.
   Nanos previous_ns_ = 0;
   PathPosition previous_end_;
   std::optional<Generation> lost_;
@@ -121,6 +139,9 @@ class Recorder {
   PeerCheck peers_;
   SenderCheck senders_;
   LocalTime answers_due_;
+  std::optional<LocalTime> asked_;
+  // What records have waited for answers while it was crowded, beyond half of their own length.
+  Nanos overdrawn_ns_ = 0;
   std::array<ChainTail, kMaxChains> tails_;
   std::array<Nanos, 63> durations_ns_{};
   std::uint64_t durations_ = 0;

@@ -141,13 +141,19 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
     // The time of its coming may be that of its reading, by a thread that was briefly stopped.
     if (cause.kind == CauseKind::message && brief && !far && pauses_.watches_a_reader())
       put_down_to(CauseKind::unknown, cause.peer, cause, record);
-    const bool rests = behind && asked_at_ < rests_until_;
+    const bool rests = !has_time_ || (behind && asked_at_ < rests_until_);
     if (brief && (!far || rests || cause.excess_ns() < kLeastJudgedNs)) continue;
     const Interval time = time_of(cause, record.chains.front(), way_up, triggered);
+    const Nanos stopped_ns =
+        brief || layout_.nodes() == 1 ? 0 : pauses_.stopped_ns(time.earliest, time.latest);
+    const bool root_stood_still = stopped_ns >= std::min(cause.excess_ns() / 2, kLongDelayNs);
+    if (!has_time_) {
+      if (cause.kind != CauseKind::op && (far || root_stood_still))
+        put_down_to(CauseKind::unknown, cause.peer, cause, record);
+      continue;
+    }
     if (far) ask_node(cause.node, brief ? Role::brief_sender : Role::sender, time, record, index);
-    if (brief || layout_.nodes() == 1) continue;
-    const Nanos stopped_ns = pauses_.stopped_ns(time.earliest, time.latest);
-    if (stopped_ns < std::min(cause.excess_ns() / 2, kLongDelayNs)) continue;
+    if (!root_stood_still) continue;
     const std::vector<NodeId> nodes = layout_.world().members().nodes();
     const std::size_t count = std::min(nodes.size(), kWitnesses);
     witnesses_[index] = {count, stopped_ns};

@@ -36,6 +36,8 @@ class SenderCheck {
   [[nodiscard]] std::span<const Nanos> job_paused_ns() const { return job_paused_ns_; }
   // Those stay their links'.
   void give_up(LocalTime now);
+  // With no time, nobody is asked, and a long delay that needed an answer is `unknown`.
+  void set_has_time(bool has_time) { has_time_ = has_time; }
 
  private:
   enum class Role : std::uint8_t { sender, brief_sender, witness };
@@ -56,6 +58,7 @@ class SenderCheck {
   std::vector<Nanos> job_paused_ns_;
   std::size_t unanswered_ = 0;
   std::size_t brief_unanswered_ = 0;
+  bool has_time_ = true;
   LocalTime asked_at_;
   LocalTime rests_until_{std::numeric_limits<Nanos>::min()};
 };

@@ -6,6 +6,17 @@
 #include "blame/cause.h"
 
 namespace lastin {
+namespace {
+
+// Of an unusual run that its kind has yet to count.
+Outlier outlier_of(const RingEntry& run, NodeId node) {
+  const Stall what{CauseKind::op, node, node, run.duration_ns, run.typical_ns};
+  Outlier outlier{what, run.kind->id, run.id, run.summary.end};
+  if (excess_ns(what) >= kLeastJudgedNs) outlier.number = run.kind->ended_runs() + 1;
+  return outlier;
+}
+
+}  // namespace
 
 void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out) {
   out.id(end.release.from.op);
@@ -86,8 +97,8 @@ Origin Tracer::origin_of(BarrierId barrier, const Trigger& trigger) {
 }
 
 Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
-                      Nanos polled_ns) {
-  const RingEntry& entry = add_link(kind, ready, nullptr, {}, began, ended, polled_ns);
+                      Nanos earlier_ns) {
+  const RingEntry& entry = add_link(kind, ready, nullptr, {}, began, ended, earlier_ns);
   return {{DelayedBy::event, {self_, entry.id}}, ended, 0, entry.summary};
 }
 
@@ -127,7 +138,7 @@ Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
 // their excess is what happened on one alone.
 const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
                                   std::optional<Hog> hog, LocalTime began, LocalTime ended,
-                                  Nanos polled_ns) {
+                                  Nanos earlier_ns) {
   Stalls stalls;
   if (ready.release.by == DelayedBy::message) {
     kind.waits.carried(ready.release.from.node, ready.far, ready.elapsed_ns, ready.held_up_ns,
@@ -173,7 +184,7 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
   if (by_worker) {
     fill_by_worker(entry);
   } else {
-    fill(entry, kind, ready, ready.summary, stalls, hog, began, ended);
+    fill(entry, kind, ready, ready.summary, stalls, hog, began, ended, earlier_ns);
   }
   if (only_reordered) {
     auto link = std::make_shared<RingEntry>(RingEntry{entry.id});
@@ -187,22 +198,24 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
   if (!kind.judged) return entry;
   kind.has_run = true;
   if (entry.unusual && entry.duration_ns - entry.typical_ns >= kLeastJudgedNs) {
-    const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
-    long_runs_.add({what, kind.id, entry.id, entry.summary.end});
+    long_runs_.add(outlier_of(entry, self_));
   }
-  typicals_.add(kind.durations, entry.duration_ns + polled_ns);
+  typicals_.add(kind.durations, entry.duration_ns + earlier_ns);
   const bool had_op = holder != nullptr && holder->end.release.from.op != OpId{};
   ++kind.totals.runs;
-  kind.totals.work_ns += std::max<Nanos>(entry.duration_ns, 0);
-  kind.totals.wait_ns +=
-      std::max<Nanos>(began - (had_op ? holder->end.at : last_end_.value_or(began)), 0);
-  last_end_ = std::max(last_end_.value_or(ended), ended);
+  count_work(kind, had_op ? holder->end.at : last_end_.value_or(began), began, ended);
   return entry;
+}
+
+void Tracer::count_work(Kind& kind, LocalTime idle_since, LocalTime began, LocalTime ended) {
+  kind.totals.work_ns += std::max<Nanos>(ended - began, 0);
+  kind.totals.wait_ns += std::max<Nanos>(began - idle_since, 0);
+  last_end_ = std::max(last_end_.value_or(ended), ended);
 }
 
 void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
                   const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began,
-                  LocalTime ended) {
+                  LocalTime ended, Nanos earlier_ns) {
   entry.kind = &kind;
   entry.duration_ns = ended - began;
   entry.wait_ns = std::max<Nanos>(0, origin.elapsed_ns + (began - origin.at));
@@ -216,29 +229,48 @@ void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const Path
   const std::optional<Baseline>& baseline = kind.durations.baseline();
   entry.typical_ns = baseline ? baseline->median_ns : RingEntry::kUnknown;
   entry.unusual = baseline && baseline->unusual(entry.duration_ns);
-  if (entry.unusual) {
-    const Stall what{CauseKind::op, self_, self_, entry.duration_ns, entry.typical_ns};
-    entry.summary.add({what, kind.id, entry.id, entry.summary.end}, starts_, &evictions_);
+  if (baseline && earlier_ns > 0) {
+    // A typical time of zero is a hog's.
+    entry.typical_ns = std::max<Nanos>(baseline->median_ns - earlier_ns, 1);
+    entry.unusual = baseline->unusual(entry.duration_ns - entry.typical_ns + baseline->median_ns);
   }
+  if (entry.unusual) entry.summary.add(outlier_of(entry, self_), starts_, &evictions_);
+}
+
+std::optional<Nanos> Tracer::path_time_ns(LocalTime time) const {
+  const auto latest =
+      std::ranges::max_element(holders_, {}, [](const Holder& one) { return one.end.at; });
+  if (latest == holders_.end() || latest->end.release.from.op == OpId{}) return std::nullopt;
+  return latest->end.summary.end.at_ns + (time - latest->end.at);
+}
+
+std::vector<RingEntry> Tracer::unended_runs(LocalTime now) const {
+  const std::optional<Nanos> now_ns = path_time_ns(now);
+  if (!now_ns) return {};
+  std::vector<RingEntry> runs;
+  for (const auto& [kind, began] : worker_log_.running()) {
+    runs.push_back({OpId{raw(ring_.newest()) + 1}, find_kind(kind), now - began});
+    runs.back().summary.end.at_ns = *now_ns;
+  }
+  return runs;
 }
 
 std::optional<Outlier> Tracer::overdue_run(const Kind& kind, LocalTime now) const {
   const std::optional<LocalTime> due = worker_log_.overdue_since(kind.id, now);
-  if (!due) return std::nullopt;
-  const Origin& latest =
-      std::ranges::max_element(holders_, {}, [](const Holder& one) { return one.end.at; })->end;
-  if (latest.release.from.op == OpId{}) return std::nullopt;
+  const std::optional<Nanos> now_ns = path_time_ns(now);
+  if (!due || !now_ns) return std::nullopt;
   const Nanos typical_ns = kind.durations.baseline().value_or(Baseline{}).median_ns;
-  return Outlier{{CauseKind::op, self_, self_, typical_ns + (now - *due), typical_ns},
-                 kind.id,
-                 {},
-                 {.at_ns = latest.summary.end.at_ns + (now - latest.at)}};
+  return Outlier{.what = {CauseKind::op, self_, self_, typical_ns + (now - *due), typical_ns},
+                 .kind = kind.id,
+                 .end = {.at_ns = *now_ns},
+                 .number = kind.ended_runs() + 1};
 }
 
 void Tracer::take_totals(TotalsWindow& window) {
   for (auto& [id, kind] : kinds_) {
     if (kind.totals.runs == 0) continue;
     OpTotals& row = window.rows.emplace_back(std::exchange(kind.totals, {}));
+    kind.taken_runs += row.runs;
     row.node = self_;
     row.op = static_cast<std::uint32_t>(window.ops.size());
     window.ops.push_back(kind.label);

@@ -52,6 +52,9 @@ struct Kind {
   bool has_run = false;
   OpTotals totals;  // Since they were last taken.
   Label label;
+  std::uint64_t taken_runs = 0;
+
+  [[nodiscard]] std::uint64_t ended_runs() const { return taken_runs + totals.runs; }
 };
 
 // Why, and when, something happened on this node. Events pass it on to whatever they release.
@@ -95,10 +98,14 @@ class Tracer {
   // Null if this node has no such kind.
   [[nodiscard]] const Kind* find_kind(KindId id) const;
 
-  // Adds an op that `ready` released to the ring, and returns its end as an origin. The kind's
-  // typical duration takes in the `polled_ns` before it too.
+  // Adds an op that `ready` released to the ring, and returns its end as an origin. It is judged
+  // together with the `earlier_ns` of it that came before `began`.
   Origin record(Kind& kind, const Origin& ready, LocalTime began, LocalTime ended,
-                Nanos polled_ns = 0);
+                Nanos earlier_ns = 0);
+  // Adds work to the totals that is part of no link.
+  void count_work(Kind& kind, LocalTime began, LocalTime ended) {
+    count_work(kind, last_end_.value_or(began), began, ended);
+  }
   // Optional, and of use only with several workers: tells of an op that may keep one to itself.
   void begin_on(std::size_t worker, const Kind& kind, LocalTime now) {
     worker_log_.begin(worker, kind.id, kind.durations.baseline(), now);
@@ -137,6 +144,9 @@ class Tracer {
   [[nodiscard]] const Evictions& evictions() const { return evictions_; }
   // With several workers: the kind's run that is overdue and has yet to end, as if it ended now.
   [[nodiscard]] std::optional<Outlier> overdue_run(const Kind& kind, LocalTime now) const;
+  // The same for every op that has a worker, with only its kind and times.
+  [[nodiscard]] std::vector<RingEntry> unended_runs(LocalTime now) const;
+  [[nodiscard]] std::size_t workers() const { return holders_.size(); }
 
  private:
   // The op that last had a worker.
@@ -147,12 +157,16 @@ class Tracer {
     std::shared_ptr<const RingEntry> as_holder;  // See WaitStalls.
   };
 
+  // Nothing until an op has ended on a worker.
+  [[nodiscard]] std::optional<Nanos> path_time_ns(LocalTime time) const;
   // `holder` is null if the op needed no worker.
   const RingEntry& add_link(Kind& kind, const Origin& ready, Holder* holder, std::optional<Hog> hog,
-                            LocalTime began, LocalTime ended, Nanos polled_ns = 0);
+                            LocalTime began, LocalTime ended, Nanos earlier_ns = 0);
   // Sets all but the id. `stalls` are those of the wait.
   void fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
-            const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began, LocalTime ended);
+            const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began, LocalTime ended,
+            Nanos earlier_ns = 0);
+  void count_work(Kind& kind, LocalTime idle_since, LocalTime began, LocalTime ended);
   void add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingEntry& entry);
 
   Typicals& typicals_;

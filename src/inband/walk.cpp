@@ -19,7 +19,8 @@ void WalkedLink::encode(ByteWriter& out) const {
   out.id(link.op_id);
   out.zigzag(link.duration_ns);
   out.zigzag(link.typical_ns.value_or(-1));
-  out.u8((link.unusual ? 1 : 0) | (occasional ? 2 : 0));
+  out.u8((link.unusual ? 1 : 0) | (occasional ? 2 : 0) | (number > 0 ? 4 : 0));
+  if (number > 0) out.varint(number);
   out.id(link.delayed_by);
   out.zigzag(link.wait_ns);
   if (link.crossed) {
@@ -41,6 +42,7 @@ WalkedLink WalkedLink::decode(ByteReader& in) {
   const std::uint8_t flags = in.u8();
   link.unusual = (flags & 1) != 0 && link.typical_ns;
   walked.occasional = (flags & 2) != 0;
+  if ((flags & 4) != 0) walked.number = in.varint();
   link.delayed_by = in.id(DelayedBy::start);
   link.wait_ns = in.span_ns();
   if (link.delayed_by == DelayedBy::barrier) {
@@ -56,6 +58,8 @@ void Walk::encode(ByteWriter& out) const {
   out.id(root);
   out.id(next);
   out.zigzag(since_ns);
+  out.zigzag(unexplained_ns);
+  out.zigzag(recent_steps_ns);
   out.varint(crossings);
   out.varint(sent);
   out.varint(found);
@@ -70,6 +74,8 @@ Walk Walk::decode(ByteReader& in, PathSummary& likely) {
   Walk walk{WalkId::decode(in),
             in.node(),
             in.id<OpId>(),
+            in.span_ns(),
+            in.span_ns(),
             in.span_ns(),
             in.at_most(kMaxWalkedLinks),
             in.at_most(kMaxWalkedLinks),

@@ -9,6 +9,9 @@
 
 namespace lastin {
 
+// An op runs only now and then if its node has made this many steps without it.
+inline constexpr std::size_t kOccasionalSteps = 8;
+
 // Which chain a walk is for.
 struct WalkId {
   BarrierId barrier{};
@@ -17,6 +20,7 @@ struct WalkId {
 
   void encode(ByteWriter& out) const;
   static WalkId decode(ByteReader& in);
+  bool operator==(const WalkId&) const = default;
 };
 
 enum class WalkEnd : std::uint8_t {
@@ -31,7 +35,8 @@ struct WalkedLink {
   Link link;
   KindId kind{};
   BarrierId barrier{};
-  bool occasional = false;  // It held up the next op's worker for long, and seldom runs.
+  bool occasional = false;   // It held up the next op's worker for long, and seldom runs.
+  std::uint64_t number = 0;  // As in Outlier.
 
   void encode(ByteWriter& out) const;
   static WalkedLink decode(ByteReader& in);
@@ -40,8 +45,11 @@ struct WalkedLink {
 struct Walk {
   WalkId id;
   NodeId root{};
-  OpId next{};                // On the node that gets this message.
-  Nanos since_ns = 0;         // Where the previous generation's path ended.
+  OpId next{};         // On the node that gets this message.
+  Nanos since_ns = 0;  // Where the previous generation's path ended.
+  // What the generation took beyond its usual time and its path's excess, if a millisecond or more.
+  Nanos unexplained_ns = 0;
+  Nanos recent_steps_ns = 0;  // If so, the length of the kOccasionalSteps before it.
   std::size_t crossings = 0;  // Of other barriers, so far.
   std::size_t sent = 0;       // Links that the root has been sent.
   std::size_t found = 0;      // Those, and the ones in `links`.

@@ -15,8 +15,6 @@ constexpr std::size_t kFarCrossings = 3;
 constexpr std::uint8_t kMaxFarWalks = 4;
 // A walk folds at its first crossing if this node has seen more barriers than this on its path.
 constexpr std::ptrdiff_t kManyBarriers = 32;
-// An op runs only now and then if its node has made this many steps without it.
-constexpr std::size_t kOccasionalSteps = 8;
 
 bool ends_walk_of(BarrierId barrier, const Release& release) {
   return release.by == DelayedBy::start ||
@@ -25,6 +23,12 @@ bool ends_walk_of(BarrierId barrier, const Release& release) {
 
 std::size_t links_of(const RingEntry& entry) {
   return entry.release.stalls && entry.release.stalls->hog ? 2 : 1;
+}
+
+std::uint64_t run_number_of(const RingEntry& entry) {
+  if (!entry.unusual || entry.duration_ns - entry.typical_ns < kLeastJudgedNs) return 0;
+  const std::vector<Outlier> outliers = entry.summary.outliers();
+  return outliers.empty() ? 0 : outliers.back().number;
 }
 
 }  // namespace
@@ -47,20 +51,7 @@ bool Walker::may_pass(const Walk& walk, RingEntry& entry) const {
   return true;
 }
 
-bool Walker::is_occasional(const RingEntry& holder, const Kind& queued) const {
-  if (holder.duration_ns < kLeastJudgedNs) return false;
-  std::size_t arrivals = 0;
-  std::size_t runs = 0;
-  for (std::uint64_t id = raw(holder.id) - 1; std::min(arrivals, runs) < kOccasionalSteps; --id) {
-    const RingEntry* entry = ring_.find(OpId{id});
-    if (entry == nullptr || entry->kind == holder.kind) return false;
-    arrivals += entry->arrived;
-    runs += entry->kind == &queued ? 1 : 0;
-  }
-  return true;
-}
-
-void Walker::add_links(const RingEntry& entry, const Kind* queued, bool ends_walk, Walk& walk) {
+void Walker::add_links(const RingEntry& entry, bool occasional, bool ends_walk, Walk& walk) {
   const Release& release = entry.release;
   WalkedLink walked{{.node = post_.self(),
                      .op_id = entry.id,
@@ -70,7 +61,8 @@ void Walker::add_links(const RingEntry& entry, const Kind* queued, bool ends_wal
                      .wait_ns = entry.wait_ns},
                     entry.kind->id,
                     release.barrier,
-                    queued != nullptr && is_occasional(entry, *queued)};
+                    occasional,
+                    run_number_of(entry)};
   Link& link = walked.link;
   if (entry.typical_ns != RingEntry::kUnknown) {
     link.typical_ns = entry.typical_ns;
@@ -90,6 +82,7 @@ void Walker::add_links(const RingEntry& entry, const Kind* queued, bool ends_wal
     walk.summary.end.at_ns -= link.duration_ns + link.wait_ns;
     walked.kind = hog.kind;
     walked.occasional = false;
+    walked.number = 0;
     link = {link.node, {},   entry.id,   hog.cost_ns,
             0,         true, release.by, std::max<Nanos>(entry.wait_ns - hog.queued_ns, 0)};
   }
@@ -141,7 +134,7 @@ void Walker::on_walk(ByteReader& in) {
   links_.clear();
   links_.bytes(walk.links);
   if (walk.folds) return fold(walk);
-  for (const Kind* queued = nullptr;;) {
+  for (const RingEntry* queued = nullptr;;) {
     RingEntry* entry = ring_.find(walk.next);
     if (entry == nullptr || walk.found + links_of(*entry) > kMaxWalkedLinks) return fold(walk);
     if (Mark& mark = mark_of(walk.id, entry->id); mark.generation == walk.id.generation) {
@@ -157,12 +150,17 @@ void Walker::on_walk(ByteReader& in) {
       return report(walk, WalkEnd::held, mark.generation);
     }
     const WaitStalls* stalls = entry->release.stalls.get();
-    const RingEntry& link =
-        queued != nullptr && stalls != nullptr && stalls->as_holder ? *stalls->as_holder : *entry;
+    const std::optional<RingEntry> hog =
+        queued != nullptr ? hogs_.link_after(*queued, walk) : std::nullopt;
+    const RingEntry& link = hog ? *hog
+                            : queued != nullptr && stalls != nullptr && stalls->as_holder
+                                ? *stalls->as_holder
+                                : *entry;
     const Release& release = link.release;
     const bool ends_walk = ends_walk_of(walk.id.barrier, release);
-    add_links(link, queued, ends_walk, walk);
-    queued = release.by == DelayedBy::worker ? link.kind : nullptr;
+    add_links(link, hog || (queued != nullptr && is_occasional(ring_, link, *queued->kind)),
+              ends_walk, walk);
+    queued = release.by == DelayedBy::worker ? entry : nullptr;
     if (ends_walk) return report(walk, WalkEnd::whole);
     if (release.from.node == post_.self()) continue;
     // The two ends of a message are peers already.

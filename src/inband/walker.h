@@ -3,15 +3,18 @@
 
 #include <vector>
 
-#include "inband/ring.h"
-#include "inband/walk.h"
+#include "inband/occasional_ops.h"
 
 namespace lastin {
 
 class Walker {
  public:
-  Walker(Ring& ring, const Evictions& evictions, const GenerationStarts& starts, Post& post)
-      : ring_(ring), evictions_(evictions), starts_(starts), post_(post) {}
+  Walker(Tracer& tracer, const GenerationStarts& starts, Post& post)
+      : ring_(tracer.ring()),
+        evictions_(tracer.evictions()),
+        starts_(starts),
+        post_(post),
+        hogs_(tracer, post) {}
 
   void occupy_memory() { marks_.resize(ring_.capacity()); }
   void on_walk(ByteReader& in);
@@ -28,9 +31,7 @@ class Walker {
   // A fresh one unless this generation or an earlier one has taken the link.
   Mark& mark_of(const WalkId& walk, OpId op);
   [[nodiscard]] bool may_pass(const Walk& walk, RingEntry& entry) const;
-  [[nodiscard]] bool is_occasional(const RingEntry& holder, const Kind& queued) const;
-  // `queued` is the kind of the op that waited for its worker, if one did.
-  void add_links(const RingEntry& entry, const Kind* queued, bool ends_walk, Walk& walk);
+  void add_links(const RingEntry& entry, bool occasional, bool ends_walk, Walk& walk);
   void report(Walk& walk, WalkEnd ending, Generation held_by = {});
   // Valid until the next message is composed.
   std::string_view compose(Walk& walk);
@@ -40,6 +41,7 @@ class Walker {
   const Evictions& evictions_;
   const GenerationStarts& starts_;
   Post& post_;
+  OccasionalHogs hogs_;
   std::vector<Mark> marks_;
   ByteWriter links_;
   Fragment::Streams to_roots_;

@@ -13,7 +13,7 @@ void WorkerLog::begin(std::size_t worker, KindId kind, const std::optional<Basel
   }
   Worker& mine = workers_[worker];
   mine.running =
-      baseline ? Run{kind, now + baseline->median_ns, now + baseline->limit_ns()} : Run{};
+      baseline ? Run{kind, now + baseline->median_ns, now + baseline->limit_ns()} : Run{kind};
   mine.began = now;
   mine.turn = turns_++;
   begins_[mine.turn % kKeptBegins] = now;
@@ -24,6 +24,14 @@ std::optional<LocalTime> WorkerLog::overdue_since(KindId kind, LocalTime now) co
     if (worker.running.kind == kind && worker.running.overdue < now) return worker.running.due;
   }
   return std::nullopt;
+}
+
+std::vector<std::pair<KindId, LocalTime>> WorkerLog::running() const {
+  std::vector<std::pair<KindId, LocalTime>> runs;
+  for (const Worker& worker : workers_) {
+    if (worker.running.kind != KindId{}) runs.emplace_back(worker.running.kind, worker.began);
+  }
+  return runs;
 }
 
 // How many ops had begun by then, which must be within the ring.
@@ -51,8 +59,8 @@ Nanos WorkerLog::cost_ns(const Run& run, const Worker& queued, LocalTime ready) 
     return (until - from) / static_cast<Nanos>(count);
   }
   const std::uint64_t first = turns_until(from);
-  const std::uint64_t begun = std::min(turns_until(until), queued.turn + 1) - first;
-  const std::uint64_t places = std::max<std::uint64_t>((begun + count - 1) / count, 1);
+  const std::uint64_t beside = std::min(turns_until(until), queued.turn + 1) - first;
+  const std::uint64_t places = places_lost(queued.turn + 1 - first, beside, count);
   const LocalTime instead = queued.turn < first + places ? from : began_at(queued.turn - places);
   return std::min(queued.began - instead, until - from);
 }

@@ -23,6 +23,17 @@ class WorkerLog {
   std::optional<Hog> end(std::size_t worker, LocalTime ready, LocalTime ended);
   // When the run of that kind was due which is overdue now, if one is.
   [[nodiscard]] std::optional<LocalTime> overdue_since(KindId kind, LocalTime now) const;
+  // The kind and the start of each op that has yet to end.
+  [[nodiscard]] std::vector<std::pair<KindId, LocalTime>> running() const;
+
+  // A worker that had been free would have taken so many of the ops that have `begun` since, of
+  // which some began `beside` its hog.
+  static constexpr std::uint64_t places_lost(std::uint64_t begun, std::uint64_t beside,
+                                             std::uint64_t workers) {
+    const std::uint64_t others = std::max<std::uint64_t>(workers - 1, 1);
+    return std::max<std::uint64_t>(
+        std::min((begun + workers - 1) / workers, (beside + others - 1) / others), 1);
+  }
 
  private:
   static constexpr std::size_t kKeptBegins = 1'024;

@@ -167,7 +167,13 @@ void Core::on_timer() {
     if (only_profiles() || !lifecycle_.stop_if_done()) lifecycle_.time_out(detector_.timeout_ns());
     return;
   }
-  if (now >= finish_by_) return lifecycle_.time_out(finish_limit_ns_);
+  // A stopped agent's successor is heard in this time. Ending the run takes the rest of two
+  // seconds.
+  constexpr Nanos kLeastWaitNs = 1'350 * kMilli;
+  const bool lost_peer = finish_by_ != LocalTime::never() &&
+                         now >= finish_by_ - finish_limit_ns_ + kLeastWaitNs &&
+                         !detector_.unreachable_for(finish_limit_ns_).empty();
+  if (now >= finish_by_ || lost_peer) return lifecycle_.give_up(finish_limit_ns_);
   if (draining_) return;
   report_silence();
   on_tick(now);

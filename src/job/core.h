@@ -41,7 +41,7 @@ class Core : Mesh::Receiver, Lifecycle::Listener {
   void start();
   void finish();
   // The same for a node that must not hold its program up: the run fails if it has not ended
-  // `limit_ns` after the first such call.
+  // `limit_ns` after the first such call. A peer's silence before that counts towards it.
   void finish_within(Nanos limit_ns);
   // That limit, if it runs, counts from now.
   void restart_finish_limit();

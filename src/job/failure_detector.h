@@ -27,6 +27,8 @@ class FailureDetector {
   [[nodiscard]] const Silence& silence() const { return silence_; }
   // This node's unreachable peers, with the rest of each host to which it has lost its link.
   [[nodiscard]] const NodeSet& silent_peers() const { return silent_peers_; }
+  // As of the last tick.
+  [[nodiscard]] NodeSet unreachable_for(Nanos length_ns) const;
 
  private:
   struct Report {
@@ -34,7 +36,6 @@ class FailureDetector {
     LocalTime at;
   };
 
-  [[nodiscard]] NodeSet unreachable_for(Nanos length_ns) const;
   [[nodiscard]] Silence observe() const;
   // Sums up, and tells the nearest ancestor that can be reached, if anything changed or `again`.
   void report(bool again);

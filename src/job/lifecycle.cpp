@@ -147,6 +147,11 @@ void Lifecycle::fail(const FailureReason& reason) {
   halt();
 }
 
+void Lifecycle::give_up(Nanos timeout_ns) {
+  time_out(timeout_ns);
+  leave_by_ = due_;
+}
+
 void Lifecycle::learn(const FailureReason& reason, std::optional<NodeId> from) {
   if (reason_.empty()) {
     if (ending()) return;

@@ -51,6 +51,8 @@ class Lifecycle {
   void fail(const FailureReason& reason);
   // Fails the run for what the detector has observed.
   void time_out(Nanos timeout_ns) { fail({detector_.silence(), timeout_ns}); }
+  // The same where each node has a limit of its own, so that none need acknowledge the news.
+  void give_up(Nanos timeout_ns);
   // For a node that may have missed the word to stop. False unless all work is done, and this node
   // has said its last.
   bool stop_if_done();

@@ -90,15 +90,17 @@ StatusRow hang_row(const std::string& run, const Json& hang) {
 
 std::vector<StatusRow> status_rows(Reader& reader, const std::vector<BarrierStatus>& barriers) {
   std::map<std::string, Json> hangs;
+  std::map<std::string, WaitEnds> ends;
   for (const BarrierStatus& barrier : barriers) {
     // Only the first agent could say that the job has gone on.
     if (barrier.log.info.root == NodeId{0} && barrier.root_heard() && !hangs.contains(barrier.run))
-      hangs[barrier.run] = hang_json(reader, barrier.run_info);
+      hangs[barrier.run] = hang_json(reader, barrier.run_info, &ends[barrier.run]);
   }
   std::erase_if(hangs, [](const auto& entry) { return entry.second.is_null(); });
   std::vector<StatusRow> rows;
   for (const BarrierStatus& barrier : barriers) {
-    const bool stalled = hangs.contains(barrier.run);
+    const bool stalled =
+        hangs.contains(barrier.run) && !ends[barrier.run].going_on.contains(barrier.log.info.root);
     rows.push_back({status_json(barrier, stalled), status_text(barrier, stalled)});
   }
   for (const auto& [run, hang] : hangs) rows.push_back(hang_row(run, hang));

@@ -176,12 +176,11 @@ Json set_up_json(Reader& reader, const RunInfo& run, std::string& doubt) {
 
 void add_steps(Json& row, Reader& reader, const RunInfo& run, std::string& doubt) try {
   row["steps"] = false;
-  const auto info = std::make_shared<const RunInfo>(run);
-  const auto steps = run.mpi ? find_steps_of(reader, info, {}, kStep) : std::nullopt;
-  if (!steps) return;
+  if (!run.mpi) return;
+  const std::vector<std::string> loops = loop_names(reader, std::make_shared<const RunInfo>(run));
+  if (loops.empty()) return;
   row["steps"] = true;
-  for (const RecordedLoop& loop : rival_loops(*steps))
-    row["loops"].push_back(loop.source.barrier());
+  if (loops.size() > 1 || loops[0] != kStep) row["loops"] = loops;
 } catch (const Unsure& error) {
   if (doubt.empty()) doubt = error.what();
 }

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "query/step_source.h"
+#include "query/stored_run.h"
 #include "query/sweep.h"
 #include "record/facts.h"
 
@@ -129,7 +130,10 @@ std::vector<Component> components_of(Reader& reader, const RunInfo& run) {
       early.add(decode_totals(bytes));
       return true;
     });
-    return early.take();
+    RankActivity activity = early.take();
+    for (const StoredRun saved(reader, run.id); const Facts& piece : saved.facts)
+      std::ranges::copy(piece.exchanges, std::back_inserter(activity.exchanges));
+    return activity;
   };
   facts.triggered_ns = [&](const ComponentFacts::Barrier& barrier, std::uint64_t generation) {
     const Source& source = barriers.at(barrier.name);

@@ -133,6 +133,7 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
       path = owners_of(CriticalPath(*own, totals, one.span), components);
     }
     double busiest_ns = 0;
+    double next_ns = 0;
     Nanos covered_ns = period.length_ns();
     for (const NodeId rank : component.ranks.nodes()) {
       const NodeTimes& times = ranks[raw(rank)];
@@ -140,10 +141,13 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
       const double scale = static_cast<double>(period.length_ns()) /
                            static_cast<double>(std::max<Nanos>(times.covered_ns, 1));
       one.mean.add(times, scale / static_cast<double>(component.ranks.size()));
-      busiest_ns = std::max(busiest_ns, scale * times.work_ns);
+      const double work_ns = scale * times.work_ns;
+      next_ns = std::max(next_ns, std::min(busiest_ns, work_ns));
+      if (work_ns > busiest_ns) std::tie(one.busiest, busiest_ns) = std::pair(rank, work_ns);
       covered_ns = std::min(covered_ns, times.covered_ns);
     }
     one.mean.covered_ns = covered_ns;
+    if (component.ranks.size() > 1) one.surplus_ns = busiest_ns - next_ns;
     one.load = own_load(path, all.size() - 1, busiest_ns, component.ranks.size() == 1);
     one.load.serves = !one.barrier;
   }

@@ -14,7 +14,9 @@ struct ComponentTimes {
   Span span;                      // and those.
   NodeTimes mean;                 // Of its ranks.
   ComponentLoad load;
-  double gain_ns = 0;  // See slack.h.
+  NodeId busiest{};       // The rank with most work,
+  double surplus_ns = 0;  // and what it had beyond the next.
+  double gain_ns = 0;     // See slack.h.
 };
 
 // That of a range of generations. If they are steps and the range has no end, it lasts until all

@@ -29,9 +29,10 @@ std::size_t cutting_threads() {
 }
 
 std::string key_of(const StepRule& rule) {
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {}", rule.members.to_string(), rule.marks,
-                     rule.barrier, raw(rule.from), rule.loop.once.name(), rule.loop.begins.name(),
-                     rule.loop.at_top, rule.loop.steps,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", rule.loop.doubt,
+                     rule.members.to_string(), rule.marks, rule.barrier, raw(rule.from),
+                     rule.loop.once.name(), rule.loop.begins.name(), rule.loop.at_top,
+                     rule.loop.steps,
                      rule.timed_rank ? 2 + raw(*rule.timed_rank)
                      : rule.named    ? 1
                                      : 0,
@@ -212,7 +213,8 @@ void DerivedSteps::read(Generation from, Generation end, const Reader::Visit& vi
 
 // Readers that do this at the same time take turns, and each goes on from the furthest.
 void DerivedSteps::extend_index(Generation end) {
-  StepIndex& index = index_ ? *index_ : index_.emplace(log_.info.first);
+  // After an error, the next call begins again from the file.
+  StepIndex index = std::exchange(index_, std::nullopt).value_or(StepIndex(log_.info.first));
   struct Pause {};
   ProgressLine line;
   while (index.end() < end) {
@@ -225,14 +227,15 @@ void DerivedSteps::extend_index(Generation end) {
     }
     try {
       read(index.end(), end, [&, due = Clock::now() + kBetweenIndexFiles](const Entry& entry) {
-        index.add(entry, end);
-        if (Clock::now() > due) throw Pause();
+        if (index.add(entry, end) && Clock::now() > due) throw Pause();
       });
     } catch (const Pause&) {
       line.show(raw(index.end()), raw(end));
     }
+    index.settle();
     cache_.put("index", index.encode());
   }
+  index_ = std::move(index);
 }
 
 std::vector<StoredSummary> DerivedSteps::summaries(Block first, std::uint64_t count) {

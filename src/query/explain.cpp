@@ -198,6 +198,18 @@ std::string times_of_op(const Record& record, const Link* link) {
                      usual);
 }
 
+std::string slow_link_text(const Source& source, const Cause& cause, std::string_view held_up) {
+  const std::string_view host = source.host_of(cause.node);
+  return fmt::format(
+      "The cause is a slow link between rank {} ({}) and rank {} ({}). With both ready, {} took {} "
+      "where {} is usual. That held up {}. {}",
+      raw(cause.node), host, raw(cause.peer), source.host_of(cause.peer),
+      count_text(cause.runs, "message"), time_text(cause.duration_ns), time_text(cause.typical_ns),
+      held_up,
+      cause.charged_to_node() ? fmt::format("The slow end is {}: see `top --by link`.", host)
+                              : "Either end may be at fault: see `top --by link`.");
+}
+
 // `component` is that of the cause's node, if the run has several.
 std::string what_took_long(const Source& source, const Record& record, std::string_view component) {
   const Cause& cause = *record.cause;
@@ -215,6 +227,7 @@ std::string what_took_long(const Source& source, const Record& record, std::stri
     case CauseKind::op:
       break;
     case CauseKind::message:
+      if (source.run->mpi) return slow_link_text(source, cause, held_up);
       return fmt::format(
           "The cause is a slow message between {} and {} {}, which took {} and usually takes {}. "
           "It held up {}.",
@@ -388,12 +401,10 @@ Explanation explain(const Source& source, const Answer& answer) {
           "could not count the steps among them.",
           raw(*missed));
     }
-    if (!step_doubt(record).empty())
+    const std::uint64_t turns = source.was_chosen() ? 0 : message_loop_turns(record);
+    if (!step_doubt(record).empty() && (turns == 0 || step_doubt(record) != kHoldsMessageLoop))
       took += fmt::format(" Its number may not be the model's: {}.", step_doubt(record));
-    if (const std::uint64_t turns = source.was_chosen() ? 0 : message_loop_turns(record);
-        turns > 0) {
-      took += fmt::format(" {}.", message_loop_text("It", turns));
-    }
+    if (turns > 0) took += fmt::format(" {}.", message_loop_text("It", turns));
     std::string phases = phases_text(*record.step);
     if (phases.empty()) phases = who_was_last(record, kRank);
     return {took, phases, cause_of_step(source, record), {origin_text(source, record)}};

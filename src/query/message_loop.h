@@ -1,10 +1,9 @@
-// lastin finds time steps in the order of the collectives, so it counts too few in a model that
-// makes one only every so many steps. Those cannot be told from the sub-steps of a longer step, so
-// the answer says that the loop is there.
+// Counts the turns of a long loop that makes no collective (steps/message_loop.h).
 #pragma once
 
 #include "query/json.h"
 #include "query/source.h"
+#include "steps/message_loop.h"
 
 namespace lastin::query {
 

@@ -111,41 +111,110 @@ struct EdgeWindow {
   }
 };
 
-// The steps' part of the window in which the set-up ends. That is made of the ops that the next
-// window does not have.
-std::vector<NodeTimes> after_set_up(const RunTotals& totals, std::size_t nodes, Period whole,
-                                    Period part) {
-  std::unordered_set<std::uint64_t> of_loop;
-  totals.each_of_nodes({{whole.to_ns, whole.to_ns + whole.length_ns() / 2}},
-                       [&](const TotalsWindow& window) {
-                         if (Period::of(window).share_in(whole) > 0.5) return;
-                         for (const Label& op : window.ops) of_loop.insert(op.hash());
-                       });
-  std::vector<NodeTimes> outside(nodes);
-  totals.each_of_nodes({whole}, [&](const TotalsWindow& window) {
-    if (of_loop.empty() || Period::of(window).share_in(whole) <= 0.5) return;
-    for (const OpTotals& row : window.rows) {
-      if (raw(row.node) < nodes && !of_loop.contains(window.ops[row.op].hash()))
-        outside[raw(row.node)].add(
-            {static_cast<double>(row.work_ns), static_cast<double>(row.wait_ns)});
+double busy_ns(const NodeTimes& times) { return times.work_ns + times.wait_ns; }
+
+// How long the period's first step waited for other components, whose set-up may last longer.
+double first_wait_ns(const Source& source, Period period) {
+  const std::optional<Record> step =
+      first_saved_after(source, resolve(source, {}).settled, period.from_ns);
+  if (!step) return 0;
+  Nanos others_ns = 0;
+  const auto add = [&](const Record& record) {
+    if (record.chains.empty()) return;
+    for (const Link& link : record.chains.front().links) {
+      if (!source.log.info.members.contains(link.node))
+        others_ns = add_times(others_ns, add_times(link.duration_ns, link.wait_ns));
     }
-  });
-  std::vector<NodeTimes> times = node_times(totals, nodes, whole);
-  const double share = whole.share_in(part);
-  for (std::size_t node = 0; node < nodes; ++node) {
-    NodeTimes all = std::exchange(times[node], {});
-    const double all_ns = all.work_ns + all.wait_ns;
-    const NodeTimes known{std::min(outside[node].work_ns, all.work_ns),
-                          std::min(outside[node].wait_ns, all.wait_ns)};
-    const double off_share = all.off_cpu_ns / std::max(all.work_ns, 1.0);
-    all.add(known,
-            -std::min((1 - share) * all_ns / std::max(known.work_ns + known.wait_ns, 1.0), 1.0));
-    all.off_cpu_ns = off_share * all.work_ns;
-    all.covered_ns = std::min(all.covered_ns, part.length_ns());
-    times[node].add(all, share * all_ns / std::max(all.work_ns + all.wait_ns, 1.0));
-  }
-  return times;
+    others_ns = std::min(others_ns, record.duration_ns - record.usual_ns.value_or(0));
+  };
+  Sweep{.level = kEntriesOnly, .detail = Detail::with_chains, .saved = add}.run(
+      source, {step->generation, step->generation + 1});
+  return static_cast<double>(others_ns);
 }
+
+// The window in which the set-up ends, or the steps do, or both.
+class LoopEdge {
+ public:
+  // `inner` is beside it, among the steps. It is empty if they all lie in this window.
+  LoopEdge(const Source& source, const RunTotals& totals, std::size_t nodes, Period whole,
+           Period part, Period inner)
+      : part_(part),
+        members_(source.log.info.members),
+        first_wait_ns_(part.from_ns > whole.from_ns ? first_wait_ns(source, part) : 0),
+        all_(node_times(totals, nodes, whole)),
+        usual_(nodes),
+        outside_(nodes),
+        delays_(delays_in(source, nodes, part)) {
+    const auto times_of = [](const OpTotals& row) {
+      return NodeTimes{static_cast<double>(row.work_ns), static_cast<double>(row.wait_ns)};
+    };
+    std::unordered_set<std::uint64_t> of_loop;
+    totals.each_of_nodes({inner}, [&](const TotalsWindow& window) {
+      if (inner.length_ns() == 0 || Period::of(window).share_in(whole) > 0.5) return;
+      for (const Label& op : window.ops) of_loop.insert(op.hash());
+      for (const OpTotals& row : window.rows) {
+        if (raw(row.node) < nodes) usual_[raw(row.node)].add(times_of(row));
+      }
+    });
+    totals.each_of_nodes({whole}, [&](const TotalsWindow& window) {
+      if (of_loop.empty() || Period::of(window).share_in(whole) <= 0.5) return;
+      for (const OpTotals& row : window.rows) {
+        if (raw(row.node) < nodes && !of_loop.contains(window.ops[row.op].hash()))
+          outside_[raw(row.node)].add(times_of(row));
+      }
+    });
+    for (const NodeId member : members_.nodes()) {
+      if (raw(member) < nodes) set_up_ns_ = std::max(set_up_ns_, busy_ns(outside_[raw(member)]));
+    }
+    set_up_ns_ = std::min(set_up_ns_, static_cast<double>(part.from_ns - whole.from_ns));
+  }
+
+  // Adds the steps' part of it. A rank always works or waits, so that part also makes up for what
+  // the times lack: a run that was under way as the window began.
+  void add_to(std::vector<NodeTimes>& times) const {
+    for (std::size_t node = 0; node < times.size(); ++node) {
+      NodeTimes& sum = times[node];
+      sum.add({.covered_ns = std::min(all_[node].covered_ns, part_.length_ns())});
+      sum.add(part_of(node, std::clamp(static_cast<double>(sum.covered_ns) - busy_ns(sum), 0.0,
+                                       std::max(busy_ns(all_[node]), 0.0))));
+    }
+  }
+
+ private:
+  // The ops that the loop lacks are taken out first. The loop's own ops can run outside the steps
+  // too, and then wait for another's set-up. So the rest counts in proportion only as far as the
+  // steps' usual waiting and their known delays explain that.
+  [[nodiscard]] NodeTimes part_of(std::size_t node, double part_ns) const {
+    NodeTimes rest = all_[node];
+    const NodeTimes known{std::min(outside_[node].work_ns, rest.work_ns),
+                          std::min(outside_[node].wait_ns, rest.wait_ns)};
+    const double off_share = rest.off_cpu_ns / std::max(rest.work_ns, 1.0);
+    const double outside_ns = std::max(set_up_ns_, busy_ns(rest) - part_ns);
+    // The op that leads into the loop ends inside the first step.
+    const double kept_ns = std::max(busy_ns(known) - outside_ns, 0.0);
+    const double kept_wait_ns = std::max(
+        kept_ns * known.wait_ns / std::max(busy_ns(known), 1.0),
+        members_.contains(static_cast<NodeId>(node)) ? std::min(first_wait_ns_, known.wait_ns) : 0);
+    rest.add(known, -1);
+    rest.add({std::max(kept_ns - kept_wait_ns, 0.0), kept_wait_ns});
+    double wait_ns = part_ns * rest.wait_ns / std::max(busy_ns(rest), 1.0);
+    if (const NodeTimes& usual = usual_[node]; busy_ns(usual) > 0) {
+      const double explained_ns = part_ns * usual.wait_ns / busy_ns(usual) + delays_.all_ns -
+                                  delays_.own_ns[node] + kept_wait_ns;
+      wait_ns = std::min(wait_ns, std::max(explained_ns, part_ns - rest.work_ns));
+    }
+    return {part_ns - wait_ns, wait_ns, off_share * (part_ns - wait_ns)};
+  }
+
+  Period part_;
+  NodeSet members_;
+  double first_wait_ns_;
+  double set_up_ns_ = 0;            // At least. The time in MPI_Init is in no totals.
+  std::vector<NodeTimes> all_;      // By node: in the whole window,
+  std::vector<NodeTimes> usual_;    // in the inner one,
+  std::vector<NodeTimes> outside_;  // and in the ops which that does not have.
+  KnownDelays delays_;
+};
 
 }  // namespace
 
@@ -157,18 +226,25 @@ std::vector<NodeTimes> range_times(const Source& source, const RunTotals& totals
   const Period recorded = period_of(source, resolve(source, {}).settled);
   std::vector<NodeTimes> times(nodes);
   Period rest = period;
+  std::optional<LoopEdge> last;
   const auto range_ns = static_cast<double>(period.length_ns());
   for (const Period whole : windows) {
     const Period part = whole.within(period);
     if (part.length_ns() == 0) continue;
-    if (part.length_ns() == whole.within(recorded).length_ns()) {
-      const Nanos mixed_ns = std::min(part.length_ns(), part.from_ns - whole.from_ns);
+    if (part.length_ns() >= whole.within(recorded).length_ns()) {
+      const Nanos mixed_ns = whole.length_ns() - part.length_ns();
       // Step logs in released stores give the answers that they gave.
-      if (!source.derived || windows.size() == 1 ||
-          static_cast<double>(mixed_ns) < kLeastSetUpShare * range_ns)
-        continue;
-      times = after_set_up(totals, nodes, whole, part);
-      rest.from_ns = part.to_ns;
+      if (!source.derived || static_cast<double>(mixed_ns) < kLeastSetUpShare * range_ns) continue;
+      const Nanos reach_ns = windows.size() == 1 ? 0 : std::max(whole.length_ns(), kSecond) / 2;
+      if (part.from_ns > whole.from_ns) {
+        LoopEdge(source, totals, nodes, whole, part, {whole.to_ns, whole.to_ns + reach_ns})
+            .add_to(times);
+        rest.from_ns = part.to_ns;
+      } else {
+        last.emplace(source, totals, nodes, whole, part,
+                     Period{whole.from_ns - reach_ns, whole.from_ns});
+        rest.to_ns = part.from_ns;
+      }
       continue;
     }
     const EdgeWindow edge{whole, part, delays_in(source, nodes, whole),
@@ -187,9 +263,11 @@ std::vector<NodeTimes> range_times(const Source& source, const RunTotals& totals
     rest = part.from_ns == rest.from_ns ? Period{part.to_ns, rest.to_ns}
                                         : Period{rest.from_ns, part.from_ns};
   }
-  if (rest.length_ns() == 0) return times;
-  const std::vector<NodeTimes> inner = node_times(totals, nodes, rest);
-  for (std::size_t node = 0; node < nodes; ++node) times[node].add(inner[node]);
+  if (rest.length_ns() > 0) {
+    const std::vector<NodeTimes> inner = node_times(totals, nodes, rest);
+    for (std::size_t node = 0; node < nodes; ++node) times[node].add(inner[node]);
+  }
+  if (last) last->add_to(times);
   return times;
 }
 

@@ -79,14 +79,14 @@ void write_run_summary(Reader& reader, std::string_view run, std::string_view fl
     if (!pace.empty()) line(pace);
   }
   if (const std::string other = other_loop_text(source); !other.empty()) line(other);
+  const std::vector<Json> parts = profile_by_op(source, {}).items;
+  const std::uint64_t turns = message_loop_turns(source, settled, parts);
   if (const std::optional<Record> first = nearest_saved(source, settled, Direction::forward);
-      first && first->step_was_found() && !step_doubt(*first).empty()) {
+      first && first->step_was_found() && !step_doubt(*first).empty() &&
+      (turns == 0 || step_doubt(*first) != kHoldsMessageLoop)) {
     line(fmt::format("these steps may not be the model's: {}", step_doubt(*first)));
   }
-  const std::vector<Json> parts = profile_by_op(source, {}).items;
-  if (const std::uint64_t turns = message_loop_turns(source, settled, parts); turns > 0) {
-    line(message_loop_text("each", turns));
-  }
+  if (turns > 0) line(message_loop_text("each", turns));
   line(largest_part_line(source, parts.at(0)));
   const Ranking nodes = top({&source, 1}, {.by = By::node, .limit = 1});
   line(culprit_line(nodes, node_word(*source.run)));

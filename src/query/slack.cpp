@@ -53,4 +53,10 @@ std::vector<double> component_gains_ns(std::span<const ComponentLoad> loads, dou
   return gains_given(loads, elapsed_ns, gains_given(loads, elapsed_ns, all_ns));
 }
 
+double gain_beside_server_ns(double gain_ns, const ComponentLoad& model,
+                             const ComponentLoad& server, double lead_in_ns, double elapsed_ns) {
+  const double left = std::max(1 - gain_ns / std::max(model.own_ns, 1.0), 0.0);
+  return std::clamp(elapsed_ns - server.own_ns - left * lead_in_ns, 0.0, gain_ns);
+}
+
 }  // namespace lastin::query

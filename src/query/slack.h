@@ -18,4 +18,9 @@ struct ComponentLoad {
 // For each component: by how much the period would shrink if its work took no time.
 std::vector<double> component_gains_ns(std::span<const ComponentLoad> loads, double elapsed_ns);
 
+// What is left of a gain inside `model`, beside a server that was idle for `lead_in_ns` until its
+// first data came. That wait is no slack: it only shrinks as the model does.
+double gain_beside_server_ns(double gain_ns, const ComponentLoad& model,
+                             const ComponentLoad& server, double lead_in_ns, double elapsed_ns);
+
 }  // namespace lastin::query

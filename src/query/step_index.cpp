@@ -6,16 +6,44 @@ namespace lastin::query {
 
 Summary& StepIndex::draft(Block block) { return drafts_.try_emplace(block, block).first->second; }
 
-void StepIndex::add(const Entry& entry, Generation limit) {
+bool StepIndex::add(const Entry& entry, Generation limit) {
+  constexpr std::size_t kMostSumming = 8;
+  const auto sum = [](Block block, const std::vector<Entry>& batches) {
+    Summary summary(block);
+    for (const Entry& batch : batches)
+      summary.add(decode_entry(batch, Detail::with_chains), std::max(batch.first, block.first()));
+    return summary;
+  };
   limit = std::min(limit, entry.end());
-  std::optional<RecordColumns> columns;
-  if (entry.kind == EntryKind::batch) columns = decode_entry(entry, Detail::with_chains);
-  while (end_ < limit) {
-    const Block block = Block::holding(end_, 0);
-    if (columns) draft(block).add(*columns, end_);
-    end_ = columns ? std::min(limit, span_of(block).end) : limit;
-    finish_blocks();
+  bool completes = false;
+  for (given_ = std::max(given_, end_); given_ < limit;) {
+    const Block block = Block::holding(given_, 0);
+    if (entry.kind == EntryKind::batch) batches_.push_back(entry);
+    given_ = batches_.empty() ? limit : std::min(limit, span_of(block).end);
+    if (batches_.empty() || given_ <= block.last()) break;
+    if (summing_.size() == kMostSumming) take_summed();
+    // The default policy does without a thread if it can have none.
+    summing_.push_back(std::async(sum, block, batches_));
+    batches_.clear();
+    completes = true;
   }
+  return completes;
+}
+
+void StepIndex::take_summed() {
+  Summary summary = summing_.front().get();
+  summing_.pop_front();
+  const Block block = summary.block;
+  drafts_.emplace(block, std::move(summary));
+  end_ = span_of(block).end;
+  finish_blocks();
+}
+
+void StepIndex::settle() {
+  while (!summing_.empty()) take_summed();
+  batches_.clear();
+  given_ = end_ = std::max(end_, Block::holding(given_, 0).first());
+  finish_blocks();
 }
 
 // The lowest level comes first. Numbers may jump by billions, so dropped steps are not added one

@@ -48,7 +48,12 @@ std::vector<Source> loops_of(Reader& reader, const std::shared_ptr<const RunInfo
         derived_loops(reader, run, saved, *first,
                       name == kStep ? std::vector<StepRule>() : later_rules(*saved, *first, ranks));
   }
-  std::erase_if(loops, [&](const Source& loop) { return !name.empty() && loop.barrier() != name; });
+  const auto is_other = [&](const Source& loop) { return !name.empty() && loop.barrier() != name; };
+  if (name.find('@') != std::string_view::npos && std::ranges::all_of(loops, is_other)) {
+    if (const std::optional<StepRule> early = loop_before_marks(*saved, ranks))
+      loops = derived_loops(reader, run, saved, *early, later_rules(*saved, *early, ranks));
+  }
+  std::erase_if(loops, is_other);
   if (loops.empty() && !saved->progress().doubt.empty()) throw Unsure(saved->progress().doubt);
   return loops;
 }
@@ -88,6 +93,13 @@ std::optional<Source> find_steps_of(Reader& reader, const std::shared_ptr<const 
   return loops.empty() ? std::nullopt : std::optional(loops.front().source);
 }
 
+std::vector<std::string> loop_names(Reader& reader, const std::shared_ptr<const RunInfo>& run) {
+  std::vector<std::string> names;
+  for (const RecordedLoop& loop : longest_first(loops_of(reader, run, {}, {})))
+    names.push_back(loop.source.barrier());
+  return names;
+}
+
 std::optional<Source> find_steps(Reader& reader, const std::shared_ptr<const RunInfo>& run,
                                  std::string_view name) {
   const Listing<Progress> barriers = reader.barriers(run->id);
@@ -104,9 +116,21 @@ void refuse_steps(Reader& reader, const RunInfo& run) {
       "program; `lastin barriers` lists what can be read without steps";
   const std::vector<Progress> barriers = reader.barriers(run.id).items;
   if (!std::ranges::all_of(barriers, &Progress::over)) {
+    if (const std::optional<StepRule> early = loop_before_marks(StoredRun(reader, run.id))) {
+      throw NoStepsYet(
+          fmt::format("the program of run {} can call lastin_step, and has marked no steps so far; "
+                      "its first loop is read as `{}@{}`",
+                      run.name, kStep, early->name));
+    }
     throw NoStepsYet(fmt::format(
         "no time-step loop has been found in run {} so far, which takes 5 to 60 s of it; or {}",
         run.name, kAdvice));
+  }
+  if (!std::ranges::all_of(barriers, &Progress::closed)) {
+    throw NotFound(
+        fmt::format("no time-step loop had been found in run {} when its records broke off, which "
+                    "takes 5 to 60 s of it; {}",
+                    run.name, kAdvice));
   }
   throw NotFound(fmt::format("no time-step loop was found in run {}; {}", run.name, kAdvice));
 }

@@ -19,6 +19,8 @@ struct RecordedLoop {
 // A run's loops that follow each other, the one that lasted longest first. Empty unless there are
 // several.
 std::vector<RecordedLoop> rival_loops(const Source& steps);
+// In the same order, also if there is just one.
+std::vector<std::string> loop_names(Reader& reader, const std::shared_ptr<const RunInfo>& run);
 
 // The steps of that name, or with none those of the loop that lasted longest. A communicator that
 // has the name, or with none the name `step`, is taken in their place.

@@ -103,7 +103,9 @@ By parse_by(std::string_view word) {
   if (word == "node" || word == "rank") return By::node;
   if (word == "host") return By::host;
   if (word == "op") return By::op;
-  throw BadInput(fmt::format("cannot rank by '{}'; choose step, node, rank, host or op", word));
+  if (word == "link") return By::link;
+  throw BadInput(
+      fmt::format("cannot rank by '{}'; choose step, node, rank, host, op or link", word));
 }
 
 CauseKind parse_cause_kind(std::string_view text) {
@@ -121,7 +123,10 @@ Ranking top(std::span<const Source> sources, const TopOptions& options) {
   if (!by_step && options.filter.any()) {
     throw BadInput("a node, host, op or kind chooses among steps; rank by step, or leave it out");
   }
+  if (options.by == By::link) return top_links(sources, options);
   Ranking ranking = by_step ? Ranking{top_steps(sources, options)} : top_costs(sources, options);
+  if (!by_step && options.by != By::op && !sources.empty() && sources[0].run->mpi)
+    add_links(sources, options, ranking);
   if (!sources.empty()) name_components(ranking.items, by_step ? "cause" : "worst", sources[0]);
   return ranking;
 }

@@ -1,4 +1,4 @@
-// Rankings: the slowest steps, and the nodes, hosts and ops that cost the most time.
+// Rankings: the slowest steps, and the nodes, hosts, ops and links that cost the most time.
 #pragma once
 
 #include <map>
@@ -12,7 +12,7 @@ namespace lastin::query {
 
 inline constexpr std::uint64_t kMaxTopRows = 10'000;
 
-enum class By : std::uint8_t { step, node, host, op };
+enum class By : std::uint8_t { step, node, host, op, link };
 
 // These take the words that JSON and flags use, and throw BadInput for any other.
 By parse_by(std::string_view word);
@@ -35,13 +35,15 @@ struct Ranking : Listing<Json> {
   std::map<NodeId, std::vector<Spell>> spells;
   std::size_t unjudged_ops = 0;  // See Standing.
   std::string pace;              // Of a coupled job, and not by step: see coupling.h.
+  std::string shared_host;       // By link: the one that is at fault in nearly all, if any.
 };
 
-// {rows, doubt, uncharged_ns}, and where they apply pace and unjudged_ops.
+// {rows, doubt, uncharged_ns}, and where they apply pace, shared_host and unjudged_ops.
 inline Json ranking_json(const Ranking& ranking) {
   Json answer = rows_json(ranking);
   answer["uncharged_ns"] = ranking.uncharged_ns;
   if (!ranking.pace.empty()) answer["pace"] = ranking.pace;
+  if (!ranking.shared_host.empty()) answer["shared_host"] = ranking.shared_host;
   if (ranking.unjudged_ops > 0) answer["unjudged_ops"] = ranking.unjudged_ops;
   return answer;
 }
@@ -51,6 +53,10 @@ inline Json ranking_json(const Ranking& ranking) {
 // By step: {run, barrier, generation, duration_ns, usual_ns, verdict, ready_last (the best
 // estimate), cause: null | {kind, node, peer, host, op, source, duration_ns, typical_ns,
 // excess_ns, scope}}.
+//
+// By link: {run, hosts (a pair), host (the one at fault, or null), and for the barrier that it cost
+// most: lost_ns, uncharged_ns (to no node), generations (that it held up), barrier, share, first,
+// last and worst, as below}.
 //
 // Otherwise {run, then node and host | host and nodes ("0-15") | kind, op and source (null but for
 // kind "op"), then lost_ns (the sum of its excess, each delay once: removing it would gain up to
@@ -67,7 +73,13 @@ inline Json ranking_json(const Ranking& ranking) {
 Ranking top(std::span<const Source> sources, const TopOptions& options);
 // Its part for nodes, hosts and ops, which checks no option.
 Ranking top_costs(std::span<const Source> sources, const TopOptions& options);
+Ranking top_links(std::span<const Source> sources, const TopOptions& options);
+// For an MPI run's ranking by node or host. A row that is mostly slow messages says so. By host,
+// those that no rank is charged for go to the host at fault, or else make a row with a null `host`,
+// and `hosts`.
+void add_links(std::span<const Source> sources, const TopOptions& options, Ranking& ranking);
 
+std::string top_links_text(const Ranking& ranking);
 std::string top_text(const Ranking& ranking, By by, std::string_view node_word);
 
 }  // namespace lastin::query

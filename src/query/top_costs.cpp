@@ -5,6 +5,7 @@
 
 #include "query/coupling.h"
 #include "query/host_steps.h"
+#include "query/lead_in.h"
 #include "query/more_runs.h"
 #include "query/repeats.h"
 #include "query/side_by_side.h"
@@ -446,6 +447,20 @@ void add_other_component(const ComponentTimes& other, const Source& steps, Span 
   }
 }
 
+// Where only a model's root talks to the others, its ops have other names than its peers', so
+// their standing excess is not found. A component still waits for all that its busiest rank does.
+void add_surplus(const ComponentTimes& home, Period period, std::map<Who, Cost>& costs) {
+  const auto found = costs.find({home.busiest});
+  if (found == costs.end() || !home.barrier || !holds_up(home, period)) return;
+  Cost& cost = found->second;
+  const Nanos surplus_ns = std::llround(std::min(home.surplus_ns, home.gain_ns));
+  const Nanos more_ns = std::max<Nanos>(surplus_ns - cost.lost_ns, 0);
+  cost.lost_ns += more_ns;
+  cost.standing_ns += more_ns;
+  cost.blame.excess_ns += more_ns;
+  cost.shadow_ns = std::min(cost.shadow_ns, cost.lost_ns - surplus_ns);
+}
+
 // A rank can gain no more than its component. Part of that may be a few delays of many steps'
 // length, which hold the job up whatever the slack, and which mending another rank leaves as they
 // are.
@@ -470,6 +485,26 @@ void limit_gains(const ComponentTimes& home, Nanos step_ns, std::map<Who, Cost>&
   }
 }
 
+void limit_gains_by_servers(std::span<const ComponentTimes> all, std::span<const Nanos> leads_ns,
+                            Period period, std::map<Who, Cost>& costs) {
+  for (const ComponentTimes& server : all) {
+    Nanos lead_ns = period.length_ns();
+    for (const NodeId rank : server.component.ranks.nodes())
+      lead_ns = std::min(lead_ns, leads_ns[raw(rank)]);
+    if (lead_ns == 0) continue;
+    for (auto& [who, cost] : costs) {
+      const auto model = std::ranges::find_if(all, [rank = who.node](const ComponentTimes& one) {
+        return one.component.ranks.contains(rank);
+      });
+      if (model == all.end() || &*model == &server) continue;
+      const double gain_ns = gain_beside_server_ns(static_cast<double>(cost.gain_ns()), model->load,
+                                                   server.load, static_cast<double>(lead_ns),
+                                                   static_cast<double>(period.length_ns()));
+      cost.shadow_ns = cost.lost_ns - std::llround(gain_ns);
+    }
+  }
+}
+
 // Returns Ranking::pace.
 std::string add_coupling(const Source& source, const TopOptions& options,
                          std::map<Who, Cost>& costs) {
@@ -477,19 +512,24 @@ std::string add_coupling(const Source& source, const TopOptions& options,
   if (components.size() < 2) return "";
   const Span span = resolve(source, options.range).settled;
   const Period period = coupled_period(source, options.range, components);
-  const std::vector<ComponentTimes> all =
-      component_times(source, RunTotals(source), components, period);
+  const RunTotals totals(source);
+  const std::vector<ComponentTimes> all = component_times(source, totals, components, period);
   if (!all_work_is_known(all)) return "";
   for (const ComponentTimes& one : all) {
     const NodeSet& ranks = one.component.ranks;
     const NodeSet& members = source.log.info.members;
     if (one.barrier ? !members.without(ranks).empty() : members.without(ranks) == members)
       add_other_component(one, source, span, options.by, costs);
-    if (options.by == By::node)
-      limit_gains(
-          one,
-          period_of(source, span).length_ns() / std::max<Nanos>(static_cast<Nanos>(span.size()), 1),
-          costs);
+  }
+  if (options.by == By::node) {
+    // Released step logs give the answers that they gave, and the totals go on through an outage.
+    if (source.derived && source.progress().dropped == 0) {
+      for (const ComponentTimes& one : all) add_surplus(one, period, costs);
+    }
+    limit_gains_by_servers(all, lead_ins_ns(source, totals, period), period, costs);
+    const Nanos step_ns =
+        period_of(source, span).length_ns() / std::max<Nanos>(static_cast<Nanos>(span.size()), 1);
+    for (const ComponentTimes& one : all) limit_gains(one, step_ns, costs);
   }
   return pace_text(all, period);
 }

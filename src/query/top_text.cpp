@@ -47,6 +47,8 @@ std::pair<std::string, std::string> worst_cell(const Json& row, std::string_view
 
 std::vector<std::string> who_cells(const Json& row, By by, std::string_view noun) {
   if (by == By::node) return {text_of(row["node"]), text_of(row["host"])};
+  if (row.contains("hosts"))
+    return {fmt::format("{} or {}", text_of(row["hosts"][0]), text_of(row["hosts"][1])), "-"};
   if (by == By::host) return {text_of(row["host"]), nodes_cell(text_of(row["nodes"]))};
   return {op_row_text(text_of(row["kind"]), text_of(row["op"]), noun), text_of(row["source"])};
 }
@@ -84,6 +86,7 @@ std::string unjudged_text(std::size_t ops) {
 
 std::string top_text(const Ranking& ranking, By by, std::string_view node_word) {
   const std::vector<Json>& rows = ranking.items;
+  if (by == By::link) return top_links_text(ranking);
   if (by == By::step) return rows.empty() ? "No saved step fits.\n" : steps_text(rows, node_word);
   const std::string uncharged =
       by == By::op || ranking.uncharged_ns == 0

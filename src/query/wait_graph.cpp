@@ -13,15 +13,18 @@ class WaitGraph {
 
   explicit WaitGraph(std::uint32_t ranks) : awaits_(ranks), awaited_by_(ranks) {}
 
-  void add(const JobStall::Wait& wait, const NodeSet& waiters) {
+  // A wait that a rank which goes on may end, or has yet to join, is for no other.
+  void add(const JobStall::Wait& wait, const NodeSet& waiters, const NodeSet& going_on) {
     if (wait.among.empty()) {
       for (const NodeId rank : waiters.nodes())
         join(raw(rank), static_cast<std::uint32_t>(raw(rank) + wait.key));
       return;
     }
-    const NodeSet awaited =
+    NodeSet awaited =
         wait.kind == JobStall::Wait::Kind::any ? wait.among : wait.among.without(waiters);
     if (awaited.empty()) return;
+    if (const NodeSet still = awaited.without(going_on); still != awaited)
+      awaited = awaited.without(still);
     const auto between = static_cast<std::uint32_t>(awaits_.size());
     awaits_.emplace_back();
     awaited_by_.emplace_back();
@@ -84,27 +87,46 @@ NodeSet ranks_among(WaitGraph::Vertices vertices, std::uint32_t ranks) {
   return set;
 }
 
+// What they last polled for may have been sent since. If all others are still, those wait for them.
+NodeSet ranks_due_to_poll(const JobStall& stall) {
+  NodeSet due;
+  for (const auto& [wait, waiters] : stall.waits) {
+    if (wait.kind == JobStall::Wait::Kind::any && wait.key != 0 && wait.key <= stall.since_ns)
+      due.add(waiters);
+  }
+  return due;
+}
+
 }  // namespace
 
 WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
   WaitEnds ends{.unheard = NodeSet::of_range(NodeId{0}, NodeId{ranks - 1})};
   for (const auto& [place, there] : stall.places) {
     ends.unheard = ends.unheard.without(there);
+    ends.still.add(there);
     if (place.doing == JobStall::Doing::stopped) ends.holders.add(there);
   }
+  if (stall.partial) ends.going_on = ends.unheard;
+  const bool any_stopped = !ends.holders.empty();
   WaitGraph graph(ranks);
   NodeSet unsure;
-  for (const auto& [wait, waiters] : stall.waits) {
-    graph.add(wait, waiters);
+  const NodeSet due_to_poll = ends.unheard.empty() ? ranks_due_to_poll(stall) : NodeSet();
+  for (const auto& [wait, all] : stall.waits) {
+    const NodeSet waiters =
+        wait.kind == JobStall::Wait::Kind::collective ? all : all.without(due_to_poll);
+    if (waiters.empty()) continue;
+    graph.add(wait, waiters, ends.going_on);
     if (wait.kind >= JobStall::Wait::Kind::maybe_peer) unsure.add(waiters);
   }
   for (std::uint32_t rank = 0; rank < ranks; ++rank) {
     if (graph.waits(NodeId{rank})) ends.waiting.add(NodeId{rank});
   }
   const bool all_wait = ends.waiting.size() == ranks;
+  bool any_cycle = false;
   for (const WaitGraph::Vertices& sink : graph.sinks()) {
     const NodeSet members = ranks_among(sink, ranks);
     const NodeId first{members.ranges().front().first};
+    any_cycle |= graph.waits(first);
     if (!graph.waits(first)) {
       if (graph.is_awaited(first) && !ends.unheard.contains(first)) ends.holders.add(first);
     } else if (all_wait || members.without(unsure) == members) {
@@ -112,6 +134,8 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
       ends.cycle.add(members);
     }
   }
+  ends.stuck = any_cycle || !ends.holders.empty();
+  ends.may_be_idle = !ends.going_on.empty() && !any_cycle && !any_stopped;
   return ends;
 }
 

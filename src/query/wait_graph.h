@@ -6,10 +6,16 @@
 namespace lastin::query {
 
 struct WaitEnds {
-  NodeSet holders;  // They wait for nobody, and are waited for or stopped.
-  NodeSet cycle;    // They wait for each other, and for nobody else.
-  NodeSet waiting;  // All that wait for some other rank.
-  NodeSet unheard;  // Nothing is known of these, so they are in none of the above.
+  NodeSet holders;   // They wait for nobody, and are waited for or stopped.
+  NodeSet cycle;     // They wait for each other, and for nobody else.
+  NodeSet waiting;   // All that wait for some other rank.
+  NodeSet unheard;   // Nothing is known of these, so they are in none of the above.
+  NodeSet still;     // All others.
+  NodeSet going_on;  // The unheard, if only a part of the job stands still.
+  // Some waits end among the still, and not at a rank that goes on or is unheard.
+  bool stuck = false;
+  // Calls cannot tell it from a server that waits outside MPI for work.
+  bool may_be_idle = false;
 };
 
 // `stall` names only ranks of a job of so many.

@@ -65,7 +65,13 @@ std::string encode_facts(const Facts& facts) {
     markers.ranks.encode(out);
     markers.among.encode(out);
   });
-  if (facts.spawned) out.u8(1);
+  out.u8(facts.spawned ? 1 : 0);
+  facts.may_mark.encode(out);
+  write_facts(out, facts.exchanges, [&](const Exchange& exchange) {
+    out.id(exchange.rank);
+    exchange.peers.encode(out);
+    out.varint(exchange.at_ns);
+  });
   return out.str();
 }
 
@@ -94,6 +100,11 @@ Facts decode_facts(std::string_view piece) {
     return markers;
   });
   facts.spawned = !in.done() && in.at_most(1) != 0;
+  if (in.done()) return facts;
+  facts.may_mark = NodeSet::decode(in);
+  read_facts(in, facts.exchanges, [&] {
+    return Exchange{in.node(), NodeSet::decode(in), read_fact_ns(in)};
+  });
   if (!in.done()) throw Malformed("facts have bytes after their end");
   return facts;
 }
@@ -131,7 +142,7 @@ std::vector<MarkedStep> decode_marked_steps(std::string_view piece) {
     if (raw(step.first) > kLargestFact || (rise == 0 && !steps.empty()))
       throw Malformed("a marked step is out of range");
     step.last = step.first + in.at_most(kLargestFact);
-    step.end = in.id(MarkedStep::End::unmarked);
+    step.end = in.id(MarkedStep::End::lost);
     step.ahead_ns = read_fact_ns(in);
     step.ranks = static_cast<std::uint32_t>(in.at_most(kMaxNodes));
   }

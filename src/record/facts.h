@@ -46,6 +46,15 @@ struct Markers {
   bool operator==(const Markers&) const = default;
 };
 
+// The lowest rank of a part of the world has doubled the number of its messages with a rank outside
+// it, or of its collectives that are no generation on a communicator that reaches outside.
+struct Exchange {
+  NodeId rank{};
+  NodeSet peers;
+  Nanos at_ns = 0;
+  bool operator==(const Exchange&) const = default;
+};
+
 // A piece of the log kFactsLog: what one agent has learnt since its last.
 struct Facts {
   Nanos at_ns = 0;
@@ -55,6 +64,8 @@ struct Facts {
   std::vector<CommunicatorMade> made;
   std::vector<Markers> markers;
   bool spawned = false;  // A rank has started processes, whose communicators are not recorded.
+  NodeSet may_mark;      // Ranks whose program refers to lastin_step().
+  std::vector<Exchange> exchanges;
   bool operator==(const Facts&) const = default;
 };
 
@@ -63,7 +74,8 @@ struct MarkedStep {
   enum class End : std::uint8_t {
     in_next,    // It ends inside the generation after `last`,
     with_last,  // or just as `last` does.
-    unmarked    // No mark followed, so its last generations may come after the loop.
+    unmarked,   // No mark followed, so its last generations may come after the loop.
+    lost        // Some ranks' marks of it never came, so only its number is sure.
   };
 
   Generation number{};

@@ -63,6 +63,7 @@ std::string encode_job_stall(const JobStall& stall) {
     if (!is_for_a_peer(wait)) wait.among.encode(out);
     ranks.encode(out);
   }
+  if (stall.partial) out.u8(1);
   return out.str();
 }
 
@@ -88,6 +89,7 @@ JobStall decode_job_stall(std::string_view piece, std::uint32_t ranks) {
     if (!is_for_a_peer(wait)) wait.among = read_ranks(0);
     stall.waits[wait] = read_ranks(is_for_a_peer(wait) ? wait.key : 0);
   }
+  stall.partial = !in.done() && in.u8() != 0;
   return stall;
 }
 

@@ -1,4 +1,4 @@
-// Where the ranks of an MPI job are, and whom they wait for, while none enters or leaves a call.
+// Where the ranks of an MPI job are, and whom they wait for, while they enter and leave no call.
 // Agents only gather this. Readers work out who holds the job up (query/wait_graph.h).
 #pragma once
 
@@ -44,7 +44,9 @@ struct JobStall {
       any          // For some of `among`.
     };
     Kind kind{};
-    std::int64_t key = 0;  // A peer's rank less the waiter's, or what names a collective.
+    // A peer's rank less the waiter's, or what names a collective. For `any`, 0 or the time since
+    // which a rank that seldom polls may have missed a message.
+    std::int64_t key = 0;
     NodeSet among;
     auto operator<=>(const Wait&) const = default;
   };
@@ -54,6 +56,8 @@ struct JobStall {
   // Ranks whose agents do not answer are in neither of these.
   std::map<Place, NodeSet> places;
   std::map<Wait, NodeSet> waits;
+  // Other ranks or threads go on, and this has only the ranks that have been still unusually long.
+  bool partial = false;
 
   [[nodiscard]] bool empty() const { return places.empty(); }
   // Takes in other ranks'. Past the limits, places lose their stacks and waits become `any`.

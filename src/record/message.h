@@ -37,6 +37,8 @@ enum class MessageType : std::uint8_t {
   peer_answer,
   pause_question,
   pause_answer,
+  arrival_question,
+  arrival_answer,
   adapter,  // Whatever an adapter for another runtime needs.
   // Upkeep.
   samples,

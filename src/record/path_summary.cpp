@@ -46,6 +46,28 @@ void encode_position(const PathPosition& position, ByteWriter& out) {
 
 PathPosition decode_position(ByteReader& in) { return {in.varint(), in.span_ns(), in.span_ns()}; }
 
+// An op's peer is its node, so its number takes that place.
+void encode_culprit(const Outlier& outlier, ByteWriter& out) {
+  const Stall& what = outlier.what;
+  if (what.kind != CauseKind::op) return encode(what, out);
+  out.id(what.kind);
+  out.id(what.node);
+  out.varint(outlier.number);
+  out.zigzag(what.duration_ns);
+  out.zigzag(what.typical_ns);
+  out.fixed(outlier.kind);
+}
+
+Outlier decode_culprit(ByteReader& in) {
+  if (ByteReader(in).id(CauseKind::relay) != CauseKind::op) return {decode_stall(in)};
+  const CauseKind kind = in.id(CauseKind::op);
+  const NodeId node = in.node();
+  const std::uint64_t number = in.varint();
+  return {.what = {kind, node, node, in.span_ns(), in.span_ns()},
+          .kind = in.fixed<KindId>(),
+          .number = number};
+}
+
 Nanos excess_after_ns(const Outlier& outlier, Nanos at_ns) {
   return outlier.end.at_ns > at_ns ? outlier.after(at_ns).total_excess_ns() : 0;
 }
@@ -222,8 +244,7 @@ void PathSummary::Contents::encode(ByteWriter& out) const {
   for (const Loss& loss : losses) encode_loss(loss, out);
   PathPosition previous;
   for (const Outlier& one : outliers) {
-    lastin::encode(one.what, out);
-    if (one.what.kind == CauseKind::op) out.fixed(one.kind);
+    encode_culprit(one, out);
     out.id(one.op);
     out.varint(one.end.depth - previous.depth);
     out.zigzag(one.end.at_ns - previous.at_ns);
@@ -241,8 +262,7 @@ PathSummary::Contents PathSummary::contents() const try {
   Contents all{{}, {decode_loss(in), decode_loss(in)}};
   all.outliers.reserve(kMaxOutliers + 1);
   for (PathPosition position; !in.done() && all.outliers.size() < kMaxOutliers;) {
-    Outlier& one = all.outliers.emplace_back(Outlier{decode_stall(in)});
-    if (one.what.kind == CauseKind::op) one.kind = in.fixed<KindId>();
+    Outlier& one = all.outliers.emplace_back(decode_culprit(in));
     one.op = in.id<OpId>();
     one.end = position = {position.depth + in.varint(), position.at_ns + in.span_ns()};
     one.earlier_runs = static_cast<std::uint32_t>(in.at_most(kMaxRuns));

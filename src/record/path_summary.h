@@ -54,6 +54,8 @@ struct Outlier {
   std::uint32_t earlier_runs = 0;
   Nanos earlier_excess_ns = 0;
   Nanos span_ns = 0;  // From the end of the earliest run to `end`.
+  // Of an op that lost a millisecond or more: which run of its kind on its node, from 1. Else zero.
+  std::uint64_t number = 0;
 
   [[nodiscard]] Nanos total_excess_ns() const { return excess_ns(what) + earlier_excess_ns; }
   // Leaves out the runs up to `at_ns`, taking them to be evenly spread. It must end after that.

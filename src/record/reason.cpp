@@ -18,6 +18,7 @@ constexpr auto kDropCodes = std::to_array<std::pair<std::string_view, std::strin
     {drop_text::kTooManyTriggers, "overloaded"},
     {drop_text::kTooManyDelays, "overloaded"},
     {drop_text::kTooManyWalks, "overloaded"},
+    {drop_text::kAgentsBehind, "overloaded"},
     {drop_text::kPathOverwritten, "overwritten"},
     {kOverwritten, "overwritten"},
     {drop_text::kArrivalForgotten, "unreachable"},

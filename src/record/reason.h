@@ -35,6 +35,8 @@ inline constexpr std::string_view kTooManyDelays =
     "its cause had left the rings, and too many other delays had to be kept";
 inline constexpr std::string_view kTooManyWalks =
     "more generations needed their paths followed at once than the agent had time or room for";
+inline constexpr std::string_view kAgentsBehind =
+    "the agents fell ever further behind the program, and skipped ahead";
 inline constexpr std::string_view kPathOverwritten =
     "its path was overwritten before it could be walked";
 

@@ -152,6 +152,9 @@ class Report {
         want(steps_of(by, rows[i]), kFirstStepsOfCulprit);
       }
     }
+    const Json links = ranking("top?by=link", {.by = By::link, .limit = kReportRows});
+    for (std::size_t i = 0; i < std::min(links.size(), kReportCulprits); ++i)
+      steps_.push_back(links[i]["worst"]["generation"]);
   }
 
   Json steps_of(std::string_view by, const Json& culprit) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <regex>
 #include <set>
 
@@ -71,9 +72,8 @@ class RankGrouping {
     }
     // A model's rows, or its hosts, may be held together by nothing but halos.
     for (const Loop& loop : loops) {
-      const auto awaited = activity.awaited.find(loop.barrier->name);
-      if (awaited == activity.awaited.end() || awaited->second.empty()) continue;
-      NodeSet linked = common_ranks(awaited->second, ranks);
+      NodeSet linked = common_ranks(neighbours_of(loop), ranks);
+      if (linked.empty()) continue;
       linked.add(loop.members);
       add_loop({loop.barrier, linked});
     }
@@ -94,6 +94,23 @@ class RankGrouping {
     return std::ranges::all_of(members.ranges(), [&](NodeSet::Range range) {
       return is_same_code(first, activity_.work[range.last]);
     });
+  }
+
+  // The other ranks that it keeps waiting for, or exchanges messages with in the midst of its
+  // turns.
+  [[nodiscard]] NodeSet neighbours_of(const Loop& loop) const {
+    const auto awaited = activity_.awaited.find(loop.barrier->name);
+    NodeSet found = awaited != activity_.awaited.end() ? awaited->second : NodeSet();
+    std::optional<std::pair<Nanos, Nanos>> midst;
+    for (const auto& [rank, peers, at_ns] : activity_.exchanges) {
+      if (!loop.members.contains(rank) || peers.without(loop.members).empty()) continue;
+      if (!midst) {
+        midst = {facts_.triggered_ns(*loop.barrier, loop.barrier->generations / 4),
+                 facts_.triggered_ns(*loop.barrier, 3 * loop.barrier->generations / 4)};
+      }
+      if (midst->first < at_ns && at_ns < midst->second) found.add(peers);
+    }
+    return found;
   }
 
   // An ensemble's members read their input together, and then go their own ways.

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/node_set.h"
+#include "record/facts.h"
 
 namespace lastin {
 
@@ -25,6 +25,7 @@ struct RankActivity {
   std::vector<WorkByOp> work;  // By rank.
   // By barrier, where its path is known: the other ranks that its members keep waiting for.
   std::map<std::string, NodeSet> awaited;
+  std::vector<Exchange> exchanges;
 };
 
 struct ComponentFacts {

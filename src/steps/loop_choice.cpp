@@ -60,13 +60,14 @@ LoopOption best_loop(std::vector<LoopOption> options, const NodeSet& ranks,
   LoopOption chosen = outermost(alike, doubt);
   // Or components take their own steps, and all ranks meet only to couple them.
   for (auto other = smaller; other != options.end() && doubt.empty(); ++other) {
-    if (!has_long_turns(*other) || 5 * chosen.loop.steps > 4 * other->loop.steps) continue;
+    if (5 * chosen.loop.steps > 4 * other->loop.steps) continue;
+    CallHistory::Nesting nesting =
+        other->on->calls.nesting(other->loop, chosen.on->calls, chosen.loop);
+    if (nesting.inside && !has_long_turns(*other)) continue;
     doubt = doubt_about(other->loop.once);
     // Most ranks' steps are the run's, unless they are a solver's iterations.
     if (2 * other->on->members.size() <= chosen.on->members.size()) continue;
-    CallHistory::Nesting nesting =
-        other->on->calls.nesting(other->loop, chosen.on->calls, chosen.loop);
-    if (nesting.inside) continue;
+    if (nesting.inside || !has_long_turns(*other)) continue;
     doubt = std::move(nesting.doubt);
     chosen = *other;
     break;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "steps/loop_choice.h"
+#include "steps/message_loop.h"
 
 namespace lastin {
 namespace {
@@ -26,7 +27,11 @@ class Guesser {
   Guesser(const SavedRun& run, const GuessScope& scope)
       : run_(run), scope_(scope), since_ns_(scope.after_ns.value_or(0)) {}
 
-  Guess guess();
+  Guess guess() {
+    Guess made = look();
+    made.may_mark = may_mark_;
+    return made;
+  }
 
  private:
   struct Reach {
@@ -35,20 +40,24 @@ class Guesser {
   };
 
   [[nodiscard]] bool is_in_scope(const std::string& barrier) const;
+  [[nodiscard]] Generation counted_before(const CallCounts& counts) const;
   std::uint64_t take_in(const Facts& piece);
   void add_candidates();
   bool read_until(Nanos until_ns);
   [[nodiscard]] Making making_of(const LoopCandidate& candidate) const;
   [[nodiscard]] bool was_made_before(const Label& call) const;
   [[nodiscard]] std::optional<LoopOption> best() const;
+  [[nodiscard]] bool holds_message_loop(const LoopOption& option) const;
   [[nodiscard]] StepRule rule_of(LoopOption chosen) const;
   [[nodiscard]] std::size_t next_start(std::size_t start, std::size_t piece) const;
   Guess at_end();
+  Guess look();
 
   const SavedRun& run_;
   const GuessScope& scope_;
   Nanos since_ns_;
   Nanos began_ns_ = 0;
+  bool may_mark_ = false;
   std::size_t first_piece_ = SIZE_MAX;  // That has counts of the stretch.
   std::map<std::string, Reach> reach_;  // By barrier: what the facts so far have counted.
   std::set<std::string> made_again_;
@@ -57,21 +66,34 @@ class Guesser {
 
 bool Guesser::is_in_scope(const std::string& barrier) const {
   const auto saved = run_.barriers.find(barrier);
-  if (saved == run_.barriers.end()) return !run_.over;
+  if (saved == run_.barriers.end()) return !run_.closed;
   return !barrier.starts_with(kMarkCall) &&
          (scope_.ranks.empty() || share_ranks(saved->second.members, scope_.ranks));
+}
+
+// The piece before may have been lost with its agent, though its generations were saved.
+Generation Guesser::counted_before(const CallCounts& counts) const {
+  const auto saved = run_.barriers.find(counts.barrier);
+  if (saved == run_.barriers.end()) return {};
+  const std::vector<const CallCounts*>& all = saved->second.counts;
+  const auto later = std::ranges::upper_bound(all, counts.first, {}, &CallCounts::end);
+  return later == all.begin() ? Generation{} : later[-1]->end;
 }
 
 // Returns the most generations that any of its barriers now has in the stretch.
 std::uint64_t Guesser::take_in(const Facts& piece) {
   began_ns_ = began_ns_ != 0 ? began_ns_ : piece.began_ns;
+  may_mark_ |=
+      scope_.ranks.empty() ? !piece.may_mark.empty() : share_ranks(piece.may_mark, scope_.ranks);
   for (const CommunicatorMade& made : piece.made) {
     if (made.again) made_again_.insert(made.barrier);
   }
   std::uint64_t most = 0;
   for (const CallCounts& counts : piece.counts) {
     if (counts.to_ns <= scope_.after_ns || !is_in_scope(counts.barrier)) continue;
-    Reach& reach = reach_.try_emplace(counts.barrier, Reach{counts.first}).first->second;
+    const auto [known, is_new] = reach_.try_emplace(counts.barrier);
+    Reach& reach = known->second;
+    if (is_new) reach.from = counted_before(counts);
     reach.end = std::max(reach.end, counts.end);
     most = std::max(most, reach.end - reach.from);
   }
@@ -101,7 +123,8 @@ void Guesser::add_candidates() {
 bool Guesser::read_until(Nanos until_ns) {
   for (const auto& [name, reach] : reach_) {
     const auto saved = run_.barriers.find(name);
-    if (!run_.over && (saved == run_.barriers.end() || saved->second.end < reach.end)) return false;
+    if (!run_.closed && (saved == run_.barriers.end() || saved->second.end < reach.end))
+      return false;
   }
   add_candidates();
   for (auto& entry : candidates_) {
@@ -158,6 +181,24 @@ std::optional<LoopOption> Guesser::best() const {
                    [&](const LoopCandidate& candidate) { return making_of(candidate); });
 }
 
+// By the latest generations of the stretch that are most of a step.
+bool Guesser::holds_message_loop(const LoopOption& option) const {
+  constexpr std::uint64_t kSampled = 256;
+  const LoopCandidate& on = *option.on;
+  int balance = 0;
+  const auto take = [&](const Label& /*call*/, Nanos /*end_ns*/, Generation /*at*/,
+                        const Record* walked) {
+    if (walked != nullptr && 2 * walked->duration_ns > option.loop.turn_ns())
+      balance += message_loop_turns(*walked, 2) > 0 ? 1 : -1;
+  };
+  run_.read(on.barrier, Generation{raw(on.end) - std::min(kSampled, on.end - on.from)}, on.end,
+            Detail::with_chains, {[&](const SavedRows& rows) {
+              each_call(rows, take);
+              return true;
+            }});
+  return balance > 0;
+}
+
 StepRule Guesser::rule_of(LoopOption chosen) const {
   MainLoop& loop = chosen.loop;
   // It may have begun on a barrier that has had no generation since.
@@ -178,6 +219,8 @@ StepRule Guesser::rule_of(LoopOption chosen) const {
     if (begun && begun->once == loop.once && begun->begins == loop.begins)
       std::tie(loop.at_top, loop.doubt) = std::tie(begun->at_top, begun->doubt);
   }
+  if (holds_message_loop(chosen))
+    loop.doubt += (loop.doubt.empty() ? "" : "; ") + std::string(kHoldsMessageLoop);
   return {.members = chosen.on->members,
           .barrier = first->barrier,
           .from = first->from,
@@ -211,7 +254,7 @@ Guess Guesser::at_end() {
   return {rule_of(*found)};
 }
 
-Guess Guesser::guess() {
+Guess Guesser::look() {
   const std::size_t end = std::min(scope_.end_piece, run_.facts.size());
   Nanos look_ns = since_ns_ + kLeastLoopNs + kSecond;
   for (std::size_t start = 0, next = 0; next < end;) {
@@ -241,7 +284,8 @@ Guess Guesser::guess() {
     since_ns_ = run_.facts[start - 1].at_ns;
     look_ns = since_ns_ + kLeastLoopNs + kSecond;
   }
-  return run_.over && scope_.end_piece == SIZE_MAX ? at_end() : Guess();
+  // Unless the writers have closed their logs, `lastin recover` may yet bring more.
+  return run_.closed && scope_.end_piece == SIZE_MAX ? at_end() : Guess();
 }
 
 }  // namespace

@@ -16,7 +16,8 @@ struct GuessScope {
 
 struct Guess {
   std::optional<StepRule> rule;
-  bool pending = false;  // A look is due, and some of its generations are not saved yet.
+  bool pending = false;   // A look is due, and some of its generations are not saved yet.
+  bool may_mark = false;  // Some of the ranks can mark steps, by the facts that it has used.
 };
 
 Guess guess_loop(const SavedRun& run, const GuessScope& scope);

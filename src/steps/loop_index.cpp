@@ -1,7 +1,6 @@
 #include "steps/loop_index.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace lastin {
 
@@ -86,7 +85,7 @@ bool LoopIndex::read_uncounted(std::size_t index, Generation end, bool final, Lo
     const Generation step{raw(rule_.first) + std::max<std::uint64_t>(cut.steps(), 1) - 1};
     if (!uncounted_) uncounted_ = {barrier, first, stop, step};
     if (uncounted_->barrier == barrier && uncounted_->end == first) uncounted_->end = stop;
-    cut.resume(cut.steps() + (known ? estimated_steps(stop - first) : 0));
+    cut.resume(std::max(cut.steps(), known ? estimated_steps(stop) : 0));
     anchors_.push_back({index, stop, cut});
     return true;
   };
@@ -94,19 +93,39 @@ bool LoopIndex::read_uncounted(std::size_t index, Generation end, bool final, Lo
   return known;
 }
 
-// At the pace of the steps so far. It is exact if each makes as many collectives.
-std::uint64_t LoopIndex::estimated_steps(std::uint64_t generations) const {
-  const Anchor& last = anchors_.back();
-  // The generations before the first turn are the set-up's.
-  auto first = std::ranges::find_if(anchors_, [&](const Anchor& anchor) {
-    return anchor.stretch == last.stretch && anchor.cut.steps() > 0;
-  });
-  if (first == anchors_.end()) return 0;
-  if (2 * first->cut.steps() > last.cut.steps() && first[-1].stretch == last.stretch) --first;
-  if (first->generation == last.generation) return 0;
-  return std::llround(static_cast<double>(generations) *
-                      static_cast<double>(last.cut.steps() - first->cut.steps()) /
-                      static_cast<double>(last.generation - first->generation));
+// Of those on the latest barrier that are saved, and have a known number.
+std::optional<LoopIndex::Turn> LoopIndex::last_turn(std::uint64_t most_steps) const {
+  std::optional<Turn> found;
+  const std::size_t stretch = anchors_.back().stretch;
+  for (auto to = anchors_.end() - 1; !found && to != anchors_.begin() && to[-1].stretch == stretch;
+       --to) {
+    LoopCut cut = to[-1].cut;
+    if (cut.steps() >= std::min(most_steps, to->cut.steps())) continue;
+    const auto take = [&](LoopCalls::Role role, Nanos end_ns, Generation at, const Record* walked) {
+      const std::uint64_t before = cut.steps();
+      cut.take(role, end_ns, walked);
+      if (before < cut.steps() && before < most_steps) found = {at, cut.steps()};
+    };
+    const auto saved = [&](const SavedRows& rows) {
+      calls_.each_role(rows, take);
+      return cut.steps() < most_steps;
+    };
+    run_.read(moves_.stretches[stretch].barrier, to[-1].generation, to->generation,
+              Detail::without_chains, {saved, [](const auto&... /*dropped*/) { return false; }});
+  }
+  return found;
+}
+
+// Those before that generation, at the pace of the later half of the steps so far. It is exact if
+// each makes as many collectives.
+std::uint64_t LoopIndex::estimated_steps(Generation end) const {
+  const std::optional<Turn> last = last_turn(UINT64_MAX);
+  const std::optional<Turn> earlier = last ? last_turn(last->steps / 2) : std::nullopt;
+  if (!last || !earlier) return 0;
+  return last->steps + static_cast<std::uint64_t>(
+                           static_cast<long double>(end - last->generation - 1) *
+                           static_cast<long double>(last->steps - earlier->steps) /
+                           static_cast<long double>(last->generation - earlier->generation));
 }
 
 const LoopIndex::Anchor& LoopIndex::before(Generation step) const {

@@ -41,10 +41,17 @@ class LoopIndex {
   [[nodiscard]] std::optional<LoopCut> cut_at(std::size_t stretch, Generation generation) const;
 
  private:
+  // The generation with which LoopCut::steps() became that.
+  struct Turn {
+    Generation generation{};
+    std::uint64_t steps = 0;
+  };
+
   bool add_stretch(std::size_t index, LoopCut& cut);
   bool read_once(std::size_t index, Generation end, LoopCut& cut);
   bool read_uncounted(std::size_t index, Generation end, bool final, LoopCut& cut);
-  [[nodiscard]] std::uint64_t estimated_steps(std::uint64_t generations) const;
+  [[nodiscard]] std::optional<Turn> last_turn(std::uint64_t most_steps) const;
+  [[nodiscard]] std::uint64_t estimated_steps(Generation end) const;
 
   const SavedRun& run_;
   const StepRule& rule_;

@@ -25,6 +25,9 @@ constexpr std::string_view kMayBeLow =
     "if a step's work came before the loop's communicator was made, each number is one too low";
 constexpr std::string_view kMayBeHigh =
     "if the loop makes its first collective before any work, each number is one too high";
+constexpr std::string_view kMayBeginElsewhere =
+    "if the same calls from another line, just before the loop, were a step, each number is one "
+    "too low";
 constexpr std::string_view kOnlyByPauses =
     "only the long work between solves tells them apart, and a long delay can pass for it";
 
@@ -62,6 +65,19 @@ Value median_of(std::vector<Value> values) {
 std::ptrdiff_t shared_frames(const Label& one, const Label& other) {
   const std::string_view path = one.name();
   return std::count(path.begin(), std::ranges::mismatch(path, other.name()).in1, '>');
+}
+
+// Whether two paths differ only in the line that leads to the same two frames or more. The first of
+// a deep call's namesakes does not have that line.
+bool differ_in_way_in(std::string_view first, std::string_view later) {
+  const auto [first_end, later_end] =
+      std::ranges::mismatch(first.rbegin(), first.rend(), later.rbegin(), later.rend());
+  if (std::count(first.rbegin(), first_end, '>') < 3) return false;
+  const auto without_line = [](std::string_view way_in) {
+    return way_in.substr(0, way_in.find_last_of(":@"));
+  };
+  return first_end == first.rend() || without_line({first.begin(), first_end.base()}) ==
+                                          without_line({later.begin(), later_end.base()});
 }
 
 // Only ever picks one of two readings that the order and the times leave open. The other is named.
@@ -584,7 +600,21 @@ void CallHistory::add(const RecordColumns& columns, std::size_t begin, std::size
 }
 
 std::optional<MainLoop> CallHistory::main_loop(const Making& making) const {
-  return Search(*this, from_first_ ? &making : nullptr).main_loop();
+  std::optional<MainLoop> loop = Search(*this, from_first_ ? &making : nullptr).main_loop();
+  if (loop && loop->doubt.empty() && may_begin_elsewhere(*loop)) loop->doubt = kMayBeginElsewhere;
+  return loop;
+}
+
+// A scheme may take its first step by itself, or a compiler peel it off the loop. A set-up that
+// runs the step's code looks the same.
+bool CallHistory::may_begin_elsewhere(const MainLoop& loop) const {
+  const std::deque<std::uint32_t>& at = sites_.at(inner_path(loop.once)).at;
+  const std::uint64_t turn = (at.back() - at.front()) / std::max<std::uint64_t>(loop.steps - 1, 1);
+  return std::ranges::any_of(sites_, [&](const auto& site) {
+    const std::deque<std::uint32_t>& its = site.second.at;
+    return !its.empty() && its.back() < at.front() && at.front() - its.front() <= 2 * turn &&
+           differ_in_way_in(site.first, inner_path(loop.once));
+  });
 }
 
 // When each turn makes its first call of `once`.

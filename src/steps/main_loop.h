@@ -96,6 +96,7 @@ class CallHistory {
   };
 
   [[nodiscard]] std::vector<Nanos> turns_ns(const MainLoop& loop) const;
+  [[nodiscard]] bool may_begin_elsewhere(const MainLoop& loop) const;
   CallSite& site_of(const Label& call);
   void add(CallSite& site, Nanos end_ns, const Details& details);
 

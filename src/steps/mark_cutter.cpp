@@ -19,10 +19,12 @@ Generation end_of(const MarkedStep& step) {
   return step.last + (step.end == MarkedStep::End::in_next ? 2 : 1);
 }
 
+bool is_lost(const MarkedStep& step) { return step.end == MarkedStep::End::lost; }
+
 // Their generations follow each other on one barrier.
 bool go_together(const MarkedStep& step, const MarkedStep& next) {
   return step.barrier == next.barrier && step.last + 1 == next.first &&
-         step.end_ns == next.start_ns;
+         step.end_ns == next.start_ns && !is_lost(step) && !is_lost(next);
 }
 
 // If only some ranks mark, the last one may be none of them. What it lost is then taken to lie
@@ -121,6 +123,7 @@ std::uint64_t MarkCutter::block_index(Generation step) const {
 }
 
 bool MarkCutter::is_saved(const MarkedStep& step) const {
+  if (is_lost(step)) return true;
   const auto barrier = run_.barriers.find(step.barrier.name());
   return barrier != run_.barriers.end() && end_of(step) <= barrier->second.end;
 }
@@ -166,7 +169,8 @@ void MarkCutter::feed(StepBuilder& builder, MarkedSteps steps,
            is_saved(steps[count])) {
       ++count;
     }
-    if (is_saved(steps.front())) feed_barrier(builder, steps.first(count));
+    if (is_saved(steps.front()) && !is_lost(steps.front()))
+      feed_barrier(builder, steps.first(count));
     steps = steps.subspan(count);
   }
   builder.flush();
@@ -193,6 +197,7 @@ std::vector<CutPart> MarkCutter::cut(StepRange block) const {
       parts.drop_until(told->number, follows ? kSkippedNumber : kLostMarks);
       if (told->number == end) break;
       if (!is_saved(*told) && !run_.over) throw Unsure("some steps are still on their way");
+      if (is_lost(*told)) parts.drop_until(told->number + 1, kLostMarks);
       parts.drop_until(told->number + 1, is_saved(*told) ? kAmongDropped : kUnsavedGenerations);
     }
   };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "record/reason.h"
+#include "steps/message_loop.h"
 
 namespace lastin {
 namespace {
@@ -292,7 +293,7 @@ bool StepBuilder::is_last_turn_a_step(const End& next, bool alone) {
   const Nanos length_ns = next.second - open_->start_ns;
   if (done != UsualWork::Done::cannot_tell) return done == UsualWork::Done::yes;
   if (alone ? 2 * length_ns < usual_ns : !is_about_usual(next)) return false;
-  if (begins_at_.source().empty()) doubt(kMayBeNoStep);
+  if (begins_at_.source().empty() || begins_at_.source() == kHoldsMessageLoop) doubt(kMayBeNoStep);
   return true;
 }
 

@@ -63,6 +63,13 @@ std::string name_among(const StepRule& rule, std::span<const StepRule> earlier) 
   return std::string(whole);
 }
 
+Guess guess_before(const std::optional<ToldMarkers>& told, const SavedRun& run,
+                   const NodeSet& ranks) {
+  Guess guess = guess_loop(run, {.ranks = ranks, .end_piece = told ? told->piece : SIZE_MAX});
+  if (guess.rule && guess.may_mark) guess.rule->name = name_among(*guess.rule, {});
+  return guess;
+}
+
 // Of the rank's calls that hold the text and go on for long, the one that is made least often: a
 // halo exchange posts many messages, and waits once.
 std::optional<StepRule> rule_of_call(const SavedRun& run, const StepChoice& choice, NodeId rank) {
@@ -121,10 +128,16 @@ std::uint64_t effort_of(const SavedRows& rows) {
 
 std::optional<StepRule> first_rule(const SavedRun& run, const NodeSet& ranks) {
   const std::optional<ToldMarkers> told = widest_markers(run, ranks);
-  Guess guess = guess_loop(run, {.ranks = ranks, .end_piece = told ? told->piece : SIZE_MAX});
-  if (!told || guess.rule || guess.pending) return std::move(guess.rule);
-  if (told->markers == nullptr) return std::nullopt;
-  return rule_of(*told->markers);
+  Guess guess = guess_before(told, run, ranks);
+  if (told && (guess.may_mark || (!guess.rule && !guess.pending)))
+    return told->markers != nullptr ? std::optional(rule_of(*told->markers)) : std::nullopt;
+  if (guess.rule && run.over) guess.rule->name.clear();
+  return std::move(guess.rule);
+}
+
+std::optional<StepRule> loop_before_marks(const SavedRun& run, const NodeSet& ranks) {
+  Guess guess = guess_before(widest_markers(run, ranks), run, ranks);
+  return guess.may_mark ? std::move(guess.rule) : std::nullopt;
 }
 
 std::vector<StepRule> later_rules(const SavedRun& run, const StepRule& first,

@@ -13,7 +13,7 @@
 namespace lastin::timeline {
 
 // Raised with any change here or in handshake.h.
-inline constexpr std::uint32_t kVersion = 5;
+inline constexpr std::uint32_t kVersion = 6;
 
 // Adds to a hash of a sequence.
 constexpr std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
@@ -29,6 +29,15 @@ constexpr std::uint16_t pack_ticks(std::uint64_t ticks) {
 }
 constexpr std::uint64_t unpack_ticks(std::uint16_t packed) {
   return ((std::uint64_t{packed} % 512 + 512) << std::min(packed / 512, 48) >> 8) - 2;
+}
+
+// A message's size, rounded down by up to a fifth. Order is kept.
+enum class SizeClass : std::uint8_t { unknown };
+constexpr SizeClass size_class(std::uint64_t bytes) {
+  return static_cast<SizeClass>((pack_ticks(bytes) >> 7) + 1);
+}
+constexpr std::uint64_t bytes_of(SizeClass known) {
+  return unpack_ticks(static_cast<std::uint16_t>((static_cast<unsigned>(known) - 1) << 7));
 }
 
 // These index a process's tables, and count from 1.
@@ -83,6 +92,15 @@ struct Post {
   bool operator==(const Post&) const = default;
 };
 
+// Whether a peer's post can be the other end of a message that `rank` sends or receives.
+constexpr bool is_other_end(const Post& post, Action action, std::uint32_t rank,
+                            std::uint32_t tag) {
+  const std::uint32_t peer = peer_of(post.key);
+  return post.action == (action == Action::send ? Action::receive : Action::send) &&
+         (peer == rank || peer == kAnyPeer) &&
+         (tag == tag_of(post.key) || std::max(tag, tag_of(post.key)) == kAnyTag);
+}
+
 // A call is an entry with an op, which is the work that ends there, and those up to the next such:
 // further posts, then what it awaited if it was long, then `leave` unless it was brief.
 struct Entry {
@@ -101,6 +119,7 @@ struct Entry {
 enum class MarkKind : std::uint8_t {
   // A long stretch, which the agent keeps after the entries have been overwritten.
   work,
+  between_polls,  // Work that may turn out to lie inside a call, which is their run.
   call,
   // Some of the interval was not spent on the program.
   blocked,    // It slept, or was stopped.
@@ -131,6 +150,8 @@ struct Lane {
   std::atomic<std::uint64_t> polled_ticks;  // Of the latest poll in a run that is mostly a wait.
   Ring<Mark, 12> marks;
   Ring<Entry, 16> entries;
+  // Beside each entry that posts a send. It is written before the thread's next call or `leave`.
+  std::array<std::atomic<SizeClass>, decltype(entries)::kSize> sent_sizes;
 };
 
 // One op's totals, and its latest lengths, from which the agent learns what is typical.
@@ -203,6 +224,7 @@ enum class NoteKind : std::uint8_t {
   site,    // Texts for the call and the region. Then frames, innermost first: a module, and an
            // offset in 64 bits, or else module 0, texts for function and file, and a 32-bit line.
            // Those name it. After kCallersFollow come all the frames beyond the inner ones.
+           // One of module 0 at their end stands for any that were left out.
   group,   // Pairs of a first and a last world rank, in 32 bits each.
   more     // More of the group before.
 };         // A text is its length in 8 bits, and its bytes.

@@ -7,9 +7,10 @@
 //   on rank 0: all ranks' offers    ->
 //                                   <- on rank 0: the verdict
 //   on other leaders: the verdict   ->
+//                                   <- kServing, once the host's helpers have started
 //
 // After that any byte wakes the agent, and the socket closes when either end has gone. An agent
-// that has ended its work in good order sends one byte first.
+// that has ended its work in good order sends a zero byte last.
 #pragma once
 
 #include <sched.h>
@@ -34,6 +35,7 @@ constexpr bool is_setting(std::string_view variable) {
 inline constexpr int kListenerDescriptor = 3;
 // And a pipe that closes when the process that started it, whose standard error it has, is gone.
 inline constexpr int kStarterDescriptor = 4;
+inline constexpr char kServing = 1;
 
 struct Hello {
   std::uint32_t version = kVersion;

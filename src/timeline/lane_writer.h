@@ -75,19 +75,25 @@ class LaneWriter {
   // The same as enter(), for a poll that has succeeded. The polls that waited for it are part of
   // it.
   void enter_after_polls(OpIndex op, Post post) {
+    work_in_call_ticks_ = 0;
     if (!polling_) return enter(op, post);
     polls_.succeeded();
     extend_polls();
+    work_in_call_ticks_ = polls_.work_in_wait_ticks();
     enter_at(polls_.wait_for_poll_from_ticks(), op, post);
   }
   // Likewise for a call that blocks until requests are complete.
   void enter_wait(OpIndex op) {
-    if (!polling_ || system_.ticks() - polls_.last_ticks() >= 4 * brief_ticks_)
-      return enter(op, {});
-    extend_polls();
+    if (polling_) extend_polls();
+    if (!polling_ || !polls_.adjoins()) return enter(op, {});
     enter_at(polls_.wait_for_call_from_ticks(), op, {});
   }
   void post(Post post) { push(entered_, 0, post); }
+  // The latest post is a send, of this size.
+  void sent(SizeClass size) {
+    auto& sizes = lane_->sent_sizes;
+    sizes[(lane_->entries.head() - 1) % sizes.size()].store(size, std::memory_order_relaxed);
+  }
 
   // Before a poll, and after one that fails. No entry is written until their run ends.
   void poll(std::uint64_t place) {
@@ -111,16 +117,21 @@ class LaneWriter {
     return returned() && left_ - entered_ >= ticks_per_ms_ / 4;
   }
   void await(Post post) { push(left_, 0, post, true); }
-  void leave(bool synchronised = false) {
+  void leave(bool synchronised = false, std::uint64_t work_ticks = 0) {
     const std::uint64_t ticks = left_;
     const std::uint64_t call_ticks = ticks - entered_;
     const OpIndex op = op_;
-    add(totals_[op].call_ticks, call_ticks);
+    add(totals_[op].call_ticks, call_ticks - work_ticks);
     push(ticks, 0, {Action::leave, 0, synchronised ? kSynchronised : 0});
     if (call_ticks >= doubted_ticks_) [[unlikely]] {
       review(MarkKind::call, entered_, ticks);
     }
     watch_.begin(op, false, ticks, call_ticks);
+  }
+  // In place of leave(), after enter_after_polls().
+  void leave_polls() {
+    add(totals_[op_].work_ticks, work_in_call_ticks_);
+    leave(false, work_in_call_ticks_);
   }
   // In place of leave(), for a call that did not wait: its time counts as the next op's.
   void pass() {
@@ -220,7 +231,11 @@ class LaneWriter {
     const std::uint64_t lost_before = lost_ticks_;
     const std::uint64_t ticks = now();
     if (!std::exchange(polling_, true)) polls_.close();
-    return polls_.reach(ticks, lost_ticks_ - lost_before, ticks_per_ms_);
+    const bool is_new = polls_.reach(ticks, lost_ticks_ - lost_before, ticks_per_ms_);
+    if (const std::uint64_t work = polls_.latest_work_ticks(); work != 0) [[unlikely]] {
+      mark(MarkKind::between_polls, ticks - work, ticks, 0);
+    }
+    return is_new;
   }
 
   std::uint64_t now() {
@@ -329,6 +344,7 @@ class LaneWriter {
   System system_;
   Watch watch_;
   PollRun polls_;
+  std::uint64_t work_in_call_ticks_ = 0;
 
   std::uint64_t ticks_per_ms_;
   std::uint64_t long_ticks_;  // A power of two, from 0.25 to 0.5 ms.

@@ -100,6 +100,18 @@ bool SegmentReader::read_arrivals(std::uint64_t now_ticks, Listener& listener) {
   return arrivals_read_ < arrivals_head_ && arrivals_read_ - first >= kBatch;
 }
 
+bool SegmentReader::skip_lost_changes() {
+  if (!std::exchange(lost_changes_, false)) return false;
+  std::uint64_t position = 0;
+  do {
+    changes_read_ = segment_->changes.head() - 1;
+    position = segment_->changes.at(changes_read_).position;
+  } while (segment_->changes.lapped(changes_read_));
+  skipped_ += position - std::min(position, arrivals_read_);
+  arrivals_read_ = position;
+  return true;
+}
+
 void SegmentReader::seek(const Position& position) {
   arrivals_read_ = position.arrivals;
   changes_read_ = position.changes;
@@ -125,8 +137,9 @@ bool SegmentReader::keep_again_from(const Position& position) {
 
 void SegmentReader::release() {
   const std::uint64_t end = std::max(released_, std::min(arrivals_read_, kept_from_));
-  segment_->arrivals_read.store(end, std::memory_order_release);
+  // First, since a process that had given up spilling may begin again in that very memory.
   segment_->spill.release(std::exchange(released_, end), end);
+  segment_->arrivals_read.store(end, std::memory_order_release);
 }
 
 // These two return how many items before `end` they took, or none if those are overwritten.
@@ -180,7 +193,8 @@ void SegmentReader::skip_overwritten(std::uint64_t now_ticks, Listener& listener
   skipped_ += lost;
   while (changes_read_ < segment_->changes.head()) {
     const ChangeCopy copy = segment_->changes.at(changes_read_);
-    if (segment_->changes.lapped(changes_read_)) give_up();
+    lost_changes_ = segment_->changes.lapped(changes_read_);
+    if (lost_changes_) give_up();
     if (copy.position >= arrivals_read_) break;
     const std::uint64_t end = copy.position + read_change(copy.items, now_ticks, listener);
     arrivals_read_ = std::max(arrivals_read_, end);

@@ -73,6 +73,8 @@ class SegmentReader {
   // of changes were among them, it throws std::runtime_error, since nothing later can be
   // understood.
   [[nodiscard]] bool read_arrivals(std::uint64_t now_ticks, Listener& listener);
+  // After that, this goes on from the latest change. False if none has been lost.
+  bool skip_lost_changes();
   [[nodiscard]] std::uint64_t skipped() const { return skipped_; }
 
   struct Position {
@@ -123,6 +125,7 @@ class SegmentReader {
   std::uint64_t arrivals_read_ = 0;
   std::uint64_t changes_read_ = 0;
   std::uint64_t skipped_ = 0;
+  bool lost_changes_ = false;
   std::uint64_t kept_from_ = ~std::uint64_t{0};
   std::uint64_t released_ = 0;  // The spill holds none before it.
 };

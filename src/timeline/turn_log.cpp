@@ -96,7 +96,8 @@ void TurnLog::find(std::uint64_t from_ticks, std::uint64_t to_ticks, const AskKe
       const Note woke = notes.at(end - 1);
       const Note slept = end < head ? notes.at(end) : Note{Turn::kUnfinished, 0, 0, 0};
       if (slept.ticks <= from_ticks || notes.lapped(end - 1)) break;
-      if (woke.ticks >= to_ticks) continue;
+      // Most agents never start the second thread, which then has no id.
+      if (woke.ticks >= to_ticks || (end == head && woke.thread == 0)) continue;
       const ThreadNow last = end < head ? ThreadNow{slept.cpu_ns, slept.core} : ask(woke.thread);
       if (woke.cpu_ns < 0 || last.cpu_ns < woke.cpu_ns) continue;
       turns.push_back({woke.ticks, slept.ticks, last.cpu_ns - woke.cpu_ns, woke.core, last.core});

@@ -296,6 +296,15 @@ TEST(MpiJob, AJobThatEndsBeforeItsAgentsHaveMetIsSaved) {
   EXPECT_EQ(SoundJob(scenario).findings.generations, 100);
 }
 
+TEST(MpiJob, AgentsEndWithinTwoSecondsOfTheRanksIfAHostHasLongBeenCutOff) {
+  Scenario scenario = solver(80, 100 * kMilli);
+  scenario.conditions.faults = {{FaultKind::cut, NodeId{2}, {}, {kSecond}}};
+  const Execution execution(scenario);
+  Ledger ledger;
+  EXPECT_TRUE(Job(execution, ledger).run_until(execution.end() + 2 * kSecond));
+  EXPECT_EQ(ledger.world().next, 80);
+}
+
 TEST(MpiJob, CollectivesBracketClocksMoreTightlyThanSlowLinks) {
   const auto median_error_ns = [](bool synchronising) {
     Scenario scenario = solver(20'000, 100 * kMicro);

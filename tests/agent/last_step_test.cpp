@@ -1,4 +1,5 @@
 // Whether what follows a loop's last call is a step.
+#include "steps/message_loop.h"
 #include "steps_fixture.h"
 
 namespace lastin::agent {
@@ -58,7 +59,7 @@ TEST_P(LastStepWithHalos, IsKeptBeforeALongOutput) {
   turn(30, calls, ops);
   work(kAfterLoop, {{"gather", 1, 30 * kMilli}, {"advect", ops, 8 * kMilli}});
   ASSERT_EQ(close(), 30U);
-  EXPECT_EQ(step(30).call.source(), "");
+  EXPECT_EQ(step(30).call.source(), ops == 4 ? kHoldsMessageLoop : "");
 }
 
 TEST_P(LastStepWithHalos, IsKeptIfItsOpsOnlyHaveOtherNames) {

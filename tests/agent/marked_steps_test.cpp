@@ -184,6 +184,53 @@ TEST_P(MarkedSteps, AWorldThatIsSplitOnlyForOutputCountsAsOne) {
   expect_steps(steps_of(scenario), {{30, 4}, {70, 0}});
 }
 
+TEST_P(MarkedSteps, RowsThatHaveACollectiveEachCountAsOneIfHalosJoinThem) {
+  scenario.splits = {{.parts = 4}};
+  scenario.prologue = {{Verb::split, kMicro, 1}};
+  scenario.step = {{Verb::sendrecv, kWorkNs}, {Verb::allreduce, kMicro, 1}};
+  loop({0, 1});
+  mark();
+  delay(30, 4);
+  delay(70, 1);
+  expect_steps(steps_of(scenario), {{30, 4}, {70, 1}});
+}
+
+TEST_P(MarkedSteps, RanksMayTakeTurnsToMark) {
+  const std::vector<std::uint32_t> wide{0, 1, 2};
+  for (const std::uint32_t parts : {1, 2}) {
+    for (const auto& sites : {wide, {0, 1}, {0}}) {
+      // With slow steps, the first round outlasts the wait for the first reports.
+      for (const Nanos work_ns : {kWorkNs, 500 * kMilli}) {
+        SCOPED_TRACE(testing::Message() << parts << " " << sites.size() << " " << work_ns);
+        scenario = {.ranks = 8,
+                    .ranks_per_host = GetParam(),
+                    .splits = {{.parts = parts}},
+                    .prologue = {{Verb::split, kMicro, 1}},
+                    .step = {{Verb::sendrecv, work_ns},
+                             {Verb::allreduce, kMicro, 1},
+                             {Verb::allreduce, kMicro}}};
+        loop(sites);
+        for (const auto& [step, call] : first_calls)
+          scenario.marks.emplace(call, Mark{step, false, step % scenario.ranks});
+        const KeptSteps kept = steps_of(scenario);
+        ASSERT_EQ(kept.steps.size(), kSteps);
+        for (const Record& step : kept.steps)
+          ASSERT_NEAR(step.duration_ns, work_ns, 0.3 * work_ns) << raw(step.generation);
+      }
+    }
+  }
+}
+
+TEST_P(MarkedSteps, APartOfTheWorldMayTakeOverTheCount) {
+  split_in_two();
+  scenario.step = {{Verb::allreduce, 10 * kMilli}};
+  loop(std::vector{0U});
+  for (const auto& [step, call] : first_calls)
+    scenario.marks.emplace(call, Mark{step, false, step / 50 % 2 * 6});
+  delay(70, 6);
+  expect_steps(steps_of(scenario), {{70, 6}});
+}
+
 TEST_P(MarkedSteps, OneWithOtherCollectivesThanUsualHasItsOutputAsTheCause) {
   scenario.step = {{Verb::allreduce, kWorkNs}, {Verb::allreduce, kLateNs}};
   loop([](std::uint32_t step) { return std::vector{step == 80 ? 1U : 0U}; });
@@ -256,6 +303,25 @@ TEST_P(MarkedSteps, ThatAHaloTellsHaveNoCauseIfTwoFit) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Steps, MarkedSteps, testing::Values(1, 4, 8));
+
+TEST(GuessedSteps, AreInDoubtIfAllRanksMeetOnlyInEveryFourth) {
+  for (const Statement& each : {Statement{Verb::allreduce, 5 * kMilli, 1},
+                                {Verb::allreduce, 200 * kMicro, 1},
+                                {Verb::sendrecv, 5 * kMilli}}) {
+    Scenario scenario{.ranks = 6,
+                      .ranks_per_host = 3,
+                      .splits = {{3}},
+                      .prologue = {{Verb::split, kMicro, 1}},
+                      .step = {each, {Verb::allreduce, kMicro}}};
+    for (int turn = 0; turn < 75; ++turn)
+      scenario.order.insert(scenario.order.end(), {0, 0, 0, 0, 1});
+    const std::vector<Record> steps = steps_of(scenario).steps;
+    ASSERT_FALSE(steps.empty());
+    for (const Record& step : steps)
+      ASSERT_TRUE(steps.size() == 300 || !step.call.source().empty())
+          << int{raw(each.verb)} << " " << each.work_ns;
+  }
+}
 
 TEST(NamedSteps, AHaloIsTimedOnlyWithinABudget) {
   Scenario scenario{.ranks_per_host = 2, .step = {{Verb::sendrecv, 2 * kMilli}}, .steps = 4'000};

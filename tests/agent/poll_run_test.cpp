@@ -47,6 +47,43 @@ TEST(PollRun, TimeInsideAPollIsNoWorkBetweenPolls) {
   EXPECT_TRUE(poller.run.reach(poller.now + 4 * kLong, 0, 1'000'000));
 }
 
+TEST(PollRun, StallsBetweenPollsDoNotMakeWorkOfTheWaitBeforeThem) {
+  for (const std::uint64_t backoff : {5'000, 30'000}) {
+    Poller poller;
+    poller.loop(1, backoff);
+    for (int stall = 0; stall < 2; ++stall) {
+      poller.now += 4'000'000;
+      poller.poll(1);
+      EXPECT_EQ(poller.run.latest_work_ticks(), 4'000'000);
+    }
+    EXPECT_EQ(poller.run.wait_for_poll_from_ticks(), Poller::kBegan);
+    EXPECT_EQ(poller.run.work_in_wait_ticks(), 8'000'000);
+    poller.poll(2);
+    EXPECT_GT(poller.run.wait_for_poll_from_ticks(), poller.now - 1'000);
+    EXPECT_EQ(poller.run.work_in_wait_ticks(), 0);
+  }
+}
+
+TEST(PollRun, AStallAfterTheLastPollDoesNotPartItFromTheCallThatFollows) {
+  const auto adjoins = [](std::uint64_t on_cpu, std::uint64_t lost) {
+    Poller poller;
+    poller.loop(1, 10'000);
+    poller.run.reach(poller.now + on_cpu + lost, lost, 1'000'000);
+    return poller.run.adjoins();
+  };
+  EXPECT_TRUE(adjoins(100'000, 3'000'000));
+  EXPECT_FALSE(adjoins(500'000, 0));
+}
+
+TEST(PollRun, LongPiecesOfWorkWithAFewPollsBetweenAreNoWait) {
+  Poller poller;
+  for (int piece = 0; piece < 100; ++piece) {
+    poller.now += 2'000'000;
+    poller.loop(1, 50);
+    EXPECT_GT(poller.run.wait_for_poll_from_ticks(), poller.now - 20'000);
+  }
+}
+
 TEST(PollRun, WorkIsNoPartOfTheWaitAfterItEvenOnASharedCore) {
   for (const std::uint64_t lost : {0, 600'000}) {
     Poller poller;

@@ -3,6 +3,7 @@
 
 #include "mpi_sim/judge.h"
 #include "mpi_sim/kept_run.h"
+#include "record/reason.h"
 #include "support/seeds.h"
 
 namespace lastin::mpi_sim {
@@ -16,10 +17,15 @@ using testing::IsEmpty;
 using testing::Key;
 using testing::Not;
 
+// For a job whose agents start again by themselves, and so need a writer that can be succeeded.
+constexpr AgentKill kNoKill{NodeId{0}, SimTime::never()};
+
 // Each generation is saved rightly or dropped, and the run reads as complete.
 struct RecoveredJob {
   explicit RecoveredJob(const Scenario& scenario, std::vector<AgentKill> kills = {})
-      : execution(scenario), job(execution, ledger, {.spills = true, .kills = std::move(kills)}) {
+      : RecoveredJob({.spills = true, .kills = std::move(kills)}, scenario) {}
+  RecoveredJob(JobOptions options, const Scenario& scenario)
+      : execution(scenario), job(execution, ledger, std::move(options)) {
     EXPECT_TRUE(job.finish());
     findings = judge(execution, job, ledger);
     EXPECT_THAT(findings.complaints, IsEmpty());
@@ -30,6 +36,34 @@ struct RecoveredJob {
   Job job;
   Findings findings;
 };
+
+// By rank. Each one's windows must follow one another, from the run's start.
+std::vector<OpTotals> summed_totals(const RecoveredJob& run) {
+  std::vector<OpTotals> sums(run.execution.scenario().ranks);
+  std::vector<const TotalsWindow*> latest(sums.size());
+  for (const TotalsWindow& window : run.ledger.totals()) {
+    for (const OpTotals& row : window.rows) {
+      const TotalsWindow* const before = std::exchange(latest[raw(row.node)], &window);
+      EXPECT_TRUE(before == &window || window.from_ns == (before != nullptr ? before->to_ns : 0))
+          << "rank " << raw(row.node) << ", from " << window.from_ns;
+      OpTotals& sum = sums[raw(row.node)];
+      sum.runs += row.runs;
+      sum.work_ns += row.work_ns;
+      sum.off_cpu_ns += row.off_cpu_ns;
+    }
+  }
+  return sums;
+}
+
+void expect_same_totals(const RecoveredJob& run, const RecoveredJob& calm) {
+  const std::vector<OpTotals> expected = summed_totals(calm);
+  for (std::size_t rank = 0; const OpTotals& sum : summed_totals(run)) {
+    EXPECT_EQ(sum.runs, expected[rank].runs) << "rank " << rank;
+    EXPECT_NEAR(sum.work_ns, expected[rank].work_ns, kMilli) << "rank " << rank;
+    EXPECT_NEAR(sum.off_cpu_ns, expected[rank].off_cpu_ns, kMilli) << "rank " << rank;
+    ++rank;
+  }
+}
 
 Scenario three_hosts(std::uint32_t steps, Nanos work_ns) {
   Scenario scenario{
@@ -53,6 +87,7 @@ Scenario coupled_at_40_a_second(std::uint32_t steps) {
 TEST(Recovery, AKillAtAnyPointCostsNoGenerationAtFortyASecond) {
   Scenario scenario = coupled_at_40_a_second(40);
   scenario.delays = {{1 + 5 * 35, 3, DelayKind::extra_work, 20 * kMilli}};
+  const RecoveredJob calm(scenario);
   const auto stride = static_cast<std::uint32_t>(1 + 250 / seed_count(25));
   for (const NodeId agent : {NodeId{0}, NodeId{2}, NodeId{4}}) {
     const auto dies_at = [&](std::uint32_t point) {
@@ -60,6 +95,7 @@ TEST(Recovery, AKillAtAnyPointCostsNoGenerationAtFortyASecond) {
       const RecoveredJob run(scenario, {{agent, {-kSecond}, point}});
       EXPECT_EQ(run.findings.dropped, 0);
       EXPECT_GT(run.findings.named, 0);
+      expect_same_totals(run, calm);
       std::set<std::string> names;
       for (const auto& [id, log] : run.ledger.logs()) names.insert(log.info.name);
       EXPECT_EQ(names.size(), run.ledger.logs().size());
@@ -113,6 +149,28 @@ TEST(Recovery, ASuccessorPlacesWhatItReplaysByItsPredecessorsFixes) {
   for (const Record& record : run.ledger.world().records)
     worst_ns = std::max(worst_ns, record.error_ns);
   EXPECT_LT(worst_ns, 100 * kMicro);
+}
+
+TEST(Recovery, TotalsOutliveTheAgentsThatHeldOrAwaitedThem) {
+  Scenario scenario = three_hosts(480, 25 * kMilli);
+  for (std::uint32_t step = 5; step < scenario.steps; step += 10)
+    scenario.delays.push_back({step, 3, DelayKind::preempted_at_work, 10 * kMilli});
+  const RecoveredJob calm(scenario);
+  EXPECT_NEAR(summed_totals(calm)[3].off_cpu_ns, 480 * kMilli, 2 * kMilli);
+  scenario.conditions.faults = {{FaultKind::pause, NodeId{0}, {}, {3 * kSecond}, {11 * kSecond}}};
+  const RecoveredJob run(scenario, {{NodeId{2}, {1'700 * kMilli}}, {NodeId{0}, {11 * kSecond}}});
+  EXPECT_EQ(run.job.deaths(), 2);
+  expect_same_totals(run, calm);
+}
+
+TEST(Recovery, TimeOffTheCpuOutlivesItsMarksInALongWindow) {
+  // So many ops make the windows long, and these fill the ring of marks in under three seconds.
+  Scenario scenario = three_hosts(200, 600 * kMicro);
+  scenario.step.resize(100, scenario.step[0]);
+  scenario.delays = {{13'500, 3, DelayKind::preempted_at_work, 10 * kMilli}};
+  const RecoveredJob calm(scenario);
+  EXPECT_NEAR(summed_totals(calm)[3].off_cpu_ns, 10 * kMilli, kMilli);
+  expect_same_totals(RecoveredJob(scenario, {{NodeId{4}, {11'800 * kMilli}}}), calm);
 }
 
 TEST(Recovery, AKillCostsNoGenerationAtFiftyThousandASecond) {
@@ -209,7 +267,7 @@ TEST(Recovery, ACutOrAPauseThatOutlastsTheNodeTimeoutCostsNothing) {
   }
 }
 
-TEST(Recovery, RecordingBeginsWhenAFirewallIsLiftedAfterTheRanksHaveRunOutOfRoom) {
+Scenario behind_a_firewall() {
   Scenario scenario = three_hosts(3'000, 20 * kMicro);
   scenario.ranks = 2;
   scenario.ranks_per_host = 1;
@@ -219,11 +277,43 @@ TEST(Recovery, RecordingBeginsWhenAFirewallIsLiftedAfterTheRanksHaveRunOutOfRoom
     scenario.step.push_back({verb, 20 * kMicro, 1});
   const SimTime lifted{Execution(scenario).end().ns / 100 * 85};
   scenario.conditions.faults = {{FaultKind::cut, NodeId{1}, {}, {-kSecond}, lifted}};
-  const RecoveredJob run(scenario);
+  return scenario;
+}
+
+TEST(Recovery, RecordingBeginsWhenAFirewallIsLiftedAfterTheRanksHaveRunOutOfRoom) {
+  const RecoveredJob run(behind_a_firewall());
   ASSERT_THAT(run.ledger.world().records, Not(IsEmpty()));
   EXPECT_EQ(raw(run.ledger.world().records.back().generation), 299'999);
   EXPECT_THAT(run.ledger.world().dropped,
               AllOf(Not(IsEmpty()), Each(Key(HasSubstr("could not reach")))));
+}
+
+TEST(Recovery, AnAgentThatNamedOpsBeforeItKnewOfAnotherBuildStartsAgain) {
+  const RecoveredJob run({.builds_differ = true, .spills = true, .kills = {kNoKill}},
+                         behind_a_firewall());
+  EXPECT_EQ(run.job.epoch().cause(), agent::Epoch::Cause::lost_contact);
+  ASSERT_THAT(run.ledger.world().records, Not(IsEmpty()));
+  EXPECT_EQ(raw(run.ledger.world().records.back().generation), 299'999);
+}
+
+// Two hosts make a communicator in each step. Rank 1 is late near the end.
+Scenario remaking(std::uint32_t steps, Nanos step_ns) {
+  Scenario scenario{.splits = {{1}}, .step = {{Verb::allreduce, step_ns / 4}}, .steps = steps};
+  for (const Verb verb : {Verb::split, Verb::allreduce, Verb::free})
+    scenario.step.push_back({verb, step_ns / 4, 1});
+  scenario.delays = {{4 * (steps - 10), 1, DelayKind::extra_work, 20 * kMilli}};
+  return scenario;
+}
+
+TEST(Recovery, CommunicatorsThatOutgrowTheirRoomInACutAreGivenUp) {
+  Scenario scenario = remaking(9'000, kMilli);
+  scenario.conditions.faults = {{FaultKind::cut, NodeId{1}, {}, {kSecond}, {8 * kSecond}}};
+  const RecoveredJob run({.most_communicators = 4'000, .spills = true, .kills = {kNoKill}},
+                         scenario);
+  EXPECT_EQ(run.job.epoch().incarnation(),
+            agent::Epoch().next(agent::Epoch::Cause::lost_contact, NodeId{0}).incarnation());
+  EXPECT_GT(run.findings.named, 0);
+  EXPECT_LT(run.findings.dropped, 2 * 7'500);
 }
 
 TEST(Recovery, RowsThatOutgrowTheirRoomAreDroppedFromTheOldest) {
@@ -340,6 +430,67 @@ TEST(Overload, OrdinaryChainsAreShedBeforeAnyGeneration) {
   // In those four seconds.
   EXPECT_GT(chains, 4 * 40);
   EXPECT_LT(chains, 4 * 600);
+}
+
+TEST(Overload, TheOldestUnusualGenerationsAreDroppedFirst) {
+  constexpr std::uint32_t kCount = 2'500;
+  Scenario scenario = with_communicators(kCount, 15);
+  // No barrier has a baseline yet, and the agent finds them all waiting.
+  scenario.conditions.faults = {{FaultKind::pause, NodeId{0}, {}, {kMilli}, {2 * kSecond}}};
+  const RecoveredJob run(scenario);
+  EXPECT_GT(run.findings.dropped, kCount);
+  for (const auto& [id, log] : run.ledger.logs()) {
+    ASSERT_GE(log.records.size(), 13) << log.info.name;
+    ASSERT_EQ(raw(log.records.front().generation), 15 - log.records.size()) << log.info.name;
+  }
+}
+
+TEST(Overload, AnAgentThatFallsEverFurtherBehindSkipsAhead) {
+  Scenario scenario = remaking(50'000, 200 * kMicro);
+  // In each of its moments, it gets only what the other may have on its way at once.
+  constexpr SimTime kRelief{9 * kSecond};
+  for (SimTime at{kSecond}; at < kRelief; at = at + kSecond)
+    scenario.conditions.faults.push_back({FaultKind::pause, NodeId{0}, {}, at + 1, at + kSecond});
+  const RecoveredJob run(scenario, {kNoKill});
+  EXPECT_GT(run.findings.named, 0);
+  for (const auto& [id, log] : run.ledger.logs())
+    EXPECT_THAT(log.dropped, testing::ElementsAre(Key(drop_text::kAgentsBehind)));
+}
+
+TEST(Overload, TheWorldsRestIsDroppedIfMakingsAreOverwrittenUnread) {
+  for (const NodeId agent : {NodeId{0}, NodeId{2}}) {
+    Scenario scenario = three_hosts(30'000, 50 * kMicro);
+    scenario.ranks = 4;
+    scenario.splits = {{1}};
+    for (const Verb verb : {Verb::split, Verb::allreduce, Verb::free})
+      scenario.step.push_back({verb, 20 * kMicro, 1});
+    const Nanos length_ns = Execution(scenario).end().ns;
+    scenario.conditions.faults = {
+        {FaultKind::pause, agent, {}, {length_ns / 10}, {length_ns / 10 * 8}}};
+    const Execution execution(scenario);
+    Ledger ledger;
+    // As if it had come round, which takes two million items.
+    const auto empty_spill = [](std::uint32_t /*rank*/, timeline::Segment& segment) {
+      std::memset(static_cast<void*>(&segment.spill), 0, sizeof(std::uint64_t));
+    };
+    EXPECT_TRUE(Job(execution, ledger, {.on_written = empty_spill, .spills = true}).finish());
+    EXPECT_EQ(ledger.breaches(), 0);
+    EXPECT_EQ(ledger.world().next, scenario.steps);
+    EXPECT_THAT(ledger.world().dropped,
+                AllOf(Not(IsEmpty()), Each(Key(HasSubstr("overwritten before it could be read")))));
+  }
+}
+
+TEST(Overload, AnAgentThatGainsGroundIsLeftToCatchUp) {
+  for (const Nanos gain_ns : {kMilli, -kMilli}) {
+    agent::LagWatch watch;
+    bool gave_up = false;
+    for (Nanos turn = 0; turn < 1'000; ++turn) {
+      watch.on_passed({turn * (kBeatNs + gain_ns)});
+      gave_up |= watch.loses_ground({60 * kSecond + turn * kBeatNs});
+    }
+    EXPECT_EQ(gave_up, gain_ns < 0);
+  }
 }
 
 TEST(Overload, UnusualGenerationsAreRefusedLastAndOnlyForAWhile) {

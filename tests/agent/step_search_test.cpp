@@ -187,6 +187,14 @@ TEST_F(StepsTest, ALibrarysLoopThatIsEnteredFromTwoLinesIsOne) {
   EXPECT_EQ(end(), 200U);
 }
 
+TEST_F(StepsTest, AFirstStepThatIsCalledFromAnotherLineLeavesADoubt) {
+  for (int n = 1; n <= 40; ++n)
+    call(std::string(n == 1 ? "main:14" : "main:24") + " > advance:7 > sum:3 > MPI_Allreduce",
+         5 * kMilli);
+  ASSERT_EQ(end(), 39U);
+  EXPECT_TRUE(step(7).call.source().ends_with("each number is one too low"));
+}
+
 TEST_F(StepsTest, ACheckInEverySecondStepEndsNoStages) {
   for (int n = 1; n <= 100; ++n) {
     call(kCfl, 2 * kMilli);

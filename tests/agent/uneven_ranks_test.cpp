@@ -18,6 +18,7 @@ struct Charges {
       if (cause.kind == CauseKind::unknown) return void(unknown_ns += cause.excess_ns());
       (cause.charged_to_node() ? own_ns[raw(cause.node)] : common_ns) += cause.excess_ns();
       if (cause.typical_ns == 0) seldom_ns += cause.excess_ns();
+      states.insert(cause.state);
     });
   }
 
@@ -25,6 +26,7 @@ struct Charges {
   Nanos common_ns = 0;
   Nanos unknown_ns = 0;
   Nanos seldom_ns = 0;
+  std::set<std::optional<ThreadState>> states;
 };
 
 TEST(UnevenRanks, ThatAreSlowAlikeDoNotHideEachOther) {
@@ -98,6 +100,31 @@ TEST(UnevenRanks, AWaitersBriefStopDoesNotHideTheMessageThatItAwaited) {
                   "world", 50);
   EXPECT_NEAR(charged.own_ns[1], 8 * kMilli, 500 * kMicro);
   EXPECT_LT(charged.unknown_ns, 100 * kMicro);
+}
+
+TEST(UnevenRanks, SeldomWorkOfManyShortRunsHasItsState) {
+  using Case = std::tuple<DelayKind, Nanos, std::optional<ThreadState>>;
+  for (const auto& [kind, run_ns, state] :
+       {Case{DelayKind::extra_work, 200 * kMicro, ThreadState::running},
+        Case{DelayKind::stopped_at_work, 600 * kMicro, ThreadState::blocked},
+        Case{DelayKind::stopped_at_work, 200 * kMicro, std::nullopt}}) {
+    Scenario scenario{.ranks = 4,
+                      .ranks_per_host = 2,
+                      .step = {{Verb::sendrecv, 10 * kMicro},
+                               {Verb::sendrecv, 10 * kMicro},
+                               {Verb::allreduce, 2 * kMilli}}};
+    for (std::uint32_t step = 0; step < 120; ++step) {
+      for (int run = 0; step == 100 && run < 100; ++run) {
+        const auto call = static_cast<std::uint32_t>(scenario.order.size());
+        for (std::uint32_t rank = 0; rank < 4; ++rank)
+          scenario.delays.push_back({call, rank, kind, run_ns});
+        scenario.order.push_back(0);
+      }
+      scenario.order.insert(scenario.order.end(), {1, 2});
+    }
+    const Charges charged(scenario, "world", 100);
+    EXPECT_EQ(charged.states, std::set{state}) << run_ns;
+  }
 }
 
 // Two members of an ensemble, of four ranks each. All of the second lose 30 ms in one step.

@@ -237,6 +237,15 @@ TEST(AgentWalk, ASolversSlowRankIsOnThePathThroughABriefWaitBetweenHosts) {
   EXPECT_NEAR(most.path_ns / scenario.steps, 30 * kMicro, 3 * kMicro);
 }
 
+// In each of these, delays of ranks outside a communicator hold up two of its generations.
+TEST(AgentWalk, ADelayThatReachesABarrierTwiceIsChargedOnce) {
+  for (const std::uint32_t seed : {412, 856, 2'487}) {
+    const SoundJob run(random_scenario(seed, 2 + seed * 7 % 24, 30'000,
+                                       seed % 2 == 0 ? Weather::calm : Weather::rough));
+    EXPECT_GT(run.findings.named, 0);
+  }
+}
+
 TEST(AgentWalk, BriefCollectivesAreNoMessages) {
   const PathShares shares = path_of({.ranks = 2,
                                      .ranks_per_host = 2,

@@ -1,14 +1,21 @@
 # A test for each file, or for each part of a long one. cmake/testing.cmake says how they are queued.
 
-# These judge time. Each has eight cores of its own, of which its jobs leave half idle.
+# These judge time, on eight cores of their own.
 set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_threads mpi_uneven_models
-          mpi_waits)
+          mpi_slow_link mpi_waits own_threads)
+# Or, but for their fault tests, on two more than their jobs keep busy.
+set(cores_of_mpi_accounts 6)
+set(cores_of_mpi_grown_calls 4)
+set(cores_of_mpi_states 6)
+set(cores_of_own_threads 4)
 # These have fault tests, whose deadlines count on four cores however few they use on average.
-set(with_faults mpi_neighbours mpi_sampling
+set(with_faults
     c_api collector_delays collector_faults collector_outages collectors hosts job_collectors
-    killed_jobs launch mpi_churn mpi_edges mpi_hangs mpi_harmless mpi_start_and_end mpi_step_shapes
-    night node_faults one_account operating pipeline_outage serve signals sites status_of_jobs
-    store_evidence store_folder transport viewer_faults)
+    killed_jobs mpi_churn mpi_hangs night node_faults operating pipeline_outage serve signals sites
+    status_of_jobs store_evidence store_folder transport viewer_faults)
+# In these they are marked `fault`, and keep their cores in a test of their own.
+set(with_marked_faults launch mpi_causes mpi_edges mpi_harmless mpi_neighbours mpi_sampling
+                       mpi_start_and_end mpi_states mpi_step_shapes one_account)
 # These take an injected delay for the truth, so they keep four too.
 set(without_witness examples mpi_own_code mpi_steps)
 # In one piece these would run on alone for minutes.
@@ -37,12 +44,19 @@ function(add_pytest name file)
   set(test KIND e2e ${booking} ${ARGN}
            COMMAND /usr/bin/python3 -B -m pytest -q --tb=short --durations=0 --durations-min=1
                    ${CMAKE_CURRENT_SOURCE_DIR}/${file})
+  if(topic IN_LIST with_marked_faults)
+    lastin_queue(${name}_0 ${test} -m fault FIXED)
+    list(APPEND test -m "not fault")
+  endif()
+  if(cores_of_${topic})
+    set(fewer CORES ${cores_of_${topic}})
+  endif()
   if(NOT parts_of_${topic})
-    lastin_queue(${name} ${test})
+    lastin_queue(${name} ${test} ${fewer})
     return()
   endif()
   foreach(part RANGE 1 ${parts_of_${topic}})
-    lastin_queue(${name}_${part} ${test} --part=${part}/${parts_of_${topic}})
+    lastin_queue(${name}_${part} ${test} --part=${part}/${parts_of_${topic}} ${fewer})
   endforeach()
 endfunction()
 

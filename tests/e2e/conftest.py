@@ -101,14 +101,23 @@ def free_ports(count):
     return list(itertools.islice(filter(_claim_port, range(20_000, 32_768)), count))
 
 
+def _claim_cores(count):
+    """All or none, or two tests could wait for each other's."""
+    free = (core for core in sorted(os.sched_getaffinity(0)) if _claim(f"core-{core}"))
+    cores = list(itertools.islice(free, count))
+    if len(cores) == count:
+        return cores
+    for _ in cores:
+        _claims.pop().close()
+    return None
+
+
 @pytest.fixture(scope="session", autouse=True)
 def own_cores():
     """CMakeLists.txt asks this for tests that judge time. Debian's ctest cannot pin by itself."""
     if count := min(int(os.environ.get("LASTIN_OWN_CORES", 0)), CORES):
-        blocks = list(zip(*[iter(sorted(os.sched_getaffinity(0)))] * count))
-        os.sched_setaffinity(0, wait_until(
-            lambda: next((block for block in blocks if _claim(f"cores-{block}")), None),
-            600, "cores that no other test has"))
+        os.sched_setaffinity(
+            0, wait_until(lambda: _claim_cores(count), 600, "cores that no other test has"))
 
 
 def preloading(library):

@@ -37,6 +37,15 @@ def agent_of(rank):
     return wait_until(find, what="the rank's agent")
 
 
+def standby_of(keeper, but=None):
+    def find():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return [child for child in keeper.children()
+                    if child.name() == "lastin-standby" and child != but]
+
+    return wait_until(find, what="the keeper's standby")[0]
+
+
 def wait_for_saved(lastin, count):
     wait_until(lambda: lastin.run("list", "world", "--json", status=None).stdout.count(
         '"saved"') >= count, what=f"{count} saved generations")

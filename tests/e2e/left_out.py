@@ -32,12 +32,14 @@ LEFT_OUT = {
         "test_install.py::*": "a sanitized build is not for installing",
     },
     NO_ROOT: {
+        "test_mpi_start_and_end.py::test_a_keeper_and_*": "it traces what it did not start",
         "test_prefix.py::test_another_user_*": "it acts as other users",
         "test_serve.py::test_another_user_*": "it acts as a second user",
     },
     NO_NAMESPACES: {
         "calls two_machines": "each machine is a network namespace",
         "test_operating.py::*": "its hosts and disks are namespaces",
+        "test_mpi_slow_link.py::*": "each machine is a network namespace",
         "test_sites.py::*": "each machine is a network namespace",
         "calls OtherMachine": "its name and boot are those of namespaces",
         "calls cluster": "each machine is a network namespace",

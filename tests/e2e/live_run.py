@@ -44,6 +44,13 @@ def is_gone(process):
     return True
 
 
+def kill_all(processes):
+    """Some die with their parents, and may be gone before their turn."""
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+
+
 def saved(lastin, *store):
     """How many generations of the newest run are saved. Zero before there is one."""
     rows = json_lines(lastin.run("barriers", *store, "--json", status=None).stdout)

@@ -44,3 +44,19 @@ def test_a_pair_of_causes_is_the_sum_of_its_runs(lastin, folded, delayed_runs):
                 causes[index] = {**cause, "excess_ns": cause["excess_ns"] + off_ns,
                                  field: cause[field] + sign * off_ns}
                 assert not holds({**record, "cause": causes[0], "causes": causes}), causes
+
+
+def test_a_pair_may_divide_its_lesser_runs_between_them(lastin):
+    delays = [{"op": "advect", "node": node, "step": [203, 217], "us": 3_000} for node in range(4)]
+    delays.append({"op": "advect", "node": 2, "step": [220, 231], "us": 20_000})
+    lastin.run("replay", lastin.workload({
+        "nodes": 4, "steps": STEP + 1, "barriers": {"step": "all"}, "delays": delays,
+        "ops": [{"name": "advect", "us": 10_000},
+                {"name": "sum", "us": 10, "every": 40, "arrive": "step",
+                 "after": [{"op": "advect"}]}]}), "--simulate")
+    [record] = lastin.json("why", "step", STEP // 40)
+    own, common = record["causes"]
+    assert (own["scope"], own["runs"], common["runs"]) == ("node", 12, 15)
+    assert holds(record)
+    own = {**own, "duration_ns": own["duration_ns"] - 1000, "typical_ns": own["typical_ns"] - 1000}
+    assert not holds({**record, "cause": own, "causes": [own, common]})

@@ -1,7 +1,6 @@
 """Jobs of which no process is left to say that they ended, and those that only look so."""
 
 import contextlib
-import contextlib
 import socket
 import subprocess
 import threading
@@ -11,8 +10,8 @@ import psutil
 import pytest
 from bench.mpi.jobs import MPICH
 from conftest import preloading, wait_until
-from live_run import (FOREVER, SAMPLE_NODE, family, is_gone, lockstep, saved, start_collectors,
-                      wait_for_saved)
+from live_run import (FOREVER, SAMPLE_NODE, family, is_gone, kill_all, lockstep, saved,
+                      start_collectors, wait_for_saved)
 from mpi_programs import mpirun
 from standing import Collectors
 from whole_job import NO_LOCKS, OtherMachine, kill_for_good, start_with_own_collectors, suspended
@@ -41,8 +40,7 @@ def test_a_follower_ends_with_a_job_that_was_killed_whole(lastin, kind):
         assert "still recording" in lastin.refused("delete", "--run", "night", *store,
                                                    status=status)
         assert state(lastin, *store) == "open" and follower.poll() is None
-        for process in processes:
-            process.kill()
+        kill_all(processes)
     follower.wait(60)
     wait_until(lambda: all(map(is_gone, processes)))
     assert state(lastin, *store) == "incomplete"
@@ -58,8 +56,7 @@ def test_with_no_locks_a_suspended_job_is_told_from_a_killed_one(lastin):
     with suspended(processes):
         assert "still recording" in lastin.refused("delete", "--run", "night", *NO_LOCKS)
         assert state(lastin, *NO_LOCKS) == "open"
-        for process in processes:
-            process.kill()
+        kill_all(processes)
     wait_until(lambda: state(lastin, *NO_LOCKS) == "incomplete")
     lastin.run("delete", "--run", "night", *NO_LOCKS)
 
@@ -80,12 +77,19 @@ def test_on_another_machine_a_job_that_was_killed_whole_is_silent_and_its_follow
     [before] = far.json("runs")
     assert (before["state"], before["silent_since_unix_ns"]) == ("open", None)
     with suspended(processes):
-        for process in reversed(processes):
-            process.kill()
+        kill_all(reversed(processes))
     killed_ns = time.time_ns()
     wait_until(lambda: state(far) == "silent", 6)
     assert before["started_unix_ns"] < far.json("runs")[0]["silent_since_unix_ns"] < killed_ns + 2e9
     assert "silent" in follower.communicate(timeout=60)[1] and follower.returncode == 0
+
+
+def test_a_live_job_is_open_on_a_machine_whose_clock_is_ahead(lastin):
+    start_with_own_collectors(lastin)
+    far, ahead = OtherMachine(lastin), preloading("clock_ahead")
+    wait_until(lambda: far.json("runs", env=ahead)[0]["state"] == "open")
+    wait_until(lambda: [row["state"] for row in far.json("status", env=ahead, status=None)
+                        if row["kind"] == "collector"] == ["up"] * 3)
 
 
 def test_delete_spares_a_run_of_one_machine_whose_collectors_are_dead(lastin):
@@ -125,9 +129,8 @@ def test_a_job_that_outlives_its_collectors_stays_open(lastin):
     # It waits until their last statuses no longer count.
     assert "still recording" in lastin.refused("delete", "--run", "night")
     assert state(lastin) == "open"
-    with suspended(processes[3:]):
-        for process in processes[3:]:
-            process.kill()
+    with suspended(processes[6:]):
+        kill_all(processes[6:])
     wait_until(lambda: state(lastin) == "incomplete")
 
 
@@ -175,8 +178,7 @@ def test_a_proxy_that_closes_its_connections_ends_no_run(lastin):
     wait_for_saved(lastin, 20, "--run", "killed", *store)
     doomed = [psutil.Process(job.pid), *family(job)]
     with suspended(doomed):
-        for process in doomed:
-            process.kill()
+        kill_all(doomed)
     wait_until(lambda: lastin.json("runs", *store)[1]["state"] == "incomplete")
     assert state(lastin, *store) == "open"
 

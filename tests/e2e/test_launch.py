@@ -92,6 +92,7 @@ def test_runs_of_one_name_are_all_kept_and_the_name_means_the_newest(lastin):
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 @pytest.mark.parametrize("command", ["replay", "run"])
+@pytest.mark.fault
 def test_a_signal_leaves_no_process_and_a_readable_store(lastin, command, number):
     under_a_script = ["-n", 5, "--", "sh", "-c", '"$@"; exit', "sh", SAMPLE_NODE, FOREVER]
     args = [lastin.workload(lockstep(5, FOREVER))] if command == "replay" else under_a_script
@@ -184,6 +185,7 @@ def test_two_launchers_run_one_program(lastin):
 
 
 @pytest.mark.parametrize("victim", ["node", "launcher"])
+@pytest.mark.fault
 def test_a_death_on_one_host_reaches_the_other(lastin, victim):
     store, hosts = start_two_hosts(lastin, "replay", lastin.workload(lockstep(2, FOREVER)))
     wait_for_saved(lastin, 1, *store)

@@ -32,6 +32,13 @@ def test_collectives_keep_their_names_after_odd_stacks(lastin, case):
         assert "(MPI_Send to check)" in records[4]["chain"][0]["op"]
 
 
+@pytest.mark.parametrize("case", ["deep", "crowded"])
+def test_an_op_says_so_if_its_callers_were_left_out(lastin, case):
+    record(lastin, OPENMPI, 1, build_plain(lastin.folder / "model", "many_places.c"), case)
+    ops = [one["chain"][0]["op"] for one in saved(lastin)[4:6]]
+    assert [op.endswith(", from any caller") for op in ops] == [True, False], ops
+
+
 def test_a_call_from_a_patched_library_does_not_wait_for_the_loaders_lock(lastin):
     """Such a library is looked up as all are before glibc 2.35."""
     library = build_plain(lastin.folder / "libtask.so", "own_habits.c", "-D_GNU_SOURCE", "-shared",

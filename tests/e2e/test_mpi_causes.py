@@ -152,6 +152,7 @@ def test_time_inside_a_call_is_that_call(lastin, build, library):  # noqa: F811
 
 
 @each_library
+@pytest.mark.fault
 def test_a_stopped_rank_is_named(lastin, build, library):  # noqa: F811
     """Time inside a collective belongs to the next generation."""
     record(lastin, library, RANKS, build(library, "edges.c"), "stopped")
@@ -162,6 +163,7 @@ def test_a_stopped_rank_is_named(lastin, build, library):  # noqa: F811
             generation, causes)
 
 
+@pytest.mark.fault
 def test_a_rank_stopped_before_its_first_call_is_named(lastin, build):  # noqa: F811
     record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "edges.c"), "stopped_at_once")
     cause = saved(lastin)[0]["cause"]

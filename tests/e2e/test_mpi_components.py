@@ -44,6 +44,9 @@ def test_the_slower_component_is_named_everywhere(lastin, coupled, page, tmp_pat
         assert page.script(OUT_OF_VIEW) == []
     page.click(".components a", "ocean")
     page.shows("h2", "steps 1 to 40")
+    lastin.run("report", "--component", "ocean", "--output", tmp_path / "ocean.html")
+    page.open((tmp_path / "ocean.html").as_uri())
+    page.shows("header", "report on ocean in a")
 
 
 def test_two_layouts_are_compared_by_the_same_component(lastin, coupled):

@@ -13,7 +13,7 @@ import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import BUILD, LASTIN, free_ports, wait_until
-from edge_jobs import agent_of, edges, rank_process, wait_for_saved  # noqa: F401
+from edge_jobs import agent_of, edges, rank_process, standby_of, wait_for_saved  # noqa: F401
 from mpi_programs import (  # noqa: F401
     SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
 from standing import Collectors
@@ -67,6 +67,7 @@ def test_errors_reach_the_program(lastin, edges, library):
 
 
 @each_library
+@pytest.mark.fault
 def test_abort_keeps_its_code_and_the_records(lastin, edges, library):
     record(lastin, library, 3, edges(library), "abort", status=7)
     states = [one["state"] for one in lastin.json("list", "world", "--to", 19)]
@@ -74,12 +75,14 @@ def test_abort_keeps_its_code_and_the_records(lastin, edges, library):
     assert "MPI_Abort" in lastin.json("why", "world", 20)[0]["reason"]
 
 
+@pytest.mark.fault
 def test_a_crash_keeps_the_records(lastin, edges):
     assert record(lastin, OPENMPI, 3, edges(), "crash", status=None).returncode != 0
     assert [one["state"] for one in lastin.json("list", "world", "--to", 20)] == [
         *["saved"] * 20, "pending"]
 
 
+@pytest.mark.fault
 def test_a_killed_rank_is_named_alone(lastin, edges):
     """The launcher then ends the others."""
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 4, edges(), "hang"))
@@ -99,6 +102,7 @@ def test_status_names_who_a_collective_waits_for(lastin, edges):
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["stopped", "killed"])
+@pytest.mark.fault
 def test_an_agent_that_is_away_past_the_timeout_costs_nothing(lastin, edges, fault, monkeypatch):
     monkeypatch.setenv("LASTIN_TRANSPORT", "udp")
     job = lastin.start("mpi", "--node-timeout", 1, "--", *mpirun(OPENMPI, 4, edges(), "hang"))
@@ -132,6 +136,7 @@ def assert_all_is_saved(lastin):
     assert (run["state"], run["saved"], run["dropped"]) == ("ended", 40, 0), run
 
 
+@pytest.mark.fault
 def test_successors_number_persistent_and_remade_collectives_alike(lastin, build, monkeypatch):
     monkeypatch.setenv("LASTIN_TRANSPORT", "udp")
     job = lastin.start("mpi", "--", *mpirun(MPICH, 2, build(MPICH, "restarts.c")))
@@ -156,6 +161,7 @@ def test_successors_number_persistent_and_remade_collectives_alike(lastin, build
                 (0, False), (1, True), (2, False)}
 
 
+@pytest.mark.fault
 def test_an_agent_that_keeps_dying_is_the_reason_for_the_rest(lastin, edges, monkeypatch):
     monkeypatch.setenv("LASTIN_TRANSPORT", "udp")
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
@@ -178,6 +184,7 @@ def test_an_agent_that_keeps_dying_is_the_reason_for_the_rest(lastin, edges, mon
     assert lastin.json("runs")[0]["state"] == "incomplete"
 
 
+@pytest.mark.fault
 def test_a_keeper_is_replaced_by_its_agent(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
@@ -189,17 +196,38 @@ def test_a_keeper_is_replaced_by_its_agent(lastin, edges):
     assert_all_is_saved(lastin)
 
 
+@pytest.mark.fault
+def test_any_one_of_a_keeper_its_agent_and_its_standby_brings_back_the_rest(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    standby = None
+    for spared in ("standby", "keeper", "agent", "standby"):
+        agent = agent_of(rank_process(job, 1))
+        standby = standby_of(agent.parent(), but=standby)
+        wait_until(lambda: "lastin-agent" not in " ".join(standby.cmdline()), what="its title")
+        family = {"standby": standby, "keeper": agent.parent(), "agent": agent}
+        kill_together(*(process for role, process in family.items() if role != spared))
+        assert "started again" in job.stderr.readline()
+    family = [*agent_of(rank_process(job, 1)).parent().children()]
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=30) == 0
+    assert_all_is_saved(lastin)
+    assert psutil.wait_procs(family, timeout=10)[1] == []
+
+
+@pytest.mark.fault
 def test_the_job_ends_and_says_so_when_its_keeper_is_lost_too(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
     agent = agent_of(rank_process(job, 1))
-    kill_together(agent.parent(), agent)
+    kill_together(standby_of(agent.parent()), agent.parent(), agent)
     (lastin.folder / "go").touch()
     assert job.wait(timeout=20) == 0
     assert job.stderr.read().count("stopped: the agent on rank 0's host died") == 1
     assert lastin.json("runs")[0]["state"] == "incomplete"
 
 
+@pytest.mark.fault
 def test_a_job_leaves_no_stopped_keeper_or_agent_behind(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
@@ -214,10 +242,22 @@ def test_a_job_leaves_no_stopped_keeper_or_agent_behind(lastin, edges):
         for process in both:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
-    assert job.stderr.read().count("stopped: the agent on rank 0's host hung") == 1
-    assert lastin.json("runs")[0]["state"] == "incomplete"
+    assert_all_is_saved(lastin)
 
 
+@pytest.mark.fault
+def test_a_stopped_keeper_whose_agent_has_died_costs_nothing(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 1))
+    stop_together(agent.parent())
+    agent.kill()
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=20) == 0
+    assert_all_is_saved(lastin)
+
+
+@pytest.mark.fault
 def test_a_keeper_that_is_killed_in_mpi_finalize_costs_nothing(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
@@ -237,6 +277,7 @@ def test_a_keeper_that_is_killed_in_mpi_finalize_costs_nothing(lastin, edges):
 
 
 @pytest.mark.parametrize("fault, word", [(signal.SIGSTOP, "hung"), (signal.SIGKILL, "died")])
+@pytest.mark.fault
 def test_the_job_ends_and_says_so_when_its_only_agent_is_lost(lastin, edges, fault, word):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"))
     wait_for_saved(lastin, 20)
@@ -252,6 +293,7 @@ def test_the_job_ends_and_says_so_when_its_only_agent_is_lost(lastin, edges, fau
     assert_all_is_saved(lastin)
 
 
+@pytest.mark.fault
 def test_a_stopped_rank_does_not_stop_the_recording(lastin, edges):
     job = lastin.start("mpi", "--node-timeout", 1, "--", *mpirun(OPENMPI, 4, edges(), "hang"))
     wait_for_saved(lastin, 20)
@@ -266,6 +308,7 @@ def test_a_stopped_rank_does_not_stop_the_recording(lastin, edges):
     assert "recording has stopped" not in job.stderr.read()
 
 
+@pytest.mark.fault
 def test_ranks_that_are_stopped_together_are_the_cause(lastin, edges):
     record(lastin, OPENMPI, 3, edges(), "stopped_together")
     cause = max((one["cause"] for one in saved(lastin)[60:62] if one["cause"]),
@@ -273,6 +316,7 @@ def test_ranks_that_are_stopped_together_are_the_cause(lastin, edges):
     assert cause["node"] in (1, 2) and cause["state"] == "stopped", cause
 
 
+@pytest.mark.fault
 def test_a_rank_that_scribbles_on_its_timeline_harms_no_other(lastin, edges):
     for seed in range(6):
         done = record(lastin, OPENMPI, 3, edges(), "scribble", seed, timeout=40)
@@ -280,6 +324,7 @@ def test_a_rank_that_scribbles_on_its_timeline_harms_no_other(lastin, edges):
         assert "node 0" not in done.stderr
 
 
+@pytest.mark.fault
 def test_timelines_are_private_and_have_no_name(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 3, edges(), "hang"))
     wait_for_saved(lastin, 20)
@@ -293,6 +338,7 @@ def test_timelines_are_private_and_have_no_name(lastin, edges):
 
 @pytest.mark.parametrize("how", ["exit", "crash", "term"])
 @pytest.mark.parametrize("transport", ["auto", "udp"])
+@pytest.mark.fault
 def test_every_generation_that_all_entered_is_saved(lastin, edges, how, transport, monkeypatch):
     monkeypatch.setenv("LASTIN_TRANSPORT", transport)
     record(lastin, OPENMPI, 4, edges(), "sudden_end", how, status=None)
@@ -301,6 +347,7 @@ def test_every_generation_that_all_entered_is_saved(lastin, edges, how, transpor
 
 
 @pytest.mark.parametrize("whom", ["launcher", "all"])
+@pytest.mark.fault
 def test_a_time_limit_loses_no_finished_generation(lastin, edges, whom):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 4, edges(), "endless"))
     wait_for_saved(lastin, 100)
@@ -316,6 +363,7 @@ def test_a_time_limit_loses_no_finished_generation(lastin, edges, whom):
 
 
 @pytest.mark.parametrize("transport", ["auto", "udp"])
+@pytest.mark.fault
 def test_nothing_but_barriers_leaves_none_unaccounted(lastin, edges, transport, monkeypatch):
     """At millions a second the rings last milliseconds, and the ranks must not wait for them."""
     monkeypatch.setenv("LASTIN_TRANSPORT", transport)
@@ -326,11 +374,26 @@ def test_nothing_but_barriers_leaves_none_unaccounted(lastin, edges, transport, 
     assert world["saved"] > 0 and world["state"] == "ended", world
 
 
+@pytest.mark.fault
+def test_what_outruns_the_agent_is_dropped_with_that_reason(lastin, edges):
+    """A lone rank makes ten million barriers a second. It shares its core with the agent."""
+    count = 600_000 if SANITIZER else 5_000_000
+    job = lastin.spawn("taskset", "-c", max(os.sched_getaffinity(0)), LASTIN, "mpi", "--",
+                       *mpirun(OPENMPI, 1, edges(), "burst", count, 0))
+    job.communicate(timeout=120)
+    assert job.returncode == 0
+    run, = lastin.json("runs")
+    assert (run["state"], run["saved"] + run["dropped"]) == ("ended", count), run
+    assert {gap["reason_code"] for gap in run["gaps"]} <= {"overwritten", "overloaded"}, run
+    assert lastin.json("why", "world", count - 1)[0]["state"] == "saved"
+
+
 def test_a_run_without_a_generation_says_why(lastin, edges):
     done = record(lastin, OPENMPI, 2, edges(), "steps", 0)
     assert done.stderr.count("no generation was recorded") == 1
 
 
+@pytest.mark.fault
 def test_collectors_that_are_down_cost_only_seconds(lastin, edges):
     collectors = ",".join(f"127.0.0.1:{port}" for port in free_ports(3))
     began = time.monotonic()
@@ -396,6 +459,7 @@ def test_preloaded_without_settings(lastin, edges):
 
 
 @pytest.mark.parametrize("transport", ["auto", "udp"])
+@pytest.mark.fault
 def test_a_run_with_no_launcher_is_closed_when_its_writer_is_killed(lastin, edges, transport):
     """With an agent for each rank, all that rank 0 started is killed, as if its host were lost."""
     store = Collectors(lastin).start().ready().flags
@@ -406,8 +470,9 @@ def test_a_run_with_no_launcher_is_closed_when_its_writer_is_killed(lastin, edge
     wait_until(lambda: any(run["saved"] for run in lastin.json("runs", *store)), what="a record")
     agent = agent_of(rank_process(job, 0))
     keeper = agent.parent()
-    others = [child for child in keeper.children() if child != agent]
-    kill_together(*others * (transport == "udp"), keeper, agent)
+    standby = standby_of(keeper)
+    others = [child for child in keeper.children() if child not in (agent, standby)]
+    kill_together(*others * (transport == "udp"), standby, keeper, agent)
     if transport == "udp":
         job.terminate()
     wait_until(lambda: lastin.json("runs", *store)[0]["state"] not in ("open", "silent"), 60,

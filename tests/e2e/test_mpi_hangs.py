@@ -51,6 +51,7 @@ def kill(lastin, job):
 @pytest.mark.parametrize("how, transport, others", [
     ("sendrecv", "udp", "inside MPI, in MPI_Sendrecv"),
     ("waitall", "auto", "inside MPI, in MPI_Waitall"),
+    ("helpers", "udp", "inside MPI, in MPI_Waitall"),
     ("poll", "auto", "polling MPI"),
     ("finalize", "udp", "inside MPI, in MPI_Finalize")])
 def test_a_hung_rank_is_named_also_after_the_job_is_killed(lastin, build, how,  # noqa: F811
@@ -79,3 +80,14 @@ def test_a_long_step_that_ends_is_no_hang(lastin, build):  # noqa: F811
     (lastin.folder / "go").touch()
     wait_until(lambda: not status_rows(lastin, "hang"), 60, "status telling of no hang")
     assert "hang" not in kill(lastin, job)
+
+
+def test_watch_tells_of_a_hang_once_and_ends_with_the_run(lastin, build):  # noqa: F811
+    job = start_stalled(lastin, build(OPENMPI, "stuck.c"), "poll", "auto", ("2", ""))
+    watch = lastin.start("watch", "--stalled", "1s", "--exec", "cat >> told")
+    patient = lastin.start("watch", "--stalled", "1h", "--exec", "cat >> told")
+    wait_until(lambda: (lastin.folder / "told").exists(), 60, "watch telling of the hang")
+    kill(lastin, job)
+    assert (watch.wait(timeout=60), patient.wait(timeout=60)) == (0, 0)
+    [line] = (lastin.folder / "told").read_text().splitlines()
+    assert "held up by rank 2" in line

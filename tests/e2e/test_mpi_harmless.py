@@ -80,6 +80,7 @@ def test_a_call_that_is_refused_on_one_rank_shifts_no_generation(lastin, build, 
     assert [one["last"] for one in records] == [[1], [0], [1], [0]]
 
 
+@pytest.mark.fault
 def test_a_stopped_agent_does_not_keep_a_failed_job_from_ending(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(MPICH, 2, edges(MPICH), "hang"))
     wait_for_saved(lastin, 20)

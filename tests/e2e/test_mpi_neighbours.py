@@ -245,6 +245,7 @@ def test_open_mpi_passes_the_variables_to_other_hosts(lastin, monkeypatch, mpi, 
 
 
 @each([one for one in LIBRARIES if one.is_open_mpi])
+@pytest.mark.fault
 def test_a_ranks_death_brings_no_errors_from_lastins_calls(lastin, build, mpi):
     """Open MPI 5 lets the others go on, though it may then hang as it ends, also alone."""
     tolerant = " 4." not in output(mpi.launcher()[0], "--version")

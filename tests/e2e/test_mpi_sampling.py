@@ -26,10 +26,12 @@ def test_a_long_op_that_is_on_time_gets_no_signal(run):
     assert run("masked_sections.c", "on_time") == "0"
 
 
+@pytest.mark.fault
 def test_a_call_in_which_a_rank_is_stopped_is_not_cut_short(run):
     assert run("often_stopped.c") == "0"
 
 
+@pytest.mark.fault
 def test_a_call_that_is_restarted_after_a_stop_is_not_cut_short(run):
     assert run("often_stopped.c", "without_pauses") == "0"
 

@@ -1,6 +1,7 @@
 """What lastin does in MPI_Init and MPI_Finalize changes nothing for the job."""
 
 import contextlib
+import ctypes
 import os
 import re
 import subprocess
@@ -11,8 +12,8 @@ import psutil
 import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
-from conftest import wait_until
-from edge_jobs import agent_of, wait_for_saved
+from conftest import LASTIN, wait_until
+from edge_jobs import agent_of, rank_process, wait_for_saved
 from mpi_programs import SANITIZER, build, mpirun, record, sanitizer_options, saved  # noqa: F401
 from test_mpi_harmless import build_plain
 
@@ -41,6 +42,7 @@ def test_nothing_of_lastins_holds_an_mpich_ranks_standard_error(lastin, build):
     assert holders == [rank] and job.returncode == 0 and len(saved(lastin)) == 1
 
 
+@pytest.mark.fault
 def test_a_job_that_is_suspended_in_finalize_keeps_its_agent(lastin, build):
     job = lastin.start("mpi", "--", *mpirun(MPICH, 1, build(MPICH, "start_and_end.c"), "stay"),
                        stdin=subprocess.PIPE)
@@ -65,6 +67,7 @@ def test_collectives_in_a_callback_of_the_world_are_recorded(lastin, build, libr
     assert len(saved(lastin)) == 5
 
 
+@pytest.mark.fault
 def test_a_stopped_agent_is_killed_though_the_world_has_an_attribute(lastin, build):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, build(OPENMPI, "start_and_end.c"), "stay"),
                        stdin=subprocess.PIPE)
@@ -75,6 +78,64 @@ def test_a_stopped_agent_is_killed_though_the_world_has_an_attribute(lastin, bui
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             agent.kill()
+
+
+@pytest.mark.parametrize("names", ["stderr", "keeper", "keeper agent"])
+@pytest.mark.fault
+def test_the_job_ends_though_helpers_are_stopped_for_good(lastin, build, names):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, build(OPENMPI, "start_and_end.c"), "stay"),
+                       stdin=subprocess.PIPE)
+    rank = psutil.Process(int(job.stdout.readline()))
+    launcher, keeper = rank.parent(), agent_of(rank).parent()
+    helpers = {one.name(): one for one in [*keeper.children(), keeper]}
+    stopped = [helpers[f"lastin-{name}"] for name in names.split()]
+    try:
+        for one in stopped:
+            one.suspend()
+        print(file=job.stdin, flush=True)
+        launcher.wait(timeout=8)
+        assert job.wait(timeout=60) == 0
+    finally:
+        for one in stopped:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                one.kill()
+    assert len(saved(lastin)) == 1
+
+
+@pytest.mark.fault
+def test_a_keeper_and_an_agent_that_cannot_be_continued_are_killed(lastin, build):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, build(OPENMPI, "edges.c"), "hang"))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 1))
+    both = [agent.parent(), agent]
+    attach = 16  # As a debugger does.
+    try:
+        for process in both:
+            assert ctypes.CDLL(None).ptrace(attach, process.pid, None, None) == 0
+            os.waitpid(process.pid, 0)
+        (lastin.folder / "go").touch()
+        assert job.wait(timeout=20) == 0
+        assert psutil.wait_procs(both, timeout=10)[1] == []
+    finally:
+        for process in both:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+    assert job.stderr.read().count("stopped: the agent on rank 0's host hung") == 1
+    assert lastin.json("runs")[0]["state"] == "incomplete"
+
+
+def test_all_helpers_have_started_when_mpi_init_returns(lastin, build):
+    """Later ones take the first steps' cores, and whoever suspends the job may miss them."""
+    slow = lastin.folder / "slow"
+    slow.write_text(f'#!/bin/sh\nsleep 0.2; echo >>{slow}.starts; exec {LASTIN} "$@"\n')
+    slow.chmod(0o755)
+    job = lastin.start("mpi", "--", *mpirun(
+        OPENMPI, 1, "env", "LASTIN_COLLECTORS_ON=elsewhere", f"LASTIN_PROGRAM={slow}",
+        build(OPENMPI, "start_and_end.c"), "stay"), stdin=subprocess.PIPE)
+    job.stdout.readline()
+    assert slow.with_suffix(".starts").read_text() == 3 * "\n"
+    job.communicate("\n", timeout=60)
+    assert len(saved(lastin)) == 1
 
 
 def test_a_session_that_ends_before_mpi_init_is_no_reason_to_complain(lastin, build):
@@ -136,6 +197,7 @@ def test_the_agent_and_collectors_outgrow_a_ranks_stack_limit(lastin):
     assert len(saved(lastin)) == 1
 
 
+@pytest.mark.fault
 def test_no_rank_is_blamed_when_lastin_is_killed(lastin, build):
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, "env", "LASTIN_COLLECTORS_ON=elsewhere",
                                             build(OPENMPI, "edges.c"), "endless"))
@@ -149,4 +211,12 @@ def test_open_mpis_mpirun_calls_the_roll_whatever_the_setting(lastin, build):
     rank = [build(OPENMPI, "edges.c"), "steps"]
     done = record(lastin, OPENMPI, 1, "env", "LASTIN_ROLL_CALL=off", *rank, ":", "-n", 1,
                   "env", "-u", "LD_PRELOAD", *rank, timeout=60)
+    assert "rank 1 has not loaded lastin" in done.stderr
+
+
+def test_ranks_that_share_the_store_call_the_roll_whatever_the_setting(lastin, build):
+    as_by_srun = ["env", "-u", "OMPI_COMM_WORLD_LOCAL_SIZE"]
+    rank = [build(OPENMPI, "edges.c"), "steps"]
+    done = record(lastin, OPENMPI, 1, *as_by_srun, "LASTIN_ROLL_CALL=off", *rank, ":", "-n", 1,
+                  *as_by_srun, "-u", "LD_PRELOAD", *rank, timeout=60)
     assert "rank 1 has not loaded lastin" in done.stderr

@@ -109,6 +109,7 @@ def test_state_and_guilty_function(lastin, compile_c, kind, state):
 
 
 @pytest.mark.parametrize("kind, state", [("stop", "stopped"), ("neighbour", "runnable")])
+@pytest.mark.fault
 def test_a_rank_that_is_stopped_or_starved(lastin, compile_c, kind, state):
     """A fault test, so its limit holds in every build, and a void trial counts against it."""
     job = Job(lastin, [compile_c("states.c"), kind], Delays(40, 12, every=5))

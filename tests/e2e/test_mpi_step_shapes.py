@@ -142,6 +142,12 @@ def test_named_steps_have_their_generations_ties(lastin, model):
     assert [step["last"] for step in steps] == [one["last"] for one in world]
 
 
+def test_marks_are_the_steps_after_a_long_set_up(lastin, model):
+    model("marks_after_set_up")
+    assert [step["generation"] for step in lastin.json("list", "step")] == [*range(1, STEPS + 1)]
+
+
+@pytest.mark.fault
 def test_a_stop_of_the_whole_job_is_no_ranks(lastin, build):  # noqa: F811
     program = build(jobs.OPENMPI, "step_shapes.c")
     job = lastin.start("mpi", "--", *mpirun(jobs.OPENMPI, 2, program, "suspended"))

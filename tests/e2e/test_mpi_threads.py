@@ -31,17 +31,20 @@ def most_own_ns(witness, step):
     return marks.arrived.wall_ns - joining_ns - max(in_mpi_ns, 0)
 
 
-def test_a_short_wait_for_a_thread_in_mpi_leads_to_the_late_rank(lastin, run):
-    run("tiles")
+@pytest.mark.parametrize("case", ["tiles", "tiles_and_more", "tiles_and_sampled"])
+def test_a_short_wait_for_a_thread_in_mpi_leads_to_the_late_rank(lastin, run, case):
+    """In the second, rank 0 is then late by itself too, and in the third that gets a sample."""
+    run(case)
     records, witness = saved(lastin), Witness(lastin.folder, 2)
     late = range(40, 100, 6)
     for step in late:
-        for cause in records[step]["causes"]:
-            if (cause["kind"] == "op" and cause["op"].endswith("(tiles to end_step)")
-                    and (cause["scope"], cause["node"]) != ("node", 1)):
-                most_ns = max(TIE_NS, 2 * most_own_ns(witness, step))
-                assert cause["excess_ns"] <= most_ns, witness.evidence(step, records[step])
-    causes = [records[step]["cause"] or {} for step in late]
+        joins_ns = sum(cause["excess_ns"] for cause in records[step]["causes"]
+                       if cause["kind"] == "op" and cause["op"].endswith("(tiles to end_step)")
+                       and (cause["scope"], cause["node"]) != ("node", 1))
+        most_ns = max(TIE_NS, 2 * most_own_ns(witness, step))
+        assert joins_ns <= most_ns, witness.evidence(step, records[step])
+    listed = 1 if case == "tiles" else None  # Of two late ranks, either may lead.
+    causes = [cause for step in late for cause in records[step]["causes"][:listed]]
     assert ("node", 1) in [(cause.get("scope"), cause.get("node")) for cause in causes], causes
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from bench.mpi.jobs import OPENMPI
-from mpi_programs import SANITIZER, build, record, sanitizer_options  # noqa: F401
-from step_clocks import Witness
+from mpi_programs import SANITIZER, build, record, sanitizer_options, saved  # noqa: F401
+from step_clocks import TIE_NS, Witness, charged_ns
 from unstalled import unstalled
 
 HALF_A_DELAY_S = 0.2
@@ -81,3 +81,24 @@ def test_a_rank_that_spins_between_polls_while_it_waits_is_not_the_cause(lastin,
     model(name)
     cause = lastin.json("why", "step", 80)[0]["cause"]
     assert (cause["kind"], cause["scope"], cause["node"]) == ("op", "node", 1), cause
+
+
+@pytest.mark.parametrize("name", ["sent_late", "sent_early"])
+def test_a_poller_is_charged_only_for_how_late_it_took_its_message(lastin, model, name):
+    model(name)
+    witness, records = Witness(lastin.folder, 2), saved(lastin)
+    judged = 0
+    for step in range(50, 100, 10):
+        (poller, sender), record = witness.steps[step], records[step - 1]
+        sent_ns, evidence = sender.second_ended.wall_ns, witness.evidence(step, record)
+        late_ns = poller.left.wall_ns - sent_ns + witness.lost_in_barrier_ns(step - 1, 0)
+        assert charged_ns(record, 0) <= late_ns + TIE_NS, evidence
+        if poller.second_ended is None:
+            continue
+        judged += 1
+        assert charged_ns(record, 1) > 30_000_000, evidence
+        worked_ns = (poller.second_ended.wall_ns - sent_ns
+                     - poller.arrived.off_core_ns(since=poller.second_began))
+        if worked_ns > max(15_000_000, 0.8 * late_ns):
+            assert charged_ns(record, 0) > worked_ns / 2, evidence
+    assert judged, "free some cores"

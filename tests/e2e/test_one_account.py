@@ -127,6 +127,7 @@ def test_compare_passes_over_a_seldom_barrier_with_nothing_in_a_window(lastin):
     assert [result["barrier"] for result in results] == ["step"]
 
 
+@pytest.mark.fault
 def test_a_slow_node_is_not_charged_for_dropped_steps(lastin):
     collectors = Collectors(lastin).start().ready()
     collectors.kill(0, 1)

@@ -266,3 +266,12 @@ open("checkpoint", "w")
         keyboard.write(f"'{LASTIN}' run -n 1 -- '{sys.executable}' node.py\n".encode())
         wait_until((lastin.folder / "ready").exists)
     wait_until((lastin.folder / "checkpoint").exists, 30, "the checkpoint")
+
+
+@each_launcher
+def test_a_batch_scripts_stopped_process_outlives_the_run(lastin, launcher):
+    script = 'sleep 600 & kill -STOP $!; "$@"; kill $!; kill -CONT $!; wait $!'
+    job = lastin.spawn("sh", "-c", script, "sh", LASTIN, *launcher, "--", "true")
+    assert job.wait(60) == 128 + signal.SIGTERM
+    wait_until(lambda: str(lastin.folder) not in {
+        one.info["cwd"] for one in psutil.process_iter(["cwd"])}, what="the end of all processes")

@@ -200,6 +200,16 @@ def test_under_mpirun_too_the_barriers_of_roots_that_are_cut_off_are_pending(las
     assert [(run["state"], run["saved"]) for run in lastin.json("runs", *store)] == [("ended", 6)]
 
 
+def test_a_failed_run_does_not_deny_a_barrier_that_a_cut_off_root_has_in_its_file(lastin):
+    store = Collectors(lastin).start().ready().flags
+    nowhere = ",".join(f"127.0.0.1:{port}" for port in free_ports(3))
+    script = f'LASTIN_COLLECTORS={nowhere} LASTIN_LEFTOVER_DIR=local "$0" 5; exit 7'
+    lastin.run("run", "-n", 1, *store, "--", "sh", "-c", script, SAMPLE_NODE, status=7)
+    assert "lastin recover" in lastin.refused("why", "step", 0, *store)
+    lastin.run("recover", *lastin.folder.glob("local/*.undelivered"), *store)
+    assert lastin.json("why", "step", 0, *store)[0]["state"] == "saved"
+
+
 def test_a_replaced_collector_that_is_back_at_its_old_address_stands_aside(lastin):
     collectors = Collectors(lastin).start().ready()
     old = copy.copy(collectors)

@@ -4,7 +4,7 @@ import signal
 
 from browsing import browser, page  # noqa: F401
 from conftest import free_ports
-from live_run import FOREVER, family, lockstep, replay_node, wait_for_saved
+from live_run import FOREVER, family, kill_all, lockstep, replay_node, wait_for_saved
 from selenium.webdriver import Keys
 from standing import Collectors
 from viewing import record, ring, serve, start_server
@@ -47,8 +47,7 @@ def test_a_paused_or_killed_run_is_not_called_live(page, lastin):
 
     # All at once, as when the machine is lost, so that nobody leaves a note.
     launcher.send_signal(signal.SIGSTOP)
-    for process in [*family(launcher), launcher]:
-        process.kill()
+    kill_all([*family(launcher), launcher])
     words = page.shows("header [role=status]", "is silent")
     assert words in lastin.run("status", *standing.flags).stdout
     assert "live" not in page.shows(".tag.state")

@@ -25,7 +25,8 @@ class OtherMachine(Machine):
 
 
 def start_with_own_collectors(lastin, *store, **options):
-    """Starts the run `night`, and returns all its processes once each collector has a status."""
+    """Starts the run `night`, and returns all its processes once each collector has a status.
+    The three collectors come first, and then their wardens."""
     hosts = ",".join(f"127.0.0.1:{port}" for port in free_ports(2))
     flags = [lastin.workload(lockstep(2, FOREVER)), "--run", "night", "--hosts", hosts,
              "--key-file", lastin.key_file(), *store]
@@ -38,8 +39,9 @@ def start_with_own_collectors(lastin, *store, **options):
     collectors = [one for one in psutil.process_iter(["cmdline"])
                   if any(word.endswith(folder) for word in one.info["cmdline"] or [])]
     assert len(collectors) == 3
-    return collectors + [one for launcher in launchers
-                         for one in (psutil.Process(launcher.pid), *family(launcher))]
+    wardens = [one.parent() for one in collectors]
+    return collectors + wardens + [one for launcher in launchers
+                                   for one in (psutil.Process(launcher.pid), *family(launcher))]
 
 
 def kill_for_good(collector):

@@ -64,6 +64,8 @@ class AgentFuzz : public testing::TestWithParam<Target> {
     const auto [type, topic] = GetParam();
     Scenario scenario = talkative_job(seed);
     if (topic == Topic::ending) scenario.sigterm = SimTime{900 * kMilli};
+    if (topic == Topic::links)
+      scenario.slow_host = {.host = 1, .first_call = 150, .latency_ns = 3 * kMilli};
     if (topic) meddler.only_topic(raw(*topic));
     const Execution execution(scenario);
     Job job(execution, ledger,

@@ -56,6 +56,7 @@ Twist twist_for(std::optional<MessageType> type) {
   if (type == failure) return Twist::failed_op;
   if (type == stop_recording) return Twist::failed_sink;
   if (type == pause_question || type == pause_answer) return Twist::slow_link;
+  if (type == arrival_question || type == arrival_answer) return Twist::burst;
   return Twist::none;
 }
 

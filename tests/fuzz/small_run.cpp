@@ -151,6 +151,12 @@ void hold_an_op(Runtime& runtime) {
   runtime.finish();
 }
 
+// More generations trigger at once than walks are made for.
+void add_burst(Runtime& runtime) {
+  const Barrier burst = runtime.barrier("burst");
+  for (std::uint64_t n = 0; n < 60; ++n) burst.arrive(n);
+}
+
 }  // namespace
 
 RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler) {
@@ -175,6 +181,7 @@ RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler) {
     config.clock = ClockId{node / 2};  // Some pairs read one clock.
     Runtime runtime(members.emplace_back(std::make_shared<Member>(world, config)));
     spawn_program(runtime, twist);
+    if (twist == Twist::burst) add_burst(runtime);
     if (twist == Twist::held_op) hold_an_op(runtime);
   }
   members.back()->may_pause = pick(true, false);

@@ -144,7 +144,9 @@ def chains_are_whole(history):
             yield not older or older.state == "saved", f"{answer}: a chain goes on in {older}"
         starts = {chain[0]["node"] for chain in chains if chain}
         first = record["ready_last"][0]
-        yield {(record["waited_on"] or {"node": first})["node"], first} <= starts, \
+        walked = record["cause"] or any(link["op_id"] for link in record["chain"])
+        waited_on = record["waited_on"] if walked else None
+        yield {(waited_on or {"node": first})["node"], first} <= starts, \
             f"{answer}: chains start only from {starts}"
 
 
@@ -226,9 +228,20 @@ def charged_meanwhile_ns(finals, answer, cause):
     return sum_ns
 
 
+def is_a_sum_of(count, ascending, total):
+    """Of over 32 numbers, nearly any total between the least and the most is one."""
+    if len(ascending) > 32:
+        return count <= len(ascending) \
+            and sum(ascending[:count]) <= total <= sum(ascending[-count:])
+    halves = [{(0, 0)}, {(0, 0)}]
+    for place, number in enumerate(ascending):
+        halves[place % 2] |= {(used + 1, so_far + number) for used, so_far in halves[place % 2]}
+    return any((count - used, total - so_far) in halves[1] for used, so_far in halves[0])
+
+
 def are_the_parts(record, own, common, links, shared_ns):
     """The runtime divides an op's runs between a cause on their node and one on all. It judges the
-    largest one by one, and the rest together. The node's has the whole length of each of its runs.
+    largest one by one, and samples the rest. The node's has the whole length of each of its runs.
     The two may lack `shared_ns` of the excess. A link in the fold may stand for further runs, which
     are among the rest.
     """
@@ -253,9 +266,21 @@ def are_the_parts(record, own, common, links, shared_ns):
         return further in unlisted \
             and min(typical_ns) <= beyond_ns - more_ns <= max(typical_ns) + shared_ns
 
-    return bool(unlisted) and more_ns >= -shared_ns and any(
-        is_the_nodes(some, with_rest) for count in range(len(judged) + 1)
-        for some in combinations(judged, count) for with_rest in (False, True))
+    def has_part_of_the_rest(further):
+        lengths_ns = sorted(link["duration_ns"] for link in links)
+        count = own["runs"] - further
+        if not further:
+            return is_a_sum_of(count, lengths_ns, own["duration_ns"])
+        typical_ns = [further * link["typical_ns"] for link in links]
+        return 0 < count <= len(links) and sum(lengths_ns[:count]) + min(typical_ns) \
+            <= own["duration_ns"] - more_ns \
+            <= sum(lengths_ns[-count:]) + max(typical_ns) + shared_ns
+
+    if not unlisted or more_ns < -shared_ns:
+        return False
+    return any(is_the_nodes(some, with_rest) for count in range(len(judged) + 1)
+               for some in combinations(judged, count) for with_rest in (False, True)) \
+        or len(rest) > 1 and any(map(has_part_of_the_rest, {0, *unlisted}))
 
 
 def causes_are_their_links(history):
@@ -310,14 +335,31 @@ def passes_for_jitter(record, node, delay_ns):
         for link in record["chain"])
 
 
+def outdone_by_a_stall(history, answer, delayed):
+    """Whether the first cause outweighs the delay, and the program's own clock shows such a loss
+    besides. If the peers ran long too, the delay is two causes, and it need only outweigh each."""
+    causes, delay_ns = answer.record["causes"], delayed["delay_ns"]
+    if not causes:
+        return False
+    before = history.triggers[answer.key][answer.generation - 1].values()
+    lost_ns = history.triggered_at(answer.key, answer.generation) + history.slack \
+        - max(node["ready"][0] for node in before) \
+        - history.launchers[answer.key[0]][0]["work_ns"] - delay_ns
+    listed_ns = sum(one["excess_ns"] for one in causes
+                    if (one["kind"], one["node"]) == ("op", delayed["node"]))
+    first_ns = causes[0]["excess_ns"]
+    return max(first_ns, listed_ns) > 0.9 * delay_ns \
+        and max(one["excess_ns"] for one in causes) == first_ns < 2 * lost_ns
+
+
 def delays_are_the_cause(history):
     for answer, record, seen in witnessed(history):
         last, gap = surely_last(history, seen)
         settled = record["triggered_ns"] > 2 * SECOND and answer.generation >= 40
         if last["delay_ns"] and gap > 0 and settled and record["verdict"] == "clear":
-            cause = record["cause"] or {"kind": None, "node": None, "excess_ns": 0}
+            cause = record["cause"] or {"kind": None, "node": None}
             yield (cause["kind"], cause["node"]) == ("op", last["node"]) \
-                or cause["excess_ns"] > 0.9 * last["delay_ns"] \
+                or outdone_by_a_stall(history, answer, last) \
                 or history.drowns(answer.key, answer.generation, last["delay_ns"]) \
                 and passes_for_jitter(record, last["node"], last["delay_ns"]), \
                 f"{answer}: node {last['node']} was delayed, but the cause is {record['cause']}"

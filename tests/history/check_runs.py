@@ -214,6 +214,14 @@ def paused_ns(history, run, node, began, ended):
                if (fault["kind"], fault["run"]) == ("pause", run) and node in fault["nodes"])
 
 
+def is_cut_mpi_message(history, fault, cause):
+    """It crosses the cut, and is charged to nobody, or to the host that was cut off."""
+    lost = set(fault["nodes"])
+    return history.is_mpi(fault["run"]) and fault["kind"].startswith("cut") \
+        and cause["kind"] == "message" and crosses(({cause["node"]}, {cause["peer"]}), lost) \
+        and (cause["scope"] == "link" or cause["node"] in lost)
+
+
 def record_blames_the_missing(history):
     for fault in history.holdups():
         key = history.main_key(fault["run"])
@@ -233,7 +241,8 @@ def record_blames_the_missing(history):
         elif not fault["kind"].startswith("cut"):
             right = cause["node"] in lost and is_charged(cause)
         elif history.is_mpi(fault["run"]):
-            right = cause["kind"] == "unknown"  # The library's messages cannot be seen.
+            # A collective's messages cannot be seen.
+            right = cause["kind"] == "unknown" or is_cut_mpi_message(history, fault, cause)
         else:
             right = (cause["kind"], cause["scope"]) == ("message", "link") \
                 and crosses(({cause["node"]}, {cause["peer"]}), lost)
@@ -250,6 +259,7 @@ def record_blames_the_missing(history):
                         > max(held_ns / 2, PAUSE_WITH_DELAYS
                               * paused_ns(history, key[0], one["node"], since, at))
                         and (fault["kind"].startswith("cut") or one["node"] not in lost)
+                        and not is_cut_mpi_message(history, fault, one)
                         for one in answer.record["causes"]), \
                         f"{fault['kind']} of nodes {fault['nodes']}: {answer.text}"
 

@@ -46,8 +46,8 @@ class Folder:
         launcher = psutil.Popen([*disks.through("faulty_disk", self.disks[0]), LASTIN, "run",
                                  *self.store, "-n", "1", "--", "sleep", "60"],
                                 stdin=subprocess.DEVNULL)
-        seen, deadline = False, time.time() + 20
-        while not seen and time.time() < deadline:
+        seen, deadline = False, time.monotonic() + 20
+        while not seen and time.monotonic() < deadline:
             time.sleep(0.001)
             seen = any((data / sign).exists() for data in self.disks)
         others = launcher.children(recursive=True)

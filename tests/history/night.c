@@ -1,7 +1,9 @@
-// `night FOLDER SLEEP_US`: an allreduce a step, steered through the mapped file FOLDER/control. In
-// a step with a delay, each rank notes when it left the call before, and when it entered this one.
+// `night FOLDER SLEEP_US PIN`: an allreduce a step, steered through the mapped file FOLDER/control.
+// In a step with a delay, each rank notes when it left the call before, and entered this one.
+#define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
+#include <sched.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -22,10 +24,25 @@ static int64_t now_ns(void) {
   return time.tv_sec * 1000000000 + time.tv_nsec;
 }
 
+static void pin(int rank) {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  int earlier = rank % CPU_COUNT(&cores);
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && earlier-- != 0) {
+      CPU_CLR(core, &cores);
+    }
+  }
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (argv[3][0] == '1') {
+    pin(rank);
+  }
   const int folder = open(argv[1], O_DIRECTORY);
   const int notes = openat(folder, "ranks.jsonl", O_WRONLY | O_CREAT | O_APPEND, 0644);
   Control* control = mmap(NULL, sizeof *control, PROT_READ | PROT_WRITE, MAP_SHARED,

@@ -1,5 +1,5 @@
 """An MPI job on eight hosts, in which only lastin's own parts fail, at random.
-`python3 -m tests.history.night FOLDER [--faults N] [--solver]` records one, and judges it."""
+`python3 -m tests.history.night FOLDER [--faults N] [--solver] [--fast]` records and judges one."""
 
 import argparse
 import contextlib
@@ -10,6 +10,8 @@ import threading
 import time
 from collections import defaultdict
 
+import psutil
+
 from . import recorders, solvers
 from .check_runs import node_set
 from .events import Log, load, now
@@ -19,19 +21,20 @@ from .scenarios import SLOWNESS, enter_namespaces
 
 HOSTS = 8
 DELAY_NS = 150_000_000  # As in night.c.
-KINDS = ["kill_writer", "kill_agent", "kill_twice", "pause_agent", "deaf", "kill_collector"]
+KINDS = ["kill_writer", "kill_agent", "kill_twice", "pause_agent", "deaf", "kill_collector",
+         "kill_with_keeper"]
 
 
 def until(probe, what):
-    deadline = time.time() + 60
+    deadline = time.monotonic() + 60
     while not (found := probe()):
-        assert time.time() < deadline, f"no {what}"
+        assert time.monotonic() < deadline, f"no {what}"
         time.sleep(0.05)
     return found
 
 
 class Night:
-    def __init__(self, log, scratch, sleep_us):
+    def __init__(self, log, scratch, sleep_us, fast):
         self.log, self.site = log, Machines(log, scratch, apps=HOSTS, disk_mib=1024)
         self.store = [*self.site.store, "--json"]
         recorders.await_whole(log, self.site.store)
@@ -40,13 +43,24 @@ class Night:
         with open(log.folder / "control", "r+b") as file:
             self.control = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
         flags, on_first = self.site.mpi_hosts(ranks_each=1)
-        command = [*solvers.launcher("openmpi"), *flags, log.folder / "night", log.folder, sleep_us]
+        if fast:
+            flags = self.flags_for_shared_memory()
+        command = [*solvers.launcher("openmpi"), *flags, log.folder / "night", log.folder, sleep_us,
+                   int(fast)]
         self.job = threading.Thread(target=recorders.write, daemon=True, args=(
             log, self.site.store, "night", ["mpi", "--", *command],
             [*on_first, *solvers.ENVIRONMENT]))
         self.job.start()
         until(self.generation, "first step")
         self.await_saving()
+
+    def flags_for_shared_memory(self):
+        """Open MPI sees one machine, and each rank then moves to its host."""
+        moves = "".join(f'{rank}) exec {self.site.scratch}/remote-shell {host} exec "$@";; '
+                        for rank, host in enumerate(self.site.apps))
+        os.environ["PMIX_MCA_ptl_base_if_include"] = "eth0"
+        return ["--mca", "pml", "ob1", "--mca", "btl", "self,vader", "-n", HOSTS,
+                "sh", "-c", f"case $OMPI_COMM_WORLD_RANK in {moves} esac", "-"]
 
     def generation(self):
         return self.control[1]
@@ -60,10 +74,13 @@ class Night:
         """Until a generation that has yet to come is saved."""
         first = self.generation()
 
+        # Not by `runs`, which takes seconds to look for the steps of millions of generations.
         def is_saved():
-            end = sum(run["saved"] + run["dropped"]
-                      for run in rows(self.log.command("runs", ["runs", *self.store])))
-            return end > first and self.read(end - 1, end - 1)[0]["state"] == "saved"
+            nonlocal first
+            states = [record["state"] for record in self.read(first, first)]
+            if states == ["dropped"]:
+                first = self.generation()
+            return states == ["saved"]
 
         until(is_saved, "saved generation")
 
@@ -85,6 +102,11 @@ class Night:
             undo = self.site.lose_datagrams(self.site.apps[rank])
         elif kind == "kill_collector":
             undo = self.site.break_collectors("kill", rank % 3)
+        elif kind == "kill_with_keeper":
+            agent = psutil.Process(self.agent(rank))
+            for process in agent.parent(), agent:
+                process.kill()
+            return
         else:
             for victim in {"kill_writer": [0], "kill_agent": [rank]}.get(kind, [rank, 0]):
                 time.sleep(DICE.uniform(0, 0.3))
@@ -183,22 +205,27 @@ def main():
     parser.add_argument("folder", type=os.path.abspath)
     parser.add_argument("--faults", type=int, default=200)
     parser.add_argument("--solver", action="store_true", help="no work, in place of 25 ms a step")
+    parser.add_argument("--fast", action="store_true",
+                        help="give each rank a core, and MPI shared memory in place of TCP")
     options = enter_namespaces(parser, __spec__.name)
     log = Log(options.folder)
     log.add("setup", slowness=SLOWNESS)
     log.watch_for_stalls()
-    night = Night(log, options.scratch, 0 if options.solver else 25_000)
+    night = Night(log, options.scratch, 0 if options.solver else 25_000, options.fast)
     night.delay(0)
-    for kind in (KINDS + DICE.choices(KINDS, k=options.faults))[:options.faults]:
+    for kind in (KINDS + DICE.choices(KINDS, k=options.faults - 1))[:options.faults]:
         night.suffer(kind, DICE.randrange(HOSTS))
     night.finish()
 
     history = History(load(options.folder))
-    times = sorted(one["recovered"] - one["ended"] for one in history.events["outage"])
+    outages = history.events["outage"]
+    times = sorted(one["recovered"] - one["ended"] for one in outages)
+    rate = SECOND * sum(one["last"] - one["first"] for one in outages) / sum(
+        one["recovered"] - one["began"] for one in outages)
     run, = rows(history.events["runs"][-1])
     print(f"{len(times)} faults; saving again after {times[len(times) // 2] / SECOND:.2f} s "
           f"(median), {times[-1] / SECOND:.2f} s (longest); {run['saved']} generations saved, "
-          f"{run['dropped']} dropped")
+          f"{run['dropped']} dropped; {rate:.0f} a second during the faults")
     sys.exit("\n".join(broken_promises(history, options.solver)) or 0)
 
 

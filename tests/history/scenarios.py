@@ -81,15 +81,15 @@ class Stage:
 
     def await_solver(self, run):
         """Until it has gone on, which after a cut is up to TCP."""
-        begun, deadline = solvers.steps_begun(self.log, run), time.time() + 60
+        begun, deadline = solvers.steps_begun(self.log, run), time.monotonic() + 60
         while solvers.steps_begun(self.log, run) < begun + 100:
-            assert time.time() < deadline, f"{run} does not go on"
+            assert time.monotonic() < deadline, f"{run} does not go on"
             time.sleep(0.1)
 
     def await_steps(self, run, node, lines=10):
-        path, deadline = self.log.folder / f"{run}.{node}.jsonl", time.time() + 60
+        path, deadline = self.log.folder / f"{run}.{node}.jsonl", time.monotonic() + 60
         while not path.exists() or path.read_text().count("\n") < lines:
-            assert time.time() < deadline, f"{run} did not start"
+            assert time.monotonic() < deadline, f"{run} did not start"
             time.sleep(0.1)
         time.sleep(1.5 if node else 0)
 
@@ -108,9 +108,9 @@ class Stage:
         self.settle(4 if kind in ("pause", "slow", "frozen") or kind.startswith("cut") else 1)
 
     def settle(self, seconds):
-        due = time.time() + seconds + 0.2
+        due = time.monotonic() + seconds + 0.2
         recorders.await_whole(self.log, self.site.store)
-        time.sleep(max(0, due - time.time()))
+        time.sleep(max(0, due - time.monotonic()))
 
     def finish(self):
         self.end(*self.launchers)
@@ -163,10 +163,10 @@ def cuts(stage):
 def sick_disks(stage):
     """The full disk comes first, while the collector's files still grow."""
     def await_refusal():
-        deadline = time.time() + 30
+        deadline = time.monotonic() + 30
         while '"failing"' not in stage.log.command(
                 "status", ["status", *stage.site.store, "--json"])["out"]:
-            assert time.time() < deadline, "status does not show the full disk"
+            assert time.monotonic() < deadline, "status does not show the full disk"
             time.sleep(0.2)
 
     stage.start("night", buffer=200)

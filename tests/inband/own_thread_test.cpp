@@ -99,6 +99,32 @@ TEST_F(OwnThreads, OfATeamWithUnequalWorkShowADelayInTheLast) {
   EXPECT_NEAR(excesses_ns.back(), 25 * kMilli, kMilli);
 }
 
+TEST_F(OwnThreads, ThatWereForgottenSaySoInTheirNextStretch) {
+  call(kSendCall, 1);
+  std::thread([&] {
+    call(kSendCall, 2);
+    for (int other = 0; other < 256; ++other)
+      std::thread([&] {
+        EXPECT_TRUE(can_be_compared(call(kSendCall, 3).kind->label.source()));
+      }).join();
+    EXPECT_EQ(call(kSendCall, 4).kind->label.source(), "on one of too many threads");
+    EXPECT_EQ(call(kSendCall, 5).kind->label.source(), "after send, before send");
+  }).join();
+}
+
+TEST_F(OwnThreads, TakeTurnsHoweverManyOpsOfTheirOwnTheyHave) {
+  const auto take_turn = [&](Nanos turn) {
+    for (int op = 0; turn < 3 && op < 20; ++op)
+      call(raw(tracer_.kind(std::to_string(100 * turn + op)).id), turn - 1);
+    EXPECT_EQ(call(raw(step_), turn).duration_ns, kMilli);
+    own_.wait(true, {turn * kMilli});
+    resume_at_trigger(turn);
+  };
+  take_turn(1);
+  std::thread(take_turn, 2).join();
+  take_turn(3);
+}
+
 TEST_F(OwnThreads, CompareWorkAfterAWaitOnlyWithWorkAfterAWait) {
   call(kSendCall, 1);
   const Kind* at_once = call(kSendCall, 2).kind;

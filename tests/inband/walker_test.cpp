@@ -51,7 +51,7 @@ class Walks : public testing::Test {
   Names names_{post_};
   GenerationStarts starts_;
   Tracer tracer_{8, typicals_, names_, starts_, {}};
-  Walker walker_{tracer_.ring(), tracer_.evictions(), starts_, post_};
+  Walker walker_{tracer_, starts_, post_};
 };
 
 TEST_F(Walks, OfOneGenerationShareLinksAndLaterOnesStopAtThem) {

@@ -6,6 +6,8 @@ namespace lastin::mpi_sim {
 namespace {
 
 constexpr Nanos kShortestCallNs = 200;
+constexpr std::uint64_t kEagerBytes = 16 << 10;
+constexpr double kNsPerByteInAHost = 0.05;
 
 std::uint32_t part_index(const Split& split, std::uint32_t rank, std::uint32_t ranks) {
   return split.strided ? rank % split.parts
@@ -74,6 +76,31 @@ Execution::Release Execution::done(std::uint32_t call, std::uint32_t rank) const
           call};
 }
 
+Execution::Release Execution::delivered(std::uint32_t posted, std::uint32_t call,
+                                        std::uint32_t sender, std::uint32_t receiver,
+                                        std::uint32_t waiter) const {
+  const std::uint64_t bytes = scenario_.bytes(posted, sender);
+  if (bytes <= kEagerBytes && waiter != receiver) return {};
+  // A larger one moves only while both ends wait for it.
+  Release release = bytes <= kEagerBytes ? done(posted, sender)
+                                         : std::max(done(call, sender), done(call, receiver));
+  const std::uint32_t from = scenario_.host_of(sender);
+  const std::uint32_t to = scenario_.host_of(receiver);
+  double ns_per_byte = from == to ? kNsPerByteInAHost : scenario_.ns_per_byte;
+  if (const auto& slow = scenario_.slow_host;
+      slow && from != to && slow->first_call <= call && call < slow->end_call) {
+    const auto is_slow = [&](std::uint32_t out, std::uint32_t in) {
+      return (slow->outbound && out == slow->host) || (slow->inbound && in == slow->host);
+    };
+    const Nanos there = is_slow(from, to) ? 1 : 0;
+    const Nanos back = is_slow(to, from) ? 1 : 0;
+    if (is_slow(from, to)) ns_per_byte += slow->ns_per_byte;
+    release.at = release.at + slow->latency_ns * (bytes <= kEagerBytes ? there : 2 * there + back);
+  }
+  release.at = release.at + static_cast<Nanos>(ns_per_byte * static_cast<double>(bytes));
+  return release;
+}
+
 void Execution::leave(std::uint32_t call, std::uint32_t rank, std::optional<Release> awaited) {
   Release release = done(call, rank);
   release.at = release.at + std::max(kShortestCallNs, scenario_.statement(call).call_ns);
@@ -109,7 +136,7 @@ void Execution::run(std::uint32_t call) {
   const auto each_rank = [&](auto awaited) {
     for (std::uint32_t rank = 0; rank < ranks; ++rank) {
       leave(call, rank,
-            awaited((rank + ranks - statement.distance) % ranks,
+            awaited(rank, (rank + ranks - statement.distance) % ranks,
                     (rank + statement.distance) % ranks));
     }
   };
@@ -122,10 +149,17 @@ void Execution::run(std::uint32_t call) {
     case Verb::any:
       return each_rank([](auto...) { return std::nullopt; });
     case Verb::sendrecv:
-      return each_rank([&](std::uint32_t back, auto) { return done(call, back); });
+      return each_rank([&](std::uint32_t rank, std::uint32_t back, std::uint32_t on) {
+        return std::max(delivered(call, call, back, rank, rank),
+                        delivered(call, call, rank, on, rank));
+      });
     case Verb::waitall:
-      return each_rank([&](std::uint32_t back, std::uint32_t on) {
-        return std::max(done(started_, back), done(started_, on));
+      return each_rank([&](std::uint32_t rank, std::uint32_t back, std::uint32_t on) {
+        const auto both_ways = [&](std::uint32_t peer) {
+          return std::max(delivered(started_, call, peer, rank, rank),
+                          delivered(started_, call, rank, peer, rank));
+        };
+        return std::max(both_ways(back), both_ways(on));
       });
     default:
       for (const Part& part : parts_[statement.verb == Verb::split ? 0 : statement.communicator]) {

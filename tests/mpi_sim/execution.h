@@ -62,6 +62,9 @@ class Execution {
     return visits_[std::size_t{rank} * scenario_.calls() + call];
   }
   [[nodiscard]] Release done(std::uint32_t call, std::uint32_t rank) const;
+  // When a message that was posted in `posted` is complete for `waiter`, who waits in `call`.
+  [[nodiscard]] Release delivered(std::uint32_t posted, std::uint32_t call, std::uint32_t sender,
+                                  std::uint32_t receiver, std::uint32_t waiter) const;
   void leave(std::uint32_t call, std::uint32_t rank, std::optional<Release> awaited);
   void run_collective(std::uint32_t call, const Part& part);
   void run(std::uint32_t call);

@@ -27,8 +27,10 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
   [[nodiscard]] const sim::NodeClock& tick_clock() const {
     return job_.options_.cloned_hosts != 0 ? job_.hosts_[0]->clock() : clock();
   }
+  [[nodiscard]] agent::Epoch epoch() const { return policy_.next().epoch; }
   void attach(NodeId rank, timeline::Segment& segment, ScriptedProbe& probe) {
     ranks_.push_back({rank, &segment});
+    if (job_.options_.builds_differ) ranks_.back().program.build = 1 + raw(self_);
     probes_.push_back(&probe);
   }
   void start(agent::AgentConfig config) {
@@ -83,6 +85,7 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     config_.inheritance.names = &names_;
     config_.inheritance.marks = &marks_;
     config_.inheritance.clock = &fixes_;
+    config_.inheritance.totals = &totals_;
     config_.inheritance.log_ends = log_ends_in(sealed_);
     if (!job_.options_.kills.empty())
       shipping_.emplace(job_.run_, self_, sealed_, job_.collectors_);
@@ -161,6 +164,7 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
   MemoryRedoLog names_{at_point_};
   MemoryRedoLog marks_{at_point_};
   MemoryRedoLog fixes_{at_point_};
+  MemoryRedoLog totals_{at_point_};
   MemoryRedoLog sealed_{at_point_};
   SimTime delivery_due_;
   std::optional<Shipping> shipping_;
@@ -200,6 +204,7 @@ Job::Job(const Execution& execution, RecordSink& sink, JobOptions options)
   }
 
   agent::AgentConfig config{.fan_in = placement_.fan_in, .most_backlog = options_.most_backlog};
+  config.most_communicators = options_.most_communicators;
   config.node.layout = std::make_shared<Layout>(run, config.fan_in, agent::agents_among(agent_of));
   config.agent_of = std::make_shared<std::vector<NodeId>>(std::move(agent_of));
   for (; running_ < hosts_.size(); ++running_) {
@@ -222,6 +227,8 @@ bool Job::run_until(SimTime limit) {
   }
   return running_ == 0;
 }
+
+agent::Epoch Job::epoch() const { return hosts_[0]->epoch(); }
 
 Nanos Job::run_time_ns(SimTime time) const {
   return hosts_[0]->clock().local(time) - hosts_[0]->clock().local(kOrigin);

@@ -38,6 +38,8 @@ struct JobOptions {
   std::uint32_t cloned_hosts = 0;
   std::vector<RankEnd> ends;  // In order of time. Each wakes its agent.
   std::uint64_t most_backlog = agent::AgentConfig().most_backlog;
+  std::size_t most_communicators = agent::AgentConfig().most_communicators;
+  bool builds_differ = false;    // Each host has a program file of its own.
   bool spills = false;           // Ranks can keep for a late agent what their rings cannot.
   std::vector<AgentKill> kills;  // In order of time. With any, records take the way of shipping.h.
 };
@@ -60,6 +62,8 @@ class Job {
   [[nodiscard]] const sim::SimulatedHost& host(NodeId agent) const;
   [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
   [[nodiscard]] std::size_t deaths() const { return deaths_; }
+  // The first agent's.
+  [[nodiscard]] agent::Epoch epoch() const;
 
  private:
   class AgentHost;

@@ -24,7 +24,9 @@ class Ledger final : public RecordSink {
   void close(BarrierId barrier, const std::string& failure) override;
   void waiting_for(BarrierId barrier, Generation open, const NodeSet& missing) override;
   void silent(const Silence& /*silence*/) override {}
+  void add_totals(const TotalsWindow& window) override { totals_.push_back(window); }
 
+  [[nodiscard]] const std::vector<TotalsWindow>& totals() const { return totals_; }
   [[nodiscard]] const std::map<BarrierId, Log>& logs() const { return logs_; }
   [[nodiscard]] std::size_t barriers() const { return logs_.size(); }
   [[nodiscard]] const Log& world() const { return logs_.at(BarrierId{hash_name("world")}); }
@@ -35,6 +37,7 @@ class Ledger final : public RecordSink {
   Log& take(BarrierId barrier, Generation generation);
 
   std::map<BarrierId, Log> logs_;
+  std::vector<TotalsWindow> totals_;
   std::uint64_t breaches_ = 0;
 };
 

@@ -42,6 +42,8 @@ struct Statement {
   std::uint32_t distance = 1;      // For a rooted collective, the root's place among the members.
   std::string function{};          // That makes the call, if its name matters.
   Nanos call_ns = 0;               // How long `any` waits.
+  std::optional<std::uint32_t> apart{};  // A rank that makes the call from a function of its own.
+  std::uint64_t bytes = 0;               // Of each message. With none, it takes only `fabric_ns`.
 };
 
 // A call of lastin_step(), at the start of the work before a call or at its end.
@@ -67,6 +69,17 @@ struct Delay {
   bool by_the_probe = false;  // The extra work is lastin's own.
 };
 
+// A host whose messages to or from others are slow, in some calls.
+struct SlowHost {
+  std::uint32_t host = 0;
+  std::uint32_t first_call = 0;
+  std::uint32_t end_call = ~0U;
+  Nanos latency_ns = 0;
+  double ns_per_byte = 0;
+  bool outbound = true;
+  bool inbound = true;
+};
+
 struct Scenario {
   std::uint32_t ranks = 2;
   std::uint32_t ranks_per_host = 1;
@@ -88,6 +101,10 @@ struct Scenario {
   std::map<std::pair<std::uint32_t, std::uint32_t>, Nanos> uneven_ns;  // Or by call and rank.
   std::uint32_t programs = 1;      // Blocks of ranks that make the same calls from other code.
   std::optional<SimTime> sigterm;  // Ends all ranks.
+  double ns_per_byte = 0.1;        // Between healthy hosts.
+  std::optional<SlowHost> slow_host;
+  // In place of the statement's, by call and sender.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint64_t> uneven_bytes;
 
   // Of the agents, whose faults name them by their lowest ranks. Ranks begin at time zero.
   sim::Conditions conditions{.links = {.latency_ns = 10 * kMicro}};
@@ -111,6 +128,10 @@ struct Scenario {
   }
   [[nodiscard]] const Statement& statement(std::uint32_t call) const {
     return call < prologue.size() ? prologue[call] : step[site_of(call) - prologue.size()];
+  }
+  [[nodiscard]] std::uint64_t bytes(std::uint32_t call, std::uint32_t sender) const {
+    const auto uneven = uneven_bytes.find({call, sender});
+    return uneven != uneven_bytes.end() ? uneven->second : statement(call).bytes;
   }
 };
 

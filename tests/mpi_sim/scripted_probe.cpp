@@ -38,7 +38,8 @@ ScriptedProbe::ScriptedProbe(const Execution& execution, std::uint32_t rank, con
     note.text(kCalls.at(raw(statements[site].verb)));
     note.text("");
     note.fixed(std::uint16_t{0});
-    note.text(function_of(site) + statements[site].function);
+    note.text(function_of(site) + statements[site].function +
+              (statements[site].apart == rank ? "_apart" : ""));
     const std::uint32_t program = rank * scenario.programs / scenario.ranks;
     note.text(program == 0 ? "model.f90" : "model" + std::to_string(program) + ".f90");
     note.fixed(site + 1);
@@ -140,7 +141,11 @@ void ScriptedProbe::enter() {
   if (statement.verb == Verb::wait || statement.verb == Verb::waitall) return lane_.enter(op(), {});
   plan(statement);
   lane_.enter(op(), posts_.front());
-  for (const Post& post : std::span(posts_).subspan(1)) lane_.post(post);
+  for (const Post& post : std::span(posts_).subspan(1)) {
+    lane_.post(post);
+    if (post.action == Action::send)
+      lane_.sent(timeline::size_class(execution_.scenario().bytes(call_, rank_)));
+  }
   if (statement.verb == Verb::free) release(statement.communicator);
   if (statement.verb == Verb::allreduce || statement.verb == Verb::iallreduce) {
     segment_.arrivals.push(lane_.arrival(slot_of(statement.communicator),

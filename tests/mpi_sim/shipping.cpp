@@ -23,7 +23,9 @@ Reply Collectors::take(Slot slot, const Write& write) {
       if (entry.first == end) {
         end = held.emplace_back(entry).end();
         if (has_records) pass_on(log.id.barrier, entry);
-        if (entry.kind == EntryKind::totals) sink_.add_facts(log.info.name, entry.bytes);
+        if (entry.kind != EntryKind::totals) continue;
+        log.holds_totals() ? sink_.add_totals(decode_totals(entry.bytes))
+                           : sink_.add_facts(log.info.name, entry.bytes);
       } else if (std::ranges::count(held, entry) == 0) {
         throw std::logic_error("an entry of " + log.info.name +
                                " has two versions, or follows a gap");

@@ -45,6 +45,7 @@ class Shipping final : public RecordSink {
   void close(BarrierId barrier, const std::string& failure) override {
     writer_.close(barrier, failure);
   }
+  void add_totals(const TotalsWindow& window) override { writer_.add_totals(window); }
   void add_facts(const std::string& log, const std::string& piece) override {
     writer_.add_piece(log, piece);
   }

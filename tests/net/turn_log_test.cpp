@@ -69,5 +69,18 @@ TEST(TurnLog, ShowsWhenAndWhereAThreadWasAwake) {
   std::thread(take_two_turns, std::cref(*log)).join();
 }
 
+TEST(TurnLog, AsksNothingAboutAThreadThatWasNeverStarted) {
+  const auto threads_asked_about = [] {
+    TurnLog::publish();
+    TurnLog::take_over();
+    int asked = 0;
+    const auto ask = [&](pid_t /*thread*/) { return ++asked, TurnLog::ThreadNow{}; };
+    std::vector<Turn> turns;
+    TurnLog::of(getpid())->find(0, Turn::kUnfinished, ask, turns);
+    return asked;
+  };
+  EXPECT_EXIT(_exit(threads_asked_about()), testing::ExitedWithCode(1), "");
+}
+
 }  // namespace
 }  // namespace lastin

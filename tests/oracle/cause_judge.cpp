@@ -48,7 +48,7 @@ Nanos charged_before_ns(const Cause& cause, const ListedRuns& runs, std::span<co
     record.each_cause([&](const Cause& old) {
       if (old.kind != CauseKind::op || old.op != cause.op) return;
       const ListedRuns old_runs(old, record, history);
-      if (old.node != cause.node || old_runs.has_hog)
+      if (old.node != cause.node || old_runs.has_hog || runs.has_hog)
         sum_ns += std::min(runs.overlap_ns(old_runs), old_runs.excess_ns);
     });
   }

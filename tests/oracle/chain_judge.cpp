@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "oracle/cause_judge.h"
+#include "record/columns.h"
 
 namespace lastin::oracle {
 namespace {
@@ -20,6 +21,15 @@ bool same_run(const Link& a, const Link& b) { return a.node == b.node && a.op_id
 
 void ChainJudge::judge(std::uint32_t barrier, const Record& record, std::span<const Record> earlier,
                        Complaints& complaints) const {
+  if (is_ordinary(record)) {
+    const auto check = [&](NodeId node, const Label& op) {
+      const Run* arrival = history_.arrival(barrier, raw(record.generation), raw(node));
+      if (workload_.ops[arrival->op].name != op.name())
+        complaints.push_back(fmt::format("node {} did not arrive from {}", raw(node), op.name()));
+    };
+    check(record.ready_last, record.chains[0].links[0].op);
+    return check(record.waited_on.value().node, record.waited_on.value().op);
+  }
   for (const Chain& chain : record.chains) {
     const std::string wrong = judge_chain(barrier, record, chain);
     if (!wrong.empty()) complaints.push_back(wrong);
@@ -52,18 +62,30 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
                                     const Chain& chain) const {
   if (chain.links.empty()) return "a chain is empty";
   const Run* previous = nullptr;
+  bool displaced = false;  // The link before stands for `previous` and the ops after it.
   for (std::size_t index = 0; index < chain.links.size(); ++index) {
     const Link& link = chain.links[index];
     const auto wrong = [&](std::string_view what) {
       return fmt::format("link {} ({} on node {}, op {}): {}", index, link.op.name(),
                          raw(link.node), raw(link.op_id), what);
     };
+    // A fold lists a slow message or relay as a link with no op.
+    if (index > 0 && link.delayed_by == DelayedBy::folded && link.op.name() == "(wait)" &&
+        !link.stalls.empty())
+      continue;
     const Run* run = history_.find(link.node, link.op_id);
     // A hog's link has the number of the op that it kept waiting. In a fold that may be left out.
     if (run != nullptr && link.unusual && link.typical_ns == 0 && workload_.workers > 1 &&
         took_a_worker(link, *run)) {
       if (index == 0 || (chain.links[index - 1].delayed_by != DelayedBy::folded && run != previous))
         return wrong("is out of place");
+      continue;
+    }
+    if (run != nullptr && run == previous && link.typical_ns == 0) {
+      const Link& next = chain.links[std::min(index + 1, chain.links.size() - 1)];
+      previous = first_displaced(link, *run, history_.find(next.node, next.op_id));
+      if (previous == nullptr) return wrong("kept no worker for that long");
+      displaced = true;
       continue;
     }
     if (run == nullptr || workload_.ops[run->op].name != link.op.name()) return wrong("never ran");
@@ -75,7 +97,8 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
     }
     if (index != 0) {
       Link released = chain.links[index - 1];
-      if (index > 1 && same_run(released, chain.links[index - 2])) {
+      if (!std::exchange(displaced, false) && index > 1 &&
+          same_run(released, chain.links[index - 2])) {
         released.wait_ns += released.duration_ns + chain.links[index - 2].wait_ns;
       }
       const std::string release = judge_release(released, *previous, *run);
@@ -86,8 +109,36 @@ std::string ChainJudge::judge_chain(std::uint32_t barrier, const Record& record,
   return judge_end(barrier, record, chain, *previous);
 }
 
-// Whether a run of the link's op held a worker for at least the link's time while `queued` was
-// waiting for one.
+// The link of an occasional op beside the path takes the place of the last ops before `queued`.
+// This is the first of those, if the link's op held a worker for half as long or more by then.
+const Run* ChainJudge::first_displaced(const Link& link, const Run& queued, const Run* next) const {
+  const auto op = std::ranges::find(workload_.ops, link.op.name(), &WorkloadOp::name);
+  if (op == workload_.ops.end() || workload_.workers == 1) return nullptr;
+  const Run* first = nullptr;
+  Nanos busy_from_ns = queued.begin_ns;
+  for (std::uint64_t id = raw(link.op_id) - 1; const Run* run = history_.find(link.node, OpId{id});
+       --id) {
+    if (run->end_ns < busy_from_ns) break;
+    busy_from_ns = std::min(busy_from_ns, run->begin_ns);
+    if (!measured_as(queued.begin_ns - run->begin_ns, link.duration_ns)) continue;
+    // Another worker may have begun one at nearly the same time.
+    const bool follows_next = link.delayed_by == DelayedBy::worker
+                                  ? next != nullptr && next->end_ns == run->begin_ns
+                                  : std::ranges::count(history_.inputs(*run), next) > 0;
+    if (first == nullptr || follows_next) first = run;
+  }
+  const auto index = static_cast<std::uint32_t>(op - workload_.ops.begin());
+  for (std::uint64_t step = 0; const Run* hog = history_.find(queued.node, index, step);
+       step += op->every) {
+    const Nanos held_ns =
+        std::min(hog->end_ns, queued.begin_ns) - std::max(hog->begin_ns, busy_from_ns);
+    if (2 * held_ns >= link.duration_ns) return first;
+  }
+  return nullptr;
+}
+
+// Whether an overdue run of the link's op held a worker for at least the link's time while `queued`
+// was waiting for one.
 bool ChainJudge::took_a_worker(const Link& link, const Run& queued) const {
   const auto op = std::ranges::find(workload_.ops, link.op.name(), &WorkloadOp::name);
   if (op == workload_.ops.end()) return false;
@@ -98,7 +149,9 @@ bool ChainJudge::took_a_worker(const Link& link, const Run& queued) const {
        step += op->every) {
     const Nanos held_ns =
         std::min(run->end_ns, queued.begin_ns) - std::max(run->begin_ns, ready_ns);
-    if (held_ns <= 0 || link.duration_ns <= 0) continue;
+    if (held_ns <= 0 || link.duration_ns <= 0 ||
+        run->length_ns() <= op->duration_ns + op->jitter_ns)
+      continue;
     if (held_ns >= link.duration_ns || measured_as(held_ns, link.duration_ns)) return true;
   }
   return false;
@@ -169,6 +222,12 @@ std::string ChainJudge::judge_end(std::uint32_t barrier, const Record& record, c
   }
   if (last.delayed_by == DelayedBy::start && run.step == 0) return "";
   if (last.delayed_by == DelayedBy::barrier && crossed(last, run) == barrier) return "";
+  // An op that arrives this far ahead waits for a trigger, as the manual says.
+  constexpr std::uint64_t kMostAhead = 4'096;
+  if (last.crossed && last.crossed->barrier.name() == workload_.barriers[barrier].name &&
+      raw(last.crossed->generation) + kMostAhead <= run.step) {
+    return "";
+  }
   return fmt::format("a chain breaks off after {} links", chain.links.size());
 }
 

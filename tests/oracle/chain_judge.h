@@ -28,6 +28,8 @@ class ChainJudge {
   [[nodiscard]] std::string judge_release(const Link& link, const Run& run, const Run& next) const;
   [[nodiscard]] std::string judge_end(std::uint32_t barrier, const Record& record,
                                       const Chain& chain, const Run& run) const;
+  [[nodiscard]] const Run* first_displaced(const Link& link, const Run& queued,
+                                           const Run* next) const;
   [[nodiscard]] bool took_a_worker(const Link& link, const Run& queued) const;
   [[nodiscard]] bool held_back(const Run& sender, const Run& receiver) const;
   // The index of the barrier that the link crosses, if `run` truly waits for that generation.

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "record/columns.h"
+
 namespace lastin::oracle {
 namespace {
 
@@ -93,6 +95,7 @@ void Trial::judge_log(std::uint32_t barrier, Findings& findings) const {
     judge_intervals(barrier, record, complaints, findings);
     judge_waited_on(barrier, record, complaints);
     ++findings.generations;
+    findings.unwalked += is_ordinary(record) ? 1 : 0;
     findings.arrivals += size_of(described.members);
     findings.alone += record.ties.empty() ? 1 : 0;
     for (const Chain& chain : record.chains) findings.links += chain.links.size();

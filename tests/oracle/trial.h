@@ -23,7 +23,8 @@ struct Findings {
   std::uint64_t arrivals = 0;
   std::uint64_t intervals = 0;  // Ready times whose bounds were held against the true time.
   std::uint64_t links = 0;
-  std::uint64_t alone = 0;  // Generations with one node in `ready_last`.
+  std::uint64_t alone = 0;     // Generations with one node in `ready_last`.
+  std::uint64_t unwalked = 0;  // Those whose paths were not followed.
 };
 
 // One line, for a failed test to show.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "query/components.h"
+#include "query/simulated_store.h"
 #include "query/slack.h"
 #include "query/words.h"
 
@@ -36,6 +38,25 @@ TEST(FindComponents, TakesRowsAndColumnsForOneModel) {
                                         {"row.rank2", ranks_of({2, 3}), 900},
                                         {"column.rank0", ranks_of({0, 2}), 100}}),
               ElementsAre("ranks0-3=0-3"));
+}
+
+TEST(FindComponents, JoinsRowsByTheirHalosButNotByMessagesAroundTheLoop) {
+  using mpi_sim::Verb;
+  for (const bool in_loop : {true, false}) {
+    mpi_sim::Scenario scenario{
+        .ranks = 6,
+        .ranks_per_host = 4,
+        .splits = {{3}},
+        .prologue = {{Verb::split, kMicro, 1}},
+        .step = {{Verb::allreduce, 20 * kMilli, 1}, {Verb::sendrecv, kMicro, 0, 2}}};
+    scenario.order.assign(10, 1);
+    for (std::uint32_t call = 0; call < 80; ++call)
+      scenario.order.push_back(in_loop ? call % 2 : 0);
+    scenario.order.insert(scenario.order.end(), 100, 1);
+    SimulatedStore store;
+    Reader& reader = store.record(mpi_sim::Execution(scenario));
+    EXPECT_EQ(components_of(reader, reader.find_run("").info).size(), in_loop ? 1U : 3U);
+  }
 }
 
 TEST(FindComponents, KeepsRanksThatOnlySendHalosWithTheirModel) {
@@ -91,6 +112,14 @@ TEST(ComponentGains, LeaveTheTimeOfACouplerThatAllWaitFor) {
   const std::vector<ComponentLoad> loads{
       {8, 8, {0, 0, 2}}, {5, 5, {3, 0, 2}}, {2, 2, {8, 0, 0}, true}};
   EXPECT_THAT(component_gains_ns(loads, 10), ElementsAre(3, 0, 2));
+}
+
+// Ten batches, each of which the model makes in 10 and the server writes in 8.
+TEST(RankGains, LeaveAServersWaitForItsFirstBatch) {
+  const ComponentLoad model{100, 100};
+  const ComponentLoad server{72, 72};
+  EXPECT_EQ(gain_beside_server_ns(10, model, server, 10, 100), 10);
+  EXPECT_EQ(gain_beside_server_ns(40, model, server, 10, 100), 100 - (6 + 9 * 8));
 }
 
 TEST(CutNames, KeepTheModelsOwnRoutine) {

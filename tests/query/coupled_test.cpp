@@ -159,6 +159,26 @@ TEST(CoupledJob, HasAllItsRanksInTheProfile) {
   for (const Json& row : ranks.items) EXPECT_NE(row["pattern"], "drift");
 }
 
+TEST(CoupledJob, ChargesAModelOfOneRankOnlyForItsDelay) {
+  for (const std::uint64_t seed : {3, 5}) {
+    for (const Nanos delay_ns : {Nanos{0}, 200 * kMilli}) {
+      mpi_sim::Scenario scenario =
+          CoupledModel{.ranks = 3, .work_ns = {10 * kMilli, 50 * kMilli}, .seed = seed}.scenario();
+      scenario.uneven_ns.at({1 + 6 * scenario.step.size(), 2}) += delay_ns;
+      SimulatedStore store;
+      Reader& reader = store.record(Execution(scenario));
+      for (const std::string_view name : {"ranks0-1", "rank2"}) {
+        const Source steps = open_component(reader, "", name);
+        double lost_ns = 0;
+        for (const Json& row : top({&steps, 1}, {.by = By::node}).items) {
+          if (row["node"] == 2) lost_ns = row["lost_ns"];
+        }
+        EXPECT_NEAR(lost_ns, static_cast<double>(delay_ns), 10e6) << name << ", seed " << seed;
+      }
+    }
+  }
+}
+
 TEST(CoupledJob, NamesTheComponentWhoseRanksWereAllSlow) {
   mpi_sim::Scenario scenario =
       CoupledModel{.work_ns = {20 * kMilli, 20 * kMilli}, .seed = 3}.scenario();
@@ -189,6 +209,53 @@ TEST(CoupledJob, GivesASlowRankNoPartOfAnothersLongDelay) {
     gains_ns[row["node"].get<int>()] = row["gain_ns"];
   EXPECT_LT(gains_ns[0], 80e6);
   EXPECT_NEAR(gains_ns[1], 1e9, 0.1e9);
+}
+
+// Rank 0 comes to its model's sum from another call than rank 1 does, as a root that couples does.
+TEST(CoupledJob, HoldsARootAgainstTheRestOfItsModel) {
+  const auto lost_and_gain_ns = [](const CoupledModel& model) {
+    mpi_sim::Scenario scenario = model.scenario();
+    scenario.step.back().distance = 1;
+    scenario.step.back().apart = 0;
+    SimulatedStore store;
+    const Source steps = open_component(store.record(Execution(scenario)), "", "ranks0-1");
+    for (const Json& row : top({&steps, 1}, {.by = By::node}).items) {
+      if (row["node"] == 0) return std::pair<double, double>(row["lost_ns"], row["gain_ns"]);
+    }
+    return std::pair(0.0, 0.0);
+  };
+  CoupledModel model{.ranks = 4, .work_ns = {20 * kMilli, 50 * kMilli}, .seed = 3};
+  EXPECT_LT(lost_and_gain_ns(model).first, 10e6);
+  model.work_ns = {40 * kMilli, 20 * kMilli};
+  model.slowness = 0.25;
+  EXPECT_NEAR(lost_and_gain_ns(model).second, 1e9, 0.1e9);
+}
+
+// Ranks 0 and 1 hand their data to rank 2 in every step, and go on while it writes.
+TEST(CoupledJob, TakesAServersWaitForItsFirstDataForNoSlack) {
+  const auto scenario = [](Nanos slowness_ns) {
+    mpi_sim::Scenario made{
+        .ranks = 3,
+        .ranks_per_host = 3,
+        .splits = {{2}},
+        .prologue = {{Verb::split, kMicro, 1}},
+        .step = {{Verb::allreduce, 10 * kMicro}, {Verb::allreduce, 10 * kMicro, 1}},
+        .steps = 30,
+        .programs = 2};
+    for (std::uint32_t call = 1; call < made.calls(); call += 2) {
+      made.uneven_ns[{call, 0}] = 100 * kMilli;
+      made.uneven_ns[{call, 1}] = 100 * kMilli + slowness_ns;
+      made.uneven_ns[{call, 2}] = call > 1 ? 145 * kMilli : 0;
+    }
+    return made;
+  };
+  const Execution before(scenario(50 * kMilli));
+  const auto gained_ns = static_cast<double>(before.end() - Execution(scenario(0)).end());
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(before), "", "");
+  const Json worst = top({&steps, 1}, {.by = By::node}).items.at(0);
+  EXPECT_EQ(worst["node"], 1);
+  EXPECT_NEAR(worst["gain_ns"], gained_ns, gained_ns / 5);
 }
 
 // Three pairs of ranks, which run the same code and have a communicator each.
@@ -253,6 +320,42 @@ TEST(RankTimes, LeaveOutTheWaitsOfTheSetUp) {
   const std::vector<Json> rows = profile(steps, By::node, {}).items;
   EXPECT_NEAR(rows.at(0)["work_ns"], rows.at(1)["work_ns"], 20e6);
   EXPECT_LT(rows[1]["wait_ns"], 20e6);
+}
+
+TEST(RankTimes, LeaveOutTheWaitsBeforeAndAfterTheSteps) {
+  mpi_sim::Scenario scenario{.step = {{Verb::allreduce, 20 * kMilli}, {Verb::sendrecv, kMilli}},
+                             .jitter = 0};
+  scenario.order.assign(153, 0);
+  scenario.order.push_back(1);
+  scenario.uneven_ns[{1, 0}] = scenario.uneven_ns[{153, 0}] = 300 * kMilli;
+  for (std::uint32_t step = 1; step <= 150; ++step) scenario.marks.insert({2 + step, {step}});
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(Execution(scenario)), "", "");
+  const auto elapsed_ns =
+      static_cast<double>(period_of(steps, resolve(steps, {}).settled).length_ns());
+  for (const Json& row : profile(steps, By::node, {}).items) {
+    EXPECT_NEAR(row["work_ns"], elapsed_ns, 20e6);
+    EXPECT_LT(row["wait_ns"], 20e6);
+  }
+}
+
+TEST(RankTimes, KeepTheFirstStepsWaitForAnothersSetUp) {
+  mpi_sim::Scenario scenario{
+      .ranks = 4,
+      .ranks_per_host = 4,
+      .splits = {{2}},
+      .prologue = {{Verb::split, 400 * kMilli, 1}, {Verb::allreduce, kMicro, 1}},
+      .step = {{Verb::sendrecv, 10 * kMicro, 0, 2}, {Verb::allreduce, 20 * kMilli, 1}},
+      .steps = 150,
+      .jitter = 0,
+      .programs = 2};
+  scenario.uneven_ns[{2, 2}] = scenario.uneven_ns[{2, 3}] = 200 * kMilli;
+  for (std::uint32_t step = 1; step <= scenario.steps; ++step)
+    scenario.marks.insert({2 * step, {step, false, 0}});
+  SimulatedStore store;
+  const Source steps = open_component(store.record(Execution(scenario)), "", "ranks0-1");
+  const Json row = profile(steps, By::node, {}, NodeSet::of_range({}, {})).items.at(0);
+  EXPECT_NEAR(row["wait_ns"], 200e6, 20e6);
 }
 
 TEST(LongerSolves, AreChargedAfterTheyHaveBecomeUsual) {

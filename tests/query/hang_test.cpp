@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "mpi_sim/job.h"
+#include "query/run_watch.h"
 #include "query/wait_graph.h"
+#include "support/seeds.h"
 
 namespace lastin::mpi_sim {
 namespace {
@@ -125,6 +127,79 @@ TEST(Hang, CostsNoAgentMoreInALargerJob) {
   EXPECT_LT(large_piece, small_piece + 16);
 }
 
+// Each half of the job has a loop of its own, for four seconds.
+Scenario two_components(bool strided) {
+  return {.ranks = 8,
+          .ranks_per_host = 2,
+          .fan_in = 2,
+          .splits = {{2, strided}},
+          .prologue = {{Verb::split, kMilli, 1}},
+          .step = {{Verb::allreduce, 20 * kMilli, 1}},
+          .steps = 200};
+}
+
+TEST(Hang, OfOneComponentIsToldWhileAnotherGoesOn) {
+  for (const bool strided : {false, true}) {
+    Scenario scenario = two_components(strided);
+    scenario.delays = {{3, 5, DelayKind::extra_work, 3 * kSecond}};
+    WatchedJob watched(scenario);
+    const query::WaitEnds ends = watched.ends_at(1'500 * kMilli);
+    EXPECT_TRUE(ends.stuck);
+    EXPECT_EQ(ends.holders.to_string(), "5");
+    EXPECT_EQ(ends.still.to_string(), strided ? "1,3,5,7" : "4-7");
+    EXPECT_TRUE(watched.at(3'400 * kMilli).empty());
+  }
+}
+
+TEST(Hang, IsNoWaitThatAComponentHasInEveryStep) {
+  Scenario scenario = two_components(true);
+  scenario.steps = 500;
+  for (std::uint32_t call = 2; call < 7; ++call) scenario.uneven_ns[{call, 5}] = 2 * kSecond;
+  WatchedJob watched(scenario);
+  EXPECT_TRUE(watched.at(4'500 * kMilli).empty());
+  const std::size_t while_new = watched.log.pieces.size();
+  ASSERT_TRUE(watched.job.finish());
+  EXPECT_EQ(watched.log.pieces.size(), while_new);
+}
+
+// In every other one, the parts of its first split never meet again.
+Scenario generated_job(std::uint64_t seed) {
+  Scenario scenario = random_scenario(seed, 4 + seed * 7 % 13, 0, Weather::calm);
+  if (seed % 2 == 0) return scenario;
+  scenario.splits = {{2, seed % 4 == 1}};
+  scenario.prologue = {{Verb::split, kMilli, 1}};
+  std::erase_if(scenario.step, [](const Statement& one) { return one.verb > Verb::bcast; });
+  for (Statement& statement : scenario.step) statement.communicator = 1;
+  scenario.step.back().work_ns = 100 * kMilli;
+  scenario.delays.clear();
+  return scenario;
+}
+
+TEST(Hang, IsNamedWithinTwoSecondsInGeneratedJobs) {
+  for (std::uint64_t seed = 0; seed < 2 * seed_count(100); ++seed) {
+    Scenario scenario = generated_job(seed);
+    sim::Random random(seed);
+    const Delay hang{static_cast<std::uint32_t>(random.up_to(scenario.calls() / 3)),
+                     static_cast<std::uint32_t>(random.up_to(scenario.ranks - 1)),
+                     DelayKind::extra_work, 60 * kSecond};
+    std::erase_if(scenario.delays, [&](const Delay& one) { return one.call >= hang.call; });
+    scenario.delays.push_back(hang);
+    WatchedJob watched(scenario);
+    const query::WaitEnds ends =
+        watched.ends_at(watched.execution.span(hang).from.ns + 2 * kSecond);
+    EXPECT_EQ(ends.holders.to_string() + ends.cycle.to_string(), std::to_string(hang.rank))
+        << "seed " << seed << ", call " << hang.call << ": " << describe(scenario);
+  }
+}
+
+TEST(Hang, IsNeverToldOfGeneratedJobsThatAreHealthy) {
+  for (std::uint64_t seed = 0; seed < 2 * seed_count(25); ++seed) {
+    WatchedJob watched(generated_job(seed));
+    ASSERT_TRUE(watched.job.finish());
+    EXPECT_TRUE(watched.log.pieces.empty()) << "seed " << seed;
+  }
+}
+
 NodeSet from_to(std::uint32_t first, std::uint32_t last) {
   return NodeSet::of_range(NodeId{first}, NodeId{last});
 }
@@ -150,6 +225,60 @@ TEST(WaitGraph, ACycleOfUnsureWaitsCountsOnlyIfAllRanksWait) {
   EXPECT_TRUE(query::follow_waits(stall, 4).cycle.empty());
   stall.waits[{WaitKind::collective, 7, from_to(0, 3)}] = from_to(3, 3);
   EXPECT_EQ(query::follow_waits(stall, 4).cycle.to_string(), "1-2");
+}
+
+TEST(WaitGraph, AWaitThatARankWhichGoesOnCanEndIsNoHang) {
+  JobStall stall{.partial = true};
+  stall.places[{JobStall::Doing::in_call}] = from_to(0, 0);
+  stall.places[{JobStall::Doing::blocked}] = from_to(1, 1);
+  for (const WaitKind kind : {WaitKind::any, WaitKind::collective}) {
+    stall.waits = {{{kind, 0, from_to(0, 2)}, from_to(0, 0)}};
+    EXPECT_FALSE(query::follow_waits(stall, 3).stuck);
+    stall.waits = {{{kind, 0, from_to(0, 1)}, from_to(0, 0)}};
+    EXPECT_EQ(query::follow_waits(stall, 3).holders.to_string(), "1");
+  }
+  stall.waits = {{{WaitKind::peer, 2}, from_to(0, 0)}};
+  EXPECT_FALSE(query::follow_waits(stall, 3).stuck);
+  EXPECT_EQ(decode_job_stall(encode_job_stall(stall), 3), stall);
+}
+
+// Ranks 0 and 1 have sent to rank 2 and entered a barrier. Rank 3 waits for its broadcast.
+TEST(WaitGraph, ARankIsInNoDeadlockUntilItHasPolledAgain) {
+  for (const Nanos polled_ns : {9 * kSecond, 11 * kSecond}) {
+    JobStall stall{.since_ns = 10 * kSecond};
+    stall.places[{JobStall::Doing::in_call}] = from_to(0, 3).without(from_to(2, 2));
+    stall.places[{JobStall::Doing::polling}] = from_to(2, 2);
+    stall.waits = {{{WaitKind::collective, 1, from_to(0, 3)}, from_to(0, 1)},
+                   {{WaitKind::collective, 2, from_to(2, 3)}, from_to(3, 3)},
+                   {{WaitKind::any, 0, from_to(0, 3)}, from_to(2, 2)},
+                   {{WaitKind::any, polled_ns, from_to(0, 3)}, from_to(2, 2)}};
+    const query::WaitEnds ends = query::follow_waits(stall, 4);
+    EXPECT_EQ(ends.holders.to_string(), polled_ns < stall.since_ns ? "2" : "");
+    EXPECT_EQ(ends.cycle.to_string(), polled_ns < stall.since_ns ? "" : "0-3");
+  }
+}
+
+TEST(WaitGraph, APartThatWaitsOutsideMpiMayBeIdleWhileOthersGoOn) {
+  for (const JobStall::Doing doing : {JobStall::Doing::blocked, JobStall::Doing::stopped}) {
+    JobStall stall{.partial = true};
+    stall.places[{JobStall::Doing::in_call}] = from_to(0, 0);
+    stall.places[{doing}] = from_to(1, 1);
+    stall.waits[{WaitKind::peer, 1}] = from_to(0, 0);
+    EXPECT_EQ(query::follow_waits(stall, 3).may_be_idle, doing == JobStall::Doing::blocked);
+    EXPECT_FALSE(query::follow_waits(stall, 2).may_be_idle);
+  }
+}
+
+TEST(HangNews, ASecondCulpritIsToldOnceWhileTheFirstHangLasts) {
+  query::HangNews news(4 * kSecond);
+  std::vector<int> told;
+  for (int second = 1; second < 30; ++second) {
+    // Rank 1 stops at second 10, and a rank that only waits at 20.
+    const int since = (second - 1) / 10 * 10;
+    if (news.is_news(since * kSecond, (second - since) * kSecond, from_to(since == 0 ? 2 : 1, 2)))
+      told.push_back(second);
+  }
+  EXPECT_THAT(told, testing::ElementsAre(4, 14));
 }
 
 TEST(WaitGraph, AnIrregularMeshIsBoundedAndKeepsItsHolder) {

@@ -24,8 +24,16 @@ class SimulatedStore {
     reader_.reset();
     const std::uint32_t ranks = execution.scenario().ranks;
     ++runs_;
-    const RunInfo run{
-        RunId{runs_}, name, runs_, ranks, {{"h", NodeSet::of_range({}, NodeId{ranks - 1})}}, true};
+    RunInfo run{RunId{runs_}, name, runs_, ranks, {{"h", NodeSet::of_range({}, NodeId{ranks - 1})}},
+                true};
+    if (const mpi_sim::Scenario& scenario = execution.scenario(); scenario.slow_host) {
+      run.hosts.assign(scenario.hosts(), {});
+      for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+        HostInfo& host = run.hosts[scenario.host_of(rank)];
+        host.name = "h" + std::to_string(scenario.host_of(rank));
+        host.nodes.add(NodeId{rank});
+      }
+    }
     {
       Recording recording({folder_}, std::filesystem::path(FILL_SOLVER).replace_filename("lastin"));
       recording.begin(run);

@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <sstream>
+#include <thread>
 
 #include "agent/facts/fact_recorder.h"
 #include "query/catalog.h"
@@ -133,6 +134,16 @@ class StepNumbers : public testing::Test {
       marked_from > 0 ? marked_step(marked_from + n, work) : work();
     }
   }
+  void link_marks() { recorder_.may_mark(NodeId{1}); }
+  // While the run goes on.
+  Source main_steps_so_far() {
+    save_facts(true);
+    reader = open_store({folder_});
+    for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+      const auto run = std::make_shared<const RunInfo>(reader->find_run("").info);
+      if (std::optional<Source> steps = find_steps(*reader, run)) return *steps;
+    }
+  }
   void end() {
     call("main:20 > MPI_Barrier", kMilli);
     save_facts(true);
@@ -253,6 +264,30 @@ TEST_F(StepNumbers, AShortLoopAfterTheSetUpIsNamedAtTheEnd) {
   std::string lines;
   write_run_summary(*reader, "", "", [&](std::string_view text) { lines += text; });
   EXPECT_NE(lines.find("lastin: a later loop, of 20 steps"), std::string::npos) << lines;
+}
+
+TEST_F(StepNumbers, MarksAreTheStepsHoweverLongTheSetUpLasts) {
+  link_marks();
+  turn(kSetUp, 1'500, 200 * kMilli);
+  ASSERT_EQ(main_steps_so_far().barrier(), "step@main:4");
+  EXPECT_THROW(recorded(), NoStepsYet);
+  const Record shown = why(recorded("step@main:4"), Generation{7}).record;
+  run_steps(1, 100, 1000);
+  end();
+  EXPECT_EQ(open_main_barrier(*reader, "", "").barrier(), "step");
+  EXPECT_EQ(first_of(recorded(), 1001), firsts[1]);
+  EXPECT_EQ(recorded().progress().saved, 100U);
+  EXPECT_EQ(why(recorded("step@main:4"), Generation{7}).record, shown);
+}
+
+TEST_F(StepNumbers, AProgramWhoseMarksAreSwitchedOffHasItsLoopUnderBothNames) {
+  link_marks();
+  run_steps(1, 100);
+  ASSERT_EQ(main_steps_so_far().barrier(), "step@main:8");
+  EXPECT_EQ(runs(*reader, "").items.at(0)["loops"], Json({"step@main:8"}));
+  end();
+  for (const char* name : {"step", "step@main:8"})
+    EXPECT_EQ(first_of(recorded(name), 70), firsts[70]);
 }
 
 TEST_F(StepNumbers, MarksNumberTheLoopAfterASetUp) {

@@ -32,7 +32,9 @@ TEST(Facts, ReadAsTheyWereWritten) {
       .calls = {"main:4 > MPI_Allreduce"},
       .counts = {{"world", Generation{5}, Generation{90}, kSecond, {{7, 80}, {9, 5}}}},
       .made = {{"world.dup0", "main:2 > MPI_Comm_dup", true}},
-      .markers = {{NodeSet::of_range(NodeId{3}, NodeId{3}), all}}};
+      .markers = {{NodeSet::of_range(NodeId{3}, NodeId{3}), all}},
+      .may_mark = all,
+      .exchanges = {{NodeId{2}, all, kMilli}}};
   EXPECT_EQ(decode_facts(encode_facts(facts)), facts);
   expect_refused_or_read(encode_facts(facts), decode_facts);
 }

@@ -1,3 +1,2 @@
-lastin_test(serve lastin_serve)
+lastin_test(serve lastin_serve RUNS fill_solver lastin_cli)
 target_compile_definitions(serve_test PRIVATE FILL_SOLVER="$<TARGET_FILE:fill_solver>")
-add_dependencies(serve_test fill_solver lastin_cli)

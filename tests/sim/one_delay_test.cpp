@@ -85,11 +85,13 @@ Truth truth_of(const Injected& injected, const History& history) {
 }
 
 // An op that runs now and then on some nodes is a cause with or without the delay.
-bool is_ordinary_run(const Cause& cause, const Trial& trial) {
+bool is_ordinary_run(const Cause& cause, const Injected& injected, const Trial& trial) {
   const Run* run = trial.history().find(cause.node, cause.op_id);
   if (cause.kind != CauseKind::op || cause.typical_ns != 0 || run == nullptr) return false;
   const WorkloadOp& op = trial.workload().ops[run->op];
-  return op.name == cause.op.name() && run->length_ns() <= op.duration_ns + op.jitter_ns;
+  // Beside the path it has the number of the op that queued, and the oracle checks its worker.
+  if (op.name != cause.op.name()) return cause.op.name() != trial.workload().ops[injected.op].name;
+  return run->length_ns() <= op.duration_ns + op.jitter_ns;
 }
 
 void judge_barrier(const std::string& barrier, const Injected& injected, const Trial& trial,
@@ -109,7 +111,7 @@ void judge_barrier(const std::string& barrier, const Injected& injected, const T
     held_up_ns = std::max(held_up_ns, later_ns);
     sped_up_ns = std::max(sped_up_ns, -later_ns);
     record.each_cause([&](const Cause& cause) {
-      if (is_ordinary_run(cause, trial)) return;
+      if (is_ordinary_run(cause, injected, trial)) return;
       const bool own = cause.kind == CauseKind::op && holds(injected.nodes, raw(cause.node)) &&
                        cause.op.name() == trial.workload().ops[injected.op].name;
       if (own) charged_ns += cause.excess_ns();
@@ -252,6 +254,12 @@ INSTANTIATE_TEST_SUITE_P(OneFirst, OneDelay, testing::Values(2'649, 2'704));
 // Two nodes have it at one time, too few for a delay of all, and two generations' paths meet one
 // each.
 INSTANTIATE_TEST_SUITE_P(SideBySide, OneDelay, testing::Values(244, 665, 1'774, 2'147, 2'880));
+// A hog holds up only ops that have time to spare.
+INSTANTIATE_TEST_SUITE_P(IdleHog, OneDelay, testing::Values(1'950, 2'133, 2'303));
+// A run is charged whole, and a later path passes ops that it kept from a worker.
+INSTANTIATE_TEST_SUITE_P(RunThenHog, OneDelay, testing::Values(470, 1'664, 2'195));
+// An absorbed delay's path has other work than the long generations before it.
+INSTANTIATE_TEST_SUITE_P(InTurn, OneDelay, testing::Values(2'357));
 
 }  // namespace
 }  // namespace lastin::oracle

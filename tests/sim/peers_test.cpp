@@ -119,6 +119,79 @@ TEST_P(Peers, TellACommonSpellFromANodesOwnDelayAmidIt) {
   }
 }
 
+// No node waits for another. One barrier sees each run by itself, and one all of them together.
+class PeersApart : public Peers {
+ protected:
+  static Json free_running() {
+    return calm(R"({"nodes": 4, "steps": 801, "barriers": {"step": "all", "out": "all"}, "ops": [
+      {"name": "work", "us": 5000, "jitter_us": 20, "arrive": "step"},
+      {"name": "write", "every": 800, "us": 10, "after": [{"op": "work"}], "arrive": "out"}]})");
+  }
+  static void add_spell(Json& workload, NodeRange nodes, std::uint64_t first, std::uint64_t runs,
+                        double us) {
+    for (std::uint64_t step = first; step < first + runs; ++step)
+      delay_all(workload, "work", nodes, step, us);
+  }
+  static void expect_charges(const Json& workload, double own_ns, double common_ns) {
+    Trial trial(workload);
+    expect_sound(trial);
+    for (const WorkloadBarrier& barrier : trial.workload().barriers) {
+      Nanos node_ns = 0;
+      Nanos all_ns = 0;
+      for (const Record& record : trial.ledger().log(barrier.name).records) {
+        node_ns += charged_ns(record, CauseScope::node);
+        all_ns += charged_ns(record, CauseScope::all);
+      }
+      EXPECT_NEAR(node_ns, own_ns, own_ns / 20) << barrier.name;
+      EXPECT_NEAR(all_ns, common_ns, common_ns / 20) << barrier.name;
+    }
+  }
+};
+
+TEST_P(PeersApart, ShareASpellWithANodeThatFallsBehindInIt) {
+  for (const std::uint64_t runs : {12, 60}) {
+    Json workload = free_running();
+    add_spell(workload, {0, 3}, kSettled, runs, 20'000);
+    add_spell(workload, {2, 2}, kSettled, runs, 10'000);
+    expect_charges(workload, static_cast<double>(runs) * 10e6, static_cast<double>(runs) * 20e6);
+  }
+}
+
+TEST_P(PeersApart, ShareASpellThatHasLeftTheRings) {
+  Json workload = free_running();
+  workload["simulation"]["ring_ops"] = 256;
+  add_spell(workload, {0, 3}, kSettled, 12, 20'000);
+  add_spell(workload, {2, 2}, kSettled, 12, 10'000);
+  expect_charges(workload, 120e6, 240e6);
+}
+
+TEST_P(PeersApart, ShareADelayThatALateNodeComesToAfterThem) {
+  Json workload = free_running();
+  add_spell(workload, {2, 2}, kSettled, 1, 200'000);
+  add_spell(workload, {0, 3}, kSettled + 100, 1, 50'000);
+  expect_charges(workload, 200e6, 50e6);
+}
+
+TEST_P(PeersApart, DoNotExcuseTwoDelaysWithOne) {
+  Json workload = free_running();
+  add_spell(workload, {2, 2}, kSettled, 1, 100'000);
+  add_spell(workload, {0, 3}, kSettled + 2, 1, 60'000);
+  expect_charges(workload, 100e6, 60e6);
+}
+
+TEST_P(PeersApart, AreAskedAboutTheLesserRunsOfACauseToo) {
+  for (const double common_us : {3'000, 600}) {
+    Json workload = free_running();
+    workload["barriers"].erase("step");
+    workload["ops"][0].erase("arrive");
+    add_spell(workload, {0, 3}, kSettled, 100, common_us);
+    add_spell(workload, {2, 2}, kSettled + 200, 10, 20'000);
+    expect_charges(workload, 200e6, 100 * common_us * 1e3);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PeersApart, seeds(1));
+
 TEST_P(Peers, DivideOneRunBetweenAllNodesAndTwoThatAreSlowerStill) {
   Json workload = calm(R"({"nodes": 8, "steps": 230, "barriers": {"step": "all"}, "ops": [
     {"name": "work", "us": 5000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");

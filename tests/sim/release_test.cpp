@@ -116,6 +116,48 @@ TEST_P(Workers, AnOpThatOneNodeRunsNowAndThenIsTheCauseOfTheStepsThatItHoldsUp) 
   }
 }
 
+// It is shorter than the tiles together, as long, or still running when the walks come.
+TEST_P(Workers, AnOpThatKeepsOneOfThemNowAndThenIsTheCauseOfWhatStepsLose) {
+  for (const auto& [workers, tiles, checkpoint_us, last_writer] : {std::array{2, 4, 8'000, 0},
+                                                                   {2, 2, 5'000, 0},
+                                                                   {2, 12, 7'000, 0},
+                                                                   {3, 9, 70'000, 0},
+                                                                   {16, 20, 8'000, 0},
+                                                                   {2, 4, 8'000, 3}}) {
+    Json workload = calm(R"({"nodes": 4, "steps": 200, "barriers": {"step": "all"}, "ops": [
+      {"name": "checkpoint", "on": "writers", "every": 40, "after": [{"barrier": "step", "lag": 1}]}]})");
+    workload["workers"] = workers;
+    workload["groups"]["writers"] = {0, last_writer};
+    workload["ops"][0]["us"] = checkpoint_us;
+    Json sum = {{"name", "sum"}, {"us", 10}, {"arrive", "step"}};
+    for (int tile = 0; tile < tiles; ++tile) {
+      const std::string name = "tile" + std::to_string(tile);
+      workload["ops"].push_back({{"name", name},
+                                 {"us", 2'000},
+                                 {"jitter_us", 20},
+                                 {"after", workload["ops"][0]["after"]}});
+      sum["after"].push_back({{"op", name}});
+    }
+    workload["ops"].push_back(sum);
+    SCOPED_TRACE(testing::Message() << workers << " workers, " << tiles << " tiles");
+    Trial trial(workload);
+    expect_sound(trial);
+    const auto length_ns = [&](std::uint64_t step) {
+      return trial.last_ready_ns("step", step) - trial.last_ready_ns("step", step - 1);
+    };
+    for (const Record& record : std::span(trial.records()).subspan(40)) {
+      const Nanos lost_ns = length_ns(raw(record.generation)) - length_ns(39);
+      if (last_writer == 0 && lost_ns > kMilli) {
+        ASSERT_TRUE(blames(record, CauseKind::op, 0, "checkpoint"));
+        EXPECT_TRUE(record.cause.value().charged_to_node());
+        EXPECT_NEAR(record.cause.value().excess_ns(), lost_ns, 0.2e6) << describe(record);
+      } else {
+        EXPECT_FALSE(record.cause) << describe(record);
+      }
+    }
+  }
+}
+
 TEST_P(Workers, AnOpThatAComponentRunsNowAndThenIsChargedToANodeOnlyForItsDelay) {
   for (const std::uint32_t nodes : {2, 4}) {
     Json workload = calm(R"({"nodes": 12, "steps": 400, "barriers": {"step": "all"}, "ops": [

@@ -412,6 +412,20 @@ TEST(JobDamage, ACutBetweenAKilledJobsLastCommitsTurnsNothingPending) {
   }
 }
 
+TEST(JobDamage, OneCutInAllOfAKilledJobsFilesIsSeenUnlessItIsPastTheirLastStatuses) {
+  for (const bool status_is_older : {false, true}) {
+    const EndedJob job(0, 3, false);
+    for (const Slot slot : all_slots(kReplicas)) {
+      job.cut_after(slot, EndedJob::kEntries - 2);
+      leave_old_status(job.folder(), slot, {ProcessMark::of(0), ProcessMark::of(0)},
+                       status_is_older ? 0 : 1);
+      job.folder().remove_footprint(slot);
+    }
+    EXPECT_EQ(job.progress().saved, EndedJob::kEntries - 2);
+    EXPECT_EQ(job.progress().doubt.empty(), status_is_older);
+  }
+}
+
 TEST(JobDamage, AReaderThatCannotWriteDoesNotCallALoneAdditionSaved) {
   const EndedJob job(0, 3, false);
   for (const Slot slot : all_slots(kReplicas)) {

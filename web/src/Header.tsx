@@ -151,9 +151,11 @@ function ComponentChoice({ place, view }: { place: Place; view: string }): JSX.E
 
 function ReportOf({ run }: { run: Run }): JSX.Element {
   const launch = { ...run, set_up_ns: 0 };
+  const shown = useContext(Components).find((one) => one.shown);
   return (
     <span className="soft">
-      report on <b>{visible(run.run)}</b>: {count(run.nodes, run.mpi ? "rank" : "node")} from{" "}
+      report on {shown && `${visible(shown.component)} in `}
+      <b>{visible(run.run)}</b>: {count(run.nodes, run.mpi ? "rank" : "node")} from{" "}
       {timeOfDay(launch, 0)} on {dayAndZone(launch, 0)}
       {run.state === "open" && ", written before the run ended"}
     </span>

@@ -221,6 +221,8 @@ export interface ProfileSummary {
 export interface Blamed {
   node?: number;
   host?: string | null;
+  /** In place of a host: the two ends of a slow link, of which either may be at fault. */
+  hosts?: [string, string];
   nodes?: string;
   kind?: CauseKind;
   op?: string | null;
@@ -233,6 +235,21 @@ export interface Blamed {
   /** It is slow in its usual runs, and `worst` is the mean of those. */
   usual: boolean;
   worst: Culprit & { generation: number };
+}
+
+/** Pairs of hosts whose messages were slow. */
+export interface SlowLinks
+  extends Rows<{
+    hosts: [string, string];
+    /** The one at fault, if that is known. */
+    host: string | null;
+    lost_ns: number;
+    share: number;
+    first: number;
+    last: number;
+    worst: Culprit & { generation: number };
+  }> {
+  shared_host?: string;
 }
 
 export interface Heatmap {
@@ -333,6 +350,8 @@ export const api = {
     ofBarrier(place, ["top"], { ...fields, by: "step" }),
   blamed: (place: Place, by: string, fields: Fields): Url<Rows<Blamed>> =>
     ofBarrier(place, ["top"], { ...fields, by }),
+  slowLinks: (place: Place, fields: Fields): Url<SlowLinks> =>
+    ofBarrier(place, ["top"], { ...fields, by: "link" }),
   breakdown: (place: Place, fields: Fields): Url<{ whole: Column | null; columns: Column[] }> =>
     ofBarrier(place, ["breakdown"], fields),
   opTimes: (place: Place, fields: Fields): Url<Rows<OpTime>> =>

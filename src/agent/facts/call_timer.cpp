@@ -1,6 +1,7 @@
 #include "agent/facts/call_timer.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace lastin::agent {
@@ -11,17 +12,36 @@ constexpr Nanos kRunNsForEntry = 10 * kMicro;
 constexpr std::uint64_t kFirstEntriesRead = 1'000'000;
 constexpr Nanos kRunNsForTimedCall = kMilli;
 constexpr Nanos kFirstTimedCalls = 100'000;
+constexpr std::uint64_t kLeastExchanged = 4;
+constexpr std::size_t kMostExchangesInPiece = 128;
 
 }  // namespace
 
-CallTimer::CallTimer(Rank& rank, const RunClock& clock, double share)
-    : rank_(rank), clock_(clock), share_(share), due_{kSecond} {}
+CallTimer::CallTimer(Rank& rank, const RunClock& clock, FactRecorder& facts, double share)
+    : rank_(rank), clock_(clock), facts_(facts), share_(share), due_{kSecond} {}
 
 void CallTimer::leave() {
   if (inside_ != 0) ops_[std::exchange(inside_, 0)].left_ns.push_back(clock_.at(last_ticks_).ns);
 }
 
-void CallTimer::read() {
+void CallTimer::count_exchange(const timeline::Post& post, const Group& part) {
+  using timeline::Action;
+  const bool message = post.action == Action::send || post.action == Action::receive;
+  const NodeId peer{timeline::peer_of(post.key)};
+  if (message ? raw(peer) == timeline::kAnyPeer
+              : post.action != Action::collective || (post.key & timeline::kNoGeneration) == 0)
+    return;
+  const std::uint64_t count = ++posts_[message ? raw(peer) : kMaxNodes + post.group];
+  if (count < kLeastExchanged || !std::has_single_bit(count)) return;
+  const auto members = [&] {
+    return post.group != 0 ? rank_.group(post.group).members : NodeSet();
+  };
+  NodeSet peers = (message ? NodeSet::of_range(peer, peer) : members()).without(part.members);
+  if (!peers.empty() && ++exchanges_ <= kMostExchangesInPiece)
+    facts_.exchanged({rank_.id(), std::move(peers), std::max<Nanos>(clock_.at(last_ticks_).ns, 0)});
+}
+
+void CallTimer::read(const Group* part) {
   using timeline::Action;
   const auto& entries = rank_.reader().segment().lanes[0].entries;
   const std::uint64_t head = entries.head();
@@ -36,6 +56,7 @@ void CallTimer::read() {
         std::exchange(last_ticks_, std::max(last_ticks_, entry.ticks));
     const timeline::Post post = entry.post();
     if (post.action == Action::leave) leave();
+    if (part != nullptr && entry.awaited == 0) count_exchange(post, *part);
     if (entry.op <= timeline::kOtherOps ||
         (post.action == Action::collective && (post.key & timeline::kNoGeneration) == 0)) {
       continue;
@@ -81,10 +102,11 @@ void CallTimer::keep_within_budget() {
   }
 }
 
-std::optional<TimedCalls> CallTimer::advance(bool ended) {
-  if (!stopped_) read();
+std::optional<TimedCalls> CallTimer::advance(const Group* part, bool ended) {
+  if (!stopped_) read(part);
   if (stopped_ || (!ended && clock_.horizon() < due_)) return std::nullopt;
   due_ = clock_.horizon() + kSecond;
+  exchanges_ = 0;
   stopped_ = ended;
   if (ended) leave();
   keep_within_budget();
@@ -111,15 +133,16 @@ std::vector<TimedCalls> CallTimers::advance(const PartOf& part_of, bool ended) {
   for (Rank& rank : ranks_.all()) {
     const Group* const part = part_of(rank.id());
     if (rank.id() == NodeId{0}) {
-      timers_.try_emplace(rank.id(), rank, clock_, 1);
+      timers_.try_emplace(rank.id(), rank, clock_, facts_, 1);
     } else if (part != nullptr && part->members.ranges().front().first == raw(rank.id())) {
-      timers_.try_emplace(rank.id(), rank, clock_,
+      timers_.try_emplace(rank.id(), rank, clock_, facts_,
                           static_cast<double>(part->members.size()) / placement_.ranks());
     }
   }
   std::vector<TimedCalls> news;
   for (auto& [rank, timer] : timers_) {
-    if (std::optional<TimedCalls> calls = timer.advance(ended)) news.push_back(std::move(*calls));
+    if (std::optional<TimedCalls> calls = timer.advance(part_of(rank), ended))
+      news.push_back(std::move(*calls));
   }
   return news;
 }

@@ -1,23 +1,26 @@
 // Notes when one rank returned from its calls that are no generation, so that a reader can begin
-// steps at any of them.
+// steps at any of them. It also counts the rank's messages with other parts of the world.
 //
 // A model may make a million a second, so reading and saving each have a budget. When that for
 // saving runs out, the calls that follow least work are given up. When that for reading does, all
 // are.
 #pragma once
 
+#include <unordered_map>
+
+#include "agent/facts/fact_recorder.h"
 #include "agent/timelines/ranks.h"
-#include "record/facts.h"
 
 namespace lastin::agent {
 
 class CallTimer {
  public:
   // The rank stands for that share of the job, and has as much of the budget for saving.
-  CallTimer(Rank& rank, const RunClock& clock, double share);
+  CallTimer(Rank& rank, const RunClock& clock, FactRecorder& facts, double share);
 
-  // Call it in each turn, after the ranks' refresh. What is new, if that is due.
-  std::optional<TimedCalls> advance(bool ended);
+  // Call it in each turn, after the ranks' refresh. What is new, if that is due. The rank's `part`
+  // may be null.
+  std::optional<TimedCalls> advance(const Group* part, bool ended);
 
  private:
   struct TimedOp {
@@ -28,12 +31,14 @@ class CallTimer {
     std::vector<Nanos> left_ns;
   };
 
-  void read();
+  void read(const Group* part);
+  void count_exchange(const timeline::Post& post, const Group& part);
   void leave();
   void keep_within_budget();
 
   Rank& rank_;
   const RunClock& clock_;
+  FactRecorder& facts_;
   double share_;
   bool stopped_ = false;
   std::uint64_t position_ = 0;
@@ -42,6 +47,8 @@ class CallTimer {
   std::vector<TimedOp> ops_;      // By index.
   std::uint64_t told_ = 0;
   RunTime due_;
+  std::unordered_map<std::uint32_t, std::uint64_t> posts_;  // By peer, and then by group.
+  std::size_t exchanges_ = 0;  // That it has told of since its last piece.
 };
 
 // For rank 0, and the lowest rank of each part of a split world, if they are on this host.
@@ -50,8 +57,8 @@ class CallTimers {
   // Gives null for a rank that is in no part.
   using PartOf = std::function<const Group*(NodeId rank)>;
 
-  CallTimers(Ranks& ranks, const RunClock& clock, const Placement& placement)
-      : ranks_(ranks), clock_(clock), placement_(placement) {}
+  CallTimers(Ranks& ranks, const RunClock& clock, const Placement& placement, FactRecorder& facts)
+      : ranks_(ranks), clock_(clock), placement_(placement), facts_(facts) {}
 
   std::vector<TimedCalls> advance(const PartOf& part_of, bool ended);
 
@@ -59,6 +66,7 @@ class CallTimers {
   Ranks& ranks_;
   const RunClock& clock_;
   const Placement& placement_;
+  FactRecorder& facts_;
   std::map<NodeId, CallTimer> timers_;
 };
 

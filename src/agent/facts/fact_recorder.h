@@ -17,6 +17,8 @@ class FactRecorder final : public RecordSink {
 
   // When rank 0 left MPI_Init.
   void began(Nanos time_ns);
+  void may_mark(NodeId rank) { news_.may_mark.add(rank); }
+  void exchanged(const Exchange& exchange) { news_.exchanges.push_back(exchange); }
   // By which call a barrier's communicator was made, before the barrier is opened,
   void made(BarrierId barrier, const Label& call);
   // and that another communicator has taken its place.

@@ -18,12 +18,26 @@ constexpr Nanos kLastReportsNs = 3 * kBeatNs;
 constexpr Nanos kLongestUnmarkedNs = 2 * kSecond;
 constexpr Nanos kBetweenMarkPiecesNs = 5 * kBeatNs;
 constexpr std::size_t kMostUnsealedPieces = 6;
+// So many wait for a host that is in an outage, in about 20 MB.
+constexpr std::size_t kMostOpenSteps = 65'536;
+
+// Whether the marks of both, in the order of time, have ever higher numbers.
+bool rise_together(const auto& times, const auto& others) {
+  return std::ranges::all_of(others, [&](const auto& mark) {
+    const auto next = times.lower_bound(mark.first);
+    return (next == times.end() || (next->first > mark.first && next->second > mark.second)) &&
+           (next == times.begin() || std::prev(next)->second < mark.second);
+  });
+}
 
 }  // namespace
 
-MarkRecorder::MarkRecorder(RecordSink& sink, Placement& placement, Barriers& barriers,
-                           Walker& walker, const Inheritance& inheritance)
-    : sink_(sink),
+MarkRecorder::MarkRecorder(Post& post, RecordSink& sink, const RunClock& clock, OpKinds& kinds,
+                           Placement& placement, Barriers& barriers, Walker& walker,
+                           const Inheritance& inheritance)
+    : channel_(post, placement, kinds,
+               [this, &clock](MarkReports reports) { add(std::move(reports), clock.horizon()); }),
+      sink_(sink),
       placement_(placement),
       barriers_(barriers),
       walker_(walker),
@@ -39,7 +53,6 @@ MarkRecorder::MarkRecorder(RecordSink& sink, Placement& placement, Barriers& bar
     counter.awaited = NodeSet::decode(in);
     counter.latest = MarkReport{.step = {.number = in.id<Generation>(), .end_ns = in.zigzag()},
                                 .next = in.id<Generation>()};
-    counter.resuming = true;
     if (const std::string_view unsent = in.text(); !unsent.empty())
       counter.unsent = decode_marked_steps(unsent);
 
@@ -82,18 +95,6 @@ void MarkRecorder::write_ahead() {
   redo_.write(framed.view(), [&] { return framed.str(); });
 }
 
-// A step that some ranks have gone beyond without a report has lost their part.
-void MarkRecorder::resume(Counter& counter) {
-  NodeSet left = counter.awaited;
-  for (auto step = counter.open.begin(); step != counter.open.end(); ++step) {
-    left = left.without(step->second.ranks);
-    if (!left.empty()) continue;
-    counter.open.erase(counter.open.begin(), step);
-    counter.resuming = false;
-    return;
-  }
-}
-
 MarkRecorder::Counter& MarkRecorder::counter_of(const MarkersKey& key, const NodeSet& ranks,
                                                 RunTime now) {
   auto found = std::ranges::find_if(counters_, [&](const Counter& counter) {
@@ -111,8 +112,47 @@ MarkRecorder::Counter& MarkRecorder::counter_of(const MarkersKey& key, const Nod
   return *found;
 }
 
-// A model whose steps only send messages may have split its world for another purpose, such as
-// output. The counters that it takes in are left with no ranks.
+void MarkRecorder::Counter::take_in(Counter& other) {
+  key.among.add(other.key.among);
+  awaited.add(other.awaited);
+  ranks.add(std::exchange(other.ranks, {}));
+  last_heard = std::max(last_heard, other.last_heard);
+  for (auto& [number, report] : std::exchange(other.open, {})) {
+    if (!latest || number > latest->step.number) add_report(open, std::move(report));
+  }
+}
+
+MarkRecorder::MarkTimes MarkRecorder::Counter::times() const {
+  MarkTimes times;
+  if (latest) times[latest->next] = latest->step.end_ns;
+  for (const auto& [number, report] : open) {
+    times[number] = report.step.start_ns;
+    times[report.next] = report.step.end_ns;
+  }
+  times.erase(MarkReport::kNoNext);
+  return times;
+}
+
+// Ranks that take turns to mark have no number in common, but their marks make up one count.
+void MarkRecorder::join_those_in_turn(Counter& counter) {
+  MarkTimes own = counter.times();
+  for (Counter& other : counters_) {
+    if (&other == &counter || other.key.build != counter.key.build || own.size() < 2) continue;
+    const bool meet = other.key.among == counter.key.among;
+    MarkTimes times = meet || !other.told ? other.times() : MarkTimes();
+    if (times.empty() || !rise_together(own, times)) continue;
+    const Generation first = own.begin()->first;
+    const Generation others_last = times.rbegin()->first;
+    const bool alternate = first < others_last && times.begin()->first < own.rbegin()->first;
+    const bool goes_on = meet && first - others_last <= std::next(own.begin())->first - first;
+    if (!alternate && !goes_on) continue;
+    if (other.told) return other.take_in(counter);
+    counter.take_in(other);
+    own.merge(times);
+  }
+}
+
+// A model that is held together by halos may have split its world into rows, or for output.
 void MarkRecorder::join_neighbours(Counter& counter) {
   const auto halos_of = [](const Counter& one) {
     return one.told || one.open.empty() ? std::span<const std::uint64_t>()
@@ -125,14 +165,25 @@ void MarkRecorder::join_neighbours(Counter& counter) {
       if (&other == &counter || std::ranges::none_of(halos_of(other), is_known)) continue;
       grew = true;
       halos.insert(halos_of(other).begin(), halos_of(other).end());
-      counter.key.among.add(other.key.among);
-      counter.awaited.add(other.awaited);
-      counter.ranks.add(std::exchange(other.ranks, {}));
-      counter.last_heard = std::max(counter.last_heard, other.last_heard);
-      for (auto& [number, report] : std::exchange(other.open, {}))
-        add_report(counter.open, std::move(report));
+      counter.take_in(other);
     }
   }
+}
+
+bool MarkRecorder::is_ready_to_tell(Counter& counter, RunTime now, bool ended) {
+  if (counter.ranks.size() == placement_.ranks() || counter.open.size() > kMostOpenSteps)
+    return true;
+  const RunTime due = newest_heard_ + (ended ? kLastReportsNs : kFirstReportsNs);
+  if (now < due) return false;
+  // Other ranks may mark the numbers that it has left out, and report them before its third step.
+  const MarkReport& first = counter.open.begin()->second;
+  if (!ended && first.next != first.step.number + 1 && first.next != MarkReport::kNoNext) {
+    const auto second = counter.open.lower_bound(first.next);
+    if (second == counter.open.end() || counter.open.rbegin()->first < second->second.next)
+      return false;
+  }
+  return channel_.ask(first.halos.empty() ? counter.key.among : placement_.world().members, due)
+      .empty();
 }
 
 // Of counters that are as wide, readers take the first that they are told of.
@@ -142,11 +193,11 @@ void MarkRecorder::tell_of_new(RunTime now, bool ended) {
   std::ranges::sort(counters_, std::greater(), [](const Counter& one) {
     return std::pair(one.ranks.size(), one.key.numbering);
   });
-  const bool all_heard = now - newest_heard_ >= (ended ? kLastReportsNs : kFirstReportsNs);
   for (Counter& counter : counters_) {
-    if (counter.told || counter.ranks.empty()) continue;
-    if (!all_heard && counter.ranks.size() < placement_.ranks()) continue;
+    if (counter.told || counter.ranks.empty() || !is_ready_to_tell(counter, now, ended)) continue;
     join_neighbours(counter);
+    join_those_in_turn(counter);
+    if (counter.ranks.empty()) continue;
     counter.told = {counter.ranks, counter.key.among};
     tell(counter, now);
   }
@@ -162,6 +213,7 @@ void MarkRecorder::add(MarkReports&& reports, RunTime now) {
       if (counter.latest && number <= counter.latest->step.number) continue;
       counter.ranks.add(report.ranks);
       counter.awaited.add(report.ranks);
+      if (report.after_gap) counter.gaps.emplace_back(report.ranks, number);
       barriers_.on_mark(report.step.barrier.name(), report.step.first);
       add_report(counter.open, std::move(report));
     }
@@ -179,6 +231,10 @@ NodeSet MarkRecorder::Counter::missing() const {
 void MarkRecorder::complete_first(Counter& counter) {
   MarkReport report = std::move(counter.open.extract(counter.open.begin()).mapped());
   MarkedStep& step = report.step;
+  std::erase_if(counter.gaps, [&](const auto& gap) { return gap.second <= step.number; });
+  for (const auto& [ranks, end] : counter.gaps) {
+    if (!ranks.without(report.ranks).empty()) step.end = MarkedStep::End::lost;
+  }
   if (!counter.open.empty() && counter.open.begin()->first < report.next) {
     // Other ranks mark the next one, as when they take turns.
     const MarkedStep& next = counter.open.begin()->second.step;
@@ -195,7 +251,7 @@ void MarkRecorder::complete_first(Counter& counter) {
                                                 : std::max(step.start_ns, before->step.end_ns);
   }
   step.end_ns = std::max(step.end_ns, step.start_ns);
-  if (step.barrier.name().empty()) {
+  if (step.barrier.name().empty() && step.end != MarkedStep::End::lost) {
     ColumnRecorder& recorder =
         barriers_.of_marks(counter.told.value().ranks, placement_.group(counter.key.among));
     step.barrier = recorder.name().value();
@@ -210,20 +266,35 @@ void MarkRecorder::complete_first(Counter& counter) {
   counter.latest = std::move(report);
 }
 
+// No more reports of the `last` steps have come for a while.
+bool MarkRecorder::can_complete_first(Counter& counter, bool last) {
+  MarkedStep& first = counter.open.begin()->second.step;
+  if (counter.unheard.without(channel_.asked()) != counter.unheard) {
+    if (counter.open.size() > kMostOpenSteps) first.end = MarkedStep::End::lost;
+    return first.end == MarkedStep::End::lost;
+  }
+  counter.unheard = {};
+  const NodeSet missing = counter.missing();
+  if (missing.empty()) return true;
+  Nanos until_ns = counter.open.rbegin()->second.step.end_ns;
+  if (!last) {
+    const auto reach = static_cast<std::ptrdiff_t>(counter.key.among.size() + 2);
+    if (until_ns - first.end_ns < kLongestUnmarkedNs || std::ssize(counter.open) <= reach)
+      return false;
+    until_ns = std::max(first.end_ns + kLongestUnmarkedNs,
+                        std::next(counter.open.begin(), reach)->second.step.end_ns);
+  }
+  counter.unheard = channel_.ask(missing, {until_ns});
+  if (counter.unheard.empty()) counter.awaited = counter.awaited.without(missing);
+  return counter.unheard.empty();
+}
+
 void MarkRecorder::advance(RunTime now, bool ended) {
   tell_of_new(now, ended);
   for (Counter& counter : counters_) {
     const bool last = ended && now - counter.last_heard >= kLastReportsNs;
     if (!counter.told) continue;
-    if (counter.resuming) resume(counter);
-    for (auto& open = counter.open; !open.empty(); complete_first(counter)) {
-      const NodeSet missing = counter.missing();
-      if (missing.empty()) continue;
-      const Nanos ahead_ns = open.rbegin()->second.step.end_ns - open.begin()->second.step.end_ns;
-      if (!last && (ahead_ns < kLongestUnmarkedNs || open.size() <= counter.key.among.size() + 2))
-        break;
-      counter.awaited = counter.awaited.without(missing);
-    }
+    while (!counter.open.empty() && can_complete_first(counter, last)) complete_first(counter);
     if (counter.unsent.empty() || (now < counter.send_due && !ended)) continue;
     counter.send_due = now + kBetweenMarkPiecesNs;
     send(counter);
@@ -247,7 +318,11 @@ void MarkRecorder::send(Counter& counter) {
 }
 
 void MarkRecorder::flush() {
-  for (Counter& counter : counters_) send(counter);
+  for (Counter& counter : counters_) {
+    for (; counter.told && !counter.open.empty(); complete_first(counter))
+      counter.open.begin()->second.step.end = MarkedStep::End::lost;
+    send(counter);
+  }
 }
 
 bool MarkRecorder::idle() const {

@@ -3,7 +3,7 @@
 // barrier whose arrivals are the marks, so that it is walked like any other.
 #pragma once
 
-#include "agent/facts/mark_report.h"
+#include "agent/facts/mark_channel.h"
 #include "agent/reduce/barriers.h"
 
 namespace lastin::agent {
@@ -11,17 +11,19 @@ namespace lastin::agent {
 class MarkRecorder {
  public:
   // It goes on where its predecessors stopped, so that no step is saved twice.
-  MarkRecorder(RecordSink& sink, Placement& placement, Barriers& barriers, Walker& walker,
+  MarkRecorder(Post& post, RecordSink& sink, const RunClock& clock, OpKinds& kinds,
+               Placement& placement, Barriers& barriers, Walker& walker,
                const Inheritance& inheritance);
 
-  void add(MarkReports&& reports, RunTime now);
+  MarkChannel& channel() { return channel_; }
   // Call it in each turn. This host's ranks may have `ended`.
   void advance(RunTime now, bool ended);
-  // Hands over the steps that are complete and have waited to share a piece.
+  // At the end. The steps that are not complete are lost.
   void flush();
   [[nodiscard]] bool idle() const;
 
  private:
+  using MarkTimes = std::map<Generation, Nanos>;
   struct Counter {
     MarkersKey key;
     RunTime last_heard;
@@ -34,20 +36,29 @@ class MarkRecorder {
     RunTime send_due;
     std::uint64_t pieces = 0;               // How many were sent,
     std::deque<std::string> latest_pieces;  // and those that the writer may not have sealed yet.
-    bool resuming = false;  // Hosts go on from different steps, and not all have reported yet.
+    std::vector<std::pair<NodeSet, Generation>>
+        gaps;         // Ranks whose marks before that step were lost.
+    NodeSet unheard;  // The agents that were last asked for it.
 
     [[nodiscard]] NodeSet missing() const;
+    [[nodiscard]] MarkTimes times() const;
+    // Leaves the other with no ranks.
+    void take_in(Counter& other);
   };
 
+  void add(MarkReports&& reports, RunTime now);
   Counter& counter_of(const MarkersKey& key, const NodeSet& ranks, RunTime now);
   void join_neighbours(Counter& counter);
+  void join_those_in_turn(Counter& counter);
+  bool is_ready_to_tell(Counter& counter, RunTime now, bool ended);
+  bool can_complete_first(Counter& counter, bool last);
   void tell_of_new(RunTime now, bool ended);
   void complete_first(Counter& counter);
-  static void resume(Counter& counter);
   void write_ahead();
   void tell(const Counter& counter, RunTime now);
   void send(Counter& counter);
 
+  MarkChannel channel_;
   RecordSink& sink_;
   Placement& placement_;
   Barriers& barriers_;

@@ -9,6 +9,7 @@ void MarkReport::merge(MarkReport other) {
   if (std::pair(next, other.step.end_ns) > std::pair(other.next, step.end_ns))
     std::swap(*this, other);
   ranks.add(other.ranks);
+  after_gap = after_gap || other.after_gap;
   halos.insert(halos.end(), other.halos.begin(), other.halos.end());
   if (other.next != next) return;
   step.ranks = std::min(step.ranks + other.step.ranks, kMaxNodes);
@@ -47,6 +48,7 @@ void encode_reports(const MarkReports& reports, ByteWriter& out) {
       if (report.row.op != op) OpKinds::encode(*(op = report.row.op), out);
       out.varint(report.halos.size());
       for (const std::uint64_t halo : report.halos) out.fixed(halo);
+      out.u8(report.after_gap ? 1 : 0);
     }
   }
 }
@@ -75,6 +77,7 @@ MarkReports decode_reports(ByteReader& in, const Placement& placement, OpKinds& 
       report.row.op = op;
       report.halos.resize(in.count());
       for (std::uint64_t& halo : report.halos) halo = in.fixed<std::uint64_t>();
+      report.after_gap = in.u8() != 0;
       add_report(steps, std::move(report));
     }
   }

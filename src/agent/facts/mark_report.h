@@ -31,15 +31,22 @@ struct MarkReport {
   Generation next = kNoNext;  // The number that ended it.
   NodeSet ranks;
   Row row;  // That rank's mark, as an arrival.
-  // Only in a first step that no communicator covers: a hash for each pair of ranks that exchanged
-  // messages in it and in the next. Both have the same one if they number those steps alike.
+  // Only in a first step that no wider communicator covers than the rank's part of the world: a
+  // hash for each rank of another part that it exchanged messages with, in that step and in the
+  // next. Both have the same one if they take those steps alike.
   std::vector<std::uint64_t> halos;
+  bool after_gap = false;  // Some of these ranks' marks before it were lost.
 
   // Takes in other ranks' report of the same step.
   void merge(MarkReport other);
 };
 
 using MarkReports = std::map<MarkersKey, std::map<Generation, MarkReport>>;
+
+struct HostMarks {
+  MarkReports reports;
+  RunTime until;  // With these, the host has reported all steps that were complete by then.
+};
 
 // Merges it with the report of the same step, if there is one.
 void add_report(std::map<Generation, MarkReport>& reports, MarkReport report);

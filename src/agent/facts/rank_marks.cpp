@@ -71,6 +71,11 @@ const RankMarks::Use* RankMarks::Marker::cover(bool if_entered_next) const {
   return widest;
 }
 
+bool RankMarks::Marker::needs_halos(const Use* cover) const {
+  return cover == nullptr ||
+         (part != nullptr && cover->group->members.size() <= part->members.size());
+}
+
 void RankMarks::read() {
   if (!first_read_) first_read_ = clock_.horizon();
   for (Rank& rank : ranks_.all()) {
@@ -83,6 +88,7 @@ void RankMarks::read() {
       marker.position = head - ring.kSize / 2;
       marker.before.reset();
       marker.steps.clear();
+      marker.after_gap = true;
     }
     for (; marker.position != head; ++marker.position) {
       const timeline::StepMark mark = ring.at(marker.position);
@@ -132,13 +138,14 @@ void RankMarks::on_arrivals(const Rank& rank, const Communicator& part, const Co
 
 // Of the first of its steps, if that is complete.
 std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
-                                            const FindCommunicator& find, bool ended) const {
+                                            const FindCommunicator& find, bool ended) {
   const OwnStep& own = marker.steps.front();
   const OwnStep* const next = marker.steps.size() > 1 ? &marker.steps[1] : nullptr;
   const RunTime began = std::max(clock_.at(own.mark.ticks), RunTime{});
   const Use* use = marker.cover(true);
   if (!ended && marker.steps.size() < 3) {
-    if (next == nullptr || (use == nullptr && marker.among == nullptr)) return std::nullopt;
+    if (next == nullptr || (marker.among == nullptr && marker.needs_halos(use)))
+      return std::nullopt;
     // A walk from the mark needs the end of the op that it lies in.
     if (use != nullptr ? next->find(use->communicator) == nullptr
                        : rank.lanes().empty() ||
@@ -161,7 +168,10 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
   if (next != nullptr) report.next = Generation{next->mark.step};
   if (const Communicator* whole = use != nullptr ? find(use->communicator) : nullptr) {
     const Nanos waited_ns = clock_.horizon() - std::max(end, first_read_.value());
-    if (!whole->barrier_name && waited_ns < kLongestUnnamedNs) return std::nullopt;
+    if (!whole->barrier_name && waited_ns < kLongestUnnamedNs) {
+      awaits_name_ = true;
+      return std::nullopt;
+    }
     const auto number_of = [&](const Entered& entered) {
       const Communicator* const part = find(entered.part);
       return part != nullptr ? part->number_of(entered.generation) : std::nullopt;
@@ -180,6 +190,7 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
       step.ahead_ns = clock_.length_ns(next->find(whole->id)->first.ticks - next->mark.ticks);
   }
   if (marker.among == nullptr) introduce(rank, marker, use, report);
+  report.after_gap = std::exchange(marker.after_gap, false);
   return report;
 }
 
@@ -187,15 +198,16 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
 void RankMarks::introduce(Rank& rank, Marker& marker, const Use* cover, MarkReport& first) const {
   using timeline::mixed;
   marker.among = marker.part != nullptr ? marker.part : &placement_.world();
-  if (cover == nullptr) {
-    first.halos = halos_of(rank, marker);
+  if (marker.needs_halos(cover)) {
+    first.halos = halos_of(rank, marker, cover);
   } else if (cover->group->members.size() > marker.among->members.size()) {
     marker.among = cover->group;
     marker.numbering = mixed(mixed(cover->entries, raw(first.step.number)), raw(first.next)) | 1;
   }
 }
 
-std::vector<std::uint64_t> RankMarks::halos_of(Rank& rank, const Marker& marker) const {
+std::vector<std::uint64_t> RankMarks::halos_of(Rank& rank, const Marker& marker,
+                                               const Use* cover) const {
   using timeline::mixed;
   constexpr std::size_t kMostHalos = 8;
   if (marker.steps.size() < 3 || rank.lanes().empty()) return {};
@@ -209,13 +221,20 @@ std::vector<std::uint64_t> RankMarks::halos_of(Rank& rank, const Marker& marker)
     const RunTime end = clock_.at(marker.steps[step + 1].mark.ticks);
     rank.lanes().front().find_posts(clock_.at(marker.steps[step].mark.ticks), end, end, count);
   }
+  // The rows of one grid make the same collective, and two models that exchange fields do not.
+  std::uint64_t code = rank.program().build;
+  if (cover != nullptr) {
+    const auto work = rank.lanes().front().work_at(clock_.at(cover->first.ticks) - 1);
+    if (!work || !work->after) return {};
+    code = mixed(code, rank.op(work->op).kind->site);
+  }
   std::vector<std::uint64_t> halos;
   for (const auto& [peer, counts] : posts) {
     if (counts[0] == 0 || counts[1] == 0 || halos.size() == kMostHalos) continue;
     if (marker.part != nullptr && marker.part->members.contains(NodeId{peer})) continue;
     const std::uint64_t lower = std::min(peer, raw(rank.id()));
     const std::uint64_t higher = std::max(peer, raw(rank.id()));
-    std::uint64_t& halo = halos.emplace_back(rank.program().build);
+    std::uint64_t& halo = halos.emplace_back(code);
     for (const std::uint64_t part : {lower, higher, counts[0], counts[1], marker.steps[0].mark.step,
                                      marker.steps[1].mark.step}) {
       halo = mixed(halo, part);
@@ -237,9 +256,11 @@ void RankMarks::add_op(MarkReport& report) {
                                 std::max<Nanos>(report.step.end_ns - report.step.start_ns, 0));
 }
 
-MarkReports RankMarks::take(const FindCommunicator& find, bool ended) {
+HostMarks RankMarks::take(const FindCommunicator& find, bool ended) {
+  const RunTime until = ended ? RunTime{-kNobody.ns} : clock_.horizon();
+  if (!any_) return {.until = until};
   MarkReports reports;
-  if (!any_) return reports;
+  awaits_name_ = false;
   for (Rank& rank : ranks_.all()) {
     Marker& marker = markers_[rank.id()];
     if (ended) marker.apply(marker.order.settle());
@@ -256,7 +277,7 @@ MarkReports RankMarks::take(const FindCommunicator& find, bool ended) {
   for (auto& [key, steps] : reports) {
     for (auto& [number, made] : steps) add_op(made);
   }
-  return reports;
+  return {std::move(reports), awaits_name_ ? RunTime{} : until};
 }
 
 void RankMarks::save(ByteWriter& out) {
@@ -275,6 +296,7 @@ void RankMarks::restore(ByteReader& in) {
   for (const Rank& rank : ranks_.all()) {
     Marker& marker = markers_[rank.id()];
     marker.position = in.varint();
+    marker.after_gap = marker.position > 0;
     marker.order = std::bit_cast<MarkOrder>(in.fixed<std::array<std::byte, sizeof(MarkOrder)>>());
     marker.numbering = in.fixed<std::uint64_t>();
     for (const Group** group : {&marker.part, &marker.among}) {
@@ -286,7 +308,9 @@ void RankMarks::restore(ByteReader& in) {
 
 void RankMarks::skip_all() {
   for (Rank& rank : ranks_.all()) {
-    markers_[rank.id()].position = rank.reader().segment().step_marks.head();
+    Marker& marker = markers_[rank.id()];
+    marker.position = rank.reader().segment().step_marks.head();
+    marker.after_gap = marker.position > 0;
   }
 }
 

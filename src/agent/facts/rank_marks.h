@@ -28,7 +28,7 @@ class RankMarks {
   void on_arrivals(const Rank& rank, const Communicator& part, const Communicator& whole,
                    std::uint64_t first, std::span<const std::uint64_t> ticks);
   // The steps that are complete. Once the ranks have `ended`, the last ones are.
-  MarkReports take(const FindCommunicator& find, bool ended);
+  HostMarks take(const FindCommunicator& find, bool ended);
 
   // For a checkpoint. A successor goes on with the first step that begins after it, all of whose
   // arrivals it reads again.
@@ -70,23 +70,28 @@ class RankMarks {
     const Group* part = nullptr;   // The first part of the world that the rank became a member of.
     const Group* among = nullptr;  // These two are as in MarkersKey.
     std::uint64_t numbering = 0;
+    bool after_gap = false;  // As in its next report.
 
+    // Whether only messages can show that it takes its steps with ranks outside its part.
+    [[nodiscard]] bool needs_halos(const Use* cover) const;
     void apply(const MarkOrder::Verdict& verdict);
     // The widest that covers the first of `steps`, or would if it is entered in the next.
     [[nodiscard]] const Use* cover(bool if_entered_next) const;
   };
 
   std::optional<MarkReport> report(Rank& rank, Marker& marker, const FindCommunicator& find,
-                                   bool ended) const;
+                                   bool ended);
   void introduce(Rank& rank, Marker& marker, const Use* cover, MarkReport& first) const;
-  [[nodiscard]] std::vector<std::uint64_t> halos_of(Rank& rank, const Marker& marker) const;
+  [[nodiscard]] std::vector<std::uint64_t> halos_of(Rank& rank, const Marker& marker,
+                                                    const Use* cover) const;
   void add_op(MarkReport& report);
 
   Ranks& ranks_;
   const RunClock& clock_;
   Placement& placement_;
   std::unordered_map<NodeId, Marker> markers_;
-  bool any_ = false;  // Has marked a step.
+  bool any_ = false;          // Has marked a step.
+  bool awaits_name_ = false;  // A complete step is held back for its barrier's.
   // No barrier's name could come before, however old a step is.
   std::optional<RunTime> first_read_;
 };

@@ -16,8 +16,10 @@ using WaitKind = JobStall::Wait::Kind;
 // A call says which requests it waited for only when it returns. Till then, any may be meant that
 // was started within so many entries.
 constexpr std::uint64_t kEntriesWithRequests = 2'048;
-// A thread that fell silent so long before its rank did is a helper, which may always be waiting.
+// A thread that fell silent so long before the main one is a helper, which may always be waiting.
 constexpr Nanos kIdleThreadNs = kSecond;
+// A younger poll came after the calls of all ranks that count as still.
+constexpr Nanos kNapNs = kSecond / 2;
 // No key of a timeline's is negative.
 constexpr std::int64_t kKeyOfFinalize = -1;
 
@@ -57,8 +59,16 @@ class LaneTail {
     if (op_ == 0 || last().post().action >= timeline::Action::leave) return false;
     return site_ == nullptr || !(site_->call.empty() || starts_a_request(site_->call));
   }
+  [[nodiscard]] std::uint64_t polled_ticks() const {
+    return lane_->polled_ticks.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] bool polls(std::uint64_t now_ticks) const {
-    return lane_->polled_ticks.load(std::memory_order_relaxed) > std::midpoint(ticks(), now_ticks);
+    return polled_ticks() > std::midpoint(ticks(), now_ticks);
+  }
+  [[nodiscard]] const SiteName* site() const { return site_; }
+  [[nodiscard]] bool in_team() const { return site_ != nullptr && site_->in_team; }
+  [[nodiscard]] bool has_a_loop() const {
+    return rank_->reader().segment().ops.at(op_).runs.load() > 1;
   }
   [[nodiscard]] bool is_in(std::string_view call) const {
     return site_ != nullptr && site_->call.starts_with(call);
@@ -131,18 +141,14 @@ class LaneTail {
   const SiteName* site_ = nullptr;
 };
 
-// Of the threads that were active to the last, one that waits, or else the first.
-const LaneTail& leading_thread(const std::vector<LaneTail>& tails, std::uint64_t last_ticks,
-                               const RunClock& clock) {
-  return *std::ranges::max_element(tails, {}, [&](const LaneTail& tail) {
-    return std::pair(clock.length_ns(last_ticks - tail.ticks()) < kIdleThreadNs,
-                     tail.in_call() || tail.polls(clock.horizon_ticks()));
-  });
-}
-
-std::set<JobStall::Wait> waits_in_call(Rank& rank, const LaneTail& tail, const NodeSet& world) {
-  const bool for_requests = tail.is_in("MPI_Wait");
+std::set<JobStall::Wait> waits_of(Rank& rank, const LaneTail& tail, const NodeSet& world) {
+  const bool polls = !tail.in_call();
+  const bool for_requests = polls || tail.is_in("MPI_Wait");
   std::set<JobStall::Wait> waits;
+  // A poll may be for anybody. The narrower waits tell more where other components go on.
+  if (polls) waits.insert({WaitKind::any, 0, world});
+  if (const Group* component = rank.meetings().component(); polls && component != nullptr)
+    waits.insert({WaitKind::any, 0, component->members});
   for (const timeline::Post& post : for_requests ? tail.requests() : tail.posts()) {
     const NodeSet& members = post.group != 0 ? rank.group(post.group).members : world;
     const std::uint32_t peer = timeline::peer_of(post.key);
@@ -169,17 +175,55 @@ JobStall::Place place_at_work(Rank& rank, const LaneTail& tail, HostView& host,
           frames_of_trace(*trace)};
 }
 
-}  // namespace
-
-JobStall stall_of(Rank& rank, const NodeSet& world, HostView& host, const RunClock& clock) {
+std::vector<LaneTail> tails_of(Rank& rank) {
   std::vector<LaneTail> tails;
   while (tails.size() < rank.lanes().size()) tails.emplace_back(rank, tails.size());
-  if (tails.empty()) return {};
-  const std::uint64_t last_ticks = std::ranges::max(tails, {}, &LaneTail::ticks).ticks();
-  const std::uint64_t now_ticks = clock.horizon_ticks();
-  if (last_ticks >= now_ticks) return {};
-  const LaneTail& tail = leading_thread(tails, last_ticks, clock);
+  return tails;
+}
 
+// The main thread, unless that is outside MPI because it waits for another, which is inside. That
+// may be one of its OpenMP team, or one that came to a halt along with it. A listener is neither:
+// it waits for anybody, for its own rank, or in its only call.
+const LaneTail& leading_thread(Rank& rank, const std::vector<LaneTail>& tails, const NodeSet& world,
+                               const RunClock& clock) {
+  const LaneTail& main = tails.at(rank.main_lane());
+  const auto waits = [&](const LaneTail& tail) {
+    return tail.in_call() || tail.polls(clock.horizon_ticks());
+  };
+  const auto is_for_others = [](const JobStall::Wait& wait) {
+    return wait.kind == WaitKind::collective || wait.key != 0;
+  };
+  if (waits(main)) return main;
+  const auto awaited = std::ranges::find_if(tails, [&](const LaneTail& tail) {
+    const Nanos later_ns = clock.at(tail.ticks()) - clock.at(main.ticks());
+    if (!waits(tail) || later_ns <= -kIdleThreadNs) return false;
+    return tail.in_team() || (later_ns < kIdleThreadNs && (later_ns >= 0 || tail.has_a_loop()) &&
+                              std::ranges::any_of(waits_of(rank, tail, world), is_for_others));
+  });
+  return awaited != tails.end() ? *awaited : main;
+}
+
+// Whether the thread has twice before been at the same place for half as long.
+bool is_habit(Rank& rank, const LaneTail& tail, const RunClock& clock) {
+  const RunTime began = clock.at(tail.ticks());
+  const bool in_call = tail.in_call();
+  const bool polls = tail.polls(clock.horizon_ticks());
+  const std::span<const Stretch> kept = rank.lanes()[tail.index()].kept({}, began);
+  int precedents = 0;
+  for (auto one = kept.rbegin(); one != kept.rend() && precedents < 2; ++one) {
+    if (2 * (one->to - one->from) < clock.horizon() - began) continue;
+    const OpKind& kind = *rank.op(one->op).kind;
+    if (one->call == (in_call || polls) && (in_call ? kind.to : kind.from) == tail.site())
+      ++precedents;
+  }
+  return precedents == 2;
+}
+
+JobStall stall_of_thread(Rank& rank, std::uint64_t earlier_poll_ticks, const LaneTail& tail,
+                         const NodeSet& world, HostView& host, const RunClock& clock) {
+  const std::uint64_t now_ticks = clock.horizon_ticks();
+  const std::uint64_t last_ticks = tail.ticks();
+  if (last_ticks >= now_ticks) return {};
   JobStall::Place place;
   std::set<JobStall::Wait> waits;
   if (host.is_stopped(rank.id())) {
@@ -188,14 +232,19 @@ JobStall stall_of(Rank& rank, const NodeSet& world, HostView& host, const RunClo
     if (std::exchange(place.doing, Doing::stopped) == Doing::unsampled) place.stack.clear();
   } else if (tail.in_call()) {
     place = {Doing::in_call, tail.stack()};
-    waits = waits_in_call(rank, tail, world);
+    waits = waits_of(rank, tail, world);
   } else if (rank.reader().segment().finalizing.load() != 0) {
     place = {Doing::in_call, {{"MPI_Finalize"}}};
     waits.insert({WaitKind::collective, kKeyOfFinalize, world});
   } else if (tail.polls(now_ticks)) {
     place = {Doing::polling};
-    waits.insert({WaitKind::any, 0, world});
-  } else if (now_ticks - tail.ticks() > 2 * tail.usual_work_ticks()) {
+    waits = waits_of(rank, tail, world);
+    // A library may look before it makes progress, so one poll can miss what has long been sent.
+    const RunTime polled =
+        clock.at(tail.index() == rank.main_lane() ? std::max(earlier_poll_ticks, last_ticks)
+                                                  : tail.polled_ticks());
+    if (clock.horizon() - polled > kNapNs) waits.insert({WaitKind::any, polled.ns, world});
+  } else if (now_ticks - last_ticks > 2 * tail.usual_work_ticks()) {
     place = place_at_work(rank, tail, host, clock);
   } else {
     return {};
@@ -204,6 +253,29 @@ JobStall stall_of(Rank& rank, const NodeSet& world, HostView& host, const RunClo
   own.places[place].add(rank.id());
   for (const JobStall::Wait& wait : waits) own.waits[wait].add(rank.id());
   return own;
+}
+
+}  // namespace
+
+JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& world,
+                  HostView& host, const RunClock& clock) {
+  const std::vector<LaneTail> tails = tails_of(rank);
+  if (tails.empty()) return {};
+  return stall_of_thread(rank, earlier_poll_ticks, leading_thread(rank, tails, world, clock), world,
+                         host, clock);
+}
+
+JobStall unusual_stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& world,
+                          HostView& host, const RunClock& clock) {
+  const std::vector<LaneTail> tails = tails_of(rank);
+  const auto team_goes_on = [&](const LaneTail& tail) {
+    return tail.in_team() && clock.horizon() - clock.at(tail.ticks()) < kIdleThreadNs / 2;
+  };
+  if (tails.empty() || std::ranges::any_of(tails, team_goes_on)) return {};
+  const LaneTail& tail = leading_thread(rank, tails, world, clock);
+  return is_habit(rank, tail, clock)
+             ? JobStall()
+             : stall_of_thread(rank, earlier_poll_ticks, tail, world, host, clock);
 }
 
 }  // namespace lastin::agent

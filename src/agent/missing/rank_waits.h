@@ -7,6 +7,12 @@
 namespace lastin::agent {
 
 // Of that one rank. Empty if it has just gone on, or is at work that usually takes about so long.
-JobStall stall_of(Rank& rank, const NodeSet& world, HostView& host, const RunClock& clock);
+// The main thread has polled at most once since `earlier_poll_ticks`, or else only just now.
+JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& world,
+                  HostView& host, const RunClock& clock);
+// The same while its helper threads, or other ranks, may be going on. So it is also empty for a
+// wait that has been about so long before, as is usual for an output server or a coupled model.
+JobStall unusual_stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& world,
+                          HostView& host, const RunClock& clock);
 
 }  // namespace lastin::agent

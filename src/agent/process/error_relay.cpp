@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -11,24 +11,41 @@
 #include <cstdio>
 
 #include "job/launch/children.h"
+#include "os/process_title.h"
 
 namespace lastin::agent {
 namespace {
 
 // An agent takes less to save what its ranks have left, and to say where.
-constexpr unsigned kLastWordsSeconds = 10;
+constexpr itimerspec kLastWords{{}, {10, 0}};
+
+// No other signal ends a process that is stopped.
+void die_after_last_words() {
+  sigevent death{};
+  death.sigev_notify = SIGEV_SIGNAL;
+  death.sigev_signo = SIGKILL;
+  int timer = 0;
+  if (syscall(SYS_timer_create, CLOCK_MONOTONIC, &death, &timer) != 0) _exit(0);
+  syscall(SYS_timer_settime, timer, 0, &kLastWords, nullptr);
+}
+
+// The kernel does it, so none of these processes need be running.
+void continue_group_when_closed(const Fd& pipe) {
+  fcntl(pipe.get(), F_SETOWN, -getpgrp());
+  fcntl(pipe.get(), F_SETSIG, SIGCONT);
+  fcntl(pipe.get(), F_SETFL, O_ASYNC);
+}
 
 [[noreturn]] void relay(const Fd& words, const Fd& starter) {
-  prctl(PR_SET_NAME, kRelayProcessName);
+  ProcessTitle::current().replaced_by(kRelayProcessName).show();
   close_all_but({words.get(), starter.get()});
-  std::signal(SIGALRM, SIG_DFL);
   std::array<pollfd, 2> sources{{{words.get(), POLLIN, 0}, {starter.get(), POLLIN, 0}}};
   std::array<char, PIPE_BUF> text{};
   while (true) {
     if (poll(sources.data(), sources.size(), -1) < 0) continue;
     if (sources[1].revents != 0) {
       sources[1].fd = -1;
-      alarm(kLastWordsSeconds);
+      die_after_last_words();
     }
     if (sources[0].revents == 0) continue;
     const ssize_t size = read(words.get(), text.data(), text.size());
@@ -40,6 +57,7 @@ constexpr unsigned kLastWordsSeconds = 10;
 }  // namespace
 
 void relay_standard_error(Fd starter) {
+  continue_group_when_closed(starter);
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const Fd words(ends[0]);

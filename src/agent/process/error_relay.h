@@ -9,8 +9,9 @@ namespace lastin::agent {
 
 inline constexpr const char* kRelayProcessName = "lastin-stderr";
 
-// `starter` reads as closed once that rank has gone. The relay ends ten seconds later, or when
-// nobody is left to write. Call it while there is only one thread.
+// `starter` reads as closed once that rank has gone. All of the caller's process group is continued
+// then, and the relay ends ten seconds later, or when nobody is left to write. Call it while there
+// is only one thread.
 void relay_standard_error(Fd starter);
 
 }  // namespace lastin::agent

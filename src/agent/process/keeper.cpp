@@ -8,6 +8,7 @@
 #include <csignal>
 #include <thread>
 
+#include "os/pipe.h"
 #include "store/writer/sealed_logs.h"
 #include "timeline/segment_writer.h"
 
@@ -15,8 +16,8 @@ namespace lastin::agent {
 namespace {
 
 constexpr std::chrono::milliseconds kBetweenLooks{100};
-// Two seconds, which leaves a successor time to finish before the other hosts give up on it.
-constexpr int kLooksAtStoppedAgent = 20;
+// That leaves a successor time to be heard before the other hosts give up on it.
+constexpr int kLooksAtStoppedAgent = 8;
 
 bool has_ended(const AttachedRank& rank) {
   pollfd socket{rank.socket.get(), POLLRDHUP, 0};
@@ -50,13 +51,6 @@ void check_on_keeper(int /*signal*/) {
   watch.lost = getppid() != watch.keeper;
 }
 
-// Its ends for reading and for writing.
-std::pair<Fd, Fd> make_pipe(int flags) {
-  std::array<int, 2> ends{};
-  checked(pipe2(ends.data(), O_CLOEXEC | flags), "pipe");
-  return {Fd(ends[0]), Fd(ends[1])};
-}
-
 void say_of(NodeId agent, const std::string& what) {
   std::fprintf(stderr, "lastin: %s %s\n", agent_name(agent).c_str(), what.c_str());
 }
@@ -64,15 +58,19 @@ void say_of(NodeId agent, const std::string& what) {
 // Returns its wait status. One that is stopped while its ranks end, and not along with them, would
 // never save their last generations. And after a change of communicators that is overwritten,
 // nothing could be understood.
-int await_end(pid_t agent, const std::vector<AttachedRank>& ranks, HostView& view) {
+int await_end(pid_t agent, const std::vector<AttachedRank>& ranks, HostView& view,
+              Standby& standby) {
   const auto is_stopped = [&](const AttachedRank& rank) {
     return view.is_stopped(NodeId{rank.hello.rank});
   };
   int status = 0;
   for (int looks = 0;;) {
     const int options = WUNTRACED | WCONTINUED | (WIFSTOPPED(status) ? WNOHANG : 0);
-    checked(waitpid(agent, &status, options), "waitpid");
-    if (WIFEXITED(status) || WIFSIGNALED(status)) return status;
+    int news = 0;
+    const pid_t child = checked(waitpid(-1, &news, options), "waitpid");
+    standby.on_child(child, news);
+    if (child == agent) status = news;
+    if (child == agent && (WIFEXITED(status) || WIFSIGNALED(status))) return status;
     const bool loses_track =
         WIFSTOPPED(status) && std::ranges::any_of(ranks, may_overwrite_changes);
     const bool holds_up = WIFSTOPPED(status) && std::ranges::any_of(ranks, has_ended) &&
@@ -111,21 +109,38 @@ Keeper::Keeper(const std::vector<AttachedRank>& ranks, HostView& view, AgentMain
 
 void Keeper::run() {
   keeper_watch().keeper = getpid();
+  Standby& standby = standby_.emplace([this] { take_over(); });
   while (true) {
+    policy_.save(restarts_);
     const pid_t agent = fork_when_possible(ranks_);
     if (agent == 0) be_agent();
-    const int status = await_end(agent, ranks_, view_);
-    if (status == 0) _exit(0);
-    if (Epoch wanted; read(from_agent_.get(), &wanted, sizeof wanted) > 0) {
-      policy_.on_rejoin(wanted);
-    } else if (!policy_.on_death(raw_now())) {
-      _exit(1);
-    } else if (policy_.next().duty == Duty::record) {
-      const std::string how =
-          WIFSIGNALED(status) ? "died of signal " + std::to_string(WTERMSIG(status)) : "failed";
-      say_of(self_, how + ", and is started again");
-    }
+    standby.post();
+    const int status = await_end(agent, ranks_, view_, standby);
+    if (status == 0) leave(0);
+    on_end(WIFSIGNALED(status) ? "died of signal " + std::to_string(WTERMSIG(status)) : "failed");
   }
+}
+
+void Keeper::take_over() {
+  prctl(PR_SET_NAME, kKeeperProcessName);
+  policy_.restore(restarts_);
+  on_end("died with its keeper");
+  run();
+}
+
+void Keeper::on_end(const std::string& how) {
+  if (Epoch wanted; read(from_agent_.get(), &wanted, sizeof wanted) > 0) {
+    policy_.on_rejoin(wanted);
+  } else if (!policy_.on_death(raw_now())) {
+    leave(1);
+  } else if (policy_.next().duty == Duty::record) {
+    say_of(self_, how + ", and is started again");
+  }
+}
+
+void Keeper::leave(int status) const {
+  standby_.value().end();
+  _exit(status);
 }
 
 void Keeper::be_agent() {
@@ -141,8 +156,10 @@ void Keeper::be_agent() {
   own.names = &names_;
   own.marks = &marks_;
   own.clock = &clock_;
+  own.totals = &totals_;
   own.log_ends = log_ends_in(sealed_);
   main_(*this, own, sealed_);
+  standby_.value().dismiss();  // The keeper may be lost.
   std::exit(0);
 }
 
@@ -166,6 +183,7 @@ void Keeper::rejoin(Epoch epoch, const std::function<void()>& end_threads) {
   checked(read(ended.get(), &nothing, 1), "read");
   say_of(self_, "lost its keeper, and both are started again");
   policy_.on_rejoin(epoch);
+  standby_.value().dismiss();  // Before there is another.
   run();
 }
 

@@ -1,12 +1,13 @@
 // The process that meets a host's ranks stays as their keeper. It holds all that must outlive an
 // agent: the ranks' segments and sockets, the agent's address, the collectors' lifeline and the
 // redo logs. It forks the agent, sleeps until that has ended, and only then forks a successor, so a
-// log never has two authors.
+// log never has two authors. Of a keeper, its agent and its standby, any one brings back the rest.
 #pragma once
 
 #include <functional>
 
 #include "agent/process/join.h"
+#include "agent/process/standby.h"
 #include "agent/recovery.h"
 #include "os/inherited_redo_log.h"
 
@@ -37,6 +38,10 @@ class Keeper {
 
  private:
   [[noreturn]] void be_agent();
+  [[noreturn]] void take_over();
+  // Decides on the next agent, or ends the process.
+  void on_end(const std::string& how);
+  [[noreturn]] void leave(int status) const;
 
   const std::vector<AttachedRank>& ranks_;
   HostView& view_;
@@ -45,11 +50,14 @@ class Keeper {
   RestartPolicy policy_;
   Fd from_agent_;
   Fd to_keeper_;
+  std::optional<Standby> standby_;
+  InheritedRedoLog restarts_;
   InheritedRedoLog communicators_;
   InheritedRedoLog barriers_;
   InheritedRedoLog names_;
   InheritedRedoLog marks_;
   InheritedRedoLog clock_;
+  InheritedRedoLog totals_;
   InheritedRedoLog sealed_;
 };
 

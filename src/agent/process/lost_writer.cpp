@@ -2,9 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/prctl.h>
 
 #include "job/environment.h"
+#include "os/process_title.h"
 #include "store/log/socket_channel.h"
 #include "store/reader/admin.h"
 
@@ -26,7 +26,7 @@ LostWriterNote::LostWriterNote(const Membership& own) {
   lifeline_ = Fd(ends[1]);
   // If there is no room for another process, the run is still worth recording.
   if (fork() != 0) return;
-  prctl(PR_SET_NAME, kNoteProcessName);
+  ProcessTitle::current().replaced_by(kNoteProcessName).show();
   setsid();  // A rank kills the whole group of an agent that hangs.
   close_all_but({watched.get()});
   let_go_of_standard_error();

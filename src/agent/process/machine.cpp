@@ -9,9 +9,7 @@
 #include <sstream>
 #include <utility>
 
-#include "agent/process/error_relay.h"
 #include "agent/process/keeper.h"
-#include "agent/process/lost_writer.h"
 #include "agent/process/scheduler_times.h"
 #include "timeline/handshake.h"
 
@@ -84,8 +82,6 @@ void Machine::look_for_helpers() {
     if (pid <= 0 || std::ranges::count(own_, pid, &Own::process) > 0 ||
         !(std::ifstream(entry.path() / "comm") >> name))
       continue;
-    // These have their agent's command line, and only sleep.
-    if (name == kNoteProcessName || name == kRelayProcessName) continue;
     if (name == timeline::kAgentProgram) continue;  // Its turns are in its keeper's log.
     // One that has other cores to run on takes nothing from these ranks.
     cpu_set_t either{};
@@ -118,7 +114,8 @@ Nanos Machine::own_cpu_ns() {
   const bool look = std::has_single_bit(++readings_);
   if (look && awaits_collector_ && readings_ <= kReadingsForARestart) look_for_helpers();
   for (Own& own : own_) {
-    if (look && !own.log) own.log = TurnLog::of(own.process);
+    // The first was this agent's keeper, which may have been replaced.
+    if (look && !own.log) own.log = TurnLog::of(&own == own_.data() ? getpid() : own.process);
     if (own.agent && own.log) continue;
     const Nanos cpu_ns = MachineClock::read_ns(own.clock);
     own.died = cpu_ns == 0;

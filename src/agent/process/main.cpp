@@ -125,6 +125,10 @@ void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& se
   config.node.layout = layout;
   std::optional<StopSampler> stops(std::in_place, machine.ticks(), joined.ranks);
   Agent agent(config, host, machine);
+  for (const AttachedRank& rank : joined.ranks) {
+    const bool still_in_init = rank.segment->lanes_used == 0;
+    if (still_in_init) timeline::send_all(rank.socket.get(), &timeline::kServing, 1);
+  }
   try {
     serve(agent, host, joined.ranks, *stops, reach, keeper);
   } catch (const std::exception& error) {
@@ -169,10 +173,14 @@ void run() {
   AgentConfig config{.agent_of = std::make_shared<std::vector<NodeId>>(std::move(joined->agent_of)),
                      .fan_in = joined->membership.settings.fan_in,
                      .origin = origin};
+  std::map<std::uint64_t, bool> may_mark;  // By build.
   for (const AttachedRank& rank : joined->ranks) {
     const pid_t process = timeline::peer_of_socket(rank.socket.get()).pid;
     machine.add_rank(NodeId{rank.hello.rank}, process);
-    config.ranks.push_back({NodeId{rank.hello.rank}, rank.segment, program_of(process)});
+    Program program = program_of(process);
+    if (!may_mark.contains(program.build)) may_mark[program.build] = refers_to_marks(process);
+    program.may_mark = may_mark[program.build];
+    config.ranks.push_back({NodeId{rank.hello.rank}, rank.segment, std::move(program)});
   }
   Keeper(joined->ranks, machine, [&](Keeper& keeper, const Inheritance& own, RedoLog& sealed) {
     config.inheritance = own;

@@ -10,10 +10,12 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include "agent/stacks/function_names.h"
 #include "base/ids.h"
 #include "os/fd.h"
+#include "record/facts.h"
 
 namespace lastin::agent {
 namespace {
@@ -78,6 +80,42 @@ bool is_indirect_call_before(const std::uint8_t* end) {
 #endif
 }
 
+class ElfFile {
+ public:
+  explicit ElfFile(const std::string& path)
+      : file_(open(path.c_str(), O_RDONLY | O_CLOEXEC)), elf_(nullptr, elf_end) {
+    elf_version(EV_CURRENT);
+    elf_.reset(elf_begin(file_.get(), ELF_C_READ_MMAP, nullptr));
+  }
+  // Null if it cannot be read.
+  [[nodiscard]] Elf* get() const { return elf_.get(); }
+
+ private:
+  Fd file_;
+  std::unique_ptr<Elf, int (*)(Elf*)> elf_;
+};
+
+// As a dynamic symbol, or as a constant for dlsym(). A model's large tables are not read.
+bool names_the_mark(const std::string& path) {
+  constexpr std::size_t kMostConstantBytes = 1U << 20;
+  const ElfFile elf(path);
+  std::size_t names = 0;
+  elf_getshdrstrndx(elf.get(), &names);
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf.get(), section)) != nullptr;) {
+    GElf_Shdr header{};
+    gelf_getshdr(section, &header);
+    const char* const text = elf_strptr(elf.get(), names, header.sh_name);
+    const std::string_view name = text != nullptr ? text : "";
+    if (name != ".dynstr" && (name != ".rodata" || header.sh_size > kMostConstantBytes)) continue;
+    const Elf_Data* const data = elf_rawdata(section, nullptr);
+    if (data != nullptr && data->d_buf != nullptr &&
+        memmem(data->d_buf, data->d_size, kMarkCall.data(), kMarkCall.size()) != nullptr) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 int no_debug_file(Dwfl_Module*, void**, const char*, Dwarf_Addr, const char*, const char*,
@@ -98,14 +136,26 @@ Program program_of(pid_t process) {
   const std::string link = fmt::format("/proc/{}/exe", process);
   std::error_code unreadable;
   const std::filesystem::path path = std::filesystem::read_symlink(link, unreadable);
-  const Fd file(open(link.c_str(), O_RDONLY | O_CLOEXEC));
-  elf_version(EV_CURRENT);
-  const std::unique_ptr<Elf, int (*)(Elf*)> elf(elf_begin(file.get(), ELF_C_READ_MMAP, nullptr),
-                                                elf_end);
+  const ElfFile elf(link);
   const void* id = nullptr;
-  const ssize_t size = elf ? dwelf_elf_gnu_build_id(elf.get(), &id) : 0;
+  const ssize_t size = elf.get() != nullptr ? dwelf_elf_gnu_build_id(elf.get(), &id) : 0;
   return {path, size > 0 ? hash_name({static_cast<const char*>(id), static_cast<std::size_t>(size)})
                          : hash_name(path.filename().string())};
+}
+
+bool refers_to_marks(pid_t process) {
+  if (names_the_mark(fmt::format("/proc/{}/exe", process))) return true;
+  std::set<std::string> libraries;
+  bool linked = false;
+  std::ifstream maps(fmt::format("/proc/{}/maps", process));
+  for (std::string line; std::getline(maps, line);) {
+    const std::size_t path = line.find('/');
+    if (path == std::string::npos || line.find(" r-xp ") > path) continue;
+    const std::string_view name = std::string_view(line).substr(line.rfind('/') + 1);
+    linked = linked || name.starts_with("liblastin-regions.");
+    if (!name.starts_with("liblastin")) libraries.insert(line.substr(path));
+  }
+  return linked && std::ranges::any_of(libraries, names_the_mark);
 }
 
 Symbols::Symbols(const std::string& path, const std::function<bool()>& replaced)

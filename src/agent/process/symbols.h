@@ -22,6 +22,8 @@ bool is_replaced(pid_t process, const std::string& path);
 
 // Its build is by its build id, or else by its file's name.
 Program program_of(pid_t process);
+// Whether its program, or a library that is linked with lastin's, refers to lastin_step().
+bool refers_to_marks(pid_t process);
 
 // Of one program or library. A file that cannot be read gives only offsets.
 class Symbols {

@@ -187,6 +187,27 @@ void Barriers::on_walked(Walk&& walk) {
   recorder.on_walked(std::move(walk));
 }
 
+void Barriers::shed_walks(Walker& walker) {
+  const std::size_t left = budget_.take_overdrawn();
+  if (left == 0) return;
+  const auto may_go = [&](const Walk& walk) {
+    return walk.id.root == placement_.self() && ColumnRecorder::is_worth_shedding(walk);
+  };
+  std::vector<RunTime> times;
+  for (const Walk& walk : walker.waiting()) {
+    if (may_go(walk)) times.push_back(walk.triggered);
+  }
+  if (times.empty()) return;
+  const auto newest = times.begin() + static_cast<std::ptrdiff_t>(std::min(left, times.size()) - 1);
+  std::ranges::nth_element(times, newest);
+  std::erase_if(walker.waiting(), [&](const Walk& walk) {
+    if (!may_go(walk) || walk.triggered > *newest) return false;
+    walked(walk.id.barrier).shed(walk.id.generation);
+    return true;
+  });
+  flush();
+}
+
 void Barriers::open(Barrier& barrier, const std::string& granted) {
   const bool own = !granted.empty() && !opened_.contains(granted);
   BarrierIdentity named = *barrier.identity;

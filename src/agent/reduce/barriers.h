@@ -59,6 +59,9 @@ class Barriers {
   void on_mark(std::string_view barrier, Generation generation);
   void on_finished(const Communicator& communicator);
   void on_walked(Walk&& walk);
+  // Drops the oldest unusual generations that wait for their walks, as far as the budget is
+  // overdrawn.
+  void shed_walks(Walker& walker);
   [[nodiscard]] const NodeSet& members(BarrierId barrier) { return walked(barrier).members(); }
 
   // Opens the barriers whose names have been granted.

@@ -140,7 +140,8 @@ ColumnRecorder::Depth ColumnRecorder::choose_depth(Usual& usual, RunTime trigger
   if (!usual.baseline || usual.baseline->unusual(duration_ns)) {
     if (!usual.baseline) usual.sample_due = triggered + kSampleAgeNs;
     if (affords(Kind::unusual_in_full)) return Depth::full;
-    return affords(Kind::unusual) ? Depth::skim : Depth::dropped;
+    if (!affords(Kind::unusual)) budget_.overdraw();
+    return Depth::skim;
   }
   if (triggered < std::min(full_walks_from_, usual.sample_due) ||
       !affords(Kind::ordinary_in_full)) {
@@ -187,8 +188,6 @@ void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint
     const Depth depth = wanted ? choose_depth(usual, triggered) : Depth::row;
     if (std::exchange(previous_lost_, false)) {
       lose(1, jump_reason_);  // Its duration is not known.
-    } else if (depth == Depth::dropped) {
-      lose(1, std::string(drop_text::kTooManyWalks));
     } else {
       Batch& batch = sealed_ ? open_batch(rows.rows.size() - i) : batches_.back();
       RecordColumns& columns = batch.columns;
@@ -307,18 +306,37 @@ void ColumnRecorder::start_walks(const Row& row, std::span<const Contender> ties
   record.chains.resize(chains);
 }
 
-void ColumnRecorder::on_walked(Walk&& walk) {
-  const Generation generation = walk.id.generation;
+std::pair<ColumnRecorder::Batch*, std::size_t> ColumnRecorder::find_walked(Generation generation) {
   const auto batch = std::ranges::find_if(batches_, [&](const Batch& one) {
     return generation - one.columns.first < one.columns.size();
   });
-  if (batch == batches_.end()) return;  // It has been given up.
-  std::vector<Record>& records = batch->columns.walked;
+  if (batch == batches_.end()) return {};
+  const std::vector<Record>& records = batch->columns.walked;
   const auto found = std::ranges::lower_bound(records, generation, {}, &Record::generation);
-  if (found == records.end() || found->generation != generation) return;
-  Record& record = *found;
-  const auto index = static_cast<std::size_t>(found - records.begin());
-  auto& [under_way, leading, usual] = batch->walks[index];
+  if (found == records.end() || found->generation != generation) return {};
+  return {&*batch, found - records.begin()};
+}
+
+bool ColumnRecorder::is_worth_shedding(const Walk& walk) {
+  return walk.id.chain == 0 && !walk.ordinary && walk.path.empty() && !walk.is_second() &&
+         walk.triggered - walk.since >= kAlwaysWalkedNs;
+}
+
+void ColumnRecorder::shed(Generation generation) {
+  const auto [batch, index] = find_walked(generation);
+  if (batch == nullptr || std::exchange(batch->walks[index].chains, 0) == 0) return;
+  batch->dropped[generation] = drop_text::kTooManyWalks;
+  --batch->unwalked;
+  --batch->budgeted;
+  budget_.release(1);
+}
+
+void ColumnRecorder::on_walked(Walk&& walk) {
+  const Generation generation = walk.id.generation;
+  const auto [batch, index] = find_walked(generation);
+  if (batch == nullptr) return;
+  Record& record = batch->columns.walked[index];
+  auto& [under_way, leading, usual, spare_ns] = batch->walks[index];
   PathAccount::Walked& followed = batch->followed[index];
   if (under_way == 0) return;
   if (walk.id.chain >= record.chains.size() || !record.chains[walk.id.chain].links.empty()) {
@@ -346,6 +364,7 @@ void ColumnRecorder::on_walked(Walk&& walk) {
     walk.path.released_by(DelayedBy::barrier, Crossing{{}, Generation{raw(generation) - 1}});
   }
   const bool whole = walk.path.gaps_ns() == 0 && !(walk.skims && walk.path.folded());
+  const bool went_back = walk.path.reaches_back();
   auto [chain, causes, shares] = std::move(walk.path).finish();
   record.chains[walk.id.chain] = std::move(chain);
   if (walk.ordinary && !walk.skims) usual->stretches = walk.stretches;
@@ -358,7 +377,10 @@ void ColumnRecorder::on_walked(Walk&& walk) {
     record.other_causes.assign(std::move_iterator(causes.begin() + 1),
                                std::move_iterator(causes.end()));
   }
-  if (leading == walk.id.chain) followed = {std::move(shares), whole, followed.unusual};
+  if (leading == walk.id.chain) {
+    followed = {std::move(shares), whole, followed.unusual};
+    spare_ns = went_back ? std::optional(walk.spare_ns) : std::nullopt;
+  }
   if (--under_way > 0) return;
   const auto first = record.chains.begin() + leading;
   std::rotate(record.chains.begin(), first, first + 1);
@@ -374,6 +396,8 @@ void ColumnRecorder::inquire(Batch& batch) {
   for (std::size_t i = 0; i < batch.followed.size(); ++i) {
     batch.followed[i].dropped =
         batch.walks[i].chains > 0 || batch.dropped.contains(batch.columns.walked[i].generation);
+    if (!batch.followed[i].dropped)
+      charged_.add(batch.columns.walked[i], batch.walks[i].spare_ns, batch.followed[i].shares);
   }
   account_.inquire(batch.columns, batch.ops, batch.followed);
 }

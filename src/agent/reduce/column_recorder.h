@@ -6,6 +6,7 @@
 
 #include "agent/reduce/rows.h"
 #include "agent/reduce/walk_budget.h"
+#include "agent/walk/charged_delays.h"
 #include "agent/walk/path_account.h"
 #include "agent/walk/walker.h"
 #include "record/sink.h"
@@ -36,6 +37,10 @@ class ColumnRecorder {
   // For a barrier whose arrivals are marks: a generation that began at `start`.
   void add_mark(const Row& row, RunTime start, Walker& walker);
   void on_walked(Walk&& walk);
+  // Whether giving that walk's generation up makes room for an unusual one.
+  static bool is_worth_shedding(const Walk& walk);
+  // For such a walk that will not be begun.
+  void shed(Generation generation);
   void on_mark(Generation generation) { account_.on_mark(generation); }
   // Hands over what is complete.
   void flush();
@@ -67,6 +72,7 @@ class ColumnRecorder {
     std::uint32_t chains = 0;   // That are still under way.
     std::uint32_t leading = 0;  // The one that holds the cause so far.
     Usual* usual = nullptr;
+    std::optional<Nanos> spare_ns;  // The leading one's, if it went back past the previous trigger.
   };
   struct Batch {
     RecordColumns columns;
@@ -82,7 +88,7 @@ class ColumnRecorder {
   };
 
   static constexpr std::uint32_t kNoKey = timeline::kNoGeneration - 1;
-  enum class Depth : std::uint8_t { row, skim, full, dropped };
+  enum class Depth : std::uint8_t { row, skim, full };
 
   Usual& learn(const Row& row, Nanos duration_ns);
   bool is_sampled(const Usual& usual);
@@ -92,6 +98,8 @@ class ColumnRecorder {
   Depth choose_depth(Usual& usual, RunTime triggered);
   void start_walks(const Row& row, std::span<const Contender> ties, Usual& usual, Batch& batch,
                    bool skims, Walker& walker);
+  // Null if it has been given up. Otherwise with its place among the batch's walked records.
+  std::pair<Batch*, std::size_t> find_walked(Generation generation);
   void inquire(Batch& batch);
   void hand_over(Batch& batch, const std::string& unwalked_reason);
   std::uint64_t random();
@@ -120,6 +128,7 @@ class ColumnRecorder {
   bool sealed_ = true;
   std::uint64_t random_ = 0;
   NodeSet missing_;
+  ChargedDelays charged_;
   PathAccount account_;
 };
 

@@ -48,6 +48,7 @@ struct Communicator {
   std::shared_ptr<Strands> strands;  // A whole and its parts share them.
 
   // For `lastin status`.
+  std::optional<std::uint32_t> reviews_left;  // While it is listed as active.
   std::optional<std::uint64_t> open_at_review;
   MissingMembers missing;
   std::optional<std::uint64_t> awaited;  // The generation whose missing members were last told.

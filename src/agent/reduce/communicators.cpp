@@ -18,6 +18,7 @@ constexpr std::size_t kMostSearchedForCrossing = 4'096;
 constexpr std::size_t kWorthReducing = 128;
 // After a late turn there can be tens of thousands, which must not all be held at once.
 constexpr std::size_t kMostStirred = 2'048;
+constexpr std::size_t kMostOverdrawn = 8'192;  // Likewise.
 constexpr std::size_t kMostSpareRows = 32'768;
 // Half of what a rank keeps for an agent that is late.
 constexpr std::uint64_t kMostUnread = 4 * decltype(timeline::Segment::arrivals)::kSize;
@@ -26,6 +27,11 @@ constexpr std::uint64_t kKeptBySkim = 65'536;
 constexpr std::uint64_t kReadsAroundMeeting = 30;
 // Rows that have not come by then, from agents that all answer, never will.
 constexpr std::uint32_t kReviewsForRows = 25;
+// Reports of laggards take a review for each level below. To tell of a communicator that has no
+// barrier yet makes one, which is worth it only for a longer wait.
+constexpr std::uint32_t kPatience = 5;
+constexpr std::uint32_t kPatienceUnbound = 20;
+constexpr std::uint32_t kReviewsOfAChange = kPatienceUnbound + 5;
 
 std::pair<std::uint32_t, std::uint64_t> place_of(std::uint64_t id) {
   return {timeline::generation_key(id, 0), id};
@@ -33,6 +39,15 @@ std::pair<std::uint32_t, std::uint64_t> place_of(std::uint64_t id) {
 
 std::pair<std::uint64_t, std::uint64_t> place_in_group(const Communicator& communicator) {
   return {communicator.reduction.group()->hash, communicator.serial};
+}
+
+// While it makes communicators, a rank keeps all since the last checkpoint until its spill comes
+// round. This is how much it keeps so, if changes would be lost with that.
+std::uint64_t kept_for_changes(Rank& rank) {
+  const timeline::Segment& segment = rank.reader().segment();
+  const timeline::SegmentReader::Position read = rank.reader().position();
+  const bool needed = segment.changes.lapped(read.changes) && segment.spill.holds(read.arrivals);
+  return needed ? rank.reader().written_since({segment.arrivals_read}) : 0;
 }
 
 std::string made_name(const timeline::Change::Creation& creation, const Communicator* parent,
@@ -66,6 +81,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
       : owner_(owner), rank_(rank), slots_(owner.slots_[rank.id()]) {}
 
   void on_arrivals(const timeline::Arrivals& read) override {
+    if (is_ignored(read.communicator)) return;
     timeline::Arrivals arrivals = read;
     Slot& slot = live(arrivals.communicator);
     if (std::exchange(slot.stood_in, false) &&
@@ -97,6 +113,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
 
   void on_created(std::uint16_t index, std::uint64_t ticks,
                   const timeline::Change::Creation& creation) override {
+    if (owner_.only_world_) return;
     Communicator& made = owner_.all_[place_of(creation.id)];
     const Group& group = rank_.group(creation.members);
     if (made.serial == 0) {
@@ -121,6 +138,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
   void on_named(std::uint16_t index, std::string_view name) override {
+    if (owner_.only_world_) return;
     Communicator& named = *live(index).communicator;
     if (!leads(named) || named.reduction.group()->parent || named.made_name == "world") return;
     if (named.entered || named.whole) return;
@@ -129,6 +147,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
   void on_freed(std::uint16_t index, std::uint64_t ticks, std::uint64_t generations) override {
+    if (is_ignored(index)) return;
     const Slot slot = live(index);
     slots_[index] = {};
     Communicator& freed = *slot.communicator;
@@ -144,6 +163,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
   void on_refused(std::uint16_t index, std::uint64_t generation) override {
+    if (is_ignored(index)) return;
     Slot& slot = live(index);
     if (generation + 1 == slot.column->end()) {
       slot.stood_in = !slot.column->take_back_last();
@@ -157,6 +177,10 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
  private:
+  [[nodiscard]] bool is_ignored(std::uint16_t index) const {
+    return owner_.only_world_ && (index >= slots_.size() || slots_[index].column == nullptr ||
+                                  slots_[index].communicator->made_name != "world");
+  }
   [[nodiscard]] Slot& live(std::uint16_t index) const {
     if (index >= slots_.size() || slots_[index].column == nullptr) [[unlikely]] {
       throw Malformed("a communicator is not known");
@@ -225,8 +249,9 @@ Communicator& Communicators::make(std::uint64_t id, const Group& group) {
   made.id = id;
   made.unmade = made.unfreed = group.local.size();
   made.serial = ++serials_;
-  made.predates_meeting = reads_ < kReadsAroundMeeting;
+  made.predates_meeting = reads_ < kReadsAroundMeeting || skipped_to_ticks_;
   barriers_.recall(made);
+  keep_active(made);
   return made;
 }
 
@@ -243,17 +268,39 @@ bool Communicators::read_some(Rank& rank, std::uint64_t now_ticks, bool reduce) 
   throw std::runtime_error(fmt::format("rank {}: {}", raw(rank.id()), error.what()));
 }
 
+// Much is left for a successor to start in, and more if one turn has already failed to catch up.
+bool Communicators::runs_out_of_room(bool new_turn) {
+  constexpr std::uint64_t kRoom = decltype(timeline::Segment::spill)::Items::kSize;
+  std::uint64_t kept = 0;
+  for (Rank& rank : ranks_.all()) kept = std::max(kept, kept_for_changes(rank));
+  const std::uint64_t before = new_turn ? std::exchange(kept_for_changes_, kept) : 0;
+  return kept > kRoom / 2 || (before > 0 && kept > std::max(2 * before, kRoom / 8));
+}
+
+// Each takes over a kilobyte, and makes every checkpoint and a successor's start longer.
+bool Communicators::is_crowded() const {
+  constexpr std::size_t kMostFreedAndAwaited = 32'768;
+  std::size_t most_in_use = 0;
+  for (const auto& [rank, slots] : slots_) most_in_use += slots.size();
+  return all_.size() > most_in_use + kMostFreedAndAwaited;
+}
+
 // A little of each rank in turn, so that columns are reduced while they are still in the cache.
-void Communicators::read(Walker& walker) {
+bool Communicators::read(Walker& walker) {
+  if (lag_.loses_ground(clock_.horizon(), is_crowded()) || runs_out_of_room(true)) return false;
   marks_.read();
   for (bool more = true; std::exchange(more, false);) {
-    if (stirred_.size() >= kMostStirred) advance(walker);
+    if (stirred_.size() >= kMostStirred) {
+      if (runs_out_of_room(false)) return false;
+      advance(walker);
+    }
     for (Rank& rank : ranks_.all()) {
       more = read_some(rank, clock_.horizon_ticks(), true) || more;
     }
   }
   ++reads_;
   checkpoint_if_due();
+  return true;
 }
 
 bool Communicators::must_skim() const {
@@ -266,6 +313,7 @@ void Communicators::skim(const std::string& reason, bool keep_some) {
   for (Rank& rank : ranks_.all()) rank.reader().snapshot();
   const std::uint64_t now_ticks = ranks_.host().read_clocks().ticks;
   for (bool more = true; std::exchange(more, false);) {
+    if (!keep_some) forget_freed(reason);
     for (Rank& rank : ranks_.all()) more = read_some(rank, now_ticks, false) || more;
   }
   marks_.skip_all();
@@ -275,9 +323,46 @@ void Communicators::skim(const std::string& reason, bool keep_some) {
                        (communicator->reduction.backlog() + 16) * all.size() <= kKeptBySkim;
     if (!stays) abandon(*communicator, reason);
   }
-  std::erase_if(stirred_, [](const Communicator* communicator) { return communicator->retired; });
-  forget_retired();
+  forget_abandoned(kKeptRetired);
   checkpoint_if_due();
+}
+
+void Communicators::count(const std::string& reason) {
+  const auto skip_lost_changes = [&] {
+    bool any = false;
+    for (Rank& rank : ranks_.all()) any = rank.reader().skip_lost_changes() || any;
+    only_world_ = only_world_ || any;
+    return any;
+  };
+  skip_lost_changes();
+  // Each rank's loss shows only when it is read. What is left waits for the next turn.
+  for (std::size_t tries = 0; tries <= ranks_.all().size(); ++tries) {
+    try {
+      return skim(reason, false);
+    } catch (const std::runtime_error&) {
+      if (!skip_lost_changes()) throw;
+    }
+  }
+}
+
+// While they are in the cache, which makes a skim several times as quick as reading.
+void Communicators::forget_freed(const std::string& reason) {
+  skipped_to_ticks_ = skipped_to_ticks_.value_or(0);
+  std::ranges::sort(stirred_, {}, &Communicator::serial);
+  for (Communicator* communicator : std::exchange(stirred_, {})) {
+    communicator->stirred = false;
+    if (communicator->unfreed > 0 || communicator->retired) continue;
+    abandon(*communicator, reason);
+    skipped_to_ticks_ = communicator->freed_ticks;
+  }
+  forget_abandoned(0);
+}
+
+void Communicators::forget_abandoned(std::size_t kept) {
+  std::erase_if(stirred_, [](const Communicator* communicator) { return communicator->retired; });
+  forget_retired(kept);
+  if (active_.size() > 2 * all_.size())
+    std::erase_if(active_, [&](std::uint64_t id) { return find(id) == nullptr; });
 }
 
 void Communicators::abandon(Communicator& communicator, const std::string& reason) {
@@ -325,11 +410,12 @@ void Communicators::give_up_forgotten() {
 
 void Communicators::shed_backlog(std::uint64_t most) {
   std::uint64_t backlog = 0;
-  for (const auto& [place, communicator] : all_) backlog += communicator.reduction.backlog();
+  const std::vector<Communicator*> all = active();
+  for (const Communicator* communicator : all) backlog += communicator->reduction.backlog();
   if (backlog <= most) return;
-  for (auto& [place, communicator] : all_) {
-    Reduction& reduction = communicator.reduction;
-    if (2 * reduction.backlog() < backlog / all_.size()) continue;
+  for (Communicator* communicator : all) {
+    Reduction& reduction = communicator->reduction;
+    if (2 * reduction.backlog() < backlog / all.size()) continue;
     const std::vector<NodeId> awaited = reduction.awaited_children();
     reduction.explain_jump(fmt::format(
         "{} was stopped, cut off or too slow, and the others had no room to wait for it",
@@ -347,8 +433,28 @@ std::vector<Communicator*> Communicators::live() {
   return live;
 }
 
-void Communicators::forget_retired() {
-  for (; retired_.size() > kKeptRetired; retired_.pop_front()) {
+std::vector<Communicator*> Communicators::active() {
+  std::vector<Communicator*> active;
+  std::erase_if(active_, [&](std::uint64_t id) {
+    Communicator* const found = find(id);
+    if (found == nullptr || found->retired) return true;
+    found->reviews_left > 0U ? active.push_back(found) : found->reviews_left.reset();
+    return !found->reviews_left;
+  });
+  std::ranges::sort(active, {}, &Communicator::serial);
+  return active;
+}
+
+void Communicators::keep_active(Communicator& communicator) {
+  if (communicator.serial == 0) return;
+  if (!std::exchange(communicator.reviews_left, kReviewsOfAChange))
+    active_.push_back(communicator.id);
+}
+
+void Communicators::forget_retired(std::size_t kept) {
+  for (; retired_.size() > kept; retired_.pop_front()) {
+    // Its persistent collectives may be freed after it.
+    if (retired_.front()->has_parts && retired_.size() <= kKeptRetired) break;
     all_.erase(place_of(retired_.front()->id));
   }
 }
@@ -373,11 +479,20 @@ void Communicators::stir(Communicator& communicator) {
 void Communicators::on_message(Topic topic, NodeId from, ByteReader& in) {
   const auto id = in.fixed<std::uint64_t>();
   if (topic == Topic::laggards && id == GroupWaits::kId) return group_waits_.on_message(in);
-  if (topic == Topic::laggards) return all_[place_of(id)].laggards.on_report(from, in);
-  if (topic == Topic::rows) {
+  if (topic == Topic::laggards) {
     Communicator& communicator = all_[place_of(id)];
-    communicator.reduction.explain_jump(in.text());
-    communicator.reduction.add(from, Rows::decode(in, placement_, kinds_));
+    keep_active(communicator);
+    return communicator.laggards.on_report(from, in);
+  }
+  if (topic == Topic::rows) {
+    const std::string_view jump_reason = in.text();
+    Rows rows = Rows::decode(in, placement_, kinds_);
+    const bool skipped = skipped_to_ticks_ && !rows.rows.empty() &&
+                         rows.rows.back().last.time < clock_.at(*skipped_to_ticks_);
+    if (skipped && find(id) == nullptr) return;
+    Communicator& communicator = all_[place_of(id)];
+    communicator.reduction.explain_jump(jump_reason);
+    communicator.reduction.add(from, std::move(rows));
     return stir(communicator);
   }
   Communicator* const communicator = find(id);
@@ -431,16 +546,19 @@ void Communicators::advance(Walker& walker) {
   std::ranges::sort(stirred_, {}, &Communicator::serial);
   for (Communicator* communicator : std::exchange(stirred_, {})) {
     communicator->stirred = false;
+    keep_active(*communicator);
     if (std::optional<Rows> rows = communicator->reduction.advance(clock_, placement_, tie_ns_)) {
       give_up_before(*communicator);
+      if (!rows->rows.empty()) lag_.on_passed(rows->rows.back().last.time);
       pass_on(*communicator, *rows, walker);
+      if (barriers_.budget().overdrawn() >= kMostOverdrawn) barriers_.shed_walks(walker);
       const std::size_t room = rows->rows.capacity();
       if (room > spare_rows_.capacity() && room <= kMostSpareRows) spare_rows_.swap(rows->rows);
       spare_rows_.clear();
     }
     retire_if_finished(*communicator);
   }
-  forget_retired();
+  forget_retired(kKeptRetired);
   barriers_.open_named();
   std::erase_if(unnamed_, [&](std::uint64_t id) {
     Communicator* const communicator = find(id);
@@ -453,7 +571,9 @@ void Communicators::advance(Walker& walker) {
 
 void Communicators::on_missing(NodeId from, ByteReader& in) {
   // Like rows, it may come before the making.
-  all_[place_of(in.fixed<std::uint64_t>())].missing.on_report(from, in);
+  Communicator& communicator = all_[place_of(in.fixed<std::uint64_t>())];
+  keep_active(communicator);
+  communicator.missing.on_report(from, in);
 }
 
 void Communicators::report_missing(Communicator& communicator, const Unheard& unheard) {
@@ -471,14 +591,19 @@ void Communicators::report_missing(Communicator& communicator, const Unheard& un
 
 void Communicators::count_collectives() {
   for (Rank& rank : ranks_.all()) {
-    const std::vector<Slot>& slots = slots_[rank.id()];
-    for (std::size_t index = 0; index < slots.size(); ++index) {
-      Communicator* const communicator = slots[index].communicator;
-      if (communicator == nullptr || communicator->whole) continue;
-      const std::uint64_t tally =
-          rank.reader().segment().tallies.at(index).load(std::memory_order_relaxed);
-      if (timeline::is_tally_of(tally, communicator->id))
-        communicator->laggards.count(rank.id(), tally / timeline::kTallyUnit);
+    const auto& tallies = rank.reader().segment().tallies;
+    for (std::size_t index = 0; Slot & slot : slots_[rank.id()]) {
+      const std::uint64_t tally = tallies.at(index++).load(std::memory_order_relaxed);
+      if (std::exchange(slot.tally, tally) != tally && slot.communicator != nullptr)
+        keep_active(*slot.communicator);
+    }
+  }
+  for (const Rank& rank : ranks_.all()) {
+    for (const Slot& slot : slots_[rank.id()]) {
+      Communicator* const communicator = slot.communicator;
+      if (communicator == nullptr || !communicator->reviews_left || communicator->whole) continue;
+      if (timeline::is_tally_of(slot.tally, communicator->id))
+        communicator->laggards.count(rank.id(), slot.tally / timeline::kTallyUnit);
     }
   }
 }
@@ -489,10 +614,6 @@ void Communicators::tell_laggards(Communicator& communicator, const NodeSet& beh
 }
 
 void Communicators::report_laggards(Communicator& communicator, const Unheard& unheard) {
-  // Reports from below take a review for each level. To tell of a communicator that has no barrier
-  // yet makes one, which is worth it only for a longer wait.
-  constexpr std::uint32_t kPatience = 5;
-  constexpr std::uint32_t kPatienceUnbound = 20;
   const std::uint64_t open = communicator.reduction.open();
   NodeSet behind = communicator.laggards.review(
       communicator.id, *communicator.reduction.group(), post_,
@@ -505,12 +626,15 @@ void Communicators::report_laggards(Communicator& communicator, const Unheard& u
 void Communicators::review(const Unheard& unheard) {
   reviews_in_touch_ = unheard.agents.empty() ? reviews_in_touch_ + 1 : 0;
   if (reviews_in_touch_ >= kReviewsForRows) give_up_forgotten();
+  if (!unheard.agents.empty()) {
+    for (Communicator* communicator : live()) keep_active(*communicator);
+  }
   count_collectives();
   group_waits_.review();
   // One that was made after a like one was freed is not waited for yet: its reports are only queued
   // behind the other's. And it must not take a barrier before that one's is vacant.
   std::map<std::pair<const Group*, std::uint64_t>, std::uint64_t> first_freed;
-  for (Communicator* communicator : live()) {
+  for (Communicator* communicator : active()) {
     std::uint64_t& freed =
         first_freed.try_emplace({communicator->reduction.group(), communicator->site}, kNeverTicks)
             .first->second;
@@ -519,6 +643,9 @@ void Communicators::review(const Unheard& unheard) {
     if (freed <= communicator->created_ticks) continue;
     freed = std::min(freed, communicator->freed_ticks);
     report_missing(*communicator, unheard);
+    const bool rests = communicator->freed_ticks == kNeverTicks &&
+                       communicator->reduction.backlog() == 0 && communicator->made_name != "world";
+    if (rests) --*communicator->reviews_left;
   }
 }
 

@@ -5,6 +5,7 @@
 #include "agent/facts/rank_marks.h"
 #include "agent/missing/group_waits.h"
 #include "agent/reduce/barriers.h"
+#include "agent/reduce/lag_watch.h"
 #include "agent/reduce/sweep_pace.h"
 
 namespace lastin::agent {
@@ -20,6 +21,9 @@ class Communicators {
   // that no change of their communicators is overwritten, and drops what has been triggered. With
   // `keep_some`, communicators that have had few generations keep them for later.
   void skim(const std::string& reason, bool keep_some);
+  // The same once recording has stopped. If changes of communicators were overwritten, only the
+  // world's generations can still be numbered.
+  void count(const std::string& reason);
   // Whether a rank is about to overwrite what has not been read.
   [[nodiscard]] bool must_skim() const;
   // Others may have skimmed, or begun at a later checkpoint, before they met this agent. What they
@@ -27,10 +31,10 @@ class Communicators {
   void expect_gaps(const std::string& reason) { gap_reason_ = reason; }
   void give_up_forgotten();
 
-  // Up to the ranks' last refresh.
-  void read(Walker& walker);
+  // Up to the ranks' last refresh. False if this agent will not catch up, and has given up.
+  [[nodiscard]] bool read(Walker& walker);
   // The marked steps that have become complete. Once the ranks have `ended`, the last ones are.
-  MarkReports take_marks(bool ended) {
+  HostMarks take_marks(bool ended) {
     return marks_.take([this](std::uint64_t id) { return find(id); }, ended);
   }
   const Group* part_of(NodeId rank) { return marks_.part_of(rank); }
@@ -55,7 +59,8 @@ class Communicators {
   struct Slot {
     Communicator* communicator = nullptr;
     Column* column = nullptr;
-    bool stood_in = false;  // A call that was refused has been reduced in place of the next.
+    bool stood_in = false;    // A call that was refused has been reduced in place of the next.
+    std::uint64_t tally = 0;  // At the last review.
   };
   class Reader;
   struct Checkpoint {
@@ -72,12 +77,20 @@ class Communicators {
   Communicator& whole_of(Communicator& communicator);
   Communicator& make(std::uint64_t id, const Group& group);
   bool read_some(Rank& rank, std::uint64_t now_ticks, bool reduce);
+  [[nodiscard]] bool is_crowded() const;
+  bool runs_out_of_room(bool new_turn);
   void on_all_freed(Communicator& communicator);
   void abandon(Communicator& communicator, const std::string& reason);
   void give_up_before(const Communicator& later);
-  void forget_retired();
+  void forget_freed(const std::string& reason);
+  // These two keep the latest so many.
+  void forget_abandoned(std::size_t kept);
+  void forget_retired(std::size_t kept);
   // In the order of making.
   std::vector<Communicator*> live();
+  // Likewise, those to which something has happened of late.
+  std::vector<Communicator*> active();
+  void keep_active(Communicator& communicator);
   // These are in checkpoint.cpp.
   void inherit_checkpoints();
   void keep(Checkpoint checkpoint);
@@ -110,15 +123,21 @@ class Communicators {
   std::map<std::pair<std::uint32_t, std::uint64_t>, Communicator> all_;
   std::vector<Communicator*> stirred_;  // Those that may be able to advance.
   std::set<std::uint64_t> unnamed_;     // Ids, whose barriers have no name yet.
+  std::vector<std::uint64_t> active_;   // Ids, of which some may be retired or forgotten.
   std::deque<Communicator*> retired_;
   std::unordered_map<NodeId, std::vector<Slot>> slots_;
   std::uint64_t serials_ = 0;
+  LagWatch lag_;
+  bool only_world_ = false;
+  std::uint64_t kept_for_changes_ = 0;  // When the last turn began.
 
   RedoLog& redo_;
   std::deque<Checkpoint> checkpoints_;  // A successor would begin at the first.
   SweepPace checkpoint_pace_;
   std::uint64_t reads_ = 0;
   std::optional<std::string> gap_reason_;
+  // Once all agents have skipped ahead, each by as far as it had to: the last freeing skipped here.
+  std::optional<std::uint64_t> skipped_to_ticks_;
   // By group and serial, those that predate the meeting and are freed here, until they finish.
   std::map<std::pair<std::uint64_t, std::uint64_t>, Communicator*> maybe_forgotten_;
   std::uint32_t reviews_in_touch_ = 0;  // Since that last grew.

@@ -1,8 +1,8 @@
 // One budget for the walks of all the barriers whose root an agent is. A thousand barriers'
 // generations span the same calls, and each walk would go over all of them again. So what does not
 // fit is shed in order: first full walks of ordinary generations, then their chains, then full
-// walks of unusual ones, and only then those themselves. A walk that skims still finds a delay,
-// since that is a long stretch. A single barrier always fits.
+// walks of unusual ones, and only then the oldest of those themselves. A walk that skims still
+// finds a delay, since that is a long stretch. A single barrier always fits.
 //
 // Costs are estimated from how many entries the ranks here wrote, so they are the same in the
 // simulator. Generations under a millisecond are sampled by their recorder, and do not count here.
@@ -10,6 +10,7 @@
 
 #include <array>
 #include <deque>
+#include <utility>
 
 #include "agent/run_clock.h"
 
@@ -26,6 +27,11 @@ class WalkBudget {
   void on_turn(RunTime now, std::uint64_t entries);
   // Whether the generation between those two times may be walked so. Then release() must follow.
   bool take(Kind kind, RunTime from, RunTime to);
+  // For an unusual one that was refused. It is walked all the same, and the oldest is to be given
+  // up.
+  void overdraw() { ++under_way_, ++overdrawn_; }
+  [[nodiscard]] std::size_t overdrawn() const { return overdrawn_; }
+  std::size_t take_overdrawn() { return std::exchange(overdrawn_, 0); }
   // How long those that were taken since the last call kept the agent busy. On a crowded host that
   // is several times the estimate.
   void on_walked(Nanos took_ns);
@@ -40,6 +46,7 @@ class WalkBudget {
   std::array<Nanos, 4> credit_ns_{};  // These two are by kind.
   std::array<Nanos, 4> estimated_ns_{};
   std::size_t under_way_ = 0;
+  std::size_t overdrawn_ = 0;
 };
 
 }  // namespace lastin::agent

@@ -92,6 +92,8 @@ LostTime unusually_lost(const LaneHistory& lane, const Stretch& work, Nanos typi
   return lost;
 }
 
+Nanos kept_off_ns(const LostTime& lost) { return lost.ours_ns + lost.runnable_ns; }
+
 bool is_in_team(const SiteName* site) { return site != nullptr && site->in_team; }
 
 // Makes the cause the wanted op on another thread that ended within `work`, and was late by the
@@ -99,6 +101,7 @@ bool is_in_team(const SiteName* site) { return site != nullptr && site->in_team;
 bool blame_other_thread(Cause& cause, Rank& rank, const LaneHistory& own, const Stretch& work,
                         auto wanted) {
   const Nanos excess_ns = cause.excess_ns();
+  const RunTime usual_end = work.from + cause.typical_ns;
   Nanos most_ns = excess_ns / 2;
   for (const LaneHistory& lane : rank.lanes()) {
     if (&lane == &own) continue;
@@ -107,7 +110,10 @@ bool blame_other_thread(Cause& cause, Rank& rank, const LaneHistory& own, const 
       const OpKind& kind = *rank.op(other.op).kind;
       const std::optional<Baseline>& baseline = kind.work_series->baseline();
       const Nanos typical_ns = baseline ? baseline->median_ns : lane.mean_ns(other);
-      const Nanos late_ns = other.to - std::max(other.from + typical_ns, work.from);
+      // An op outside any region takes in its thread's idling, so its usual length says little.
+      RunTime due = other.from + typical_ns;
+      if (kind.from != nullptr && other.from < work.from) due = std::min(due, usual_end);
+      const Nanos late_ns = other.to - std::max(due, work.from);
       if (late_ns <= most_ns) continue;
       most_ns = late_ns;
       cause.kind = CauseKind::op;
@@ -138,7 +144,14 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
     lost.runnable_ns = 0;  // That is a cause of its own.
     cause.state = state_of(lost, cause.excess_ns());
   }
-  if (cause.excess_ns() < kLeastDescribedNs) return;
+  // A short delay has no sample. But a parallel region cannot end before a call that is made in it.
+  const auto ends_in_this_team = [&](timeline::OpIndex op) {
+    return cause.kind == CauseKind::op && lane_index == 0 &&
+           is_in_team(rank.op(work.op).kind->from) && !is_in_team(rank.op(work.op).kind->to) &&
+           is_in_team(rank.op(op).kind->to);
+  };
+  if (cause.excess_ns() < kLeastDescribedNs)
+    return void(blame_other_thread(cause, rank, lane, work, ends_in_this_team));
 
   if (cause.scope == CauseScope::node &&
       cause.excess_ns() >= std::max(kWantedExcessNs, (work.to - work.from) / 2)) {
@@ -163,12 +176,6 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
                 [](const Trace& trace) { return trace.waits_for_team || trace.team_frames == 0; });
   const auto is_region = [&](timeline::OpIndex op) {
     return rank.reader().segment().ops[op % timeline::kMaxIndexes].ends.load().region != 0;
-  };
-  // A short delay has no sample. But a parallel region cannot end before a call that is made in it.
-  const auto ends_in_this_team = [&](timeline::OpIndex op) {
-    return cause.kind == CauseKind::op && lane_index == 0 &&
-           is_in_team(rank.op(work.op).kind->from) && !is_in_team(rank.op(work.op).kind->to) &&
-           is_in_team(rank.op(op).kind->to);
   };
   if (blame_other_thread(cause, rank, lane, work, is_region)) {
     cause.stack = stack_of(trace_in_state(workers, *cause.state));
@@ -195,16 +202,26 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
   for (std::uint16_t lane = 0; lane < lanes; ++lane) {
     if (lane == lane_index) continue;
     for (const Stretch& call : rank.lanes()[lane].kept(work.from, work.to)) {
-      if (call.call && call.to <= work.to && work.to - call.to < typical_ns + excess_ns / 4 &&
-          2 * (call.to - std::max(call.from, work.from)) > excess_ns &&
-          (!latest || call.to > latest->call->to)) {
-        latest = {lane, &call};
-      }
+      if (!call.call || call.to > work.to || (latest && call.to <= latest->call->to)) continue;
+      const LostTime lost =
+          std::ranges::max(rank.lanes()[lane].lost(call.to, work.to),
+                           rank.lanes()[lane_index].lost(call.to, work.to), {}, kept_off_ns);
+      const Nanos off_ns = std::min(kept_off_ns(lost), work.to - call.to);
+      const Nanos in_call_ns = call.to - std::max(call.from, work.from);
+      const bool explains_all = work.to - call.to - off_ns < typical_ns + excess_ns / 4 &&
+                                2 * in_call_ns > std::max(excess_ns - off_ns, excess_ns / 2);
+      if (explains_all || in_call_ns - typical_ns >= std::max(kMilli / 2, excess_ns / 4))
+        latest = {lane, &call, lost, explains_all};
     }
   }
   if (!latest) return std::nullopt;
   Samples samples(rank, lane_index, work, typical_ns, host, clock);
-  const std::vector<Trace> traces = samples.traces(false);
+  std::vector<Trace> traces = samples.traces(false);
+  // Serial code that runs after the call does not show what the thread did during it.
+  std::erase_if(traces, [&](const Trace& trace) {
+    return trace.into_run_ns > latest->call->to - work.from && !trace.waits_for_team &&
+           trace.team_frames == 0;
+  });
   // A short wait has no sample. But a parallel region cannot end before a call that is made in it.
   const SiteName* const site = rank.op(latest->call->op).kind->to;
   const bool waited =

@@ -24,6 +24,8 @@ std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index
 struct TeamCall {
   std::uint16_t lane = 0;
   const Stretch* call = nullptr;
+  LostTime lost_since;        // By whichever of the two threads then waited longer for a core.
+  bool explains_all = false;  // With that loss. Otherwise the rest of the work was late too.
 };
 // If `work` was long because its thread waited for another of its OpenMP team, which was itself in
 // a call of MPI, that call.

@@ -94,6 +94,7 @@ std::uint64_t LaneHistory::snapshot() {
 std::span<const Stretch> LaneHistory::keep_marks(std::vector<Loss*>& preempted) {
   if (marks_read_ == marks_head_) return {};
   thin(kept_, [&](const Stretch& stretch) { return stretch.to - stretch.from - mean_ns(stretch); });
+  thin(between_polls_, [](const Stretch& piece) { return piece.to - piece.from; });
   thin(losses_, [](const Loss& loss) { return loss.lost_ns; });
   const std::size_t old_stretches = kept_.size();
   const std::size_t old_losses = losses_.size();
@@ -107,6 +108,9 @@ std::span<const Stretch> LaneHistory::keep_marks(std::vector<Loss*>& preempted) 
       if (!losses_.empty() && losses_.back().to > to) continue;
       losses_.push_back({from, to, std::min(clock_->length_ns(mark.amount), to - from), mark.kind,
                          mark.turns, mark.core});
+    } else if (mark.kind == MarkKind::between_polls) {
+      if (between_polls_.empty() || between_polls_.back().to <= from)
+        between_polls_.push_back({from, to});
     } else if (kept_.empty() || kept_.back().to <= from) {
       kept_.push_back({from, to, mark.amount, mark.op, mark.kind == MarkKind::call});
       if (kept_.back().call) read_awaited(kept_.back());
@@ -266,6 +270,15 @@ const Stretch* LaneHistory::step_back(Cursor& cursor) {
 
 std::span<const Stretch> LaneHistory::kept(RunTime from, RunTime to) const {
   return overlapping(kept_, from, to);
+}
+
+std::optional<Stretch> LaneHistory::work_between_polls(const Stretch& call, RunTime from) const {
+  constexpr Nanos kLongestStallNs = 10 * kMilli;
+  const std::span<const Stretch> pieces = overlapping(between_polls_, from, call.to);
+  Nanos work_ns = 0;
+  for (const Stretch& piece : pieces) work_ns += piece.to - std::max(piece.from, from);
+  if (work_ns < std::max(kLongestStallNs, 3 * (call.to - from) / 4)) return std::nullopt;
+  return Stretch{std::max(pieces.front().from, from), pieces.back().to, call.position, call.op};
 }
 
 // The watchdog, which notes that, may get a core later than this thread.

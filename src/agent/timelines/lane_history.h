@@ -133,6 +133,9 @@ class LaneHistory {
 
   // The kept stretches that overlap a window.
   [[nodiscard]] std::span<const Stretch> kept(RunTime from, RunTime to) const;
+  // The work between polls that fills most of a window of a call, from its first piece to its last.
+  // Nothing for so little that it may be a hypervisor's stall, which can count as time on the CPU.
+  [[nodiscard]] std::optional<Stretch> work_between_polls(const Stretch& call, RunTime from) const;
   [[nodiscard]] LostTime lost(RunTime from, RunTime to) const;
   // Whether the thread was away for half of a window of that length without a break, in this call.
   [[nodiscard]] bool away_at_one_go(const Stretch& call, Nanos window_ns) const {
@@ -143,6 +146,7 @@ class LaneHistory {
     const std::optional<timeline::Entry> first = at(0);
     return first ? std::optional(clock_->at(first->ticks)) : std::nullopt;
   }
+  [[nodiscard]] std::uint64_t entries() const { return head_; }
   [[nodiscard]] bool wrote_since(RunTime time) const {
     return head_ticks_ > clock_->ticks_at(time);
   }
@@ -153,6 +157,8 @@ class LaneHistory {
   [[nodiscard]] bool fell_behind(RunTime from, RunTime to, Nanos lag_ns, Nanos waited_ns) const;
 
  private:
+  friend class MessageLog;
+
   static constexpr std::uint64_t kMostSearched = 8'192;
 
   // Empty if it has been overwritten, which shows in a time that is too new: whatever is written
@@ -188,7 +194,8 @@ class LaneHistory {
   mutable std::uint64_t searched_ = 0;  // Where the last search ended. The next is seldom far off.
   mutable AwaitedMessages latest_exactly_;
   Stretch current_;
-  std::vector<Stretch> kept_;  // These two ascend.
+  std::vector<Stretch> kept_;  // These three ascend.
+  std::vector<Stretch> between_polls_;
   std::vector<Loss> losses_;
 };
 

@@ -41,6 +41,13 @@ std::uint64_t finish_frames(SiteFrames& frames, std::uint64_t identity) {
   return identity;
 }
 
+Label noting_merge(const Label& label, bool merged) {
+  constexpr std::string_view kNote = ", from any caller";
+  if (!merged) return label;
+  return Label(std::string(label.name().substr(0, kMaxNameBytes - kNote.size())).append(kNote),
+               label.source());
+}
+
 }  // namespace
 
 const SiteName& OpKinds::name(const timeline::Site& site, const Program& program) {
@@ -92,6 +99,8 @@ const SiteName& OpKinds::resolve(const timeline::Site& site, const Program& prog
   name.short_identity = name.identity;
   if (std::ranges::none_of(name.frames, is_fortran_main)) name.callers = callers_of(site);
   name.identity = finish_frames(name.callers, name.identity);
+  name.merged = !site.callers.empty() && std::holds_alternative<SourcePlace>(site.callers.back());
+  if (name.merged) name.identity = mixed(name.identity, 1);
   const auto [known, added] = names_.try_emplace(name.identity, std::move(name));
   if (added) {
     std::vector<const SiteName*>& namesakes = namesakes_[known->second.short_identity];
@@ -133,8 +142,9 @@ const OpKind& OpKinds::kind(const SiteName* from, const SiteName* to, const Site
       short_ends_.emplace(from != nullptr ? from->short_identity : 0, to->short_identity).second;
   return add({.key = key,
               .site = to->identity,
-              .work = first ? work_label(from, *to) : namesakes_work_label(from, *to),
-              .call = call_label(*to),
+              .work = noting_merge(first ? work_label(from, *to) : namesakes_work_label(from, *to),
+                                   to->merged || (from != nullptr && from->merged)),
+              .call = noting_merge(call_label(*to), to->merged),
               .from = from});
 }
 

@@ -42,6 +42,7 @@ struct SiteName {
   std::string program;
   std::uint64_t short_identity = 0;  // Of all but `callers`. Namesakes have the same.
   bool in_team = false;              // It is made in one of OpenMP's parallel regions.
+  bool merged = false;  // Its outermost callers are not known, so it may stand for several calls.
 };
 
 // "file:line", or empty if it has none.

@@ -9,6 +9,7 @@ namespace lastin::agent {
 struct Program {
   std::string path;
   std::uint64_t build = 0;  // The same for copies of one file.
+  bool may_mark = false;    // It refers to lastin_step().
 };
 
 }  // namespace lastin::agent

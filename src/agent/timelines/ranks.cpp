@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "timeline/call_names.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -42,11 +44,22 @@ Rank::Op& Rank::describe(timeline::OpIndex index) {
       reader_.segment().ops[index].ends.load(std::memory_order_relaxed);
   op = {&kinds_.kind(site(ends.from), site(ends.to), site(ends.region)), ends.lane};
   kinds_run_.insert(op.kind->key);
+  op.ends_in_generation =
+      op.kind->to != nullptr && timeline::may_begin_generation(op.kind->to->call);
   if (op.kind->to != nullptr && op.kind->to->call.starts_with("MPI_Win_allocate_shared"))
     shares_memory_ = true;
   if (op.kind->to != nullptr && op.kind->to->call.starts_with("MPI_Comm_spawn"))
     has_spawned_ = true;
   return op;
+}
+
+std::uint16_t Rank::main_lane() const {
+  constexpr std::uint64_t kGenerationsOfALoop = 8;
+  const auto merit = [&](const LaneHistory& lane) {
+    const std::uint64_t generations = generations_by_lane_.at(&lane - lanes_.data());
+    return std::pair(generations >= kGenerationsOfALoop ? generations : 0, lane.entries());
+  };
+  return static_cast<std::uint16_t>(std::ranges::max_element(lanes_, {}, merit) - lanes_.begin());
 }
 
 timeline::OpIndex Rank::ops() const {
@@ -201,6 +214,8 @@ bool Ranks::sample(Typicals& typicals) {
       const std::uint64_t runs = totals.runs.load(std::memory_order_acquire);
       if (runs == 0) continue;
       Rank::Op& op = rank.op(next_sampled_);
+      if (op.ends_in_generation && op.lane < timeline::Segment::kLanes)
+        rank.generations_by_lane_[op.lane] += runs - op.sampled_runs;
       Series& series = *op.kind->work_series;
       const std::uint64_t fresh = std::min<std::uint64_t>(
           runs - std::exchange(op.sampled_runs, runs),

@@ -37,6 +37,7 @@ class Rank {
     std::uint16_t lane = 0;
     std::uint64_t sampled_runs = 0;
     Nanos off_cpu_ns = 0;  // In its long runs.
+    bool ends_in_generation = false;
   };
   // These throw Malformed for an index that the rank has not described.
   Op& op(timeline::OpIndex index) {
@@ -52,6 +53,9 @@ class Rank {
   // Likewise. Then it may wait for another rank by spinning on their memory.
   [[nodiscard]] bool shares_memory() const { return shares_memory_; }
   [[nodiscard]] bool has_spawned() const { return has_spawned_; }  // Likewise.
+  // The thread that takes the program's steps, as against its helpers: the one that has entered
+  // most generations, or else has made most calls.
+  [[nodiscard]] std::uint16_t main_lane() const;
   // The highest index.
   [[nodiscard]] timeline::OpIndex ops() const;
 
@@ -71,6 +75,7 @@ class Rank {
   Placement& placement_;
   std::vector<LaneHistory> lanes_;
   Meetings meetings_;
+  std::array<std::uint64_t, timeline::Segment::kLanes> generations_by_lane_{};
   std::vector<const SiteName*> sites_;  // These three are by index, and filled as needed.
   std::vector<Op> ops_;
   std::vector<const Group*> groups_;

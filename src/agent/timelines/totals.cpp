@@ -8,6 +8,11 @@
 namespace lastin::agent {
 namespace {
 
+// In which the first agent seals a window that it has been given.
+constexpr Nanos kSealedWithinNs = 5 * kSecond;
+// Time off the CPU is summed from a thread's marks, which a successor finds for this long.
+constexpr Nanos kMarksLastNs = 2 * kSecond;
+
 // What one thread has done since the last window.
 struct LaneShare {
   std::uint64_t generations = 0;
@@ -15,7 +20,23 @@ struct LaneShare {
   Nanos time_ns = 0;
 };
 
+// Of the redo log. The last window counts, and the last record if that is of the other kind.
+enum class TotalsRecord : std::uint8_t { window, off_cpu };
+
+std::string framed(TotalsRecord kind, std::string_view contents) {
+  ByteWriter out;
+  out.id(kind);
+  out.text(contents);
+  return out.str();
+}
+
 }  // namespace
+
+std::vector<Totals::Counts>& Totals::told_of(const Rank& rank) {
+  std::vector<Counts>& told = told_[rank.id()];
+  told.resize(std::max<std::size_t>(told.size(), rank.ops() + 1));
+  return told;
+}
 
 std::uint32_t Totals::place_of(const OpKind& kind, TotalsWindow& window) {
   const auto [known, added] = places_.try_emplace(&kind);
@@ -36,8 +57,7 @@ std::uint32_t Totals::place_of(const OpKind& kind, TotalsWindow& window) {
 // A rank's time is that of one thread, the one that entered most generations. Failing that, it
 // stays the same thread's. A helper that only listens spends longer in calls than any.
 void Totals::add_rows(Rank& rank, TotalsWindow& window) {
-  std::vector<Counts>& told = told_[rank.id()];
-  told.resize(std::max<std::size_t>(told.size(), rank.ops() + 1));
+  std::vector<Counts>& told = told_of(rank);
   std::vector<std::pair<std::uint16_t, OpTotals>> changed;
   std::array<LaneShare, timeline::Segment::kLanes> shares{};
   for (std::size_t place = 1; place < told.size(); ++place) {
@@ -92,9 +112,7 @@ void Totals::add_rows(Rank& rank, TotalsWindow& window) {
   window.rows.insert(window.rows.end(), by_place.begin(), by_place.end());
 }
 
-std::optional<TotalsWindow> Totals::advance(bool last) {
-  const Nanos end_ns = last ? from_.ns + 1 : totals_window_end_ns(from_.ns, rows_);
-  if (clock_.horizon().ns < end_ns) return std::nullopt;
+TotalsWindow Totals::end_window() {
   TotalsWindow window{std::exchange(from_, clock_.horizon()).ns, clock_.horizon().ns};
   if (told_.empty()) {
     std::map<std::string, NodeSet> by_program;
@@ -106,6 +124,124 @@ std::optional<TotalsWindow> Totals::advance(bool last) {
   places_.clear();
   places_by_name_.clear();
   return window;
+}
+
+std::vector<std::string> Totals::advance(bool last) {
+  const Nanos end_ns = last ? from_.ns + 1 : totals_window_end_ns(from_.ns, rows_);
+  if (clock_.horizon().ns < end_ns) {
+    if (clock_.horizon() - std::max(from_, off_cpu_saved_) >= kMarksLastNs) save_off_cpu();
+    return {};
+  }
+  std::vector<std::string> pieces = encode_totals(end_window());
+  const Nanos sealed_ns = gathered_ns() - kSealedWithinNs;
+  while (!sent_.empty() && sent_.front().to_ns <= sealed_ns) sent_.pop_front();
+  for (const std::string& piece : pieces) sent_.push_back({from_.ns, piece});
+  save_window();
+  return pieces;
+}
+
+void Totals::on_window(const TotalsWindow& window) {
+  if (window.rows.empty()) return;
+  if (raw(window.rows[0].node) >= placement_.ranks()) throw Malformed("totals are of no rank");
+  if (gathered_by_agent_ns_.empty()) {
+    for (std::uint32_t rank = 0; rank < placement_.ranks(); ++rank)
+      gathered_by_agent_ns_[placement_.agent_of(NodeId{rank})] = 0;
+  }
+  gathered_by_agent_ns_[placement_.agent_of(window.rows[0].node)] = window.to_ns;
+}
+
+Nanos Totals::gathered_ns() const {
+  Nanos least_ns = gathered_by_agent_ns_.empty() ? gathered_ns_ : from_.ns;
+  for (const auto& [agent, time_ns] : gathered_by_agent_ns_) least_ns = std::min(least_ns, time_ns);
+  return least_ns;
+}
+
+void Totals::save_window() {
+  ByteWriter out;
+  out.zigzag(from_.ns);
+  out.varint(rows_);
+  for (const Rank& rank : ranks_.all()) {
+    out.fixed(counted_[rank.id()].lane);
+    out.zigzag(counted_[rank.id()].until_ns);
+    const std::vector<Counts>& told = told_[rank.id()];
+    out.varint(told.size());
+    for (const Counts& counts : told) {
+      for (const std::uint64_t count : {counts.runs, counts.work_ticks, counts.call_ticks})
+        out.varint(count);
+    }
+  }
+  for (const auto& [to_ns, bytes] : sent_) {
+    out.zigzag(to_ns);
+    out.text(bytes);
+  }
+  saved_window_ = framed(TotalsRecord::window, out.view());
+  redo_.write(saved_window_, [&] { return saved_window_; });
+}
+
+// That of the open window so far.
+void Totals::save_off_cpu() {
+  ByteWriter out;
+  out.zigzag((off_cpu_saved_ = clock_.horizon()).ns);
+  for (Rank& rank : ranks_.all()) {
+    const std::vector<Counts>& told = told_of(rank);
+    for (std::size_t place = 1; place < told.size(); ++place) {
+      const auto index = static_cast<timeline::OpIndex>(place);
+      if (rank.known_kind(index) == nullptr) continue;
+      const Nanos open_ns = rank.op(index).off_cpu_ns - told[index].off_cpu_ns;
+      if (open_ns == 0) continue;
+      out.id(rank.id());
+      out.fixed(index);
+      out.zigzag(open_ns);
+    }
+  }
+  const std::string record = framed(TotalsRecord::off_cpu, out.view());
+  redo_.write(record, [&] { return saved_window_ + record; });
+}
+
+// The first refresh has summed all marks that are left, also those that had been counted.
+void Totals::restore_off_cpu(ByteReader in) {
+  const RunTime counted = in.done() ? from_ : RunTime{in.zigzag()};
+  while (!in.done()) {
+    Rank& rank = ranks_.find(in.node());
+    const auto index = in.fixed<timeline::OpIndex>();
+    rank.op(index);  // So that it is saved again.
+    told_of(rank).at(index).off_cpu_ns = -in.zigzag();
+  }
+  for (Rank& rank : ranks_.all()) {
+    std::vector<Counts>& told = told_of(rank);
+    for (const LaneHistory& lane : rank.lanes()) {
+      for (const Stretch& work : lane.kept({}, counted)) {
+        if (work.call || work.to > counted || work.op >= told.size()) continue;
+        told[work.op].off_cpu_ns += lane.lost(work.from, work.to).total_ns();
+      }
+    }
+  }
+}
+
+std::vector<std::string> Totals::restore() {
+  const std::string bytes = redo_.contents();
+  if (bytes.empty()) return {};
+  std::string_view window;
+  std::string_view off_cpu;
+  for (ByteReader in(bytes); !in.done();) {
+    const bool is_window = in.id(TotalsRecord::off_cpu) == TotalsRecord::window;
+    off_cpu = {};
+    (is_window ? window : off_cpu) = in.text();
+  }
+  ByteReader in(window);
+  from_ = {in.zigzag()};
+  rows_ = in.varint();
+  for (const Rank& rank : ranks_.all()) {
+    counted_[rank.id()] = {in.fixed<std::uint16_t>(), in.zigzag()};
+    std::vector<Counts>& told = told_[rank.id()];
+    told.resize(in.count());
+    for (Counts& counts : told) counts = {in.varint(), in.varint(), in.varint()};
+  }
+  std::vector<std::string> pieces;
+  while (!in.done()) sent_.push_back({in.zigzag(), pieces.emplace_back(in.text())});
+  saved_window_ = framed(TotalsRecord::window, window);
+  restore_off_cpu(ByteReader(off_cpu));
+  return pieces;
 }
 
 }  // namespace lastin::agent

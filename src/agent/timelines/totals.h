@@ -1,5 +1,9 @@
-// Turns the ranks' running totals into windows of time, and takes those to the first agent's sink.
+// Turns the ranks' running totals into windows of time. Those totals outlive the agent, so a
+// successor needs only what they were when the open window began. It also sends again the windows
+// that may not have been sealed, of which the writer takes each only once.
 #pragma once
+
+#include <deque>
 
 #include "agent/timelines/ranks.h"
 #include "agent/topics.h"
@@ -9,11 +13,20 @@ namespace lastin::agent {
 
 class Totals {
  public:
-  Totals(Ranks& ranks, const RunClock& clock, const Placement& placement)
-      : ranks_(ranks), clock_(clock), placement_(placement) {}
+  Totals(Ranks& ranks, const RunClock& clock, const Placement& placement, RedoLog& redo)
+      : ranks_(ranks), clock_(clock), placement_(placement), redo_(redo) {}
 
-  // After the ranks' refresh. A window, if one is complete or this is the `last` call.
-  std::optional<TotalsWindow> advance(bool last);
+  // These two give pieces of windows, for the first agent's sink.
+  // After the ranks' first refresh: goes on where a predecessor left off, if there was one.
+  std::vector<std::string> restore();
+  // After each refresh. There are some if a window is complete or this is the `last` call.
+  std::vector<std::string> advance(bool last);
+
+  // On the first agent, for each window that it is given.
+  void on_window(const TotalsWindow& window);
+  // It has all hosts' windows up to this time, which it tells the others.
+  [[nodiscard]] Nanos gathered_ns() const;
+  void on_gathered(Nanos time_ns) { gathered_ns_ = time_ns; }
 
  private:
   // Whose time has been a rank's of late, and up to when.
@@ -27,13 +40,28 @@ class Totals {
     std::uint64_t call_ticks = 0;
     Nanos off_cpu_ns = 0;
   };
+  struct Piece {
+    Nanos to_ns = 0;
+    std::string bytes;
+  };
 
+  std::vector<Counts>& told_of(const Rank& rank);
+  TotalsWindow end_window();
+  void save_window();
+  void save_off_cpu();
+  void restore_off_cpu(ByteReader in);
   void add_rows(Rank& rank, TotalsWindow& window);
   std::uint32_t place_of(const OpKind& kind, TotalsWindow& window);
 
   Ranks& ranks_;
   const RunClock& clock_;
   const Placement& placement_;
+  RedoLog& redo_;
+  std::string saved_window_;  // As it stands in the redo log.
+  RunTime off_cpu_saved_;
+  std::deque<Piece> sent_;
+  std::map<NodeId, Nanos> gathered_by_agent_ns_;  // On the first agent,
+  Nanos gathered_ns_ = 0;                         // and on the others.
   RunTime from_;
   std::uint64_t rows_ = 0;                      // Of the whole run, by this host's share.
   std::map<NodeId, std::vector<Counts>> told_;  // By op.

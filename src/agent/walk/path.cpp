@@ -127,7 +127,7 @@ void code_culprit(auto& coder, auto& culprit) {
   coder.label(cause.op);
   coder.maybe(cause.link, [&](auto& index) { coder.number(index, ~0U); });
   coder.number(cause.op_id, kAny);
-  coder.number(cause.scope, CauseScope::all);
+  coder.number(cause.scope, CauseScope::link);
   coder.number(cause.runs, ~0U);
   coder.maybe(cause.state, [&](auto& state) { coder.number(state, ThreadState::stopped); });
   coder.list(cause.stack, [&](auto& frame) { coder.label(frame); });

@@ -13,6 +13,11 @@ constexpr Nanos kMostSeldomNs = Nanos{1} << 46;
 
 Nanos read_seldom_ns(ByteReader& in) { return std::clamp<Nanos>(in.span_ns(), 0, kMostSeldomNs); }
 
+std::optional<ThreadState> read_seldom_state(ByteReader& in) {
+  const std::uint64_t code = in.at_most(raw(ThreadState::stopped) + 1);
+  return code > 0 ? std::optional(static_cast<ThreadState>(code - 1)) : std::nullopt;
+}
+
 // Looks at one rank after another.
 class SeldomTally {
  public:
@@ -109,6 +114,18 @@ SeldomAnswer::Work SeldomTally::work_of(Rank& rank, RunTime from, RunTime to,
   return work;
 }
 
+// Short runs are not kept, but what the rank lost in the whole generation bounds what they did.
+std::optional<ThreadState> state_of_short_runs(Rank& rank, Nanos work_ns, RunTime from,
+                                               RunTime to) {
+  if (rank.lanes().empty()) return std::nullopt;
+  const LostTime lost = rank.lanes()[rank.main_lane()].lost(from, to);
+  // Of sleeps that are usual for short runs, the probe notes only a small part.
+  if (2 * lost.total_ns() < work_ns && lost.blocked_ns == 0) return ThreadState::running;
+  const Nanos elsewhere_ns = std::max<Nanos>(to - from - work_ns, 0);
+  if (!lost.stopped && 2 * (lost.blocked_ns - elsewhere_ns) > work_ns) return ThreadState::blocked;
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::uint64_t recent_median_ticks(const timeline::OpTotals& totals, std::uint64_t runs) {
@@ -179,6 +196,8 @@ SeldomAnswer SeldomAnswer::of(const SeldomQuestion& question, std::span<const No
       ++(question.members.contains(rank) ? answer.idle_members : answer.idle_others);
     }
   }
+  if (Work& work = answer.busiest; work.sum_ns > 0)
+    work.state = state_of_short_runs(host.find(work.rank), work.sum_ns, from, to);
   return answer;
 }
 
@@ -204,6 +223,7 @@ void SeldomAnswer::encode(ByteWriter& out) const {
   out.fixed(busiest.op);
   out.zigzag(busiest.op_ns);
   out.zigzag(busiest.run_ns);
+  out.u8(busiest.state ? raw(*busiest.state) + 1 : 0);
   sums.encode(out);
   out.varint(idle_members);
   out.varint(idle_others);
@@ -213,7 +233,7 @@ void SeldomAnswer::encode(ByteWriter& out) const {
 
 SeldomAnswer SeldomAnswer::decode(ByteReader& in, const Placement& placement) {
   SeldomAnswer answer{{placement.read_rank(in), read_seldom_ns(in), in.fixed<std::uint64_t>(),
-                       read_seldom_ns(in), read_seldom_ns(in)},
+                       read_seldom_ns(in), read_seldom_ns(in), read_seldom_state(in)},
                       LogHistogram::decode(in),
                       in.at_most(kMaxNodes),
                       in.at_most(kMaxNodes)};

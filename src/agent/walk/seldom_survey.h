@@ -7,6 +7,7 @@
 
 #include "agent/timelines/ranks.h"
 #include "blame/split.h"
+#include "record/record.h"
 
 namespace lastin::agent {
 
@@ -35,9 +36,10 @@ struct SeldomAnswer {
   struct Work {
     NodeId rank{};
     Nanos sum_ns = 0;
-    std::uint64_t op = 0;  // That took most,
-    Nanos op_ns = 0;       // in all
-    Nanos run_ns = 0;      // and in its mean run.
+    std::uint64_t op = 0;              // That took most,
+    Nanos op_ns = 0;                   // in all
+    Nanos run_ns = 0;                  // and in its mean run.
+    std::optional<ThreadState> state;  // Only of the busiest.
 
     void add(std::uint64_t of, Nanos time_ns, std::uint64_t runs);
   };

@@ -339,6 +339,8 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
     if (link.activity && 2 * static_cast<double>(link.duration_ns) > whole_ns) {
       cause.state = link.activity->state;
       cause.stack = link.activity->stack;
+    } else if (work.rank == answer.busiest.rank || own_ns == 0) {
+      cause.state = answer.busiest.state;
     }
     insert_cause(record, std::move(cause));
   };

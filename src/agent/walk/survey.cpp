@@ -19,11 +19,7 @@ bool fits(const Question::Awaited& awaited, NodeId waiter, const timeline::Post&
   if (awaited.action == Action::own) {
     return post.action == Action::own && (post.key ^ awaited.key) < timeline::kMagnitudes;
   }
-  const auto tags = std::minmax({timeline::tag_of(awaited.key), timeline::tag_of(post.key)});
-  const std::uint32_t peer = timeline::peer_of(post.key);
-  return post.action == (awaited.action == Action::send ? Action::receive : Action::send) &&
-         (peer == raw(waiter) || peer == timeline::kAnyPeer) &&
-         (tags.first == tags.second || tags.second == timeline::kAnyTag);
+  return timeline::is_other_end(post, awaited.action, raw(waiter), timeline::tag_of(awaited.key));
 }
 
 Nanos length(ByteReader& in) { return static_cast<Nanos>(in.at_most(Nanos{1} << 57)); }

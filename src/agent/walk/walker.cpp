@@ -36,6 +36,9 @@ constexpr Nanos kLongestCountedAnswerNs = 50 * kMilli;
 // Each agent may hold new walks back for a while, which must not add up over a walk's hops.
 constexpr Nanos kOldestHeldNs = 200 * kMilli;
 
+// Brief calls make no links, so a chain of thousands of them would never be full.
+constexpr std::uint32_t kStretchesInOverload = 64;
+
 constexpr std::size_t kWalksAtOnce = 32;
 constexpr std::size_t kWalksKeptRoomFor = 256;
 constexpr int kApproaches = 3;
@@ -94,6 +97,7 @@ void Walk::charge(const Cause& cause) {
     // The rank may have had some time to spare.
     Cause part = cause;
     part.duration_ns -= std::max<Nanos>(cause.excess_ns() - (origin.slow_ns - path.named_ns()), 0);
+    spare_ns += cause.duration_ns - part.duration_ns;
     if (part.excess_ns() > 0) path.charge(part);
   }
   waited_for_ns -= std::min(cause.excess_ns(), waited_for_ns);
@@ -105,12 +109,13 @@ Nanos Walk::unexplained_ns() const {
 }
 
 Walker::Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals,
-               Surveys& surveys, Placement& placement, Listener& listener)
+               Surveys& surveys, LinkInquiries& links, Placement& placement, Listener& listener)
     : post_(post),
       ranks_(ranks),
       clock_(clock),
       typicals_(typicals),
       surveys_(surveys),
+      links_(links),
       placement_(placement),
       listener_(listener),
       world_(placement.world()) {}
@@ -136,6 +141,7 @@ void Walker::run() {
     }
     for (Walk& walk : some) {
       wait.walk = std::move(walk);
+      wait.next_lane.reset();
       advance(wait);
     }
   }
@@ -203,6 +209,7 @@ void Walker::begin_at_mark(Walk& walk, const LaneHistory& lane) {
 // Takes one stretch. False if `wait` has been moved away, to go on when an answer comes.
 bool Walker::step(Wait& wait) {
   Walk& walk = wait.walk;
+  if (const auto lane = std::exchange(wait.next_lane, std::nullopt)) walk.lane = *lane;
   if (walk.cursor.time > clock_.horizon()) ranks_.refresh();
   Rank& rank = ranks_.find(walk.rank);
   LaneHistory* const lane = lane_of(walk);
@@ -239,7 +246,8 @@ bool Walker::step(Wait& wait) {
   if (!whole && stretch->to < reached && !walk.path.reaches_back())
     walk.path.add_gap(reached - stretch->to);
   ++walk.stretches;
-  if (walk.skims && walk.path.folded()) walk.cursor.position = kNoPosition;
+  const bool out_of_time = !walk.ordinary && walk.stretches > kStretchesInOverload;
+  if (walk.skims && (walk.path.folded() || out_of_time)) walk.cursor.position = kNoPosition;
   if (!stretch->call) return begin_work(wait, rank, *stretch);
   wait.call = *stretch;
   wait.forgotten = !whole;
@@ -253,6 +261,7 @@ bool Walker::begin_wait(Wait& wait, Rank& rank) {
   wait.op = rank.op(call.op).kind;
   wait.released = std::max(call.from, walk.since);
   wait.lead.reset();
+  wait.slow_link.reset();
   wait.previous = false;
   question.awaited.clear();
   question.exactly = call.exactly;
@@ -333,10 +342,11 @@ bool Walker::ask_others(Wait& wait) {
 
 bool Walker::on_answer(Wait& wait, const Answer& answer) {
   if (wait.question.about == About::peers) return on_peers(wait, answer.peers), true;
-  if (wait.question.about != About::posts) return end_wait(wait, answer), true;
+  if (wait.question.about != About::posts) return on_absences(wait, answer);
   wait.forgotten = answer.forgotten;
   wait.lead = answer.lead;
   if (wait.lead) wait.released = std::clamp(wait.lead->cursor.time, wait.released, wait.call.to);
+  if (wait.slow_link) return end_wait(wait, nullptr), true;
   return look_for_absences(wait);
 }
 
@@ -345,7 +355,7 @@ bool Walker::look_for_absences(Wait& wait) {
   // Or else a call that often waits for an absent rank would learn that as its own time.
   const Nanos limit_ns =
       unmatched ? kCallFloorNs : std::min(call_limit_ns(*wait.op, kCallFloorNs), kFirstExcessNs);
-  if (wait.call.to - wait.released <= limit_ns) return end_wait(wait, {}), true;
+  if (wait.call.to - wait.released <= limit_ns) return on_absences(wait, {});
   wait.question.about = unmatched                ? About::absences_and_waits
                         : wait.call.synchronised ? About::pauses
                                                  : About::absences;
@@ -354,8 +364,7 @@ bool Walker::look_for_absences(Wait& wait) {
   return ask(wait);
 }
 
-// Accounts for the call's time after its release, and moves the walk to whoever released it.
-void Walker::end_wait(Wait& wait, const Answer& absences) {
+bool Walker::on_absences(Wait& wait, const Answer& absences) {
   Walk& walk = wait.walk;
   const Stretch& call = wait.call;
   Rank& rank = ranks_.find(walk.rank);
@@ -379,7 +388,48 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
     found.pauses.clear();
     pause = find_pause();
   }
+  if (pause == nullptr && rest_ns > kLeastLinkDelayNs && !wait.forgotten &&
+      kind_of_call(call) == PathKind::message && !surveys_.is_local(wait.question) &&
+      !lane.work_between_polls(call, wait.released)) {
+    return look_for_slow_link(wait);
+  }
+  return end_wait(wait, pause), true;
+}
 
+bool Walker::look_for_slow_link(Wait& wait) {
+  const LinkInquiries::Suspect suspect{wait.walk.rank, wait.walk.lane,
+                                       wait.op->site,  wait.call.position,
+                                       wait.call.to,   wait.call.to - wait.released};
+  if (links_.knows(suspect, wait.slow_link)) return follow_slow_link(wait);
+  const auto parked = std::make_shared<Wait>(std::move(wait));
+  links_.ask(suspect, [this, parked, asked = post_.now()](const std::optional<SlowLink>& found) {
+    parked->walk.asking_ns += std::min(post_.now() - asked, kLongestCountedAnswerNs);
+    parked->slow_link = found;
+    if (follow_slow_link(*parked)) advance(*parked);
+  });
+  return false;
+}
+
+// The path goes on at the slow message's other end, even if another peer posted later.
+bool Walker::follow_slow_link(Wait& wait) {
+  if (!wait.slow_link || !wait.lead || wait.lead->rank == wait.slow_link->peer)
+    return end_wait(wait, nullptr), true;
+  std::erase_if(wait.question.awaited, [&](const Question::Awaited& awaited) {
+    return NodeId{timeline::peer_of(awaited.key)} != wait.slow_link->peer;
+  });
+  if (wait.question.awaited.empty()) return end_wait(wait, nullptr), true;
+  wait.released = std::max(wait.call.from, wait.walk.since);
+  wait.question.about = About::posts;
+  return ask(wait);
+}
+
+// Accounts for the call's time after its release, and moves the walk to whoever released it.
+void Walker::end_wait(Wait& wait, const Answer::Pause* pause) {
+  Walk& walk = wait.walk;
+  const Stretch& call = wait.call;
+  Rank& rank = ranks_.find(walk.rank);
+  const LaneHistory& lane = rank.lanes()[walk.lane];
+  const Nanos rest_ns = call.to - wait.released;
   // Without the peers' entries, waiting cannot be told from the call's own time.
   const bool unmatched = wait.forgotten && !wait.previous && !wait.lead;
   const std::optional<Baseline>& baseline = wait.op->call_series->baseline();
@@ -391,7 +441,8 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
   }
   const Nanos limit_ns =
       std::max(call_limit_ns(*wait.op, first_limit_ns), unmatched ? 2 * typical_ns : 0);
-  if (walk.ordinary && !unmatched && (!baseline || ++calls_seen_ % kOneCallLearntIn == 0))
+  if (walk.ordinary && !unmatched && !wait.slow_link &&
+      (!baseline || ++calls_seen_ % kOneCallLearntIn == 0))
     typicals_.add(*wait.op->call_series, rest_ns);
 
   if (rest_ns < kListedCallNs && !walk.hopped) {
@@ -400,10 +451,15 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
   } else {
     Link link{walk.rank, wait.op->call, op_id_of(call, walk.lane), rest_ns};
     if (baseline) link.typical_ns = typical_ns;
+    if (wait.slow_link) link.typical_ns = wait.slow_link->usual_ns;
     const bool own = is_own(call);
-    link.unusual = own && rest_ns > limit_ns;
+    std::optional<Stretch> work;
+    if (!unmatched && (pause == nullptr || pause->rank != walk.rank))
+      work = lane.work_between_polls(call, wait.released);
+    if (work) link.op = wait.op->work, pause = nullptr;
+    link.unusual = (own || work) && rest_ns > limit_ns;
     walk.path.add(link);
-    walk.path.spend(kind_of_call(call), walk.rank, wait.op->call, rest_ns);
+    walk.path.spend(work ? PathKind::op : kind_of_call(call), walk.rank, link.op, rest_ns);
     Cause cause =
         cause_of(own ? CauseKind::op : CauseKind::unknown, link, rest_ns - typical_ns, typical_ns);
     if (pause != nullptr && (!own || 2 * pause->lost.blocked_ns < pause->lost.total_ns())) {
@@ -414,8 +470,12 @@ void Walker::end_wait(Wait& wait, const Answer& absences) {
       if (cause.kind != CauseKind::profiler) describe_call(cause, *pause->op, lost);
     } else if (own) {
       describe_call(cause, *wait.op, lane.lost(call.from, call.to));
+    } else if (work) {
+      cause.kind = CauseKind::op;
+      describe_work(cause, rank, walk.lane, *work, ranks_.host(), clock_);
     }
-    if (rest_ns > limit_ns) walk.charge(cause);
+    if (wait.slow_link) cause = wait.slow_link->cause_at(link);
+    if (rest_ns > (wait.slow_link ? wait.slow_link->usual_ns : limit_ns)) walk.charge(cause);
   }
 
   const Nanos waited_ns = wait.released - std::max(call.from, walk.since);
@@ -481,6 +541,7 @@ void Walker::send(Topic topic, NodeId agent, const Walk& walk) {
   encode(walk.origin.earliest, out);
   walk.members.encode(out);
   out.varint(walk.owed_ns);
+  out.varint(walk.spare_ns);
   for (const bool flag : {walk.ordinary, walk.skims, walk.stays, walk.hopped, walk.began_late,
                           walk.reached_start, walk.origin.at_mark})
     out.u8(flag ? 1 : 0);
@@ -515,6 +576,7 @@ void Walker::on_message(Topic topic, ByteReader& in) {
                  length(), decode_run_time(in)};
   walk.members = NodeSet::decode(in);
   walk.owed_ns = length();
+  walk.spare_ns = length();
   for (bool* flag : {&walk.ordinary, &walk.skims, &walk.stays, &walk.hopped, &walk.began_late,
                      &walk.reached_start, &walk.origin.at_mark})
     *flag = in.u8() != 0;

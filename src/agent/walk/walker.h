@@ -10,6 +10,7 @@
 
 #include <map>
 
+#include "agent/links/link_inquiries.h"
 #include "agent/walk/path.h"
 #include "agent/walk/survey.h"
 
@@ -54,6 +55,8 @@ struct Walk {
   NodeSet members;
   // Once it has left a rank that lagged: how much its causes must come to, for that to be right.
   Nanos owed_ns = 0;
+  // Of the delays before the previous trigger, what was more than its generation could be charged.
+  Nanos spare_ns = 0;
 
   std::uint32_t stretches = 0;
   std::uint32_t effort = 0;  // Grows with each wait that is followed.
@@ -116,7 +119,7 @@ class Walker {
   };
 
   Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals, Surveys& surveys,
-         Placement& placement, Listener& listener);
+         LinkInquiries& links, Placement& placement, Listener& listener);
 
   void add(Walk&& walk) { queue_.push_back(std::move(walk)); }
   // Takes a Topic::walk or Topic::walked.
@@ -124,6 +127,8 @@ class Walker {
   // Takes each walk that was added as far as it can go for now.
   void run();
   [[nodiscard]] bool idle() const { return queue_.empty(); }
+  // For run(). Their roots may take some back.
+  std::vector<Walk>& waiting() { return queue_; }
 
  private:
   // A walk, at a call that may have waited, or at a long op.
@@ -137,6 +142,8 @@ class Walker {
     std::optional<Answer::Lead> lead;
     bool previous = false;  // It waited for the barrier's previous generation.
     bool forgotten = false;
+    std::optional<std::uint16_t> next_lane;  // Where the walk goes on, once the op has been judged.
+    std::optional<SlowLink> slow_link;
   };
 
   [[nodiscard]] LaneHistory* lane_of(const Walk& walk);
@@ -145,6 +152,7 @@ class Walker {
   bool step(Wait& wait);
   static void begin_at_mark(Walk& walk, const LaneHistory& lane);
   bool begin_work(Wait& wait, Rank& rank, const Stretch& work);
+  bool judge_work(Wait& wait, Rank& rank, const Stretch& work);
   Nanos peers_lead_ns(const Walk& walk, const Stretch& work);
   void list_work(Walk& walk, Link&& link, const Stretch& work);
   bool compare_short(Wait& wait, const Peers& near, Nanos excess_ns);
@@ -157,7 +165,10 @@ class Walker {
   bool ask_others(Wait& wait);
   bool on_answer(Wait& wait, const Answer& answer);
   bool look_for_absences(Wait& wait);
-  void end_wait(Wait& wait, const Answer& absences);
+  bool on_absences(Wait& wait, const Answer& absences);
+  bool look_for_slow_link(Wait& wait);
+  bool follow_slow_link(Wait& wait);
+  void end_wait(Wait& wait, const Answer::Pause* pause);
   static bool stays_on_laggard(Wait& wait, const LaneHistory& lane, Nanos waited_ns);
   void send(Topic topic, NodeId agent, const Walk& walk);
 
@@ -166,6 +177,7 @@ class Walker {
   const RunClock& clock_;
   Typicals& typicals_;
   Surveys& surveys_;
+  LinkInquiries& links_;
   const Placement& placement_;
   Listener& listener_;
   const Group& world_;

@@ -58,14 +58,47 @@ Nanos done_sooner_ns(const Peers& peers, const Walk& walk, Nanos run_ns) {
                            std::max(idle_ns, walk.waited_for_ns));
 }
 
+std::uint64_t runs_of(Rank& rank, timeline::OpIndex op) {
+  return rank.reader().segment().ops[op].runs.load(std::memory_order_acquire);
+}
+
+std::uint64_t usual_ticks(Rank& rank, timeline::OpIndex op) {
+  return recent_median_ticks(rank.reader().segment().ops[op], runs_of(rank, op));
+}
+
+// A rank that alone talks to another component comes from that call, so its work is an op of its
+// own. That is as long as what a neighbour does before the same call, who only began sooner.
+bool is_like_a_neighbours_op(Ranks& host, Rank& rank, timeline::OpIndex op) {
+  const std::uint64_t site = rank.op(op).kind->site;
+  const std::uint64_t ticks = usual_ticks(rank, op);
+  bool alike = false;
+  for (Rank& peer : host.all()) {
+    if (raw(peer.id()) + 1 != raw(rank.id()) && raw(peer.id()) != raw(rank.id()) + 1) continue;
+    each_op_of(peer, [&](timeline::OpIndex index, const OpKind& kind) {
+      if (alike || kind.site != site) return;
+      const std::uint64_t theirs = usual_ticks(peer, index);
+      alike = std::max(ticks, theirs) - std::min(ticks, theirs) < ticks / 10;
+    });
+  }
+  return alike;
+}
+
 // An op with no baseline and no peers, as in a model of one rank, has only its own latest runs.
-bool is_like_its_other_runs(Rank& rank, const Stretch& work, const RunClock& clock) {
+// That other components were idle meanwhile does not make it late. Nothing if those runs cannot
+// tell, or the rank may be doing serial work while its own model waits.
+std::optional<Nanos> beyond_own_runs_ns(Ranks& host, const Walk& walk, const Stretch& work,
+                                        const RunClock& clock) {
   constexpr std::uint64_t kLeastRuns = 3;
-  const timeline::OpTotals& totals = rank.reader().segment().ops[work.op];
-  const std::uint64_t runs = totals.runs.load(std::memory_order_acquire);
+  Rank& rank = host.find(walk.rank);
+  const Meetings& meetings = rank.meetings();
+  const bool was_reached = !walk.path.empty() && walk.path.first().node != walk.rank;
+  const bool runs_tell = runs_of(rank, work.op) >= kLeastRuns
+                             ? meetings.met_alone() || was_reached
+                             : meetings.met_alone() && meetings.component() == nullptr;
+  if (!runs_tell && !is_like_a_neighbours_op(host, rank, work.op)) return std::nullopt;
   const Nanos length_ns = work.to - work.from;
-  return runs >= kLeastRuns &&
-         length_ns - length_ns / 5 <= clock.length_ns(recent_median_ticks(totals, runs));
+  const Nanos beyond_ns = length_ns - clock.length_ns(usual_ticks(rank, work.op));
+  return beyond_ns > length_ns / 5 ? beyond_ns : 0;
 }
 
 // The signal does not reach all ranks at the same moment.
@@ -73,6 +106,17 @@ Nanos job_paused_ns(const Peers& peers, const LostTime& lost) {
   if (!peers.all_stopped()) return 0;
   const Nanos theirs_ns = peers.stopped_ns / static_cast<Nanos>(peers.stopped);
   return std::min(lost.blocked_ns, theirs_ns + theirs_ns / 4);
+}
+
+void charge_lost_core(Walk& walk, const Link& link, const LostTime& lost) {
+  const Blamed parts = split_excess({.excess_ns = link.duration_ns,
+                                     .profiler_ns = lost.ours_ns,
+                                     .off_core_ns = lost.runnable_ns});
+  if (parts.profiler_ns + parts.off_core_ns < kFirstExcessNs / 2) return;
+  if (parts.profiler_ns > 0) walk.charge(cause_of(CauseKind::profiler, link, parts.profiler_ns));
+  Cause cause = cause_of(CauseKind::relay, link, parts.off_core_ns);
+  cause.state = ThreadState::runnable;
+  if (parts.off_core_ns > 0) walk.charge(cause);
 }
 
 // The innermost of the program's own, or empty.
@@ -101,14 +145,24 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
     return list_work(walk, std::move(wait.work), work), true;
   }
 
-  if (const auto team = awaited_team_call(rank, walk.lane, work, ranks_.host(), clock_)) {
-    wait.work.duration_ns = work.to - team->call->to;
-    wait.work.typical_ns.reset();
-    walk.add_work(std::move(wait.work), work.to);
-    walk.lane = team->lane;
-    walk.cursor = rank.lanes()[team->lane].end_of(*team->call);
-    return walk.hopped = true;
-  }
+  const std::optional<TeamCall> team =
+      awaited_team_call(rank, walk.lane, work, ranks_.host(), clock_);
+  if (!team) return judge_work(wait, rank, work);
+  wait.next_lane = team->lane;
+  walk.cursor = rank.lanes()[team->lane].end_of(*team->call);
+  walk.hopped = true;
+  wait.work.duration_ns = work.to - team->call->to;
+  if (!team->explains_all && wait.work.duration_ns > wait.work.typical_ns.value_or(0))
+    return judge_work(wait, rank, {team->call->to, work.to, work.position, work.op});
+  wait.work.typical_ns.reset();
+  walk.add_work(Link(wait.work), work.to);
+  return charge_lost_core(walk, wait.work, team->lost_since), true;
+}
+
+bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
+  Walk& walk = wait.walk;
+  const Nanos duration_ns = work.to - work.from;
+  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
   wait.call = work;
   const Nanos typical_ns = wait.work.typical_ns.value_or(0);
   const Nanos excess_ns = duration_ns - typical_ns;
@@ -221,12 +275,14 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     ordinary_excess_ns = baseline->limit_ns() - baseline->median_ns;
   } else {
     const Nanos beyond_theirs_ns = link.duration_ns - peers.excess().common_ns();
-    const Nanos sooner_ns = done_sooner_ns(peers, walk, link.duration_ns);
-    const bool routine = peers.with_op == 0 && (walk.ordinary || walk.origin.slow_ns == 0) &&
-                         !walk.path.empty() && walk.path.first().node != walk.rank &&
-                         is_like_its_other_runs(rank, wait.call, clock_);
-    const bool stands_out =
-        !routine && sooner_ns >= std::max(kFirstExcessNs, link.duration_ns / 10);
+    Nanos sooner_ns = done_sooner_ns(peers, walk, link.duration_ns);
+    if (peers.with_op == 0) {
+      // One that seldom runs makes its generation slow, even if it is as long as ever.
+      const Nanos slow_ns = walk.ordinary ? 0 : walk.origin.slow_ns;
+      const std::optional<Nanos> beyond_ns = beyond_own_runs_ns(ranks_, walk, wait.call, clock_);
+      if (beyond_ns) sooner_ns = std::max(*beyond_ns, std::min(sooner_ns, slow_ns));
+    }
+    const bool stands_out = sooner_ns >= std::max(kFirstExcessNs, link.duration_ns / 10);
     // The rank's own clocks show this, however far off the hosts' are.
     const Nanos stalled_ns =
         std::min(beyond_theirs_ns, stall_ns(rank.lanes()[walk.lane], wait.call));

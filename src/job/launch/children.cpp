@@ -78,8 +78,8 @@ Children::Children(Kind kind, const std::function<void()>& on_killed)
     sigset_t all;
     sigfillset(&all);
     sigprocmask(SIG_BLOCK, &all, nullptr);
-    group_witness_.start(SignalWitness::Group::inherited);
-    job_witness_.start(SignalWitness::Group::own);
+    group_witness_.start(SignalWitness::Group::inherited, watched.get());
+    job_witness_.start(SignalWitness::Group::own, watched.get());
     guard(watched.get(), family_, on_killed);
   }
   group_witness_.await_start();

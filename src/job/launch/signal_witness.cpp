@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -24,12 +25,20 @@ void take_witness_name() {
   if (size > 0) std::strncpy(program_invocation_name, kWitnessName, size - 1);  // It pads.
 }
 
-[[noreturn]] void bear_witness(int reports) {
+// The kernel then kills it even while it is stopped.
+void die_with(int lifeline) {
+  fcntl(lifeline, F_SETOWN, getpid());
+  fcntl(lifeline, F_SETSIG, SIGKILL);
+  fcntl(lifeline, F_SETFL, O_ASYNC);
+  if (pollfd cut{lifeline, POLLIN, 0}; poll(&cut, 1, 0) != 0) _exit(0);
+}
+
+[[noreturn]] void bear_witness(int reports, int lifeline) {
   take_witness_name();
   dup2(reports, STDIN_FILENO);
   close(STDOUT_FILENO);
   close(STDERR_FILENO);
-  close_all_but({});
+  close_all_but({lifeline});
   sigset_t all;
   sigfillset(&all);
   // The first report, of no signal, says that it has started.
@@ -50,13 +59,23 @@ SignalWitness::SignalWitness() {
   far_end_ = Fd(ends[1]);
 }
 
-void SignalWitness::start(Group group) const {
+void SignalWitness::start(Group group, int lifeline) const {
   const pid_t parent = getpid();
-  if (fork() != 0) return;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(0);
-  if (group == Group::own) setpgid(0, 0);
-  bear_witness(far_end_.get());
+  if (const pid_t child = fork(); child != 0) {
+    if (child > 0 && group == Group::inherited) waitpid(child, nullptr, 0);
+    return;
+  }
+  if (group == Group::inherited) {
+    // With a parent in another group, its end would orphan a batch script's group anew. The kernel
+    // then hangs that group up if any of its processes is stopped.
+    if (fork() != 0) _exit(0);
+    die_with(lifeline);
+  } else {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent) _exit(0);
+    setpgid(0, 0);
+  }
+  bear_witness(far_end_.get(), lifeline);
 }
 
 void SignalWitness::await_start() {

@@ -20,8 +20,9 @@ class SignalWitness {
 
   // In the launcher. Throws std::system_error.
   SignalWitness();
-  // In a child of the launcher's that has blocked all signals. The witness ends with that child.
-  void start(Group group) const;
+  // In a child of the launcher's that has blocked all signals. `lifeline` is the reading end of a
+  // pipe that the launcher holds. The witness is gone once that is closed and the child has ended.
+  void start(Group group, int lifeline) const;
   // In the launcher again. If there was no room for the process, it witnesses nothing.
   void await_start();
 

@@ -32,11 +32,19 @@ using timeline::mixed;
 
 constexpr timeval kHandshakeLimit{30, 0};
 constexpr int kConnectTries = 2'000;  // A millisecond apart.
+constexpr std::int64_t kBetweenLooksMs = 100;
+// In a row, since a job's processes are suspended and continued one after the other.
+constexpr int kLooksAtHeldKeeper = 18;
+constexpr int kLooksBeforeContinuing = 8;
+// A rank cannot see the first keeper's and agent's successors. By then a keeper that runs has
+// replaced a stopped agent.
+constexpr int kLooksBeforeContinuingUnseen = 15;
 
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
 int agent = -1;
 ino_t agent_inode = 0;
-pid_t agent_process = 0;  // Zero if this process cannot see it.
+pid_t agent_process = 0;  // Its keeper. Zero if this process cannot see it.
+pid_t first_agent = 0;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 ino_t inode_of(int file) {
@@ -148,15 +156,22 @@ bool start_agent(int listener) {
 }
 
 // Waits for the agent's next message. The kernel gives its sender in this process's namespace.
-void note_sender() {
+pid_t next_sender() {
   char first = 0;
   iovec part{&first, sizeof first};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
   msghdr header{nullptr, 0, &part, 1, control.data(), control.size(), 0};
-  if (recvmsg(agent, &header, MSG_PEEK) <= 0 || CMSG_FIRSTHDR(&header) == nullptr) return;
+  if (TEMP_FAILURE_RETRY(recvmsg(agent, &header, MSG_PEEK)) <= 0 ||
+      CMSG_FIRSTHDR(&header) == nullptr)
+    return 0;
   ucred sender{};
   std::memcpy(&sender, CMSG_DATA(CMSG_FIRSTHDR(&header)), sizeof sender);
-  agent_process = sender.pid;
+  return sender.pid;
+}
+
+bool is_held(pid_t helper) {
+  const char state = timeline::ThreadPeek(helper, helper).status().state;
+  return state == 'T' || state == 't' || state == 'D';
 }
 
 // The name is abstract, so it belongs to one network namespace and leaves nothing behind.
@@ -296,7 +311,7 @@ void send_settings(const HostAddresses& other_host) {
 }
 
 Buffer<char> receive_from_agent() {
-  if (agent_process == 0) note_sender();
+  if (agent_process == 0) agent_process = next_sender();
   std::uint32_t size = 0;
   if (!timeline::receive_all(agent, &size, sizeof size)) return Buffer<char>(0);
   Buffer<char> message(size);
@@ -304,23 +319,36 @@ Buffer<char> receive_from_agent() {
   return message;
 }
 
+void await_agents_start() {
+  first_agent = next_sender();
+  char serving = 0;
+  recv(agent, &serving, 1, MSG_DONTWAIT);
+}
+
 AgentEnd await_agent(int limit_ms) {
   if (!connected()) return AgentEnd::orderly;
   System::wake_agent();
   pollfd closing{agent, POLLRDHUP, 0};
   Waited waited;
-  for (std::int64_t left_ms = limit_ms; left_ms >= 0; left_ms = limit_ms - 1 - waited.ms()) {
-    if (poll(&closing, 1, static_cast<int>(std::min(left_ms, Waited::kLongestGapMs))) > 0) break;
+  int looks = 0;
+  int held_looks = 0;
+  for (std::int64_t left_ms = limit_ms; left_ms >= 0 && held_looks < kLooksAtHeldKeeper;
+       left_ms = limit_ms - 1 - waited.ms()) {
+    const int ready = poll(&closing, 1, static_cast<int>(std::min(left_ms, kBetweenLooksMs)));
+    if (ready > 0) break;
+    if (ready < 0) continue;
+    held_looks = agent_is_held() && is_held(first_agent) ? held_looks + 1 : 0;
+    const bool due =
+        ++looks % kLooksBeforeContinuingUnseen == 0 || held_looks == kLooksBeforeContinuing;
+    if (due && agent_process > 1) killpg(agent_process, SIGCONT);
   }
   if (closing.revents == 0) return AgentEnd::hung;
-  char farewell = 0;
-  return recv(agent, &farewell, 1, MSG_DONTWAIT) > 0 ? AgentEnd::orderly : AgentEnd::died;
+  char last = timeline::kServing;
+  while (last == timeline::kServing && recv(agent, &last, 1, MSG_DONTWAIT) > 0) continue;
+  return last != timeline::kServing ? AgentEnd::orderly : AgentEnd::died;
 }
 
-bool agent_is_held() {
-  const char state = timeline::ThreadPeek(agent_process, agent_process).status().state;
-  return state == 'T' || state == 't' || state == 'D';
-}
+bool agent_is_held() { return is_held(agent_process); }
 
 void kill_agent() {
   // Keepers and agents are one group. While their socket is open, the number is still its own.

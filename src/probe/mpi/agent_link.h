@@ -23,9 +23,11 @@ const char* attach(std::uint64_t job, timeline::Hello hello);
 bool send_to_agent(std::string_view message);
 void send_settings(const HostAddresses& other_host);
 Buffer<char> receive_from_agent();
+void await_agents_start();
 
 enum class AgentEnd : std::uint8_t { orderly, died, hung };
 // Tells the agent that the segment's ending has changed, and waits that long at most for it to go.
+// If both the agent and its keeper stay held, it continues them, and failing that gives up sooner.
 AgentEnd await_agent(int limit_ms);
 // By a signal or a debugger, or in a call that cannot be interrupted.
 bool agent_is_held();

@@ -45,7 +45,7 @@ SiteIndex index_of(SiteFrames& frames, std::string_view call, bool begins_region
   const std::size_t used = std::max<std::size_t>(sites.size(), process.segment->ops_used);
   const bool collective = may_begin_generation(call);
   const auto is_new = [&] { return sites.find(timeline::hash_bytes(note.view())) == nullptr; };
-  if (!collective && used >= kMostForWholeStacks && is_new()) note.cut_to(short_bytes);
+  if (!collective && used >= kMostForWholeStacks && is_new()) frames.leave_out_callers(short_bytes);
   const bool crowded = collective
                            ? sites.size() >= kMaxFullSites
                            : used >= (begins_region ? kMostForNewRegions : kMostForOtherCalls);

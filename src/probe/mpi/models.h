@@ -36,9 +36,11 @@ inline Pending* place_of(auto handle) {
   if (place == nullptr) process.give_up();
   return place;
 }
-inline void keep(auto handle, const Plan& plan, bool persistent = false) {
+inline void keep(auto handle, const Plan& plan, bool persistent = false,
+                 timeline::SizeClass size = {}) {
   const Lock lock = lock_calls();
-  if (Pending* const place = place_of(handle)) *place = {false, persistent, persistent, {}, plan};
+  if (Pending* const place = place_of(handle))
+    *place = {false, persistent, persistent, {}, plan, size};
   if (plan.peers.size != 0) process.any_wildcard.store(true, std::memory_order_relaxed);
 }
 inline void keep_message(auto handle, Post message, const auto& caller) {
@@ -50,12 +52,22 @@ inline void keep_message(auto handle, Post message, const auto& caller) {
   place->message = message;
 }
 
+// After the library's call, and before anything else is written.
+template <class What>
+void note_size(Thread& thread, int result, auto... args) {
+  if constexpr (requires { What::sent_size(args...); }) {
+    thread.lane().sent(likely(result == MPI_SUCCESS) ? What::sent_size(args...)
+                                                     : timeline::SizeClass::unknown);
+  }
+}
+
 template <class What>
 struct Blocking : What {
   static int run(Thread& thread, const auto& caller, auto real, auto... args) {
     const Plan plan = enter<What>(thread, caller, args...);
     thread.before_real(plan);
     const int result = real(args...);
+    note_size<What>(thread, result, args...);
     thread.after_real(plan, result);
     thread.leave(plan, plan.synchronises && result == MPI_SUCCESS);
     return result;
@@ -76,6 +88,7 @@ struct Started {
     const Plan plan = enter<What>(thread, caller, args...);
     thread.before_real(plan);
     const int result = real(args...);
+    note_size<What>(thread, result, args...);
     if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
     thread.after_real(plan, result);
     leave_if_it_waited(thread, plan);
@@ -88,6 +101,7 @@ struct Posted : What {
   static int run(Thread& thread, const auto& caller, auto real, auto... args) {
     const Plan plan = enter<What>(thread, caller, args...);
     const int result = real(args...);
+    note_size<What>(thread, result, args...);
     if (likely(result == MPI_SUCCESS)) {
       plan.peers.size == 0 ? keep_message(*last_arg(args...), plan.posts[0], caller)
                            : keep(*last_arg(args...), plan);
@@ -112,7 +126,9 @@ struct Persistent {
                                        process.system.ticks()};
       plan.collective = communicators.persistent(*plan.collective, plan.generation, birth);
     }
-    keep(*last_arg(args...), plan, true);
+    timeline::SizeClass size{};
+    if constexpr (requires { What::sent_size(args...); }) size = What::sent_size(args...);
+    keep(*last_arg(args...), plan, true, size);
     return result;
   }
 };
@@ -127,6 +143,7 @@ struct WithStatus : What {
     if (status == MPI_STATUS_IGNORE) status = &own;
     Plan plan = enter<What>(thread, caller, args...);
     const int result = real(args...);
+    note_size<What>(thread, result, args...);
     if (result == MPI_SUCCESS) resolve(plan, *status);
     if constexpr (Message != 0) {
       if (result == MPI_SUCCESS) keep(*arg<Message>(args...), plan);
@@ -140,7 +157,7 @@ struct WithStatus : What {
 inline void end_polls(Thread& thread, const Caller& caller, const Plan& plan) {
   thread.lane().enter_after_polls(thread.op_ending_at(caller), {});
   if (thread.lane().returned_from_polls()) thread.await(plan);
-  thread.lane().leave();
+  thread.lane().leave_polls();
 }
 
 // The last argument says whether it succeeded.

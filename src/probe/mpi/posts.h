@@ -52,6 +52,7 @@ struct Pending {
   bool spent;  // A poll has found it complete, and each further one will.
   Post message;
   Plan other;
+  timeline::SizeClass size;  // Of a persistent send.
 
   [[nodiscard]] Plan plan() const { return is_message ? Plan{{message}} : other; }
   void forget() {
@@ -88,6 +89,13 @@ struct Send {
     return {{message(Action::send, communicators.find(arg<Comm>(args...)), arg<Peer>(args...),
                      arg<Tag>(args...))}};
   }
+  // The count and the type come just before the peer. Only for a call that has accepted them.
+  static timeline::SizeClass sent_size(auto... args) {
+    const auto count = static_cast<std::uint64_t>(arg<Peer - 2>(args...));
+    int bytes = 0;
+    if (likely(count != 0)) PMPI_Type_size(arg<Peer - 1>(args...), &bytes);
+    return timeline::size_class(count * static_cast<std::uint32_t>(bytes));
+  }
 };
 
 template <std::size_t Peer, std::size_t Tag, std::size_t Comm>
@@ -118,6 +126,7 @@ struct Both {
     plan.posts[1] = Sending::plan(args...).posts[0];
     return plan;
   }
+  static timeline::SizeClass sent_size(auto... args) { return Sending::sent_size(args...); }
 };
 
 // On a communicator, a window or a file.
@@ -227,6 +236,8 @@ struct Kept {
     }
     return found != nullptr ? Plan{found->plan().posts} : Plan{};
   }
+  // It may post any part of a partitioned send.
+  static timeline::SizeClass sent_size(auto... /*args*/) { return timeline::SizeClass::unknown; }
 };
 
 // Buffered sends may have gone to anybody.

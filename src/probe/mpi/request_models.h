@@ -27,6 +27,7 @@ struct Start {
     each([&](Pending& request) {
       request.spent = false;
       thread.start(request.other);
+      if (request.other.posts[0].action == Action::send) thread.lane().sent(request.size);
     });
     const int result = real(args...);
     if (!thread.lane().returned()) return thread.lane().pass(), result;
@@ -151,7 +152,7 @@ struct Complete {
         thread.await(plan);
       });
     }
-    lane.leave();
+    Blocks ? lane.leave() : lane.leave_polls();
     return result;
   }
 };

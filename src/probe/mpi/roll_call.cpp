@@ -168,6 +168,12 @@ bool call_roll_in_folder(const RankTree& world) {
   return missing < 0;
 }
 
+// Then the job is recorded only if all hosts share that folder, so it can be asked at no loss.
+bool job_dir_is_in_store() {
+  const std::string_view store = setting("LASTIN_STORE");
+  return !store.empty() && std::string_view(setting(kJobDirVariable)).starts_with(store);
+}
+
 }  // namespace
 
 bool all_ranks_have_lastin(const RankTree& world) {
@@ -178,15 +184,15 @@ bool all_ranks_have_lastin(const RankTree& world) {
   // Under other launchers a name may be accepted and yet not reach all machines. Hydra ends a job
   // whose name server is down, so there must be a way not to ask.
   const Launcher* const launcher = own_launcher();
-  const bool shares_store = *setting("LASTIN_STORE") != 0 && *setting(kJobDirVariable) != 0;
+  const bool shares_store = job_dir_is_in_store();
   if ((launcher == kOpenMpi || (launcher == kHydra && !off)) &&
-      size <= (shares_store && !off ? kFewRanks : kMaxCalledRanks)) {
+      size <= (shares_store ? kFewRanks : kMaxCalledRanks)) {
     const NameService names(job_in_name_service(launcher, size));
     const std::optional<bool> verdict = call_roll(names, rank, size);
     if (verdict == true && launcher == kHydra) withdraw_names(names, world);
     if (verdict) return *verdict;
   }
-  return off || call_roll_in_folder(world);
+  return (off && !shares_store) || call_roll_in_folder(world);
 }
 
 }  // namespace lastin::mpi

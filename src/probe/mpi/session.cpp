@@ -223,7 +223,8 @@ void begin_session() {
 
   process.writer.emplace(*process.segment);
   Thread::prepare();
-  // That takes some hosts far longer than others, which must not make them late for the first step.
+  await_agents_start();
+  // Those take some hosts far longer than others, which must not make them late for the first step.
   std::ignore = RankTree(own).first_with(false);
   pthread_atfork(nullptr, nullptr, [] {
     process.recording = false;

@@ -43,7 +43,7 @@ void SiteFrames::unwind(std::string_view call, std::string_view region, const st
   recursion_ = recursion;
   stack_ = stack;
   callee_ = stack - 1;
-  pythons_ = false;
+  pythons_ = cut_ = false;
   binding_words_ = words_used_ = frames_used_ = 0;
   _Unwind_Backtrace(
       [](_Unwind_Context* frame, void* self) {
@@ -67,7 +67,7 @@ bool SiteFrames::add(std::uintptr_t address, std::uintptr_t pointer) {
     return false;
   const bool inner = frames_used_ < kInnerFrames;
   const bool again = !inner && std::ranges::count(frames(), address) > 0;
-  if (again && recursion_ == Recursion::stop) return false;
+  if (again && recursion_ == Recursion::stop) return cut_ = true, false;
   if (!inner && python_frames_are_known() && is_interpreter(address)) return false;
   const std::uintptr_t* const above = stack_ + (pointer - base) / sizeof base;
   const std::uintptr_t* const slot = return_slot(std::exchange(callee_, above), above, address);
@@ -84,7 +84,8 @@ bool SiteFrames::add(std::uintptr_t address, std::uintptr_t pointer) {
       inner && python_frames_are_known() &&
       (code.file_contains("/libffi") || (frames_used_ == 0 && code.file_contains("/mpi4py/")));
   if (!pythons_ && !again) frames_[frames_used_++] = address;
-  return !pythons_ && words_used_ < kMostWords;
+  cut_ = words_used_ == kMostWords;
+  return !pythons_ && !cut_;
 }
 
 void SiteFrames::add_naming_frames() {
@@ -102,9 +103,23 @@ void SiteFrames::add_naming_frames() {
 }
 
 void SiteFrames::add_callers() {
-  if (frames_used_ <= kInnerFrames) return;
+  if (frames_used_ <= kInnerFrames && !cut_) return;
   note_.fixed(timeline::kCallersFollow);
   for (const std::uintptr_t address : frames().subspan(kInnerFrames)) add_to_note(address);
+  if (cut_) note_unknown_callers();
+}
+
+void SiteFrames::leave_out_callers(std::size_t short_bytes) {
+  if (note_.view().size() == short_bytes) return;
+  note_.cut_to(short_bytes + sizeof timeline::kCallersFollow);
+  note_unknown_callers();
+}
+
+void SiteFrames::note_unknown_callers() {
+  note_.fixed(std::uint16_t{0});
+  note_.text("");
+  note_.text("");
+  note_.fixed(std::int32_t{0});
 }
 
 void SiteFrames::add_to_note(std::uintptr_t address) {

@@ -27,11 +27,14 @@ class SiteFrames {
   timeline::Note& note() { return note_; }
   // until this has added all the outer ones.
   void add_callers();
+  // Takes them off again, from a note that was so long without.
+  void leave_out_callers(std::size_t short_bytes);
 
  private:
   // Whether to go on. `pointer` is where the frame that returns to `address` ends.
   bool add(std::uintptr_t address, std::uintptr_t pointer);
   void add_naming_frames();
+  void note_unknown_callers();
   void add_to_note(std::uintptr_t address);
   [[nodiscard]] std::span<const std::uintptr_t> frames() const {
     return {frames_.data(), frames_used_};
@@ -41,6 +44,7 @@ class SiteFrames {
   const std::uintptr_t* callee_ = nullptr;  // Where the frame before begins.
   Recursion recursion_ = Recursion::fold;
   bool pythons_ = false;
+  bool cut_ = false;  // The stack goes on beyond `frames_`.
   std::size_t binding_words_ = 0;
   std::size_t words_used_ = 0;
   std::size_t frames_used_ = 0;

@@ -8,6 +8,7 @@
 #include "probe/tasks/executor.h"
 #include "probe/tasks/naming.h"
 #include "probe/tasks/node.h"
+#include "probe/tasks/poll_log.h"
 #include "probe/tasks/process.h"
 
 namespace lastin {
@@ -54,13 +55,17 @@ void refuse_in_body(std::string_view call) {
 }  // namespace
 
 bool Event::triggered() const {
-  if (has_happened(state_)) return true;
+  const bool happened = has_happened(state_);
+  if (PollLog* log = Scheduler::in_body() ? nullptr : PollLog::of_this_thread())
+    log->add(state_, happened);
+  if (happened) return true;
   if (!state_->polled.exchange(true, std::memory_order_relaxed)) expect_polling();
   return false;
 }
 
 std::span<const std::byte> Event::payload() const {
-  if (!triggered()) throw std::logic_error("an event has no payload until it has triggered");
+  if (!has_happened(state_))
+    throw std::logic_error("an event has no payload until it has triggered");
   return state_ ? std::as_bytes(std::span(state_->payload)) : std::span<const std::byte>();
 }
 

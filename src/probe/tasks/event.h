@@ -31,7 +31,7 @@ struct EventState {
 
   Role role = Role::plain;
   std::atomic<bool> triggered = false;  // Read without the node's lock.
-  std::atomic<bool> polled = false;     // The program has asked for it too soon.
+  std::atomic<bool> polled = false;     // The program has asked for it, so far in vain.
   bool by_mail = false;                 // A message alone may be enough to release it.
   std::uint32_t awaited = 0;
   EventId id{};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "probe/tasks/poll_log.h"
 
 #include <algorithm>
 #include <exception>
@@ -16,6 +17,11 @@ thread_local Task* running = nullptr;  // NOLINT(*-non-const-global-variables)
 
 // No machine has the memory for more, and no limit overflows.
 constexpr unsigned kMostDoublings = 24;
+
+std::optional<PolledWaits> take_polled_waits(LocalTime since) {
+  PollLog* const log = PollLog::of_this_thread();
+  return log != nullptr ? log->take(since) : std::nullopt;
+}
 
 }  // namespace
 
@@ -56,7 +62,9 @@ EventPtr Scheduler::make_event() {
 }
 
 void Scheduler::on_started() {
-  if (tracer_ != nullptr) own_thread_.emplace(*tracer_, *core_.started());
+  // Polls are timed on the machine's clock, which says nothing about virtual time.
+  if (tracer_ != nullptr)
+    own_thread_.emplace(*tracer_, *core_.started(), return_ns_ > 0 ? take_polled_waits : nullptr);
   release(start_, {.at = *core_.started()});
 }
 
@@ -135,8 +143,8 @@ EventPtr Scheduler::perform(Effect& effect) {
 }
 
 void Scheduler::trigger(EventState& event) {
-  event.triggered.store(true, std::memory_order_release);
   if (own_thread_) own_thread_->notice(event.origin, event.polled.load(std::memory_order_relaxed));
+  event.triggered.store(true, std::memory_order_release);
   for (const EventPtr& waiter : event.waiters) {
     if (waiter->awaited > 0) release(waiter, event.origin);  // A brake may have been released.
   }

@@ -1,17 +1,15 @@
 #include "store/collector/warden.h"
 
 #include <poll.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <cerrno>
 #include <chrono>
-#include <string>
 
-#include "os/small_file.h"
+#include "os/fd.h"
+#include "os/process_title.h"
 
 namespace lastin {
 namespace {
@@ -23,30 +21,6 @@ constexpr std::chrono::milliseconds kLongestRestartPause{800};
 constexpr std::chrono::milliseconds kYoungCollector{1'000};
 // Each has told the job's standard error why, and the next would do the same.
 constexpr int kMostFailedStarts = 3;
-
-// What `ps` shows of this process. The kernel reads its command line from main()'s arguments.
-struct ProcessTitle {
-  std::string name;
-  std::string words;
-
-  static ProcessTitle current() {
-    const std::string line = get_file("/proc/self/cmdline");
-    // The loader's own arguments come first, if it was called by name.
-    const std::size_t own = ('\0' + line).find('\0' + std::string(program_invocation_name) + '\0');
-    return {program_invocation_short_name, line.substr(std::min(own, line.size()))};
-  }
-
-  [[nodiscard]] ProcessTitle replaced_by(const std::string& other) const {
-    std::string padded = other;
-    padded.resize(words.size());
-    return {other, padded};
-  }
-
-  void show() const {
-    prctl(PR_SET_NAME, name.c_str());
-    std::ranges::copy(words, program_invocation_name);
-  }
-};
 
 bool job_ends_within(std::chrono::milliseconds limit) {
   pollfd lifeline{STDIN_FILENO, POLLIN, 0};

@@ -12,6 +12,7 @@
 #include "store/log/channel.h"
 #include "store/log/checksum.h"
 #include "store/log/codec.h"
+#include "store/log/renewal_watch.h"
 
 namespace lastin {
 
@@ -43,8 +44,8 @@ constexpr std::string_view kRecoveredFile = "recovered";
 constexpr std::string_view kStatus = "status";
 // It stands in the status file's place before the collector starts, and after it has ended.
 constexpr std::string_view kFootprint = "size";
-// It allows for a slow file system, and for the hosts' clocks to differ a little.
-constexpr Nanos kStatusLife = 4 * kSecond;
+// Slurm and Kerberos ask as much of a cluster's clocks.
+constexpr Nanos kMostClockError = 300 * kSecond;
 constexpr std::string_view kWhereabouts = "whereabouts";
 constexpr std::string_view kProcesses = "processes";
 // Past the file's content, which some file systems would refuse to others.
@@ -109,16 +110,12 @@ void put_in_place(const fs::path& path, std::string_view bytes) {
   checked(fsync(file.get()), what.c_str());
 }
 
-Nanos unix_now_ns() {
-  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
 struct Shown {
   Nanos at_unix_ns = 0;  // Zero once the collector has ended.
   Reply inspection;
   Whereabouts whereabouts;
   JobProcesses processes;
-  [[nodiscard]] bool fresh() const { return at_unix_ns >= unix_now_ns() - kStatusLife; }
+  [[nodiscard]] Nanos age_ns() const { return unix_now_ns() - std::max<Nanos>(at_unix_ns, 0); }
 };
 
 // In place, which spares the file system's metadata server a new name each second.
@@ -195,6 +192,36 @@ std::optional<Shown> shown_in(const fs::path& file) {
     }
   }
   return std::nullopt;
+}
+
+bool may_run_elsewhere(const JobFolder& job, const Shown& shown) {
+  if (shown.age_ns() > kStatusLife + kMostClockError) return false;
+  const std::string& boot = shown.processes.collector.boot;
+  return !boot.empty() && boot != boot_id() && !job.manifest().value_or(Manifest{}).run.note;
+}
+
+RenewalWatch::Stamps recent_foreign_stamps(const fs::path& store) {
+  RenewalWatch::Stamps stamps;
+  for (const JobFolder& job : JobFolder::all_in(store)) {
+    for (const Slot slot : all_slots(kReplicas)) {
+      try {
+        const fs::path file = job.dir / file_of(slot, kStatus);
+        const std::optional<Shown> shown = shown_in(file);
+        if (shown && may_run_elsewhere(job, *shown)) stamps[file] = shown->at_unix_ns;
+      } catch (const std::system_error&) {
+        break;  // Questions about that job report it.
+      }
+    }
+  }
+  return stamps;
+}
+
+bool is_fresh(const JobFolder& job, Slot slot, const Shown& shown) {
+  static RenewalWatch watch;  // Clocks are the process's affair, and no one reader's.
+  if (shown.age_ns() <= kStatusLife) return true;
+  if (!may_run_elsewhere(job, shown)) return false;
+  return watch.is_renewed(job.dir / file_of(slot, kStatus), shown.at_unix_ns,
+                          [&] { return recent_foreign_stamps(job.dir.parent_path()); });
 }
 
 // Zero if no collector has shown anything.
@@ -354,14 +381,14 @@ std::optional<Footprint> JobFolder::footprint(Slot slot) const {
     const bool coming = std::ranges::any_of(named_from(dir, file_of(slot, "")), is_on_its_way);
     return coming ? std::optional(Footprint{Life::running}) : std::nullopt;
   }
-  if (shown->at_unix_ns != 0 && !shown->fresh()) {
+  if (shown->at_unix_ns != 0 && !is_fresh(*this, slot, *shown)) {
     // A copy that is brought up to date keeps the status that the original has lost.
     std::optional<Shown> last = shown_in(dir / file_of(slot, kFootprint));
     if (last && last->at_unix_ns == 0) shown = std::move(last);
   }
-  const Life life = shown->fresh()           ? Life::running
-                    : shown->at_unix_ns == 0 ? Life::ended
-                                             : Life::killed;
+  const Life life = is_fresh(*this, slot, *shown) ? Life::running
+                    : shown->at_unix_ns == 0      ? Life::ended
+                                                  : Life::killed;
   const Health health = shown->inspection.health.value_or(Health{});
   Footprint found{life, health.disk_bytes, health.logs};
   if (life == Life::killed && shown->processes.collector.host.empty())
@@ -371,7 +398,8 @@ std::optional<Footprint> JobFolder::footprint(Slot slot) const {
 
 std::optional<Reply> JobFolder::status(Slot slot) const {
   std::optional<Shown> shown = shown_in(dir / file_of(slot, kStatus));
-  return shown && shown->fresh() ? std::optional(std::move(shown->inspection)) : std::nullopt;
+  return shown && is_fresh(*this, slot, *shown) ? std::optional(std::move(shown->inspection))
+                                                : std::nullopt;
 }
 
 bool JobFolder::is_running() const {
@@ -393,7 +421,7 @@ bool JobFolder::is_deserted() const {
   return std::ranges::all_of(all_slots(kReplicas), [&](Slot slot) {
     const fs::path file = dir / file_of(slot, kStatus);
     if (const std::optional<Shown> shown = shown_in(file)) {
-      return !shown->fresh() && fate_of_collector(file, *shown) == Fate::gone &&
+      return !is_fresh(*this, slot, *shown) && fate_of_collector(file, *shown) == Fate::gone &&
              shown->processes.starter.fate() == Fate::gone;
     }
     const std::optional<Shown> last = shown_in(dir / file_of(slot, kFootprint));
@@ -431,7 +459,8 @@ std::optional<Nanos> JobFolder::silent_ns() const {
 
 bool JobFolder::was_killed_with_the_rest(Slot slot) const {
   const std::optional<Shown> shown = shown_in(dir / file_of(slot, kStatus));
-  return shown && !shown->fresh() && shown->at_unix_ns >= last_sign_unix_ns(dir) - 2 * kSecond;
+  return shown && !is_fresh(*this, slot, *shown) &&
+         shown->at_unix_ns >= last_sign_unix_ns(dir) - 2 * kSecond;
 }
 
 void JobFolder::mark_recovered() const {

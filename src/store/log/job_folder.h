@@ -86,7 +86,8 @@ struct JobFolder {
                        bool just_ended = false) const;
   // Nothing if it is gone or damaged. A collector of version 0.1 that ended left none.
   [[nodiscard]] std::optional<Footprint> footprint(Slot slot) const;
-  // Nothing unless the collector has shown one in the last few seconds.
+  // Nothing unless the collector has shown one in the last few seconds. Like all that asks whether
+  // a collector runs, it may take over a second on another machine, whose clock may differ.
   [[nodiscard]] std::optional<Reply> status(Slot slot) const;
   // Any of the three has.
   [[nodiscard]] bool is_running() const;

@@ -211,10 +211,13 @@ bool job_is_alive(const JobFolder& job, Nanos patience_ns) {
     if (shown_at == 0 && std::ranges::any_of(all_slots(kReplicas), has_left)) return true;
     return !job.is_there(slot) && SocketChannel::steady_now() - one.since >= kSilence;
   };
+  // A look can take over a second, so it counts from its start.
+  LocalTime looked = start;
   while (!job.is_deserted() &&
          std::ranges::count_if(all_slots(kReplicas), has_ended) < std::ssize(watched)) {
-    if (SocketChannel::steady_now() - start >= patience_ns) return true;
+    if (looked - start >= patience_ns) return true;
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    looked = SocketChannel::steady_now();
   }
   return false;
 }

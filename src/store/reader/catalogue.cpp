@@ -152,9 +152,11 @@ Log choose_barrier(const Catalogue& catalogue, const Run& run, std::string_view 
     all.push_back(quorum.log().info.name);
   }
   if (!catalogue.doubt.empty()) throw Unsure(catalogue.doubt);
-  throw NotFound(
-      fmt::format("run {} has no barrier named {}; {}", run.selector, name.substr(0, kMaxNameBytes),
-                  all.empty() ? "none of its barriers has reached the store" : nearest(name, all)));
+  const bool cut_short = !run.note.value_or("").empty();
+  throw NotFound(fmt::format(
+      "run {} has no barrier named {}{}; {}", run.selector, name.substr(0, kMaxNameBytes),
+      cut_short ? ", unless a host has left it in a file for `lastin recover`" : "",
+      all.empty() ? "none of its barriers has reached the store" : nearest(name, all)));
 }
 
 }  // namespace lastin

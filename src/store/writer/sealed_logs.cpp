@@ -7,13 +7,29 @@ namespace lastin {
 auto fields(codec::Is<LogTail> auto& v) {
   return std::tie(v.log, v.oldest, v.entries, v.end.generation, v.end.triggered_ns, v.closed);
 }
+auto fields(codec::Is<TotalsEnd> auto& v) { return std::tie(v.nodes, v.time_ns); }
+
+using SealedChange = std::variant<LogTail, TotalsEnd>;
+
+namespace {
+
+// As a SealedChange, without the copy.
+template <class Change>
+std::string encode_change(const Change& change) {
+  ByteWriter out;
+  out.varint(SealedChange(Change{}).index());
+  codec::put(out, change);
+  return out.str();
+}
+
+}  // namespace
 
 SealedLogs::SealedLogs(RedoLog& redo) : redo_(&redo) {
   const std::string bytes = redo.contents();
   for (ByteReader in(bytes); !in.done();) {
-    LogTail change;
+    SealedChange change;
     codec::get(in, change);
-    apply(std::move(change));
+    std::visit([this](auto& one) { apply(std::move(one)); }, change);
   }
 }
 
@@ -28,12 +44,29 @@ void SealedLogs::apply(LogTail change) {
   tail = std::move(change);
 }
 
+void SealedLogs::apply(const TotalsEnd& change) {
+  for (const NodeId node : change.nodes.nodes()) totals_ends_ns_[node] = change.time_ns;
+}
+
+bool SealedLogs::take_once(const TotalsWindow& window) {
+  if (window.rows.empty()) return true;
+  const auto known = totals_ends_ns_.find(window.rows.front().node);
+  if (known != totals_ends_ns_.end() && window.from_ns < known->second) return false;
+  TotalsEnd change{.time_ns = window.to_ns};
+  for (const OpTotals& row : window.rows) {
+    if (!change.nodes.contains(row.node)) change.nodes.add(row.node);
+  }
+  changes_.bytes(encode_change(change));
+  apply(change);
+  return true;
+}
+
 void SealedLogs::note(const Outbox& outbox) {
   const auto known = tails_.find(outbox.log().id.barrier);
   const bool is_new = known == tails_.end();
   if (!is_new && known->second.end.generation == outbox.sealed()) return;
   LogTail change = outbox.tail(is_new ? Generation{} : known->second.end.generation);
-  changes_.bytes(codec::encode(change));
+  changes_.bytes(encode_change(change));
   apply(std::move(change));
 }
 
@@ -41,7 +74,10 @@ void SealedLogs::commit() {
   if (changes_.size() == 0) return;
   redo_->write(changes_.view(), [&] {
     ByteWriter all;
-    for (const auto& [barrier, tail] : tails_) codec::put(all, tail);
+    for (const auto& [barrier, tail] : tails_) all.bytes(encode_change(tail));
+    std::map<Nanos, NodeSet> by_end;
+    for (const auto& [node, time_ns] : totals_ends_ns_) by_end[time_ns].add(node);
+    for (const auto& [time_ns, nodes] : by_end) all.bytes(encode_change(TotalsEnd{nodes, time_ns}));
     return all.str();
   });
   changes_.clear();

@@ -10,6 +10,12 @@
 
 namespace lastin {
 
+// How far the totals of some nodes go.
+struct TotalsEnd {
+  NodeSet nodes;
+  Nanos time_ns = 0;
+};
+
 class SealedLogs {
  public:
   // With what `redo` holds, which must outlive this.
@@ -18,14 +24,19 @@ class SealedLogs {
   [[nodiscard]] const std::map<BarrierId, LogTail>& tails() const { return tails_; }
   // Takes in what the outbox has sealed and released since the last call.
   void note(const Outbox& outbox);
+  // False for a window of nodes' totals that has been taken before. Each must come in the same
+  // pieces again, and each node's in order.
+  bool take_once(const TotalsWindow& window);
   // Call this before any of that is sent.
   void commit();
 
  private:
   void apply(LogTail change);
+  void apply(const TotalsEnd& change);
 
   RedoLog* redo_;
   std::map<BarrierId, LogTail> tails_;
+  std::map<NodeId, Nanos> totals_ends_ns_;
   ByteWriter changes_;
 };
 

@@ -19,6 +19,8 @@ targets=(lastin_cli lastin-agent lastin-mpi lastin-for-openmpi lastin-for-mpich 
   history_guest history_lossy_disk faulty_disk lastin-regions channel fill_night ocean placed_ends
   sample_node shared_fs)
 named() { sed -n "s/^$1: //p" "$patch"; }
+# A test that fails so would have failed without the patch too.
+busy_machine='trials are void|free some cores|the machine stalls too much'
 missed=0
 for patch in "${patches[@]}"; do
   name=$(basename "$patch" .patch)
@@ -41,12 +43,16 @@ for patch in "${patches[@]}"; do
     /usr/bin/python3 -B -m tests.history.check "$history" >"$history.txt" || true
     verdict="^VIOLATED $(named Check):"
   fi
-  if grep -q "$verdict" "$history.txt"; then
+  if grep -Eq "^E .*($busy_machine)" "$history.txt"; then
+    echo "UNDECIDED $name"
+    missed=1
+  elif grep -q "$verdict" "$history.txt"; then
     echo "caught $name"
   else
     echo "MISSED $name"
     missed=1
   fi
   sed -n -E 's/^(VIOLATED|FAILED)/   /p' "$history.txt"
+  sed -n -E '/^E /{s/^E +(.{,150}).*/    \1/p;q}' "$history.txt"
 done
 exit "$missed"

@@ -64,6 +64,7 @@ int main(int argc, char** argv) {
   int level;
   pthread_t helper;
   const int has_helper = IS("listener") || IS("server");
+  const int more_us = IS("tiles_and_more") ? 1500 : IS("tiles_and_sampled") ? 6000 : 0;
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   start_clocks(kSteps);
@@ -74,6 +75,7 @@ int main(int argc, char** argv) {
   for (int step = 0; !IS("crowd") && step < kSteps; ++step) {
     work_s -= MPI_Wtime();
     has_helper ? (void)usleep(20000) : tiles(step, rank == 1 && step >= 40 && step % 6 == 4);
+    if (more_us > 0 && rank == 0 && step >= 40 && step % 6 == 4) usleep(more_us);
     work_s += MPI_Wtime();
     for (int i = 0; IS("server") && i < 3; ++i) tell_helper();
     end_step(step);

@@ -59,16 +59,18 @@ static void remake_a_stack(void) {
 ROUTINE check(void) { MPI_Barrier(MPI_COMM_WORLD); }
 ROUTINE solve(void) { MPI_Barrier(MPI_COMM_WORLD); }
 
+ROUTINE descend(int depth) { depth > 0 ? descend(depth - 1) : (void)SEND; }
+
 int main(int argc, char** argv) {
 #define IS(name) (strcmp(argv[1], name) == 0)
   MPI_Init(&argc, &argv);
-  for (int pair = 0; IS("pairs") && pair < kPlaces * kPlaces; ++pair) {
+  for (int pair = 0; pair < kPlaces * (IS("pairs") ? kPlaces : IS("crowded") ? 48 : 0); ++pair) {
     for (volatile int end = 0; end < 2; ++end) send_from(end ? pair % kPlaces : pair / kPlaces);
   }
   if (IS("recursion")) bisect(15);
   if (IS("coroutines")) remake_a_stack();
   for (int step = 0; step < 60; ++step) {
-    SEND;
+    IS("deep") ? descend(200) : IS("crowded") ? descend(8) : (void)SEND;
     usleep(2000);
     check();
     for (volatile int left = 3; left > 0; --left) solve();

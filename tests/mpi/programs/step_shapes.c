@@ -32,6 +32,15 @@ ROUTINE call_first(int only_rank_0) {
   }
 }
 
+/* Long enough to be taken for the main loop. */
+ROUTINE marks_after_set_up(void) {
+  for (int turn = 0; turn < 80; turn++) {
+    usleep(100000);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  call_first(0);
+}
+
 ROUTINE bare(int persistent) {
   MPI_Request request = MPI_REQUEST_NULL;
 #if MPI_VERSION >= 4
@@ -170,6 +179,7 @@ int main(int argc, char** argv) {
   if (!strcmp(shape, "call_first") || !strcmp(shape, "one_marks")) call_first(shape[0] == 'o');
   if (!strcmp(shape, "bare") || !strcmp(shape, "persistent")) bare(shape[0] == 'p');
   if (!strcmp(shape, "far_apart")) far_apart();
+  if (!strcmp(shape, "marks_after_set_up")) marks_after_set_up();
   if (!strcmp(shape, "lazy")) lazy();
   if (!strcmp(shape, "unmarked_call_first")) unmarked_call_first();
   if (!strcmp(shape, "moving")) moving();

@@ -1,7 +1,8 @@
 /* A ring of four ranks that stands still in step 20: stuck HOW. Rank 2 stays in its own code until
    the file `go` exists, and the job then steps on for ever. With `cycle`, it and rank 1 deadlock.
- */
+   With `helpers`, each rank has a thread that listens and one that goes on sending to that. */
 #include <mpi.h>
+#include <pthread.h>
 #include <string.h>
 #include <unistd.h>
 
@@ -27,12 +28,25 @@ static void exchange(const char* how, int rank) {
   MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
 }
 
+static void* listen_for_beats(void* unused) {
+  for (;;) MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+
+static void* beat(void* rank) {
+  for (;; usleep(100000)) MPI_Send(NULL, 0, MPI_INT, *(int*)rank ^ 1, 9, MPI_COMM_WORLD);
+}
+
 int main(int argc, char** argv) {
-  MPI_Init(&argc, &argv);
   const char* how = argv[1];
+  const int has_helpers = !strcmp(how, "helpers");
+  MPI_Init_thread(&argc, &argv, has_helpers ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &(int){0});
   int rank = 0;
   int got = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (has_helpers) {
+    pthread_create(&(pthread_t){0}, NULL, listen_for_beats, NULL);
+    pthread_create(&(pthread_t){0}, NULL, beat, &rank);
+  }
   for (int step = 0;; ++step) {
     if (step == 20 && !strcmp(how, "cycle") && (rank == 1 || rank == 2)) {
       MPI_Recv(&got, 1, MPI_INT, 3 - rank, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);

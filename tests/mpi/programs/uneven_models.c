@@ -122,6 +122,35 @@ static void backoff(int step) {
   sum();
 }
 
+/* In every tenth step from 50 on, rank 0 has polled for 30 ms when it spends 50 on the CPU. The
+ * marks of a second thread stand for that piece, and for rank 1's send. */
+static void interrupt_polls(int step, int late_us) {
+  const int odd = step >= 50 && step % 10 == 0;
+  if (rank == 1) {
+    usleep(odd ? late_us : 500);
+    for (int which = kFirstEnded; which < kMarks; ++which) mark(step, which);
+    MPI_Send(NULL, 0, MPI_INT, 0, 1, MPI_COMM_WORLD);
+  } else {
+    MPI_Request request;
+    MPI_Irecv(NULL, 0, MPI_INT, 1, 1, MPI_COMM_WORLD, &request);
+    const double began_s = MPI_Wtime();
+    volatile int due = odd;
+    for (int done = 0; !done; MPI_Test(&request, &done, MPI_STATUS_IGNORE)) {
+      if (!due || MPI_Wtime() - began_s < 0.03) continue;
+      mark(step, kFirstEnded), mark(step, kSecondBegan);
+      spin(50000);
+      mark(step, kSecondEnded);
+      due = 0;
+    }
+    usleep(500);
+  }
+  mark(step, kArrived);
+  sum();
+  mark(step, kLeft);
+}
+static void sent_late(int step) { interrupt_polls(step, 75000); }
+static void sent_early(int step) { interrupt_polls(step, 40000); }
+
 /* Rank 0 polls for progress while it waits for a flag of rank 1's, which is late in step 80. */
 static void flag(int step) {
   static volatile int* done;
@@ -191,7 +220,8 @@ int main(int argc, char** argv) {
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   void (*const take_step)(int) = STEP_OF(lone_solver) STEP_OF(always_slow) STEP_OF(tiles)
       STEP_OF(polls) STEP_OF(polls_twice) STEP_OF(polls_and_window) STEP_OF(polls_and_regions)
-          STEP_OF(backoff) STEP_OF(flag) STEP_OF(many_tags) STEP_OF(names) bare;
+          STEP_OF(sent_late) STEP_OF(sent_early) STEP_OF(backoff) STEP_OF(flag) STEP_OF(many_tags)
+              STEP_OF(names) bare;
   start_clocks(101);
   mark(0, kArrived);
   mark(0, kLeft);

@@ -5,6 +5,7 @@ import { Await, limitOf, More, Noun, RangeNote, Toggle } from "../parts";
 import { rangeOf, ViewProps } from "../place";
 import { BlameTable, Uncharged } from "./BlameTable";
 import { HeatMap } from "./HeatMap";
+import { LinkTable } from "./LinkTable";
 
 const RANKINGS = [
   [
@@ -15,27 +16,53 @@ const RANKINGS = [
   ],
   ["host", "Hosts"],
   ["op", "Ops"],
+  ["link", "Links"],
 ] as const;
 
-export function CulpritsView({ place, route, live }: ViewProps): JSX.Element {
+function Card({ route, children }: Pick<ViewProps, "route"> & { children: JSX.Element }) {
+  return (
+    <section className="card">
+      <div className="row">
+        <h1>Who cost the most</h1>
+        <RangeNote route={route} />
+        <span className="push" />
+        <Toggle route={route} field="by" options={RANKINGS} />
+      </div>
+      <p className="soft small">
+        A delay counts against what caused it, not against whoever arrived last. Mending a cause
+        wins back “up to” its time, because something else may have been nearly as late.
+      </p>
+      {children}
+    </section>
+  );
+}
+
+function Links({ place, route, live }: ViewProps): JSX.Element {
   const range = rangeOf(route);
-  const [by] = RANKINGS.find(([name]) => name === route.fields.get("by")) ?? RANKINGS[0];
+  const limit = limitOf(route, 10);
+  const ranking = useAnswer(api.slowLinks(place, { ...range, limit }), live);
+  return (
+    <Card route={route}>
+      <Await asked={ranking}>
+        {(links) => (
+          <>
+            <LinkTable links={links} place={place} range={range} />
+            <More route={route} limit={limit} shown={links.rows.length} most={links.most_rows} />
+          </>
+        )}
+      </Await>
+    </Card>
+  );
+}
+
+function Costs({ place, route, live, by }: ViewProps & { by: string }): JSX.Element {
+  const range = rangeOf(route);
   const limit = limitOf(route, 10);
   const ranking = useAnswer(api.blamed(place, by, { ...range, limit }), live);
   const heatmap = useAnswer(api.heatmap(place, { ...range, columns: 160, rows: 16 }), live);
   return (
     <>
-      <section className="card">
-        <div className="row">
-          <h1>Who cost the most</h1>
-          <RangeNote route={route} />
-          <span className="push" />
-          <Toggle route={route} field="by" options={RANKINGS} />
-        </div>
-        <p className="soft small">
-          A delay counts against what caused it, not against whoever arrived last. Mending a cause
-          wins back “up to” its time, because something else may have been nearly as late.
-        </p>
+      <Card route={route}>
         <Await asked={ranking}>
           {({ rows, most_rows, uncharged_ns }) => (
             <>
@@ -45,7 +72,7 @@ export function CulpritsView({ place, route, live }: ViewProps): JSX.Element {
             </>
           )}
         </Await>
-      </section>
+      </Card>
       {ranking.answer && ranking.answer.rows.length > 0 && (
         <section className="card">
           <h2>
@@ -56,4 +83,9 @@ export function CulpritsView({ place, route, live }: ViewProps): JSX.Element {
       )}
     </>
   );
+}
+
+export function CulpritsView(props: ViewProps): JSX.Element {
+  const [by] = RANKINGS.find(([name]) => name === props.route.fields.get("by")) ?? RANKINGS[0];
+  return by === "link" ? <Links {...props} /> : <Costs {...props} by={by} />;
 }

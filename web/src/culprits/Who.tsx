@@ -4,9 +4,10 @@ import { Blamed, OpTime } from "../api";
 import { Name, NodeWord, opName, Source } from "../parts";
 import { Fields } from "../route";
 
-export type Subject = Pick<Blamed, "node" | "host" | "nodes" | "kind" | "op" | "source">;
+export type Subject = Pick<Blamed, "node" | "host" | "hosts" | "nodes" | "kind" | "op" | "source">;
 
-export function filterOf({ node, host, kind, op }: Subject): Fields {
+export function filterOf({ node, host, hosts, kind, op }: Subject): Fields {
+  if (hosts) return { kind: "message" };
   if (node !== undefined) return { node };
   return kind ? { kind, op: kind === "op" ? op : null } : { host: host ?? "" };
 }
@@ -20,7 +21,8 @@ export function Who({
   href?: string;
   brief?: boolean;
 }): JSX.Element {
-  const { node, host, nodes, kind, op, source } = who;
+  const { node, nodes, kind, op, source } = who;
+  const host = who.hosts?.join(" or ") ?? who.host;
   const word = useContext(NodeWord);
   const name =
     node !== undefined ? `${word} ${node}` : kind ? opName(kind, op, word) : host || "unknown host";

@@ -20,6 +20,7 @@
 #pragma weak PMPI_Comm_set_attr
 #pragma weak PMPI_Comm_set_errhandler
 #pragma weak PMPI_Comm_size
+#pragma weak PMPI_Type_size
 #pragma weak PMPI_Comm_test_inter
 #pragma weak PMPI_Errhandler_free
 #pragma weak PMPI_Error_class

@@ -1,0 +1,271 @@
+// `top --by link`: the slow messages between each pair of hosts, and the host that they share.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "query/escape.h"
+#include "query/step_source.h"
+#include "query/sweep.h"
+#include "query/top.h"
+#include "query/windows.h"
+#include "query/words.h"
+
+namespace lastin::query {
+namespace {
+
+using HostPair = std::array<std::string_view, 2>;  // Ascending.
+
+struct LinkCost {
+  const Source* source = nullptr;
+  Blame blame;                        // Its `steps` counts generations.
+  std::array<Nanos, 2> charged_ns{};  // To each of the hosts.
+  Nanos total_ns = 0;
+};
+using LinkCosts = std::map<HostPair, LinkCost>;
+
+void add_delay(const Source& source, const Delay& delay, LinkCosts& costs) {
+  const auto& [at, culprit, peer, op_id] = delay;
+  if (culprit.kind != CauseKind::message || culprit.excess_ns <= 0) return;
+  const std::string_view near = source.host_of(culprit.node);
+  const std::string_view far = source.host_of(peer);
+  if (near == far) return;
+  LinkCost& cost = costs[{std::min(near, far), std::max(near, far)}];
+  const bool counted = cost.blame.steps > 0 && cost.blame.last == at;
+  cost.blame.merge({1, culprit.excess_ns, culprit, at, at, at});
+  cost.blame.steps -= counted ? 1 : 0;
+  Nanos& charged_ns = cost.charged_ns.at(near < far ? 0 : 1);
+  if (culprit.scope == CauseScope::node) charged_ns = add_times(charged_ns, culprit.excess_ns);
+}
+
+bool lists_all_messages(const Summary& summary) {
+  const auto tally = std::ranges::find(summary.tallies.ops, CauseKind::message, &OpTally::kind);
+  if (tally == summary.tallies.ops.end()) return true;
+  if (!summary.delays) return false;
+  Nanos listed_ns = 0;
+  for (const Delay& delay : *summary.delays) {
+    if (delay.culprit.kind == CauseKind::message)
+      listed_ns = add_times(listed_ns, delay.culprit.excess_ns);
+  }
+  return listed_ns == tally->blame.excess_ns;
+}
+
+void sum_links(const Source& source, Span span, int level, LinkCosts& costs) {
+  const auto of_record = [&](const Record& record) {
+    record.each_cause([&](const Cause& cause) {
+      add_delay(source, {record.generation, Culprit::of(cause), cause.peer}, costs);
+    });
+  };
+  const auto of_summary = [&](const Summary& summary) {
+    if (!lists_all_messages(summary))
+      return sum_links(source, span_of(summary.block), summary.block.level - 1, costs);
+    if (!summary.delays) return;
+    for (const Delay& delay : *summary.delays) add_delay(source, delay, costs);
+  };
+  const Sweep sweep{.level = level,
+                    .part = SummaryPart::delays,
+                    .walked_only = true,
+                    .saved = of_record,
+                    .summary = of_summary};
+  sweep.run(source, span);
+}
+
+// A step's causes leave out what is in every step, so its generations' are summed.
+LinkCosts links_of(const Source& source, Range range, Span span) {
+  LinkCosts all;
+  if (span.empty()) return all;
+  for (const Stretch& stretch : stretches_of(source, range)) {
+    const Span generations = resolve(stretch.source, stretch.range).settled;
+    LinkCosts costs;
+    sum_links(stretch.source, generations, kTopLevel, costs);
+    const auto step_of = [&](Generation generation) {
+      const Nanos end_ns = period_of(stretch.source, {generation, generation + 1}).to_ns;
+      const std::optional<Record> step = first_saved_after(source, span, end_ns - 1);
+      return step ? step->generation : span.last();
+    };
+    for (auto& [hosts, cost] : costs) {
+      for (Generation* one : {&cost.blame.worst_at, &cost.blame.first, &cost.blame.last})
+        *one = source.log.holds_steps() ? step_of(*one) : *one;
+      LinkCost& sum = all[hosts];
+      sum.blame.merge(cost.blame);
+      std::ranges::transform(sum.charged_ns, cost.charged_ns, sum.charged_ns.begin(), add_times);
+    }
+  }
+  for (auto& [hosts, cost] : all) {
+    cost.source = &source;
+    cost.total_ns = period_of(source, span).length_ns();
+  }
+  return all;
+}
+
+// Those that have nine tenths of `whole_ns`.
+std::vector<std::string_view> with_nearly_all(const std::map<std::string_view, Nanos>& hosts_ns,
+                                              Nanos whole_ns) {
+  std::vector<std::string_view> hosts;
+  for (const auto& [host, time_ns] : hosts_ns) {
+    if (time_ns > 0 && time_ns >= whole_ns - whole_ns / 10) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+// The one host that is an end of nearly all their delay. Of a single pair, it is the one that the
+// causes are charged to. Empty if there is none.
+std::string_view shared_host(const LinkCosts& costs) {
+  std::map<std::string_view, Nanos> ends_ns;
+  std::map<std::string_view, Nanos> charged_ns;
+  Nanos all_ns = 0;
+  Nanos all_charged_ns = 0;
+  for (const auto& [hosts, cost] : costs) {
+    all_ns = add_times(all_ns, cost.blame.excess_ns);
+    for (std::size_t end = 0; end < hosts.size(); ++end) {
+      const std::string_view host = hosts.at(end);
+      ends_ns[host] = add_times(ends_ns[host], cost.blame.excess_ns);
+      charged_ns[host] = add_times(charged_ns[host], cost.charged_ns.at(end));
+      all_charged_ns = add_times(all_charged_ns, cost.charged_ns.at(end));
+    }
+  }
+  std::vector<std::string_view> hosts = with_nearly_all(ends_ns, all_ns);
+  if (hosts.size() > 1 && all_charged_ns >= all_ns / 4)
+    hosts = with_nearly_all(charged_ns, all_charged_ns);
+  return hosts.size() == 1 ? hosts.front() : "";
+}
+
+Json link_json(const HostPair& hosts, const LinkCost& cost, std::string_view shared) {
+  const Blame& blame = cost.blame;
+  Json worst = {{"generation", blame.worst_at}};
+  worst.update(culprit_json(blame.worst));
+  const double share =
+      static_cast<double>(blame.excess_ns) / static_cast<double>(std::max<Nanos>(cost.total_ns, 1));
+  if (std::ranges::count(hosts, shared) == 0) shared = shared_host({{hosts, cost}});
+  return {{"run", cost.source->run->name},
+          {"hosts", hosts},
+          {"host", text_or_null(shared)},
+          {"lost_ns", blame.excess_ns},
+          {"uncharged_ns",
+           add_times(add_times(blame.excess_ns, -cost.charged_ns[0]), -cost.charged_ns[1])},
+          {"generations", blame.steps},
+          {"barrier", cost.source->barrier()},
+          {"share", std::min(share, 1.0)},
+          {"first", blame.first},
+          {"last", blame.last},
+          {"worst", std::move(worst)}};
+}
+
+// One row for each host at fault, and the others as they are. The rows come worst first.
+std::vector<Json> merged_by_host(const std::vector<Json>& links) {
+  std::vector<Json> merged;
+  std::map<std::string, std::size_t> places;
+  for (const Json& link : links) {
+    const auto [place, added] = places.try_emplace(text_of(link["host"]), merged.size());
+    if (added || link["host"].is_null()) {
+      merged.push_back(link);
+      continue;
+    }
+    Json& sum = merged[place->second];
+    for (const char* field : {"lost_ns", "uncharged_ns", "generations"})
+      sum[field] = add_times(sum[field], link[field]);
+    sum["last"] = std::max(sum["last"], link["last"]);
+    sum["first"] = std::min(sum["first"], link["first"]);
+    sum["share"] = sum["share"].get<double>() + link["share"].get<double>();
+  }
+  return merged;
+}
+
+// For a row of a rank or host whose cost is mostly that link's.
+void describe_as_link(Json& row, const Json& link, std::uint64_t of_steps) {
+  const std::uint64_t steps =
+      std::min(link["generations"].get<std::uint64_t>(),
+               link["last"].get<std::uint64_t>() - link["first"].get<std::uint64_t>() + 1);
+  const char* const pattern = steps == 1                  ? "one-off"
+                              : 4 * steps >= 3 * of_steps ? "always"
+                                                          : "recurring";
+  row.update({{"steps", steps}, {"of_steps", of_steps}, {"pattern", pattern}, {"usual", false}});
+  for (const char* field : {"barrier", "first", "last", "worst"}) row[field] = link[field];
+}
+
+// A row of `top --by host` that has lost no time yet.
+Json host_json(const Json& link, const RunInfo& run) {
+  const auto host = std::ranges::find(run.hosts, text_of(link["host"]), &HostInfo::name);
+  Json row = {{"run", link["run"]},
+              {"host", link["host"]},
+              {"nodes", host == run.hosts.end() ? "" : host->nodes.to_string()}};
+  for (const char* field : {"lost_ns", "share", "standing_ns", "drift_ns", "drift_in_causes_ns"})
+    row[field] = 0;
+  if (link["host"].is_null()) row["hosts"] = link["hosts"];
+  return row;
+}
+
+}  // namespace
+
+Ranking top_links(std::span<const Source> sources, const TopOptions& options) {
+  Ranking result;
+  LinkCosts costs;
+  const std::vector<Window> windows = resolve_all(sources, options.range);
+  for (const Source& source : sources) {
+    const Window& window = windows[&source - sources.data()];
+    if (result.doubt.empty()) result.doubt = window.doubt;
+    // One message may have held up several barriers.
+    for (const auto& [hosts, cost] : links_of(source, options.range, window.settled)) {
+      LinkCost& most = costs.try_emplace(hosts, cost).first->second;
+      if (cost.blame.excess_ns > most.blame.excess_ns) most = cost;
+    }
+  }
+  result.shared_host = shared_host(costs);
+  std::vector<std::pair<HostPair, LinkCost>> rows(costs.begin(), costs.end());
+  std::ranges::stable_sort(rows, std::greater(),
+                           [](const auto& row) { return row.second.blame.excess_ns; });
+  rows.resize(std::min(rows.size(), options.limit));
+  for (const auto& [hosts, cost] : rows)
+    result.items.push_back(link_json(hosts, cost, result.shared_host));
+  return result;
+}
+
+void add_links(std::span<const Source> sources, const TopOptions& options, Ranking& ranking) {
+  std::vector<Json>& rows = ranking.items;
+  const bool by_host = options.by == By::host;
+  const Ranking links = top_links(sources, {.range = options.range, .limit = kMaxTopRows});
+  for (const Json& link : merged_by_host(links.items)) {
+    const Source& source = *std::ranges::find(sources, text_of(link["barrier"]), &Source::barrier);
+    auto row = std::ranges::find_if(rows, [&](const Json& one) {
+      return !link["host"].is_null() && one["host"] == link["host"] &&
+             (by_host || one["node"] == link["worst"]["node"]);
+    });
+    if (row == rows.end() && !by_host) continue;
+    if (row == rows.end()) row = rows.insert(row, host_json(link, *source.run));
+    const Nanos lost_ns = link["lost_ns"];
+    const Nanos uncharged_ns = link["uncharged_ns"];
+    if (by_host && uncharged_ns > 0) {
+      const double share = link["share"].get<double>() * static_cast<double>(uncharged_ns) /
+                           static_cast<double>(lost_ns);
+      (*row)["lost_ns"] = add_times((*row)["lost_ns"], uncharged_ns);
+      (*row)["share"] = std::min((*row)["share"].get<double>() + share, 1.0);
+      ranking.uncharged_ns = std::max<Nanos>(ranking.uncharged_ns - uncharged_ns, 0);
+    }
+    if (lost_ns - (by_host ? 0 : uncharged_ns) >= (*row)["lost_ns"].get<Nanos>() / 2)
+      describe_as_link(*row, link, resolve(source, options.range).settled.size());
+  }
+  if (!by_host) return;
+  std::ranges::stable_sort(rows, std::greater(),
+                           [](const Json& row) { return row["lost_ns"].get<Nanos>(); });
+  rows.resize(std::min(rows.size(), options.limit));
+}
+
+std::string top_links_text(const Ranking& ranking) {
+  if (ranking.items.empty()) return "No saved step was held up by a slow link.\n";
+  Table table({"between", "and", "at fault", ">cost up to", ">share", "when", "worst"});
+  for (const Json& row : ranking.items) {
+    const Json& worst = row["worst"];
+    table.row(
+        {text_of(row["hosts"][0]), text_of(row["hosts"][1]),
+         row["host"].is_null() ? "either" : text_of(row["host"]), time_text(row["lost_ns"]),
+         fmt::format("{:.2f}%", 100 * row["share"].get<double>()),
+         fmt::format("{} {} to {}", text_of(row["barrier"]), text_of(row["first"]),
+                     text_of(row["last"])),
+         fmt::format("{}: {}", text_of(worst["generation"]), change_text(worst["excess_ns"]))});
+  }
+  if (ranking.shared_host.empty()) return table.str() + "No one host is known to be at fault.\n";
+  return table.str() +
+         fmt::format("The slow messages share host {}: check its network interface.\n",
+                     printable(ranking.shared_host));
+}
+
+}  // namespace lastin::query

@@ -1,0 +1,53 @@
+#include "steps/message_loop.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace lastin {
+namespace {
+
+constexpr double kLeastLoopShare = 0.5;
+// Shorter turns are a solver's.
+constexpr double kLeastLoopOpNs = 100 * kMicro;
+
+}  // namespace
+
+// Pauses and messages are left out, since on a busy machine they
+// outweigh any work.
+std::uint64_t message_loop_turns(const PathShares& shares, double least_turns) {
+  double work_ns = 0;
+  double loop_ns = 0;
+  PathShare longest;
+  for (const PathShare& share : shares.all()) {
+    if (share.kind != PathKind::op) continue;
+    work_ns += share.path_ns;
+    if (share.runs >= least_turns) loop_ns += share.path_ns;
+    if (share.runs >= least_turns && share.path_ns > longest.path_ns) longest = share;
+  }
+  const bool found =
+      loop_ns > kLeastLoopShare * work_ns && longest.path_ns >= kLeastLoopOpNs * longest.runs;
+  return found ? std::llround(longest.runs) : 0;
+}
+
+// A chain lies between two collectives, and its listed links stand for the folded ones.
+std::uint64_t message_loop_turns(const Record& record, double least_turns) {
+  if (record.chains.empty()) return 0;
+  const Chain& chain = record.chains.front();
+  const auto end = std::ranges::find(chain.links, DelayedBy::folded, &Link::delayed_by);
+  const auto listed = static_cast<double>(std::max<std::ptrdiff_t>(end - chain.links.begin(), 1));
+  const double scale = 1 + (chain.fold ? static_cast<double>(chain.fold->links) / listed : 0);
+  double chain_ns = chain.fold ? static_cast<double>(chain.fold->total_ns) : 0;
+  PathShares shares;
+  for (auto link = chain.links.begin(); link != chain.links.end(); ++link) {
+    chain_ns += static_cast<double>(link->duration_ns) + static_cast<double>(link->wait_ns);
+    if (link >= end || link->op.name().starts_with("MPI_")) continue;
+    PathShare& share = shares.at(PathKind::op, {}, link->op);
+    share.runs += scale;
+    share.path_ns += scale * static_cast<double>(link->typical_ns.value_or(link->duration_ns));
+  }
+  if (chain_ns < kLeastLoopShare * static_cast<double>(record.duration_ns)) return 0;
+  // An op that is listed once is in no loop, however much is folded.
+  return message_loop_turns(shares, std::max(least_turns, 1.5 * scale));
+}
+
+}  // namespace lastin

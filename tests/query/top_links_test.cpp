@@ -1,0 +1,54 @@
+// Rankings of simulated jobs that have a slow link.
+#include <gmock/gmock.h>
+
+#include "query/simulated_store.h"
+#include "query/top.h"
+
+namespace lastin::query {
+namespace {
+
+// A ring of six hosts, of which the third is slow. Its steps fill more than a summary's block.
+mpi_sim::Scenario ring_with_slow_host(std::uint32_t first_step, bool inbound) {
+  using mpi_sim::Verb;
+  return {.ranks = 6,
+          .step = {{.verb = Verb::sendrecv, .work_ns = 10 * kMilli, .bytes = 1 << 18},
+                   {Verb::allreduce, 100 * kMicro}},
+          .steps = 1'200,
+          .slow_host = {
+              {.host = 2, .first_call = 2 * first_step, .ns_per_byte = 100, .inbound = inbound}}};
+}
+
+constexpr Nanos kLostInAStepNs = Nanos{100} << 18;
+
+TEST(TopLinks, ALinkThatIsSlowFromTheStartNamesItsHost) {
+  SimulatedStore store;
+  const auto sources =
+      open_barriers(store.record(mpi_sim::Execution(ring_with_slow_host(0, true))), "", "");
+  const Ranking links = top(sources, {.by = By::link});
+  ASSERT_FALSE(links.items.empty());
+  EXPECT_EQ(ranking_json(links)["shared_host"], "h2");
+  const Json host = top(sources, {.by = By::host}).items.at(0);
+  EXPECT_EQ(host["host"], "h2");
+  EXPECT_EQ(host["pattern"], "always");
+  EXPECT_EQ(host["worst"]["kind"], "message");
+  EXPECT_NEAR(host["lost_ns"], 1'200 * kLostInAStepNs, 24 * kLostInAStepNs);
+}
+
+TEST(TopLinks, ASinglePairIsChargedToNeitherHost) {
+  SimulatedStore store;
+  const auto sources =
+      open_barriers(store.record(mpi_sim::Execution(ring_with_slow_host(1'000, false))), "", "");
+  const Ranking links = top(sources, {.by = By::link});
+  ASSERT_EQ(links.items.size(), 1);
+  EXPECT_EQ(links.shared_host, "");
+  EXPECT_EQ(links.items[0]["first"], 1'001);
+  EXPECT_NEAR(links.items[0]["lost_ns"], 200 * kLostInAStepNs, 4 * kLostInAStepNs);
+  const Ranking hosts = top(sources, {.by = By::host});
+  EXPECT_EQ(hosts.items.at(0)["hosts"], Json::array({"h2", "h3"}));
+  EXPECT_THAT(top_text(hosts, By::host, "rank"), testing::HasSubstr("h2 or h3"));
+  EXPECT_THAT(top(sources, {.by = By::link, .range = {{}, Generation{1'000}}}).items,
+              testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace lastin::query
