@@ -1,5 +1,6 @@
 // Two nodes end an op 0 to 5 us apart in each step. Each writes to the file ends-NODE, for each
 // step, two readings of the clock between which its op ended.
+#include <atomic>
 #include <ctime>
 #include <fstream>
 #include <memory>
@@ -32,6 +33,8 @@ int main() {
   const lastin::Barrier step = runtime.barrier("step");
   const lastin::Op work = runtime.op("work");
   std::vector<End> ends(kSteps);
+  // An op waits for this, since an arrival that is made after its op has ended counts from then.
+  std::atomic<std::uint64_t> arrivals = 0;
   runtime.wait(runtime.start());
   for (std::uint64_t n = 0; n < kSteps; ++n) {
     const auto here_ns = static_cast<double>(now_ns());
@@ -41,9 +44,10 @@ int main() {
     const auto until_ns = static_cast<std::int64_t>(meet.values(n)[0]) + kLeadNs + gap_ns;
     // The runtime frees a body once it has taken the op to be over.
     std::shared_ptr<End> end(&ends[n], [](End* over) { over->to_ns = now_ns(); });
-    step.arrive(n, runtime.spawn(work, {}, [end = std::move(end), until_ns] {
-      while (end->from_ns < until_ns) end->from_ns = now_ns();
+    step.arrive(n, runtime.spawn(work, {}, [end = std::move(end), until_ns, n, &arrivals] {
+      while (end->from_ns < until_ns || arrivals <= n) end->from_ns = now_ns();
     }));
+    ++arrivals;
     runtime.wait(step.triggered(n));
   }
   runtime.finish();
