@@ -1,6 +1,6 @@
 # sample-cuts-stopped-call
 
-Fixed. Found by a model testing 1593be0, in the code.
+Narrowed, and still open. Found by a model testing 1593be0, in the code.
 
 **How it shows.** A rank that is stopped and continued a thousand times a second, in a late op that polls 1,000 files, had 43 to 59 polls end in
 `EINTR` in 4 s. Alone it had none.
@@ -21,3 +21,10 @@ Asking only whether it had slept since the last look failed on a busy machine, w
 and the return from any handler then turns that call into `EINTR`. This case can be told from the registers, so the handler now makes the call itself.
 
 **Test.** `test_a_call_in_which_a_rank_is_stopped_is_not_cut_short` and `test_a_call_that_is_restarted_after_a_stop_is_not_cut_short` in `tests/e2e/test_mpi_sampling.py`.
+
+**Still open.** The first test failed once more in CI, with no perf events. A copy with three times the stops, beside stalls of up to 30 ms, had no cut in two runs of 12 s.
+`alternatives/stopped_after_work.c` computes for 40 to 60 ms before it polls, and had 10 cuts in 242 rounds. Each time `/proc/self/timers` showed the timer on all CPU time, never that on user time.
+The only sure cure found is to drop that timer, at the cost above.
+
+A guess for CI's failure: a hypervisor's stall counts as CPU time, so that the thread seems to have been awake for long. `alternatives/sleep-habit-by-ticks.patch` counts those 30 ms in ticks, and lets no later sleep shorten them.
+It is unproven. Spins of 12 ms in place of such stalls cut no poll with it or without it, and the program above still had 12 cuts in 241 rounds.
