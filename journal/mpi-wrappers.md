@@ -65,3 +65,11 @@ A region's edge is now predicted as a call is, with its name's hash as part of t
 - The ring of 1 MB was thought to evict the model's data. Without its stores the solver gains 0.2, and ROMS 1.5 with an error of 1.5. A smaller ring, or stores that pass the cache by, were not tried.
 
 **Left.** In LAMMPS the neighbour lists are rebuilt every 30 ms, and the watchdog samples that about 45 times in the first 1.3 s, until its allowance is spent. The agent wants none of those samples. That weighs in a run of 3 s, and not in a night.
+
+## Calls in loops
+
+Only the call that came next last time is expected. So a loop that posts four messages from one line misses twice, and each miss takes the full path and a look-up.
+`alternatives/two_successors.patch` keeps the one before it too, in an op's two spare bytes. On one rank with 20,000 calls, the probe's instructions fell from 15.1 to 12.2
+million, start-up included, or by 145 a call. Its time was not measured, the tests of call sites were not run, and it takes 1 MB of address space for each thread.
+
+Its test needs `alternatives/slowdown_between_marks.patch`, which has that program, and a benchmark with a control and a planted slowdown. The benchmark has never been run.

@@ -41,4 +41,15 @@ the same tag has that effect too. Counting messages would settle it, at the cost
 Steps that stayed slow after a throttle had ended were looked for, and not seen: LAMMPS went from 5 ms a step to 32 and back to 5.
 
 A known wrong answer: packing counts as transfer. One rank that sends or receives a strided type (100,000 single bytes, 160 apart), where the others
-use contiguous data of that size, reads as a slow link. Not tried: note beside each post whether its type is contiguous, and compare only like with like.
+use contiguous data of that size, reads as a slow link.
+
+`alternatives/packing_is_no_slow_link.patch` mends that. The probe notes a type's extent over its size, cached until `MPI_Type_free`, and only like layouts are compared.
+It also lets the host last blamed settle only a delay that persists, since one long transfer may be a cut at the other end. One test for each fails with the old verdict
+and passes with the new, in the release build. It lacks the sanitizers, a clean lint, the other tests of its folders, and a run of its end-to-end test on the old code.
+Its cache knows a type by 32 bits of its handle and its slot, and it adds 4 MB of address space to each segment.
+
+## Open: a tenth of the cost in a coupled model
+
+The guess was that the steps' own path holds only the end of another component's work. `alternatives/links_of_other_components.patch` reads that component's
+barrier too. It changed no figure, since the simulator does not show the fault. With two components of six hosts, coupled by messages or by a sum every 10 or 100 steps,
+the slow host led in all 16 cases, with 71 to 88% of the loss. Not tried: real processes, a coupler, and generations under a millisecond, which are mostly not walked.
