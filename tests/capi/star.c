@@ -39,6 +39,7 @@ static uint64_t run_id;
 static uint32_t self;
 static int ports[LANES];
 static int step;
+static pthread_t courier;
 
 static int given(const char* word) {
   for (char** one = words; *one != NULL; ++one) {
@@ -93,13 +94,23 @@ static void stop_as_mail_comes(void) {
   timer_delete(timer);
 }
 
+/* On a thread of its own, or the sender would be as late at the barrier as its message. */
+static void* post_slowly(void* record) {
+  usleep(DELAY_US);
+  post(2, MAIL, record);
+  return NULL;
+}
+
 static void exchange(lastin_event* event) {
-  lastin_record record;
+  static lastin_record record;
   if (self == 1) {
     if (due("late-send")) usleep(DELAY_US);
     check(lastin_send(node, event, &record));
-    if (due("slow-message")) usleep(DELAY_US);
-    post(2, MAIL, &record);
+    if (!due("slow-message")) {
+      post(2, MAIL, &record);
+    } else if (pthread_create(&courier, NULL, post_slowly, &record) != 0) {
+      abort();
+    }
   } else if (self == 2) {
     lastin_event came;
     if (due("brief-stop")) stop_as_mail_comes();
@@ -181,6 +192,7 @@ int main(int argc, char** argv) {
     if (step == ODD_STEP || (step == ODD_STEP / 2 && given("acquainted"))) exchange(&event);
     if (self == 2) run(use, 1000, &event);
     meet(&event);
+    if (due("slow-message") && self == 1) pthread_join(courier, NULL);
   }
   check(lastin_close(node, NULL));
   if (given("crash") && self == 2) raise(SIGKILL);
