@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 
 #include <atomic>
+#include <fstream>
 #include <thread>
 
 #include "query/catalog.h"
@@ -78,6 +79,17 @@ TEST_F(ShipperTest, ABarrierThatItsRecorderNeverClosedIsIncomplete) {
   recording_->leave_note(run_, "the job ended");
   EXPECT_EQ(run_row()["state"], "incomplete");
   EXPECT_EQ(run_row()["saved"], 10);
+}
+
+TEST_F(ShipperTest, AShortRunHasThreeCopiesThoughOneOfItsCollectorsIsSlowToStart) {
+  const std::filesystem::path program = address_.dir / "slow-start";
+  std::ofstream(program) << "#!/bin/sh\ncase $* in *collector-2*) sleep 0.2;; esac\n"
+                         << "exec '" LASTIN_PROGRAM "' \"$@\"\n";
+  permissions(program, std::filesystem::perms::owner_all);
+  recording_.emplace(address_, program);
+  append(*start_run(), 0, 10);
+  recording_.reset();
+  EXPECT_EQ(run_row()["copies"], 3);
 }
 
 TEST_F(ShipperTest, OnlyTheApplicationsFailureMakesARunFailed) {

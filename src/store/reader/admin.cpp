@@ -177,7 +177,8 @@ Write with_true_places(Channel& channel, Write spool, Nanos limit_ns) {
 
 }  // namespace
 
-std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write) {
+std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write,
+                    Await await) {
   write.runs = {run};
   Poll poll(channel, with_true_places(channel, std::move(write), limit_ns),
             all_slots(channel.slots()));
@@ -186,6 +187,11 @@ std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write
   };
   const bool done =
       poll.within(limit_ns, [&] { return std::ranges::count_if(poll.voters(), has_it) >= 2; });
+  if (await == Await::all) {
+    const auto answered = [](const Poll::Voter& voter) { return voter.reply.has_value(); };
+    poll.within(limit_ns - poll.waited_ns(),
+                [&] { return std::ranges::all_of(poll.voters(), answered); });
+  }
   return done ? "" : poll.doubt(fmt::format("the change to run {}", run.info.name));
 }
 

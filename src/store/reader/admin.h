@@ -9,8 +9,11 @@ namespace lastin {
 
 // Gives the facts to the collectors, which pass them on. Returns an empty string once two have
 // them, or else, at the limit, what is wrong.
-// What `write` holds goes with them.
-std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write = {});
+// What `write` holds goes with them. With Await::all, the others too have until the limit to
+// answer.
+enum class Await : std::uint8_t { two, all };
+std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write = {},
+                    Await await = Await::two);
 
 // Removes the run's records for good. Unless it has a note, that takes
 // a second in which neither a writer nor its launcher is heard. Throws BadInput if one is, or

@@ -162,8 +162,9 @@ void Recording::begin(const RunInfo& run) {
   if (state_->collectors.empty()) return;
   state_->presence.emplace(state_->collectors, state_->key);
   state_->heartbeat = {run.id, kLauncher};
+  // A folder's collectors end with the run, so one that is slow to start would miss a short run.
   publish(*state_->presence, {run}, state_->local ? kLocalStartLimit : kStartLimit,
-          {.heartbeat = state_->heartbeat});
+          {.heartbeat = state_->heartbeat}, state_->local ? Await::all : Await::two);
 }
 
 void Recording::outlived_nodes() {
