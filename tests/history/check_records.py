@@ -335,19 +335,41 @@ def passes_for_jitter(record, node, delay_ns):
         for link in record["chain"])
 
 
+def all_arrived_at(history, key, generation):
+    """No earlier than this, by any machine's clock."""
+    seen = history.triggers[key][generation].values()
+    return max(node["ready"][0] for node in seen) - history.slack
+
+
+def path_begins_after(history, answer, node):
+    """The generation before, unless the node was still busy with that when all had arrived, or had
+    not spawned its next op, which it does a step ahead."""
+    seen, since = history.triggers[answer.key], answer.generation - 1
+    while since >= 2:
+        arrived = all_arrived_at(history, answer.key, since)
+        if seen[since + 1][node].get("spawned", 0) > arrived:
+            since -= 2
+        elif seen[since][node]["ready"][1] > arrived:
+            since -= 1
+        else:
+            break
+    return since
+
+
 def outdone_by_a_stall(history, answer, delayed):
     """Whether the first cause outweighs the delay, and the program's own clock shows such a loss
     besides. If the peers ran long too, the delay is two causes, and it need only outweigh each."""
     causes, delay_ns = answer.record["causes"], delayed["delay_ns"]
     if not causes:
         return False
-    before = history.triggers[answer.key][answer.generation - 1].values()
-    lost_ns = history.triggered_at(answer.key, answer.generation) + history.slack \
-        - max(node["ready"][0] for node in before) \
-        - history.launchers[answer.key[0]][0]["work_ns"] - delay_ns
     listed_ns = sum(one["excess_ns"] for one in causes
                     if (one["kind"], one["node"]) == ("op", delayed["node"]))
     first_ns = causes[0]["excess_ns"]
+    since = path_begins_after(history, answer, delayed["node"]) if first_ns > 0.9 * delay_ns \
+        else answer.generation - 1
+    lost_ns = history.triggered_at(answer.key, answer.generation) - delay_ns \
+        - all_arrived_at(history, answer.key, since) \
+        - (answer.generation - since) * history.launchers[answer.key[0]][0]["work_ns"]
     return max(first_ns, listed_ns) > 0.9 * delay_ns \
         and max(one["excess_ns"] for one in causes) == first_ns < 2 * lost_ns
 

@@ -3,7 +3,8 @@
 import re
 import statistics
 
-from .history import AGENT_LOSSES, DOWN, SECOND, clock, is_charged, rows, usual_around, usual_before
+from .history import (AGENT_LOSSES, DOWN, SECOND, STATUS_DUE_NS, clock, is_charged, rows,
+                      usual_around, usual_before)
 
 UNREACHABLE = DOWN | {"cut_writers"}
 # A cause sums an op's unusual runs, so it holds a paused node's injected delays too.
@@ -180,11 +181,24 @@ def recover_is_safe_twice(history):
         yield got["status"] == 0, f"recover: {got}"
 
 
+def none_is_ahead(history, key, lost, fault):
+    """Whether, by the ranks' own clocks, the lost ones had entered before the fault each collective
+    that another entered until its end. Then the others wait for messages, not for an arrival."""
+    ranks = history.calls.get(key, [])
+
+    def entered(calls, time):
+        return sum(0 < ns < time for ns in calls["earliest"])
+
+    others = [calls for calls in ranks if calls["node"] not in lost]
+    return ranks and max(entered(calls, fault["undoing"] - history.slack) for calls in others) \
+        <= min(entered(ranks[node], fault["applied"] + history.slack) for node in lost)
+
+
 def status_names_the_missing(history):
     for fault in history.holdups():
         for got in history.events["status"]:
-            if got["began"] < fault["applied"] or got["ended"] > fault["undoing"] - history.slack \
-                    or history.elapsed(fault["applied"] + history.slack, got["began"]) < 2 * SECOND:
+            waited_ns = history.elapsed(fault["applied"] + history.slack, got["began"])
+            if waited_ns < STATUS_DUE_NS or got["ended"] > fault["undoing"] - history.slack:
                 continue
             key = history.main_key(fault["run"])
             row = next((row for row in rows(got)
@@ -201,7 +215,9 @@ def status_names_the_missing(history):
                 ends = [end for link in links for end in link if end <= lost]
                 # Some of the lost nodes may have arrived before the cut.
                 right = not silent and all(crosses(link, lost) for link in links) \
-                    and set().union(*ends) == lost and (0 in lost or lost & named)
+                    and set().union(*ends) == lost \
+                    and (0 in lost or lost & named
+                         or not named and none_is_ahead(history, key, lost, fault))
             else:
                 right = lost <= named and silent <= lost and not links
             yield right, f"{fault['kind']} of nodes {fault['nodes']}: status says {row}"
@@ -222,13 +238,20 @@ def is_cut_mpi_message(history, fault, cause):
         and (cause["scope"] == "link" or cause["node"] in lost)
 
 
+def last_held_message(history, fault):
+    """When the program's own connections had delivered what the fault held up. TCP doubles its
+    waits, so that can take as long again, and longer if an earlier cut has slowed its timer."""
+    end = fault["ended"] + fault["undoing"] - fault["applied"]
+    return max([end] + [transit["ended"] for transit in history.events["transit"]
+                        if transit["run"] == fault["run"] and transit["began"] < end])
+
+
 def record_blames_the_missing(history):
     for fault in history.holdups():
         key = history.main_key(fault["run"])
-        # A later fault has a long record of its own.
         held_ns = fault["undoing"] - fault["applied"]
-        # TCP doubles its waits, so a cut can hold a step for twice its length.
-        end = min([fault["ended"] + 4 * SECOND + held_ns]
+        # A later fault has a long record of its own.
+        end = min([last_held_message(history, fault) + 4 * SECOND]
                   + [other["began"] + history.slack for other in history.holdups()
                      if other["run"] == fault["run"] and other["began"] > fault["ended"]])
         records = [answer.record for generation, answer in history.finals[key].items()

@@ -28,6 +28,7 @@ class Log:
         self.folder = Path(folder)
         self.folder.mkdir(parents=True, exist_ok=True)
         self._file = open(self.folder / f"{uuid.uuid4().hex}.jsonl", "ab", buffering=0)
+        self.stalled_ns = 0
 
     def add(self, event, **fields):
         self._file.write(json.dumps({"event": event, **fields}).encode() + b"\n")
@@ -69,7 +70,7 @@ class Log:
                 due = now() + 20_000_000
                 time.sleep(0.02)
                 if now() - due > 50_000_000:
-                    self.add("stall", began=due, ended=now())
+                    self.stalled_ns += self.add("stall", began=due, ended=now())["ended"] - due
 
         threading.Thread(target=watch, daemon=True).start()
 

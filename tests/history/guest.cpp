@@ -39,6 +39,8 @@ struct Message {
   lastin_record record{};
   bool last = false;
   std::int64_t received_ns = 0;  // 0 if the connection has ended.
+  std::int64_t posted_at = 0;    // By the history's clock, as is the next.
+  std::int64_t read_at = 0;
 };
 
 struct Broken : std::runtime_error {
@@ -67,7 +69,10 @@ class Link {
     close(socket_);
   }
 
-  void post(const Message& message) const { send(socket_, &message, sizeof message, MSG_NOSIGNAL); }
+  void post(Message message) const {
+    message.posted_at = now_ns();
+    send(socket_, &message, sizeof message, MSG_NOSIGNAL);
+  }
 
   Message take(std::chrono::seconds patience) {
     std::unique_lock lock(mutex_);
@@ -86,6 +91,7 @@ class Link {
       Message message;
       open = recv(socket_, &message, sizeof message, MSG_WAITALL) == sizeof message;
       message.received_ns = open ? lastin_now_ns() : 0;
+      message.read_at = now_ns();
       const std::lock_guard lock(mutex_);
       queue_.push_back(message);
       came_.notify_one();
@@ -194,11 +200,18 @@ class Guest {
     return !last;
   }
 
+  Message take(Link& link) {
+    const Message in = link.take(std::chrono::seconds(options_.patience_s));
+    if (std::chrono::nanoseconds(in.read_at - in.posted_at) > 1s) {
+      event("transit") << R"(,"began":)" << in.posted_at << R"(,"ended":)" << in.read_at << "}\n";
+    }
+    return in;
+  }
+
   // Returns whether the root says that this is the last generation.
   bool meet(std::uint64_t n) {
-    const std::chrono::seconds patience(options_.patience_s);
     for (Link& child : children_) {
-      const Message in = child.take(patience);
+      const Message in = take(child);
       check(lastin_combine(barrier_, in.record.bytes, in.record.size, in.received_ns));
     }
     Message out;
@@ -208,7 +221,7 @@ class Guest {
     } else {
       check(lastin_pass_up(barrier_, n, &out.record));
       parent_.front().post(out);
-      const Message in = parent_.front().take(patience);
+      const Message in = take(parent_.front());
       out.last = in.last;
       check(lastin_pass_down(barrier_, in.record.bytes, in.record.size, in.received_ns, &out.record,
                              &released_));

@@ -9,6 +9,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 SECOND = 10**9
+STATUS_DUE_NS = 2 * SECOND  # From then on, `status` must name a missing node.
 FINAL = ("saved", "dropped")
 DOWN = {"kill", "power", "empty", "old", "flip", "pause", "cut", "cut_in", "cut_out"}
 # Faults of an MPI run's agents, which its ranks must not feel. These pass,

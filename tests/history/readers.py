@@ -21,6 +21,7 @@ class Readers:
     def __init__(self, log, store, barriers, pause_s=0.25):
         self.log, self.store, self.barriers, self.pause_s = log, store, barriers, pause_s
         self.newest = {}
+        self.last_asked = {}  # By overview command: when the latest that has answered began.
         self.followers = set()
         self.stopping = threading.Event()
         self.server = subprocess.Popen(
@@ -58,7 +59,8 @@ class Readers:
         run, barrier = key
         if kind in ("runs", "status", "barriers"):
             which = ["--run", run] if kind == "barriers" else []
-            self.log.command(kind, [kind, *which, *self.store, "--json"], run=run)
+            got = self.log.command(kind, [kind, *which, *self.store, "--json"], run=run)
+            self.last_asked[kind] = got["began"]
             return
         last = {"why": first, "http_why": first, "tail": None, "follow": None}.get(kind, first + 40)
         asked = {"how": kind, "run": run, "barrier": barrier, "first": first, "last": last}

@@ -9,8 +9,9 @@ import threading
 import time
 
 from . import recorders, solvers
-from .events import Log
+from .events import Log, now
 from .folder import Folder
+from .history import STATUS_DUE_NS
 from .machines import Machines
 from .readers import Readers
 
@@ -92,6 +93,23 @@ class Stage:
             assert time.monotonic() < deadline, f"{run} did not start"
             time.sleep(0.1)
         time.sleep(1.5 if node else 0)
+
+    def hold(self, seconds):
+        """For that long, and until a `status` that must know of the fault has answered."""
+        due = now() + STATUS_DUE_NS * SLOWNESS - self.log.stalled_ns
+        time.sleep(seconds)
+        deadline = time.monotonic() + 30
+        while self.readers.last_asked.get("status", 0) < due + self.log.stalled_ns:
+            assert time.monotonic() < deadline, "status does not answer"
+            time.sleep(0.05)
+
+    def release(self, back, run, seconds):
+        """Ends a fault, and lets the run go on. After a cut that is up to TCP, which doubles its
+        waits, and the next fault must not begin while this one still holds."""
+        lines = (self.log.folder / f"{run}.0.jsonl").read_text().count("\n")
+        back()
+        time.sleep(seconds)
+        self.await_steps(run, 0, lines + 10)
 
     def end(self, *runs):
         for run in runs:
@@ -268,11 +286,7 @@ def c_api(stage):
                               ("cut", [4, 5], 2)]:
         back = stage.site.break_nodes(kind, "night", which, host)
         time.sleep(3 * SLOWNESS)
-        lines = (stage.log.folder / "night.0.jsonl").read_text().count("\n")
-        back()
-        time.sleep(5 if kind == "cut" else 1)
-        # TCP doubles its waits, and the next fault must not begin while this one still holds.
-        stage.await_steps("night", 0, lines + 10)
+        stage.release(back, "night", 5 if kind == "cut" else 1)
     back = stage.site.break_collectors("pause", 0, 1, 2)
     time.sleep(3)
     stage.end("night")
@@ -293,8 +307,11 @@ def five_hosts(stage):
                 ("cut", 1, 2.5), ("cut", 1, 4), ("cut", 4, 1.5), ("cut_out", 1, 4)] * stage.long:
             back = stage.site.break_nodes(kind, run, [2 * host, 2 * host + 1], host)
             time.sleep(seconds * SLOWNESS)
-            back()
-            time.sleep(5)
+            if guest:
+                stage.release(back, run, 5)
+            else:  # lastin's own runtime must be back by then.
+                back()
+                time.sleep(5)
         stage.end(run)
         stage.lose_hosts(f"{run}-deaf", [1], "cut_in", guest)
     time.sleep(3)
@@ -386,7 +403,7 @@ def mpi_ranks(stage):
         stage.solve(f"stopped-{library}", library)
         for rank in [2] + [0] * stage.long:
             back = stage.site.break_nodes("pause", f"stopped-{library}", [rank])
-            time.sleep(3 * SLOWNESS)
+            stage.hold(3 * SLOWNESS)
             back()
             time.sleep(0.5)
         stage.end(f"stopped-{library}")
@@ -449,7 +466,8 @@ def mpi_hosts(stage):
     for kind, ranks in [("pause", [3]), ("cut", [4, 5]), ("pause_agent", [2])] + [
             ("cut_in", [2, 3]), ("cut_out", [4, 5]), ("cut_apps", [0, 1])] * stage.long:
         back = stage.site.break_nodes(kind, "night", ranks)
-        time.sleep(2.8 * SLOWNESS)
+        wait = stage.hold if kind == "pause" else time.sleep
+        wait(2.8 * SLOWNESS)
         back()
         stage.await_solver("night")
         time.sleep(4 if kind.startswith("cut") else 1)

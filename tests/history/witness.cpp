@@ -29,6 +29,7 @@ constexpr std::uint64_t kPeriod = 10;
 struct Step {
   std::int64_t earliest_ns = 0;
   std::int64_t latest_ns = 0;
+  std::int64_t spawned_ns = 0;  // Its op had been spawned by then.
   int delay_us = 0;
   lastin::Event over;
 };
@@ -115,6 +116,7 @@ class Witness {
         alive->latest_ns = now_ns();
       }
     });
+    step->spawned_ns = now_ns();
     return step;
   }
 
@@ -130,7 +132,8 @@ class Witness {
                        << won.node << ',' << won.op_id << ',' << won.precondition << ','
                        << won.ready_ns << R"(],"more_ties":)" << won.more_ties
                        << R"(,"ready_last":[)" << CLI::detail::join(won.ready_last)
-                       << R"(],"resident":)" << resident_bytes() << "}\n"
+                       << R"(],"spawned":)" << step.spawned_ns << R"(,"resident":)"
+                       << resident_bytes() << "}\n"
                        << std::flush;
     }
   }
