@@ -12,7 +12,6 @@
 #include <cstring>
 #include <ctime>
 #include <optional>
-#include <string_view>
 
 #include "timeline/samples.h"
 
@@ -31,13 +30,13 @@ LASTIN_FILLS_SAMPLE inline void copy_stack(pid_t process, Sample& sample) {
 }
 
 // As from pthread_getcpuclockid, for a thread of this process that is known only by its number.
-inline clockid_t cpu_clock_of(pid_t thread, bool user_time_only) {
-  return static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3 | (user_time_only ? 5 : 6));
+inline clockid_t cpu_clock_of(pid_t thread) {
+  return static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3 | 6);
 }
 
 inline std::uint64_t cpu_ns_of(pid_t thread) {
   timespec cpu{};
-  clock_gettime(cpu_clock_of(thread, false), &cpu);
+  clock_gettime(cpu_clock_of(thread), &cpu);
   return static_cast<std::uint64_t>(cpu.tv_sec * 1'000'000'000 + cpu.tv_nsec);
 }
 
@@ -64,14 +63,6 @@ class ThreadPeek {
     }
     status.blocked_signals = std::strtoull(field, nullptr, 10);
     return status;
-  }
-
-  // How often it has slept or been stopped.
-  [[nodiscard]] std::int64_t sleeps() const {
-    constexpr std::string_view kField = "\nvoluntary_ctxt_switches:";
-    const Text text = read_file("status");
-    const char* const field = std::strstr(text.data(), kField.data());
-    return field != nullptr ? std::strtoll(field + kField.size(), nullptr, 10) : 0;
   }
 
   // Where a thread that is blocked or stopped left the program.

@@ -36,6 +36,11 @@ def test_a_call_that_is_restarted_after_a_stop_is_not_cut_short(run):
     assert run("often_stopped.c", "without_pauses") == "0"
 
 
+@pytest.mark.fault
+def test_a_first_sleep_after_long_work_is_not_cut_short_by_a_stop(run):
+    assert run("stopped_after_work.c") == "0"
+
+
 def test_a_program_that_starts_all_its_perf_events_is_not_sampled_without_end(run):
     """The watchdog wakes for each sample, and 200 ms have room for 1,300."""
     assert int(run("own_counters.c")) < 400

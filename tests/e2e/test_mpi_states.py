@@ -192,6 +192,17 @@ def test_the_guilty_function_at_a_stricter_site(lastin, compile_c, site, kind): 
                         doing("running", f"in_{kind}", "main"))
 
 
+@pytest.mark.parametrize("site", ["none"], indirect=True)
+@pytest.mark.parametrize("kind, callee", [
+    ("sleep", "usleep"), ("polls", "poll"), ("work", "between_polls")])
+def test_in_and_between_calls_that_may_sleep(lastin, compile_c, site, kind, callee):  # noqa: F811
+    """The probe stands in for them. A quarter of the delays show that stacks survive that."""
+    job = Job(lastin, [*site.prefix, compile_c("states.c"), kind], Delays(20, 40, every=5))
+    stacks = [functions(cause["stack"])[-3:] for step in job.delays.steps
+              for cause in causes(job.records[step], 1)]
+    assert stacks.count([callee, f"in_{kind}", "main"]) >= 5, stacks
+
+
 @pytest.mark.parametrize("site", ["user_code", "none"], indirect=True)
 def test_the_openmp_thread_at_a_stricter_site(lastin, compile_c, site):  # noqa: F811
     check_nearly_always(

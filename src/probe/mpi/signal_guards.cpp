@@ -2,6 +2,7 @@
 
 #include "probe/mpi/preload/replaced_function.h"
 #include "probe/mpi/preload/signal_stacks.h"
+#include "probe/mpi/sleeping_calls.h"
 #include "probe/watch/timer_signal.h"
 
 namespace lastin::mpi {
@@ -22,6 +23,7 @@ void guard_signal() {
   lastin_watch_signal_stacks(watch::note_signal_stack);
   ReplacedFunction<SetMask<true>>::replace();
   ReplacedFunction<SetMask<false>>::replace();
+  watch_sleeping_calls();
 }
 
 }  // namespace lastin::mpi

@@ -165,9 +165,8 @@ bool is_interpreted(const Target& target) {
 
 void sample_thread(const Target& target) {
   if (take_if_blocked(target)) return;
-  if (is_interpreted(target) || sampler.access == PerfAccess::none)
-    return signal_when_running(target, false);
-  if (!ask_perf_event(target)) signal_when_running(target, true);
+  if (is_interpreted(target) || sampler.access == PerfAccess::none || !ask_perf_event(target))
+    signal_when_running(target);
 }
 
 }  // namespace

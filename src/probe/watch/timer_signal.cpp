@@ -1,11 +1,13 @@
 #include "probe/watch/timer_signal.h"
 
+#include <pthread.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/utsname.h>
 #include <ucontext.h>
 
 #include <cerrno>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -21,6 +23,7 @@ using timeline::ThreadPeek;
 // Few programs use it, and one that puts its default back, or calls exec, is not killed by it.
 constexpr int kSignal = SIGURG;
 constexpr std::size_t kMostTimers = 512;
+constexpr std::size_t kSleeperCounts = std::size_t{1} << 14;
 constexpr int kWorkerFlag = 1 << 16;
 // The program's handlers run on a lent stack too, if they ask for a signal stack and it has set
 // none. So it is as large as the thread's own, within these, since `ulimit -v` counts it.
@@ -28,40 +31,34 @@ constexpr std::size_t kLeastLentBytes = std::size_t{1} << 20;
 constexpr std::size_t kMostLentBytes = std::size_t{8} << 20;
 constexpr std::size_t kGuardBytes = std::size_t{64} << 10;
 constexpr unsigned long kSignalFrameKey = 51;  // AT_MINSIGSTKSZ, which older headers lack.
+constexpr itimerspec kNever{};
+// From now that is the thread's next tick, and as a time on its clock it is at once.
+constexpr itimerspec kOneNs{{}, {0, 1}};
 
 // Where a thread needs the handler to run. All threads share one choice at a time.
 enum class HandlerStack : std::uint8_t { either, signal, ordinary };
 
-// Its own thread reads the first two, to delete it.
+enum class Stage : std::uint8_t {
+  made,     // The watchdog has yet to ask whether the thread is in a call that may sleep.
+  setting,  // It may have found that it is not.
+  set,
+  owed,  // It was in one, and is to fire the timer as it leaves that.
+};
+
+// Its own thread reads the first three.
 struct Timer {
   std::atomic<int> id = 0;
   std::atomic<pid_t> thread = 0;  // 0 if this one is free.
+  std::atomic<Stage> stage = Stage::made;
   std::uint16_t lane = 0;
-  bool user_time = false;
   HandlerStack stack = HandlerStack::either;
 };
 
-// Tells whether a thread is likely to sleep soon, from how it has slept of late.
-class SleepHabit {
- public:
-  bool may_sleep_soon(std::int64_t sleeps, std::uint64_t cpu_ns) {
-    if (sleeps != sleeps_) {
-      const bool often =
-          static_cast<std::uint64_t>(sleeps - sleeps_) * kLeastAwakeNs > cpu_ns - cpu_ns_;
-      wakeful_from_ns_ = cpu_ns + (often ? kLeastAwakeAfterManyNs : kLeastAwakeNs);
-      sleeps_ = sleeps;
-      cpu_ns_ = cpu_ns;
-    }
-    return cpu_ns < wakeful_from_ns_;
-  }
-
- private:
-  static constexpr std::uint64_t kLeastAwakeNs = 2'000'000;
-  static constexpr std::uint64_t kLeastAwakeAfterManyNs = 30'000'000;
-
-  std::int64_t sleeps_ = 0;
-  std::uint64_t cpu_ns_ = 0;  // When that count was first seen.
-  std::uint64_t wakeful_from_ns_ = 0;
+struct Sleeper {
+  pid_t thread = 0;
+  std::atomic<bool> in_call = false;
+  std::optional<int> paused_timer;
+  std::atomic<bool> resuming = false;
 };
 
 struct LaneSignal {
@@ -80,12 +77,14 @@ struct Signaller {
   std::atomic<int> masks_changing = 0;
   std::array<std::atomic<pid_t>, kMostTimers> small_stacks{};  // The threads that have one.
   std::atomic<std::size_t> small_stacks_seen = 0;
-  std::array<SleepHabit, kMostTimers> habits{};  // By a thread's low bits.
+  // How many threads with these low bits are in a call that may sleep.
+  std::array<std::atomic<std::uint16_t>, kSleeperCounts> sleepers{};
   std::array<LaneSignal, timeline::Watched::kThreads> lanes{};
 };
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
 constinit Signaller signaller;
 [[gnu::tls_model("initial-exec")]] constinit thread_local LaneSignal* own_lane = nullptr;
+[[gnu::tls_model("initial-exec")]] constinit thread_local Sleeper sleeper;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 Sample::Registers registers_of(const mcontext_t& context) {
@@ -103,32 +102,11 @@ Sample::Registers registers_of(const mcontext_t& context) {
   return registers;
 }
 
-// After a stop, the kernel sends a thread back to make its timed call again, as restart_syscall. A
-// tick that was due meanwhile finds it there, and a handler's return makes the kernel forget which
-// call that was. So the handler makes it, under the program's mask.
-void finish_restarted_call(ucontext_t& context) {
-#ifdef __aarch64__
-  constexpr std::array<unsigned char, 4> kInstruction{0x01, 0x00, 0x00, 0xd4};
-  const auto call = context.uc_mcontext.regs[8];
-  auto& result = context.uc_mcontext.regs[0];
-  auto& code = context.uc_mcontext.pc;
-#else
-  constexpr std::array<unsigned char, 2> kInstruction{0x0f, 0x05};
-  const auto call = context.uc_mcontext.gregs[REG_RAX];
-  auto& result = context.uc_mcontext.gregs[REG_RAX];
-  auto& code = context.uc_mcontext.gregs[REG_RIP];
-#endif
-  if (call != SYS_restart_syscall) return;
-  // Byte by byte, since a shorter instruction may be the last that is mapped.
-  const auto* next = reinterpret_cast<const unsigned char*>(code);
-  for (const unsigned char byte : kInstruction) {
-    if (*next++ != byte) return;
-  }
-  constexpr std::size_t kMaskBytes = 8;
-  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &context.uc_sigmask, nullptr, kMaskBytes);
-  const long returned = syscall(SYS_restart_syscall);
-  result = returned < 0 ? -errno : returned;
-  code += kInstruction.size();
+// Returns whether it was running.
+bool set_timer(int id, const itimerspec& setting, int flags = 0) {
+  itimerspec left{};
+  syscall(SYS_timer_settime, id, flags, &setting, &left);
+  return left.it_value.tv_nsec != 0;
 }
 
 void add_own_sample(int timers_value, const Sample::Registers& registers) {
@@ -146,9 +124,13 @@ void add_own_sample(int timers_value, const Sample::Registers& registers) {
 void on_signal(int /*signal*/, siginfo_t* info, void* interrupted) {
   if (info->si_code != SI_TIMER) return;
   const int saved = errno;
-  ucontext_t& context = *static_cast<ucontext_t*>(interrupted);
-  add_own_sample(info->si_value.sival_int, registers_of(context.uc_mcontext));
-  finish_restarted_call(context);
+  const ucontext_t& context = *static_cast<ucontext_t*>(interrupted);
+  // A sample of our own work would make a short call look as long as that.
+  if (sleeper.resuming) {
+    set_timer(info->si_timerid, kOneNs);
+  } else {
+    add_own_sample(info->si_value.sival_int, registers_of(context.uc_mcontext));
+  }
   errno = saved;
 }
 
@@ -187,6 +169,30 @@ void withdraw_timer_of(pid_t thread) {
   }
 }
 
+std::atomic<std::uint16_t>& sleepers_like(pid_t thread) {
+  return signaller.sleepers[thread % kSleeperCounts];
+}
+
+// Calls `use(id, stage)` if the calling thread has a timer, and keeps errno.
+void with_own_timer(auto use) {
+  for (const Timer& timer : timers()) {
+    const int id = timer.id;
+    if (timer.thread != sleeper.thread) continue;
+    const Stage stage = timer.stage;
+    if (timer.id != id) continue;  // The place has been reused.
+    const int saved = errno;
+    use(id, stage);
+    errno = saved;
+  }
+}
+
+// Returns whether the thread was in a call that may sleep.
+bool leave_sleepers() {
+  if (!sleeper.in_call.exchange(false)) return false;
+  --sleepers_like(sleeper.thread);
+  return true;
+}
+
 bool is_spent(const Timer& timer) {
   itimerspec left{};
   syscall(SYS_timer_gettime, timer.id.load(), &left);
@@ -201,7 +207,7 @@ bool has_small_stack(pid_t thread) {
 }
 
 // Null if there is no room, or the system refuses. It is not set yet.
-Timer* add_timer(const Target& target, bool user_time, HandlerStack stack) {
+Timer* add_timer(const Target& target, HandlerStack stack) {
   auto* const timer =
       std::ranges::find_if(signaller.timers, [](const Timer& one) { return one.thread == 0; });
   if (timer == signaller.timers.end()) return nullptr;
@@ -211,10 +217,10 @@ Timer* add_timer(const Target& target, bool user_time, HandlerStack stack) {
   event.sigev_notify = SIGEV_THREAD_ID;
   event._sigev_un._tid = target.thread;
   int id = 0;
-  if (syscall(SYS_timer_create, timeline::cpu_clock_of(target.thread, user_time), &event, &id) != 0)
+  if (syscall(SYS_timer_create, timeline::cpu_clock_of(target.thread), &event, &id) != 0)
     return nullptr;
   timer->lane = target.lane;
-  timer->user_time = user_time;
+  timer->stage = Stage::made;
   timer->stack = stack;
   timer->id = id;
   timer->thread = target.thread;
@@ -226,6 +232,8 @@ Timer* add_timer(const Target& target, bool user_time, HandlerStack stack) {
 
 void prepare_signal(const Setup& setup) {
   signaller.process = getpid();
+  // A child has none of the timers, and may give their numbers to its own.
+  pthread_atfork(nullptr, nullptr, [] { signaller.timers_used = 0; });
   utsname system{};
   uname(&system);
   char* minor = nullptr;
@@ -236,17 +244,10 @@ void prepare_signal(const Setup& setup) {
 
 bool may_use_signal() { return signaller.setup != nullptr; }
 
-void signal_when_running(const Target& target, bool only_for_kernel) {
+void signal_when_running(const Target& target) {
   if (!may_use_signal() || signaller.lanes[target.lane].held) return cancel_signal(target.thread);
-  const ThreadPeek peek(signaller.process, target.thread);
-  // A timer that expires in a call which then sleeps would end that call if the process were
-  // stopped. One on user time cannot, but never finds a thread that stays in the kernel.
-  const bool user_time = signaller.habits[target.thread % kMostTimers].may_sleep_soon(
-      peek.sleeps(), timeline::cpu_ns_of(target.thread));
-  if (user_time && only_for_kernel) return cancel_signal(target.thread);
   delete_timers([&](const Timer& timer) {
-    return (timer.thread == target.thread && timer.user_time != user_time) ||
-           ((timer.thread == target.thread || !target.worker) && is_spent(timer));
+    return (timer.thread == target.thread || !target.worker) && is_spent(timer);
   });
   const auto needed_stack = [&] {
     return has_small_stack(target.thread) ? HandlerStack::ordinary
@@ -260,20 +261,23 @@ void signal_when_running(const Target& target, bool only_for_kernel) {
            (timer.thread != 0 && timer.stack != stack && timer.stack != HandlerStack::either &&
             stack != HandlerStack::either);
   });
-  const Timer* const timer = must_wait ? nullptr : add_timer(target, user_time, stack);
+  Timer* const timer = must_wait ? nullptr : add_timer(target, stack);
   if (timer == nullptr) return;
 
   // A signal that is held back would be found by sigwait, or end a later sigsuspend. A change of
   // the mask or the stack that these checks miss has begun after the timer was made, and deletes
   // it.
   if (signaller.masks_changing > 0 || needed_stack() != stack) return cancel_signal(target.thread);
-  const ThreadPeek::Status status = peek.status();
+  const ThreadPeek::Status status = ThreadPeek(signaller.process, target.thread).status();
   const bool held = status.state == 0 || (status.blocked_signals >> (kSignal - 1) & 1) != 0;
   if (held && !target.worker) signaller.lanes[target.lane].held = true;
   if (held || !own_the_signal(stack)) return cancel_signal(target.thread);
   if (!target.worker) signaller.lanes[target.lane].timer = timer->id + 1;
-  const itimerspec soon{{}, {0, 1}};
-  syscall(SYS_timer_settime, timer->id.load(), 0, &soon, nullptr);
+  // A call that this check misses finds the stage changed.
+  timer->stage = Stage::setting;
+  const bool in_call = sleepers_like(target.thread) > 0;
+  if (!in_call) set_timer(timer->id, kOneNs);
+  timer->stage = in_call ? Stage::owed : Stage::set;
 }
 
 void cancel_signal(pid_t thread) {
@@ -299,6 +303,38 @@ int change_mask(ChangeMask* change, int how, const sigset_t* signals, sigset_t* 
   if (own_lane != nullptr && result == 0) own_lane->held = blocks;
   --signaller.masks_changing;
   return result;
+}
+
+bool before_sleeping_call() {
+  if (sleeper.thread == 0) sleeper.thread = static_cast<pid_t>(syscall(SYS_gettid));
+  if (sleeper.in_call.exchange(true)) return false;
+  ++sleepers_like(sleeper.thread);
+  sleeper.paused_timer.reset();
+  with_own_timer([](int id, Stage stage) {
+    if (stage == Stage::set) {
+      if (set_timer(id, kNever)) sleeper.paused_timer = id;
+    } else if (stage != Stage::made) {
+      syscall(SYS_timer_delete, id);
+    }
+  });
+  // A look that came just now has found our own work, and not the call.
+  with_own_timer([](int id, Stage stage) {
+    if (stage == Stage::owed) sleeper.paused_timer = id;
+  });
+  return true;
+}
+
+void after_sleeping_call() {
+  if (!leave_sleepers()) return;
+  with_own_timer([](int id, Stage stage) {
+    if (sleeper.paused_timer == id) {
+      sleeper.resuming = true;
+      set_timer(id, kOneNs);
+      sleeper.resuming = false;
+    } else if (stage == Stage::owed) {
+      set_timer(id, kOneNs, TIMER_ABSTIME);
+    }
+  });
 }
 
 void note_signal_stack(pid_t thread, std::size_t bytes) {
@@ -346,9 +382,10 @@ void take_back_signal_stack(std::uint16_t lane) {
 void on_progress(std::uint16_t lane) {
   if (!may_use_signal()) return;
   LaneSignal& own = signaller.lanes[lane];
-  const itimerspec never{};
-  if (const int timer = own.timer.exchange(0))
-    syscall(SYS_timer_settime, timer - 1, 0, &never, nullptr);
+  if (const int timer = own.timer.exchange(0)) set_timer(timer - 1, kNever);
+  // A handler may have jumped out of a call that sleeps.
+  leave_sleepers();
+  sleeper.resuming = false;
   sigset_t blocked;
   pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
   own.held = sigismember(&blocked, kSignal) != 0;

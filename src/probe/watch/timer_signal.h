@@ -1,7 +1,8 @@
 // Samples a running thread by a signal, where a perf event cannot.
 //
 // A signal that met a system call would cut it short. So it comes from a timer on the thread's own
-// CPU clock, which Linux from 5.10 on fires only as the thread goes back to the program.
+// CPU clock, which Linux from 5.10 on fires only as the thread goes back to the program. A stop
+// fires it inside a call too, so it does not run during the calls that a handler would end.
 #pragma once
 
 #include <csignal>
@@ -28,10 +29,13 @@ void note_signal_stack(pid_t thread, std::size_t bytes);
 // Makes the program's call of `change`, such that the thread is left no signal that it has blocked.
 using ChangeMask = int(int how, const sigset_t* signals, sigset_t* before);
 int change_mask(ChangeMask* change, int how, const sigset_t* signals, sigset_t* before);
+// Around a call that may sleep, and that the kernel restarts after a stop but not after a handler.
+// They keep errno, and are safe in a handler. The second is called only if the first returns true.
+bool before_sleeping_call();
+void after_sleeping_call();
 
-// The rest are for the watchdog. The first is for a thread that is running, of which the
-// program's own code may be sampled in another way,
-void signal_when_running(const Target& target, bool only_for_kernel);
+// The rest are for the watchdog. The first is for a thread that is running,
+void signal_when_running(const Target& target);
 // and the others withdraw the signals that have not come yet.
 void cancel_signal(pid_t thread);
 void cancel_signals(std::uint16_t lane);

@@ -5,6 +5,7 @@
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sched.h>
 #include <semaphore.h>
@@ -83,6 +84,25 @@ KEPT void in_faults(void) {
   }
 }
 
+// Nearly all its time is spent inside a call that the signal keeps out of.
+KEPT void in_polls(void) {
+  enum { kFiles = 900 };
+  static struct pollfd files[kFiles];
+  for (const double until_s = now_s(CLOCK_THREAD_CPUTIME_ID) + delay_s;
+       now_s(CLOCK_THREAD_CPUTIME_ID) < until_s;) {
+    for (int i = 0; i < 20; ++i) poll(files, kFiles, 0);
+  }
+}
+
+KEPT void between_polls(void) { compute_for(20e-6); }
+KEPT void in_work(void) {
+  for (const double until_s = now_s(CLOCK_THREAD_CPUTIME_ID) + delay_s;
+       now_s(CLOCK_THREAD_CPUTIME_ID) < until_s;) {
+    between_polls();
+    poll(NULL, 0, 0);
+  }
+}
+
 KEPT void in_subnormals(void) {
   volatile double tiny = 1e-310;
   for (const double until_s = now_s(CLOCK_THREAD_CPUTIME_ID) + delay_s;
@@ -146,7 +166,8 @@ int main(int argc, char** argv) {
   } kinds[] = {{"sleep", in_sleep, 0.001},         {"array", in_array, 0.001},
                {"write", in_write, 0.001},         {"stop", in_stop, 0.001},
                {"faults", in_faults, 0.001},       {"subnormals", in_subnormals, 0.001},
-               {"neighbour", in_neighbour, 0.001}, {"early_sleep", in_sleep, 0.02}};
+               {"neighbour", in_neighbour, 0.001}, {"early_sleep", in_sleep, 0.02},
+               {"polls", in_polls, 0.001},         {"work", in_work, 0.001}};
   size_t kind = 0;
   while (strcmp(kinds[kind].name, argv[1]) != 0) ++kind;
   const long steps = strtol(argv[2], NULL, 10);
