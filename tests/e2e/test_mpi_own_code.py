@@ -19,9 +19,11 @@ def over(transport):
 
 
 @each_transport
-@pytest.mark.parametrize("every, writer", [(45, -1), (45, 1), (10, -1)])
-def test_output_has_its_state_and_stack(lastin, build, every, writer, transport):  # noqa: F811
-    program = build(OPENMPI, "sleepers.c"), every, writer
+@pytest.mark.parametrize("every, writer, slow_steps", [
+    (45, -1, 0), (45, 1, 0), (10, -1, 0), (6, -1, 20)])
+def test_output_has_its_state_and_stack(
+        lastin, build, every, writer, slow_steps, transport):  # noqa: F811
+    program = build(OPENMPI, "sleepers.c"), every, writer, slow_steps
     unstalled(lastin, HALF_AN_OUTPUT_S,
               lambda: record(lastin, OPENMPI, 2, *program, **over(transport)))
     [step] = lastin.json("why", "step", 90)

@@ -18,7 +18,8 @@ constexpr std::uint64_t kPushedGraceUs = 4'100;
 constexpr std::uint64_t kSampledOnTimeMs = 8;
 constexpr std::uint8_t kRunsRemembered = 0b1111;
 constexpr std::uint8_t kLastTwoRuns = 0b11;
-// So many long runs, each soon after the last.
+// So many runs of about one length, each soon after the last. Or a few lost time slices would make
+// a habit of a far longer output.
 constexpr std::uint8_t kRunsToAHabit = 16;
 constexpr std::uint64_t kHabitLapsesMs = 1'000;
 constexpr std::uint8_t kHabit = 0x80;
@@ -29,12 +30,24 @@ constexpr std::uint8_t kWaryRuns = 128;
 struct History {
   std::uint64_t lapses_at_ticks;
   std::array<std::uint16_t, 2> long_lengths;  // The latest, packed.
+  std::uint16_t habit_length;                 // Packed. Runs of over half of it count.
   std::uint8_t long_runs;
   std::uint8_t wary_runs;
 
   // The lesser, so that one delay does not hide the next.
   [[nodiscard]] std::uint64_t long_ticks() const {
     return timeline::unpack_ticks(std::min(long_lengths[0], long_lengths[1]));
+  }
+
+  // Returns whether the latest long run counts towards a habit.
+  bool count(std::uint64_t run_ticks) {
+    if (long_runs == 0 || long_ticks() > 2 * timeline::unpack_ticks(habit_length)) {
+      habit_length = timeline::pack_ticks(long_ticks());
+      long_runs = 0;
+    }
+    if (2 * run_ticks < timeline::unpack_ticks(habit_length)) return false;
+    if (long_runs < kRunsToAHabit) ++long_runs;
+    return true;
   }
 };
 
@@ -104,8 +117,7 @@ void Deadline::learn(std::uint64_t ticks, std::uint64_t ended_ticks) {
     history.wary_runs = kWaryRuns;
   }
   history.long_lengths = {timeline::pack_ticks(ended_ticks), history.long_lengths[0]};
-  history.lapses_at_ticks = ticks + kHabitLapsesMs * ticks_per_ms_;
-  if (history.long_runs < kRunsToAHabit) ++history.long_runs;
+  if (history.count(ended_ticks)) history.lapses_at_ticks = ticks + kHabitLapsesMs * ticks_per_ms_;
 }
 
 void Deadline::push_back(std::uint64_t ticks) {
