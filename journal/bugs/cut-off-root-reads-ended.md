@@ -1,6 +1,6 @@
 # A run reads `ended` though one host's barriers never reached the store
 
-Fixed for `--hosts`, and open under `srun` and `mpirun`. Found by a model testing b8ab7e0.
+Fixed here for `--hosts`, and [later](undelivered-run-reads-ended.md) under `srun` and `mpirun`. Found by a model testing b8ab7e0.
 
 **How it showed.** One host of two could not reach the standing collectors, and `--leftover-dir` was local to each. `runs` said `ended`, and
 `why` that the run has no such barrier, while its generations waited in a file.

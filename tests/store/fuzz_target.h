@@ -1,5 +1,5 @@
 // Feeds any bytes to the store's decoders, and what decodes to the logic behind them. It is a
-// libFuzzer target too: docs/store-format.md has the command.
+// libFuzzer target too: tests/README.md has the command.
 #pragma once
 
 #include <string>

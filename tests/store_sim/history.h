@@ -1,5 +1,5 @@
 // What the writers were given and what the readers got, checked against the promises as it comes.
-// It can also be written out as JSON lines for another checker (docs/guarantees.md).
+// It can also be written out as JSON lines for another checker (tests/README.md).
 #pragma once
 
 #include <map>
