@@ -73,6 +73,13 @@ Compile times are of four files of `src/query` as one unit, on a busy machine.
 | The release build in units of eight files | Not run; 50 s by estimate | Nothing else checks that each file compiles alone. |
 | Release tests beside the sanitizers' compilers | Not run; 100 s by estimate | They have the tightest deadlines, and would have no idle core. |
 
+## Work beside the fault tests lost
+
+With lint, the archive and the simulators under `nice` beside the fault tests, the gate took 22 to 23 minutes, and about two tests
+failed in each run, seldom the same. For the first seven minutes of tests, 27 to 31 of the 32 cores were busy, so a fault test did
+not have the four cores that it had booked.
+That work now ends before the first test on real time begins.
+
 ## What is left
 
 The gate is now bound by CPU as much as by bookings. It needs less work: the four builds take 10,000 core-seconds, and the simulators
