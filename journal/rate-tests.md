@@ -52,6 +52,20 @@ since the main thread's op is truly that much longer.
 10 ms at first on a loaded machine, and over 100 ms by the 190th. Sleep that all ranks share is no longer a rival, and its jobs are short.
 That left most of its trials void, and too many of `threads`. [The second check](testing/replaced-tests-and-the-queue.md) has what followed.
 
+## A stall of two ranks at once
+
+The test of a rank that loses its core called an answer wrong: by the witness only rank 1 had lost 5.0 ms, and lastin named rank 2, which came last
+after an op of 5.2 ms. The witness saw a stall on the CPU clock only within its spinning, which is not all of an op of 20 us. It now times the whole op,
+as it did for the balanced program. The limits, the stalls and the judge are the same.
+
+| Under AddressSanitizer | Trials | Wrong | `unknown` |
+| --- | --- | --- | --- |
+| Two ranks spin in a signal handler for 5 ms at once, ten times a second: the old witness | 697 | 2 | 1 |
+| The new one | 985 | 0 | 1 |
+| A real-time thread takes a core for 2 to 47 ms, with an agent a rank: the old witness | 3,362 | 0 | 0 |
+
+The last row was the first guess, that the agents' own turns give misses. A stall on the CPU clock between the program's clock reading and its call is still unseen.
+
 ## Still to do
 
 - There are three witnesses (`own_clock.h`, `losses.h`, `step_clocks.h`), where one might serve.

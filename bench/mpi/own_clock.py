@@ -121,8 +121,8 @@ def cores_for(ranks: int) -> list[int]:
 
 def run(library: Library, ranks: int, transport: str, folder: Path, *program: object,
         tracer: Sequence[object] = (), shortest_ns: int = SHORTEST_NS) -> list[Step]:
-    """The ranks, agents and collectors get as many cores as there are ranks. The store is left in
-    `folder`."""
+    """The ranks, agents and collectors get as many cores as there are ranks. The store and what the
+    program printed are left in `folder`."""
     cores = ",".join(map(str, cores_for(ranks)))
     words = [*tracer, "taskset", "-c", cores, product.program("lastin"), "mpi", "--",
              *library.launcher(), "-n", ranks, *program]
@@ -132,6 +132,7 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
                 "OMPI_MCA_osc": "^ucx,pt2pt"}
     printed = subprocess.run(list(map(str, words)), cwd=folder, env=settings, check=True,
                              stdout=subprocess.PIPE, text=True, timeout=600).stdout
+    (folder / "witness.txt").write_text(printed)
     lines = {int(line.split()[1]): line.split() for line in printed.splitlines()}
     steps: list[Step] = []
     previous: Json = {"duration_ns": 0}

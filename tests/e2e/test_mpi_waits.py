@@ -13,7 +13,7 @@ import pytest
 from bench.mpi import jobs, own_clock, stalls
 from conftest import ROOT
 from mpi_programs import RANKS, SANITIZER, build, record, sanitizer_options, saved  # noqa: F401
-from rates import RATE_95, RATE_99, Trial, Verdict, check_no_wrong_answer, check_rate
+from rates import RATE_95, RATE_99, Trial, Verdict, check_no_wrong_answer, check_rate, require
 
 # Of each row of waits.def.
 VARIANTS = 4
@@ -42,9 +42,11 @@ def run_job(lastin):
 
 def check(steps):
     """Each step comes with its culprit. One in a hundred, or part of that, may be unknown."""
-    assert [step for step, rank in steps if step.verdict(rank) == own_clock.WRONG] == []
-    missed = [step for step, rank in steps if step.verdict(rank) != own_clock.RIGHT]
-    assert len(missed) <= math.ceil(len(steps) / 100), missed
+    missed = [Trial(Verdict.WRONG if step.verdict(rank) == own_clock.WRONG else Verdict.MISS, step)
+              for step, rank in steps if step.verdict(rank) != own_clock.RIGHT]
+    check_no_wrong_answer(missed)
+    require(len(missed) <= math.ceil(len(steps) / 100),
+            f"{len(missed)} misses in {len(steps)} trials", missed)
 
 
 def jobs_to_run():

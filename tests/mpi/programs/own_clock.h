@@ -34,14 +34,17 @@ static int world_rank, size;
 static cpu_set_t own_core;
 static int schedstat;
 static long long notable_loss_ns = kMilli / 2; /* A program may want lesser ones printed too. */
-/* A program whose ops are all alike sets this. Any time beyond the shortest is then a loss. */
+/* A program whose ops differ only in their spinning sets this. Any time beyond that and the
+ * shortest rest is then a loss, since a stall on the CPU clock can fall outside the spinning. */
 static long long shortest_op_ns;
+static long long spun_in_step_ns;
 static long long interrupted_ns; /* In this step's work. An interrupt is on the CPU clock. */
 /* So far. A program whose hog is another process points this at memory that they share. */
 static volatile long long* injected_ns = &(long long){0};
 
 /* Like real work, it does not make up for time that it has lost. */
 static void spin(long long length_ns) {
+  spun_in_step_ns += length_ns;
   for (long long before_ns = read_ns(CLOCK_MONOTONIC), now_ns; length_ns > 0; before_ns = now_ns) {
     now_ns = read_ns(CLOCK_MONOTONIC);
     if (now_ns - before_ns < kGapNs) {
@@ -92,13 +95,13 @@ static long long end_step(const char* label, int delayed) {
     before[column] = now[column];
   }
   if (left_ns > 0) {
-    const long long op_ns = own[kArrival] - left_ns;
+    const long long op_ns = own[kArrival] - left_ns - spun_in_step_ns;
     if (op_ns < shortest_op_ns) shortest_op_ns = op_ns;
     /* Nothing has told whether so short a time off the core was lastin's. */
     interrupted_ns = op_ns - shortest_op_ns - (own[kLost] > kGapNs ? 0 : own[kLost]);
   }
   if (interrupted_ns > own[kLost]) own[kLost] = interrupted_ns;
-  interrupted_ns = 0;
+  interrupted_ns = spun_in_step_ns = 0;
   MPI_Allreduce(MPI_IN_PLACE, all, kColumns * size, MPI_LONG_LONG, MPI_SUM, MPI_COMM_WORLD);
   if (shortest_op_ns > 0) left_ns = read_ns(CLOCK_MONOTONIC);
 

@@ -40,7 +40,8 @@ int main(int argc, char** argv) {
   const pid_t child = fork();
   if (child == 0) close(orders[1]), disturb(argv[1], atoll(argv[3]) * kMicro, orders[0]);
   begin_steps();
-  if (strcmp(argv[1], "none") == 0) notable_loss_ns = kGapNs / 2, shortest_op_ns = LLONG_MAX;
+  if (strcmp(argv[1], "none") == 0) notable_loss_ns = kGapNs / 2;
+  shortest_op_ns = LLONG_MAX;
   sched_setaffinity(child, sizeof own_core, &own_core);
   const long long apart = kApartNs / work_ns;
   for (long long step = -4 * apart; step < atoi(argv[4]) * apart; ++step) {
