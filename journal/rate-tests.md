@@ -62,7 +62,7 @@ as it did for the balanced program. The limits, the stalls and the judge are the
 | --- | --- | --- | --- |
 | Two ranks spin in a signal handler for 5 ms at once, ten times a second: the old witness | 697 | 2 | 1 |
 | The new one | 985 | 0 | 1 |
-| A real-time thread takes a core for 2 to 47 ms, with an agent a rank: the old witness | 3,362 | 0 | 0 |
+| A real-time thread takes a core for 2 to 47 ms, with an agent a rank: the old witness | 3,172 | 0 | 0 |
 
 The last row was the first guess, that the agents' own turns give misses. A stall on the CPU clock between the program's clock reading and its call is still unseen.
 
