@@ -29,6 +29,7 @@ from .scenarios import enter_namespaces
 RUN = "soak"
 FAULT_GAP_S = 20
 LONGEST_PAUSE_S = 5
+CATCHING_UP_S = 1
 GENERATION = re.compile(r'"generation":(\d+),"state":"(\w+)"')
 TRIGGERED = re.compile(r'"triggered_ns":(\d+)')
 
@@ -89,13 +90,14 @@ def watch_memory(log):
         time.sleep(5)
 
 
-def strike(log, spared):
-    """On the host `spared` nothing is killed, since a restart would hide a leak."""
+def strike(log, spared, kinds):
+    """A restart would hide a leak, so nothing is killed on the host `spared`. That keeps only its
+    collector alive: when any agent is killed, all start anew."""
     victims = [part for part in parts() if part[0] in ("lastin-agent", "collector")]
     if not victims:
         return
     role, host, process = DICE.choice(victims)
-    kind = "pause" if host == spared else DICE.choice(["kill", "kill", "pause"])
+    kind = "pause" if host == spared else DICE.choice(kinds)
     began = now()
     with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):  # The job may be ending.
         if kind == "kill":
@@ -120,12 +122,16 @@ def record(log, options, store):
     until(lambda: log.command("aside", ["barriers", *store, "--json"])["out"], "barrier")
     readers = LongReaders(log, store, [(RUN, "world")])
     threading.Thread(target=watch_memory, args=[log], daemon=True).start()
-    began = time.monotonic()
+    spared = os.readlink(f"/proc/{site.holders[1].pid}/ns/net")
+    began, ended_in_fault = time.monotonic(), False
     while job.join(FAULT_GAP_S - (time.monotonic() - began) % FAULT_GAP_S) or job.is_alive():
-        strike(log, os.readlink(f"/proc/{site.holders[1].pid}/ns/net"))
+        strike(log, spared, ["kill", "kill"] * options.kills + ["pause"])
+        job.join(CATCHING_UP_S)
+        ended_in_fault = not job.is_alive()
     time.sleep(1)
     readers.stop()
-    log.command("verify", ["verify", *store, "--json"])
+    # A job does not wait for its third collector.
+    log.command("verify", ["verify", *["--repair"] * ended_in_fault, *store, "--json"])
     log.command("counted", ["runs", *store, "--json"])
     return list(readers.followed.values())
 
@@ -222,6 +228,8 @@ def main():
     parser.add_argument("folder", type=os.path.abspath)
     parser.add_argument("program", type=os.path.abspath)
     parser.add_argument("--ranks", type=int, default=4)
+    parser.add_argument("--no-kills", dest="kills", action="store_false",
+                        help="only pause, to see the memory of agents that live long")
     options = enter_namespaces(parser, __spec__.name)
     log = Log(options.folder)
     log.watch_for_stalls()
