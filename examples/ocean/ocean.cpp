@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cmath>
 #include <cstdio>
+#include <fstream>
 #include <lastin/lastin.hpp>
 #include <thread>
 
@@ -21,6 +22,7 @@ struct Options {
   int tile_size = 256;
   // Op, node, step and milliseconds.
   std::vector<std::tuple<std::string, std::uint32_t, std::uint64_t, std::uint32_t>> delays;
+  std::string step_log;
 };
 
 // The squarest arrangement of tiles.
@@ -32,7 +34,9 @@ int columns_for(int nodes) {
 
 class Model {
  public:
-  explicit Model(Options options) : options_(std::move(options)) {}
+  explicit Model(Options options) : options_(std::move(options)) {
+    if (!options_.step_log.empty()) step_log_.open(options_.step_log + std::to_string(node_));
+  }
 
   void run() {
     lastin::Event previous = runtime_.start();
@@ -53,6 +57,7 @@ class Model {
  private:
   void schedule(std::uint64_t step, const lastin::Event& previous_step) {
     const lastin::Event momentum = runtime_.spawn(momentum_, previous_step, [=, this] {
+      log_time(' ');
       delay_if_asked("momentum", step);
       const double energy = step == 0 ? 0 : barrier_.values(step - 1)[1];
       const double cells = 1.0 * options_.tile_size * options_.tile_size * nodes_;
@@ -80,6 +85,7 @@ class Model {
       tile_.height.set_halo(Side::east, east.payload());
       tile_.height.set_halo(Side::north, north.payload());
       const Budget sum = tile_.budget();
+      log_time('\n');
       barrier_.arrive(step, {}, std::array{sum.volume, sum.energy});
     });
   }
@@ -107,7 +113,13 @@ class Model {
     }
   }
 
+  void log_time(char end) {
+    if (!step_log_.is_open()) return;
+    step_log_ << std::chrono::steady_clock::now().time_since_epoch().count() << end;
+  }
+
   Options options_;
+  std::ofstream step_log_;
   lastin::Runtime runtime_;
   lastin::Barrier barrier_ = runtime_.barrier("step", {.values = 2});
   lastin::Op momentum_ = runtime_.op("momentum");
@@ -133,6 +145,10 @@ int main(int argc, char** argv) {
   app.add_option("--delay", options.delays, "Makes one run of an op take MS longer")
       ->option_text("OP NODE STEP MS")
       ->check(CLI::IsMember({"momentum", "continuity", "budget"}).application_index(0));
+  app.add_option("--step-log", options.step_log,
+                 "Each node writes when it began and ended each step to PREFIX and its number")
+      ->option_text("PREFIX")
+      ->envname("OCEAN_STEP_LOG");
   CLI11_PARSE(app, argc, argv);
   try {
     ocean::Model(std::move(options)).run();

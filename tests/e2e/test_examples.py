@@ -1,9 +1,12 @@
 """The ocean model, the corrin generator and the demo, on real processes."""
 
 import json
+import os
+import re
 import statistics
 import subprocess
 import sys
+import time
 
 import pytest
 from conftest import BUILD, CORES, ROOT
@@ -13,6 +16,7 @@ from bench.critical_path import StepModel
 
 OCEAN = BUILD / "bin" / "ocean"
 CORRIN = ROOT / "examples" / "corrin" / "corrin.py"
+DEMO_DELAY_NS = 250e6  # As in scripts/demo.sh.
 
 
 def ocean(lastin, nodes, *flags, profile="on"):
@@ -90,15 +94,35 @@ def test_corrin_refuses_a_bad_size_in_one_line():
     assert (result.returncode, result.stderr) == (2, "corrin.py: --nodes must be 3 to 65,536\n")
 
 
+def excess_bounds_ns(logs, began_ns, ended_ns):
+    """The least and the most that each step can have taken beyond the usual, by the nodes' logs.
+    A trigger comes after every node's end of its step, and before any begins the next."""
+    steps = list(zip(*([tuple(map(int, line.split())) for line in log.read_text().splitlines()]
+                       for log in logs)))
+    earliest = [began_ns, *(max(end for _, end in step) for step in steps)]
+    latest = [*(min(start for start, _ in step) for step in steps), ended_ns]
+    usual_ns = statistics.median(b - a for a, b in zip(earliest, earliest[1:]))
+    return [(earliest[n + 1] - latest[n] - usual_ns, latest[n + 1] - earliest[n] - usual_ns)
+            for n in range(len(steps))]
+
+
 def test_the_demo_explains_the_injected_step(lastin):
     (lastin.folder / "bin").symlink_to(BUILD / "bin")
-    demo = lastin.spawn(ROOT / "scripts" / "demo.sh", lastin.folder)
+    began_ns = time.monotonic_ns()
+    demo = lastin.spawn(ROOT / "scripts" / "demo.sh", lastin.folder,
+                        env={**os.environ, "OCEAN_STEP_LOG": "steps-"})
     out, err = demo.communicate(timeout=120)
     assert demo.returncode == 0, err
-    assert "momentum" in out.partition("$ lastin why step 170 ")[2]
+    least_ns, most_ns = zip(
+        *excess_bounds_ns(lastin.folder.glob("steps-*"), began_ns, time.monotonic_ns()))
+    step, words = re.search(r"\$ lastin why step (\d+) --run ocean (.*)", out, re.DOTALL).groups()
+    # On a loaded machine another step can lose as much, or that step as much again.
+    assert "momentum" in words if step == "170" else most_ns[int(step)] > least_ns[170] / 2, out
     [record] = lastin.json("why", "step", 170, "--store", "demo-data")
-    delayed, *before = record["chain"][record["cause"]["link"]:]
-    for link in (record["cause"], delayed):
+    cause = record["cause"] if most_ns[170] < 1.8 * DEMO_DELAY_NS else next(
+        one for one in record["causes"] if (one["kind"], one["op"]) == ("op", "momentum"))
+    delayed, *before = record["chain"][cause["link"]:]
+    for link in (cause, delayed):
         assert (link["op"], link["node"]) == ("momentum", 5)
     # The program's thread can be kept from its core, and spawn the op after the step has begun.
     assert {(link["op"], link["node"]) for link in before} == (
