@@ -14,10 +14,19 @@ def edges(build):
     return lambda library=OPENMPI: build(library, "edges.c")
 
 
+def ranks_of(launcher, program="edges"):
+    """Its other descendants may end at any time."""
+    ranks = []
+    for child in psutil.Process(launcher.pid).children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if child.name() == program:
+                ranks.append(child)
+    return ranks
+
+
 def rank_process(launcher, rank):
-    children = psutil.Process(launcher.pid).children(recursive=True)
-    return next(child for child in children if child.name() == "edges"
-                and child.environ()["OMPI_COMM_WORLD_RANK"] == str(rank))
+    return next(one for one in ranks_of(launcher)
+                if one.environ()["OMPI_COMM_WORLD_RANK"] == str(rank))
 
 
 def agent_of(rank):

@@ -13,7 +13,8 @@ import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI
 from conftest import BUILD, LASTIN, free_ports, wait_until
-from edge_jobs import agent_of, edges, rank_process, standby_of, wait_for_saved  # noqa: F401
+from edge_jobs import (  # noqa: F401
+    agent_of, edges, rank_process, ranks_of, standby_of, wait_for_saved)
 from mpi_programs import (  # noqa: F401
     SANITIZER, build, counts, each_library, mpirun, record, sanitizer_options, saved)
 from standing import Collectors
@@ -148,10 +149,8 @@ def test_successors_number_persistent_and_remade_collectives_alike(lastin, build
         # Enough for two checkpoints.
         enough = saved_so_far() + 2500
         wait_until(lambda: saved_so_far() > enough, 60, "more records")
-        ranks = [child for child in psutil.Process(job.pid).children(recursive=True)
-                 if child.name() == "restarts"]
         if victim is not None:
-            agent_of(ranks[victim]).kill()
+            agent_of(ranks_of(job, "restarts")[victim]).kill()
     (lastin.folder / "go").touch()
     rounds = int(job.communicate(timeout=60)[0])
     assert {one["barrier"]: one["saved"] + one["dropped"] for one in lastin.json("barriers")} == {

@@ -10,7 +10,7 @@ import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI, PROGRAMS
 from conftest import free_ports, wait_until
-from edge_jobs import agent_of, edges, wait_for_saved  # noqa: F401
+from edge_jobs import agent_of, edges, ranks_of, wait_for_saved  # noqa: F401
 from mpi_programs import (  # noqa: F401
     build, counts, each_library, mpirun, record, sanitizer_options, saved)
 
@@ -84,8 +84,7 @@ def test_a_call_that_is_refused_on_one_rank_shifts_no_generation(lastin, build, 
 def test_a_stopped_agent_does_not_keep_a_failed_job_from_ending(lastin, edges):
     job = lastin.start("mpi", "--", *mpirun(MPICH, 2, edges(MPICH), "hang"))
     wait_for_saved(lastin, 20)
-    family = psutil.Process(job.pid).children(recursive=True)
-    rank = next(one for one in family if one.name() == "edges")
+    rank = ranks_of(job)[0]
     agent = agent_of(rank)
     agent.suspend()
     try:
