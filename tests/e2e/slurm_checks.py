@@ -40,7 +40,7 @@ def slurm(lastin):
     with contextlib.closing(Slurm(lastin)) as cluster:
         cluster.start()
         shutil.copy(ARCHIVE, cluster.home / "lastin.tar.gz")
-        for name in "steps.c", "edges.c":
+        for name in "steps.c", "edges.c", "scheduler.h":
             shutil.copy(jobs.PROGRAMS / name, cluster.home)
         cluster.run("""set -e; mkdir lastin; tar -C lastin --strip-components 1 -xf lastin.tar.gz
             for mpi in openmpi mpich; do for program in steps edges; do

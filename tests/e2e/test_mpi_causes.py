@@ -187,7 +187,12 @@ def test_a_cause_older_than_the_rings(lastin, build):  # noqa: F811
     record(lastin, jobs.OPENMPI, RANKS, build(jobs.OPENMPI, "edges.c"), "seldom")
     answer = saved(lastin)[1]
     assert answer["fold"]["links"] > 0
-    assert answer["cause"]["node"] == 1 and answer["cause"]["excess_ns"] > 90e6, answer["cause"]
+    is_delay = [(cause["kind"], cause["node"]) == ("op", 1) and cause["excess_ns"] > 90e6
+                for cause in answer["causes"]]
+    assert any(is_delay), answer["causes"]
+    for larger in answer["causes"][:is_delay.index(True)]:
+        lost_ns = int((lastin.folder / f"times.{larger['node']}").read_text())
+        assert 2 * lost_ns > larger["excess_ns"], (lost_ns, larger)
 
 
 def share_felt(lastin, step, late, delay_ns):

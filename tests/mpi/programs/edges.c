@@ -10,6 +10,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "scheduler.h"
+
 static int rank, size;
 
 static void barriers(MPI_Comm comm, int count) {
@@ -23,11 +25,8 @@ static void steps(int count) {
   }
 }
 
-static long long now_ns(void) {
-  struct timespec now;
-  clock_gettime(CLOCK_MONOTONIC, &now);
-  return now.tv_sec * 1000000000LL + now.tv_nsec;
-}
+static long long now_ns(void) { return read_ns(CLOCK_MONOTONIC); }
+static long long off_core_ns(void) { return now_ns() - read_ns(CLOCK_THREAD_CPUTIME_ID); }
 
 /* When this rank was done with its first work in each step, which shows how late it really was. */
 static void write_times(const long long* times_ns, int count) {
@@ -287,8 +286,10 @@ static void solves_on_cue(int solves, int iterations) {
   while (access("go", F_OK) == 0) usleep(1000);
 }
 
-/* Messages pass round a ring 40,000 times between two barriers, and one is 100 ms late early on. */
+/* Messages pass round a ring 40,000 times between two barriers, and one is 100 ms late early on.
+ * Each rank writes down its time off the core. */
 static void seldom(void) {
+  const long long before_ns = off_core_ns();
   MPI_Barrier(MPI_COMM_WORLD);
   for (int round = 0; round < 40000; ++round) {
     if (round == 2000 && rank == 1) usleep(100000);
@@ -298,6 +299,7 @@ static void seldom(void) {
   }
   if (rank == 0) usleep(1000);
   MPI_Barrier(MPI_COMM_WORLD);
+  write_times(&(long long){off_core_ns() - before_ns}, 1);
 }
 
 /* Each rank in turn is 30 ms late, ahead of more halo exchanges than a ring holds. */
