@@ -16,7 +16,8 @@ does not imitate a stall that counts as CPU time.
 | The demo | The spinner | Under ThreadSanitizer another step took 1.1 s, and the injected delay is 250 ms. | `ocean` logs its steps. Another may be explained if it can have lost half as much. The first and last steps have loose bounds. |
 | `unsure_within_two_seconds` in `endings` | A whole run, at a load of over 70 | One `runs` took 2.9 s, amid reads of 1.5 to 1.7 s. It printed no run, so it polled only once. Probably it got no core, but nothing shows that. | None. |
 
-`mpi_ranks` had as few as one `status` to judge, and none would fail it. A paused rank is now held until one has answered.
+`mpi_ranks` had as few as one `status` to judge, and none would fail it. `splits` then did fail so, under the spinner.
+Each schedule that must exercise that check now holds a fault until one has answered.
 
 ## A second check of two replaced tests
 

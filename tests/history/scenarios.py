@@ -95,7 +95,8 @@ class Stage:
         time.sleep(1.5 if node else 0)
 
     def hold(self, seconds):
-        """For that long, and until a `status` that must know of the fault has answered."""
+        """For that long, and until a `status` that must know of the fault has answered. It is not
+        for a cut of TCP connections, where a little longer can double the outage."""
         due = now() + STATUS_DUE_NS * SLOWNESS - self.log.stalled_ns
         time.sleep(seconds)
         deadline = time.monotonic() + 30
@@ -259,7 +260,7 @@ def nodes(stage):
                               ("cut", [2, 3], 1)] + [("cut_out", [4, 5], 2), ("cut_in", [4, 5], 2),
                                                      ("cut", [0, 1], 0)] * stage.long:
         back = stage.site.break_nodes(kind, "night", which, host)
-        time.sleep(30 if stage.long and kind == "cut" else 3 * SLOWNESS)
+        stage.hold(30 if stage.long and kind == "cut" else 3 * SLOWNESS)
         back()
         time.sleep(4 if kind.startswith("cut") else 1)
     for run, kind, node in [("night", "kill", 5), ("rootless", "kill", 0), ("thrown", "throw", 3)]:
@@ -285,7 +286,8 @@ def c_api(stage):
     for kind, which, host in [("pause", [5], 2), ("pause", [2], 1), ("cut", [2, 3], 1),
                               ("cut", [4, 5], 2)]:
         back = stage.site.break_nodes(kind, "night", which, host)
-        time.sleep(3 * SLOWNESS)
+        wait = stage.hold if kind == "pause" else time.sleep
+        wait(3 * SLOWNESS)
         stage.release(back, "night", 5 if kind == "cut" else 1)
     back = stage.site.break_collectors("pause", 0, 1, 2)
     time.sleep(3)
@@ -306,7 +308,8 @@ def five_hosts(stage):
         for kind, host, seconds in [("cut", 1, 1.5), ("cut_in", 1, 4), ("cut_in", 4, 4)] + [
                 ("cut", 1, 2.5), ("cut", 1, 4), ("cut", 4, 1.5), ("cut_out", 1, 4)] * stage.long:
             back = stage.site.break_nodes(kind, run, [2 * host, 2 * host + 1], host)
-            time.sleep(seconds * SLOWNESS)
+            wait = stage.hold if seconds > 2 and not guest else time.sleep
+            wait(seconds * SLOWNESS)
             if guest:
                 stage.release(back, run, 5)
             else:  # lastin's own runtime must be back by then.
@@ -330,7 +333,7 @@ def splits(stage):
     stage.start("night")
     for lost in [0, 1], [2, 3, 6, 7]:
         back = stage.site.break_nodes("cut_apps", "night", lost)
-        time.sleep(3 * SLOWNESS)
+        stage.hold(3 * SLOWNESS)
         back()
         time.sleep(4)
     stage.end("night")
