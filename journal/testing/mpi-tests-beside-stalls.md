@@ -1,0 +1,16 @@
+# The MPI tests beside stalls
+
+A model ran the MPI end-to-end files and schedules on three to seven cores of a saturated machine, most of them once or twice, and not each in every build.
+Beside many runs a real-time thread took a core for 2 to 47 ms, three to eight times a second, or the ranks spun in a signal handler, which their CPU clocks count.
+
+| What failed | Why | Now |
+| --- | --- | --- |
+| An output had no stack | [Lost time slices made a habit](../bugs/rare-op-has-no-state.md) | Mended in the probe |
+| A rank that loses its core | [The witness missed a stall](../rate-tests.md) | It times the whole op |
+| A cause older than the rings | Two other ranks were charged 211 and 184 ms off their cores, ahead of the delay of 100 ms | The delay must be listed, and the witness must show half of each larger cause |
+| `test_mpi_accounts.py`, three cases | The other ranks were charged 240 to 1,060 ms, over a fifth of the cost. The test has no witness of what they lost. | Open. It takes 160 ms of stalls in one job, on cores of its own. |
+| A stopped rank behind a full queue, under MPICH | With other tests on its cores, the stop was listed, but after 58 ms of `unknown` | Open. Seen only on shared cores. |
+| `test_mpi_grown_calls.py` | In one job on shared cores, generations of 50 ms had quartiles of 54 and 95 ms, and none of eight delays of 20 ms was a cause. | Open. Seen only on shared cores. |
+
+The last is a miss of the product's. The likely reason is that an op's baseline learns lengths that include its waits for a core, so that its limit
+grows, although those waits are known and charged apart. That was not tested.
