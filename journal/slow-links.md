@@ -48,6 +48,10 @@ It also lets the host last blamed settle only a delay that persists, since one l
 and passes with the new, in the release build. It lacks the sanitizers, a clean lint, the other tests of its folders, and a run of its end-to-end test on the old code.
 Its cache knows a type by 32 bits of its handle and its slot, and it adds 4 MB of address space to each segment.
 
+A second look found that its code still applies and compiles in all three builds. In the release build the six `SlowLink` tests pass, and so did `test_mpi_slow_link.py` in one run.
+`ItsHostIsNamed` is at its limit, but not through the patch: it misses 1 of 100, and puts 92% of the lost time on messages, with the patch (release, ThreadSanitizer) and without (AddressSanitizer).
+The patch stays out because it changes the wrapper of every send and receive, and the end-to-end tests of those have not been run with it.
+
 ## Open: a tenth of the cost in a coupled model
 
 The guess was that the steps' own path holds only the end of another component's work. `alternatives/links_of_other_components.patch` reads that component's
