@@ -16,6 +16,12 @@ Outlier outlier_of(const RingEntry& run, NodeId node) {
   return outlier;
 }
 
+// For as long as a ring's entry.
+template <class T>
+std::shared_ptr<T> kept(T value) {
+  return std::allocate_shared<T>(SlotAllocator<T>(), std::move(value));
+}
+
 }  // namespace
 
 void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out) {
@@ -88,7 +94,7 @@ Origin Tracer::origin_of(BarrierId barrier, const Trigger& trigger) {
                 descent.elapsed_ns,
                 descent.summary};
   if (!descent.up.all().empty() || !descent.down.all().empty()) {
-    origin.release.stalls = std::make_shared<WaitStalls>(WaitStalls{descent.up, descent.down});
+    origin.release.stalls = kept(WaitStalls{descent.up, descent.down});
     origin.summary.end.at_ns += descent.elapsed_ns;
     add_outliers(descent.down, origin.release.from.op, origin.summary);
     origin.summary.end.at_ns -= descent.elapsed_ns;
@@ -187,11 +193,11 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
     fill(entry, kind, ready, ready.summary, stalls, hog, began, ended, earlier_ns);
   }
   if (only_reordered) {
-    auto link = std::make_shared<RingEntry>(RingEntry{entry.id});
+    auto link = kept(RingEntry{entry.id});
     fill_by_worker(*link);
     WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
     all.as_holder = holder->as_holder = std::move(link);
-    entry.release.stalls = std::make_shared<WaitStalls>(std::move(all));
+    entry.release.stalls = kept(std::move(all));
   } else if (holder != nullptr) {
     holder->as_holder.reset();
   }
@@ -290,7 +296,7 @@ void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingE
   WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
   all.rest.add(stalls);
   all.hog = hog;
-  entry.release.stalls = std::make_shared<WaitStalls>(std::move(all));
+  entry.release.stalls = kept(std::move(all));
 }
 
 void Tracer::arrived(OpId op, std::optional<OpId> instead) {

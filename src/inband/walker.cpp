@@ -93,7 +93,7 @@ void Walker::add_links(const RingEntry& entry, bool occasional, bool ends_walk, 
   if (release.stalls) {
     Stalls stalls = release.stalls->rest;
     if (!ends_walk) stalls.add(release.stalls->up);
-    link.stalls = stalls.all();
+    link.stalls.assign(stalls.all().begin(), stalls.all().end());
   }
   walked.encode(links_);
   ++walk.found;

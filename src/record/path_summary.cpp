@@ -9,7 +9,8 @@
 namespace lastin {
 namespace {
 
-using Length = std::uint16_t;
+static_assert(PathSummary::kMaxBytes <= SharedBytes::kMaxBytes);
+
 // A start among outliers younger than this may not be known here yet.
 constexpr Nanos kYoungNs = 500 * kMilli;
 // With more starts than this to tell apart, runs are summed across them too,
@@ -215,20 +216,6 @@ const Evictions::Eviction* Evictions::find(const Loss& loss) const {
   return found.earlier.count < loss.count ? &found : nullptr;
 }
 
-std::string_view PathSummary::encoded() const {
-  if (!outliers_) return {};
-  return {outliers_.get() + sizeof(Length),
-          ByteReader({outliers_.get(), sizeof(Length)}).fixed<Length>()};
-}
-
-void PathSummary::set_encoded(std::string_view bytes) {
-  const auto length = static_cast<Length>(bytes.size());
-  auto copy = std::make_shared_for_overwrite<char[]>(sizeof length + length);
-  std::memcpy(copy.get(), &length, sizeof length);
-  std::ranges::copy(bytes, copy.get() + sizeof length);
-  outliers_ = std::move(copy);
-}
-
 Outlier Outlier::after(Nanos at_ns) const {
   Outlier part = *this;
   if (end.at_ns - span_ns > at_ns || earlier_runs == 0) return part;
@@ -257,8 +244,8 @@ void PathSummary::Contents::encode(ByteWriter& out) const {
 }
 
 PathSummary::Contents PathSummary::contents() const try {
-  if (encoded().empty()) return {};
-  ByteReader in(encoded());
+  if (outliers_.view().empty()) return {};
+  ByteReader in(outliers_.view());
   Contents all{{}, {decode_loss(in), decode_loss(in)}};
   all.outliers.reserve(kMaxOutliers + 1);
   for (PathPosition position; !in.done() && all.outliers.size() < kMaxOutliers;) {
@@ -336,7 +323,7 @@ void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts,
   ByteWriter out;
   out.fixed(std::array<char, kMaxBytes>{});  // Only makes room, in one allocation instead of four.
   for (all.encode(out); out.size() > kMaxBytes; all.encode(out)) all.shrink(starts, evictions);
-  set_encoded(out.view());
+  outliers_ = SharedBytes(out.view());
 }
 
 void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, Nanos since_ns) {
@@ -352,14 +339,14 @@ void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, 
     list.erase(std::ranges::min_element(
         list, {}, [&](const Outlier& one) { return excess_after_ns(one, since_ns); }));
   }
-  set_encoded(out.view());
+  outliers_ = SharedBytes(out.view());
 }
 
 // The outliers' length is written plus one, which leaves zero to mean "as before" in a stream.
 void PathSummary::encode(ByteWriter& out) const {
   encode_position(end, out);
-  out.varint(encoded().size() + 1);
-  out.bytes(encoded());
+  out.varint(outliers_.view().size() + 1);
+  out.bytes(outliers_.view());
 }
 
 PathSummary PathSummary::decode(ByteReader& in, PathSummary& likely) {
@@ -367,8 +354,7 @@ PathSummary PathSummary::decode(ByteReader& in, PathSummary& likely) {
 }
 
 void PathSummaryStream::encode(const PathSummary& summary, ByteWriter& out) {
-  if (!std::exchange(whole_, false) &&
-      (summary.shares_outliers(previous_) || summary.encoded() == previous_.encoded())) {
+  if (!std::exchange(whole_, false) && summary.outliers_ == previous_.outliers_) {
     encode_position(summary.end, out);
     out.varint(0);
   } else {
@@ -381,7 +367,7 @@ PathSummary PathSummaryStream::decode(ByteReader& in, PathSummary& likely) {
   previous_.end = decode_position(in);
   if (const std::uint64_t length = in.at_most(PathSummary::kMaxBytes + 1); length > 0) {
     const std::string_view bytes = in.bytes(length - 1);
-    if (bytes != likely.encoded()) likely.set_encoded(bytes);
+    if (likely.outliers_ != bytes) likely.outliers_ = SharedBytes(bytes);
     previous_.outliers_ = likely.outliers_;
   }
   return previous_;

@@ -6,10 +6,12 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/shared_bytes.h"
 #include "record/record.h"
 
 namespace lastin {
@@ -29,12 +31,12 @@ class Stalls {
  public:
   void add(const Stall& stall);
   void add(const Stalls& others);
-  [[nodiscard]] const std::vector<Stall>& all() const { return stalls_; }
+  [[nodiscard]] std::span<const Stall> all() const { return stalls_; }
   void encode(ByteWriter& out) const;
   static Stalls decode(ByteReader& in);
 
  private:
-  std::vector<Stall> stalls_;
+  std::vector<Stall, SlotAllocator<Stall>> stalls_;
 };
 
 // A place on a path: how many ops, how much time, and how much of that beyond the typical, lie
@@ -141,7 +143,7 @@ class PathSummary {
   static PathSummary decode(ByteReader& in, PathSummary& likely);
   // A quick test: true means the same outliers, false means nothing.
   [[nodiscard]] bool shares_outliers(const PathSummary& other) const {
-    return outliers_ == other.outliers_;
+    return outliers_.shares(other.outliers_);
   }
 
  private:
@@ -156,11 +158,8 @@ class PathSummary {
   };
 
   [[nodiscard]] Contents contents() const;
-  [[nodiscard]] std::string_view encoded() const;
-  void set_encoded(std::string_view bytes);
 
-  // The length of the encoding, then the encoding. Every entry of a ring may have its own.
-  std::shared_ptr<const char[]> outliers_;
+  SharedBytes outliers_;  // Encoded. Every entry of a ring may have its own.
 };
 
 // One end of an ordered, lossless stream of summaries. Outliers are most of a message and seldom

@@ -10,9 +10,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/slots.h"
 #include "probe/tasks/listener.h"
 #include "probe/tasks/node.h"
-#include "probe/tasks/occupied_heap.h"
 #include "probe/tasks/program_signals.h"
 
 namespace lastin {
@@ -29,7 +29,7 @@ constexpr Nanos kDeferredPeriodNs = 2 * kMilli;
 // A burst of spawns looks at the socket this often, which is about how long a message takes.
 constexpr Nanos kCatchUpPeriodNs = 10 * kMicro;
 // About what the outliers of a ring's entries come to, if some op is unusual in every step.
-constexpr std::size_t kRingHeapBytes = std::size_t{640} << 10;
+constexpr std::size_t kRingSlotBytes = std::size_t{640} << 10;
 
 NodeConfig with_workers(NodeConfig config, std::uint32_t workers) {
   config.workers = workers;
@@ -64,7 +64,10 @@ class ThreadedProcess final : public Process {
       : host_(std::move(membership), skew),
         node_(with_workers(host_.node_config(), workers), host_, kReturnNs),
         listener_(host_, workers) {
-    node_.guard([&] { node_.profiler()->occupy_memory(); });
+    node_.guard([&] {
+      node_.profiler()->occupy_memory();
+      occupy_slots(kRingSlotBytes);
+    });
     host_.flush(node_);
     try {
       threads_.reserve(workers + 1);
@@ -228,8 +231,6 @@ class ThreadedProcess final : public Process {
   }
 
   void work() {
-    const NodeConfig& config = node_.config();
-    const OccupiedHeap heap(config.profile ? kRingHeapBytes / config.workers : 0);
     lock();
     for (ProgramSignals::Version mask = 0; !node_.stopped();) {
       if (Task* task = node_.begin_op()) {

@@ -1,0 +1,76 @@
+// A short string that never changes, and that its copies share, in any threads. Strings that differ
+// near their ends are told apart without a look at their memory, which has mostly left the cache.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+#include <new>
+#include <string_view>
+#include <utility>
+
+#include "base/slots.h"
+
+namespace lastin {
+
+class SharedBytes {
+  using Owners = std::atomic<std::uint32_t>;
+
+ public:
+  static constexpr std::size_t kMaxBytes = kMaxSlotBytes - sizeof(Owners);
+
+  SharedBytes() = default;
+  explicit SharedBytes(std::string_view bytes)
+      : owners_(new(take_slot(sizeof(Owners) + bytes.size())) Owners(1)), key_(key_of(bytes)) {
+    std::ranges::copy(bytes, reinterpret_cast<char*>(owners_ + 1));
+  }
+  SharedBytes(const SharedBytes& other) : owners_(other.owners_), key_(other.key_) {
+    if (owners_ != nullptr) owners_->fetch_add(1, std::memory_order_relaxed);
+  }
+  SharedBytes(SharedBytes&& other) noexcept { swap(other); }
+  // NOLINTNEXTLINE(bugprone-unhandled-self-assignment): it then shares its bytes already.
+  SharedBytes& operator=(const SharedBytes& other) {
+    if (!shares(other)) SharedBytes(other).swap(*this);
+    return *this;
+  }
+  SharedBytes& operator=(SharedBytes&& other) noexcept {
+    SharedBytes(std::move(other)).swap(*this);
+    return *this;
+  }
+  ~SharedBytes() {
+    if (owners_ != nullptr && owners_->fetch_sub(1, std::memory_order_acq_rel) == 1)
+      free_slot(owners_, sizeof(Owners) + size());
+  }
+
+  [[nodiscard]] std::string_view view() const {
+    if (owners_ == nullptr) return {};
+    return {reinterpret_cast<const char*>(owners_ + 1), size()};
+  }
+  [[nodiscard]] bool shares(const SharedBytes& other) const { return owners_ == other.owners_; }
+  bool operator==(std::string_view bytes) const { return key_ == key_of(bytes) && view() == bytes; }
+  bool operator==(const SharedBytes& other) const {
+    return shares(other) || (key_ == other.key_ && view() == other.view());
+  }
+
+ private:
+  static constexpr std::size_t kTailBytes = 6;
+
+  // The size, above the last bytes.
+  static std::uint64_t key_of(std::string_view bytes) {
+    std::uint64_t tail = 0;
+    for (const char byte : bytes.substr(bytes.size() - std::min(bytes.size(), kTailBytes))) {
+      tail = tail << 8 | static_cast<std::uint8_t>(byte);
+    }
+    return bytes.size() << 8 * kTailBytes | tail;
+  }
+  [[nodiscard]] std::size_t size() const { return key_ >> 8 * kTailBytes; }
+  void swap(SharedBytes& other) noexcept {
+    std::swap(owners_, other.owners_);
+    std::swap(key_, other.key_);
+  }
+
+  Owners* owners_ = nullptr;  // The bytes follow.
+  std::uint64_t key_ = 0;
+};
+
+}  // namespace lastin
