@@ -12,6 +12,7 @@ bool StartTable::set(BarrierId barrier, Nanos at_ns) {
     start.value() = at_ns;
     found->second = starts_.insert(starts_.end(), std::move(start));
   }
+  starts_.latest_ns = *starts_.rbegin();
   return true;
 }
 

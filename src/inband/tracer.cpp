@@ -134,9 +134,9 @@ void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, Loca
 Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
   if (excess_ns == seen_ns_ && excess_ns == previous_ns_) return 0;
   // A node that hears of no trigger takes each run for a generation.
-  if (starts.empty() || *starts.rbegin() != previous_start_ns_) seen_ns_ = previous_ns_;
+  if (starts.empty() || starts.latest_ns != previous_start_ns_) seen_ns_ = previous_ns_;
   previous_ns_ = excess_ns;
-  previous_start_ns_ = starts.empty() ? 0 : *starts.rbegin();
+  previous_start_ns_ = starts.latest_ns;
   return excess_ns - seen_ns_;
 }
 

@@ -66,9 +66,9 @@ void Mesh::send(NodeId to, std::string_view message) {
 
 void Mesh::send_stamped(NodeId to, std::string_view message, LocalTime stamp) {
   send(to, message);
-  if (!config_.clocked || config_.layout->same_host(self(), to)) return;
+  if (!config_.clocked || to == self()) return;
   Peer& receiver = peer(to);
-  receiver.unsent_since = std::min(receiver.unsent_since, stamp);
+  if (receiver.edge.config().far) receiver.unsent_since = std::min(receiver.unsent_since, stamp);
 }
 
 // After the datagram has left, since a pause can come at any point before that.
@@ -185,7 +185,8 @@ void Mesh::on_datagram(std::string_view bytes, const Stamp& received) {
     return;
   }
   const NodeId from = datagram.from;
-  if (datagram.to != self() || from == self() || !config_.layout->takes_part(from)) return;
+  if (datagram.to != self() || from == self()) return;
+  if (!peers_.contains(from) && !config_.layout->takes_part(from)) return;
   if (config_.shares_incarnation && datagram.incarnation != config_.incarnation) {
     return receiver_.on_other_incarnation(datagram.incarnation);
   }

@@ -71,6 +71,8 @@ struct GenerationStarts : std::multiset<Nanos> {
   bool some_come_late = false;
   // Some were too many to note, so any place at all may be one.
   bool some_unknown = false;
+  // The last of them, or zero. Each op asks, and the set's own memory has mostly left the cache.
+  Nanos latest_ns = 0;
 };
 
 // Outliers that a generation may need, and that a path's summary had no room for.

@@ -121,7 +121,8 @@ EventPtr Scheduler::spawn(const char* name, Kind* kind, const EventPtr& after,
   ++unfinished_ops_;
   EventPtr event = std::move(task);
   await(event, after);
-  await_issuer(event, kind != nullptr ? raw(kind->id) : 0);
+  // A body needs no subject, and so is spared a look at the kind.
+  await_issuer(event, kind != nullptr && !in_body() ? raw(kind->id) : 0);
   return event;
 }
 
