@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "base/slots.h"
 
 namespace lastin {
@@ -45,6 +46,9 @@ class SharedBytes {
   [[nodiscard]] std::string_view view() const {
     if (owners_ == nullptr) return {};
     return {reinterpret_cast<const char*>(owners_ + 1), size()};
+  }
+  void prefetch_all() const {
+    if (owners_ != nullptr) prefetch(owners_, sizeof(Owners) + size());
   }
   [[nodiscard]] bool shares(const SharedBytes& other) const { return owners_ == other.owners_; }
   bool operator==(std::string_view bytes) const { return key_ == key_of(bytes) && view() == bytes; }

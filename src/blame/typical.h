@@ -11,6 +11,7 @@
 
 #include "arrival/judge.h"
 #include "arrival/layout.h"
+#include "base/prefetch.h"
 #include "blame/log_histogram.h"
 
 namespace lastin {
@@ -19,6 +20,11 @@ namespace lastin {
 class Series {
  public:
   [[nodiscard]] const std::optional<Baseline>& baseline() const { return baseline_; }
+  // What an op uses of it.
+  void prefetch_front() const {
+    prefetch(&baseline_);
+    prefetch(&fresh_ns_);
+  }
 
  private:
   friend class Typicals;
@@ -130,6 +136,8 @@ class WaitJudge final : public Judge {
   }
   // For `held_up_ns` of that time, this node kept the message from coming.
   void carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_ns, Stalls& stalls);
+  void prefetch_held() const { holds_.prefetch_front(); }
+  void prefetch_carried(bool far) const { (far ? far_ : near_).prefetch_front(); }
 
  private:
   // Waking an idle core can take 100 us on a healthy machine.

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "record/path_summary.h"
 
 namespace lastin {
@@ -71,12 +72,17 @@ class Ring {
     const OpId id{++count_};
     if (entries_.size() < capacity_) grow();
     RingEntry& entry = entries_[index_of(id)];
-    prefetch(entries_.data() + (count_ & (capacity_ - 1)));
+    prefetch_next();
     if (entry.arrived > 0) keep_arrival(entry);
     entry.id = id;
     entry.arrived = 0;
     entry.far_walks = 0;
     return entry;
+  }
+  // The next entry was last used a whole ring ago.
+  void prefetch_next() const {
+    if (const std::size_t next = count_ & (capacity_ - 1); next < entries_.size())
+      prefetch(&entries_[next]);
   }
   // This node has arrived at that many more generations that have yet to trigger, or fewer. Each
   // one's arrival stays until then, and for as long again.
@@ -91,12 +97,6 @@ class Ring {
   [[nodiscard]] std::size_t arrival_capacity() const {
     const std::size_t least = capacity_ / 4 + 1;
     return least * std::bit_ceil(1 + 2 * static_cast<std::size_t>(most_open_) / least);
-  }
-  // The next entry was last used a whole ring ago, and has left the cache.
-  static void prefetch(const RingEntry* entry) {
-    for (std::size_t at = 0; at <= sizeof(RingEntry); at += 64) {
-      __builtin_prefetch(reinterpret_cast<const char*>(entry) + at, 1);
-    }
   }
   void grow();
   void keep_arrival(RingEntry& entry);

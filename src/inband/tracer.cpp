@@ -111,7 +111,9 @@ Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTim
 // In place, since the outliers are mostly those that the worker has, and sharing them anew is slow.
 void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, LocalTime began,
                        LocalTime ended) {
+  prefetch(&kind);
   Origin& end = end_on(worker);
+  prefetch_for(worker, kind, ready);
   Holder& holder = holders_[worker];
   end.release.by = DelayedBy::event;
   try {
@@ -129,6 +131,17 @@ void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, Loca
   }
   holder.began = began;
   end.at = ended;
+}
+
+void Tracer::prefetch_for(std::size_t worker, const Kind& kind, const Origin& ready) const {
+  ready.summary.prefetch_outliers();
+  prefetch(&holders_[worker]);
+  ring_.prefetch_next();
+  prefetch(&starts_);
+  prefetch(&typicals_);
+  kind.durations.prefetch_front();
+  kind.waits.prefetch_held();
+  if (ready.release.by == DelayedBy::message) kind.waits.prefetch_carried(ready.far);
 }
 
 Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {

@@ -114,6 +114,8 @@ class Tracer {
   // throws.
   void record_on(std::size_t worker, Kind& kind, const Origin& ready, LocalTime began,
                  LocalTime ended);
+  // Starts to fetch what record_on() reaches through this and its arguments.
+  void prefetch_for(std::size_t worker, const Kind& kind, const Origin& ready) const;
   // The end of the worker's latest op.
   Origin& end_on(std::size_t worker) {
     if (worker >= holders_.size()) holders_.resize(worker + 1);
@@ -174,13 +176,14 @@ class Tracer {
   const GenerationStarts& starts_;
   NodeId self_;
   Ring ring_;
+  std::vector<Holder> holders_;
+  std::optional<LocalTime> last_end_;
+  WorkerLog worker_log_;
+  // Most ops need none of the rest.
   Evictions evictions_;
   PathSummary likely_summary_;
   std::unordered_map<KindId, Kind> kinds_;
-  std::vector<Holder> holders_;
-  WorkerLog worker_log_;
   LongRuns long_runs_;
-  std::optional<LocalTime> last_end_;
 };
 
 }  // namespace lastin

@@ -143,6 +143,7 @@ class PathSummary {
   void encode(ByteWriter& out) const;
   // Shares the outliers of `likely` if they are the same, as they mostly are, and else updates it.
   static PathSummary decode(ByteReader& in, PathSummary& likely);
+  void prefetch_outliers() const { outliers_.prefetch_all(); }
   // A quick test: true means the same outliers, false means nothing.
   [[nodiscard]] bool shares_outliers(const PathSummary& other) const {
     return outliers_.shares(other.outliers_);
