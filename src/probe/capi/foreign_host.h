@@ -13,6 +13,9 @@
 
 namespace lastin {
 
+// Whether an action can give the node something to send.
+enum class Sends : bool { never, maybe };
+
 class ForeignHost {
  public:
   explicit ForeignHost(Membership membership);
@@ -21,12 +24,13 @@ class ForeignHost {
 
   // Gives `action` sole use of the node.
   template <class Action>
-  void with_node(const Action& action) {
+  void with_node(Sends sends, const Action& action) {
     const std::lock_guard held(mutex_);
     throw_if_failed();
     if (failed_elsewhere_) throw FailedElsewhere();
     try {
       action(node_);
+      if (sends == Sends::never) return host_.review_timer(node_);
     } catch (const Malformed& error) {
       // Part of it may have been taken in, so that no later answer could be trusted.
       node_.fail(config().self, std::string("was handed a damaged record: ") + error.what());

@@ -85,22 +85,22 @@ void empty(lastin_record* record, lastin_status status) {
 }
 
 // Runs `action` on the node if the node profiles. Unless it succeeds, the outputs are emptied.
-template <class Action, class... Outputs>
+template <Sends kSends = Sends::maybe, class Action, class... Outputs>
 lastin_status defining(lastin_node* node, const Action& action, Outputs*... outputs) {
   const bool on = node != nullptr && node->host.config().profile;
-  const lastin_status status = on ? guarded([&] { node->host.with_node(action); }) : LASTIN_OK;
+  const lastin_status status = on ? guarded([&] { node->host.with_node(kSends, action); }) : LASTIN_OK;
   if (!on || status != LASTIN_OK) (empty(outputs, status), ...);
   return status;
 }
 
 // The same, for calls that need the run to have started.
-template <class Action, class... Outputs>
+template <Sends kSends = Sends::maybe, class Action, class... Outputs>
 lastin_status running(lastin_node* node, const Action& action, Outputs*... outputs) {
   const auto once_started = [&](ForeignNode& foreign) {
     if (!foreign.started()) throw std::logic_error("the run has not started: call lastin_start");
     action(foreign);
   };
-  return defining(node, once_started, outputs...);
+  return defining<kSends>(node, once_started, outputs...);
 }
 
 lastin_node* node_of(const lastin_barrier* barrier) {
@@ -170,7 +170,7 @@ lastin_status lastin_define_op(lastin_node* node, const char* name, const char* 
 }
 
 lastin_status lastin_begin_op(lastin_node* node, lastin_op* op, uint32_t worker) {
-  return running(node, [&](ForeignNode& foreign) {
+  return running<Sends::never>(node, [&](ForeignNode& foreign) {
     foreign.begin_op(*reinterpret_cast<Kind*>(required(op, "op")), worker);
   });
 }
@@ -185,7 +185,7 @@ lastin_status lastin_report_op(lastin_node* node, lastin_op* op, const lastin_ev
     const Origin ready = node->events.unpack(after, *foreign.started());
     node->events.pack(foreign.report_op(kind, ready, worker, began, ended), done);
   };
-  return running(node, report_op, done);
+  return running<Sends::never>(node, report_op, done);
 }
 
 lastin_status lastin_send(lastin_node* node, const lastin_event* after, lastin_record* record) {
