@@ -22,6 +22,7 @@ class ForeignNode final : public Core {
   Origin receive(std::string_view record, std::optional<LocalTime> received);
   // Refuses a time that cannot be a reading of this node's clock during the run.
   LocalTime checked_time(Nanos time_ns, std::string_view name);
+  void note_reading(LocalTime past) { known_past_ = std::max(known_past_, past); }
 
   ForeignBarrier& barrier(BarrierId id) { return barriers_[id]; }
   Piggyback& piggyback() { return piggyback_; }

@@ -36,6 +36,7 @@ static_assert(sizeof(lastin_event) == 512 && sizeof(lastin_record) == 640 &&
               sizeof(lastin_winner) == 56);
 
 thread_local std::array<char, 512> latest_error;  // NOLINT(*-non-const-global-variables)
+thread_local Nanos latest_reading_ns = 0;         // NOLINT(*-non-const-global-variables)
 
 lastin_status report(lastin_status status, const char* message) noexcept {
   std::snprintf(latest_error.data(), latest_error.size(), "%s", message);
@@ -152,7 +153,7 @@ lastin_status lastin_close(lastin_node* node, const char* failure) {
   return owned ? guarded([&] { owned->host.finish(failure); }) : LASTIN_OK;
 }
 
-int64_t lastin_now_ns() { return MachineClock::read_ns(CLOCK_MONOTONIC_RAW); }
+int64_t lastin_now_ns() { return latest_reading_ns = MachineClock::read_ns(CLOCK_MONOTONIC_RAW); }
 
 void lastin_merge(lastin_event* into, const lastin_event* other) {
   if (into != nullptr && other != nullptr && time_of(*other) > time_of(*into)) *into = *other;
@@ -180,6 +181,7 @@ lastin_status lastin_report_op(lastin_node* node, lastin_op* op, const lastin_ev
                                lastin_event* done) {
   const auto report_op = [&](ForeignNode& foreign) {
     Kind& kind = *reinterpret_cast<Kind*>(required(op, "op"));
+    foreign.note_reading({latest_reading_ns});
     const LocalTime began = foreign.checked_time(began_ns, "began_ns");
     const LocalTime ended = foreign.checked_time(ended_ns, "ended_ns");
     const Origin ready = node->events.unpack(after, *foreign.started());
