@@ -60,7 +60,7 @@ void ForeignHost::serve() try {
 }
 
 void ForeignHost::start() {
-  std::unique_lock held(mutex_);
+  std::unique_lock held(mutex_.plain());
   node_.start();
   flush();
   changed_.wait(held, [&] { return node_.started() || node_.failure() || broken_; });

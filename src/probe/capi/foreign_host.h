@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "job/posix_host.h"
+#include "probe/capi/busy_mutex.h"
 #include "probe/capi/foreign_node.h"
 #include "probe/tasks/poller.h"
 
@@ -63,7 +64,7 @@ class ForeignHost {
   ForeignNode node_;
   Poller poller_;
 
-  std::mutex mutex_;  // Guards the host, the node and the three below.
+  BusyMutex mutex_;  // Guards the host, the node and the three below.
   std::condition_variable changed_;
   std::optional<std::string> broken_;  // Why the thread gave up.
   bool failed_elsewhere_ = false;      // A record has said so.
