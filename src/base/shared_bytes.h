@@ -2,9 +2,9 @@
 // near their ends are told apart without a look at their memory, which has mostly left the cache.
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <cstring>
 #include <new>
 #include <string_view>
 #include <utility>
@@ -23,7 +23,8 @@ class SharedBytes {
   SharedBytes() = default;
   explicit SharedBytes(std::string_view bytes)
       : owners_(new(take_slot(sizeof(Owners) + bytes.size())) Owners(1)), key_(key_of(bytes)) {
-    std::ranges::copy(bytes, reinterpret_cast<char*>(owners_ + 1));
+    // Not std::ranges::copy, which GCC 12 does byte by byte.
+    bytes.copy(reinterpret_cast<char*>(owners_ + 1), bytes.size());
   }
   SharedBytes(const SharedBytes& other) : owners_(other.owners_), key_(other.key_) {
     if (owners_ != nullptr) owners_->fetch_add(1, std::memory_order_relaxed);
@@ -57,17 +58,16 @@ class SharedBytes {
   }
 
  private:
-  static constexpr std::size_t kTailBytes = 6;
+  static constexpr std::uint64_t kSizeMask = 0xffff;
 
-  // The size, above the last bytes.
+  // The last bytes, above the size.
   static std::uint64_t key_of(std::string_view bytes) {
     std::uint64_t tail = 0;
-    for (const char byte : bytes.substr(bytes.size() - std::min(bytes.size(), kTailBytes))) {
-      tail = tail << 8 | static_cast<std::uint8_t>(byte);
-    }
-    return bytes.size() << 8 * kTailBytes | tail;
+    if (bytes.size() >= sizeof tail)
+      std::memcpy(&tail, bytes.data() + bytes.size() - sizeof tail, sizeof tail);
+    return (tail & ~kSizeMask) | bytes.size();
   }
-  [[nodiscard]] std::size_t size() const { return key_ >> 8 * kTailBytes; }
+  [[nodiscard]] std::size_t size() const { return key_ & kSizeMask; }
   void swap(SharedBytes& other) noexcept {
     std::swap(owners_, other.owners_);
     std::swap(key_, other.key_);

@@ -43,7 +43,7 @@ void Core::on_message(MessageType type, const Envelope& envelope, ByteReader& in
   const bool for_records = lane_of(type) == Lane::profiler && type != MessageType::waiting;
   if (for_records && lifecycle_.recording_stopped()) return;
   if (draining_ && is_work(type)) throw Malformed("work came after the run's end");
-  if (draining_ || (profiler_ && profiler_->on_message(type, in))) return;
+  if (draining_ || (for_records && profiler_ && profiler_->on_message(type, in))) return;
   receive(type, envelope, in);
 }
 

@@ -21,11 +21,12 @@ Stalls relay_stall(std::uint32_t node, Nanos duration_ns) {
 }
 
 Link stalled_link(const char* op, Nanos duration_ms, Nanos wait_ms, Nanos stall_ms) {
+  const Stalls stalls = relay_stall(1, stall_ms * kMilli);
   return {.node = NodeId{1},
           .op = Label(op),
           .duration_ns = duration_ms * kMilli,
           .wait_ns = wait_ms * kMilli,
-          .stalls = relay_stall(1, stall_ms * kMilli).all()};
+          .stalls = {stalls.all().begin(), stalls.all().end()}};
 }
 
 // Gives the excess of each cause that is left, for each of these generations.

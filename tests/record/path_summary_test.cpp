@@ -181,7 +181,7 @@ TEST(Stalls, KeepTheMostExcessOfEachKind) {
   ByteWriter out;
   stalls.encode(out);
   ByteReader in(out.view());
-  EXPECT_EQ(Stalls::decode(in).all(), (std::vector{relay, message}));
+  EXPECT_TRUE(std::ranges::equal(Stalls::decode(in).all(), std::vector{relay, message}));
 }
 
 RC_GTEST_PROP(PathSummaryStream, CarriesEachSummaryAndRepeatsNoOutliers, ()) {
