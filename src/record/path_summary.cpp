@@ -20,6 +20,19 @@ constexpr double kMisplacedRuns = 8;
 constexpr std::uint32_t kMaxRuns = 1U << 30;
 constexpr Nanos kMaxExcessNs = Nanos{1} << 58;
 
+// A number gives the form of a summary's outliers. Up to this, it is their length plus one. In a
+// stream, zero means "as before", and what exceeds this counts the first words that are.
+constexpr std::uint64_t kLongestWhole = PathSummary::kMaxBytes + 1;
+constexpr std::size_t kWordBytes = 8;
+
+std::size_t common_words(std::string_view a, std::string_view b) {
+  const std::size_t most = std::min(a.size(), b.size()) / kWordBytes;
+  for (std::size_t word = 0; word < most; ++word) {
+    if (std::memcmp(&a[word * kWordBytes], &b[word * kWordBytes], kWordBytes) != 0) return word;
+  }
+  return most;
+}
+
 // Jitter makes small outliers in every step. They are lost apart from the large ones, so that a
 // walk need not go through them to reach one of those.
 std::size_t size_class(Nanos excess_ns) { return excess_ns >= kMilli ? 0 : 1; }
@@ -342,33 +355,54 @@ void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, 
   outliers_ = SharedBytes(out.view());
 }
 
-// The outliers' length is written plus one, which leaves zero to mean "as before" in a stream.
 void PathSummary::encode(ByteWriter& out) const {
   encode_position(end, out);
   out.varint(outliers_.view().size() + 1);
   out.bytes(outliers_.view());
 }
 
+void PathSummary::take_outliers(std::string_view bytes, PathSummary& likely) {
+  if (likely.outliers_ != bytes) likely.outliers_ = SharedBytes(bytes);
+  outliers_ = likely.outliers_;
+}
+
 PathSummary PathSummary::decode(ByteReader& in, PathSummary& likely) {
-  return PathSummaryStream().decode(in, likely);
+  PathSummary summary;
+  summary.end = decode_position(in);
+  if (const std::uint64_t form = in.at_most(kLongestWhole); form > 0)
+    summary.take_outliers(in.bytes(form - 1), likely);
+  return summary;
 }
 
 void PathSummaryStream::encode(const PathSummary& summary, ByteWriter& out) {
-  if (!std::exchange(whole_, false) && summary.outliers_ == previous_.outliers_) {
+  const bool whole = std::exchange(whole_, false);
+  if (!whole && summary.outliers_ == previous_.outliers_) {
     encode_position(summary.end, out);
-    out.varint(0);
+    return out.varint(0);
+  }
+  const std::string_view bytes = summary.outliers_.view();
+  if (const std::size_t kept = whole ? 0 : common_words(bytes, previous_.outliers_.view())) {
+    encode_position(summary.end, out);
+    out.varint(kLongestWhole + kept);
+    out.text(bytes.substr(kept * kWordBytes));
   } else {
     summary.encode(out);
-    previous_ = summary;
   }
+  previous_ = summary;
 }
 
 PathSummary PathSummaryStream::decode(ByteReader& in, PathSummary& likely) {
   previous_.end = decode_position(in);
-  if (const std::uint64_t length = in.at_most(PathSummary::kMaxBytes + 1); length > 0) {
-    const std::string_view bytes = in.bytes(length - 1);
-    if (likely.outliers_ != bytes) likely.outliers_ = SharedBytes(bytes);
-    previous_.outliers_ = likely.outliers_;
+  const std::string_view before = previous_.outliers_.view();
+  const std::uint64_t form = in.at_most(kLongestWhole + before.size() / kWordBytes);
+  if (form > kLongestWhole) {
+    std::array<char, PathSummary::kMaxBytes> bytes;  // NOLINT(*-member-init)
+    std::size_t size = before.copy(bytes.data(), (form - kLongestWhole) * kWordBytes);
+    const std::string_view rest = in.bytes(in.at_most(bytes.size() - size));
+    size += rest.copy(bytes.data() + size, rest.size());
+    previous_.take_outliers({bytes.data(), size}, likely);
+  } else if (form > 0) {
+    previous_.take_outliers(in.bytes(form - 1), likely);
   }
   return previous_;
 }

@@ -161,13 +161,14 @@ class PathSummary {
   };
 
   [[nodiscard]] Contents contents() const;
+  void take_outliers(std::string_view bytes, PathSummary& likely);
 
   SharedBytes outliers_;  // Encoded. Every entry of a ring may have its own.
 };
 
-// One end of an ordered, lossless stream of summaries. Outliers are most of a message and seldom
-// change, so they are left out while they are those of the previous summary. Each summary must be
-// decoded.
+// One end of an ordered, lossless stream of summaries. Outliers are most of a message, and the
+// older ones seldom change, so those are left out that the previous summary began with too. Each
+// summary must be decoded.
 class PathSummaryStream {
  public:
   void encode(const PathSummary& summary, ByteWriter& out);
