@@ -216,5 +216,40 @@ RC_GTEST_PROP(PathSummaryStream, CarriesEachSummaryAndRepeatsNoOutliers, ()) {
   }
 }
 
+TEST(PathSummaryStream, ANewOutlierCostsLittleMoreThanItsOwnBytes) {
+  PathSummaryStream sender;
+  PathSummaryStream receiver;
+  PathSummary summary;
+  PathSummary likely;
+  for (std::uint64_t depth = 1; depth <= PathSummary::kMaxOutliers; ++depth) {
+    summary.add({.what = {.duration_ns = 5}, .kind = KindId{depth}, .end = {depth}}, {});
+    ByteWriter out;
+    sender.encode(summary, out);
+    // The outlier, the position, the form and length, and the rest of a word.
+    EXPECT_LE(out.size(), 17 + 3 + 3 + 7);
+    ByteReader in(out.view());
+    EXPECT_TRUE(std::ranges::equal(receiver.decode(in, likely).outliers(), summary.outliers(), {},
+                                   &Outlier::kind, &Outlier::kind));
+  }
+}
+
+TEST(PathSummaryStream, RefusesWordsThatItNeverHadAndOutliersThatAreTooLong) {
+  const auto decode_after_two_words = [](std::size_t kept_words, std::size_t more_bytes) {
+    ByteWriter out;
+    out.bytes(std::string(3, 0));
+    out.varint(16 + 1);
+    out.bytes(std::string(16 + 3, 0));
+    out.varint(PathSummary::kMaxBytes + 1 + kept_words);
+    out.text(std::string(more_bytes, 0));
+    ByteReader in(out.view());
+    PathSummaryStream receiver;
+    PathSummary likely;
+    while (!in.done()) receiver.decode(in, likely);
+  };
+  EXPECT_NO_THROW(decode_after_two_words(2, PathSummary::kMaxBytes - 16));
+  EXPECT_THROW(decode_after_two_words(2, PathSummary::kMaxBytes - 15), Malformed);
+  EXPECT_THROW(decode_after_two_words(3, 0), Malformed);
+}
+
 }  // namespace
 }  // namespace lastin
