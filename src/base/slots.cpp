@@ -43,7 +43,7 @@ void set_usable([[maybe_unused]] FreeSlot* slot, [[maybe_unused]] std::size_t by
 
 }  // namespace
 
-void* take_slot(std::size_t bytes) {
+[[gnu::hot]] void* take_slot(std::size_t bytes) {
   std::atomic<FreeSlot*>& list = pool.free.at(grains_of(bytes) - 1);
   const std::lock_guard held(pool.taking);
   for (FreeSlot* slot = list.load(); slot != nullptr;) {
@@ -58,7 +58,7 @@ void* take_slot(std::size_t bytes) {
   return slot;
 }
 
-void free_slot(void* slot, std::size_t bytes) noexcept {
+[[gnu::hot]] void free_slot(void* slot, std::size_t bytes) noexcept {
   std::atomic<FreeSlot*>& list = pool.free[grains_of(bytes) - 1];
   auto* const freed = new (slot) FreeSlot{list.load()};
   set_usable(freed, bytes, false);

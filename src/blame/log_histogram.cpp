@@ -34,20 +34,20 @@ Nanos duration_at(std::int32_t position) {
 
 }  // namespace
 
-Nanos Baseline::limit_ns(Nanos floor_ns) const {
+[[gnu::hot]] Nanos Baseline::limit_ns(Nanos floor_ns) const {
   return median_ns + std::max(kSpreads * spread_ns, floor_ns);
 }
 
-Nanos Baseline::limit_ns() const {
+[[gnu::hot]] Nanos Baseline::limit_ns() const {
   return limit_ns(std::max(kOpFloorNs, median_ns / kOpShareDivisor));
 }
 
-void LogHistogram::add(Nanos duration_ns, std::uint64_t runs) {
+[[gnu::hot]] void LogHistogram::add(Nanos duration_ns, std::uint64_t runs) {
   if (runs > 0) insert(position_of(duration_ns), static_cast<float>(runs));
 }
 
 // The loops here and below go over all slots and have no branch, so that they become vector code.
-void LogHistogram::insert(std::int32_t position, float weight) {
+[[gnu::hot]] void LogHistogram::insert(std::int32_t position, float weight) {
   const std::int32_t bucket = position >> kBucketShift;
   std::uint32_t above = 0;
   for (const std::int32_t taken : positions_) above += taken >> kBucketShift >= bucket ? 1 : 0;
@@ -63,7 +63,7 @@ void LogHistogram::insert(std::int32_t position, float weight) {
   if (++size_ == kSlots) merge_cheapest_pair();
 }
 
-void LogHistogram::merge_cheapest_pair() {
+[[gnu::hot]] void LogHistogram::merge_cheapest_pair() {
   // As bits, which order positive floats as their values do.
   std::array<std::int32_t, kSlots> costs{};
   const auto set_cost = [&](std::size_t i) {

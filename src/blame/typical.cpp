@@ -29,7 +29,7 @@ bool worth_telling(const Baseline& old, const Baseline& fresh) {
 
 }  // namespace
 
-LogHistogram& Series::unreported() {
+[[gnu::hot]] LogHistogram& Series::unreported() {
   for (const float duration_ns : std::span(fresh_ns_).first(std::exchange(fresh_runs_, 0))) {
     unreported_.add(static_cast<Nanos>(duration_ns));
   }
@@ -174,8 +174,8 @@ WaitJudge::WaitJudge(Typicals& typicals, std::uint64_t subject, NodeId self)
       near_(typicals.series(subject ^ hash_name("carried within a host"))),
       far_(typicals.series(subject ^ hash_name("carried between hosts"))) {}
 
-void WaitJudge::carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_ns,
-                        Stalls& stalls) {
+[[gnu::hot]] void WaitJudge::carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_ns,
+                                     Stalls& stalls) {
   Series& series = far ? far_ : near_;
   typicals_.add(series, duration_ns);
   if (duration_ns <= kFloorNs || !unusual(series, duration_ns)) return;
@@ -189,13 +189,13 @@ void WaitJudge::carried(NodeId from, bool far, Nanos duration_ns, Nanos held_up_
   judge(series, {CauseKind::message, from, self_, duration_ns}, stalls);
 }
 
-bool WaitJudge::unusual(const Series& series, Nanos duration_ns) {
+[[gnu::hot]] bool WaitJudge::unusual(const Series& series, Nanos duration_ns) {
   const Baseline baseline = series.baseline().value_or(Baseline{});
   const Nanos floor_ns = series.baseline() ? kFloorNs : kUnknownWaitFloorNs;
   return duration_ns > baseline.limit_ns(std::max(floor_ns, baseline.median_ns / 2));
 }
 
-void WaitJudge::judge(const Series& series, Stall stall, Stalls& stalls) {
+[[gnu::hot]] void WaitJudge::judge(const Series& series, Stall stall, Stalls& stalls) {
   if (!unusual(series, stall.duration_ns)) return;
   stall.typical_ns = series.baseline().value_or(Baseline{}).median_ns;
   stalls.add(stall);

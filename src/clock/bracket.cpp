@@ -21,15 +21,15 @@ Nanos round_up(double ns) { return static_cast<Nanos>(ns) + 1; }
 
 }  // namespace
 
-void Bracket::inbound(PeerTime sent, LocalTime received) {
+[[gnu::hot]] void Bracket::inbound(PeerTime sent, LocalTime received) {
   add(0, {sent, received.ns - sent.ns + kRoundingNs});
 }
 
-void Bracket::outbound(LocalTime sent, PeerTime received) {
+[[gnu::hot]] void Bracket::outbound(LocalTime sent, PeerTime received) {
   add(1, {received, received.ns - sent.ns + kRoundingNs});
 }
 
-void Bracket::round_trip(Nanos elapsed_ns, PeerTime came, PeerTime answered) {
+[[gnu::hot]] void Bracket::round_trip(Nanos elapsed_ns, PeerTime came, PeerTime answered) {
   // While an answer is held, clocks can drift further than a message travels. Any doubt about that
   // shortens the result, so that it never makes a message look slow.
   const Nanos held_ns = aged(0, {came, answered - came}, answered);
@@ -41,7 +41,7 @@ void Bracket::round_trip(Nanos elapsed_ns, PeerTime came, PeerTime answered) {
   ++round_trips_;
 }
 
-void Bracket::add(std::size_t side, Bound bound) {
+[[gnu::hot]] void Bracket::add(std::size_t side, Bound bound) {
   // An empty bracket means that a clock or a stamp broke the rules, so nothing old is trusted.
   if (const auto opposite_ns = limit(1 - side, bound.at);
       opposite_ns && bound.offset_ns + *opposite_ns < 0) {
@@ -67,7 +67,7 @@ void Bracket::add(std::size_t side, Bound bound) {
 }
 
 // From an earlier bound on the other side to this one, the offset can have grown only so much.
-void Bracket::learn_rate(std::size_t side, Bound bound) {
+[[gnu::hot]] void Bracket::learn_rate(std::size_t side, Bound bound) {
   const auto& anchors = sides_[1 - side].bounds;
   if (!anchors) return;
   for (const Bound& anchor : *anchors) {
@@ -82,25 +82,25 @@ void Bracket::learn_rate(std::size_t side, Bound bound) {
   }
 }
 
-double Bracket::rate_between(std::size_t side, PeerTime from, PeerTime to) const {
+[[gnu::hot]] double Bracket::rate_between(std::size_t side, PeerTime from, PeerTime to) const {
   const Side& own = sides_[side];
   const double mean_age = (distance(from, own.rate_at) + distance(to, own.rate_at)) / 2;
   return std::min(kMaxRate, own.rate + kMaxRateChangePerNs * mean_age);
 }
 
-Nanos Bracket::aged(std::size_t side, Bound bound, PeerTime at) const {
+[[gnu::hot]] Nanos Bracket::aged(std::size_t side, Bound bound, PeerTime at) const {
   if (at == bound.at) return bound.offset_ns;
   const double rate = rate_between(at > bound.at ? side : 1 - side, bound.at, at);
   return bound.offset_ns + round_up(rate * distance(at, bound.at));
 }
 
-std::optional<Nanos> Bracket::limit(std::size_t side, PeerTime at) const {
+[[gnu::hot]] std::optional<Nanos> Bracket::limit(std::size_t side, PeerTime at) const {
   const auto& bounds = sides_[side].bounds;
   if (!bounds) return std::nullopt;
   return aged(side, bounds->front(), at);
 }
 
-Stamp Bracket::to_local(PeerTime moment, Nanos before_ns, Nanos after_ns) const {
+[[gnu::hot]] Stamp Bracket::to_local(PeerTime moment, Nanos before_ns, Nanos after_ns) const {
   const LocalTime base{moment.ns};
   if (one_clock_) return {base, {base - before_ns, base + after_ns}};
   const std::optional<Nanos> above_ns = limit(0, moment);
@@ -115,7 +115,7 @@ Stamp Bracket::to_local(PeerTime moment, Nanos before_ns, Nanos after_ns) const 
           {base + least_ns - stretched(before_ns), base + most_ns + stretched(after_ns)}};
 }
 
-Nanos Bracket::transit_ns(PeerTime sent, LocalTime received) const {
+[[gnu::hot]] Nanos Bracket::transit_ns(PeerTime sent, LocalTime received) const {
   const Interval left = to_local(sent).bounds;
   const Nanos usual_ns = std::min(round_trip_ns_[0], round_trip_ns_[1]) / 2;
   return std::max({Nanos{0}, received - left.latest, std::min(usual_ns, received - left.earliest)});

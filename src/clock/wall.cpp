@@ -19,8 +19,8 @@ Interval seen_from(const ClockReading& reading, WallTime stamp) {
 
 }  // namespace
 
-Stamp place_stamp(WallTime stamp, const ClockReading& before, const ClockReading& after,
-                  LocalTime previous) {
+[[gnu::hot]] Stamp place_stamp(WallTime stamp, const ClockReading& before,
+                               const ClockReading& after, LocalTime previous) {
   const Interval window{before.local.earliest, after.local.latest};
   const Interval early = seen_from(before, stamp);
   const Interval late = seen_from(after, stamp);

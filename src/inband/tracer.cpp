@@ -24,14 +24,14 @@ std::shared_ptr<T> kept(T value) {
 
 }  // namespace
 
-void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out) {
+[[gnu::hot]] void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out) {
   out.id(end.release.from.op);
   encode(end.at, out);
   stream.encode(end.summary, out);
 }
 
-Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream, ByteReader& in,
-                     PathSummary& likely) {
+[[gnu::hot]] Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream,
+                                  ByteReader& in, PathSummary& likely) {
   const auto sender = in.id<OpId>();
   const Nanos transit_ns = envelope.bracket->transit_ns(decode_peer_time(in), envelope.received);
   return {{DelayedBy::message, {envelope.from, sender}},
@@ -109,8 +109,8 @@ Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTim
 }
 
 // In place, since the outliers are mostly those that the worker has, and sharing them anew is slow.
-void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, LocalTime began,
-                       LocalTime ended) {
+[[gnu::hot]] void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready,
+                                    LocalTime began, LocalTime ended) {
   prefetch(&kind);
   Origin& end = end_on(worker);
   prefetch_for(worker, kind, ready);
@@ -133,7 +133,8 @@ void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, Loca
   end.at = ended;
 }
 
-void Tracer::prefetch_for(std::size_t worker, const Kind& kind, const Origin& ready) const {
+[[gnu::hot]] void Tracer::prefetch_for(std::size_t worker, const Kind& kind,
+                                       const Origin& ready) const {
   ready.summary.prefetch_outliers();
   prefetch(&holders_[worker]);
   ring_.prefetch_next();
@@ -144,7 +145,7 @@ void Tracer::prefetch_for(std::size_t worker, const Kind& kind, const Origin& re
   if (ready.release.by == DelayedBy::message) kind.waits.prefetch_carried(ready.far);
 }
 
-Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
+[[gnu::hot]] Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
   if (excess_ns == seen_ns_ && excess_ns == previous_ns_) return 0;
   // A node that hears of no trigger takes each run for a generation.
   if (starts.empty() || starts.latest_ns != previous_start_ns_) seen_ns_ = previous_ns_;
@@ -155,9 +156,9 @@ Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
 
 // An op that queued has two branches, whose paths mostly part not far back. So the difference of
 // their excess is what happened on one alone.
-const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
-                                  std::optional<Hog> hog, LocalTime began, LocalTime ended,
-                                  Nanos earlier_ns) {
+[[gnu::hot]] const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
+                                               std::optional<Hog> hog, LocalTime began,
+                                               LocalTime ended, Nanos earlier_ns) {
   Stalls stalls;
   if (ready.release.by == DelayedBy::message) {
     kind.waits.carried(ready.release.from.node, ready.far, ready.elapsed_ns, ready.held_up_ns,
@@ -226,15 +227,17 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
   return entry;
 }
 
-void Tracer::count_work(Kind& kind, LocalTime idle_since, LocalTime began, LocalTime ended) {
+[[gnu::hot]] void Tracer::count_work(Kind& kind, LocalTime idle_since, LocalTime began,
+                                     LocalTime ended) {
   kind.totals.work_ns += std::max<Nanos>(ended - began, 0);
   kind.totals.wait_ns += std::max<Nanos>(began - idle_since, 0);
   last_end_ = std::max(last_end_.value_or(ended), ended);
 }
 
-void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
-                  const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began,
-                  LocalTime ended, Nanos earlier_ns) {
+[[gnu::hot]] void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin,
+                               const PathSummary& summary, const Stalls& stalls,
+                               const std::optional<Hog>& hog, LocalTime began, LocalTime ended,
+                               Nanos earlier_ns) {
   entry.kind = &kind;
   entry.duration_ns = ended - began;
   entry.wait_ns = std::max<Nanos>(0, origin.elapsed_ns + (began - origin.at));

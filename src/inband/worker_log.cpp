@@ -65,7 +65,8 @@ Nanos WorkerLog::cost_ns(const Run& run, const Worker& queued, LocalTime ready) 
   return std::min(queued.began - instead, until - from);
 }
 
-std::optional<Hog> WorkerLog::end(std::size_t worker, LocalTime ready, LocalTime ended) {
+[[gnu::hot]] std::optional<Hog> WorkerLog::end(std::size_t worker, LocalTime ready,
+                                               LocalTime ended) {
   if (worker >= workers_.size()) return std::nullopt;
   Worker& mine = workers_[worker];
   Run run = std::exchange(mine.running, {});

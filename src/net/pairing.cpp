@@ -12,7 +12,7 @@ constexpr Nanos kQuietShareOfAge = 64;
 
 }  // namespace
 
-void Pairing::on_send(Datagram& datagram, LocalTime now) {
+[[gnu::hot]] void Pairing::on_send(Datagram& datagram, LocalTime now) {
   if (now < quiet_until_ && !datagram.stamped) return;
   if (answered_) quiet_until_ = now + std::min(kQuietNs, (now - *answered_) / kQuietShareOfAge);
   const Reading departure{++transmissions_, now.ns};
@@ -29,7 +29,7 @@ void Pairing::on_transmit_stamp(std::uint64_t number, LocalTime left) {
   late_ = stamped_departure_;
 }
 
-void Pairing::on_receive(const Datagram& datagram, LocalTime received) {
+[[gnu::hot]] void Pairing::on_receive(const Datagram& datagram, LocalTime received) {
   if (!datagram.sent) return;
   if (datagram.late && datagram.late->number == stamped_arrival_.number) {
     bracket_.inbound(PeerTime{datagram.late->ns}, LocalTime{stamped_arrival_.ns});

@@ -52,13 +52,15 @@ Loss decode_loss(ByteReader& in) {
   return {in.span_ns(), in.span_ns(), count, in.node(), in.varint()};
 }
 
-void encode_position(const PathPosition& position, ByteWriter& out) {
+[[gnu::hot]] void encode_position(const PathPosition& position, ByteWriter& out) {
   out.varint(position.depth);
   out.zigzag(position.at_ns);
   out.zigzag(position.excess_ns);
 }
 
-PathPosition decode_position(ByteReader& in) { return {in.varint(), in.span_ns(), in.span_ns()}; }
+[[gnu::hot]] PathPosition decode_position(ByteReader& in) {
+  return {in.varint(), in.span_ns(), in.span_ns()};
+}
 
 // An op's peer is its node, so its number takes that place.
 void encode_culprit(const Outlier& outlier, ByteWriter& out) {
@@ -188,7 +190,7 @@ Stall decode_stall(ByteReader& in) {
   return {in.id(CauseKind::relay), in.node(), in.node(), in.span_ns(), in.span_ns()};
 }
 
-void Stalls::add(const Stall& stall) {
+[[gnu::hot]] void Stalls::add(const Stall& stall) {
   const auto rival = std::ranges::find(stalls_, stall.kind, &Stall::kind);
   if (rival == stalls_.end()) {
     stalls_.push_back(stall);
@@ -197,7 +199,7 @@ void Stalls::add(const Stall& stall) {
   }
 }
 
-void Stalls::add(const Stalls& others) {
+[[gnu::hot]] void Stalls::add(const Stalls& others) {
   for (const Stall& stall : others.stalls_) add(stall);
 }
 
@@ -361,7 +363,7 @@ void PathSummary::encode(ByteWriter& out) const {
   out.bytes(outliers_.view());
 }
 
-void PathSummary::take_outliers(std::string_view bytes, PathSummary& likely) {
+[[gnu::hot]] void PathSummary::take_outliers(std::string_view bytes, PathSummary& likely) {
   if (likely.outliers_ != bytes) likely.outliers_ = SharedBytes(bytes);
   outliers_ = likely.outliers_;
 }
@@ -374,7 +376,7 @@ PathSummary PathSummary::decode(ByteReader& in, PathSummary& likely) {
   return summary;
 }
 
-void PathSummaryStream::encode(const PathSummary& summary, ByteWriter& out) {
+[[gnu::hot]] void PathSummaryStream::encode(const PathSummary& summary, ByteWriter& out) {
   const bool whole = std::exchange(whole_, false);
   if (!whole && summary.outliers_ == previous_.outliers_) {
     encode_position(summary.end, out);
@@ -391,7 +393,7 @@ void PathSummaryStream::encode(const PathSummary& summary, ByteWriter& out) {
   previous_ = summary;
 }
 
-PathSummary PathSummaryStream::decode(ByteReader& in, PathSummary& likely) {
+[[gnu::hot]] PathSummary PathSummaryStream::decode(ByteReader& in, PathSummary& likely) {
   previous_.end = decode_position(in);
   const std::string_view before = previous_.outliers_.view();
   const std::uint64_t form = in.at_most(kLongestWhole + before.size() / kWordBytes);
