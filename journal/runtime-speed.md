@@ -190,3 +190,42 @@ timer's period, so the first suspect was a lost wake-up. Timing each of the prof
 otherwise. The graph has 6,000 series of typical durations, and the root worked them all out in one call, which took 11, 14,
 19, 23, 36, 44 and 55 ms as its samples filled. The stalls were real, and the profiler's own. A report is now made 16 series at a
 time, and two runs named 100 of 100.
+
+## Small changes at 1,000 processes
+
+A profile of on minus off, for graph 912 over UDP, has no large part. Its samples lie on single loads: the first use of a page after each wake-up, of which an op
+makes dozens. Whole runs differed by 5% and more on a bad machine, so the variants ran **side by side**, as eleven runs of 90 nodes and 320 steps on the same
+32 cores, eleven times. The figure is the CPU time that profiling adds to the 872 us of a node's step, with start-up and collectors. Its standard error is 3 to 5.
+
+| Each on top of the row above | Added, us | Kept |
+| --- | --- | --- |
+| Before (3a2fc9d) | 174 | |
+| Outliers and stalls in slots of their own, and a summary's size and last bytes in its handle. On the heap they had spread each op's objects over many pages. | 162 | Yes |
+| No look at the set of starts, a spawned op's kind, or the layout | 159 | Yes |
+| Prefetching the series, the holder and the ring's entry as an op is recorded | 161 | Yes, though two measures disagree: see the last row |
+| Outliers copied by `memcpy`, where GCC 12 had made `std::ranges::copy` a loop over bytes | 153 | Yes |
+| A stream leaves out the words that the previous summary began with too: up to 127 bytes of 176 | 151 | Yes. The sender now reads the old summary, which takes most of the gain. |
+| The profiler's functions for each op and message marked `hot`, so that they share pages | **143** | Yes |
+| That, and prefetching the kind and the tracer as the body returns | 147 | No |
+| That, with no prefetching as an op is recorded | 151 | No |
+
+Only the first change and the sum are clear of the noise. Profiling off took 2 +- 2 us more, and an empty op costs what it did.
+So a sixth of the cost is gone, where 2% needs two thirds. I know of no further small change that would show.
+
+### The C API's lock
+
+`c_api_cost`: the time for each call of any thread, in ns, so a thread of 16 waits 16 times as long. Medians of three runs, on two machines.
+
+| Each on top of the row above | 1 thread | 4 | 16 |
+| --- | --- | --- | --- |
+| Before | 336 | 1,193 | 3,189 |
+| No flush after an op | 284 | 922 | 2,391 |
+| An op's times are checked by its thread's latest `lastin_now_ns()` | 242 | 996 | 2,410 |
+| A thread spins while the lock turns over, 2 us for each spinner between tries | 263 | 497 | 660 |
+| Second machine: before | 311 | 893 | 2,829 |
+| All three | 233 | 389 | 460 |
+| With 32 tries, not 8 (not kept) | 230 | 383 | 428 |
+| With 8 us, not 2 (not kept) | 232 | 289 | 345 |
+
+The wake-ups were the cost, not the lock. Longer gaps only let one thread keep the node, and could hold another up for a millisecond. The aim of 150 ns is less than
+one thread takes, so no lock can reach it. It needs a tracer for each worker.

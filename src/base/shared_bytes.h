@@ -22,7 +22,7 @@ class SharedBytes {
 
   SharedBytes() = default;
   explicit SharedBytes(std::string_view bytes)
-      : owners_(new(take_slot(sizeof(Owners) + bytes.size())) Owners(1)), key_(key_of(bytes)) {
+      : owners_(new (take_slot(sizeof(Owners) + bytes.size())) Owners(1)), key_(key_of(bytes)) {
     // Not std::ranges::copy, which GCC 12 does byte by byte.
     bytes.copy(reinterpret_cast<char*>(owners_ + 1), bytes.size());
   }

@@ -1,6 +1,7 @@
-// Small blocks of memory, apart from the heap, for what a node's ring keeps for minutes. On the heap
-// they would come between the objects of each op, which then need a page each. A node that shares
-// its core pays for every page that it touches (journal/runtime-speed.md).
+// Small blocks of memory, apart from the heap, for what a node's ring keeps for minutes. On the
+// heap they would come between the objects of each op, which then need a page each. A node that
+// shares its core pays for every page that it touches (journal/runtime-speed.md).
+//
 // Thread-safe. The memory is used again, but never given back.
 #pragma once
 

@@ -89,7 +89,8 @@ void empty(lastin_record* record, lastin_status status) {
 template <Sends kSends = Sends::maybe, class Action, class... Outputs>
 lastin_status defining(lastin_node* node, const Action& action, Outputs*... outputs) {
   const bool on = node != nullptr && node->host.config().profile;
-  const lastin_status status = on ? guarded([&] { node->host.with_node(kSends, action); }) : LASTIN_OK;
+  const lastin_status status =
+      on ? guarded([&] { node->host.with_node(kSends, action); }) : LASTIN_OK;
   if (!on || status != LASTIN_OK) (empty(outputs, status), ...);
   return status;
 }
