@@ -199,6 +199,7 @@ void Agent::read_timelines() {
   if (!has_read_) send_totals(totals_.restore());
   barriers_.budget().on_turn(clock_.horizon(), ranks_.churn());
   if (ended_) barriers_.budget().hurry();
+  if (walk_pace_.is_dense(ranks_.churn()) && !ended_) hasten_walks(config().self);
   has_read_ = stirred_ = true;
   if (const std::vector<LaneHistory>& lanes = ranks_.all().front().lanes(); !lanes.empty()) {
     if (const std::optional<RunTime> began = lanes.front().began()) {
@@ -363,6 +364,8 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
       return send_calls(decode_timed_calls(in.rest()));
     case Topic::stall:
       return stall_.on_report(envelope.from, in);
+    case Topic::haste:
+      return hasten_walks(envelope.from);
     case Topic::callbacks:
       return wait_for_callbacks(envelope.from);
     case Topic::answer:
@@ -372,10 +375,26 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
   }
 }
 
+void Agent::hasten_walks(NodeId from) {
+  if (walk_pace_.hasten(clock_.horizon())) tell_neighbours(compose(mesh(), Topic::haste), from);
+}
+
+void Agent::on_walked(Walk&& walk) {
+  walk_pace_.on_walked(clock_.horizon(), walk.asking_ns);
+  barriers_.on_walked(std::move(walk));
+}
+
+bool Agent::walks_may_begin() {
+  // While it is settling they are held anyway, and the two waits must not add up.
+  return placement_.world().agents.size() == 1 || ended_ || ended_early() || is_settling() ||
+         barriers_.budget().overdrawn() > 0 ||
+         walk_pace_.begins(clock_.horizon(), walker_.gathered());
+}
+
 bool Agent::walks_may_run() {
   const LocalTime now = mesh().now();
   if (!held_since_) held_since_ = {now, ranks_.churn()};
-  return (now >= settled_ && names_.idle()) || now - held_since_->first >= kLongestHoldNs ||
+  return !is_settling() || now - held_since_->first >= kLongestHoldNs ||
          ranks_.churn() - held_since_->second > kMostChurnInHold;
 }
 
@@ -385,7 +404,8 @@ void Agent::settle() {
   guard([&] {
     communicators_.advance(walker_);
     marks_.advance(clock_.horizon(), ended_);
-    if (!walker_.idle() && walks_may_run()) {
+    if (walks_may_begin()) walker_.begin_gathered();
+    if (walker_.can_run() && walks_may_run()) {
       held_since_.reset();
       const LocalTime began = mesh().now();
       barriers_.shed_walks(walker_);

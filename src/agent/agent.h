@@ -10,6 +10,7 @@
 #include "agent/missing/stall_watch.h"
 #include "agent/reduce/communicators.h"
 #include "agent/timelines/totals.h"
+#include "agent/walk/walk_pace.h"
 #include "clock/beat.h"
 #include "job/core.h"
 
@@ -54,7 +55,7 @@ class Agent final : public Core, Walker::Listener {
   void on_tick(LocalTime now) override;
   void settle() override;
   [[nodiscard]] bool busy() const override;
-  void on_walked(Walk&& walk) override { barriers_.on_walked(std::move(walk)); }
+  void on_walked(Walk&& walk) override;
   const NodeSet& members(BarrierId barrier) override { return barriers_.members(barrier); }
   std::optional<Crossing> crossing(const Group& group, std::uint32_t key) override {
     return communicators_.crossing(group, key);
@@ -82,6 +83,9 @@ class Agent final : public Core, Walker::Listener {
   void tell_neighbours(const ByteWriter& message, NodeId but);
   void spread_early_ends(NodeId from);
   void wait_for_callbacks(NodeId from);
+  void hasten_walks(NodeId from);
+  [[nodiscard]] bool is_settling() { return mesh().now() < settled_ || !names_.idle(); }
+  [[nodiscard]] bool walks_may_begin();
   [[nodiscard]] bool walks_may_run();
 
   Inheritance inheritance_;
@@ -120,6 +124,7 @@ class Agent final : public Core, Walker::Listener {
   LocalTime settled_;
   LocalTime sample_due_;
   SweepPace reviews_;
+  WalkPace walk_pace_;
   LocalTime callbacks_word_due_;
   std::optional<std::pair<LocalTime, std::uint64_t>> held_since_;  // With the ranks' churn then.
   NodeSet gone_;

@@ -23,6 +23,7 @@ enum class Topic : std::uint8_t {
   facts,     // and the other facts that readers need for steps.
   calls,     // When a rank made calls that are no generation, to the first agent.
   stall,     // Where ranks are that make no call, up the tree of all agents.
+  haste,     // A rank writes too fast for walks to wait, to all.
   callbacks  // A rank is still in the program's part of MPI_Finalize, to all.
 };
 

@@ -50,5 +50,39 @@ TEST(AgentCost, OfASolverOnANoisyMachine) {
   }
 }
 
+// 4 s of a model with halos, on twelve hosts.
+Scenario model_with_halos(std::uint32_t calls_in_a_step) {
+  constexpr Nanos kStepNs = 2'500 * kMicro;
+  Scenario scenario{.ranks = 24, .ranks_per_host = 2, .steps = 1'600};
+  scenario.step.assign(calls_in_a_step, {Verb::sendrecv, kStepNs / calls_in_a_step});
+  scenario.step.back().verb = Verb::allreduce;
+  for (std::uint32_t step = 100; step < scenario.steps; step += 23)
+    scenario.delays.push_back(
+        {calls_in_a_step * step + 3, step % 24, DelayKind::extra_work, 2 * kMilli});
+  return scenario;
+}
+
+struct Traffic final : sim::Observer {
+  void woke(NodeId /*node*/, SimTime /*now*/) override { ++wakings; }
+  void received(NodeId, NodeId, std::string_view, SimTime, SimTime) override { ++datagrams; }
+
+  std::uint64_t wakings = 0;
+  std::uint64_t datagrams = 0;
+};
+
+TEST(WalksBetweenHosts, ShareTheirRoundsOfMessages) {
+  const Scenario scenario = model_with_halos(10);
+  const Execution execution(scenario);
+  WalkedOnly sink;
+  Traffic traffic;
+  ASSERT_TRUE(Job(execution, sink, {.observer = &traffic}).finish());
+
+  EXPECT_EQ(sink.causes.size(), scenario.steps);
+  for (const Delay& delay : scenario.delays)
+    EXPECT_EQ(raw(sink.causes.at(delay.call / 10).value().node), delay.rank);
+  EXPECT_LT(traffic.wakings, 0);
+  EXPECT_LT(traffic.datagrams, 0);
+}
+
 }  // namespace
 }  // namespace lastin::mpi_sim

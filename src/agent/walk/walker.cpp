@@ -125,6 +125,12 @@ LaneHistory* Walker::lane_of(const Walk& walk) {
   return walk.lane < lanes.size() ? &lanes[walk.lane] : nullptr;
 }
 
+void Walker::begin_gathered() {
+  if (gathered_.empty()) return;
+  if (queue_.empty()) return queue_.swap(gathered_);
+  std::ranges::move(std::exchange(gathered_, {}), std::back_inserter(queue_));
+}
+
 void Walker::run() {
   Wait wait;
   for (std::size_t first = 0; first < queue_.size(); first += kWalksAtOnce) {
@@ -587,7 +593,8 @@ void Walker::on_message(Topic topic, ByteReader& in) {
     walk.arrival = {walk.rank, Label(name, in.bytes(in.at_most(kMaxNameBytes))), {}, length()};
   }
   if (topic == Topic::walk) {
-    if (clock_.horizon() - walk.triggered <= kOldestHeldNs) return add(std::move(walk));
+    if (clock_.horizon() - walk.triggered <= kOldestHeldNs)
+      return queue_.push_back(std::move(walk));
     Wait wait{std::move(walk)};
     return advance(wait);
   }

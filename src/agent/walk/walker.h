@@ -121,12 +121,16 @@ class Walker {
   Walker(Post& post, Ranks& ranks, const RunClock& clock, Typicals& typicals, Surveys& surveys,
          LinkInquiries& links, Placement& placement, Listener& listener);
 
-  void add(Walk&& walk) { queue_.push_back(std::move(walk)); }
+  // On its root. It is gathered with others, until begin_gathered().
+  void add(Walk&& walk) { gathered_.push_back(std::move(walk)); }
+  [[nodiscard]] std::size_t gathered() const { return gathered_.size(); }
+  void begin_gathered();
   // Takes a Topic::walk or Topic::walked.
   void on_message(Topic topic, ByteReader& in);
-  // Takes each walk that was added as far as it can go for now.
+  // Takes each walk that has begun, or has come here, as far as it can go for now.
   void run();
-  [[nodiscard]] bool idle() const { return queue_.empty(); }
+  [[nodiscard]] bool can_run() const { return !queue_.empty(); }
+  [[nodiscard]] bool idle() const { return queue_.empty() && gathered_.empty(); }
   // For run(). Their roots may take some back.
   std::vector<Walk>& waiting() { return queue_; }
 
@@ -181,6 +185,7 @@ class Walker {
   const Placement& placement_;
   Listener& listener_;
   const Group& world_;
+  std::vector<Walk> gathered_;
   std::vector<Walk> queue_;
   std::map<WalkId, Walk> first_walks_;  // Whose second ones are under way.
   std::uint64_t calls_seen_ = 0;
