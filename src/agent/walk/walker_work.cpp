@@ -23,6 +23,13 @@ Nanos stall_ns(const LaneHistory& lane, const Stretch& work) {
   return kept_off_ns >= kLeastStallNs ? kept_off_ns : 0;
 }
 
+// Then the loss is all that can be charged, whatever other ranks did meanwhile.
+bool is_usual_but_for_lost_core(const LaneHistory& lane, const Stretch& work,
+                                const Baseline& usual) {
+  const LostTime lost = lane.lost(work.from, work.to);
+  return !lost.stopped && work.to - work.from - lost.ours_ns - lost.runnable_ns <= usual.limit_ns();
+}
+
 // Another component may run the same code on other data. But one that has only one of the job's
 // hosts would hide that this host is slow.
 const Group& peers_of(Rank& rank, const Group& world) {
@@ -169,6 +176,8 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   const bool is_short = excess_ns < kFirstExcessNs;
   // Most of these are interrupts, and there are many.
   if (is_short && (!baseline || (excess_ns < kInterruptNs && was_waited_for(walk, excess_ns))))
+    return end_work(wait, {}), true;
+  if (baseline && is_usual_but_for_lost_core(rank.lanes()[walk.lane], work, *baseline))
     return end_work(wait, {}), true;
   const Nanos halfway_ns = (typical_ns + duration_ns) / 2;
   const Nanos late_ns =
