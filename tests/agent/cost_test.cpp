@@ -1,6 +1,8 @@
-// What a solver costs its agent, in counts that do not depend on the machine.
-// tests/e2e/test_mpi_cost.py counts the instructions of these runs.
+// What programs cost their agents, in counts that do not depend on the machine.
+// tests/e2e/test_mpi_cost.py counts the instructions of the solver's run.
 #include <gmock/gmock.h>
+
+#include <set>
 
 #include "mpi_sim/job.h"
 
@@ -50,38 +52,71 @@ TEST(AgentCost, OfASolverOnANoisyMachine) {
   }
 }
 
-// 4 s of a model with halos, on twelve hosts.
-Scenario model_with_halos(std::uint32_t calls_in_a_step) {
-  constexpr Nanos kStepNs = 2'500 * kMicro;
-  Scenario scenario{.ranks = 24, .ranks_per_host = 2, .steps = 1'600};
-  scenario.step.assign(calls_in_a_step, {Verb::sendrecv, kStepNs / calls_in_a_step});
+// 400 steps a second, each of so many calls.
+Scenario model_with_halos(std::uint32_t ranks, std::uint32_t calls, std::uint32_t steps) {
+  Scenario scenario{.ranks = ranks, .ranks_per_host = 2, .steps = steps};
+  scenario.step.assign(calls, {Verb::sendrecv, 2'500 * kMicro / calls});
   scenario.step.back().verb = Verb::allreduce;
-  for (std::uint32_t step = 100; step < scenario.steps; step += 23)
-    scenario.delays.push_back(
-        {calls_in_a_step * step + 3, step % 24, DelayKind::extra_work, 2 * kMilli});
   return scenario;
 }
 
-struct Traffic final : sim::Observer {
-  void woke(NodeId /*node*/, SimTime /*now*/) override { ++wakings; }
-  void received(NodeId, NodeId, std::string_view, SimTime, SimTime) override { ++datagrams; }
+struct WatchedWalks final : sim::Observer {
+  explicit WatchedWalks(const Scenario& scenario) {
+    const Execution execution(scenario);
+    EXPECT_TRUE(Job(execution, sink, {.observer = this}).finish());
+    EXPECT_EQ(sink.causes.size(), scenario.steps);
+    beats = execution.end().ns / kBeatNs;
+  }
+  void woke(NodeId /*node*/, SimTime now) override {
+    if (std::exchange(walked, sink.causes.size()) != sink.causes.size())
+      beats_with_walks.insert((now.ns + kBeatNs / 2) / kBeatNs);
+  }
+  void received(NodeId, NodeId, std::string_view datagram, SimTime, SimTime) override {
+    bytes += datagram.size();
+  }
 
-  std::uint64_t wakings = 0;
-  std::uint64_t datagrams = 0;
+  WalkedOnly sink;
+  std::size_t walked = 0;
+  std::size_t bytes = 0;
+  std::size_t beats = 0;
+  std::set<Nanos> beats_with_walks;
 };
 
-TEST(WalksBetweenHosts, ShareTheirRoundsOfMessages) {
-  const Scenario scenario = model_with_halos(10);
-  const Execution execution(scenario);
-  WalkedOnly sink;
-  Traffic traffic;
-  ASSERT_TRUE(Job(execution, sink, {.observer = &traffic}).finish());
+TEST(WalksBetweenHosts, AreAllMadeInEveryFourthBeat) {
+  Scenario scenario = model_with_halos(24, 10, 1'600);
+  for (std::uint32_t step = 100; step < scenario.steps; step += 23)
+    scenario.delays.push_back({10 * step + 3, step % 24, DelayKind::extra_work, 2 * kMilli});
+  const WatchedWalks run(scenario);
 
-  EXPECT_EQ(sink.causes.size(), scenario.steps);
   for (const Delay& delay : scenario.delays)
-    EXPECT_EQ(raw(sink.causes.at(delay.call / 10).value().node), delay.rank);
-  EXPECT_LT(traffic.wakings, 0);
-  EXPECT_LT(traffic.datagrams, 0);
+    EXPECT_EQ(raw(run.sink.causes.at(delay.call / 10).value().node), delay.rank);
+  EXPECT_LT(run.beats_with_walks.size(), run.beats / 3);
+  for (Nanos before = *run.beats_with_walks.begin(); const Nanos beat : run.beats_with_walks)
+    EXPECT_LE(beat - std::exchange(before, beat), 5);
+}
+
+TEST(WalksBetweenHosts, DoNotWaitWhereRingsFillFast) {
+  const WatchedWalks run(model_with_halos(4, 400, 400));
+  EXPECT_GT(run.beats_with_walks.size(), 3 * run.beats / 4);
+}
+
+TEST(WalksBetweenHosts, AskNobodyAboutAnOpThatOnlyLostItsCore) {
+  const auto bytes_with = [](DelayKind kind, CauseKind expected) {
+    Scenario scenario = model_with_halos(12, 1, 800);
+    scenario.ranks_per_host = 1;
+    for (std::uint32_t step = 200; step < scenario.steps; step += 5)
+      scenario.delays.push_back({step, step % 12, kind, 2 * kMilli});
+    const WatchedWalks run(scenario);
+    for (const Delay& delay : scenario.delays) {
+      const Cause cause = run.sink.causes.at(delay.call).value();
+      EXPECT_EQ(cause.kind, expected);
+      EXPECT_EQ(raw(cause.node), delay.rank);
+    }
+    return run.bytes;
+  };
+  // Each of 120 delays spares eleven questions and their answers, of over 50 bytes together.
+  EXPECT_LT(bytes_with(DelayKind::preempted_at_work, CauseKind::relay) + 66'000,
+            bytes_with(DelayKind::extra_work, CauseKind::op));
 }
 
 }  // namespace
