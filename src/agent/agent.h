@@ -41,6 +41,10 @@ class Agent final : public Core, Walker::Listener {
   void take_turn(LocalTime unseen_since);
   // The rank's process has ended. Tell of them in the order in which they did.
   void on_gone(NodeId rank);
+  // Between its start and its end, no timer is so urgent that it cannot wait for the next turn.
+  [[nodiscard]] bool needs_only_turns() const {
+    return has_read_ && !ended_ && !ended_early() && recording() && !failure();
+  }
   [[nodiscard]] bool ended_early() const { return !early_ends_.empty(); }
   // Once there is one, this agent is to be discarded, and its successor started in that epoch.
   [[nodiscard]] std::optional<Epoch> next_epoch() const { return next_epoch_; }

@@ -66,8 +66,10 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
     epoll_event wanted{EPOLLIN, {.u64 = source}};
     checked(epoll_ctl(sources.get(), EPOLL_CTL_ADD, descriptor, &wanted), "epoll");
   };
+  const auto ignore = [&](int descriptor) {
+    epoll_ctl(sources.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  };
   watch(host.socket_descriptor(), kDatagrams);
-  watch(host.timer_descriptor(), kCoreTimer);
   watch(turns.get(), kTurnTimer);
   for (std::size_t i = 0; i < ranks.size(); ++i) watch(ranks[i].socket.get(), i);
 
@@ -75,8 +77,13 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   std::array<epoll_event, 64> ready{};
   std::array<char, 64> ignored{};
   LocalTime may_move_at;
+  bool timer_wakes = false;
   for (host.flush(agent); !agent.stopped() && !agent.next_epoch() && !keeper.must_be_replaced();
        host.flush(agent)) {
+    if (timer_wakes == agent.needs_only_turns()) {
+      timer_wakes = !timer_wakes;
+      timer_wakes ? watch(host.timer_descriptor(), kCoreTimer) : ignore(host.timer_descriptor());
+    }
     const int count = TurnLog::sleep_in(
         [&] { return epoll_wait(sources.get(), ready.data(), ready.size(), -1); });
     if (count <= 0) continue;
@@ -92,7 +99,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
       turn = true;
       const int descriptor = source == kTurnTimer ? turns.get() : ranks[source].socket.get();
       if (read(descriptor, ignored.data(), ignored.size()) <= 0 && source != kTurnTimer) {
-        epoll_ctl(sources.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+        ignore(descriptor);
       }
     }
     if (!turn) continue;
