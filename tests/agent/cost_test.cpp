@@ -67,7 +67,8 @@ struct WatchedWalks final : sim::Observer {
     EXPECT_EQ(sink.causes.size(), scenario.steps);
     beats = execution.end().ns / kBeatNs;
   }
-  void woke(NodeId /*node*/, SimTime now) override {
+  void woke(NodeId /*node*/, SimTime time) override { now = time; }
+  void slept() override {
     if (std::exchange(walked, sink.causes.size()) != sink.causes.size())
       beats_with_walks.insert((now.ns + kBeatNs / 2) / kBeatNs);
   }
@@ -76,6 +77,7 @@ struct WatchedWalks final : sim::Observer {
   }
 
   WalkedOnly sink;
+  SimTime now;
   std::size_t walked = 0;
   std::size_t bytes = 0;
   std::size_t beats = 0;
