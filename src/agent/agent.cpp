@@ -199,7 +199,8 @@ void Agent::read_timelines() {
   if (!has_read_) send_totals(totals_.restore());
   barriers_.budget().on_turn(clock_.horizon(), ranks_.churn());
   if (ended_) barriers_.budget().hurry();
-  if (walk_pace_.is_dense(ranks_.churn()) && !ended_) hasten_walks(config().self);
+  if (walk_pace_.is_dense(ranks_.churn(), ranks_.sample_churn()) && !ended_)
+    hasten_walks(config().self);
   has_read_ = stirred_ = true;
   if (const std::vector<LaneHistory>& lanes = ranks_.all().front().lanes(); !lanes.empty()) {
     if (const std::optional<RunTime> began = lanes.front().began()) {

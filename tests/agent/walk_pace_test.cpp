@@ -34,5 +34,13 @@ TEST(WalkPace, NothingWaitsWhileAnswersAreSlowOrWalksAreMany) {
   EXPECT_EQ(turns_that_begin_walks(pace, {12 * kSecond}, 300), 40);
 }
 
+TEST(WalkPace, AHostIsDenseIfEitherKindOfRingFillsFast) {
+  WalkPace pace;
+  EXPECT_FALSE(pace.is_dense(8'000, 8));
+  EXPECT_TRUE(pace.is_dense(17'000, 16));
+  EXPECT_FALSE(pace.is_dense(25'000, 24));
+  EXPECT_TRUE(pace.is_dense(25'000, 33));
+}
+
 }  // namespace
 }  // namespace lastin::agent

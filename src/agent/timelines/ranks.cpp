@@ -91,6 +91,7 @@ Rank& Ranks::search(NodeId rank) {
 
 void Ranks::refresh() {
   std::uint64_t busiest = 0;
+  std::uint64_t most_samples = 0;
   for (Rank& rank : ranks_) {
     rank.reader().snapshot();
     timeline::Segment& segment = rank.reader().segment();
@@ -103,8 +104,12 @@ void Ranks::refresh() {
       busiest = std::max(busiest, entries);
       rank.wrote_ = rank.wrote_ || entries > 0;
     }
+    const std::array heads{segment.watched.samples.head(), segment.watched.on_time.head()};
+    const std::array before = std::exchange(rank.sample_heads_, heads);
+    most_samples = std::max({most_samples, heads[0] - before[0], heads[1] - before[1]});
   }
   churn_ += busiest;
+  sample_churn_ += most_samples;
   clock_.advance(host_.read_clocks());
   if (const auto before = std::exchange(refreshed_, clock_.horizon());
       before && clock_.horizon() - *before >= kLeastAbsenceNs) {

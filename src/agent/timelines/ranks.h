@@ -69,6 +69,7 @@ class Rank {
   Program program_;
   bool shares_memory_ = false;
   bool has_spawned_ = false;
+  std::array<std::uint64_t, 2> sample_heads_{};
   bool wrote_ = false;  // Since find_stopped().
   timeline::SegmentReader reader_;
   OpKinds& kinds_;
@@ -97,6 +98,8 @@ class Ranks {
   void refresh();
   // How many entries the busiest lanes have written in all: how fast rings are being overwritten.
   [[nodiscard]] std::uint64_t churn() const { return churn_; }
+  // The same of the rings of stack samples.
+  [[nodiscard]] std::uint64_t sample_churn() const { return sample_churn_; }
   // Those that are stopped, and have written nothing since the last call.
   NodeSet find_stopped();
   // How long in a window a thread was stopped from outside: by a signal, or along with this agent.
@@ -115,6 +118,7 @@ class Ranks {
   HostView& host_;
   RunClock& clock_;
   std::uint64_t churn_ = 0;
+  std::uint64_t sample_churn_ = 0;
   std::optional<RunTime> refreshed_;
   std::deque<std::pair<RunTime, RunTime>> absences_;  // The latest long gaps between refreshes.
   Nanos own_cpu_ns_;

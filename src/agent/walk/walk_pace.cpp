@@ -7,9 +7,7 @@
 namespace lastin::agent {
 namespace {
 
-// Up to this, a ring lasts for two periods.
-constexpr std::uint64_t kMostEntriesInATurn =
-    decltype(timeline::Lane::entries)::kSize / (2 * WalkPace::kPeriodNs / kBeatNs);
+constexpr std::uint64_t kTurnsThatRingsMustLast = 2 * WalkPace::kPeriodNs / kBeatNs;
 // With the wait to begin, that is as long as a walk may ask freely.
 constexpr Nanos kLongestPromptAskingNs = 2 * kBeatNs;
 constexpr Nanos kBetweenWordsOfHasteNs = kSecond;
@@ -21,8 +19,11 @@ constexpr Nanos kOpenForWalksNs = kBeatNs / 2;
 
 }  // namespace
 
-bool WalkPace::is_dense(std::uint64_t entries) {
-  return entries - std::exchange(entries_, entries) > kMostEntriesInATurn;
+bool WalkPace::is_dense(std::uint64_t entries, std::uint64_t samples) {
+  const std::uint64_t new_entries = entries - std::exchange(entries_, entries);
+  const std::uint64_t new_samples = samples - std::exchange(samples_, samples);
+  return new_entries > decltype(timeline::Lane::entries)::kSize / kTurnsThatRingsMustLast ||
+         new_samples > timeline::SampleRing::kSize / kTurnsThatRingsMustLast;
 }
 
 bool WalkPace::hasten(RunTime now) {

@@ -15,8 +15,8 @@ class WalkPace {
  public:
   static constexpr Nanos kPeriodNs = 4 * kBeatNs;
 
-  // In each turn, with Ranks::churn(). Whether a rank here writes too fast for walks to wait.
-  bool is_dense(std::uint64_t entries);
+  // In each turn, with the ranks' two churns. Whether one here writes too fast for walks to wait.
+  bool is_dense(std::uint64_t entries, std::uint64_t samples);
   // Some host is dense. Gives whether it is time to tell the neighbours again.
   bool hasten(RunTime now);
   // A walk has come back, after waiting so long for other agents' answers.
@@ -26,6 +26,7 @@ class WalkPace {
 
  private:
   std::uint64_t entries_ = 0;
+  std::uint64_t samples_ = 0;
   RunTime prompt_until_;
   RunTime word_due_;
   RunTime next_period_;
