@@ -1,6 +1,6 @@
 # One beat for all of lastin's threads
 
-Nothing here is in the product yet. The beat still follows the wall clock, and a beat that the ranks give is not built.
+Of what is here, the product only serves timers in turns. [cost-of-walks.md](cost-of-walks.md#rounds-not-walks) has later figures from an idle machine. The beat still follows the wall clock, and a beat that the ranks give is not built.
 
 ## The problem
 
@@ -51,8 +51,8 @@ A held agent also cannot leave a core that a real-time process takes.
 
 ## Next
 
-1. Time that patch on an idle machine, as one host and as twelve, with and without the collectors.
-2. Count voluntary switches by message topic, and cut the rounds in a beat. Try longer slices.
+1. Time that patch on separate machines.
+2. Cut the rounds of messages in a walk.
 3. Let the agent wake the shipper, only when there is something to seal or send.
 4. Take the beat's phase from the run's clock, which the ranks' collectives already bracket. That needs no system call in a rank and no shared communicator,
    and goes on in a stall. Collectors would have to follow the writes. On one machine it shows a gain only if wall clocks are skewed on purpose.
