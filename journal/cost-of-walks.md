@@ -59,6 +59,7 @@ cores again. That makes the next generations unusual, and so they are walked in 
 | Timers are served in turns | 12 (9 to 17) | 9 wakings by timers, from 169 |
 
 All three were adopted, the last two for their counts alone. Every generation that had a chain still has one.
+The finished build, timed alternately with the old one, read 15.0 (9 to 26) for 25.6 (17 to 44) in twelve pairs each. As one host it read 7.5 (4 to 12) for 7.0 (4 to 16) in nine, which is no gain.
 
 **The price of the first** is that a record is saved up to 120 ms later, and so a host that crashes can take that much more with it. Nothing waits where that could cost more:
 on one host, once ranks have ended, for 3 s after a walk that waited 80 ms for answers, and while any host fills an eighth of a ring of entries or stacks in a turn.
