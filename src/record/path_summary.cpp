@@ -9,7 +9,8 @@
 namespace lastin {
 namespace {
 
-using Length = std::uint16_t;
+static_assert(PathSummary::kMaxBytes <= SharedBytes::kMaxBytes);
+
 // A start among outliers younger than this may not be known here yet.
 constexpr Nanos kYoungNs = 500 * kMilli;
 // With more starts than this to tell apart, runs are summed across them too,
@@ -18,6 +19,19 @@ constexpr std::ptrdiff_t kFewStarts = 4;
 constexpr double kMisplacedRuns = 8;
 constexpr std::uint32_t kMaxRuns = 1U << 30;
 constexpr Nanos kMaxExcessNs = Nanos{1} << 58;
+
+// A number gives the form of a summary's outliers. Up to this, it is their length plus one. In a
+// stream, zero means "as before", and what exceeds this counts the first words that are.
+constexpr std::uint64_t kLongestWhole = PathSummary::kMaxBytes + 1;
+constexpr std::size_t kWordBytes = 8;
+
+std::size_t common_words(std::string_view a, std::string_view b) {
+  const std::size_t most = std::min(a.size(), b.size()) / kWordBytes;
+  for (std::size_t word = 0; word < most; ++word) {
+    if (std::memcmp(&a[word * kWordBytes], &b[word * kWordBytes], kWordBytes) != 0) return word;
+  }
+  return most;
+}
 
 // Jitter makes small outliers in every step. They are lost apart from the large ones, so that a
 // walk need not go through them to reach one of those.
@@ -38,13 +52,15 @@ Loss decode_loss(ByteReader& in) {
   return {in.span_ns(), in.span_ns(), count, in.node(), in.varint()};
 }
 
-void encode_position(const PathPosition& position, ByteWriter& out) {
+[[gnu::hot]] void encode_position(const PathPosition& position, ByteWriter& out) {
   out.varint(position.depth);
   out.zigzag(position.at_ns);
   out.zigzag(position.excess_ns);
 }
 
-PathPosition decode_position(ByteReader& in) { return {in.varint(), in.span_ns(), in.span_ns()}; }
+[[gnu::hot]] PathPosition decode_position(ByteReader& in) {
+  return {in.varint(), in.span_ns(), in.span_ns()};
+}
 
 // An op's peer is its node, so its number takes that place.
 void encode_culprit(const Outlier& outlier, ByteWriter& out) {
@@ -174,7 +190,7 @@ Stall decode_stall(ByteReader& in) {
   return {in.id(CauseKind::relay), in.node(), in.node(), in.span_ns(), in.span_ns()};
 }
 
-void Stalls::add(const Stall& stall) {
+[[gnu::hot]] void Stalls::add(const Stall& stall) {
   const auto rival = std::ranges::find(stalls_, stall.kind, &Stall::kind);
   if (rival == stalls_.end()) {
     stalls_.push_back(stall);
@@ -183,7 +199,7 @@ void Stalls::add(const Stall& stall) {
   }
 }
 
-void Stalls::add(const Stalls& others) {
+[[gnu::hot]] void Stalls::add(const Stalls& others) {
   for (const Stall& stall : others.stalls_) add(stall);
 }
 
@@ -215,20 +231,6 @@ const Evictions::Eviction* Evictions::find(const Loss& loss) const {
   return found.earlier.count < loss.count ? &found : nullptr;
 }
 
-std::string_view PathSummary::encoded() const {
-  if (!outliers_) return {};
-  return {outliers_.get() + sizeof(Length),
-          ByteReader({outliers_.get(), sizeof(Length)}).fixed<Length>()};
-}
-
-void PathSummary::set_encoded(std::string_view bytes) {
-  const auto length = static_cast<Length>(bytes.size());
-  auto copy = std::make_shared_for_overwrite<char[]>(sizeof length + length);
-  std::memcpy(copy.get(), &length, sizeof length);
-  std::ranges::copy(bytes, copy.get() + sizeof length);
-  outliers_ = std::move(copy);
-}
-
 Outlier Outlier::after(Nanos at_ns) const {
   Outlier part = *this;
   if (end.at_ns - span_ns > at_ns || earlier_runs == 0) return part;
@@ -257,8 +259,8 @@ void PathSummary::Contents::encode(ByteWriter& out) const {
 }
 
 PathSummary::Contents PathSummary::contents() const try {
-  if (encoded().empty()) return {};
-  ByteReader in(encoded());
+  if (outliers_.view().empty()) return {};
+  ByteReader in(outliers_.view());
   Contents all{{}, {decode_loss(in), decode_loss(in)}};
   all.outliers.reserve(kMaxOutliers + 1);
   for (PathPosition position; !in.done() && all.outliers.size() < kMaxOutliers;) {
@@ -336,7 +338,7 @@ void PathSummary::add(const Outlier& outlier, const GenerationStarts& starts,
   ByteWriter out;
   out.fixed(std::array<char, kMaxBytes>{});  // Only makes room, in one allocation instead of four.
   for (all.encode(out); out.size() > kMaxBytes; all.encode(out)) all.shrink(starts, evictions);
-  set_encoded(out.view());
+  outliers_ = SharedBytes(out.view());
 }
 
 void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, Nanos since_ns) {
@@ -352,37 +354,57 @@ void PathSummary::recall(const Loss& loss, const Evictions::Eviction& eviction, 
     list.erase(std::ranges::min_element(
         list, {}, [&](const Outlier& one) { return excess_after_ns(one, since_ns); }));
   }
-  set_encoded(out.view());
+  outliers_ = SharedBytes(out.view());
 }
 
-// The outliers' length is written plus one, which leaves zero to mean "as before" in a stream.
 void PathSummary::encode(ByteWriter& out) const {
   encode_position(end, out);
-  out.varint(encoded().size() + 1);
-  out.bytes(encoded());
+  out.varint(outliers_.view().size() + 1);
+  out.bytes(outliers_.view());
+}
+
+[[gnu::hot]] void PathSummary::take_outliers(std::string_view bytes, PathSummary& likely) {
+  if (likely.outliers_ != bytes) likely.outliers_ = SharedBytes(bytes);
+  outliers_ = likely.outliers_;
 }
 
 PathSummary PathSummary::decode(ByteReader& in, PathSummary& likely) {
-  return PathSummaryStream().decode(in, likely);
+  PathSummary summary;
+  summary.end = decode_position(in);
+  if (const std::uint64_t form = in.at_most(kLongestWhole); form > 0)
+    summary.take_outliers(in.bytes(form - 1), likely);
+  return summary;
 }
 
-void PathSummaryStream::encode(const PathSummary& summary, ByteWriter& out) {
-  if (!std::exchange(whole_, false) &&
-      (summary.shares_outliers(previous_) || summary.encoded() == previous_.encoded())) {
+[[gnu::hot]] void PathSummaryStream::encode(const PathSummary& summary, ByteWriter& out) {
+  const bool whole = std::exchange(whole_, false);
+  if (!whole && summary.outliers_ == previous_.outliers_) {
     encode_position(summary.end, out);
-    out.varint(0);
+    return out.varint(0);
+  }
+  const std::string_view bytes = summary.outliers_.view();
+  if (const std::size_t kept = whole ? 0 : common_words(bytes, previous_.outliers_.view())) {
+    encode_position(summary.end, out);
+    out.varint(kLongestWhole + kept);
+    out.text(bytes.substr(kept * kWordBytes));
   } else {
     summary.encode(out);
-    previous_ = summary;
   }
+  previous_ = summary;
 }
 
-PathSummary PathSummaryStream::decode(ByteReader& in, PathSummary& likely) {
+[[gnu::hot]] PathSummary PathSummaryStream::decode(ByteReader& in, PathSummary& likely) {
   previous_.end = decode_position(in);
-  if (const std::uint64_t length = in.at_most(PathSummary::kMaxBytes + 1); length > 0) {
-    const std::string_view bytes = in.bytes(length - 1);
-    if (bytes != likely.encoded()) likely.set_encoded(bytes);
-    previous_.outliers_ = likely.outliers_;
+  const std::string_view before = previous_.outliers_.view();
+  const std::uint64_t form = in.at_most(kLongestWhole + before.size() / kWordBytes);
+  if (form > kLongestWhole) {
+    std::array<char, PathSummary::kMaxBytes> bytes;  // NOLINT(*-member-init)
+    std::size_t size = before.copy(bytes.data(), (form - kLongestWhole) * kWordBytes);
+    const std::string_view rest = in.bytes(in.at_most(bytes.size() - size));
+    size += rest.copy(bytes.data() + size, rest.size());
+    previous_.take_outliers({bytes.data(), size}, likely);
+  } else if (form > 0) {
+    previous_.take_outliers(in.bytes(form - 1), likely);
   }
   return previous_;
 }

@@ -6,10 +6,12 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/shared_bytes.h"
 #include "record/record.h"
 
 namespace lastin {
@@ -29,12 +31,12 @@ class Stalls {
  public:
   void add(const Stall& stall);
   void add(const Stalls& others);
-  [[nodiscard]] const std::vector<Stall>& all() const { return stalls_; }
+  [[nodiscard]] std::span<const Stall> all() const { return stalls_; }
   void encode(ByteWriter& out) const;
   static Stalls decode(ByteReader& in);
 
  private:
-  std::vector<Stall> stalls_;
+  std::vector<Stall, SlotAllocator<Stall>> stalls_;
 };
 
 // A place on a path: how many ops, how much time, and how much of that beyond the typical, lie
@@ -69,6 +71,8 @@ struct GenerationStarts : std::multiset<Nanos> {
   bool some_come_late = false;
   // Some were too many to note, so any place at all may be one.
   bool some_unknown = false;
+  // The last of them, or zero. Each op asks, and the set's own memory has mostly left the cache.
+  Nanos latest_ns = 0;
 };
 
 // Outliers that a generation may need, and that a path's summary had no room for.
@@ -139,9 +143,10 @@ class PathSummary {
   void encode(ByteWriter& out) const;
   // Shares the outliers of `likely` if they are the same, as they mostly are, and else updates it.
   static PathSummary decode(ByteReader& in, PathSummary& likely);
+  void prefetch_outliers() const { outliers_.prefetch_all(); }
   // A quick test: true means the same outliers, false means nothing.
   [[nodiscard]] bool shares_outliers(const PathSummary& other) const {
-    return outliers_ == other.outliers_;
+    return outliers_.shares(other.outliers_);
   }
 
  private:
@@ -156,16 +161,14 @@ class PathSummary {
   };
 
   [[nodiscard]] Contents contents() const;
-  [[nodiscard]] std::string_view encoded() const;
-  void set_encoded(std::string_view bytes);
+  void take_outliers(std::string_view bytes, PathSummary& likely);
 
-  // The length of the encoding, then the encoding. Every entry of a ring may have its own.
-  std::shared_ptr<const char[]> outliers_;
+  SharedBytes outliers_;  // Encoded. Every entry of a ring may have its own.
 };
 
-// One end of an ordered, lossless stream of summaries. Outliers are most of a message and seldom
-// change, so they are left out while they are those of the previous summary. Each summary must be
-// decoded.
+// One end of an ordered, lossless stream of summaries. Outliers are most of a message, and the
+// older ones seldom change, so those are left out that the previous summary began with too. Each
+// summary must be decoded.
 class PathSummaryStream {
  public:
   void encode(const PathSummary& summary, ByteWriter& out);

@@ -8,10 +8,14 @@
 #include <thread>
 
 #include "job/posix_host.h"
+#include "probe/capi/busy_mutex.h"
 #include "probe/capi/foreign_node.h"
 #include "probe/tasks/poller.h"
 
 namespace lastin {
+
+// Whether an action can give the node something to send.
+enum class Sends : bool { never, maybe };
 
 class ForeignHost {
  public:
@@ -21,12 +25,13 @@ class ForeignHost {
 
   // Gives `action` sole use of the node.
   template <class Action>
-  void with_node(const Action& action) {
+  void with_node(Sends sends, const Action& action) {
     const std::lock_guard held(mutex_);
     throw_if_failed();
     if (failed_elsewhere_) throw FailedElsewhere();
     try {
       action(node_);
+      if (sends == Sends::never) return host_.review_timer(node_);
     } catch (const Malformed& error) {
       // Part of it may have been taken in, so that no later answer could be trusted.
       node_.fail(config().self, std::string("was handed a damaged record: ") + error.what());
@@ -59,7 +64,7 @@ class ForeignHost {
   ForeignNode node_;
   Poller poller_;
 
-  std::mutex mutex_;  // Guards the host, the node and the three below.
+  BusyMutex mutex_;  // Guards the host, the node and the three below.
   std::condition_variable changed_;
   std::optional<std::string> broken_;  // Why the thread gave up.
   bool failed_elsewhere_ = false;      // A record has said so.
