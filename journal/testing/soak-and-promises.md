@@ -1,6 +1,6 @@
 # A soak, and the promises at scale
 
-A model that had written none of the code did this, on four to eight cores of a machine that was busy with builds. Hosts were network namespaces. Each history was recorded once.
+A model that had written none of the code did this, on four to eight cores of a machine that was busy with builds. Hosts were network namespaces. Nothing was run again to make it pass.
 
 ## What fell short
 
@@ -60,6 +60,8 @@ A new server on the finished store took 43 MB after 2,000 requests, and 48 after
 which then stays large. That was not tested, and nothing was changed. The README lists it.
 
 One host was spared all kills, so that its agent would live throughout. That was a wrong guess: a new epoch starts every agent anew. `--no-kills` was added for that.
+With it, at e946922, a soak of 400 s and 19 pauses passed, with 2,023,777 generations saved and 3 dropped. The first host's agent rose in jumps to 62 MB, and had 59 for the last two minutes.
+The other three crept from 17 MB to 21 or 22. So it is not shown that an agent's memory stays flat for hours.
 
 ## The promises
 
@@ -96,11 +98,13 @@ These are from the README and docs/guarantees.md. The numbers are cases that a c
 | 32, with `HOSTS` raised | 60 | 2,983 | 0 | 0.54 s, 2.32 s |
 | 8, with `--solver` | 50 | 333,744 | 0 | 0.46 s, 0.95 s |
 
-All four were recorded at e946922.
+All four were recorded at e946922. They were recorded again with the work on speed merged in, up to c719834 and 48ffaa3, and again broke no promise.
+The two nights then had 40 and 50 faults, dropped nothing, and saved again within 2.67 and 0.98 s.
 
 ## Earlier bugs
 
 Their reproducers were all run against an install of 3a2fc9d. They hold, but for the four that [collector-restarts.md](collector-restarts.md#four-older-reproducers) explains, which stop where it says.
+Those of MPI causes, hangs, coupled models and `delete` held at e946922 too.
 
 ## Not checked
 
