@@ -16,16 +16,22 @@ Outlier outlier_of(const RingEntry& run, NodeId node) {
   return outlier;
 }
 
+// For as long as a ring's entry.
+template <class T>
+std::shared_ptr<T> kept(T value) {
+  return std::allocate_shared<T>(SlotAllocator<T>(), std::move(value));
+}
+
 }  // namespace
 
-void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out) {
+[[gnu::hot]] void encode_sender(const Origin& end, PathSummaryStream& stream, ByteWriter& out) {
   out.id(end.release.from.op);
   encode(end.at, out);
   stream.encode(end.summary, out);
 }
 
-Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream, ByteReader& in,
-                     PathSummary& likely) {
+[[gnu::hot]] Origin decode_sender(const Envelope& envelope, PathSummaryStream& stream,
+                                  ByteReader& in, PathSummary& likely) {
   const auto sender = in.id<OpId>();
   const Nanos transit_ns = envelope.bracket->transit_ns(decode_peer_time(in), envelope.received);
   return {{DelayedBy::message, {envelope.from, sender}},
@@ -88,7 +94,7 @@ Origin Tracer::origin_of(BarrierId barrier, const Trigger& trigger) {
                 descent.elapsed_ns,
                 descent.summary};
   if (!descent.up.all().empty() || !descent.down.all().empty()) {
-    origin.release.stalls = std::make_shared<WaitStalls>(WaitStalls{descent.up, descent.down});
+    origin.release.stalls = kept(WaitStalls{descent.up, descent.down});
     origin.summary.end.at_ns += descent.elapsed_ns;
     add_outliers(descent.down, origin.release.from.op, origin.summary);
     origin.summary.end.at_ns -= descent.elapsed_ns;
@@ -103,9 +109,11 @@ Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTim
 }
 
 // In place, since the outliers are mostly those that the worker has, and sharing them anew is slow.
-void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, LocalTime began,
-                       LocalTime ended) {
+[[gnu::hot]] void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready,
+                                    LocalTime began, LocalTime ended) {
+  prefetch(&kind);
   Origin& end = end_on(worker);
+  prefetch_for(worker, kind, ready);
   Holder& holder = holders_[worker];
   end.release.by = DelayedBy::event;
   try {
@@ -125,20 +133,32 @@ void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready, Loca
   end.at = ended;
 }
 
-Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
+[[gnu::hot]] void Tracer::prefetch_for(std::size_t worker, const Kind& kind,
+                                       const Origin& ready) const {
+  ready.summary.prefetch_outliers();
+  prefetch(&holders_[worker]);
+  ring_.prefetch_next();
+  prefetch(&starts_);
+  prefetch(&typicals_);
+  kind.durations.prefetch_front();
+  kind.waits.prefetch_held();
+  if (ready.release.by == DelayedBy::message) kind.waits.prefetch_carried(ready.far);
+}
+
+[[gnu::hot]] Nanos BranchExcess::news_ns(Nanos excess_ns, const GenerationStarts& starts) {
   if (excess_ns == seen_ns_ && excess_ns == previous_ns_) return 0;
   // A node that hears of no trigger takes each run for a generation.
-  if (starts.empty() || *starts.rbegin() != previous_start_ns_) seen_ns_ = previous_ns_;
+  if (starts.empty() || starts.latest_ns != previous_start_ns_) seen_ns_ = previous_ns_;
   previous_ns_ = excess_ns;
-  previous_start_ns_ = starts.empty() ? 0 : *starts.rbegin();
+  previous_start_ns_ = starts.latest_ns;
   return excess_ns - seen_ns_;
 }
 
 // An op that queued has two branches, whose paths mostly part not far back. So the difference of
 // their excess is what happened on one alone.
-const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
-                                  std::optional<Hog> hog, LocalTime began, LocalTime ended,
-                                  Nanos earlier_ns) {
+[[gnu::hot]] const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holder,
+                                               std::optional<Hog> hog, LocalTime began,
+                                               LocalTime ended, Nanos earlier_ns) {
   Stalls stalls;
   if (ready.release.by == DelayedBy::message) {
     kind.waits.carried(ready.release.from.node, ready.far, ready.elapsed_ns, ready.held_up_ns,
@@ -187,11 +207,11 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
     fill(entry, kind, ready, ready.summary, stalls, hog, began, ended, earlier_ns);
   }
   if (only_reordered) {
-    auto link = std::make_shared<RingEntry>(RingEntry{entry.id});
+    auto link = kept(RingEntry{entry.id});
     fill_by_worker(*link);
     WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
     all.as_holder = holder->as_holder = std::move(link);
-    entry.release.stalls = std::make_shared<WaitStalls>(std::move(all));
+    entry.release.stalls = kept(std::move(all));
   } else if (holder != nullptr) {
     holder->as_holder.reset();
   }
@@ -207,15 +227,17 @@ const RingEntry& Tracer::add_link(Kind& kind, const Origin& ready, Holder* holde
   return entry;
 }
 
-void Tracer::count_work(Kind& kind, LocalTime idle_since, LocalTime began, LocalTime ended) {
+[[gnu::hot]] void Tracer::count_work(Kind& kind, LocalTime idle_since, LocalTime began,
+                                     LocalTime ended) {
   kind.totals.work_ns += std::max<Nanos>(ended - began, 0);
   kind.totals.wait_ns += std::max<Nanos>(began - idle_since, 0);
   last_end_ = std::max(last_end_.value_or(ended), ended);
 }
 
-void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin, const PathSummary& summary,
-                  const Stalls& stalls, const std::optional<Hog>& hog, LocalTime began,
-                  LocalTime ended, Nanos earlier_ns) {
+[[gnu::hot]] void Tracer::fill(RingEntry& entry, Kind& kind, const Origin& origin,
+                               const PathSummary& summary, const Stalls& stalls,
+                               const std::optional<Hog>& hog, LocalTime began, LocalTime ended,
+                               Nanos earlier_ns) {
   entry.kind = &kind;
   entry.duration_ns = ended - began;
   entry.wait_ns = std::max<Nanos>(0, origin.elapsed_ns + (began - origin.at));
@@ -290,7 +312,7 @@ void Tracer::add_wait(const Stalls& stalls, const std::optional<Hog>& hog, RingE
   WaitStalls all = entry.release.stalls ? *entry.release.stalls : WaitStalls{};
   all.rest.add(stalls);
   all.hog = hog;
-  entry.release.stalls = std::make_shared<WaitStalls>(std::move(all));
+  entry.release.stalls = kept(std::move(all));
 }
 
 void Tracer::arrived(OpId op, std::optional<OpId> instead) {

@@ -36,6 +36,7 @@ static_assert(sizeof(lastin_event) == 512 && sizeof(lastin_record) == 640 &&
               sizeof(lastin_winner) == 56);
 
 thread_local std::array<char, 512> latest_error;  // NOLINT(*-non-const-global-variables)
+thread_local Nanos latest_reading_ns = 0;         // NOLINT(*-non-const-global-variables)
 
 lastin_status report(lastin_status status, const char* message) noexcept {
   std::snprintf(latest_error.data(), latest_error.size(), "%s", message);
@@ -85,22 +86,23 @@ void empty(lastin_record* record, lastin_status status) {
 }
 
 // Runs `action` on the node if the node profiles. Unless it succeeds, the outputs are emptied.
-template <class Action, class... Outputs>
+template <Sends kSends = Sends::maybe, class Action, class... Outputs>
 lastin_status defining(lastin_node* node, const Action& action, Outputs*... outputs) {
   const bool on = node != nullptr && node->host.config().profile;
-  const lastin_status status = on ? guarded([&] { node->host.with_node(action); }) : LASTIN_OK;
+  const lastin_status status =
+      on ? guarded([&] { node->host.with_node(kSends, action); }) : LASTIN_OK;
   if (!on || status != LASTIN_OK) (empty(outputs, status), ...);
   return status;
 }
 
 // The same, for calls that need the run to have started.
-template <class Action, class... Outputs>
+template <Sends kSends = Sends::maybe, class Action, class... Outputs>
 lastin_status running(lastin_node* node, const Action& action, Outputs*... outputs) {
   const auto once_started = [&](ForeignNode& foreign) {
     if (!foreign.started()) throw std::logic_error("the run has not started: call lastin_start");
     action(foreign);
   };
-  return defining(node, once_started, outputs...);
+  return defining<kSends>(node, once_started, outputs...);
 }
 
 lastin_node* node_of(const lastin_barrier* barrier) {
@@ -152,7 +154,7 @@ lastin_status lastin_close(lastin_node* node, const char* failure) {
   return owned ? guarded([&] { owned->host.finish(failure); }) : LASTIN_OK;
 }
 
-int64_t lastin_now_ns() { return MachineClock::read_ns(CLOCK_MONOTONIC_RAW); }
+int64_t lastin_now_ns() { return latest_reading_ns = MachineClock::read_ns(CLOCK_MONOTONIC_RAW); }
 
 void lastin_merge(lastin_event* into, const lastin_event* other) {
   if (into != nullptr && other != nullptr && time_of(*other) > time_of(*into)) *into = *other;
@@ -170,7 +172,7 @@ lastin_status lastin_define_op(lastin_node* node, const char* name, const char* 
 }
 
 lastin_status lastin_begin_op(lastin_node* node, lastin_op* op, uint32_t worker) {
-  return running(node, [&](ForeignNode& foreign) {
+  return running<Sends::never>(node, [&](ForeignNode& foreign) {
     foreign.begin_op(*reinterpret_cast<Kind*>(required(op, "op")), worker);
   });
 }
@@ -180,12 +182,13 @@ lastin_status lastin_report_op(lastin_node* node, lastin_op* op, const lastin_ev
                                lastin_event* done) {
   const auto report_op = [&](ForeignNode& foreign) {
     Kind& kind = *reinterpret_cast<Kind*>(required(op, "op"));
+    foreign.note_reading({latest_reading_ns});
     const LocalTime began = foreign.checked_time(began_ns, "began_ns");
     const LocalTime ended = foreign.checked_time(ended_ns, "ended_ns");
     const Origin ready = node->events.unpack(after, *foreign.started());
     node->events.pack(foreign.report_op(kind, ready, worker, began, ended), done);
   };
-  return running(node, report_op, done);
+  return running<Sends::never>(node, report_op, done);
 }
 
 lastin_status lastin_send(lastin_node* node, const lastin_event* after, lastin_record* record) {
