@@ -37,3 +37,11 @@ The last row is the intended change: the whole delay is still on its node, and t
 But the witness does not say which node lost it. It also had no patch in `sabotage/`, and it failed a right record, as above.
 With the longer look back, 271 of 783 such moved delays pass, where the old check passed 687. `delay-is-a-neighbours-relay.patch` fails
 141 of 143 cases.
+
+## A second check of the changes to MPI's tests, by reading only
+
+| Change | Verdict |
+| --- | --- |
+| The witness of lost cores times each whole op (05b7add, a fault test) | As strict. The limits are the same, and it adds only time that the rank's own clock saw outside MPI. The program reads the clock once more in a step. |
+| A cause older than the rings (17ea508) | As strict, and the delay must now be an op's. A larger cause needs its rank's time off the core. Rank 1's includes its own sleep, but any cause on rank 1 passed before. It has no patch in `sabotage/`. |
+| The search for a job's ranks (e43649f), and the sampler's timer (9a2dca2) | No check was changed. |
