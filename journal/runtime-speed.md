@@ -210,7 +210,22 @@ makes dozens. Whole runs differed by 5% and more on a bad machine, so the varian
 | That, with no prefetching as an op is recorded | 151 | No |
 
 Only the first change and the sum are clear of the noise. Profiling off took 2 +- 2 us more, and an empty op costs what it did.
-So a sixth of the cost is gone, where 2% needs two thirds. I know of no further small change that would show.
+So on that graph a sixth of the cost is gone, and its slowdown fell from 5.6% to 4.4%, each +- 0.25, where 2% needs two thirds.
+I know of no further small change that would show.
+
+Five graphs drawn after the tuning, 3a2fc9d against 66f802f: `lastin replay --transport udp` with 1,000 processes of one worker, at a nominal 40 steps a second (31 to 36 ms a step),
+on an idle 32-core AMD EPYC VM. Four rounds of 3 s, in random order, all saved. Percent over 3a2fc9d's `--profile off`, with one standard error. CPU time is of all processes, start-up included.
+
+| Graph | Before | After | Profiling off, after | CPU added, us a node and step: before, after |
+| --- | --- | --- | --- | --- |
+| 5884 | 5.1 +- 0.3 | 3.8 +- 0.6 | 0.1 +- 0.2 | 130, 101 |
+| 5237 | 3.4 +- 0.3 | 3.4 +- 0.5 | 0.5 +- 0.7 | 97, 91 |
+| 3995 | 3.9 +- 0.3 | 3.6 +- 0.7 | 0.0 +- 0.3 | 84, 78 |
+| 4200 | 5.6 +- 1.3 | 5.0 +- 1.2 | -0.2 +- 0.6 | 151, 131 |
+| 3886 | 5.2 +- 0.7 | 5.3 +- 0.5 | 1.1 +- 0.4 | 133, 126 |
+| Mean | 4.6 | 4.2 | 0.3 | 119, 105 |
+
+The worst single rounds were 9.1 before and 8.5 after. So on new graphs about a tenth of the added CPU time is gone, and the gain in step time is within the noise.
 
 ### The C API's lock
 
