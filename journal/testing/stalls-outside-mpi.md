@@ -16,7 +16,8 @@ does not imitate a stall that counts as CPU time.
 | The demo | The spinner | Under ThreadSanitizer another step took 1.1 s, and the injected delay is 250 ms. | `ocean` logs its steps. Another may be explained if it can have lost half as much. The first and last steps have loose bounds. |
 | `unsure_within_two_seconds` in `endings` | A whole run, at a load of over 70 | One `runs` took 2.9 s, amid reads of 1.5 to 1.7 s. It printed no run, so it polled only once. Probably it got no core, but nothing shows that. | None. |
 
-`mpi_ranks` had as few as one `status` to judge, and none would fail it. A paused rank is now held until one has answered.
+`mpi_ranks` had as few as one `status` to judge, and none would fail it. `splits` then did fail so, under the spinner.
+Each schedule that must exercise that check now holds a fault until one has answered.
 
 ## A second check of two replaced tests
 
@@ -36,3 +37,11 @@ The last row is the intended change: the whole delay is still on its node, and t
 But the witness does not say which node lost it. It also had no patch in `sabotage/`, and it failed a right record, as above.
 With the longer look back, 271 of 783 such moved delays pass, where the old check passed 687. `delay-is-a-neighbours-relay.patch` fails
 141 of 143 cases.
+
+## A second check of the changes to MPI's tests, by reading only
+
+| Change | Verdict |
+| --- | --- |
+| The witness of lost cores times each whole op (05b7add, a fault test) | As strict. The limits are the same, and it adds only time that the rank's own clock saw outside MPI. The program reads the clock once more in a step. |
+| A cause older than the rings (17ea508) | As strict, and the delay must now be an op's. A larger cause needs its rank's time off the core. Rank 1's includes its own sleep, but any cause on rank 1 passed before. It has no patch in `sabotage/`. |
+| The search for a job's ranks (e43649f), and the sampler's timer (9a2dca2) | No check was changed. |
