@@ -63,6 +63,14 @@ class ShipperTest : public testing::Test {
     return shipper;
   }
 
+  void restart_third_collector_after(std::string_view command) {
+    const std::filesystem::path program = address_.dir / "start";
+    std::ofstream(program) << "#!/bin/sh\ncase $* in *collector-2*) " << command << ";; esac\n"
+                           << "exec '" LASTIN_PROGRAM "' \"$@\"\n";
+    permissions(program, std::filesystem::perms::owner_all);
+    recording_.emplace(address_, program);
+  }
+
   static void append(Shipper& shipper, std::uint64_t from, std::uint64_t end) {
     for (; from < end; ++from) shipper.append(kStep, Record{Generation{from}});
   }
@@ -82,14 +90,18 @@ TEST_F(ShipperTest, ABarrierThatItsRecorderNeverClosedIsIncomplete) {
 }
 
 TEST_F(ShipperTest, AShortRunHasThreeCopiesThoughOneOfItsCollectorsIsSlowToStart) {
-  const std::filesystem::path program = address_.dir / "slow-start";
-  std::ofstream(program) << "#!/bin/sh\ncase $* in *collector-2*) sleep 0.2;; esac\n"
-                         << "exec '" LASTIN_PROGRAM "' \"$@\"\n";
-  permissions(program, std::filesystem::perms::owner_all);
-  recording_.emplace(address_, program);
+  restart_third_collector_after("sleep 0.2");
   append(*start_run(), 0, 10);
   recording_.reset();
   EXPECT_EQ(run_row()["copies"], 3);
+}
+
+TEST_F(ShipperTest, ARunDoesNotWaitForACollectorThatCouldNotStart) {
+  restart_third_collector_after("exit 1");
+  // Waiting for it would take two seconds each time.
+  const auto limit = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+  for (int run = 0; run < 10; ++run) start_run();
+  EXPECT_LT(std::chrono::steady_clock::now(), limit);
 }
 
 TEST_F(ShipperTest, OnlyTheApplicationsFailureMakesARunFailed) {

@@ -119,6 +119,12 @@ bool LocalCollectors::any_dead() const {
   return std::ranges::any_of(children_, [](const Child& child) { return !child.pid; });
 }
 
+bool LocalCollectors::is_alive(Slot slot) const {
+  const std::optional<pid_t>& pid = children_[raw(slot)].pid;
+  siginfo_t end{};
+  return pid && waitid(P_PID, *pid, &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_pid == 0;
+}
+
 void LocalCollectors::join(const StoreFolder& folder) {
   for (const Slot slot : all_slots(kReplicas)) {
     refuse_if_anothers(folder, folder.collector(slot) / kDataFile, W_OK);

@@ -31,6 +31,8 @@ class LocalCollectors {
   // Call it after SIGCHLD, and often while any_dead(). One that keeps dying starts once a second.
   void restart_dead();
   [[nodiscard]] bool any_dead() const;
+  // Asks the kernel, so it needs no call of restart_dead().
+  [[nodiscard]] bool is_alive(Slot slot) const;
 
  private:
   struct Child {

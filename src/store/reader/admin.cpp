@@ -178,7 +178,7 @@ Write with_true_places(Channel& channel, Write spool, Nanos limit_ns) {
 }  // namespace
 
 std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write,
-                    Await await) {
+                    const std::function<bool(Slot)>& awaited) {
   write.runs = {run};
   Poll poll(channel, with_true_places(channel, std::move(write), limit_ns),
             all_slots(channel.slots()));
@@ -187,10 +187,10 @@ std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write
   };
   const bool done =
       poll.within(limit_ns, [&] { return std::ranges::count_if(poll.voters(), has_it) >= 2; });
-  if (await == Await::all) {
-    const auto answered = [](const Poll::Voter& voter) { return voter.reply.has_value(); };
+  if (awaited) {
+    const auto owes = [&](const Poll::Voter& voter) { return !voter.reply && awaited(voter.slot); };
     poll.within(limit_ns - poll.waited_ns(),
-                [&] { return std::ranges::all_of(poll.voters(), answered); });
+                [&] { return std::ranges::none_of(poll.voters(), owes); });
   }
   return done ? "" : poll.doubt(fmt::format("the change to run {}", run.info.name));
 }

@@ -1,6 +1,8 @@
 // Changes to the catalogue, and delivery of what a run left undelivered.
 #pragma once
 
+#include <functional>
+
 #include "store/log/channel.h"
 #include "store/log/job_folder.h"
 #include "store/writer/outbox.h"
@@ -9,11 +11,10 @@ namespace lastin {
 
 // Gives the facts to the collectors, which pass them on. Returns an empty string once two have
 // them, or else, at the limit, what is wrong.
-// What `write` holds goes with them. With Await::all, the others too have until the limit to
-// answer.
-enum class Await : std::uint8_t { two, all };
+// What `write` holds goes with them. The others too have until the limit to answer, as long as
+// they are `awaited`.
 std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write write = {},
-                    Await await = Await::two);
+                    const std::function<bool(Slot)>& awaited = {});
 
 // Removes the run's records for good. Unless it has a note, that takes
 // a second in which neither a writer nor its launcher is heard. Throws BadInput if one is, or

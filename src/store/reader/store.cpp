@@ -163,8 +163,9 @@ void Recording::begin(const RunInfo& run) {
   state_->presence.emplace(state_->collectors, state_->key);
   state_->heartbeat = {run.id, kLauncher};
   // A folder's collectors end with the run, so one that is slow to start would miss a short run.
+  const auto awaited = [&](Slot slot) { return state_->local && state_->local->is_alive(slot); };
   publish(*state_->presence, {run}, state_->local ? kLocalStartLimit : kStartLimit,
-          {.heartbeat = state_->heartbeat}, state_->local ? Await::all : Await::two);
+          {.heartbeat = state_->heartbeat}, awaited);
 }
 
 void Recording::outlived_nodes() {
