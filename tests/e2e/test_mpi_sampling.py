@@ -41,6 +41,11 @@ def test_a_first_sleep_after_long_work_is_not_cut_short_by_a_stop(run):
     assert run("stopped_after_work.c") == "0"
 
 
+def test_polls_in_steps_that_are_on_time_touch_no_timer(run):
+    """Of 20,000. A stall makes only one step late."""
+    assert int(run("timely_polls.c", flags=["-rdynamic"])) < 500
+
+
 def test_a_program_that_starts_all_its_perf_events_is_not_sampled_without_end(run):
     """The watchdog wakes for each sample, and 200 ms have room for 1,300."""
     assert int(run("own_counters.c")) < 400

@@ -58,6 +58,7 @@ struct Sleeper {
   pid_t thread = 0;
   std::atomic<bool> in_call = false;
   std::optional<int> paused_timer;
+  std::optional<int> spent_timer;  // It stays in the table until the watchdog next looks.
   std::atomic<bool> resuming = false;
 };
 
@@ -173,11 +174,11 @@ std::atomic<std::uint16_t>& sleepers_like(pid_t thread) {
   return signaller.sleepers[thread % kSleeperCounts];
 }
 
-// Calls `use(id, stage)` if the calling thread has a timer, and keeps errno.
+// Calls `use(id, stage)` if the calling thread has a timer that may yet fire, and keeps errno.
 void with_own_timer(auto use) {
   for (const Timer& timer : timers()) {
     const int id = timer.id;
-    if (timer.thread != sleeper.thread) continue;
+    if (timer.thread != sleeper.thread || id == sleeper.spent_timer) continue;
     const Stage stage = timer.stage;
     if (timer.id != id) continue;  // The place has been reused.
     const int saved = errno;
@@ -312,9 +313,10 @@ bool before_sleeping_call() {
   sleeper.paused_timer.reset();
   with_own_timer([](int id, Stage stage) {
     if (stage == Stage::set) {
-      if (set_timer(id, kNever)) sleeper.paused_timer = id;
+      (set_timer(id, kNever) ? sleeper.paused_timer : sleeper.spent_timer) = id;
     } else if (stage != Stage::made) {
       syscall(SYS_timer_delete, id);
+      sleeper.spent_timer = id;
     }
   });
   // A look that came just now has found our own work, and not the call.
