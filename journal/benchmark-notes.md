@@ -100,7 +100,7 @@ The manual marks these as older. The commit is the first release that printed th
 | First printed at | Sections of docs/benchmarks.md |
 | --- | --- |
 | `e055d2c` (0.1.0) | Stopped ranks, from before MPI had agents; barrier speed over UDP; start-up, memory and disk; reading; `bench.viewer`; who was last over UDP; `op_cost`; the slowdown with a core for each node, and the first two rows over machines; `sim_sweep`, `bench.night` and `sim_scale` |
-| `1593be0` | MPI's slowdown and bytes; injected delays; states and stacks; the runtime's slowdown and `c_api_cost`; causes; where the time went; lost datagrams; slow clients and reports; collectors; 4,096 processes; 256 MPI ranks; the last row over machines; `sim_mpi_scale` |
+| `1593be0` | MPI's slowdown and bytes; injected delays; states and stacks; the table of the runtime's slowdown, and the C API's sends and triggers; causes; where the time went; lost datagrams; slow clients and reports; collectors; 4,096 processes; 256 MPI ranks; the last row over machines; `sim_mpi_scale` |
 | `4885796` (0.2.0) | The slowdown with each rank as a host, measured at `30e440d`; who was last on one clock |
 
 [cost-of-the-fixes.md](cost-of-the-fixes.md) has what was added between the last two. [benchmark-tables.md](benchmark-tables.md) keeps the full tables that the manual now sums up.
