@@ -7,7 +7,7 @@ A model that had written none of the code did this, on four to eight cores of a 
 - **Memory is not flat everywhere.** A job's collector and `lastin serve` grew all through the soak. [See below](#memory).
 - **A paused agent holds records** for as long as it is paused, so the slowest 1% from trigger to saved took 3 s or more.
 - **The soak ended with status 1.** Its last fault paused a collector over the job's end, so `verify` found that copy `behind`. Two copies were whole, as promised, and `verify --repair` made three in 11 s.
-  The soak asked for more than is promised. It now repairs if, and only if, the job ended in a fault or within a second of one.
+  The soak asked for more than is promised. It now repairs only if the job ended in a collector's fault or within a second of one, and one copy is `behind`.
 
 ## The soak
 

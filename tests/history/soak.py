@@ -92,10 +92,10 @@ def watch_memory(log):
 
 def strike(log, spared, kinds):
     """A restart would hide a leak, so nothing is killed on the host `spared`. That keeps only its
-    collector alive: when any agent is killed, all start anew."""
+    collector alive: when any agent is killed, all start anew. Returns the victim's role."""
     victims = [part for part in parts() if part[0] in ("lastin-agent", "collector")]
     if not victims:
-        return
+        return None
     role, host, process = DICE.choice(victims)
     kind = "pause" if host == spared else DICE.choice(kinds)
     began = now()
@@ -108,6 +108,14 @@ def strike(log, spared, kinds):
             thaw()
         log.add("outage", kind=f"{kind} {role}", host=host, of=len(victims), began=began,
                 ended=now())
+    return role
+
+
+def only_one_is_behind(log, store):
+    flaws = {(flaw["collector"], flaw["kind"])
+             for row in rows(log.command("aside", ["verify", *store, "--json"]))
+             for flaw in row["flaws"]}
+    return [kind for _, kind in flaws] == ["behind"]
 
 
 def record(log, options, store):
@@ -123,15 +131,16 @@ def record(log, options, store):
     readers = LongReaders(log, store, [(RUN, "world")])
     threading.Thread(target=watch_memory, args=[log], daemon=True).start()
     spared = os.readlink(f"/proc/{site.holders[1].pid}/ns/net")
-    began, ended_in_fault = time.monotonic(), False
+    began, one_was_away = time.monotonic(), False
     while job.join(FAULT_GAP_S - (time.monotonic() - began) % FAULT_GAP_S) or job.is_alive():
-        strike(log, spared, ["kill", "kill"] * options.kills + ["pause"])
+        role = strike(log, spared, ["kill", "kill"] * options.kills + ["pause"])
         job.join(CATCHING_UP_S)
-        ended_in_fault = not job.is_alive()
+        one_was_away = role == "collector" and not job.is_alive()
     time.sleep(1)
     readers.stop()
-    # A job does not wait for its third collector.
-    log.command("verify", ["verify", *["--repair"] * ended_in_fault, *store, "--json"])
+    # A job does not wait for its third collector. A repair would hide any other flaw too.
+    repair = one_was_away and only_one_is_behind(log, store)
+    log.command("verify", ["verify", *["--repair"] * repair, *store, "--json"])
     log.command("counted", ["runs", *store, "--json"])
     return list(readers.followed.values())
 
