@@ -147,18 +147,23 @@ Nanos RepeatedPauses::charged_ns(const TimedDelay& delay) const {
   return std::max<Nanos>(std::min(sum_ns, delay.excess_ns), 0);
 }
 
-Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay, bool on_others) const {
+Nanos RepeatedPauses::charged_to_op_ns(const TimedDelay& delay, TakenOut* on_others) const {
   Nanos as_hog_ns = 0;
   Nanos elsewhere_ns = 0;
   for (auto earlier = ops_.rbegin(); earlier != ops_.rend() && earlier->to_ns > delay.from_ns;
        ++earlier) {
     const bool here = earlier->node == delay.node;
-    const bool same = here ? earlier->hog || (delay.hog && on_others) : on_others;
+    const bool same = (here && earlier->hog) || (on_others != nullptr && (!here || delay.hog));
     if (!same || earlier->op != delay.op) continue;
-    const Nanos shared_ns = std::max<Nanos>(
+    Nanos shared_ns = std::max<Nanos>(
         std::min(std::min(earlier->to_ns, delay.to_ns) - std::max(earlier->from_ns, delay.from_ns),
                  earlier->excess_ns),
         0);
+    if (!here && shared_ns > 0) {
+      Nanos& taken_ns = (*on_others)[&*earlier];
+      shared_ns = std::min(shared_ns, earlier->excess_ns - taken_ns);
+      taken_ns += shared_ns;
+    }
     if (earlier->hog) {
       as_hog_ns += shared_ns;
     } else {
@@ -173,6 +178,7 @@ void RepeatedPauses::remove_from(Record& record, const CommonExcess& common) {
   std::vector<CauseSum> kept;
   std::vector<TimedDelay> fresh;
   std::vector<TimedDelay> ops;
+  TakenOut taken_out;
   record.each_cause([&](Cause cause) {
     const bool op = cause.kind == CauseKind::op;
     if (!op && !cause.charged_to_node()) return kept.push_back({cause});
@@ -183,8 +189,9 @@ void RepeatedPauses::remove_from(Record& record, const CommonExcess& common) {
     for (const TimedDelay& delay : delays) {
       if (cause.charged_to_node()) repeated_ns += charged_ns(delay);
       if (!op) continue;
-      op_ns += charged_to_op_ns(delay, true);
-      taken_off_ns += charged_to_op_ns(delay, delay.alike);
+      const Nanos anywhere_ns = charged_to_op_ns(delay, &taken_out);
+      op_ns += anywhere_ns;
+      taken_off_ns += delay.alike ? anywhere_ns : charged_to_op_ns(delay, nullptr);
     }
     if (std::max(repeated_ns, op_ns) > cause.excess_ns() - cause.excess_ns() / 10) return;
     // An op that ran much longer than a pause was slow by itself.

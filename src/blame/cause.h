@@ -73,11 +73,14 @@ class RepeatedPauses {
  public:
   // For each saved record in turn.
   void remove_from(Record& record, const CommonExcess& common = {});
-  // How much of an op's run the earlier records have charged as a hog. With `on_others`, also
-  // on other nodes, and for a hog as a whole run.
-  [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, bool on_others) const;
 
  private:
+  // How much of each earlier run on another node has been taken out of one record.
+  using TakenOut = std::map<const TimedDelay*, Nanos>;
+
+  // How much of an op's run the earlier records have charged as a hog. With `on_others`, also
+  // on other nodes, as far as that is not yet taken out, and for a hog as a whole run.
+  [[nodiscard]] Nanos charged_to_op_ns(const TimedDelay& delay, TakenOut* on_others) const;
   [[nodiscard]] Nanos charged_ns(const TimedDelay& delay) const;
 
   // The latest. An op can keep its worker for many generations.

@@ -1,5 +1,6 @@
 #include "blame/cause.h"
 
+#include "blame/cause_parts.h"
 #include "support/property.h"
 
 namespace lastin {
@@ -55,6 +56,30 @@ TEST(RepeatedPauses, OnlyWhatIsNewIsLeftOfASum) {
       charged_ms({{250, {{stalled_link("work", 10, 240, 240)}}},
                   {50, {{stalled_link("work", 10, 40, 40), stalled_link("", 10, 240, 240)}}}}),
       (Charges{{240}, {40}}));
+}
+
+TEST(RepeatedPauses, TwoPartsOfARunLoseNoMoreThanAnotherNodeWasCharged) {
+  const auto ending_in_work = [](std::uint32_t node, Nanos duration_ms, Nanos triggered_ms) {
+    Link link = op_link(node, duration_ms * kMilli, kMilli, true);
+    link.op = Label("work");
+    Record record{.triggered_ns = triggered_ms * kMilli, .chains = {{{link}}}};
+    choose(record, 0, {});
+    return record;
+  };
+  RepeatedPauses pauses;
+  Record earlier = ending_in_work(0, 5, 8);
+  pauses.remove_from(earlier);
+  ASSERT_EQ(earlier.cause->excess_ns(), 4 * kMilli);
+
+  Record later = ending_in_work(1, 11, 11);
+  CommonExcess common;
+  const std::vector<Cause> parts =
+      divide_cause(*later.cause, std::array{JudgedRun{0, 5 * kMilli}}, later, common);
+  replace_causes(later, std::array{CauseSum{parts.at(0)}, CauseSum{parts.at(1)}});
+  pauses.remove_from(later, common);
+  Nanos left_ns = 0;
+  later.each_cause([&](const Cause& one) { left_ns += one.excess_ns(); });
+  EXPECT_EQ(left_ns, 6 * kMilli);
 }
 
 TEST(RepeatedPauses, ARepeatIsFoundBehindAnotherCauseAndGenerationsLater) {
