@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
+#include <memory>
 
 #include "query/escape.h"
 #include "query/step_source.h"
@@ -20,6 +22,8 @@ struct LinkCost {
   Blame blame;                        // Its `steps` counts generations.
   std::array<Nanos, 2> charged_ns{};  // To each of the hosts.
   Nanos total_ns = 0;
+  // `blame` in each stretch, with the steps' own numbers. Finding those takes three searches.
+  std::vector<std::function<Blame()>> numbered_parts;
 };
 using LinkCosts = std::map<HostPair, LinkCost>;
 
@@ -69,6 +73,21 @@ void sum_links(const Source& source, Span span, int level, LinkCosts& costs) {
   sweep.run(source, span);
 }
 
+Blame in_steps(Blame blame, const Source& generations, const Source& steps, Span span) {
+  for (Generation* one : {&blame.worst_at, &blame.first, &blame.last}) {
+    const Nanos end_ns = period_of(generations, {*one, *one + 1}).to_ns;
+    const std::optional<Record> step = first_saved_after(steps, span, end_ns - 1);
+    *one = step ? step->generation : span.last();
+  }
+  return blame;
+}
+
+LinkCost numbered(LinkCost cost) {
+  cost.blame = {};
+  for (const auto& part : cost.numbered_parts) cost.blame.merge(part());
+  return cost;
+}
+
 // A step's causes leave out what is in every step, so its generations' are summed.
 LinkCosts links_of(const Source& source, Range range, Span span) {
   LinkCosts all;
@@ -77,15 +96,12 @@ LinkCosts links_of(const Source& source, Range range, Span span) {
     const Span generations = resolve(stretch.source, stretch.range).settled;
     LinkCosts costs;
     sum_links(stretch.source, generations, kTopLevel, costs);
-    const auto step_of = [&](Generation generation) {
-      const Nanos end_ns = period_of(stretch.source, {generation, generation + 1}).to_ns;
-      const std::optional<Record> step = first_saved_after(source, span, end_ns - 1);
-      return step ? step->generation : span.last();
-    };
-    for (auto& [hosts, cost] : costs) {
-      for (Generation* one : {&cost.blame.worst_at, &cost.blame.first, &cost.blame.last})
-        *one = source.log.holds_steps() ? step_of(*one) : *one;
+    const auto kept = std::make_shared<const Stretch>(stretch);
+    for (const auto& [hosts, cost] : costs) {
       LinkCost& sum = all[hosts];
+      sum.numbered_parts.emplace_back([&source, span, kept, blame = cost.blame] {
+        return source.log.holds_steps() ? in_steps(blame, kept->source, source, span) : blame;
+      });
       sum.blame.merge(cost.blame);
       std::ranges::transform(sum.charged_ns, cost.charged_ns, sum.charged_ns.begin(), add_times);
     }
@@ -194,10 +210,14 @@ Json host_json(const Json& link, const RunInfo& run) {
   return row;
 }
 
-}  // namespace
+struct WorstLinks {
+  std::vector<std::pair<HostPair, LinkCost>> rows;
+  std::string shared_host;
+  std::string doubt;
+};
 
-Ranking top_links(std::span<const Source> sources, const TopOptions& options) {
-  Ranking result;
+WorstLinks worst_links(std::span<const Source> sources, const TopOptions& options) {
+  WorstLinks result;
   LinkCosts costs;
   const std::vector<Window> windows = resolve_all(sources, options.range);
   for (const Source& source : sources) {
@@ -210,27 +230,52 @@ Ranking top_links(std::span<const Source> sources, const TopOptions& options) {
     }
   }
   result.shared_host = shared_host(costs);
-  std::vector<std::pair<HostPair, LinkCost>> rows(costs.begin(), costs.end());
-  std::ranges::stable_sort(rows, std::greater(),
+  result.rows.assign(costs.begin(), costs.end());
+  std::ranges::stable_sort(result.rows, std::greater(),
                            [](const auto& row) { return row.second.blame.excess_ns; });
-  rows.resize(std::min(rows.size(), options.limit));
-  for (const auto& [hosts, cost] : rows)
-    result.items.push_back(link_json(hosts, cost, result.shared_host));
+  result.rows.resize(std::min(result.rows.size(), options.limit));
+  return result;
+}
+
+// That row of merged_by_host(`items`) again, with the steps' own numbers.
+Json numbered_link(const Json& merged, const WorstLinks& links, const std::vector<Json>& items) {
+  const char* const key = merged["host"].is_null() ? "hosts" : "host";
+  std::vector<Json> parts;
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    const auto& [hosts, cost] = links.rows[i];
+    if (items[i][key] == merged[key])
+      parts.push_back(link_json(hosts, numbered(cost), links.shared_host));
+  }
+  return merged_by_host(parts).front();
+}
+
+}  // namespace
+
+Ranking top_links(std::span<const Source> sources, const TopOptions& options) {
+  const WorstLinks links = worst_links(sources, options);
+  Ranking result;
+  result.doubt = links.doubt;
+  result.shared_host = links.shared_host;
+  for (const auto& [hosts, cost] : links.rows)
+    result.items.push_back(link_json(hosts, numbered(cost), links.shared_host));
   return result;
 }
 
 void add_links(std::span<const Source> sources, const TopOptions& options, Ranking& ranking) {
   std::vector<Json>& rows = ranking.items;
   const bool by_host = options.by == By::host;
-  const Ranking links = top_links(sources, {.range = options.range, .limit = kMaxTopRows});
-  for (const Json& link : merged_by_host(links.items)) {
-    const Source& source = *std::ranges::find(sources, text_of(link["barrier"]), &Source::barrier);
+  const WorstLinks links = worst_links(sources, {.range = options.range, .limit = kMaxTopRows});
+  std::vector<Json> items;
+  items.reserve(links.rows.size());
+  for (const auto& [hosts, cost] : links.rows)
+    items.push_back(link_json(hosts, cost, links.shared_host));
+  for (const Json& link : merged_by_host(items)) {
     auto row = std::ranges::find_if(rows, [&](const Json& one) {
       return !link["host"].is_null() && one["host"] == link["host"] &&
              (by_host || one["node"] == link["worst"]["node"]);
     });
     if (row == rows.end() && !by_host) continue;
-    if (row == rows.end()) row = rows.insert(row, host_json(link, *source.run));
+    if (row == rows.end()) row = rows.insert(row, host_json(link, *sources[0].run));
     const Nanos lost_ns = link["lost_ns"];
     const Nanos uncharged_ns = link["uncharged_ns"];
     if (by_host && uncharged_ns > 0) {
@@ -241,12 +286,20 @@ void add_links(std::span<const Source> sources, const TopOptions& options, Ranki
       ranking.uncharged_ns = std::max<Nanos>(ranking.uncharged_ns - uncharged_ns, 0);
     }
     if (lost_ns - (by_host ? 0 : uncharged_ns) >= (*row)["lost_ns"].get<Nanos>() / 2)
-      describe_as_link(*row, link, resolve(source, options.range).settled.size());
+      (*row)["link"] = link;  // Until it is known which rows are shown.
   }
-  if (!by_host) return;
-  std::ranges::stable_sort(rows, std::greater(),
-                           [](const Json& row) { return row["lost_ns"].get<Nanos>(); });
-  rows.resize(std::min(rows.size(), options.limit));
+  if (by_host) {
+    std::ranges::stable_sort(rows, std::greater(),
+                             [](const Json& row) { return row["lost_ns"].get<Nanos>(); });
+    rows.resize(std::min(rows.size(), options.limit));
+  }
+  for (Json& row : rows) {
+    if (!row.contains("link")) continue;
+    const Json link = numbered_link(row["link"], links, items);
+    row.erase("link");
+    const Source& source = *std::ranges::find(sources, text_of(link["barrier"]), &Source::barrier);
+    describe_as_link(row, link, resolve(source, options.range).settled.size());
+  }
 }
 
 std::string top_links_text(const Ranking& ranking) {
