@@ -107,3 +107,48 @@ The manual marks these as older. The commit is the first release that printed th
 
 `sim_mpi_sweep` was run again for 0.3.0. It saves 50 fewer of 1.7 million generations, but drops 58,600 where it dropped 616. The likely reason is that those after
 a lost agent now read `dropped` and not `pending`. That was not traced.
+
+## 0.3.0 against 0.2.0
+
+`4885796` (0.2.0) and `e4b8668` ran in turn, three times each, on an idle virtual machine with 32 AMD EPYC cores. Each benchmark had a fresh machine. All runs are given, in order.
+
+### The model with halos
+
+24 ranks at 420 sums a second, for 1,200 sums. Each figure is the slowdown in percent, as the mean and range of a run's three pairs.
+
+| Hosts | `4885796` | `e4b8668` | Means |
+| --- | --- | --- | --- |
+| 1 | 5.6 (3.6 to 8.9), 4.0 (2.9 to 5.5), 5.2 (3.5 to 6.2) | 8.8 (8.3 to 9.1), 10.3 (8.1 to 11.6), 7.0 (6.4 to 7.5) | 4.9, 8.7 |
+| 12 | 17.5 (16.7 to 18.7), 14.0 (12.1 to 15.7), 18.6 (15.8 to 24.3) | 15.0 (11.5 to 21.7), 13.0 (8.9 to 16.4), 14.8 (13.4 to 17.1) | 16.7, 14.3 |
+
+**On one host, every run of the new version cost more than any of 0.2.0.** The cause was not traced. On twelve, the runs overlap.
+On another machine, `5a0cb61` had read 6.1, 6.7 and 9.7 on one host, and 6.8 (5.3 to 8.1) by `bench.mpi.slowdown --pairs 4`.
+
+### Long runs
+
+0.2.0 has no `bench.long_runs`. The manual has the first run of `e4b8668`. A limit on the whole benchmark's time ended the second in the night's `top --by rank`, and left no third.
+Medians in seconds, of the first run and the second:
+
+| Command | A billion generations | The night |
+| --- | --- | --- |
+| `why step N`, with no index | 0.20, 0.23 | 0.03, 0.03 |
+| The first `top` | 7.66, 7.54 | 0.78, 0.77 |
+| The same for twelve readers at once | 8.56, 8.24 | 1.04 |
+| `top --by step` | 0.16, 0.15 | 0.14, 0.13 |
+| `top --by rank` | 0.57, 0.56 | 26.38 |
+| `top --by op` | 0.22, 0.23 | 1.40 |
+| `profile` | 0.12, 0.13 | 1.06 |
+
+**`top --by rank` has become slower.** [Earlier](benchmark-tables.md#the-steps-of-a-long-mpi-run), on three busy cores, it took 0.33 s and 1.9 s, as `--by op` did. The cause was not traced.
+
+### The runtime on 1,000 processes
+
+`bench.overhead --case 1000,sleep,40 --graphs 7411 6263 --rounds 2 --seconds 3 --transport udp`, on graphs not used before. Every generation was saved.
+Each figure is a run's slowdown in percent, with its control in brackets.
+
+| Graph | `4885796` | `e4b8668` | Means |
+| --- | --- | --- | --- |
+| 7411 | 4.15 (0.79), 3.69 (-0.09), 3.60 (-0.32) | 2.94 (-0.09), 2.23 (-0.01), 3.33 (0.37) | 3.8, 2.8 |
+| 6263 | 5.10 (1.57), 5.22 (0.44), 4.40 (-0.34) | 3.79 (0.00), 4.16 (0.37), 4.10 (0.24) | 4.9, 4.0 |
+
+That is about a point less on both, and still over 2%.
