@@ -152,3 +152,6 @@ Each figure is a run's slowdown in percent, with its control in brackets.
 | 6263 | 5.10 (1.57), 5.22 (0.44), 4.40 (-0.34) | 3.79 (0.00), 4.16 (0.37), 4.10 (0.24) | 4.9, 4.0 |
 
 That is about a point less on both, and still over 2%.
+
+corrin ran in the same way against the older `cdbbfc1`, whose benchmark draws no graphs. That read 2.14 (0.57), 1.82 (-0.85) and 2.70 (-0.01), and `e4b8668` 2.11 (0.19), 2.17 (0.11) and 1.82 (-0.17).
+The means, 2.2 and 2.0, differ by less than the runs do. The step with profiling off was 31.2 and 30.4 ms.
