@@ -40,6 +40,7 @@ class Agent final : public Core, Walker::Listener {
   void take_turn(LocalTime unseen_since);
   // The rank's process has ended. Tell of them in the order in which they did.
   void on_gone(NodeId rank);
+  [[nodiscard]] bool cruising() const { return has_read_ && !ended_ && recording() && !failure(); }
   [[nodiscard]] bool ended_early() const { return !early_ends_.empty(); }
   // Once there is one, this agent is to be discarded, and its successor started in that epoch.
   [[nodiscard]] std::optional<Epoch> next_epoch() const { return next_epoch_; }

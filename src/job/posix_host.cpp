@@ -144,7 +144,7 @@ void PosixHost::remind_soon() {
 }
 
 void PosixHost::set_timer(LocalTime due) {
-  if (due >= timer_due_) return;
+  if (due >= timer_due_ || timer_muted_) return;
   timer_due_ = due;
   const Nanos exact_ns = std::max<Nanos>(due - now(), 0);
   const Nanos wait_ns = exact_ns + std::clamp(exact_ns, kLeastSlackNs, kMostSlackNs);

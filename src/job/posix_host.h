@@ -66,8 +66,10 @@ class PosixHost final : public Host {
   bool try_to_finish() override { return !shipper_ || shipper_->try_to_finish(); }
   std::string unannounced_logs() override;
   bool announce_logs(std::string_view logs) override;
+  void mute_timer(bool muted) { timer_muted_ = muted; }
 
  private:
+  bool timer_muted_ = false;
   void receive_from_socket(Core& core);
   void set_timer(LocalTime due);
 

@@ -12,6 +12,7 @@
 #include "agent/process/keeper.h"
 #include "agent/process/scheduler_times.h"
 #include "timeline/handshake.h"
+#include "timeline/home_core.h"
 
 namespace lastin::agent {
 namespace {
@@ -73,8 +74,7 @@ void Machine::find_own_processes(const Helpers& helpers) {
 }
 
 void Machine::look_for_helpers() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
+  const cpu_set_t& cores = cores_of_process();
   std::error_code unreadable;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", unreadable)) {
     const pid_t pid = std::atoi(entry.path().filename().c_str());  // NOLINT(cert-err34-c)

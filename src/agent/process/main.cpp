@@ -19,9 +19,11 @@
 #include "base/start.h"
 #include "job/launch/children.h"
 #include "job/posix_host.h"
+#include "timeline/home_core.h"
 #include "timeline/short_slices.h"
 #include "timeline/turn_log.h"
 
+#include "base/trial.h"
 namespace lastin::agent {
 namespace {
 
@@ -75,8 +77,14 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   std::array<epoll_event, 64> ready{};
   std::array<char, 64> ignored{};
   LocalTime may_move_at;
+  bool muted = false;
+  HomeCore home(static_cast<int>(raw(agent.config().self)));
   for (host.flush(agent); !agent.stopped() && !agent.next_epoch() && !keeper.must_be_replaced();
        host.flush(agent)) {
+    if (TRIAL("TIMERS", 0) && std::exchange(muted, agent.cruising()) != agent.cruising()) {
+      host.mute_timer(muted);
+      host.flush(agent);
+    }
     const int count = TurnLog::sleep_in(
         [&] { return epoll_wait(sources.get(), ready.data(), ready.size(), -1); });
     if (count <= 0) continue;
@@ -105,6 +113,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
     for (const NodeId rank : ends.take_gone()) agent.on_gone(rank);
     agent.take_turn(ends.unseen_since());
     reach.poll(agent);
+    if (TRIAL("PIN", 0)) home.review(host.now());
   }
 }
 
@@ -115,7 +124,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
 
 void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& sealed,
                Keeper& keeper, const LostWriterNote& note) {
-  timeline::ask_for_short_slices(timeline::kHelperSliceNs);
+  timeline::ask_for_short_slices(TRIAL("SLICE", 500) * 1000);
   joined.collectors->pass_on_messages();
   const auto layout = std::make_shared<Layout>(joined.membership.run, config.fan_in,
                                                agents_among(*config.agent_of));

@@ -5,6 +5,7 @@
 
 #include "record/reason.h"
 
+#include "base/trial.h"
 namespace lastin::agent {
 namespace {
 
@@ -133,6 +134,7 @@ void ColumnRecorder::drop_before(std::uint64_t end, const std::string& reason) {
 // For one that is long, unusual or sampled.
 ColumnRecorder::Depth ColumnRecorder::choose_depth(Usual& usual, RunTime triggered) {
   using Kind = WalkBudget::Kind;
+  if (TRIAL("SKIM", 0) == 2) return Depth::row;
   const Nanos duration_ns = stored(triggered) - stored(previous_);
   const auto affords = [&](Kind kind) {
     return triggered - previous_ < kAlwaysWalkedNs || budget_.take(kind, previous_, triggered);
@@ -145,6 +147,7 @@ ColumnRecorder::Depth ColumnRecorder::choose_depth(Usual& usual, RunTime trigger
   }
   if (triggered < std::min(full_walks_from_, usual.sample_due) ||
       !affords(Kind::ordinary_in_full)) {
+    if (TRIAL("SKIM", 0) == 1) return Depth::row;
     return affords(Kind::ordinary) ? Depth::skim : Depth::row;
   }
   usual.sample_due = triggered + kSampleAgeNs;

@@ -10,7 +10,9 @@
 #include "store/log/exchange.h"
 #include "store/log/job_folder.h"
 #include "store/writer/writer.h"
+#include "timeline/home_core.h"
 
+#include "base/trial.h"
 namespace lastin {
 namespace {
 
@@ -280,6 +282,7 @@ void Daemon::Instance::run() {
   if (!daemon_.in_job_ && disk_->size_bytes() <= kCheckedAtStartBytes) check_at_start();
   bool starting = true;
   bool made_way = false;
+  std::optional<HomeCore> home;
   collector_.defer_maintenance(opened_at_ + kStartingLimit);
   for (LocalTime inspect_at, next_beat; !daemon_.stopping_ && !has_outlived_its_job();) {
     if (unreadable_) throw DiskCorrupt("the data file can no longer be opened");
@@ -287,6 +290,11 @@ void Daemon::Instance::run() {
     const bool served = serve_queue();
     const bool on_beat = !starting && channel_.now() < on_beat_until_;
     channel_.keep_beat(on_beat);
+    if (!on_beat) home.reset();
+    // Agents have the first cores of their hosts, which are mostly even.
+    if (TRIAL("PIN", 0) > 1 && on_beat && daemon_.in_job_ && !home)
+      home.emplace(-1 - 2 * static_cast<int>(raw(daemon_.slot_)));
+    if (home) home->review(channel_.now());
     if (!on_beat || channel_.now() >= next_beat) {
       next_beat = channel_.now() + until_beat_ns();
       // After storing, or in the same beat, it would outlast the agent's turn.

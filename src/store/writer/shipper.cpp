@@ -18,7 +18,9 @@
 #include "store/log/socket_channel.h"
 #include "store/writer/inbox.h"
 #include "store/writer/spool_file.h"
+#include "timeline/home_core.h"
 
+#include "base/trial.h"
 namespace lastin {
 namespace {
 
@@ -277,7 +279,9 @@ class ThreadedShipper final : public Shipper {
   // rows of the turn before, sealing, and sending, which is as often as a heartbeat is due.
   void ship_on_beat() {
     channel_.keep_beat(true);
+    HomeCore home(static_cast<int>(raw(node_)) + 1);
     for (LocalTime send_at = channel_.now(); !take_inbox();) {
+      if (TRIAL("PIN", 0)) home.review(channel_.now());
       core_ = sched_getcpu();
       const LocalTime next_beat = channel_.now() + until_beat_ns();
       if (next_beat + kBeatNs / 2 >= std::min(send_at, writer_.due())) {
