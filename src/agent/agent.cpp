@@ -6,7 +6,6 @@
 
 #include "record/reason.h"
 
-#include "base/trial.h"
 namespace lastin::agent {
 namespace {
 
@@ -376,7 +375,6 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
 bool Agent::walks_may_run() {
   const LocalTime now = mesh().now();
   if (!held_since_) held_since_ = {now, ranks_.churn()};
-  if (TRIAL("BATCH", 0) && config().self == NodeId{0} && !ended_ && turns_ % TRIAL("BATCH", 1) != 0) return false;
   return (now >= settled_ && names_.idle()) || now - held_since_->first >= kLongestHoldNs ||
          ranks_.churn() - held_since_->second > kMostChurnInHold;
 }
