@@ -6,6 +6,7 @@
 
 #include "record/reason.h"
 
+#include "base/trial.h"
 namespace lastin::agent {
 namespace {
 
@@ -322,6 +323,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
   if (type != MessageType::adapter) throw Malformed("a message is not for an agent");
   const std::string_view whole = ByteReader(in).rest();
   const Topic topic = in.id(Topic::callbacks);
+  COUNT("topic" + std::to_string(int(topic)));
   if (topic == Topic::fix) {
     if (in.done()) return send_fix(envelope.from);
     // Ops are named by it, so what was skimmed before the first fix may have to be forgotten.
@@ -380,13 +382,15 @@ void Agent::hasten_walks(NodeId from) {
 }
 
 void Agent::on_walked(Walk&& walk) {
+  COUNT(!walk.ordinary ? "w_unusual" : walk.skims ? "w_skim" : "w_full");
+  if (walk.asking_ns > 80 * kMilli) COUNT("w_slow");
   walk_pace_.on_walked(clock_.horizon(), walk.asking_ns);
   barriers_.on_walked(std::move(walk));
 }
 
 bool Agent::walks_may_begin() {
   // While it is settling they are held anyway, and the two waits must not add up.
-  return placement_.world().agents.size() == 1 || ended_ || ended_early() || is_settling() ||
+  return TRIAL("GATHER", 1) == 0 || (placement_.world().agents.size() == 1 && TRIAL("GATHER", 1) == 1) || ended_ || ended_early() || is_settling() ||
          barriers_.budget().overdrawn() > 0 ||
          walk_pace_.begins(clock_.horizon(), walker_.gathered());
 }

@@ -94,6 +94,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
     bool turn = false;
     for (const epoll_event& event : events) {
       const std::uint64_t source = event.data.u64;
+      COUNT(source == kDatagrams ? "wake_d" : source == kCoreTimer ? "wake_t" : "wake_turn");
       if (source == kDatagrams) host.receive(agent);
       if (source == kCoreTimer) host.expire(agent);
       if (source == kDatagrams || source == kCoreTimer) continue;
@@ -155,6 +156,7 @@ void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& se
   if (agent.failure() && !agent.ended_early() && agent.config().self == NodeId{0}) {
     host.warn("recording has stopped: " + agent.failure()->sentence());
   }
+  if (TRIAL("COUNT", 0)) { FILE* f = fopen("/tmp/fm_counts", "a"); for (auto& [k, v] : trial_counts()) fprintf(f, "%s %ld\n", k.c_str(), v); fclose(f); }
   host.finish();
   note.dismiss();
   for (const AttachedRank& rank : joined.ranks) {

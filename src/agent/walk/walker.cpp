@@ -6,6 +6,7 @@
 #include "agent/stacks/activity.h"
 #include "agent/walk/sole_pause.h"
 
+#include "base/trial.h"
 namespace lastin::agent {
 namespace {
 
@@ -336,6 +337,7 @@ bool Walker::ask(Wait& wait) {
 }
 
 bool Walker::ask_others(Wait& wait) {
+  /*TRIAL*/ COUNT(std::string(!wait.walk.ordinary ? "ask_u" : wait.walk.skims ? "ask_s" : "ask_f") + std::to_string(int(wait.question.about)));
   wait.walk.effort += kEffortOfMessages;
   const auto parked = std::make_shared<Wait>(std::move(wait));
   const LocalTime asked = post_.now();

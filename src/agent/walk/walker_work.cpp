@@ -7,6 +7,7 @@
 #include "agent/stacks/grown_calls.h"
 #include "agent/walk/walker.h"
 
+#include "base/trial.h"
 namespace lastin::agent {
 namespace {
 
@@ -177,7 +178,7 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   // Most of these are interrupts, and there are many.
   if (is_short && (!baseline || (excess_ns < kInterruptNs && was_waited_for(walk, excess_ns))))
     return end_work(wait, {}), true;
-  if (baseline && is_usual_but_for_lost_core(rank.lanes()[walk.lane], work, *baseline))
+  if (TRIAL("NOPEERS", 1) && baseline && is_usual_but_for_lost_core(rank.lanes()[walk.lane], work, *baseline))
     return end_work(wait, {}), true;
   const Nanos halfway_ns = (typical_ns + duration_ns) / 2;
   const Nanos late_ns =
