@@ -78,6 +78,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   std::array<char, 64> ignored{};
   LocalTime may_move_at;
   bool muted = false;
+  bool talked = false;
   HomeCore home(static_cast<int>(raw(agent.config().self)));
   for (host.flush(agent); !agent.stopped() && !agent.next_epoch() && !keeper.must_be_replaced();
        host.flush(agent)) {
@@ -86,7 +87,12 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
       host.flush(agent);
     }
     const int count = TurnLog::sleep_in(
-        [&] { return epoll_wait(sources.get(), ready.data(), ready.size(), -1); });
+        [&] {
+          if (const long grid = TRIAL("GRID", 0) * 1000; grid != 0 && std::exchange(talked, false) && agent.cruising()) {
+            const timespec rest{0, grid - MachineClock::read_ns(CLOCK_REALTIME) % grid};
+            nanosleep(&rest, nullptr);
+          }
+          return epoll_wait(sources.get(), ready.data(), ready.size(), -1); });
     if (count <= 0) continue;
     const std::span events = std::span(ready).first(count);
     ends.on_wake(std::ranges::any_of(
@@ -95,6 +101,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
     for (const epoll_event& event : events) {
       const std::uint64_t source = event.data.u64;
       COUNT(source == kDatagrams ? "wake_d" : source == kCoreTimer ? "wake_t" : "wake_turn");
+      talked = talked || source == kDatagrams;
       if (source == kDatagrams) host.receive(agent);
       if (source == kCoreTimer) host.expire(agent);
       if (source == kDatagrams || source == kCoreTimer) continue;
