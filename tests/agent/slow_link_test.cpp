@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "agent/links/link_verdict.h"
 #include "mpi_sim/judge.h"
 #include "support/seeds.h"
 
@@ -186,6 +187,27 @@ TEST(SlowLink, NoneIsNamedInAHealthyJob) {
     }
     EXPECT_EQ(host_charges(scenario).messages_ns, 0) << seed << ": " << describe(scenario);
   }
+}
+
+TEST(SlowLink, PackingIsNone) {
+  for (std::uint64_t seed = 0; seed < seed_count(25); ++seed) {
+    HaloJob job(seed);
+    job.scenario.packing = {job.pick(job.scenario.ranks), job.call_of(job.pick(2) * 40),
+                            job.between(5, 100), seed % 2 == 0};
+    EXPECT_EQ(host_charges(job.scenario).messages_ns, 0) << seed << ": " << describe(job.scenario);
+  }
+}
+
+TEST(SlowLink, ItIsFoundWhereAllRanksPack) {
+  Scenario scenario{.ranks = 8,
+                    .step = {{.verb = Verb::sendrecv, .work_ns = 5 * kMilli, .bytes = 1 << 18},
+                             {Verb::allreduce, kMilli}},
+                    .steps = 80};
+  scenario.packing = {.ns_per_byte = 2};
+  scenario.slow_host = {.host = 1, .first_call = 100, .end_call = 120, .ns_per_byte = 100};
+  HostCharges charges = host_charges(scenario);
+  EXPECT_EQ(charges.generations.size(), 10);
+  EXPECT_EQ(charges.as_end_ns[1], charges.messages_ns);
 }
 
 TEST(SlowLink, BetweenTwoHostsEitherMayBeAtFault) {
