@@ -40,5 +40,14 @@ the same tag has that effect too. Counting messages would settle it, at the cost
 
 Steps that stayed slow after a throttle had ended were looked for, and not seen: LAMMPS went from 5 ms a step to 32 and back to 5.
 
-A known wrong answer: packing counts as transfer. One rank that sends or receives a strided type (100,000 single bytes, 160 apart), where the others
-use contiguous data of that size, reads as a slow link. Not tried: note beside each post whether its type is contiguous, and compare only like with like.
+## Packing
+
+The library packs a strided type inside the call, so a rank that alone used one read as a slow link. The probe now notes a type's extent over its size, and a
+reference counts only if its waiter's own messages were about as spread. Receives need that too, so types are cached until `MPI_Type_free`.
+Not built: an allowance for each packed byte, which would hide slow links where all ranks pack, and counting pieces by `MPI_Type_get_contents`.
+
+## Two other wrong answers
+
+The host last blamed settled any doubt for a second, even of one long transfer that a cut at the other end explains. Now it settles only a delay that persists.
+
+In a coupled job, links were summed on the steps' own barrier, whose path holds only the end of another component's work. That component's barrier is now read too.
