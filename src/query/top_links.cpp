@@ -101,13 +101,16 @@ LinkCosts links_in(const std::vector<Stretch>& stretches, const Source& source, 
 
 // The steps' path holds only the end of what another component did while they waited for it. Its
 // own barrier has all of it, which cost the job no more than that component held it up.
-void add_other_links(const ComponentTimes& other, const Source& barrier, const Source& steps, Span span, LinkCosts& all) {
+void add_other_links(const ComponentTimes& other, const Source& barrier, const Source& steps,
+                     Span span, LinkCosts& all) {
   LinkCosts costs = links_in({{barrier, {other.span.from, other.span.last()}}}, steps, span);
   double sum_ns = 0;
   for (const auto& [hosts, cost] : costs) sum_ns += static_cast<double>(cost.blame.excess_ns);
   for (auto& [hosts, cost] : costs) {
-    for (Nanos* part_ns : {&cost.blame.excess_ns, &cost.charged_ns.front(), &cost.charged_ns.back()})
-      *part_ns = std::llround(static_cast<double>(*part_ns) * std::min(other.gain_ns / sum_ns, 1.0));
+    for (Nanos* part_ns :
+         {&cost.blame.excess_ns, &cost.charged_ns.front(), &cost.charged_ns.back()})
+      *part_ns =
+          std::llround(static_cast<double>(*part_ns) * std::min(other.gain_ns / sum_ns, 1.0));
     const auto known = all.find(hosts);
     if (cost.blame.excess_ns > (known == all.end() ? 0 : known->second.blame.excess_ns))
       all[hosts] = cost;

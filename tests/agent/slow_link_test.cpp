@@ -213,13 +213,13 @@ TEST(SlowLink, ItIsFoundWhereAllRanksPack) {
 TEST(SlowLink, OneLongTransferIsNotPutOnTheHostLastBlamed) {
   using End = agent::SlowLink::End;
   const agent::Placement placement(
-      std::make_shared<std::vector<NodeId>>(std::vector{NodeId{0}, NodeId{1}}), NodeId{0}, 2);
+      std::make_shared<std::vector<NodeId>>(std::vector<NodeId>{NodeId{0}, NodeId{1}}), NodeId{0}, 2);
   for (const int slow_runs : {1, 3}) {
     agent::TransferSeries series;
     for (int run = 0; run < 8; ++run) {
       const Nanos time_ns = run < 8 - slow_runs ? 10 * kMicro : 200 * kMilli;
       series.runs.push_back(
-          {RunTime{} + run * kSecond, {}, time_ns, time_ns, time_ns, {}, {{NodeId{1}, true}}});
+          {agent::RunTime{} + run * kSecond, {}, time_ns, time_ns, time_ns, {}, {{NodeId{1}, true}}});
     }
     agent::LinkEvidence evidence{.subject = series.runs.back(), .lately_slow = NodeId{1}};
     evidence.hosts[NodeId{0}].series = {series};

@@ -1,6 +1,7 @@
 // Rankings of simulated jobs that have a slow link.
 #include <gmock/gmock.h>
 
+#include "query/profile.h"
 #include "query/simulated_store.h"
 #include "query/top.h"
 
@@ -38,14 +39,16 @@ TEST(TopLinks, ALinkInEitherComponentIsChargedWhatItCost) {
   using mpi_sim::Verb;
   for (const Verb coupling : {Verb::sendrecv, Verb::allreduce}) {
     for (const std::uint32_t host : {2U, 8U}) {
-      mpi_sim::Scenario scenario{
-          .ranks = 12,
-          .splits = {{2}},
-          .prologue = {{Verb::split, kMicro, 1}},
-          .step = {{.verb = Verb::sendrecv, .work_ns = 10 * kMilli, .communicator = 1, .bytes = 1 << 18},
-                   {Verb::allreduce, 100 * kMicro, 1},
-                   {coupling, 10 * kMicro, 0, 6}},
-          .programs = 2};
+      mpi_sim::Scenario scenario{.ranks = 12,
+                                 .splits = {{2}},
+                                 .prologue = {{Verb::split, kMicro, 1}},
+                                 .step = {{.verb = Verb::sendrecv,
+                                           .work_ns = 10 * kMilli,
+                                           .communicator = 1,
+                                           .bytes = 1 << 18},
+                                          {Verb::allreduce, 100 * kMicro, 1},
+                                          {coupling, 10 * kMicro, 0, 6}},
+                                 .programs = 2};
       for (int step = 1; step <= 200; ++step) {
         scenario.order.insert(scenario.order.end(), {0, 1});
         if (step % 10 == 0) scenario.order.push_back(2);

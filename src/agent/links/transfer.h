@@ -19,7 +19,7 @@ struct Load {
   std::uint64_t bytes = 0;          // Of the sends that it posted with it, with no wait in between,
   std::uint64_t posts = 0;          // and how many sends and receives those were.
   std::uint64_t earlier_bytes = 0;  // Of its few sends before them, which may still be queued.
-  timeline::Spread spread = 0;  // The widest of those posts.
+  timeline::Spread spread = 0;      // The widest of those posts.
 
   void raise_to(const Load& other) {
     bytes = std::max(bytes, other.bytes);

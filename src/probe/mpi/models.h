@@ -36,8 +36,7 @@ inline Pending* place_of(auto handle) {
   if (place == nullptr) process.give_up();
   return place;
 }
-inline void keep(auto handle, const Plan& plan, bool persistent = false,
-                 Payload payload = {}) {
+inline void keep(auto handle, const Plan& plan, bool persistent = false, Payload payload = {}) {
   const Lock lock = lock_calls();
   if (Pending* const place = place_of(handle))
     *place = {false, persistent, persistent, {}, plan, payload};

@@ -50,14 +50,16 @@ static void exchange(const char* calls, int bytes, double late_s, int back, int 
                  MPI_STATUS_IGNORE);
     return;
   }
-  MPI_Irecv(in[0], unpacks ? 1 : kMostBytes, unpacks ? strided : MPI_BYTE, back, 0, world, &requests[0]);
+  MPI_Irecv(in[0], unpacks ? 1 : kMostBytes, unpacks ? strided : MPI_BYTE, back, 0, world,
+            &requests[0]);
   if (strcmp(calls, "send") == 0) {
     work(late_s);
     MPI_Send(out, bytes, MPI_BYTE, on, 0, world);
     MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
     return;
   }
-  MPI_Irecv(in[1], unpacks ? 1 : kMostBytes, unpacks ? strided : MPI_BYTE, on, 1, world, &requests[1]);
+  MPI_Irecv(in[1], unpacks ? 1 : kMostBytes, unpacks ? strided : MPI_BYTE, on, 1, world,
+            &requests[1]);
   MPI_Isend(out, packs ? 1 : bytes, packs ? strided : MPI_BYTE, on, 0, world, &requests[2]);
   MPI_Isend(out, packs ? 1 : bytes, packs ? strided : MPI_BYTE, back, 1, world, &requests[3]);
   work(late_s);
