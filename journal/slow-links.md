@@ -46,8 +46,12 @@ The library packs a strided type inside the call, so a rank that alone used one 
 reference counts only if its waiter's own messages were about as spread. Receives need that too, so types are cached until `MPI_Type_free`.
 Not built: an allowance for each packed byte, which would hide slow links where all ranks pack, and counting pieces by `MPI_Type_get_contents`.
 
-## Two other wrong answers
+## The host last blamed
 
 The host last blamed settled any doubt for a second, even of one long transfer that a cut at the other end explains. Now it settles only a delay that persists.
 
-In a coupled job, links were summed on the steps' own barrier, whose path holds only the end of another component's work. That component's barrier is now read too.
+## Open: a tenth of the cost in a coupled model
+
+The guess was that the steps' own path holds only the end of another component's work. `alternatives/links_of_other_components.patch` reads that component's
+barrier too. It changed no figure, since the simulator does not show the fault: with two components of six hosts, coupled by messages or by a sum every 10 or 100 steps,
+the slow host led in all 16 cases, with 71 to 88% of the loss. Not tried: real processes, a coupler, and generations under a millisecond, which are mostly not walked.

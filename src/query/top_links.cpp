@@ -2,10 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
-#include "query/components.h"
-#include "query/coupling.h"
 #include "query/escape.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
@@ -73,9 +70,10 @@ void sum_links(const Source& source, Span span, int level, LinkCosts& costs) {
 }
 
 // A step's causes leave out what is in every step, so its generations' are summed.
-LinkCosts links_in(const std::vector<Stretch>& stretches, const Source& source, Span span) {
+LinkCosts links_of(const Source& source, Range range, Span span) {
   LinkCosts all;
-  for (const Stretch& stretch : stretches) {
+  if (span.empty()) return all;
+  for (const Stretch& stretch : stretches_of(source, range)) {
     const Span generations = resolve(stretch.source, stretch.range).settled;
     LinkCosts costs;
     sum_links(stretch.source, generations, kTopLevel, costs);
@@ -95,43 +93,6 @@ LinkCosts links_in(const std::vector<Stretch>& stretches, const Source& source, 
   for (auto& [hosts, cost] : all) {
     cost.source = &source;
     cost.total_ns = period_of(source, span).length_ns();
-  }
-  return all;
-}
-
-// The steps' path holds only the end of what another component did while they waited for it. Its
-// own barrier has all of it, which cost the job no more than that component held it up.
-void add_other_links(const ComponentTimes& other, const Source& barrier, const Source& steps,
-                     Span span, LinkCosts& all) {
-  LinkCosts costs = links_in({{barrier, {other.span.from, other.span.last()}}}, steps, span);
-  double sum_ns = 0;
-  for (const auto& [hosts, cost] : costs) sum_ns += static_cast<double>(cost.blame.excess_ns);
-  for (auto& [hosts, cost] : costs) {
-    for (Nanos* part_ns :
-         {&cost.blame.excess_ns, &cost.charged_ns.front(), &cost.charged_ns.back()})
-      *part_ns =
-          std::llround(static_cast<double>(*part_ns) * std::min(other.gain_ns / sum_ns, 1.0));
-    const auto known = all.find(hosts);
-    if (cost.blame.excess_ns > (known == all.end() ? 0 : known->second.blame.excess_ns))
-      all[hosts] = cost;
-  }
-}
-
-LinkCosts links_of(const Source& source, Range range, Span span) {
-  if (span.empty()) return {};
-  LinkCosts all = links_in(stretches_of(source, range), source, span);
-  if (!source.derived) return all;
-  const std::vector<Component> components = components_of(*source.reader, *source.run);
-  if (components.size() < 2) return all;
-  const Period period = coupled_period(source, range, components);
-  const RunTotals totals(source);
-  const std::vector<ComponentTimes> times = component_times(source, totals, components, period);
-  if (!all_work_is_known(times)) return all;
-  for (const ComponentTimes& one : times) {
-    if (one.barrier && !one.span.empty() && holds_up(one, period) &&
-        !source.log.info.members.without(one.component.ranks).empty()) {
-      add_other_links(one, *one.barrier, source, span, all);
-    }
   }
   return all;
 }

@@ -54,14 +54,16 @@ TEST(TopLinks, ALinkInEitherComponentIsChargedWhatItCost) {
         if (step % 10 == 0) scenario.order.push_back(2);
       }
       const sim::SimTime healthy = mpi_sim::Execution(scenario).end();
-      scenario.slow_host = {.host = host, .ns_per_byte = 10};
+      scenario.slow_host = {.host = host, .ns_per_byte = 5, .inbound = false};
       const mpi_sim::Execution slow(scenario);
       const Nanos lost_ns = slow.end() - healthy;
       SimulatedStore store;
       const Source steps = open_main_barrier(store.record(slow), "", "");
-      const Json row = top({&steps, 1}, {.by = By::host}).items.at(0);
-      EXPECT_EQ(row["host"], "h" + std::to_string(host));
-      EXPECT_LE(std::abs(row["lost_ns"].get<Nanos>() - lost_ns), lost_ns / 5) << row;
+      for (const By by : {By::link, By::host}) {
+        const Json row = top({&steps, 1}, {.by = by}).items.at(0);
+        EXPECT_EQ(row["hosts"][0], "h" + std::to_string(host));
+        EXPECT_NEAR(row["lost_ns"].get<double>() / static_cast<double>(lost_ns), 1, 0.2) << row;
+      }
     }
   }
 }
