@@ -53,14 +53,17 @@ class Bench:
         return ["taskset", "-c", self.core_list, *(
             str(part) for word in shlex.split(self.arms[arm]) for part in parts.get(word, [word]))]
 
+    def fresh_folder(self, arm: str) -> Path:
+        shutil.rmtree(self.folder / arm, ignore_errors=True)
+        (self.folder / arm / "out").mkdir(parents=True)
+        return self.folder / arm
+
     def run_in_turns(self, arms: Sequence[str], application: Application,
                      before: Sequence[object] = ()) -> list[tuple[float, list[str]]]:
         """Each runs in a folder of its name, and what it wrote is left in `out` there."""
-        for arm in arms:
-            shutil.rmtree(self.folder / arm, ignore_errors=True)
-            (self.folder / arm / "out").mkdir(parents=True)
-        ran = turns.run({self.folder / arm: [*map(str, before), *self.command(arm, application)]
-                         for arm in arms})
+        ran = turns.run({
+            self.fresh_folder(arm): [*map(str, before), *self.command(arm, application)]
+            for arm in arms})
         return [application.read("".join(job.lines), job.printed_at, job.ran_s) for job in ran]
 
     def run(self, arm: str, application: Application,

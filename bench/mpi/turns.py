@@ -7,6 +7,7 @@ does more often than in a whole run, which can only overstate its cost.
 """
 
 import os
+import select
 import signal
 import subprocess
 import time
@@ -20,6 +21,7 @@ from bench.mpi import footprint
 
 # lastin syncs its records this often, so each turn has its one sync.
 TURN_S = 0.4
+LONGEST_START_S = 120
 
 
 @dataclass
@@ -80,3 +82,47 @@ def run(commands: dict[Path, list[str]]) -> list[Job]:
             elif job.process.wait() != 0:
                 raise SystemExit(f"{folder.name} failed:\n{''.join(job.lines[-20:])}")
     return list(jobs.values())
+
+
+@dataclass
+class MarkedJob:
+    folder: Path
+    output: int
+    printed: bytes = b""
+    processes: list[Path] = field(default_factory=list)
+    loop_s: float = 0
+
+    def take_turn(self, mark: bytes, most_s: float) -> float:
+        """Runs until it prints `mark`, or for so long. Returns how long that was."""
+        send(self.processes, signal.SIGCONT)
+        began = time.monotonic()
+        while mark not in self.printed and (left_s := began + most_s - time.monotonic()) > 0:
+            if select.select([self.output], [], [], left_s)[0]:
+                if not (text := os.read(self.output, 1 << 16)):
+                    raise SystemExit(f"{self.folder.name} ended before it printed {mark!r}")
+                self.printed += text
+        ran_s = time.monotonic() - began
+        self.processes = self.processes or footprint.processes_in(self.folder)
+        send(self.processes, signal.SIGSTOP)
+        return ran_s
+
+
+def between_marks(commands: dict[Path, list[str]], begin: bytes, end: bytes) -> list[float]:
+    """The seconds that each job ran between printing the two. Unlike in run(), no job starts or
+    ends while another is timed, so their loops meet the same noise."""
+    jobs = []
+    with ExitStack() as at_end:
+        for folder, command in commands.items():
+            process = at_end.enter_context(subprocess.Popen(
+                command, cwd=folder, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE))
+            at_end.callback(resume, folder)
+            assert process.stdout
+            jobs.append(MarkedJob(folder, process.stdout.fileno()))
+            jobs[-1].take_turn(begin, LONGEST_START_S)
+            if begin not in jobs[-1].printed:
+                process.terminate()
+                raise SystemExit(f"{folder.name} did not print {begin!r}")
+        while running := [job for job in jobs if end not in job.printed]:
+            for job in running:
+                job.loop_s += job.take_turn(end, TURN_S)
+    return [job.loop_s for job in jobs]

@@ -33,6 +33,14 @@ def test_the_wrappers_of_a_solver(lastin, tmp_path):
     assert 50 < own_instructions(tmp_path / "counts", "wrapper<") / calls < 262
 
 
+def test_the_wrappers_of_messages_posted_in_loops(lastin, tmp_path):
+    model = jobs.OPENMPI.build(ROOT / "bench" / "mpi" / "halos.c", tmp_path)
+    sums = 2_000
+    record(lastin, jobs.OPENMPI, 1, *callgrind(tmp_path / "counts"), model, sums, 1, 10)
+    assert counts(lastin)["world"] > sums
+    assert 0 < own_instructions(tmp_path / "counts", "Thread::find_op") < sums
+
+
 def test_the_edges_of_regions(lastin, tmp_path):
     program = jobs.OPENMPI.build(jobs.PROGRAMS / "timers.c", tmp_path)
     record(lastin, jobs.OPENMPI, 1, *callgrind(tmp_path / "counts"), program)

@@ -30,7 +30,6 @@ constexpr std::size_t kMostForOtherCalls = kMaxIndexes - 1'536;
 constexpr std::size_t kMaxFullSites = kMaxIndexes - 512;
 // A recursion that branches has a new stack for every call, and each takes microseconds to unwind.
 constexpr std::size_t kMostRecursiveSiblings = 64;
-constexpr std::size_t kOpsInPool = 256;
 // Of an unlimited stack, the system tells only how far away the next mapping is for now.
 constexpr std::size_t kMostOwnStackBytes = std::size_t{1} << 30;
 
@@ -149,17 +148,15 @@ CallSites::Op* CallSites::add_op(const Caller& caller, SiteIndex site) {
   if (crowded && !may_begin_generation(caller.call)) return nullptr;
   const SiteIndex from = crowded ? 0 : last_->site;
   if (Op* const* known = ops_.find(op_key(from, site))) return *known;
-  if (pool_left_ == 0) {
-    pool_ = static_cast<Op*>(std::aligned_alloc(alignof(Op), kOpsInPool * sizeof(Op)));
-    if (pool_ == nullptr) return nullptr;
-    pool_left_ = kOpsInPool;
-  }
+  if (pool_ == nullptr)
+    pool_ = static_cast<Op*>(std::aligned_alloc(alignof(Op), kMaxIndexes * sizeof(Op)));
+  if (pool_ == nullptr) return nullptr;
   Op** const place = ops_.size() < kMaxIndexes ? ops_.insert(op_key(from, site)) : nullptr;
   if (place == nullptr) return nullptr;
-  --pool_left_;
+  Op* const op = pool_ + ops_.size() - 1;
   const Lock lock(process.notes_mutex);
-  *pool_ = {&start_, {}, site, region_, process.writer->add_op({from, site, region_, lane_})};
-  return *place = pool_++;
+  *op = {&start_, {}, site, region_, process.writer->add_op({from, site, region_, lane_})};
+  return *place = op;
 }
 
 OpIndex CallSites::advance(const Caller& caller, SiteIndex site, const Fingerprint& stack) {
@@ -167,7 +164,7 @@ OpIndex CallSites::advance(const Caller& caller, SiteIndex site, const Fingerpri
   Op* const op = known != nullptr ? *known : add_op(caller, site);
   if (op == nullptr) return unlisted_ = site, take(&start_);
   op->stack = stack;
-  last_->next = op;
+  follow_by(op);
   return take(op);
 }
 

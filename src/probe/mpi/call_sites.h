@@ -1,7 +1,7 @@
 // Tells apart the places that call MPI, by their whole stacks, in a few nanoseconds.
 //
 // A stack is unwound once. That also shows where on it each return address lay, so later calls at
-// the same depth only compare those words, starting with the site that came next last time.
+// the same depth only compare those words, starting with the two sites that came next lately.
 #pragma once
 
 #include <array>
@@ -26,9 +26,15 @@ class CallSites {
  public:
   explicit CallSites(std::uint16_t lane) : lane_(lane) {}
 
-  // Whether the op that ends at this call is the one that came next last time.
-  [[nodiscard]] bool expects(const Caller& caller) const {
-    return likely(next_->region == region_) && matches(next_->stack, caller);
+  // Whether the op that ends at this call is one of the last two that came next. It takes two for
+  // a loop, which either goes round or ends.
+  [[nodiscard]] bool expects(const Caller& caller) {
+    if (likely(ends_at(*next_, caller))) return true;
+    if (last_->other_next == 0) return false;
+    Op* const other = pool_ + last_->other_next - 1;
+    if (!ends_at(*other, caller)) return false;
+    follow_by(other);
+    return true;
   }
   [[nodiscard]] timeline::OpIndex expected() const { return next_->index; }
   timeline::OpIndex take_expected() { return take(next_); }
@@ -78,7 +84,13 @@ class CallSites {
     timeline::SiteIndex site;
     timeline::SiteIndex region;
     timeline::OpIndex index;
+    std::uint16_t other_next = 0;  // The `next` before that one, if any: its place in `pool_`, from 1.
   };
+  static_assert(sizeof(Op) == 64);
+
+  [[nodiscard]] bool ends_at(const Op& op, const Caller& caller) const {
+    return likely(op.region == region_) && matches(op.stack, caller);
+  }
 
   [[nodiscard]] bool matches(const Fingerprint& stack, const Caller& caller) const {
     if (!likely(stack.pointer == caller.stack) || !likely(stack.digest == stack.digest_now(caller)))
@@ -89,6 +101,11 @@ class CallSites {
       if ((++word)->offset == 0) return true;
     }
     return false;
+  }
+  void follow_by(Op* op) {
+    if (next_ != op && next_ != &start_)
+      last_->other_next = static_cast<std::uint16_t>(next_ - pool_ + 1);
+    next_ = last_->next = op;
   }
   timeline::OpIndex take(Op* op) {
     last_ = op;
@@ -122,8 +139,7 @@ class CallSites {
   std::size_t stacks_used_ = 0;
   FlatMap<Stack*> by_caller_;
   FlatMap<timeline::SiteIndex> python_sites_;  // By a hash of all their frames.
-  Op* pool_ = nullptr;
-  std::size_t pool_left_ = 0;
+  Op* pool_ = nullptr;  // Has room for all, and only the pages in use are touched.
   FlatMap<Op*> ops_;
   Op start_{&start_, {}, 0, 0, timeline::kOtherOps};
   std::uintptr_t own_stack_end_ = 0;  // The thread's, and not a coroutine's.
