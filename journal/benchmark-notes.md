@@ -139,7 +139,10 @@ Medians in seconds, of the first run and the second:
 | `top --by op` | 0.22, 0.23 | 1.40 |
 | `profile` | 0.12, 0.13 | 1.06 |
 
-**`top --by rank` has become slower.** [Earlier](benchmark-tables.md#the-steps-of-a-long-mpi-run), on three busy cores, it took 0.33 s and 1.9 s, as `--by op` did. The cause was not traced.
+**`top --by rank` has become slower.** [Earlier](benchmark-tables.md#the-steps-of-a-long-mpi-run), on three busy cores, it took 0.33 s and 1.9 s, as `--by op` did.
+A profile showed three searches for step numbers for each pair of hosts with a slow message. They are now made only for the rows that are shown.
+In three alternating runs, 26.0, 27.3 and 26.7 s became 2.33, 2.16 and 2.16, with the same answer. `top --by link` went from over 15 s to 1.6.
+`top --by host` still takes 11.6 s, probably because each row that is shown merges many pairs. Merging them before the searches was not tried.
 
 ### The runtime on 1,000 processes
 
