@@ -1,13 +1,13 @@
 #include "query/derived_steps.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <deque>
 #include <future>
 #include <thread>
 
+#include "query/spare_cores.h"
 #include "query/sweep.h"
 
 namespace lastin::query {
@@ -18,15 +18,8 @@ constexpr std::uint64_t kLeastIndexedGenerations = 50'000;
 // Steps of so many generations each are far quicker to read from a file than to work out again.
 constexpr std::uint64_t kLeastCachedStepGenerations = 32;
 constexpr std::size_t kMostBlocksKept = 256;
-constexpr int kMostCuttingThreads = 16;
 constexpr auto kBetweenLooks = std::chrono::milliseconds(100);
 constexpr auto kBetweenIndexFiles = std::chrono::milliseconds(2'000);
-
-std::size_t cutting_threads() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return std::clamp(CPU_COUNT(&cores), 1, kMostCuttingThreads);
-}
 
 std::string key_of(const StepRule& rule) {
   return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", rule.loop.doubt,
@@ -195,10 +188,9 @@ void DerivedSteps::read(Generation from, Generation end, const Reader::Visit& vi
     for (; entry != block.entries.end() && entry->first < end; ++entry) visit(*entry);
   };
   if (const auto kept = recall({from, end})) return visit_block(*kept);
-  static const std::size_t threads = cutting_threads();
   std::deque<std::future<std::shared_ptr<const CutBlock>>> cutting;
   for (Generation next = from; next < end || !cutting.empty(); cutting.pop_front()) {
-    while (next < end && cutting.size() < 2 * threads) {
+    while (next < end && cutting.size() < 2 * reading_threads()) {
       const StepRange block = seen->cutter->block_of(next);
       // The default policy does without a thread if it can have none.
       const bool alone = next == from && block.end >= end;

@@ -73,9 +73,16 @@ class HostSteps {
 }  // namespace
 
 std::map<std::string_view, std::uint64_t> steps_by_host(const Source& source, Span settled) {
-  HostSteps hosts(source);
-  hosts.count(settled, kTopLevel);
-  return std::move(hosts.steps);
+  const auto count = [&](Span part) {
+    HostSteps hosts(source);
+    hosts.count(part, kTopLevel);
+    return std::move(hosts.steps);
+  };
+  std::map<std::string_view, std::uint64_t> all;
+  for (const auto& part : sums_of_parts(settled, count)) {
+    for (const auto& [host, steps] : part) all[host] += steps;
+  }
+  return all;
 }
 
 }  // namespace lastin::query

@@ -52,22 +52,25 @@ struct Evidence {
     *this = {excess_ns + more.excess_ns, variance + more.variance, work_ns + more.work_ns};
   }
   [[nodiscard]] bool enough(double standard_errors = kStandardErrors) const {
-    return work_ns > 0 &&
-           excess_ns > std::max(standard_errors * std::sqrt(variance), kLeastSlowness * work_ns);
+    return work_ns > 0 && excess_ns > kLeastSlowness * work_ns &&
+           excess_ns > standard_errors * std::sqrt(variance);
   }
 };
 
 // Marks the run of slices with the clearest evidence, and then those on either side of it.
 void mark_spells(std::span<const Evidence> slices, std::size_t from, std::size_t end,
                  std::vector<bool>& slow) {
+  constexpr double kNearlyAll = 0.999;
   std::pair<std::size_t, std::size_t> best;
   double best_score = 0;
   for (std::size_t first = from; first < end; ++first) {
     Evidence sum;
     for (std::size_t last = first; last < end; ++last) {
       sum.add(slices[last]);
-      if (!sum.enough()) continue;
-      const double score = sum.excess_ns * sum.excess_ns / sum.work_ns;
+      // Most are far from the best, which shows without a root or a division.
+      const double square = sum.excess_ns * sum.excess_ns;
+      if (square < kNearlyAll * best_score * sum.work_ns || !sum.enough()) continue;
+      const double score = square / sum.work_ns;
       if (score > best_score)
         std::tie(best_score, best) = std::pair(score, std::pair(first, last + 1));
     }

@@ -46,7 +46,9 @@ void each_delay(const Source& source, Span span, int level,
                     .summary =
                         [&](const Summary& summary) {
                           if (summary.delays) {
-                            std::ranges::for_each(*summary.delays, take);
+                            for (const Delay& delay : *summary.delays) {
+                              if (delay.op_id != OpId{}) take(delay);
+                            }
                           } else {
                             each_delay(source, span_of(summary.block), summary.block.level - 1,
                                        take);

@@ -10,6 +10,7 @@ bool StepIndex::add(const Entry& entry, Generation limit) {
   constexpr std::size_t kMostSumming = 8;
   const auto sum = [](Block block, const std::vector<Entry>& batches) {
     Summary summary(block);
+    summary.lists_all = true;
     for (const Entry& batch : batches)
       summary.add(decode_entry(batch, Detail::with_chains), std::max(batch.first, block.first()));
     return summary;

@@ -5,6 +5,8 @@ namespace {
 
 // Bounds the memory of one request.
 constexpr std::uint64_t kSummariesAtOnce = 16;
+// Fewer generations are read sooner than another thread has opened the store.
+constexpr std::uint64_t kLeastForThread = Block::size_at(1);
 
 void sweep_entries(const Sweep& sweep, const Source& source, Span span) {
   source.read(span.from, span.end, [&](const Entry& entry) {
@@ -52,6 +54,23 @@ void sweep_level(const Sweep& sweep, const Source& source, Span span, int level)
 }
 
 }  // namespace
+
+std::vector<Span> parts_for_cores(Span span) {
+  constexpr std::uint64_t kMostParts = 64;
+  std::uint64_t size = kLeastForThread;
+  while (span.size() / size > kMostParts) size *= kBlockChildren;
+  std::vector<Span> parts;
+  for (; span.size() > size; span.from = parts.back().end)
+    parts.push_back({span.from, Generation{(raw(span.from) / size + 1) * size}});
+  parts.push_back(span);
+  return parts;
+}
+
+void read_together(Span span, const std::vector<std::function<void()>>& readings) {
+  if (span.size() > kLeastForThread)
+    return on_spare_cores(readings.size(), [&](std::size_t i) { readings[i](); });
+  for (const auto& reading : readings) reading();
+}
 
 RecordColumns decode_entry(const Entry& entry, Detail detail) {
   RecordColumns columns = decode_columns(entry.bytes, detail);

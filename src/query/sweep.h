@@ -3,6 +3,7 @@
 #pragma once
 
 #include "query/source.h"
+#include "query/spare_cores.h"
 #include "record/batch.h"
 
 namespace lastin::query {
@@ -22,6 +23,22 @@ struct Sweep {
 
   void run(const Source& source, Span settled) const;
 };
+
+// For a sweep that may have to read every entry: a few dozen parts at most, which end where
+// summaries do.
+std::vector<Span> parts_for_cores(Span span);
+
+// What sum(part) gives for each of those.
+template <class Sum>
+auto sums_of_parts(Span span, Sum sum) {
+  const std::vector<Span> parts = parts_for_cores(span);
+  std::vector<std::invoke_result_t<Sum, Span>> sums(parts.size());
+  on_spare_cores(parts.size(), [&](std::size_t i) { sums[i] = sum(parts[i]); });
+  return sums;
+}
+
+// Calls all of them, and if they read a long span, at the same time.
+void read_together(Span span, const std::vector<std::function<void()>>& readings);
 
 // Throws Malformed unless the entry holds just the generations that it names.
 RecordColumns decode_entry(const Entry& entry, Detail detail);

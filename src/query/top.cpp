@@ -124,9 +124,10 @@ Ranking top(std::span<const Source> sources, const TopOptions& options) {
     throw BadInput("a node, host, op or kind chooses among steps; rank by step, or leave it out");
   }
   if (options.by == By::link) return top_links(sources, options);
-  Ranking ranking = by_step ? Ranking{top_steps(sources, options)} : top_costs(sources, options);
-  if (!by_step && options.by != By::op && !sources.empty() && sources[0].run->mpi)
-    add_links(sources, options, ranking);
+  const bool has_links = options.by != By::op && !sources.empty() && sources[0].run->mpi;
+  Ranking ranking = by_step     ? Ranking{top_steps(sources, options)}
+                    : has_links ? top_costs_with_links(sources, options)
+                                : top_costs(sources, options);
   if (!sources.empty()) name_components(ranking.items, by_step ? "cause" : "worst", sources[0]);
   return ranking;
 }

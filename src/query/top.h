@@ -77,7 +77,7 @@ Ranking top_links(std::span<const Source> sources, const TopOptions& options);
 // For an MPI run's ranking by node or host. A row that is mostly slow messages says so. By host,
 // those that no rank is charged for go to the host at fault, or else make a row with a null `host`,
 // and `hosts`.
-void add_links(std::span<const Source> sources, const TopOptions& options, Ranking& ranking);
+Ranking top_costs_with_links(std::span<const Source> sources, const TopOptions& options);
 
 std::string top_links_text(const Ranking& ranking);
 std::string top_text(const Ranking& ranking, By by, std::string_view node_word);

@@ -181,12 +181,16 @@ std::map<Who, Culprit> main_causes(const CriticalPath& path, const Tallies& tall
   return mains;
 }
 
+struct FurtherCharges {
+  std::map<Who, std::vector<Charge>> charged;
+  Nanos uncharged_ns = 0;  // How much of them is charged to no node, and in no step's causes.
+};
+
 // A step's causes are what set it apart from the usual step. So they leave out a delay that is in
 // every step, which its generations' causes have, and take in some of the standing excess.
-// Returns by how much those that are charged to no node exceed the steps'.
-Nanos add_generations_causes(const BarrierSums& steps, By by,
-                             std::map<Who, std::vector<Charge>>& charged) {
-  if (steps.span.empty()) return 0;
+FurtherCharges generations_causes(const BarrierSums& steps, By by) {
+  if (steps.span.empty()) return {};
+  std::map<Who, std::vector<Charge>> charged;
   const RunTotals totals(*steps.source);
   const CriticalPath path(*steps.source, totals, steps.span);
   const Span span = path.span();
@@ -213,24 +217,24 @@ Nanos add_generations_causes(const BarrierSums& steps, By by,
     rest_ns -= of_kind_ns;
     more_ns += std::max<Nanos>(of_kind_ns, 0);
   }
-  return more_ns + std::max<Nanos>(rest_ns, 0);
+  return {std::move(charged), more_ns + std::max<Nanos>(rest_ns, 0)};
 }
 
-// Returns how much of them is in no step's causes.
-Nanos add_more_runs(const BarrierSums& steps, By by, std::map<Who, std::vector<Charge>>& charged) {
+FurtherCharges more_runs(const BarrierSums& steps, By by) {
+  std::map<Who, std::vector<Charge>> charged;
   std::map<Who, Nanos> sums_ns;
   for (Charge& charge : more_runs_charges(steps)) {
     const Who who = who_is(CauseKind::op, charge.excess.op);
     sums_ns[who] += std::llround(charge.excess.excess_ns);
     if (by == By::op) charged[who].push_back(std::move(charge));
   }
-  if (sums_ns.empty()) return 0;
+  if (sums_ns.empty()) return {};
   const SpanSums sum = sum_span(*steps.source, steps.span, Detail::without_chains);
   std::map<Who, Blame> known = blames(*steps.source, steps.span, sum.tallies, By::op);
   Nanos more_ns = 0;
   for (const auto& [who, sum_ns] : sums_ns)
     more_ns += std::max<Nanos>(sum_ns - known[who].excess_ns, 0);
-  return more_ns;
+  return {std::move(charged), more_ns};
 }
 
 // The cost has `known_ns` of the charges already.
@@ -357,9 +361,20 @@ std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& 
   };
   find_repeats(sources, spans, discount);
   find_side_by_side(sources, spans, discount);
-  std::map<Who, std::vector<Charge>> charged;
+  const bool of_steps = sources.size() == 1 && sources[0].log.holds_steps();
+  std::vector<Charge> standing;
   Standing of_nodes;
-  for (Charge& charge : standing_charges(barriers, of_nodes, result.doubt)) {
+  const auto judge = [&] { standing = standing_charges(barriers, of_nodes, result.doubt); };
+  std::array<FurtherCharges, 2> further;
+  const BarrierSums steps = of_steps ? barriers[0] : BarrierSums{};  // judge() sorts `barriers`.
+  if (of_steps) {
+    read_together(steps.span, {judge, [&] { further[0] = generations_causes(steps, options.by); },
+                               [&] { further[1] = more_runs(steps, options.by); }});
+  } else {
+    judge();
+  }
+  std::map<Who, std::vector<Charge>> charged;
+  for (Charge& charge : standing) {
     const StandingExcess& excess = charge.excess;
     if (excess.scope == CauseScope::all) {
       result.uncharged_ns = add_times(result.uncharged_ns, std::llround(excess.excess_ns));
@@ -370,12 +385,10 @@ std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& 
     charged[who].push_back(std::move(charge));
   }
   result.unjudged_ops = of_nodes.unjudged_ops.size();
-  const bool of_steps = sources.size() == 1 && sources[0].log.holds_steps();
-  if (of_steps) {
-    result.uncharged_ns =
-        add_times(result.uncharged_ns, add_generations_causes(barriers[0], options.by, charged));
-    result.uncharged_ns =
-        add_times(result.uncharged_ns, add_more_runs(barriers[0], options.by, charged));
+  for (FurtherCharges& more : further) {
+    result.uncharged_ns = add_times(result.uncharged_ns, more.uncharged_ns);
+    for (auto& [who, charges] : more.charged)
+      std::ranges::move(charges, std::back_inserter(charged[who]));
   }
   for (const auto& [who, charges] : charged) {
     Cost cost = costs.contains(who) ? costs[who] : Cost{};

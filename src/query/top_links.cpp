@@ -17,13 +17,20 @@ namespace {
 
 using HostPair = std::array<std::string_view, 2>;  // Ascending.
 
+// Gives a blame of one stretch's generations the steps' own numbers, which takes three searches.
+using Numbering = std::shared_ptr<const std::function<Blame(const Blame&)>>;
+
 struct LinkCost {
   const Source* source = nullptr;
   Blame blame;                        // Its `steps` counts generations.
   std::array<Nanos, 2> charged_ns{};  // To each of the hosts.
   Nanos total_ns = 0;
-  // `blame` in each stretch, with the steps' own numbers. Finding those takes three searches.
-  std::vector<std::function<Blame()>> numbered_parts;
+  std::vector<std::pair<Numbering, Blame>> parts;  // Of `blame`, by stretch.
+
+  void add(const LinkCost& more) {
+    blame.merge(more.blame);
+    std::ranges::transform(charged_ns, more.charged_ns, charged_ns.begin(), add_times);
+  }
 };
 using LinkCosts = std::map<HostPair, LinkCost>;
 
@@ -73,6 +80,19 @@ void sum_links(const Source& source, Span span, int level, LinkCosts& costs) {
   sweep.run(source, span);
 }
 
+LinkCosts links_in(const Source& source, Span span) {
+  const auto sum = [&](Span part) {
+    LinkCosts costs;
+    sum_links(source, part, kTopLevel, costs);
+    return costs;
+  };
+  LinkCosts all;
+  for (const LinkCosts& part : sums_of_parts(span, sum)) {
+    for (const auto& [hosts, cost] : part) all[hosts].add(cost);
+  }
+  return all;
+}
+
 Blame in_steps(Blame blame, const Source& generations, const Source& steps, Span span) {
   for (Generation* one : {&blame.worst_at, &blame.first, &blame.last}) {
     const Nanos end_ns = period_of(generations, {*one, *one + 1}).to_ns;
@@ -84,7 +104,7 @@ Blame in_steps(Blame blame, const Source& generations, const Source& steps, Span
 
 LinkCost numbered(LinkCost cost) {
   cost.blame = {};
-  for (const auto& part : cost.numbered_parts) cost.blame.merge(part());
+  for (const auto& [numbering, part] : cost.parts) cost.blame.merge((*numbering)(part));
   return cost;
 }
 
@@ -94,21 +114,20 @@ LinkCosts links_of(const Source& source, Range range, Span span) {
   if (span.empty()) return all;
   for (const Stretch& stretch : stretches_of(source, range)) {
     const Span generations = resolve(stretch.source, stretch.range).settled;
-    LinkCosts costs;
-    sum_links(stretch.source, generations, kTopLevel, costs);
-    const auto kept = std::make_shared<const Stretch>(stretch);
-    for (const auto& [hosts, cost] : costs) {
+    const auto numbering =
+        std::make_shared<Numbering::element_type>([&source, span, stretch](const Blame& blame) {
+          return source.log.holds_steps() ? in_steps(blame, stretch.source, source, span) : blame;
+        });
+    for (const auto& [hosts, cost] : links_in(stretch.source, generations)) {
       LinkCost& sum = all[hosts];
-      sum.numbered_parts.emplace_back([&source, span, kept, blame = cost.blame] {
-        return source.log.holds_steps() ? in_steps(blame, kept->source, source, span) : blame;
-      });
-      sum.blame.merge(cost.blame);
-      std::ranges::transform(sum.charged_ns, cost.charged_ns, sum.charged_ns.begin(), add_times);
+      sum.parts.emplace_back(numbering, cost.blame);
+      sum.add(cost);
     }
   }
+  const Nanos total_ns = all.empty() ? 0 : period_of(source, span).length_ns();
   for (auto& [hosts, cost] : all) {
     cost.source = &source;
-    cost.total_ns = period_of(source, span).length_ns();
+    cost.total_ns = total_ns;
   }
   return all;
 }
@@ -237,16 +256,20 @@ WorstLinks worst_links(std::span<const Source> sources, const TopOptions& option
   return result;
 }
 
-// That row of merged_by_host(`items`) again, with the steps' own numbers.
-Json numbered_link(const Json& merged, const WorstLinks& links, const std::vector<Json>& items) {
+// That row of merged_by_host(`items`) again, with the steps' own numbers. A host may be an end of
+// thousands of pairs, so they are merged before they are numbered.
+Json numbered_link(Json merged, const WorstLinks& links, const std::vector<Json>& items) {
   const char* const key = merged["host"].is_null() ? "hosts" : "host";
-  std::vector<Json> parts;
+  std::map<Numbering, Blame> parts;
   for (std::size_t i = 0; i < items.size(); ++i) {
-    const auto& [hosts, cost] = links.rows[i];
-    if (items[i][key] == merged[key])
-      parts.push_back(link_json(hosts, numbered(cost), links.shared_host));
+    if (items[i][key] != merged[key]) continue;
+    const LinkCost& cost = links.rows[i].second;
+    if (parts.empty()) merged["worst"]["generation"] = numbered(cost).blame.worst_at;
+    for (const auto& [numbering, part] : cost.parts) parts[numbering].merge(part);
   }
-  return merged_by_host(parts).front();
+  const Blame all = numbered({.parts = {parts.begin(), parts.end()}}).blame;
+  merged.update({{"first", all.first}, {"last", all.last}});
+  return merged;
 }
 
 }  // namespace
@@ -261,10 +284,15 @@ Ranking top_links(std::span<const Source> sources, const TopOptions& options) {
   return result;
 }
 
-void add_links(std::span<const Source> sources, const TopOptions& options, Ranking& ranking) {
+Ranking top_costs_with_links(std::span<const Source> sources, const TopOptions& options) {
+  Ranking ranking;
+  WorstLinks links;
+  read_together(
+      resolve(sources[0], {}).settled,
+      {[&] { ranking = top_costs(sources, options); },
+       [&] { links = worst_links(sources, {.range = options.range, .limit = kMaxTopRows}); }});
   std::vector<Json>& rows = ranking.items;
   const bool by_host = options.by == By::host;
-  const WorstLinks links = worst_links(sources, {.range = options.range, .limit = kMaxTopRows});
   std::vector<Json> items;
   items.reserve(links.rows.size());
   for (const auto& [hosts, cost] : links.rows)
@@ -300,6 +328,7 @@ void add_links(std::span<const Source> sources, const TopOptions& options, Ranki
     const Source& source = *std::ranges::find(sources, text_of(link["barrier"]), &Source::barrier);
     describe_as_link(row, link, resolve(source, options.range).settled.size());
   }
+  return ranking;
 }
 
 std::string top_links_text(const Ranking& ranking) {

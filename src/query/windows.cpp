@@ -89,15 +89,27 @@ Period period_of(const Source& source, Span settled) {
 }
 
 std::optional<Record> first_saved_after(const Source& source, Span settled, Nanos time_ns) {
+  // Each look at a derived step works out its whole block, and most runs keep an even pace.
+  constexpr int kMostGuesses = 8;
+  Period left = source.derived ? period_of(source, settled) : Period{};
   std::optional<Record> found;
-  while (!settled.empty()) {
-    const Generation middle = settled.from + settled.size() / 2;
+  for (int looks = 0; !settled.empty(); ++looks) {
+    Generation middle = settled.from + settled.size() / 2;
+    if (source.derived && looks < kMostGuesses) {
+      const double before =
+          left.share_in({left.from_ns, time_ns}) * static_cast<double>(settled.size());
+      middle = std::min(settled.from + static_cast<std::uint64_t>(before), settled.last());
+    }
     std::optional<Record> next = nearest_saved(source, {middle, settled.end}, Direction::forward);
     if (next && next->triggered_ns <= time_ns) {
       settled.from = next->generation + 1;
+      left.from_ns = next->triggered_ns;
       continue;
     }
-    if (next) found = std::move(next);
+    if (next) {
+      left.to_ns = next->triggered_ns - next->duration_ns;
+      found = std::move(next);
+    }
     settled.end = middle;
   }
   return found;

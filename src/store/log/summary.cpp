@@ -155,9 +155,9 @@ Culprit Culprit::of(const Cause& cause) {
   return {cause.kind, cause.node, cause.op, cause.excess_ns(), cause.scope};
 }
 
-void Delay::append_those_of(const Record& record, std::vector<Delay>& to) {
+void Delay::append_those_of(const Record& record, std::vector<Delay>& to, bool all) {
   record.each_cause([&](const Cause& cause) {
-    if (cause.op_id == OpId{}) return;
+    if (cause.op_id == OpId{} && !all) return;
     to.push_back({record.generation, Culprit::of(cause), cause.peer, cause.op_id});
   });
 }
@@ -250,7 +250,7 @@ void Summary::add(const Record& record) {
   tallies.add(record);
   if (!delays) return;
   const std::size_t known = delays->size();
-  Delay::append_those_of(record, *delays);
+  Delay::append_those_of(record, *delays, lists_all);
   settle_delays(delays, known);
 }
 

@@ -139,7 +139,8 @@ struct Delay {
   NodeId peer{};
   OpId op_id{};
 
-  static void append_those_of(const Record& record, std::vector<Delay>& to);
+  // Those with no id are left out, unless `all` are wanted.
+  static void append_those_of(const Record& record, std::vector<Delay>& to, bool all = false);
   bool operator==(const Delay&) const = default;
 };
 
@@ -155,6 +156,9 @@ struct Summary {
   Tallies tallies;
   // By generation. Nothing if there are over kMaxSummaryDelays: then see the level below.
   std::optional<std::vector<Delay>> delays{std::in_place};
+  // Whether add() lists causes with no id too, which spares rankings by host the records. Only for
+  // a reader's own index: in a store, lastin 0.2 would take them for one delay. It is not encoded.
+  bool lists_all = false;
 
   explicit Summary(Block of) : block(of) {}
 
