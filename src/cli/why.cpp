@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/reading.h"
 #include "query/at_time.h"
+#include "query/explain.h"
 #include "query/why_text.h"
 
 namespace lastin::cli {
@@ -30,7 +31,8 @@ Action define_why(CLI::App& command) {
       flags->generation =
           query::generation_at(source, query::parse_time_in_run(*flags->at, source));
     }
-    const query::Answer answer = query::why(source, flags->generation.value());
+    const query::Answer answer =
+        (flags->json ? query::why : query::why_to_explain)(source, flags->generation.value());
     const query::Links links = flags->all ? query::Links::all : query::Links::that_matter;
     print(flags->json ? query::why_json(source, answer) : query::why_text(source, answer, links));
     return 0;

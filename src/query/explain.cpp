@@ -54,15 +54,19 @@ std::string headline(const Source& source, const Answer& answer) {
                      extra_ns > 0 ? "more" : "less");
 }
 
-// What is usual follows a slow change, so it is held against the run's early steps.
-std::string drift_text(const Source& source, const Record& record) {
+// What is usual follows a slow change, so a later step is held against this one.
+std::optional<Record> early_step(const Source& source, Generation later) {
   constexpr std::uint64_t kWarmUpSteps = 64;
-  const Generation early_from = source.log.info.first + kWarmUpSteps;
+  const Generation from = source.log.info.first + kWarmUpSteps;
+  if (later < from + kWarmUpSteps) return std::nullopt;
+  return nearest_saved(source, {from, later}, Direction::forward);
+}
+
+std::string drift_text(const Source& source, const Record& record) {
   // A communicator's generations are not alike. Format 1 tells of MPI only by the missing tree.
   const bool collective = record.format_1 ? !record.waited_on : source.run->mpi && !record.step;
-  if (!record.usual_ns || record.generation < early_from + kWarmUpSteps || collective) return "";
-  const std::optional<Record> early =
-      nearest_saved(source, {early_from, record.generation}, Direction::forward);
+  if (!record.usual_ns || collective) return "";
+  const std::optional<Record> early = early_step(source, record.generation);
   const Nanos early_ns = early ? early->usual_ns.value_or(0) : 0;
   if (early_ns <= 0 || *record.usual_ns - early_ns < early_ns / 8) return "";
   return fmt::format(" But the usual has grown from {} early in the run to {}: see `top --by op`.",
@@ -454,6 +458,15 @@ Json explain_json(const Source& source, const Answer& answer) {
           {"notes", words.notes},
           {"shown", shown},
           {"record", Json::parse(why_json(source, answer))}};
+}
+
+Answer why_to_explain(const Source& source, Generation generation) {
+  const Span steps = source.derived ? resolve(source, {}).settled : Span{};
+  if (generation >= steps.end) return why(source, generation);
+  Answer answer;
+  read_together(
+      steps, {[&] { answer = why(source, generation); }, [&] { early_step(source, generation); }});
+  return answer;
 }
 
 }  // namespace lastin::query

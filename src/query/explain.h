@@ -30,4 +30,7 @@ Json explain_json(const Source& source, const Answer& answer);
 // Nothing after `folded`, where the next link is not the one that released it.
 Nanos wait_before(const Link& link);
 
+// As why(). Meanwhile it works out the early steps, which explain() then finds ready.
+Answer why_to_explain(const Source& source, Generation generation);
+
 }  // namespace lastin::query

@@ -5,13 +5,17 @@
 #include <algorithm>
 #include <cstdlib>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "query/compare.h"
 #include "query/generation.h"
+#include "query/host_steps.h"
 #include "query/overview.h"
 #include "query/profile.h"
+#include "query/step_cache.h"
 #include "query/top.h"
+#include "query/windows.h"
 #include "store/reader/store.h"
 #include "synthetic_night.h"
 
@@ -33,7 +37,7 @@ class Scan : public testing::Test {
                                std::filesystem::path(FILL_NIGHT).replace_filename("lastin"));
     for (const char* flags :
          {"--generations 35000 --rough", "--run slower --generations 2000 --slower-ns 1500000",
-          "--run short --generations 2000"}) {
+          "--run short --generations 2000", "--run mpi --generations 50000 --mpi-ops 4"}) {
       const auto command =
           fmt::format("'{}' --store '{}' --nodes 300 {}", FILL_NIGHT, folder, flags);
       ASSERT_EQ(std::system(command.c_str()), 0);
@@ -121,6 +125,35 @@ TEST_F(Scan, AProfileFromSummariesIsThatOfTheRecords) {
   for (const auto& [row, time_ns] : read_ns) {
     EXPECT_NEAR(whole_ns[row], time_ns, elapsed_ns / 1000) << row;
   }
+}
+
+TEST_F(Scan, DerivedStepsAreCountedByHostAndFoundByTime) {
+  const Source steps = open_barrier(*reader, "mpi", "step");
+  const Span all = resolve(steps, {}).settled;
+  std::map<std::string_view, std::uint64_t> by_host;
+  std::vector<Delay> delays;
+  std::vector<Nanos> ends_ns;
+  const Block block{0, 20};
+  const auto scan = [&](const Record& step) {
+    std::set<std::string_view> hosts;
+    step.each_cause([&](const Cause& cause) {
+      if (cause.charged_to_node()) hosts.insert(steps.host_of(cause.node));
+    });
+    for (const std::string_view host : hosts) ++by_host[host];
+    if (Block::holding(step.generation, 0) == block) Delay::append_those_of(step, delays, true);
+    ends_ns.push_back(step.triggered_ns);
+  };
+  Sweep{.level = kEntriesOnly, .saved = scan}.run(steps, all);
+  // None has an id. Left out of the index, they would all be worked out again for each ranking.
+  ASSERT_FALSE(delays.empty());
+  EXPECT_EQ(Summary::decode(steps.summaries({0, 1}, 20).at(19).bytes).delays, delays);
+  EXPECT_EQ(steps_by_host(steps, all), by_host);
+  for (std::size_t i = 0; i + 1 < ends_ns.size(); i += 9973) {
+    ASSERT_EQ(first_saved_after(steps, all, ends_ns[i] - 1).value().generation, all.from + i);
+    ASSERT_EQ(first_saved_after(steps, all, ends_ns[i]).value().generation, all.from + i + 1);
+  }
+  EXPECT_FALSE(first_saved_after(steps, all, ends_ns.back()));
+  StepCache::forget(steps.run->id);
 }
 
 TEST_F(Scan, OverviewIsExactAtEveryZoom) {
