@@ -27,6 +27,16 @@ void add_wrapping(Nanos& sum_ns, Nanos more_ns) {
   sum_ns = static_cast<Nanos>(static_cast<std::uint64_t>(sum_ns) + more_ns);
 }
 
+// Runs of one op may have waited for different files, or for none. `sum` has the times of both.
+SlowFile file_of_both(const Cause& sum, Nanos first_ns, const Cause& second) {
+  const double one_ns = sum.file.part_ns(first_ns);
+  const double other_ns = second.file.part_ns(second.excess_ns());
+  return SlowFile::of(
+      one_ns < other_ns ? second.file.path : sum.file.path,
+      sum.file.path == second.file.path ? one_ns + other_ns : std::max(one_ns, other_ns),
+      sum.excess_ns());
+}
+
 }  // namespace
 
 std::optional<CauseSum> add_cause(std::vector<CauseSum>& sums, CauseSum runs, std::size_t most) {
@@ -34,8 +44,11 @@ std::optional<CauseSum> add_cause(std::vector<CauseSum>& sums, CauseSum runs, st
       sums, [&](const CauseSum& one) { return same_culprit(one.cause, runs.cause); });
   if (known != sums.end()) {
     if (runs.worst_ns > known->worst_ns) std::swap(*known, runs);
+    const Nanos first_ns = known->cause.excess_ns();
     add_wrapping(known->cause.duration_ns, runs.cause.duration_ns);
     add_wrapping(known->cause.typical_ns, runs.cause.typical_ns);
+    if (known->cause.file.percent + runs.cause.file.percent > 0)
+      known->cause.file = file_of_both(known->cause, first_ns, runs.cause);
     known->cause.runs += runs.cause.runs;
     known->taken_ns += runs.taken_ns;
     return std::nullopt;

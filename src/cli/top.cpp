@@ -17,7 +17,7 @@ Action define_top(CLI::App& command) {
       .add_option_function<std::string>(
           "--by", [options](const std::string& word) { options->by = query::parse_by(word); },
           "What to rank (default: step)")
-      ->type_name("step|node|rank|host|op|link");
+      ->type_name("step|node|rank|host|op|link|file");
   add_limit_option(command, options->limit, "How many rows, 10,000 at most");
   add_range_options(command, options->range);
   command

@@ -290,6 +290,7 @@ std::string what_it_was_doing(const Cause& cause, std::string_view noun) {
   for (std::size_t i = 0; i < std::min(cause.stack.size(), kShownFrames); ++i) {
     text += (i == 0 ? " in " : i == 1 ? ", called from " : ", from ") + with_source(cause.stack[i]);
   }
+  if (cause.file.is_named()) text += ". The file was " + printable(cause.file.path.name());
   return text + ".";
 }
 

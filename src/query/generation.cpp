@@ -84,6 +84,7 @@ void cause(Buffer& out, const Cause& found, std::string_view host, bool format_1
     append(out, "}");
   });
   if (found.sampled_ns) number(out, R"(,"sampled_ns":)", *found.sampled_ns);
+  if (found.file.is_named()) text(out, R"(,"file":)", found.file.path.name());
   append(out, "}");
 }
 

@@ -131,7 +131,8 @@ Source open_main_barrier(Reader& reader, std::string_view run, std::string_view 
 Listing<Json> profile(const Source& source, By by, Range range,
                       const std::optional<NodeSet>& nodes) {
   if (by == By::op) return profile_by_op(source, range);
-  if (by == By::step || by == By::link) throw BadInput("a profile is by op, node, rank or host");
+  if (by == By::step || by == By::link || by == By::file)
+    throw BadInput("a profile is by op, node, rank or host");
   const Window window = resolve(source, range);
   const RunTotals totals(source);
   Listing<Json> result{.doubt = window.doubt.empty() ? totals.doubt() : window.doubt};

@@ -104,8 +104,9 @@ By parse_by(std::string_view word) {
   if (word == "host") return By::host;
   if (word == "op") return By::op;
   if (word == "link") return By::link;
+  if (word == "file") return By::file;
   throw BadInput(
-      fmt::format("cannot rank by '{}'; choose step, node, rank, host, op or link", word));
+      fmt::format("cannot rank by '{}'; choose step, node, rank, host, op, link or file", word));
 }
 
 CauseKind parse_cause_kind(std::string_view text) {
@@ -124,6 +125,7 @@ Ranking top(std::span<const Source> sources, const TopOptions& options) {
     throw BadInput("a node, host, op or kind chooses among steps; rank by step, or leave it out");
   }
   if (options.by == By::link) return top_links(sources, options);
+  if (options.by == By::file) return top_files(sources, options);
   const bool has_links = options.by != By::op && !sources.empty() && sources[0].run->mpi;
   Ranking ranking = by_step     ? Ranking{top_steps(sources, options)}
                     : has_links ? top_costs_with_links(sources, options)

@@ -1,4 +1,4 @@
-// Rankings: the slowest steps, and the nodes, hosts, ops and links that cost the most time.
+// Rankings: the slowest steps, and the nodes, hosts, ops, links and files that cost the most time.
 #pragma once
 
 #include <map>
@@ -12,7 +12,7 @@ namespace lastin::query {
 
 inline constexpr std::uint64_t kMaxTopRows = 10'000;
 
-enum class By : std::uint8_t { step, node, host, op, link };
+enum class By : std::uint8_t { step, node, host, op, link, file };
 
 // These take the words that JSON and flags use, and throw BadInput for any other.
 By parse_by(std::string_view word);
@@ -58,6 +58,9 @@ inline Json ranking_json(const Ranking& ranking) {
 // most: lost_ns, uncharged_ns (to no node), generations (that it held up), barrier, share, first,
 // last and worst, as below}.
 //
+// By file: {run, file, and for the barrier that it cost most: nodes ("0-15"), lost_ns, steps,
+// barrier, share, first, last and worst}.
+//
 // Otherwise {run, then node and host | host and nodes ("0-15") | kind, op and source (null but for
 // kind "op"), then lost_ns (the sum of its excess, each delay once: removing it would gain up to
 // that), steps (that it was a cause of), and for the barrier that it cost most: barrier, of_steps
@@ -74,12 +77,14 @@ Ranking top(std::span<const Source> sources, const TopOptions& options);
 // Its part for nodes, hosts and ops, which checks no option.
 Ranking top_costs(std::span<const Source> sources, const TopOptions& options);
 Ranking top_links(std::span<const Source> sources, const TopOptions& options);
+Ranking top_files(std::span<const Source> sources, const TopOptions& options);
 // For an MPI run's ranking by node or host. A row that is mostly slow messages says so. By host,
 // those that no rank is charged for go to the host at fault, or else make a row with a null `host`,
 // and `hosts`.
 Ranking top_costs_with_links(std::span<const Source> sources, const TopOptions& options);
 
 std::string top_links_text(const Ranking& ranking);
+std::string top_files_text(const Ranking& ranking, std::string_view node_word);
 std::string top_text(const Ranking& ranking, By by, std::string_view node_word);
 
 }  // namespace lastin::query

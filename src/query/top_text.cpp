@@ -87,6 +87,7 @@ std::string unjudged_text(std::size_t ops) {
 std::string top_text(const Ranking& ranking, By by, std::string_view node_word) {
   const std::vector<Json>& rows = ranking.items;
   if (by == By::link) return top_links_text(ranking);
+  if (by == By::file) return top_files_text(ranking, node_word);
   if (by == By::step) return rows.empty() ? "No saved step fits.\n" : steps_text(rows, node_word);
   const std::string uncharged =
       by == By::op || ranking.uncharged_ns == 0

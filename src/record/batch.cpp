@@ -7,7 +7,8 @@
 // added to it. Other batches spend no bit on those fields.
 //
 // Version 1 has no ordinary rows nor their number, and less about a cause. Version 3 adds links'
-// activities and causes' sampled parts, and is used only for batches that have one.
+// activities and causes' sampled parts, and is used only for batches that have one. Version 4
+// likewise adds their files.
 #include "record/batch.h"
 
 #include <fmt/format.h>
@@ -82,6 +83,7 @@ class RecordCoder {
       : code_(stream),
         format_1_(version == 1),
         with_activities_(version >= 3),
+        with_files_(version >= 4),
         with_calls_(with_calls) {
     histories_.reserve(8);
   }
@@ -201,6 +203,13 @@ class RecordCoder {
     stack(found.stack);
     if (with_activities_ && code_.present(found.sampled_ns))
       code_.number(*found.sampled_ns, excess_);
+    file(found.file);
+  }
+
+  void file(Field<SlowFile>& slow) {
+    if (!with_files_ || !code_.flag(slow.percent > 0)) return;
+    label(slow.path, file_label_);
+    code_.choice(slow.percent, SlowFile::kWhole);
   }
 
   void stack(Field<std::vector<Label>>& frames) {
@@ -293,6 +302,7 @@ class RecordCoder {
     code_.choice(one.state, ThreadState::stopped);
     stack(one.stack);
     if (code_.present(one.peers_ns)) code_.number(*one.peers_ns, excess_);
+    file(one.file);
   }
 
   void stall(Field<Stall>& part, NodeId held_up) {
@@ -327,6 +337,7 @@ class RecordCoder {
   FieldCoder<Stream> code_;
   bool format_1_;
   bool with_activities_;
+  bool with_files_;
   bool with_calls_;
   Generation first_{};
   std::uint32_t at_ = 0;  // The record's row.
@@ -336,7 +347,7 @@ class RecordCoder {
   NodeId ready_last_{};
   std::vector<LabelHistory> histories_;
   std::size_t arrival_label_ = 0, cause_label_ = 0, link_label_ = 0, crossed_label_ = 0;
-  std::size_t last_label_ = 0, call_label_ = 0, steps_label_ = 0;
+  std::size_t last_label_ = 0, call_label_ = 0, steps_label_ = 0, file_label_ = 0;
   Generation next_in_steps_{};
 
   Width usual_{20}, step_{18}, trigger_{42}, error_{12}, margin_{16}, ready_{18}, held_{14};
@@ -352,21 +363,30 @@ bool has_calls(const RecordColumns& columns) {
          std::ranges::any_of(columns.walked, in_record);
 }
 
-bool has_activities(const Record& record) {
-  const auto in_part = [](const Cause& cause) { return cause.sampled_ns.has_value(); };
-  if ((record.cause && in_part(*record.cause)) || std::ranges::any_of(record.other_causes, in_part))
-    return true;
-  return std::ranges::any_of(record.chains, [](const Chain& chain) {
-    return std::ranges::any_of(chain.links,
-                               [](const Link& one) { return one.activity != nullptr; });
+// The oldest that can hold it.
+std::uint8_t version_for(const Record& record) {
+  bool activities = false;
+  bool files = false;
+  record.each_cause([&](const Cause& cause) {
+    activities |= cause.sampled_ns.has_value();
+    files |= cause.file.percent > 0;
   });
+  for (const Chain& chain : record.chains) {
+    for (const Link& link : chain.links) {
+      if (!link.activity) continue;
+      activities = true;
+      files |= link.activity->file.percent > 0;
+    }
+  }
+  return files ? 4 : activities ? 3 : 2;
 }
 
 }  // namespace
 
 std::string encode_columns(const RecordColumns& columns) {
   ByteWriter out;
-  const std::uint8_t version = std::ranges::any_of(columns.walked, has_activities) ? 3 : 2;
+  std::uint8_t version = 2;
+  for (const Record& record : columns.walked) version = std::max(version, version_for(record));
   out.u8(version);
   out.id(columns.first);
   out.varint(columns.size());

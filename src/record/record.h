@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/label.h"
 #include "base/node_set.h"
+#include "record/slow_file.h"
 
 namespace lastin {
 
@@ -52,6 +53,7 @@ struct Activity {
   std::vector<Label> stack;
   // What the other ranks took for the op meanwhile, if that is known: zero if they did not run it.
   std::optional<Nanos> peers_ns;
+  SlowFile file;
 };
 
 // One run of one op on the critical path.
@@ -114,6 +116,7 @@ struct Cause {
   std::vector<Label> stack;          // Functions and their sources in the delay, innermost first.
   // If so, the stack is only that of so much of the op's end, and the delay may have been earlier.
   std::optional<Nanos> sampled_ns;
+  SlowFile file;
 
   [[nodiscard]] bool charged_to_node() const { return is_charged_to_node(kind, scope); }
   // Unsigned, since a collector sums up whatever values a batch decodes to.

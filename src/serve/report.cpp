@@ -144,17 +144,14 @@ class Report {
       }
     };
     want(ranking("top?by=step", {.limit = kReportRows}), kFirstSlowSteps);
-    for (const std::string_view by : {"node", "host", "op"}) {
+    for (const std::string_view by : {"node", "host", "op", "link", "file"}) {
       const Json rows =
           ranking(fmt::format("top?by={}", by), {.by = query::parse_by(by), .limit = kReportRows});
       for (std::size_t i = 0; i < std::min(rows.size(), kReportCulprits); ++i) {
         steps_.push_back(rows[i]["worst"]["generation"]);
-        want(steps_of(by, rows[i]), kFirstStepsOfCulprit);
+        if (by != "link" && by != "file") want(steps_of(by, rows[i]), kFirstStepsOfCulprit);
       }
     }
-    const Json links = ranking("top?by=link", {.by = By::link, .limit = kReportRows});
-    for (std::size_t i = 0; i < std::min(links.size(), kReportCulprits); ++i)
-      steps_.push_back(links[i]["worst"]["generation"]);
   }
 
   Json steps_of(std::string_view by, const Json& culprit) {

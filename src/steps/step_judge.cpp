@@ -33,6 +33,7 @@ std::vector<CauseSum> ops_on(const Chain& chain) {
     if (link.activity) {
       run.state = link.activity->state;
       run.stack = link.activity->stack;
+      run.file = link.activity->file;
     }
     add_cause(ops, {std::move(run)});
   }

@@ -40,8 +40,15 @@ struct Sample {
     bool on_time;  // The lane was not overdue yet.
   };
 
+  // What a `blocked` thread waited for.
+  struct File {
+    std::uint64_t cpu_ns;        // The thread's, which stays the same while it does not wake.
+    std::array<char, 256> path;  // Ends at a zero, and so is no longer than any name.
+  };
+
   Header header;
   Registers registers;
+  File file;
   std::array<char, 64U << 10> bytes;  // From the stack pointer up.
 };
 

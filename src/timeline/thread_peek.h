@@ -12,6 +12,7 @@
 #include <cstring>
 #include <ctime>
 #include <optional>
+#include <span>
 
 #include "timeline/samples.h"
 
@@ -20,13 +21,17 @@
 
 namespace lastin::timeline {
 
-// Fills in the stack, as far as it is mapped. It is safe in a signal handler.
-LASTIN_FILLS_SAMPLE inline void copy_stack(pid_t process, Sample& sample) {
-  iovec to{sample.bytes.data(), sample.bytes.size()};
+// Gives how many bytes were mapped. This and the next are safe in a signal handler.
+inline std::uint32_t copy_memory(pid_t process, std::uint64_t address, std::span<char> copy) {
+  iovec to{copy.data(), copy.size()};
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  iovec from{reinterpret_cast<void*>(sample.registers[Sample::kStackPointer]), to.iov_len};
+  iovec from{reinterpret_cast<void*>(address), to.iov_len};
   const long size = syscall(SYS_process_vm_readv, process, &to, 1, &from, 1, 0);
-  sample.header.size = size > 0 ? static_cast<std::uint32_t>(size) : 0;
+  return size > 0 ? static_cast<std::uint32_t>(size) : 0;
+}
+
+LASTIN_FILLS_SAMPLE inline void copy_stack(pid_t process, Sample& sample) {
+  sample.header.size = copy_memory(process, sample.registers[Sample::kStackPointer], sample.bytes);
 }
 
 // As from pthread_getcpuclockid, for a thread of this process that is known only by its number.
@@ -70,6 +75,10 @@ class ThreadPeek {
     long call = -1;  // The system call, if any.
     std::uint64_t stack = 0;
     std::uint64_t code = 0;
+    std::array<std::uint64_t, 2> arguments{};  // The call's first.
+    [[nodiscard]] bool is_at(const Halt& other) const {
+      return call == other.call && stack == other.stack && code == other.code;
+    }
     bool operator==(const Halt&) const = default;
   };
   [[nodiscard]] std::optional<Halt> halt() const {
@@ -79,18 +88,24 @@ class ThreadPeek {
     *code = '\0';
     const char* const stack = std::strrchr(text.data(), ' ');
     if (stack == nullptr) return std::nullopt;
-    return Halt{std::strtol(text.data(), nullptr, 10), std::strtoull(stack, nullptr, 16),
-                std::strtoull(code + 1, nullptr, 16)};
+    char* next = nullptr;
+    Halt halt{std::strtol(text.data(), &next, 10), std::strtoull(stack, nullptr, 16),
+              std::strtoull(code + 1, nullptr, 16)};
+    for (std::uint64_t& argument : halt.arguments) argument = std::strtoull(next, &next, 16);
+    return halt;
   }
 
   // The sample is void if the thread moved while its stack was copied.
-  void sample(const Halt& where, Sample::Header header, SampleRing& ring) const {
+  void sample(const Halt& where, Sample::Header header, SampleRing& ring,
+              const Sample::File& file = {}) const {
     ring.add([&](Sample& sample) LASTIN_FILLS_SAMPLE {
       sample.header = header;
+      sample.file = file;
       sample.registers[Sample::kStackPointer] = where.stack;
       sample.registers[Sample::kProgramCounter] = where.code;
       copy_stack(process_, sample);
-      if (halt() != where) sample.header.kind = Sample::Kind::none;
+      const std::optional<Halt> after = halt();
+      if (!after || !after->is_at(where)) sample.header.kind = Sample::Kind::none;
     });
   }
 

@@ -98,6 +98,7 @@ export interface Cause extends Culprit {
   state?: "running" | "runnable" | "blocked" | "stopped" | null;
   stack?: { function: string; source: string | null }[];
   sampled_ns?: number;
+  file?: string;
 }
 
 export interface Bucket {
@@ -252,6 +253,15 @@ export interface SlowLinks
   shared_host?: string;
 }
 
+export interface SlowFile {
+  file: string;
+  nodes: string;
+  lost_ns: number;
+  share: number;
+  steps: number;
+  worst: Culprit & { generation: number };
+}
+
 export interface Heatmap {
   columns: { first: number; last: number }[];
   rows: { node: number; host: string | null; cells: number[] }[];
@@ -352,6 +362,8 @@ export const api = {
     ofBarrier(place, ["top"], { ...fields, by }),
   slowLinks: (place: Place, fields: Fields): Url<SlowLinks> =>
     ofBarrier(place, ["top"], { ...fields, by: "link" }),
+  slowFiles: (place: Place, fields: Fields): Url<Rows<SlowFile>> =>
+    ofBarrier(place, ["top"], { ...fields, by: "file" }),
   breakdown: (place: Place, fields: Fields): Url<{ whole: Column | null; columns: Column[] }> =>
     ofBarrier(place, ["breakdown"], fields),
   opTimes: (place: Place, fields: Fields): Url<Rows<OpTime>> =>

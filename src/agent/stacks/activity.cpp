@@ -92,6 +92,15 @@ LostTime unusually_lost(const LaneHistory& lane, const Stretch& work, Nanos typi
   return lost;
 }
 
+SlowFile file_of(const Cause& cause, const Samples& samples, const LaneHistory& lane,
+                 const Stretch& work) {
+  const Nanos unusual_ns = unusually_lost(lane, work, cause.typical_ns).blocked_ns;
+  return slow_file({.samples = samples.files(),
+                    .length_ns = work.to - work.from,
+                    .delay_ns = std::max(cause.excess_ns(), unusual_ns),
+                    .usually_blocked_ns = lane.lost(work.from, work.to).blocked_ns - unusual_ns});
+}
+
 Nanos kept_off_ns(const LostTime& lost) { return lost.ours_ns + lost.runnable_ns; }
 
 bool is_in_team(const SiteName* site) { return site != nullptr && site->in_team; }
@@ -168,6 +177,7 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
   const std::vector<Trace> own = samples.traces(false);
   if (cause.state == ThreadState::stopped || lead_of_waiting_ns(own) < 0) {
     cause.stack = stack_of(trace_in_state(own, *cause.state));
+    if (cause.state == ThreadState::blocked) cause.file = file_of(cause, samples, lane, work);
     return;
   }
 
@@ -242,7 +252,8 @@ std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index
       whole.stack = stack_of(place_delay({traces, 0, whole.duration_ns}, {}).trace);
     }
   }
-  return std::make_shared<const Activity>(Activity{whole.state.value(), std::move(whole.stack)});
+  return std::make_shared<const Activity>(
+      Activity{whole.state.value(), std::move(whole.stack), {}, whole.file});
 }
 
 }  // namespace lastin::agent

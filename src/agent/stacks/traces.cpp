@@ -1,6 +1,7 @@
 #include "agent/stacks/traces.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "timeline/libraries.h"
 
@@ -118,6 +119,23 @@ std::optional<Trace> Samples::latest() {
     if (!traces.empty()) return traces.front();
   }
   return std::nullopt;
+}
+
+std::vector<FileSample> Samples::files() const {
+  std::vector<FileSample> files;
+  for (const Taken& one : taken_) {
+    if (one.header.worker || one.header.kind >= Sample::Kind::python) continue;
+    FileSample sample{one.into_run_ns};
+    if (one.header.kind == Sample::Kind::blocked) {
+      const Sample::File file = one.ring->at(one.position).file;
+      static_assert(sizeof file.path == kMaxNameBytes + 1);
+      sample.cpu_ns = file.cpu_ns;
+      sample.path.assign(file.path.data(), strnlen(file.path.data(), kMaxNameBytes));
+    }
+    if (one.ring->holds(one.position)) files.push_back(std::move(sample));
+  }
+  std::ranges::sort(files, {}, &FileSample::into_run_ns);
+  return files;
 }
 
 void Samples::add_trace(const Taken& one, std::vector<Trace>& traces) {

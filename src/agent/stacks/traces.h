@@ -1,6 +1,7 @@
 // The samples that were taken during one run of an op, as stacks with names.
 #pragma once
 
+#include "agent/stacks/slow_file.h"
 #include "agent/timelines/ranks.h"
 #include "record/record.h"
 
@@ -45,6 +46,7 @@ class Samples {
   std::vector<Trace> on_time_traces(std::size_t least);
   // Of the lane's own thread.
   std::optional<Trace> latest();
+  [[nodiscard]] std::vector<FileSample> files() const;
 
  private:
   struct Taken {

@@ -101,6 +101,11 @@ void code_stall(auto& coder, auto& stall) {
   coder.time(stall.typical_ns);
 }
 
+void code_file(auto& coder, auto& file) {
+  coder.number(file.percent, SlowFile::kWhole);
+  if (file.percent > 0) coder.label(file.path);
+}
+
 void code_link(auto& coder, auto& link) {
   coder.number(link.node, kMaxNodes - 1);
   coder.label(link.op);
@@ -118,6 +123,7 @@ void code_link(auto& coder, auto& link) {
   coder.maybe(link.activity, [&](auto& activity) {
     coder.number(activity.state, ThreadState::stopped);
     coder.list(activity.stack, [&](auto& frame) { coder.label(frame); });
+    code_file(coder, activity.file);
   });
 }
 
@@ -132,6 +138,7 @@ void code_culprit(auto& coder, auto& culprit) {
   coder.maybe(cause.state, [&](auto& state) { coder.number(state, ThreadState::stopped); });
   coder.list(cause.stack, [&](auto& frame) { coder.label(frame); });
   coder.maybe(cause.sampled_ns, [&](auto& time_ns) { coder.time(time_ns); });
+  code_file(coder, cause.file);
   coder.time(culprit.worst_ns);
   coder.time(culprit.taken_ns);
   code_link(coder, culprit.link);

@@ -339,6 +339,9 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
     if (link.activity && 2 * static_cast<double>(link.duration_ns) > whole_ns) {
       cause.state = link.activity->state;
       cause.stack = link.activity->stack;
+      cause.file =
+          SlowFile::of(link.activity->file.path, link.activity->file.part_ns(link.duration_ns),
+                       static_cast<Nanos>(whole_ns));
     } else if (work.rank == answer.busiest.rank || own_ns == 0) {
       cause.state = answer.busiest.state;
     }

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "probe/watch/blocked_file.h"
 #include "probe/watch/perf_event.h"
 #include "probe/watch/timer_signal.h"
 #include "timeline/thread_peek.h"
@@ -155,7 +156,7 @@ bool take_if_blocked(const Target& target) {
   cancel_signal(target.thread);
   if (target.worker && (is_idling(halt->call) || !wants_worker_at(halt->code))) return true;
   peek.sample(*halt, {sampler.setup->ticks(), 0, target.lane, target.worker, Sample::Kind::blocked},
-              sampler.setup->shared->samples);
+              sampler.setup->shared->samples, file_awaited(target.thread, *halt));
   return true;
 }
 

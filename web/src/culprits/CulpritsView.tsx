@@ -4,6 +4,7 @@ import { useAnswer } from "../fetching";
 import { Await, limitOf, More, Noun, RangeNote, Toggle } from "../parts";
 import { rangeOf, ViewProps } from "../place";
 import { BlameTable, Uncharged } from "./BlameTable";
+import { FileTable } from "./FileTable";
 import { HeatMap } from "./HeatMap";
 import { LinkTable } from "./LinkTable";
 
@@ -17,6 +18,7 @@ const RANKINGS = [
   ["host", "Hosts"],
   ["op", "Ops"],
   ["link", "Links"],
+  ["file", "Files"],
 ] as const;
 
 function Card({ route, children }: Pick<ViewProps, "route"> & { children: JSX.Element }) {
@@ -48,6 +50,24 @@ function Links({ place, route, live }: ViewProps): JSX.Element {
           <>
             <LinkTable links={links} place={place} range={range} />
             <More route={route} limit={limit} shown={links.rows.length} most={links.most_rows} />
+          </>
+        )}
+      </Await>
+    </Card>
+  );
+}
+
+function Files({ place, route, live }: ViewProps): JSX.Element {
+  const range = rangeOf(route);
+  const limit = limitOf(route, 10);
+  const ranking = useAnswer(api.slowFiles(place, { ...range, limit }), live);
+  return (
+    <Card route={route}>
+      <Await asked={ranking}>
+        {({ rows, most_rows }) => (
+          <>
+            <FileTable rows={rows} place={place} range={range} />
+            <More route={route} limit={limit} shown={rows.length} most={most_rows} />
           </>
         )}
       </Await>
@@ -87,5 +107,6 @@ function Costs({ place, route, live, by }: ViewProps & { by: string }): JSX.Elem
 
 export function CulpritsView(props: ViewProps): JSX.Element {
   const [by] = RANKINGS.find(([name]) => name === props.route.fields.get("by")) ?? RANKINGS[0];
+  if (by === "file") return <Files {...props} />;
   return by === "link" ? <Links {...props} /> : <Costs {...props} by={by} />;
 }

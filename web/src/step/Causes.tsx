@@ -2,7 +2,7 @@
 import { sum } from "d3-array";
 import { useContext } from "react";
 import { Cause, isChargedToNode, SavedRecord } from "../api";
-import { count, duration, signed } from "../format";
+import { count, duration, signed, visible } from "../format";
 import { CauseWords, Name, NodeWord, ShareBar, Source, StepWord } from "../parts";
 import { Place, viewLink } from "../place";
 
@@ -73,6 +73,9 @@ export function Causes(props: { place: Place; record: SavedRecord }): JSX.Elemen
                   >
                     its other delays
                   </a>
+                )}
+                {cause.file !== undefined && (
+                  <div className="small">Blocked on {visible(cause.file)}</div>
                 )}
                 <Stack cause={cause} open={cause === firstStack} />
               </td>
