@@ -66,3 +66,18 @@ In some contended runs `top --by node` charged ranks more than was injected. No 
 - A nest that starts midway, with three sub-steps on its own communicator, becomes the steps: 300 for 200. If it runs from the start, there are 199.
 - `status` names nobody while a rank's neighbours wait for it in a halo exchange, and no collective has been entered.
 - Not tried: Fortran, threads, more than four ranks, standing collectors, and runs of over 20 s.
+
+## A delay early in an agent's pause
+
+A whole run failed `mpi_hosts` under ThreadSanitizer: one delay of 44 read `unknown`. It came 0.45 s into a pause of 8.5 s of its host's agent.
+The first guess, that a starved walk had run out of time to ask, was wrong. It takes a quick machine: 8,300 steps fitted in the pause,
+so the rank's entries went round, and on a slower one they do not. The simulator then showed two faults of the product.
+
+| Of 16 delays early in such a pause | Named |
+| --- | --- |
+| Before | 5 or 6 |
+| Each step had a long stretch, so the 4,096 marks went round sooner than the entries that they should outlive. Marks that show a delay of 1 ms now have a ring of their own. | 14 |
+| With the entries gone, a walk steps back by the arrival's rounded length. That could end some nanoseconds inside the wait before, which was then skipped. | 16 |
+
+A ring of marks eight times as large would have cost 900 kB a thread, against 80, and only moved the limit. In a wider search, over four shapes of step,
+two of jitter, good and bad clocks, and the root's agent or another, 3,840 of 3,840 were named.

@@ -13,7 +13,7 @@
 namespace lastin::timeline {
 
 // Raised with any change here or in handshake.h.
-inline constexpr std::uint32_t kVersion = 6;
+inline constexpr std::uint32_t kVersion = 7;
 
 // Adds to a hash of a sequence.
 constexpr std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
@@ -144,11 +144,19 @@ struct Mark {
   std::uint32_t turns;  // How often it was preempted.
 };
 
+// Where each step has a long stretch, marks go round in seconds. So those that show a delay are
+// kept apart too, for an agent that is away for longer.
+struct MarkCopy {
+  std::uint64_t position;  // In the ring of marks.
+  Mark mark;
+};
+
 // One thread's calls.
 struct Lane {
   alignas(64) std::atomic<std::uint64_t> seen;  // The head of `entries` when the agent last looked.
   std::atomic<std::uint64_t> polled_ticks;  // Of the latest poll in a run that is mostly a wait.
   Ring<Mark, 12> marks;
+  Ring<MarkCopy, 11> delays;
   Ring<Entry, 16> entries;
   // Beside each entry that posts a send. It is written before the thread's next call or `leave`.
   std::array<std::atomic<SizeClass>, decltype(entries)::kSize> sent_sizes;

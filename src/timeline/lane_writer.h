@@ -224,7 +224,10 @@ class LaneWriter {
     const std::uint64_t earlier_ticks = total.load(std::memory_order_relaxed) - ticks;
     const std::uint64_t earlier_runs = totals.runs.load(std::memory_order_relaxed) - 1;
     doubted_ |= (ticks - doubted_ticks_) * earlier_runs >= earlier_ticks;
-    if (ticks >= long_ticks_) mark(kind, from_ticks, to_ticks, position_);
+    if (ticks < long_ticks_) return;
+    mark(kind, from_ticks, to_ticks, position_);
+    if (ticks >= ticks_per_ms_ && (ticks - ticks_per_ms_) * earlier_runs >= earlier_ticks)
+      copy_latest_mark();
   }
 
   bool extend_polls() {
@@ -251,6 +254,12 @@ class LaneWriter {
                               CoreTag core = CoreTag::unknown) {
     lane_->marks.push(
         {to_ticks, from_ticks, amount, op_, kind, core, static_cast<std::uint32_t>(turns)});
+    if (kind > MarkKind::call && amount >= ticks_per_ms_) copy_latest_mark();
+  }
+
+  void copy_latest_mark() {
+    const std::uint64_t position = lane_->marks.head() - 1;
+    lane_->delays.push({position, lane_->marks.at(position)});
   }
 
   // The pause detector: time that has passed, and is not on the thread's CPU clock. Checks fall on

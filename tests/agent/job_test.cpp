@@ -204,6 +204,25 @@ TEST(MpiJob, ArrivalsThatAreOverwrittenWhileAnAgentIsPausedAreDropped) {
   }
 }
 
+// Every step has a long stretch, so the pause outlasts the ring of marks as well as the entries.
+TEST(MpiJob, ADelayIsNamedThoughItsAgentIsPausedForThousandsOfLongSteps) {
+  for (const NodeId agent : {NodeId{0}, NodeId{2}}) {
+    Scenario scenario = solver(13'000, 100 * kMicro);
+    scenario.ranks = 4;
+    scenario.step.insert(scenario.step.begin(), {Verb::sendrecv, 600 * kMicro});
+    scenario.conditions.faults = {{FaultKind::pause, agent, {}, {500 * kMilli}, {9 * kSecond}}};
+    std::uint32_t call = 2'000;
+    for (const DelayKind kind : {DelayKind::extra_work, DelayKind::preempted_at_work,
+                                 DelayKind::stopped_entering, DelayKind::stopped_leaving}) {
+      for (std::uint32_t rank = 0; rank < scenario.ranks; ++rank)
+        scenario.delays.push_back({call += 20, rank, kind, 3 * kMilli});
+    }
+    const SoundJob run(scenario);
+    EXPECT_EQ(run.findings.dropped, 0);
+    EXPECT_EQ(run.findings.named, scenario.delays.size());
+  }
+}
+
 TEST(MpiJob, ARunWhoseAgentDiesDoesNotReadAsComplete) {
   Scenario scenario = solver(1'000, kMilli);
   scenario.conditions.faults = {{FaultKind::vanish, NodeId{4}, {}, {500 * kMilli}}};

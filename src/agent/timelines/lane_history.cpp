@@ -11,6 +11,7 @@ using timeline::Action;
 using timeline::Entry;
 using timeline::MarkKind;
 
+constexpr std::uint64_t kMarks = decltype(timeline::Lane::marks)::kSize;
 // At this many, the latest quarter stay, and a quarter more of the others.
 constexpr std::size_t kMostKept = 4'096;
 // The count of switches takes in brief ones since the last loss, beside the one that matters.
@@ -98,28 +99,39 @@ std::span<const Stretch> LaneHistory::keep_marks(std::vector<Loss*>& preempted) 
   thin(losses_, [](const Loss& loss) { return loss.lost_ns; });
   const std::size_t old_stretches = kept_.size();
   const std::size_t old_losses = losses_.size();
-  marks_read_ = marks_head_ - std::min(marks_head_ - marks_read_, decltype(lane_->marks)::kSize);
-  for (; marks_read_ != marks_head_; ++marks_read_) {
-    const timeline::Mark mark = lane_->marks.at(marks_read_);
-    const RunTime from = clock_->at(mark.from_ticks);
-    const RunTime to = clock_->at(mark.to_ticks);
-    if (mark.to_ticks > clock_->horizon_ticks() + kSkewTicks || from >= to) continue;
-    if (mark.kind > MarkKind::call) {
-      if (!losses_.empty() && losses_.back().to > to) continue;
-      losses_.push_back({from, to, std::min(clock_->length_ns(mark.amount), to - from), mark.kind,
-                         mark.turns, mark.core});
-    } else if (mark.kind == MarkKind::between_polls) {
-      if (between_polls_.empty() || between_polls_.back().to <= from)
-        between_polls_.push_back({from, to});
-    } else if (kept_.empty() || kept_.back().to <= from) {
-      kept_.push_back({from, to, mark.amount, mark.op, mark.kind == MarkKind::call});
-      if (kept_.back().call) read_awaited(kept_.back());
-    }
-  }
+  const std::uint64_t oldest = marks_head_ - std::min(marks_head_ - marks_read_, kMarks);
+  if (oldest != marks_read_) keep_delays(std::exchange(marks_read_, oldest), oldest);
+  for (; marks_read_ != marks_head_; ++marks_read_) keep(lane_->marks.at(marks_read_));
   for (Loss& loss : std::span(losses_).subspan(old_losses)) {
     if (loss.kind == MarkKind::preempted) preempted.push_back(&loss);
   }
   return std::span(kept_).subspan(old_stretches);
+}
+
+// Of the marks at these positions, which have been overwritten.
+void LaneHistory::keep_delays(std::uint64_t first, std::uint64_t end) {
+  const std::uint64_t head = lane_->delays.head();
+  for (std::uint64_t at = head - std::min(head, decltype(lane_->delays)::kSize); at < head; ++at) {
+    const timeline::MarkCopy copy = lane_->delays.at(at);
+    if (copy.position >= first && copy.position < end) keep(copy.mark);
+  }
+}
+
+void LaneHistory::keep(const timeline::Mark& mark) {
+  const RunTime from = clock_->at(mark.from_ticks);
+  const RunTime to = clock_->at(mark.to_ticks);
+  if (mark.to_ticks > clock_->horizon_ticks() + kSkewTicks || from >= to) return;
+  if (mark.kind > MarkKind::call) {
+    if (!losses_.empty() && losses_.back().to > to) return;
+    losses_.push_back({from, to, std::min(clock_->length_ns(mark.amount), to - from), mark.kind,
+                       mark.turns, mark.core});
+  } else if (mark.kind == MarkKind::between_polls) {
+    if (between_polls_.empty() || between_polls_.back().to <= from)
+      between_polls_.push_back({from, to});
+  } else if (kept_.empty() || kept_.back().to <= from) {
+    kept_.push_back({from, to, mark.amount, mark.op, mark.kind == MarkKind::call});
+    if (kept_.back().call) read_awaited(kept_.back());
+  }
 }
 
 void LaneHistory::read_awaited(Stretch& call) const {

@@ -181,6 +181,8 @@ class LaneHistory {
   [[nodiscard]] std::uint64_t first_after(std::uint64_t ticks) const;
   [[nodiscard]] std::uint64_t opening_of(std::uint64_t position) const;
   [[nodiscard]] bool was_continued(const Loss& loss) const;
+  void keep_delays(std::uint64_t first, std::uint64_t end);
+  void keep(const timeline::Mark& mark);
   void read_awaited(Stretch& call) const;
   bool read_before(Cursor& cursor);
 

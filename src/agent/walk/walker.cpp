@@ -233,6 +233,9 @@ bool Walker::step(Wait& wait) {
       (stretch == nullptr || stretch->call || (!whole && stretch->to != reached))) {
     walk.began_late = lane != nullptr;
     walk.cursor = {reached - walk.arrival.duration_ns};
+    // That length is rounded, and by the host's own clock, so it can reach into the stretch before.
+    if (stretch != nullptr && !whole && 2 * (reached - stretch->to) >= walk.arrival.duration_ns)
+      walk.cursor.time = std::max(walk.cursor.time, stretch->to);
     walk.add_work(Link(walk.arrival), reached);
     return true;
   }
