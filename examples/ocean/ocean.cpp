@@ -35,7 +35,9 @@ int columns_for(int nodes) {
 class Model {
  public:
   explicit Model(Options options) : options_(std::move(options)) {
-    if (!options_.step_log.empty()) step_log_.open(options_.step_log + std::to_string(node_));
+    if (options_.step_log.empty()) return;
+    step_log_.open(options_.step_log + std::to_string(node_));
+    step_log_ << began_.time_since_epoch().count() << '\n';
   }
 
   void run() {
@@ -47,6 +49,7 @@ class Model {
       previous = barrier_.triggered(step);
     }
     runtime_.wait(previous);
+    log_time('\n');
     if (node_ == 0) {
       const std::vector<double> sums = barrier_.values(options_.steps - 1);
       std::printf("volume %.17g energy %.17g\n", sums[0], sums[1]);
@@ -120,6 +123,7 @@ class Model {
 
   Options options_;
   std::ofstream step_log_;
+  std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
   lastin::Runtime runtime_;
   lastin::Barrier barrier_ = runtime_.barrier("step", {.values = 2});
   lastin::Op momentum_ = runtime_.op("momentum");
@@ -146,7 +150,7 @@ int main(int argc, char** argv) {
       ->option_text("OP NODE STEP MS")
       ->check(CLI::IsMember({"momentum", "continuity", "budget"}).application_index(0));
   app.add_option("--step-log", options.step_log,
-                 "Each node writes when it began and ended each step to PREFIX and its number")
+                 "Each node writes the times of its start, steps and end to PREFIX and its number")
       ->option_text("PREFIX")
       ->envname("OCEAN_STEP_LOG");
   CLI11_PARSE(app, argc, argv);

@@ -4,7 +4,7 @@ A model that wrote none of these changes read the checks that they loosened. No 
 
 | Check | Judgement, by reading |
 | --- | --- |
-| `chains_are_whole` | Too loose. The record itself says whether it was walked, so a recorder that walked no ordinary generation would pass. [A patch](../alternatives/every-history-is-walked.patch) restores the old check. It is not applied, as it has not run on all schedules or under the sanitizers. |
+| `chains_are_whole` | Too loose. The record itself says whether it was walked, so a recorder that walked no ordinary generation would pass. The old check has since been restored. |
 | `are_the_parts` | Any subset of the runs is fair now that they are sampled. But with over 32 links, or with folded runs, only a range is checked, which a wrong sum can meet. |
 | `OneDelay` | Too loose. Any cause beside the path with no typical time is excused unless it is the injected op. Its op should also have to be an occasional one of the workload. |
 | The oracle's rows | Sound where `expect_sound` is used, which allows none. The first burst test demands its delays' causes. Other callers of `finish` set no bound. |

@@ -36,3 +36,12 @@ These are of 273 right records. Only 58 of them are from logs with `spawned`, an
 | The next node has the delay | 243 | 49 | 59 |
 | The next node has a cause of 1.1 times the delay beside it | 260 | 49 | 63 |
 | The delay is in two halves, behind a false cause of 0.6 of it | 0 | 107 | 107 |
+
+## Made stricter again
+
+| Check | Now |
+| --- | --- |
+| `delays_are_the_cause` | A smaller cause may lead only if the delay is listed as one part of scope `all` and one of the node's, and another node's own clock shows half of the former. |
+| The demo | `ocean` logs a time before it makes its runtime and one after the last trigger, which bound the first and last steps. |
+| A slow `status` | `status_is_prompt` asks that half of all answers take under a second. They take 30 to 50 ms under ThreadSanitizer. |
+| `chains_are_whole` | A record no longer says for itself whether it had to be walked. No schedule of the runtime is quick enough to shed walks. |

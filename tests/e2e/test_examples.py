@@ -6,7 +6,6 @@ import re
 import statistics
 import subprocess
 import sys
-import time
 
 import pytest
 from conftest import BUILD, CORES, ROOT
@@ -94,13 +93,13 @@ def test_corrin_refuses_a_bad_size_in_one_line():
     assert (result.returncode, result.stderr) == (2, "corrin.py: --nodes must be 3 to 65,536\n")
 
 
-def excess_bounds_ns(logs, began_ns, ended_ns):
+def excess_bounds_ns(logs):
     """The least and the most that each step can have taken beyond the usual, by the nodes' logs.
     A trigger comes after every node's end of its step, and before any begins the next."""
-    steps = list(zip(*([tuple(map(int, line.split())) for line in log.read_text().splitlines()]
-                       for log in logs)))
-    earliest = [began_ns, *(max(end for _, end in step) for step in steps)]
-    latest = [*(min(start for start, _ in step) for step in steps), ended_ns]
+    began, *steps, ended = zip(*(
+        [tuple(map(int, line.split())) for line in log.read_text().splitlines()] for log in logs))
+    earliest = [*min(began), *(max(end for _, end in step) for step in steps)]
+    latest = [*(min(start for start, _ in step) for step in steps), *min(ended)]
     usual_ns = statistics.median(b - a for a, b in zip(earliest, earliest[1:]))
     return [(earliest[n + 1] - latest[n] - usual_ns, latest[n + 1] - earliest[n] - usual_ns)
             for n in range(len(steps))]
@@ -108,13 +107,11 @@ def excess_bounds_ns(logs, began_ns, ended_ns):
 
 def test_the_demo_explains_the_injected_step(lastin):
     (lastin.folder / "bin").symlink_to(BUILD / "bin")
-    began_ns = time.monotonic_ns()
     demo = lastin.spawn(ROOT / "scripts" / "demo.sh", lastin.folder,
                         env={**os.environ, "OCEAN_STEP_LOG": "steps-"})
     out, err = demo.communicate(timeout=120)
     assert demo.returncode == 0, err
-    least_ns, most_ns = zip(
-        *excess_bounds_ns(lastin.folder.glob("steps-*"), began_ns, time.monotonic_ns()))
+    least_ns, most_ns = zip(*excess_bounds_ns(lastin.folder.glob("steps-*")))
     step, words = re.search(r"\$ lastin why step (\d+) --run ocean (.*)", out, re.DOTALL).groups()
     # On a loaded machine another step can lose as much, or that step as much again.
     assert "momentum" in words if step == "170" else most_ns[int(step)] > least_ns[170] / 2, out

@@ -41,6 +41,7 @@ CHECKS = [
     check_runs.every_node_finishes,
     check_runs.recover_is_safe_twice,
     check_runs.status_names_the_missing,
+    check_runs.status_is_prompt,
     check_runs.record_blames_the_missing,
     check_runs.death_is_reported,
     check_runs.every_lost_host_is_named,

@@ -144,9 +144,7 @@ def chains_are_whole(history):
             yield not older or older.state == "saved", f"{answer}: a chain goes on in {older}"
         starts = {chain[0]["node"] for chain in chains if chain}
         first = record["ready_last"][0]
-        walked = record["cause"] or any(link["op_id"] for link in record["chain"])
-        waited_on = record["waited_on"] if walked else None
-        yield {(waited_on or {"node": first})["node"], first} <= starts, \
+        yield {(record["waited_on"] or {"node": first})["node"], first} <= starts, \
             f"{answer}: chains start only from {starts}"
 
 
@@ -356,21 +354,31 @@ def path_begins_after(history, answer, node):
     return since
 
 
+def is_split_by_slow_peers(history, answer, delayed):
+    """Whether the whole delay is listed as a part that all nodes had and one of the node's own, and
+    another node was late by its own clock for at least half of the former."""
+    parts = {one["scope"]: one["excess_ns"] for one in reversed(answer.record["causes"])
+             if (one["kind"], one["node"]) == ("op", delayed["node"])}
+    seen = history.triggers[answer.key][answer.generation].values()
+    late_ns = max(node["ready"][1] for node in seen if node is not delayed) + history.slack \
+        - all_arrived_at(history, answer.key, answer.generation - 1) \
+        - history.launchers[answer.key[0]][0]["work_ns"]
+    return sum(parts.values()) > 0.9 * delayed["delay_ns"] and 2 * late_ns > parts.get("all", 0)
+
+
 def outdone_by_a_stall(history, answer, delayed):
     """Whether the first cause outweighs the delay, and the program's own clock shows such a loss
     besides. If the peers ran long too, the delay is two causes, and it need only outweigh each."""
     causes, delay_ns = answer.record["causes"], delayed["delay_ns"]
     if not causes:
         return False
-    listed_ns = sum(one["excess_ns"] for one in causes
-                    if (one["kind"], one["node"]) == ("op", delayed["node"]))
     first_ns = causes[0]["excess_ns"]
     since = path_begins_after(history, answer, delayed["node"]) if first_ns > 0.9 * delay_ns \
         else answer.generation - 1
     lost_ns = history.triggered_at(answer.key, answer.generation) - delay_ns \
         - all_arrived_at(history, answer.key, since) \
         - (answer.generation - since) * history.launchers[answer.key[0]][0]["work_ns"]
-    return max(first_ns, listed_ns) > 0.9 * delay_ns \
+    return (first_ns > 0.9 * delay_ns or is_split_by_slow_peers(history, answer, delayed)) \
         and max(one["excess_ns"] for one in causes) == first_ns < 2 * lost_ns
 
 

@@ -223,6 +223,14 @@ def status_names_the_missing(history):
             yield right, f"{fault['kind']} of nodes {fault['nodes']}: status says {row}"
 
 
+def status_is_prompt(history):
+    """A schedule holds a fault until `status` has answered, which must not hide a slow one."""
+    if history.holdups() and history.events["status"]:
+        usual_ns = statistics.median(history.elapsed(got["began"], got["ended"])
+                                     for got in history.events["status"])
+        yield usual_ns < SECOND, f"status usually takes {usual_ns} ns"
+
+
 def paused_ns(history, run, node, began, ended):
     """A generation of a rare barrier can hold the pauses of several nodes."""
     return sum(max(0, min(ended, fault["ended"]) - max(began, fault["began"]))
