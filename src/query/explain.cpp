@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "query/components.h"
+#include "query/escape.h"
 #include "query/message_loop.h"
 #include "query/recorded_steps.h"
 #include "query/step_count.h"
