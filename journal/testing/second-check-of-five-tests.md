@@ -45,3 +45,6 @@ These are of 273 right records. Only 58 of them are from logs with `spawned`, an
 | The demo | `ocean` logs a time before it makes its runtime and one after the last trigger, which bound the first and last steps. |
 | A slow `status` | `status_is_prompt` asks that half of all answers take under a second. They take 30 to 50 ms under ThreadSanitizer. |
 | `chains_are_whole` | A record no longer says for itself whether it had to be walked. No schedule of the runtime is quick enough to shed walks. |
+
+`status-is-slow.patch` is caught. `no-rank-is-missing.patch` was **not** caught by `mpi_hosts`: its paused rank is `silent`, and at its cut the ranks' logs showed no missing arrival.
+So that check stays looser, and the patch names the test of hangs instead.
