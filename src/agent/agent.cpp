@@ -221,6 +221,7 @@ void Agent::read_timelines() {
   send_totals(totals_.advance(ended_));
   if (std::ranges::any_of(ranks_.all(), &Rank::has_spawned))
     send_facts({.at_ns = std::max<Nanos>(clock_.horizon().ns, 0), .spawned = true});
+  if (const auto outline = outline_.advance(ranks_, clock_, ended_)) send_outline(*outline);
   read_all_ = ended_;
 }
 
@@ -244,6 +245,10 @@ void Agent::send_facts(const Facts& facts) {
 
 void Agent::send_calls(const TimedCalls& calls) {
   send_piece(Topic::calls, TimedCalls::log_of(calls.rank), encode_timed_calls(calls));
+}
+
+void Agent::send_outline(const JobOutline& outline) {
+  send_piece(Topic::outline, std::string(kOutlineLog), encode_job_outline(outline));
 }
 
 void Agent::send_piece(Topic topic, const std::string& log, const std::string& piece) {
@@ -322,7 +327,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
   if (type == MessageType::waiting) return communicators_.on_missing(envelope.from, in);
   if (type != MessageType::adapter) throw Malformed("a message is not for an agent");
   const std::string_view whole = ByteReader(in).rest();
-  const Topic topic = in.id(Topic::callbacks);
+  const Topic topic = in.id(Topic::outline);
   if (topic == Topic::fix) {
     if (in.done()) return send_fix(envelope.from);
     // Ops are named by it, so what was skimmed before the first fix may have to be forgotten.
@@ -363,6 +368,8 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
       return send_facts(decode_facts(in.rest()));
     case Topic::calls:
       return send_calls(decode_timed_calls(in.rest()));
+    case Topic::outline:
+      return send_outline(decode_job_outline(in.rest()));
     case Topic::stall:
       return stall_.on_report(envelope.from, in);
     case Topic::haste:

@@ -6,6 +6,7 @@
 
 #include "agent/facts/call_timer.h"
 #include "agent/facts/mark_recorder.h"
+#include "agent/facts/outline_recorder.h"
 #include "agent/missing/early_ends.h"
 #include "agent/missing/stall_watch.h"
 #include "agent/reduce/communicators.h"
@@ -80,6 +81,7 @@ class Agent final : public Core, Walker::Listener {
   void send_totals(const std::vector<std::string>& pieces);
   void send_facts(const Facts& facts);
   void send_calls(const TimedCalls& calls);
+  void send_outline(const JobOutline& outline);
   void send_piece(Topic topic, const std::string& log, const std::string& piece);
   void read_sync_calls();
   void send_fix(std::optional<NodeId> only_to = {});
@@ -106,6 +108,7 @@ class Agent final : public Core, Walker::Listener {
   LinkInquiries links_;
   Walker walker_;
   Totals totals_;
+  OutlineRecorder outline_;
   MarkRecorder marks_;
   StallWatch stall_;
 

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/reading.h"
 #include "query/components.h"
+#include "query/job_profile.h"
 #include "query/words.h"
 
 namespace lastin::cli {
@@ -24,6 +25,7 @@ Action define_profile(CLI::App& command) {
   struct Flags : Reading {
     std::string by = "op";
     bool summary = false;
+    bool job = false;
     std::uint64_t limit = 20;
   };
   const auto flags = std::make_shared<Flags>();
@@ -35,11 +37,17 @@ Action define_profile(CLI::App& command) {
       ->excludes(by);
   add_limit_option(command, flags->limit, "How many rows; JSON has all unless this is given");
   add_range_options(command, flags->range);
+  command.add_flag("--job", flags->job, "An MPI job's time before, in and after its steps")
+      ->excludes("--by", "--summary", "--limit", "--from", "--to");
   add_json_flag(command, flags->json);
   return [flags, limit = command.get_option("--limit")] {
     const auto source = flags->main_source();
     const std::string_view noun = query::node_word(*source.run);
     const std::optional<NodeSet> nodes = chosen_nodes(*flags, source);
+    if (flags->job) {
+      print_rows(query::job_profile(source), flags->json, query::job_profile_text);
+      return 0;
+    }
     if (flags->summary) {
       print_rows(query::profile_summary(source, flags->range, nodes), flags->json,
                  [&](const auto& rows) { return query::profile_summary_text(rows.at(0), noun); });

@@ -15,6 +15,7 @@
 #include "query/components.h"
 #include "query/counterpart.h"
 #include "query/explain.h"
+#include "query/job_profile.h"
 #include "query/list.h"
 #include "query/overview.h"
 #include "query/perfetto.h"
@@ -106,6 +107,8 @@ Response profile(const Call& call) {
   }
   return rows(listing);
 }
+
+Response job(const Call& call) { return rows(query::job_profile(call.source())); }
 
 Response components(const Call& call) { return rows(query::component_list(call.source())); }
 
@@ -225,6 +228,7 @@ const std::vector<Route>& routes() {
       {{"api", "runs", "RUN", "top"}, ranking(), run_top},
       {of_barrier({"top"}), ranking(), top},
       {of_barrier({"profile"}), {"by", "summary", "from", "to", "limit"}, profile},
+      {of_barrier({"job"}), {}, job},
       {of_barrier({"components"}), {}, components},
       {of_barrier({"overview"}), {"from", "to", "buckets"}, overview},
       {of_barrier({"heatmap"}), {"from", "to", "columns", "rows"}, heatmap},
@@ -260,9 +264,9 @@ const Route& find_route(const Request& request) {
 
 bool reads_totals(const Route& route, const Call& call) {
   const std::string_view last = route.path.back();
-  return last == "top"
-             ? call.text("by").value_or("step") != "step"
-             : last == "profile" || last == "breakdown" || last == "compare" || last == "heatmap";
+  return last == "top" ? call.text("by").value_or("step") != "step"
+                       : last == "job" || last == "profile" || last == "breakdown" ||
+                             last == "compare" || last == "heatmap";
 }
 
 // A misspelt `from` would otherwise give an answer about the whole run.

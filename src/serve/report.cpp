@@ -9,6 +9,7 @@
 
 #include "query/catalog.h"
 #include "query/explain.h"
+#include "query/job_profile.h"
 #include "query/overview.h"
 #include "query/phases.h"
 #include "query/profile.h"
@@ -79,8 +80,10 @@ class Report {
     add("breakdown", query::breakdown(source_, {}, 48));
     add_rows("profile?summary=true", query::profile_summary(source_, {}));
     add_rows("components", query::component_list(source_));
-    if (source_.run->mpi)
+    if (source_.run->mpi) {
       add_rows("profile?by=component", query::profile_by_component(source_, {}));
+      add_rows("job", query::job_profile(source_));
+    }
     std::vector<Generation> later;
     add_rankings(later);
     add("heatmap", query::heatmap(source_, {}, 160, kReportCulprits));

@@ -269,6 +269,15 @@ struct Forming {
   std::atomic<std::uint32_t> left;
 };
 
+// When the process entered and left MPI.
+struct Lifetime {
+  std::atomic<std::uint64_t> began_ticks;  // When it left MPI_Init. It is set after the next two:
+  std::atomic<std::int64_t> age_ns;        // how old it was then, to 10 ms,
+  std::atomic<std::int64_t> in_init_ns;    // and how long the call had taken.
+  std::atomic<std::uint64_t> last_call_ticks;
+  std::atomic<std::uint64_t> finalize_ticks;  // When it called MPI_Finalize.
+};
+
 struct Segment {
   static constexpr std::uint32_t kLanes = 32;
   static constexpr std::uint32_t kNoteBytes = 8U << 20;
@@ -291,6 +300,7 @@ struct Segment {
   std::array<std::atomic<std::uint64_t>, 1U << 16> tallies;  // By a communicator's slot.
   std::atomic<GroupIndex> highest_forming;
   std::array<Forming, 1U << 16> formings;  // By group.
+  Lifetime lifetime;
   Spill<Arrival> spill;
 };
 

@@ -253,6 +253,15 @@ export interface SlowLinks
   shared_host?: string;
 }
 
+export interface JobPhase {
+  phase: "before_init" | "set_up" | "steps" | "after_steps";
+  duration_ns: number | null;
+  share: number | null;
+  node: number | null;
+  op: string | null;
+  op_ns: number | null;
+}
+
 export interface SlowFile {
   file: string;
   nodes: string;
@@ -371,6 +380,7 @@ export const api = {
   nodeTimes: (place: Place, fields: Fields): Url<Rows<NodeTime>> =>
     ofBarrier(place, ["profile"], { ...fields, by: "node" }),
   components: (place: Place): Url<Rows<Component>> => ofBarrier(place, ["components"]),
+  jobPhases: (place: Place): Url<Rows<JobPhase>> => ofBarrier(place, ["job"]),
   componentTimes: (place: Place, fields: Fields): Url<Rows<ComponentTime>> =>
     ofBarrier(place, ["profile"], { ...fields, by: "component" }),
   profileSummary: (place: Place, fields: Fields): Url<Rows<ProfileSummary>> =>

@@ -6,6 +6,7 @@
 
 #include "probe/mpi/creation_tags.h"
 #include "probe/mpi/last_meetings.h"
+#include "probe/mpi/lifetime.h"
 #include "probe/mpi/roomy_stack.h"
 #include "probe/mpi/session.h"
 #include "probe/mpi/stand_ins.h"
@@ -320,6 +321,7 @@ struct SetName {
 // These run whether or not calls are being recorded.
 struct Init {
   static int always(auto real, auto... args) {
+    with_room(note_entering_init);
     const int result = real(args...);
     if (result == MPI_SUCCESS) with_room(begin_session);
     return result;

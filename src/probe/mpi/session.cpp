@@ -9,6 +9,7 @@
 
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/last_meetings.h"
+#include "probe/mpi/lifetime.h"
 #include "probe/mpi/preload/slots.h"
 #include "probe/mpi/rank_tree.h"
 #include "probe/mpi/roll_call.h"
@@ -231,6 +232,7 @@ void begin_session() {
     detach();
   });
   process.recording = true;
+  note_leaving_init();
   communicators.add_world(world.size(),
                           {timeline::Origin::world, timeline::kOtherOps, process.system.ticks()});
   Thread::for_call(nullptr);
@@ -239,6 +241,7 @@ void begin_session() {
 void before_finalize() {
   if (stage != Stage::joined) return;
   stage = Stage::finalizing;
+  if (process.recording) note_entering_finalize();
   if (process.segment != nullptr) process.segment->finalizing = 1;
   take_worlds_delete_result();
   meetings.announce();

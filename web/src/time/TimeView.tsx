@@ -8,6 +8,7 @@ import { Await, NodeWord, Noun, StepWord, Toggle } from "../parts";
 import { isByClock, rangeOf, ViewProps } from "../place";
 import { NoSteps, useZoom } from "../plot/Zoom";
 import { ComponentTable } from "./ComponentTable";
+import { JobCard } from "./JobCard";
 import { NodeTable } from "./NodeTable";
 import { OpTable } from "./OpTable";
 import { Parts } from "./Parts";
@@ -111,6 +112,7 @@ export function TimeView(props: ViewProps): JSX.Element {
           </section>
         </>
       )}
+      {run.mpi && <JobCard {...props} />}
     </>
   );
 }

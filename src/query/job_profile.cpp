@@ -1,0 +1,145 @@
+#include "query/job_profile.h"
+
+#include <fmt/format.h>
+
+#include "query/profile.h"
+#include "query/words.h"
+#include "record/job_outline.h"
+
+namespace lastin::query {
+namespace {
+
+struct JobPhase {
+  std::string_view name;
+  std::string_view words;
+};
+constexpr std::array<JobPhase, 4> kJobPhases = {{{"before_init", "before MPI_Init"},
+                                                 {"set_up", "set-up"},
+                                                 {"steps", "steps"},
+                                                 {"after_steps", "after the last step"}}};
+
+void merge_outline(JobOutline& all, const JobOutline& host) {
+  all.born_ns = std::min(all.born_ns, host.born_ns);
+  if (host.before_init.to_ns > all.before_init.to_ns) all.before_init = host.before_init;
+  all.began_ns = std::max(all.began_ns, host.began_ns);
+  all.until_ns = std::max(all.until_ns, host.until_ns);
+  all.ended |= host.ended;
+  all.longest.insert(all.longest.end(), host.longest.begin(), host.longest.end());
+}
+
+// Of all hosts together.
+std::optional<JobOutline> read_outline(const Source& source, std::string& doubt) {
+  std::optional<JobOutline> all;
+  const Listing<Progress> logs = source.reader->facts(source.run->id);
+  if (doubt.empty()) doubt = logs.doubt;
+  for (const Progress& facts : logs.items) {
+    if (facts.log.info.name != kOutlineLog) continue;
+    if (doubt.empty()) doubt = facts.doubt;
+    source.reader->read(facts.log, Generation{}, facts.end, [&](const Entry& entry) {
+      if (entry.kind != EntryKind::totals) return true;
+      const JobOutline host = decode_job_outline(entry.bytes);
+      all ? merge_outline(*all, host) : void(all = host);
+      return true;
+    });
+  }
+  return all;
+}
+
+void set_rank(Json& row, const Source& source, NodeId rank) {
+  row.update({{"node", rank}, {"host", text_or_null(source.host_of(rank))}});
+}
+
+// Unless the row has a longer one already.
+void set_longest(Json& row, const Source& source, const JobOutline& outline, Period phase) {
+  for (const JobOutline::Work& work : outline.longest) {
+    const Nanos part_ns = phase.within({work.from_ns, work.to_ns}).length_ns();
+    if (part_ns <= (row["op_ns"].is_null() ? 0 : row["op_ns"].get<Nanos>())) continue;
+    set_rank(row, source, work.rank);
+    row.update(
+        {{"op", work.op.name()}, {"source", text_or_null(work.op.source())}, {"op_ns", part_ns}});
+  }
+}
+
+void set_path_leaders(Json& row, const Source& source, Range range, std::string& doubt) {
+  const Listing<Json> ops = profile_by_op(source, range);
+  const Listing<Json> ranks = profile(source, By::node, range, all_nodes(*source.run));
+  if (doubt.empty()) doubt = ops.doubt.empty() ? ranks.doubt : ops.doubt;
+  const auto op =
+      std::ranges::find_if(ops.items, [](const Json& one) { return !one["op"].is_null(); });
+  if (op != ops.items.end())
+    row.update({{"op", op->at("op")}, {"source", op->at("source")}, {"op_ns", op->at("path_ns")}});
+  const auto path_ns = [](const Json& one) { return one["path_ns"].get<Nanos>(); };
+  const auto rank = std::ranges::max_element(ranks.items, {}, path_ns);
+  if (rank != ranks.items.end() && path_ns(*rank) > 0)
+    set_rank(row, source, rank->at("node").get<NodeId>());
+}
+
+}  // namespace
+
+Listing<Json> job_profile(const Source& source) {
+  if (!source.run->mpi) throw BadInput("only an MPI run has a profile of the whole job");
+  const Window window = resolve(source, {});
+  Listing<Json> result;
+  result.doubt = window.doubt;
+  const std::optional<JobOutline> found = read_outline(source, result.doubt);
+  const JobOutline outline = found.value_or(JobOutline{});
+  const Period steps = window.settled.empty() ? Period{} : period_of(source, window.settled);
+  const bool has_steps = steps.length_ns() > 0;
+
+  // Where each phase begins, and the last one ends.
+  std::array<Nanos, kJobPhases.size() + 1> bounds_ns = {
+      outline.born_ns, outline.before_init.to_ns, has_steps ? steps.from_ns : outline.until_ns,
+      steps.to_ns, outline.ended ? outline.until_ns : 0};
+  for (std::size_t i = 1; i < bounds_ns.size(); ++i)
+    bounds_ns.at(i) = std::max(bounds_ns.at(i), bounds_ns.at(i - 1));
+  const auto period = [&](std::size_t i) { return Period{bounds_ns.at(i), bounds_ns.at(i + 1)}; };
+  const Nanos elapsed_ns = bounds_ns.back() - bounds_ns.front();
+  const std::array known = {found.has_value(), true, true, outline.ended};
+  std::vector<Json>& rows = result.items;
+  for (std::size_t i = 0; i < kJobPhases.size(); ++i) {
+    Json row = {
+        {"run", source.run->name}, {"barrier", source.barrier()}, {"phase", kJobPhases.at(i).name}};
+    for (const char* field : {"duration_ns", "share", "node", "host", "op", "source", "op_ns"})
+      row[field] = nullptr;
+    if (known.at(i)) {
+      row["duration_ns"] = period(i).length_ns();
+      row["share"] = Period{bounds_ns.front(), bounds_ns.back()}.share_in(period(i));
+    }
+    row.update({{"elapsed_ns", elapsed_ns}, {"complete", outline.ended}});
+    rows.push_back(std::move(row));
+  }
+
+  if (has_steps) set_path_leaders(rows[2], source, {{}, window.settled.last()}, result.doubt);
+  if (!found) return result;
+  set_rank(rows[0], source, outline.before_init.rank);
+  rows[0].update({{"op", "work up to MPI_Init"}, {"op_ns", outline.before_init.length_ns()}});
+  const Nanos init_ns = period(1).within({bounds_ns[1], outline.began_ns}).length_ns();
+  rows[1].update({{"op", "MPI_Init"}, {"op_ns", init_ns}});
+  set_longest(rows[1], source, outline, period(1));
+  set_longest(rows[3], source, outline, period(3));
+  return result;
+}
+
+std::string job_profile_text(const std::vector<Json>& rows) {
+  Table table({"phase", ">time", ">share", ">slowest rank", ">op's time", "op"});
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    const Json& row = rows[i];
+    const bool known = !row["duration_ns"].is_null();
+    const bool has_op = !row["op"].is_null();
+    table.row({std::string(kJobPhases.at(i).words),
+               known ? time_text(row["duration_ns"]) : "not known",
+               known ? fmt::format("{:.1f}%", 100 * row["share"].get<double>()) : "-",
+               row["node"].is_null() ? "-" : text_of(row["node"]),
+               has_op ? time_text(row["op_ns"]) : "-", has_op ? text_of(row["op"]) : "-"});
+  }
+  const std::string elapsed = time_text(rows.at(0)["elapsed_ns"]);
+  return table.str() +
+         (rows[0]["complete"].get<bool>()
+              ? fmt::format(
+                    "The job took {}, from its first rank's start until the ranks left MPI.\n",
+                    elapsed)
+              : fmt::format("These {} are not the whole job, whose end is not recorded.\n",
+                            elapsed));
+}
+
+}  // namespace lastin::query
