@@ -14,3 +14,14 @@ Beside many runs a real-time thread took a core for 2 to 47 ms, three to eight t
 
 The last is a miss of the product's. The likely reason is that an op's baseline learns lengths that include its waits for a core, so that its limit
 grows, although those waits are known and charged apart. That was not tested.
+
+## After the work on the cost of walks
+
+A model made 133 runs of the gate's tests, from about 35 files and all three builds, on eight cores of a saturated machine. A real-time thread took one of those
+for 10 to 50 ms, about four times a second. That shows as queueing, and not as steal. Timed files had four cores each, and the rate tests of `test_mpi_causes.py` did not run. Three runs failed:
+
+| What failed | Why | Now |
+| --- | --- | --- |
+| Step numbers that jump, under ThreadSanitizer | One step became a generation of the barrier `lastin_step`, though every step uses `world`. | Open |
+| A rank that loses its core, under AddressSanitizer | In generation 1, the cause was not the rank that had lost 4.2 ms of 5.6. | Open |
+| A communicator made in every step | The agent's memory peaked at 30.9 MB, and the limit is 30. | Open |
