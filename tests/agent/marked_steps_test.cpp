@@ -231,6 +231,46 @@ TEST_P(MarkedSteps, APartOfTheWorldMayTakeOverTheCount) {
   expect_steps(steps_of(scenario), {{70, 6}});
 }
 
+TEST_P(MarkedSteps, AGridsRowsMayTakeLongTurnsToMark) {
+  for (const std::vector<std::uint32_t>& sites : {std::vector{0U, 1U}, {0}}) {
+    // With slow steps, a turn outlasts the wait for a rank that has ceased to mark.
+    for (const Nanos work_ns : {10 * kMilli, 200 * kMilli}) {
+      SCOPED_TRACE(testing::Message() << sites.size() << " " << work_ns);
+      scenario = {.ranks = 8,
+                  .ranks_per_host = GetParam(),
+                  .splits = {{.parts = 4}},
+                  .prologue = {{Verb::split, kMicro, 1}},
+                  .step = {{Verb::sendrecv, work_ns}, {Verb::allreduce, kMicro, 1}}};
+      loop(sites);
+      constexpr std::array kMarkers{0U, 1U, 2U, 7U, 0U};
+      for (const auto& [step, call] : first_calls)
+        scenario.marks.emplace(call, Mark{step, false, kMarkers.at((step - 1) / 25)});
+      delay(70, 2);
+      const KeptSteps kept = steps_of(scenario);
+      EXPECT_EQ(kept.steps.size(), kSteps);
+      for (const Record& step : kept.steps) {
+        const bool late = step.generation == Generation{70};
+        EXPECT_NEAR(step.duration_ns, work_ns + (late ? kLateNs : 0), 0.15 * work_ns)
+            << raw(step.generation);
+        EXPECT_EQ(step.cause ? std::optional(step.cause->node) : std::nullopt,
+                  late ? std::optional(NodeId{2}) : std::nullopt)
+            << raw(step.generation);
+      }
+    }
+  }
+}
+
+TEST_P(MarkedSteps, AComponentThatGoesOnFromAnothersLastNumberKeepsItsOwnCount) {
+  split_in_two();
+  scenario.step = {{Verb::allreduce, 10 * kMilli, 1}};
+  loop(std::vector{0U});
+  for (const auto& [step, call] : first_calls)
+    scenario.marks.emplace(call, Mark{step, false, step <= 50 ? 0 : 4});
+  KeptRun kept;
+  run_into(kept, scenario);
+  EXPECT_EQ(kept.steps(NodeSet::of_range(NodeId{4}, NodeId{7})).steps.size(), kSteps - 50);
+}
+
 TEST_P(MarkedSteps, OneWithOtherCollectivesThanUsualHasItsOutputAsTheCause) {
   scenario.step = {{Verb::allreduce, kWorkNs}, {Verb::allreduce, kLateNs}};
   loop([](std::uint32_t step) { return std::vector{step == 80 ? 1U : 0U}; });

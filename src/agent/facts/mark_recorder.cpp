@@ -135,20 +135,26 @@ MarkRecorder::MarkTimes MarkRecorder::Counter::times() const {
 
 // Ranks that take turns to mark have no number in common, but their marks make up one count.
 void MarkRecorder::join_those_in_turn(Counter& counter) {
+  // A grid's row is no component, so it may go on with another row's count.
+  const MarkReport& opening = counter.open.begin()->second;
+  const bool is_row = !opening.halos.empty() || opening.communicator == 0;
   MarkTimes own = counter.times();
-  for (Counter& other : counters_) {
-    if (&other == &counter || other.key.build != counter.key.build || own.size() < 2) continue;
-    const bool meet = other.key.among == counter.key.among;
-    MarkTimes times = meet || !other.told ? other.times() : MarkTimes();
-    if (times.empty() || !rise_together(own, times)) continue;
-    const Generation first = own.begin()->first;
-    const Generation others_last = times.rbegin()->first;
-    const bool alternate = first < others_last && times.begin()->first < own.rbegin()->first;
-    const bool goes_on = meet && first - others_last <= std::next(own.begin())->first - first;
-    if (!alternate && !goes_on) continue;
-    if (other.told) return other.take_in(counter);
-    counter.take_in(other);
-    own.merge(times);
+  for (bool grew = own.size() >= 2; std::exchange(grew, false);) {
+    for (Counter& other : counters_) {
+      if (&other == &counter || other.key.build != counter.key.build) continue;
+      const bool meet = is_row || other.key.among == counter.key.among;
+      MarkTimes times = meet || !other.told ? other.times() : MarkTimes();
+      if (times.empty() || !rise_together(own, times)) continue;
+      const Generation first = own.begin()->first;
+      const Generation others_last = times.rbegin()->first;
+      const bool alternate = first < others_last && times.begin()->first < own.rbegin()->first;
+      const bool goes_on = meet && first - others_last <= std::next(own.begin())->first - first;
+      if (!alternate && !goes_on) continue;
+      if (other.told) return other.take_in(counter);
+      counter.take_in(other);
+      own.merge(times);
+      grew = true;
+    }
   }
 }
 
@@ -202,6 +208,10 @@ void MarkRecorder::tell_of_new(RunTime now, bool ended) {
     tell(counter, now);
   }
   std::erase_if(counters_, [](const Counter& counter) { return counter.ranks.empty(); });
+  for (Counter& counter : counters_) {
+    if (counter.told && std::exchange(counter.told->among, counter.key.among) != counter.key.among)
+      tell(counter, now);
+  }
 }
 
 void MarkRecorder::add(MarkReports&& reports, RunTime now) {
@@ -226,6 +236,26 @@ NodeSet MarkRecorder::Counter::missing() const {
   for (auto step = open.begin(); step != open.end() && !left.empty(); ++step)
     left = left.without(step->second.ranks);
   return left;
+}
+
+// A rank reports a step at its next mark. So the last of a long turn is known only by the report
+// before, and by the first mark of the next turn.
+void MarkRecorder::Counter::give_up(const NodeSet& ceased) {
+  awaited = awaited.without(ceased);
+  if (!latest || latest->ranks.empty() || !latest->ranks.without(ceased).empty() || !gaps.empty())
+    return;
+  const MarkedStep& before = latest->step;
+  const MarkedStep& after = open.begin()->second.step;
+  const Generation number = latest->next;
+  if (number >= after.number || after.number - number > number - before.number) return;
+  MarkReport& last = open[number];
+  last.step.number = number;
+  last.step.start_ns = before.end_ns;
+  last.step.end_ns = after.start_ns;
+  last.step.ranks = before.ranks;
+  last.next = after.number;
+  last.ranks = latest->ranks;
+  last.row = {.last = latest->row.last, .op = latest->row.op};
 }
 
 void MarkRecorder::complete_first(Counter& counter) {
@@ -285,7 +315,7 @@ bool MarkRecorder::can_complete_first(Counter& counter, bool last) {
                         std::next(counter.open.begin(), reach)->second.step.end_ns);
   }
   counter.unheard = channel_.ask(missing, {until_ns});
-  if (counter.unheard.empty()) counter.awaited = counter.awaited.without(missing);
+  if (counter.unheard.empty()) counter.give_up(missing);
   return counter.unheard.empty();
 }
 

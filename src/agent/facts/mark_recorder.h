@@ -44,6 +44,7 @@ class MarkRecorder {
     [[nodiscard]] MarkTimes times() const;
     // Leaves the other with no ranks.
     void take_in(Counter& other);
+    void give_up(const NodeSet& ceased);
   };
 
   void add(MarkReports&& reports, RunTime now);
