@@ -60,6 +60,21 @@ The steps were 40 and 320 in all.
 
 Without `--component`, the first two tables cover the ocean's steps, which begin after that first wait. The atmosphere then reads 50 and 39 ms.
 
+### What is left of the gap
+
+A later witness logged each Fortran call's start and end, so that it could be cut to exactly lastin's steps. Three or four ranks shared two cores of one host, which makes all waits long.
+The guess was that the windows at the loop's ends were at fault. They were not: the gap lay all along the run. It is the time in `MPI_Isend`, which lastin counts as work, since it waits for nobody.
+
+| Milliseconds, in two runs | lastin | Around all calls | Without `MPI_Isend` |
+| --- | --- | --- | --- |
+| Atmosphere on one rank | 1,174 and 1,048 | 1,179 and 1,044 | |
+| On two: the first | 6,682 and 9,120 | 6,947 and 9,712 | 6,717 and 9,185 |
+| The second | 6,870 and 9,476 | 7,058 and 9,932 | 6,905 and 9,542 |
+
+Like for like, lastin is within 0.7%, and so was the ocean in all six runs. In the two whose posts were not timed apart, the atmosphere was 3 to 9% under the time around all calls.
+A rank's 154,000 posts take 50 to 75 ms even if it keeps its core, which is most of the gap in the table before. On two ranks the model's coupling timer read 56 to 76 ms where `waits_for` read 6 to 12.
+The ocean was always ready first there, and that timer takes in packing. So it cannot be matched to a tenth where the wait is short, and nothing was changed.
+
 ## An op with no peers
 
 Until an op had a baseline, it was charged for the time that other ranks were idle, and other components always are. A healthy one-rank model got 0.77 s of 5 in the simulator,

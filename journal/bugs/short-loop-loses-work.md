@@ -1,6 +1,6 @@
 # short-loop-loses-work
 
-Fixed for steps. Found by the gate.
+Fixed. Found by the gate.
 
 **How it showed.** `test_a_region_between_polls_says_that_it_is_work` failed under both sanitizers. Of 657 ms of steps, each rank's work and waiting came to 603.
 
@@ -12,5 +12,7 @@ where all steps lie in one window.
 
 **Fix.** It is used there too (`src/query/range_times.cpp`).
 
-**Left.** `profile` of a barrier, and not of steps, still spreads its first and last windows evenly, as released stores must. It can lack as much as the time
-in `MPI_Init` and `MPI_Finalize`. An agent whose windows began with its ranks' first op, and ended with their last, would mend that. That was not tried.
+**Communicators.** Their profiles still spread those windows evenly: a rank that ended early read 180 ms of work for 400. They now use `LoopEdge` too, unless the run has no facts,
+as in released stores. The tests are `RankTimes.OfACommunicator*`.
+
+**Tried.** Taking the time in `MPI_Init` off the bound on the set-up. It moved MITgcm's waits by under 0.2%, and turned 20 ms of a simulated lead-in into waiting.

@@ -132,7 +132,13 @@ double first_wait_ns(const Source& source, Period period) {
   return static_cast<double>(others_ns);
 }
 
-// The window in which the set-up ends, or the steps do, or both.
+// Released stores have none, and give the answers that they gave.
+bool has_facts(const Source& source) {
+  return source.derived || (source.run->mpi && !source.reader->facts(source.run->id).items.empty());
+}
+
+// The window in which the set-up ends, or the steps do, or both. A communicator's generations count
+// as steps here.
 class LoopEdge {
  public:
   // `inner` is beside it, among the steps. It is empty if they all lie in this window.
@@ -233,8 +239,8 @@ std::vector<NodeTimes> range_times(const Source& source, const RunTotals& totals
     if (part.length_ns() == 0) continue;
     if (part.length_ns() >= whole.within(recorded).length_ns()) {
       const Nanos mixed_ns = whole.length_ns() - part.length_ns();
-      // Step logs in released stores give the answers that they gave.
-      if (!source.derived || static_cast<double>(mixed_ns) < kLeastSetUpShare * range_ns) continue;
+      if (static_cast<double>(mixed_ns) < kLeastSetUpShare * range_ns || !has_facts(source))
+        continue;
       const Nanos reach_ns = windows.size() == 1 ? 0 : std::max(whole.length_ns(), kSecond) / 2;
       if (part.from_ns > whole.from_ns) {
         LoopEdge(source, totals, nodes, whole, part, {whole.to_ns, whole.to_ns + reach_ns})

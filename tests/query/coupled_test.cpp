@@ -6,6 +6,7 @@
 #include "query/explain.h"
 #include "query/profile.h"
 #include "query/simulated_store.h"
+#include "query/step_source.h"
 #include "support/seeds.h"
 
 namespace lastin::query {
@@ -336,6 +337,42 @@ TEST(RankTimes, LeaveOutTheWaitsBeforeAndAfterTheSteps) {
   for (const Json& row : profile(steps, By::node, {}).items) {
     EXPECT_NEAR(row["work_ns"], elapsed_ns, 20e6);
     EXPECT_LT(row["wait_ns"], 20e6);
+  }
+}
+
+TEST(RankTimes, OfACommunicatorLeaveOutWhatCameBeforeAndAfterIt) {
+  mpi_sim::Scenario scenario{.splits = {{1}},
+                             .prologue = {{Verb::split, kMilli, 1}},
+                             .step = {{Verb::allreduce, 20 * kMilli, 1}, {Verb::sendrecv, kMilli}},
+                             .jitter = 0};
+  scenario.order.assign(150, 0);
+  scenario.order.push_back(1);
+  scenario.uneven_ns[{0, 0}] = scenario.uneven_ns[{151, 0}] = 400 * kMilli;
+  SimulatedStore store;
+  Reader& reader = store.record(Execution(scenario));
+  const Source made = generations_of(open_main_barrier(reader, "", ""), {}).source;
+  for (const Json& row : profile(made, By::node, {}).items) {
+    EXPECT_NEAR(row["work_ns"], 3e9, 20e6);
+    EXPECT_LT(row["wait_ns"], 20e6);
+  }
+}
+
+// Rank 0 is in MPI_Finalize, which is in no totals, while rank 1 goes on.
+TEST(RankTimes, OfACommunicatorLackNothingForARankThatEndsEarly) {
+  for (const std::uint32_t sums : {20, 170}) {
+    mpi_sim::Scenario scenario{
+        .ranks_per_host = 2,
+        .splits = {{2}},
+        .prologue = {{Verb::split, kMicro, 1}},
+        .step = {{Verb::allreduce, 20 * kMilli}, {Verb::allreduce, kMicro, 1}},
+        .jitter = 0};
+    scenario.order.assign(sums, 0);
+    scenario.order.push_back(1);
+    scenario.uneven_ns[{sums + 1, 1}] = 400 * kMilli;
+    SimulatedStore store;
+    const Source world = open_barrier(store.record(Execution(scenario)), "", "world");
+    for (const Json& row : profile(world, By::node, {}).items)
+      EXPECT_NEAR(row["work_ns"], sums * 20e6, 5e6) << sums;
   }
 }
 
