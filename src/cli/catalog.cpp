@@ -9,10 +9,16 @@ namespace lastin::cli {
 Action define_runs(CLI::App& command) {
   const auto reading = std::make_shared<Reading>();
   add_store_options(command, reading->store);
-  command.add_option("--run", reading->run, "Only this run, NAME or NAME@ID")->type_name("NAME");
+  command
+      .add_option("--run", reading->run,
+                  "Only this run, NAME or NAME@ID, or a chain of jobs such as 'exp-*'")
+      ->type_name("NAME");
   add_json_flag(command, reading->json);
   return [reading] {
-    print_rows(query::runs(reading->reader(), reading->run), reading->json, query::runs_text);
+    print_rows(query::experiment_runs(reading->reader(), reading->run, reading->job_opener()),
+               reading->json, [](const auto& rows) {
+                 return query::runs_text(rows) + query::experiment_runs_text(rows);
+               });
     return 0;
   };
 }

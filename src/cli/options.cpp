@@ -83,7 +83,9 @@ void add_store_options(CLI::App& command, StoreAddress& address) {
 }
 
 void add_run_option(CLI::App& command, std::string& name) {
-  command.add_option("--run", name, "The run to read, NAME or NAME@ID (default: the newest)")
+  command
+      .add_option("--run", name,
+                  "NAME, NAME@ID, or for some commands 'exp-*' (default: the newest run)")
       ->type_name("NAME");
 }
 

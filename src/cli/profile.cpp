@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/reading.h"
 #include "query/components.h"
+#include "query/experiment_sums.h"
 #include "query/words.h"
 
 namespace lastin::cli {
@@ -37,18 +38,24 @@ Action define_profile(CLI::App& command) {
   add_range_options(command, flags->range);
   add_json_flag(command, flags->json);
   return [flags, limit = command.get_option("--limit")] {
-    const auto source = flags->main_source();
+    const auto experiment = flags->experiment();
+    const auto source = experiment ? experiment->jobs.back().source : flags->main_source();
     const std::string_view noun = query::node_word(*source.run);
-    const std::optional<NodeSet> nodes = chosen_nodes(*flags, source);
+    const bool by_component = flags->by == "component";
+    const auto rows_of = [&](const query::Source& job, query::Range range) {
+      const std::optional<NodeSet> nodes = chosen_nodes(*flags, job);
+      return flags->summary ? query::profile_summary(job, range, nodes)
+             : by_component ? query::profile_by_component(job, range)
+                            : query::profile(job, query::parse_by(flags->by), range, nodes);
+    };
+    Listing<query::Json> listing =
+        experiment ? query::experiment_profile(*experiment, flags->range, rows_of)
+                   : rows_of(source, flags->range);
     if (flags->summary) {
-      print_rows(query::profile_summary(source, flags->range, nodes), flags->json,
+      print_rows(listing, flags->json,
                  [&](const auto& rows) { return query::profile_summary_text(rows.at(0), noun); });
       return 0;
     }
-    const bool by_component = flags->by == "component";
-    Listing<query::Json> listing =
-        by_component ? query::profile_by_component(source, flags->range)
-                     : query::profile(source, query::parse_by(flags->by), flags->range, nodes);
     const std::size_t all = listing.items.size();
     if (!flags->json || limit->count() > 0) listing.items.resize(std::min(all, flags->limit));
     print_rows(listing, flags->json, [&](const auto& rows) {

@@ -39,6 +39,22 @@ std::vector<query::Source> Reading::sources() {
                               : query::open_barriers(reader(), run, barrier);
 }
 
+query::OpenJob Reading::job_opener() {
+  reader();
+  return [one = *this](const std::string& job) mutable {
+    one.run = job;
+    one.range = {};
+    return one.step_at || one.component ? one.source()
+                                        : query::open_job_barrier(one.reader(), job, one.barrier);
+  };
+}
+
+std::optional<query::Experiment> Reading::experiment() {
+  auto found = query::open_experiment(reader(), run, job_opener());
+  if (found) std::fputs(found->left_out_text().c_str(), stderr);
+  return found;
+}
+
 void add_step_options(CLI::App& command, Reading& reading) {
   CLI::Option* at =
       command

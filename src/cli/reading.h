@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cli/options.h"
+#include "query/experiment.h"
 #include "query/json.h"
 #include "query/step_source.h"
 
@@ -27,9 +28,13 @@ struct Reading {
   // With no barrier named, as query::open_main_barrier() and open_barriers() choose.
   query::Source main_source();
   std::vector<query::Source> sources();
+  // Opens what the flags choose in one job of an experiment.
+  query::OpenJob job_opener();
+  // Nothing unless `run` is a pattern. Tells of the runs that it leaves out, on standard error.
+  std::optional<query::Experiment> experiment();
 
  private:
-  std::unique_ptr<Reader> reader_;
+  std::shared_ptr<Reader> reader_;
 };
 
 // The store's flags, --run and the argument BARRIER, which is returned.

@@ -12,6 +12,7 @@
 #include "net/key.h"
 #include "query/json.h"
 #include "serve/viewer.h"
+#include "store/reader/run_pattern.h"
 
 namespace lastin::cli {
 namespace {
@@ -57,10 +58,10 @@ int run_viewer(const ServeOptions& options) {
 
   const Reader::Connect store = connect_to(options.store);
   // With its id, so that the link never opens a later run of the same name.
-  std::string run;
-  if (!options.run.empty()) {
-    const RunInfo found = Reader(store).find_run(options.run).info;
-    run = found.name + "@" + to_hex(found.id);
+  std::string run = options.run;
+  if (!run.empty()) {
+    Reader reader(store);
+    if (runs_that_fit(reader.runs().items, run).empty()) run = full_name(reader.find_run(run).info);
   }
   const serve::Viewer viewer(store, options.listen, read_token(options));
   const serve::Access& access = viewer.access();

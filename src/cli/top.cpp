@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/decimal.h"
 #include "cli/reading.h"
+#include "query/experiment_sums.h"
 #include "query/words.h"
 
 namespace lastin::cli {
@@ -36,8 +37,11 @@ Action define_top(CLI::App& command) {
       ->type_name("op|message|relay|profiler|unknown");
   add_json_flag(command, reading->json);
   return [reading, options] {
-    const auto sources = reading->sources();
-    const query::Ranking ranking = query::top(sources, *options);
+    const auto experiment = reading->experiment();
+    const auto sources =
+        experiment ? std::vector{experiment->jobs.back().source} : reading->sources();
+    const query::Ranking ranking =
+        experiment ? query::experiment_top(*experiment, *options) : query::top(sources, *options);
     print_rows(ranking, reading->json, [&](const auto& /*rows*/) {
       return query::top_text(ranking, options->by,
                              query::node_word(sources.empty() ? RunInfo() : *sources[0].run));

@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/reading.h"
 #include "query/at_time.h"
+#include "query/experiment_why.h"
 #include "query/why_text.h"
 
 namespace lastin::cli {
@@ -24,6 +25,14 @@ Action define_why(CLI::App& command) {
     if (!flags->generation && !flags->at) {
       throw BadInput("GENERATION is required, or --at TIME; see `lastin why --help`");
     }
+    const query::Links links = flags->all ? query::Links::all : query::Links::that_matter;
+    if (const auto experiment = flags->experiment()) {
+      const auto step = flags->at ? query::experiment_step_at(*experiment, *flags->at)
+                                  : query::experiment_step(*experiment, flags->generation.value());
+      print(flags->json ? query::experiment_why_json(step)
+                        : query::experiment_why_text(step, links));
+      return 0;
+    }
     flags->range.to = flags->generation;
     const query::Source source = flags->source();
     if (flags->at) {
@@ -31,7 +40,6 @@ Action define_why(CLI::App& command) {
           query::generation_at(source, query::parse_time_in_run(*flags->at, source));
     }
     const query::Answer answer = query::why(source, flags->generation.value());
-    const query::Links links = flags->all ? query::Links::all : query::Links::that_matter;
     print(flags->json ? query::why_json(source, answer) : query::why_text(source, answer, links));
     return 0;
   };

@@ -9,6 +9,7 @@
 #include "job/environment.h"
 #include "job/exit_notice.h"
 #include "job/failure_file.h"
+#include "job/run_owner.h"
 #include "net/sodium.h"
 #include "store/log/codec.h"
 #include "store/writer/spool_file.h"
@@ -181,9 +182,10 @@ Nanos PosixHost::since_launch_ns() {
 RecordSink& PosixHost::sink() {
   if (!shipper_) {
     const RunSettings& settings = membership_.settings;
-    shipper_ =
-        start_shipper({membership_.run, membership_.self, settings.collectors, membership_.key,
-                       settings.buffer_records, settings.leftover_dir, kBatchRecords, sealed_});
+    shipper_ = start_shipper(
+        {membership_.run, membership_.self, settings.collectors, membership_.key,
+         settings.buffer_records, settings.leftover_dir, kBatchRecords, sealed_,
+         membership_.self == NodeId{0} ? std::optional(find_run_owner()) : std::nullopt});
   }
   return *shipper_;
 }

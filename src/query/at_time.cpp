@@ -8,28 +8,12 @@
 #include <regex>
 
 #include "clock/calendar.h"
+#include "query/set_up.h"
 #include "query/sweep.h"
 #include "query/windows.h"
 #include "query/words.h"
-#include "record/totals.h"
 
 namespace lastin::query {
-
-std::optional<Nanos> set_up_ns(Reader& reader, const RunInfo& run) {
-  if (run.mpi) return 0;
-  const Listing<Progress> logs = reader.totals(run.id);
-  std::string doubt = logs.doubt;
-  for (const Progress& progress : logs.items) {
-    if (doubt.empty()) doubt = progress.doubt;
-    if (progress.end == Generation{}) continue;
-    const std::optional<Entry> first = reader.entry(progress.log, Generation{});
-    if (!first || first->kind != EntryKind::totals) continue;
-    const TotalsWindow head = decode_totals_head(first->bytes);
-    if (head.is_set_up()) return head.to_ns;
-  }
-  if (!doubt.empty()) throw Unsure(doubt);
-  return std::nullopt;
-}
 
 Nanos parse_time_in_run(std::string_view text, const Source& source) {
   static const std::regex offset(R"(\+(\d{1,6}(?:\.\d{1,9})?)(ms|s|m|h))");

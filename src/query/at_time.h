@@ -5,10 +5,6 @@
 
 namespace lastin::query {
 
-// From the run's launch to its start(), from which records count their times. Empty if the store
-// does not say. Throws Unsure if it may.
-std::optional<Nanos> set_up_ns(Reader& reader, const RunInfo& run);
-
 // Since the run's start. `text` is "+90m" (or h, s, ms), or "14:30", "14:30:05" or
 // "2027-01-06T14:30:05" in the local zone of the launch, or with a Z at the end in UTC. A time of
 // day is the first from the launch on.

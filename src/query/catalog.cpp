@@ -5,12 +5,13 @@
 #include <algorithm>
 
 #include "clock/calendar.h"
-#include "query/at_time.h"
 #include "query/gaps.h"
 #include "query/hang.h"
+#include "query/set_up.h"
 #include "query/step_source.h"
 #include "query/words.h"
 #include "record/facts.h"
+#include "store/reader/run_pattern.h"
 
 namespace lastin::query {
 namespace {
@@ -194,7 +195,9 @@ std::string size_heading(const std::vector<Json>& rows) {
 
 Listing<Json> runs(Reader& reader, std::string_view only) {
   Listing<Run> all = reader.runs();
-  if (!only.empty()) {
+  if (std::vector<Run> fitting = runs_that_fit(all.items, only); !fitting.empty()) {
+    all.items = std::move(fitting);
+  } else if (!only.empty()) {
     std::erase_if(all.items, [&](const Run& run) { return run.info.name != only; });
     if (all.items.empty()) all.items.push_back(reader.find_run(only));
   }
@@ -210,9 +213,12 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
     if (!std::ranges::all_of(logs.items, can_be_shown) ||
         (logs.items.empty() && !logs.doubt.empty()))
       continue;
+    const RunOwner owner = owner_of(reader, run.info);
     Json row = {{"run", run.info.name},
                 {"id", to_hex(run.info.id)},
                 {"selector", run.selector},
+                {"user", text_or_null(owner.user)},
+                {"job", text_or_null(owner.job)},
                 {"started", utc_text(run.info.started_unix_ns)},
                 {"started_unix_ns", run.info.started_unix_ns},
                 {"utc_offset_s", local_calendar(run.info.started_unix_ns / kSecond).tm_gmtoff},
@@ -260,8 +266,15 @@ Listing<Json> barriers(Reader& reader, std::string_view run) {
 
 std::string runs_text(const std::vector<Json>& rows) {
   if (rows.empty()) return "The store holds no run.\n";
-  return state_table(rows, {"run", "started", size_heading(rows)},
-                     {"selector", "started", "nodes"});
+  std::vector<std::string> headings{"run", "started", size_heading(rows)};
+  std::vector<std::string> keys{"selector", "started", "nodes"};
+  // One user's runs outside a batch system need neither.
+  if (std::ranges::any_of(rows, [&](const Json& row) {
+        return !row["job"].is_null() || row["user"] != rows[0]["user"];
+      })) {
+    for (auto* names : {&headings, &keys}) names->insert(names->begin() + 1, {"user", "job"});
+  }
+  return state_table(rows, headings, keys);
 }
 
 std::string barriers_text(const std::vector<Json>& rows) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <numeric>
 
+#include "query/experiment_sums.h"
 #include "query/path_rows.h"
 #include "query/range_times.h"
 #include "query/step_source.h"
@@ -211,6 +212,7 @@ std::string profile_text(const std::vector<Json>& rows, By by, std::string_view 
                time_cell(row["work_ns"]), time_cell(row["off_cpu_ns"]), time_cell(row["wait_ns"]),
                time_cell(row["path_ns"]), text_of(row["last"])});
   }
+  add_job_columns(table, rows);
   return table.str();
 }
 

@@ -98,12 +98,16 @@ std::vector<Source> open_barriers(Reader& reader, std::string_view run, std::str
   return sources;
 }
 
-Window resolve(const Source& source, Range range) {
-  const Generation first = source.log.info.first;
+void check_order(Range range) {
   if (range.from && range.to && *range.to < *range.from) {
     throw BadInput(fmt::format("the range from {} to {} runs backwards; give the earlier one first",
                                raw(*range.from), raw(*range.to)));
   }
+}
+
+Window resolve(const Source& source, Range range) {
+  check_order(range);
+  const Generation first = source.log.info.first;
   if (range.to && *range.to < first) {
     throw BadInput(fmt::format("barrier {} starts at generation {}; ask for that or a later one",
                                source.barrier(), raw(first)));

@@ -79,6 +79,8 @@ struct Window {
   std::string doubt;
 };
 
+// Throws BadInput if it runs backwards.
+void check_order(Range range);
 Window resolve(const Source& source, Range range);
 
 // Takes a long answer piece by piece, and may throw to stop it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/escape.h"
+#include "query/experiment_sums.h"
 #include "query/top.h"
 #include "query/words.h"
 
@@ -28,6 +29,7 @@ std::string steps_text(const std::vector<Json>& rows, std::string_view noun) {
                row["usual_ns"].is_null() ? "?" : time_text(row["usual_ns"]),
                cause_cell(row["cause"], noun)});
   }
+  add_job_columns(table, rows);
   return table.str();
 }
 
@@ -113,6 +115,7 @@ std::string top_text(const Ranking& ranking, By by, std::string_view node_word) 
                row["pattern"] == "always" ? "always slow" : text_of(row["pattern"]), what},
               when);
   }
+  add_job_columns(table, rows);
   return table.str() + (by == By::node ? gains_text(rows, node_word) : "") + uncharged + hidden;
 }
 

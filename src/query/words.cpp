@@ -177,6 +177,16 @@ void Table::row(std::vector<std::string> cells, std::string_view lead) {
   rows_.push_back(std::move(cells));
 }
 
+void Table::insert_column(std::size_t place, std::string_view heading,
+                          const std::vector<std::string>& cells) {
+  const auto at = static_cast<std::ptrdiff_t>(place);
+  to_right_.insert(to_right_.begin() + at, heading.starts_with('>'));
+  if (to_right_[place]) heading.remove_prefix(1);
+  if (names_ && *names_ >= place) ++*names_;
+  for (std::size_t row = 0; row < rows_.size(); ++row)
+    rows_[row].insert(rows_[row].begin() + at, printable(row == 0 ? heading : cells.at(row - 1)));
+}
+
 std::string Table::str(std::string_view indent) const {
   std::vector<std::size_t> widths(to_right_.size());
   std::vector<std::size_t> least(widths.size(), kLeastNameColumns);

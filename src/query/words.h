@@ -57,6 +57,9 @@ class Table {
 
   // `lead` begins the last cell, and is never cut.
   void row(std::vector<std::string> cells, std::string_view lead = {});
+  // With a cell for each row so far, of which none is a remark. It cannot be the last column.
+  void insert_column(std::size_t place, std::string_view heading,
+                     const std::vector<std::string>& cells);
   // A line that runs across the columns.
   void remark(const std::string& text) { row({text}); }
   [[nodiscard]] std::string str(std::string_view indent = {}) const;

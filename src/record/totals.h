@@ -49,6 +49,12 @@ struct PathTotals {
   bool operator==(const PathTotals&) const = default;
 };
 
+// Who started a run, and as which job of a batch system. Either is empty if it is not known.
+struct RunOwner {
+  std::string user;
+  std::string job;
+};
+
 // Any sink of a run may be given any of its nodes, so hosts may report for themselves or through
 // another, and their windows need not agree. A node's windows do not overlap, and all of its rows
 // for one come in one TotalsWindow. Give a node that did nothing a row of zeros: readers count the
@@ -81,14 +87,18 @@ struct TotalsWindow {
   std::vector<Program> programs;
   bool operator==(const TotalsWindow&) const = default;
 
-  // Node 0's first window, but under MPI. It is as long as the time from the launch to the run's
-  // start, and is stored as the path of no generations.
-  static TotalsWindow of_set_up(Nanos length_ns) {
+  // Node 0's first window. It is as long as the time from the launch to the run's start, which is
+  // none under MPI. It is stored as the path of no generations, whose op tells the run's owner.
+  static TotalsWindow of_set_up(Nanos length_ns, const RunOwner& owner = {}) {
     return {.to_ns = length_ns,
-            .ops = {Label()},
+            .ops = {Label(owner.user, owner.job)},
             .path = Path{.kinds = {PathKind::folded}, .rows = {PathTotals{}}}};
   }
   [[nodiscard]] bool is_set_up() const { return path && path->barrier.empty(); }
+  [[nodiscard]] RunOwner owner() const {
+    if (!is_set_up() || ops.empty()) return {};
+    return {std::string(ops[0].name()), std::string(ops[0].source())};
+  }
 };
 
 // Where to end the window that starts at `from_ns`, if the whole run has `rows` pairs of a node and

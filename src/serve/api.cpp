@@ -14,15 +14,19 @@
 #include "query/compare.h"
 #include "query/components.h"
 #include "query/counterpart.h"
+#include "query/experiment_sums.h"
+#include "query/experiment_why.h"
 #include "query/explain.h"
 #include "query/list.h"
 #include "query/overview.h"
 #include "query/perfetto.h"
 #include "query/phases.h"
 #include "query/profile.h"
+#include "query/rank_table.h"
 #include "query/step_source.h"
 #include "query/top.h"
 #include "serve/call.h"
+#include "store/reader/run_pattern.h"
 
 namespace lastin::serve {
 namespace {
@@ -37,6 +41,10 @@ Response json(const Json& value) { return {.body = query::dump(value) + '\n'}; }
 Response rows(const Listing<Json>& listing) { return json(query::rows_json(listing)); }
 
 Response runs(const Call& call) { return rows(query::runs(call.sources.reader())); }
+
+Response jobs(const Call& call) {
+  return rows(query::experiment_runs(call.sources.reader(), call.run(), call.job_opener()));
+}
 
 Response barriers(const Call& call) {
   return rows(query::barriers(call.sources.reader(), call.run()));
@@ -59,7 +67,7 @@ NodeId parse_node(std::string_view text) {
   return static_cast<NodeId>(node);
 }
 
-Response top_of(const std::vector<query::Source>& sources, const Call& call) {
+Response top_of(const std::function<std::vector<query::Source>()>& open, const Call& call) {
   query::TopOptions options{.by = query::parse_by(call.text("by").value_or("step")),
                             .range = call.range(),
                             .filter = {.host = call.text("host"), .op = call.text("op")}};
@@ -71,6 +79,9 @@ Response top_of(const std::vector<query::Source>& sources, const Call& call) {
     options.filter.except.add(parse_node(node));
   options.filter.on_path = call.flag("on_path");
   if (options.filter.on_path && !options.filter.op) throw BadInput("on_path needs an op");
+  if (const auto experiment = call.experiment())
+    return json(query::ranking_json(query::experiment_top(*experiment, options)));
+  const std::vector<query::Source> sources = open();
   const query::Ranking found = query::top(sources, options);
   if (options.by != query::By::step) return json(query::ranking_json(found));
   if (!found.items.empty() || !options.filter.on_path || sources.size() != 1 ||
@@ -83,23 +94,28 @@ Response top_of(const std::vector<query::Source>& sources, const Call& call) {
 }
 
 Response run_top(const Call& call) {
-  return top_of(query::open_barriers(call.sources.reader(), call.run(), ""), call);
+  return top_of([&] { return query::open_barriers(call.sources.reader(), call.run(), ""); }, call);
 }
 
-Response top(const Call& call) { return top_of({call.source()}, call); }
+Response top(const Call& call) {
+  return top_of([&] { return std::vector{call.source()}; }, call);
+}
 
 Response profile(const Call& call) {
   const auto by = call.text("by");
   if (by && call.flag("summary")) throw BadInput("give by or summary=true, not both");
-  const query::Source source = call.source();
-  std::optional<NodeSet> nodes;
-  if (const auto name = call.text("component"))
-    nodes = query::ranks_of_component(*source.reader, *source.run, *name);
-  if (call.flag("summary")) return rows(query::profile_summary(source, call.range(), nodes));
-  Listing<Json> listing =
-      by == "component"
-          ? query::profile_by_component(source, call.range())
-          : query::profile(source, query::parse_by(by.value_or("op")), call.range(), nodes);
+  const auto rows_of = [&](const query::Source& source, query::Range range) {
+    std::optional<NodeSet> nodes;
+    if (const auto name = call.text("component"))
+      nodes = query::ranks_of_component(*source.reader, *source.run, *name);
+    if (call.flag("summary")) return query::profile_summary(source, range, nodes);
+    return by == "component"
+               ? query::profile_by_component(source, range)
+               : query::profile(source, query::parse_by(by.value_or("op")), range, nodes);
+  };
+  const auto experiment = call.experiment();
+  Listing<Json> listing = experiment ? query::experiment_profile(*experiment, call.range(), rows_of)
+                                     : rows_of(call.source(), call.range());
   if (call.text("limit")) {
     query::check_limit(call.limit(), query::kMaxTopRows, "the limit");
     listing.items.resize(std::min(listing.items.size(), call.limit()));
@@ -158,6 +174,9 @@ Response compare(const Call& call) {
 }
 
 Response why(const Call& call) {
+  if (const auto experiment = call.experiment())
+    return {.body =
+                query::experiment_why_json(query::experiment_step(*experiment, call.generation()))};
   const auto source = call.source();
   return {.body = query::why_json(source, query::why(source, call.generation()))};
 }
@@ -190,7 +209,23 @@ std::string file_name(const Call& call, std::string_view ending) {
                      ending);
 }
 
+Response exported_ranks(const Call& call) {
+  if (call.text("by") != "rank" && call.text("by") != "node")
+    throw BadInput("by must be rank or node");
+  const std::string format = call.text("format").value_or("csv");
+  if (format != "csv" && format != "json") throw BadInput("with by, format must be csv or json");
+  const bool csv = format == "csv";
+  const auto experiment = call.experiment();
+  return {.type = csv ? "text/csv" : "application/x-ndjson",
+          .stream = std::bind_front(
+              query::export_ranks, experiment ? *experiment : query::alone(call.source()),
+              call.range(), csv ? query::TableFormat::csv : query::TableFormat::json),
+          .download_as =
+              experiment ? "experiment-ranks." + format : file_name(call, "-ranks." + format)};
+}
+
 Response exported(const Call& call) {
+  if (call.text("by")) return exported_ranks(call);
   const auto format = call.text("format");
   if (format == "perfetto") {
     return {.stream = std::bind_front(query::export_perfetto, call.source(), call.range()),
@@ -221,6 +256,7 @@ const std::vector<Route>& routes() {
   static const std::vector<Route> table{
       {{"api", "runs"}, {}, runs},
       {{"api", "runs", "RUN", "barriers"}, {}, barriers},
+      {{"api", "runs", "RUN", "jobs"}, {}, jobs},
       {{"api", "runs", "RUN", "status"}, {}, status},
       {{"api", "runs", "RUN", "top"}, ranking(), run_top},
       {of_barrier({"top"}), ranking(), top},
@@ -233,7 +269,7 @@ const std::vector<Route>& routes() {
       {of_barrier({"compare"}),
        {"before", "limit", "from", "to", "before_from", "before_to"},
        compare},
-      {of_barrier({"export"}), {"format", "from", "to"}, exported},
+      {of_barrier({"export"}), {"format", "by", "from", "to"}, exported},
       {of_barrier({"generations"}), {"from", "to", "chains"}, generations},
       {of_barrier({"generations", "G"}), {}, why},
       {of_barrier({"generations", "G", "explanation"}), {}, explanation},
@@ -277,6 +313,15 @@ void check_parameters(const Route& route, const Request& request) {
   }
 }
 
+void limit_streams(Response& response, Places& places, const std::string& when_full) {
+  response.stream = [&places, when_full,
+                     stream = std::move(response.stream)](const Response::Write& write) {
+    const std::unique_lock downloading(places, std::try_to_lock);
+    if (!downloading) throw HttpError(429, when_full + ": try again when one has ended");
+    stream(write);
+  };
+}
+
 }  // namespace
 
 // A query's tables of totals grow with the run's nodes.
@@ -296,7 +341,8 @@ Response Api::answer(const Request& request) {
   Response response;
   try {
     const bool ranks = route.path.back() == "top" && (large || lists);  // Over many barriers.
-    const std::unique_lock querying(ranks                             ? totals_
+    const bool of_jobs = (large || route.path.back() == "jobs") && is_run_pattern(call.run());
+    const std::unique_lock querying(ranks || of_jobs                  ? totals_
                                     : large                           ? places_for_totals(call)
                                     : route.path.back() == "barriers" ? listings_
                                     : lists                           ? run_states_
@@ -308,16 +354,10 @@ Response Api::answer(const Request& request) {
   } catch (const NotFound& error) {
     throw HttpError(404, error.what());
   }
-  if (response.stream) {
-    response.stream = [this, stream = std::move(response.stream)](const Response::Write& write) {
-      const std::unique_lock downloading(downloads_, std::try_to_lock);
-      if (!downloading) {
-        throw HttpError(429, fmt::format("{} downloads are under way: try again when one has ended",
-                                         kMaxDownloads));
-      }
-      stream(write);
-    };
-  }
+  if (response.stream && call.text("by"))
+    limit_streams(response, rank_tables_, "two tables by rank are under way");
+  if (response.stream)
+    limit_streams(response, downloads_, fmt::format("{} downloads are under way", kMaxDownloads));
   return response;
 }
 

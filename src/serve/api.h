@@ -35,6 +35,7 @@ class Api {
   Places run_states_{3};  // They read all of a run's barriers too, and the viewer keeps asking.
   Places lookups_{kMaxQueries};
   Places downloads_{kMaxDownloads};
+  Places rank_tables_{2};  // Downloads that hold all of a run's totals.
 };
 
 }  // namespace lastin::serve

@@ -40,6 +40,18 @@ std::string Call::barrier() const { return text("barrier").value_or(request.path
 
 query::Source Call::source() const { return sources.open(run(), barrier(), text("component")); }
 
+query::OpenJob Call::job_opener() const {
+  return [this](const std::string& job) {
+    const std::string name = request.path.size() > 4 ? barrier() : "";
+    return text("component") ? sources.open(job, name, text("component"))
+                             : query::open_job_barrier(sources.reader(), job, name);
+  };
+}
+
+std::optional<query::Experiment> Call::experiment() const {
+  return query::open_experiment(sources.reader(), run(), job_opener());
+}
+
 Generation Call::generation() const {
   return query::parse_generation(request.path.at(6), "the generation");
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "query/experiment.h"
 #include "serve/message.h"
 #include "serve/sources.h"
 
@@ -28,6 +29,10 @@ struct Call {
   [[nodiscard]] std::string barrier() const;
 
   [[nodiscard]] query::Source source() const;
+  // Opens the same of another run, or its main barrier if none is named.
+  [[nodiscard]] query::OpenJob job_opener() const;
+  // Nothing unless the run is a pattern.
+  [[nodiscard]] std::optional<query::Experiment> experiment() const;
   [[nodiscard]] Generation generation() const;
 };
 

@@ -6,6 +6,7 @@
 
 #include "job/launch/progress_line.h"
 #include "job/launch/signals.h"
+#include "job/run_owner.h"
 #include "net/address.h"
 #include "sim/replay.h"
 
@@ -60,8 +61,9 @@ ReplayOutcome simulate(const Workload& workload, const RecordingOptions& recordi
   // One writer stands in for those of all roots.
   std::unique_ptr<Shipper> shipper;
   if (const RunSettings& settings = setup.settings(); settings.profile) {
-    shipper = start_shipper({run, NodeId{0}, settings.collectors, setup.key(),
-                             settings.buffer_records, settings.leftover_dir});
+    shipper =
+        start_shipper({run, NodeId{0}, settings.collectors, setup.key(), settings.buffer_records,
+                       settings.leftover_dir, kBatchRecords, nullptr, find_run_owner()});
     config.after_record = [&] { shipper->wait_for_room(); };
   }
 

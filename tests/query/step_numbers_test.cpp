@@ -9,6 +9,7 @@
 #include "agent/facts/fact_recorder.h"
 #include "query/catalog.h"
 #include "query/compare.h"
+#include "query/experiment.h"
 #include "query/explain.h"
 #include "query/list.h"
 #include "query/profile.h"
@@ -236,6 +237,7 @@ TEST_F(StepNumbers, TheLoopAfterALongSetUpHasItsOwnStepsAndIsTheDefault) {
   end();
   const Source main = open_main_barrier(*reader, "", "");
   ASSERT_EQ(main.barrier(), "step@main:8");
+  EXPECT_EQ(open_job_barrier(*reader, "", kStep).barrier(), main.barrier());
   EXPECT_EQ(main.progress().saved, 200U);
   EXPECT_TRUE(main.progress().closed);
   for (const auto& [number, first] : firsts)

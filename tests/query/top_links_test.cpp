@@ -1,6 +1,7 @@
 // Rankings of simulated jobs that have a slow link.
 #include <gmock/gmock.h>
 
+#include "query/experiment_sums.h"
 #include "query/simulated_store.h"
 #include "query/top.h"
 
@@ -48,6 +49,22 @@ TEST(TopLinks, ASinglePairIsChargedToNeitherHost) {
   EXPECT_THAT(top_text(hosts, By::host, "rank"), testing::HasSubstr("h2 or h3"));
   EXPECT_THAT(top(sources, {.by = By::link, .range = {{}, Generation{1'000}}}).items,
               testing::IsEmpty());
+}
+
+TEST(TopLinks, AddUpOverAChainOfJobs) {
+  SimulatedStore store;
+  mpi_sim::Scenario ring = ring_with_slow_host(100, false);
+  ring.steps = 150;
+  store.record(mpi_sim::Execution(ring));
+  Reader& reader = store.record(mpi_sim::Execution(ring));
+  const auto open = [&](const std::string& run) { return open_job_barrier(reader, run, ""); };
+  const Experiment chain = open_experiment(reader, "model@*", open).value();
+  for (const By by : {By::link, By::host}) {
+    const Json row = experiment_top(chain, {.by = by}).items.at(0);
+    EXPECT_EQ(row["hosts"], Json::array({"h2", "h3"}));
+    EXPECT_EQ(Json({row["first"], row["last"], row["of_jobs"]}), Json({101, 300, 2}));
+    EXPECT_NEAR(row["lost_ns"], 100 * kLostInAStepNs, 4 * kLostInAStepNs);
+  }
 }
 
 }  // namespace

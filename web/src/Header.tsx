@@ -3,6 +3,7 @@ import { FormEvent, useContext, useRef, useState } from "react";
 import { api, barriersOf, Run } from "./api";
 import { dayAndZone, timeOfDay } from "./clock";
 import { Components } from "./components";
+import { patternOf } from "./experiment/pattern";
 import { ask, OVERDUE, useAnswer } from "./fetching";
 import { count, visible } from "./format";
 import { PageProblem, StepWord } from "./parts";
@@ -24,7 +25,7 @@ const STEP_NUMBER = /^(\d+|\d{1,3}([, ]\d{3})+)$/;
 type Options = readonly (readonly [string, string])[];
 
 export const runOptions = (runs: readonly Run[]): Options =>
-  runs.map((run) => [fullName(run), run.selector]);
+  runs.map((run) => [fullName(run), run.selector + (run.job ? ` (job ${run.job})` : "")]);
 
 export function Choice(props: {
   label: string;
@@ -170,6 +171,7 @@ export function Header(props: {
 }): JSX.Element {
   const { runs, run, place, route } = props;
   const view = route.view === "step" || route.view === "steps" ? "overview" : route.view;
+  const experiment = run && !IS_REPORT && patternOf(run, runs);
   const wayBack = view === route.view ? {} : rangeOf(route);
   return (
     <header className="row">
@@ -202,6 +204,7 @@ export function Header(props: {
             {title}
           </a>
         ))}
+        {experiment && <a href={link("overview", { run: experiment })}>All jobs</a>}
       </nav>
       {!IS_REPORT && <GoToStep place={place} range={rangeOf(route)} />}
     </header>

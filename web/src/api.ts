@@ -26,6 +26,9 @@ export interface Run {
   run: string;
   id: string;
   selector: string;
+  user: string | null;
+  /** Its id in the batch system. */
+  job: string | null;
   started: string;
   started_unix_ns: number;
   utc_offset_s: number;

@@ -6,6 +6,8 @@ import { CompareView } from "./compare/CompareView";
 import { Components } from "./components";
 import { CulpritsView } from "./culprits/CulpritsView";
 import { StepsView } from "./culprits/StepsView";
+import { ExperimentPage } from "./experiment/ExperimentPage";
+import { isPattern } from "./experiment/pattern";
 import { NEEDS_TOKEN, useAnswer } from "./fetching";
 import { visible } from "./format";
 import { Header } from "./Header";
@@ -120,6 +122,7 @@ function App(): JSX.Element {
   const route = useRoute();
   const { answer, error } = useAnswer(api.runs(), true);
   const problem = error ?? answer?.doubt;
+  const ofJobs = isPattern(route.fields.get("run"), answer?.rows ?? []);
   if (error === NEEDS_TOKEN) {
     return (
       <main>
@@ -132,7 +135,7 @@ function App(): JSX.Element {
       <div className="banner">
         <Problem text={problem} />
       </div>
-      {answer && <Views store={answer} route={route} />}
+      {answer && (ofJobs ? <ExperimentPage route={route} /> : <Views store={answer} route={route} />)}
     </PageProblem.Provider>
   );
 }

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "store/collector/archive.h"
+#include "store/reader/run_pattern.h"
 
 namespace lastin {
 namespace {
@@ -52,8 +53,6 @@ std::string nearest(std::string_view wanted, const std::vector<std::string>& nam
 std::uint64_t generations_of(const Slice& slice) {
   return slice.extent.generations_end() - slice.log.info.first;
 }
-
-std::string full_name(const RunInfo& run) { return run.name + "@" + to_hex(run.id); }
 
 }  // namespace
 
@@ -138,6 +137,12 @@ Run choose_run(const Listing<Run>& runs, std::string_view selector) {
     all.push_back(run.selector);
   }
   if (newest != nullptr) return *newest;
+  if (const std::vector<Run> fitting = runs_that_fit(runs.items, selector); !fitting.empty()) {
+    throw BadInput(
+        fmt::format("this takes one run, such as {}; a pattern is for `runs`, `why`, `top`, "
+                    "`profile` of steps and `export --by rank`",
+                    fitting.back().selector));
+  }
   if (!runs.doubt.empty()) throw Unsure(runs.doubt);
   if (all.empty()) throw NotFound("the store has no runs; record one with `lastin run`");
   throw NotFound(fmt::format("no run is named {}; {}", selector.substr(0, kMaxNameBytes),

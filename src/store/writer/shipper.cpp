@@ -55,6 +55,7 @@ class ThreadedShipper final : public Shipper {
  public:
   explicit ThreadedShipper(ShipperConfig config)
       : node_(config.node),
+        owner_(std::move(config.owner)),
         spool_dir_(std::move(config.spool_dir)),
         wake_records_(std::clamp<std::size_t>(config.buffer_records / 4, 1, kWakeRecords)),
         on_beat_(config.run.mpi && config.buffer_records >= kDefaultBufferRecords),
@@ -95,7 +96,14 @@ class ThreadedShipper final : public Shipper {
     hand_over([&] { inbox_.close(barrier, failure); });
   }
   void add_totals(const TotalsWindow& window) override {
-    hand_over([&] { inbox_.add_totals(TotalsWindow(window)); }, true);
+    const auto add = [&] {
+      if (const std::optional<RunOwner> owner = std::exchange(owner_, std::nullopt)) {
+        inbox_.add_totals(TotalsWindow::of_set_up(window.is_set_up() ? window.to_ns : 0, *owner));
+        if (window.is_set_up()) return;
+      }
+      inbox_.add_totals(TotalsWindow(window));
+    };
+    hand_over(add, true);
   }
   void add_facts(const std::string& log, const std::string& piece) override {
     hand_over([&] { inbox_.add_facts(log, piece); }, true);
@@ -342,6 +350,7 @@ class ThreadedShipper final : public Shipper {
   }
 
   const NodeId node_;
+  std::optional<RunOwner> owner_;  // Until it is handed over.
   const std::filesystem::path spool_dir_;
   const std::size_t wake_records_;
   const bool on_beat_;

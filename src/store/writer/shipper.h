@@ -25,6 +25,7 @@ struct ShipperConfig {
   // does.
   std::size_t batch_records = kBatchRecords;
   RedoLog* redo = nullptr;  // As in Writer::succeed(). It is the shipper's alone while that lives.
+  std::optional<RunOwner> owner;  // Node 0 saves it with its first totals.
 };
 
 class Shipper : public RecordSink {

@@ -122,7 +122,7 @@ void Writer::close(BarrierId barrier, const std::string& failure) {
 
 void Writer::add_totals(TotalsWindow window) {
   if (stopped_ || (sealed_ && !sealed_->take_once(window))) return;
-  has_new_path_totals_ = has_new_path_totals_ || window.path;
+  has_new_path_totals_ = has_new_path_totals_ || (window.path && !window.is_set_up());
   const std::string log = totals_log_of(heartbeat_->node).name;
   for (std::string& piece : encode_totals(std::move(window))) add_piece(log, std::move(piece));
 }

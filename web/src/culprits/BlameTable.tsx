@@ -9,7 +9,7 @@ import { IS_REPORT } from "../report";
 import { Fields } from "../route";
 import { filterOf, Who } from "./Who";
 
-const PATTERNS = {
+export const PATTERNS = {
   drift: "drifting",
   always: "always slow",
   recurring: "recurring",

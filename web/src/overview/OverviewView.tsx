@@ -66,6 +66,9 @@ function Downloads({ place, shown }: { place: Place; shown: Window }): JSX.Eleme
       <a className="button" download href={api.download(place, { format: "csv", ...shown })}>
         CSV
       </a>
+      <a className="button" download href={api.download(place, { by: "node", ...shown })}>
+        By <Noun />
+      </a>
       <span
         title={
           traceable ? "Opens in Perfetto" : `Zoom in to ${count(MOST_TRACED_STEPS, word)} or fewer`

@@ -14,7 +14,7 @@ import { Parts } from "./Parts";
 
 const COLUMNS = 48;
 
-function Balance({ summary }: { summary: ProfileSummary }): JSX.Element {
+export function Balance({ summary }: { summary: ProfileSummary }): JSX.Element {
   const word = useContext(NodeWord);
   const { elapsed_ns, covered_ns, load_balance, parallel_efficiency } = summary;
   const ratio = (value: number | null): string => (value === null ? "not known" : percent(value));

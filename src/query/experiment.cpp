@@ -1,0 +1,130 @@
+#include "query/experiment.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "query/escape.h"
+#include "query/profile.h"
+#include "query/step_source.h"
+#include "query/sweep.h"
+#include "store/reader/run_pattern.h"
+
+namespace lastin::query {
+namespace {
+
+// The program marked its steps, or gave its barrier a first generation.
+bool numbers_its_steps(const ExperimentJob& job) {
+  const Source& source = job.source;
+  if (!source.log.holds_steps()) return source.log.info.first != Generation{};
+  const std::optional<Record> step =
+      nearest_saved(source, resolve(source, {}).settled, Direction::forward);
+  return step && !step->step_was_found();
+}
+
+void leave_out(Experiment& experiment, const std::string& why, auto is_odd) {
+  std::erase_if(experiment.jobs, [&](const ExperimentJob& job) {
+    if (!is_odd(job)) return false;
+    experiment.left_out.emplace_back(job.selector, why);
+    return true;
+  });
+}
+
+// A job that died in its set-up has collectives, and maybe a loop, that are not the others' steps.
+void keep_like_jobs(Experiment& experiment) {
+  const bool mpi = experiment.jobs.back().source.run->mpi;
+  leave_out(experiment, "it is another kind of program than the newest",
+            [&](const ExperimentJob& job) { return job.source.run->mpi != mpi; });
+  const auto has_steps = [](const ExperimentJob& job) { return job.source.reads_as_steps(); };
+  if (std::ranges::any_of(experiment.jobs, has_steps)) {
+    leave_out(experiment, "it has no steps", std::not_fn(has_steps));
+  } else {
+    const std::string barrier = experiment.jobs.back().source.barrier();
+    leave_out(experiment, "its main barrier is not " + barrier,
+              [&](const ExperimentJob& job) { return job.source.barrier() != barrier; });
+  }
+  experiment.own_numbers = std::ranges::any_of(experiment.jobs, numbers_its_steps);
+  leave_out(experiment, "it marks no steps, and others do", [&](const ExperimentJob& job) {
+    return experiment.own_numbers && job.source.log.holds_steps() && !numbers_its_steps(job);
+  });
+}
+
+}  // namespace
+
+std::optional<Range> ExperimentJob::own_part(Range range) const {
+  const Span part =
+      known.within({range.from.value_or(known.from), range.to ? *range.to + 1 : known.end});
+  if (part.empty()) return std::nullopt;
+  // With an open end, the answer is that of the job alone.
+  Range own;
+  if (part.from > known.from) own.from = own_number(part.from);
+  if (part.end < known.end) own.to = own_number(part.last());
+  return own;
+}
+
+std::vector<std::pair<const ExperimentJob*, Range>> Experiment::parts(Range range) const {
+  check_order(range);
+  std::vector<std::pair<const ExperimentJob*, Range>> found;
+  for (const ExperimentJob& job : jobs) {
+    if (const std::optional<Range> own = job.own_part(range)) found.emplace_back(&job, *own);
+  }
+  if (const ExperimentJob& last = jobs.back(); found.empty())
+    found.emplace_back(&last, Range{last.own_number(last.known.end)});
+  return found;
+}
+
+std::string Experiment::left_out_text() const {
+  std::string text;
+  for (const auto& [selector, why] : left_out)
+    text += printable(fmt::format("Run {} is left out: {}.", selector, why)) + '\n';
+  return text;
+}
+
+Source open_job_barrier(Reader& reader, std::string_view run, std::string_view barrier) {
+  Source source = open_main_barrier(reader, run, barrier);
+  if (barrier != kStep) return source;
+  const std::vector<RecordedLoop> loops = rival_loops(source);
+  return loops.empty() ? source : loops.front().source;
+}
+
+std::optional<Experiment> open_experiment(Reader& reader, std::string_view selector,
+                                          const OpenJob& open) {
+  if (!is_run_pattern(selector)) return std::nullopt;
+  const Listing<Run> all = reader.runs();
+  const std::vector<Run> runs = runs_that_fit(all.items, selector);
+  if (runs.empty()) return std::nullopt;
+  if (!all.doubt.empty()) throw Unsure(all.doubt);
+  Experiment experiment{std::string(selector)};
+  std::vector<ExperimentJob>& jobs = experiment.jobs;
+  std::string earlier_doubt;
+  std::string refusal;  // With its advice.
+  for (const Run& run : runs) {
+    earlier_doubt = experiment.doubt;
+    try {
+      const Source source = open(full_name(run.info));
+      const Window window = resolve(source, {});
+      if (experiment.doubt.empty()) experiment.doubt = window.doubt;
+      if (window.all.empty()) throw NotFound("it has no steps");
+      jobs.push_back({run.selector, source, window.all});
+    } catch (const NotFound& lack) {
+      refusal = lack.what();
+      experiment.left_out.emplace_back(run.selector, refusal.substr(0, refusal.find("; ")));
+    }
+  }
+  if (jobs.empty() && !experiment.doubt.empty()) throw Unsure(experiment.doubt);
+  if (jobs.empty()) {
+    throw NotFound(fmt::format("no run of {} can be read; as for {}, {}", selector,
+                               runs.back().selector, refusal));
+  }
+  keep_like_jobs(experiment);
+  if (experiment.own_numbers) return experiment;
+  if (!earlier_doubt.empty()) throw Unsure(earlier_doubt);
+  for (std::size_t i = 1; i < jobs.size(); ++i) {
+    const Generation next = jobs[i - 1].known.end;
+    jobs[i].shift = next - jobs[i].known.from;
+    jobs[i].known = {next, next + jobs[i].known.size()};
+  }
+  return experiment;
+}
+
+}  // namespace lastin::query
