@@ -2,6 +2,7 @@
 #include "cli/reading.h"
 #include "query/at_time.h"
 #include "query/experiment_why.h"
+#include "query/explain.h"
 #include "query/why_text.h"
 
 namespace lastin::cli {
@@ -39,7 +40,8 @@ Action define_why(CLI::App& command) {
       flags->generation =
           query::generation_at(source, query::parse_time_in_run(*flags->at, source));
     }
-    const query::Answer answer = query::why(source, flags->generation.value());
+    const query::Answer answer =
+        (flags->json ? query::why : query::why_to_explain)(source, flags->generation.value());
     print(flags->json ? query::why_json(source, answer) : query::why_text(source, answer, links));
     return 0;
   };
