@@ -24,6 +24,9 @@ The failed one is left out, and the others read as 7,975 steps. LAMMPS marks no 
 
 Reading the stores of released versions with `'*'` showed runs of the runtime and of MPI taken for repeats of each other. Those of another kind than the newest are now left out.
 
+An op is booked in the window in which it ends. `export --by rank` first moved a window's surplus only into the room of the window in which the op began.
+With ops of 10.8 s, in 3.7 simulated hours of 256 nodes, rows then held up to 1.8 times their length. It now carries the surplus back from the last window. Those 479,000 rows take 0.5 s and 61 MB.
+
 ## Left undone
 
 - Ops are matched by their whole names, so a rebuild that moves lines parts them. Matching without lines, as `compare` does, would merge two calls in one routine.

@@ -45,7 +45,7 @@ struct RankWindow {
 };
 
 // A run of an op, or a wait, is booked in the window in which it ends. What one node's window holds
-// beyond its length goes back through the empty ones before it, to the one in which it began.
+// beyond its length is moved back, as far as the earlier ones together have room.
 void spread_long_runs(std::span<RankWindow> windows) {
   constexpr double kSlack = 0.05;  // Clocks' rates differ.
   double booked_ns = 0;
@@ -59,15 +59,18 @@ void spread_long_runs(std::span<RankWindow> windows) {
     return std::llround(threads * static_cast<double>(window.period.length_ns())) -
            window.booked_ns();
   };
-  for (std::size_t i = 1; i < windows.size(); ++i) {
-    RankWindow& ended = windows[i];
-    const bool of_work = ended.work_ns > ended.wait_ns;
-    for (std::size_t earlier = i; earlier-- > 0 && room_ns(ended) < 0;) {
-      const bool began_here = windows[earlier].booked_ns() > 0;
-      ended.hand_over(windows[earlier], std::min(-room_ns(ended), room_ns(windows[earlier])),
-                      of_work);
-      if (began_here) break;
-    }
+  Nanos earlier_room_ns = 0;
+  for (const RankWindow& window : windows)
+    earlier_room_ns = add_times(earlier_room_ns, room_ns(window));
+  RankWindow moving;
+  for (auto window = windows.rbegin(); window != windows.rend(); ++window) {
+    earlier_room_ns = add_times(earlier_room_ns, -room_ns(*window));
+    const RankWindow& earliest = window->booked_ns() > 0 ? *window : moving;
+    const bool of_work = earliest.work_ns > earliest.wait_ns;
+    for (const bool work : {true, false}) moving.hand_over(*window, moving.booked_ns(), work);
+    for (const bool work : {of_work, !of_work})
+      window->hand_over(
+          moving, std::min<Nanos>(-room_ns(*window), earlier_room_ns - moving.booked_ns()), work);
   }
 }
 

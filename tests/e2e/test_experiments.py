@@ -125,6 +125,12 @@ def test_a_long_op_is_exported_in_the_windows_that_it_took(chain):
     assert of_chain["work_ns"].sum() == pytest.approx(15_050 * MS, rel=0.001)
 
 
+def test_no_exported_window_holds_more_than_its_length(lastin):
+    lastin.run("replay", lastin.workload(lockstep(2, 20, us=700_000)), "--simulate")
+    rows = table(lastin)
+    assert list(rows["work_ns"]) == pytest.approx(list(rows["to_ns"] - rows["from_ns"]), abs=5 * MS)
+
+
 def test_the_api_and_the_viewer(chain, page):  # noqa: F811
     _, link = serve(chain, *CHAIN)
     url = link.split("#")[0]
