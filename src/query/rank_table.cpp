@@ -45,7 +45,8 @@ struct RankWindow {
 };
 
 // A run of an op, or a wait, is booked in the window in which it ends. What one node's window holds
-// beyond its length is moved back, as far as the earlier ones together have room.
+// beyond its length is moved back, as far as the earlier ones together have room. The latest comes
+// first.
 void spread_long_runs(std::span<RankWindow> windows) {
   constexpr double kSlack = 0.05;  // Clocks' rates differ.
   double booked_ns = 0;
@@ -63,14 +64,14 @@ void spread_long_runs(std::span<RankWindow> windows) {
   for (const RankWindow& window : windows)
     earlier_room_ns = add_times(earlier_room_ns, room_ns(window));
   RankWindow moving;
-  for (auto window = windows.rbegin(); window != windows.rend(); ++window) {
-    earlier_room_ns = add_times(earlier_room_ns, -room_ns(*window));
-    const RankWindow& earliest = window->booked_ns() > 0 ? *window : moving;
+  for (RankWindow& window : windows) {
+    earlier_room_ns = add_times(earlier_room_ns, -room_ns(window));
+    const RankWindow& earliest = window.booked_ns() > 0 ? window : moving;
     const bool of_work = earliest.work_ns > earliest.wait_ns;
-    for (const bool work : {true, false}) moving.hand_over(*window, moving.booked_ns(), work);
+    for (const bool work : {true, false}) moving.hand_over(window, moving.booked_ns(), work);
     for (const bool work : {of_work, !of_work})
-      window->hand_over(
-          moving, std::min<Nanos>(-room_ns(*window), earlier_room_ns - moving.booked_ns()), work);
+      window.hand_over(
+          moving, std::min<Nanos>(-room_ns(window), earlier_room_ns - moving.booked_ns()), work);
   }
 }
 
@@ -91,8 +92,8 @@ std::vector<RankWindow> rank_windows(const RunTotals& totals, std::optional<Peri
   std::vector<RankWindow> all;
   for (; !by_node.empty(); by_node.erase(by_node.begin())) {
     std::vector<RankWindow>& its = by_node.begin()->second;
-    std::ranges::reverse(its);
     spread_long_runs(its);
+    std::ranges::reverse(its);
     std::ranges::copy_if(its, std::back_inserter(all), [&](const RankWindow& one) {
       return !only || one.period.share_in(*only) > 0;
     });

@@ -158,7 +158,7 @@ def test_the_api_and_the_viewer(chain, page):  # noqa: F811
 
 
 def test_marked_steps_keep_their_numbers_through_restarts(lastin, build):  # noqa: F811
-    program = build(jobs.OPENMPI, "restarts.c")
+    program = build(jobs.OPENMPI, "chain_job.c")
     for job, steps in enumerate([(1, 50), (41, 0), (41, 80), (101, 120)]):
         lastin.run("mpi", "--run", f"exp-{job}", "--", *mpirun(jobs.OPENMPI, 2, program, *steps),
                    env={**os.environ, "USER": "ada", "PBS_JOBID": f"{job}.head"})
