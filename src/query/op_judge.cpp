@@ -3,6 +3,8 @@
 #include <cmath>
 #include <map>
 
+#include "query/spare_cores.h"
+
 namespace lastin::query {
 namespace {
 
@@ -96,6 +98,7 @@ class OpJudge {
   void judge(Standing& standing, std::vector<NodeLoad>& loads, const NodeSet* members) {
     double& imbalance_ns = standing.imbalance_ns[table_.op.hash()];
     double& caused_ns = standing.caused_imbalance_ns[table_.op.hash()];
+    std::vector<std::size_t> judged;
     for (std::size_t node = 0; node < nodes_; ++node) {
       bool on_path = false;
       for (std::size_t slice = 0; slice < peers_.size(); ++slice) {
@@ -105,8 +108,12 @@ class OpJudge {
         caused_ns += sums.path_runs * (sums.mean_ns() - sums.usual_ns());
         on_path = on_path || sums.path_runs > 0;
       }
-      if (!on_path && members != nullptr && !members->contains(static_cast<NodeId>(node))) continue;
-      const std::vector<bool> slow = slow_slices(node);
+      if (on_path || members == nullptr || members->contains(static_cast<NodeId>(node)))
+        judged.push_back(node);
+    }
+    const std::vector<std::vector<bool>> all_slow = slow_slices(judged);
+    for (const std::size_t node : judged) {
+      const std::vector<bool>& slow = all_slow[node];
       keep(slowness_of(node, slow), standing.excesses);
       keep(usual_surplus_of(node), standing.in_all_runs);
       for (std::size_t slice = 0; slice < peers_.size(); ++slice)
@@ -175,6 +182,19 @@ class OpJudge {
     }
     if (between.enough(kStandardErrorsOnceSlow)) slow.assign(slow.size(), true);
     return slow;
+  }
+
+  // By node.
+  [[nodiscard]] std::vector<std::vector<bool>> slow_slices(
+      std::span<const std::size_t> nodes) const {
+    constexpr std::size_t kNodesForThread = 256;
+    std::vector<std::vector<bool>> all(nodes_);
+    const std::size_t parts = nodes.size() / kNodesForThread + 1;
+    on_spare_cores(parts, [&](std::size_t part) {
+      for (std::size_t i = part * nodes.size() / parts; i < (part + 1) * nodes.size() / parts; ++i)
+        all[nodes[i]] = slow_slices(nodes[i]);
+    });
+    return all;
   }
 
   // By its median slice, which a few delays do not move, whether or not they were causes.
