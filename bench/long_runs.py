@@ -16,7 +16,8 @@ from bench.product import CORES, json_result, program, scratch
 
 NIGHT_STEPS = 864_000
 SOLVER_STEP = 374  # Generations.
-RANKINGS = ("top --by step", "top --by rank", "top --by op", "profile")
+RANKINGS = ("top --by step", "top --by rank", "top --by host", "top --by link", "top --by op",
+            "profile")
 READERS = 12
 
 
