@@ -53,6 +53,8 @@ void set_rank(Json& row, const Source& source, NodeId rank) {
 void set_longest(Json& row, const Source& source, const JobOutline& outline, Period phase) {
   for (const JobOutline::Work& work : outline.longest) {
     const Nanos part_ns = phase.within({work.from_ns, work.to_ns}).length_ns();
+    // The phase then went to something unrecorded, such as the last work of a rank that was killed.
+    if (part_ns < phase.length_ns() / 100) continue;
     if (part_ns <= (row["op_ns"].is_null() ? 0 : row["op_ns"].get<Nanos>())) continue;
     set_rank(row, source, work.rank);
     row.update(
@@ -136,7 +138,7 @@ std::string job_profile_text(const std::vector<Json>& rows) {
   return table.str() +
          (rows[0]["complete"].get<bool>()
               ? fmt::format(
-                    "The job took {}, from its first rank's start until the ranks left MPI.\n",
+                    "The job took {}, from its first rank's start to the end of recording.\n",
                     elapsed)
               : fmt::format("These {} are not the whole job, whose end is not recorded.\n",
                             elapsed));
