@@ -48,9 +48,10 @@ def test_files_and_phases_are_named_everywhere(lastin, build, page, tmp_path):  
     check_files(lastin, grid, odd + "\ufffd")
 
     lastin.run("report", "--output", tmp_path / "report.html")
+    place = {"run": lastin.json("runs")[0]["run"], "barrier": "step"}
     for url in (serve(lastin)[1].split("#")[0], (tmp_path / "report.html").as_uri()):
-        page.open(url, "culprits", by="file")
+        page.open(url, "culprits", by="file", **place)
         page.click("table.blame tbody tr", "grid.nc")
         page.shows("table.causes", f"Blocked on {grid}")
-        page.open(url, "time")
+        page.open(url, "time", **place)
         page.shows("table.job tr", "After the last step", "MPI_Finalize")
