@@ -40,6 +40,16 @@ constexpr std::uint64_t bytes_of(SizeClass known) {
   return unpack_ticks(static_cast<std::uint16_t>((static_cast<unsigned>(known) - 1) << 7));
 }
 
+// How thinly a datatype's bytes lie in memory: over up to 2^n times their size. The library has to
+// pack or unpack them unless it is 0.
+using Spread = std::uint8_t;
+inline constexpr int kSpreads = 16;
+constexpr Spread spread_of(std::int64_t bytes, std::int64_t extent) {
+  if (bytes <= 0 || extent <= bytes) return 0;
+  const auto gaps = static_cast<std::uint64_t>((extent - 1) / bytes);
+  return static_cast<Spread>(std::min<std::uint64_t>(std::bit_width(gaps), kSpreads - 1));
+}
+
 // These index a process's tables, and count from 1.
 using SiteIndex = std::uint16_t;   // A call and the stack that made it.
 using OpIndex = std::uint16_t;     // One thread's work between two sites.
@@ -160,6 +170,18 @@ struct Lane {
   Ring<Entry, 16> entries;
   // Beside each entry that posts a send. It is written before the thread's next call or `leave`.
   std::array<std::atomic<SizeClass>, decltype(entries)::kSize> sent_sizes;
+  // Likewise beside a call's first entry: its messages' widest spread, plus lap_of() its position.
+  // Nothing is written for contiguous ones.
+  std::array<std::atomic<std::uint16_t>, decltype(entries)::kSize> spreads;
+
+  static constexpr std::uint16_t lap_of(std::uint64_t position) {
+    return static_cast<std::uint16_t>(position / decltype(entries)::kSize * kSpreads);
+  }
+  [[nodiscard]] Spread spread_at(std::uint64_t position) const {
+    const int spread =
+        spreads[position % spreads.size()].load(std::memory_order_relaxed) ^ lap_of(position);
+    return static_cast<Spread>(spread < kSpreads ? spread : 0);
+  }
 };
 
 // One op's totals, and its latest lengths, from which the agent learns what is typical.

@@ -94,6 +94,13 @@ class LaneWriter {
     auto& sizes = lane_->sent_sizes;
     sizes[(lane_->entries.head() - 1) % sizes.size()].store(size, std::memory_order_relaxed);
   }
+  // The latest call has a message of this layout.
+  void packs(Spread spread) {
+    if (likely(spread == 0)) return;
+    lane_->spreads[position_ % lane_->spreads.size()].store(
+        Lane::lap_of(position_) + std::max(spread, lane_->spread_at(position_)),
+        std::memory_order_relaxed);
+  }
 
   // Before a poll, and after one that fails. No entry is written until their run ends.
   void poll(std::uint64_t place) {

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "agent/links/link_verdict.h"
 #include "mpi_sim/judge.h"
 #include "support/seeds.h"
 
@@ -185,6 +186,51 @@ TEST(SlowLink, NoneIsNamedInAHealthyJob) {
                                      length_ns / 4}};
     }
     EXPECT_EQ(host_charges(scenario).messages_ns, 0) << seed << ": " << describe(scenario);
+  }
+}
+
+TEST(SlowLink, PackingIsNone) {
+  for (std::uint64_t seed = 0; seed < seed_count(25); ++seed) {
+    HaloJob job(seed);
+    job.scenario.packing = {job.pick(job.scenario.ranks), job.call_of(job.pick(2) * 40),
+                            job.between(5, 100), seed % 2 == 0};
+    EXPECT_EQ(host_charges(job.scenario).messages_ns, 0) << seed << ": " << describe(job.scenario);
+  }
+}
+
+TEST(SlowLink, ItIsFoundWhereAllRanksPack) {
+  Scenario scenario{.ranks = 8,
+                    .step = {{.verb = Verb::sendrecv, .work_ns = 5 * kMilli, .bytes = 1 << 18},
+                             {Verb::allreduce, kMilli}},
+                    .steps = 80};
+  scenario.packing = {.ns_per_byte = 2};
+  scenario.slow_host = {.host = 1, .first_call = 100, .end_call = 120, .ns_per_byte = 100};
+  HostCharges charges = host_charges(scenario);
+  EXPECT_EQ(charges.generations.size(), 10);
+  EXPECT_EQ(charges.as_end_ns[1], charges.messages_ns);
+}
+
+TEST(SlowLink, OneLongTransferIsNotPutOnTheHostLastBlamed) {
+  using End = agent::SlowLink::End;
+  const agent::Placement placement(
+      std::make_shared<std::vector<NodeId>>(std::vector<NodeId>{NodeId{0}, NodeId{1}}), NodeId{0},
+      2);
+  for (const int slow_runs : {1, 3}) {
+    agent::TransferSeries series;
+    for (int run = 0; run < 8; ++run) {
+      const Nanos time_ns = run < 8 - slow_runs ? 10 * kMicro : 200 * kMilli;
+      series.runs.push_back({agent::RunTime{} + run * kSecond,
+                             {},
+                             time_ns,
+                             time_ns,
+                             time_ns,
+                             {},
+                             {{NodeId{1}, true}}});
+    }
+    agent::LinkEvidence evidence{.subject = series.runs.back(), .lately_slow = NodeId{1}};
+    evidence.hosts[NodeId{0}].series = {series};
+    EXPECT_EQ(judge_link(evidence, placement).link.value().at_fault,
+              slow_runs == 1 ? End::either : End::peer);
   }
 }
 

@@ -2,6 +2,8 @@
 
 import statistics
 
+import pytest
+
 from bench.mpi.jobs import OPENMPI
 from browsing import browser, page  # noqa: F401
 from mpi_programs import build, sanitizer_options  # noqa: F401
@@ -28,3 +30,11 @@ def test_a_throttled_interface_names_its_host(lastin, build, request):
     viewer.open(serve(lastin)[1], "culprits")
     viewer.click("main a", "Links")
     viewer.shows(".shared-host", "n3")
+
+
+@pytest.mark.parametrize("end", ["packs", "unpacks"])
+def test_a_strided_type_is_no_slow_link(lastin, build, end):
+    run_ring(Hosts(lastin, NAMES), build(OPENMPI, "slow_link.c"), "waitall", 1 << 18, 100, end, 2,
+             41, 100)
+    links = lastin.json("top", "--by", "link", "--from", 43)
+    assert not [row for row in links if "n3" in row["hosts"]]

@@ -87,6 +87,10 @@ Execution::Release Execution::delivered(std::uint32_t posted, std::uint32_t call
   const std::uint32_t from = scenario_.host_of(sender);
   const std::uint32_t to = scenario_.host_of(receiver);
   double ns_per_byte = from == to ? kNsPerByteInAHost : scenario_.ns_per_byte;
+  if (const auto& packing = scenario_.packing;
+      packing && packing->has(posted, packing->receives ? receiver : sender)) {
+    ns_per_byte += packing->ns_per_byte;
+  }
   if (const auto& slow = scenario_.slow_host;
       slow && from != to && slow->first_call <= call && call < slow->end_call) {
     const auto is_slow = [&](std::uint32_t out, std::uint32_t in) {

@@ -80,6 +80,18 @@ struct SlowHost {
   bool inbound = true;
 };
 
+// Ranks whose messages have a strided type, from some call on.
+struct Packing {
+  std::optional<std::uint32_t> only_rank;
+  std::uint32_t first_call = 0;
+  double ns_per_byte = 0;
+  bool receives = false;  // Else it is their sends.
+
+  [[nodiscard]] bool has(std::uint32_t call, std::uint32_t rank) const {
+    return call >= first_call && only_rank.value_or(rank) == rank;
+  }
+};
+
 struct Scenario {
   std::uint32_t ranks = 2;
   std::uint32_t ranks_per_host = 1;
@@ -103,6 +115,7 @@ struct Scenario {
   std::optional<SimTime> sigterm;  // Ends all ranks.
   double ns_per_byte = 0.1;        // Between healthy hosts.
   std::optional<SlowHost> slow_host;
+  std::optional<Packing> packing;
   // In place of the statement's, by call and sender.
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint64_t> uneven_bytes;
 

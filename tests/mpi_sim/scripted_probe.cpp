@@ -146,6 +146,8 @@ void ScriptedProbe::enter() {
     if (post.action == Action::send)
       lane_.sent(timeline::size_class(execution_.scenario().bytes(call_, rank_)));
   }
+  if (const auto& packing = execution_.scenario().packing; packing && packing->has(call_, rank_))
+    lane_.packs(timeline::spread_of(1, 160));
   if (statement.verb == Verb::free) release(statement.communicator);
   if (statement.verb == Verb::allreduce || statement.verb == Verb::iallreduce) {
     segment_.arrivals.push(lane_.arrival(slot_of(statement.communicator),

@@ -1,6 +1,7 @@
 // Rankings of simulated jobs that have a slow link.
 #include <gmock/gmock.h>
 
+#include "query/profile.h"
 #include "query/simulated_store.h"
 #include "query/top.h"
 
@@ -32,6 +33,39 @@ TEST(TopLinks, ALinkThatIsSlowFromTheStartNamesItsHost) {
   EXPECT_EQ(host["pattern"], "always");
   EXPECT_EQ(host["worst"]["kind"], "message");
   EXPECT_NEAR(host["lost_ns"], 1'200 * kLostInAStepNs, 24 * kLostInAStepNs);
+}
+
+TEST(TopLinks, ALinkInEitherComponentIsChargedWhatItCost) {
+  using mpi_sim::Verb;
+  for (const Verb coupling : {Verb::sendrecv, Verb::allreduce}) {
+    for (const std::uint32_t host : {2U, 8U}) {
+      mpi_sim::Scenario scenario{.ranks = 12,
+                                 .splits = {{2}},
+                                 .prologue = {{Verb::split, kMicro, 1}},
+                                 .step = {{.verb = Verb::sendrecv,
+                                           .work_ns = 10 * kMilli,
+                                           .communicator = 1,
+                                           .bytes = 1 << 18},
+                                          {Verb::allreduce, 100 * kMicro, 1},
+                                          {coupling, 10 * kMicro, 0, 6}},
+                                 .programs = 2};
+      for (int step = 1; step <= 200; ++step) {
+        scenario.order.insert(scenario.order.end(), {0, 1});
+        if (step % 10 == 0) scenario.order.push_back(2);
+      }
+      const sim::SimTime healthy = mpi_sim::Execution(scenario).end();
+      scenario.slow_host = {.host = host, .ns_per_byte = 5, .inbound = false};
+      const mpi_sim::Execution slow(scenario);
+      const Nanos lost_ns = slow.end() - healthy;
+      SimulatedStore store;
+      const Source steps = open_main_barrier(store.record(slow), "", "");
+      for (const By by : {By::link, By::host}) {
+        const Json row = top({&steps, 1}, {.by = by}).items.at(0);
+        EXPECT_EQ(row["hosts"][0], "h" + std::to_string(host));
+        EXPECT_NEAR(row["lost_ns"].get<double>() / static_cast<double>(lost_ns), 1, 0.2) << row;
+      }
+    }
+  }
 }
 
 TEST(TopLinks, ASinglePairIsChargedToNeitherHost) {

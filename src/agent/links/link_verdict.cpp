@@ -119,7 +119,8 @@ class LinkJudge {
     if (hosts.empty()) hosts = slow_.front().hosts;
     if (Agents left = without_quick_ones(hosts); !left.empty()) hosts = std::move(left);
     const std::optional<NodeId>& known = evidence_.lately_slow;
-    if (known && hosts.contains(*known)) return {*known};
+    // A single delay may be another fault, such as a cut at the other end.
+    if (known && hosts.contains(*known) && own_slow_runs_ >= kRunsToPersist) return {*known};
     return hosts;
   }
 
@@ -257,6 +258,7 @@ std::optional<Transfer> join_ends(const NearEnd& call, std::span<const std::opti
     run.flight_ns = std::max<Nanos>(to - last.end.posted, 0);
     run.flight_load = last.near.inbound ? last.end.load : call.load;
     run.flight_load.posts = run.load.posts;
+    run.flight_load.spread = call.spread;
   }
 
   // A send that was eager, or was received long before, held up nothing, unless nothing else did.
@@ -275,6 +277,9 @@ std::optional<Transfer> join_ends(const NearEnd& call, std::span<const std::opti
 }
 
 std::optional<Nanos> UsualFlight::scaled_to(const Load& other) const {
+  // The library packs inside the call, at a cost that no quicker layout tells.
+  if (other.spread > load.spread + (load.spread > 0 ? 1 : 0) && other.bytes > kSmallBytes)
+    return std::nullopt;
   const auto ratio = [](std::uint64_t theirs, std::uint64_t own, std::uint64_t least) {
     return static_cast<double>(theirs) / static_cast<double>(std::max(own, least));
   };

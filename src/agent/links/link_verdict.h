@@ -1,7 +1,7 @@
 // Whether a call was held up by a slow link, and whose. It judges plain data.
 //
 // The call is compared with the same call between other hosts at that time, and with its own past.
-// Either counts only for a like load, so a large message is no slow link.
+// Either counts only for a like load, so a large or a strided message is no slow link.
 #pragma once
 
 #include <map>

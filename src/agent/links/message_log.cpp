@@ -47,6 +47,10 @@ std::optional<std::uint64_t> MessageLog::bytes_at(std::uint64_t position) const 
   return timeline::bytes_of(size);
 }
 
+timeline::Spread MessageLog::spread_at(std::uint64_t position) const {
+  return lane_.lane_->spread_at(lane_.opening_of(position));
+}
+
 bool MessageLog::is_standard_send(std::uint64_t position) const {
   const std::optional<Entry> first = lane_.at(lane_.opening_of(position));
   const OpKind* const kind = first ? rank_.known_kind(first->op) : nullptr;
@@ -58,7 +62,10 @@ std::optional<Load> MessageLog::load_at(std::uint64_t position) const {
   Load load;
   bool known = true;
   const auto add = [&](const Entry& entry, std::uint64_t at) {
-    if (posts(entry, Action::receive) || posts(entry, Action::send)) ++load.posts;
+    if (posts(entry, Action::receive) || posts(entry, Action::send)) {
+      ++load.posts;
+      load.spread = std::max(load.spread, spread_at(at));
+    }
     if (posts(entry, Action::send)) {
       known = known && bytes_at(at);
       load.bytes += bytes_at(at).value_or(0);
@@ -111,6 +118,7 @@ std::optional<NearEnd> MessageLog::call_at(std::uint64_t position) const {
   scan_back(*end, [&](const Entry& entry, std::uint64_t at) {
     if (entry.post().action == Action::leave) counted = false;
     if (entry.awaited != 0 || std::erase(awaited, entry.post()) == 0) return true;
+    call.spread = std::max(call.spread, spread_at(at));
     for (AwaitedMessage& message : call.messages) {
       if (posts(entry, Action::send) && !message.inbound &&
           timeline::message_key(raw(message.peer), message.tag) == entry.key) {

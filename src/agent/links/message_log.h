@@ -12,6 +12,7 @@ struct NearEnd {
   std::uint64_t position = 0;
   std::vector<AwaitedMessage> messages;  // Never empty.
   Load load;
+  timeline::Spread spread = 0;  // The widest of its own messages.
   Nanos lost_ns = 0;
 
   [[nodiscard]] RunTime from() const { return messages.front().from; }
@@ -49,6 +50,7 @@ class MessageLog {
   void scan_back(std::uint64_t position, auto visit) const;
   void scan_on(std::uint64_t position, auto visit) const;
   [[nodiscard]] std::optional<std::uint64_t> bytes_at(std::uint64_t position) const;
+  [[nodiscard]] timeline::Spread spread_at(std::uint64_t position) const;
   [[nodiscard]] bool is_standard_send(std::uint64_t position) const;
   [[nodiscard]] std::optional<Load> load_at(std::uint64_t position) const;
 

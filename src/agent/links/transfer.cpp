@@ -22,8 +22,9 @@ std::optional<Nanos> decode_flight(ByteReader& in) {
 
 void encode_load(const Load& load, ByteWriter& out) {
   for (const std::uint64_t part : {load.bytes, load.posts, load.earlier_bytes}) out.varint(part);
+  out.u8(load.spread);
 }
-Load decode_load(ByteReader& in) { return {in.varint(), in.varint(), in.varint()}; }
+Load decode_load(ByteReader& in) { return {in.varint(), in.varint(), in.varint(), in.u8()}; }
 
 void encode_transfer(const Transfer& run, ByteWriter& out) {
   encode(run.to, out);

@@ -7,6 +7,7 @@
 
 #include "agent/placement.h"
 #include "agent/run_clock.h"
+#include "timeline/format.h"
 
 namespace lastin::agent {
 
@@ -18,11 +19,13 @@ struct Load {
   std::uint64_t bytes = 0;          // Of the sends that it posted with it, with no wait in between,
   std::uint64_t posts = 0;          // and how many sends and receives those were.
   std::uint64_t earlier_bytes = 0;  // Of its few sends before them, which may still be queued.
+  timeline::Spread spread = 0;      // The widest of those posts.
 
   void raise_to(const Load& other) {
     bytes = std::max(bytes, other.bytes);
     posts = std::max(posts, other.posts);
     earlier_bytes = std::max(earlier_bytes, other.earlier_bytes);
+    spread = std::max(spread, other.spread);
   }
 };
 

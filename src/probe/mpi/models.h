@@ -36,11 +36,10 @@ inline Pending* place_of(auto handle) {
   if (place == nullptr) process.give_up();
   return place;
 }
-inline void keep(auto handle, const Plan& plan, bool persistent = false,
-                 timeline::SizeClass size = {}) {
+inline void keep(auto handle, const Plan& plan, bool persistent = false, Payload payload = {}) {
   const Lock lock = lock_calls();
   if (Pending* const place = place_of(handle))
-    *place = {false, persistent, persistent, {}, plan, size};
+    *place = {false, persistent, persistent, {}, plan, payload};
   if (plan.peers.size != 0) process.any_wildcard.store(true, std::memory_order_relaxed);
 }
 inline void keep_message(auto handle, Post message, const auto& caller) {
@@ -52,13 +51,20 @@ inline void keep_message(auto handle, Post message, const auto& caller) {
   place->message = message;
 }
 
+template <class What>
+Payload payload_of(auto... args) {
+  Payload payload;
+  if constexpr (requires { What::sent(args...); }) payload = What::sent(args...);
+  if constexpr (requires { What::received(args...); })
+    payload.spread = std::max(payload.spread, What::received(args...));
+  return payload;
+}
 // After the library's call, and before anything else is written.
 template <class What>
-void note_size(Thread& thread, int result, auto... args) {
-  if constexpr (requires { What::sent_size(args...); }) {
-    thread.lane().sent(likely(result == MPI_SUCCESS) ? What::sent_size(args...)
-                                                     : timeline::SizeClass::unknown);
-  }
+void note_payload(Thread& thread, int result, auto... args) {
+  const Payload payload = likely(result == MPI_SUCCESS) ? payload_of<What>(args...) : Payload{};
+  if constexpr (requires { What::sent(args...); }) thread.lane().sent(payload.size);
+  thread.lane().packs(payload.spread);
 }
 
 template <class What>
@@ -67,7 +73,7 @@ struct Blocking : What {
     const Plan plan = enter<What>(thread, caller, args...);
     thread.before_real(plan);
     const int result = real(args...);
-    note_size<What>(thread, result, args...);
+    note_payload<What>(thread, result, args...);
     thread.after_real(plan, result);
     thread.leave(plan, plan.synchronises && result == MPI_SUCCESS);
     return result;
@@ -88,7 +94,7 @@ struct Started {
     const Plan plan = enter<What>(thread, caller, args...);
     thread.before_real(plan);
     const int result = real(args...);
-    note_size<What>(thread, result, args...);
+    note_payload<What>(thread, result, args...);
     if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
     thread.after_real(plan, result);
     leave_if_it_waited(thread, plan);
@@ -101,7 +107,7 @@ struct Posted : What {
   static int run(Thread& thread, const auto& caller, auto real, auto... args) {
     const Plan plan = enter<What>(thread, caller, args...);
     const int result = real(args...);
-    note_size<What>(thread, result, args...);
+    note_payload<What>(thread, result, args...);
     if (likely(result == MPI_SUCCESS)) {
       plan.peers.size == 0 ? keep_message(*last_arg(args...), plan.posts[0], caller)
                            : keep(*last_arg(args...), plan);
@@ -126,9 +132,7 @@ struct Persistent {
                                        process.system.ticks()};
       plan.collective = communicators.persistent(*plan.collective, plan.generation, birth);
     }
-    timeline::SizeClass size{};
-    if constexpr (requires { What::sent_size(args...); }) size = What::sent_size(args...);
-    keep(*last_arg(args...), plan, true, size);
+    keep(*last_arg(args...), plan, true, payload_of<What>(args...));
     return result;
   }
 };
@@ -143,7 +147,7 @@ struct WithStatus : What {
     if (status == MPI_STATUS_IGNORE) status = &own;
     Plan plan = enter<What>(thread, caller, args...);
     const int result = real(args...);
-    note_size<What>(thread, result, args...);
+    note_payload<What>(thread, result, args...);
     if (result == MPI_SUCCESS) resolve(plan, *status);
     if constexpr (Message != 0) {
       if (result == MPI_SUCCESS) keep(*arg<Message>(args...), plan);
@@ -331,6 +335,12 @@ struct Finalize {
     const int result = real();
     after_finalize();
     return result;
+  }
+};
+struct FreeType {
+  static int always(auto real, MPI_Datatype* type) {
+    if (type != nullptr) datatypes.forget(*type);
+    return real(type);
   }
 };
 struct NewErrorHandler {

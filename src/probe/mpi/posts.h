@@ -7,7 +7,7 @@
 
 #include <tuple>
 
-#include "probe/mpi/communicators.h"
+#include "probe/mpi/datatypes.h"
 
 namespace lastin::mpi {
 
@@ -52,7 +52,7 @@ struct Pending {
   bool spent;  // A poll has found it complete, and each further one will.
   Post message;
   Plan other;
-  timeline::SizeClass size;  // Of a persistent send.
+  Payload payload;  // Of a persistent message.
 
   [[nodiscard]] Plan plan() const { return is_message ? Plan{{message}} : other; }
   void forget() {
@@ -90,11 +90,8 @@ struct Send {
                      arg<Tag>(args...))}};
   }
   // The count and the type come just before the peer. Only for a call that has accepted them.
-  static timeline::SizeClass sent_size(auto... args) {
-    const auto count = static_cast<std::uint64_t>(arg<Peer - 2>(args...));
-    int bytes = 0;
-    if (likely(count != 0)) PMPI_Type_size(arg<Peer - 1>(args...), &bytes);
-    return timeline::size_class(count * static_cast<std::uint32_t>(bytes));
+  static Payload sent(auto... args) {
+    return datatypes.payload(arg<Peer - 2>(args...), arg<Peer - 1>(args...));
   }
 };
 
@@ -108,6 +105,10 @@ struct Receive {
       plan.peers = communicator->peers;
     }
     return plan;
+  }
+  // A probe has no buffer.
+  static timeline::Spread received(auto... args) requires(Peer != 0) {
+    return datatypes.payload(arg<Peer - 2>(args...), arg<Peer - 1>(args...)).spread;
   }
 };
 
@@ -126,7 +127,11 @@ struct Both {
     plan.posts[1] = Sending::plan(args...).posts[0];
     return plan;
   }
-  static timeline::SizeClass sent_size(auto... args) { return Sending::sent_size(args...); }
+  static Payload sent(auto... args) { return Sending::sent(args...); }
+  // MPI_Sendrecv_replace has only the send's buffer.
+  static timeline::Spread received(auto... args) requires(sizeof...(args) > 9) {
+    return Receiving::received(args...);
+  }
 };
 
 // On a communicator, a window or a file.
@@ -237,7 +242,12 @@ struct Kept {
     return found != nullptr ? Plan{found->plan().posts} : Plan{};
   }
   // It may post any part of a partitioned send.
-  static timeline::SizeClass sent_size(auto... /*args*/) { return timeline::SizeClass::unknown; }
+  static Payload sent(auto... /*args*/) { return {}; }
+};
+struct Matched : Kept<3> {
+  static timeline::Spread received(auto... args) {
+    return datatypes.payload(arg<1>(args...), arg<2>(args...)).spread;
+  }
 };
 
 // Buffered sends may have gone to anybody.

@@ -20,7 +20,6 @@
 #pragma weak PMPI_Comm_set_attr
 #pragma weak PMPI_Comm_set_errhandler
 #pragma weak PMPI_Comm_size
-#pragma weak PMPI_Type_size
 #pragma weak PMPI_Comm_test_inter
 #pragma weak PMPI_Errhandler_free
 #pragma weak PMPI_Error_class
@@ -36,6 +35,9 @@
 #pragma weak PMPI_Publish_name
 #pragma weak PMPI_Query_thread
 #pragma weak PMPI_Test
+#pragma weak PMPI_Type_get_extent_x
+#pragma weak PMPI_Type_get_true_extent_x
+#pragma weak PMPI_Type_size_x
 #pragma weak PMPI_Unpublish_name
 #pragma weak ompi_mpi_byte
 #pragma weak ompi_mpi_comm_null
