@@ -25,7 +25,10 @@ it, the walked paths lie on different ranks, or the rounds are long enough for a
 Short rounds whose work comes before a halo exchange can read `unknown`, whether one rank or all did it: their rows look
 the same, and few are walked.
 
-## Left
+## On a shared core
 
-With four yielding ranks, of which rank 0 and the working rank 1 are pinned to one core, about half of such steps are still put mostly on all ranks. With a core each, none is.
-No fix was tried.
+With four yielding ranks, of which rank 0 and the working rank 1 share a core, 8 of 12 such steps were still put mostly on all ranks. In about three rounds of five, rank 0 leaves the
+collective only after rank 1's next work, so that all arrive within 10 us. In the others, rank 1's margin is nearly the whole round.
+
+Where one round in eight is of that second kind, only the last ranks' own ops now show that all did alike. None of the 12 is then put on all. Rank 1 has about 40% of the loop, and the rest is `unknown`,
+since those rows do not say who worked. The test is `OneRanksWorkInARareLoopOnASharedCoreIsNotThatOfAll`.

@@ -180,7 +180,7 @@ void StepBuilder::add_piece(const Piece& piece) {
   leg.duration_ns += duration_ns;
   if (!leg.op.is_copy_of(*piece.op)) leg.op = *piece.op;
   if (usual_.part(piece.site).runs == 0) {
-    StepJudge::add_seldom(leg, piece.ready_last,
+    StepJudge::add_seldom(leg, duration_ns, piece.ready_last,
                           std::max<Nanos>(std::min(piece.margin_ns, duration_ns), 0), op_ns,
                           piece.walked);
   }

@@ -19,6 +19,9 @@ constexpr Nanos kUsualLengthPart = 50;
 constexpr Nanos kLeastRemainderPart = 10;
 // A generation up to this long may be nothing but its collective.
 constexpr Nanos kBareCollectiveNs = 50 * kMicro;
+// So many lone runs, and one in so many, are more than a few pauses would make.
+constexpr std::uint64_t kLeastLoneRuns = 4;
+constexpr std::uint64_t kOneLoneRunIn = 8;
 
 // Each op's runs on one node, as one cause with no typical time.
 std::vector<CauseSum> ops_on(const Chain& chain) {
@@ -185,9 +188,10 @@ struct StepJudge::Grown {
   }
 };
 
-void StepJudge::add_seldom(StepLeg& leg, NodeId last, Nanos margin_ns, Nanos op_ns,
-                           const Record* walked) {
+void StepJudge::add_seldom(StepLeg& leg, Nanos duration_ns, NodeId last, Nanos margin_ns,
+                           Nanos op_ns, const Record* walked) {
   if (margin_ns > 0) leg.waited_for_ns[last] += margin_ns;
+  if (margin_ns > kBareCollectiveNs && 5 * margin_ns > 4 * duration_ns) ++leg.lone_runs;
   leg.alike_ns += std::max<Nanos>(op_ns - margin_ns, 0);
   if (walked == nullptr || walked->chains.empty()) return;
   if (const auto node = busiest_of(walked->chains.front())) leg.busiest.add(*node);
@@ -277,6 +281,7 @@ void StepJudge::charge_new_phase(Grown& grown, NodeId on_path) {
   };
   std::map<NodeId, Nanos> waited_for_ns;
   Nanos alike_ns = 0;
+  std::uint64_t lone_runs = 0;
   NodeSet busiest;
   for (const Held* one : grown.legs) {
     for (const auto& [node, time_ns] : one->leg->waited_for_ns) waited_for_ns[node] += time_ns;
@@ -285,6 +290,7 @@ void StepJudge::charge_new_phase(Grown& grown, NodeId on_path) {
         waited_for_ns[known.cause.node] -= known.cause.excess_ns();
     }
     alike_ns += one->leg->alike_ns;
+    lone_runs += one->leg->lone_runs;
     busiest.add(one->leg->busiest);
   }
   for (const auto& [node, time_ns] : waited_for_ns) {
@@ -304,8 +310,13 @@ void StepJudge::charge_new_phase(Grown& grown, NodeId on_path) {
   // Ranks that wait for one in a halo exchange arrive together with it. A walk sees through that
   // for ops of a millisecond, and so do paths that lie on different ranks.
   const auto runs = static_cast<Nanos>(grown.phase->runs);
-  const bool alike = 2 * (alike_ns + runs * kBareCollectiveNs) >= grown.left_ns ||
-                     busiest.size() > 1 || (chain != nullptr && grown.left_ns >= runs * kMilli / 2);
+  const bool looks_alike = 2 * (alike_ns + runs * kBareCollectiveNs) >= grown.left_ns ||
+                           busiest.size() > 1 ||
+                           (chain != nullptr && grown.left_ns >= runs * kMilli / 2);
+  // But lone runs show that the others have no work here. One that shares the worker's core leaves
+  // the call only after that work, and then arrives with no margin, and with a path of its own.
+  const bool one_works = lone_runs >= std::max(kLeastLoneRuns, grown.phase->runs / kOneLoneRunIn);
+  const bool alike = one_works ? 2 * alike_ns >= grown.left_ns : looks_alike;
   add(alike ? CauseKind::op : CauseKind::unknown, alike ? CauseScope::all : CauseScope::node,
       on_path, grown.left_ns);
 }

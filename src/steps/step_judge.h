@@ -26,7 +26,7 @@ class StepJudge {
   static Verdict judge(const Facts& step);
 
   // Takes note of a generation that ends at a call which most steps do not make.
-  static void add_seldom(StepLeg& leg, NodeId last, Nanos margin_ns, Nanos op_ns,
+  static void add_seldom(StepLeg& leg, Nanos duration_ns, NodeId last, Nanos margin_ns, Nanos op_ns,
                          const Record* walked);
   // By enough to look for more causes than its generations have.
   static bool grew(Nanos duration_ns, Nanos usual_ns) {

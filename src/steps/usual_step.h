@@ -35,6 +35,7 @@ struct StepLeg {
   std::map<NodeId, Nanos> waited_for_ns;  // How long the others waited for each last rank.
   Nanos alike_ns = 0;                     // In last ranks' ops, before any other rank was done.
   NodeSet busiest;                        // Ranks that had most of a walked generation's path.
+  std::uint64_t lone_runs = 0;            // In which the others did little but wait for one rank.
 };
 
 class UsualStep {

@@ -101,6 +101,38 @@ TEST_F(StepsTest, AllRanksDidAlikeInARareLoopOnlyIfItsRowsShowThat) {
   EXPECT_EQ(step(250).cause.value().kind, CauseKind::unknown);
 }
 
+// In most rounds rank 0 gets the core only after rank 1's work, and so arrives just after it.
+TEST_F(StepsTest, OneRanksWorkInARareLoopOnASharedCoreIsNotThatOfAll) {
+  constexpr std::string_view kSum = "main:12 > diagnose:4 > MPI_Allreduce";
+  for (int n = 1; n <= 400; ++n) {
+    call(kCfl, 5 * kMilli);
+    const Nanos round_ns = n < 100 ? 100 * kMicro : 300 * kMicro;
+    const Link work{NodeId{1}, Label("round"), OpId{}, round_ns};
+    const Link wait{NodeId{0}, Label("MPI_Allreduce"), OpId{}, round_ns};
+    for (int field = 0; n % 200 == 50 && field < 80; ++field) {
+      if (n == 250 && field < 2) {
+        walk(kSum, field == 0 ? work : wait);
+      } else if (field % 5 < 2) {
+        row(kSum, round_ns, work.node, round_ns - 5 * kMicro, round_ns - 10 * kMicro);
+      } else {
+        row(kSum, round_ns, wait.node, kMicro, 5 * kMicro);
+      }
+    }
+  }
+  ASSERT_EQ(end(), 400U);
+  for (const std::size_t number : {50, 250}) {
+    Nanos own_ns = 0;
+    Nanos common_ns = 0;
+    step(number).each_cause([&](const Cause& cause) {
+      if (cause.scope == CauseScope::all) common_ns += cause.excess_ns();
+      if (cause.charged_to_node() && cause.node == NodeId{1}) own_ns += cause.excess_ns();
+    });
+    const Nanos excess_ns = step(number).duration_ns - step(number).usual_ns.value();
+    EXPECT_LT(common_ns, excess_ns / 20) << number;
+    EXPECT_GT(own_ns, excess_ns / 3) << number;
+  }
+}
+
 TEST_F(StepsTest, ARankThatIsSomewhatSlowInARareLoopOfAllHasItsOwnPart) {
   for (int n = 1; n <= 400; ++n) {
     call(kCfl, 5 * kMilli);
