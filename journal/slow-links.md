@@ -17,8 +17,8 @@ had outlasted its peers' posts by 42 ms. It did not know whether that was long f
 ## Sizes
 
 No timing tells a large message from a slow link, so the probe now stores one byte beside each send. A receive's count is only its buffer's, and an eager
-sender never waits, so sizes cannot be left to the slow path. It asks `PMPI_Type_size` after the call, since an invalid type would otherwise reach another
-error handler. A cache would need a wrapper for `MPI_Type_free`.
+sender never waits, so sizes cannot be left to the slow path. It asks for a type's size after the call, since an invalid type would otherwise reach another
+error handler.
 
 The first version took a reference's load to be the most of any of its ends. A neighbour of the rank with the large message then showed that "5 MB take 4 us",
 and 6 of 300 healthy simulated jobs had a slow link. A suspect's load is now an upper bound, and a reference's a lower one: none in 300.
@@ -40,20 +40,24 @@ the same tag has that effect too. Counting messages would settle it, at the cost
 
 Steps that stayed slow after a throttle had ended were looked for, and not seen: LAMMPS went from 5 ms a step to 32 and back to 5.
 
-A known wrong answer: packing counts as transfer. One rank that sends or receives a strided type (100,000 single bytes, 160 apart), where the others
-use contiguous data of that size, reads as a slow link.
+## Packing
 
-`alternatives/packing_is_no_slow_link.patch` mends that. The probe notes a type's extent over its size, cached until `MPI_Type_free`, and only like layouts are compared.
-It also lets the host last blamed settle only a delay that persists, since one long transfer may be a cut at the other end. One test for each fails with the old verdict
-and passes with the new, in the release build. It lacks the sanitizers, a clean lint, the other tests of its folders, and a run of its end-to-end test on the old code.
-Its cache knows a type by 32 bits of its handle and its slot, and it adds 4 MB of address space to each segment.
+One rank that sent or received a strided type (100,000 single bytes, 160 apart), where the others used contiguous data of that size, read as a slow link,
+since the library packs inside the call. The probe now notes a type's extent over its size, and only like layouts are compared.
+Its cache knows a type by 32 bits of its handle and its slot, until `MPI_Type_free`. The notes add 4 MB of address space to each segment, which contiguous messages never write.
+Without the rule, a real rank that unpacked had 29 of 58 steps put on a link.
 
-A second look found that its code still applies and compiles in all three builds. In the release build the six `SlowLink` tests pass, and so did `test_mpi_slow_link.py` in one run.
-`ItsHostIsNamed` is at its limit, but not through the patch: it misses 1 of 100, and puts 92% of the lost time on messages, with the patch (release, ThreadSanitizer) and without (AddressSanitizer).
-The patch stays out because it changes the wrapper of every send and receive, and the end-to-end tests of those have not been run with it.
+The host last blamed now settles only a delay that persists, since one long transfer may be a cut at the other end.
 
-## Open: a tenth of the cost in a coupled model
+## A tenth of the cost in a coupled model
 
-The guess was that the steps' own path holds only the end of another component's work. `alternatives/links_of_other_components.patch` reads that component's
-barrier too. It changed no figure, since the simulator does not show the fault. With two components of six hosts, coupled by messages or by a sum every 10 or 100 steps,
-the slow host led in all 16 cases, with 71 to 88% of the loss. Not tried: real processes, a coupler, and generations under a millisecond, which are mostly not walked.
+| Guess | Result in the simulator, with two components of six hosts |
+| --- | --- |
+| The steps' own path holds only the end of another component's work | `alternatives/links_of_other_components.patch` reads that component's barrier too, and changed no figure. |
+| Walks that skim pass over most of a step's exchanges | Wrong: with 100 exchanges in a step, the link had 98% or more of the loss. |
+| Generations under a millisecond are only sampled, and a link that stays slow makes none unusual | Of 42 drawn models, the five with such a solver and link had 1 to 50%, and in one a healthy host led. |
+
+So a short generation whose cause is a slow message has its place's generations of over 250 us walked for the next half second, and each that finds the link renews that.
+Those five then had 50, 87, 89, 96 and 97%. The rest was not traced; generations before the first sample that convicts the link are still not walked.
+Scaling the samples up in the reader was not built: it costs no walks, but one sample would stand for 256 generations. The agents' cost on real hosts was not measured,
+and the real model that first showed the fault was not run again.

@@ -37,4 +37,5 @@ def test_a_strided_type_is_no_slow_link(lastin, build, end):
     run_ring(Hosts(lastin, NAMES), build(OPENMPI, "slow_link.c"), "waitall", 1 << 18, 100, end, 2,
              41, 100)
     links = lastin.json("top", "--by", "link", "--from", 43)
-    assert not [row for row in links if "n3" in row["hosts"]]
+    # Packing is in each of these 58 steps, unlike a stall of the machine's own network.
+    assert sum(row["generations"] for row in links if "n3" in row["hosts"]) < 58 / 4, links

@@ -35,6 +35,20 @@ TEST(TopLinks, ALinkThatIsSlowFromTheStartNamesItsHost) {
   EXPECT_NEAR(host["lost_ns"], 1'200 * kLostInAStepNs, 24 * kLostInAStepNs);
 }
 
+void expect_charged_its_cost(mpi_sim::Scenario scenario, const mpi_sim::SlowHost& fault) {
+  const sim::SimTime healthy = mpi_sim::Execution(scenario).end();
+  scenario.slow_host = fault;
+  const mpi_sim::Execution slow(scenario);
+  const Nanos lost_ns = slow.end() - healthy;
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(slow), "", "");
+  for (const By by : {By::link, By::host}) {
+    const Json row = top({&steps, 1}, {.by = by}).items.at(0);
+    EXPECT_EQ(row["hosts"][0], "h" + std::to_string(fault.host));
+    EXPECT_NEAR(row["lost_ns"].get<double>() / static_cast<double>(lost_ns), 1, 0.2) << row;
+  }
+}
+
 TEST(TopLinks, ALinkInEitherComponentIsChargedWhatItCost) {
   using mpi_sim::Verb;
   for (const Verb coupling : {Verb::sendrecv, Verb::allreduce}) {
@@ -53,18 +67,30 @@ TEST(TopLinks, ALinkInEitherComponentIsChargedWhatItCost) {
         scenario.order.insert(scenario.order.end(), {0, 1});
         if (step % 10 == 0) scenario.order.push_back(2);
       }
-      const sim::SimTime healthy = mpi_sim::Execution(scenario).end();
-      scenario.slow_host = {.host = host, .ns_per_byte = 5, .inbound = false};
-      const mpi_sim::Execution slow(scenario);
-      const Nanos lost_ns = slow.end() - healthy;
-      SimulatedStore store;
-      const Source steps = open_main_barrier(store.record(slow), "", "");
-      for (const By by : {By::link, By::host}) {
-        const Json row = top({&steps, 1}, {.by = by}).items.at(0);
-        EXPECT_EQ(row["hosts"][0], "h" + std::to_string(host));
-        EXPECT_NEAR(row["lost_ns"].get<double>() / static_cast<double>(lost_ns), 1, 0.2) << row;
-      }
+      expect_charged_its_cost(scenario, {.host = host, .ns_per_byte = 5, .inbound = false});
     }
+  }
+}
+
+TEST(TopLinks, ALinkInAComponentsShortIterationsIsChargedWhatItCost) {
+  using mpi_sim::Verb;
+  for (const std::uint32_t host : {2U, 8U}) {
+    mpi_sim::Scenario scenario{.ranks = 12,
+                               .splits = {{2}},
+                               .prologue = {{Verb::split, kMicro, 1}},
+                               .step = {{.verb = Verb::sendrecv,
+                                         .work_ns = 50 * kMicro,
+                                         .communicator = 1,
+                                         .bytes = 1 << 16},
+                                        {Verb::allreduce, 10 * kMicro, 1},
+                                        {Verb::allreduce, kMilli, 1},
+                                        {Verb::sendrecv, 10 * kMicro, 0, 6}},
+                               .programs = 2};
+    for (int step = 1; step <= 150; ++step) {
+      for (int turn = 0; turn < 20; ++turn) scenario.order.insert(scenario.order.end(), {0, 1});
+      scenario.order.insert(scenario.order.end(), {2, 3});
+    }
+    expect_charged_its_cost(scenario, {.host = host, .ns_per_byte = 8, .inbound = false});
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/links/transfer.h"
 #include "record/reason.h"
 
 namespace lastin::agent {
@@ -19,6 +20,9 @@ constexpr Nanos kRunNsForStretch = 40 * kMicro;
 constexpr Nanos kSavedUpNs = 2 * kSecond;
 // Whatever that leaves, each place is walked in full so often, to stand for those that are not.
 constexpr Nanos kSampleAgeNs = 2 * kSecond;
+// A link that stays slow makes no generation unusual, and only those that are walked are charged to
+// it. So a short one that had a slow message has its place's next ones walked for this long.
+constexpr Nanos kSlowLinkFollowedNs = 500 * kMilli;
 constexpr std::size_t kTiesWalked = 2;
 constexpr std::uint32_t kLinksInOverload = 8;  // Besides those of the causes.
 constexpr Nanos kSlowNs = kMilli;
@@ -183,8 +187,11 @@ void ColumnRecorder::add(const Rows& rows, std::uint64_t communicator, std::uint
     }
     const RunTime triggered = std::max(row.last.time, previous_);
     Usual& usual = *usuals[i];
-    const bool wanted = !previous_lost_ && (triggered - previous_ > usual.limit_ns ||
-                                            is_sampled(usual) || triggered >= usual.sample_due);
+    const Nanos limit_ns = triggered < usual.slow_link_until
+                               ? std::min(usual.limit_ns, kLeastLinkDelayNs)
+                               : usual.limit_ns;
+    const bool wanted = !previous_lost_ && (triggered - previous_ > limit_ns || is_sampled(usual) ||
+                                            triggered >= usual.sample_due);
     const Depth depth = wanted ? choose_depth(usual, triggered) : Depth::row;
     if (std::exchange(previous_lost_, false)) {
       lose(1, jump_reason_);  // Its duration is not known.
@@ -385,6 +392,9 @@ void ColumnRecorder::on_walked(Walk&& walk) {
   const auto first = record.chains.begin() + leading;
   std::rotate(record.chains.begin(), first, first + 1);
   --batch->unwalked;
+  if (record.duration_ns < kAlwaysWalkedNs && record.cause &&
+      record.cause->kind == CauseKind::message)
+    usual->slow_link_until = previous_ + kSlowLinkFollowedNs;
   // A place that is seldom reached has no history, but the cause says what was out of the way.
   if (!record.usual_ns && record.cause) {
     record.usual_ns = std::max<Nanos>(record.duration_ns - record.cause->excess_ns(), 0);

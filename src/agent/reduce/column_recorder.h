@@ -63,6 +63,7 @@ class ColumnRecorder {
     RunTime began;                // The latest of its generations.
     RunTime learn_due;
     RunTime sample_due;               // From then on, the next generation is walked in full.
+    RunTime slow_link_until;          // Till then, each is walked that a link may have held up.
     std::uint64_t batch = 0;          // In which it is listed,
     std::uint32_t place = 0;          // and where.
     const OpKind* next_op = nullptr;  // That came after it last time,
