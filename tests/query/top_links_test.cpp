@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "query/experiment_sums.h"
+#include "query/profile.h"
 #include "query/simulated_store.h"
 #include "query/top.h"
 
