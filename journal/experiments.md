@@ -26,6 +26,7 @@ Reading the stores of released versions with `'*'` showed runs of the runtime an
 
 An op is booked in the window in which it ends. `export --by rank` first moved a window's surplus only into the room of the window in which the op began.
 With ops of 10.8 s, in 3.7 simulated hours of 256 nodes, rows then held up to 1.8 times their length. It now carries the surplus back from the last window. Those 479,000 rows take 0.5 s and 61 MB.
+It also took the surplus for work wherever a window had more work than waiting, so a wait of 200 ms across a window's end read as work. It now goes by the longest run or wait, as `profile` does.
 
 ## Left undone
 

@@ -109,6 +109,20 @@ class Bookings {
     return change_ns > kLeastChange * static_cast<double>(period.length_ns()) ? moved_ : as_booked_;
   }
 
+  // Of all runs and waits.
+  [[nodiscard]] NodeTimes longest(std::span<const Booked> rows) const {
+    NodeTimes found;
+    for (const Booked& one : rows) {
+      const auto [work_ns, wait_ns] = longest_of(one);
+      if (std::max(work_ns, wait_ns) <= found.work_ns + found.wait_ns) continue;
+      found =
+          work_ns > wait_ns
+              ? NodeTimes{work_ns, 0, std::min(static_cast<double>(one.row->off_cpu_ns), work_ns)}
+              : NodeTimes{0, wait_ns};
+    }
+    return found;
+  }
+
  private:
   struct Run {
     double work_ns = 0;
@@ -137,20 +151,6 @@ class Bookings {
       most = {std::max(most.work_ns, run.work_ns), std::max(most.wait_ns, run.wait_ns)};
     }
     return std::llround(most.work_ns + most.wait_ns);
-  }
-
-  // Of all runs and waits.
-  [[nodiscard]] NodeTimes longest(std::span<const Booked> rows) const {
-    NodeTimes found;
-    for (const Booked& one : rows) {
-      const auto [work_ns, wait_ns] = longest_of(one);
-      if (std::max(work_ns, wait_ns) <= found.work_ns + found.wait_ns) continue;
-      found =
-          work_ns > wait_ns
-              ? NodeTimes{work_ns, 0, std::min(static_cast<double>(one.row->off_cpu_ns), work_ns)}
-              : NodeTimes{0, wait_ns};
-    }
-    return found;
   }
 
   NodeTimes whole_;
@@ -202,6 +202,25 @@ std::vector<NodeTimes> node_times(const RunTotals& totals, std::size_t nodes, Pe
       },
       [&](const TakeWindow& take) { totals.each_of_nodes_backwards(period.from_ns, take); }, nodes,
       period);
+}
+
+void each_booking(const RunTotals& totals, std::size_t nodes, const TakeBooking& take) {
+  std::vector<Bookings> bookings(nodes);
+  const auto each = [&](auto visit) {
+    totals.each_of_nodes_backwards(0, [&](const TotalsWindow& window) {
+      each_node(window, nodes, [&](std::uint32_t node, const NodeRows& rows) {
+        visit(node, Period::of(window), rows);
+      });
+    });
+  };
+  each([&](std::uint32_t node, Period window, const NodeRows& rows) {
+    bookings[node].survey(window, rows.workers, window);
+  });
+  each([&](std::uint32_t node, Period window, const NodeRows& rows) {
+    NodeTimes all = sum_of(rows.workers);
+    all.add(sum_of(rows.own_thread));
+    take(NodeId{node}, window, all, bookings[node].longest(rows.workers));
+  });
 }
 
 }  // namespace lastin::query

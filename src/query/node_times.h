@@ -26,4 +26,9 @@ using EachWindow = std::function<void(const TakeWindow&)>;
 std::vector<NodeTimes> node_times(const EachWindow& all, const EachWindow& backwards,
                                   std::size_t nodes, Period period);
 
+// Each node's windows as they were booked, the latest first, with the longest run or wait of each.
+using TakeBooking =
+    std::function<void(NodeId, Period window, const NodeTimes& all, const NodeTimes& longest)>;
+void each_booking(const RunTotals& totals, std::size_t nodes, const TakeBooking& take);
+
 }  // namespace lastin::query

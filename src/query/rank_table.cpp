@@ -10,9 +10,9 @@
 
 #include "clock/calendar.h"
 #include "query/escape.h"
+#include "query/node_times.h"
 #include "query/output.h"
 #include "query/set_up.h"
-#include "query/windows.h"
 
 namespace lastin::query {
 namespace {
@@ -22,6 +22,7 @@ constexpr std::array kRankColumns{"run",  "job",   "time", "from_ns", "to_ns",  
 
 struct RankWindow {
   NodeId node{};
+  bool began_at_work = false;  // A guess: that it began amid its longest run or wait.
   Period period;
   Nanos work_ns = 0;
   Nanos wait_ns = 0;
@@ -64,10 +65,10 @@ void spread_long_runs(std::span<RankWindow> windows) {
   for (const RankWindow& window : windows)
     earlier_room_ns = add_times(earlier_room_ns, room_ns(window));
   RankWindow moving;
+  bool of_work = false;
   for (RankWindow& window : windows) {
     earlier_room_ns = add_times(earlier_room_ns, -room_ns(window));
-    const RankWindow& earliest = window.booked_ns() > 0 ? window : moving;
-    const bool of_work = earliest.work_ns > earliest.wait_ns;
+    if (window.booked_ns() > 0) of_work = window.began_at_work;
     for (const bool work : {true, false}) moving.hand_over(window, moving.booked_ns(), work);
     for (const bool work : {of_work, !of_work})
       window.hand_over(
@@ -75,20 +76,15 @@ void spread_long_runs(std::span<RankWindow> windows) {
   }
 }
 
-std::vector<RankWindow> rank_windows(const RunTotals& totals, std::optional<Period> only) {
+std::vector<RankWindow> rank_windows(const RunTotals& totals, std::size_t nodes,
+                                     std::optional<Period> only) {
   std::map<NodeId, std::vector<RankWindow>> by_node;
-  totals.each_of_nodes_backwards(0, [&](const TotalsWindow& window) {
-    for (const OpTotals& row : window.rows) {
-      std::vector<RankWindow>& its = by_node[row.node];
-      if (its.empty() || its.back().period.from_ns != window.from_ns)
-        its.push_back({row.node, Period::of(window)});
-      RankWindow& sum = its.back();
-      sum.period.to_ns = std::max(sum.period.to_ns, window.to_ns);
-      sum.work_ns = add_times(sum.work_ns, row.work_ns);
-      sum.wait_ns = add_times(sum.wait_ns, row.wait_ns);
-      sum.off_cpu_ns = add_times(sum.off_cpu_ns, row.off_cpu_ns);
-    }
-  });
+  each_booking(
+      totals, nodes,
+      [&](NodeId node, Period window, const NodeTimes& all, const NodeTimes& longest) {
+        by_node[node].push_back({node, longest.work_ns > 0, window, std::llround(all.work_ns),
+                                 std::llround(all.wait_ns), std::llround(all.off_cpu_ns)});
+      });
   std::vector<RankWindow> all;
   for (; !by_node.empty(); by_node.erase(by_node.begin())) {
     std::vector<RankWindow>& its = by_node.begin()->second;
@@ -179,7 +175,8 @@ void export_ranks(const Experiment& experiment, Range range, TableFormat format,
       append(out.buffer(), fmt::format("{}\n", fmt::join(kRankColumns, ",")));
     const Span settled = resolve(source, own).settled;
     const std::vector<RankWindow> windows = rank_windows(
-        totals, range.from || range.to ? std::optional(period_of(source, settled)) : std::nullopt);
+        totals, source.run->nodes,
+        range.from || range.to ? std::optional(period_of(source, settled)) : std::nullopt);
     const StepsByTime steps(source, resolve(source, {}).settled, windows);
     const std::optional<Nanos> start_ns = set_up_ns(*source.reader, *source.run);
     const RunOwner owner = owner_of(*source.reader, *source.run);

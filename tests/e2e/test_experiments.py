@@ -131,6 +131,12 @@ def test_no_exported_window_holds_more_than_its_length(lastin):
     assert list(rows["work_ns"]) == pytest.approx(list(rows["to_ns"] - rows["from_ns"]), abs=5 * MS)
 
 
+def test_a_wait_across_a_windows_end_is_exported_as_a_wait(lastin):
+    simulate(lastin, "one", 1, 2, 250, [delay(0, 80, 220_000)])
+    waits = table(lastin)["wait_ns"][1::2] / MS
+    assert list(waits) == pytest.approx([190, 30, 0], abs=5)
+
+
 def test_the_api_and_the_viewer(chain, page):  # noqa: F811
     _, link = serve(chain, *CHAIN)
     url = link.split("#")[0]
