@@ -125,6 +125,18 @@ def test_a_long_op_is_exported_in_the_windows_that_it_took(chain):
     assert of_chain["work_ns"].sum() == pytest.approx(15_050 * MS, rel=0.001)
 
 
+def test_no_exported_window_holds_more_than_its_length(lastin):
+    lastin.run("replay", lastin.workload(lockstep(2, 20, us=700_000)), "--simulate")
+    rows = table(lastin)
+    assert list(rows["work_ns"]) == pytest.approx(list(rows["to_ns"] - rows["from_ns"]), abs=5 * MS)
+
+
+def test_a_wait_across_a_windows_end_is_exported_as_a_wait(lastin):
+    simulate(lastin, "one", 1, 2, 250, [delay(0, 80, 220_000)])
+    waits = table(lastin)["wait_ns"][1::2] / MS
+    assert list(waits) == pytest.approx([190, 30, 0], abs=5)
+
+
 def test_the_api_and_the_viewer(chain, page):  # noqa: F811
     _, link = serve(chain, *CHAIN)
     url = link.split("#")[0]
@@ -152,7 +164,7 @@ def test_the_api_and_the_viewer(chain, page):  # noqa: F811
 
 
 def test_marked_steps_keep_their_numbers_through_restarts(lastin, build):  # noqa: F811
-    program = build(jobs.OPENMPI, "restarts.c")
+    program = build(jobs.OPENMPI, "chain_job.c")
     for job, steps in enumerate([(1, 50), (41, 0), (41, 80), (101, 120)]):
         lastin.run("mpi", "--run", f"exp-{job}", "--", *mpirun(jobs.OPENMPI, 2, program, *steps),
                    env={**os.environ, "USER": "ada", "PBS_JOBID": f"{job}.head"})
