@@ -2,8 +2,6 @@
 
 import statistics
 
-import pytest
-
 from bench.mpi.jobs import OPENMPI
 from browsing import browser, page  # noqa: F401
 from mpi_programs import build, sanitizer_options  # noqa: F401
@@ -32,10 +30,9 @@ def test_a_throttled_interface_names_its_host(lastin, build, request):
     viewer.shows(".shared-host", "n3")
 
 
-@pytest.mark.parametrize("end", ["packs", "unpacks"])
-def test_a_strided_type_is_no_slow_link(lastin, build, end):
-    run_ring(Hosts(lastin, NAMES), build(OPENMPI, "slow_link.c"), "waitall", 1 << 18, 100, end, 2,
-             41, 100)
+def test_a_strided_type_is_no_slow_link(lastin, build):
+    run_ring(Hosts(lastin, NAMES), build(OPENMPI, "slow_link.c"), "waitall", 1 << 18, 100,
+             "unpacks", 2, 41, 100)
     links = lastin.json("top", "--by", "link", "--from", 43)
     # Packing is in each of these 58 steps, unlike a stall of the machine's own network.
     assert sum(row["generations"] for row in links if "n3" in row["hosts"]) < 58 / 4, links

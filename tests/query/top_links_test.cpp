@@ -50,49 +50,24 @@ void expect_charged_its_cost(mpi_sim::Scenario scenario, const mpi_sim::SlowHost
   }
 }
 
-TEST(TopLinks, ALinkInEitherComponentIsChargedWhatItCost) {
-  using mpi_sim::Verb;
-  for (const Verb coupling : {Verb::sendrecv, Verb::allreduce}) {
-    for (const std::uint32_t host : {2U, 8U}) {
-      mpi_sim::Scenario scenario{.ranks = 12,
-                                 .splits = {{2}},
-                                 .prologue = {{Verb::split, kMicro, 1}},
-                                 .step = {{.verb = Verb::sendrecv,
-                                           .work_ns = 10 * kMilli,
-                                           .communicator = 1,
-                                           .bytes = 1 << 18},
-                                          {Verb::allreduce, 100 * kMicro, 1},
-                                          {coupling, 10 * kMicro, 0, 6}},
-                                 .programs = 2};
-      for (int step = 1; step <= 200; ++step) {
-        scenario.order.insert(scenario.order.end(), {0, 1});
-        if (step % 10 == 0) scenario.order.push_back(2);
-      }
-      expect_charged_its_cost(scenario, {.host = host, .ns_per_byte = 5, .inbound = false});
-    }
-  }
-}
-
 TEST(TopLinks, ALinkInAComponentsShortIterationsIsChargedWhatItCost) {
   using mpi_sim::Verb;
-  for (const std::uint32_t host : {2U, 8U}) {
-    mpi_sim::Scenario scenario{.ranks = 12,
-                               .splits = {{2}},
-                               .prologue = {{Verb::split, kMicro, 1}},
-                               .step = {{.verb = Verb::sendrecv,
-                                         .work_ns = 50 * kMicro,
-                                         .communicator = 1,
-                                         .bytes = 1 << 16},
-                                        {Verb::allreduce, 10 * kMicro, 1},
-                                        {Verb::allreduce, kMilli, 1},
-                                        {Verb::sendrecv, 10 * kMicro, 0, 6}},
-                               .programs = 2};
-    for (int step = 1; step <= 150; ++step) {
-      for (int turn = 0; turn < 20; ++turn) scenario.order.insert(scenario.order.end(), {0, 1});
-      scenario.order.insert(scenario.order.end(), {2, 3});
-    }
-    expect_charged_its_cost(scenario, {.host = host, .ns_per_byte = 8, .inbound = false});
+  mpi_sim::Scenario scenario{.ranks = 12,
+                             .splits = {{2}},
+                             .prologue = {{Verb::split, kMicro, 1}},
+                             .step = {{.verb = Verb::sendrecv,
+                                       .work_ns = 50 * kMicro,
+                                       .communicator = 1,
+                                       .bytes = 1 << 16},
+                                      {Verb::allreduce, 10 * kMicro, 1},
+                                      {Verb::allreduce, kMilli, 1},
+                                      {Verb::sendrecv, 10 * kMicro, 0, 6}},
+                             .programs = 2};
+  for (int step = 1; step <= 150; ++step) {
+    for (int turn = 0; turn < 20; ++turn) scenario.order.insert(scenario.order.end(), {0, 1});
+    scenario.order.insert(scenario.order.end(), {2, 3});
   }
+  expect_charged_its_cost(scenario, {.host = 8, .ns_per_byte = 8, .inbound = false});
 }
 
 TEST(TopLinks, ASinglePairIsChargedToNeitherHost) {

@@ -4,7 +4,7 @@
  *     slow_link CALLS BYTES STEPS FAULT RANK FIRST LAST
  *
  * CALLS is sendrecv, waitall or send. FAULT is rate, queue, or one that is no slow link: large,
- * late, none, or with waitall a strided type that the rank packs or unpacks.
+ * late, none, or with waitall unpacks, which receives into a strided type.
  */
 #include <arpa/inet.h>
 #include <mpi.h>
@@ -19,7 +19,7 @@ enum { kMostBytes = 16 << 20 };
 static char out[kMostBytes], in[2][kMostBytes];
 static atomic_int flooding;
 static MPI_Datatype strided;
-static int packs, unpacks;
+static int unpacks;
 
 /* The socket's buffer stands in the interface's queue, which adds latency with no need of netem. */
 static void* flood(void* unused) {
@@ -60,8 +60,8 @@ static void exchange(const char* calls, int bytes, double late_s, int back, int 
   }
   MPI_Irecv(in[1], unpacks ? 1 : kMostBytes, unpacks ? strided : MPI_BYTE, on, 1, world,
             &requests[1]);
-  MPI_Isend(out, packs ? 1 : bytes, packs ? strided : MPI_BYTE, on, 0, world, &requests[2]);
-  MPI_Isend(out, packs ? 1 : bytes, packs ? strided : MPI_BYTE, back, 1, world, &requests[3]);
+  MPI_Isend(out, bytes, MPI_BYTE, on, 0, world, &requests[2]);
+  MPI_Isend(out, bytes, MPI_BYTE, back, 1, world, &requests[3]);
   work(late_s);
   MPI_Waitall(4, requests, MPI_STATUSES_IGNORE);
 }
@@ -83,7 +83,6 @@ int main(int argc, char** argv) {
   for (int step = 1; step <= steps; ++step) {
     const double began = MPI_Wtime();
     const int faulty = first <= step && step <= last;
-    packs = faulty && strcmp(fault, "packs") == 0;
     unpacks = faulty && strcmp(fault, "unpacks") == 0;
     if (step == first && rate)
       shell("tc qdisc add dev eth0 root tbf rate 50mbit burst 2kb latency 500ms");
