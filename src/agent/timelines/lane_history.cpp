@@ -73,7 +73,11 @@ class AwaitedPosts {
 
 template <class Item>
 std::span<const Item> overlapping(const std::vector<Item>& items, RunTime from, RunTime to) {
-  const auto first = std::ranges::upper_bound(items, from, {}, &Item::to);
+  // Most windows are recent, and older items have left the cache.
+  std::size_t back = 1;
+  while (back < items.size() && items[items.size() - back].to > from) back *= 8;
+  const auto recent = items.end() - static_cast<std::ptrdiff_t>(std::min(back, items.size()));
+  const auto first = std::ranges::upper_bound(recent, items.end(), from, {}, &Item::to);
   return {first,
           std::find_if(first, items.end(), [&](const Item& item) { return item.from >= to; })};
 }

@@ -84,6 +84,9 @@ Ranks::Ranks(const std::vector<RankSegment>& segments, HostView& host, RunClock&
 }
 
 Rank& Ranks::search(NodeId rank) {
+  // A host's ranks are mostly consecutive.
+  const std::size_t offset = raw(rank) - raw(ids_.front());
+  if (offset < ids_.size() && ids_[offset] == rank) return *(found_ = &ranks_[offset]);
   const auto found = std::ranges::lower_bound(ids_, rank);
   if (found == ids_.end() || *found != rank) throw Malformed("a rank is not on this host");
   return *(found_ = &ranks_[static_cast<std::size_t>(found - ids_.begin())]);

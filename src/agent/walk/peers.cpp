@@ -9,14 +9,16 @@ constexpr Nanos kMostSummedNs = Nanos{1} << 60;
 // Longer stretches are surely kept.
 constexpr Nanos kLongestUnkeptNs = kMilli;
 
+void add_time(Nanos& sum_ns, Nanos more_ns) { sum_ns = std::min(sum_ns + more_ns, kMostSummedNs); }
+
 }  // namespace
 
 void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank,
                 RunTime from, RunTime to) {
-  Peers one{.ranks = 1};
   const Nanos halfway_ns = (question.typical_ns + (to - from)) / 2;
   Nanos longest_ns = 0;
   Nanos off_core_ns = 0;
+  Nanos longest_wait_ns = 0;
   const auto take = [&](Nanos length_ns, const LostTime& lost = {}) {
     if (length_ns <= longest_ns) return;
     longest_ns = length_ns;
@@ -39,14 +41,16 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
              lane.lost(stretch.from, stretch.to));
       }
     }
-    one.waited_ns = std::max(one.waited_ns, in_calls_ns);
+    longest_wait_ns = std::max(longest_wait_ns, in_calls_ns);
     if (longest_ns < halfway_ns && halfway_ns < kLongestUnkeptNs) {
       take(lane.longest_run_ns(std::min(since, from - (to - from)), to, [&](timeline::OpIndex op) {
         return rank.op(op).kind->key == question.op;
       }));
     }
   }
-  one.with_op = rank.has_run(question.op) ? 1 : 0;
+  ++ranks;
+  add_time(waited_ns, longest_wait_ns);
+  with_op += rank.has_run(question.op) ? 1 : 0;
   if (longest_ns >= question.late_ns) {
     if (!late) late.emplace();
     late->excess.add(longest_ns - question.typical_ns);
@@ -54,18 +58,17 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
   }
   const Nanos halted_ns = rank.lanes().empty() ? 0 : host.halted_ns(rank.lanes()[0], from, to);
   if (4 * halted_ns > to - from) {
-    one.stopped = 1;
-    one.stopped_ns = halted_ns;
+    ++stopped;
+    add_time(stopped_ns, halted_ns);
   }
-  add(one);
 }
 
 void Peers::add(const Peers& others) {
   ranks += others.ranks;
-  waited_ns = std::min(waited_ns + others.waited_ns, kMostSummedNs);
+  add_time(waited_ns, others.waited_ns);
   with_op += others.with_op;
   stopped += others.stopped;
-  stopped_ns = std::min(stopped_ns + others.stopped_ns, kMostSummedNs);
+  add_time(stopped_ns, others.stopped_ns);
   if (!others.late) return;
   if (!late) late.emplace();
   late->excess.merge(others.late->excess);
