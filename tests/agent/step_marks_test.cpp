@@ -43,6 +43,19 @@ class OddMarks : public testing::TestWithParam<std::uint32_t> {
   std::vector<std::uint64_t> numbers;
 };
 
+TEST_P(OddMarks, AStallInTheMidstOfAnAgentsTurnLeavesEachStepItsGenerations) {
+  mark_all(std::identity());
+  for (const Nanos stall_ns : {2 * kMilli, 5 * kMilli}) {
+    scenario.stall_before_clock_ns = stall_ns;
+    const std::vector<Record> steps = run();
+    ASSERT_EQ(steps.size(), kMarkedSteps);
+    for (std::uint32_t i = 0; i < kMarkedSteps; ++i) {
+      ASSERT_EQ(raw(steps[i].step->first), 2 * i);
+      ASSERT_EQ(raw(steps[i].step->last), 2 * i + 1);
+    }
+  }
+}
+
 TEST_P(OddMarks, StrayLargeNumbersChangeNothing) {
   scenario.marks.emplace(call_of(1), Mark{kStray + 1});
   mark_all(std::identity());

@@ -108,7 +108,9 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     return {ticks_at(tick_clock(), time), clock().local(time)};
   }
   Reading read_clocks() override {
-    if (!is_doomed() || !kills_.front().by_error) return reading_at(now_);
+    const SimTime read = now_ + job_.execution_.scenario().stall_before_clock_ns;
+    if (read > now_) play_until(read);
+    if (!is_doomed() || !kills_.front().by_error) return reading_at(read);
     kills_.pop_front();
     throw std::bad_alloc();
   }

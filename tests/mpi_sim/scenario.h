@@ -108,6 +108,8 @@ struct Scenario {
 
   // Of the agents, whose faults name them by their lowest ranks. Ranks begin at time zero.
   sim::Conditions conditions{.links = {.latency_ns = 10 * kMicro}};
+  // Ranks go on for so long between an agent's look at their rings and its reading of the clock.
+  Nanos stall_before_clock_ns = 0;
 
   [[nodiscard]] std::uint32_t hosts() const { return (ranks - 1) / ranks_per_host + 1; }
   [[nodiscard]] std::uint32_t host_of(std::uint32_t rank) const {

@@ -96,7 +96,7 @@ void RankMarks::read() {
       if (mark.step > kHighestStep) continue;
       const MarkOrder::Verdict verdict = marker.order.add(mark.step);
       marker.apply(verdict);
-      if (verdict.counts) marker.steps.push_back({mark});
+      if (verdict.counts) marker.steps.push_back({mark, marker.position});
     }
   }
 }
@@ -143,8 +143,11 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
   const OwnStep* const next = marker.steps.size() > 1 ? &marker.steps[1] : nullptr;
   const RunTime began = std::max(clock_.at(own.mark.ticks), RunTime{});
   const Use* use = marker.cover(true);
-  if (!ended && marker.steps.size() < 3) {
-    if (next == nullptr || (marker.among == nullptr && marker.needs_halos(use)))
+  const auto is_all_read = [&](std::size_t step) {
+    return step + 1 < marker.steps.size() && marker.steps[step + 1].position < rank.settled_marks();
+  };
+  if (!ended && !is_all_read(1)) {
+    if (!is_all_read(0) || (marker.among == nullptr && marker.needs_halos(use)))
       return std::nullopt;
     // A walk from the mark needs the end of the op that it lies in.
     if (use != nullptr ? next->find(use->communicator) == nullptr

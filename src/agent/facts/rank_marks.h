@@ -57,6 +57,7 @@ class RankMarks {
   };
   struct OwnStep {
     timeline::StepMark mark;
+    std::uint64_t position = 0;  // Of the mark, in its ring.
     std::vector<Use> uses;
 
     void add(const Use& more);

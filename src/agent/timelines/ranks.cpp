@@ -93,6 +93,7 @@ void Ranks::refresh() {
   std::uint64_t busiest = 0;
   std::uint64_t most_samples = 0;
   for (Rank& rank : ranks_) {
+    rank.settled_marks_ = rank.reader().segment().step_marks.head();
     rank.reader().snapshot();
     timeline::Segment& segment = rank.reader().segment();
     const std::uint32_t lanes = std::min(segment.lanes_used.load(), timeline::Segment::kLanes);

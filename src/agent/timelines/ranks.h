@@ -53,6 +53,9 @@ class Rank {
   // Likewise. Then it may wait for another rank by spinning on their memory.
   [[nodiscard]] bool shares_memory() const { return shares_memory_; }
   [[nodiscard]] bool has_spawned() const { return has_spawned_; }  // Likewise.
+  // How many step marks it had made before this turn's arrivals were fixed. An agent that then
+  // loses its core sees later marks too, but not all the arrivals before them.
+  [[nodiscard]] std::uint64_t settled_marks() const { return settled_marks_; }
   // The thread that takes the program's steps, as against its helpers: the one that has entered
   // most generations, or else has made most calls.
   [[nodiscard]] std::uint16_t main_lane() const;
@@ -70,6 +73,7 @@ class Rank {
   bool shares_memory_ = false;
   bool has_spawned_ = false;
   std::array<std::uint64_t, 2> sample_heads_{};
+  std::uint64_t settled_marks_ = 0;
   bool wrote_ = false;  // Since find_stopped().
   timeline::SegmentReader reader_;
   OpKinds& kinds_;
