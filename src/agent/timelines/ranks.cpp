@@ -84,6 +84,9 @@ Ranks::Ranks(const std::vector<RankSegment>& segments, HostView& host, RunClock&
 }
 
 Rank& Ranks::search(NodeId rank) {
+  // A host's ranks are mostly consecutive.
+  const std::size_t offset = raw(rank) - raw(ids_.front());
+  if (offset < ids_.size() && ids_[offset] == rank) return *(found_ = &ranks_[offset]);
   const auto found = std::ranges::lower_bound(ids_, rank);
   if (found == ids_.end() || *found != rank) throw Malformed("a rank is not on this host");
   return *(found_ = &ranks_[static_cast<std::size_t>(found - ids_.begin())]);
@@ -93,6 +96,7 @@ void Ranks::refresh() {
   std::uint64_t busiest = 0;
   std::uint64_t most_samples = 0;
   for (Rank& rank : ranks_) {
+    rank.settled_marks_ = rank.reader().segment().step_marks.head();
     rank.reader().snapshot();
     timeline::Segment& segment = rank.reader().segment();
     const std::uint32_t lanes = std::min(segment.lanes_used.load(), timeline::Segment::kLanes);
