@@ -248,12 +248,12 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held) {
   }
 }
 
-// At this step's own pace, less the delays that are known.
+// At this step's own pace, less the delays that are known, even if every step has them.
 void StepJudge::charge_extra_runs(Grown& grown, NodeId on_path) {
   Held& held = **std::ranges::max_element(grown.legs, {}, &Held::extra_runs);
   const StepLeg& leg = *held.leg;
   const Nanos pace_ns =
-      (leg.duration_ns - sum_of_excess_ns(held.causes)) / static_cast<Nanos>(leg.runs);
+      (leg.duration_ns - sum_of_excess_ns(leg.causes)) / static_cast<Nanos>(leg.runs);
   const Nanos extra_ns = std::min(grown.left_ns, pace_ns * held.extra_runs());
   if (extra_ns <= grown.least_ns()) return;
   add_cause(held.causes, {{.node = on_path,

@@ -36,5 +36,25 @@ TEST(StepJudge, ANodesPartOfASeldomRunOpIsChargedOnce) {
   }
 }
 
+// Rankings take the pauses from the generations, so the iterations must not hold them too.
+TEST(StepJudge, FurtherIterationsAreChargedWithoutPausesThatEveryIterationHas) {
+  const auto solve = [](std::uint32_t runs) {
+    StepLeg leg{.runs = runs, .duration_ns = runs * 4 * kMilli};
+    leg.causes = {{{.kind = CauseKind::relay, .duration_ns = runs * 3 * kMilli}}};
+    return leg;
+  };
+  const StepLeg brief = solve(2);
+  UsualStep usual;
+  const StepPhase early{.runs = brief.runs, .duration_ns = brief.duration_ns};
+  for (int step = 0; step < 9; ++step) usual.learn({&early, 1}, brief.duration_ns, {&brief, 1});
+
+  const StepLeg leg = solve(6);
+  const StepPhase phase{.runs = leg.runs, .duration_ns = leg.duration_ns};
+  const auto causes = StepJudge::judge({usual, {&phase, 1}, {&leg, 1}, leg.duration_ns, {}}).causes;
+  std::map<CauseKind, Nanos> charged_ns;
+  for (const CauseSum& sum : causes) charged_ns[sum.cause.kind] += sum.cause.excess_ns();
+  EXPECT_EQ(charged_ns[CauseKind::op], 4 * kMilli);
+}
+
 }  // namespace
 }  // namespace lastin
