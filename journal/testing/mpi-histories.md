@@ -81,3 +81,11 @@ so the rank's entries went round, and on a slower one they do not. The simulator
 
 A ring of marks eight times as large would have cost 900 kB a thread, against 80, and only moved the limit. In a wider search, over four shapes of step,
 two of jitter, good and bad clocks, and the root's agent or another, 3,840 of 3,840 were named.
+
+## A search under load
+
+347 schedules then ran, drawn from all three builds, five to seven at once on ten cores of a saturated machine. For part of the time a real-time thread took
+a core for 2 to 47 ms, eight times a second. One failed: in `mpi_hosts`, a rank that was stopped for 8.5 s inside a sum read `unknown`.
+
+By its log that rank had yielded in the sum for 25 ms before the stop. The agent divides a loss by its forced switches unless the watchdog notes the stop within 50 ms,
+and at a load of 70 it probably did not. The marks were not kept, so that is an inference. A sleep that the kernel's account tells apart from the queue now counts no turns.

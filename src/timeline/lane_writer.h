@@ -326,7 +326,10 @@ class LaneWriter {
       polls_.slept(lost);
     }
     const std::uint64_t to = here > 0 ? began : ticks;
-    if (lost - here >= brief_ticks_) mark(kind, from, to, lost - here - queued, turns, core);
+    // Its turns lie in the queue's time, where the kernel tells that apart.
+    const bool only_slept = kind == MarkKind::blocked && lost >= ticks_per_ms_ && queued_ns_ > 0;
+    if (lost - here >= brief_ticks_)
+      mark(kind, from, to, lost - here - queued, only_slept ? 0 : turns, core);
     if (queued > 0) mark(MarkKind::preempted, from, to, queued, turns, core);
     if (here > 0) mark(kind, began, ticks, here, 0, core);
     return system_.ticks();

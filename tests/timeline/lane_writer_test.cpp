@@ -14,6 +14,7 @@ struct Machine {
   std::int64_t cpu_ns = 0;
   std::int64_t queued_ns = 0;
   std::int64_t sleeps = 0;
+  std::int64_t turns = 0;
   int system_calls = 0;
   CoreTag core = tag_of_core(0);
 };
@@ -23,7 +24,7 @@ struct CountingSystem {
   static std::uint64_t ticks_per_ms() { return 1'000 * kTicksPerUs; }
   [[nodiscard]] std::int64_t cpu_ns() const { return ++machine->system_calls, machine->cpu_ns; }
   [[nodiscard]] Switches switches() const {
-    return ++machine->system_calls, Switches{.voluntary = machine->sleeps, .core = machine->core};
+    return ++machine->system_calls, Switches{machine->sleeps, machine->turns, machine->core};
   }
   [[nodiscard]] std::int64_t queued_ns() const {
     return ++machine->system_calls, machine->queued_ns;
@@ -99,6 +100,21 @@ TEST_F(LaneWriterTest, ASleepAndAWaitForACoreAreTwoLosses) {
   EXPECT_NEAR(marks.at(0).amount, 10'000 * kTicksPerUs, 100 * kTicksPerUs);
   EXPECT_EQ(marks.at(1).kind, MarkKind::preempted);
   EXPECT_EQ(marks.at(0).amount + marks.at(1).amount, 28'000 * kTicksPerUs);
+}
+
+TEST_F(LaneWriterTest, TurnsAtTheCoreBreakUpASleepOnlyIfTheQueuesTimeIsNotKnown) {
+  const auto turns_of_sleep = [&](std::int64_t queued_ns) {
+    const auto& marks = memory[0].lanes[0].marks;
+    const std::uint64_t position = marks.head();
+    ++machine.sleeps;
+    machine.turns += 40;
+    machine.queued_ns += queued_ns;
+    iterate(1, 17, 800'000);
+    EXPECT_EQ(marks.at(position).kind, MarkKind::blocked);
+    return marks.at(position).turns;
+  };
+  EXPECT_EQ(turns_of_sleep(0), 40);
+  EXPECT_EQ(turns_of_sleep(20'000'000), 0);
 }
 
 TEST_F(LaneWriterTest, BriefWaitsForTheCoreDoNotHideALaterStop) {
