@@ -94,6 +94,13 @@ class LaneWriter {
     auto& sizes = lane_->sent_sizes;
     sizes[(lane_->entries.head() - 1) % sizes.size()].store(size, std::memory_order_relaxed);
   }
+  // The latest call has a message of this layout.
+  void packs(Spread spread) {
+    if (likely(spread == 0)) return;
+    lane_->spreads[position_ % lane_->spreads.size()].store(
+        Lane::lap_of(position_) + std::max(spread, lane_->spread_at(position_)),
+        std::memory_order_relaxed);
+  }
 
   // Before a poll, and after one that fails. No entry is written until their run ends.
   void poll(std::uint64_t place) {
@@ -319,7 +326,10 @@ class LaneWriter {
       polls_.slept(lost);
     }
     const std::uint64_t to = here > 0 ? began : ticks;
-    if (lost - here >= brief_ticks_) mark(kind, from, to, lost - here - queued, turns, core);
+    // Its turns lie in the queue's time, where the kernel tells that apart.
+    const bool only_slept = kind == MarkKind::blocked && lost >= ticks_per_ms_ && queued_ns_ > 0;
+    if (lost - here >= brief_ticks_)
+      mark(kind, from, to, lost - here - queued, only_slept ? 0 : turns, core);
     if (queued > 0) mark(MarkKind::preempted, from, to, queued, turns, core);
     if (here > 0) mark(kind, began, ticks, here, 0, core);
     return system_.ticks();

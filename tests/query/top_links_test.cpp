@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "query/experiment_sums.h"
+#include "query/profile.h"
 #include "query/simulated_store.h"
 #include "query/top.h"
 
@@ -33,6 +34,40 @@ TEST(TopLinks, ALinkThatIsSlowFromTheStartNamesItsHost) {
   EXPECT_EQ(host["pattern"], "always");
   EXPECT_EQ(host["worst"]["kind"], "message");
   EXPECT_NEAR(host["lost_ns"], 1'200 * kLostInAStepNs, 24 * kLostInAStepNs);
+}
+
+void expect_charged_its_cost(mpi_sim::Scenario scenario, const mpi_sim::SlowHost& fault) {
+  const sim::SimTime healthy = mpi_sim::Execution(scenario).end();
+  scenario.slow_host = fault;
+  const mpi_sim::Execution slow(scenario);
+  const Nanos lost_ns = slow.end() - healthy;
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(slow), "", "");
+  for (const By by : {By::link, By::host}) {
+    const Json row = top({&steps, 1}, {.by = by}).items.at(0);
+    EXPECT_EQ(row["hosts"][0], "h" + std::to_string(fault.host));
+    EXPECT_NEAR(row["lost_ns"].get<double>() / static_cast<double>(lost_ns), 1, 0.2) << row;
+  }
+}
+
+TEST(TopLinks, ALinkInAComponentsShortIterationsIsChargedWhatItCost) {
+  using mpi_sim::Verb;
+  mpi_sim::Scenario scenario{.ranks = 12,
+                             .splits = {{2}},
+                             .prologue = {{Verb::split, kMicro, 1}},
+                             .step = {{.verb = Verb::sendrecv,
+                                       .work_ns = 50 * kMicro,
+                                       .communicator = 1,
+                                       .bytes = 1 << 16},
+                                      {Verb::allreduce, 10 * kMicro, 1},
+                                      {Verb::allreduce, kMilli, 1},
+                                      {Verb::sendrecv, 10 * kMicro, 0, 6}},
+                             .programs = 2};
+  for (int step = 1; step <= 150; ++step) {
+    for (int turn = 0; turn < 20; ++turn) scenario.order.insert(scenario.order.end(), {0, 1});
+    scenario.order.insert(scenario.order.end(), {2, 3});
+  }
+  expect_charged_its_cost(scenario, {.host = 8, .ns_per_byte = 8, .inbound = false});
 }
 
 TEST(TopLinks, ASinglePairIsChargedToNeitherHost) {
