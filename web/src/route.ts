@@ -63,7 +63,7 @@ const FIELDS = new Map(
     order: /^(work|last)$/,
     except: /^[\d,]+$/,
     on_path: /^1$/,
-    by: /^(node|host|op|link)$/,
+    by: /^(node|host|op|link|file)$/,
     kind: /^(op|message|relay|profiler|unknown)$/,
   }),
 );
