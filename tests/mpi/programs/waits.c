@@ -153,5 +153,9 @@ int main(int argc, char** argv) {
   MPI_File_close(&file);
   MPI_Win_free(&windows[0]);
   MPI_Win_free(&windows[1]);
+  /* This call is wrapped too, but cannot wait. */
+  MPI_Datatype pair;
+  MPI_Type_contiguous(2, MPI_INT, &pair);
+  if (MPI_Type_free(&pair) != MPI_SUCCESS || pair != MPI_DATATYPE_NULL) return 1;
   return MPI_Finalize();
 }
