@@ -305,6 +305,19 @@ Scenario remaking(std::uint32_t steps, Nanos step_ns) {
   return scenario;
 }
 
+// Each turn is late, so that checkpoints are most of a ring apart.
+TEST(Recovery, ALateAgentKeepsOnlyTheCommunicatorsThatASuccessorCanMeet) {
+  Scenario scenario = remaking(24'000, 100 * kMicro);
+  for (SimTime at{kSecond / 2}; at < SimTime{3 * kSecond}; at = at + kSecond / 2) {
+    scenario.conditions.faults.push_back(
+        {FaultKind::pause, NodeId{0}, {}, at + 1, at + kSecond / 2});
+  }
+  scenario.ranks_per_host = scenario.ranks;
+  const RecoveredJob run(scenario, {kNoKill});
+  EXPECT_EQ(run.findings.dropped, 0);
+  EXPECT_LT(run.job.inheritable_bindings(), scenario.steps / 2);
+}
+
 TEST(Recovery, CommunicatorsThatOutgrowTheirRoomInACutAreGivenUp) {
   Scenario scenario = remaking(9'000, kMilli);
   scenario.conditions.faults = {{FaultKind::cut, NodeId{1}, {}, {kSecond}, {8 * kSecond}}};

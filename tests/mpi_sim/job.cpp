@@ -28,6 +28,7 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     return job_.options_.cloned_hosts != 0 ? job_.hosts_[0]->clock() : clock();
   }
   [[nodiscard]] agent::Epoch epoch() const { return policy_.next().epoch; }
+  std::size_t inheritable_bindings() { return agent::Numbering(barriers_).bindings().size(); }
   void attach(NodeId rank, timeline::Segment& segment, ScriptedProbe& probe) {
     ranks_.push_back({rank, &segment});
     if (job_.options_.builds_differ) ranks_.back().program.build = 1 + raw(self_);
@@ -231,6 +232,8 @@ bool Job::run_until(SimTime limit) {
 }
 
 agent::Epoch Job::epoch() const { return hosts_[0]->epoch(); }
+
+std::size_t Job::inheritable_bindings() const { return hosts_[0]->inheritable_bindings(); }
 
 Nanos Job::run_time_ns(SimTime time) const {
   return hosts_[0]->clock().local(time) - hosts_[0]->clock().local(kOrigin);

@@ -64,6 +64,7 @@ class Job {
   [[nodiscard]] std::size_t deaths() const { return deaths_; }
   // The first agent's.
   [[nodiscard]] agent::Epoch epoch() const;
+  [[nodiscard]] std::size_t inheritable_bindings() const;
 
  private:
   class AgentHost;

@@ -65,7 +65,7 @@ void Barriers::drop_unrecorded(Barrier& barrier) {
   active_.emplace(barrier.recorder.id(), &barrier.recorder);
 }
 
-void Barriers::after_checkpoint() {
+void Barriers::after_checkpoint(std::size_t kept) {
   // By its first, a successor has recalled every communicator that it is going to.
   if (numbering_.checkpoints() == 0) {
     std::set<BarrierId> in_use;
@@ -76,7 +76,7 @@ void Barriers::after_checkpoint() {
       if (!in_use.contains(id)) drop_unrecorded(barrier);
     }
   }
-  numbering_.on_checkpoint();
+  numbering_.on_checkpoint(kept);
 }
 
 void Barriers::vacate(Barrier& barrier, BarrierUse use) {

@@ -43,7 +43,8 @@ class Barriers {
   void recall(Communicator& communicator);
   // Call this before anything is kept or sent that rests on the barriers' numbering.
   void commit() { numbering_.commit(); }
-  void after_checkpoint();
+  // A successor may begin at any of the last `kept`.
+  void after_checkpoint(std::size_t kept);
   WalkBudget& budget() { return budget_; }
 
   // When this host's lowest rank left MPI_Init. The time before is lastin's start.

@@ -17,6 +17,8 @@ namespace {
 
 using Position = timeline::SegmentReader::Position;
 
+// A successor begins at one of the last so many.
+constexpr std::size_t kMostCheckpoints = 13;
 constexpr std::uint64_t kItemsBetweenCheckpoints =
     timeline::SegmentReader::kMostKeptAgain / (kMostCheckpoints - 1);
 // An arrival holds only the low bits of its time, and is placed less well as it ages.
@@ -61,7 +63,12 @@ void Communicators::Checkpoint::encode(ByteWriter& out) const {
 
 void Communicators::keep(Checkpoint checkpoint) {
   const LocalTime now = checkpoints_.emplace_back(std::move(checkpoint)).taken;
+  const auto may_be_kept = [](const Position& first, const Position& latest) {
+    return latest.arrivals < first.arrivals + timeline::SegmentReader::kMostKeptAgain;
+  };
   while (checkpoints_.size() > kMostCheckpoints ||
+         !std::ranges::equal(checkpoints_.front().positions, checkpoints_.back().positions,
+                             may_be_kept) ||
          (checkpoints_.size() > 2 && now - checkpoints_[1].taken >= kWayToTheStoreNs)) {
     checkpoints_.pop_front();
   }
@@ -126,7 +133,7 @@ void Communicators::checkpoint_if_due() {
     for (const Checkpoint& checkpoint : checkpoints_) checkpoint.encode(all);
     return all.str();
   });
-  barriers_.after_checkpoint();
+  barriers_.after_checkpoint(checkpoints_.size());
   for (Rank& rank : ranks_.all()) rank.reader().keep_from(rank.reader().position());
   checkpoint_pace_.on_swept(began, post_.now(), saved.size());
 }

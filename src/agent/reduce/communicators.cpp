@@ -293,6 +293,7 @@ bool Communicators::read(Walker& walker) {
     if (stirred_.size() >= kMostStirred) {
       if (runs_out_of_room(false)) return false;
       advance(walker);
+      barriers_.commit();
     }
     for (Rank& rank : ranks_.all()) {
       more = read_some(rank, clock_.horizon_ticks(), true) || more;

@@ -67,10 +67,10 @@ void Numbering::on_finished(std::uint64_t communicator) {
   bindings_.at(communicator).finished_at = checkpoints_;
 }
 
-void Numbering::on_checkpoint() {
+void Numbering::on_checkpoint(std::size_t kept) {
   ++checkpoints_;
   std::erase_if(bindings_, [&](const auto& entry) {
-    return entry.second.finished_at && *entry.second.finished_at + kMostCheckpoints <= checkpoints_;
+    return entry.second.finished_at && *entry.second.finished_at + kept <= checkpoints_;
   });
 }
 

@@ -12,9 +12,6 @@
 
 namespace lastin::agent {
 
-// A successor begins at one of the last so many checkpoints.
-inline constexpr std::size_t kMostCheckpoints = 13;
-
 struct BarrierIdentity {
   BarrierId id{};
   std::uint64_t key = 0;  // Of its place, its members and the name that it was given.
@@ -62,7 +59,7 @@ class Numbering {
 
   // A binding is forgotten once no checkpoint can bring its communicator back.
   void on_finished(std::uint64_t communicator);
-  void on_checkpoint();
+  void on_checkpoint(std::size_t kept);
   [[nodiscard]] std::uint64_t checkpoints() const { return checkpoints_; }
   [[nodiscard]] const auto& bindings() const { return bindings_; }
 
