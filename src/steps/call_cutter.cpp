@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "steps/step_cutter.h"
@@ -12,6 +13,28 @@ namespace lastin {
 namespace {
 
 constexpr std::uint64_t kCalledStepsInBlock = 256;
+
+// Whether the cause's worst run alone has half of that excess, and lies in the step. Behind a fold,
+// a chain no longer says when its links were.
+bool is_placed_in(const Record& step, Nanos excess_ns, const Cause& cause, const Record& record) {
+  if (!cause.link || record.chains.empty()) return false;
+  const std::vector<Link>& links = record.chains.front().links;
+  if (*cause.link >= links.size()) return false;
+  Nanos to_ns = record.triggered_ns;
+  for (const Link& later : std::span(links).first(*cause.link)) {
+    if (later.delayed_by == DelayedBy::folded) return false;
+    to_ns -= later.duration_ns + later.wait_ns;
+  }
+  const Link& worst = links[*cause.link];
+  Nanos own_ns = cause.kind == CauseKind::op ? worst.duration_ns - worst.typical_ns.value_or(0) : 0;
+  for (const Stall& stall : worst.stalls) {
+    if (stall.kind == cause.kind) own_ns += stall.duration_ns - stall.typical_ns;
+  }
+  const Nanos shared_ns =
+      std::min(to_ns, step.triggered_ns) -
+      std::max(to_ns - worst.duration_ns - worst.wait_ns, step.triggered_ns - step.duration_ns);
+  return 2 * std::min(own_ns, shared_ns) >= excess_ns;
+}
 
 // The generations that overlap some steps.
 class GenerationsAround {
@@ -34,11 +57,13 @@ class GenerationsAround {
     return found != triggers_.end() ? found->second : end_;
   }
 
-  // It is `unknown` unless just one culprit has a cause of about the step's excess.
+  // It is `unknown` unless just one culprit has a cause of about the step's excess. Causes that are
+  // known to lie in the step rule out the others.
   void explain(Record& step, Nanos excess_ns) const {
     const Cause* found = nullptr;
     const Record* found_in = nullptr;
     bool alone = true;
+    bool found_is_placed = false;
     for (const Record& record : with_causes_) {
       if (record.triggered_ns <= step.triggered_ns - step.duration_ns) continue;
       if (record.triggered_ns - record.duration_ns >= step.triggered_ns) break;
@@ -46,8 +71,11 @@ class GenerationsAround {
         if (2 * cause.excess_ns() < excess_ns ||
             cause.excess_ns() / 2 / std::max(cause.runs, 1U) > excess_ns)
           return;
-        alone = alone && (found == nullptr || std::tie(found->kind, found->node, found->op) ==
-                                                  std::tie(cause.kind, cause.node, cause.op));
+        const bool placed = is_placed_in(step, excess_ns, cause, record);
+        if (found_is_placed && !placed) return;
+        const bool first = std::exchange(found_is_placed, placed) != placed || found == nullptr;
+        alone = first || (alone && std::tie(found->kind, found->node, found->op) ==
+                                       std::tie(cause.kind, cause.node, cause.op));
         found = &cause;
         found_in = &record;
       });

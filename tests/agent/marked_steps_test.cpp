@@ -31,6 +31,21 @@ class MarkedSteps : public testing::TestWithParam<std::uint32_t> {
   void loop(const std::vector<std::uint32_t>& sites) {
     loop([&](std::uint32_t /*step*/) { return sites; });
   }
+  void loop_of_halos(std::size_t inner_halos = 0) {
+    scenario.step = {
+        {Verb::sendrecv, kWorkNs}, {Verb::allreduce, kMicro}, {Verb::sendrecv, 20 * kMicro}};
+    loop([&](std::uint32_t step) {
+      std::vector sites(1 + inner_halos, 2U);
+      sites.at(0) = 0;
+      if (step % 40 == 0) sites.push_back(1);
+      return sites;
+    });
+  }
+  KeptSteps told_by_halo() {
+    KeptRun kept;
+    run_into(kept, scenario);
+    return kept.steps(chosen_rules(*kept.saved(), {"MPI_Sendrecv"}).at(0));
+  }
   void mark(Mark how = {}) {
     for (const auto& [step, call] : first_calls)
       scenario.marks.emplace(call, Mark{how.step + step, how.after_work, how.only_rank});
@@ -318,26 +333,36 @@ TEST_P(MarkedSteps, ShowWhileTheRunGoesOnAndNeverChange) {
 
 // They are not marked, but named by a reader.
 TEST_P(MarkedSteps, MayBeToldByAHaloAlone) {
-  scenario.step = {{Verb::sendrecv, kWorkNs}, {Verb::allreduce, kMicro}};
-  loop([](std::uint32_t step) { return step % 40 == 0 ? std::vector{0U, 1U} : std::vector{0U}; });
+  loop_of_halos();
   delay(50, 0);
   delay(100, 7);
-  KeptRun kept;
-  run_into(kept, scenario);
-  const KeptSteps named = kept.steps(chosen_rules(*kept.saved(), {"MPI_Sendrecv"}).at(0));
+  const KeptSteps named = told_by_halo();
   expect_steps(named, {{50, 0}, {100, 7}});
   EXPECT_EQ(named.steps.at(49).call.source(), "");
   EXPECT_NE(named.steps.at(99).call.source(), "");
 }
 
-TEST_P(MarkedSteps, ThatAHaloTellsHaveNoCauseIfTwoFit) {
-  scenario.step = {{Verb::sendrecv, kWorkNs}, {Verb::allreduce, kMicro}};
-  loop([](std::uint32_t step) { return step % 40 == 0 ? std::vector{0U, 1U} : std::vector{0U}; });
+TEST_P(MarkedSteps, ThatAHaloTellsGetTheCauseThatLiesInThemIfTwoFit) {
+  loop_of_halos();
   delay(85, 0);
   delay(110, 7);
-  KeptRun kept;
-  run_into(kept, scenario);
-  const KeptSteps named = kept.steps(chosen_rules(*kept.saved(), {"MPI_Sendrecv"}).at(0));
+  expect_steps(told_by_halo(), {{85, 0}, {110, 7}});
+}
+
+TEST_P(MarkedSteps, ThatAHaloTellsKeepTheirCauseAmongPausesThatAddUpToAsMuch) {
+  loop_of_halos();
+  delay(110, 7);
+  for (std::uint32_t step = 82; step < 102; step += 2)
+    scenario.delays.push_back({first_calls[step], 0, DelayKind::preempted_at_work, kLateNs / 10});
+  const Cause cause = told_by_halo().steps.at(109).cause.value();
+  EXPECT_EQ(std::pair(cause.kind, cause.node), std::pair(CauseKind::op, NodeId{7}));
+}
+
+TEST_P(MarkedSteps, ThatAHaloTellsHaveNoCauseIfTwoFitWhoseLinksAreFolded) {
+  loop_of_halos(30);
+  delay(85, 0);
+  delay(110, 7);
+  const KeptSteps named = told_by_halo();
   for (const std::size_t step : {85, 110})
     EXPECT_EQ(named.steps.at(step - 1).cause.value().kind, CauseKind::unknown);
 }
