@@ -8,28 +8,34 @@ from test_accounts import costs, profile
 
 
 @pytest.fixture
-def cost_ns_of(lastin, build):  # noqa: F811
+def model(lastin, build):  # noqa: F811
+    """It gives the fault's cost, and then what each rank lost in stalls."""
     program = build(jobs.OPENMPI, "accounts.c")
-    return lambda fault: int(record(lastin, jobs.OPENMPI, RANKS, program, fault).stdout)
+    return lambda fault: map(
+        int, record(lastin, jobs.OPENMPI, RANKS, program, fault).stdout.split())
+
+
+def beyond_stalls_ns(charged_ns, stalled_ns):
+    return [max(time_ns - stalled_ns[rank], 0) for rank, time_ns in charged_ns.items()]
 
 
 @pytest.mark.parametrize("fault, rank", [("spread", 1), ("output", 0)])
-def test_a_rank_is_charged_what_it_cost(lastin, cost_ns_of, fault, rank):
-    cost_ns = cost_ns_of(fault)
+def test_a_rank_is_charged_what_it_cost(lastin, model, fault, rank):
+    cost_ns, *stalled_ns = model(fault)
     charged_ns = costs(lastin, "node")
-    assert charged_ns.pop(rank) == pytest.approx(cost_ns, rel=0.2)
-    assert sum(charged_ns.values()) < cost_ns / 5
+    assert 0.8 * cost_ns <= charged_ns.pop(rank) <= 1.2 * cost_ns + stalled_ns[rank]
+    assert sum(beyond_stalls_ns(charged_ns, stalled_ns)) < cost_ns / 5
 
 
-def test_a_rare_phase_of_all_ranks_leads_the_profile(lastin, cost_ns_of):
-    cost_ns = cost_ns_of("remesh")
+def test_a_rare_phase_of_all_ranks_leads_the_profile(lastin, model):
+    cost_ns, *stalled_ns = model("remesh")
     name, row = next(iter(profile(lastin).items()))
     assert "remesh" in name and row["path_ns"] == pytest.approx(cost_ns, rel=0.2)
-    assert max(costs(lastin, "node").values(), default=0) < cost_ns / 5
+    assert max(beyond_stalls_ns(costs(lastin, "node"), stalled_ns), default=0) < cost_ns / 5
 
 
-def test_drift_on_all_ranks_leads_the_ranking(lastin, cost_ns_of):
-    cost_ns = cost_ns_of("creep")
+def test_drift_on_all_ranks_leads_the_ranking(lastin, model):
+    cost_ns, *_ = model("creep")
     name, charged_ns = next(iter(costs(lastin, "op").items()))
     assert "couple" in name and charged_ns == pytest.approx(cost_ns, rel=0.2)
 

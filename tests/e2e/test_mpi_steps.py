@@ -20,7 +20,8 @@ STEPS, FAULTY, FAULT_NS = 120, 70, 300_000_000
 @pytest.fixture
 def model(lastin, build):  # noqa: F811
     program = build(jobs.OPENMPI, "steps.c")
-    return lambda shape, **options: record(lastin, jobs.OPENMPI, 2, program, shape, **options)
+    return lambda shape, **options: record(
+        lastin, jobs.OPENMPI, 2, program, shape, "ended", **options)
 
 
 def why(lastin, *words):
@@ -28,9 +29,14 @@ def why(lastin, *words):
     return step
 
 
-def is_the_fault(step):
+def is_the_fault(lastin, step):
+    """What rank 0 lost meanwhile, by its own clock, is not rank 1's."""
+    ended_ns = dict(map(int, line.split())
+                    for line in (lastin.folder / "ended").read_text().splitlines())
+    late_ns = min(ended_ns[1] - ended_ns[0], FAULT_NS)
+    assert late_ns > FAULT_NS / 4, "rank 0 lost about as much"
     return any((cause["node"], cause["scope"]) == (1, "node")
-               and cause["excess_ns"] > 0.9 * FAULT_NS for cause in step["causes"])
+               and cause["excess_ns"] > 0.9 * late_ns for cause in step["causes"])
 
 
 def test_the_loop_around_a_solver_is_found(lastin, model):
@@ -43,7 +49,7 @@ def test_the_loop_around_a_solver_is_found(lastin, model):
     assert sorted(counts(lastin)) == ["world", "world.dup0"]
 
     assert "ran 200 iterations where 10 are usual" in lastin.run("why", "step", 40).stdout
-    assert is_the_fault(why(lastin, FAULTY))
+    assert is_the_fault(lastin, why(lastin, FAULTY))
     text = lastin.run("why", "step", FAULTY).stdout
     assert text.startswith(f"Step {FAULTY} took") and "lastin found the loop" in text
     assert "The others waited for it in" in text and "global_max" in text
@@ -76,7 +82,7 @@ def test_one_rank_marks_the_steps(lastin, model, transport):
     steps = lastin.json("list", "step")
     assert [step["generation"] for step in steps] == list(range(1001, 1001 + STEPS))
     assert steps[0]["generations"] == {"barrier": "world", "first": 1, "last": 11}
-    assert is_the_fault(why(lastin, 1000 + FAULTY))
+    assert is_the_fault(lastin, why(lastin, 1000 + FAULTY))
     assert "why step 1001` says" in lastin.run("why", "step", 2000).stdout
     assert "steps count from 1001" in lastin.refused("why", "step", 3)
 
@@ -89,7 +95,7 @@ def test_steps_need_no_collective(lastin, model, shape, flags):
     steps = lastin.json("list", "step", *flags)
     assert [(step["generation"], step["state"]) for step in steps] == [
         (number, "saved") for number in range(1, STEPS + 1)]
-    assert is_the_fault(steps[FAULTY - 1])
+    assert is_the_fault(lastin, steps[FAULTY - 1])
     assert 1 in [row["node"] for row in lastin.json("top", "--by", "rank", *flags)]
     assert lastin.run("why", "step", FAULTY, *flags).stdout.startswith(f"Step {FAULTY} took")
 
@@ -135,7 +141,7 @@ def test_a_reader_names_the_call_and_asks_by_time(lastin, model):
     named = "--step-at", "physics", "--first-step", 0
     assert len(lastin.json("list", "step", *named)) == STEPS
     step = why(lastin, FAULTY - 1, *named)
-    assert is_the_fault(step)
+    assert is_the_fault(lastin, step)
     assert step["generations"] == why(lastin, 1000 + FAULTY)["generations"]
     assert "holds 'chemistry'" in lastin.refused("top", "--step-at", "chemistry")
 

@@ -1,14 +1,28 @@
 // A model whose time goes where its argument says. It sleeps, so that it needs no core of its own.
-// Rank 0 prints how many nanoseconds the phase of interest cost, by the ranks' own clocks.
+// Rank 0 prints how many nanoseconds the phase of interest cost, by the ranks' own clocks, and then
+// how many each rank lost in stalls of the machine.
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 static int rank;
 static int ranks;
 static double cost_s;
+static double stalled_s;
 static volatile int phases;  // Counted last, so that no phase leaves the stack by a tail call.
+
+// Since the last call, in which time the rank asked to sleep for so long.
+static void count_stall(int slept_us) {
+  static double before_s;
+  struct timespec cpu;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu);
+  const double off_core_s = MPI_Wtime() - cpu.tv_sec - cpu.tv_nsec * 1e-9;
+  const double lost_s = off_core_s - before_s - slept_us * 1e-6;
+  if (before_s != 0 && lost_s > 1e-3) stalled_s += lost_s;
+  before_s = off_core_s;
+}
 
 static void __attribute__((noinline)) agree(void) {
   double value = 1;
@@ -25,6 +39,7 @@ static void spend(int usual_us, int more_us) {
   const double began_s = MPI_Wtime();
   usleep(usual_us + more_us);
   cost_s += MPI_Wtime() - began_s - usual_us * 1e-6;
+  count_stall(usual_us + more_us);
 }
 
 static void __attribute__((noinline)) remesh(void) {
@@ -64,11 +79,15 @@ int main(int argc, char** argv) {
     if (strcmp(fault, "spread") == 0) sweep();
     usleep(2000);
     agree();
+    count_stall(2000);
   }
   double most_s = 0;
   double least_s = 0;
   MPI_Reduce(&cost_s, &most_s, 1, MPI_DOUBLE, MPI_MAX, 0, MPI_COMM_WORLD);
   MPI_Reduce(&cost_s, &least_s, 1, MPI_DOUBLE, MPI_MIN, 0, MPI_COMM_WORLD);
   if (rank == 0) printf("%.0f\n", (most_s - (strcmp(fault, "spread") == 0 ? least_s : 0)) * 1e9);
+  double each_s[ranks];
+  MPI_Gather(&stalled_s, 1, MPI_DOUBLE, each_s, 1, MPI_DOUBLE, 0, MPI_COMM_WORLD);
+  for (int i = 0; rank == 0 && i < ranks; ++i) printf("%.0f\n", each_s[i] * 1e9);
   return MPI_Finalize();
 }

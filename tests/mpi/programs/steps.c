@@ -1,13 +1,17 @@
-/* Time-step loops of several shapes: steps SHAPE. Steps count from 1. */
+/* Time-step loops of several shapes: steps SHAPE. Steps count from 1. With a second argument, each
+ * rank adds to that file when it ended the faulty step's work, in ns. */
 #include <lastin/regions.h>
 #include <mpi.h>
+#include <stdio.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { kSteps = 120, kFaultyStep = 70, kFaultUs = 300000 };
 
 static int rank;
 static MPI_Comm model;
+static struct timespec faulty_work_ended;
 
 #define ROUTINE static __attribute__((noinline, optimize("no-optimize-sibling-calls"))) void
 
@@ -17,7 +21,9 @@ ROUTINE global_max(void) {
 }
 
 ROUTINE write_restart(int step) {
-  if (step == kFaultyStep && rank == 1) usleep(kFaultUs);
+  if (step != kFaultyStep) return;
+  if (rank == 1) usleep(kFaultUs);
+  clock_gettime(CLOCK_MONOTONIC, &faulty_work_ended);
 }
 
 ROUTINE physics(int step) {
@@ -100,4 +106,6 @@ int main(int argc, char** argv) {
   }
   if (strcmp(shape, "marked_halos")) MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();
+  FILE* const log = argc > 2 ? fopen(argv[2], "a") : NULL;
+  if (log) fprintf(log, "%d %ld%09ld\n", rank, faulty_work_ended.tv_sec, faulty_work_ended.tv_nsec);
 }
