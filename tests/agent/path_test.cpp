@@ -68,6 +68,17 @@ TEST(Path, ListsAFoldedRunOnceThoughItHoldsTwoCauses) {
   for (const Cause& cause : found.causes) EXPECT_EQ(cause.link, 1U);
 }
 
+TEST(AgentPath, AFoldedRunHasTheStallsThatCameAfterItsCause) {
+  Path path(1);
+  path.add({NodeId{0}, Label("first"), OpId{1}, kMilli});
+  path.add({NodeId{1}, Label("slow"), OpId{2}, 4 * kMilli});
+  path.charge({.kind = CauseKind::profiler, .node = NodeId{1}, .duration_ns = 3 * kMilli});
+  path.charge({.kind = CauseKind::relay, .node = NodeId{1}, .duration_ns = 200 * kMicro});
+  const Path::Found found = std::move(path).finish();
+  ASSERT_EQ(found.causes.size(), 1U);
+  EXPECT_EQ(found.chain.links.back().stalls.size(), 2U);
+}
+
 TEST(AgentPath, ABriefRunStaysItsOpsCauseBesideOneOfTheOtherScope) {
   Path path(32);
   for (const auto& [scope, excess_ns] :

@@ -259,12 +259,17 @@ void Path::charge(const Cause& cause) {
     if (cause.scope != CauseScope::all) share.caused_ns += static_cast<double>(taken_ns);
   }
   Link& link = links_.back();
+  const auto index = static_cast<std::uint32_t>(links_.size() - 1 + fold_.links);
   if (cause.kind != CauseKind::op) {
     link.stalls.push_back(
         {cause.kind, cause.node, cause.peer, cause.duration_ns, cause.typical_ns});
+    // Any culprit's copy of a folded run may be the one that is listed.
+    for (CauseSum& culprit : culprits_) {
+      if (folded() && culprit.cause.link == index) culprit.link.stalls = link.stalls;
+    }
   }
   CauseSum run{.cause = cause, .link = folded() ? link : Link(), .taken_ns = taken_ns};
-  run.cause.link = static_cast<std::uint32_t>(links_.size() - 1 + fold_.links);
+  run.cause.link = index;
   if (const auto evicted = add_cause(culprits_, std::move(run))) give_back(*evicted);
 }
 
@@ -297,16 +302,12 @@ Path::Found Path::finish() && {
     if (interrupts[causes.size()]) culprit.cause.kind = CauseKind::unknown;
     causes.push_back(std::move(culprit.cause));
     if (causes.back().link < listed) continue;
-    // Each cause has a copy of its run from when it was charged, with the stalls known by then.
     const auto same = std::ranges::find_if(chain.links, [&](const Link& link) {
       return link.node == culprit.link.node && link.op_id == culprit.link.op_id &&
              link.op == culprit.link.op && link.duration_ns == culprit.link.duration_ns;
     });
     causes.back().link = static_cast<std::uint32_t>(same - chain.links.begin());
-    if (same != chain.links.end()) {
-      if (same->stalls.size() < culprit.link.stalls.size()) same->stalls = culprit.link.stalls;
-      continue;
-    }
+    if (same != chain.links.end()) continue;
     fold_.links -= std::min<std::uint64_t>(fold_.links, 1);
     fold_.total_ns -= culprit.link.duration_ns + culprit.link.wait_ns;
     chain.links.push_back(std::move(culprit.link));
