@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "record/record.h"
+#include "record/same_op.h"
 
 namespace lastin {
 
@@ -17,13 +18,6 @@ struct CauseSum {
   Link link{};         // that run, if the chain does not list it,
   Nanos taken_ns = 0;  // and what all runs took out of the path's shares.
 };
-
-inline constexpr std::string_view kOwnThreadOp = "(main)";
-
-// The places of the program's own thread have a label each, and are one op.
-inline bool same_op(const Label& a, const Label& b) {
-  return a == b || (a.name() == kOwnThreadOp && b.name() == kOwnThreadOp);
-}
 
 inline constexpr std::size_t kMostCulprits = 64;
 

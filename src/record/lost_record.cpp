@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "record/same_op.h"
+
 namespace lastin {
 namespace {
 
@@ -23,7 +25,7 @@ void fold_at_end(Chain& chain, Nanos duration_ns) {
 bool adds_to_a_cause(const Link& link, const Record& record) {
   bool adds = false;
   record.each_cause([&](const Cause& cause) {
-    adds = adds || (link.unusual && cause.node == link.node && cause.op == link.op);
+    adds = adds || (link.unusual && cause.node == link.node && same_op(cause.op, link.op));
   });
   return adds;
 }

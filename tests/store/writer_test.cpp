@@ -103,6 +103,17 @@ TEST(Writer, AChainThatWouldGoOnInADroppedGenerationListsItsDelaysItself) {
   EXPECT_EQ(chain_of(7).links.size(), 1U);
 }
 
+TEST(Writer, AFoldedChainGainsNoRunThatItsCauseLacks) {
+  const auto run = [](std::string_view place) {
+    return Link{.op = Label("(main)", place), .unusual = true, .delayed_by = DelayedBy::folded};
+  };
+  Outbox outbox({}, 4);
+  outbox.append({.cause = Cause{.op = run("spawn").op, .link = 0},
+                 .chains = {Chain{{run("spawn")}, {}, Fold{}, {run("wait")}}}});
+  outbox.seal();
+  EXPECT_EQ(decode_batch(outbox.entries({}, 1).at(0).bytes).at(0).chains.at(0).links.size(), 1U);
+}
+
 TEST(Writer, ScatteredMembersDoNotMakeARequestTooLarge) {
   constexpr std::uint32_t kNodes = 20'000;
   BarrierInfo info{"step"};
