@@ -4,18 +4,14 @@ import json
 from collections import Counter
 from itertools import combinations, pairwise
 
+from . import mpi_causes
 from .history import FINAL, SECOND, is_charged, rows
 
 CHAIN_FIELDS = {"chain", "other_chains", "other_chain_ends", "continues_in", "fold"}
 # Totals are by the second, so taking the causes out of them is exact only to a part of those.
 BLURRED_SHARE = 0.1
-MOST_CAUSES = 8
 JUDGED_RUNS = 8
 LEAST_UNUSUAL_NS = 20_000
-# A rank's stalls are left out of a run even if they are too short to be listed.
-UNLISTED_STALLS_NS = 250_000
-# Peers did alike if they had this much of a run's excess. The rest can be jitter, and in no cause.
-LEAST_SHARE_ALIKE = 0.5
 
 
 def saved(history):
@@ -148,63 +144,15 @@ def chains_are_whole(history):
             f"{answer}: chains start only from {starts}"
 
 
-def excess_before_the_generation(record, links):
-    """A chain's last op can have been overdue already at the previous trigger."""
-    last = record["chain"][-1]
-    walked_ns = sum(link["duration_ns"] + link["wait_ns"] for link in record["chain"])
-    before_ns = walked_ns - last["wait_ns"] - record["duration_ns"]
-    return max(0, before_ns - last["typical_ns"]) if last in links else 0
-
-
-def stalled_ns(links):
-    return sum(one["duration_ns"] for link in links for one in link.get("stalls", []))
-
-
-def too_small_to_list(record):
-    """An excess under this need not be in `causes`."""
-    causes = record["causes"]
-    return causes[-1]["excess_ns"] + 1 if len(causes) == MOST_CAUSES \
-        else min(causes[0]["excess_ns"] // 10, 1_000_000)
-
-
-def are_of_the_other_scope(record, cause, links):
-    """Under MPI each run is held against the peers', so one op can have a cause on all ranks and
-    one on each rank. Runs that `cause` lacks must fit in those, or be too small together to list.
-    """
-    for node in {link["node"] for link in links}:
-        own = [link for link in links if link["node"] == node]
-        excess_ns = sum(link["duration_ns"] - link["typical_ns"] for link in own) \
-            - stalled_ns(own) - excess_before_the_generation(record, own)
-        if cause["scope"] == "node":
-            excess_ns *= LEAST_SHARE_ALIKE
-        if excess_ns >= too_small_to_list(record) and not any(
-                (one["kind"], one["op"]) == ("op", cause["op"]) and one["scope"] != cause["scope"]
-                and (one["scope"] == "all" or one["node"] == node) and one["runs"] >= len(own)
-                and one["excess_ns"] >= excess_ns - UNLISTED_STALLS_NS * len(own)
-                for one in record["causes"]):
-            return False
-    return True
-
-
-def is_the_sum(record, cause, links, mpi):
+def is_the_sum(record, cause, links):
+    """On the runtime, where the op has no cause of the other scope."""
     whole_ns = sum(link["duration_ns"] for link in links)
-    left_ns = whole_ns - stalled_ns(links)
+    left_ns = whole_ns - sum(one["duration_ns"] for link in links for one in link.get("stalls", []))
     if cause["runs"] != len(links):
         return record["fold"] and cause["runs"] > len(links) and cause["duration_ns"] > left_ns
     if cause["scope"] == "all":
-        # What a node took beyond its peers is a cause of its own, which may be too small to list.
-        own_ns = sum(max(too_small_to_list(record), sum(
-            one["excess_ns"] for one in record["causes"]
-            if (one["node"], one["op"], one["scope"]) == (node, cause["op"], "node")))
-            for node in {link["node"] for link in links})
-        left_ns -= excess_before_the_generation(record, links)
-        jitter_ns = (1 - LEAST_SHARE_ALIKE) * (left_ns - cause["typical_ns"])
-        least_ns = left_ns - own_ns - jitter_ns - UNLISTED_STALLS_NS * len(links)
-        return least_ns * mpi <= cause["duration_ns"] <= whole_ns
-    unlisted_ns = UNLISTED_STALLS_NS * len(links) * mpi
-    earlier_ns = mpi and excess_before_the_generation(record, links)
-    return any(0 <= ns - cause["duration_ns"] <= unlisted_ns for ns in (whole_ns, left_ns)) \
-        or earlier_ns and abs(left_ns - earlier_ns - cause["duration_ns"]) <= unlisted_ns
+        return 0 <= cause["duration_ns"] <= whole_ns
+    return cause["duration_ns"] in (whole_ns, left_ns)
 
 
 def charged_meanwhile_ns(finals, answer, cause):
@@ -318,12 +266,8 @@ def causes_are_their_links(history):
                 yield are_the_parts(record, parts["node"], parts["all"], like, shared_ns), \
                     f"{answer}: {parts} are not the sum of {like}"
                 continue
-            others = [one for one in like if mpi and one is not link
-                      and are_of_the_other_scope(record, cause, [one])]
-            choices = combinations(others, max(len(like) - cause["runs"], 0))
-            yield any(is_the_sum(record, cause, [one for one in like if one not in left_out], mpi)
-                      and are_of_the_other_scope(record, cause, left_out)
-                      for left_out in choices), f"{answer}: {cause} is not the sum of {like}"
+            yield (mpi_causes.is_the_sum if mpi else is_the_sum)(record, cause, like), \
+                f"{answer}: {cause} is not the sum of {like}"
 
 
 def passes_for_jitter(record, node, delay_ns):

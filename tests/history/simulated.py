@@ -5,6 +5,7 @@ import json
 import subprocess
 import sys
 import tempfile
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -67,14 +68,18 @@ def record_replay(folder, seed, steps):
     recorders.audit(log, store, barriers + [("first", "step")])
 
 
-if __name__ == "__main__":
-    first, count = map(int, sys.argv[1:3])
-    totals = {each.__name__: (0, []) for each in STORE_CHECKS}
+def judge_seeds(judge_seed, first, count):
+    """Prints the sum of their verdicts, and returns whether any check failed."""
+    totals = defaultdict(lambda: (0, []))
     with ProcessPoolExecutor(8) as pool:
         seeds = range(first, first + count)
-        for number, verdicts in zip(seeds, pool.map(judge_store_seed, seeds)):
+        for number, verdicts in zip(seeds, pool.map(judge_seed, seeds)):
             for name, (cases, violations) in verdicts.items():
                 named = [f"seed {number}: {violation}" for violation in violations]
                 totals[name] = totals[name][0] + cases, totals[name][1] + named
     print(check.report(totals), end="")
-    sys.exit(bool(check.failed(totals)))
+    return bool(check.failed(totals))
+
+
+if __name__ == "__main__":
+    sys.exit(judge_seeds(judge_store_seed, *map(int, sys.argv[1:3])))
