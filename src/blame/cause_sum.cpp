@@ -13,15 +13,6 @@ constexpr Nanos kListedExcessNs = kMilli;
 
 Nanos total_excess_ns(const CauseSum& sum) { return sum.cause.excess_ns(); }
 
-// A node's pauses are one cause whichever ops they held up. So are a link's slow messages, and all
-// of lastin's own time.
-bool same_culprit(const Cause& a, const Cause& b) {
-  if (a.kind != b.kind || a.scope != b.scope) return false;
-  if (a.kind == CauseKind::profiler) return true;
-  return (a.scope == CauseScope::all || (a.node == b.node && a.peer == b.peer)) &&
-         (a.kind == CauseKind::relay || a.kind == CauseKind::message || same_op(a.op, b.op));
-}
-
 // Unsigned, since a damaged message can hold any times.
 void add_wrapping(Nanos& sum_ns, Nanos more_ns) {
   sum_ns = static_cast<Nanos>(static_cast<std::uint64_t>(sum_ns) + more_ns);
@@ -38,6 +29,13 @@ SlowFile file_of_both(const Cause& sum, Nanos first_ns, const Cause& second) {
 }
 
 }  // namespace
+
+bool same_culprit(const Cause& a, const Cause& b) {
+  if (a.kind != b.kind || a.scope != b.scope) return false;
+  if (a.kind == CauseKind::profiler) return true;
+  return (a.scope == CauseScope::all || (a.node == b.node && a.peer == b.peer)) &&
+         (a.kind == CauseKind::relay || a.kind == CauseKind::message || same_op(a.op, b.op));
+}
 
 std::optional<CauseSum> add_cause(std::vector<CauseSum>& sums, CauseSum runs, std::size_t most) {
   const auto known = std::ranges::find_if(

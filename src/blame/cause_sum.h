@@ -25,6 +25,10 @@ inline bool same_op(const Label& a, const Label& b) {
   return a == b || (a.name() == kOwnThreadOp && b.name() == kOwnThreadOp);
 }
 
+// A node's pauses are one cause whichever ops they held up. So are a link's slow messages, and all
+// of lastin's own time.
+bool same_culprit(const Cause& a, const Cause& b);
+
 inline constexpr std::size_t kMostCulprits = 64;
 
 // Past `most`, the one with least excess is evicted and returned, which may be `runs` itself.

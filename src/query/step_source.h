@@ -38,6 +38,9 @@ std::optional<Source> find_steps_of(Reader& reader, const std::shared_ptr<const 
 Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
                  std::optional<Generation> last);
 
+// The one whose generations that step is made of.
+Source barrier_of(const Source& steps, const Step& step);
+
 struct Stretch {
   Source source;
   Range range;

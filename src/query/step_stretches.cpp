@@ -46,9 +46,7 @@ void split_by_barrier(const Source& steps, Span span, std::vector<StepPair>& par
 
 Stretch stretch_of(const Source& steps, const StepPair& part) {
   const auto& [first, last] = part;
-  const Source generations{steps.reader, steps.run,
-                           steps.reader->find_barrier({*steps.run, {}, steps.run->name},
-                                                      first.step.value().barrier.name())};
+  const Source generations = barrier_of(steps, first.step.value());
   Generation from = first.step.value().first;
   Generation to = last.step.value().last;
   if (lies_mostly_before(generations, to + 1, last.triggered_ns)) ++to;
@@ -64,6 +62,11 @@ std::vector<StepPair> parts_of(const Source& source, Range range) {
 }
 
 }  // namespace
+
+Source barrier_of(const Source& steps, const Step& step) {
+  return {steps.reader, steps.run,
+          steps.reader->find_barrier({*steps.run, {}, steps.run->name}, step.barrier.name())};
+}
 
 std::vector<Stretch> stretches_of(const Source& source, Range range) {
   std::vector<Stretch> stretches;

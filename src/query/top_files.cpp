@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "blame/cause_sum.h"
+#include "query/step_source.h"
 #include "query/sweep.h"
 #include "query/top.h"
 #include "query/windows.h"
@@ -22,32 +24,76 @@ struct FileCost {
 };
 using FileCosts = std::map<std::string, FileCost>;
 
-void add_file(Generation at, const Cause& cause, FileCosts& costs) {
-  if (!cause.file.is_named() || cause.excess_ns() < kLeastFileDelayNs) return;
-  Culprit culprit = Culprit::of(cause);
-  culprit.excess_ns -=
-      culprit.excess_ns / SlowFile::kWhole * (SlowFile::kWhole - cause.file.percent);
-  FileCost& cost = costs[std::string(cause.file.path.name())];
-  const bool counted = cost.blame.steps > 0 && cost.blame.last == at;
-  cost.blame.merge({1, culprit.excess_ns, culprit, at, at, at});
-  cost.blame.steps -= counted ? 1 : 0;
-  cost.nodes.add(cause.node);
-}
+using FileParts = std::map<std::string, double>;  // In nanoseconds, by path.
 
-void sum_files(const Source& source, Span span, int level, FileCosts& costs) {
-  const auto of_record = [&](const Record& record) {
-    record.each_cause([&](const Cause& cause) { add_file(record.generation, cause, costs); });
-  };
-  const auto of_summary = [&](const Summary& summary) {
-    const auto may_have_file = [](const OpTally& op) {
-      return op.blame.worst.excess_ns >= kLeastFileDelayNs;
+class FileSums {
+ public:
+  explicit FileSums(const Source& source) : source_(source) {}
+
+  void add(Span span, int level) {
+    const auto of_record = [&](const Record& record) {
+      record.each_cause([&](const Cause& cause) { add_files(record, cause); });
     };
-    if (std::ranges::any_of(summary.tallies.ops, may_have_file))
-      sum_files(source, span_of(summary.block), summary.block.level - 1, costs);
-  };
-  const Sweep sweep{.level = level, .walked_only = true, .saved = of_record, .summary = of_summary};
-  sweep.run(source, span);
-}
+    const auto of_summary = [&](const Summary& summary) {
+      const auto may_have_file = [](const OpTally& op) {
+        return op.blame.worst.excess_ns >= kLeastFileDelayNs;
+      };
+      if (std::ranges::any_of(summary.tallies.ops, may_have_file))
+        add(span_of(summary.block), summary.block.level - 1);
+    };
+    const Sweep sweep{
+        .level = level, .walked_only = true, .saved = of_record, .summary = of_summary};
+    sweep.run(source_, span);
+  }
+  [[nodiscard]] const FileCosts& costs() const { return costs_; }
+
+ private:
+  void add_files(const Record& record, const Cause& cause) {
+    if (cause.file.percent == 0 || cause.excess_ns() < kLeastFileDelayNs) return;
+    FileParts parts;
+    if (record.step && cause.runs > 1 && cause.file.percent < SlowFile::kWhole)
+      parts = parts_in_generations(*record.step, cause);
+    if (cause.file.is_named())
+      parts[std::string(cause.file.path.name())] = cause.file.part_ns(cause.excess_ns());
+    const Generation at = record.generation;
+    for (const auto& [path, part_ns] : parts) {
+      Culprit culprit = Culprit::of(cause);
+      culprit.excess_ns = static_cast<Nanos>(part_ns);
+      FileCost& cost = costs_[path];
+      const bool counted = cost.blame.steps > 0 && cost.blame.last == at;
+      cost.blame.merge({1, culprit.excess_ns, culprit, at, at, at});
+      cost.blame.steps -= counted ? 1 : 0;
+      cost.nodes.add(cause.node);
+    }
+  }
+
+  // A step's cause sums its generations' and keeps only one file, which may have under half of it.
+  FileParts parts_in_generations(const Step& step, const Cause& sum) {
+    FileParts parts;
+    Nanos all_ns = 0;
+    const auto of_cause = [&](const Cause& cause) {
+      if (!same_culprit(cause, sum)) return;
+      all_ns = add_times(all_ns, cause.excess_ns());
+      if (cause.file.is_named())
+        parts[std::string(cause.file.path.name())] += cause.file.part_ns(cause.excess_ns());
+    };
+    const Sweep sweep{.level = kEntriesOnly,
+                      .walked_only = true,
+                      .saved = [&](const Record& record) { record.each_cause(of_cause); }};
+    if (!barrier_ || barrier_->barrier() != step.barrier.name())
+      barrier_ = barrier_of(source_, step);
+    sweep.run(*barrier_, resolve(*barrier_, {step.first, step.last}).settled);
+    // The step is not charged what every step has.
+    const double kept = static_cast<double>(sum.excess_ns()) /
+                        static_cast<double>(std::max(all_ns, sum.excess_ns()));
+    for (auto& [path, part_ns] : parts) part_ns *= kept;
+    return parts;
+  }
+
+  const Source& source_;
+  std::optional<Source> barrier_;  // That of the latest step to need it.
+  FileCosts costs_;
+};
 
 Json file_json(const std::string& path, const FileCost& cost) {
   const Blame& blame = cost.blame;
@@ -71,8 +117,9 @@ Ranking top_files(std::span<const Source> sources, const TopOptions& options) {
   for (const Source& source : sources) {
     const Window& window = windows[&source - sources.data()];
     if (result.doubt.empty()) result.doubt = window.doubt;
-    FileCosts costs;
-    if (!window.settled.empty()) sum_files(source, window.settled, kTopLevel, costs);
+    FileSums sums(source);
+    if (!window.settled.empty()) sums.add(window.settled, kTopLevel);
+    const FileCosts& costs = sums.costs();
     const Nanos total_ns = costs.empty() ? 0 : period_of(source, window.settled).length_ns();
     // One delay may have held up several barriers.
     for (const auto& [path, cost] : costs) {

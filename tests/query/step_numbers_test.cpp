@@ -16,6 +16,7 @@
 #include "query/run_summary.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
+#include "query/top.h"
 #include "store/reader/store.h"
 #include "store/writer/shipper.h"
 
@@ -79,6 +80,7 @@ class StepNumbers : public testing::Test {
                         .triggered_ns = now_ns_ += work_ns,
                         .duration_ns = work_ns,
                         .ready_last = NodeId{path == kSetUp ? 1U : 0U},
+                        .cause = std::exchange(next_cause, {}),
                         .call = Label(path)};
     sink_.down = fate == Fate::unstored;
     if (fate == Fate::overwritten) {
@@ -169,6 +171,7 @@ class StepNumbers : public testing::Test {
   std::unique_ptr<Reader> reader;
   std::string cache;
   Generation next{};
+  std::optional<Cause> next_cause;
   std::map<std::uint64_t, Generation> firsts;  // Of the model's own steps.
 
  private:
@@ -385,6 +388,38 @@ TEST_F(StepNumbers, ABriefLoopAtTheEndGivesNoSteps) {
   end();
   EXPECT_EQ(recorded().progress().saved, 200U);
   EXPECT_TRUE(rival_loops(recorded()).empty());
+}
+
+// A step sums the runs of an op into one cause, which has room for one file.
+TEST_F(StepNumbers, EachFileThatAnOpWaitedForInAStepIsRankedWithThatStep) {
+  using Waits = std::array<std::pair<const char*, Nanos>, 2>;
+  const std::map<std::uint64_t, Waits> slow = {{20, {{{"/a", 300}, {"", 0}}}},
+                                               {30, {{{"/a", 200}, {"/b", 200}}}},
+                                               {40, {{{"", 500}, {"/a", 100}}}},
+                                               {50, {{{"/c", 50}, {"/b", 150}}}}};
+  for (std::uint64_t n = 1; n <= 60; ++n) {
+    marked_step(n, [&] {
+      for (const auto& [path, wait_ms] : slow.contains(n) ? slow.at(n) : Waits{}) {
+        const Nanos work_ns = (10 + wait_ms) * kMilli;
+        if (wait_ms > 0) {
+          next_cause = {.op = Label("write"),
+                        .duration_ns = work_ns,
+                        .typical_ns = 10 * kMilli,
+                        .file = *path != 0 ? SlowFile{Label(path), 100} : SlowFile{}};
+        }
+        call("main:8 > write:3 > MPI_Allreduce", work_ns);
+      }
+    });
+  }
+  end();
+  for (const char* barrier : {"world", "step"}) {
+    const Source source = recorded(barrier);
+    std::ostringstream rows;
+    for (const Json& row : top({&source, 1}, {.by = By::file}).items)
+      rows << row["file"] << ' ' << row["steps"] << ' ' << row["lost_ns"].get<Nanos>() / kMilli
+           << ';';
+    EXPECT_EQ(rows.str(), R"("/a" 3 600;"/b" 2 350;"/c" 1 50;)") << barrier;
+  }
 }
 
 }  // namespace
