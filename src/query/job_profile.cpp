@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "query/generation.h"
 #include "query/profile.h"
+#include "query/step_source.h"
 #include "query/words.h"
 #include "record/job_outline.h"
 
@@ -62,6 +64,38 @@ void set_longest(Json& row, const Source& source, const JobOutline& outline, Per
   }
 }
 
+// What a generation's path spent in ops that their ranks run in each of that many steps.
+Nanos in_ops_of_loop_ns(const Source& source, const Chain& chain, std::uint64_t steps) {
+  std::map<std::pair<NodeId, std::uint64_t>, std::uint64_t> runs;
+  for (const Link& link : chain.links) runs[{link.node, link.op.hash()}] = 0;
+  const auto count = [&](const TotalsWindow& window) {
+    for (const OpTotals& row : window.rows) {
+      const auto found = runs.find({row.node, window.ops[row.op].hash()});
+      if (found != runs.end()) found->second += row.runs;
+    }
+  };
+  RunTotals(source).each_of_nodes({{0, std::numeric_limits<Nanos>::max()}}, count);
+  Nanos sum_ns = 0;
+  for (const Link& link : chain.links) {
+    if (runs[{link.node, link.op.hash()}] >= steps)
+      sum_ns = add_times(sum_ns, add_times(link.duration_ns, link.wait_ns));
+  }
+  return sum_ns;
+}
+
+// Unless it is marked, the first step begins with a generation, which takes in all set-up since the
+// one before. That is what it has beyond a whole usual step, and beyond the loop's own ops.
+Nanos set_up_in_first_step_ns(const Source& source, Span steps) {
+  const Record first = why(source, steps.from).record;
+  if (!first.step || first.call.name().empty() || !first.usual_ns) return 0;
+  const Record opening = why(barrier_of(source, *first.step), first.step->first).record;
+  if (opening.duration_ns <= *first.usual_ns || opening.chains.empty()) return 0;
+  if (opening.triggered_ns - opening.duration_ns != first.triggered_ns - first.duration_ns)
+    return 0;
+  const Nanos loop_ns = in_ops_of_loop_ns(source, opening.chains.front(), steps.size());
+  return std::max<Nanos>(opening.duration_ns - std::max(loop_ns, *first.usual_ns), 0);
+}
+
 void set_path_leaders(Json& row, const Source& source, Range range, std::string& doubt) {
   const Listing<Json> ops = profile_by_op(source, range);
   const Listing<Json> ranks = profile(source, By::node, range, all_nodes(*source.run));
@@ -85,8 +119,11 @@ Listing<Json> job_profile(const Source& source) {
   result.doubt = window.doubt;
   const std::optional<JobOutline> found = read_outline(source, result.doubt);
   const JobOutline outline = found.value_or(JobOutline{});
-  const Period steps = window.settled.empty() ? Period{} : period_of(source, window.settled);
+  Period steps = window.settled.empty() ? Period{} : period_of(source, window.settled);
   const bool has_steps = steps.length_ns() > 0;
+  const Nanos late_set_up_ns =
+      window.settled.size() > 1 ? set_up_in_first_step_ns(source, window.settled) : 0;
+  steps.from_ns += late_set_up_ns;
 
   // Where each phase begins, and the last one ends.
   std::array<Nanos, kJobPhases.size() + 1> bounds_ns = {
@@ -111,7 +148,10 @@ Listing<Json> job_profile(const Source& source) {
     rows.push_back(std::move(row));
   }
 
-  if (has_steps) set_path_leaders(rows[2], source, {{}, window.settled.last()}, result.doubt);
+  const auto after_set_up =
+      late_set_up_ns > 0 ? std::optional(window.settled.from + 1) : std::nullopt;
+  if (has_steps)
+    set_path_leaders(rows[2], source, {after_set_up, window.settled.last()}, result.doubt);
   if (!found) return result;
   set_rank(rows[0], source, outline.before_init.rank);
   rows[0].update({{"op", "work up to MPI_Init"}, {"op_ns", outline.before_init.length_ns()}});

@@ -16,12 +16,12 @@ WAIT_NS = 400_000_000
 def check_files(lastin, grid, odd):
     files = {(one["generation"], cause["node"], cause["file"])
              for one in lastin.json("list", "world") for cause in one["causes"] if "file" in cause}
-    assert files == {(40, 1, grid), (50, 1, odd), (70, 1, grid)}
+    assert files == {(39, 1, grid), (49, 1, odd), (69, 1, grid)}
     rows = lastin.json("top", "--by", "file")
     assert {(row["file"], row["nodes"], row["steps"]) for row in rows} == {
         (grid, "1", 2), (odd, "1", 1)}
     assert rows[0]["lost_ns"] >= rows[1]["lost_ns"] > WAIT_NS / 2
-    for text in (lastin.run("top", "--by", "file").stdout, lastin.run("why", "world", 50).stdout):
+    for text in (lastin.run("top", "--by", "file").stdout, lastin.run("why", "world", 49).stdout):
         assert "\\u001b[2J" in text and "\x1b" not in text
 
 

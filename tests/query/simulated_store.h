@@ -20,7 +20,8 @@ class SimulatedStore {
   }
 
   // The reader lasts until the next call.
-  Reader& record(const mpi_sim::Execution& execution, const std::string& name = "model") {
+  Reader& record(const mpi_sim::Execution& execution, const std::string& name = "model",
+                 const mpi_sim::JobOptions& options = {}) {
     reader_.reset();
     const std::uint32_t ranks = execution.scenario().ranks;
     ++runs_;
@@ -38,7 +39,7 @@ class SimulatedStore {
       Recording recording({folder_}, std::filesystem::path(FILL_SOLVER).replace_filename("lastin"));
       recording.begin(run);
       const auto shipper = start_shipper({run, {}, recording.collectors(), recording.key()});
-      EXPECT_TRUE(mpi_sim::Job(execution, *shipper).finish());
+      EXPECT_TRUE(mpi_sim::Job(execution, *shipper, options).finish());
       shipper->wait_for_room();
       EXPECT_EQ(shipper->finish().undelivered, 0U);
     }

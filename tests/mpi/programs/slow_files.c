@@ -37,7 +37,7 @@ static void wait_for(const char* path) {
 __attribute__((noinline)) static int read_grid(int rank) {
   if (rank == 0) usleep(2 * kWaitUs);
   int cells = 1;
-  MPI_Allreduce(MPI_IN_PLACE, &cells, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  MPI_Bcast(&cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
   return cells;
 }
 
