@@ -319,7 +319,8 @@ struct Segment {
   std::array<OpTotals, kMaxIndexes> ops;
   std::array<char, kNoteBytes> notes;
   Watched watched;
-  std::array<std::atomic<std::uint64_t>, 1U << 16> tallies;  // By a communicator's slot.
+  std::array<std::atomic<std::uint64_t>, 1U << 16> tallies;     // By a communicator's slot.
+  std::array<std::atomic<std::uint64_t>, 1U << 16> latest_ids;  // Likewise: of the last made there.
   std::atomic<GroupIndex> highest_forming;
   std::array<Forming, 1U << 16> formings;  // By group.
   Lifetime lifetime;

@@ -103,6 +103,7 @@ class SegmentWriter {
 
   void created(std::uint16_t slot, std::uint64_t ticks, const Change::Creation& creation) {
     segment_->tallies[slot].store(creation.id % kTallyUnit, std::memory_order_relaxed);
+    segment_->latest_ids[slot].store(creation.id, std::memory_order_relaxed);
     change(Change::Kind::created, slot, ticks, creation);
   }
   void tally(std::uint16_t slot, std::uint64_t communicator, std::int64_t calls = 1) {

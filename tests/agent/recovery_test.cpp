@@ -457,28 +457,49 @@ TEST(Overload, AnAgentThatFallsEverFurtherBehindSkipsAhead) {
     EXPECT_THAT(log.dropped, testing::ElementsAre(Key(drop_text::kAgentsBehind)));
 }
 
+// Each step also makes and frees the first split, and that agent is away for most of them.
+void overwrite_makings(Scenario scenario, NodeId agent, Ledger& ledger) {
+  for (const Verb verb : {Verb::split, Verb::allreduce, Verb::free})
+    scenario.step.push_back({verb, 20 * kMicro, 1});
+  const Nanos length_ns = Execution(scenario).end().ns;
+  scenario.conditions.faults = {
+      {FaultKind::pause, agent, {}, {length_ns / 10}, {length_ns / 10 * 8}}};
+  const Execution execution(scenario);
+  // As if it had come round, which takes two million items.
+  const auto empty_spill = [](std::uint32_t /*rank*/, timeline::Segment& segment) {
+    std::memset(static_cast<void*>(&segment.spill), 0, sizeof(std::uint64_t));
+  };
+  EXPECT_TRUE(Job(execution, ledger, {.on_written = empty_spill, .spills = true}).finish());
+  EXPECT_EQ(ledger.breaches(), 0);
+}
+
 TEST(Overload, TheWorldsRestIsDroppedIfMakingsAreOverwrittenUnread) {
   for (const NodeId agent : {NodeId{0}, NodeId{2}}) {
     Scenario scenario = three_hosts(30'000, 50 * kMicro);
     scenario.ranks = 4;
     scenario.splits = {{1}};
-    for (const Verb verb : {Verb::split, Verb::allreduce, Verb::free})
-      scenario.step.push_back({verb, 20 * kMicro, 1});
-    const Nanos length_ns = Execution(scenario).end().ns;
-    scenario.conditions.faults = {
-        {FaultKind::pause, agent, {}, {length_ns / 10}, {length_ns / 10 * 8}}};
-    const Execution execution(scenario);
     Ledger ledger;
-    // As if it had come round, which takes two million items.
-    const auto empty_spill = [](std::uint32_t /*rank*/, timeline::Segment& segment) {
-      std::memset(static_cast<void*>(&segment.spill), 0, sizeof(std::uint64_t));
-    };
-    EXPECT_TRUE(Job(execution, ledger, {.on_written = empty_spill, .spills = true}).finish());
-    EXPECT_EQ(ledger.breaches(), 0);
+    overwrite_makings(scenario, agent, ledger);
     EXPECT_EQ(ledger.world().next, scenario.steps);
     EXPECT_THAT(ledger.world().dropped,
                 AllOf(Not(IsEmpty()), Each(Key(HasSubstr("overwritten before it could be read")))));
   }
+}
+
+TEST(Overload, SoIsTheRestOfAnotherCommunicatorThatLivesOn) {
+  Scenario scenario = three_hosts(30'000, 50 * kMicro);
+  scenario.ranks = 2;
+  scenario.splits = {{1}, {1, false, "ocean"}};
+  scenario.prologue = {{Verb::split, kMicro, 2}};
+  scenario.step = {{Verb::allreduce, 50 * kMicro, 2}};
+  Ledger ledger;
+  overwrite_makings(scenario, NodeId{0}, ledger);
+  const auto ocean = std::ranges::find(ledger.logs(), "ocean",
+                                       [](const auto& one) { return one.second.info.name; });
+  ASSERT_NE(ocean, ledger.logs().end());
+  EXPECT_EQ(ocean->second.next, scenario.steps);
+  EXPECT_THAT(ocean->second.dropped,
+              AllOf(Not(IsEmpty()), Each(Key(HasSubstr("overwritten before it could be read")))));
 }
 
 TEST(Overload, AnAgentThatGainsGroundIsLeftToCatchUp) {

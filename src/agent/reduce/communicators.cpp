@@ -113,7 +113,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
 
   void on_created(std::uint16_t index, std::uint64_t ticks,
                   const timeline::Change::Creation& creation) override {
-    if (owner_.only_world_) return;
+    if (owner_.lost_changes_) return;
     Communicator& made = owner_.all_[place_of(creation.id)];
     const Group& group = rank_.group(creation.members);
     if (made.serial == 0) {
@@ -138,7 +138,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
   void on_named(std::uint16_t index, std::string_view name) override {
-    if (owner_.only_world_) return;
+    if (owner_.lost_changes_) return;
     Communicator& named = *live(index).communicator;
     if (!leads(named) || named.reduction.group()->parent || named.made_name == "world") return;
     if (named.entered || named.whole) return;
@@ -177,9 +177,12 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
   }
 
  private:
+  // Once changes have been lost, a slot may be another communicator's by now.
   [[nodiscard]] bool is_ignored(std::uint16_t index) const {
-    return owner_.only_world_ && (index >= slots_.size() || slots_[index].column == nullptr ||
-                                  slots_[index].communicator->made_name != "world");
+    if (!owner_.lost_changes_) return false;
+    if (index >= slots_.size() || slots_[index].column == nullptr) return true;
+    const Communicator& known = *slots_[index].communicator;
+    return known.whole || known.id != rank_.reader().segment().latest_ids[index];
   }
   [[nodiscard]] Slot& live(std::uint16_t index) const {
     if (index >= slots_.size() || slots_[index].column == nullptr) [[unlikely]] {
@@ -331,7 +334,7 @@ void Communicators::count(const std::string& reason) {
   const auto skip_lost_changes = [&] {
     bool any = false;
     for (Rank& rank : ranks_.all()) any = rank.reader().skip_lost_changes() || any;
-    only_world_ = only_world_ || any;
+    lost_changes_ = lost_changes_ || any;
     return any;
   };
   skip_lost_changes();

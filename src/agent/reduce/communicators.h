@@ -21,8 +21,8 @@ class Communicators {
   // that no change of their communicators is overwritten, and drops what has been triggered. With
   // `keep_some`, communicators that have had few generations keep them for later.
   void skim(const std::string& reason, bool keep_some);
-  // The same once recording has stopped. If changes of communicators were overwritten, only the
-  // world's generations can still be numbered.
+  // The same once recording has stopped. If changes of communicators were overwritten, only
+  // those that were known before and are not freed can still be numbered.
   void count(const std::string& reason);
   // Whether a rank is about to overwrite what has not been read.
   [[nodiscard]] bool must_skim() const;
@@ -128,7 +128,7 @@ class Communicators {
   std::unordered_map<NodeId, std::vector<Slot>> slots_;
   std::uint64_t serials_ = 0;
   LagWatch lag_;
-  bool only_world_ = false;
+  bool lost_changes_ = false;
   std::uint64_t kept_for_changes_ = 0;  // When the last turn began.
 
   RedoLog& redo_;
