@@ -234,12 +234,14 @@ def test_a_run_with_no_barrier_and_no_launcher_reads_ended(lastin):
     wait_until(lambda: [run["state"] for run in lastin.json("runs", status=None)] == ["ended"])
 
 
-def test_host_0_gives_the_status_of_a_node_that_fails_after_its_own_have_ended(lastin):
+@pytest.mark.parametrize("seconds", [0.1, 6])
+def test_host_0_gives_the_status_of_a_node_that_fails_after_its_own_have_ended(lastin, seconds):
     hosts, key = ",".join(f"127.0.0.1:{port}" for port in free_ports(2)), lastin.key_file()
     os.mkfifo(lastin.folder / "alive")
-    script = '"$0" 5; [ $LASTIN_NODE = 0 ] && exec true > alive; cat alive; sleep 0.1; exit 7'
+    script = '"$0" 5; [ $LASTIN_NODE = 0 ] && exec true > alive; cat alive; sleep $1; exit 7'
     launchers = [lastin.start("run", "-n", 2, "--hosts", hosts, "--host-index", index, "--key-file",
-                              key, "--", "sh", "-c", script, SAMPLE_NODE) for index in range(2)]
+                              key, "--", "sh", "-c", script, SAMPLE_NODE, seconds)
+                 for index in range(2)]
     assert [one.wait(60) for one in launchers] == [7, 7]
 
 

@@ -4,17 +4,27 @@
 #include <sys/socket.h>
 
 namespace lastin {
+namespace {
+
+constexpr std::chrono::seconds kSayBusyEvery{1};
+
+}  // namespace
 
 void HostWatch::tick() {
   for (const auto& [host, news] : hosts_.take_news()) {
     ByteReader in(news);
-    if (const int status = in.u8(); status != 0) {
+    const bool from_parent = host < hosts_.self().index;
+    if (news.empty()) {
+      if (!from_parent) busy_below_at_ = Deadline::clock::now();
+    } else if (const int status = in.u8(); status != 0) {
       announce({status, std::string(in.text())});
     } else {
       ended_well_.insert(host);
       tell_gone(host);
+      if (from_parent) say_busy_at_ = Deadline::clock::now() + kSayBusyEvery;
     }
   }
+  say_busy_if_due();
   for (const std::uint32_t host : hosts_.unlinked()) {
     if (lost_a_host_ || ended_well_.contains(host) || !refuses_datagrams(host)) continue;
     lost_a_host_ = true;
@@ -32,6 +42,12 @@ void HostWatch::announce(const Termination& ending) {
   out.u8(static_cast<std::uint8_t>(ending.status));
   out.text(ending.how);
   hosts_.tell_neighbours(out.str());
+}
+
+void HostWatch::say_busy_if_due() {
+  if (failure_ || Deadline::clock::now() < say_busy_at_) return;
+  say_busy_at_ = Deadline::clock::now() + kSayBusyEvery;
+  hosts_.tell_neighbours("");
 }
 
 void HostWatch::tell_gone(std::uint32_t host) {

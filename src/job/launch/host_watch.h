@@ -24,8 +24,12 @@ class HostWatch {
   void announce(const Termination& ending);
   // The first failure of a node's process that is known, on any host.
   [[nodiscard]] const std::optional<Termination>& failure() const { return failure_; }
+  // When a host below this one last said that it is not done. They say so every second, once this
+  // one's nodes have ended well.
+  [[nodiscard]] Deadline busy_below_at() const { return busy_below_at_; }
 
  private:
+  void say_busy_if_due();
   bool refuses_datagrams(std::uint32_t host);
   void tell_gone(std::uint32_t host);
 
@@ -35,6 +39,8 @@ class HostWatch {
   ExitNotifier& notifier_;
   std::map<std::uint32_t, Fd> probes_;
   std::set<std::uint32_t> ended_well_;
+  Deadline busy_below_at_;
+  Deadline say_busy_at_ = Deadline::max();
   bool lost_a_host_ = false;
   std::optional<Termination> failure_;
 };

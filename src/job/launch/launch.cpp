@@ -73,10 +73,14 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   collectors_.take_lifeline();
   others.announce(ending);
   if (placement_.party().count > 1) notifier.flush();
-  // A node may still fail after the run's last barrier.
-  reports_by_ = Clock::now() + 5s;
+  // A node may still fail after the run's last barrier. A silent host may be lost, and is not
+  // waited for.
+  constexpr auto kLongestSilence = 5s;
+  const bool ended_well = ending.status == 0 && ending.how.empty() && notifier.sentence().empty();
+  reports_by_ = Clock::now() + kLongestSilence;
   for (others.tick(); !others.failure() && !hosts_.can_gather() && Clock::now() < reports_by_;
        others.tick()) {
+    if (ended_well) reports_by_ = std::max(reports_by_, others.busy_below_at() + kLongestSilence);
     std::this_thread::sleep_for(5ms);
   }
   if (ending.status == 0 && ending.how.empty()) ending = others.failure().value_or(ending);
