@@ -5,9 +5,6 @@
 #include "base/bytes.h"
 
 namespace lastin {
-namespace {
-
-constexpr std::size_t kMostRowsInChunk = 32;
 
 // Each key is given by what it adds to a prefix of the one before.
 struct PlaceWriter {
@@ -24,6 +21,10 @@ struct PlaceWriter {
     previous = key;
   }
 };
+
+namespace {
+
+constexpr std::size_t kMostRowsInChunk = 32;
 
 // For as long as `take` returns true.
 void read_places(std::string_view bytes, auto take) {
