@@ -36,4 +36,4 @@ With a thousand barriers in use, each still has its own batches, and walks over 
 An agent that is too slow even to skim cannot number the generations, so that still stops the recording.
 That happened with a quarter of a core, for 53,000 communicators and as many persistent collectives a second.
 The agent then goes on from each rank's latest change, and counts the world's generations as dropped, since that slot is never reused. This was tested in the simulator only.
-Other long-lived communicators could be counted too if a rank published each slot's whole id. Its tally holds only 16 bits of it.
+Other communicators that it knew are now counted too, since a rank publishes each slot's whole id. The 16 bits in its tally would match by chance.

@@ -11,7 +11,8 @@ Hosts that started in different folders with the default `--store` were not refu
 
 **Test.** The last three in `tests/e2e/test_prefix.py`.
 
-**Left.** A node that fails over 5 s after host 0's have ended shows only in its own host's status.
+**Later.** A node that failed over 5 s after host 0's had ended showed only in its own host's status. To wait while the link is open would hang on a host that lost power.
+So a launcher whose parent has ended well says each second that it is busy, and only 5 s of silence end the wait.
 
 **No fault, by reading.** NFS should not make `check_same_store` refuse a right job: the folder has a random name, which is first looked up after it is made, and
 `await_file` opens each parent anew before it looks again. No NFS was at hand to try.
