@@ -20,9 +20,10 @@ Seconds until the program starts, as medians of three. The commit before ce6969a
 | Files overwritten at random | 0.26 | 0.25 | 0.11 |
 | Unreadable itself, so the job starts its own collectors | 0.09 | not run | 0.09 |
 
+**`lastin mpi` did not wait for the third collector.** With that one's folder locked for 1.5 s, a job of ten barriers had two copies, and `verify` exited with 1. It now waits as `lastin run` does, which the table predates.
+
 ## Open
 
-- `lastin mpi` does not wait for the third collector. With that one's folder locked for 1.5 s, a job of ten barriers had two copies, and `verify` exited with 1.
 - After `siglongjmp` out of a sleeping call, the thread counts as asleep for the rest of its op, and gets no signal. With no perf events, 0 of 20 late steps then named the function that computed,
   against 20 of 20 when the handler returned. By the code, an exception does the same. The job is unharmed.
 - A pointer to `poll` taken before `MPI_Init` still works, but does not equal one taken after it.

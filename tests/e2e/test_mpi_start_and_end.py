@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import os
 import re
 import subprocess
@@ -20,6 +21,20 @@ from test_mpi_harmless import build_plain
 
 def test_a_program_hears_of_no_child_that_it_did_not_start(lastin, build):
     assert record(lastin, OPENMPI, 1, build(OPENMPI, "start_and_end.c")).stdout == "0"
+
+
+def test_a_short_job_has_three_copies_though_a_collector_is_slow_to_start(lastin, build):
+    command = mpirun(OPENMPI, 1, build(OPENMPI, "start_and_end.c"))
+    third = lastin.folder / "lastin-data" / "collector-2"
+    third.mkdir(parents=True)
+    lock = os.open(third, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    job = lastin.spawn(LASTIN, "mpi", "--", *command)
+    time.sleep(1.3)
+    os.close(lock)
+    _, err = job.communicate(timeout=60)
+    assert job.returncode == 0, err
+    assert [run["copies"] for run in lastin.json("runs")] == [3]
 
 
 def test_mpich_over_tcp_ends_though_a_rank_is_late_to_part(lastin, build):

@@ -80,6 +80,7 @@ std::string close_runs(RunSetup& setup, const std::string& job_dir, const Termin
 
 JobResult run_job(RunSetup& setup, Meeting meeting, const std::vector<std::string>& command,
                   Variables extra) {
+  setup.await_collectors();
   std::unique_ptr<JobDir> dir = make_job_dir(setup.settings(), meeting);
   const std::filesystem::path store = setup.settings().store;
   Variables settings = setup.job_variables();

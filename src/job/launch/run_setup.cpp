@@ -72,6 +72,10 @@ void RunSetup::begin(const RunInfo& run) {
   if (recording_) recording_->begin(run);
 }
 
+void RunSetup::await_collectors() {
+  if (recording_) recording_->await_collectors();
+}
+
 void RunSetup::stay_connected() {
   if (recording_) recording_->stay_connected();
 }

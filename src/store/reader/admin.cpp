@@ -187,11 +187,7 @@ std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write
   };
   const bool done =
       poll.within(limit_ns, [&] { return std::ranges::count_if(poll.voters(), has_it) >= 2; });
-  if (awaited) {
-    const auto owes = [&](const Poll::Voter& voter) { return !voter.reply && awaited(voter.slot); };
-    poll.within(limit_ns - poll.waited_ns(),
-                [&] { return std::ranges::none_of(poll.voters(), owes); });
-  }
+  if (awaited) poll.hear_from(awaited, limit_ns - poll.waited_ns());
   return done ? "" : poll.doubt(fmt::format("the change to run {}", run.info.name));
 }
 

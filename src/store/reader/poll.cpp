@@ -154,6 +154,11 @@ bool Poll::within(Nanos limit_ns, const Enough& enough) {
   return true;
 }
 
+void Poll::hear_from(const std::function<bool(Slot)>& awaited, Nanos limit_ns) {
+  const auto owes = [&](const Voter& voter) { return !voter.reply && awaited(voter.slot); };
+  within(limit_ns, [&] { return std::ranges::none_of(voters(), owes); });
+}
+
 void Poll::hear_all(Nanos limit_ns) {
   const auto done = [&](const Voter& voter) {
     const auto silent = channel_.silent_since.find(voter.slot);

@@ -47,6 +47,8 @@ class Poll {
   [[nodiscard]] Nanos timeout_ns(Nanos wait_ns) const;
   // Asks until enough(), for no longer than this.
   bool within(Nanos limit_ns, const Enough& enough);
+  // Likewise until each of these collectors has replied.
+  void hear_from(const std::function<bool(Slot)>& awaited, Nanos limit_ns);
   // Has these calls put another request to one collector, once, as soon as it is free.
   void ask_aside(Slot slot, Request request, Done done);
   // A collector is keeping such a request waiting.

@@ -168,6 +168,13 @@ void Recording::begin(const RunInfo& run) {
           {.heartbeat = state_->heartbeat}, awaited);
 }
 
+void Recording::await_collectors() {
+  if (!state_->local) return;
+  SocketChannel channel(state_->collectors, state_->key);
+  Poll(channel, Read{}, all_slots(kReplicas))
+      .hear_from([&](Slot slot) { return state_->local->is_alive(slot); }, kLocalStartLimit);
+}
+
 void Recording::outlived_nodes() {
   if (state_->presence) state_->presence->never_close_in_good_order();
 }

@@ -58,6 +58,8 @@ class Recording {
   // Enters the run in the catalogue, which shippers also do by themselves.
   // It cannot be deleted then while this object lasts, unless it has a note.
   void begin(const RunInfo& run);
+  // In its place, if the job makes the run. Both give a folder's collectors time to start.
+  void await_collectors();
   // After SIGCHLD, and now and then. It starts this object's collectors again if they have died.
   // After begin() it also reaches those that were slow or are new, so that they can tell whether
   // this process lives. It never blocks.
