@@ -198,11 +198,16 @@ class Lastin:
         return path
 
     def close(self):
+        """Prints the errors that nobody has read, which pytest shows if the test has failed."""
         groups, self._groups = self._groups, {}
         for process, group in groups.items():
             group.kill()
             with process:
-                pass
+                if process.stderr and not process.stderr.closed:
+                    os.set_blocking(process.stderr.fileno(), False)  # An orphan may hold the pipe.
+                    with contextlib.suppress(BlockingIOError):
+                        if errors := os.read(process.stderr.fileno(), 4096):
+                            print(ascii(process.args), "said:", errors.decode(errors="replace"))
 
 
 @pytest.fixture
