@@ -30,7 +30,11 @@ struct alignas(128) SlotPool {
 
 constinit SlotPool pool;  // NOLINT(*-non-const-global-variables)
 
-std::size_t grains_of(std::size_t bytes) { return (bytes + kGrainBytes - 1) / kGrainBytes; }
+// Large slots have one size. A full summary's length drifts, and a list for each length would in
+// time hold as many slots as the worst burst needed.
+std::size_t grains_of(std::size_t bytes) {
+  return ((bytes > kMaxSlotBytes / 2 ? kMaxSlotBytes : bytes) + kGrainBytes - 1) / kGrainBytes;
+}
 
 // So that AddressSanitizer still sees the use of a slot that was freed.
 void set_usable([[maybe_unused]] FreeSlot* slot, [[maybe_unused]] std::size_t bytes,

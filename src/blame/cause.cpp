@@ -212,7 +212,7 @@ void RepeatedPauses::remove_from(Record& record, const CommonExcess& common) {
     ops_.insert(std::ranges::upper_bound(ops_, delay.to_ns, {}, &TimedDelay::to_ns),
                 std::move(delay));
   }
-  if (std::ssize(ops_) > 2 * kOpsKept) ops_.erase(ops_.begin(), ops_.end() - kOpsKept);
+  while (std::ssize(ops_) > kOpsKept) ops_.pop_front();
 
   std::ranges::stable_sort(kept, std::greater{}, &CauseSum::worst_ns);
   replace_causes(record, kept);

@@ -2,6 +2,7 @@
 // typical, summed over a path.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <span>
 
@@ -85,7 +86,7 @@ class RepeatedPauses {
 
   // The latest. An op can keep its worker for many generations.
   std::vector<TimedDelay> charged_;
-  std::vector<TimedDelay> ops_;  // Of all ops, by their ends.
+  std::deque<TimedDelay> ops_;  // Of all ops, by their ends.
 };
 
 }  // namespace lastin
