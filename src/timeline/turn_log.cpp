@@ -34,7 +34,7 @@ pid_t& own_thread() {
 void TurnLog::publish() {
   static const Published one;
   if (one.log != nullptr) published() = &one;
-  sleep_in([] { return 0; });
+  cut_turn();
 }
 
 void TurnLog::take_over() {
@@ -67,6 +67,11 @@ TurnLog::Notes* TurnLog::own_notes() {
   TurnLog& log = *published().load()->log;
   thread_local const std::uint32_t index = log.threads_used_++;
   return index < log.threads_.size() ? &log.threads_[index] : nullptr;
+}
+
+std::atomic<bool>& TurnLog::between_turns() {
+  thread_local std::atomic<bool> between;
+  return between;
 }
 
 void TurnLog::note_sleep(Notes& notes) {

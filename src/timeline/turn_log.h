@@ -36,10 +36,16 @@ class TurnLog {
   // Makes a system call in which the thread may sleep, or move to another core.
   static int sleep_in(auto call) {
     Notes* const notes = own_notes();
-    if (notes != nullptr) note_sleep(*notes);
+    if (notes == nullptr || between_turns().exchange(true)) return call();
+    note_sleep(*notes);
     const int result = call();
-    if (notes != nullptr) note_waking(*notes);
+    note_waking(*notes);
+    between_turns() = false;
     return result;
+  }
+  // Ends this thread's turn, and begins another. A signal's handler may call it.
+  static void cut_turn() {
+    sleep_in([] { return 0; });
   }
 
   // Of the finished turns so far.
@@ -65,6 +71,7 @@ class TurnLog {
   using Notes = timeline::Ring<Note, 10>;
 
   static Notes* own_notes();
+  static std::atomic<bool>& between_turns();
   static void note_sleep(Notes& notes);
   static void note_waking(Notes& notes);
 

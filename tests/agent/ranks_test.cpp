@@ -15,7 +15,7 @@ constexpr std::uint64_t kLostAt = 10 * kMilli;
 
 // An agent with one rank. A tick is a nanosecond.
 struct OneRank final : HostView {
-  Reading read_clocks() override { return {kSecond, {kSecond}}; }
+  Reading read_clocks() override { return {now, {static_cast<Nanos>(now)}}; }
   Nanos own_cpu_ns() override { return cpu_ns; }
   std::vector<Turn> own_turns(std::uint64_t /*from_ticks*/, std::uint64_t /*to_ticks*/) override {
     return turns;
@@ -25,10 +25,10 @@ struct OneRank final : HostView {
   }
 
   void lose(std::uint64_t from, std::uint64_t ticks,
-            timeline::CoreTag core = timeline::tag_of_core(kRanksCore)) {
+            timeline::CoreTag core = timeline::tag_of_core(kRanksCore),
+            timeline::MarkKind kind = timeline::MarkKind::preempted) {
     memory[0].lanes_used = 1;
-    memory[0].lanes[0].marks.push(
-        {from + ticks, from, ticks, timeline::kOtherOps, timeline::MarkKind::preempted, core, 1});
+    memory[0].lanes[0].marks.push({from + ticks, from, ticks, timeline::kOtherOps, kind, core, 1});
   }
   void run(std::uint64_t from, Nanos length_ns, int core) {
     turns.push_back({from, from + length_ns, length_ns, core, core});
@@ -40,6 +40,7 @@ struct OneRank final : HostView {
   }
   Nanos ours_ms() { return (ours_ns() + kMilli / 2) / kMilli; }
 
+  std::uint64_t now = kSecond;
   Nanos cpu_ns = 0;
   std::vector<Turn> turns;
   mpi_sim::Segments memory{1};
@@ -78,12 +79,73 @@ TEST(OwnTime, AHogInsideATurnKeepsItsPart) {
   EXPECT_EQ(host.ranks.all().front().lanes().front().lost({}, {kSecond}).runnable_ns, 3 * kMilli);
 }
 
+// Each loss must have held 1 ms of it, and either may have held the third.
 TEST(OwnTime, ALongTurnIsSpentOnlyOnce) {
   OneRank host;
   host.lose(kLostAt, 2 * kMilli);
   host.lose(kLostAt + 5 * kMilli, 2 * kMilli);
-  host.turns = {{kLostAt, Turn::kUnfinished, 2 * kMilli, kRanksCore, kRanksCore}};
+  host.turns = {{kLostAt, kLostAt + 7 * kMilli, 3 * kMilli, kRanksCore, kRanksCore}};
   EXPECT_EQ(host.ours_ms(), 2);
+}
+
+TEST(OwnTime, ATurnIsNotSpentAgainOnALossThatIsReadLater) {
+  OneRank host;
+  host.lose(kLostAt, 4 * kMilli);
+  host.turns = {{kLostAt, Turn::kUnfinished, 4 * kMilli, kRanksCore, kRanksCore}};
+  host.now = kLostAt + 4 * kMilli;
+  EXPECT_EQ(host.ours_ms(), 4);
+  host.lose(kLostAt + 5 * kMilli, 4 * kMilli);
+  host.now = kLostAt + 9 * kMilli;
+  EXPECT_EQ(host.ours_ms(), 4);
+}
+
+TEST(OwnTime, ATurnInWhichTheRankSleptDoesNotExcuseAHog) {
+  OneRank host;
+  host.lose(kLostAt, 4 * kMilli, timeline::tag_of_core(kRanksCore), timeline::MarkKind::blocked);
+  host.lose(kLostAt + 5 * kMilli, 4 * kMilli);
+  host.turns = {{kLostAt, kLostAt + 9 * kMilli, 4 * kMilli, kRanksCore, kRanksCore}};
+  EXPECT_EQ(host.ours_ms(), 0);
+}
+
+// Every other slice of the core is the rank's. Up to three of lastin's threads have the rest, in
+// turns of many slices, as when the agent reads a library's symbols. So may a hog.
+void share_a_core(std::uint64_t seed, bool with_hog) {
+  struct Slice {
+    RunTime from, to;
+    bool hogs;
+  };
+  sim::Random random(seed);
+  OneRank host;
+  std::vector<Slice> slices;
+  std::vector<std::optional<std::size_t>> turn_of(1 + seed % 3);
+  Nanos at = kLostAt;
+  for (int i = 0; i < 40; ++i, at += kMilli + random.up_to(3 * kMilli)) {
+    const Nanos from = std::exchange(at, at + 2 * kMilli + random.up_to(2 * kMilli));
+    host.lose(from, at - from);
+    slices.push_back({{from}, {at}, with_hog && random.chance(10)});
+    if (slices.back().hogs) continue;
+    std::optional<std::size_t>& turn = turn_of[random.up_to(kMilli) % turn_of.size()];
+    if (!turn || random.chance(seed % 2 == 0 ? 0 : 30)) {
+      turn = host.turns.size();
+      host.run(from, 0, kRanksCore);
+    }
+    host.turns[*turn].to_ticks = at;
+    host.turns[*turn].cpu_ns += at - from - random.up_to(30 * kMicro);
+  }
+  host.ranks.refresh();
+  for (const auto& [from, to, hogs] : slices) {
+    const Nanos ours_ns = host.ranks.all().front().lanes().front().lost(from, to).ours_ns;
+    EXPECT_TRUE(hogs ? 2 * ours_ns < to - from : with_hog || 2 * ours_ns > to - from)
+        << "seed " << seed << ": " << ours_ns << " of " << to - from << " ns at " << from.ns;
+  }
+}
+
+TEST(OwnTime, AHogKeepsItsSlicesAmongThoseOfLongTurns) {
+  for (std::uint64_t seed = 0; seed < 120; ++seed) share_a_core(seed, true);
+}
+
+TEST(OwnTime, AllSlicesOfLongTurnsAreLastinsIfNobodyElseRan) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) share_a_core(seed, false);
 }
 
 TEST(OwnTime, ATurnDoesNotExcuseTheLossOfAnUnknownCore) {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "clock/ticks.h"
+#include "timeline/turn_cutter.h"
 
 namespace lastin {
 namespace {
@@ -67,6 +68,29 @@ TEST(TurnLog, ShowsWhenAndWhereAThreadWasAwake) {
   const Mapped<TurnLog> log = TurnLog::of(getpid());
   ASSERT_NE(log, nullptr);
   std::thread(take_two_turns, std::cref(*log)).join();
+}
+
+TEST(TurnLog, LongWorkIsCutIntoTurnsThatAddUpToIt) {
+  const auto is_cut = [] {
+    TurnLog::publish();
+    TurnLog::take_over();
+    const Mapped<TurnLog> log = TurnLog::of(getpid());
+    const std::uint64_t began = raw(TickClock().now());
+    const auto turns = [&] {
+      std::vector<Turn> found;
+      const auto ask = [](pid_t /*thread*/) { return TurnLog::ThreadNow{-1}; };
+      log->find(began, Turn::kUnfinished, ask, found);
+      return found;
+    };
+    {
+      const TurnCutter cutter;
+      for (int ms = 0; ms < 5'000 && turns().size() < 5; ++ms) work_for(kMilli);
+    }
+    Nanos cpu_ns = 0;
+    for (const Turn& turn : turns()) cpu_ns += turn.cpu_ns;
+    return turns().size() >= 5 && cpu_ns == log->cpu_ns();
+  };
+  EXPECT_EXIT(_exit(is_cut() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 TEST(TurnLog, AsksNothingAboutAThreadThatWasNeverStarted) {

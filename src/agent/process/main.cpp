@@ -20,6 +20,7 @@
 #include "job/launch/children.h"
 #include "job/posix_host.h"
 #include "timeline/short_slices.h"
+#include "timeline/turn_cutter.h"
 #include "timeline/turn_log.h"
 
 namespace lastin::agent {
@@ -73,6 +74,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   watch(turns.get(), kTurnTimer);
   for (std::size_t i = 0; i < ranks.size(); ++i) watch(ranks[i].socket.get(), i);
 
+  const TurnCutter cutter;
   EndWatch ends(ranks);
   std::array<epoll_event, 64> ready{};
   std::array<char, 64> ignored{};

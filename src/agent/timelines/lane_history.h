@@ -150,6 +150,11 @@ class LaneHistory {
   [[nodiscard]] bool wrote_since(RunTime time) const {
     return head_ticks_ > clock_->ticks_at(time);
   }
+  // A thread writes a loss only once it runs again.
+  [[nodiscard]] RunTime losses_known_until() const {
+    const RunTime wrote = clock_->at(head_ticks_);
+    return losses_.empty() ? wrote : std::max(wrote, losses_.back().to);
+  }
   // The average length of stretches like this one, on this thread.
   [[nodiscard]] Nanos mean_ns(const Stretch& stretch) const;
   // Whether the thread fell behind by about `lag_ns` within a window, and has waited little since.

@@ -14,11 +14,6 @@ constexpr std::size_t kSamplingEffort = 2'048;
 constexpr std::size_t kEffortOfFirstRuns = 1;
 constexpr std::size_t kEffortOfLaterRun = 16;
 constexpr std::uint64_t kRunsSampledOnceKnown = 1;
-// Waking a process costs its core more than shows on its CPU clock.
-constexpr Nanos kSwitchNs = 30 * kMicro;
-constexpr double kEnoughOfALoss = 7.0 / 8;
-// The least that the scheduler gives a busy program.
-constexpr Nanos kShortestSliceNs = 750 * kMicro;
 // Several of an agent's turns.
 constexpr Nanos kLeastAbsenceNs = 250 * kMilli;
 constexpr std::size_t kAbsencesKept = 16;
@@ -75,7 +70,7 @@ const Group& Rank::group(timeline::GroupIndex index) {
 
 Ranks::Ranks(const std::vector<RankSegment>& segments, HostView& host, RunClock& clock,
              OpKinds& kinds, Placement& placement)
-    : host_(host), clock_(clock), own_cpu_ns_(host.own_cpu_ns()) {
+    : host_(host), clock_(clock), own_time_(host, clock) {
   for (const RankSegment& segment : segments) {
     ranks_.emplace_back(segment, kinds, placement);
     ids_.push_back(segment.rank);
@@ -126,9 +121,11 @@ void Ranks::refresh() {
         if (stretch.call) continue;
         rank.op(stretch.op).off_cpu_ns += lane.lost(stretch.from, stretch.to).total_ns();
       }
+      own_time_.add(lane, preempted_);
+      preempted_.clear();
     }
   }
-  claim_own_time();
+  own_time_.claim();
 }
 
 // A rank's watchdog may miss the signal, and a frozen control group sends none.
@@ -142,63 +139,6 @@ Nanos Ranks::halted_ns(const LaneHistory& lane, RunTime from, RunTime to) const 
   // One that has not woken yet has not told of its loss.
   if (!lane.wrote_since(from + (to - from) / 2)) return absent_ns;
   return 2 * lost.blocked_ns > absent_ns ? std::min(lost.blocked_ns, absent_ns) : 0;
-}
-
-// Each turn's CPU time can have been taken only once.
-Nanos Ranks::take_own_time(const Loss& loss, Nanos wanted_ns, std::span<Turn> turns) const {
-  const std::uint64_t from_ticks = clock_.ticks_at(loss.from);
-  const std::uint64_t to_ticks = clock_.ticks_at(loss.to);
-  Nanos taken_ns = 0;
-  for (Turn& turn : turns) {
-    const bool there = loss.core == timeline::tag_of_core(turn.first_core) ||
-                       loss.core == timeline::tag_of_core(turn.last_core);
-    const std::uint64_t began = std::max(from_ticks, turn.from_ticks);
-    const std::uint64_t ended = std::min(to_ticks, turn.to_ticks);
-    if (!there || began >= ended || taken_ns >= wanted_ns) continue;
-    const Nanos ran_ns =
-        std::min({turn.cpu_ns, clock_.length_ns(ended - began) + kSwitchNs, wanted_ns - taken_ns});
-    turn.cpu_ns -= ran_ns;
-    taken_ns += ran_ns;
-  }
-  return taken_ns;
-}
-
-// The kernel does not say who took a core. So a loss is lastin's as far as its threads had whole
-// turns on that core meanwhile. Turns that moved, and CPU time that is in no turn, may have been
-// anywhere. They make up only what is too little to be another program's slice, from the least on.
-void Ranks::claim_own_time() {
-  const Nanos before_ns = std::exchange(own_cpu_ns_, host_.own_cpu_ns());
-  const Nanos spent_ns = own_cpu_ns_ - before_ns;
-  // A loss is written only when its rank runs again, which can be after this reading.
-  Nanos left_ns = std::max<Nanos>(spent_ns, 0) + unclaimed_ns_;
-  std::vector<Turn> turns;
-  if (!preempted_.empty()) {
-    turns = host_.own_turns(clock_.ticks_at(std::ranges::min(preempted_, {}, &Loss::from)->from),
-                            clock_.ticks_at(std::ranges::max(preempted_, {}, &Loss::to)->to));
-  }
-  const auto moved = std::partition(turns.begin(), turns.end(), [](const Turn& turn) {
-    return turn.first_core == turn.last_core;
-  });
-  for (Loss* loss : preempted_) {
-    const Nanos ours_ns = take_own_time(*loss, loss->lost_ns, {turns.begin(), moved});
-    loss->our_share =
-        static_cast<double>(ours_ns) / static_cast<double>(std::max<Nanos>(loss->lost_ns, 1));
-  }
-  const auto short_of_ns = [](const Loss* loss, double share = kEnoughOfALoss) {
-    return static_cast<Nanos>((share - loss->our_share) * static_cast<double>(loss->lost_ns));
-  };
-  std::ranges::sort(preempted_, {}, short_of_ns);
-  for (Loss* loss : preempted_) {
-    Nanos missing_ns = short_of_ns(loss) - kSwitchNs;
-    if (missing_ns > 0 && short_of_ns(loss, 1) >= kShortestSliceNs) continue;
-    const Nanos moved_ns = take_own_time(*loss, short_of_ns(loss), {moved, turns.end()});
-    missing_ns -= moved_ns;
-    if (missing_ns > left_ns || (left_ns + moved_ns == 0 && loss->our_share == 0)) continue;
-    left_ns -= std::max<Nanos>(missing_ns, 0);
-    loss->kind = timeline::MarkKind::probe;
-  }
-  unclaimed_ns_ = std::clamp<Nanos>(spent_ns, 0, left_ns) / 2;
-  preempted_.clear();
 }
 
 NodeSet Ranks::find_stopped() {

@@ -8,6 +8,7 @@
 #include "agent/timelines/lane_history.h"
 #include "agent/timelines/meetings.h"
 #include "agent/timelines/op_kinds.h"
+#include "agent/timelines/own_time.h"
 
 namespace lastin::agent {
 
@@ -113,8 +114,6 @@ class Ranks {
 
  private:
   Rank& search(NodeId rank);
-  void claim_own_time();
-  Nanos take_own_time(const Loss& loss, Nanos wanted_ns, std::span<Turn> turns) const;
 
   std::deque<Rank> ranks_;
   std::vector<NodeId> ids_;
@@ -125,8 +124,7 @@ class Ranks {
   std::uint64_t sample_churn_ = 0;
   std::optional<RunTime> refreshed_;
   std::deque<std::pair<RunTime, RunTime>> absences_;  // The latest long gaps between refreshes.
-  Nanos own_cpu_ns_;
-  Nanos unclaimed_ns_ = 0;
+  OwnTime own_time_;
   std::vector<Loss*> preempted_;
   timeline::OpIndex next_sampled_ = 0;
 };
