@@ -17,6 +17,14 @@ struct Switches {
   CoreTag core = CoreTag::unknown;  // Where it is now.
 };
 
+// The clocks as the probe began some work of its own.
+struct OwnWork {
+  static constexpr std::int64_t kUnread = -1;  // Then any loss counts as lying in that work.
+
+  std::uint64_t ticks = 0;
+  std::int64_t cpu_ns = kUnread;
+};
+
 // What a lane's thread tells whoever looks out for stretches that are overdue (probe/watch).
 struct Unwatched {
   static bool is_steady(OpIndex /*op*/, bool /*call*/, std::uint64_t /*ticks*/) { return true; }
@@ -156,13 +164,22 @@ class LaneWriter {
     leave();
   }
 
-  // The probe has been at some slow work of its own since then.
-  void own_time_since(std::uint64_t ticks, bool about_to_enter = false) {
+  // Before some work of the probe's own that may be slow.
+  [[nodiscard]] OwnWork begin_own_work() {
+    const std::uint64_t ticks = system_.ticks();
+    const bool may_have_lost = ticks >= std::max({left_, entered_, checked_}) + long_ticks_;
+    return {ticks, may_have_lost && !polling_ ? system_.cpu_ns() : OwnWork::kUnread};
+  }
+  void end_own_work(OwnWork work, bool about_to_enter = false) {
     const std::uint64_t until = system_.ticks();
-    if (until - ticks < brief_ticks_ / 2) return;
-    mark(MarkKind::probe, ticks, until, until - ticks);
+    if (until - work.ticks < brief_ticks_ / 2) return;
+    if (until - work.ticks < long_ticks_ || polling_) {
+      mark(MarkKind::probe, work.ticks, until, until - work.ticks);
+    } else {
+      mark_long_own_work(work);
+    }
     if (!about_to_enter) return;
-    called_ = ticks;
+    called_ = work.ticks;
     check_due_ = 0;
   }
 
@@ -269,12 +286,27 @@ class LaneWriter {
     lane_->delays.push({position, lane_->marks.at(position)});
   }
 
+  // What the thread lost before that work is kept out of it, and what others took in its midst is
+  // not the probe's. A sleep in it is. A run of polls takes its losses from its own checks.
+  [[gnu::noinline]] void mark_long_own_work(OwnWork work) {
+    const std::uint64_t ran =
+        work.cpu_ns == OwnWork::kUnread ? 0 : ticks_in(system_.cpu_ns() - work.cpu_ns);
+    doubted_ = true;
+    taken_in_check_ticks_ = 0;
+    const std::uint64_t until = check(work.ticks, ran);
+    mark(MarkKind::probe, work.ticks, until, until - work.ticks - taken_in_check_ticks_);
+  }
+
+  [[nodiscard]] std::uint64_t ticks_in(std::int64_t length_ns) const {
+    return static_cast<std::uint64_t>(length_ns) / 1'000 * ticks_per_ms_ / 1'000;
+  }
+
   // The pause detector: time that has passed, and is not on the thread's CPU clock. Checks fall on
   // the same ticks in all ranks, so that ranks in step pay for them together, and every long
   // stretch ends in one. Reading the CPU clock is where the kernel notices that a time slice is
   // over, so what is lost from `began` on is marked apart, and the time is read last.
   // That reading costs a solver several microseconds, and is spared while all goes as usual.
-  [[gnu::noinline]] std::uint64_t check(std::uint64_t began) {
+  [[gnu::noinline]] std::uint64_t check(std::uint64_t began, std::uint64_t ran_since_began = 0) {
     const std::uint64_t seen = lane_->seen.load(std::memory_order_relaxed);
     if (lane_->entries.head() - seen > decltype(Lane::entries)::kSize / 4 && woke_at_ != seen) {
       woke_at_ = seen;
@@ -290,8 +322,7 @@ class LaneWriter {
     }
     const std::int64_t cpu_ns = system_.cpu_ns();
     const std::uint64_t ticks = system_.ticks();
-    const auto ran_us = static_cast<std::uint64_t>(cpu_ns - cpu_ns_) / 1'000;
-    const std::uint64_t ran_ticks = ran_us * ticks_per_ms_ / 1'000;
+    const std::uint64_t ran_ticks = ticks_in(cpu_ns - cpu_ns_);
     const std::uint64_t since = checked_;
     cpu_ns_ = cpu_ns;
     checked_ = ticks;
@@ -310,7 +341,8 @@ class LaneWriter {
     switches_ = switches;
     const std::uint64_t from = std::max(since, as_usual_until_);
     const std::uint64_t lost = std::min(ticks - since - ran_ticks, ticks - from);
-    const std::uint64_t here = ticks - began < 4 * brief_ticks_ ? 0 : std::min(lost, ticks - began);
+    const std::uint64_t room = ticks - std::min(began + ran_since_began, ticks);
+    const std::uint64_t here = room < 4 * brief_ticks_ ? 0 : std::min(lost, room);
     lost_ticks_ += lost;
     std::uint64_t queued = 0;
     if (kind == MarkKind::blocked && lost >= ticks_per_ms_) {
@@ -325,7 +357,8 @@ class LaneWriter {
       watch_.blocked(lost);
       polls_.slept(lost);
     }
-    const std::uint64_t to = here > 0 ? began : ticks;
+    taken_in_check_ticks_ = kind == MarkKind::blocked ? 0 : here;
+    const std::uint64_t to = here > 0 || ran_since_began > 0 ? began : ticks;
     // Its turns lie in the queue's time, where the kernel tells that apart.
     const bool only_slept = kind == MarkKind::blocked && lost >= ticks_per_ms_ && queued_ns_ > 0;
     if (lost - here >= brief_ticks_)
@@ -373,6 +406,7 @@ class LaneWriter {
   std::uint64_t as_usual_until_ = 0;
   std::int64_t cpu_ns_ = 0;
   std::uint64_t lost_ticks_ = 0;
+  std::uint64_t taken_in_check_ticks_ = 0;  // By others, in the latest that found a loss.
   std::int64_t queued_ns_ = 0;
   std::pair<std::uint64_t, std::int64_t> when_queued_;  // The ticks and CPU time at that reading.
   Switches switches_;

@@ -99,7 +99,7 @@ void ScriptedProbe::lose_core(bool inside) {
   const Delay* const delay = execution_.delay(call_, rank_);
   if (delay == nullptr || inside != (delay->kind >= DelayKind::stopped_entering)) return;
   const Span span = execution_.span(*delay);
-  if (delay->by_the_probe) lane_.own_time_since(ticks_at(clock_, span.from));
+  if (delay->by_the_probe) lane_.end_own_work({ticks_at(clock_, span.from)});
   if (delay->kind == DelayKind::extra_work) return;
   lost_ns_ += clock_.local(span.to) - clock_.local(span.from);
   ++(delay->kind == DelayKind::preempted_at_work ? switches_.forced : switches_.voluntary);

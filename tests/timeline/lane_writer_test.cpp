@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "mpi_sim/segments.h"
 
 namespace lastin::timeline {
@@ -74,6 +76,32 @@ TEST_F(LaneWriterTest, ALossNamesTheCoreThatTheThreadLeft) {
   machine.core = tag_of_core(7);
   EXPECT_EQ(core_of_loss(), tag_of_core(0));
   EXPECT_EQ(core_of_loss(), tag_of_core(7));
+}
+
+TEST_F(LaneWriterTest, ALookUpHoldsNoEarlierLossAndIsNotChargedForAHog) {
+  const auto& marks = memory[0].lanes[0].marks;
+  for (const auto& [before_us, within_us] :
+       {std::pair(2'700U, 0U), {2'700, 800}, {0, 4'000}, {4'000, 4'000}}) {
+    const std::uint64_t first = marks.head();
+    spend(17, before_us);
+    const OwnWork work = writer.begin_own_work();
+    spend(1'300, within_us);
+    ++machine.turns;
+    writer.end_own_work(work, true);
+    iterate(1, 0);
+    using Sums = std::map<std::pair<MarkKind, bool>, std::uint64_t>;  // And whether it overlaps.
+    Sums marked_us;
+    for (std::uint64_t at = first; at < marks.head(); ++at) {
+      const Mark mark = marks.at(at);
+      if (mark.kind > MarkKind::call)
+        marked_us[{mark.kind, mark.to_ticks > work.ticks}] += mark.amount / kTicksPerUs;
+    }
+    Sums true_us{{{MarkKind::preempted, false}, before_us},
+                 {{MarkKind::preempted, true}, within_us},
+                 {{MarkKind::probe, true}, 1'300}};
+    std::erase_if(true_us, [](const auto& sum) { return sum.second == 0; });
+    EXPECT_EQ(marked_us, true_us);
+  }
 }
 
 TEST_F(LaneWriterTest, AMomentsSleepDoesNotMakeAWaitForTheCoreBlocked) {

@@ -198,10 +198,11 @@ struct PolledProbe {
 inline void note_created(Thread& thread, Communicator* parent, MPI_Comm made,
                          Communicators::Birth birth) {
   const Lock lock = lock_calls();
-  birth.ticks = process.system.ticks();
+  const timeline::OwnWork work = thread.lane().begin_own_work();
+  birth.ticks = work.ticks;
   if (parent == nullptr && birth.origin < Origin::group) return communicators.freed(bits_of(made));
   communicators.created(parent, made, birth);
-  thread.lane().own_time_since(birth.ticks);
+  thread.lane().end_own_work(work);
 }
 
 // The parent is the first argument. If one follows `Made`, it returns a request.
@@ -297,9 +298,9 @@ struct Free {
     const Lock lock = lock_calls();
     const Communicator* const held = communicators.find(freed);
     if (result == MPI_SUCCESS && held != nullptr && held->id == id) {
-      const std::uint64_t began = process.system.ticks();
+      const timeline::OwnWork work = thread.lane().begin_own_work();
       communicators.freed(bits_of(freed));
-      thread.lane().own_time_since(began);
+      thread.lane().end_own_work(work);
     }
     return result;
   }

@@ -122,7 +122,7 @@ Thread* Thread::take(const std::uintptr_t* stack) {
   own_->refusable_ = {};
   own_->sites_.restart();
   birth ? start_new_thread(own_->lane_, *birth) : own_->lane_.start();
-  if (stack != nullptr) own_->lane_.own_time_since(began);
+  if (stack != nullptr) own_->lane_.end_own_work({began});
   if (own_->index_ == 0) {
     if (!process.concurrent && process.system.has_quick_ticks()) {
       process.usual_thread = __builtin_thread_pointer();
@@ -135,14 +135,14 @@ Thread* Thread::take(const std::uintptr_t* stack) {
 }
 
 bool Thread::admits(const std::uintptr_t* stack) {
-  const std::uint64_t began = process.system.ticks();
+  const timeline::OwnWork work = lane_.begin_own_work();
   const Nesting::Kind kind = nesting_.of(stack, inside_);
   // A callback that ends in a call of MPI's may have left no frame.
   if (kind == Nesting::Kind::library && runs_callbacks_ != inside_) return false;
   if (kind == Nesting::Kind::none) inside_ = runs_callbacks_ = nullptr;
   refusable_ = {};
   lane_.interrupt();
-  lane_.own_time_since(began);
+  lane_.end_own_work(work);
   return true;
 }
 
@@ -168,10 +168,10 @@ void Thread::resume(const Outer& outer) {
 }
 
 timeline::OpIndex Thread::find_op(const Caller& caller) {
-  const std::uint64_t began = process.system.ticks();
+  const timeline::OwnWork work = lane_.begin_own_work();
   lane_.watch().watch(index_);
   const timeline::OpIndex op = sites_.find(caller);
-  lane_.own_time_since(began, true);
+  lane_.end_own_work(work, true);
   return op;
 }
 
@@ -182,9 +182,9 @@ void Thread::cross_region_edge(std::string_view name, const std::uintptr_t* stac
   if (sites_.expects(caller)) {
     op = sites_.take_expected();
   } else {
-    const std::uint64_t began = process.system.ticks();
+    const timeline::OwnWork work = lane_.begin_own_work();
     op = sites_.find(caller, name);
-    lane_.own_time_since(began);
+    lane_.end_own_work(work);
   }
   name.empty() ? sites_.end_region() : sites_.begin_region();
   lane_.enter(op, {});
