@@ -23,5 +23,5 @@ for 10 to 50 ms, about four times a second. That shows as queueing, and not as s
 | What failed | Why | Now |
 | --- | --- | --- |
 | Step numbers that jump, under ThreadSanitizer | The product. An agent fixes how far it will read arrivals, then reads its clock, and then takes the marks up to that time. After a stall between the first two, a step looked complete although its arrivals, or the next step's, were unread. It then lost its generations. Any test of marked steps could fail so. | Only a mark from before the arrivals were fixed completes a step. `AStallInTheMidstOfAnAgentsTurnLeavesEachStepItsGenerations` fails without that. |
-| A rank that loses its core, under AddressSanitizer | Rank 0 was charged 2.1 ms in the job's first sum. The witness saw it lose 0.8 ms, and rank 2 lose 4.2 ms, of which it was queued for 0.3. Either rank 0 waited there for rank 2, and the record is wrong, or it spent that time on its CPU clock, which the witness does not read inside a call. | Open. The witness needs each rank's clocks as it leaves the sum. |
+| A rank that loses its core, under AddressSanitizer | Rank 0 was charged 2.1 ms in the job's first sum. The witness saw it lose 0.8 ms, and rank 2 lose 4.2 ms, of which it was queued for 0.3. Either rank 0 waited there for rank 2, and the record is wrong, or it spent that time on its CPU clock, which the witness does not read inside a call. | Neither: [an earlier loss was counted again](../bugs/look-up-put-on-the-rank.md). Mended in the probe. |
 | A communicator made in every step | The agent's memory peaked at 30.9 MB, and the limit is 30. Probably that was its backlog after a stall. The test voids a job for steal, but not for queueing. | Open |
