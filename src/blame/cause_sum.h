@@ -19,6 +19,10 @@ struct CauseSum {
   Nanos taken_ns = 0;  // and what all runs took out of the path's shares.
 };
 
+// A node's pauses are one cause whichever ops they held up. So are a link's slow messages, and all
+// of lastin's own time.
+bool same_culprit(const Cause& a, const Cause& b);
+
 inline constexpr std::size_t kMostCulprits = 64;
 
 // Past `most`, the one with least excess is evicted and returned, which may be `runs` itself.
