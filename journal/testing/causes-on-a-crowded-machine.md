@@ -45,6 +45,14 @@ Both were found by reading the check beside the code, and have unit tests. No re
 - A folded run that was listed for its `profiler` cause lacked the `relay` stall that was charged after that. The op's cause was then less than its links.
 - Older links were added to a folded chain unless a cause had their label. But the places of `(main)` have a label each and are summed as one op, so the chain could gain a run that its cause lacks.
 
+## Causes were let off more than had drifted
+
+No history broke a bound of `totals_charge_only_lost_time`, so the share of each bound that was used was measured, over 624 rankings of real runs.
+Three stayed under a quarter. That on `drift_in_causes_ns` reached 0.46: `top` took 442 ms off the nodes' causes, for a drift of 10 ms. The rest was in no row.
+
+Delays off the path lengthen the peers' mean, so a node without its causes looked quicker than they by more than the drift. A slice's causes are now let off no more than its drift is charged.
+`test_causes_are_let_off_no_more_than_drift_is_charged` had 202 ms for 67 before.
+
 ## What is left
 
 When all ranks lose just under the jitter's bound in each of a generation's ten runs, up to 5 ms are in no cause. `docs/answers.md` now gives that bound.

@@ -292,6 +292,8 @@ class OpJudge {
       drifted = drifted || more_ns > kLeastDrift * early->median_ns;
       double runs = 0;
       double path_ns = 0;
+      double all_short_ns = 0;
+      std::vector<std::pair<std::size_t, double>> shorts_ns;  // By node.
       for (std::size_t node = 0; node < nodes_; ++node) {
         const RunSums& sums = at(slice, node);
         if (sums.path_runs <= 0) continue;
@@ -306,14 +308,19 @@ class OpJudge {
         const double short_ns =
             std::clamp(sums.runs * (now.lower_median_ns - sums.usual_ns()), 0.0, on_path_ns);
         path_ns += short_ns;
-        in_causes_ns[node] += short_ns;
+        all_short_ns += short_ns;
+        if (short_ns > 0) shorts_ns.emplace_back(node, short_ns);
       }
       sum.early_ns = early->lower_median_ns;
       sum.late_ns = now.lower_median_ns;
       if (now.nodes > 1) sum.scope = CauseScope::all;
-      add(sum, slice,
-          std::min(runs * more_ns, path_ns - runs * early->lower_median_ns - charged_ns_[slice]),
-          runs);
+      const double drift_ns =
+          std::min(runs * more_ns, path_ns - runs * early->lower_median_ns - charged_ns_[slice]);
+      add(sum, slice, drift_ns, runs);
+      // Delays off the path lengthen the peers' runs too, early on as now. What that makes a node
+      // short of is no drift, and stays in its causes.
+      for (const auto& [node, short_ns] : shorts_ns)
+        in_causes_ns[node] += short_ns * std::clamp(drift_ns / all_short_ns, 0.0, 1.0);
     }
     if (!drifted) return;
     keep(sum, standing.excesses);

@@ -1,5 +1,7 @@
 """`profile` and `top` account for all the time, also where no single run is unusual."""
 
+import random
+
 import pytest
 
 from bench import culprits
@@ -111,6 +113,17 @@ def test_a_slow_node_is_not_charged_for_the_drift_of_all(lastin):
         ("mix", node, [step, 399], 10) for node in range(8) for step in range(200, 400)))
     assert costs(lastin, "node")[3] == pytest.approx(500 * MS, rel=0.1)
     assert costs(lastin, "op")["mix"] == pytest.approx(701 * MS, rel=0.05)
+
+
+def test_causes_are_let_off_no_more_than_drift_is_charged(lastin):
+    dice = random.Random(1)
+    simulate(lastin, 6, 600, 50, *(
+        ("advect", node, step, dice.randint(5000, 30_000))
+        for node in range(6) for step in range(600) if dice.random() < 0.2), *(
+        ("advect", node, [300, 599], 1000) for node in range(6)))
+    drift_ns = sum(row["drift_ns"] for row in lastin.json("top", "--by", "op"))
+    let_off_ns = sum(row["drift_in_causes_ns"] for row in lastin.json("top", "--by", "node"))
+    assert 0 < let_off_ns <= drift_ns + 4  # Each node's part is rounded.
 
 
 def test_one_off_delays_leave_no_standing_excess(lastin):
