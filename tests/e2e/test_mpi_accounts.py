@@ -48,13 +48,15 @@ def test_it_says_when_its_steps_hold_a_loop_with_no_collective(lastin, build):  
 
 
 def test_output_of_many_short_ops_is_one_cause(lastin, build):  # noqa: F811
-    record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "steps.c"), "output")
-    for number in 40, 80, 120:
+    ended = record(lastin, jobs.OPENMPI, 2, build(jobs.OPENMPI, "steps.c"), "output")
+    for number, stalled_ns in zip((40, 80, 120), map(int, ended.stdout.split()), strict=True):
         [step] = lastin.json("why", "step", number)
         output = {cause["scope"]: cause for cause in step["causes"]
                   if cause["op"] == "write_fields (seldom run)"}
         assert output["all"]["excess_ns"] > 0.8 * 200 * 300_000
         assert output["node"]["excess_ns"] > 0.8 * 300 * 300_000 and output["node"]["node"] == 0
-        assert "unexplained" not in lastin.run("why", "step", number).stdout
+        if "unexplained" in lastin.run("why", "step", number).stdout:
+            named_ns = sum(one["excess_ns"] for one in step["causes"] if one["kind"] != "unknown")
+            assert 0 < step["duration_ns"] - step["usual_ns"] - named_ns <= stalled_ns, step
         rows = profile(lastin, "--from", number, "--to", number)
         assert any("physics" in name and row["path_ns"] > 1_900_000 for name, row in rows.items())

@@ -7,6 +7,8 @@
 #include <time.h>
 #include <unistd.h>
 
+enum { kMostSteps = 400 };
+
 static int rank;
 static int ranks;
 static double cost_s;
@@ -72,20 +74,29 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   const char* const fault = argv[1];
-  for (int step = 0; step < (strcmp(fault, "creep") == 0 ? 400 : 100); ++step) {
+  const int spread = strcmp(fault, "spread") == 0;
+  double steps_s[kMostSteps] = {0};
+  for (int step = 0; step < (strcmp(fault, "creep") == 0 ? kMostSteps : 100); ++step) {
+    const double before_s = cost_s;
     if (strcmp(fault, "remesh") == 0 && step % 10 == 9) remesh();
     if (strcmp(fault, "output") == 0 && step % 25 == 24) write_history();
     if (strcmp(fault, "creep") == 0) couple(step);
-    if (strcmp(fault, "spread") == 0) sweep();
+    if (spread) sweep();
     usleep(2000);
     agree();
     count_stall(2000);
+    steps_s[step] = cost_s - before_s;
   }
+  // A step waits for its slowest rank, which need not be the same in each.
+  MPI_Reduce(rank == 0 ? MPI_IN_PLACE : steps_s, steps_s, kMostSteps, MPI_DOUBLE, MPI_MAX, 0,
+             MPI_COMM_WORLD);
+  double slowest_s = 0;
+  for (int step = 0; step < kMostSteps; ++step) slowest_s += steps_s[step];
   double most_s = 0;
   double least_s = 0;
   MPI_Reduce(&cost_s, &most_s, 1, MPI_DOUBLE, MPI_MAX, 0, MPI_COMM_WORLD);
   MPI_Reduce(&cost_s, &least_s, 1, MPI_DOUBLE, MPI_MIN, 0, MPI_COMM_WORLD);
-  if (rank == 0) printf("%.0f\n", (most_s - (strcmp(fault, "spread") == 0 ? least_s : 0)) * 1e9);
+  if (rank == 0) printf("%.0f\n", (spread ? most_s - least_s : slowest_s) * 1e9);
   double each_s[ranks];
   MPI_Gather(&stalled_s, 1, MPI_DOUBLE, each_s, 1, MPI_DOUBLE, 0, MPI_COMM_WORLD);
   for (int i = 0; rank == 0 && i < ranks; ++i) printf("%.0f\n", each_s[i] * 1e9);

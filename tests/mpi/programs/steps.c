@@ -59,10 +59,18 @@ ROUTINE write_record(void) {
   usleep(300);
 }
 
-/* No record is slow, and there are more than a chain lists. */
+/* There are more records than a chain lists. None is slow unless the machine stalls, and rank 0
+ * prints how many ns those took. */
 ROUTINE write_fields(void) {
-  for (int i = 0; i < 200; i++) pack_record();
-  for (int i = 0; i < 300; i++) write_record();
+  double stalled_s = 0;
+  for (int i = 0; i < 500; i++) {
+    const double began_s = MPI_Wtime();
+    if (i < 200) pack_record();
+    if (i >= 200) write_record();
+    const double took_s = MPI_Wtime() - began_s;
+    if (took_s > 2e-3) stalled_s += took_s;
+  }
+  if (rank == 0) printf("%.0f ", stalled_s * 1e9);
 }
 
 ROUTINE exchange(void) {
