@@ -1,9 +1,11 @@
 """`step` is the model's own time step: found by lastin, marked by the program, or named."""
 
 import datetime
+import itertools
 import json
 import os
 import shlex
+import statistics
 import urllib.request
 from urllib.parse import urljoin
 
@@ -21,7 +23,7 @@ STEPS, FAULTY, FAULT_NS = 120, 70, 300_000_000
 def model(lastin, build):  # noqa: F811
     program = build(jobs.OPENMPI, "steps.c")
     return lambda shape, **options: record(
-        lastin, jobs.OPENMPI, 2, program, shape, "ended", **options)
+        lastin, jobs.OPENMPI, 2, program, shape, "witnessed", **options)
 
 
 def why(lastin, *words):
@@ -30,11 +32,14 @@ def why(lastin, *words):
 
 
 def is_the_fault(lastin, step):
-    """What rank 0 lost meanwhile, by its own clock, is not rank 1's."""
-    ended_ns = dict(map(int, line.split())
-                    for line in (lastin.folder / "ended").read_text().splitlines())
-    late_ns = min(ended_ns[1] - ended_ns[0], FAULT_NS)
-    assert late_ns > FAULT_NS / 4, "rank 0 lost about as much"
+    """By the ranks' own clocks, less what rank 0 lost meanwhile, or what usual steps lost too."""
+    ended_ns = [[*map(int, (lastin.folder / f"ended.{rank}").read_text().split())]
+                for rank in (0, 1)]
+    steps_ns = [b - a for a, b in itertools.pairwise(map(max, *ended_ns))]
+    most_usual_ns = max(statistics.median(steps_ns[n:n + 16]) for n in range(FAULTY - 16))
+    late_ns = (min(ended_ns[1][FAULTY - 1] - ended_ns[0][FAULTY - 1], FAULT_NS)
+               - (most_usual_ns - min(steps_ns)))
+    assert late_ns > FAULT_NS / 4, "the machine added about as much"
     return any((cause["node"], cause["scope"]) == (1, "node")
                and cause["excess_ns"] > 0.9 * late_ns for cause in step["causes"])
 

@@ -1,5 +1,5 @@
 /* Time-step loops of several shapes: steps SHAPE. Steps count from 1. With a second argument, each
- * rank adds to that file when it ended the faulty step's work, in ns. */
+ * rank writes to the file ended.RANK when it ended each step's work, in ns. */
 #include <lastin/regions.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -11,7 +11,7 @@ enum { kSteps = 120, kFaultyStep = 70, kFaultUs = 300000 };
 
 static int rank;
 static MPI_Comm model;
-static struct timespec faulty_work_ended;
+static struct timespec work_ended[kSteps];
 
 #define ROUTINE static __attribute__((noinline, optimize("no-optimize-sibling-calls"))) void
 
@@ -21,9 +21,8 @@ ROUTINE global_max(void) {
 }
 
 ROUTINE write_restart(int step) {
-  if (step != kFaultyStep) return;
-  if (rank == 1) usleep(kFaultUs);
-  clock_gettime(CLOCK_MONOTONIC, &faulty_work_ended);
+  if (step == kFaultyStep && rank == 1) usleep(kFaultUs);
+  clock_gettime(CLOCK_MONOTONIC, &work_ended[step - 1]);
 }
 
 ROUTINE physics(int step) {
@@ -83,6 +82,15 @@ ROUTINE spawn(char* program) {
                  MPI_ERRCODES_IGNORE);
 }
 
+static void write_work_ends(void) {
+  char name[32];
+  sprintf(name, "ended.%d", rank);
+  FILE* const file = fopen(name, "w");
+  for (int i = 0; i < kSteps; i++)
+    fprintf(file, "%ld%09ld\n", work_ended[i].tv_sec, work_ended[i].tv_nsec);
+  fclose(file);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -114,6 +122,5 @@ int main(int argc, char** argv) {
   }
   if (strcmp(shape, "marked_halos")) MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();
-  FILE* const log = argc > 2 ? fopen(argv[2], "a") : NULL;
-  if (log) fprintf(log, "%d %ld%09ld\n", rank, faulty_work_ended.tv_sec, faulty_work_ended.tv_nsec);
+  if (argc > 2) write_work_ends();
 }
