@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "record/record.h"
+#include "record/same_op.h"
 
 namespace lastin {
 
@@ -18,12 +19,9 @@ struct CauseSum {
   Nanos taken_ns = 0;  // and what all runs took out of the path's shares.
 };
 
-inline constexpr std::string_view kOwnThreadOp = "(main)";
-
-// The places of the program's own thread have a label each, and are one op.
-inline bool same_op(const Label& a, const Label& b) {
-  return a == b || (a.name() == kOwnThreadOp && b.name() == kOwnThreadOp);
-}
+// A node's pauses are one cause whichever ops they held up. So are a link's slow messages, and all
+// of lastin's own time.
+bool same_culprit(const Cause& a, const Cause& b);
 
 inline constexpr std::size_t kMostCulprits = 64;
 
