@@ -36,7 +36,8 @@ Twelve kinds of wrong edit were made to sampled causes of 39 jobs. Some edits ch
 | Neither | 10,668 |
 
 So the new check is not stricter in every case: an edit can look like jitter, or like a run in the fold.
-It catches the patches `common-delay-is-jitter` and `ranks-cause-is-a-little-short`.
+A second model found that both let a pair of causes charge the same time twice, which is now refused too. No check refused any of 1.5 million records from 300 further seeds.
+The new one catches the patches `common-delay-is-jitter` and `ranks-cause-is-a-little-short`.
 
 ## Two faults of the product
 

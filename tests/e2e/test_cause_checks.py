@@ -85,6 +85,8 @@ def mpi_record(runs_us, causes, folded=False):
     # The fold has a further run that all ranks did alike, and the second is the rank's alone.
     (True, [1400, 5400], [("node", 1, 1, 400, 5000), ("all", 0, 2, 800, 7000)], True),
     (False, [1400, 5400], [("node", 1, 1, 400, 5000), ("all", 0, 2, 800, 7000)], False),
+    (True, [3400], [("all", 0, 1, 400, 2000), ("node", 0, 1, 2400, 1000)], False),
+    (False, [3400], [("all", 0, 1, 400, 2001), ("node", 0, 1, 2400, 1000)], False),
     (True, [3400, 1400], [("node", 0, 2, 800, 4000)], False),
     (False, [3400, 1400], [("node", 0, 2, 800, 3999)], False),
     (False, [3400, 1400], [("node", 0, 2, 2800, 2000)], False),

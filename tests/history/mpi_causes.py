@@ -59,11 +59,14 @@ def too_small_to_list(record):
     return max([min(excesses[0] // 10, 1_000_000), *(ns + 1 for ns in excesses[MOST_CAUSES - 1:])])
 
 
+def of_its_op(record, cause):
+    return [one for one in record["causes"]
+            if (one["kind"], one["op"]) == ("op", cause["op"]) and one["op_id"]]
+
+
 def other_scope(record, cause, node):
     """The cause with the other part of that rank's runs, or the largest that may be unlisted."""
-    return next((one for one in record["causes"]
-                 if (one["kind"], one["op"]) == ("op", cause["op"]) and one["op_id"]
-                 and one["scope"] != cause["scope"]
+    return next((one for one in of_its_op(record, cause) if one["scope"] != cause["scope"]
                  and (one["scope"] == "all" or one["node"] == node)),
                 {"excess_ns": too_small_to_list(record), "runs": math.inf, "duration_ns": math.inf})
 
@@ -101,6 +104,9 @@ def is_the_sum_of_all(record, cause, runs, left_out):
 
 def is_the_sum(record, cause, like):
     """`like` are the listed runs that it may have. A fold may hide any number of others."""
+    charged_ns = sum(one["excess_ns"] for one in of_its_op(record, cause))
+    if cause["scope"] == "all" and not record["fold"] and charged_ns > sum(map(excess_ns, like)):
+        return False
     holds = is_the_sum_of_all if cause["scope"] == "all" else is_the_ranks_sum
     others = [run for run in like if run is not record["chain"][cause["link"]]]
     surplus = len(like) - cause["runs"]
