@@ -12,7 +12,7 @@ Most small margins are safe, since a stall can only widen them: a sleep of 400 m
 | Test | Cause | Now |
 | --- | --- | --- |
 | A communicator made in every step: 24 to 31 MB, of 30 | A heap profile put 14 to 17 MB in the bindings of freed communicators, and in their redo log. They were kept for 13 checkpoints, which should span three quarters of a ring. But checkpoints are paced, so a busy agent's spanned nearly the whole run. | A checkpoint goes once no successor could begin at it, and the log is written within a long turn. 16 to 18 MB, or up to 21 after a stop of 100 ms. The two changes were not measured apart. |
-| Steps that a halo tells: seven failures in about 40 runs on two cores | All 120 steps are one generation. A rank's 18 to 42 short pauses added up to half of the delay, so two causes fitted, and the step read `unknown`. | The chain says when a cause's worst run was, and a cause that lies in the step rules out the others. All seven stores then named rank 1. Beyond 256 links it stays `unknown`. |
+| Steps that a halo tells: about one failure in five runs on two cores | All 120 steps are one generation. A rank's 18 to 42 short pauses added up to half of the delay, so two causes fitted, and the step read `unknown`. | The chain says when a cause's worst run was, and a cause that lies in the step rules out the others. Each failure's store then named rank 1. Beyond 256 links it stays `unknown`. |
 
 ## Tests that took the injected delay for the truth
 
@@ -46,5 +46,7 @@ The remedy is probably to take the union of the ends' absences, which needs thei
 | Load balance over 0.9, in `test_spells_and_ranges.py` | 0.97 at worst | One rank loses about 0.4 s of 1.7 |
 | Nine tenths of a delay, in `test_c_api.py` and `test_examples.py` | Over 99% | Probably, a peer stalls for 40 to 50 ms in that very op |
 | The state of an OpenMP thread, in `test_mpi_states.py` | 9 misses in 74 on shared cores, which read `runnable` | The thread has only about half of a core |
+| At most a fifth of the trials void, in `test_mpi_causes.py` | Without the real-time thread, under 2% in 39 cases. Seven cases in a row had 5 to 26%, and two of those failed. | Probably, other programs take its cores |
+| A full queue under MPICH, at 99% | No miss in 520, but 32 in 4,000 beside the real-time thread. The three that were read had `unknown` in `MPI_Send`. | Ranks often lose their cores |
 
 With `LASTIN_SEEDS=100`, `SlowLink.PackingIsNone` names a link in two healthy jobs, seeds 51 and 59, and `SlowLink.ItsHostIsNamed` fails too. The default seeds pass. Neither was traced.
