@@ -66,6 +66,14 @@ as it did for the balanced program. The limits, the stalls and the judge are the
 
 The last row was the first guess, that the agents' own turns give misses. A stall on the CPU clock between the program's clock reading and its call is still unseen.
 
+## A loss that may lie before its step
+
+The same test called an answer wrong in a job's first sum, once in 22 runs of its file. lastin charged itself 0.6 ms on rank 2, for the probe's first look-up of that call. The witness cannot see that, since it is CPU time
+inside a call. Its culprit was rank 3, which had lost 1.8 ms since its previous arrival. But by the store, rank 3 had waited 2 ms for the others before the step began, and the loss may have lain there.
+
+The witness now prints that wait. If under 1 ms of the culprit's loss is sure to lie in the step, another rank's name is a miss, and no longer a wrong answer. That holds for 105 of 2210 trials on a busy machine.
+Voiding every trial whose sure loss is under half of the excess was tried first, and would have dropped 5% of them. A look-up that outweighs a sure loss would still be called wrong.
+
 ## Still to do
 
 - There are three witnesses (`own_clock.h`, `losses.h`, `step_clocks.h`), where one might serve.

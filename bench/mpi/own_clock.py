@@ -35,6 +35,8 @@ class Step:
     next_lost_ns: list[int]
     margin_ns: int  # By how much `last` arrived after all others.
     record: Json
+    # In the previous sum, by rank. So much of `lost_ns` may lie before the step.
+    waited_ns: list[int]
 
     @property
     def calm(self) -> bool:
@@ -51,12 +53,15 @@ class Step:
                 for rank, lost_ns in enumerate(self.lost_ns)]
 
     def verdict(self, culprit: int) -> str:
-        """The culprit is outdone if the rank that is named did lose that much time."""
+        """The culprit is outdone if the rank that is named did lose that much time, or if its
+        own loss may have been over before the step began. Either is still a miss."""
         cause = self.cause
         if cause["kind"] == "unknown":
             return UNKNOWN
         if cause["node"] == culprit:
             return RIGHT
+        if self.late_ns[culprit] - self.waited_ns[culprit] < CALM_NS:
+            return OUTDONE
         late_ns = self.late_ns[cause["node"]] + self.next_lost_ns[cause["node"]]
         return OUTDONE if late_ns >= max(CALM_NS, cause["excess_ns"] / 2) else WRONG
 
@@ -140,7 +145,8 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
         assert record["state"] == "saved", record
         line = lines.pop(record["generation"], None)
         if line and (line[0] != "-" or int(line[5]) > shortest_ns):
-            generation, delayed, last, end_ns, length_ns, *columns, margin_ns = map(int, line[1:])
+            generation, delayed, last, end_ns, length_ns, *columns, margin_ns = map(
+                int, line[1:-ranks])
             lost_ns, injected_ns, queued_ns, sleeps, off_core_ns = (
                 columns[at * ranks:][:ranks] for at in range(5))
             next_lost_ns = list(map(int, lines.get(generation + 1, [])[6:][:ranks])) or [0] * ranks
@@ -151,7 +157,8 @@ def run(library: Library, ranks: int, transport: str, folder: Path, *program: ob
                 steps[-1] = replace(steps[-1], lost_ns=both)
             steps.append(Step(line[0], generation, delayed, last, end_ns, length_ns, lost_ns,
                               injected_ns, queued_ns, sleeps, off_core_ns, next_lost_ns,
-                              margin_ns, previous if early else record))
+                              margin_ns, previous if early else record,
+                              list(map(int, line[-ranks:]))))
         previous = record
     assert not lines, "some steps have no record"
     return steps

@@ -5,7 +5,8 @@
  * end and length, and three figures for each rank about the time since its previous arrival. First
  * come the times that the ranks spent off their cores or in interrupts, then those for which the
  * program's own delay or hog ran there, then those for which they were queued behind another
- * thread. Last comes the time by which the last rank arrived after all others. Times are in ns.
+ * thread. Then comes the time by which the last rank arrived after all others, and last how long
+ * each had already waited in the previous sum when the step began. Times are in ns.
  *
  * A program that defines TELLS_STOLEN_TIME has two more figures: how often each rank slept, and its
  * time off the core alone. A fault test's program does not, since stolen time excuses nothing
@@ -76,7 +77,7 @@ static void read_clocks(long long* now) {
 
 /* Returns the most that any rank lost. */
 static long long end_step(const char* label, int delayed) {
-  static long long generation, triggered_ns, left_ns, before[kMostColumns];
+  static long long generation, triggered_ns, left_ns, before[kMostColumns], waited_ns[kMostRanks];
   long long all[kMostRanks][kColumns] = {{0}};
   long long* const own = all[world_rank];
   long long now[kMostColumns] = {[kQueued] = before[kQueued], [kSleeps] = before[kSleeps]};
@@ -123,9 +124,12 @@ static long long end_step(const char* label, int delayed) {
     for (int rank = 0; rank < size; ++rank) {
       if (rank != last && all[rank][kArrival] > second_ns) second_ns = all[rank][kArrival];
     }
-    printf(" %lld\n", all[last][kArrival] - second_ns);
+    printf(" %lld", all[last][kArrival] - second_ns);
+    for (int rank = 0; rank < size; ++rank) printf(" %lld", waited_ns[rank]);
+    printf("\n");
   }
   triggered_ns = all[last][kArrival];
+  for (int rank = 0; rank < size; ++rank) waited_ns[rank] = triggered_ns - all[rank][kArrival];
   ++generation;
   return most_lost_ns;
 }
