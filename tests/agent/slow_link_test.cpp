@@ -189,14 +189,27 @@ TEST(SlowLink, NoneIsNamedInAHealthyJob) {
   }
 }
 
-TEST(SlowLink, PackingIsNone) {
-  for (std::uint64_t seed = 0; seed < seed_count(25); ++seed) {
-    HaloJob job(seed);
-    job.scenario.packing = {job.pick(job.scenario.ranks), job.call_of(job.pick(2) * 40),
-                            job.between(5, 100), seed % 2 == 0};
-    EXPECT_EQ(host_charges(job.scenario).messages_ns, 0) << seed << ": " << describe(job.scenario);
-  }
+void expect_packing_is_none(std::uint64_t seed, std::uint32_t ranks) {
+  HaloJob job(seed);
+  job.scenario.packing = {job.pick(job.scenario.ranks), job.call_of(job.pick(2) * 40),
+                          job.between(5, 100), seed % 2 == 0, ranks};
+  EXPECT_EQ(host_charges(job.scenario).messages_ns, 0) << seed << ": " << describe(job.scenario);
 }
+
+TEST(SlowLink, PackingIsNone) {
+  for (std::uint64_t seed = 0; seed < seed_count(25); ++seed) expect_packing_is_none(seed, 1);
+}
+
+TEST(SlowLink, WhatAPackingSenderReceivesIsNoMeasureOfWhatItSends) {
+  for (const std::uint64_t seed : {51, 59, 101, 219}) expect_packing_is_none(seed, 1);
+}
+
+TEST(SlowLink, PackingOnSeveralRanksIsNone) {
+  for (std::uint64_t seed = 0; seed < seed_count(25); ++seed)
+    expect_packing_is_none(seed, 2 + seed % 7);
+}
+
+TEST(SlowLink, AnEagerSendBetweenPackingRanksIsNoMeasure) { expect_packing_is_none(141, 3); }
 
 TEST(SlowLink, ItIsFoundWhereAllRanksPack) {
   Scenario scenario{.ranks = 8,

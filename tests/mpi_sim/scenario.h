@@ -82,13 +82,14 @@ struct SlowHost {
 
 // Ranks whose messages have a strided type, from some call on.
 struct Packing {
-  std::optional<std::uint32_t> only_rank;
+  std::optional<std::uint32_t> first_rank;  // Or else all ranks.
   std::uint32_t first_call = 0;
   double ns_per_byte = 0;
   bool receives = false;  // Else it is their sends.
+  std::uint32_t ranks = 1;
 
   [[nodiscard]] bool has(std::uint32_t call, std::uint32_t rank) const {
-    return call >= first_call && only_rank.value_or(rank) == rank;
+    return call >= first_call && rank - first_rank.value_or(rank) < ranks;
   }
 };
 

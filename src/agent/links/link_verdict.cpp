@@ -26,7 +26,15 @@ struct BothEnds {
   [[nodiscard]] std::uint64_t bytes() const {
     return std::max({near.sent_bytes, end.sent_bytes, kSmallBytes});
   }
+  [[nodiscard]] bool needed_its_peer() const { return near.inbound || bytes() > kMostEagerBytes; }
 };
+
+// The layout whose packing is surely in a message's time. The call's widest may be that of another
+// message, as where a rank packs only what it sends.
+timeline::Spread sure_spread(const NearEnd& call, const BothEnds& message) {
+  if (!message.needed_its_peer()) return 0;
+  return call.messages.size() == 1 ? call.spread : std::min(call.spread, message.end.load.spread);
+}
 
 // The median run, by its time at the subject's load.
 std::optional<UsualFlight> usual_of(const TransferSeries& series, const Load& load) {
@@ -249,7 +257,7 @@ std::optional<Transfer> join_ends(const NearEnd& call, std::span<const std::opti
 
   // One that had to wait for its other end comes first, and then the latest.
   std::ranges::stable_sort(far, std::greater(), [](const BothEnds& one) {
-    return std::pair(one.near.inbound || one.bytes() > kMostEagerBytes, one.end.posted);
+    return std::pair(one.needed_its_peer(), one.end.posted);
   });
   const std::uint64_t most_bytes = std::ranges::max(far, {}, &BothEnds::bytes).bytes();
   const auto is_large = [&](const BothEnds& one) { return one.bytes() >= most_bytes / 2; };
@@ -258,7 +266,7 @@ std::optional<Transfer> join_ends(const NearEnd& call, std::span<const std::opti
     run.flight_ns = std::max<Nanos>(to - last.end.posted, 0);
     run.flight_load = last.near.inbound ? last.end.load : call.load;
     run.flight_load.posts = run.load.posts;
-    run.flight_load.spread = call.spread;
+    run.flight_load.spread = sure_spread(call, last);
   }
 
   // A send that was eager, or was received long before, held up nothing, unless nothing else did.
