@@ -38,6 +38,19 @@ In a ring of four with eager messages, a host and the one opposite explain the p
 A message that arrives just after its sender's next call looks like one that needed that call. Messages are paired by time, so the sender's next post with
 the same tag has that effect too. Counting messages would settle it, at the cost that mpi-links.md describes.
 
+`SlowLink.ItsHostIsNamed` allows one miss in 100. There are 10 in its first 1,200 jobs, but 6 in the first 400, so **it fails with `LASTIN_SEEDS=100`**.
+None of them names a link. A model read the inquiries of those six:
+
+| Seeds | Why |
+| --- | --- |
+| 38, 158, 343 | The delay is about as long as the sender's next work, so the message seems to have waited for its next call. |
+| 241 | Only 0.5 of 2.4 ms counts. That fits a neighbour on the same host, which posts its next message with the same tag during the wait. |
+| 178 | The fault leaves the clocks 11 ms uncertain, and probably the next step's post then seems to end the wait. The only inquiry came in the last step, and left three suspects. |
+| 336 | Three hosts exchange only with each other, and all wait alike. The agents have another network, so echoes tell nothing. |
+
+`alternatives/small_messages_need_no_sender.patch` takes it that a message under 4 KiB never waits for its sender. That finds 38 and 158, and no other of the ten, which would pass the test.
+It was not taken, since such a message does wait behind a full queue or for a connection. The simulator has neither, and a real job's healthy link could be named.
+
 Steps that stayed slow after a throttle had ended were looked for, and not seen: LAMMPS went from 5 ms a step to 32 and back to 5.
 
 ## Packing
@@ -46,6 +59,17 @@ One rank that sent or received a strided type (100,000 single bytes, 160 apart),
 since the library packs inside the call. The probe now notes a type's extent over its size, and only like layouts are compared.
 Its cache knows a type by 32 bits of its handle and its slot, until `MPI_Type_free`. The notes add 4 MB of address space to each segment, which contiguous messages never write.
 Without the rule, a real rank that unpacked had 29 of 58 steps put on a link.
+
+That still named a link in 11 of 400 healthy simulated jobs. In each, one rank packed sends that were eager. Its own call was timed by the contiguous message
+that it received, but bore the widest layout of the call, and so showed that strided messages are quick.
+
+| A reference's layout | Healthy jobs with a link named |
+| --- | --- |
+| The narrower of the two ends', unless the call has only that message | None of 1,500 with one packing rank, but 2 of 800 with several. |
+| Also none for a send that may be eager, whose time need not include any packing | None of those 800. Chosen. |
+
+Where all ranks pack, a slow host was missed in 9 of 400 jobs, both before and after. The probe notes one layout for each call, so two ends that each
+pack some other message can still pass a contiguous one off as strided. No test makes that case.
 
 The host last blamed now settles only a delay that persists, since one long transfer may be a cut at the other end.
 

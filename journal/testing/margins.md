@@ -49,4 +49,4 @@ The remedy is probably to take the union of the ends' absences, which needs thei
 | At most a fifth of the trials void, in `test_mpi_causes.py` | Without the real-time thread, under 2% in 39 cases. Seven cases in a row had 5 to 26%, and two of those failed. | Probably, other programs take its cores |
 | A full queue under MPICH, at 99% | No miss in 520, but 32 in 4,000 beside the real-time thread. The three that were read had `unknown` in `MPI_Send`. | Ranks often lose their cores |
 
-With `LASTIN_SEEDS=100`, `SlowLink.PackingIsNone` names a link in two healthy jobs, seeds 51 and 59, and `SlowLink.ItsHostIsNamed` fails too. The default seeds pass. Neither was traced.
+With `LASTIN_SEEDS=100`, `SlowLink.PackingIsNone` named a link in two healthy jobs, which is mended. `SlowLink.ItsHostIsNamed` still misses 6 of 400, where it allows 4. [slow-links.md](../slow-links.md) traces both.
