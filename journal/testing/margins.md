@@ -13,6 +13,7 @@ Most small margins are safe, since a stall can only widen them: a sleep of 400 m
 | --- | --- | --- |
 | A communicator made in every step: 24 to 31 MB, of 30 | A heap profile put 14 to 17 MB in the bindings of freed communicators, and in their redo log. They were kept for 13 checkpoints, which should span three quarters of a ring. But checkpoints are paced, so a busy agent's spanned nearly the whole run. | A checkpoint goes once no successor could begin at it, and the log is written within a long turn. 16 to 18 MB, or up to 21 after a stop of 100 ms. The two changes were not measured apart. |
 | Steps that a halo tells: about one failure in five runs on two cores | All 120 steps are one generation. A rank's 18 to 42 short pauses added up to half of the delay, so two causes fitted, and the step read `unknown`. | The chain says when a cause's worst run was, and a cause that lies in the step rules out the others. Each failure's store then named rank 1. Beyond 256 links it stays `unknown`. |
+| A solver's further iterations: 141 and 143 ms, where they cost about 218 | A region's last run takes no time, so further iterations also lengthen its mean run. That third was left to the nodes' totals, which include waits for a core, and a starved start hid it. | What the runs grew by on the path is charged too, less what the totals have charged. Two kept stores went from 143 and 163 ms to 208 and 228. |
 
 ## Tests that took the injected delay for the truth
 
@@ -41,7 +42,6 @@ The remedy is probably to take the union of the ends' absences, which needs thei
 
 | Check | Measured | It fails if |
 | --- | --- | --- |
-| A solver's further iterations, in `test_mpi_one_account.py` | About 290 ms against 157, but once 141 | The job's first second is starved. There 70% of it was pauses. By the code, drift is held against the op's first totals, which include its waits for a core. |
 | A reader answers within 2 s with two collectors stopped | 1.50 to 1.64 s | One command stalls for 0.4 s |
 | Load balance over 0.9, in `test_spells_and_ranges.py` | 0.97 at worst | One rank loses about 0.4 s of 1.7 |
 | Nine tenths of a delay, in `test_c_api.py` and `test_examples.py` | Over 99% | Probably, a peer stalls for 40 to 50 ms in that very op |

@@ -14,6 +14,7 @@ constexpr std::uint64_t kFewestEarlySteps = 32;
 constexpr std::uint64_t kEarlyOneIn = 32;
 constexpr std::uint64_t kPartsLookedAt = 32;
 constexpr double kLeastLonger = 1.05;
+constexpr double kLeastLongerRuns = 1.1;
 constexpr double kLeastOftener = 1.2;
 constexpr double kLeastPathShare = 0.002;
 
@@ -59,9 +60,28 @@ PathShares usual_shares(const Source& source, const RunTotals& totals, Span span
   return std::move(rows.all);
 }
 
-// `spell` has `scale` times as many steps as `at_first` is of.
-std::vector<StandingExcess> further_runs(const PathShares& at_first, double scale, PathShares now,
-                                         Span spell) {
+}  // namespace
+
+MoreRuns::MoreRuns(const BarrierSums& steps) {
+  const Source& source = *steps.source;
+  const Span whole = resolve(source, {}).settled;
+  if (whole.size() < 2 * kFewestEarlySteps) return;
+  // The first step lacks the op that leads from one to the next.
+  const Span early{whole.from + 1,
+                   whole.from + 1 + std::max(kFewestEarlySteps, whole.size() / kEarlyOneIn)};
+  const std::vector<Span> spells =
+      longer_spells(source, steps.span.within({early.end, whole.end}), early);
+  if (spells.empty()) return;
+
+  const RunTotals totals(source);
+  const PathShares at_first = usual_shares(source, totals, early);
+  for (const Span spell : spells) {
+    const double scale = static_cast<double>(spell.size()) / static_cast<double>(early.size());
+    add(at_first, scale, usual_shares(source, totals, spell), spell);
+  }
+}
+
+void MoreRuns::add(const PathShares& at_first, double scale, PathShares now, Span spell) {
   std::vector<StandingExcess> found;
   double found_ns = 0;
   double net_ns = 0;  // If the path has only moved to other ranks, their ops make up for others.
@@ -73,7 +93,6 @@ std::vector<StandingExcess> further_runs(const PathShares& at_first, double scal
     if (before.kind == PathKind::message || before.kind == PathKind::barrier)
       calls_ns += share.path_ns - scale * before.path_ns;
     if (before.kind != PathKind::op || 2 * usual_runs < static_cast<double>(spell.size())) continue;
-    // If each run is longer too, that is drift of its own.
     double run_ns = before.path_ns / before.runs;
     if (share.runs > 0) run_ns = std::min(run_ns, share.path_ns / share.runs);
     const double runs = share.runs - usual_runs;
@@ -88,36 +107,31 @@ std::vector<StandingExcess> further_runs(const PathShares& at_first, double scal
                      .span = spell,
                      .ended = true});
   }
-  if (net_ns <= least_ns) return {};
-  for (StandingExcess& excess : found)
+  if (net_ns <= least_ns) return;
+  for (StandingExcess& excess : found) {
+    const PathShare share = now.at(PathKind::op, excess.node, excess.op);
+    const double as_before_ns = share.runs * excess.excess_ns / excess.runs;
+    if (share.path_ns > kLeastLongerRuns * as_before_ns) {
+      const auto [longer, fresh] = longer_.try_emplace(excess.op.hash(), excess);
+      StandingExcess& sum = longer->second;
+      if (fresh) sum.excess_ns = sum.runs = 0;
+      sum.excess_ns += (share.path_ns - as_before_ns) * std::min(net_ns / found_ns, 1.0);
+      sum.span.end = spell.end;
+    }
     excess.excess_ns *= (std::min(net_ns, found_ns) + std::max(calls_ns, 0.0)) / found_ns;
-  return found;
+    further_.push_back(std::move(excess));
+  }
 }
 
-}  // namespace
-
-std::vector<Charge> more_runs_charges(const BarrierSums& steps) {
-  const Source& source = *steps.source;
-  const Span whole = resolve(source, {}).settled;
-  if (whole.size() < 2 * kFewestEarlySteps) return {};
-  // The first step lacks the op that leads from one to the next.
-  const Span early{whole.from + 1,
-                   whole.from + 1 + std::max(kFewestEarlySteps, whole.size() / kEarlyOneIn)};
-  const std::vector<Span> spells =
-      longer_spells(source, steps.span.within({early.end, whole.end}), early);
-  if (spells.empty()) return {};
-
-  const RunTotals totals(source);
-  const PathShares at_first = usual_shares(source, totals, early);
-  std::vector<Charge> charges;
-  for (const Span spell : spells) {
-    const double scale = static_cast<double>(spell.size()) / static_cast<double>(early.size());
-    for (StandingExcess& excess :
-         further_runs(at_first, scale, usual_shares(source, totals, spell), spell)) {
-      charges.push_back({&steps, std::move(excess)});
+std::vector<StandingExcess> MoreRuns::beyond(std::span<const Charge> charged) const {
+  std::vector<StandingExcess> rest = further_;
+  for (auto [hash, longer] : longer_) {
+    for (const Charge& charge : charged) {
+      if (charge.excess.op == longer.op) longer.excess_ns -= charge.excess.excess_ns;
     }
+    if (longer.excess_ns > 0) rest.push_back(std::move(longer));
   }
-  return charges;
+  return rest;
 }
 
 }  // namespace lastin::query

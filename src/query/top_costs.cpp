@@ -220,13 +220,13 @@ FurtherCharges generations_causes(const BarrierSums& steps, By by) {
   return {std::move(charged), more_ns + std::max<Nanos>(rest_ns, 0)};
 }
 
-FurtherCharges more_runs(const BarrierSums& steps, By by) {
+FurtherCharges more_runs(const BarrierSums& steps, std::vector<StandingExcess> excesses, By by) {
   std::map<Who, std::vector<Charge>> charged;
   std::map<Who, Nanos> sums_ns;
-  for (Charge& charge : more_runs_charges(steps)) {
-    const Who who = who_is(CauseKind::op, charge.excess.op);
-    sums_ns[who] += std::llround(charge.excess.excess_ns);
-    if (by == By::op) charged[who].push_back(std::move(charge));
+  for (StandingExcess& excess : excesses) {
+    const Who who = who_is(CauseKind::op, excess.op);
+    sums_ns[who] += std::llround(excess.excess_ns);
+    if (by == By::op) charged[who].push_back({&steps, std::move(excess)});
   }
   if (sums_ns.empty()) return {};
   const SpanSums sum = sum_span(*steps.source, steps.span, Detail::without_chains);
@@ -368,8 +368,10 @@ std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& 
   std::array<FurtherCharges, 2> further;
   const BarrierSums steps = of_steps ? barriers[0] : BarrierSums{};  // judge() sorts `barriers`.
   if (of_steps) {
+    MoreRuns more;
     read_together(steps.span, {judge, [&] { further[0] = generations_causes(steps, options.by); },
-                               [&] { further[1] = more_runs(steps, options.by); }});
+                               [&] { more = MoreRuns(steps); }});
+    further[1] = more_runs(steps, more.beyond(standing), options.by);
   } else {
     judge();
   }
