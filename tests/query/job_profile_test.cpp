@@ -23,6 +23,8 @@ std::vector<Json> phases_of(Verb set_up_ends_in, std::uint32_t late_call, bool m
                {Verb::allreduce, kMilli, 0, 1, "solve"}},
       .steps = 100,
       .delays = {{late_call, 0, mpi_sim::DelayKind::extra_work, kPhaseDelayNs}}};
+  // With no collective, each step is just one generation, of the marks.
+  if (marked) scenario.step.back().verb = Verb::sendrecv;
   for (std::uint32_t step = 0; marked && step < scenario.steps; ++step)
     scenario.marks.insert({1 + 3 * step, {step + 1}});
   // The scripted probe has no MPI_Init. Its first item is the making of the world.
