@@ -1,5 +1,5 @@
 /* Time-step loops of several shapes: steps SHAPE. Steps count from 1. With a second argument, each
- * rank adds to that file when it ended the faulty step's work, in ns. */
+ * rank writes to the file ended.RANK when it ended each step's work, in ns. */
 #include <lastin/regions.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -11,7 +11,7 @@ enum { kSteps = 120, kFaultyStep = 70, kFaultUs = 300000 };
 
 static int rank;
 static MPI_Comm model;
-static struct timespec faulty_work_ended;
+static struct timespec work_ended[kSteps];
 
 #define ROUTINE static __attribute__((noinline, optimize("no-optimize-sibling-calls"))) void
 
@@ -21,9 +21,8 @@ ROUTINE global_max(void) {
 }
 
 ROUTINE write_restart(int step) {
-  if (step != kFaultyStep) return;
-  if (rank == 1) usleep(kFaultUs);
-  clock_gettime(CLOCK_MONOTONIC, &faulty_work_ended);
+  if (step == kFaultyStep && rank == 1) usleep(kFaultUs);
+  clock_gettime(CLOCK_MONOTONIC, &work_ended[step - 1]);
 }
 
 ROUTINE physics(int step) {
@@ -59,10 +58,18 @@ ROUTINE write_record(void) {
   usleep(300);
 }
 
-/* No record is slow, and there are more than a chain lists. */
+/* There are more records than a chain lists. None is slow unless the machine stalls, and rank 0
+ * prints how many ns those took. */
 ROUTINE write_fields(void) {
-  for (int i = 0; i < 200; i++) pack_record();
-  for (int i = 0; i < 300; i++) write_record();
+  double stalled_s = 0;
+  for (int i = 0; i < 500; i++) {
+    const double began_s = MPI_Wtime();
+    if (i < 200) pack_record();
+    if (i >= 200) write_record();
+    const double took_s = MPI_Wtime() - began_s;
+    if (took_s > 2e-3) stalled_s += took_s;
+  }
+  if (rank == 0) printf("%.0f ", stalled_s * 1e9);
 }
 
 ROUTINE exchange(void) {
@@ -73,6 +80,15 @@ ROUTINE spawn(char* program) {
   MPI_Comm child;
   MPI_Comm_spawn(program, (char*[]){"no_loop", NULL}, 1, MPI_INFO_NULL, 0, model, &child,
                  MPI_ERRCODES_IGNORE);
+}
+
+static void write_work_ends(void) {
+  char name[32];
+  sprintf(name, "ended.%d", rank);
+  FILE* const file = fopen(name, "w");
+  for (int i = 0; i < kSteps; i++)
+    fprintf(file, "%ld%09ld\n", work_ended[i].tv_sec, work_ended[i].tv_nsec);
+  fclose(file);
 }
 
 int main(int argc, char** argv) {
@@ -106,6 +122,5 @@ int main(int argc, char** argv) {
   }
   if (strcmp(shape, "marked_halos")) MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();
-  FILE* const log = argc > 2 ? fopen(argv[2], "a") : NULL;
-  if (log) fprintf(log, "%d %ld%09ld\n", rank, faulty_work_ended.tv_sec, faulty_work_ended.tv_nsec);
+  if (argc > 2) write_work_ends();
 }
