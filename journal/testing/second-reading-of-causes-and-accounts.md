@@ -1,6 +1,6 @@
 # A second reading of the checks of causes and accounts
 
-A model that wrote none of them read the checks that were replaced between ab83383 and 15c6647.
+A model that wrote none of them read the checks that were replaced between ab83383 and b0ca675.
 Their authors' accounts are [causes on a crowded machine](causes-on-a-crowded-machine.md) and [margins](margins.md).
 Each patch below was applied to the release build, and caught in its one run.
 
@@ -13,6 +13,7 @@ Each patch below was applied to the release build, and caught in its one run.
 | Nothing unexplained in an output | As strict until records of over 2 ms add up to a tenth of the step. Then it is looser, since a stall that already has a cause also excuses as much unexplained time. | `an-eighth-is-unexplained` |
 | `ThatAHaloTellsHaveNoCauseIfTwoFit` | Its promise changed. The new tests ask for the exact rank, and still for `unknown` behind a fold. | None |
 | `OwnTime.ALongTurnIsSpentOnlyOnce` | Its input changed with the promise: time that fits in either of two losses need no longer be lastin's. A new test checks that no turn is spent twice. | None was run |
+| `Step.verdict` in `bench/mpi/own_clock.py` | Looser, as below | None |
 | The broadcast in `slow_files.c`, host 0's status, `TheWorldsRestIsDropped...` | As strict | None |
 
 The other changes to tests only add cases or helpers.
@@ -66,3 +67,17 @@ A cause counted as right if the step was shorter without the named rank's delays
 So 130 steps went from `unknown` to a misleading cause. Among named steps, that kind fell from 20% to 12%.
 In the cases that were read, delays overlapped. For example, rank 7 lost 62 ms in step 90, and rank 2 lost 55 ms in step 91 meanwhile. Rank 0's step 90 waited for rank 7, but names rank 2, which is on the collective's path.
 That is not mended. It would take a walk from the timed rank's own call.
+
+## A healthy rank's name can now count as a miss
+
+Since 6666220, if under 1 ms of the culprit's loss is sure to lie in the step, any other rank may be named, with any kind and size of cause. By its author's count that is 5% of the trials on a busy machine.
+`test_a_rank_that_loses_its_core_is_named` is a fault test, allows one miss a job, and has no other check for a healthy rank. `bench.mpi.waits` does not count such a verdict against lastin at all.
+The other tests call `names_a_healthy_rank` first, and are as strict.
+
+The failure that led to it had a `profiler` cause. Excusing only that kind would restore the rest.
+It was not done, since a stall on another rank's CPU clock inside a call is unseen too, and a right record could then fail.
+
+## Two tests of accounts need their cores
+
+With no patch, and compilers on their four cores, the tests of a rare phase and of drift each failed once: the first row was not the op. For the phase it was `relay`, and for drift a row with no op.
+They passed in the next run. Neither sets witnessed stalls aside when it takes the first row. `ctest` gives them six cores of their own.
