@@ -71,7 +71,8 @@ The last row was the first guess, that the agents' own turns give misses. A stal
 The same test called an answer wrong in a job's first sum, once in 22 runs of its file. lastin charged itself 0.6 ms on rank 2, for the probe's first look-up of that call. The witness cannot see that, since it is CPU time
 inside a call. Its culprit was rank 3, which had lost 1.8 ms since its previous arrival. But by the store, rank 3 had waited 2 ms for the others before the step began, and the loss may have lain there.
 
-The witness now prints that wait. If under 1 ms of the culprit's loss is sure to lie in the step, another rank's name is a miss, and no longer a wrong answer. That holds for 105 of 2210 trials on a busy machine.
+The witness now prints that wait. If under 1 ms of the culprit's loss is sure to lie in the step, a `profiler` cause on another rank is a miss, and no longer a wrong answer. The loss is that unsure in 105 of 2210 trials on a busy machine.
+At first any kind of cause was excused there. A second model found that too loose.
 Voiding every trial whose sure loss is under half of the excess was tried first, and would have dropped 5% of them. A look-up that outweighs a sure loss would still be called wrong.
 
 ## Still to do

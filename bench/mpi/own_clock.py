@@ -53,14 +53,15 @@ class Step:
                 for rank, lost_ns in enumerate(self.lost_ns)]
 
     def verdict(self, culprit: int) -> str:
-        """The culprit is outdone if the rank that is named did lose that much time, or if its
-        own loss may have been over before the step began. Either is still a miss."""
+        """The culprit is outdone if the rank that is named did lose that much time, or by
+        lastin if its own loss may have been over before the step began. Either is still a miss."""
         cause = self.cause
         if cause["kind"] == "unknown":
             return UNKNOWN
         if cause["node"] == culprit:
             return RIGHT
-        if self.late_ns[culprit] - self.waited_ns[culprit] < CALM_NS:
+        sure_ns = self.late_ns[culprit] - self.waited_ns[culprit]
+        if cause["kind"] == "profiler" and sure_ns < CALM_NS:
             return OUTDONE
         late_ns = self.late_ns[cause["node"]] + self.next_lost_ns[cause["node"]]
         return OUTDONE if late_ns >= max(CALM_NS, cause["excess_ns"] / 2) else WRONG

@@ -75,7 +75,7 @@ Since 6666220, if under 1 ms of the culprit's loss is sure to lie in the step, a
 The other tests call `names_a_healthy_rank` first, and are as strict.
 
 The failure that led to it had a `profiler` cause. Excusing only that kind would restore the rest.
-It was not done, since a stall on another rank's CPU clock inside a call is unseen too, and a right record could then fail.
+That has since been done. A stall on another rank's CPU clock inside a call is unseen too, so a right record can still fail, as it could before.
 
 ## Two tests of accounts need their cores
 
