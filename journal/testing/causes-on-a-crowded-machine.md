@@ -58,7 +58,8 @@ Delays off the path lengthen the peers' mean, so a node without its causes looke
 
 When all ranks lose just under the jitter's bound in each of a generation's ten runs, up to 5 ms are in no cause. `docs/answers.md` now gives that bound.
 
-Of 135 real schedules, up to six at once on eight cores, one failed: `delayed_ranks_are_the_cause` in `mpi_hosts` under ASan. It is not mended.
+Of 135 real schedules, up to six at once on eight cores, one failed: `delayed_ranks_are_the_cause` in `mpi_hosts` under ASan.
 By the witness, the delayed rank was 1.9 ms ahead of the last, which the record names rightly. That one spent 3.5 ms in `MPI_Sendrecv`, and its clocks show that it lost its core in that step or the call before.
 The load had made 0.75 ms typical for that call, so the stall passed for jitter, and the causes held only 1.7 ms of the 5.1 that were lost.
-Work is charged for a lost core however much its op varies (`stall_ns`), but `Walker::end_wait` has no such rule for a call.
+Work is charged for a lost core however much its op varies (`stall_ns`), but `Walker::end_wait` had no such rule for a call.
+It now has. `AStallIsNamedInACallThatVariesWidely` gave the same record without it. That this was the real run's cause is inferred, since its timelines are gone.

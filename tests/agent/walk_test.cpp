@@ -105,6 +105,19 @@ TEST(AgentWalk, AStallIsNamedInALongOpWithNoBaseline) {
   EXPECT_EQ(SoundJob(scenario).findings.named, 1);
 }
 
+// Messages take from 0.1 to 1.6 ms, so by its length alone the stalled call would pass for jitter.
+TEST(AgentWalk, AStallIsNamedInACallThatVariesWidely) {
+  Scenario scenario{.ranks = 4, .steps = 600, .jitter = 0, .ns_per_byte = 1};
+  scenario.step = {{Verb::sendrecv, 200 * kMicro}, {Verb::allreduce, 200 * kMicro}};
+  for (std::uint32_t step = 0; step < 590; ++step) {
+    for (std::uint32_t rank = 0; rank < scenario.ranks; ++rank)
+      scenario.uneven_bytes[{2 * step, rank}] = std::uint64_t{100'000} * (1 + step * 7 % 16);
+  }
+  scenario.delays = {{2 * 595, 2, DelayKind::stopped_leaving, 3 * kMilli}};
+  scenario.delays[0].preempted = true;
+  EXPECT_EQ(SoundJob(scenario).findings.named, 1);
+}
+
 // Each rank works through its own items, and now and then waits briefly for any message.
 Scenario unordered_job(std::uint32_t ranks_per_host, std::uint32_t steps) {
   Scenario scenario{.ranks = 4, .ranks_per_host = ranks_per_host, .steps = steps};

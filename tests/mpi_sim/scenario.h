@@ -67,6 +67,7 @@ struct Delay {
   DelayKind kind = DelayKind::extra_work;
   Nanos length_ns = 0;
   bool by_the_probe = false;  // The extra work is lastin's own.
+  bool preempted = false;     // In place of a stop, another program has the core.
 };
 
 // A host whose messages to or from others are slow, in some calls.

@@ -102,7 +102,8 @@ void ScriptedProbe::lose_core(bool inside) {
   if (delay->by_the_probe) lane_.end_own_work({ticks_at(clock_, span.from)});
   if (delay->kind == DelayKind::extra_work) return;
   lost_ns_ += clock_.local(span.to) - clock_.local(span.from);
-  ++(delay->kind == DelayKind::preempted_at_work ? switches_.forced : switches_.voluntary);
+  const bool preempted = delay->preempted || delay->kind == DelayKind::preempted_at_work;
+  ++(preempted ? switches_.forced : switches_.voluntary);
 }
 
 void ScriptedProbe::plan(const Statement& statement) {

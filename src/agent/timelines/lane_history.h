@@ -57,6 +57,7 @@ struct LostTime {
   bool stopped = false;  // When it was blocked, its whole process was.
 
   [[nodiscard]] Nanos total_ns() const { return ours_ns + runnable_ns + blocked_ns; }
+  [[nodiscard]] Nanos kept_off_ns() const { return total_ns() - (stopped ? 0 : blocked_ns); }
   // Of ranks that were away about as long, one that was stopped is the likeliest to have held up
   // the others.
   [[nodiscard]] Nanos weight_ns() const { return sure_ns + (stopped ? sure_ns / 4 : 0); }

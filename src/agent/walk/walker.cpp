@@ -484,7 +484,11 @@ void Walker::end_wait(Wait& wait, const Answer::Pause* pause) {
       describe_work(cause, rank, walk.lane, *work, ranks_.host(), clock_);
     }
     if (wait.slow_link) cause = wait.slow_link->cause_at(link);
-    if (rest_ns > (wait.slow_link ? wait.slow_link->usual_ns : limit_ns)) walk.charge(cause);
+    const bool stalled = pause != nullptr && !unmatched && cause.charged_to_node() &&
+                         std::min({pause->lost.kept_off_ns(), pause->lost.sure_ns,
+                                   cause.excess_ns()}) >= kLeastStallNs;
+    if (stalled || rest_ns > (wait.slow_link ? wait.slow_link->usual_ns : limit_ns))
+      walk.charge(cause);
   }
 
   const Nanos waited_ns = wait.released - std::max(call.from, walk.since);

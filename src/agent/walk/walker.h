@@ -95,6 +95,8 @@ struct Walk {
 
 // Without a baseline, only so much is worth a word.
 inline constexpr Nanos kFirstExcessNs = kMilli;
+// So long without a core is no jitter.
+inline constexpr Nanos kLeastStallNs = 3 * kFirstExcessNs / 4;
 
 inline Cause cause_of(CauseKind kind, const Link& link, Nanos excess_ns, Nanos typical_ns = 0) {
   return {.kind = kind,

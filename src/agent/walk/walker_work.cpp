@@ -16,10 +16,8 @@ constexpr Nanos kListedOpNs = 2 * kMicro;
 // How long the rank was kept from its core, if that is enough to name it however much the op
 // varies. Otherwise zero.
 Nanos stall_ns(const LaneHistory& lane, const Stretch& work) {
-  constexpr Nanos kLeastStallNs = 3 * kFirstExcessNs / 4;
   if (work.to - work.from < kLeastStallNs) return 0;
-  const LostTime lost = lane.lost(work.from, work.to);
-  const Nanos kept_off_ns = lost.total_ns() - (lost.stopped ? 0 : lost.blocked_ns);
+  const Nanos kept_off_ns = lane.lost(work.from, work.to).kept_off_ns();
   return kept_off_ns >= kLeastStallNs ? kept_off_ns : 0;
 }
 
