@@ -200,18 +200,13 @@ bool Children::any_running() const {
                              [](const Child& child) { return child.pid != 0 && !child.stopped; });
 }
 
-bool is_program(const std::string& name) {
-  std::istringstream folders(name.find('/') == std::string::npos ? variable("PATH") : ".");
+void check_program(const std::string& name) {
+  const bool searched = name.find('/') == std::string::npos;
+  std::istringstream folders(searched ? variable("PATH") : ".");
   for (std::string folder; std::getline(folders, folder, ':');) {
     const auto path = std::filesystem::path(folder) / name;
-    if (access(path.c_str(), X_OK) == 0 && !is_directory(path)) return true;
+    if (access(path.c_str(), X_OK) == 0 && !is_directory(path)) return;
   }
-  return false;
-}
-
-void check_program(const std::string& name) {
-  if (is_program(name)) return;
-  const bool searched = name.find('/') == std::string::npos;
   throw BadInput(fmt::format("{} is not a program{}; give the path of one, such as ./model", name,
                              searched ? " in $PATH" : ""));
 }

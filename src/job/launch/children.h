@@ -98,7 +98,6 @@ class Children {
 
 // Throws BadInput unless exec() would find the program, so that a slip takes no run's name.
 void check_program(const std::string& name);
-bool is_program(const std::string& name);
 // For a body: becomes that program, or throws BadInput.
 [[noreturn]] void exec(const std::vector<std::string>& command, const Variables& variables);
 

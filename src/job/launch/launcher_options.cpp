@@ -2,8 +2,6 @@
 
 #include <regex>
 
-#include "job/launch/children.h"
-
 namespace lastin {
 namespace {
 
@@ -18,36 +16,6 @@ std::string with_own_copy(const std::string& list, const std::string& library) {
   return result.append(rest, list.end());
 }
 
-// A launcher's options are too many to list, so a word after one is taken for its value, unless it
-// is the path of an executable.
-bool names_program(const std::vector<std::string>& command, std::size_t word) {
-  static const std::regex no_name(R"(^(-|(run|exec|mini|submit|start)$)|=)");
-  static const std::regex takes_two(R"(^--?([a-z]*mca|g?env)$)");
-  static const std::regex takes_program(R"((exec|agent|prolog|epilog|files)$)");
-  if (std::regex_search(command[word], no_name)) return false;
-  if (word == 0) return true;
-  const std::string& before = command[word - 1];
-  if (before == "--" || before.find('=') != std::string::npos) return true;
-  if (!before.starts_with('-')) return word < 2 || !std::regex_search(command[word - 2], takes_two);
-  return command[word].find('/') != std::string::npos && is_program(command[word]) &&
-         !std::regex_search(before, takes_program);
-}
-
-// Whether that word follows a launcher, a container's runtime or a shell, with no program between.
-bool is_for_launcher(const std::vector<std::string>& command, std::size_t word) {
-  static const std::regex launcher(
-      R"(mpi(run|exec)|^((orte|prte|osh|p|s|ap|js|ib|l|ccc_mp)run|salloc|sbatch|flux|)"
-      R"(apptainer|singularity|shifter|sarus|enroot|docker|podman(-hpc)?|(ba|da|k|z)?sh)$)");
-  // After a colon come the launcher's options for its next program.
-  for (bool past_colon = false; word-- > 0;) {
-    if (std::regex_search(command[word].substr(command[word].rfind('/') + 1), launcher))
-      return true;
-    past_colon = past_colon || command[word] == ":";
-    if (!past_colon && names_program(command, word)) break;
-  }
-  return false;
-}
-
 // Whether an assignment in that word would set a variable.
 bool sets_variables(const std::vector<std::string>& command, std::size_t word) {
   // Those of Open MPI, Hydra, PALS, Flux, srun, aprun, jsrun and containers, and a shell's -c.
@@ -55,8 +23,7 @@ bool sets_variables(const std::vector<std::string>& command, std::size_t word) {
   const auto is_option = [](const std::string& text) {
     return std::regex_search(text, option, std::regex_constants::match_continuous);
   };
-  if ((is_option(command[word]) || is_option(command[word - 1])) && is_for_launcher(command, word))
-    return true;
+  if (is_option(command[word]) || is_option(command[word - 1])) return true;
   // Back over other assignments, options, and the values of those that take one.
   for (std::size_t i = word; i-- > 0;) {
     if (command[i] == "env" || command[i].ends_with("/env")) return true;
@@ -100,8 +67,7 @@ std::vector<std::string> keeping_preload(std::vector<std::string> command,
       const std::size_t begin = found.position() + found.length();
       const std::size_t size = word.find_first_of(" \t\n,;", begin) - begin;
       word.replace(begin, size, library + ":" + with_own_copy(word.substr(begin, size), library));
-    } else if (i > 1 && command[i - 1] == "LD_PRELOAD" && is_hydra_option(command[i - 2], "env") &&
-               is_for_launcher(command, i)) {
+    } else if (i > 1 && command[i - 1] == "LD_PRELOAD" && is_hydra_option(command[i - 2], "env")) {
       word = preloading(word, library);
     }
   }
