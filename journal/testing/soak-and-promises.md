@@ -59,7 +59,7 @@ Resident MB, as the median of each sixth of the longest life of such a process.
 A new server on the finished store took 43 MB after 2,000 requests, and 48 after 16,000. So most of the server's growth comes with a store that grows. The guess is that each of its threads rebuilds the keys in an arena of its own,
 which then stays large. The README lists it.
 
-The keys were later packed (`place_index.h`), from 147 bytes a row to under 24. That did not show in whole processes, whose rows are few and large.
+The keys were later [packed](../alternatives/packed_keys.patch), from 147 bytes a row to under 24. That did not show in whole processes, whose rows are few and large. So it was taken out again.
 These are private MB at the end of single runs of two ranks, read live, on a busy machine. The soak was not run again.
 
 | Job | A collector, before | After | `lastin serve`, before | After |

@@ -169,8 +169,8 @@ AppendDisk::AppendDisk(std::filesystem::path file, const Replaces& replaces)
     if (!row) continue;
     auto& [key, place] = *row;
     for (const std::string& old : replaces(key, frames.bytes(place.at, place.size)))
-      places_.set(old, std::nullopt);
-    places_.set(key, place);
+      places_.erase(old);
+    places_[std::move(key)] = place;
     at = place.at + place.size;
   }
   end_ = std::max(end_, frames.size());
@@ -192,7 +192,7 @@ bool AppendDisk::refresh() {
   }
   // A repair has replaced it, or it has been cut short.
   roll_back();
-  places_ = {};
+  places_.clear();
   end_ = kHeaderBytes;
   take_frames();
   return true;
@@ -212,7 +212,7 @@ bool AppendDisk::take_frames() {
       // An index that the header lacks was written together with the commit before it.
       if (frame.kind == FrameKind::changes || at == index) last_at_ = at;
       if (frame.kind == FrameKind::changes) take_changes(frame.body, at + kFrameHeadBytes);
-      if (frame.kind == FrameKind::index) places_ = PlaceIndex::decode(frame.body, at);
+      if (frame.kind == FrameKind::index) take_index(frame.body, at);
     }
     // Zeros that begin inside a frame may as well be a synced block that was lost.
     const bool has_no_length = frame.end == at + 4;
@@ -240,25 +240,37 @@ void AppendDisk::take_changes(std::string_view body, std::uint64_t at) {
     const std::string_view other = in.text();
     if (change == Change::put) {
       const auto offset = static_cast<std::uint64_t>(other.data() - body.data());
-      places_.set(key, Place{at + offset, other.size()});
-    } else {
-      for (const auto& [old, place] : places_.range(key, other)) places_.set(old, std::nullopt);
+      places_[std::string(key)] = {at + offset, other.size()};
+    } else if (key < other) {
+      places_.erase(places_.lower_bound(key), places_.lower_bound(other));
     }
   }
 }
 
-std::map<std::string, AppendDisk::Place> AppendDisk::places_in(std::string_view from,
-                                                               std::string_view end) const {
-  std::map<std::string, Place> places = places_.range(from, end);
-  for (auto row = changed_.lower_bound(from); row != changed_.end() && row->first < end; ++row) {
-    const auto& [key, place] = *row;
-    if (place) {
-      places[key] = *place;
-    } else {
-      places.erase(key);
-    }
+void AppendDisk::take_index(std::string_view body, std::uint64_t at) {
+  places_.clear();
+  std::string key;
+  for (ByteReader in(body); !in.done();) {
+    key.resize(in.at_most(key.size()));
+    key += in.text();
+    const std::uint64_t value_at = in.at_most(at);
+    places_.emplace_hint(places_.end(), key, Place{value_at, in.at_most(at - value_at)});
   }
-  return places;
+}
+
+std::string AppendDisk::index() const {
+  ByteWriter out;
+  std::string_view previous;
+  for (const auto& [key, place] : places_) {
+    const auto shared =
+        static_cast<std::size_t>(std::ranges::mismatch(key, previous).in1 - key.begin());
+    out.varint(shared);
+    out.text(std::string_view(key).substr(shared));
+    out.varint(place.at);
+    out.varint(place.size);
+    previous = key;
+  }
+  return out.str();
 }
 
 std::string AppendDisk::read_file(Place place) {
@@ -282,27 +294,21 @@ std::string AppendDisk::value_at(Place place) {
 }
 
 std::optional<std::string> AppendDisk::get(std::string_view key) {
-  const auto changed = changed_.find(key);
-  const std::optional<Place> place =
-      changed != changed_.end() ? changed->second : places_.find(key);
-  return place ? std::optional(value_at(*place)) : std::nullopt;
+  const auto found = places_.find(key);
+  return found == places_.end() ? std::nullopt : std::optional(value_at(found->second));
 }
 
 std::optional<Row> AppendDisk::last(std::string_view from, std::string_view end) {
-  auto found = places_.last_before(end);
-  for (auto row = changed_.lower_bound(end); row != changed_.begin();) {
-    const auto& [key, place] = *--row;
-    if (key < from || (found && key < found->first)) break;
-    if (place) return Row{key, value_at(*place)};
-    if (found && key == found->first) found = places_.last_before(key);
-  }
-  if (!found || found->first < from) return std::nullopt;
-  return Row{found->first, value_at(found->second)};
+  auto row = places_.lower_bound(end);
+  if (row == places_.begin() || (--row)->first < from) return std::nullopt;
+  return Row{row->first, value_at(row->second)};
 }
 
 std::vector<Row> AppendDisk::scan(std::string_view from, std::string_view end) {
   std::vector<Row> rows;
-  for (const auto& [key, place] : places_in(from, end)) rows.push_back({key, value_at(place)});
+  for (auto row = places_.lower_bound(from); row != places_.end() && row->first < end; ++row) {
+    rows.push_back({row->first, value_at(row->second)});
+  }
   return rows;
 }
 
@@ -310,14 +316,18 @@ void AppendDisk::put(std::string_view key, std::string_view value) {
   changes_.id(Change::put);
   changes_.text(key);
   changes_.text(value);
-  changed_[std::string(key)] =
-      Place{end_ + kFrameHeadBytes + changes_.size() - value.size(), value.size()};
+  std::string own(key);
+  undo_.emplace_back(places_.extract(own), own);
+  places_[std::move(own)] = {end_ + kFrameHeadBytes + changes_.size() - value.size(), value.size()};
 }
 
 void AppendDisk::erase(std::string_view from, std::string_view end) {
-  const std::map<std::string, Place> erased = places_in(from, end);
-  if (erased.empty()) return;
-  for (const auto& [key, place] : erased) changed_[key].reset();
+  const std::size_t before = undo_.size();
+  for (auto row = places_.lower_bound(from); row != places_.end() && row->first < end;) {
+    std::string key = row->first;
+    undo_.emplace_back(places_.extract(row++), std::move(key));
+  }
+  if (undo_.size() == before) return;
   changes_.id(Change::erase);
   changes_.text(from);
   changes_.text(end);
@@ -329,9 +339,7 @@ void AppendDisk::commit() try {
   const std::uint64_t index_at = end_ + frames.size();
   const bool indexed = index_at >= std::max(index_due_, kLeastBytesBetweenIndexes);
   if (indexed) {
-    PlaceIndex after = places_;  // The commit may yet fail.
-    for (const auto& [key, place] : changed_) after.set(key, place);
-    const std::string body = after.encode();
+    const std::string body = index();
     frames += frame_of(FrameKind::index, body, index_at);
     index_due_ = index_at + std::max(kLeastBytesBetweenIndexes, kBytesAnIndexByte * body.size());
   }
@@ -341,7 +349,8 @@ void AppendDisk::commit() try {
     throw DiskFailure(fmt::format("cannot find {} any more", path_.string()));
   }
   end_ += frames.size();
-  keep_changes();
+  changes_.clear();
+  undo_.clear();
   if (!indexed) return;
   // Only a short cut, so it waits for the next sync.
   ByteWriter header;
@@ -351,15 +360,11 @@ void AppendDisk::commit() try {
   throw DiskCorrupt(failure.what());
 }
 
-void AppendDisk::keep_changes() try {
-  changes_.clear();
-  for (const auto& [key, place] : std::exchange(changed_, {})) places_.set(key, place);
-} catch (const std::bad_alloc& error) {
-  throw DiskCorrupt(describe(error));  // The file has rows that the index lacks.
-}
-
 void AppendDisk::roll_back() noexcept {
-  changed_.clear();
+  for (; !undo_.empty(); undo_.pop_back()) {
+    places_.erase(undo_.back().second);
+    places_.insert(std::move(undo_.back().first));
+  }
   changes_.clear();
 }
 

@@ -13,7 +13,6 @@
 #include "base/bytes.h"
 #include "os/fd.h"
 #include "store/collector/disk.h"
-#include "store/collector/place_index.h"
 
 namespace lastin {
 
@@ -55,16 +54,19 @@ class AppendDisk final : public Disk {
   void roll_back() noexcept override;
 
  private:
-  using Place = PlaceIndex::Place;  // From end_ on, it is in changes_.
+  struct Place {
+    std::uint64_t at = 0;  // From end_ on, it is in changes_.
+    std::uint64_t size = 0;
+  };
+  using Places = std::map<std::string, Place, std::less<>>;
   class Frames;
 
   void open_file(int flags);
   bool take_frames();
   void vouch();
   void take_changes(std::string_view body, std::uint64_t at);
-  [[nodiscard]] std::map<std::string, Place> places_in(std::string_view from,
-                                                       std::string_view end) const;
-  void keep_changes();
+  void take_index(std::string_view body, std::uint64_t at);
+  [[nodiscard]] std::string index() const;
   // Less, if the file ends first.
   std::string read_file(Place place);
   std::string value_at(Place place);
@@ -76,15 +78,16 @@ class AppendDisk final : public Disk {
 
   std::filesystem::path path_;
   Fd file_;
-  ino_t inode_ = 0;                   // Of the file that places_ describes.
-  PlaceIndex places_;                 // As of the last commit.
+  ino_t inode_ = 0;  // Of the file that places_ describes.
+  Places places_;
   std::uint64_t end_ = kHeaderBytes;  // Of the last whole frame,
   std::uint64_t last_at_ = end_;      // and its start.
   std::uint64_t file_bytes_ = 0;
   bool frame_is_short_ = false;
   std::uint64_t index_due_ = 0;
   ByteWriter changes_;
-  std::map<std::string, std::optional<Place>, std::less<>> changed_;  // Nothing if erased.
+  // What the changes have replaced, and the keys that they have put, in order.
+  std::vector<std::pair<Places::node_type, std::string>> undo_;
 };
 
 }  // namespace lastin
