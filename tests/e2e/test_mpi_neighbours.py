@@ -246,12 +246,13 @@ def test_open_mpi_passes_the_variables_to_other_hosts(lastin, monkeypatch, mpi, 
 
 @each([one for one in LIBRARIES if one.is_open_mpi])
 @pytest.mark.fault
-def test_a_ranks_death_brings_no_errors_from_lastins_calls(lastin, build, mpi):
+@pytest.mark.parametrize("source", ["survivors.c", "hung_survivors.c"], ids=["plain", "hung"])
+def test_a_ranks_death_brings_no_errors_from_lastins_calls(lastin, build, mpi, source):
     """Open MPI 5 lets the others go on, though it may then hang as it ends, also alone."""
     tolerant = " 4." not in output(mpi.launcher()[0], "--version")
     with open(lastin.folder / "errors", "w") as errors:
         job = lastin.start("mpi", "--", *mpi.launcher(), *["--with-ft", "ulfm"] * tolerant, "--mca",
-                           "pml", "ob1", "-n", 3, build(mpi, "survivors.c"), stderr=errors)
+                           "pml", "ob1", "-n", 3, build(mpi, source), stderr=errors)
     wait_until(lambda: '"failed"' in lastin.run("runs", "--json", status=None).stdout
                or job.poll() is not None, 60)
     job.terminate()

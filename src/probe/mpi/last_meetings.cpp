@@ -31,16 +31,6 @@ MPI_Comm called_back_last() {
   return version_of("MPICH Version:") >= 4 ? MPI_COMM_WORLD : MPI_COMM_SELF;
 }
 
-// Open MPI prints an error for a collective that meets a dead rank.
-bool has_dead_rank(MPI_Comm comm) {
-  MPI_Group failed{};
-  if (get_failed == nullptr || get_failed(comm, &failed) != MPI_SUCCESS) return false;
-  int count = 0;
-  PMPI_Group_size(failed, &count);
-  if (count > 0) PMPI_Group_free(&failed);
-  return count > 0;
-}
-
 }  // namespace
 
 void LastMeetings::prepare(MPI_Comm own, MPI_Comm_delete_attr_function* on_finalize) {
@@ -79,13 +69,22 @@ bool LastMeetings::has_later_callbacks() const {
   return false;
 }
 
+bool LastMeetings::has_dead_rank() const {
+  MPI_Group failed{};
+  if (get_failed == nullptr || get_failed(comm_, &failed) != MPI_SUCCESS) return false;
+  int count = 0;
+  PMPI_Group_size(failed, &count);
+  if (count > 0) PMPI_Group_free(&failed);
+  return count > 0;
+}
+
 void LastMeetings::announce() {
   if (!kSomeMayStayAway) return;
   announced_ = true;
   // The library carries it on for a rank that stays away. For a barrier, Open MPI would connect
-  // each rank to 2 log2(size) others.
-  broken_ = has_dead_rank(comm_) || PMPI_Iallreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN,
-                                                    comm_, &request_) != MPI_SUCCESS;
+  // each rank to 2 log2(size) others. It prints an error if the collective meets a dead rank.
+  broken_ = has_dead_rank() || PMPI_Iallreduce(MPI_IN_PLACE, &value_, 1, MPI_INT, MPI_MIN, comm_,
+                                               &request_) != MPI_SUCCESS;
 }
 
 std::optional<int> LastMeetings::least(int value, int limit_ms) {

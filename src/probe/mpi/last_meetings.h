@@ -44,6 +44,8 @@ class LastMeetings {
   [[nodiscard]] bool has_later_callbacks() const;
   // The same on all ranks.
   static bool may_have_later_callbacks();
+  // As far as this rank has heard.
+  [[nodiscard]] bool has_dead_rank() const;
   void finish();
 
  private:

@@ -185,7 +185,8 @@ int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/
       Ending running = Ending::running;
       process.segment->ending.compare_exchange_strong(running, Ending::in_callbacks);
     }
-    if (over != 1) return take_worlds_delete_result();
+    // After a death, the library's own last meeting may never end, so it cannot stand in for ours.
+    if (over ? callbacks_go_on : !meetings.has_dead_rank()) return take_worlds_delete_result();
   }
   const AgentEnd end = finish_recording();
   // All ranks wait here. One that left now with an error would have the launcher kill an agent that
