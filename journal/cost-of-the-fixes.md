@@ -132,3 +132,14 @@ corrin's cells are the mean of three rounds, with Student's 95% interval.
 | Candidate 2 | 4.80 (-38.26 to 47.87) | -4.59 (-20.68 to 11.50) | 42.7 |
 | Start 3 | -1.14 (-11.71 to 9.43) | -5.44 (-16.90 to 6.02) | 48.1 |
 | Candidate 3 | 6.13 (-3.10 to 15.36) | 1.44 (-8.18 to 11.05) | 47.9 |
+
+## The timer that cuts an agent's long turns
+
+It came with other fixes, which were timed together. Old and new took turns on an idle machine, with the model that has halos on 24 ranks.
+
+| Slowdown, % | Before | After |
+| --- | --- | --- |
+| One host | 8.7, 6.8, 8.0 | 6.9, 6.5, 6.6 |
+| Twelve | 15.3, 14.0, 14.4 | 16.8, 13.7, 15.9 |
+
+Each figure has a standard error of 0.5 to 2.2, so neither change is shown.

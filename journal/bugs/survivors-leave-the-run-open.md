@@ -6,7 +6,7 @@ Fixed. Found by a run of the gate. The code was the same in 0.2.0.
 
 **Cause.** After a death there is no last meeting, and a rank then ended its recording only once the library had returned. Stacks showed the survivors in the library's own wait, in `ompi_mpi_finalize`.
 
-**Fix.** A rank that knows of a death ends its recording in the probe's callback. None of over 250 jobs then stayed open.
+**Fix.** A rank that knows of a death ends its recording in the probe's callback. None of 1,552 jobs on crowded cores then stayed open.
 
 **Left.** Nothing now holds a host's agent back while survivors on other hosts still work. By the code, what they do over 6 s later is not recorded. That was not run.
 
