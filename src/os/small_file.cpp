@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <tuple>
 
 namespace lastin {
 
@@ -24,6 +25,41 @@ void write_all(const Fd& file, std::string_view bytes, const char* what) {
   while (!bytes.empty()) {
     bytes.remove_prefix(checked(write(file.get(), bytes.data(), bytes.size()), what));
   }
+}
+
+std::optional<std::string> read_at(const Fd& file, std::uint64_t at, std::size_t count) {
+  std::string bytes(count, '\0');
+  std::size_t done = 0;
+  while (done < count) {
+    const ssize_t some = pread(file.get(), &bytes[done], count - done, static_cast<off_t>(at + done));
+    if (some < 0) return std::nullopt;
+    if (some == 0) break;
+    done += static_cast<std::size_t>(some);
+  }
+  bytes.resize(done);
+  return bytes;
+}
+
+bool sync_what_was_read(const Fd& file) {
+  return fdatasync(file.get()) == 0 || errno == EINVAL || errno == EROFS;
+}
+
+Fd open_in_shared_folder(const std::filesystem::path& path, int flags, mode_t mode) {
+  struct stat status {};
+  // Another may make it between the two calls.
+  for (int tries = 2; tries > 0; --tries) {
+    if ((flags & O_EXCL) == 0) {
+      Fd there(open(path.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+      if (there ? fstat(there.get(), &status) == 0 && S_ISREG(status.st_mode) : errno != ENOENT)
+        return there;
+    }
+    Fd made(open(path.c_str(), flags | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+    if (!made) continue;
+    if (geteuid() == 0 && stat(path.parent_path().c_str(), &status) == 0 && status.st_uid != 0)
+      std::ignore = fchown(made.get(), status.st_uid, status.st_gid);
+    return made;
+  }
+  return {};
 }
 
 bool make_private_folder(const std::filesystem::path& path) {

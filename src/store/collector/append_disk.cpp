@@ -151,7 +151,7 @@ class AppendDisk::Frames {
 };
 
 AppendDisk::AppendDisk(std::filesystem::path file, Access access) : path_(std::move(file)) {
-  open_file(access == Access::write ? O_RDWR : O_RDONLY);
+  open_file(access == Access::write ? O_RDWR | O_NOFOLLOW : O_RDONLY);
   inode_ = inode_of(file_);
   take_frames();
   if (access == Access::read) return;
@@ -181,7 +181,7 @@ AppendDisk::AppendDisk(std::filesystem::path file, const Replaces& replaces)
 void AppendDisk::open_file(int flags) {
   look_afresh(path_);
   file_ = Fd(open(path_.c_str(), flags | O_CLOEXEC));
-  if (!file_) fail("open");
+  if (!file_) fail(errno == ENOENT || flags != O_RDONLY ? "open" : "read");
 }
 
 bool AppendDisk::refresh() {
@@ -230,7 +230,7 @@ bool AppendDisk::take_frames() {
 
 // On its collector's host a frame shows before it is synced, and a reader vouches for it.
 void AppendDisk::vouch() {
-  if (fdatasync(file_.get()) != 0 && errno != EINVAL && errno != EROFS) fail("sync");
+  if (!sync_what_was_read(file_)) fail("read");
 }
 
 void AppendDisk::take_changes(std::string_view body, std::uint64_t at) {
@@ -275,17 +275,9 @@ std::string AppendDisk::index() const {
 
 std::string AppendDisk::read_file(Place place) {
   if (!file_) open_file(O_RDONLY);
-  std::string bytes(place.size, '\0');
-  std::size_t done = 0;
-  while (done < bytes.size()) {
-    const ssize_t count =
-        pread(file_.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(place.at + done));
-    if (count < 0) fail("read");
-    if (count == 0) break;
-    done += static_cast<std::size_t>(count);
-  }
-  bytes.resize(done);
-  return bytes;
+  std::optional<std::string> bytes = read_at(file_, place.at, place.size);
+  if (!bytes) fail("read");
+  return std::move(*bytes);
 }
 
 std::string AppendDisk::value_at(Place place) {
@@ -382,8 +374,10 @@ void AppendDisk::write_synced(std::string_view bytes, std::uint64_t at) {
   if (fdatasync(file_.get()) != 0) fail("sync");
 }
 
-void AppendDisk::fail(const char* doing) const {
-  throw DiskFailure(fmt::format("cannot {} {}: {}", doing, path_.string(), std::strerror(errno)));
+void AppendDisk::fail(const char* doing) {
+  std::string what = fmt::format("cannot {} {}: {}", doing, path_.string(), std::strerror(errno));
+  if (what.starts_with(kCannotRead)) read_error_ = what;
+  throw DiskFailure(what);
 }
 
 }  // namespace lastin

@@ -37,6 +37,9 @@ class AppendDisk final : public Disk {
   // size was stored and nothing of that frame was.
   [[nodiscard]] bool looks_torn() const { return has_loose_end() && frame_is_short_; }
 
+  // The last, if a read of the file has ever failed. What it lacks may then be in the file.
+  [[nodiscard]] const std::string& read_error() const { return read_error_; }
+
   // Changes in memory are rolled back if there is anything new.
   bool refresh() override;
   // For one that reads. It opens the file again when it needs to.
@@ -72,12 +75,13 @@ class AppendDisk final : public Disk {
   std::string value_at(Place place);
   void write_file(std::string_view bytes, std::uint64_t at);
   void write_synced(std::string_view bytes, std::uint64_t at);
-  [[noreturn]] void fail(const char* doing) const;
+  [[noreturn]] void fail(const char* doing);
 
   static constexpr std::uint64_t kHeaderBytes = 16;
 
   std::filesystem::path path_;
   Fd file_;
+  std::string read_error_;
   ino_t inode_ = 0;  // Of the file that places_ describes.
   Places places_;
   std::uint64_t end_ = kHeaderBytes;  // Of the last whole frame,

@@ -137,13 +137,13 @@ std::string Daemon::Instance::handle(std::string_view message, StreamServer::Cal
       write != nullptr && write->heartbeat && !caller.held) {
     caller.held = presence_.enter(*write->heartbeat, caller.socket);
   }
-  const bool inspects = std::holds_alternative<Inspect>(request);
+  const bool tells_of_runs = !std::holds_alternative<Write>(request);
   requests_.push_back(std::move(request));
   std::future<Reply> reply = promises_.emplace_back().get_future();
   lock.unlock();
   wake();
   Reply given = reply.get();
-  if (inspects) {
+  if (tells_of_runs) {
     for (const RunId run : presence_.connected_runs())
       given.heartbeats.push_back({{run, kLauncher}});
   }
@@ -213,6 +213,12 @@ void Daemon::Instance::maintain() {
   const Nanos took_ns = channel_.now() - start;
   if (took_ns > kSlowMaintenance && start - written_at_ < kSilence) {
     collector_.defer_maintenance(start + 10 * took_ns);
+  }
+}
+
+void Daemon::Instance::note_connected_runs(const Reply& of_peer) {
+  for (const auto& [heartbeat, age_ns] : of_peer.heartbeats) {
+    if (age_ns == 0) presence_.note_connected_elsewhere(heartbeat.run, channel_.now());
   }
 }
 
@@ -305,6 +311,7 @@ void Daemon::Instance::run() {
     const LocalTime wake_at = daemon_.released_ ? channel_.now() + kLastWord
                                                 : inspect_at + (starting ? 0 : kInspectSlack);
     for (const Outcome& outcome : exchange(collector_, channel_, wake_at)) {
+      if (outcome.reply) note_connected_runs(*outcome.reply);
       std::string& last = peer_troubles_[raw(outcome.slot)];
       if (outcome.reply && last.empty()) continue;
       log_change(last, fmt::format("peer {}: {}", channel_.name(outcome.slot),

@@ -38,6 +38,7 @@ class Daemon::Instance {
   void start_check();
   void check_at_start();
   void check_structure(const Health& health);
+  void note_connected_runs(const Reply& of_peer);
   void log_change(std::string& last, const std::string& now) const;
 
   const Daemon& daemon_;

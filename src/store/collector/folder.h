@@ -28,6 +28,11 @@ struct StoreFolder {
   // and hides its commits from other machines, so the folder must be on a local file system.
   [[nodiscard]] bool suits_local_collectors() const;
 
+  // Whoever would write a disk calls this first, and then takes the lock on the slot's folder.
+  // It makes that folder. Throws BadInput if a lock taken here might not keep out a writer that has
+  // the folder by another way, or if the disks are another user's.
+  void prepare_to_write(Slot slot) const;
+
   // Each launcher that records here holds two shared locks on it: flock()'s, by which the first
   // knows that it is the first, and fcntl()'s, which readers can ask about.
   [[nodiscard]] std::filesystem::path launcher_lock() const { return dir / "launchers"; }
@@ -36,8 +41,8 @@ struct StoreFolder {
   static std::string this_machine();
   // That launcher's collectors listen on a loopback network that is not this process's.
   [[nodiscard]] bool has_other_loopback() const;
-  // Throws BadInput while a launcher on another machine records here. On a network's file system,
-  // SQLite's shared memory and the locks on folders do not reach from one machine to the next.
+  // Throws BadInput while a launcher on another machine is seen to record here. A network's file
+  // system may show its latest commits late.
   void refuse_if_used_elsewhere() const;
   [[nodiscard]] bool has_launcher() const;
   // It surely has none. Then all runs on the disks are over, since the next has another key.

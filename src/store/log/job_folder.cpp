@@ -75,9 +75,7 @@ bool is_on_its_way(const fs::path& listed) {
   return access(listed.c_str(), F_OK) != 0 && errno == ENOENT;
 }
 
-Fd open_to_write(const fs::path& path) {
-  return Fd(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
-}
+Fd open_to_write(const fs::path& path) { return open_in_shared_folder(path, O_WRONLY); }
 
 // Unlike put_file(), it outlasts a loss of power, and whoever may read the store may read it.
 void put_durably(const fs::path& path, std::string_view bytes) {
@@ -100,7 +98,7 @@ void put_durably(const fs::path& path, std::string_view bytes) {
 void put_in_place(const fs::path& path, std::string_view bytes) {
   const std::string what = "cannot write " + path.string();
   const auto size = static_cast<off_t>(bytes.size());
-  const Fd file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const Fd file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
   // First, so that a lack of room leaves the file as it was.
   if (const int error = file ? posix_fallocate(file.get(), 0, size) : ENOSPC; error != 0) {
     throw std::system_error(error, std::generic_category(), what);
@@ -146,11 +144,11 @@ Whereabouts whereabouts_of(const Fd& file) {
 }
 
 Fate fate_by_lock(const fs::path& status, const Whereabouts& holder) {
-  if (holder.boot.empty()) return Fate::unknown;
   const Fd file(open(status.c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock = {.l_type = F_RDLCK, .l_start = kLockedByte, .l_len = 1};
   if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return Fate::unknown;
   if (lock.l_type != F_UNLCK) return Fate::alive;
+  if (holder.boot.empty()) return Fate::unknown;
   // Some file systems keep each machine's locks, or each mount's, to itself.
   const Whereabouts here = whereabouts_of(file);
   const bool sure =
@@ -438,7 +436,13 @@ Fate JobFolder::fate() const {
     const std::optional<Shown> shown = shown_in(file);
     if (!shown || shown->processes.collector.host.empty()) {
       // A collector ends only once its job has let it go.
-      sign_of_end |= footprint(slot).value_or(Footprint{}).life == Footprint::Life::ended;
+      const std::optional<Footprint> last = footprint(slot);
+      sign_of_end |= last && last->life == Footprint::Life::ended;
+      // One that has shown nothing may not have started yet, or may have found no room.
+      const bool is_of_first_version = shown ? shown->inspection.health.has_value()
+                                             : !last && !fs::exists(file);
+      out_of_sight |= !is_of_first_version;
+      if (is_there(slot)) return Fate::alive;
       continue;
     }
     const Fate collector = fate_of_collector(file, *shown);

@@ -47,6 +47,7 @@ bool JobCopy::take_rows() {
   } catch (const DiskFailure& failure) {
     frames_.reset();
     harm_ = failure.what();
+    note_read_error(harm_);
   }
   if (harm_.empty()) return changed || was_harmed;
   return salvage_rows() || !was_harmed;
@@ -90,10 +91,22 @@ bool JobCopy::salvage_rows() {
   if (std::exchange(salvaged_from_, now) == now && salvaged_) return false;
   try {
     salvaged_ = salvage(file);
-  } catch (const DiskFailure&) {
+  } catch (const DiskFailure& failure) {
     salvaged_ = std::make_unique<AppendDisk>();  // Opening it has failed before, and is reported.
+    note_read_error(failure.what());
   }
   return true;
+}
+
+void JobCopy::note_read_error(std::string_view failure) {
+  if (failure.starts_with(kCannotRead)) read_error_ = failure;
+}
+
+std::string JobCopy::read_error() const {
+  for (const AppendDisk* disk : {frames_.get(), salvaged_.get()}) {
+    if (disk != nullptr && !disk->read_error().empty()) return disk->read_error();
+  }
+  return read_error_;
 }
 
 Archive JobCopy::salvaged_archive() {
