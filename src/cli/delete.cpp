@@ -20,17 +20,18 @@ struct DeleteOptions {
 
 // One that has lost its name goes by "@ID", as `verify` shows it.
 RunInfo find_doomed(const Reader::Connect& connect, const std::string& selector) try {
-  const Listing<Run> runs = Reader(connect).runs();
+  std::string doubt;
+  const std::vector<Run> runs = Reader(connect).runs().at_least(doubt);
   // Readers take the newest, but a deletion cannot be undone.
   std::vector<std::string> namesakes;
-  for (const Run& run : runs.items) {
+  for (const Run& run : runs) {
     if (run.info.name == selector) namesakes.push_back(run.selector);
   }
   if (namesakes.size() > 1) {
     throw BadInput(fmt::format("{} runs are named {}; choose with --run {}", namesakes.size(),
                                selector, fmt::join(namesakes, " or ")));
   }
-  return choose_run(runs, selector).info;
+  return choose_run({runs, doubt}, selector).info;
 } catch (const NotFound&) {
   for (const LogId log : find_nameless(*connect())) {
     if (selector == "@" + to_hex(log.run)) return {log.run};

@@ -90,10 +90,10 @@ Source open_job_barrier(Reader& reader, std::string_view run, std::string_view b
 std::optional<Experiment> open_experiment(Reader& reader, std::string_view selector,
                                           const OpenJob& open) {
   if (!is_run_pattern(selector)) return std::nullopt;
-  const Listing<Run> all = reader.runs();
-  const std::vector<Run> runs = runs_that_fit(all.items, selector);
+  std::string doubt;
+  const std::vector<Run> runs = runs_that_fit(reader.runs().at_least(doubt), selector);
   if (runs.empty()) return std::nullopt;
-  if (!all.doubt.empty()) throw Unsure(all.doubt);
+  if (!doubt.empty()) throw Unsure(doubt);
   Experiment experiment{std::string(selector)};
   std::vector<ExperimentJob>& jobs = experiment.jobs;
   std::string earlier_doubt;

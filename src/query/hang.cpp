@@ -98,7 +98,8 @@ Json like_ranks_json(const JobStall& stall, const WaitEnds& ends, const RunInfo&
 }
 
 JobStall last_stall(Reader& reader, const RunInfo& run) try {
-  for (const Progress& facts : reader.facts(run.id).items) {
+  // One log tells it all, and has its own doubt.
+  for (std::string doubt; const Progress& facts : reader.facts(run.id).at_least(doubt)) {
     if (facts.log.info.name != kStallLog || facts.saved == 0 || !facts.doubt.empty()) continue;
     const std::optional<Entry> last = reader.entry(facts.log, Generation{raw(facts.end) - 1});
     if (last && last->kind == EntryKind::totals) return decode_job_stall(last->bytes, run.nodes);

@@ -32,11 +32,8 @@ void merge_outline(JobOutline& all, const JobOutline& host) {
 // Of all hosts together.
 std::optional<JobOutline> read_outline(const Source& source, std::string& doubt) {
   std::optional<JobOutline> all;
-  const Listing<Progress> logs = source.reader->facts(source.run->id);
-  if (doubt.empty()) doubt = logs.doubt;
-  for (const Progress& facts : logs.items) {
+  for (const Progress& facts : source.reader->facts(source.run->id).at_least(doubt)) {
     if (facts.log.info.name != kOutlineLog) continue;
-    if (doubt.empty()) doubt = facts.doubt;
     source.reader->read(facts.log, Generation{}, facts.end, [&](const Entry& entry) {
       if (entry.kind != EntryKind::totals) return true;
       const JobOutline host = decode_job_outline(entry.bytes);

@@ -37,9 +37,10 @@ std::vector<Source> derived_loops(Reader& reader, const std::shared_ptr<const Ru
 std::vector<Source> loops_of(Reader& reader, const std::shared_ptr<const RunInfo>& run,
                              const NodeSet& ranks, std::string_view name) {
   const auto saved = std::make_shared<const StoredRun>(reader, run->id);
+  std::string doubt = saved->progress().doubt;
   std::vector<Source> loops;
   if (saved->facts.empty()) {
-    for (const Progress& log : reader.steps(run->id).items) {
+    for (const Progress& log : reader.steps(run->id).at_least(doubt)) {
       if (ranks.empty() || share_ranks(ranks, log.log.info.members))
         loops.push_back({&reader, run, log.log});
     }
@@ -54,7 +55,7 @@ std::vector<Source> loops_of(Reader& reader, const std::shared_ptr<const RunInfo
       loops = derived_loops(reader, run, saved, *early, later_rules(*saved, *early, ranks));
   }
   std::erase_if(loops, is_other);
-  if (loops.empty() && !saved->progress().doubt.empty()) throw Unsure(saved->progress().doubt);
+  if (loops.empty() && !doubt.empty()) throw Unsure(doubt);
   return loops;
 }
 
@@ -102,8 +103,8 @@ std::vector<std::string> loop_names(Reader& reader, const std::shared_ptr<const 
 
 std::optional<Source> find_steps(Reader& reader, const std::shared_ptr<const RunInfo>& run,
                                  std::string_view name) {
-  const Listing<Progress> barriers = reader.barriers(run->id);
-  for (const Progress& barrier : barriers.items) {
+  // If none is seen to have the name, the search for steps tells of any doubt.
+  for (std::string doubt; const Progress& barrier : reader.barriers(run->id).at_least(doubt)) {
     if (barrier.log.info.name == (name.empty() ? kStep : name))
       return Source{&reader, run, barrier.log};
   }
@@ -114,7 +115,7 @@ void refuse_steps(Reader& reader, const RunInfo& run) {
   constexpr std::string_view kAdvice =
       "name the collective that begins a step with --step-at TEXT, or call lastin_step(n) in the "
       "program; `lastin barriers` lists what can be read without steps";
-  const std::vector<Progress> barriers = reader.barriers(run.id).items;
+  const std::vector<Progress> barriers = reader.barriers(run.id).whole();
   if (!std::ranges::all_of(barriers, &Progress::over)) {
     if (const std::optional<StepRule> early = loop_before_marks(StoredRun(reader, run.id))) {
       throw NoStepsYet(
@@ -145,8 +146,11 @@ Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
   if (saved->facts.empty()) {
     if (auto steps = cut_recorded_steps(reader, info, choice, last)) return std::move(*steps);
   } else {
+    saved->check_whole();
     for (const StepRule& rule : chosen_rules(*saved, choice)) {
       if (auto steps = derive_steps(reader, info, saved, rule)) return std::move(*steps);
+      // Its steps may be saved all the same, and the next rule's are other ones.
+      if (!saved->progress().doubt.empty()) break;
       if (doubt.empty() && rule.loop.steps > 0) doubt = StepCutter::of(*saved, rule)->doubt();
     }
   }

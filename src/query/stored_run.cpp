@@ -6,25 +6,28 @@ namespace lastin::query {
 
 // The facts are listed first, so that few of them tell of generations that are not.
 StoredRun::StoredRun(Reader& reader, RunId run) : reader_(reader) {
-  const Listing<Progress> of_facts = reader.facts(run);
-  const Listing<Progress> of_barriers = reader.barriers(run);
-  if (!of_barriers.items.empty()) progress_ = of_barriers.items.front();
+  const StoreListing<Progress> listed_facts = reader.facts(run);
+  const StoreListing<Progress> listed_barriers = reader.barriers(run);
+  whole_ = listed_facts.is_whole() && listed_barriers.is_whole();
+  std::string doubt;
+  const std::vector<Progress> of_facts = listed_facts.at_least(doubt);
+  const std::vector<Progress> of_barriers = listed_barriers.at_least(doubt);
+  if (!of_barriers.empty()) progress_ = of_barriers.front();
+  progress_.doubt = doubt;
   progress_.saved = progress_.dropped = progress_.pending = 0;
-  for (const Progress& log : of_facts.items) {
+  for (const Progress& log : of_facts) {
     fact_logs_[log.log.info.name] = log.log;
     pieces[log.log.info.name] = raw(log.end);
   }
-  for (const Progress& log : of_barriers.items) {
+  for (const Progress& log : of_barriers) {
     barrier_logs_[log.log.info.name] = log.log;
     barriers[log.log.info.name] = {log.log.info.members, log.end};
     progress_.saved += log.saved;
     if (progress_.failure.empty()) progress_.failure = log.failure;
     if (progress_.incomplete.empty()) progress_.incomplete = log.incomplete;
   }
-  for (const Listing<Progress>* logs : {&of_facts, &of_barriers}) {
-    if (progress_.doubt.empty()) progress_.doubt = logs->doubt;
-    for (const Progress& log : logs->items) {
-      if (progress_.doubt.empty()) progress_.doubt = log.doubt;
+  for (const std::vector<Progress>* logs : {&of_facts, &of_barriers}) {
+    for (const Progress& log : *logs) {
       progress_.over = progress_.over && log.over;
       progress_.closed = progress_.closed && log.closed;
     }
@@ -34,6 +37,10 @@ StoredRun::StoredRun(Reader& reader, RunId run) : reader_(reader) {
   read_facts();
   if (progress_.incomplete.empty() && std::ranges::any_of(facts, &Facts::spawned))
     progress_.incomplete = kSpawned;
+}
+
+void StoredRun::check_whole() const {
+  if (!whole_) throw Unsure(progress_.doubt);
 }
 
 void StoredRun::read(const std::string& barrier, Generation from, Generation end, Detail detail,

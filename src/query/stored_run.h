@@ -18,12 +18,15 @@ class StoredRun final : public SavedRun {
 
   // The state of the whole run. Its `saved` counts all barriers' generations.
   [[nodiscard]] const Progress& progress() const { return progress_; }
+  // Throws Unsure if it may lack a whole log.
+  void check_whole() const;
 
  private:
   Reader& reader_;
   std::map<std::string, Log> barrier_logs_;
   std::map<std::string, Log> fact_logs_;
   Progress progress_;
+  bool whole_ = false;
 };
 
 }  // namespace lastin::query

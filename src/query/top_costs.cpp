@@ -554,8 +554,12 @@ std::string add_coupling(const Source& source, const TopOptions& options,
 Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
   Ranking result;
   std::map<Who, Cost> costs = costs_of(sources, options, result);
-  if (sources.size() == 1 && sources[0].run->mpi)
-    result.pace = add_coupling(sources[0], options, costs);
+  try {
+    if (sources.size() == 1 && sources[0].run->mpi)
+      result.pace = add_coupling(sources[0], options, costs);
+  } catch (const Unsure& error) {
+    result.doubt = error.what();
+  }
   std::vector<CostRow> rows(costs.begin(), costs.end());
   std::ranges::stable_sort(rows, std::greater(),
                            [](const auto& row) { return row.second.lost_ns; });

@@ -54,7 +54,7 @@ TEST(Evidence, CopiesAreOnThreeHostsWhateverTheOrderOfTheRunsList) {
   for (std::uint64_t id = 0; id < 20; ++id) Site::record(root, BarrierId{id}, {std::to_string(id)});
   site.pass(kSecond);
   EXPECT_EQ(root.writer.delivery().dropped, 20U);
-  for (const Progress& log : site.reader().barriers(site.run.id).items) {
+  for (const Progress& log : site.reader().barriers(site.run.id).whole()) {
     EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
   }
 }
@@ -66,7 +66,7 @@ TEST(Evidence, RecordsThatNoCollectorSawAreRecoveredOntoThreeHosts) {
   for (std::uint64_t id = 0; id < 20; ++id) cut_off.open(BarrierId{id}, {std::to_string(id)});
   cut_off.close_all();
   recover(*site.channel(), cut_off.spool());
-  const std::vector<Progress> logs = site.reader().barriers(site.run.id).items;
+  const std::vector<Progress> logs = site.reader().barriers(site.run.id).whole();
   EXPECT_EQ(logs.size(), 20U);
   for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
 }
@@ -81,7 +81,7 @@ TEST(Evidence, LogsThatALaunchersNoteNamesAreOnThreeHosts) {
   for (Parcel& parcel : names.parcels) parcel.entries.clear();
   EXPECT_EQ(publish(*site.channel(), {site.run, kJobEnded}, kSecond, names), "");
   site.pass(kSecond);
-  const std::vector<Progress> logs = site.reader().barriers(site.run.id).items;
+  const std::vector<Progress> logs = site.reader().barriers(site.run.id).whole();
   EXPECT_EQ(logs.size(), 20U);
   for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
 }
@@ -160,7 +160,7 @@ TEST(Evidence, ALiveRunIsNotDeletedHoweverSlowTheDisksAreAndADeadOneIs) {
     root.die();
     site.pass(sync_ns + 10 * kMilli);
     delete_run(*site.channel(), site.run);
-    EXPECT_TRUE(site.reader().runs().items.empty());
+    EXPECT_TRUE(site.reader().runs().whole().empty());
   }
 }
 
@@ -170,7 +170,7 @@ TEST(Evidence, AFollowerWaitsForARootThatOutlivesItsLaunchersNote) {
   Site::record(root, BarrierId{1}, {"step"});
   site.pass(kSecond);
   ASSERT_EQ(publish(*site.channel(), {site.run, "mpirun was killed"}, kSecond), "");
-  const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+  const Log log = site.reader().barriers(site.run.id).whole().at(0).log;
   EXPECT_FALSE(site.reader().wait_for(log, Generation{1}, 5 * kSecond).over);
   root.die();
   EXPECT_TRUE(site.reader().wait_for(log, Generation{1}, 2 * kSilence).over);
@@ -188,7 +188,7 @@ TEST(Evidence, WithTwoCollectorsAwayNothingIsDeletedOrCalledIncomplete) {
   ASSERT_EQ(publish(*site.channel(), {site.run, kNodesExited}, kSecond), "");
   site.pass(2 * kSecond);
   for (const std::size_t slot : {0, 1}) site.collectors[slot].die();
-  const Progress progress = site.reader().barriers(site.run.id).items.at(0);
+  const Progress progress = site.reader().barriers(site.run.id).whole().at(0);
   EXPECT_NE(progress.doubt, "");
   EXPECT_EQ(progress.incomplete, "");
   EXPECT_EQ(progress.pending, 0U);
@@ -211,7 +211,7 @@ TEST(Evidence, CollectorsRefuseAnotherVersionOfWhatTheyHold) {
   site.pass(kSecond);
   site.writers[0].die();
   EXPECT_THROW(recover(*site.channel(), another_version(site)), BadInput);
-  const Progress progress = site.reader().barriers(site.run.id).items.at(0);
+  const Progress progress = site.reader().barriers(site.run.id).whole().at(0);
   EXPECT_EQ(progress.end, Generation{1});
   EXPECT_EQ(site.reader().entry(progress.log, {}).value().bytes, "0");
 }
@@ -275,7 +275,7 @@ TEST(Evidence, RecoveryIntoTheWrongStoreLeavesNothingThere) {
   Write later_part = another_version(site);
   later_part.parcels[0].entries.erase(later_part.parcels[0].entries.begin());
   EXPECT_THROW(recover(*site.channel(), later_part), BadInput);
-  EXPECT_TRUE(site.reader().runs().items.empty());
+  EXPECT_TRUE(site.reader().runs().whole().empty());
 }
 
 TEST(Evidence, TwoAddressesOfOneMachineAreOneHost) {
@@ -302,14 +302,14 @@ TEST(Evidence, CollectorsThatHaveJustStartedDoNotTakeASuspendedRunForDead) {
   ASSERT_THROW(delete_run(*site.channel(), site.run), Unsure);
   site.pass(kLongSilence);
   delete_run(*site.channel(), site.run);
-  EXPECT_TRUE(site.reader().runs().items.empty());
+  EXPECT_TRUE(site.reader().runs().whole().empty());
 }
 
 TEST(Evidence, ARunThatIsCutOffForLongIsSilentUntilItIsBack) {
   Site site(1, {"a", "b", "c"});
   Site::record(site.add_writer(site.run, 10), BarrierId{1}, {"step"});
   site.pass(kSecond);
-  const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+  const Log log = site.reader().barriers(site.run.id).whole().at(0).log;
   const auto follow = [&](Nanos limit_ns) {
     return site.reader().wait_for(log, Generation{1}, limit_ns);
   };
@@ -344,7 +344,7 @@ TEST(Evidence, ADamagedEntryThatWasNeverSavedIsPendingIfNoOtherCollectorHasResta
   for (const std::size_t slot : {1, 2}) site.collectors[slot].disk.full = false;
   site.collectors[0].start();
   site.pass(10 * kSecond);
-  const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+  const Log log = site.reader().barriers(site.run.id).whole().at(0).log;
   EXPECT_TRUE(site.reader().entry(log, {}));
   EXPECT_FALSE(site.reader().entry(log, Generation{1}));
   EXPECT_EQ(Archive(site.collectors[0].disk).replica(log.id).items.at(0).extent.end, Generation{1});
@@ -369,8 +369,8 @@ TEST(Evidence, AnEmptyDiskDoesNotCutOffTheOnlyCopy) {
     site.collectors[1].disk.rows().clear();
     site.restart_collectors();
     site.pass(10 * kSecond);
-    EXPECT_EQ(site.reader().runs().doubt, "");
-    const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+    EXPECT_TRUE(site.reader().runs().is_whole());
+    const Log log = site.reader().barriers(site.run.id).whole().at(0).log;
     EXPECT_THROW(site.reader().entry(log, Generation{1}), Unsure);
     site.collectors[0].die();
     EXPECT_TRUE(site.reader().entry(log, Generation{3}));

@@ -105,7 +105,7 @@ class EndedJob {
   }
   [[nodiscard]] Progress progress() const { return open_store({store_.dir})->progress(log_); }
   [[nodiscard]] const JobFolder& folder() const { return folder_; }
-  [[nodiscard]] Listing<Run> runs() const { return open_store({store_.dir})->runs(); }
+  [[nodiscard]] StoreListing<Run> runs() const { return open_store({store_.dir})->runs(); }
 
  private:
   struct StoredRow {
@@ -206,7 +206,7 @@ TEST(JobDamage, ALaunchersNoteDoesNotUndoADeletion) {
     std::jthread launcher(put, RunFacts{run, kJobEnded});
     put({run, std::nullopt, true});
     launcher.join();
-    ASSERT_TRUE(job.runs().items.empty()) << round;
+    ASSERT_TRUE(job.runs().whole().empty()) << round;
   }
 }
 
@@ -245,7 +245,7 @@ TEST(JobDamage, ANoteOfFailureIsKeptThoughItsLogsFindNoRoom) {
         .send(Slot{0}, note);
   });
   EXPECT_TRUE(job.folder().additions(Slot{0}).empty());
-  EXPECT_EQ(job.runs().items.at(0).note, note.runs[0].note);
+  EXPECT_EQ(job.runs().whole().at(0).note, note.runs[0].note);
 }
 
 TEST(JobDamage, ARepairKeepsTheCountOfHosts) {
@@ -296,8 +296,7 @@ TEST(JobDamage, ZerosThatBeginInsideACommitAreNoTornWrite) {
     fs::resize_file(file, size + 9'000);
     put_file(fs::path(file).replace_extension("size"), "");
   }
-  const Listing<Progress> logs = open_store({job.folder().dir.parent_path()})->barriers(RunId{7});
-  EXPECT_NE(logs.doubt, "");
+  EXPECT_FALSE(open_store({job.folder().dir.parent_path()})->barriers(RunId{7}).is_whole());
 }
 
 // As a collector that was killed long ago leaves it, with a file that was so much longer.
@@ -351,7 +350,7 @@ TEST(JobDamage, TheNoteOutlivesAChangeToItsFilesLength) {
   const std::uint64_t size = fs::file_size(job.folder().manifest_file());
   for (const std::uint64_t length : {size - 1, size / 2 + 1, size + 100}) {
     fs::resize_file(job.folder().manifest_file(), length);
-    EXPECT_EQ(job.runs().items.at(0).note, manifest.run.note);
+    EXPECT_EQ(job.runs().whole().at(0).note, manifest.run.note);
     job.repair();
     EXPECT_EQ(fs::file_size(job.folder().manifest_file()), size);
   }
@@ -373,7 +372,7 @@ TEST(JobDamage, TheNoteAndTheHostsOutliveAFlippedBit) {
   std::string bytes = get_file(job.folder().manifest_file());
   bytes[20] ^= 1;
   put_file(job.folder().manifest_file(), bytes);
-  EXPECT_EQ(job.runs().items.at(0).note, manifest.run.note);
+  EXPECT_EQ(job.runs().whole().at(0).note, manifest.run.note);
   EXPECT_EQ(job.folder().manifest().value().run.info.hosts.size(), 3U);
   EXPECT_TRUE(job.folder().manifest().value().damaged);
   job.repair();
@@ -384,9 +383,9 @@ TEST(JobDamage, AFolderThatCannotBeReadPutsTheListOfRunsInDoubt) {
   const EndedJob job(0, 3, false);
   const fs::path loop = JobFolder::of(job.folder().dir.parent_path(), RunId{8}).dir;
   fs::create_symlink(loop, loop);
-  const Listing<lastin::Run> runs = job.runs();
-  EXPECT_EQ(runs.items.size(), 1U);
-  EXPECT_NE(runs.doubt.find(loop.string()), std::string::npos) << runs.doubt;
+  std::string doubt;
+  EXPECT_EQ(job.runs().at_least(doubt).size(), 1U);
+  EXPECT_NE(doubt.find(loop.string()), std::string::npos) << doubt;
 }
 
 Progress progress_without_writing(const EndedJob& job) {
