@@ -188,7 +188,8 @@ TEST(Evidence, WithTwoCollectorsAwayNothingIsDeletedOrCalledIncomplete) {
   ASSERT_EQ(publish(*site.channel(), {site.run, kNodesExited}, kSecond), "");
   site.pass(2 * kSecond);
   for (const std::size_t slot : {0, 1}) site.collectors[slot].die();
-  const Progress progress = site.reader().barriers(site.run.id).whole().at(0);
+  std::string doubt;
+  const Progress progress = site.reader().barriers(site.run.id).at_least(doubt).at(0);
   EXPECT_NE(progress.doubt, "");
   EXPECT_EQ(progress.incomplete, "");
   EXPECT_EQ(progress.pending, 0U);
