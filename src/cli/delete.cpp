@@ -15,6 +15,7 @@ namespace {
 struct DeleteOptions {
   StoreAddress store;
   std::string run;
+  bool force = false;
   bool json = false;
 };
 
@@ -30,6 +31,10 @@ RunInfo find_doomed(const Reader::Connect& connect, const std::string& selector)
   if (namesakes.size() > 1) {
     throw BadInput(fmt::format("{} runs are named {}; choose with --run {}", namesakes.size(),
                                selector, fmt::join(namesakes, " or ")));
+  }
+  if (!namesakes.empty() && !doubt.empty()) {
+    throw Unsure(fmt::format("{}; another run may have this name, so choose with --run {}", doubt,
+                             full_name(choose_run({runs, ""}, selector).info)));
   }
   return choose_run({runs, doubt}, selector).info;
 } catch (const NotFound&) {
@@ -55,11 +60,12 @@ int run_delete(const DeleteOptions& options) {
   const Reader::Connect connect = connect_to(options.store);
   if (options.store.collectors.empty()) finish_deletions(options.store.dir);
   const RunInfo run = find_doomed(connect, options.run);
+  const Vouched vouched{options.force};
   if (const JobFolder job = JobFolder::of(options.store.dir, run.id);
       options.store.collectors.empty() && job.exists()) {
-    delete_job(job, run);
+    delete_job(job, run, vouched);
   } else {
-    delete_run(*connect(), run);
+    delete_run(*connect(), run, vouched);
   }
   query::StepCache::forget(run.id);
   if (options.json) {
@@ -77,6 +83,8 @@ Action define_delete(CLI::App& command) {
   command.add_option("--run", options->run, "The run to delete, NAME or NAME@ID")
       ->type_name("NAME")
       ->required();
+  command.add_flag("--force", options->force,
+                   "You know that the run is gone, though lastin can see no sign of its end");
   add_store_options(command, options->store);
   add_json_flag(command, options->json);
   return [options] { return run_delete(*options); };

@@ -31,7 +31,8 @@ std::optional<std::string> read_at(const Fd& file, std::uint64_t at, std::size_t
   std::string bytes(count, '\0');
   std::size_t done = 0;
   while (done < count) {
-    const ssize_t some = pread(file.get(), &bytes[done], count - done, static_cast<off_t>(at + done));
+    const ssize_t some =
+        pread(file.get(), &bytes[done], count - done, static_cast<off_t>(at + done));
     if (some < 0) return std::nullopt;
     if (some == 0) break;
     done += static_cast<std::size_t>(some);

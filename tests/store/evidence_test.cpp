@@ -157,6 +157,7 @@ TEST(Evidence, ALiveRunIsNotDeletedHoweverSlowTheDisksAreAndADeadOneIs) {
     };
     for (int tries = 0; tries < 5; ++tries)
       EXPECT_THROW(delete_run(*site.channel(), site.run), BadInput);
+    EXPECT_THROW(delete_run(*site.channel(), site.run, Vouched::yes), BadInput);
     root.die();
     site.pass(sync_ns + 10 * kMilli);
     delete_run(*site.channel(), site.run);
@@ -293,6 +294,59 @@ TEST(Evidence, TwoAddressesOfOneMachineAreOneHost) {
   EXPECT_EQ(root.writer.delivery().dropped, 1U);
 }
 
+// Each way to put three collectors on machines and to name those, with each collector away.
+TEST(Evidence, ARecordIsSavedJustIfItIsOnTwoMachinesOrThereIsOnlyOne) {
+  enum class Others : std::uint8_t { run_on, restart, restart_empty };
+  for (const std::string_view machines : {"aaa", "aab", "aba", "baa", "abc"}) {
+    for (const unsigned aliased : {0, 1, 2, 3, 4, 5, 6, 7}) {
+      for (const std::size_t away : {0, 1, 2}) {
+        for (const Others others : {Others::run_on, Others::restart, Others::restart_empty}) {
+          if (machines == "aaa" && others == Others::restart_empty) continue;  // They cannot know.
+          SCOPED_TRACE(testing::Message() << machines << aliased << away << int{raw(others)});
+          std::vector<std::string> listed;
+          for (std::size_t slot = 0; slot < kReplicas; ++slot)
+            listed.push_back(machines[slot] + (aliased >> slot & 1 ? std::to_string(slot) : ""));
+          Site site(1, listed);
+          for (std::size_t slot = 0; slot < kReplicas; ++slot)
+            site.collectors[slot].machine = machines.substr(slot, 1);
+          site.restart_collectors();
+          site.collectors[away].die();
+          const std::array present{(away + 1) % kReplicas, (away + 2) % kReplicas};
+          for (const std::size_t slot : present) {
+            if (others == Others::run_on) continue;
+            site.collectors[slot].die();
+            if (others == Others::restart_empty) site.collectors[slot].disk.rows().clear();
+            site.collectors[slot].start();
+          }
+          WriterProcess& root = site.add_writer(site.run, 10);
+          Site::record(root, BarrierId{1}, {"step"});
+          site.pass(3 * kSecond);
+          EXPECT_EQ(root.writer.settled(),
+                    machines == "aaa" || machines[present[0]] != machines[present[1]]);
+        }
+      }
+    }
+  }
+}
+
+TEST(Evidence, WithOneCollectorDeadAndOneFullAReaderWaitsOnceAndNotForEachLog) {
+  Site site(1, {"a", "b", "c"});
+  WriterProcess& root = site.add_writer(site.run, 10);
+  for (std::uint64_t id = 0; id < 20; ++id) Site::record(root, BarrierId{id}, {std::to_string(id)});
+  site.pass(kSecond);
+  site.collectors[1].disk.full = true;
+  site.collectors[2].die();
+  for (std::uint64_t id = 0; id < 20; ++id) root.writer.drop(BarrierId{id}, Generation{1}, 1, "");
+  root.writer.seal();
+  root.step();
+  site.pass(kSecond);
+  const LocalTime start = site.network.now();
+  std::string doubt;
+  for (const Progress& log : site.reader().barriers(site.run.id).at_least(doubt))
+    EXPECT_NE(log.doubt, "");
+  EXPECT_LT(site.network.now() - start, 2 * kSecond);
+}
+
 TEST(Evidence, CollectorsThatHaveJustStartedDoNotTakeASuspendedRunForDead) {
   Site site(1, {"a", "b", "c"});
   Site::record(site.add_writer(site.run, 10), BarrierId{1}, {"step"});
@@ -301,8 +355,9 @@ TEST(Evidence, CollectorsThatHaveJustStartedDoNotTakeASuspendedRunForDead) {
   site.pass(kSecond);
   site.restart_collectors();
   ASSERT_THROW(delete_run(*site.channel(), site.run), Unsure);
-  site.pass(kLongSilence);
-  delete_run(*site.channel(), site.run);
+  site.pass(2 * kLongSilence);
+  ASSERT_THROW(delete_run(*site.channel(), site.run), Unsure);
+  delete_run(*site.channel(), site.run, Vouched::yes);
   EXPECT_TRUE(site.reader().runs().whole().empty());
 }
 

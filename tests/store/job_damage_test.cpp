@@ -4,15 +4,18 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 #include <random>
 #include <thread>
 
+#include "faulty_disk.h"
 #include "os/small_file.h"
 #include "store/collector/collector.h"
 #include "store/collector/rows.h"
 #include "store/log/checksum.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/job_repair.h"
+#include "store/reader/proof_of_end.h"
 #include "store/reader/store.h"
 #include "store/reader/verify.h"
 
@@ -60,9 +63,12 @@ class EndedJob {
     if (harm == Harm::removed) fs::remove(file);
   }
 
-  void cut_after(Slot slot, std::uint64_t entries) const {
+  void cut_after(Slot slot, std::uint64_t entries, bool keeps_header = false) const {
     fs::resize_file(folder_.disk(slot), commits_[raw(slot)].at(entries - 1));
+    if (!keeps_header) clear_header(slot);
   }
+  // It then tells of no commit, as in a file of version 0.2, or one whose last was never synced.
+  void clear_header(Slot slot) const { std::fstream(folder_.disk(slot)) << std::string(16, '\0'); }
   // As a delivery to one slot does it.
   void add_all_to(Slot slot) const { folder_.add(slot, {{log_, entries_}}); }
 
@@ -268,6 +274,7 @@ TEST(JobDamage, CommitsThatWereTornWhenAllWereKilledAreNoDamage) {
   for (const Slot slot : all_slots(kReplicas)) {
     const fs::path file = job.folder().disk(slot);
     fs::resize_file(file, fs::file_size(file) - 5);
+    job.clear_header(slot);
     put_file(fs::path(file).replace_extension("size"), "");
   }
   EXPECT_EQ(job.progress().doubt, "");
@@ -422,6 +429,59 @@ TEST(JobDamage, OneCutInAllOfAKilledJobsFilesIsSeenUnlessItIsPastTheirLastStatus
     }
     EXPECT_EQ(job.progress().saved, EndedJob::kEntries - 2);
     EXPECT_EQ(job.progress().doubt.empty(), status_is_older);
+  }
+}
+
+TEST(JobDamage, OneCutInAllOfAKilledJobsFilesIsSeenByTheirHeaders) {
+  const EndedJob job(0, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    job.cut_after(slot, EndedJob::kEntries - 2, true);
+    leave_old_status(job.folder(), slot, {ProcessMark::of(0), ProcessMark::of(0)}, 0);
+    job.folder().remove_footprint(slot);
+  }
+  EXPECT_EQ(job.progress().saved, EndedJob::kEntries - 2);
+  EXPECT_NE(job.progress().doubt, "");
+}
+
+int calls_before_outage = 0;
+
+TEST(JobDamage, ARepairLosesNothingWheneverReadsBeginToFail) {
+  const auto usual = faulty_disk_hook;
+  calls_before_outage = -1;
+  // The outage is short, so that the repair's own writes succeed.
+  for (int point = 0; calls_before_outage < 0; point += 1 + point / 3) {
+    SCOPED_TRACE(point);
+    EndedJob job(0, 3, false);
+    job.cut_after(Slot{2}, 5);
+    job.damage(Slot{1}, Harm::emptied);
+    calls_before_outage = point;
+    faulty_disk_hook = [] {
+      return --calls_before_outage < 0 && calls_before_outage > -9 ? EIO : 0;
+    };
+    try {
+      job.repair();
+    } catch (const std::runtime_error&) {
+      // It is run again below.
+    }
+    faulty_disk_hook = usual;
+    job.repair();
+    ASSERT_EQ(job.good_copies(), kReplicas);
+    ASSERT_EQ(job.progress().saved, EndedJob::kEntries);
+  }
+}
+
+TEST(JobDamage, NothingIsDeletedOrReplacedWhileAJobsCollectorsAreOutOfSight) {
+  const ProcessMark far{"far", "boot-far", "", "", 1};
+  for (const bool found_no_room : {false, true}) {
+    const EndedJob job(0, 3, false);
+    for (const Slot slot : all_slots(kReplicas)) {
+      job.cut_after(slot, 5 + raw(slot));
+      leave_old_status(job.folder(), slot, {far, far}, 0);
+      job.folder().remove_footprint(slot);
+      if (found_no_room) fs::resize_file(job.folder().disk(slot).replace_extension("status"), 0);
+    }
+    EXPECT_THROW(job.repair(), Unsure);
+    EXPECT_THROW(require_end(job.folder(), {}, Vouched::no), Unsure);
   }
 }
 

@@ -25,7 +25,34 @@ constexpr std::uint64_t kLeastBytesBetweenIndexes = 128U << 10;
 constexpr std::uint64_t kBytesAnIndexByte = 16;
 constexpr std::uint64_t kLeastReadBytes = 256U << 10;
 constexpr std::uint64_t kBlockBytes = 4096;
-constexpr std::string_view kHeaderPlace = "lastin rows";
+// Until version 0.3, the header had only the offset of an index.
+constexpr std::string_view kOldHeaderPlace = "lastin rows";
+constexpr std::string_view kHeaderPlace = "lastin rows 2";
+constexpr int kIndexDistanceBits = 26;
+
+struct FileHeader {
+  std::uint64_t synced_end = 0;
+  std::uint64_t index_at = 0;  // Of a recent one, or else 0.
+
+  static FileHeader decode(std::string_view stored) {
+    if (const auto old = without_checksum(kOldHeaderPlace, stored))
+      return {0, ByteReader(*old).fixed<std::uint64_t>()};
+    const auto bytes = without_checksum(kHeaderPlace, stored);
+    if (!bytes) return {};
+    const auto word = ByteReader(*bytes).fixed<std::uint64_t>();
+    const std::uint64_t end = word >> kIndexDistanceBits;
+    const std::uint64_t distance = word - (end << kIndexDistanceBits);
+    return {end, distance == 0 ? 0 : end - distance};
+  }
+
+  [[nodiscard]] std::string encode() const {
+    const std::uint64_t distance = synced_end - index_at;
+    const bool fits = index_at != 0 && distance >> kIndexDistanceBits == 0;
+    ByteWriter out;
+    out.fixed(synced_end << kIndexDistanceBits | (fits ? distance : 0));
+    return with_checksum(kHeaderPlace, out.view());
+  }
+};
 
 std::string frame_of(FrameKind kind, std::string_view body, std::uint64_t at) {
   const std::string sealed =
@@ -58,13 +85,6 @@ class AppendDisk::Frames {
   }
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
-
-  // Where the header says that the last index is, or else 0.
-  std::uint64_t last_index() {
-    const std::string header = disk_.read_file({0, kHeaderBytes});
-    const auto bytes = without_checksum(kHeaderPlace, header);
-    return bytes ? ByteReader(*bytes).fixed<std::uint64_t>() : 0;
-  }
 
   Frame at(std::uint64_t start) {
     const std::string_view length = bytes(start, 4);
@@ -199,11 +219,14 @@ bool AppendDisk::refresh() {
 }
 
 bool AppendDisk::take_frames() {
+  // First, so that the file has by then all that it tells of.
+  const FileHeader header = FileHeader::decode(read_file({0, kHeaderBytes}));
+  synced_end_ = header.synced_end;
   Frames frames(*this);
   file_bytes_ = frames.size();
   if (file_bytes_ <= end_) return false;
   const std::uint64_t before = end_;
-  const std::uint64_t index = frames.last_index();
+  const std::uint64_t index = header.index_at;
   std::uint64_t at = index > end_ && frames.at(index).kind == FrameKind::index ? index : end_;
   Frames::Frame frame;
   try {
@@ -212,7 +235,7 @@ bool AppendDisk::take_frames() {
       // An index that the header lacks was written together with the commit before it.
       if (frame.kind == FrameKind::changes || at == index) last_at_ = at;
       if (frame.kind == FrameKind::changes) take_changes(frame.body, at + kFrameHeadBytes);
-      if (frame.kind == FrameKind::index) take_index(frame.body, at);
+      if (frame.kind == FrameKind::index) take_index(frame.body, index_at_ = at);
     }
     // Zeros that begin inside a frame may as well be a synced block that was lost.
     const bool has_no_length = frame.end == at + 4;
@@ -343,11 +366,9 @@ void AppendDisk::commit() try {
   end_ += frames.size();
   changes_.clear();
   undo_.clear();
-  if (!indexed) return;
-  // Only a short cut, so it waits for the next sync.
-  ByteWriter header;
-  header.fixed(index_at);
-  write_file(with_checksum(kHeaderPlace, header.view()), 0);
+  if (indexed) index_at_ = index_at;
+  // It outlives this process at once, and a loss of power after the next sync.
+  write_file(FileHeader{end_, index_at_}.encode(), 0);
 } catch (const DiskFailure& failure) {
   throw DiskCorrupt(failure.what());
 }

@@ -33,6 +33,8 @@ class AppendDisk final : public Disk {
 
   // The file went on past its last whole frame: a commit is under way or was torn, or is damaged.
   [[nodiscard]] bool has_loose_end() const { return file_bytes_ > end_; }
+  // Where its writer has said that a synced commit ended. Unlike that commit, this outlives a cut.
+  [[nodiscard]] std::uint64_t synced_bytes() const { return synced_end_; }
   // As after a write that was cut short: it stops before the end that this last frame gives, or its
   // size was stored and nothing of that frame was.
   [[nodiscard]] bool looks_torn() const { return has_loose_end() && frame_is_short_; }
@@ -88,6 +90,8 @@ class AppendDisk final : public Disk {
   std::uint64_t last_at_ = end_;      // and its start.
   std::uint64_t file_bytes_ = 0;
   bool frame_is_short_ = false;
+  std::uint64_t synced_end_ = 0;
+  std::uint64_t index_at_ = 0;
   std::uint64_t index_due_ = 0;
   ByteWriter changes_;
   // What the changes have replaced, and the keys that they have put, in order.

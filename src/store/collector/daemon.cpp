@@ -125,6 +125,7 @@ void Daemon::run() {
   };
   const auto hide = [&](Instance* /*instance*/) { show(nullptr); };
   while (!stopping_) {
+    if (!in_job_) keep_folder();
     try {
       Instance instance(*this);
       const std::unique_ptr<Instance, decltype(hide)> shown(&instance, hide);
@@ -140,6 +141,13 @@ void Daemon::run() {
   }
 }
 
+// Another collector may have made a new one under its name.
+void Daemon::keep_folder() {
+  if (still_locks(lock_, config_.dir)) return;
+  if (config_.of_launcher) throw BadInput(fmt::format("{} has been removed", config_.dir.string()));
+  lock_ = take_folder(config_);
+}
+
 // Each repair keeps a file, so those that follow each other closely wait longer and longer.
 void Daemon::repair() {
   using Clock = std::chrono::steady_clock;
@@ -151,6 +159,7 @@ void Daemon::repair() {
     repair_pause_ = Clock::now() > next_repair_ + 10min ? 100ms : 2 * repair_pause_;
     repair_pause_ = std::clamp<std::chrono::milliseconds>(repair_pause_, 100ms, 5min);
     next_repair_ = Clock::now() + repair_pause_;
+    keep_folder();
     try {
       return repair_disk(config_.dir);
     } catch (const DiskFailure& failure) {

@@ -19,7 +19,8 @@ constexpr std::size_t kLogHeaderBytes = 32;
 constexpr std::size_t kLogFrameHeadBytes = 24;
 constexpr std::uint32_t kLogMagic = 0x377f0682;  // Plus one if its checksums read big-endian words.
 
-std::uint32_t word_at(std::string_view bytes, std::size_t at, std::endian order = std::endian::big) {
+std::uint32_t word_at(std::string_view bytes, std::size_t at,
+                      std::endian order = std::endian::big) {
   std::uint32_t word = 0;
   std::memcpy(&word, bytes.data() + at, sizeof word);
   return order == std::endian::native ? word : __builtin_bswap32(word);
@@ -30,7 +31,8 @@ std::string_view salt_of_frame(std::string_view head) { return head.substr(8, 8)
 
 void add_to_checksum(std::array<std::uint32_t, 2>& sum, std::string_view header,
                      std::string_view bytes) {
-  const std::endian order = word_at(header, 0) == kLogMagic ? std::endian::little : std::endian::big;
+  const std::endian order =
+      word_at(header, 0) == kLogMagic ? std::endian::little : std::endian::big;
   for (std::size_t at = 0; at < bytes.size(); at += 8) {
     sum[0] += word_at(bytes, at, order) + sum[1];
     sum[1] += word_at(bytes, at + 4, order) + sum[0];
@@ -74,9 +76,8 @@ std::uint64_t DatabaseImage::start_of(std::uint64_t frame) const {
 }
 
 bool DatabaseImage::log_is_intact() const {
-  return (commits_.frames == 0 ||
-          read_file(log_, start_of(commits_.frames - 1), kLogFrameHeadBytes) ==
-              commits_.last_head) &&
+  return (commits_.frames == 0 || read_file(log_, start_of(commits_.frames - 1),
+                                            kLogFrameHeadBytes) == commits_.last_head) &&
          read_file(log_, 0, kLogHeaderBytes) == commits_.header;
 }
 
@@ -118,7 +119,8 @@ bool DatabaseImage::take_commits() {
   Checksum checksum = commits_.checksum;
   std::vector<std::uint64_t> pages;
   while (commits_.frames + pages.size() < synced.value_or(UINT64_MAX)) {
-    const std::string bytes = read_file(log_, start_of(commits_.frames + pages.size()), frame_bytes);
+    const std::string bytes =
+        read_file(log_, start_of(commits_.frames + pages.size()), frame_bytes);
     const std::string_view frame = bytes;
     if (frame.size() < frame_bytes || salt_of_frame(frame) != salt_of_log(commits_.header)) break;
     add_to_checksum(checksum, commits_.header, frame.substr(0, 8));
@@ -183,8 +185,9 @@ std::string DatabaseImage::read(std::uint64_t at, std::size_t count) {
     const bool logged = frame != commits_.frame_of_page.end();
     if (!logged) pages_read_from_file_.insert(page);
     const std::string some =
-        logged ? read_file(log_, start_of(frame->second) + kLogFrameHeadBytes + at % page_bytes, part)
-               : read_file(file_, at, part);
+        logged
+            ? read_file(log_, start_of(frame->second) + kLogFrameHeadBytes + at % page_bytes, part)
+            : read_file(file_, at, part);
     bytes += some;
     at += part;
     if (some.size() == part) continue;

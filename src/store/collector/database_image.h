@@ -1,6 +1,7 @@
 // The bytes of an SQLite database as of one commit, put together from its file and its write-ahead
-// log (sqlite.org/fileformat.html). It takes no lock, maps nothing and writes nothing, so the writer
-// does not know of it and may overwrite what it shows: ask has_held() after reading. One thread.
+// log (sqlite.org/fileformat.html). It takes no lock, maps nothing and writes nothing, so the
+// writer does not know of it and may overwrite what it shows: ask has_held() after reading. One
+// thread.
 #pragma once
 
 #include <array>
@@ -36,7 +37,7 @@ class DatabaseImage {
   };
   using Checksum = std::array<std::uint32_t, 2>;
   struct Commits {
-    std::string header;           // The log's, which is another each time that it starts over.
+    std::string header;            // The log's, which is another each time that it starts over.
     std::uint64_t page_bytes = 0;  // Zero unless that is whole.
     std::uint64_t frames = 0;
     std::string last_head;  // Of the last frame. Its checksum covers all before it.

@@ -16,8 +16,8 @@ class DiskSnapshot {
   explicit DiskSnapshot(std::filesystem::path dir) : dir_(std::move(dir)) {}
 
   // Has `look` read one commit, which is at least the last that was synced before this call. If
-  // that is overwritten meanwhile, `look` is called again. Throws DiskCorrupt on evidence of damage,
-  // and a plain DiskFailure if a read has failed, even one that `look` has put up with.
+  // that is overwritten meanwhile, `look` is called again. Throws DiskCorrupt on evidence of
+  // damage, and a plain DiskFailure if a read has failed, even one that `look` has put up with.
   void read(const std::function<void(Disk&)>& look);
 
  private:

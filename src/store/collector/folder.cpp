@@ -84,8 +84,9 @@ void StoreFolder::prepare_to_write(Slot slot) const {
   std::optional<struct stat> model;
   for (const Slot other : all_slots(kReplicas)) {
     const std::string disk = collector(other) / kDataFile;
-    if (std::ranges::any_of(std::array{collector(other).string(), disk, disk + "-wal", disk + "-shm"},
-                            is_anothers)) {
+    if (std::ranges::any_of(
+            std::array{collector(other).string(), disk, disk + "-wal", disk + "-shm"},
+            is_anothers)) {
       throw BadInput(fmt::format("the collectors of {} are another user's; give another --store",
                                  dir.string()));
     }
@@ -126,6 +127,13 @@ Fd lock_path(const std::filesystem::path& path, int operation) {
   Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file || flock(file.get(), operation) != 0) return {};
   return file;
+}
+
+bool still_locks(const Fd& lock, const std::filesystem::path& path) {
+  struct stat held {};
+  struct stat named {};
+  return fstat(lock.get(), &held) == 0 && stat(path.c_str(), &named) == 0 &&
+         held.st_ino == named.st_ino && held.st_dev == named.st_dev;
 }
 
 }  // namespace lastin

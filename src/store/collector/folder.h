@@ -52,5 +52,7 @@ struct StoreFolder {
 // Locks a file or folder with flock(), and gives nothing if that fails. The lock lasts as long as
 // the result, or the process.
 Fd lock_path(const std::filesystem::path& path, int operation);
+// False once what was locked has been removed or replaced, so that the lock keeps nobody out.
+bool still_locks(const Fd& lock, const std::filesystem::path& path);
 
 }  // namespace lastin

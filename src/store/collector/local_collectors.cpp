@@ -25,7 +25,8 @@ namespace fs = std::filesystem;
 void replace_file(const fs::path& path, const std::string& text, mode_t mode) {
   const fs::path draft = fs::path(path) += ".new";
   fs::remove(draft);
-  const Fd file(checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), "open"));
+  const Fd file(
+      checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), "open"));
   write_all(file, text, "write");
   fs::rename(draft, path);
 }
@@ -82,7 +83,7 @@ void LocalCollectors::start(Slot slot) {
   child.pid = spawn(executable_,
                     {executable_, "collector", "--data", dir, "--listen", addresses_[raw(slot)],
                      "--collectors", fmt::format("{}", fmt::join(addresses_, ",")), "--key-file",
-                     folder_.key_file(), "--standby"},
+                     folder_.key_file(), "--standby", "--of-launcher"},
                     dir / "log");
 }
 
@@ -96,8 +97,14 @@ void LocalCollectors::restart_dead() {
         std::chrono::steady_clock::now() - child.started_at < std::chrono::seconds(1);
     child.quick_restarts = quick ? child.quick_restarts + 1 : 0;
     try {
-      if (child.quick_restarts <= kMostQuickRestarts) start(slot);
-    } catch (const std::system_error&) {
+      // Otherwise the store has been removed, and whatever has its name now is another run's.
+      if (child.quick_restarts > kMostQuickRestarts ||
+          !still_locks(membership_, folder_.launcher_lock())) {
+        continue;
+      }
+      folder_.prepare_to_write(slot);
+      start(slot);
+    } catch (const std::runtime_error&) {
       continue;  // The next call tries again.
     }
   }

@@ -73,7 +73,7 @@ class Peers {
   CollectorState state_;
   std::vector<Peer> peers_;
   std::vector<PeerMachine> machines_;
-  bool damaged_ = false;                   // Some entries are waiting for repair.
+  bool damaged_ = false;  // Some entries are waiting for repair.
   // A peer knows a later incarnation of this slot. That had a faster clock, if a peer then calls
   // here, and otherwise it may have replaced this one at another address.
   enum class Standing : std::uint8_t { latest, outdone, called } standing_ = Standing::latest;

@@ -439,8 +439,8 @@ Fate JobFolder::fate() const {
       const std::optional<Footprint> last = footprint(slot);
       sign_of_end |= last && last->life == Footprint::Life::ended;
       // One that has shown nothing may not have started yet, or may have found no room.
-      const bool is_of_first_version = shown ? shown->inspection.health.has_value()
-                                             : !last && !fs::exists(file);
+      const bool is_of_first_version =
+          shown ? shown->inspection.health.has_value() : !last && !fs::exists(file);
       out_of_sight |= !is_of_first_version;
       if (is_there(slot)) return Fate::alive;
       continue;

@@ -54,8 +54,8 @@ void check_collectors(const std::vector<std::string>& collectors) {
     std::uint16_t port = 0;
     if (colon == 0 || colon == std::string::npos || collector.find_first_of(" \t") < colon ||
         std::from_chars(&collector[colon + 1], end, port).ptr != end || port == 0) {
-      throw BadInput(
-          fmt::format("\"{}\" in --collectors is no address; give HOST:PORT, with no spaces", collector));
+      throw BadInput(fmt::format(
+          "\"{}\" in --collectors is no address; give HOST:PORT, with no spaces", collector));
     }
     if (std::ranges::count(collectors, collector) > 1) {
       throw BadInput(fmt::format("--collectors names {} twice; give each once", collector));

@@ -57,9 +57,13 @@ std::string JobCopy::find_harm(bool changed) {
   using Life = Footprint::Life;
   const Footprint last = footprint_.value_or(Footprint{});
   const std::string file = folder_.disk(slot_).string();
-  if (frames_->size_bytes() < last.bytes && !was_rebuilt(*frames_, last)) {
+  std::uint64_t least_bytes = last.bytes;
+  if (frames_->size_bytes() < least_bytes && was_rebuilt(*frames_, last)) least_bytes = 0;
+  // Its last status is up to a second older than its last commit.
+  if (last.life == Life::killed) least_bytes = std::max(least_bytes, frames_->synced_bytes());
+  if (frames_->size_bytes() < least_bytes) {
     return fmt::format("{} is damaged or cut short at byte {} of {}", file, frames_->size_bytes(),
-                       last.bytes);
+                       least_bytes);
   }
   // A collector that runs may be in a commit, and one that has ended has said where its last was.
   // A full disk, or a loss of power, tears the last commit of all three at once.

@@ -65,7 +65,8 @@ void rebuild(const JobFolder& folder, JobStore& job, const JobStore::Whole& whol
     fill_from_copies(draft, job, whole, slot);
     for (const Slot source : all_slots(kReplicas)) {
       const std::string error = job.copy(source).read_error();
-      if (!error.empty()) throw Unsure(error + "; repair again once it can be read, or move it away");
+      if (!error.empty())
+        throw Unsure(error + "; repair again once it can be read, or move it away");
     }
   } catch (const std::exception&) {
     unlink(draft.c_str());
@@ -89,7 +90,8 @@ std::set<Slot> flawed_slots(const StoreFolder& store, RunId run) {
   for (const auto& [id, quorum] : catalogue.logs) {
     for (const Flaw& flaw : verify(channel, quorum.log(), absent).flaws) {
       // Nothing says which of two whole copies is right, nor what is in one that cannot be read.
-      if (flaw.kind == Flaw::Kind::behind || flaw.kind == Flaw::Kind::damaged) flawed.insert(flaw.slot);
+      if (flaw.kind == Flaw::Kind::behind || flaw.kind == Flaw::Kind::damaged)
+        flawed.insert(flaw.slot);
     }
   }
   return flawed;

@@ -117,7 +117,9 @@ Progress survey(Channel& channel, const Log& log, std::optional<Generation> want
     count();
     if (quorum.final_end() >= goal || quorum.copies().size() < 2) return true;
     copier.start_if_due();
-    if (!copier.active()) return !in_doubt() || copier.is_hopeless() || copier.quiet_ns() >= poll.timeout_ns(kShortWait);
+    if (!copier.active())
+      return !in_doubt() || copier.is_hopeless() ||
+             copier.quiet_ns() >= poll.timeout_ns(kShortWait);
     return poll.held_up() &&
            copier.quiet_ns() >= poll.timeout_ns(in_doubt() ? kLongWait : kCopyGrace);
   });

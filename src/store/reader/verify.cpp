@@ -43,8 +43,9 @@ class Verifier {
 
   void note_problem(const Poll::Voter& voter, Generation at) {
     const std::string& problem = voter.reply.value().problem;
-    note(voter.slot, problem.starts_with(kCannotRead) ? Flaw::Kind::unreachable : Flaw::Kind::damaged,
-         at, problem);
+    note(voter.slot,
+         problem.starts_with(kCannotRead) ? Flaw::Kind::unreachable : Flaw::Kind::damaged, at,
+         problem);
   }
 
   Poll ask(Generation from, Generation end) {
