@@ -34,7 +34,7 @@ RunInfo find_doomed(const Reader::Connect& connect, const std::string& selector)
   }
   if (!namesakes.empty() && !doubt.empty()) {
     throw Unsure(fmt::format("{}; another run may have this name, so choose with --run {}", doubt,
-                             full_name(choose_run({runs, ""}, selector).info)));
+                             selector + "@" + to_hex(choose_run({runs, ""}, selector).info.id)));
   }
   return choose_run({runs, doubt}, selector).info;
 } catch (const NotFound&) {

@@ -46,7 +46,7 @@ def record_job(lastin, name):
 def reading_commands(run):
     one = ["--run", run]
     return [["runs"], ["status"], ["verify"], ["barriers", *one], ["list", "step", *one],
-            ["why", "step", 3, *one], ["top", *one], ["export", "step", *one],
+            ["why", "step", 3, *one], ["top", *one], ["export", "step", "--format", "csv", *one],
             ["report", "--output", "report.html", *one], ["compare", run, run],
             ["profile", *one]]
 

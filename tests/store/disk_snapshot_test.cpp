@@ -1,7 +1,9 @@
 #include "store/collector/disk_snapshot.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <fstream>
 #include <random>
 
@@ -44,6 +46,14 @@ class DiskSnapshotTest : public testing::Test {
     if (random_() % 6 == 0) disk.shrink();
   }
 
+  // As a writer in another process does. This one's own lock goes when a reader closes the file.
+  [[nodiscard]] Fd show_writer() const {
+    Fd index(open((dir_ / "store.db-shm").c_str(), O_RDONLY | O_CLOEXEC));
+    struct flock in_use = {.l_type = F_RDLCK, .l_start = 128, .l_len = 1};
+    checked(fcntl(index.get(), F_OFD_SETLK, &in_use), "fcntl");
+    return index;
+  }
+
   static Contents read_all(DiskSnapshot& snapshot) {
     Contents rows;
     snapshot.read([&](Disk& disk) { rows = rows_between(disk, "A", "Z"); });
@@ -52,7 +62,8 @@ class DiskSnapshotTest : public testing::Test {
 
   static Contents files_in(const fs::path& dir) {
     Contents files;
-    for (const fs::path file : fs::directory_iterator(dir)) files[file.filename()] = get_file(file);
+    for (const fs::path& file : fs::directory_iterator(dir))
+      files[file.filename()] = get_file(file);
     return files;
   }
 
@@ -69,6 +80,7 @@ TEST_F(DiskSnapshotTest, ShowsOneRecentCommitWhateverIsWrittenInTheMiddleOfARead
   constexpr int kReads = 600;
   for (int read = 0; read < kReads; ++read) {
     if (random_() % 2 == 0) change(disk);
+    const Fd writer = read < kReads / 2 ? show_writer() : Fd();
     const std::size_t latest = commits_.size() - 1;
     std::uint64_t changes = random_() % 4;
     Contents rows;
@@ -120,6 +132,16 @@ TEST_F(DiskSnapshotTest, TakesTheSameCommitsFromADamagedLogAsSqliteDoes) {
     SqliteDisk recovered(copy, Disk::Access::write);
     ASSERT_TRUE(seen == rows_between(recovered, "A", "Z")) << round;
   }
+}
+
+TEST_F(DiskSnapshotTest, ALiveWritersDamagedLogDoesNotPassForAnEarlierCommit) {
+  SqliteDisk disk(dir_, Disk::Access::write);
+  const Fd writer = show_writer();
+  disk.put("E", "saved");
+  disk.commit();
+  std::fstream(dir_ / "store.db-wal").seekp(-1, std::ios::end) << '~';
+  DiskSnapshot snapshot(dir_);
+  EXPECT_THROW(read_all(snapshot), DiskCorrupt);
 }
 
 int calls_before_error = 0;

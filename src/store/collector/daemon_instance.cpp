@@ -78,6 +78,7 @@ Daemon::Instance::Instance(const Daemon& daemon)
           time_of_day(), channel_.now(), daemon.in_job_ ? twins_of({daemon.config_.dir}) : 0,
           daemon.in_job_ ? std::vector<std::string>() : hosts_of(daemon.config_.collectors)),
       peer_troubles_(channel_.slots()),
+      peers_tried_at_(channel_.slots()),
       views_(kQueriesAtOnce),
       server_(daemon.listener_, daemon.config_.key, kMaxRequestBytes,
               std::bind_front(&Instance::handle, this)) {}
@@ -216,9 +217,19 @@ void Daemon::Instance::maintain() {
   }
 }
 
-void Daemon::Instance::note_connected_runs(const Reply& of_peer) {
-  for (const auto& [heartbeat, age_ns] : of_peer.heartbeats) {
+void Daemon::Instance::note_connected_runs(const Outcome& of_peer) {
+  peers_tried_at_[raw(of_peer.slot)] = channel_.now();
+  if (!of_peer.reply) return;
+  for (const auto& [heartbeat, age_ns] : of_peer.reply->heartbeats) {
     if (age_ns == 0) presence_.note_connected_elsewhere(heartbeat.run, channel_.now());
+  }
+}
+
+// Only as of a time at which each peer has had its say.
+void Daemon::Instance::note_abandoned_runs() {
+  peers_tried_at_[raw(daemon_.slot_)] = channel_.now();
+  for (const auto& [run, ended] : presence_.take_deserted(std::ranges::min(peers_tried_at_))) {
+    if (!daemon_.in_job_) collector_.note_if_abandoned(run, ended);
   }
 }
 
@@ -302,16 +313,14 @@ void Daemon::Instance::run() {
     // Between two steps of work, an application on the same core gets it back.
     if (!on_beat && collector_.has_maintenance()) std::this_thread::yield();
     if (channel_.now() >= inspect_at) {
-      for (const auto& [run, ended] : presence_.take_deserted(channel_.now())) {
-        if (!daemon_.in_job_) collector_.note_if_abandoned(run, ended);
-      }
+      note_abandoned_runs();
       if (inspect() && std::exchange(starting, false)) collector_.defer_maintenance({});
       inspect_at = channel_.now() + (starting ? kInspectPeriodAtStart : kInspectPeriod);
     }
     const LocalTime wake_at = daemon_.released_ ? channel_.now() + kLastWord
                                                 : inspect_at + (starting ? 0 : kInspectSlack);
     for (const Outcome& outcome : exchange(collector_, channel_, wake_at)) {
-      if (outcome.reply) note_connected_runs(*outcome.reply);
+      note_connected_runs(outcome);
       std::string& last = peer_troubles_[raw(outcome.slot)];
       if (outcome.reply && last.empty()) continue;
       log_change(last, fmt::format("peer {}: {}", channel_.name(outcome.slot),

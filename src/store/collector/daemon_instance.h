@@ -38,7 +38,8 @@ class Daemon::Instance {
   void start_check();
   void check_at_start();
   void check_structure(const Health& health);
-  void note_connected_runs(const Reply& of_peer);
+  void note_connected_runs(const Outcome& of_peer);
+  void note_abandoned_runs();
   void log_change(std::string& last, const std::string& now) const;
 
   const Daemon& daemon_;
@@ -47,6 +48,7 @@ class Daemon::Instance {
   LocalTime opened_at_ = channel_.now();
   Collector collector_;
   std::vector<std::string> peer_troubles_;
+  std::vector<LocalTime> peers_tried_at_;
   std::string own_state_;
   std::atomic<bool> ended_ = false;
   std::future<void> check_;  // Of the structure, on a thread of its own.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <tuple>
@@ -48,15 +49,15 @@ Fd open_beside(std::filesystem::path path, const char* suffix) {
 // A file may have been replaced, and NFS promises what others have written only to a later open().
 void DatabaseImage::open_files() {
   file_ = open_beside(path_, "");
-  if (!file_) fail("open");
+  if (!file_) fail();
   log_ = open_beside(path_, "-wal");
-  if (!log_ && errno != ENOENT) fail("open the log of");
+  if (!log_ && errno != ENOENT) fail();
   if (log_) std::ignore = stamp_of(log_);
 }
 
 std::string DatabaseImage::read_file(const Fd& file, std::uint64_t at, std::size_t count) const {
   std::optional<std::string> bytes = file ? read_at(file, at, count) : "";
-  if (!bytes) fail("read");
+  if (!bytes) fail();
   return std::move(*bytes);
 }
 
@@ -64,7 +65,7 @@ std::string DatabaseImage::read_file(const Fd& file, std::uint64_t at, std::size
 DatabaseImage::Stamp DatabaseImage::stamp_of(const Fd& file) const {
   struct statx status {};
   if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) != 0)
-    fail("read");
+    fail();
   return {status.stx_ino,
           status.stx_size,
           {status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec, status.stx_ctime.tv_sec,
@@ -109,11 +110,9 @@ std::optional<std::uint64_t> DatabaseImage::frames_synced_by_writer() const {
   return word_at(first, 16, std::endian::native);
 }
 
-bool DatabaseImage::take_commits() {
-  has_writer_ = false;
-  if (commits_.page_bytes == 0) return false;
-  const std::optional<std::uint64_t> synced = frames_synced_by_writer();
-  has_writer_ = synced.has_value();
+void DatabaseImage::take_commits() {
+  if (commits_.page_bytes == 0) return;
+  const std::optional<std::uint64_t> synced = commits_.synced_frames = frames_synced_by_writer();
   const std::uint64_t before = commits_.frames;
   const std::size_t frame_bytes = kLogFrameHeadBytes + commits_.page_bytes;
   Checksum checksum = commits_.checksum;
@@ -135,10 +134,10 @@ bool DatabaseImage::take_commits() {
     commits_.checksum = checksum;
     commits_.pages = pages_after_commit;
   }
-  if (commits_.frames == before) return false;
+  if (commits_.frames == before) return;
+  has_changed_ = true;
   // A commit shows before it is synced, and a reader vouches for it.
-  if (!synced && !sync_what_was_read(log_)) fail("sync");
-  return true;
+  if (!synced && !sync_what_was_read(log_)) fail();
 }
 
 bool DatabaseImage::advance(const std::filesystem::path& file) try {
@@ -149,7 +148,8 @@ bool DatabaseImage::advance(const std::filesystem::path& file) try {
   if (starts_over) start_log();
   // By now the file has all that the log had before it started over.
   const Stamp before = std::exchange(stamp_, stamp_of(file_));
-  return take_commits() || starts_over || stamp_ != before;
+  take_commits();
+  return std::exchange(has_changed_, false) || starts_over || stamp_ != before;
 } catch (const DiskFailure&) {
   *this = {};
   throw;
@@ -160,14 +160,16 @@ bool DatabaseImage::advance(const std::filesystem::path& file) try {
 bool DatabaseImage::has_held() {
   open_files();
   const Stamp now = stamp_of(file_);
-  for (std::uint64_t frame = commits_.frames; commits_.page_bytes > 0; ++frame) {
-    const std::string head = read_file(log_, start_of(frame), kLogFrameHeadBytes);
-    if (head.size() < kLogFrameHeadBytes || salt_of_frame(head) != salt_of_log(commits_.header))
-      break;
-    if (pages_read_from_file_.contains(word_at(head, 0) - 1)) return false;
-  }
+  const bool had_writer = commits_.synced_frames.has_value();
+  take_commits();
   const bool only_written = now.inode == stamp_.inode && now.size_bytes >= stamp_.size_bytes;
-  return !log_was_cut_ && log_is_intact() && (has_writer_ ? only_written : now == stamp_);
+  if (log_was_cut_ || !log_is_intact() || !(had_writer ? only_written : now == stamp_))
+    return false;
+  if (commits_.frames < commits_.synced_frames.value_or(0))
+    throw DiskCorrupt(fmt::format("the log of {} is damaged", path_.string()));
+  return std::ranges::none_of(pages_read_from_file_, [&](std::uint64_t page) {
+    return commits_.frame_of_page.contains(page);
+  });
 }
 
 std::uint64_t DatabaseImage::size_bytes() const {
@@ -197,8 +199,8 @@ std::string DatabaseImage::read(std::uint64_t at, std::size_t count) {
   return bytes;
 }
 
-void DatabaseImage::fail(const char* doing) const {
-  throw DiskFailure(fmt::format("cannot {} {}: {}", doing, path_.string(), std::strerror(errno)));
+void DatabaseImage::fail() const {
+  throw DiskFailure(fmt::format("{}{}: {}", kCannotRead, path_.string(), std::strerror(errno)));
 }
 
 }  // namespace lastin

@@ -20,7 +20,7 @@ class DatabaseImage {
  public:
   // Moves on to the latest commit that is synced. Gives whether any byte may have changed.
   bool advance(const std::filesystem::path& file);
-  // Whether all that has been read since then was of that commit.
+  // Whether all that has been read since then was of that commit. Call advance() next.
   [[nodiscard]] bool has_held();
 
   [[nodiscard]] std::uint64_t size_bytes() const;
@@ -44,6 +44,7 @@ class DatabaseImage {
     Checksum checksum{};
     std::uint64_t pages = 0;
     std::map<std::uint64_t, std::uint64_t> frame_of_page;
+    std::optional<std::uint64_t> synced_frames;  // If a writer is seen.
   };
 
   void open_files();
@@ -53,15 +54,15 @@ class DatabaseImage {
   [[nodiscard]] bool log_is_intact() const;
   void start_log();
   [[nodiscard]] std::optional<std::uint64_t> frames_synced_by_writer() const;
-  bool take_commits();
-  [[noreturn]] void fail(const char* doing) const;
+  void take_commits();
+  [[noreturn]] void fail() const;
 
   std::filesystem::path path_;
   Fd file_;
   Fd log_;
   Stamp stamp_;
   Commits commits_;
-  bool has_writer_ = false;
+  bool has_changed_ = false;  // Since advance().
   std::set<std::uint64_t> pages_read_from_file_;
   bool log_was_cut_ = false;
 };

@@ -12,7 +12,7 @@ namespace {
 constexpr Nanos kAfterLauncher = 3 * kSecond;
 // A launcher that was never connected, or another agent, may yet say how the run ended.
 constexpr Nanos kAfterWriters = 10 * kSecond;
-// Peers are asked once a second, so one answers between this and the shorter of those.
+// An answer that comes sooner may be from before the end of all the run's processes.
 constexpr Nanos kPeersHaveSeenEnd = 1500 * kMilli;
 
 bool comes_straight_from(std::uint64_t origin, int socket) {
