@@ -6,6 +6,7 @@
 #include "query/escape.h"
 #include "query/json.h"
 #include "query/step_cache.h"
+#include "store/collector/folder.h"
 #include "store/reader/admin.h"
 #include "store/reader/catalogue.h"
 
@@ -65,6 +66,7 @@ int run_delete(const DeleteOptions& options) {
       options.store.collectors.empty() && job.exists()) {
     delete_job(job, run, vouched);
   } else {
+    if (options.store.collectors.empty()) StoreFolder{options.store.dir}.refuse_unless_writable();
     delete_run(*connect(), run, vouched);
   }
   query::StepCache::forget(run.id);

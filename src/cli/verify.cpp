@@ -152,11 +152,12 @@ int run_verify(const VerifyOptions& options) {
   const StoreFolder store{options.store.dir};
   const bool repairs_folder = options.repair && options.store.collectors.empty();
   std::exception_ptr unmended;  // One job must not keep the later ones from their repair.
+  std::exception_ptr not_started;
   if (repairs_folder && store.has_disks() && !names_a_job(*channel, store, options.run)) {
     try {
       collectors.emplace(options.store);
     } catch (const BadInput&) {
-      unmended = std::current_exception();
+      not_started = std::current_exception();
     }
   }
   if (options.repair) {
@@ -208,6 +209,8 @@ int run_verify(const VerifyOptions& options) {
         "lastin: run {} has barriers whose copies share a host, though there are enough hosts\n",
         query::printable(run));
   }
+  const auto [unreachable, behind, damaged, different] = flaws;
+  if (not_started && (behind + damaged > 0 || !doubt.empty())) std::rethrow_exception(not_started);
   if (unmended) std::rethrow_exception(unmended);
   if (const std::string lost = describe_nameless(*channel, runs, !options.run.empty());
       !lost.empty()) {
@@ -225,7 +228,6 @@ int run_verify(const VerifyOptions& options) {
   }
   if (runs.empty() && doubt.empty() && !options.json) fmt::print("The store is empty.\n");
 
-  const auto [unreachable, behind, damaged, different] = flaws;
   if (different > 0) {
     throw std::runtime_error(
         "replicas differ; empty the odd collector's folder and start it again");

@@ -93,11 +93,11 @@ def test_no_command_from_a_mount_with_its_own_locks_costs_a_live_run_a_record(la
     own_files = [lastin.folder / STORE / name for name in ("key", "collectors", "machine")]
     before = [path.read_bytes() for path in own_files]
 
-    for words in reading_commands("load"):
+    for words in [*reading_commands("load"), ["verify", "--repair"]]:
         assert far.run(*words, *flags, status=None).returncode >= 0
-    for words in (["verify", "--repair"], ["recover", undelivered], ["delete", "--run", "load"],
-                  ["delete", "--run", "load", "--force"], ["delete", "--run", "ended", "--force"]):
-        assert far.run(*words, *flags, status=None).returncode in (2, 3), words
+    for words in (["recover", undelivered], ["delete", "--run", "load", "--force"],
+                  ["delete", "--run", "ended"]):
+        assert "not on a local file system" in far.refused(*words, *flags)
     far.run("replay", workload, "--run", "second", *flags)
     seen = listing(far, "--run", "ended", *flags)
 

@@ -73,23 +73,29 @@ bool StoreFolder::suits_local_collectors() const {
   return works;
 }
 
-void StoreFolder::prepare_to_write(Slot slot) const {
-  std::filesystem::create_directories(dir);
+void StoreFolder::refuse_unless_writable() const {
   if (!is_on_local_disk(dir)) {
     throw BadInput(fmt::format(
         "{} is not on a local file system, so its locks cannot show that nothing records there; "
         "run this on the machine that has the disk, or on a local copy",
         dir.string()));
   }
-  std::optional<struct stat> model;
-  for (const Slot other : all_slots(kReplicas)) {
-    const std::string disk = collector(other) / kDataFile;
+  for (const Slot slot : all_slots(kReplicas)) {
+    const std::string disk = collector(slot) / kDataFile;
     if (std::ranges::any_of(
-            std::array{collector(other).string(), disk, disk + "-wal", disk + "-shm"},
+            std::array{collector(slot).string(), disk, disk + "-wal", disk + "-shm"},
             is_anothers)) {
       throw BadInput(fmt::format("the collectors of {} are another user's; give another --store",
                                  dir.string()));
     }
+  }
+}
+
+void StoreFolder::prepare_to_write(Slot slot) const {
+  std::filesystem::create_directories(dir);
+  refuse_unless_writable();
+  std::optional<struct stat> model;
+  for (const Slot other : all_slots(kReplicas)) {
     if (struct stat status{}; stat(collector(other).c_str(), &status) == 0) model = status;
   }
   // Only root may give it away.

@@ -28,9 +28,11 @@ struct StoreFolder {
   // and hides its commits from other machines, so the folder must be on a local file system.
   [[nodiscard]] bool suits_local_collectors() const;
 
+  // Throws BadInput if a lock taken here might not keep out a writer that has the folder by another
+  // way, or if the disks are another user's.
+  void refuse_unless_writable() const;
   // Whoever would write a disk calls this first, and then takes the lock on the slot's folder.
-  // It makes that folder. Throws BadInput if a lock taken here might not keep out a writer that has
-  // the folder by another way, or if the disks are another user's.
+  // It makes that folder, or throws likewise.
   void prepare_to_write(Slot slot) const;
 
   // Each launcher that records here holds two shared locks on it: flock()'s, by which the first

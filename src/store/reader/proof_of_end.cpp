@@ -123,10 +123,10 @@ void require_sign_of_end(const JobFolder& job, const RunInfo& run, Vouched vouch
   if (fate == Fate::gone || has_launchers_note(job) || JobStore(job).survey().ended) return;
   if (fate == Fate::alive) throw still_recording(run);
   if (vouched == Vouched::yes) return;
-  throw Unsure(
-      fmt::format("this machine cannot tell whether the job of run {} was killed or is suspended; "
-                  "run this where its collectors ran, or if the job is gone, remove {}",
-                  run.name, job.dir.string()));
+  throw Unsure(fmt::format(
+      "this machine cannot tell whether the job of run {} was killed or is suspended; "
+      "run this where its collectors ran, or if the job is gone, `delete --force` it or remove {}",
+      run.name, job.dir.string()));
 }
 
 }  // namespace
