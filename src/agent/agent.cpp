@@ -173,7 +173,10 @@ void Agent::take_turn(LocalTime unseen_since) {
   const LocalTime now = mesh().now();
   // First, so that all that an ended rank wrote is read below.
   ended_ = ended_ || check_endings(unseen_since);
-  if (ended_early()) stall_.keep_last();
+  if (ended_early()) {
+    stall_.keep_last();
+    for (Rank& rank : ranks_.all()) rank.reader().tell_that_a_rank_left();
+  }
   if (ended_ || !recording()) stall_.withdraw();
   guard([&] {
     if (skip_ahead()) return;

@@ -10,7 +10,7 @@
 #include <cstdio>
 
 #include "base/spawn.h"
-#include "base/start.h"
+#include "base/helper_thread.h"
 #include "job/environment.h"
 #include "net/address.h"
 #include "net/sodium.h"

@@ -313,6 +313,7 @@ struct Segment {
   Ring<ChangeCopy, 8> changes;            // Each is written here first.
 
   alignas(64) std::atomic<std::uint64_t> arrivals_read;  // By the agent.
+  std::atomic<std::uint32_t> some_rank_left;  // Likewise: 1 if one has ended without MPI_Finalize.
   Ring<Arrival, 16> arrivals;
   Ring<StepMark, 14> step_marks;
   std::array<Lane, kLanes> lanes;

@@ -2,7 +2,6 @@
 
 #include <stdexcept>
 
-#include "base/start.h"
 
 namespace lastin {
 

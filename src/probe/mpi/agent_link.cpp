@@ -21,6 +21,7 @@
 
 #include "base/spawn.h"
 #include "job/launchers.h"
+#include "os/above_standard.h"
 #include "probe/mpi/hydra_job.h"
 #include "probe/mpi/wait_until.h"
 #include "timeline/thread_peek.h"
@@ -72,16 +73,16 @@ std::uint64_t hash_of_namespace(const char* link) {
 // raised by as much. If it cannot be, what the program will need is not known, and it keeps most of
 // the rest.
 bool make_address_space() {
-  constexpr rlim_t kNeededBytes = sizeof(timeline::Segment) + (rlim_t{16} << 20);  // And a thread.
-  constexpr rlim_t kLeastRoomBytes = 4 * kNeededBytes;
+  // With the watchdog's stack, and one for its signal.
+  const rlim_t needed_bytes = sizeof(timeline::Segment) + with_thread_local_data(16 << 20);
   rlimit limit{};
   if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return true;
-  const rlimit raised{limit.rlim_cur + kNeededBytes, limit.rlim_max};
+  const rlimit raised{limit.rlim_cur + needed_bytes, limit.rlim_max};
   if (setrlimit(RLIMIT_AS, &raised) == 0) return true;
   const rlim_t mapped =
       std::strtoull(start_of("/proc/self/statm").data(), nullptr, 10) * getpagesize();
   errno = ENOMEM;
-  return mapped + kLeastRoomBytes <= limit.rlim_cur;
+  return mapped + 4 * needed_bytes <= limit.rlim_cur;
 }
 
 // An agent maps all its ranks' timelines, under their hard `ulimit -v`. Where that would not hold a
@@ -118,6 +119,7 @@ int make_segment() {
 bool start_agent(int listener) {
   std::array<int, 2> lifeline{};  // This process keeps its end for good.
   if (pipe2(lifeline.data(), O_CLOEXEC) != 0) return false;
+  for (int& end : lifeline) end = above_standard(end);
   Dl_info own{};
   dladdr(&agent, &own);
   const std::string_view probe = own.dli_fname;
@@ -187,7 +189,7 @@ bool connect_to_agent(std::uint64_t host) {
   close(listener);
   if (!served) return false;
 
-  agent = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  agent = above_standard(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   agent_inode = inode_of(agent);
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(agent, SOL_SOCKET, option, &kHandshakeLimit, sizeof kHandshakeLimit);

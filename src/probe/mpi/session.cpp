@@ -23,9 +23,9 @@ namespace {
 using timeline::Ending;
 
 constexpr int kFinalizeLimitMs = 10'000;
-// The agent outlives the ranks, unless a batch system ends it with them. In this time it saves
-// what they have written.
-constexpr int kExitLimitMs = 500;
+// The agent outlives the ranks, but Slurm kills it with a step that is aborted. In this time it
+// saves what they have written.
+constexpr int kAbortInStepLimitMs = 500;
 
 // For ranks whose delete callbacks take longer than this one's. Then the session ends unmet.
 constexpr int kCallbacksLimitMs = 5'000;
@@ -123,21 +123,29 @@ bool join(const RankTree& world) {
          0;  // It begins with a refusal, which rank 0's agent has printed.
 }
 
-AgentEnd leave(Ending how, int limit_ms) {
-  const Uncancelled meanwhile;
+// Returns whether it was recording.
+bool stop_recording(Ending how) {
   watch::stop_watchdog();
-  if (!process.recording.exchange(false)) return AgentEnd::orderly;
+  if (!process.recording.exchange(false)) return false;
   process.segment->ending = how;
-  return await_agent(limit_ms);
+  System::wake_agent();
+  return true;
 }
 
+AgentEnd leave(Ending how, int limit_ms) {
+  const Uncancelled meanwhile;
+  return stop_recording(how) ? await_agent(limit_ms) : AgentEnd::orderly;
+}
+
+// It must not wait. The program's objects are destroyed by now, while its threads run on, its files
+// are not flushed, and the launcher has yet to see its status.
 [[gnu::destructor]] void at_exit() {
   if (ended_mpi_session == getpid() && !world_began && is_first_rank()) {
     std::fprintf(stderr,
                  "lastin: not recording: the program used an MPI_Session, and never MPI_Init, "
                  "whose MPI_COMM_WORLD lastin needs\n");
   }
-  leave(stage == Stage::finalizing ? Ending::finalized : Ending::exited, kExitLimitMs);
+  stop_recording(stage == Stage::finalizing ? Ending::finalized : Ending::exited);
 }
 
 // A marked step is a generation too.
@@ -261,7 +269,11 @@ void after_finalize() {
 
 void abort_session(int code) {
   if (process.segment != nullptr) process.segment->abort_code = code;
-  leave(Ending::aborted, kExitLimitMs);
+  if (std::getenv("SLURM_STEP_ID") != nullptr) {
+    leave(Ending::aborted, kAbortInStepLimitMs);
+  } else {
+    stop_recording(Ending::aborted);
+  }
 }
 
 void report_if_worldless() { ended_mpi_session = getpid(); }

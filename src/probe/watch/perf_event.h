@@ -15,6 +15,11 @@ namespace lastin::watch {
 // Closed if all zeros. Any thread may start or stop it. All else is for one thread at a time.
 class PerfEvent {
  public:
+  // Once, before any is opened. The kernel counts events' buffers as locked by the user, who can lock
+  // that much less in any process. So the host's `processes` take a quarter of `ulimit -l` at most.
+  // Returns whether there is such a limit.
+  static bool prepare(int processes);
+
   struct Options {
     pid_t thread = 0;
     // Without this, a sample that falls due in the kernel is left out. More sites allow that.
@@ -24,7 +29,8 @@ class PerfEvent {
     std::uint32_t room = 1;
   };
 
-  // It is stopped at first. False if the system refuses, or the process is short of descriptors.
+  // It is stopped at first. False if the system refuses, or the process is short of descriptors
+  // or of locked memory.
   bool open(const Options& options);
   void close();
   [[nodiscard]] bool is_open() const { return file_ != 0; }

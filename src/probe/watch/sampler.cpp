@@ -2,10 +2,12 @@
 
 #include <sys/epoll.h>
 
+#include <cerrno>
 #include <span>
 #include <utility>
 
 #include "probe/watch/blocked_file.h"
+#include "probe/watch/own_threads.h"
 #include "probe/watch/perf_event.h"
 #include "probe/watch/timer_signal.h"
 #include "timeline/thread_peek.h"
@@ -150,7 +152,7 @@ bool ask_perf_event(const Target& target) {
 
 // Returns whether it was.
 bool take_if_blocked(const Target& target) {
-  const ThreadPeek peek(sampler.process, target.thread);
+  const ThreadPeek peek = peek_at(target.thread);
   const auto halt = peek.halt();
   if (!halt) return false;
   cancel_signal(target.thread);
@@ -177,6 +179,8 @@ void prepare_sampler(const Setup& setup, int events) {
   sampler.process = getpid();
   sampler.events = events;
   find_openmp_runtime();
+  const bool rationed = PerfEvent::prepare(
+      static_cast<int>(std::clamp<long>(sysconf(_SC_NPROCESSORS_CONF), 1, setup.processes)));
   // A host's first perf event is slow to open, so that is not left until a thread is overdue.
   for (const PerfAccess access : {PerfAccess::all, PerfAccess::user_code, PerfAccess::none}) {
     sampler.access = access;
@@ -184,13 +188,21 @@ void prepare_sampler(const Setup& setup, int events) {
                     false))
       break;
   }
-  if (sampler.access != PerfAccess::all || setup.on_look != nullptr) prepare_signal(setup);
+  if (sampler.access != PerfAccess::all || rationed || setup.on_look != nullptr) prepare_signal(setup);
 }
 
 void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks) {
   long_stretches[lane].began_ticks = ticks;
   long_stretches[lane].spacing_ticks = usual_ticks / kMostOnTimeInARun;
-  sampler.sources[lane].event.start();
+  Source& source = sampler.sources[lane];
+  // Not by the watchdog, which could take a descriptor that this thread is about to fill.
+  if (const Target own{sampler.setup->shared->threads[lane], lane};
+      !source.event.is_open() && !is_interpreted(own)) {
+    const int saved = errno;
+    open_source(source, own, true);
+    errno = saved;
+  }
+  source.event.start();
 }
 
 void end_long_stretch(std::uint16_t lane) {
@@ -211,9 +223,6 @@ void sample_overdue(std::uint16_t lane, const Progress& progress) {
   keep_early_samples(lane);
   sample_thread(own);
   look_at_workers(own, sample_thread);
-  // Every long stretch is overdue in its first run.
-  if (Source& source = sampler.sources[lane]; !source.event.is_open() && !is_interpreted(own))
-    open_source(source, own, true);
 }
 
 // The number may be anything, if the program has closed the epoll and made one of its own.

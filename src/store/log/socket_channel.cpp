@@ -7,7 +7,7 @@
 #include <charconv>
 #include <thread>
 
-#include "base/start.h"
+#include "base/helper_thread.h"
 #include "clock/beat.h"
 #include "net/address.h"
 #include "timeline/turn_log.h"
