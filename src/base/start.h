@@ -33,7 +33,8 @@ class SignalsBlocked {
   sigset_t before_{};
 };
 
-// For a thread that runs only lastin's code. The default follows `ulimit -s`, which can be gigabytes.
+// For a thread that runs only lastin's code. The default follows `ulimit -s`, which can be
+// gigabytes.
 inline constexpr std::size_t kHelperStackBytes = std::size_t{2} << 20;
 
 // The C library takes a thread's copy of the program's thread-local data out of its stack.

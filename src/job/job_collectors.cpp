@@ -9,8 +9,8 @@
 #include <climits>
 #include <cstdio>
 
-#include "base/spawn.h"
 #include "base/helper_thread.h"
+#include "base/spawn.h"
 #include "job/environment.h"
 #include "net/address.h"
 #include "net/sodium.h"

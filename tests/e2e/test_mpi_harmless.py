@@ -162,3 +162,11 @@ def test_an_exit_is_not_held_up_and_loses_no_generation(lastin):
     record(lastin, OPENMPI, 2, program, "unheld", status=3)
     assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20
     assert "rank 1 exited without MPI_Finalize" in lastin.json("why", "world", 20)[0]["reason"]
+
+
+@pytest.mark.fault
+def test_finalize_does_not_wait_for_a_rank_that_was_allowed_to_leave(lastin, monkeypatch):
+    monkeypatch.setenv("OMPI_MCA_orte_allowed_exit_without_sync", "1")
+    program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE", "-rdynamic")
+    record(lastin, OPENMPI, 3, program, "allowed", timeout=60)
+    assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20

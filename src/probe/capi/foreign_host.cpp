@@ -2,7 +2,6 @@
 
 #include <stdexcept>
 
-
 namespace lastin {
 
 ForeignHost::ForeignHost(Membership membership)

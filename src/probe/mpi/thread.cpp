@@ -83,8 +83,8 @@ void Thread::prepare() {
   session_ticks = process.system.ticks();
   const bool python = python_frames_are_known();
   watch::start_watchdog({&process.segment->watched, [] { return process.system.ticks(); },
-                         process.system.ticks_per_ms(), ranks, python ? ask_python_for_sample : nullptr,
-                         prompt_python});
+                         process.system.ticks_per_ms(), ranks,
+                         python ? ask_python_for_sample : nullptr, prompt_python});
   guard_signal();
   watch_open_mpis_handlers();
   System::wake_agent();

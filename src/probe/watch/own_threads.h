@@ -6,7 +6,8 @@
 
 namespace lastin::watch {
 
-// It reads through descriptors that are kept for as long as the thread lives. Any thread may use it.
+// It reads through descriptors that are kept for as long as the thread lives. Any thread may use
+// it.
 timeline::ThreadPeek peek_at(pid_t thread);
 // On the watchdog. Whether the thread has never been within `bytes` of its stack's end.
 bool has_kept_clear_of_stacks_end(pid_t thread, std::size_t bytes);

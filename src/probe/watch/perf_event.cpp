@@ -69,7 +69,8 @@ std::int64_t read_clock_offset_ns() {
 std::uint64_t hosts_time_ns() {
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC_RAW, &now);
-  return static_cast<std::uint64_t>(now.tv_sec * kNsInSecond + now.tv_nsec - allowance.clock_offset_ns);
+  return static_cast<std::uint64_t>(now.tv_sec * kNsInSecond + now.tv_nsec -
+                                    allowance.clock_offset_ns);
 }
 
 // It may run on one of the program's threads.
@@ -124,7 +125,8 @@ bool PerfEvent::open(const Options& options) {
   wanted.watermark = 1;
   wanted.wakeup_watermark = std::max(options.room - 1, 1U) * (kStackBytes - 8);
   data_bytes_ = std::size_t{options.room} * kRoomForOneBytes;
-  if (allowance.lockable_bytes < static_cast<std::int64_t>(page_bytes() + data_bytes_)) return false;
+  if (allowance.lockable_bytes < static_cast<std::int64_t>(page_bytes() + data_bytes_))
+    return false;
   const int file = above_standard(static_cast<int>(
       syscall(SYS_perf_event_open, &wanted, options.thread, -1, -1, PERF_FLAG_FD_CLOEXEC)));
   if (file < 0) return false;

@@ -15,9 +15,9 @@ namespace lastin::watch {
 // Closed if all zeros. Any thread may start or stop it. All else is for one thread at a time.
 class PerfEvent {
  public:
-  // Once, before any is opened. The kernel counts events' buffers as locked by the user, who can lock
-  // that much less in any process. So the host's `processes` take a quarter of `ulimit -l` at most.
-  // Returns whether there is such a limit.
+  // Once, before any is opened. The kernel counts events' buffers as locked by the user, who can
+  // lock that much less in any process. So the host's `processes` take a quarter of `ulimit -l` at
+  // most. Returns whether there is such a limit.
   static bool prepare(int processes);
 
   struct Options {

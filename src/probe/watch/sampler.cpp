@@ -188,7 +188,8 @@ void prepare_sampler(const Setup& setup, int events) {
                     false))
       break;
   }
-  if (sampler.access != PerfAccess::all || rationed || setup.on_look != nullptr) prepare_signal(setup);
+  if (sampler.access != PerfAccess::all || rationed || setup.on_look != nullptr)
+    prepare_signal(setup);
 }
 
 void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks) {

@@ -62,7 +62,8 @@ void each_thread(auto visit) {
 void find_openmp_runtime() {
   dl_iterate_phdr(find_openmp, nullptr);
   // So that the watchdog opens files only for threads that are yet to come.
-  if (team.openmp_size != 0) each_thread([](pid_t thread) { std::ignore = peek_at(thread).halt(); });
+  if (team.openmp_size != 0)
+    each_thread([](pid_t thread) { std::ignore = peek_at(thread).halt(); });
 }
 
 // A worker that is in the runtime itself mostly has nothing to do, so those must not crowd out the

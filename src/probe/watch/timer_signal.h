@@ -2,7 +2,8 @@
 //
 // A signal that met a system call would cut it short. So it comes from a timer on the thread's own
 // CPU clock, which Linux from 5.10 on (5.16 on ARM) fires only as the thread goes back to the
-// program. A stop fires it inside a call too, so it does not run during the calls that a handler would end.
+// program. A stop fires it inside a call too, so it does not run during the calls that a handler
+// would end.
 #pragma once
 
 #include <csignal>
@@ -45,8 +46,8 @@ void signal_when_running(const Target& target);
 // and the others withdraw the signals that have not come yet.
 void cancel_signal(pid_t thread);
 void cancel_signals(std::uint16_t lane);
-// With a handler, the signal cuts a sleep short even if it comes from outside. So the default is put
-// back, unless a running thread has yet to get its sample.
+// With a handler, the signal cuts a sleep short even if it comes from outside. So the default is
+// put back, unless a running thread has yet to get its sample.
 bool holds_signal();
 void give_back_signal();
 

@@ -135,7 +135,8 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   if (IS("deep_thread")) deep = start_deep_thread();
   if (IS("deep_handler")) {
-    sigaction(SIGUSR1, &(struct sigaction){.sa_handler = use_much_stack, .sa_flags = SA_ONSTACK}, 0);
+    sigaction(SIGUSR1, &(struct sigaction){.sa_handler = use_much_stack, .sa_flags = SA_ONSTACK},
+              0);
     raise(SIGUSR1);
   }
   kept_output = dup(1);

@@ -1,14 +1,13 @@
 /* early_exit CASE: rank 1 leaves after 20 steps, without MPI_Finalize. In `unheld` its status
  * is 3, or 9 if its exit goes to sleep. In `allowed` the others then finalize. */
+#include <dlfcn.h>
 #include <mpi.h>
 #include <poll.h>
-#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-static volatile int leaving;
+static volatile int leaving, finalizing;
 
 /* The probe waits for its agent by this call. */
 int poll(struct pollfd* files, nfds_t count, int limit_ms) {
@@ -17,12 +16,20 @@ int poll(struct pollfd* files, nfds_t count, int limit_ms) {
   return ppoll(files, count, limit_ms < 0 ? NULL : &limit, NULL);
 }
 
+/* Open MPI 4 calls this once the delete callbacks, and so lastin's meetings, are over. Its own last
+ * meeting hangs in one such job of twelve, with lastin or without. */
+int opal_progress_set_event_flag(int flag) {
+  if (finalizing) _exit(0);
+  return ((int (*)(int))dlsym(RTLD_NEXT, __func__))(flag);
+}
+
 int main(int argc, char** argv) {
   int rank;
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   for (int step = 0; step < 20; ++step) MPI_Barrier(MPI_COMM_WORLD);
-  if (strcmp(argv[1], "allowed") == 0) return rank == 1 ? 0 : (sleep(1), MPI_Finalize());
+  finalizing = strcmp(argv[1], "allowed") == 0;
+  if (finalizing) return rank == 1 ? 0 : (MPI_Finalize(), 8);
   leaving = rank == 1;
   if (leaving) exit(3);
   MPI_Barrier(MPI_COMM_WORLD);

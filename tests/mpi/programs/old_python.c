@@ -1,5 +1,5 @@
-/* Stands in for CPython 3.8, which Debian lacks, as far as the probe uses it while a rank is overdue.
- * A call that would harm the real one ends the process. */
+/* Stands in for CPython 3.8, which Debian lacks, as far as the probe uses it while a rank is
+ * overdue. A call that would harm the real one ends the process. */
 #include <mpi.h>
 #include <stddef.h>
 #include <unistd.h>
