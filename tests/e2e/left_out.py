@@ -5,6 +5,7 @@ As a program, it prints those that are left out here. With --whole it fails if t
 
 import fnmatch
 import functools
+import inspect
 import os
 import subprocess
 import sys
@@ -43,6 +44,7 @@ LEFT_OUT = {
         "test_sites.py::*": "each machine is a network namespace",
         "calls OtherMachine": "its name and boot are those of namespaces",
         "calls cluster": "each machine is a network namespace",
+        "calls Cluster": "each machine is a network namespace",
         "test_history.py::test_real_processes": "each machine is a network namespace",
         "test_night.py::*": "each machine is a network namespace",
         "test_transport.py::test_a_node_in_another_*": "it runs a node in a user namespace",
@@ -61,7 +63,7 @@ def conditions():
 
 def is_left_out(item):
     names = [f"{item.path.name}::{item.originalname}",
-             *(f"calls {name}" for name in item.function.__code__.co_names)]
+             *(f"calls {name}" for name in inspect.unwrap(item.function).__code__.co_names)]
     return any(fnmatch.filter(names, pattern)
                for condition in conditions() for pattern in LEFT_OUT[condition])
 
