@@ -7,6 +7,7 @@
 void read_forcing(void) {
   for (;;) usleep(20000);
 }
+// NOLINTNEXTLINE(bugprone-signal-handler): programs do this.
 void tidy_up(int number) { MPI_Finalize(), exit(1); }
 
 int main(int argc, char** argv) {

@@ -35,7 +35,6 @@ int main(int argc, char** argv) {
     if (rank == 0 && step >= 60 && step % 40 == 20) read_forcing();
     MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
   }
-  for (int step = 1; rank == 0 && step <= 250; step++)
-    printf("%f\n", 1e3 * log_s[step]);
+  for (int step = 1; rank == 0 && step <= 250; step++) printf("%f\n", 1e3 * log_s[step]);
   MPI_Finalize();
 }
