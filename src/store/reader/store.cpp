@@ -65,6 +65,8 @@ bool has_suspended_collectors(const StoreFolder& folder) {
   return !poll.within(kStartLimit, [&] { return std::ranges::count_if(poll.voters(), mute) < 2; });
 }
 
+}  // namespace
+
 // A launcher's connections show that its run is not over.
 struct RunPresence {
   RunPresence(RunId run, const std::vector<std::string>& collectors, const std::string& key)
@@ -88,8 +90,6 @@ struct RunPresence {
   SocketChannel channel;
   LocalTime connect_at;
 };
-
-}  // namespace
 
 Reader::Connect connect_to(const StoreAddress& address) {
   if (!address.collectors.empty()) {
