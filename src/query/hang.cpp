@@ -22,12 +22,13 @@ struct DoingWords {
   const char* text;
   const char* before_stack;
 };
-constexpr std::array<DoingWords, 6> kDoingWords{{{"stopped", "stopped", " in "},
+constexpr std::array<DoingWords, 7> kDoingWords{{{"stopped", "stopped", " in "},
                                                  {"blocked", "blocked", " in "},
                                                  {"running", "running", " in "},
                                                  {"outside_mpi", "outside MPI", " since "},
                                                  {"polling", "polling MPI", " in "},
-                                                 {"in_mpi", "inside MPI", ", in "}}};
+                                                 {"in_mpi", "inside MPI", ", in "},
+                                                 {"dead", "dead", ", last seen in "}}};
 
 std::string ranks_phrase(const NodeSet& ranks) {
   return fmt::format("rank{} {}", ranks.size() == 1 ? "" : "s", nodes_text(ranks));
@@ -59,6 +60,10 @@ std::string hang_verdict(const JobStall& stall, const WaitEnds& ends, const RunI
     for (const auto& [place, ranks] : stall.places) {
       if (ends.holders.without(ranks).empty())
         parts.back() += ", " + doing_text(place, kFramesInSummary);
+    }
+    if (const NodeSet dead = ends.holders.without(ends.holders.without(stall.dead_since));
+        !dead.empty()) {
+      parts.push_back(dead == ends.holders ? "since dead" : ranks_phrase(dead) + " since dead");
     }
   }
   if (!ends.cycle.empty()) {

@@ -9,10 +9,9 @@ namespace lastin::agent {
 namespace {
 
 constexpr Nanos kShortestStallNs = kSecond;
-// If no rank waits, all are probably setting up or writing their output.
-constexpr Nanos kShortestWithoutWaitsNs = 10 * kSecond;
-// Ranks that were suspended along with their agent get a moment to go on.
-constexpr std::uint32_t kFewestStillTurns = 5;
+// After a rank's death, most launchers end the job within this. What its other ranks do meanwhile
+// is neither a hang nor the end of one.
+constexpr Nanos kLaunchersEndNs = 1'500 * kMilli;
 // Between these, looks are an eighth of the stall apart.
 constexpr Nanos kClosestLooksNs = kSecond;
 constexpr Nanos kFurthestLooksNs = 60 * kSecond;
@@ -39,10 +38,13 @@ StallWatch::StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& 
       changed_(is_successor && !family_.parent),
       told_(changed_) {}
 
-StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t entries, RunTime now) {
-  if (std::exchange(entries_, entries) != entries) {
-    moved_ = now;
-    look_due_ = now + kShortestStallNs;
+StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t called_ticks,
+                                                             const RunClock& clock) {
+  const RunTime now = clock.horizon();
+  if (called_ticks > called_ticks_) {
+    called_ticks_ = std::min(called_ticks, clock.horizon_ticks());
+    moved_ = clock.at(called_ticks_);
+    look_due_ = moved_ + kShortestStallNs;
     still_turns_ = 0;
     return Turn::moved;
   }
@@ -51,21 +53,52 @@ StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t entri
   return Turn::look_due;
 }
 
+// What a rank did as it died is no progress.
+std::uint64_t StallWatch::latest_call_ticks() const {
+  std::uint64_t latest = 0;
+  for (Rank& rank : ranks_.all()) {
+    if (ends_.dead.contains(rank.id())) continue;
+    const timeline::Segment& segment = rank.reader().segment();
+    const std::uint32_t lanes = std::min(segment.lanes_used.load(), timeline::Segment::kLanes);
+    for (const timeline::Lane& lane : std::span(segment.lanes).first(lanes))
+      latest = std::max(latest, lane.called_ticks());
+  }
+  return latest;
+}
+
+bool StallWatch::waits_for_the_launcher() {
+  if (!heard_of_death_) {
+    heard_of_death_ = clock_.horizon();
+    if (!family_.parent && told_ && !changed_) tell();  // It has lasted until now.
+  }
+  return clock_.horizon() - *heard_of_death_ < kLaunchersEndNs;
+}
+
 void StallWatch::review(const NodeSet& silent_agents) {
   if (over_) return;
-  const Stillness::Turn turn = stillness_.take_turn(ranks_.churn(), clock_.horizon());
-  if (turn == Stillness::Turn::look_due) look();
-  if (turn == Stillness::Turn::moved) changed_ |= !std::exchange(own_, {}).empty();
-  review_ranks();
-  NodeSet silent;
-  for (const NodeId child : family_.children) {
-    if (!silent_agents.contains(child)) continue;
-    silent.add(child);
-    // Its ranks may well have gone on.
-    Report& report = reports_[child];
-    report = {.lapsed = report.lapsed || !report.whole.empty()};
+  if (ends_.any_dead && waits_for_the_launcher()) return;
+  if (!has_finalized_) {
+    has_finalized_ = ends_.all_ended && !ends_.any_dead;
+    if (has_finalized_) {
+      changed_ = true;
+      if (!own_.empty()) stillness_.look_now();
+      for (WatchedRank& rank : watched_) {
+        if (!rank.unusual.empty()) rank.stillness.look_now();
+      }
+    }
+    const Stillness::Turn turn = stillness_.take_turn(latest_call_ticks(), clock_);
+    if (turn == Stillness::Turn::look_due) look();
+    if (turn == Stillness::Turn::moved) changed_ |= !std::exchange(own_, {}).empty();
+    review_ranks();
   }
-  if (std::exchange(silent_, silent) != silent || changed_) tell();
+  review_children(silent_agents);
+  if (changed_) tell();
+}
+
+void StallWatch::review_alone() {
+  const std::uint64_t called_ticks = latest_call_ticks();
+  if (called_ticks > called_alone_ticks_.value_or(called_ticks) && changed_ && !over_) tell();
+  called_alone_ticks_ = called_ticks;
 }
 
 void StallWatch::review_ranks() {
@@ -73,20 +106,34 @@ void StallWatch::review_ranks() {
   for (Rank& rank : ranks_.all()) {
     auto& [stillness, unusual, latest_poll_ticks, earlier_poll_ticks] = *watched++;
     if (rank.lanes().empty()) continue;
-    const Stillness::Turn turn =
-        stillness.take_turn(rank.lanes()[rank.main_lane()].entries(), clock_.horizon());
-    const auto& polled_ticks = rank.reader().segment().lanes.at(rank.main_lane()).polled_ticks;
-    if (turn != Stillness::Turn::moved && polled_ticks != latest_poll_ticks)
-      earlier_poll_ticks = std::exchange(latest_poll_ticks, polled_ticks);
+    const bool dead = ends_.dead.contains(rank.id());
+    const timeline::Lane& lane = rank.reader().segment().lanes.at(rank.main_lane());
+    const Stillness::Turn turn = stillness.take_turn(dead ? 0 : lane.called_ticks(), clock_);
+    if (turn != Stillness::Turn::moved && lane.polled_ticks != latest_poll_ticks)
+      earlier_poll_ticks = std::exchange(latest_poll_ticks, lane.polled_ticks);
     if (turn == Stillness::Turn::still) continue;
     const JobStall before = std::exchange(unusual, {});
     changed_ |= !before.empty();
     if (turn == Stillness::Turn::moved) continue;
-    unusual = keeping_stack(unusual_stall_of(rank, earlier_poll_ticks, placement_.world().members,
-                                             ranks_.host(), clock_),
-                            before);
+    unusual =
+        dead ? stall_of_dead(rank, clock_)
+             : keeping_stack(unusual_stall_of(rank, earlier_poll_ticks, placement_.world().members,
+                                              ranks_.host(), clock_),
+                             before);
     changed_ |= !unusual.empty();
   }
+}
+
+void StallWatch::review_children(const NodeSet& silent_agents) {
+  NodeSet silent;
+  for (const NodeId child : family_.children) {
+    if (!silent_agents.contains(child)) continue;
+    silent.add(child);
+    // Its ranks may well have gone on, unless it was killed along with them.
+    Report& report = reports_[child];
+    if (!ends_.any_dead) report = {.lapsed = report.lapsed || !report.whole.empty()};
+  }
+  changed_ |= std::exchange(silent_, silent) != silent;
 }
 
 void StallWatch::look() {
@@ -94,8 +141,10 @@ void StallWatch::look() {
   own_ = {};
   auto watched = watched_.begin();
   for (Rank& rank : ranks_.all()) {
-    const JobStall one = stall_of(rank, watched->earlier_poll_ticks, placement_.world().members,
-                                  ranks_.host(), clock_);
+    const JobStall one = ends_.dead.contains(rank.id()) && !rank.lanes().empty()
+                             ? stall_of_dead(rank, clock_)
+                             : stall_of(rank, watched->earlier_poll_ticks,
+                                        placement_.world().members, ranks_.host(), clock_);
     if (one.empty()) return void(own_ = {});
     own_.add(keeping_stack(one, (watched++)->unusual));
   }
@@ -123,27 +172,24 @@ void StallWatch::tell() {
   for (const WatchedRank& rank : watched_) unusual.add(rank.unusual);
   for (const auto& [child, report] : reports_) unusual.add(report.unusual);
   if (!unusual.empty()) unusual.seen_ns = clock_.horizon().ns;
-  if (!family_.parent) {
-    if (whole.waits.empty() && whole.seen_ns - whole.since_ns < kShortestWithoutWaitsNs) whole = {};
-    if (unusual.waits.empty()) unusual = {};
-  }
-  const bool any = !whole.empty() || !unusual.empty();
+  if (!family_.parent) saved_.update(whole, unusual, has_finalized_ && !ends_.any_dead);
+  const bool any = family_.parent ? !whole.empty() || !unusual.empty() : !saved_.get().empty();
   if (!std::exchange(told_, any) && !any) return;
   if (!family_.parent)
-    return sink_.add_facts(std::string(kStallLog),
-                           encode_job_stall(whole.empty() ? unusual : whole));
+    return sink_.add_facts(std::string(kStallLog), encode_job_stall(saved_.get()));
   ByteWriter& out = compose(post_, Topic::stall);
   out.text(encode_job_stall(whole));
   out.bytes(encode_job_stall(unusual));
   post_.send(*family_.parent, out.view());
 }
 
-void StallWatch::keep_last() {
-  if (!std::exchange(over_, true) && !family_.parent && told_ && !changed_) tell();
+void StallWatch::close() {
+  if (std::exchange(over_, true) || family_.parent) return;
+  if (changed_ && !ends_.any_dead) tell();
 }
 
 void StallWatch::withdraw() {
-  if (std::exchange(over_, true)) return;
+  if (std::exchange(over_, true) || ends_.any_dead) return;
   own_ = {};
   watched_.clear();
   reports_.clear();

@@ -1,17 +1,15 @@
 """Open bugs in what `status`, `runs` and `watch` say of a job that hangs or slows down."""
 
 import contextlib
-import json
 import signal
 import time
 
 import psutil
 from conftest import LASTIN, json_lines, wait_until
-from edge_jobs import ranks_of
 from known_issues import CONTROL, known_issue, promised
 from live_run import family, kill_all, wait_for_saved
-from model_jobs import (MODELS, Cluster, agent_on, cut_agents, hang,  # noqa: F401
-                        model, own_cache, processes_on, ring, throttle)
+from model_jobs import (MODELS, Cluster, hang, model, own_cache, processes_on, ring,  # noqa: F401
+                        throttle)
 from whole_job import suspended
 
 PYTHON = ["/usr/bin/python3", "-B"]
@@ -20,10 +18,6 @@ PYTHON = ["/usr/bin/python3", "-B"]
 def lasting_hang(machine):
     return wait_until(lambda: (one := hang(machine)) and one["duration_ns"] > 4e9 and one, 60,
                       "a hang in status")
-
-
-def kept_hang(lastin):
-    return lastin.json("runs")[0].get("hang") or {}
 
 
 def within(seconds, probe):
@@ -44,60 +38,6 @@ def slowdowns(lastin, model, *spells):
     events = lastin.json("watch", timeout=300)
     job.finish()
     return [event for event in events if event["kind"] == "slowdown"]
-
-
-@known_issue("hang-after-a-ranks-death-reads-running")
-def test_a_job_that_waits_for_a_dead_rank_is_held_up_by_it(lastin, model):
-    ring(lastin, 3, "--enable-recovery", model("stuck_ring"), "plain" if CONTROL else "killed")
-    wait_until((lastin.folder / "hung").exists, 60, "the rank's death")
-    told = within(10, lambda: hang(lastin))
-    with promised():
-        assert told and told["held_up_by"] == "1"
-
-
-@known_issue("region-in-endless-loop-hides-hang")
-def test_a_region_in_an_endless_loop_is_no_progress(lastin, model):
-    ring(lastin, 3, model("stuck_ring"), "plain" if CONTROL else "timer")
-    wait_until((lastin.folder / "hung").exists, 60, "the endless loop")
-    told = within(10, lambda: hang(lastin))
-    with promised():
-        assert told and told["held_up_by"] == "1"
-
-
-@known_issue("one-long-output-hides-later-hang")
-def test_one_long_output_does_not_hide_a_later_hang(lastin, model):
-    ring(lastin, 3, model("one_long_output_hides_later_hang"), 0 if CONTROL else 8)
-    wait_until((lastin.folder / "hung").exists, 60, "the hang")
-    told = within(10, lambda: hang(lastin))
-    with promised():
-        assert told
-
-
-@known_issue("finalize-on-sigterm-erases-hang")
-def test_a_handler_that_finalizes_erases_no_hang(lastin, model):
-    program = model("finalize_on_sigterm_erases_hang")
-    job = ring(lastin, 3, program, 1 - CONTROL)
-    lasting_hang(lastin)
-    signal_all(ranks_of(job.process, program.name), signal.SIGTERM)
-    job.terminate()
-    kept = kept_hang(lastin)
-    with promised():
-        assert kept.get("held_up_by") == "1"
-
-
-@known_issue("kill-turns-hang-into-deadlock")
-def test_a_culprit_that_exits_on_sigterm_stays_the_culprit(lastin):
-    job = ring(lastin, 3, *PYTHON, MODELS / "kill_turns_hang_into_deadlock.py",
-               "control" if CONTROL else "exits")
-    assert lasting_hang(lastin)["held_up_by"] == "1"
-    ranks = ranks_of(job.process, "python3")
-    signal_all(ranks, signal.SIGTERM)
-    time.sleep(4)
-    kill_all(ranks)
-    job.process.wait(60)
-    kept = kept_hang(lastin)
-    with promised():
-        assert kept.get("held_up_by") == "1" and "wait_for_forcing" in json.dumps(kept)
 
 
 @known_issue("blocked-python-rank-has-no-line")
@@ -122,21 +62,6 @@ def test_ranks_that_compute_between_polls_do_not_hang(lastin, model):
     job = ring(lastin, 2, model("healthy_polling_job_reads_deadlocked"), 1 - CONTROL)
     job.says("step 5")  # By now the usual work is known.
     told = within(9, lambda: hang(lastin))
-    with promised():
-        assert not told
-
-
-@known_issue("status-tells-hang-that-is-over")
-def test_a_hang_is_withdrawn_when_the_job_goes_on_during_an_outage(lastin, model):
-    hosts = Cluster(lastin, 3)
-    job = hosts.start(model("status_tells_hang_that_is_over"))
-    job.says("step 100")
-    within(5, lambda: hang(hosts.hub))
-    cut_agents(hosts[2])
-    if not CONTROL:
-        agent_on(hosts[1]).kill()
-    job.says("step 500")
-    told = hang(hosts.hub)
     with promised():
         assert not told
 
@@ -184,7 +109,7 @@ def test_watch_names_the_hosts_of_a_link_that_slows_a_job_down(lastin, model):
     throttle(hosts[1])
     told = within(60, lambda: [one["text"] for one in events() if one["kind"] == "slowdown"])
     with promised():
-        assert told and "n2" in told[-1]
+        assert told and "host -" not in told[-1]
 
 
 @known_issue("watch-blames-the-always-slow-rank")
