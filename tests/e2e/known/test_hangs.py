@@ -152,3 +152,11 @@ def test_a_slowdown_is_told_once_though_the_loop_is_renamed_at_the_end(lastin, m
              if event["kind"] == "slowdown"] for watcher in watchers]
     with promised():
         assert all(len(firsts) == len(set(firsts)) for firsts in told), told
+
+
+@known_issue("hung-openmp-thread-is-not-shown")
+def test_an_openmp_thread_that_hangs_has_its_function(lastin, model):
+    ring(lastin, 3, model("stuck_worker", "-fopenmp"))
+    told = lasting_hang(lastin)
+    with promised():
+        assert "read_tile" in told["groups"][0]["text"]

@@ -5,7 +5,7 @@ import threading
 import time
 
 from known_issues import CONTROL, known_issue, promised
-from model_jobs import charged, line_of, model, own_cache, record, steps  # noqa: F401
+from model_jobs import charged, line_of, model, own_cache, record, ring, steps  # noqa: F401
 
 
 def op_causes(step):
@@ -168,3 +168,33 @@ def test_two_sub_cycles_with_one_halo_routine_are_two_ops(lastin, model):
     largest = lastin.json("profile")[0]
     with promised():
         assert largest["share"] < 0.75  # They have 10 and 6 ms of each 16.
+
+
+@known_issue("shared-core-loop-reads-unknown")
+def test_a_ranks_work_in_an_occasional_loop_is_its_own_on_a_shared_core(lastin, model):
+    ring(lastin, 4, model("shared_cores"), "loop").finish()
+    found = steps(lastin)
+    own_ns = sorted(charged(found[number]["causes"], "excess_ns", node=1, kind="op")
+                    for number in range(100, 401, 50))
+    with promised():
+        assert own_ns[3] > 36e6  # Of 48 ms.
+
+
+@known_issue("crowded-cores-hide-delays")
+def test_a_delay_is_a_cause_where_ranks_often_lose_their_cores(lastin, model):
+    record(lastin, 3, model("shared_cores"), "delay")
+    rows = lastin.json("list", "world")
+    named = [row for row in rows[19::20] for cause in row["causes"]
+             if (cause["kind"], cause["node"]) == ("op", 2) and cause["excess_ns"] > 10e6]
+    with promised():
+        assert len(named) >= 4  # Of 8. Others are hidden behind a rank that lost more.
+
+
+@known_issue("small-common-losses-have-no-cause")
+def test_many_small_losses_of_all_ranks_in_one_step_have_a_cause(lastin, model):
+    record(lastin, 2, model("small_losses"))
+    found = steps(lastin)
+    charged_ns = sorted(charged(found[number]["causes"], "excess_ns")
+                        for number in range(80, 401, 40))
+    with promised():
+        assert charged_ns[4] > 2e6  # Of 4 ms.

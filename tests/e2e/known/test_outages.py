@@ -239,3 +239,14 @@ def test_drops_all_through_a_run_do_not_raise_the_ranks_shares(lastin, model):
     top = lastin.json("top", "--by", "rank")
     with promised():
         assert charged(top, "share") < lost_share + 0.2
+
+
+@known_issue("recording-ends-while-survivors-work")
+def test_survivors_are_recorded_after_all_ranks_of_another_host_have_ended(lastin, model):
+    hosts = Cluster(lastin, 2)
+    job = hosts.start("--enable-recovery", model("survivors"), ranks=[2, 2])
+    job.says("done")
+    job.terminate()
+    barriers = lastin.json("barriers")
+    with promised():
+        assert charged(barriers, "saved", barrier="long") == 440

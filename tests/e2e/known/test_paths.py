@@ -196,3 +196,20 @@ def test_a_lost_node_that_no_chain_passes_costs_no_record(lastin):
     [barrier] = lastin.json("barriers")
     with promised():
         assert barrier["dropped"] + barrier["pending"] <= 10
+
+
+@known_issue("computing-between-polls-hides-a-slow-node")
+def test_a_slow_node_is_charged_though_the_others_compute_until_it_comes(lastin):
+    lastin.run("run", "-n", 3, "--", runtime_model("computing_between_polls"), CONTROL)
+    top = lastin.json("top", "--by", "node")
+    with promised():
+        assert charged(top, node=1) > 1e9  # Of 2 s.
+
+
+@known_issue("error-text-adds-a-reason-node")
+def test_an_ops_own_error_names_no_further_node(lastin):
+    text = "no data" if CONTROL else "no data; node 2 failed: to send it"
+    lastin.run("run", "-n", 3, "--", runtime_model("failing_op"), text, status=None)
+    [lost] = lastin.json("why", "step", 5)
+    with promised():
+        assert lost["reason_nodes"] == "1"

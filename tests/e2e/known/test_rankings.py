@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 import requests
 from conftest import json_lines
 from known_issues import CONTROL, known_issue, promised
+from live_run import lockstep
 from model_jobs import (charged, coupled, line_of, model, own_cache, record,  # noqa: F401
                         runtime_model, steps)
 from viewing import serve
@@ -218,3 +219,50 @@ def test_delays_under_two_seldom_barriers_are_charged_once(lastin):
     top = lastin.json("top", "--by", "node")
     with promised():
         assert 0.8 * lost_ns < charged(top, node=2) < 1.25 * lost_ns
+
+
+@known_issue("drift-reads-always-slow")
+def test_an_op_that_grows_on_all_ranks_reads_as_drift(lastin, model):
+    record(lastin, 2, model("drift_reads_always_slow"))
+    worst = lastin.json("top", "--by", "op")[0]
+    with promised():
+        assert worst["pattern"] == "drift" and worst["drift_ns"] > worst["lost_ns"] / 2
+
+
+@known_issue("rebuild-splits-an-experiments-op")
+def test_an_op_is_one_row_of_an_experiment_though_its_lines_have_moved(lastin, model):
+    record(lastin, 2, model("moved_lines"), run="exp-1")
+    record(lastin, 2, model("moved_lines", *([] if CONTROL else ["-DMOVED"])), run="exp-2")
+    largest = lastin.json("profile", "--run", "exp-*")[0]
+    with promised():
+        assert largest["share"] > 0.6  # It has 5 ms of each 6.
+
+
+@known_issue("unmarked-repeats-shift-later-steps")
+def test_unmarked_steps_of_a_later_job_say_that_they_may_be_repeats(lastin, model):
+    for run in "exp-1", "exp-2":
+        record(lastin, 2, model("moved_lines"), run=run)
+    [step] = lastin.json("why", "step", 50 if CONTROL else 150, "--run", "exp-*")
+    with promised():
+        assert bool(step.get("number_doubt")) != bool(CONTROL)
+
+
+@known_issue("twin-models-are-one-component")
+def test_two_models_that_share_their_code_are_two_components(lastin, model):
+    record(lastin, 4, model("twin_models"))
+    components = lastin.json("profile", "--by", "component")
+    with promised():
+        assert sorted(row["ranks"] for row in components) == ["0-1", "2-3"]
+
+
+@known_issue("http-1.0-gets-chunks")
+def test_a_client_of_http_1_0_gets_no_chunks(lastin):
+    lastin.run("replay", lastin.workload(lockstep(2, 5000)), "--simulate", "--run", "a")
+    server = urlsplit(serve(lastin)[1])
+    with socket.create_connection((server.hostname, server.port)) as link:
+        link.sendall("GET /api/runs/a/barriers/step/export?format=csv HTTP/1.0\r\n"
+                     f"Host: {server.netloc}\r\n\r\n".encode())
+        head = link.recv(4096).partition(b"\r\n\r\n")[0]
+    assert b" 200 " in head, head
+    with promised():
+        assert b"chunked" not in head

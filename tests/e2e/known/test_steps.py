@@ -182,3 +182,19 @@ def test_the_set_up_of_a_job_that_is_killed_in_it_is_not_called_steps(lastin, mo
     phases = phases_s(lastin)
     with promised():
         assert phases.get("steps", 0) < 1.5 and phases.get("after_steps", 0) < 1
+
+
+@known_issue("work-after-finalize-is-not-seen")
+def test_work_after_finalize_is_in_the_jobs_profile(lastin, model):
+    record(lastin, 2, model("odd_ends"), "later_work")
+    phases = phases_s(lastin)
+    with promised():
+        assert phases["after_steps"] > 0.9
+
+
+@known_issue("last-step-without-messages-vanishes")
+def test_a_last_step_that_sends_no_messages_is_counted_or_doubted(lastin, model):
+    record(lastin, 2, model("odd_ends"), "quiet_step")
+    found = list(steps(lastin).values())
+    with promised():
+        assert len(found) == 100 or found[-1].get("number_doubt")
