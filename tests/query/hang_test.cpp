@@ -124,6 +124,16 @@ TEST(Hang, IsFoundAgainByTheFirstAgentsSuccessor) {
   EXPECT_EQ(query::follow_waits(last, 8).holders.to_string(), "5");
 }
 
+TEST(Hang, IsNotTakenBackWhileItLastsWhicheverAgentIsRestarted) {
+  for (const std::uint32_t agent : {0, 4, 12}) {
+    WatchedJob watched(halo_that_hangs(16, 4 * kSecond),
+                       {.kills = {{NodeId{agent}, SimTime{} + 2 * kSecond}}});
+    for (Nanos time_ns = 1'500 * kMilli; time_ns < 4 * kSecond; time_ns += 20 * kMilli)
+      ASSERT_EQ(watched.ends_at(time_ns).holders.to_string(), "5") << agent << " at " << time_ns;
+    EXPECT_TRUE(watched.at(4'500 * kMilli).empty());
+  }
+}
+
 TEST(Hang, CostsNoAgentMoreInALargerJob) {
   const auto most_bytes = [](std::uint32_t ranks) {
     WatchedJob watched(halo_that_hangs(ranks, 60 * kSecond));

@@ -12,6 +12,8 @@ constexpr Nanos kShortestStallNs = kSecond;
 // After a rank's death, most launchers end the job within this. What its other ranks do meanwhile
 // is neither a hang nor the end of one.
 constexpr Nanos kLaunchersEndNs = 1'500 * kMilli;
+// Once agents have met anew, all have looked at their ranks and reported by then.
+constexpr Nanos kFindingAgainNs = kSecond;
 // Between these, looks are an eighth of the stall apart.
 constexpr Nanos kClosestLooksNs = kSecond;
 constexpr Nanos kFurthestLooksNs = 60 * kSecond;
@@ -36,7 +38,8 @@ StallWatch::StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& 
       sink_(sink),
       watched_(ranks.all().size()),
       changed_(is_successor && !family_.parent),
-      told_(changed_) {}
+      told_(changed_),
+      inherits_(changed_) {}
 
 StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t called_ticks,
                                                              const RunClock& clock) {
@@ -92,7 +95,9 @@ void StallWatch::review(const NodeSet& silent_agents) {
     review_ranks();
   }
   review_children(silent_agents);
-  if (changed_) tell();
+  if (!first_review_) first_review_ = clock_.horizon();
+  inherits_ = inherits_ && clock_.horizon() - *first_review_ < kFindingAgainNs;
+  if (changed_ && !inherits_) tell();
 }
 
 void StallWatch::review_alone() {

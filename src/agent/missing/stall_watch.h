@@ -29,7 +29,7 @@ class StallWatch {
     bool all_ended = false;  // On this host, in either way.
   };
 
-  // A successor takes back whatever its predecessor may have saved.
+  // A successor takes back whatever its predecessor may have saved, unless it finds that again.
   StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& clock, Placement& placement,
              RecordSink& sink, bool is_successor);
 
@@ -97,6 +97,8 @@ class StallWatch {
   NodeSet silent_;  // Children.
   bool changed_;    // Since tell().
   bool told_;       // Of a stall, and not yet of its end.
+  bool inherits_;   // It has yet to replace what its predecessor saved.
+  std::optional<RunTime> first_review_;
   bool over_ = false;
   Ends ends_;
   std::optional<RunTime> heard_of_death_;

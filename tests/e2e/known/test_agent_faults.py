@@ -168,20 +168,3 @@ def test_watch_tells_of_silence_when_no_collector_answers(lastin, victim):
     told = json_lines(watch.stdout.readline())
     with promised():
         assert [event["kind"] for event in told] == ["silence"]
-
-
-@known_issue("watch-tells-hang-again-after-restart")
-def test_a_hang_is_told_once_though_an_agent_is_replaced(lastin, victim):
-    hosts, _ = start_on_hosts(lastin, 2, 1, victim, "hang")
-    wait_until(lambda: any(row["kind"] == "hang" for row in rows(lastin, "status")), what="a hang")
-    watch = lastin.start("watch", "--stalled", 1)
-    assert watch.stdout.readline()
-    # The hang is withdrawn for about as long as there is between two looks, which one may miss.
-    for _ in range(4):
-        wait_until(lambda: named("lastin-agent", hosts[1]), what="an agent")[0].kill()
-        time.sleep(0.7)
-    time.sleep(5)
-    assert watch.poll() is None
-    watch.terminate()
-    with promised():
-        assert watch.stdout.read() == ""
