@@ -287,7 +287,7 @@ void Recorder::take_chains(Draft& draft) {
   const bool has_time = overdrawn_ns_ <= record.duration_ns;
   peers_.set_has_time(has_time);
   senders_.set_has_time(has_time);
-  peers_.ask_about_links(record, tails_, draft.path_end_ns);
+  peers_.ask_about_links(record, tails_, draft.path_end_ns, draft.since.at_ns);
   await_peers(draft);
 }
 
@@ -323,7 +323,7 @@ bool Recorder::hand_over(Record& record) {
   // The sender in a long delay is waited for as a walk is, or the wrong thing may be blamed.
   if (closed_) peers_.give_up();
   if (peers_.awaits_answers() || (senders_.awaits_answers() && !closed_)) return false;
-  const CommonExcess common = peers_.divide_causes(record, senders_.job_paused_ns());
+  const CommonExcess common = peers_.divide_causes(record, senders_.paused_times());
   absorbed_delays_.remove_from(record, common);
   repeated_pauses_.remove_from(record, common);
   unmark_uncharged_runs(common, record);

@@ -129,7 +129,6 @@ void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record&
 void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind) {
   unanswered_ = brief_unanswered_ = 0;
   witnesses_.assign(record.cause ? record.other_causes.size() + 1 : 0, {});
-  job_paused_ns_.assign(witnesses_.size(), 0);
   if (record.cause) asked_at_ = post_.now();
   for (std::size_t index = 0; index < witnesses_.size(); ++index) {
     Cause& cause = cause_at(record, index);
@@ -153,10 +152,13 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
       continue;
     }
     if (far) ask_node(cause.node, brief ? Role::brief_sender : Role::sender, time, record, index);
+    witnesses_[index].stopped_ns = stopped_ns;
+    if (cause.kind == CauseKind::op && cause.excess_ns() > kUnseenPauseNs && known)
+      ask_node(cause.node, Role::runner, time, record, index);
     if (!root_stood_still) continue;
     const std::vector<NodeId> nodes = layout_.world().members().nodes();
     const std::size_t count = std::min(nodes.size(), kWitnesses);
-    witnesses_[index] = {count, stopped_ns};
+    witnesses_[index].awaited = count;
     for (std::size_t i = 1; i <= count; ++i) {
       ask_node(nodes[i * nodes.size() / count - 1], Role::witness, time, record, index);
     }
@@ -177,11 +179,12 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   if (--unanswered == 0 && brief) rest(now);
 
   Cause& cause = cause_at(record, index);
+  if (role == Role::runner) return void(witnesses_.at(index).runner_stopped_ns = stopped_ns);
   if (role == Role::witness) {
-    auto& [awaited, least_ns] = witnesses_.at(index);
+    auto& [awaited, least_ns, job_paused_ns, runner_stopped_ns] = witnesses_.at(index);
     least_ns = std::min(least_ns, stopped_ns);
     if (--awaited > 0) return;
-    job_paused_ns_[index] = least_ns + std::min(least_ns, kUnseenPauseNs);
+    job_paused_ns = least_ns + std::min(least_ns, kUnseenPauseNs);
     if (cause.kind != CauseKind::op && stood_still(least_ns, cause)) charge_to_all(cause, record);
     return;
   }
@@ -195,6 +198,16 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   } else if (forgotten_ns >= 0 && forgotten_ns <= round_trip_ns) {
     put_down_to(CauseKind::unknown, cause.peer, cause, record);
   }
+}
+
+std::vector<PausedTime> SenderCheck::paused_times() const {
+  std::vector<PausedTime> all;
+  for (const Witnesses& told : witnesses_) {
+    const bool alone = told.runner_stopped_ns > told.stopped_ns + kUnseenPauseNs;
+    const Nanos beyond_ns = told.runner_stopped_ns + kUnseenPauseNs - told.job_paused_ns;
+    all.push_back({told.job_paused_ns, alone ? beyond_ns : 0});
+  }
+  return all;
 }
 
 void SenderCheck::give_up(LocalTime now) {

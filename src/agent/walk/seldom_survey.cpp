@@ -212,9 +212,13 @@ void SeldomAnswer::add(const SeldomAnswer& others) {
 PeerExcess SeldomAnswer::peers(bool of_a_member) const {
   const std::uint64_t working = std::max<std::uint64_t>(sums.runs(), 1) - 1;
   const std::uint64_t idle = working >= kEnoughPeers ? 0 : of_a_member ? idle_members : idle_others;
-  return PeerExcess::of(idle + working, [&](std::size_t place) {
-    return place < idle ? 0 : sums.nth_ns(place - idle);
-  });
+  PeerVotes votes;
+  votes.add(PeerVote::on_time(), idle);
+  // A damaged message can hold any count.
+  const std::uint64_t listed = std::min<std::uint64_t>(working, kMaxNodes);
+  for (std::uint64_t place = 0; place < listed; ++place)
+    votes.add(PeerVote::lost(sums.nth_ns(place)));
+  return votes.excess();
 }
 
 void SeldomAnswer::encode(ByteWriter& out) const {

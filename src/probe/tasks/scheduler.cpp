@@ -182,8 +182,11 @@ Task* Scheduler::begin_op() {
   ready_.pop_front();
   if (tracer_ == nullptr) return task;
   task->began = core_.host().rough_now();
-  if (workers_.size() > 1)
+  if (workers_.size() > 1) {
     core_.guard([&] { tracer_->begin_on(task->worker, *task->kind, task->began); });
+  } else {
+    tracer_->begin_alone(*task->kind, task->began);
+  }
   return task;
 }
 
