@@ -27,9 +27,11 @@ class ClosestRun {
     if (overlap_ns <= overlap_ns_) return;
     overlap_ns_ = overlap_ns;
     duration_ns_ = duration_ns;
+    is_later_ = begin_ns >= to_ns_;
     number_ = number;
   }
   [[nodiscard]] std::uint64_t number() const { return number_; }
+  [[nodiscard]] bool is_later() const { return is_later_; }
   [[nodiscard]] bool overlaps() const { return overlap_ns_ > 0; }
   [[nodiscard]] std::optional<Nanos> duration_ns() const { return duration_ns_; }
 
@@ -39,6 +41,7 @@ class ClosestRun {
   Nanos overlap_ns_;  // Negative for a gap.
   std::optional<Nanos> duration_ns_;
   std::uint64_t number_ = 0;
+  bool is_later_ = false;
 };
 
 Nanos as_asked_ns(const PeerQuestion& question, Nanos duration_ns, Nanos typical_ns) {
@@ -155,9 +158,11 @@ Nanos answer_for_run(Tracer& tracer, const Kind& kind, const PeerQuestion& quest
                               kind.label.name() == kOwnThreadOp &&
                               kind.ended_runs() < question.number;
     answer.unsure = may_be_in_it;
-    if (!may_be_in_it)
-      answer.duration_ns =
-          closest.duration_ns() ? closest.duration_ns() : earlier_run_ns(tracer, kind, question);
+    if (may_be_in_it) return 0;
+    // A later run may have waited for this one, and be of the next generation.
+    if (!closest.duration_ns() || closest.is_later())
+      answer.duration_ns = earlier_run_ns(tracer, kind, question);
+    if (!answer.duration_ns) answer.duration_ns = closest.duration_ns();
   }
   return 0;
 }

@@ -13,9 +13,6 @@ namespace {
 // Shorter ops, as between the posts of a halo exchange, count as a link's wait.
 constexpr Nanos kListedOpNs = 2 * kMicro;
 
-// More on one path may add up, and the others may have waited for another reason.
-constexpr std::uint32_t kMostInterrupts = 4;
-
 // How long the rank was kept from its core, if that is enough to name it however much the op
 // varies. Otherwise zero.
 Nanos stall_ns(const LaneHistory& lane, const Stretch& work) {
@@ -43,6 +40,14 @@ const Group& peers_of(Rank& rank, const Group& world) {
 // Then they did not do alike.
 bool was_waited_for(const Walk& walk, Nanos excess_ns) {
   return 4 * walk.waited_for_ns >= 3 * excess_ns;
+}
+
+// Of a run with little excess. Several on one path may add up, and then the others may have waited
+// for another reason.
+bool is_stray(Walk& walk, Nanos excess_ns) {
+  constexpr std::uint32_t kMostStrayRuns = 4;
+  return ++walk.short_runs <= kMostStrayRuns &&
+         walk.origin.slow_ns < kFirstExcessNs + kMostStrayRuns * excess_ns;
 }
 
 bool were_spared(const Peers& peers) {
@@ -181,14 +186,15 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   const Nanos excess_ns = duration_ns - typical_ns;
   const bool is_short = excess_ns < kFirstExcessNs;
   // Most of these are interrupts, and there are many.
-  if (is_short && (!baseline || (excess_ns < kInterruptNs && was_waited_for(walk, excess_ns) &&
-                                 ++walk.interrupts <= kMostInterrupts)))
+  const bool stray = is_short && baseline && is_stray(walk, excess_ns);
+  if ((is_short && !baseline) ||
+      (stray && excess_ns < kInterruptNs && was_waited_for(walk, excess_ns)))
     return end_work(wait, {}), true;
   if (baseline && is_usual_but_for_lost_core(rank.lanes()[walk.lane], work, *baseline))
     return end_work(wait, {}), true;
   const Nanos halfway_ns = (typical_ns + duration_ns) / 2;
   // A little in each of many runs adds up, so what is enough depends on the excess.
-  const Nanos least_ns = typical_ns + std::min(kFirstExcessNs, excess_ns / (is_short ? 2 : 8));
+  const Nanos least_ns = typical_ns + std::min(kFirstExcessNs, excess_ns / (stray ? 2 : 8));
   const Nanos late_ns =
       baseline ? std::min(std::max(baseline->limit_ns(), least_ns), halfway_ns) : halfway_ns;
   const Group& peers = peers_of(rank, world_);
