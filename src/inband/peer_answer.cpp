@@ -195,6 +195,27 @@ std::optional<Nanos> usual_early_run_ns(const Kind& kind) {
   return static_cast<Nanos>(runs_ns[runs_ns.size() / 2]);
 }
 
+// The most that a run of the kind lost in its wait at about that time. A message from the same
+// sender says nothing of the others.
+Nanos own_stalls_ns(Ring& ring, const Kind& kind, const PeerQuestion& question) {
+  Nanos most_ns = 0;
+  const Nanos earliest_ns = ClosestRun(question).earliest_ns();
+  for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
+    if (entry->kind != &kind) continue;
+    const Nanos began_ns = entry->summary.end.at_ns - entry->duration_ns;
+    if (began_ns <= earliest_ns) break;
+    const Release& release = entry->release;
+    if (!release.stalls || release.by != DelayedBy::message ||
+        release.from.node == question.sender || began_ns - entry->wait_ns >= question.end_ns) {
+      continue;
+    }
+    Nanos lost_ns = 0;
+    for (const Stall& stall : release.stalls->rest.all()) lost_ns += excess_ns(stall);
+    most_ns = std::max(most_ns, lost_ns);
+  }
+  return most_ns;
+}
+
 // For how much of that time a run of the kind was overdue, or else the most that it cost an op
 // which queued at about that time.
 Nanos own_hog_ns(Tracer& tracer, const Kind& kind, const PeerQuestion& question, LocalTime now) {
@@ -236,11 +257,15 @@ void PeerQuestion::encode(ByteWriter& out) const {
   out.varint(brief_runs);
   out.varint(long_runs);
   out.u8(of_own_runs ? 1 : 0);
+  out.u8(sender ? 1 : 0);
+  if (sender) out.id(*sender);
 }
 
 PeerQuestion PeerQuestion::decode(ByteReader& in) {
-  return {in.fixed<KindId>(), in.span_ns(), in.span_ns(), in.u8() != 0, in.varint(),
-          in.span_ns(),       in.span_ns(), in.varint(),  in.varint(),  in.u8() != 0};
+  PeerQuestion question{in.fixed<KindId>(), in.span_ns(), in.span_ns(), in.u8() != 0, in.varint(),
+                        in.span_ns(),       in.span_ns(), in.varint(),  in.varint(),  in.u8() != 0};
+  if (in.u8() != 0) question.sender = in.node();
+  return question;
 }
 
 void PeerAnswer::encode(ByteWriter& out) const {
@@ -282,6 +307,8 @@ void PeerAnswerer::answer(Asked asked, bool may_wait) {
     const bool hog = question.hog && kind->durations.baseline().value_or(Baseline{}).median_ns > 0;
     if (question.of_own_runs) {
       told.duration_ns = usual_early_run_ns(*kind);
+    } else if (question.sender) {
+      told.duration_ns = own_stalls_ns(tracer_.ring(), *kind, question);
     } else if (hog) {
       told.duration_ns = own_hog_ns(tracer_, *kind, question, now);
     } else if (question.brief_runs > 0) {

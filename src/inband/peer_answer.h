@@ -23,6 +23,9 @@ struct PeerQuestion {
   std::uint64_t brief_runs = 0;
   std::uint64_t long_runs = 0;
   bool of_own_runs = false;  // It goes to the run's own node, for what that mostly takes.
+  // If set, the question is about the wait before a run, for a slow message from that node. The
+  // answer is what a like wait lost.
+  std::optional<NodeId> sender;
 
   void encode(ByteWriter& out) const;
   static PeerQuestion decode(ByteReader& in);

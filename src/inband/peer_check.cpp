@@ -26,6 +26,8 @@ constexpr std::size_t kMostSearchedNodes = 2'048;  // Enough for all of a record
 // For so long an answer stands for the same op's like runs.
 constexpr Nanos kAnswerLifeNs = 250 * kMilli;
 constexpr std::size_t kMostRecentOps = 256;
+// A damaged message can hold any times.
+constexpr Nanos kLongestAskedNs = Nanos{1} << 58;
 
 NodeSet neighbours_of(NodeId node, const NodeSet& among) {
   const std::vector<NodeId> nodes = among.nodes();
@@ -94,6 +96,11 @@ Blamed without_slivers(Blamed parts, Nanos least_ns) {
   return parts;
 }
 
+// Where on the path the link before it ended.
+Nanos before_ns(const Link& link, Nanos end_ns) {
+  return std::clamp<Nanos>(end_ns - link.duration_ns - link.wait_ns, 0, kLongestAskedNs);
+}
+
 NodeSet only(NodeId node) { return NodeSet::of_range(node, node); }
 
 }  // namespace
@@ -123,6 +130,7 @@ PeerVotes PeerCheck::Inquiry::votes() const {
 }
 
 Nanos PeerCheck::Inquiry::excess_ns() const {
+  if (wait) return wait->second;
   return brief ? brief->excess_ns : suspect.question.duration_ns - suspect.expected_ns();
 }
 
@@ -193,8 +201,7 @@ void PeerCheck::list_suspects(const Record& record, std::size_t index, const Cha
       list(link, notable->kind, end_ns, notable->number, notable->occasional);
       ++notable;
     }
-    // Bounded, since a damaged message can hold any times.
-    end_ns = std::clamp<Nanos>(end_ns - link.duration_ns - link.wait_ns, 0, Nanos{1} << 60);
+    end_ns = before_ns(link, end_ns);
   }
   for (std::size_t i = 0; i < tail.folded.size(); ++i) {
     const Outlier& outlier = tail.folded[i];
@@ -206,6 +213,7 @@ void PeerCheck::list_suspects(const Record& record, std::size_t index, const Cha
 void PeerCheck::ask_about_links(const Record& record, std::span<const ChainTail> tails,
                                 Nanos path_end_ns, Nanos since_ns) {
   since_ns_ = since_ns;
+  path_end_ns_ = path_end_ns;
   generation_ = record.generation;
   triggered_ns_ = record.triggered_ns;
   suspects_.clear();
@@ -260,14 +268,16 @@ const PeerCheck::Suspect* PeerCheck::suspect_of(const Link& link) const {
 }
 
 const PeerCheck::Inquiry* PeerCheck::inquiry_of(const Link& link) const {
-  const auto found = std::ranges::find_if(
-      inquiries_, [&](const Inquiry& one) { return !one.brief && one.suspect.is(link); });
+  const auto found = std::ranges::find_if(inquiries_, [&](const Inquiry& one) {
+    return !one.brief && !one.wait && one.suspect.is(link);
+  });
   return found == inquiries_.end() ? nullptr : &*found;
 }
 
 void PeerCheck::ask_about_causes(const Record& record, bool behind) {
   searched_nodes_ = 0;
   record.each_cause([&](const Cause& cause) {
+    if (cause.kind == CauseKind::message) return ask_about_message(cause, record);
     if (cause.kind != CauseKind::op || !cause.link) return;
     const Suspect* suspect = suspect_of(record.chains.front().links[*cause.link]);
     // One without a baseline is a cause because its peers were quicker.
@@ -275,6 +285,43 @@ void PeerCheck::ask_about_causes(const Record& record, bool behind) {
       ask_about_cause(*suspect, cause.excess_ns(), behind);
   });
   record.each_cause([&](const Cause& cause) { ask_about_lesser_runs(cause, record); });
+}
+
+// Within a host it would be its sender's, unless all nodes' messages were as slow.
+void PeerCheck::ask_about_message(const Cause& cause, const Record& record) {
+  if (!cause.link || cause.excess_ns() < kLeastJudgedNs ||
+      raw(std::max(cause.node, cause.peer)) >= layout_.nodes() ||
+      !layout_.same_host(cause.node, cause.peer)) {
+    return;
+  }
+  const std::vector<Link>& links = record.chains.front().links;
+  const Link& link = links[*cause.link];
+  if (link.delayed_by != DelayedBy::message) return;
+  Nanos end_ns = path_end_ns_;
+  for (const Link& later : std::span(links).first(*cause.link)) end_ns = before_ns(later, end_ns);
+  Nanos lost_ns = 0;
+  for (const Stall& stall : link.stalls)
+    lost_ns += std::clamp<Nanos>(excess_ns(stall), 0, kLongestAskedNs);
+  inquire({{link.node, link.op_id},
+           0,
+           {.kind = kind_id(link.op.name()),
+            .end_ns = std::clamp<Nanos>(end_ns - link.duration_ns, 0, kLongestAskedNs),
+            .duration_ns = link.wait_ns,
+            .sender = cause.node}});
+  inquiries_.back().lesser = true;
+  inquiries_.back().wait = {*cause.link, lost_ns};
+}
+
+void PeerCheck::share_waits(Record& record) const {
+  for (const Inquiry& inquiry : inquiries_) {
+    if (!inquiry.wait || !inquiry.is_mostly_common()) continue;
+    const auto share = [&](Cause& cause) {
+      const bool waited = cause.kind == CauseKind::message || cause.kind == CauseKind::relay;
+      if (waited && cause.link == inquiry.wait->first) charge_to_all(cause, record);
+    };
+    share(record.cause.value());
+    std::ranges::for_each(record.other_causes, share);
+  }
 }
 
 // Only if the record waits for answers about the worst anyway.
@@ -306,7 +353,7 @@ void PeerCheck::ask_about_brief_runs(std::span<const TimedDelay> runs, std::size
   Suspect all = *last;
   PeerQuestion& question = all.question;
   question.duration_ns = std::clamp<Nanos>(
-      question.end_ns - first->question.end_ns + first->question.duration_ns, 0, Nanos{1} << 58);
+      question.end_ns - first->question.end_ns + first->question.duration_ns, 0, kLongestAskedNs);
   question.number = 0;
   question.brief_runs = runs.size();
   question.long_runs = long_runs;
@@ -542,6 +589,7 @@ std::optional<Cause> PeerCheck::unjudged_cause(const Record& record) const {
 
 CommonExcess PeerCheck::divide_causes(Record& record, std::span<const PausedTime> pauses) {
   match_runs();
+  share_waits(record);
   CommonExcess common;
   std::vector<CauseSum> parts;
   std::size_t index = 0;

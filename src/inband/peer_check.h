@@ -16,9 +16,13 @@ namespace lastin {
 // On a barrier's root, for one record at a time. Mostly it asks nobody.
 class PeerCheck {
  public:
-  // `world` must outlive it.
-  PeerCheck(BarrierId barrier, NodeSet members, const NodeSet& world, Post& post)
-      : barrier_(barrier), members_(std::move(members)), world_(world), post_(post) {}
+  // `layout` must outlive it.
+  PeerCheck(BarrierId barrier, NodeSet members, const Layout& layout, Post& post)
+      : barrier_(barrier),
+        members_(std::move(members)),
+        layout_(layout),
+        world_(layout.world().members()),
+        post_(post) {}
 
   // These four in turn, the second and the last once no answer is awaited. First, for a record
   // with its chains, whose path runs from `since_ns` to `path_end_ns`: about the links with no
@@ -29,7 +33,8 @@ class PeerCheck {
   // Once the causes are chosen. For a record that is `behind`, the answers about a recent, like run
   // will do.
   void ask_about_causes(const Record& record, bool behind);
-  // Splits each op's cause between all nodes and its own. `pauses` has one for each cause.
+  // Splits each op's cause between all nodes and its own, and takes a wait that all had off its
+  // node. `pauses` has one for each cause.
   CommonExcess divide_causes(Record& record, std::span<const PausedTime> pauses);
 
   // Takes an answer, after its barrier's id.
@@ -77,6 +82,8 @@ class PeerCheck {
     bool lesser = false;              // It is not its cause's worst run.
     std::vector<PeerAnswer> answers;  // Only if the run has a number.
     std::optional<Brief> brief;
+    // If its suspect is the wait before a link: that link, and what the wait lost.
+    std::optional<std::pair<std::uint32_t, Nanos>> wait;
     std::optional<Nanos> own_usual_ns;  // By its node's other runs, if it has no peers.
 
     void count(const PeerAnswer& answer, std::optional<Nanos> duration_ns);
@@ -111,6 +118,8 @@ class PeerCheck {
   void ask_about_lesser_runs(const Cause& cause, const Record& record);
   void ask_about_brief_runs(std::span<const TimedDelay> runs, std::size_t long_runs,
                             const Record& record);
+  void ask_about_message(const Cause& cause, const Record& record);
+  void share_waits(Record& record) const;
   void match_runs();
   void judge_brief_runs(const Cause& cause, const Record& record,
                         std::vector<JudgedRun>& judged) const;
@@ -129,6 +138,7 @@ class PeerCheck {
 
   BarrierId barrier_;
   NodeSet members_;
+  const Layout& layout_;
   const NodeSet& world_;
   Post& post_;
   std::unordered_map<KindId, Recent> recent_;
@@ -139,6 +149,7 @@ class PeerCheck {
   Generation generation_{};
   Nanos triggered_ns_ = 0;
   Nanos since_ns_ = 0;
+  Nanos path_end_ns_ = 0;
   std::vector<Suspect> suspects_;
   std::vector<const Suspect*> unjudged_;  // Yet to be asked about, the shortest first.
   std::vector<Inquiry> inquiries_;

@@ -55,7 +55,7 @@ Recorder::Recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity, 
       owed_(info.first),
       name_(info.name),
       window_(info.first, info.members.size()),
-      peers_(id, info.members, shared.layout.world().members(), shared.post),
+      peers_(id, info.members, shared.layout, shared.post),
       senders_(id, shared.layout, shared.pauses, shared.post) {
   sink_.open(id_, info);
 }

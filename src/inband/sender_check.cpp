@@ -38,12 +38,6 @@ void put_down_to(CauseKind kind, NodeId node, Cause& cause, Record& record) {
   cause.scope = CauseScope::node;
 }
 
-// A message that the whole run stood still for was not slow: its sender sat on it.
-void charge_to_all(Cause& cause, Record& record) {
-  if (cause.kind == CauseKind::message) put_down_to(CauseKind::relay, cause.node, cause, record);
-  cause.scope = CauseScope::all;
-}
-
 // The run or the wait of which the cause is a part, on the root's clock.
 Interval time_of(const Cause& cause, const Chain& chain, const Stalls& way_up,
                  LocalTime triggered) {
@@ -90,6 +84,11 @@ Nanos forgotten_lead_ns(std::span<const LateSend> sends, const SlowMessage& slow
 }
 
 }  // namespace
+
+void charge_to_all(Cause& cause, Record& record) {
+  if (cause.kind == CauseKind::message) put_down_to(CauseKind::relay, cause.node, cause, record);
+  cause.scope = CauseScope::all;
+}
 
 // Times travel as ages, since the two nodes may have no bracket. The question's own way makes them
 // seem later, by no more than the round trip that the root measures.

@@ -21,6 +21,10 @@ struct PausedTime {
   Nanos of_node_ns = 0;  // Beyond that.
 };
 
+// For a wait that all nodes had. A message's cause becomes a relay's, which alone can have that
+// scope.
+void charge_to_all(Cause& cause, Record& record);
+
 // On the sender.
 void answer_pause_question(const PauseDetector& pauses, Post& post, ByteReader& question);
 

@@ -244,6 +244,12 @@ std::string what_took_long(const Source& source, const Record& record, std::stri
             "That held up {}.",
             node, time_text(cause.excess_ns()), held_up);
       }
+      if (cause.scope == CauseScope::all) {
+        return fmt::format(
+            "The cause is a message that took {} to get through {} where {} is usual, as when the "
+            "whole run is paused or all send far more than usual. That held up {}.",
+            took, node, usual, held_up);
+      }
       return fmt::format(
           "The cause is {}, which sat on a message for {} where {} is usual, as a {} does when it "
           "is paused or short of a core. That held up {}.",

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
+#include "agent/walk/seldom_survey.h"
 #include "mpi_sim/judge.h"
 #include "sim/random.h"
 #include "support/seeds.h"
@@ -142,6 +143,17 @@ TEST(LikeWork, ThatAPeerHasForgottenIsNotOnTime) {
     EXPECT_NEAR(steps < 2'000 ? verdict.common_ns : verdict.unknown_ns, 70 * kMilli, kMilli)
         << steps;
   }
+}
+
+// Two ranks of another model worked for 12 ms, and then two members for 2. A third model was idle.
+TEST(LikeWork, OfAModelThatIsSeldomWaitedForIsThatOfItsOwnRanks) {
+  agent::SeldomAnswer answer{.idle_others = 6, .idle_apart = 6};
+  answer.others_sums.add(12 * kMilli, 2);
+  answer.sums = answer.others_sums;
+  answer.sums.add(2 * kMilli, 2);
+  EXPECT_EQ(answer.peers(false).common_ns(), 12 * kMilli);
+  answer.idle_apart = 0;
+  EXPECT_EQ(answer.peers(false).common_ns(), 0);
 }
 
 TEST(LikeWork, OfAnotherComponentIsNoneWhateverTheSetUpDid) {

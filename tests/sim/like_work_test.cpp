@@ -167,6 +167,34 @@ TEST_P(LikeWork, OnOnePausedHostIsThatHostsLoss) {
   }
 }
 
+TEST_P(LikeWork, OfSendingIsNoSendersFaultIfAllWereAsSlow) {
+  for (const std::uint32_t slow_nodes : {1, 4}) {
+    Json workload = calm(R"({"nodes": 4, "steps": 230, "barriers": {"step": "all"}, "ops": [
+      {"name": "compute", "us": 5000, "after": [{"barrier": "step", "lag": 1}]},
+      {"name": "unpack", "us": 2000, "arrive": "step", "after": [{"op": "compute"},
+       {"op": "compute", "offset": -1}, {"op": "compute", "offset": 1}]}]})");
+    workload["simulation"]["nodes_per_host"] = 4;
+    for (std::uint32_t node = 0; node < 4; ++node) {
+      workload["delays"].push_back(
+          {{"op", "compute"}, {"node", node}, {"step", kSettled}, {"end_us", 2e6}});
+      if (node >= slow_nodes) continue;
+      workload["simulation"]["faults"].push_back({{"kind", "slow"},
+                                                  {"node", node},
+                                                  {"at_us", 2e6 - 100},
+                                                  {"us", 200},
+                                                  {"extra_us", 30'000}});
+    }
+    Trial trial(workload);
+    expect_sound(trial);
+    std::vector<CauseScope> scopes;
+    trial.records().at(kSettled).each_cause([&](const Cause& cause) {
+      if (cause.kind != CauseKind::op && cause.excess_ns() > 20 * kMilli)
+        scopes.push_back(cause.scope);
+    });
+    EXPECT_EQ(scopes, std::vector{slow_nodes == 1 ? CauseScope::node : CauseScope::all});
+  }
+}
+
 TEST_P(LikeWork, OfOneStragglerNeverBecomesTypical) {
   Json workload = calm(R"({"nodes": 8, "steps": 4401, "barriers": {"step": "all"}, "ops": [
     {"name": "tile", "us": 500, "after": [{"op": "tile", "lag": 1}, {"barrier": "step", "lag": 1}]},
