@@ -21,7 +21,9 @@ class OpWays {
 
  private:
   // By its function and first line: an op's index and last line.
-  std::multimap<std::pair<std::string_view, std::string_view>, std::pair<std::uint32_t, std::string_view>> ops_;
+  std::multimap<std::pair<std::string_view, std::string_view>,
+                std::pair<std::uint32_t, std::string_view>>
+      ops_;
 };
 
 }  // namespace lastin::query

@@ -114,7 +114,8 @@ void add_rows(OpTables& tables, const Slices& slices, const TotalsWindow& window
 using RowsByOp = std::vector<std::map<NodeId, const OpTotals*>>;
 
 // A node's work on a way that it took throughout the window, as runs of one op.
-std::optional<RunSums> sums_on(std::span<const std::uint32_t> way, NodeId node, const RowsByOp& rows) {
+std::optional<RunSums> sums_on(std::span<const std::uint32_t> way, NodeId node,
+                               const RowsByOp& rows) {
   RunSums sums;
   for (const std::uint32_t op : way) {
     const auto row = rows[op].find(node);
