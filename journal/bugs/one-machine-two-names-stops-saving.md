@@ -11,3 +11,5 @@ Fixed. Found by a model testing 535f446.
 **Test.** `Evidence.ARecordIsSavedJustIfItIsOnTwoMachinesOrThereIsOnlyOne`.
 
 **Cost.** None.
+
+**On the way.** At first the same name was enough to make all three one host. An existing test, whose two machines have one name, then saw records saved on one of them. So the machine must also have all the addresses.

@@ -42,11 +42,13 @@ bool was_unreadable(const std::pair<const Parcel* const, Overlap>& compared) {
 }  // namespace
 
 Collector::Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTime now,
-                     std::uint64_t twins, const std::vector<std::string>& slot_hosts)
+                     std::uint64_t twins, const std::vector<std::string>& slot_hosts,
+                     bool has_all_addresses)
     : disk_(disk),
       self_(std::move(self)),
       index_(disk, self_.slot),
-      peers_(index_, self_, incarnation, twins, known_machines(Archive(disk), slot_hosts)),
+      peers_(index_, self_, incarnation, twins, known_machines(Archive(disk), slot_hosts),
+             has_all_addresses),
       maintenance_(index_, now),
       signs_(now),
       state_(peers_.state()) {

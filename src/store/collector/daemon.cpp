@@ -6,6 +6,9 @@
 #include <sys/file.h>
 #include <sys/resource.h>
 
+#include <future>
+
+#include "base/helper_thread.h"
 #include "net/address.h"
 #include "store/collector/daemon_instance.h"
 #include "store/collector/folder.h"
@@ -31,6 +34,24 @@ bool is_own(const std::string& collector, const sockaddr_in& listen) try {
   return static_cast<bool>(bind_socket(SOCK_DGRAM, address, ""));
 } catch (const BadInput&) {
   return false;
+}
+
+// A name server may hang, and then the answer is no.
+bool are_all_on_this_machine(const std::vector<std::string>& collectors) {
+  std::packaged_task task([collectors] {
+    return std::ranges::all_of(collectors, [](const std::string& one) {
+      sockaddr_in anywhere = resolve(one);
+      anywhere.sin_addr.s_addr = INADDR_ANY;
+      return is_own(one, anywhere);
+    });
+  });
+  std::future<bool> answer = task.get_future();
+  start_thread(std::move(task)).detach();
+  try {
+    return answer.wait_for(500ms) == std::future_status::ready && answer.get();
+  } catch (const BadInput&) {
+    return false;
+  }
 }
 
 Slot own_slot(const DaemonConfig& config) {
@@ -94,6 +115,7 @@ void allow_all_files() {
 Daemon::Daemon(DaemonConfig config)
     : config_(std::move(config)),
       slot_(own_slot(config_)),
+      has_all_addresses_(are_all_on_this_machine(config_.collectors)),
       lock_(take_folder(config_)),
       listener_(take_port(config_)) {
   ReadWatch::install();

@@ -55,6 +55,7 @@ class Daemon {
   DaemonConfig config_;
   Slot slot_;
   bool in_job_ = false;
+  bool has_all_addresses_ = false;
   Fd lock_;
   Fd listener_;
   std::chrono::milliseconds repair_pause_{};

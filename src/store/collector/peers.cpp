@@ -18,13 +18,14 @@ constexpr std::size_t kMaxRanges = 256;
 }  // namespace
 
 Peers::Peers(const ReplicaIndex& index, const Identity& self, Incarnation incarnation,
-             std::uint64_t twins, std::vector<PeerMachine> machines)
+             std::uint64_t twins, std::vector<PeerMachine> machines, bool has_all_addresses)
     : index_(index),
       state_{self.slot, std::vector<Incarnation>(self.slots),
              false,     1ULL << raw(self.slot),
              self.host, twins},
       peers_(self.slots),
-      machines_(std::move(machines)) {
+      machines_(std::move(machines)),
+      has_all_addresses_(has_all_addresses) {
   own() = incarnation;
   note_machine(self.slot, self.host);
   find_hosts();
@@ -64,12 +65,15 @@ bool Peers::note_machine(Slot slot, const std::string& name) {
 void Peers::find_hosts() {
   std::vector<std::string> hosts;
   std::ranges::transform(machines_, std::back_inserter(hosts), &PeerMachine::listed_host);
+  const std::vector<std::string> listed = hosts;
   for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
     const std::string& name = machines_[slot].name;
     if (name.empty()) continue;
     const auto first = std::ranges::find(machines_, name, &PeerMachine::name) - machines_.begin();
     std::ranges::replace(hosts, std::string(hosts[slot]), std::string(hosts[first]));
   }
+  // Machines that were made from one image may all give its name.
+  if (!has_all_addresses_ && std::set(hosts.begin(), hosts.end()).size() == 1) hosts = listed;
   state_.slot_hosts = hosts_matter(hosts) ? std::move(hosts) : std::vector<std::string>();
 }
 

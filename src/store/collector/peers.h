@@ -10,8 +10,9 @@ namespace lastin {
 class Peers {
  public:
   // `machines` is empty unless it is a standing collector. A name that is not known is empty.
+  // Unless this machine `has_all_addresses` in the list, they are never all one host.
   Peers(const ReplicaIndex& index, const Identity& self, Incarnation incarnation,
-        std::uint64_t twins, std::vector<PeerMachine> machines);
+        std::uint64_t twins, std::vector<PeerMachine> machines, bool has_all_addresses);
 
   [[nodiscard]] const CollectorState& state() const { return state_; }
   [[nodiscard]] std::size_t logs_behind() const;
@@ -73,6 +74,7 @@ class Peers {
   CollectorState state_;
   std::vector<Peer> peers_;
   std::vector<PeerMachine> machines_;
+  bool has_all_addresses_;
   bool damaged_ = false;  // Some entries are waiting for repair.
   // A peer knows a later incarnation of this slot. That had a faster clock, if a peer then calls
   // here, and otherwise it may have replaced this one at another address.
