@@ -65,6 +65,25 @@ EventPtr BarrierState::triggered(Generation generation) {
   return event;
 }
 
+void BarrierState::add_missed_to(Departures& departures, NodeId self) const {
+  if (combiner() == nullptr) return;
+  Generation missed = open();
+  while (std::ranges::count(combiner()->missing(missed), self) == 0) missed = missed + 1;
+  departures.add(id(), {missed, self});
+}
+
+void BarrierState::each_missed(const Departures& departures, const VisitMissed& visit) const {
+  if (awaited_.empty()) return;
+  const auto missed = departures.missed(id(), shape().tree->members(), shape().first);
+  if (!missed) return;
+  const Departures::Lack lack{
+      missed->node, fmt::format("left its program without arriving at generation {} of \"{}\", "
+                                "which others wait for",
+                                raw(missed->generation), name())};
+  for (auto one = awaited_.lower_bound(missed->generation); one != awaited_.end(); ++one)
+    visit(*one->second, lack);
+}
+
 void BarrierState::on_trigger(const Trigger& trigger) {
   Profiler* const profiler = core().profiler();
   while (!awaited_.empty() && awaited_.begin()->first <= trigger.generation) {

@@ -43,6 +43,7 @@ class Scheduler {
   void before_wait(std::optional<NodeId> sender, bool blocks);
   void after_wait(const EventState& event);
   void on_finish() { finishing_ = true; }
+  [[nodiscard]] bool finishing() const { return finishing_; }
   // Call at each tick: whether the program has only waited since the last. That is known only if
   // the thread that made the node waits.
   bool has_rested();
@@ -79,6 +80,8 @@ class Scheduler {
   void announce_end(Task& task, LocalTime ended);
   void retire(Task& task);
   [[nodiscard]] std::size_t unfinished_ops() const { return unfinished_ops_; }
+  // With the sends and arrivals that still wait.
+  [[nodiscard]] std::size_t unfinished_work() const { return unfinished_ops_ + waiting_effects_; }
 
  private:
   static void enter_body(Task& task);
@@ -97,6 +100,7 @@ class Scheduler {
   Tracer* tracer_;  // Null with profiling off.
   std::uint64_t events_ = 0;
   std::size_t unfinished_ops_ = 0;
+  std::size_t waiting_effects_ = 0;
   std::thread::id maker_ = std::this_thread::get_id();
   bool maker_waits_ = false;
   bool finishing_ = false;
