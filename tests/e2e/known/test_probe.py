@@ -1,11 +1,15 @@
 """Open bugs of the MPI probe."""
 
 import contextlib
+import os
+import signal
 import subprocess
 
 from bench.mpi.jobs import OPENMPI
-from edge_jobs import edges  # noqa: F401
-from known_issues import known_issue, promised
+from conftest import wait_until
+from edge_jobs import agent_of, edges, ranks_of, wait_for_saved  # noqa: F401
+from known_issues import CONTROL, known_issue, promised
+from live_run import is_gone
 from mpi_programs import build, mpirun, record  # noqa: F401
 from test_mpi_harmless import build_plain
 
@@ -41,3 +45,22 @@ def test_a_program_can_map_all_that_a_large_hard_limit_allows(lastin):
     status = lastin.run("mpi", "--", *job, status=None).returncode
     with promised():
         assert status == 0
+
+
+@known_issue("exit-with-the-agents-loses-records")
+def test_agents_that_are_killed_as_the_last_rank_exits_lose_no_generation(lastin):
+    """As at the end of a Slurm step. Until then they are stopped, and so lose that race."""
+    program = build_plain(lastin.folder / "program", "early_exit.c", "-D_GNU_SOURCE")
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, program, "on_cue"))
+    wait_for_saved(lastin, 20)
+    [rank] = ranks_of(job, "program")
+    agents = os.getpgid(agent_of(rank).pid)
+    if not CONTROL:
+        os.killpg(agents, signal.SIGSTOP)
+    (lastin.folder / "go").touch()
+    wait_until(lambda: is_gone(rank), what="the rank's exit")
+    if not CONTROL:
+        os.killpg(agents, signal.SIGKILL)
+    assert job.wait(timeout=60) == 3
+    with promised():
+        assert lastin.json("list", "world", "--to", 20)[20]["state"] == "saved"

@@ -1,5 +1,6 @@
 /* early_exit CASE: rank 1 leaves after 20 steps, without MPI_Finalize. In `unheld` its status
- * is 3, or 9 if its exit goes to sleep. In `allowed` the others then finalize. */
+ * is 3, or 9 if its exit goes to sleep. In `allowed` the others then finalize.
+ * In `on_cue` all exit with 3, one step after the file `go` is made. */
 #include <dlfcn.h>
 #include <mpi.h>
 #include <poll.h>
@@ -28,6 +29,11 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   for (int step = 0; step < 20; ++step) MPI_Barrier(MPI_COMM_WORLD);
+  if (strcmp(argv[1], "on_cue") == 0) {
+    while (access("go", F_OK) != 0) usleep(1000);
+    MPI_Barrier(MPI_COMM_WORLD);
+    exit(3);
+  }
   finalizing = strcmp(argv[1], "allowed") == 0;
   if (finalizing) return rank == 1 ? 0 : (MPI_Finalize(), 8);
   leaving = rank == 1;
