@@ -63,6 +63,15 @@ inline int start_pthread(pthread_t& thread, std::size_t stack_bytes, void* (*bod
   return error;
 }
 
+// For lastin's own programs, whose threads would else each take what `ulimit -s` allows a model.
+inline void use_usual_thread_stacks() {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, with_thread_local_data(std::size_t{8} << 20));
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
 // For a helper process, first of all. Batch systems signal every process of a job, to warn it or to
 // end it, and the last records are yet to come then. This lasts through exec.
 inline void ignore_job_signals() {

@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI, PROGRAMS
-from conftest import free_ports, wait_until
+from conftest import LASTIN, free_ports, wait_until
 from edge_jobs import agent_of, edges, ranks_of, wait_for_saved  # noqa: F401
 from mpi_programs import (  # noqa: F401
     build, counts, each_library, mpirun, record, sanitizer_options, saved)
@@ -137,10 +137,18 @@ def test_thread_local_data_takes_no_stack_from_lastins_thread(lastin, thread_loc
 
 def test_a_large_stack_limit_costs_no_address_space(lastin):
     program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE")
-    rank = ["env", "MALLOC_ARENA_MAX=1", "prlimit", f"--stack={1 << 30}", f"--as={64 << 30}",
+    rank = ["env", "MALLOC_ARENA_MAX=1", "prlimit", f"--stack={1 << 30}", f"--as={64 << 30}:",
             program, "mapped"]
     alone_kb = int(lastin.spawn(*mpirun(OPENMPI, 1, *rank)).communicate(timeout=60)[0])
     assert int(record(lastin, OPENMPI, 1, *rank).stdout) - alone_kb < 120_000
+
+
+def test_a_large_stack_limit_leaves_collectors_room_for_their_threads(lastin):
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE")
+    job = lastin.spawn("prlimit", f"--stack={1 << 30}", f"--as={4 << 30}", LASTIN, "mpi", "--",
+                       *mpirun(OPENMPI, 1, program, "steps"))
+    assert job.wait(timeout=60) == 0
+    assert len(saved(lastin)) == 8
 
 
 @pytest.mark.parametrize("limit_kb", [256, 1024])

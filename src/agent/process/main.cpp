@@ -166,6 +166,7 @@ void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& se
 
 void run() {
   leave_the_ranks_family();
+  use_usual_thread_stacks();
   prctl(PR_SET_NAME, kKeeperProcessName);
   relay_standard_error(Fd(timeline::kStarterDescriptor));
   // Otherwise each turn's rows are given back to the kernel, and faulted in again.

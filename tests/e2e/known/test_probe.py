@@ -5,12 +5,15 @@ import os
 import signal
 import subprocess
 
-from bench.mpi.jobs import OPENMPI
+import pytest
+
+from bench.mpi.jobs import OPENMPI, PROGRAMS
 from conftest import wait_until
 from edge_jobs import agent_of, edges, ranks_of, wait_for_saved  # noqa: F401
 from known_issues import CONTROL, known_issue, promised
 from live_run import is_gone
 from mpi_programs import build, mpirun, record  # noqa: F401
+from perf_sites import site  # noqa: F401
 from test_mpi_harmless import build_plain
 
 
@@ -64,3 +67,25 @@ def test_agents_that_are_killed_as_the_last_rank_exits_lose_no_generation(lastin
     assert job.wait(timeout=60) == 3
     with promised():
         assert lastin.json("list", "world", "--to", 20)[20]["state"] == "saved"
+
+
+def count_with_raw_calls(lastin, site, source):  # noqa: F811
+    raw = [] if CONTROL else [PROGRAMS / "raw_calls.c"]
+    program = build_plain(lastin.folder / "program", source, "-D_GNU_SOURCE", *raw)
+    return int(record(lastin, OPENMPI, 1, *site.prefix, program).stdout)
+
+
+@pytest.mark.parametrize("site", ["none"], indirect=True)
+@known_issue("raw-calls-meet-the-signal")
+def test_a_raw_call_in_which_a_rank_is_stopped_is_not_cut_short(lastin, site):  # noqa: F811
+    cut = count_with_raw_calls(lastin, site, "often_stopped.c")
+    with promised():
+        assert cut == 0
+
+
+@pytest.mark.parametrize("site", ["none"], indirect=True)
+@known_issue("raw-calls-meet-the-signal")
+def test_a_late_op_that_blocks_signals_by_a_raw_call_finds_none_pending(lastin, site):  # noqa: F811
+    found = count_with_raw_calls(lastin, site, "masked_sections.c")
+    with promised():
+        assert found == 0

@@ -32,6 +32,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "on_cue") == 0) {
     while (access("go", F_OK) != 0) usleep(1000);
     MPI_Barrier(MPI_COMM_WORLD);
+    /* While a child has its descriptors, its exit does not continue a stopped agent. */
+    if (fork() == 0) sleep(2), _exit(0);
     exit(3);
   }
   finalizing = strcmp(argv[1], "allowed") == 0;
