@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 
 **Cause.** Only the second stage of holding back gave way at a standstill. The first, at 8 MiB or 4,096 generations, never did.
 
-**Fix.** Both are brakes, and all their limits double together.
+**Fix.** Both stages are `Brakes`. Each has its own patience and doubles its own limit, or a receiver that is only slow would raise the second through the first.
 
 **Cost.** Such a program stands still for two seconds for each doubling, once. A receiver that is 30 s late now doubles the first limit too.
 

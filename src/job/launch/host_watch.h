@@ -24,8 +24,8 @@ class HostWatch {
   void announce(const Termination& ending);
   // The first failure of a node's process that is known, on any host.
   [[nodiscard]] const std::optional<Termination>& failure() const { return failure_; }
-  // That can be a survivor's. So a failed node's own launcher says with what it ended, or with status
-  // 0 that it has none to give.
+  // That can be a survivor's. So a failed node's own launcher says with what it ended, or with
+  // status 0 that it has none to give.
   void settle(const Termination& ending);
   [[nodiscard]] const std::optional<Termination>& settled() const { return settled_; }
   // Whether a launcher that is still there has yet to do so.

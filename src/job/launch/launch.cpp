@@ -45,7 +45,8 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   supervision.exited = [&](const Children::Exit& exit) {
     notifier.exited(node_at(exit.index), exit);
     if (exit.ending.status != 0 && !others.failure()) others.announce(supervision.blame(exit));
-    if (exit.ending.status != 0 && !others.settled() && notifier.has_failed_node()) others.settle(supervision.blame(exit));
+    if (exit.ending.status != 0 && !others.settled() && notifier.has_failed_node())
+      others.settle(supervision.blame(exit));
   };
   supervision.failure = [&] { return others.failure(); };
   supervision.tick = [&] {
@@ -92,7 +93,8 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
     std::this_thread::sleep_for(5ms);
   }
   if (ending.status == 0 && ending.how.empty()) ending = others.failure().value_or(ending);
-  if (const auto& own = others.settled(); own && own->status != 0 && !has_failed_node) ending = *own;
+  if (const auto& own = others.settled(); own && own->status != 0 && !has_failed_node)
+    ending = *own;
   any_failed_ = others.failure().has_value();
   // Nodes may also exit with 0 and leave their logs open. But other hosts' may still be writing.
   std::string note = ending.status != 0 ? ending.how : notifier.sentence();

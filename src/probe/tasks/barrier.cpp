@@ -43,8 +43,9 @@ EventPtr BarrierState::perform(const Arrival& arrival) {
     core().fail(core().config().self, fmt::format("arrived too often at generation {} of \"{}\"",
                                                   raw(arrival.generation), name()));
   }
-  if (arrival.generation < open() + kMaxAhead) return nullptr;
-  return triggered(Generation{raw(arrival.generation) - kMaxAhead});
+  const std::uint64_t ahead = scheduler_.first_stage().allowed(kMaxAhead);
+  if (arrival.generation < open() + ahead) return nullptr;
+  return triggered(Generation{raw(arrival.generation) - ahead});
 }
 
 EventPtr BarrierState::brake(Generation generation) {
@@ -52,7 +53,8 @@ EventPtr BarrierState::brake(Generation generation) {
   const Generation furthest = std::min(generation, furthest_arrival().value_or(open()));
   // A doubling must not fail the run, so the last generations are let through one at a time.
   constexpr std::uint64_t kLastFew = 64;
-  const std::uint64_t far_ahead = std::min(scheduler_.allowed(kFarAhead), kMaxOpen - kLastFew);
+  const std::uint64_t far_ahead =
+      std::min(scheduler_.second_stage().allowed(kFarAhead), kMaxOpen - kLastFew);
   if (furthest < open() || furthest - open() < far_ahead) return nullptr;
   return triggered(Generation{raw(furthest) - far_ahead});
 }

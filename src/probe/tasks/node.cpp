@@ -28,7 +28,7 @@ void Node::on_tick(LocalTime /*now*/) {
   const bool at_rest = scheduler_.has_rested();
   departures_.on_tick(at_rest);
   standstill_.on_tick(at_rest && in_touch, scheduler_.holds_back());
-  if (in_touch && scheduler_.loses_patience()) scheduler_.release_brakes();
+  if (in_touch) scheduler_.release_old_brakes();
 }
 
 void Node::settle() {
