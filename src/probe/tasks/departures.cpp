@@ -57,8 +57,8 @@ std::optional<Departures::Missed> Departures::missed(BarrierId barrier, const No
   return known != barriers_.end() ? std::optional(known->second.earliest) : std::nullopt;
 }
 
-Departures::Lack Departures::origin_of(Lack lack) const {
-  return held_up_.contains(lack.node) ? cause_ : std::move(lack);
+Departures::Lack Departures::origin_of(const Lack& lack) const {
+  return held_up_.contains(lack.node) ? cause_ : lack;
 }
 
 }  // namespace lastin

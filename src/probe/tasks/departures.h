@@ -37,7 +37,7 @@ class Departures {
   [[nodiscard]] std::optional<Missed> missed(BarrierId barrier, const NodeSet& members,
                                              Generation first) const;
   // The same, unless that node was itself held up.
-  [[nodiscard]] Lack origin_of(Lack lack) const;
+  [[nodiscard]] Lack origin_of(const Lack& lack) const;
 
   bool operator==(const Departures&) const = default;
 
