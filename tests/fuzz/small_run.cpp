@@ -154,8 +154,9 @@ void hold_an_op(Runtime& runtime) {
 // The last node works on for over two seconds, so that the others say that they have left.
 void outlast_the_others(Runtime& runtime) {
   const Op output = runtime.op("output");
+  Event done = runtime.start();
   for (int ops = runtime.node() == kNodes - 1 ? 1'100 : 0; ops > 0; --ops)
-    runtime.spawn(output, runtime.start(), {});
+    done = runtime.spawn(output, done, {});
   runtime.finish();
 }
 
