@@ -31,6 +31,8 @@ class DerivedSteps {
   Progress wait_for(Generation step, Nanos timeout_ns);
   std::optional<Entry> entry(Generation step);
   void read(Generation from, Generation end, const Reader::Visit& visit);
+  // The step that was under way when the run was cut short, if that is known.
+  std::optional<Generation> unfinished();
   // Only a long run has any. The first call reads it that far, on all cores.
   std::vector<StoredSummary> summaries(Block first, std::uint64_t count);
 

@@ -17,7 +17,10 @@ std::optional<Source> derive_steps(Reader& reader, const std::shared_ptr<const R
                                    const std::shared_ptr<const StoredRun>& saved, StepRule rule) {
   auto steps = std::make_shared<DerivedSteps>(reader, *run, saved, std::move(rule));
   const Progress progress = steps->progress();
-  if (progress.end > progress.log.info.first) return Source{&reader, run, steps->log(), {}, steps};
+  // A job that hung in its first step has that one to tell of.
+  if (progress.end > progress.log.info.first ||
+      (!steps->rule().marks.empty() && steps->unfinished()))
+    return Source{&reader, run, steps->log(), {}, steps};
   return std::nullopt;
 }
 
@@ -115,19 +118,33 @@ void refuse_steps(Reader& reader, const RunInfo& run) {
   constexpr std::string_view kAdvice =
       "name the collective that begins a step with --step-at TEXT, or call lastin_step(n) in the "
       "program; `lastin barriers` lists what can be read without steps";
-  const std::vector<Progress> barriers = reader.barriers(run.id).whole();
-  if (!std::ranges::all_of(barriers, &Progress::over)) {
-    if (const std::optional<StepRule> early = loop_before_marks(StoredRun(reader, run.id))) {
-      throw NoStepsYet(
-          fmt::format("the program of run {} can call lastin_step, and has marked no steps so far; "
-                      "its first loop is read as `{}@{}`",
-                      run.name, kStep, early->name));
-    }
-    throw NoStepsYet(fmt::format(
-        "no time-step loop has been found in run {} so far, which takes 5 to 60 s of it; or {}",
-        run.name, kAdvice));
+  const StoredRun saved(reader, run.id);
+  saved.check_whole();
+  const bool may_go_on = !saved.barriers.empty() && !saved.progress().over;
+  if (const std::optional<StepRule> early = loop_before_marks(saved);
+      early && (!saved.closed || saved.lacks_end)) {
+    const std::string message = fmt::format(
+        "the program of run {} can call lastin_step, and {}; its first loop is read as `{}@{}`",
+        run.name,
+        may_go_on ? "has marked no steps so far" : "had marked no steps when its records broke off",
+        kStep, early->name);
+    if (may_go_on) throw NoStepsYet(message, saved.has_stayed_silent());
+    throw NotFound(message);
   }
-  if (!std::ranges::all_of(barriers, &Progress::closed)) {
+  if (may_go_on) {
+    throw NoStepsYet(
+        fmt::format(
+            "no time-step loop has been found in run {} so far, which takes 5 to 60 s of it; or {}",
+            run.name, kAdvice),
+        saved.has_stayed_silent());
+  }
+  if (saved.awaits_recover) {
+    throw NotFound(
+        fmt::format("the first steps of run {} have not reached the store; `lastin recover` "
+                    "delivers what the job left in a file",
+                    run.name));
+  }
+  if (saved.broke_off) {
     throw NotFound(
         fmt::format("no time-step loop had been found in run {} when its records broke off, which "
                     "takes 5 to 60 s of it; {}",

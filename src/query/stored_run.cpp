@@ -25,18 +25,34 @@ StoredRun::StoredRun(Reader& reader, RunId run) : reader_(reader) {
     progress_.saved += log.saved;
     if (progress_.failure.empty()) progress_.failure = log.failure;
     if (progress_.incomplete.empty()) progress_.incomplete = log.incomplete;
+    cut_short |= !log.failure.empty() && !log.failed_afterwards;
   }
   for (const std::vector<Progress>* logs : {&of_facts, &of_barriers}) {
     for (const Progress& log : *logs) {
       progress_.over = progress_.over && log.over;
       progress_.closed = progress_.closed && log.closed;
+      if (log.closed) {
+        closed_logs.insert(log.log.info.name);
+      } else if (!open_log_) {
+        open_log_ = log.log;
+        progress_.silent_ns = log.silent_ns;
+        awaits_recover = log.incomplete.starts_with(kJobEnded);
+      }
     }
   }
-  over = progress_.over && progress_.doubt.empty();
-  closed = over && progress_.closed;
+  closed = progress_.closed && progress_.doubt.empty();
+  lacks_end = closed && !progress_.incomplete.empty();
+  cut_short = lacks_end || (closed && cut_short);
+  broke_off = progress_.over && !progress_.closed && progress_.doubt.empty();
   read_facts();
   if (progress_.incomplete.empty() && std::ranges::any_of(facts, &Facts::spawned))
     progress_.incomplete = kSpawned;
+}
+
+bool StoredRun::has_stayed_silent() const {
+  if (!open_log_) return false;
+  const Progress now = reader_.wait_for(*open_log_, Generation{}, 0);
+  return now.over && now.silent_ns;
 }
 
 void StoredRun::check_whole() const {

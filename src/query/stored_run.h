@@ -18,6 +18,8 @@ class StoredRun final : public SavedRun {
 
   // The state of the whole run. Its `saved` counts all barriers' generations.
   [[nodiscard]] const Progress& progress() const { return progress_; }
+  // It is not closed, and this reader has seen it stay silent, as Reader::wait_for() counts that.
+  [[nodiscard]] bool has_stayed_silent() const;
   // Throws Unsure if it may lack a whole log.
   void check_whole() const;
 
@@ -26,6 +28,7 @@ class StoredRun final : public SavedRun {
   std::map<std::string, Log> barrier_logs_;
   std::map<std::string, Log> fact_logs_;
   Progress progress_;
+  std::optional<Log> open_log_;
   bool whole_ = false;
 };
 

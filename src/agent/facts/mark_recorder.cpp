@@ -258,6 +258,14 @@ void MarkRecorder::Counter::give_up(const NodeSet& ceased) {
   last.row = {.last = latest->row.last, .op = latest->row.op};
 }
 
+// It has no barrier, which only a piece's first step can lack. Other ranks may have been further.
+void MarkRecorder::tell_of_unfinished(Counter& counter, const MarkedStep& step) {
+  if (std::exchange(counter.has_unfinished, true)) return;
+  send(counter);
+  counter.unsent.push_back(
+      {step.number, step.start_ns, step.start_ns, {}, {}, {}, MarkedStep::End::unmarked});
+}
+
 void MarkRecorder::complete_first(Counter& counter) {
   MarkReport report = std::move(counter.open.extract(counter.open.begin()).mapped());
   MarkedStep& step = report.step;
@@ -281,6 +289,12 @@ void MarkRecorder::complete_first(Counter& counter) {
                                                 : std::max(step.start_ns, before->step.end_ns);
   }
   step.end_ns = std::max(step.end_ns, step.start_ns);
+  if (report.unreached)
+    counter.unreached =
+        std::min(counter.unreached.value_or(MarkReport::kNoNext), *report.unreached);
+  if (counter.has_unfinished || (counter.unreached && report.next >= *counter.unreached))
+    return tell_of_unfinished(counter, step);
+  if (report.next_unentered) step.barrier = {};
   if (step.barrier.name().empty() && step.end != MarkedStep::End::lost) {
     ColumnRecorder& recorder =
         barriers_.of_marks(counter.told.value().ranks, placement_.group(counter.key.among));

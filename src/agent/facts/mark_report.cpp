@@ -10,6 +10,8 @@ void MarkReport::merge(MarkReport other) {
     std::swap(*this, other);
   ranks.add(other.ranks);
   after_gap = after_gap || other.after_gap;
+  next_unentered = next_unentered || other.next_unentered;
+  if (other.unreached) unreached = std::min(unreached.value_or(kNoNext), *other.unreached);
   halos.insert(halos.end(), other.halos.begin(), other.halos.end());
   if (other.next != next) return;
   step.ranks = std::min(step.ranks + other.step.ranks, kMaxNodes);
@@ -49,6 +51,8 @@ void encode_reports(const MarkReports& reports, ByteWriter& out) {
       out.varint(report.halos.size());
       for (const std::uint64_t halo : report.halos) out.fixed(halo);
       out.u8(report.after_gap ? 1 : 0);
+      out.u8(report.next_unentered ? 1 : 0);
+      out.id(report.unreached.value_or(Generation{}));
     }
   }
 }
@@ -78,6 +82,9 @@ MarkReports decode_reports(ByteReader& in, const Placement& placement, OpKinds& 
       report.halos.resize(in.count());
       for (std::uint64_t& halo : report.halos) halo = in.fixed<std::uint64_t>();
       report.after_gap = in.u8() != 0;
+      report.next_unentered = in.u8() != 0;
+      if (const Generation number = in.id(MarkReport::kNoNext); number != Generation{})
+        report.unreached = number;
       add_report(steps, std::move(report));
     }
   }

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/facts/finalized.h"
+
 namespace lastin::agent {
 namespace {
 
 // A barrier's root tells its name within a few turns, unless that agent is away.
 constexpr Nanos kLongestUnnamedNs = kSecond;
+// Other ranks' first steps wait so long for one that has begun its own.
+constexpr Nanos kLongestFirstStepsNs = 10 * kSecond;
 
 // No mark ends the last step, so it lasts while the thread runs ops that it has run before. If a
 // step's work comes after its calls, that ends at the first call after the loop.
@@ -156,6 +160,7 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
       return std::nullopt;
     }
   }
+  const bool was_covered = use != nullptr;
   if (next != nullptr) use = marker.cover(false);
   const RunTime end = std::max(began, next != nullptr  ? clock_.at(next->mark.ticks)
                                       : use != nullptr ? clock_.at(use->last.ticks)
@@ -169,6 +174,13 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
                      rank.id()};
   report.ranks.add(rank.id());
   if (next != nullptr) report.next = Generation{next->mark.step};
+  if (ended && !has_finalized(rank)) {
+    report.next_unentered = was_covered && use == nullptr && marker.steps.size() == 2;
+    // It may mark only every so many steps.
+    const std::uint64_t stride = marker.before ? own.mark.step - marker.before->mark.step : 1;
+    if (next == nullptr)
+      report.unreached = std::min(Generation{own.mark.step + stride}, MarkReport::kNoNext);
+  }
   if (const Communicator* whole = use != nullptr ? find(use->communicator) : nullptr) {
     const Nanos waited_ns = clock_.horizon() - std::max(end, first_read_.value());
     if (!whole->barrier_name && waited_ns < kLongestUnnamedNs) {
@@ -260,7 +272,7 @@ void RankMarks::add_op(MarkReport& report) {
 }
 
 HostMarks RankMarks::take(const FindCommunicator& find, bool ended) {
-  const RunTime until = ended ? RunTime{-kNobody.ns} : clock_.horizon();
+  RunTime until = ended ? RunTime{-kNobody.ns} : clock_.horizon();
   if (!any_) return {.until = until};
   MarkReports reports;
   awaits_name_ = false;
@@ -276,6 +288,10 @@ HostMarks RankMarks::take(const FindCommunicator& find, bool ended) {
       add_report(*own, std::move(*made));
       marker.before = std::move(marker.steps.front());
     }
+    // Until its first report nobody awaits it, though it may be the one that is late.
+    if (marker.among != nullptr || marker.steps.empty()) continue;
+    if (clock_.horizon() - clock_.at(marker.steps.back().mark.ticks) < kLongestFirstStepsNs)
+      until = std::min(until, std::max(clock_.at(marker.steps.front().mark.ticks), RunTime{}));
   }
   for (auto& [key, steps] : reports) {
     for (auto& [number, made] : steps) add_op(made);

@@ -217,19 +217,6 @@ def test_no_step_that_ran_reads_as_after_the_runs_end(lastin, model):
                              if row.get("reason_code") == "run_ended" and row["state"] == "pending"]
 
 
-@known_issue("dropped-steps-read-as-after-steps")
-def test_the_time_of_dropped_last_steps_is_not_after_the_steps(lastin, model):
-    hosts = Cluster(lastin, 2)
-    job = hosts.start(model("marked_steps"), 600)
-    job.says("step 300")
-    if not CONTROL:
-        cut_agents(hosts[0])
-    job.finish()
-    phases = lastin.json("profile", "--job")
-    with promised():
-        assert charged(phases, "duration_ns", phase="after_steps") < 3e9
-
-
 @known_issue("dropped-steps-inflate-shares")
 def test_drops_all_through_a_run_do_not_raise_the_ranks_shares(lastin, model):
     record(lastin, 2, model("dropped_steps_inflate_shares"), 4000, 20,

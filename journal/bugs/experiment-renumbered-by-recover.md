@@ -1,12 +1,0 @@
-# experiment-renumbered-by-recover
-
-Open. Found by a model testing 535f446.
-
-**How it showed.** The collectors are away at the end of the first job of a chain that marks no steps, and the second job runs. `why step 790 --run
-'exp-*'` gives a saved step of the second job, with status 0. After `lastin recover` of the first job's file, the same question gives a step of the
-first job, and every later step has another number.
-
-**Cause.** `open_experiment` (src/query/experiment.cpp) begins each job's numbers at the known end of the one before. It refuses only if collectors
-leave a doubt, and not if that job's log is still open.
-
-**Test.** `test_a_saved_step_of_a_chain_outlasts_the_recovery_of_an_earlier_job` in `tests/e2e/known/test_operating.py`.

@@ -1,0 +1,13 @@
+// Whether a rank that has ended had reached its program's end. If not, it was in mid-step.
+#pragma once
+
+#include "agent/timelines/ranks.h"
+
+namespace lastin::agent {
+
+inline bool has_finalized(Rank& rank) {
+  const timeline::Ending ending = rank.reader().segment().ending;
+  return ending == timeline::Ending::finalized || ending == timeline::Ending::in_callbacks;
+}
+
+}  // namespace lastin::agent
