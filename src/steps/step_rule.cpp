@@ -213,7 +213,8 @@ std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice
     }
     // The generations that an agent lost have had their share of turns.
     if (counted > 0 && counted < raw(barrier.end))
-      turns = std::llround(static_cast<double>(turns) * static_cast<double>(raw(barrier.end)) / static_cast<double>(counted));
+      turns = std::llround(static_cast<double>(turns) * static_cast<double>(raw(barrier.end)) /
+                           static_cast<double>(counted));
     ranked.emplace_back(Standing{turns > 0, of_loop, barrier.members.size(), turns},
                         std::move(rule));
   }

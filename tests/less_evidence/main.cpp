@@ -10,7 +10,10 @@ namespace lastin::less_evidence {
 namespace {
 
 // Faults and answers that an open bug still breaks often. tests/e2e/known/ asks for each by name.
-const std::set<std::string> kOpen{"coupled/full-buffer/causes", "coupled/pause/causes", "coupled/pause/profile", "coupled/pause/top", "coupled/restart/causes", "coupled/silent-peer/causes", "coupled/silent-peer/profile", "coupled/silent-peer/top", "coupled/undelivered/top"};
+const std::set<std::string> kOpen{
+    "coupled/full-buffer/causes",  "coupled/pause/causes",    "coupled/pause/profile",
+    "coupled/pause/top",           "coupled/restart/causes",  "coupled/silent-peer/causes",
+    "coupled/silent-peer/profile", "coupled/silent-peer/top", "coupled/undelivered/top"};
 
 struct Options {
   std::uint64_t first = 0;
@@ -36,13 +39,13 @@ bool sweep(const Options& options) {
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
     std::fflush(stdout);
     std::optional<Trial> trial;
-    for (std::uint8_t fault = 0; fault < kFaultNames.size(); ++fault) {
+    for (std::size_t fault = 0; fault < kFaultNames.size(); ++fault) {
       const auto is_wanted = [&](std::string_view answer) {
         return options.wants(name_of(seed, kFaultNames.at(fault), answer));
       };
       if (std::ranges::none_of(kAnswerNames, is_wanted)) continue;
       if (!trial) trial.emplace(seed);
-      for (const auto& [answer, outcome] : trial->run(Fault{fault})) {
+      for (const auto& [answer, outcome] : trial->run(static_cast<Fault>(fault))) {
         const std::string check =
             name_of(seed, kFaultNames.at(fault), kAnswerNames.at(raw(answer)));
         if (!options.wants(check)) continue;

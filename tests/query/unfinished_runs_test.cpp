@@ -203,7 +203,8 @@ TEST(StepsAfterAnUndeliveredOne, ArePendingHoweverManyAreSaved) {
                              .step = {{Verb::allreduce, kTurnNs, 1}, {Verb::allreduce, kTurnNs}}};
   scenario.order.assign(100, 0);
   scenario.order.resize(400, 1);
-  for (std::uint32_t step = 1; step <= 400; ++step) scenario.marks.emplace(step, mpi_sim::Mark{step});
+  for (std::uint32_t step = 1; step <= 400; ++step)
+    scenario.marks.emplace(step, mpi_sim::Mark{step});
   MemoryStore store = MemoryStore::of(scenario);
   for (MemoryStore::TimedLog& log : store.logs) {
     if (log.log.info.name.starts_with("world.")) log.keep_until(SimTime{5 * kSecond});
