@@ -6,6 +6,8 @@
 #include <array>
 #include <cstdlib>
 
+#include "base/folder_names.h"
+
 namespace lastin {
 
 void put_file(const std::filesystem::path& path, std::string_view bytes, IfPresent if_present) {
@@ -42,6 +44,7 @@ void sync_names(const std::filesystem::path& path) {
 
 void look_afresh(const std::filesystem::path& path) {
   const Fd folder(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  revalidate(folder.get(), ".");  // Under `nocto`, opening it is not enough.
 }
 
 bool await_file(const std::filesystem::path& path, std::chrono::milliseconds limit) {

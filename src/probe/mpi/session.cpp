@@ -225,7 +225,7 @@ void begin_session() {
   PMPI_Comm_dup(MPI_COMM_WORLD, &own);
   if (!join(RankTree(own))) {
     PMPI_Comm_free(&own);
-    return detach();
+    return give_up_agent();
   }
   stage = Stage::joined;
   own_rank = world.rank();
