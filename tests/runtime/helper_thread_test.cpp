@@ -23,7 +23,8 @@ TEST(HelperThread, HasItsStatedStackBeyondThreadLocalData) {
       kStatedBytes)
       .join();
   EXPECT_GT(free_bytes, kStatedBytes - 16'384);
-  EXPECT_LT(free_bytes, kStatedBytes + sizeof threads_own_data);
+  // The C library may reuse an earlier thread's stack of up to four times the size.
+  EXPECT_LT(free_bytes, 4 * with_thread_local_data(kStatedBytes));
 }
 
 TEST(Fd, LeavesAClosedStandardDescriptorFree) {
