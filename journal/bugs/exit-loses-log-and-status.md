@@ -6,8 +6,11 @@ Fixed. Found by a model testing 535f446.
 
 **Cause.** A destructor waited 0.5 s for the agent, before streams were flushed, and the launcher killed the rank meanwhile.
 
-**Fix.** It only marks the timeline and wakes the agent, which outlives it. `MPI_Abort` had the same wait, and keeps it only inside a Slurm step, where the abort kills the agents at once.
+**Fix.** It only marks the timeline and wakes the agent, which outlives it. `MPI_Abort` had the same wait, and has lost it too.
 
-**Cost.** [exit-with-the-agents-loses-records](exit-with-the-agents-loses-records.md). Inside a Slurm step, a failure in the half second after `MPI_Abort` can still give the job its status.
+**That was not enough.** Slurm kills a step's agents when its tasks end. A model that tested the change had 274 and 285 of 300 generations saved under `srun`.
+So inside a step both still wait, but `exit()` does so last of all: after every destructor, with its streams flushed and its other threads halted (`src/probe/mpi/late_exit.cpp`).
 
-**Test.** `test_an_exit_is_not_held_up_and_loses_no_generation` in `tests/e2e/test_mpi_harmless.py`.
+**Cost.** [exit-with-the-agents-loses-records](exit-with-the-agents-loses-records.md). Inside a step, exit handlers that were set before the program began and belong to no library, such as LeakSanitizer's, are left out.
+
+**Tests.** `test_an_exit_is_not_held_up_and_loses_no_generation` and `test_an_exit_in_a_slurm_step_waits_with_nothing_left_to_do` in `tests/e2e/test_mpi_harmless.py`.

@@ -159,6 +159,11 @@ def test_perf_events_leave_the_user_most_of_the_memory_that_may_be_locked(lastin
     assert first_kb + second_kb <= limit_kb / 4
 
 
+def test_idle_threads_take_few_descriptors(lastin):
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE", "-fopenmp")
+    assert int(record(lastin, OPENMPI, 1, program, "many_threads").stdout) < 32
+
+
 def test_python_3_8_gets_no_call_that_it_cannot_take(lastin):
     record(lastin, OPENMPI, 1, build_plain(lastin.folder / "task", "old_python.c", "-rdynamic"))
     assert len(saved(lastin)) == 1
@@ -170,6 +175,12 @@ def test_an_exit_is_not_held_up_and_loses_no_generation(lastin):
     record(lastin, OPENMPI, 2, program, "unheld", status=3)
     assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20
     assert "rank 1 exited without MPI_Finalize" in lastin.json("why", "world", 20)[0]["reason"]
+
+
+@pytest.mark.fault
+def test_an_exit_in_a_slurm_step_waits_with_nothing_left_to_do(lastin):
+    program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE", "-rdynamic")
+    record(lastin, OPENMPI, 2, "env", "SLURM_STEP_ID=0", program, "in_step", status=4)
 
 
 @pytest.mark.fault

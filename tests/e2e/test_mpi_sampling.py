@@ -82,3 +82,12 @@ def test_a_handler_has_as_much_stack_as_its_thread(lastin, site):  # noqa: F811
     record(lastin, OPENMPI, 1, "prlimit", f"--stack={32 << 20}", *site.prefix, program,
            "deep_handler")
     assert len(saved(lastin)) == 8
+
+
+def test_a_rank_without_the_signal_has_perf_events_however_little_it_may_lock(
+        lastin, site):  # noqa: F811
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE")
+    record(lastin, OPENMPI, 1, "prlimit", f"--memlock={64 << 10}", *site.prefix, program,
+           "locked_and_deaf")
+    causes = json.dumps([one["cause"] for one in saved(lastin)])
+    assert ("work_after_jump" in causes) == (site.access != "none")

@@ -9,6 +9,7 @@
 
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/last_meetings.h"
+#include "probe/mpi/late_exit.h"
 #include "probe/mpi/lifetime.h"
 #include "probe/mpi/preload/slots.h"
 #include "probe/mpi/rank_tree.h"
@@ -23,9 +24,9 @@ namespace {
 using timeline::Ending;
 
 constexpr int kFinalizeLimitMs = 10'000;
-// The agent outlives the ranks, but Slurm kills it with a step that is aborted. In this time it
+// The agent outlives the ranks, but Slurm kills it once a step's tasks have ended. In this time it
 // saves what they have written.
-constexpr int kAbortInStepLimitMs = 500;
+constexpr int kEndInStepLimitMs = 500;
 
 // For ranks whose delete callbacks take longer than this one's. Then the session ends unmet.
 constexpr int kCallbacksLimitMs = 5'000;
@@ -137,15 +138,19 @@ AgentEnd leave(Ending how, int limit_ms) {
   return stop_recording(how) ? await_agent(limit_ms) : AgentEnd::orderly;
 }
 
-// It must not wait. The program's objects are destroyed by now, while its threads run on, its files
-// are not flushed, and the launcher has yet to see its status.
+bool is_in_slurm_step() { return std::getenv("SLURM_STEP_ID") != nullptr; }
+
+// It must not wait here. The program's objects are destroyed by now, while its threads run on, its
+// files are not flushed, and the launcher has yet to see its status.
 [[gnu::destructor]] void at_exit() {
   if (ended_mpi_session == getpid() && !world_began && is_first_rank()) {
     std::fprintf(stderr,
                  "lastin: not recording: the program used an MPI_Session, and never MPI_Init, "
                  "whose MPI_COMM_WORLD lastin needs\n");
   }
-  stop_recording(stage == Stage::finalizing ? Ending::finalized : Ending::exited);
+  const Ending how = stage == Stage::finalizing ? Ending::finalized : Ending::exited;
+  if (stop_recording(how) && is_in_slurm_step())
+    wait_at_end_of_exit([] { await_agent(kEndInStepLimitMs); });
 }
 
 // A marked step is a generation too.
@@ -269,8 +274,8 @@ void after_finalize() {
 
 void abort_session(int code) {
   if (process.segment != nullptr) process.segment->abort_code = code;
-  if (std::getenv("SLURM_STEP_ID") != nullptr) {
-    leave(Ending::aborted, kAbortInStepLimitMs);
+  if (is_in_slurm_step()) {
+    leave(Ending::aborted, kEndInStepLimitMs);
   } else {
     stop_recording(Ending::aborted);
   }

@@ -1,19 +1,19 @@
 #include "probe/watch/own_threads.h"
 
+#include <poll.h>
 #include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <string_view>
 
-#include "probe/watch/kept_file.h"
-
 namespace lastin::watch {
 namespace {
 
 using timeline::ThreadPeek;
 
-constexpr std::size_t kMostKeptThreads = 512;
+constexpr std::size_t kMostKnownThreads = 512;
+constexpr std::ptrdiff_t kThreadsWithKeptFiles = 6;  // The program may need all its descriptors.
 
 struct Known {
   pid_t thread = 0;
@@ -30,7 +30,7 @@ struct Known {
 
 struct OwnThreads {
   pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-  std::array<Known, kMostKeptThreads> known{};
+  std::array<Known, kMostKnownThreads> known{};
   KeptFile maps;
 };
 constinit OwnThreads own;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
@@ -40,7 +40,8 @@ Known& place_of(pid_t thread) {
   auto* place = std::ranges::find(own.known, thread, &Known::thread);
   if (place != own.known.end()) return *place;
   const pid_t process = getpid();
-  for (Known& one : own.known) {
+  const bool full = own.known.back().thread != 0;
+  for (Known& one : std::span(own.known).first(full ? own.known.size() : kThreadsWithKeptFiles)) {
     if (one.thread != 0 && syscall(SYS_tgkill, process, one.thread, 0) != 0) one.forget();
   }
   place = std::ranges::find(own.known.begin(), own.known.end() - 1, 0, &Known::thread);
@@ -55,12 +56,22 @@ void with_known(pid_t thread, auto use) {
   pthread_mutex_unlock(&own.mutex);
 }
 
+bool standard_descriptors_are_open() {
+  std::array<pollfd, 3> files{{{STDIN_FILENO}, {STDOUT_FILENO}, {STDERR_FILENO}}};
+  timespec at_once{};
+  syscall(SYS_ppoll, files.data(), files.size(), &at_once, nullptr, 0);
+  return std::ranges::none_of(files, [](const pollfd& file) { return file.revents == POLLNVAL; });
+}
+
 long read_kept(pid_t thread, const char* path, std::span<char> text) {
   long size = -1;
   with_known(thread, [&](Known& known) {
+    const bool keeps = &known - own.known.data() < kThreadsWithKeptFiles;
+    if (!keeps && !standard_descriptors_are_open()) return;
     KeptFile& kept = std::string_view(path).ends_with("stat") ? known.status : known.call;
     kept.with(path,
               [&](int file) { size = syscall(SYS_pread64, file, text.data(), text.size(), 0); });
+    if (!keeps) kept.close();
     if (size < 0) known.forget();  // A later thread may get the number.
   });
   return size;

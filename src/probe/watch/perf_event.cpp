@@ -88,11 +88,9 @@ bool may_lock_any_memory() {
 }
 
 void* map_buffer(int file, std::size_t bytes) {
-  const auto wanted = static_cast<std::int64_t>(bytes);
-  const bool fits = (allowance.lockable_bytes -= wanted) >= 0 && leaves_enough_descriptors(file);
-  void* const mapped =
-      fits ? mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0) : MAP_FAILED;
-  if (mapped == MAP_FAILED) allowance.lockable_bytes += wanted;
+  if (!leaves_enough_descriptors(file)) return MAP_FAILED;
+  void* const mapped = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (mapped != MAP_FAILED) allowance.lockable_bytes -= static_cast<std::int64_t>(bytes);
   return mapped;
 }
 
@@ -108,6 +106,8 @@ bool PerfEvent::prepare(int processes) {
   allowance.lockable_bytes = static_cast<std::int64_t>(limit.rlim_cur / 4 / processes);
   return true;
 }
+
+bool PerfEvent::over_share() { return allowance.lockable_bytes < 0; }
 
 bool PerfEvent::open(const Options& options) {
   perf_event_attr wanted{};
@@ -125,7 +125,8 @@ bool PerfEvent::open(const Options& options) {
   wanted.watermark = 1;
   wanted.wakeup_watermark = std::max(options.room - 1, 1U) * (kStackBytes - 8);
   data_bytes_ = std::size_t{options.room} * kRoomForOneBytes;
-  if (allowance.lockable_bytes < static_cast<std::int64_t>(page_bytes() + data_bytes_))
+  if (!options.last_resort &&
+      allowance.lockable_bytes < static_cast<std::int64_t>(page_bytes() + data_bytes_))
     return false;
   const int file = above_standard(static_cast<int>(
       syscall(SYS_perf_event_open, &wanted, options.thread, -1, -1, PERF_FLAG_FD_CLOEXEC)));

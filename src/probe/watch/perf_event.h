@@ -19,6 +19,7 @@ class PerfEvent {
   // lock that much less in any process. So the host's `processes` take a quarter of `ulimit -l` at
   // most. Returns whether there is such a limit.
   static bool prepare(int processes);
+  static bool over_share();
 
   struct Options {
     pid_t thread = 0;
@@ -27,6 +28,7 @@ class PerfEvent {
     std::uint64_t period_ns = 0;
     // For so many samples, a power of two. The descriptor is readable when that is nearly used.
     std::uint32_t room = 1;
+    bool last_resort = false;  // It may take more locked memory than is the process's share.
   };
 
   // It is stopped at first. False if the system refuses, or the process is short of descriptors

@@ -1,14 +1,11 @@
 #include "probe/watch/team.h"
 
-#include <dirent.h>
 #include <link.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <array>
 #include <atomic>
-#include <cstdlib>
 #include <span>
 #include <tuple>
 
@@ -41,29 +38,13 @@ int find_openmp(dl_phdr_info* object, std::size_t /*size*/, void* /*unused*/) {
   return 1;
 }
 
-// Not with opendir, since the overdue thread may hold the allocator's lock.
-void each_thread(auto visit) {
-  team.threads.with("/proc/self/task", [&](int folder) {
-    lseek(folder, 0, SEEK_SET);
-    alignas(dirent64) std::array<char, 4'096> entries{};
-    for (long size = 0; (size = syscall(SYS_getdents64, folder, &entries, sizeof entries)) > 0;) {
-      for (long place = 0; place < size;) {
-        const auto* entry = reinterpret_cast<const dirent64*>(&entries[place]);
-        const auto thread = static_cast<pid_t>(std::strtol(entry->d_name, nullptr, 10));
-        if (thread > 0) visit(thread);
-        place += entry->d_reclen;
-      }
-    }
-  });
-}
-
 }  // namespace
 
 void find_openmp_runtime() {
   dl_iterate_phdr(find_openmp, nullptr);
-  // So that the watchdog opens files only for threads that are yet to come.
+  // So that the watchdog opens files only for further threads.
   if (team.openmp_size != 0)
-    each_thread([](pid_t thread) { std::ignore = peek_at(thread).halt(); });
+    each_own_thread(team.threads, [](pid_t thread) { std::ignore = peek_at(thread).halt(); });
 }
 
 // A worker that is in the runtime itself mostly has nothing to do, so those must not crowd out the
@@ -91,7 +72,7 @@ void look_at_workers(const Target& overdue, void (*visit)(const Target& worker))
   team.workers_left = kMostWorkersInALook;
   team.wants_one_in_runtime = true;
   const long watchdog = syscall(SYS_gettid);
-  each_thread([&](pid_t thread) {
+  each_own_thread(team.threads, [&](pid_t thread) {
     if (thread != overdue.thread && thread != watchdog) visit({thread, overdue.lane, true});
   });
 }

@@ -297,8 +297,9 @@ void prepare_signal(const Setup& setup) {
 
 bool may_use_signal() { return signaller.setup != nullptr; }
 
-void signal_when_running(const Target& target) {
-  if (!may_use_signal() || signaller.lanes[target.lane].held) return cancel_signal(target.thread);
+bool signal_when_running(const Target& target) {
+  const auto give_up = [&] { return cancel_signal(target.thread), false; };
+  if (!may_use_signal() || signaller.lanes[target.lane].held) return give_up();
   delete_timers([&](const Timer& timer) {
     return (timer.thread == target.thread || !target.worker) && is_spent(timer);
   });
@@ -311,7 +312,7 @@ void signal_when_running(const Target& target) {
   // Only a thread itself can take a signal stack, so the others need room on their ordinary ones.
   if (stack != HandlerStack::signal && target.thread != signaller.process &&
       !has_kept_clear_of_stacks_end(target.thread, handlers_bytes())) {
-    return cancel_signal(target.thread);
+    return give_up();
   }
   // A timer that is still waiting for its tick stays, since a new one could just miss that.
   const bool must_wait = std::ranges::any_of(timers(), [&](const Timer& timer) {
@@ -320,23 +321,24 @@ void signal_when_running(const Target& target) {
             stack != HandlerStack::either);
   });
   Timer* const timer = must_wait ? nullptr : add_timer(target, stack);
-  if (timer == nullptr) return;
+  if (timer == nullptr) return must_wait;
 
   // A signal that is held back would be found by sigwait, or end a later sigsuspend. A change of
   // the mask or the stack that these checks miss has begun after the timer was made, and deletes
   // it.
-  if (signaller.masks_changing > 0 || needed_stack() != stack) return cancel_signal(target.thread);
+  if (signaller.masks_changing > 0 || needed_stack() != stack)
+    return cancel_signal(target.thread), true;
   const ThreadPeek::Status status = peek_at(target.thread).status();
   const bool held = status.state == 0 || (status.blocked_signals >> (kSignal - 1) & 1) != 0;
   if (held && !target.worker) signaller.lanes[target.lane].held = true;
-  if (held || !change_action([&] { return own_the_signal(stack); }))
-    return cancel_signal(target.thread);
+  if (held || !change_action([&] { return own_the_signal(stack); })) return give_up();
   if (!target.worker) signaller.lanes[target.lane].timer = timer->id + 1;
   // A call that this check misses finds the stage changed.
   timer->stage = Stage::setting;
   const bool in_call = sleepers_like(target.thread) > 0;
   if (!in_call) set_timer(timer->id, kOneNs);
   timer->stage = in_call ? Stage::owed : Stage::set;
+  return true;
 }
 
 void cancel_signal(pid_t thread) {

@@ -41,8 +41,9 @@ void after_sleeping_call();
 // A handler that jumps may be leaving such a call, which it has ended in any case.
 void before_jump();
 
-// The rest are for the watchdog. The first is for a thread that is running,
-void signal_when_running(const Target& target);
+// The rest are for the watchdog. The first is for a thread that is running, and says whether the
+// signal is of any use for that one,
+bool signal_when_running(const Target& target);
 // and the others withdraw the signals that have not come yet.
 void cancel_signal(pid_t thread);
 void cancel_signals(std::uint16_t lane);

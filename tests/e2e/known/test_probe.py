@@ -52,7 +52,7 @@ def test_a_program_can_map_all_that_a_large_hard_limit_allows(lastin):
 
 @known_issue("exit-with-the-agents-loses-records")
 def test_agents_that_are_killed_as_the_last_rank_exits_lose_no_generation(lastin):
-    """As at the end of a Slurm step. Until then they are stopped, and so lose that race."""
+    """As a batch system may do. Until then they are stopped, and so lose that race."""
     program = build_plain(lastin.folder / "program", "early_exit.c", "-D_GNU_SOURCE")
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, program, "on_cue"))
     wait_for_saved(lastin, 20)
@@ -67,6 +67,16 @@ def test_agents_that_are_killed_as_the_last_rank_exits_lose_no_generation(lastin
     assert job.wait(timeout=60) == 3
     with promised():
         assert lastin.json("list", "world", "--to", 20)[20]["state"] == "saved"
+
+
+@known_issue("exit-with-the-agents-loses-records")
+def test_an_exit_in_a_slurm_step_is_not_held_up(lastin):
+    program = build_plain(lastin.folder / "program", "early_exit.c", "-D_GNU_SOURCE", "-rdynamic")
+    step = [] if CONTROL else ["env", "SLURM_STEP_ID=0"]
+    status = record(lastin, OPENMPI, 2, *step, program, "unheld", status=None).returncode
+    assert status in (3, 9)
+    with promised():
+        assert status == 3
 
 
 def count_with_raw_calls(lastin, site, source):  # noqa: F811

@@ -1,5 +1,6 @@
 /* as_found CASE: programs that rely on their process being as they left it. Status 0 if it was. */
 #include <alloca.h>
+#include <fcntl.h>
 #include <linux/capability.h>
 #include <mpi.h>
 #include <poll.h>
@@ -123,6 +124,14 @@ static long mapped_kb(const char* name) {
   return bytes >> 10;
 }
 
+static int count_open_files(void) {
+  int count = 0;
+  for (int file = 0; file < 1024; ++file) count += fcntl(file, F_GETFD) >= 0;
+  return count;
+}
+
+static void* idle(void* unused) { return pause(), NULL; }
+
 int main(int argc, char** argv) {
 #define IS(name) (strcmp(argv[1], name) == 0)
   pthread_t deep = 0;
@@ -131,7 +140,8 @@ int main(int argc, char** argv) {
     nothing();
   }
   if (IS("early_deep_thread")) deep = start_deep_thread();
-  if (IS("locked")) give_up_locking_memory();
+  if (IS("locked") || IS("locked_and_deaf")) give_up_locking_memory();
+  if (IS("locked_and_deaf")) signal(SIGURG, SIG_IGN);
   MPI_Init(&argc, &argv);
   if (IS("deep_thread")) deep = start_deep_thread();
   if (IS("deep_handler")) {
@@ -140,8 +150,12 @@ int main(int argc, char** argv) {
     raise(SIGUSR1);
   }
   kept_output = dup(1);
-  if (IS("jump")) jump_out_of_sleeps();
-  if (!IS("jump")) steps(IS("redirect") ? redirect : IS("own_handler") ? borrow_signal : nothing);
+  const int files_before = count_open_files();
+  for (int i = 0; IS("many_threads") && i < 64; ++i) pthread_create(&(pthread_t){0}, 0, idle, 0);
+  const int jumps = IS("jump") || IS("locked_and_deaf");
+  if (jumps) jump_out_of_sleeps();
+  if (!jumps) steps(IS("redirect") ? redirect : IS("own_handler") ? borrow_signal : nothing);
+  if (IS("many_threads")) printf("%d", count_open_files() - files_before);
   if (IS("outside_signal")) sleep_through_outside_signal();
   if (IS("mapped") || IS("locked")) printf("%ld\n", mapped_kb(IS("locked") ? "perf_event" : ""));
   stop = 1;
