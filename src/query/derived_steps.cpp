@@ -85,12 +85,14 @@ DerivedSteps::DerivedSteps(Reader& reader, const RunInfo& run,
   name_ = std::string(kStep) + suffix;
   log_.info = {std::string(kStepsLog) + suffix, rule_.members};
   log_.id = {run.id, BarrierId{hash_name(log_.info.name)}};
-  view_ = look(std::move(saved), Clock::now());
+  const Clock::time_point began = Clock::now();
+  view_ = look(std::move(saved));
+  rest_after(began);
   log_ = view_->progress.log;
 }
 
-std::shared_ptr<const DerivedSteps::View> DerivedSteps::look(std::shared_ptr<const StoredRun> saved,
-                                                             Clock::time_point began) {
+std::shared_ptr<const DerivedSteps::View> DerivedSteps::look(
+    std::shared_ptr<const StoredRun> saved) {
   auto seen = std::make_shared<View>(View{.run = std::move(saved)});
   seen->cutter = StepCutter::of(*seen->run, rule_,
                                 {[&] { return cache_.get("memo").value_or(""); },
@@ -103,9 +105,12 @@ std::shared_ptr<const DerivedSteps::View> DerivedSteps::look(std::shared_ptr<con
       [&](StepRange block, Generation end) { return cut(*seen, block, end)->steps.end; });
   progress.saved = std::min(seen->cutter->count() + 1, progress.end - bounds.first);
   if (progress.doubt.empty()) progress.doubt = seen->cutter->doubt();
-  const Clock::time_point now = Clock::now();
-  seen->stale = now + std::max<Clock::duration>(kBetweenLooks, 4 * (now - began));
   return seen;
+}
+
+void DerivedSteps::rest_after(Clock::time_point look_began) {
+  const Clock::time_point now = Clock::now();
+  stale_ = now + std::max<Clock::duration>(kBetweenLooks, 4 * (now - look_began));
 }
 
 std::shared_ptr<const DerivedSteps::View> DerivedSteps::view() {
@@ -115,17 +120,23 @@ std::shared_ptr<const DerivedSteps::View> DerivedSteps::view() {
 
 Progress DerivedSteps::progress() {
   const std::lock_guard lock(view_mutex_);
-  if (const Clock::time_point now = Clock::now(); !view_->run->closed && now >= view_->stale) {
-    auto later = look(std::make_shared<const StoredRun>(reader_, log_.id.run), now);
-    // Fewer collectors may answer now.
-    if (later->progress.end >= view_->progress.end) view_ = std::move(later);
+  if (const Clock::time_point now = Clock::now(); !view_->run->closed && now >= stale_.load()) {
+    const auto saved = std::make_shared<const StoredRun>(reader_, log_.id.run);
+    later_doubt_ = saved->progress().doubt;
+    if (saved->holds_all_of(*view_->run)) {
+      auto later = look(saved);
+      if (later->progress.end >= view_->progress.end) view_ = std::move(later);
+    }
+    rest_after(now);
   }
-  return view_->progress;
+  Progress progress = view_->progress;
+  if (progress.doubt.empty()) progress.doubt = later_doubt_;
+  return progress;
 }
 
 Progress DerivedSteps::wait_for(Generation step, Nanos timeout_ns) {
   const Clock::time_point limit = Clock::now() + std::chrono::nanoseconds(timeout_ns);
-  for (const bool was_over = progress().over;; std::this_thread::sleep_until(view()->stale)) {
+  for (const bool was_over = progress().over;; std::this_thread::sleep_until(stale_.load())) {
     Progress now = progress();
     const bool settled = step < now.end;
     if (!settled && !view()->run->closed && Clock::now() < limit) continue;

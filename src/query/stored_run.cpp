@@ -55,6 +55,17 @@ bool StoredRun::has_stayed_silent() const {
   return now.over && now.silent_ns;
 }
 
+bool StoredRun::holds_all_of(const StoredRun& earlier) const {
+  const auto holds_barrier = [&](const auto& old) {
+    return barriers.contains(old.first) && barriers.at(old.first).end >= old.second.end;
+  };
+  const auto holds_pieces = [&](const auto& old) {
+    return pieces.contains(old.first) && pieces.at(old.first) >= old.second;
+  };
+  return std::ranges::all_of(earlier.barriers, holds_barrier) &&
+         std::ranges::all_of(earlier.pieces, holds_pieces);
+}
+
 void StoredRun::check_whole() const {
   if (!whole_) throw Unsure(progress_.doubt);
 }

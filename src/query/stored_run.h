@@ -20,6 +20,8 @@ class StoredRun final : public SavedRun {
   [[nodiscard]] const Progress& progress() const { return progress_; }
   // It is not closed, and this reader has seen it stay silent, as Reader::wait_for() counts that.
   [[nodiscard]] bool has_stayed_silent() const;
+  // False if fewer collectors answer now, so that some of the earlier view is not seen.
+  [[nodiscard]] bool holds_all_of(const StoredRun& earlier) const;
   // Throws Unsure if it may lack a whole log.
   void check_whole() const;
 

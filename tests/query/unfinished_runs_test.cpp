@@ -6,6 +6,7 @@
 #include "query/compare.h"
 #include "query/experiment_why.h"
 #include "query/job_profile.h"
+#include "query/profile.h"
 #include "query/step_source.h"
 
 namespace lastin::query {
@@ -112,11 +113,15 @@ TEST_P(HungJob, HasItsLastWholeStepAndEndsInTheNext) {
   const MemoryStore store = MemoryStore::of(scenario);
   const auto reader = store.reader();
   const Source steps = steps_in(*reader, how.step_at);
-  // Rank 0's own calls go on for as long as the hang takes to reach it.
   const std::uint64_t stride = std::max<std::uint64_t>(how.stride, 1);
   const Generation last = shown_by(steps).rbegin()->first;
   if (how.step_at.empty() || how.verb == Verb::allreduce) {
     EXPECT_EQ(raw(last), 69 * stride);
+  } else {
+    // Rank 0's own calls go on for as long as the hang takes to reach it.
+    const mpi_sim::Execution truth(scenario);
+    EXPECT_LT(truth.visit(3 * raw(last), 0).left, *scenario.sigterm);
+    EXPECT_GT(truth.visit(3 * raw(last) + 3, 0).left, *scenario.sigterm);
   }
   const Answer whole = why(steps, last);
   ASSERT_EQ(whole.state, State::saved);
@@ -152,6 +157,17 @@ TEST(MarkedSteps, AwaitARankThatIsLateInTheFirstOnes) {
     const auto reader = store.reader();
     EXPECT_GT(why(steps_in(*reader), Generation{late}).record.duration_ns, 2 * kSecond) << late;
   }
+}
+
+TEST(MarkedSteps, ThatAnAgentPassedOverAtTheEndAreNotPending) {
+  // The last one is so long that its mark lies before the agent's checkpoint.
+  mpi_sim::Scenario scenario{
+      .ranks_per_host = 2, .step = {{Verb::allreduce, 100 * kMicro}}, .steps = 150'000};
+  for (std::uint32_t step = 1; step <= 30; ++step)
+    scenario.marks.emplace(100 * step, mpi_sim::Mark{step});
+  const MemoryStore store = MemoryStore::of(scenario, {.kills = {{{}, SimTime{14 * kSecond}}}});
+  const auto reader = store.reader();
+  EXPECT_NE(why(steps_in(*reader), Generation{30}).state, State::pending);
 }
 
 TEST(StepsOfAHalo, AreDroppedWhereTheirGenerationsAre) {
@@ -236,6 +252,56 @@ TEST(Outage, GivesTheSameStepsOfACoupledJobOrNone) {
       }
     }
   }
+}
+
+TEST(Outage, LeavesALiveRunItsStepsWithADoubt) {
+  MemoryStore live = MemoryStore::of(plain_model(Verb::allreduce, 100)).until(SimTime{9 * kSecond});
+  const auto reader = live.reader();
+  const Source steps = steps_in(*reader);
+  const Generation end = steps.progress().end;
+  live.down = {Slot{0}, Slot{1}, Slot{2}, Slot{3}, Slot{4}};
+  while (steps.wait_for(end, kSecond).doubt.empty()) continue;
+  EXPECT_EQ(steps.progress().end, end);
+  live.down = {};
+  while (!steps.wait_for(end, kSecond).doubt.empty()) continue;
+  EXPECT_EQ(why(steps, Generation{50}).state, State::saved);
+}
+
+TEST(LaterLoop, CountsItsStepsAmongDroppedGenerations) {
+  mpi_sim::Scenario scenario{.step = {{Verb::allreduce, kTurnNs / 2, 0, 1, "spin_up"},
+                                      {Verb::allreduce, kTurnNs, 0, 1, "cfl"}},
+                             .jitter = 0.001};
+  scenario.order.assign(200, 0);
+  scenario.order.resize(500, 1);
+  scenario.delays = {{200 + 249, 1, mpi_sim::DelayKind::extra_work, kSecond}};
+  const MemoryStore whole = MemoryStore::of(scenario);
+  for (const Nanos from_ns : {8'500 * kMilli, 10'100 * kMilli, 10'500 * kMilli}) {
+    MemoryStore store = whole;
+    store.drop_between(SimTime{from_ns}, SimTime{14 * kSecond});
+    const auto reader = store.reader();
+    const Record slow = why(open_main_barrier(*reader, "", ""), Generation{250}).record;
+    EXPECT_GT(slow.duration_ns, kSecond) << from_ns;
+  }
+}
+
+TEST(RanksOfARunWithMostStepsDropped, KeepTheirShares) {
+  mpi_sim::Scenario scenario{.step = {{Verb::allreduce, kTurnNs}}, .steps = 60, .jitter = 0.001};
+  scenario.step.resize(40, {Verb::allreduce, kTurnNs / 10});
+  for (std::uint32_t step = 0; step < scenario.steps; ++step) {
+    scenario.marks.emplace(40 * step, mpi_sim::Mark{step + 1});
+    if (step % 5 == 4)
+      scenario.delays.push_back({40 * step + 30, 1, mpi_sim::DelayKind::extra_work, kTurnNs});
+  }
+  MemoryStore store = MemoryStore::of(scenario);
+  const auto share = [&] {
+    const auto reader = store.reader();
+    const Source steps = steps_in(*reader);
+    return top({&steps, 1}, {.by = By::node}).items.at(0)["share"].get<double>();
+  };
+  const double calm = share();
+  for (Nanos from_ns = 5 * kSecond; from_ns < 30 * kSecond; from_ns += 600 * kMilli)
+    store.drop_between(SimTime{from_ns}, SimTime{from_ns + 200 * kMilli});
+  EXPECT_LT(share(), 1.5 * calm);
 }
 
 TEST(Comparison, EndsWithTheDoubtOfItsRows) {

@@ -10,6 +10,7 @@ void MarkReport::merge(MarkReport other) {
     std::swap(*this, other);
   ranks.add(other.ranks);
   after_gap = after_gap || other.after_gap;
+  if (other.step.end == MarkedStep::End::lost) step.end = other.step.end;
   next_unentered = next_unentered || other.next_unentered;
   if (other.unreached) unreached = std::min(unreached.value_or(kNoNext), *other.unreached);
   halos.insert(halos.end(), other.halos.begin(), other.halos.end());

@@ -204,6 +204,7 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
     if (next != nullptr)
       step.ahead_ns = clock_.length_ns(next->find(whole->id)->first.ticks - next->mark.ticks);
   }
+  if (own.lost) report.step.end = MarkedStep::End::lost;
   if (marker.among == nullptr) introduce(rank, marker, use, report);
   report.after_gap = std::exchange(marker.after_gap, false);
   return report;
@@ -279,6 +280,11 @@ HostMarks RankMarks::take(const FindCommunicator& find, bool ended) {
   for (Rank& rank : ranks_.all()) {
     Marker& marker = markers_[rank.id()];
     if (ended) marker.apply(marker.order.settle());
+    // No later step will tell of those whose marks were passed over.
+    if (ended && marker.after_gap && marker.steps.empty()) {
+      const timeline::StepMark last = rank.reader().segment().step_marks.at(marker.position - 1);
+      if (last.step <= kHighestStep) marker.steps.push_back({last, marker.position - 1, {}, true});
+    }
     std::map<Generation, MarkReport>* own = nullptr;
     for (; !marker.order.on_trial() && !marker.steps.empty(); marker.steps.pop_front()) {
       std::optional<MarkReport> made = report(rank, marker, find, ended);

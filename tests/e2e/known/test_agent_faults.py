@@ -11,7 +11,6 @@ from conftest import LASTIN, json_lines, wait_until
 from known_issues import known_issue, promised
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
 from site_hosts import Hosts
-from standing import Collectors
 
 # Like a step of Slurm's, this takes all that the command has started along when it ends.
 AS_A_STEP = ["--pid", "--fork", "--mount-proc", "sh", "-c", '"$@"; exit $?', "sh"]
@@ -130,41 +129,3 @@ def test_a_component_works_no_longer_than_its_host_lived(lastin, victim):
     [lost] = [row for row in lastin.json("profile", "--by", "component") if row["ranks"] == "4-5"]
     with promised():
         assert (lost["work_ns"] or 0) + (lost["wait_ns"] or 0) < lived_ns + 1e9
-
-
-@known_issue("overload-loses-last-marked-steps")
-def test_the_last_steps_that_an_overloaded_agent_skips_read_dropped(lastin, build):
-    marking = build(OPENMPI, "fault_victims.c", "-DMARKS")
-    hosts, job = start_on_hosts(lastin, 2, 1, marking, "regrid")
-    assert job.stdout.readline() == "regridding\n"
-    [agent] = named("lastin-agent", hosts[0])
-    agent.suspend()
-    assert job.stdout.readline() == "output\n"
-    # It gets a hundredth of a core, until it gives up and makes way for a successor.
-    deadline = time.monotonic() + 90
-    with contextlib.suppress(psutil.NoSuchProcess):
-        while time.monotonic() < deadline:
-            agent.resume()
-            time.sleep(0.0005)
-            agent.suspend()
-            time.sleep(0.05)
-    wait_until(lambda: settled(lastin, "world") >= 299, what="the skipped generations")
-    (lastin.folder / "done").touch()
-    assert job.wait(timeout=60) == 0
-    assert lastin.json("why", "world", 298)[0]["reason_code"] == "overloaded"
-    with promised():
-        assert lastin.json("why", "step", 299)[0]["state"] == "dropped"
-
-
-@known_issue("watch-dies-when-collectors-go")
-def test_watch_tells_of_silence_when_no_collector_answers(lastin, victim):
-    collectors = Collectors(lastin).start().ready()
-    lastin.start("mpi", *collectors.flags, "--", *mpirun(OPENMPI, 2, victim, "endless"))
-    wait_until(lambda: rows(lastin, "list", "step", *collectors.flags), 90, "the steps")
-    watch = lastin.start("watch", "--json", *collectors.flags)
-    # Its first look has found the steps once it sleeps for the next.
-    wait_until(lambda: "nanosleep" in open(f"/proc/{watch.pid}/wchan").read(), what="a look")
-    collectors.kill()
-    told = json_lines(watch.stdout.readline())
-    with promised():
-        assert [event["kind"] for event in told] == ["silence"]

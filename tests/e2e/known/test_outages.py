@@ -185,23 +185,6 @@ def test_an_early_pause_does_not_change_whose_steps_are_shown(lastin, model):
         assert len(found) == 160 and found[120]["duration_ns"] > 1e9
 
 
-@known_issue("drop-renumbers-the-later-loop")
-def test_a_loop_that_begins_among_dropped_generations_doubts_its_numbers(lastin, model):
-    hosts = Cluster(lastin, 3)
-    job = hosts.start(model("drop_renumbers_the_later_loop"),
-                      flags=[*FIXED_PORTS, "--buffer-records", 60])
-    job.says("spin-up 300")
-    heals = cut_two_collectors(hosts)
-    job.says("step 100")
-    for heal in heals:
-        heal()
-    job.finish()
-    [slowest] = lastin.json("top", "--limit", 1)
-    [step] = lastin.json("why", slowest["barrier"], slowest["generation"])
-    with promised():
-        assert step["generation"] == 700 or step.get("number_doubt")
-
-
 @known_issue("full-buffer-loses-marks-in-silence")
 def test_no_step_that_ran_reads_as_after_the_runs_end(lastin, model):
     hosts = Cluster(lastin, 3)
@@ -215,17 +198,6 @@ def test_no_step_that_ran_reads_as_after_the_runs_end(lastin, model):
     with promised():
         assert rows and not [row["generation"] for row in rows
                              if row.get("reason_code") == "run_ended" and row["state"] == "pending"]
-
-
-@known_issue("dropped-steps-inflate-shares")
-def test_drops_all_through_a_run_do_not_raise_the_ranks_shares(lastin, model):
-    record(lastin, 2, model("dropped_steps_inflate_shares"), 4000, 20,
-           flags=[] if CONTROL else ["--buffer-records", 200])
-    found = steps(lastin).values()
-    lost_share = 1 - 1.7e6 * len(found) / charged(found, "duration_ns")  # A step needs 1.7 ms.
-    top = lastin.json("top", "--by", "rank")
-    with promised():
-        assert charged(top, "share") < lost_share + 0.2
 
 
 @known_issue("recording-ends-while-survivors-work")
