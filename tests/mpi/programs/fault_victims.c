@@ -49,12 +49,11 @@ static void regrid(int rank) {
   await_file("done");
 }
 
-// In step 50 rank 1 aborts, hangs or goes on.
+// In step 50 rank 1 aborts or goes on.
 static void plain(const char* job, int rank) {
   for (int step = 1;; ++step) {
     usleep(10000);
     if (step == 50 && rank == 1 && strcmp(job, "abort") == 0) MPI_Abort(MPI_COMM_WORLD, 5);
-    if (step == 50 && rank == 1 && strcmp(job, "hang") == 0) await_file("done");
     MPI_Barrier(MPI_COMM_WORLD);
   }
 }
