@@ -12,6 +12,8 @@ It showed in every run (3 of 3). It needs root, and Debian's slurmctld, slurmd a
 
 **Cost.** The stall log has a new kind of place, which older readers refuse. Such a hang is told after 1.7 s, since the watch first lets a launcher end the job.
 
+**Regression.** A model that tested the fix found a hang kept for a program that never calls `MPI_Finalize`, whose last rank wrote output for 13 s. Where ranks have ended, only a stall in which some rank waits is saved now: `IsNotTheOutputOfTheLastRankAfterTheOthersHaveExited`.
+
 **Left.** If all ranks of one host are dead, the recording ends, and the run reads `failed` with the first of them: recording-ends-while-survivors-work.
 
 **Test.** `BehindADeadRankIsNamedWithinTwoSecondsAndGoesOnInGeneratedJobs` in `tests/query/hang_test.cpp`, and `test_a_dead_rank_holds_up_those_that_wait_for_it` in `tests/e2e/test_mpi_hangs.py`.

@@ -104,6 +104,16 @@ TEST(Hang, IsTakenBackByASuccessorThatCannotMeetTheOthers) {
   EXPECT_TRUE(watched.at(3'500 * kMilli).empty());
 }
 
+TEST(Hang, IsNotTheOutputOfTheLastRankAfterTheOthersHaveExited) {
+  Scenario scenario{.ranks = 3, .ranks_per_host = 3, .step = {{Verb::allreduce}}, .steps = 5};
+  for (const std::uint32_t rank : {0, 1, 2})
+    scenario.delays.push_back({4, rank, DelayKind::extra_work, 60 * kSecond});
+  const SimTime exit = SimTime{} + 100 * kMilli;
+  WatchedJob watched(scenario, {.ends = {{1, exit, timeline::Ending::exited},
+                                         {2, exit, timeline::Ending::exited}}});
+  EXPECT_TRUE(watched.at(15 * kSecond).empty());
+}
+
 TEST(Hang, NamesNoRankWhoseAgentIsAway) {
   Scenario scenario = halo_that_hangs(8, 60 * kSecond);
   scenario.conditions.faults = {

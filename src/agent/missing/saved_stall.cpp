@@ -8,7 +8,9 @@ constexpr Nanos kShortestWithoutWaitsNs = 10 * kSecond;
 
 JobStall worth_saving(const JobStall& whole, const JobStall& unusual) {
   const bool is_long = whole.seen_ns - whole.since_ns >= kShortestWithoutWaitsNs;
-  if (!whole.waits.empty() || (!whole.empty() && is_long)) return whole;
+  // Many programs never call MPI_Finalize, and leave one rank to write their output.
+  const bool all_live = !whole.empty() && whole.ranks(JobStall::Doing::dead).empty();
+  if (!whole.waits.empty() || (all_live && is_long)) return whole;
   return unusual.waits.empty() ? JobStall() : unusual;
 }
 
