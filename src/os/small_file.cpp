@@ -14,12 +14,15 @@ namespace lastin {
 void put_file(const std::filesystem::path& path, std::string_view bytes, IfPresent if_present) {
   std::string draft = path.parent_path() / "draft-XXXXXX";
   const std::string what = "cannot write " + path.string();
-  write_all(Fd(checked(mkostemp(draft.data(), O_CLOEXEC), what.c_str())), bytes, what.c_str());
-  if (if_present == IfPresent::replace) {
-    std::filesystem::rename(draft, path);
-    return;
+  Fd file(checked(mkostemp(draft.data(), O_CLOEXEC), what.c_str()));
+  try {
+    write_all(Fd(std::move(file)), bytes, what.c_str());
+    if (if_present == IfPresent::replace) return std::filesystem::rename(draft, path);
+    if (link(draft.c_str(), path.c_str()) != 0 && errno != EEXIST) checked(-1, what.c_str());
+  } catch (const std::system_error&) {
+    unlink(draft.c_str());
+    throw;
   }
-  if (link(draft.c_str(), path.c_str()) != 0 && errno != EEXIST) checked(-1, what.c_str());
   unlink(draft.c_str());
 }
 

@@ -73,6 +73,17 @@ TEST_F(CacheFolder, KeepsToItsLimitWithinOneRun) {
   EXPECT_EQ(other.get("index"), "kept");
 }
 
+TEST_F(CacheFolder, KeepsNoDraftOfAFileThatCannotBeWritten) {
+  const StepCache cache({RunId{1}, "model"}, "steps");
+  cache.put("index", "");
+  const std::filesystem::path index = files("-index").at(0);
+  std::filesystem::remove(index);
+  std::filesystem::create_directory(index);
+  const std::size_t before = files("").size();
+  cache.put("index", "lost");
+  EXPECT_EQ(files("").size(), before);
+}
+
 TEST_F(CacheFolder, IsNotSharedWithAnotherBuild) {
   const RunInfo run{RunId{1}, "model"};
   StepCache(run, "steps", "/bin/sh").put("index", "old");

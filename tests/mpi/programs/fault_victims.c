@@ -1,5 +1,4 @@
 // Jobs for tests that break hosts, agents and collectors. The argument names one.
-#include <lastin/regions.h>
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
@@ -9,10 +8,6 @@ static void say(const char* word, int rank) {
   if (rank != 0) return;
   puts(word);
   fflush(stdout);
-}
-
-static void await_file(const char* name) {
-  while (access(name, F_OK) != 0) usleep(10000);
 }
 
 // Each pair of ranks is a member that needs no other. Every 50th of its steps is slow.
@@ -29,26 +24,6 @@ static void ensemble(int rank) {
   }
 }
 
-// 300 steps, the later ones with many communicators. Then it writes its output.
-static void regrid(int rank) {
-  for (int step = 1; step <= 300; ++step) {
-#ifdef MARKS
-    lastin_step(step);
-#endif
-    usleep(step <= 50 ? 10000 : 1000);
-    if (step == 50) say("regridding", rank);
-    for (int i = 0; step > 50 && i < 100; ++i) {
-      MPI_Comm level;
-      MPI_Comm_dup(MPI_COMM_WORLD, &level);
-      MPI_Barrier(level);
-      MPI_Comm_free(&level);
-    }
-    MPI_Barrier(MPI_COMM_WORLD);
-  }
-  say("output", rank);
-  await_file("done");
-}
-
 // In step 50 rank 1 aborts or goes on.
 static void plain(const char* job, int rank) {
   for (int step = 1;; ++step) {
@@ -63,7 +38,7 @@ int main(int argc, char** argv) {
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (strcmp(argv[1], "ensemble") == 0) ensemble(rank);
-  strcmp(argv[1], "regrid") == 0 ? regrid(rank) : plain(argv[1], rank);
+  plain(argv[1], rank);
   MPI_Finalize();
   return 0;
 }
