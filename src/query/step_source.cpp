@@ -168,6 +168,13 @@ Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
       if (auto steps = derive_steps(reader, info, saved, rule)) return std::move(*steps);
       // Its steps may be saved all the same, and the next rule's are other ones.
       if (!saved->progress().doubt.empty()) break;
+      if (saved->broke_off && rule.marks.empty() &&
+          saved->barriers.at(rule.barrier).lacks_counted()) {
+        throw Unsure(
+            fmt::format("the generations of {} that hold the first such steps have not reached the "
+                        "store; `lastin recover` may deliver them",
+                        rule.barrier));
+      }
       if (doubt.empty() && rule.loop.steps > 0) doubt = StepCutter::of(*saved, rule)->doubt();
     }
   }

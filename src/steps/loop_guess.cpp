@@ -206,15 +206,8 @@ Generation Guesser::start_of(const LoopCandidate& candidate) const {
   const SavedBarrier& barrier = run_.barriers.at(candidate.barrier);
   const auto first = std::ranges::upper_bound(barrier.counts, counted, {}, &CallCounts::end);
   if (!scope_.after_ns || first == barrier.counts.end()) return candidate.from;
-  bool dropped = false;
-  run_.read(candidate.barrier, counted,
-            std::min(barrier.end, std::max(candidate.from, (*first)->end)), Detail::without_chains,
-            {[](const SavedRows& /*rows*/) { return true; },
-             [&](const auto&... /*gap*/) {
-               dropped = true;
-               return false;
-             }});
-  return dropped ? counted : candidate.from;
+  const Generation end = std::min(barrier.end, std::max(candidate.from, (*first)->end));
+  return run_.first_dropped(candidate.barrier, counted, end) < end ? counted : candidate.from;
 }
 
 StepRule Guesser::rule_of(LoopOption chosen) const {

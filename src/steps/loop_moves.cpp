@@ -125,8 +125,17 @@ LoopMoves moves_of(const SavedRun& run, const StepRule& rule, const LoopCalls& c
       known_ns = std::min(known_ns, at_ns);
       break;
     }
-    if (again) others.emplace(again->end_ns, LoopStretch{own.barrier, again->generation, own.end});
-    own.end = std::max(own.from, run.generation_after(own.barrier, at_ns));
+    Generation left = run.generation_after(own.barrier, at_ns);
+    if (again) {
+      // The loop may have come back among dropped generations, which only their counts date.
+      const std::vector<const CallCounts*>& counts = run.barriers.at(own.barrier).counts;
+      const auto later = std::ranges::upper_bound(counts, at_ns, {}, &CallCounts::to_ns);
+      const Generation from = later != counts.end() ? std::min((*later)->first, left) : left;
+      const Generation back = run.first_dropped(own.barrier, from, again->generation);
+      others.emplace(again->end_ns, LoopStretch{own.barrier, back, own.end});
+      left = std::min(left, back);
+    }
+    own.end = std::max(own.from, left);
     moves.stretches.push_back(other.mapped());
   }
   if (is_all_there || known_ns == INT64_MAX) return moves;

@@ -51,6 +51,18 @@ Generation SavedRun::generation_after(const std::string& barrier, Nanos time_ns)
   return found;
 }
 
+Generation SavedRun::first_dropped(const std::string& barrier, Generation from,
+                                   Generation end) const {
+  Generation found = end;
+  const auto lose = [&](Generation first, Generation /*end*/, const std::string& /*reason*/) {
+    found = first;
+    return false;
+  };
+  read(barrier, from, end, Detail::without_chains,
+       {[](const SavedRows& /*rows*/) { return true; }, lose});
+  return found;
+}
+
 std::size_t rows_until(const SavedRows& rows, Nanos time_ns) {
   std::size_t count = 0;
   each_call(rows, [&](const Label& /*call*/, Nanos end_ns, auto... /*rest*/) {

@@ -74,6 +74,9 @@ class SavedRun {
   [[nodiscard]] Generation generation_before(const std::string& barrier, Nanos time_ns) const {
     return Generation{std::max<std::uint64_t>(raw(generation_after(barrier, time_ns)), 1) - 1};
   }
+  // The first from `from` up to `end` that is dropped, or else `end`.
+  [[nodiscard]] Generation first_dropped(const std::string& barrier, Generation from,
+                                         Generation end) const;
   // Only then is a barrier or a log of facts final: until then `lastin recover` may bring more.
   [[nodiscard]] bool has_closed(std::string_view log) const {
     return closed || closed_logs.contains(log);

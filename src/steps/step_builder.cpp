@@ -82,7 +82,8 @@ void StepBuilder::add_generation(Piece piece) {
     if (open_ && piece.end_ns <= open_->end_ns) return;
     // A barrier's generation counts from its one before, or from the making of its communicator.
     if (open_ && piece.start_ns < open_->end_ns) piece.walked = nullptr;
-    if (open_) piece.start_ns = open_->end_ns;
+    if (open_ && (open_->dropped.empty() || piece.start_ns < open_->end_ns))
+      piece.start_ns = open_->end_ns;
     moved_to_ = std::exchange(moving_to_, std::nullopt);
   }
   if (const auto begin = cut_({piece.site, sites_[piece.site].call, piece.generation,

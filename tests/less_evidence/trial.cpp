@@ -120,8 +120,8 @@ void Trial::compare(Fault fault, const CalmAnswer& calm, Reader& reader,
            first_growth(charges_of(calm.source, range), charges, elapsed_ns));
     }
   } catch (const Unsure& error) {
-    // Status 3 is for an outage, and for a named call's steps once they cannot be counted.
-    if (fault != Fault::outage && (loses_nothing(fault) || calm.question.step_at.empty()))
+    // Status 3 is for an outage, and for a named call's steps if they cannot be told.
+    if (fault != Fault::outage && (fault == Fault::prefix || calm.question.step_at.empty()))
       note(listed, 0, error.what());
   } catch (const NotFound& error) {
     if (fault == Fault::outage) note(listed, 0, error.what());

@@ -252,6 +252,12 @@ TEST(Outage, GivesTheSameStepsOfACoupledJobOrNone) {
       }
     }
   }
+
+  store.down = {};
+  for (MemoryStore::TimedLog& log : store.logs) {
+    if (log.log.info.members.size() == 3) log.keep_until({});
+  }
+  EXPECT_THROW(steps_in(*store.reader(), "global_sum"), Unsure);
 }
 
 TEST(Outage, LeavesALiveRunItsStepsWithADoubt) {

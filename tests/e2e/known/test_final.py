@@ -25,7 +25,8 @@ def test_a_fault_changes_no_charge_in_a_coupled_job(name, seed):
 
 
 @known_issue("outage-moves-part-of-a-delay")
-@pytest.mark.parametrize("name, seed", [("pause/causes", 167), ("silent-peer/causes", 120)])
+@pytest.mark.parametrize("name, seed", [
+    ("pause/causes", 167), ("silent-peer/causes", 120), ("restart/causes", 1160)])
 def test_an_agents_absence_changes_no_cause(name, seed):
     check(f"single/{name}", seed)
 
@@ -34,3 +35,11 @@ def test_an_agents_absence_changes_no_cause(name, seed):
 @pytest.mark.parametrize("name, seed", [("steps", 296), ("causes", 427), ("top", 235)])
 def test_sigterm_changes_nothing_in_the_steps_before_it(name, seed):
     check(f"single/terminated/{name}", seed)
+
+
+@known_issue("early-loss-changes-the-steps")
+@pytest.mark.parametrize("name, seed", [
+    ("single/full-buffer/steps", 1176), ("coupled/full-buffer/steps", 1092),
+    ("coupled/undelivered/steps", 1060), ("coupled/terminated/steps", 1116)])
+def test_a_fault_in_the_first_seconds_leaves_the_same_steps(name, seed):
+    check(name, seed)
