@@ -69,6 +69,6 @@ Both must hold: the watch goes on, and a kill replaces nothing. These ways were 
 | Readers look back through the log's pieces | Each `status` reads the whole hang, and agents must still not withdraw it. |
 | Agents report the present, and the first one decides what to save (`saved_stall.h`) | Kept. A rank that goes on is missing from the reports for a second, so "nobody went on" needs no clock. |
 
-For 1.5 s after the first death the watch does nothing. Open MPI's launcher takes one second to signal the rest, and a plain crash should keep no hang.
+For 1.5 s after the first death the watch makes no new look. Open MPI's launcher takes one second to signal the rest, and a plain crash should keep no hang.
 
 A region's edge was progress, since it is an entry. An agent could scan back to the latest call, but a tight loop laps the ring in milliseconds. So the probe keeps that call's time.

@@ -14,6 +14,8 @@ It showed in every run (3 of 3). It needs root, and Debian's slurmctld, slurmd a
 
 **Regression.** A model that tested the fix found a hang kept for a program that never calls `MPI_Finalize`, whose last rank wrote output for 13 s. Where ranks have ended, only a stall in which some rank waits is saved now: `IsNotTheOutputOfTheLastRankAfterTheOthersHaveExited`.
 
+Of 1,000 generated jobs, 11 then still missed the dead rank. Its waiters had been reported first, and its own report passed for a kill of that hang. Only the death of a rank that the saved hang shows alive counts so now.
+
 **Left.** If all ranks of one host are dead, the recording ends, and the run reads `failed` with the first of them: recording-ends-while-survivors-work.
 
 **Test.** `BehindADeadRankIsNamedWithinTwoSecondsAndGoesOnInGeneratedJobs` in `tests/query/hang_test.cpp`, and `test_a_dead_rank_holds_up_those_that_wait_for_it` in `tests/e2e/test_mpi_hangs.py`.

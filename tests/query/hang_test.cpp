@@ -114,6 +114,19 @@ TEST(Hang, IsNotTheOutputOfTheLastRankAfterTheOthersHaveExited) {
   EXPECT_TRUE(watched.at(15 * kSecond).empty());
 }
 
+TEST(Hang, IsTakenBackIfTheJobIsEndedJustAfterItWentOn) {
+  for (const std::uint32_t rank : {0, 5, 15}) {
+    for (const Nanos later_ms : {3, 10, 25}) {
+      Scenario scenario = halo_that_hangs(16, 3 * kSecond);
+      scenario.steps = 100;
+      const SimTime abort = Execution(scenario).span(scenario.delays[0]).to + later_ms * kMilli;
+      scenario.sigterm = abort + 10 * kMilli;
+      WatchedJob watched(scenario, {.ends = {{rank, abort, timeline::Ending::aborted}}});
+      EXPECT_TRUE(watched.at(30 * kSecond).empty()) << rank << " after " << later_ms;
+    }
+  }
+}
+
 TEST(Hang, NamesNoRankWhoseAgentIsAway) {
   Scenario scenario = halo_that_hangs(8, 60 * kSecond);
   scenario.conditions.faults = {
@@ -236,7 +249,7 @@ TEST(Hang, IsNamedWithinTwoSecondsInGeneratedJobs) {
 }
 
 TEST(Hang, BehindADeadRankIsNamedWithinTwoSecondsAndGoesOnInGeneratedJobs) {
-  for (std::uint64_t seed = 0; seed < 2 * seed_count(25); ++seed) {
+  for (std::uint64_t seed = 0; seed < 2 * seed_count(100); ++seed) {
     SCOPED_TRACE(seed);
     Scenario scenario = generated_job(seed);
     const Delay hang = add_hang(scenario, seed);

@@ -37,6 +37,13 @@ bool holders_gave_up(const JobStall& before, const JobStall& now) {
          waiters.all != waiters.in_finalize;
 }
 
+// A kill can make a waiter's call fail, or a holder's handler make one. Both take real progress.
+bool has_gone_on(const JobStall& before, const JobStall& now) {
+  const NodeSet moved = before.ranks().without(now.ranks());
+  const NodeSet moved_holders = moved.without(Waiters(before).all);
+  return moved == before.ranks() || (!moved_holders.empty() && moved_holders != moved);
+}
+
 // Where only a part stood still, that may have been idle, and the others now wait for the dead.
 bool has_spread(const JobStall& before, const JobStall& now) {
   const Waiters waiters(now);
@@ -46,13 +53,16 @@ bool has_spread(const JobStall& before, const JobStall& now) {
 
 }  // namespace
 
-void SavedStall::update(const JobStall& whole, const JobStall& unusual, bool finalized) {
+void SavedStall::update(const JobStall& whole, const JobStall& unusual, Stage stage) {
   JobStall seen = unusual;
   seen.add(whole);
   const NodeSet dead = seen.ranks(JobStall::Doing::dead);
-  const NodeSet newly_dead = dead.without(saved_.ranks(JobStall::Doing::dead));
+  const NodeSet were_alive = saved_.ranks().without(saved_.ranks(JobStall::Doing::dead));
+  const NodeSet newly_dead = were_alive.without(were_alive.without(dead));
   const bool stands = !saved_.empty() && saved_.ranks().without(seen.ranks()).empty();
-  if (finalized) {
+  if (stage == Stage::being_ended) {
+    if (has_gone_on(saved_, seen)) saved_ = {};
+  } else if (stage == Stage::finalized) {
     // Only a handler finalizes a rank that is inside another call.
     if (!stands || Waiters(seen).in_other_calls.empty()) saved_ = {};
   } else if (!dead.empty() && dead == seen.ranks()) {

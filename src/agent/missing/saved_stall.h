@@ -8,9 +8,16 @@ namespace lastin::agent {
 
 class SavedStall {
  public:
+  enum class Stage : std::uint8_t {
+    running,
+    being_ended,  // A rank has just died, and the launcher may be about to end the others.
+    finalized     // With no rank dead.
+  };
+
   // `whole` has all ranks that are heard of, or is empty, and `unusual` has some. A rank that goes
-  // on must be missing from both at least once. `finalized`: the job is ending with no rank dead.
-  void update(const JobStall& whole, const JobStall& unusual, bool finalized);
+  // on must be missing from both at least once.
+  void update(const JobStall& whole, const JobStall& unusual, Stage stage);
+  void lasted_until(Nanos time_ns) { saved_.seen_ns = saved_.empty() ? 0 : time_ns; }
   [[nodiscard]] const JobStall& get() const { return saved_; }
 
  private:

@@ -9,8 +9,8 @@ namespace lastin::agent {
 namespace {
 
 constexpr Nanos kShortestStallNs = kSecond;
-// After a rank's death, most launchers end the job within this. What its other ranks do meanwhile
-// is neither a hang nor the end of one.
+// After a rank's death, most launchers end the job within this. That its other ranks wait meanwhile
+// is no hang.
 constexpr Nanos kLaunchersEndNs = 1'500 * kMilli;
 // Once agents have met anew, all have looked at their ranks and reported by then.
 constexpr Nanos kFindingAgainNs = kSecond;
@@ -42,7 +42,7 @@ StallWatch::StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& 
       inherits_(changed_) {}
 
 StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t called_ticks,
-                                                             const RunClock& clock) {
+                                                             const RunClock& clock, bool may_look) {
   const RunTime now = clock.horizon();
   if (called_ticks > called_ticks_) {
     called_ticks_ = std::min(called_ticks, clock.horizon_ticks());
@@ -51,16 +51,14 @@ StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t calle
     still_turns_ = 0;
     return Turn::moved;
   }
-  if (++still_turns_ < kFewestStillTurns || now < look_due_) return Turn::still;
+  if (++still_turns_ < kFewestStillTurns || now < look_due_ || !may_look) return Turn::still;
   look_due_ = now + std::clamp((now - moved_) / 8, kClosestLooksNs, kFurthestLooksNs);
   return Turn::look_due;
 }
 
-// What a rank did as it died is no progress.
 std::uint64_t StallWatch::latest_call_ticks() const {
   std::uint64_t latest = 0;
   for (Rank& rank : ranks_.all()) {
-    if (ends_.dead.contains(rank.id())) continue;
     const timeline::Segment& segment = rank.reader().segment();
     const std::uint32_t lanes = std::min(segment.lanes_used.load(), timeline::Segment::kLanes);
     for (const timeline::Lane& lane : std::span(segment.lanes).first(lanes))
@@ -69,17 +67,17 @@ std::uint64_t StallWatch::latest_call_ticks() const {
   return latest;
 }
 
-bool StallWatch::waits_for_the_launcher() {
-  if (!heard_of_death_) {
-    heard_of_death_ = clock_.horizon();
-    if (!family_.parent && told_ && !changed_) tell();  // It has lasted until now.
-  }
-  return clock_.horizon() - *heard_of_death_ < kLaunchersEndNs;
+bool StallWatch::is_being_ended() const {
+  return heard_of_death_ && clock_.horizon() - *heard_of_death_ < kLaunchersEndNs;
 }
 
 void StallWatch::review(const NodeSet& silent_agents) {
   if (over_) return;
-  if (ends_.any_dead && waits_for_the_launcher()) return;
+  if (ends_.any_dead && !heard_of_death_) {
+    heard_of_death_ = clock_.horizon();
+    saved_.lasted_until(clock_.horizon().ns);
+    changed_ = true;
+  }
   if (!has_finalized_) {
     has_finalized_ = ends_.all_ended && !ends_.any_dead;
     if (has_finalized_) {
@@ -89,14 +87,16 @@ void StallWatch::review(const NodeSet& silent_agents) {
         if (!rank.unusual.empty()) rank.stillness.look_now();
       }
     }
-    const Stillness::Turn turn = stillness_.take_turn(latest_call_ticks(), clock_);
+    const Stillness::Turn turn =
+        stillness_.take_turn(latest_call_ticks(), clock_, !is_being_ended());
     if (turn == Stillness::Turn::look_due) look();
     if (turn == Stillness::Turn::moved) changed_ |= !std::exchange(own_, {}).empty();
     review_ranks();
   }
   review_children(silent_agents);
   if (!first_review_) first_review_ = clock_.horizon();
-  inherits_ = inherits_ && clock_.horizon() - *first_review_ < kFindingAgainNs;
+  inherits_ =
+      inherits_ && (is_being_ended() || clock_.horizon() - *first_review_ < kFindingAgainNs);
   if (changed_ && !inherits_) tell();
 }
 
@@ -113,7 +113,8 @@ void StallWatch::review_ranks() {
     if (rank.lanes().empty()) continue;
     const bool dead = ends_.dead.contains(rank.id());
     const timeline::Lane& lane = rank.reader().segment().lanes.at(rank.main_lane());
-    const Stillness::Turn turn = stillness.take_turn(dead ? 0 : lane.called_ticks(), clock_);
+    const Stillness::Turn turn =
+        stillness.take_turn(lane.called_ticks(), clock_, !is_being_ended());
     if (turn != Stillness::Turn::moved && lane.polled_ticks != latest_poll_ticks)
       earlier_poll_ticks = std::exchange(latest_poll_ticks, lane.polled_ticks);
     if (turn == Stillness::Turn::still) continue;
@@ -177,7 +178,11 @@ void StallWatch::tell() {
   for (const WatchedRank& rank : watched_) unusual.add(rank.unusual);
   for (const auto& [child, report] : reports_) unusual.add(report.unusual);
   if (!unusual.empty()) unusual.seen_ns = clock_.horizon().ns;
-  if (!family_.parent) saved_.update(whole, unusual, has_finalized_ && !ends_.any_dead);
+  if (!family_.parent) {
+    using enum SavedStall::Stage;
+    const bool ends_well = has_finalized_ && !ends_.any_dead;
+    saved_.update(whole, unusual, is_being_ended() ? being_ended : ends_well ? finalized : running);
+  }
   const bool any = family_.parent ? !whole.empty() || !unusual.empty() : !saved_.get().empty();
   if (!std::exchange(told_, any) && !any) return;
   if (!family_.parent)
@@ -190,7 +195,7 @@ void StallWatch::tell() {
 
 void StallWatch::close() {
   if (std::exchange(over_, true) || family_.parent) return;
-  if (changed_ && !ends_.any_dead) tell();
+  if (changed_ && !(inherits_ && ends_.any_dead)) tell();
 }
 
 void StallWatch::withdraw() {

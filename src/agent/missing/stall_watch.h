@@ -50,7 +50,7 @@ class StallWatch {
   class Stillness {
    public:
     enum class Turn : std::uint8_t { moved, still, look_due };
-    Turn take_turn(std::uint64_t called_ticks, const RunClock& clock);
+    Turn take_turn(std::uint64_t called_ticks, const RunClock& clock, bool may_look);
     void look_now() { look_due_ = {}, still_turns_ = kFewestStillTurns; }
 
    private:
@@ -77,7 +77,7 @@ class StallWatch {
   };
 
   [[nodiscard]] std::uint64_t latest_call_ticks() const;
-  bool waits_for_the_launcher();
+  [[nodiscard]] bool is_being_ended() const;
   void review_ranks();
   void review_children(const NodeSet& silent_agents);
   void look();
