@@ -71,7 +71,7 @@ bool ExitNotifier::nodes_have_failed() {
 }
 
 NodeSet ExitNotifier::failed_nodes() const {
-  if (failure_.timeout_ns() > 0) return {};
+  if (failure_.timeout_ns() > 0 || failure_.ends_only_profiling()) return {};
   return failure_.explain(Layout(table_.run, 0)).nodes.without(killed_afterwards_);
 }
 
