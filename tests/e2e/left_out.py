@@ -28,6 +28,8 @@ LEFT_OUT = {
         "test_serve.py::test_many_barriers_*": "sanitizers hold on to freed memory",
         "test_serve.py::test_the_owner_is_known_*": "the check of types needs free descriptors",
         "test_replay.py::test_memory_cap_*": "sanitizers reserve terabytes of address space",
+        "test_mpi_harmless.py::test_a_large_stack_limit_leaves_*":
+            "sanitizers reserve terabytes of address space",
         "test_mpi_start_and_end.py::test_a_host_is_recorded_whose_*":
             "sanitizers reserve terabytes of address space",
         "test_full_size.py::test_ends_on_one_clock_*": "its checks blur an op's end too much",
