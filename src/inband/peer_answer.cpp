@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "blame/peer_votes.h"
 #include "record/same_op.h"
 
 namespace lastin {
@@ -195,9 +196,9 @@ std::optional<Nanos> usual_early_run_ns(const Kind& kind) {
   return static_cast<Nanos>(runs_ns[runs_ns.size() / 2]);
 }
 
-// The most that a run of the kind lost in its wait at about that time. A message from the same
-// sender says nothing of the others.
-Nanos own_stalls_ns(Ring& ring, const Kind& kind, const PeerQuestion& question) {
+// The most that a run of the kind lost in its wait at about that time, to this node or to a message
+// of its own. A stall that both waits share says nothing.
+Nanos own_stalls_ns(Ring& ring, const Kind& kind, const PeerQuestion& question, NodeId self) {
   Nanos most_ns = 0;
   const Nanos earliest_ns = ClosestRun(question).earliest_ns();
   for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
@@ -205,15 +206,28 @@ Nanos own_stalls_ns(Ring& ring, const Kind& kind, const PeerQuestion& question) 
     const Nanos began_ns = entry->summary.end.at_ns - entry->duration_ns;
     if (began_ns <= earliest_ns) break;
     const Release& release = entry->release;
-    if (!release.stalls || release.by != DelayedBy::message ||
-        release.from.node == question.sender || began_ns - entry->wait_ns >= question.end_ns) {
-      continue;
-    }
+    if (!release.stalls || began_ns - entry->wait_ns >= question.end_ns) continue;
     Nanos lost_ns = 0;
-    for (const Stall& stall : release.stalls->rest.all()) lost_ns += excess_ns(stall);
+    for (const Stall& stall : release.stalls->rest.all()) {
+      const bool own =
+          stall.kind == CauseKind::relay ? stall.node == self : release.by == DelayedBy::message;
+      if (own && (stall.kind == CauseKind::relay || stall.node != question.stalled_at))
+        lost_ns += excess_ns(stall);
+    }
     most_ns = std::max(most_ns, lost_ns);
   }
   return most_ns;
+}
+
+// Nothing unless two other senders or more had a message on its way.
+std::optional<Nanos> others_transit_ns(const RecentMail& mail, const PeerQuestion& question) {
+  std::vector<Nanos> others_ns;
+  for (const auto& [sender, transit_ns] :
+       mail.transits_ns(ClosestRun(question).earliest_ns(), question.end_ns)) {
+    if (sender != question.stalled_at) others_ns.push_back(transit_ns);
+  }
+  if (others_ns.size() < 2) return std::nullopt;
+  return PeerExcess::of(std::move(others_ns)).common_ns();
 }
 
 // For how much of that time a run of the kind was overdue, or else the most that it cost an op
@@ -257,14 +271,14 @@ void PeerQuestion::encode(ByteWriter& out) const {
   out.varint(brief_runs);
   out.varint(long_runs);
   out.u8(of_own_runs ? 1 : 0);
-  out.u8(sender ? 1 : 0);
-  if (sender) out.id(*sender);
+  out.u8(stalled_at ? 1 : 0);
+  if (stalled_at) out.id(*stalled_at);
 }
 
 PeerQuestion PeerQuestion::decode(ByteReader& in) {
   PeerQuestion question{in.fixed<KindId>(), in.span_ns(), in.span_ns(), in.u8() != 0, in.varint(),
                         in.span_ns(),       in.span_ns(), in.varint(),  in.varint(),  in.u8() != 0};
-  if (in.u8() != 0) question.sender = in.node();
+  if (in.u8() != 0) question.stalled_at = in.node();
   return question;
 }
 
@@ -300,15 +314,17 @@ void PeerAnswerer::answer(Asked asked, bool may_wait) {
   const LocalTime now = post_.now();
   PeerAnswer told{post_.self()};
   const Kind* kind = tracer_.find_kind(question.kind);
-  if (kind != nullptr && (kind->has_run || tracer_.unended_run(*kind, now))) {
+  if (kind != nullptr &&
+      (kind->has_run || question.stalled_at || tracer_.unended_run(*kind, now))) {
     told.runs_it = true;
     // In virtual time an op can typically take no time at all, and its link then looks like a
     // hog's.
     const bool hog = question.hog && kind->durations.baseline().value_or(Baseline{}).median_ns > 0;
     if (question.of_own_runs) {
-      told.duration_ns = usual_early_run_ns(*kind);
-    } else if (question.sender) {
-      told.duration_ns = own_stalls_ns(tracer_.ring(), *kind, question);
+      told.duration_ns = question.stalled_at ? others_transit_ns(tracer_.mail(), question)
+                                             : usual_early_run_ns(*kind);
+    } else if (question.stalled_at) {
+      told.duration_ns = own_stalls_ns(tracer_.ring(), *kind, question, told.peer);
     } else if (hog) {
       told.duration_ns = own_hog_ns(tracer_, *kind, question, now);
     } else if (question.brief_runs > 0) {

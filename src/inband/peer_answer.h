@@ -22,10 +22,12 @@ struct PeerQuestion {
   // the first to the last, among which lie `long_runs` others.
   std::uint64_t brief_runs = 0;
   std::uint64_t long_runs = 0;
-  bool of_own_runs = false;  // It goes to the run's own node, for what that mostly takes.
-  // If set, the question is about the wait before a run, for a slow message from that node. The
+  // It goes to the run's own node: for what the op mostly takes there, or with `stalled_at`, for
+  // what other senders' messages took meanwhile.
+  bool of_own_runs = false;
+  // If set, the question is about the wait before a run, which that sender or relay held up. The
   // answer is what a like wait lost.
-  std::optional<NodeId> sender;
+  std::optional<NodeId> stalled_at;
 
   void encode(ByteWriter& out) const;
   static PeerQuestion decode(ByteReader& in);

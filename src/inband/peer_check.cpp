@@ -130,7 +130,7 @@ PeerVotes PeerCheck::Inquiry::votes() const {
 }
 
 Nanos PeerCheck::Inquiry::excess_ns() const {
-  if (wait) return wait->second;
+  if (wait) return wait->all_stalls_ns;
   return brief ? brief->excess_ns : suspect.question.duration_ns - suspect.expected_ns();
 }
 
@@ -277,8 +277,8 @@ const PeerCheck::Inquiry* PeerCheck::inquiry_of(const Link& link) const {
 void PeerCheck::ask_about_causes(const Record& record, bool behind) {
   searched_nodes_ = 0;
   record.each_cause([&](const Cause& cause) {
-    if (cause.kind == CauseKind::message) return ask_about_message(cause, record);
-    if (cause.kind != CauseKind::op || !cause.link) return;
+    if (cause.kind != CauseKind::op) return ask_about_wait(cause, record);
+    if (!cause.link) return;
     const Suspect* suspect = suspect_of(record.chains.front().links[*cause.link]);
     // One without a baseline is a cause because its peers were quicker.
     if (suspect != nullptr && suspect->typical_ns && !suspect->occasional)
@@ -287,40 +287,52 @@ void PeerCheck::ask_about_causes(const Record& record, bool behind) {
   record.each_cause([&](const Cause& cause) { ask_about_lesser_runs(cause, record); });
 }
 
-// Within a host it would be its sender's, unless all nodes' messages were as slow.
-void PeerCheck::ask_about_message(const Cause& cause, const Record& record) {
-  if (!cause.link || cause.excess_ns() < kLeastJudgedNs ||
-      raw(std::max(cause.node, cause.peer)) >= layout_.nodes() ||
-      !layout_.same_host(cause.node, cause.peer)) {
-    return;
-  }
+// It would be its node's, unless the like waits of all nodes lost as much. The messages of a gather
+// have no such peers, but each other.
+void PeerCheck::ask_about_wait(const Cause& cause, const Record& record) {
+  if (!cause.link || cause.excess_ns() < kLeastJudgedNs) return;
   const std::vector<Link>& links = record.chains.front().links;
   const Link& link = links[*cause.link];
-  if (link.delayed_by != DelayedBy::message) return;
+  const bool near_message = cause.kind == CauseKind::message &&
+                            link.delayed_by == DelayedBy::message &&
+                            raw(std::max(cause.node, cause.peer)) < layout_.nodes() &&
+                            layout_.same_host(cause.node, cause.peer);
+  if (!near_message && (cause.kind != CauseKind::relay || cause.node != link.node)) return;
   Nanos end_ns = path_end_ns_;
   for (const Link& later : std::span(links).first(*cause.link)) end_ns = before_ns(later, end_ns);
-  Nanos lost_ns = 0;
-  for (const Stall& stall : link.stalls)
-    lost_ns += std::clamp<Nanos>(excess_ns(stall), 0, kLongestAskedNs);
-  inquire({{link.node, link.op_id},
-           0,
-           {.kind = kind_id(link.op.name()),
-            .end_ns = std::clamp<Nanos>(end_ns - link.duration_ns, 0, kLongestAskedNs),
-            .duration_ns = link.wait_ns,
-            .sender = cause.node}});
+  Inquiry::Wait wait{*cause.link, cause.kind};
+  for (const Stall& stall : link.stalls) {
+    const Nanos lost_ns = std::clamp<Nanos>(excess_ns(stall), 0, kLongestAskedNs);
+    wait.all_stalls_ns += lost_ns;
+    if (stall.kind == cause.kind) wait.stall_ns += lost_ns;
+  }
+  Suspect suspect{{link.node, link.op_id},
+                  0,
+                  {.kind = kind_id(link.op.name()),
+                   .end_ns = std::clamp<Nanos>(end_ns - link.duration_ns, 0, kLongestAskedNs),
+                   .duration_ns = link.wait_ns,
+                   .stalled_at = cause.node}};
+  inquire(suspect);
   inquiries_.back().lesser = true;
-  inquiries_.back().wait = {*cause.link, lost_ns};
+  inquiries_.back().wait = wait;
+  if (!near_message) return;
+  suspect.question.of_own_runs = true;
+  inquiries_.push_back({.suspect = suspect, .lesser = true, .wait = wait});
+  send(inquiries_.size() - 1, only(link.node));
 }
 
-void PeerCheck::share_waits(Record& record) const {
-  for (const Inquiry& inquiry : inquiries_) {
-    if (!inquiry.wait || !inquiry.is_mostly_common()) continue;
-    const auto share = [&](Cause& cause) {
-      const bool waited = cause.kind == CauseKind::message || cause.kind == CauseKind::relay;
-      if (waited && cause.link == inquiry.wait->first) charge_to_all(cause, record);
+// A node that stood still with most of its peers is not excused by them.
+void PeerCheck::share_waits(Record& record, std::span<const PausedTime> pauses) const {
+  for (std::size_t index = 0; index < pauses.size(); ++index) {
+    Cause& cause = index == 0 ? record.cause.value() : record.other_causes[index - 1];
+    const auto is_common = [&](const Inquiry& inquiry) {
+      if (!inquiry.wait || inquiry.wait->link != cause.link || inquiry.wait->kind != cause.kind)
+        return false;
+      return inquiry.own_usual_ns ? *inquiry.own_usual_ns >= inquiry.wait->stall_ns / 2
+                                  : inquiry.is_mostly_common();
     };
-    share(record.cause.value());
-    std::ranges::for_each(record.other_causes, share);
+    if (pauses[index].of_node_ns == 0 && std::ranges::any_of(inquiries_, is_common))
+      charge_to_all(cause, record);
   }
 }
 
@@ -464,12 +476,12 @@ void PeerCheck::on_answer(ByteReader& in) {
   if (!open.awaited.contains(answer.peer)) return;
   open.awaited = open.awaited.without(only(answer.peer));
   --unanswered_;
-  if (answer.runs_it) open.runners.add(answer.peer);
   if (open.suspect.question.of_own_runs) {
     open.own_usual_ns = answer.duration_ns;
     return ask_about_more_links();
   }
   ++open.answered;
+  if (answer.runs_it) open.runners.add(answer.peer);
   if (answer.runs_it) open.count(answer, answer.duration_ns);
   if (answer.runs_it && open.suspect.question.number > 0) open.answers.push_back(answer);
   if (open.awaited.empty()) follow_up(inquiry);
@@ -589,7 +601,7 @@ std::optional<Cause> PeerCheck::unjudged_cause(const Record& record) const {
 
 CommonExcess PeerCheck::divide_causes(Record& record, std::span<const PausedTime> pauses) {
   match_runs();
-  share_waits(record);
+  share_waits(record, pauses);
   CommonExcess common;
   std::vector<CauseSum> parts;
   std::size_t index = 0;

@@ -66,6 +66,13 @@ class PeerCheck {
       std::uint32_t most_link = 0;
       Nanos excess_ns = 0;  // Their sum.
     };
+    // The wait before a link, with a cause's stall in it. Its suspect has the wait's times.
+    struct Wait {
+      std::uint32_t link = 0;
+      CauseKind kind{};
+      Nanos stall_ns = 0;  // These two are excess.
+      Nanos all_stalls_ns = 0;
+    };
 
     Suspect suspect;
     std::vector<Nanos> peers_ns;
@@ -82,9 +89,8 @@ class PeerCheck {
     bool lesser = false;              // It is not its cause's worst run.
     std::vector<PeerAnswer> answers;  // Only if the run has a number.
     std::optional<Brief> brief;
-    // If its suspect is the wait before a link: that link, and what the wait lost.
-    std::optional<std::pair<std::uint32_t, Nanos>> wait;
-    std::optional<Nanos> own_usual_ns;  // By its node's other runs, if it has no peers.
+    std::optional<Wait> wait;
+    std::optional<Nanos> own_usual_ns;  // The answer of its own node.
 
     void count(const PeerAnswer& answer, std::optional<Nanos> duration_ns);
     [[nodiscard]] PeerVotes votes() const;
@@ -118,8 +124,8 @@ class PeerCheck {
   void ask_about_lesser_runs(const Cause& cause, const Record& record);
   void ask_about_brief_runs(std::span<const TimedDelay> runs, std::size_t long_runs,
                             const Record& record);
-  void ask_about_message(const Cause& cause, const Record& record);
-  void share_waits(Record& record) const;
+  void ask_about_wait(const Cause& cause, const Record& record);
+  void share_waits(Record& record, std::span<const PausedTime> pauses) const;
   void match_runs();
   void judge_brief_runs(const Cause& cause, const Record& record,
                         std::vector<JudgedRun>& judged) const;

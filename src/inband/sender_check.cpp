@@ -152,7 +152,8 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
     }
     if (far) ask_node(cause.node, brief ? Role::brief_sender : Role::sender, time, record, index);
     witnesses_[index].stopped_ns = stopped_ns;
-    if (cause.kind == CauseKind::op && cause.excess_ns() > kUnseenPauseNs && known)
+    const bool on_path = cause.link && record.chains.front().links[*cause.link].node == cause.node;
+    if (cause.kind != CauseKind::message && on_path && cause.excess_ns() > kUnseenPauseNs && known)
       ask_node(cause.node, Role::runner, time, record, index);
     if (!root_stood_still) continue;
     const std::vector<NodeId> nodes = layout_.world().members().nodes();

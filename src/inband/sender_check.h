@@ -1,7 +1,7 @@
 // Tells a slow link from a sender that was paused between stamping a message and sending it. The
 // two look alike to the receiver, so the barrier's root asks the sender. If the root was paused
 // itself, it also asks other nodes, since a stop of the whole run is no node's fault.
-// The node of a long op is asked too: its peers may only have been paused with it.
+// The node of a long op or relay is asked too: its peers may only have been paused with it.
 #pragma once
 
 #include <limits>
@@ -65,7 +65,7 @@ class SenderCheck {
     std::size_t awaited = 0;
     Nanos stopped_ns = 0;
     Nanos job_paused_ns = 0;
-    Nanos runner_stopped_ns = 0;  // The node of an op's cause.
+    Nanos runner_stopped_ns = 0;  // The cause's own node.
   };
   std::vector<Witnesses> witnesses_;  // One for each cause.
   std::size_t unanswered_ = 0;

@@ -10,6 +10,7 @@
 #include "blame/typical.h"
 #include "inband/long_runs.h"
 #include "inband/names.h"
+#include "inband/recent_mail.h"
 #include "inband/ring.h"
 #include "inband/start_table.h"
 #include "inband/worker_log.h"
@@ -142,6 +143,12 @@ class Tracer {
   void take_totals(TotalsWindow& window);
   [[nodiscard]] std::optional<LocalTime> last_end() const { return last_end_; }
 
+  // For each message that comes.
+  void note_mail(const Origin& mail) {
+    mail_.add(mail.release.from.node, mail.summary.end.at_ns, mail.elapsed_ns - mail.held_up_ns);
+  }
+  [[nodiscard]] const RecentMail& mail() const { return mail_; }
+
   // For decoding mail, whose outliers are mostly those of the latest trigger or mail.
   PathSummary& likely_summary() { return likely_summary_; }
   [[nodiscard]] const Names& names() const { return names_; }
@@ -191,6 +198,7 @@ class Tracer {
   PathSummary likely_summary_;
   std::unordered_map<KindId, Kind> kinds_;
   LongRuns long_runs_;
+  RecentMail mail_;
 };
 
 }  // namespace lastin

@@ -101,6 +101,15 @@ INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedPeers, seeds(12));
 
 class LikeWork : public Scenario {};
 
+std::vector<CauseScope> scopes_of_long_waits(const Record& record) {
+  std::vector<CauseScope> scopes;
+  record.each_cause([&](const Cause& cause) {
+    if (cause.kind != CauseKind::op && cause.excess_ns() > 20 * kMilli)
+      scopes.push_back(cause.scope);
+  });
+  return scopes;
+}
+
 TEST_P(LikeWork, OfPeersThatAreStillInItCounts) {
   for (const int workers : {1, 2}) {
     Json workload = calm(R"({"nodes": 8, "steps": 40, "groups": {"ocean": [0, 3], "air": [4, 7]},
@@ -168,11 +177,19 @@ TEST_P(LikeWork, OnOnePausedHostIsThatHostsLoss) {
 }
 
 TEST_P(LikeWork, OfSendingIsNoSendersFaultIfAllWereAsSlow) {
-  for (const std::uint32_t slow_nodes : {1, 4}) {
+  for (const auto& [slow_nodes, gathers] :
+       {std::pair{1U, false}, {4U, false}, {1U, true}, {4U, true}}) {
     Json workload = calm(R"({"nodes": 4, "steps": 230, "barriers": {"step": "all"}, "ops": [
       {"name": "compute", "us": 5000, "after": [{"barrier": "step", "lag": 1}]},
       {"name": "unpack", "us": 2000, "arrive": "step", "after": [{"op": "compute"},
        {"op": "compute", "offset": -1}, {"op": "compute", "offset": 1}]}]})");
+    if (gathers) {
+      workload["groups"]["writer"] = {3, 3};
+      workload["barriers"]["step"] = "writer";
+      workload["ops"][1]["on"] = "writer";
+      for (const int node : {0, 1, 2})
+        workload["ops"][1]["after"][node] = {{"op", "compute"}, {"node", node}};
+    }
     workload["simulation"]["nodes_per_host"] = 4;
     for (std::uint32_t node = 0; node < 4; ++node) {
       workload["delays"].push_back(
@@ -186,12 +203,27 @@ TEST_P(LikeWork, OfSendingIsNoSendersFaultIfAllWereAsSlow) {
     }
     Trial trial(workload);
     expect_sound(trial);
-    std::vector<CauseScope> scopes;
-    trial.records().at(kSettled).each_cause([&](const Cause& cause) {
-      if (cause.kind != CauseKind::op && cause.excess_ns() > 20 * kMilli)
-        scopes.push_back(cause.scope);
-    });
-    EXPECT_EQ(scopes, std::vector{slow_nodes == 1 ? CauseScope::node : CauseScope::all});
+    EXPECT_EQ(scopes_of_long_waits(trial.records().at(kSettled)),
+              std::vector{slow_nodes == 1 ? CauseScope::node : CauseScope::all});
+  }
+}
+
+TEST_P(LikeWork, OfGettingToAReadyOpIsNoNodesFaultIfAllStalled) {
+  for (const std::uint32_t stalled : {1, 4}) {
+    Json workload = calm(R"({"nodes": 5, "steps": 230, "groups": {"reader": [0, 0], "rest": [1, 4]},
+      "barriers": {"step": "rest"}, "ops": [
+      {"name": "read", "on": "reader", "us": 5000, "after": [{"barrier": "step", "lag": 1}]},
+      {"name": "use", "on": "rest", "us": 2000, "arrive": "step", "after": [{"op": "read", "node": 0}]}]})");
+    workload["simulation"]["nodes_per_host"] = 5;
+    workload["delays"] = {{{"op", "read"}, {"node", 0}, {"step", kSettled}, {"end_us", 2e6}}};
+    for (std::uint32_t node = 5 - stalled; node < 5; ++node) {
+      workload["simulation"]["faults"].push_back(
+          {{"kind", "pause"}, {"node", node}, {"at_us", 2e6 - 100}, {"us", 40'000}});
+    }
+    Trial trial(workload);
+    expect_sound(trial);
+    EXPECT_EQ(scopes_of_long_waits(trial.records().at(kSettled)),
+              std::vector{stalled == 1 ? CauseScope::node : CauseScope::all});
   }
 }
 

@@ -114,6 +114,7 @@ void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
   if (core_.profiler() != nullptr) {
     origin = decode_sender(envelope, accounts_[envelope.from].received, in,
                            core_.profiler()->tracer().likely_summary());
+    core_.profiler()->tracer().note_mail(origin);
   }
   deliver({envelope.from, tag}, payload, origin, sender_held);
 }
