@@ -13,8 +13,9 @@ A message within a host was always its sender's. Peers were asked only about ops
 ## Fix
 
 Peers are asked what the wait before the same op lost at that time, for messages of other senders. If most of it is
-common, the cause becomes a relay of all nodes, since the store has no such scope for a message. A gather has one
-receiver, and so no such peers: that case is still open, as `common-large-gather-blames-a-sender`.
+common, the cause becomes a relay of all nodes, since the store has no such scope for a message. A
+gather has one receiver, and so no such peers. So a node keeps the transits of its latest 256 messages, and the root asks
+what those of the other senders took. The receiver's own time for so much mail stays its own.
 
 ## Test
 
@@ -22,7 +23,8 @@ receiver, and so no such peers: that case is still open, as `common-large-gather
 
 ## Cost
 
-A round of questions for each message within a host that lost a millisecond.
+A round of questions for each message within a host that lost a millisecond. Three stores for each message,
+and 6 KB for each node.
 
 ## What failed
 

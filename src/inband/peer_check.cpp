@@ -418,8 +418,8 @@ void PeerCheck::follow_up(std::size_t inquiry) {
   widen(inquiry);
   Inquiry& open = inquiries_[inquiry];
   Suspect& suspect = open.suspect;
-  if (!open.widened || !open.awaited.empty() || suspect.typical_ns || !open.peers_ns.empty() ||
-      suspect.question.of_own_runs || suspect.question.hog) {
+  if (std::ranges::count(unsearched_, inquiry) > 0 || !open.awaited.empty() || suspect.typical_ns ||
+      !open.peers_ns.empty() || suspect.question.of_own_runs || suspect.question.hog) {
     return;
   }
   suspect.question.of_own_runs = true;

@@ -130,12 +130,14 @@ void LikeWork::take_unended(const LaneHistory& lane) {
 
 // For a rank that had no run at about that time. A short one stands for those before it.
 void LikeWork::take_latest(const LaneHistory& lane, RunTime since) {
+  const bool has_run = rank_.has_run(question_.op);
   const bool whole = lane.each_work(
-      since, std::max(to_, question_.until), kMostReadInAll, like(), [&](const Run& run) {
+      since, std::max(to_, question_.until), has_run ? kMostReadInAll : kMostReadNearby, like(),
+      [&](const Run& run) {
         const Nanos length_ns = as_asked_ns(run);
         return take(length_ns - typical_ns() < kLongestUnkeptNs ? length_ns : 0), false;
       });
-  ran_ = ran_ || (!whole && rank_.has_run(question_.op));
+  ran_ = ran_ || (!whole && has_run);
 }
 
 void LikeWork::look_at(const LaneHistory& lane) {
