@@ -28,6 +28,8 @@ LEFT_OUT = {
         "test_serve.py::test_many_barriers_*": "sanitizers hold on to freed memory",
         "test_serve.py::test_the_owner_is_known_*": "the check of types needs free descriptors",
         "test_replay.py::test_memory_cap_*": "sanitizers reserve terabytes of address space",
+        "test_mpi_harmless.py::test_a_large_stack_limit_leaves_*":
+            "sanitizers reserve terabytes of address space",
         "test_mpi_start_and_end.py::test_a_host_is_recorded_whose_*":
             "sanitizers reserve terabytes of address space",
         "test_full_size.py::test_ends_on_one_clock_*": "its checks blur an op's end too much",
@@ -37,12 +39,15 @@ LEFT_OUT = {
         "test_mpi_start_and_end.py::test_a_keeper_and_*": "it traces what it did not start",
         "test_prefix.py::test_another_user_*": "it acts as other users",
         "test_serve.py::test_another_user_*": "it acts as a second user",
+        "test_store_rules.py::test_another_user_*": "it gives a store to a second user",
+        "calls mount_elsewhere": "only root may be able to open /dev/fuse",
     },
     NO_NAMESPACES: {
         "calls two_machines": "each machine is a network namespace",
         "test_operating.py::*": "its hosts and disks are namespaces",
         "test_mpi_slow_link.py::*": "each machine is a network namespace",
         "test_sites.py::*": "each machine is a network namespace",
+        "test_store_rules.py::*_mount*": "it mounts a store in a namespace",
         "calls OtherMachine": "its name and boot are those of namespaces",
         "calls cluster": "each machine is a network namespace",
         "calls Cluster": "each machine is a network namespace",
