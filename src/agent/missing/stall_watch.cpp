@@ -67,17 +67,20 @@ std::uint64_t StallWatch::latest_call_ticks() const {
   return latest;
 }
 
-bool StallWatch::is_being_ended() const {
-  return heard_of_death_ && clock_.horizon() - *heard_of_death_ < kLaunchersEndNs;
+void StallWatch::review_ends() {
+  if (!ends_.any_dead) return;
+  if (!heard_of_death_) {
+    heard_of_death_ = clock_.horizon();
+    saved_.lasted_until(clock_.horizon().ns);
+  }
+  // Children that heard of it sooner have reported by the end of this.
+  const bool being_ended = clock_.horizon() - *heard_of_death_ < kLaunchersEndNs;
+  changed_ |= std::exchange(being_ended_, being_ended) != being_ended;
 }
 
 void StallWatch::review(const NodeSet& silent_agents) {
   if (over_) return;
-  if (ends_.any_dead && !heard_of_death_) {
-    heard_of_death_ = clock_.horizon();
-    saved_.lasted_until(clock_.horizon().ns);
-    changed_ = true;
-  }
+  review_ends();
   if (!has_finalized_) {
     has_finalized_ = ends_.all_ended && !ends_.any_dead;
     if (has_finalized_) {
@@ -87,16 +90,14 @@ void StallWatch::review(const NodeSet& silent_agents) {
         if (!rank.unusual.empty()) rank.stillness.look_now();
       }
     }
-    const Stillness::Turn turn =
-        stillness_.take_turn(latest_call_ticks(), clock_, !is_being_ended());
+    const Stillness::Turn turn = stillness_.take_turn(latest_call_ticks(), clock_, !being_ended_);
     if (turn == Stillness::Turn::look_due) look();
     if (turn == Stillness::Turn::moved) changed_ |= !std::exchange(own_, {}).empty();
     review_ranks();
   }
   review_children(silent_agents);
   if (!first_review_) first_review_ = clock_.horizon();
-  inherits_ =
-      inherits_ && (is_being_ended() || clock_.horizon() - *first_review_ < kFindingAgainNs);
+  inherits_ = inherits_ && (being_ended_ || clock_.horizon() - *first_review_ < kFindingAgainNs);
   if (changed_ && !inherits_) tell();
 }
 
@@ -113,8 +114,7 @@ void StallWatch::review_ranks() {
     if (rank.lanes().empty()) continue;
     const bool dead = ends_.dead.contains(rank.id());
     const timeline::Lane& lane = rank.reader().segment().lanes.at(rank.main_lane());
-    const Stillness::Turn turn =
-        stillness.take_turn(lane.called_ticks(), clock_, !is_being_ended());
+    const Stillness::Turn turn = stillness.take_turn(lane.called_ticks(), clock_, !being_ended_);
     if (turn != Stillness::Turn::moved && lane.polled_ticks != latest_poll_ticks)
       earlier_poll_ticks = std::exchange(latest_poll_ticks, lane.polled_ticks);
     if (turn == Stillness::Turn::still) continue;
@@ -181,7 +181,7 @@ void StallWatch::tell() {
   if (!family_.parent) {
     using enum SavedStall::Stage;
     const bool ends_well = has_finalized_ && !ends_.any_dead;
-    saved_.update(whole, unusual, is_being_ended() ? being_ended : ends_well ? finalized : running);
+    saved_.update(whole, unusual, being_ended_ ? being_ended : ends_well ? finalized : running);
   }
   const bool any = family_.parent ? !whole.empty() || !unusual.empty() : !saved_.get().empty();
   if (!std::exchange(told_, any) && !any) return;

@@ -77,7 +77,7 @@ class StallWatch {
   };
 
   [[nodiscard]] std::uint64_t latest_call_ticks() const;
-  [[nodiscard]] bool is_being_ended() const;
+  void review_ends();
   void review_ranks();
   void review_children(const NodeSet& silent_agents);
   void look();
@@ -102,6 +102,7 @@ class StallWatch {
   bool over_ = false;
   Ends ends_;
   std::optional<RunTime> heard_of_death_;
+  bool being_ended_ = false;
   bool has_finalized_ = false;  // All ranks here have, and it has had its last look.
   std::optional<std::uint64_t> called_alone_ticks_;
   SavedStall saved_;  // The first agent's.
