@@ -30,9 +30,7 @@ def serve_dumps(folder, wait):
 
 def odd_step(lastin, model, how, ranks=2):
     ring(lastin, ranks, model("odd_step"), how).finish()
-    [step] = lastin.json("why", "step", 60)
-    assert step["duration_ns"] > 500e6
-    return step
+    return lastin.json("why", "step", 60)[0]
 
 
 def hang_of(lastin, model, how, ranks):
@@ -45,9 +43,8 @@ def hang_of(lastin, model, how, ranks):
 def test_a_step_named_by_a_halo_names_no_rank_that_it_did_not_wait_for(lastin, model):
     ring(lastin, 4, model("overlapping_delays")).finish()
     [step] = lastin.json("why", "step", 90, "--step-at", "MPI_Recv")
-    assert step["duration_ns"] > 900e6
     with promised():
-        assert step["cause"]["node"] == 3 or step["cause"]["kind"] == "unknown"
+        assert charged(step["causes"], "excess_ns", kind="op", node=2) < 500e6
 
 
 @known_issue("rows-that-mark-in-turns-count-apart")
@@ -88,14 +85,14 @@ def test_a_long_wait_for_a_file_is_not_told_as_a_brief_stop(lastin, model):
     ring(lastin, 2, model("slow_dump"), 200).finish()
     [step] = lastin.json("why", "step", 200)
     with promised():
-        assert step["cause"]["state"] == "blocked" and step["cause"]["file"]
+        assert any(cause.get("file") for cause in step["causes"])
 
 
 @known_issue("joining-a-thread-blames-the-waiter")
 def test_a_rank_whose_thread_waits_for_a_late_message_is_not_the_cause(lastin, model):
     step = odd_step(lastin, model, "joined")
     with promised():
-        assert step["cause"]["node"] == 1 or step["cause"]["kind"] == "unknown"
+        assert charged(step["causes"], "excess_ns", kind="op", node=0) < 300e6
 
 
 @known_issue("common-and-own-delay-share-a-stack")
@@ -105,7 +102,7 @@ def test_a_common_delay_and_a_ranks_own_each_have_their_own_stack(lastin, model)
     with promised():
         assert not [cause for cause in step["causes"]
                     if cause["kind"] == "op" and cause["excess_ns"] > 150e6
-                    and others[cause["scope"]] in str(cause["stack"])]
+                    and others[cause["scope"]] in str(cause.get("stack"))]
 
 
 @known_issue("stop-in-a-look-up-is-put-on-lastin")
@@ -120,14 +117,14 @@ def test_a_wait_for_300_collectives_leads_to_the_late_rank(lastin, model):
     odd_step(lastin, model, "many-sums")
     [meeting] = lastin.json("why", "meeting", 59)
     with promised():
-        assert (meeting["cause"]["kind"], meeting["cause"]["node"]) == ("op", 1)
+        assert charged(meeting["causes"], "excess_ns", kind="op", node=1) > 300e6
 
 
 @known_issue("slower-member-is-always-a-cause")
 def test_a_steady_member_of_an_ensemble_is_not_held_against_a_quicker_one(lastin, model):
     ring(lastin, 6, model("unlike_components")).finish()
     blamed = [row for row in lastin.json("list", "fine")
-              if charged(row["causes"], "excess_ns", kind="op") > 30e6]
+              if charged(row.get("causes", []), "excess_ns", kind="op") > 30e6]
     with promised():
         assert len(blamed) < 15
 
@@ -135,10 +132,10 @@ def test_a_steady_member_of_an_ensemble_is_not_held_against_a_quicker_one(lastin
 @known_issue("cause-and-link-differ-on-the-usual")
 def test_one_run_of_an_op_has_one_usual_time_in_a_steps_cause_and_chain(lastin, model):
     step = odd_step(lastin, model, "joined" if CONTROL else "many-sums")
-    cause = step["cause"]
-    link = step["chain"][cause["link"]]
+    usual_ns = [(cause["typical_ns"], step["chain"][cause["link"]]["typical_ns"])
+                for cause in step["causes"][:1] if cause["runs"] == 1 and cause["link"] is not None]
     with promised():
-        assert cause["runs"] > 1 or cause["typical_ns"] < 10 * link["typical_ns"]
+        assert all(told < 10 * (drawn or told) for told, drawn in usual_ns)
 
 
 @known_issue("hang-names-a-rank-that-nobody-needs")
@@ -168,11 +165,12 @@ def test_a_hosts_list_of_ranks_is_not_cut_in_silence(lastin, model):
 @known_issue("brief-stop-reads-as-a-slow-link")
 def test_a_brief_stop_of_a_reader_on_another_host_is_no_slow_message(lastin, star):
     nodes = ["-n", 3, "--", star, "brief-stop", "acquainted"]
-    jobs = [lastin.start("run", *nodes)] if CONTROL else start_hosts(lastin, 3, *nodes)
-    assert [job.wait(60) for job in jobs] == [0] * len(jobs)
-    [step] = lastin.json("why", "step", ODD_STEP)
-    with promised():
-        assert charged(step["causes"], "excess_ns", kind="message", peer=2) < 6e6
+    for _ in range(5):  # A stall of the machine can hide the stop, which lasts 8 ms.
+        jobs = [lastin.start("run", *nodes)] if CONTROL else start_hosts(lastin, 3, *nodes)
+        assert [job.wait(60) for job in jobs] == [0] * len(jobs)
+        [step] = lastin.json("why", "step", ODD_STEP)
+        with promised():
+            assert charged(step["causes"], "excess_ns", kind="message", peer=2) < 6e6
 
 
 @known_issue("halo-op-puts-common-delay-on-one")

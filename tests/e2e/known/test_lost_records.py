@@ -1,16 +1,13 @@
 """Open bugs in which a fault of lastin's own ends the recording of a job that goes on."""
 
 import contextlib
-import itertools
-import re
+import signal
 
-import requests
-from conftest import free_ports, json_lines, wait_until
+from conftest import json_lines, wait_until
 from known_issues import CONTROL, known_issue, promised
 from live_run import is_gone, kill_all, lockstep, saved, wait_for_saved
 from model_jobs import Cluster, model, own_cache, processes_on, steps  # noqa: F401
 from standing import Collectors
-from viewing import record
 from whole_job import suspended
 
 # Like a step of Slurm's, this takes all that the command has started along when it ends.
@@ -116,28 +113,16 @@ def test_recording_goes_on_after_a_pause_in_which_many_communicators_were_made(l
 
 
 @known_issue("name-means-an-older-run")
-def test_a_name_means_no_older_run_while_the_newests_collectors_are_away(lastin):
-    collectors = Collectors(lastin, 16)
-    ports = free_ports(16)
-    for slot, port in enumerate(ports):
-        collectors.start(slot, more=["--metrics", f"127.0.0.1:{port}"])
-    collectors.ready()
-
-    def counts():
-        pages = (requests.get(f"http://127.0.0.1:{port}/metrics", timeout=60) for port in ports)
-        return [re.search(r"^lastin_runs (\d+)", page.text, re.MULTILINE)[1] for page in pages]
-
-    def holders_of_new_run(us):
-        before = counts()
-        record(lastin, "night", lockstep(1, 10, us), "--simulate", *collectors.flags)
-        collectors.whole_again()
-        return {slot for slot, count in enumerate(counts()) if count != before[slot]}
-
-    runs = map(holders_of_new_run, range(1000, 1200))
-    holders = next(new for old, new in itertools.pairwise(runs) if not old & new)
-    question = ["why", "step", 5, "--run", "night", *collectors.flags, "--json"]
-    newest = lastin.run(*question).stdout
-    collectors.kill(*([min(holders)] if CONTROL else holders))
-    done = lastin.run(*question, status=None)
+def test_a_name_means_no_older_run_while_those_who_know_the_newest_are_away(lastin):
+    collectors = Collectors(lastin, 16).start().ready()
+    night = ["--run", "night", *collectors.flags]
+    lastin.run("replay", lastin.workload(lockstep(2, 10, 1000)), "--simulate", *night)
+    collectors.whole_again()
+    older = lastin.json("why", "step", 5, *night)
+    collectors.send(signal.SIGSTOP, *collectors.slots[2:])
+    lastin.run("replay", lastin.workload(lockstep(2, 10, 9000)), *night)
+    collectors.kill(*([0] if CONTROL else [0, 1]))
+    collectors.send(signal.SIGCONT, *collectors.slots[2:])
+    done = lastin.run("why", "step", 5, *night, "--json", status=None)
     with promised():
-        assert done.stdout in ("", newest)
+        assert done.returncode == 3 or json_lines(done.stdout) != older

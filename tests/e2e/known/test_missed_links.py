@@ -3,7 +3,7 @@
 import os
 
 from known_issues import CONTROL, known_issue, promised
-from model_jobs import Cluster, charged, drop, model, own_cache, throttle  # noqa: F401
+from model_jobs import Cluster, charged, drop, model, own_cache, steps, throttle  # noqa: F401
 
 
 @known_issue("shared-cores-hide-a-slow-link")
@@ -26,8 +26,12 @@ def test_a_host_that_loses_a_halos_packets_is_named(lastin, model):
     hosts = Cluster(lastin, 3)
     job = hosts.start(model("halo_ring"))
     job.says("step 100")
-    drop(hosts[1], f"meta l4proto tcp numgen inc mod 40 < {1 - CONTROL}")
+    heal = drop(hosts[1], f"meta l4proto tcp numgen random mod 100 < {0 if CONTROL else 8}")
+    job.says("step 220")
+    heal()
     job.finish()
-    ops = lastin.json("top", "--by", "op")
+    # A retransmission takes 200 ms.
+    kinds = [cause["kind"] for step in steps(lastin).values() for cause in step["causes"]
+             if cause["excess_ns"] > 150e6]
     with promised():
-        assert charged(ops, kind="unknown") < charged(ops, kind="message") + 0.3e9
+        assert kinds.count("unknown") <= kinds.count("message")
