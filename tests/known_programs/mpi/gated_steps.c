@@ -1,6 +1,7 @@
 // gated_steps HOW: 50 marked steps, a stage that lasts until the file `go` is there, and 50 more.
 // With `sum` the steps go on meanwhile, and with `halo` they do so without a collective. With
-// `churn` it awaits the file `begin`, and then makes 1,500,000 communicators. It prints its last step.
+// `churn` it awaits the file `begin`, and then makes 1,500,000 communicators. It prints its last
+// step.
 #include <string.h>
 
 #include "sleeping.h"
