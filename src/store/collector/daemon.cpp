@@ -13,6 +13,7 @@
 #include "store/collector/read_watch.h"
 #include "store/collector/repair.h"
 #include "timeline/short_slices.h"
+#include "timeline/turn_cutter.h"
 #include "timeline/turn_log.h"
 
 namespace lastin {
@@ -119,6 +120,7 @@ void Daemon::run() {
   // the job a second time.
   timeline::ask_for_short_slices(timeline::kHelperSliceNs);
   TurnLog::publish();
+  const TurnCutter cutter;
   const auto show = [this](Instance* instance) {
     const std::lock_guard lock(mutex_);
     instance_ = instance;
