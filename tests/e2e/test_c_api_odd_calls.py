@@ -29,16 +29,19 @@ def test_a_delay_is_found_at_the_first_message_between_two_hosts(lastin, star, d
     assert cause_of(record) == cause and record["cause"]["excess_ns"] > 200e6
 
 
+@pytest.mark.fault
 def test_a_brief_stop_of_a_reader_is_not_charged_to_the_sender(lastin, star):
-    lastin.run("run", "-n", 3, "--", star, "brief-stop", "acquainted")
+    printed = lastin.run("run", "-n", 3, "--", star, "brief-stop", "acquainted").stdout
+    times_ns = dict(map(int, line.split()) for line in printed.splitlines())
     [record] = lastin.json("why", "step", ODD_STEP)
     assert ("message", "node") not in {(one["kind"], one["scope"]) for one in record["causes"]}
     waits_ns = [link["wait_ns"] for link in record["chain"]
                 if (link["node"], link["delayed_by"]) == (2, "message")]
     # The path misses the stop only if the machine has held another node up for longer.
-    named_ns = sum(one["excess_ns"] for one in record["causes"] if not waits_ns
+    on_the_path = waits_ns or times_ns[2] > max(times_ns[0], times_ns[1])
+    named_ns = sum(one["excess_ns"] for one in record["causes"] if not on_the_path
                    or (one["kind"], one["node"]) in {("unknown", 2), ("relay", 2)})
-    assert named_ns > BRIEF_STOP_NS / 2, record
+    assert named_ns > BRIEF_STOP_NS / 2, (times_ns, record)
 
 
 def test_a_node_that_sends_long_after_its_op_is_blamed_and_not_the_link(lastin, star):
