@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "agent/timelines/stops.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -341,7 +343,8 @@ bool LaneHistory::was_continued(const Loss& loss) const {
        ++back) {
     const std::uint64_t ticks = continued.at(head - back);
     if (ticks < from_ticks) break;
-    if (clock_->at(ticks) <= until) return true;
+    if (clock_->at(ticks) <= until)
+      return most_stopped_ns(segment_->watched, *clock_, loss.from, until) >= loss.lost_ns / 2;
   }
   return false;
 }
