@@ -94,7 +94,9 @@ TEST(LaneHistory, ASleepIsNoStopBecauseABriefOneFellInIt) {
 TEST(LaneHistory, StopsThatAreForgottenMayHaveFilledASleep) {
   const mpi_sim::Segments segments(1);
   sleep_through_a_stop(segments[0], kAwayNs - 20 * kMilli, kAwayNs - 10 * kMilli, false);
-  for (int more = 8; more > 0; --more) segments[0].watched.continued.push(kAwayNs - more * kMilli);
+  auto& continued = segments[0].watched.continued;
+  for (std::uint64_t more = decltype(timeline::Watched::continued)::kSize; more > 0; --more)
+    continued.push(kAwayNs - more * kMicro);
   const ReadLane read(segments[0]);
   EXPECT_TRUE(read.history.lost(read.clock.at(kMilli), read.clock.at(kAwayNs)).stopped);
 }
