@@ -19,8 +19,8 @@ set(with_faults
     killed_jobs mpi_churn mpi_hangs night node_faults operating pipeline_outage serve signals sites
     status_of_jobs store_evidence store_folder store_rules transport viewer_faults)
 # In these they are marked `fault`, and keep their cores in a test of their own.
-set(with_marked_faults launch mpi_causes mpi_edges mpi_harmless mpi_neighbours mpi_sampling
-                       mpi_start_and_end mpi_states mpi_step_shapes one_account)
+set(with_marked_faults c_api_odd_calls launch mpi_causes mpi_edges mpi_harmless mpi_neighbours
+                       mpi_sampling mpi_start_and_end mpi_states mpi_step_shapes one_account)
 # These take an injected delay for the truth, so they keep four too.
 set(without_witness examples mpi_own_code mpi_steps)
 # In one piece these would run on alone for minutes.
