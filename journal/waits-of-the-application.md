@@ -29,7 +29,7 @@ The patience is 10 s, and 10 ms for each rank, up to a minute (`start_patience_m
 | `MPI_Finalize` | All ranks to call it | None: only ranks | |
 | | Other ranks' delete callbacks | 5 s and 2 s, where a rank may stay away | The session ends unmet |
 | | The agent to save | 10 s, or 1.8 s if it and its keeper are held | It is killed |
-| `MPI_Abort` | The agent to save | 0.5 s | |
+| `MPI_Abort` or an early `exit()`, in a Slurm step | The agent to save | 0.5 s | The rank ends |
 | After the job | The store | 2 s, or 20 s in the middle of a write | The run may read `open` |
 | | Local collectors to end, and the summary | 1 s each | They are killed |
 
@@ -44,6 +44,8 @@ A line on standard error waits as the program's own would.
 | A thread | In a frozen file system it keeps the rank from ending, and holds its output open. |
 | `fork()` | It copies the page tables of a large rank, and old verbs drivers lose registered pages. |
 | A process that shares the rank's memory | Chosen (`src/base/side_process.h`). It may take no lock, and shares `errno`, so the rank makes no MPI call meanwhile. |
+
+The first version forgot Valgrind, which ends a program that makes such a process. There it is now a copy, and its result comes back through a shared page.
 
 ## Agreeing when the folder fails
 

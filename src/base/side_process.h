@@ -20,7 +20,9 @@
 #include <cerrno>
 #include <cstdint>
 #include <cstdlib>
+#include <cstring>
 #include <ctime>
+#include <new>
 
 #include "base/folder_names.h"
 #include "base/start.h"
@@ -48,51 +50,70 @@ class SideProcess {
   // With `adopt`, the side process stays for them instead, as long as the calling thread lives.
   enum class Orphans : std::uint8_t { leave, adopt };
 
-  // Returns 0 once `work()` has, or else an errno. That is ETIMEDOUT if it was late, and was killed
-  // with its process group. The time in which the caller is suspended does not count.
-  template <class Work>
-  static int run(Work work, int limit_ms, Orphans orphans = Orphans::leave) {
-    return start([](void* given) { (*static_cast<Work*>(given))(); }, &work, limit_ms, orphans);
+  // Returns 0 once `work(result)` has, or else an errno. That is ETIMEDOUT if it was late, and was
+  // killed with its process group. The time in which the caller is suspended does not count.
+  // `result` is as the work left it in any case. What else it writes may be lost.
+  template <class Result, class Work>
+  static int run(Result& result, Work work, int limit_ms, Orphans orphans = Orphans::leave) {
+    struct Shared {
+      Order order;
+      Work* work;
+      Result result;
+    };
+    void* const page = map(sizeof(Shared), MAP_SHARED);
+    if (page == MAP_FAILED) return errno;
+    const auto call = [](void* given) {
+      Shared& own = *static_cast<Shared*>(given);
+      (*own.work)(own.result);
+    };
+    auto* const shared = new (page) Shared{{call, page, getpid(), orphans}, &work, result};
+    void* const stack = map(kStackBytes, MAP_PRIVATE | MAP_STACK);
+    bool reaped = false;
+    const int error = stack == MAP_FAILED
+                          ? errno
+                          : clone_and_await(shared->order, static_cast<char*>(stack) + kStackBytes,
+                                            clone_flags(), outside_signals(), limit_ms, reaped);
+    result = shared->result;
+    // Or it, or its child, may still be using them.
+    if (reaped && error == 0) munmap(stack, kStackBytes), munmap(page, sizeof(Shared));
+    return error;
   }
 
  private:
   static constexpr std::size_t kStackBytes = std::size_t{256} << 10;
 
-  // At the top of its stack.
-  struct alignas(64) Order {
+  struct Order {
     void (*work)(void*);
     void* state;
     long caller;
     Orphans orphans;
-    int busy;  // The kernel clears it when the process ends.
-    int done;
+    int busy = 1;  // The kernel clears it too, when the process ends.
+    int done = 0;
   };
 
-  static int start(void (*work)(void*), void* state, int limit_ms, Orphans orphans) {
-    void* const stack = mmap(nullptr, kStackBytes, PROT_READ | PROT_WRITE,
-                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
-    if (stack == MAP_FAILED) return errno;
-    Order* const order = reinterpret_cast<Order*>(static_cast<char*>(stack) + kStackBytes) - 1;
-    *order = {work, state, getpid(), orphans, 1, 0};
-    const sigset_t outside = outside_signals();
-    bool reaped = false;
-    const int error = clone_and_await(*order, outside, limit_ms, reaped);
-    if (reaped && error == 0) munmap(stack, kStackBytes);  // Or its child may still be using it.
-    return error;
+  static void* map(std::size_t bytes, int flags) {
+    return mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0);
+  }
+
+  // Valgrind ends a program that shares its memory with anything but a thread.
+  static int clone_flags() {
+    const char* const preloaded = std::getenv("LD_PRELOAD");
+    const bool emulated =
+        preloaded != nullptr && std::strstr(preloaded, "vgpreload_core") != nullptr;
+    return emulated ? 0 : CLONE_VM | CLONE_CHILD_CLEARTID;
   }
 
   // The two processes have one set of thread-local variables, and so one state of a sanitizer's.
   // Only the work may use that, so these two functions call nothing but the kernel.
   __attribute__((no_sanitize("address", "thread"))) static int clone_and_await(
-      Order& order, const sigset_t& outside, int limit_ms, bool& reaped) {
+      Order& order, void* stack, int flags, const sigset_t& outside, int limit_ms, bool& reaped) {
     constexpr long kMaskBytes = 8;
     constexpr timespec kLook{0, 100'000'000};
     constexpr timespec kLookAtEnd{0, 100'000};
     constexpr int kLooksAtEnd = 1'000;
     std::uint64_t mask = 0;
     syscall(SYS_rt_sigprocmask, SIG_BLOCK, &outside, &mask, kMaskBytes);  // It must run no handler.
-    const long child = __clone(serve, &order, CLONE_VM | CLONE_CHILD_CLEARTID, &order, nullptr,
-                               nullptr, &order.busy);
+    const long child = __clone(serve, stack, flags, &order, nullptr, nullptr, &order.busy);
     const int refusal = errno;
     // Signals come in between the looks, so that none cuts one short.
     for (int looks = 0;
@@ -126,9 +147,9 @@ class SideProcess {
     order.work(order.state);
     close_files_from(0);
     __atomic_store_n(&order.done, 1, __ATOMIC_RELEASE);
-    if (!stays) return 0;
     __atomic_store_n(&order.busy, 0, __ATOMIC_RELEASE);
     syscall(SYS_futex, &order.busy, FUTEX_WAKE, 1);
+    if (!stays) return 0;
     while (true) syscall(SYS_ppoll, nullptr, 0, nullptr, nullptr, 0);
   }
 };

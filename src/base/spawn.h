@@ -32,8 +32,7 @@ struct Spawned {
 // Any child that calls exec sends SIGCHLD as it ends, and a wait() of the user's could take it. So
 // it is the child of a side process, which does neither.
 inline Spawned spawn_unnoticed(const Spawn& order) {
-  Spawned spawned;
-  const auto start = [&] {
+  const auto start = [&](Spawned& spawned) {
     // Soft limits that suit the user's program need not suit this one.
     for (const int resource : {RLIMIT_AS, RLIMIT_NOFILE}) {
       rlimit limit{};
@@ -59,13 +58,14 @@ inline Spawned spawn_unnoticed(const Spawn& order) {
       syscall(SYS_nanosleep, &kLook, nullptr);
     }
   };
+  Spawned result;
   int is_subreaper = 0;
   prctl(PR_GET_CHILD_SUBREAPER, &is_subreaper);
   const int error =
-      SideProcess::run(start, order.limit_ms + order.first_process_ms,
+      SideProcess::run(result, start, order.limit_ms + order.first_process_ms,
                        is_subreaper != 0 || getpid() == 1 ? SideProcess::Orphans::adopt
                                                           : SideProcess::Orphans::leave);
-  return error != 0 ? Spawned{error} : spawned;
+  return error != 0 ? Spawned{error} : result;
 }
 
 }  // namespace lastin

@@ -12,7 +12,7 @@ from conftest import LASTIN, ROOT, free_ports
 from edge_jobs import edges  # noqa: F401
 from live_run import SAMPLE_NODE, start_collectors
 from mpi_programs import build, each_library, mpirun, record, sanitizer_options  # noqa: F401
-from test_mpi_harmless import name_server  # noqa: F401
+from test_mpi_harmless import build_plain, name_server  # noqa: F401
 from test_mpi_neighbours import PRELOAD
 
 # It and its child each say who they are at a warning, and the last signal has them end.
@@ -107,6 +107,12 @@ def test_two_jobs_of_one_script_have_a_roll_each(lastin, edges):  # noqa: F811
 def test_a_rank_that_adopts_orphans_gets_none_of_lastins(lastin, build, library):  # noqa: F811
     done = record(lastin, library, 2, build(library, "stages.c"), "adopts", status=3, timeout=60)
     assert done.stdout.startswith("sum 3\n") and lastin.json("runs")[0]["saved"] == 5
+
+
+def test_a_job_under_valgrind_runs_and_is_recorded(lastin):
+    program = build_plain(lastin.folder / "program", "stages.c")
+    done = record(lastin, OPENMPI, 2, "valgrind", "--quiet", "--tool=none", program, status=3)
+    assert done.stdout == "sum 3\n" and lastin.json("runs")[0]["saved"] == 5
 
 
 @pytest.mark.parametrize("words, exported", [

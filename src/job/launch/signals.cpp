@@ -36,6 +36,7 @@ Signals::Signals(std::vector<int> more) {
   struct sigaction action {};
   action.sa_sigaction = pass_on;
   action.sa_flags = SA_SIGINFO | SA_RESTART;
+  sigaddset(&action.sa_mask, SIGCONT);  // Or it could overtake the SIGTSTP before it.
   more.insert(more.end(), {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGTSTP, SIGCONT, SIGUSR1, SIGUSR2});
   for (const int signal : more) {
     sigaction(signal, nullptr, &before_[signal]);

@@ -9,6 +9,7 @@
 #include <span>
 #include <string_view>
 #include <utility>
+#include <variant>
 
 #include "base/side_process.h"
 #include "probe/mpi/wait_until.h"
@@ -212,8 +213,9 @@ FolderRollCall::Verdict FolderRollCall::call(int rank, int size, std::uint64_t h
   auto* const present = static_cast<bool*>(std::calloc(counted, 1));  // NOLINT(*-no-malloc)
   if (present == nullptr) return {rank, ENOMEM, rank == 0};
   const int error = SideProcess::run(
-      [&] {
-        take_part(place_, rank, host, {present, counted}, patience_ms_, verdict);
+      verdict,
+      [&](Verdict& own) {
+        take_part(place_, rank, host, {present, counted}, patience_ms_, own);
       },
       patience_ms_ + 2 * kVerdictMs);
   std::free(present);  // NOLINT(*-no-malloc)
@@ -222,8 +224,10 @@ FolderRollCall::Verdict FolderRollCall::call(int rank, int size, std::uint64_t h
 }
 
 void FolderRollCall::clear_away() const {
+  std::monostate nothing;
   SideProcess::run(
-      [&] {
+      nothing,
+      [&](std::monostate /*nothing*/) {
         const RollFolder folder(place_);
         if (!folder) return;
         folder.clear();
