@@ -39,6 +39,7 @@ LEFT_OUT = {
         "test_mpi_start_and_end.py::test_a_keeper_and_*": "it traces what it did not start",
         "test_prefix.py::test_another_user_*": "it acts as other users",
         "test_serve.py::test_another_user_*": "it acts as a second user",
+        "test_start.py::test_another_user_*": "it acts as another user",
         "test_store_rules.py::test_another_user_*": "it gives a store to a second user",
         "calls mount_elsewhere": "only root may be able to open /dev/fuse",
     },
