@@ -3,6 +3,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <utility>
 
 #include "base/start.h"
 #include "probe/watch/own_threads.h"
@@ -30,9 +31,14 @@ void halt_other_threads() {
     return;
   const long own = syscall(SYS_gettid);
   watch::KeptFile folder;
-  watch::each_own_thread(folder, [&](pid_t thread) {
-    if (thread != own) syscall(SYS_tgkill, getpid(), thread, kUnblockableSignal);
-  });
+  // The list leaves out others if a thread ends while it is read, as the watchdog does just now.
+  for (std::uint64_t seen = 0, before = 1; seen != before;) {
+    before = std::exchange(seen, 0);
+    watch::each_own_thread(folder, [&](pid_t thread) {
+      seen = 31 * seen + thread;
+      if (thread != own) syscall(SYS_tgkill, getpid(), thread, kUnblockableSignal);
+    });
+  }
 }
 
 }  // namespace
