@@ -29,7 +29,7 @@ static void check_exit(void) {
   usleep(100000);
   const long before = beats;
   usleep(100000);
-  _exit(stat("log", &log) == 0 && log.st_size > 0 && beats == before ? 4 : 10);
+  _exit(stat("log", &log) != 0 || log.st_size == 0 ? 10 : beats != before ? 11 : 4);
 }
 
 /* The probe waits for its agent by this call. */
