@@ -10,6 +10,7 @@ Fixed. Found by a model testing 535f446.
 
 **That was not enough.** Slurm kills a step's agents when its tasks end. A model that tested the change had 274 and 285 of 300 generations saved under `srun`.
 So inside a step both still wait, but `exit()` does so last of all: after every destructor, with its streams flushed and its other threads halted (`src/probe/mpi/late_exit.cpp`).
+At first that missed a thread in 3 of 283 jobs, probably since the kernel's list skips one when another ends. With the list read until it holds still, it missed none in 328.
 
 **Cost.** [exit-with-the-agents-loses-records](exit-with-the-agents-loses-records.md). Inside a step, exit handlers that were set before the program began and belong to no library, such as LeakSanitizer's, are left out.
 
