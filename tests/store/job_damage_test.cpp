@@ -363,6 +363,29 @@ TEST(JobDamage, TheNoteOutlivesAChangeToItsFilesLength) {
   }
 }
 
+TEST(JobDamage, TheNoteOutlivesItsFile) {
+  const EndedJob job(0, 3, false);
+  Manifest manifest = job.folder().manifest().value();
+  manifest.run.note = "srun exited with status 3";
+  job.folder().put(manifest);
+  fs::remove(job.folder().manifest_file());
+  EXPECT_EQ(job.progress().failure, manifest.run.note);
+  job.repair();
+  EXPECT_TRUE(fs::exists(job.folder().manifest_file()));
+  EXPECT_EQ(job.progress().failure, manifest.run.note);
+}
+
+TEST(JobDamage, AJobWhoseStatusesWereLostWithThePowerIsSilent) {
+  const EndedJob job(0, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    job.folder().remove_footprint(slot);
+    put_file(job.folder().disk(slot).replace_extension("status"), "");
+  }
+  for (const fs::path& file : fs::directory_iterator(job.folder().dir))
+    fs::last_write_time(file, fs::last_write_time(file) - std::chrono::minutes(1));
+  EXPECT_GT(job.folder().silent_ns().value_or(0), 59 * kSecond);
+}
+
 TEST(JobDamage, ADamagedAdditionIsMended) {
   const EndedJob job(0, 3, false);
   put_file(job.folder().dir / "collector-1.added-0", "damaged");

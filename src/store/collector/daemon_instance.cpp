@@ -285,6 +285,8 @@ bool Daemon::Instance::inspect() {
                          : damaged                ? "repairing damaged entries"
                                                   : "ready");
   const std::lock_guard lock(mutex_);
+  // For the metrics. A job's status file shows the state as it is.
+  if (!daemon_.in_job_) reply.state.heard &= ~peers_away_.to_ullong();
   inspection_ = std::move(reply);
   return inspection_.state.caught_up;
 }
@@ -322,6 +324,7 @@ void Daemon::Instance::run() {
                                                 : inspect_at + (starting ? 0 : kInspectSlack);
     for (const Outcome& outcome : exchange(collector_, channel_, wake_at)) {
       note_connected_runs(outcome);
+      peers_away_[raw(outcome.slot)] = !outcome.reply;
       std::string& last = peer_troubles_[raw(outcome.slot)];
       if (outcome.reply && last.empty()) continue;
       log_change(last, fmt::format("peer {}: {}", channel_.name(outcome.slot),

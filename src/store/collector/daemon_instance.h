@@ -3,6 +3,7 @@
 // for it, so that whatever arrives during one sync shares the next.
 #pragma once
 
+#include <bitset>
 #include <condition_variable>
 
 #include "net/stream_server.h"
@@ -49,6 +50,7 @@ class Daemon::Instance {
   Collector collector_;
   std::vector<std::string> peer_troubles_;
   std::vector<LocalTime> peers_tried_at_;
+  std::bitset<kMaxSlots> peers_away_;
   std::string own_state_;
   std::atomic<bool> ended_ = false;
   std::future<void> check_;  // Of the structure, on a thread of its own.

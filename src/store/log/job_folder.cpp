@@ -39,6 +39,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kFolderPrefix = "job-";
 constexpr std::string_view kManifestFile = "run";
+constexpr std::string_view kSpareManifestFile = "spare-run";
 constexpr std::string_view kAddition = "added";
 constexpr std::string_view kRecoveredFile = "recovered";
 constexpr std::string_view kStatus = "status";
@@ -172,6 +173,22 @@ std::string_view leading_manifest(std::string_view stored) try {
   return {};
 }
 
+std::optional<Manifest> manifest_in(const fs::path& path) {
+  const std::string file = read_file_if_present(path).value_or("");
+  const std::string_view stored = file;
+  const std::string_view first = stored.substr(0, stored.size() / 2);
+  const std::string_view second = stored.substr(first.size());
+  // Version 0.1 wrote it once.
+  for (const std::string_view copy : {first, second, leading_manifest(stored)}) {
+    const auto bytes = without_checksum(kManifestFile, copy);
+    if (!bytes) continue;
+    auto manifest = codec::decode<Manifest>(*bytes);
+    manifest.damaged = copy != stored && first != second;
+    return manifest;
+  }
+  return std::nullopt;
+}
+
 // A file that is still empty gives the time 1, and no health.
 std::optional<Shown> shown_in(const fs::path& file) {
   // A read may meet a write half-way.
@@ -235,6 +252,16 @@ Nanos last_sign_unix_ns(const fs::path& dir) {
   return latest;
 }
 
+// For a job whose statuses were never written, or were lost with the power.
+Nanos last_write_unix_ns(const fs::path& dir) {
+  Nanos latest = 0;
+  for (const fs::path& file : named_from(dir, "collector-")) {
+    if (struct stat status{}; stat(file.c_str(), &status) == 0)
+      latest = std::max<Nanos>(latest, status.st_mtim.tv_sec * kSecond + status.st_mtim.tv_nsec);
+  }
+  return latest;
+}
+
 }  // namespace
 
 JobFolder JobFolder::of(const fs::path& store, RunId run) {
@@ -270,22 +297,13 @@ void JobFolder::make(const Manifest& manifest) const {
 fs::path JobFolder::manifest_file() const { return dir / kManifestFile; }
 
 std::optional<Manifest> JobFolder::manifest() const {
-  const std::string file = read_file_if_present(manifest_file()).value_or("");
-  const std::string_view stored = file;
-  const std::string_view first = stored.substr(0, stored.size() / 2);
-  const std::string_view second = stored.substr(first.size());
-  // Version 0.1 wrote it once.
-  for (const std::string_view copy : {first, second, leading_manifest(stored)}) {
-    const auto bytes = without_checksum(kManifestFile, copy);
-    if (!bytes) continue;
-    auto manifest = codec::decode<Manifest>(*bytes);
-    manifest.damaged = copy != stored && first != second;
-    return manifest;
-  }
-  return std::nullopt;
+  if (std::optional<Manifest> manifest = manifest_in(manifest_file())) return manifest;
+  std::optional<Manifest> spare = manifest_in(dir / kSpareManifestFile);
+  if (spare) spare->damaged = true;
+  return spare;
 }
 
-// Twice, since no other file has the note.
+// Twice, and in a spare file too, since no collector's file has the note.
 void JobFolder::put(const Manifest& manifest) const {
   const std::string copy = with_checksum(kManifestFile, codec::encode(manifest));
   try {
@@ -295,6 +313,11 @@ void JobFolder::put(const Manifest& manifest) const {
     if (manifest.run.deleted && fs::hard_link_count(manifest_file()) > 1)
       throw std::system_error(failure.code(), "cannot delete it and spare its copy of hard links");
     put_in_place(manifest_file(), copy + copy);
+  }
+  try {
+    if (manifest.run.note && !manifest.run.deleted) put_durably(dir / kSpareManifestFile, copy);
+  } catch (const std::system_error& failure) {
+    if (!is_lack_of_room(failure)) throw;
   }
 }
 
@@ -455,7 +478,8 @@ Fate JobFolder::fate() const {
 
 std::optional<Nanos> JobFolder::silent_ns() const {
   if (is_running()) return std::nullopt;
-  const Nanos last = last_sign_unix_ns(dir);
+  Nanos last = last_sign_unix_ns(dir);
+  if (last == 0) last = last_write_unix_ns(dir);
   const Nanos age_ns = unix_now_ns() - last;
   if (last == 0 || age_ns < kStatusLife || fate() == Fate::alive) return std::nullopt;
   return age_ns;

@@ -82,28 +82,6 @@ def test_a_job_that_ends_with_its_script_at_sigterm_reads_failed(lastin, victim)
         assert lastin.json("runs")[0]["state"] == "failed"
 
 
-@known_issue("power-loss-reads-open-for-ever")
-def test_a_job_that_lost_power_before_any_write_back_does_not_stay_open(lastin, victim):
-    hosts, job = start_on_hosts(lastin, 2, 1, victim, "endless")
-    wait_until(lambda: settled(lastin, "world") > 50, what="the first records")
-    launcher = psutil.Process(job.pid)
-    doomed = [*launcher.children(recursive=True), launcher,
-              *(one for host in hosts for one in host.init.children(recursive=True))]
-    for number in signal.SIGSTOP, signal.SIGKILL:
-        for process in doomed:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(number)
-    job.wait()
-    never_synced = list(lastin.folder.glob("lastin-data/job-*/*.status"))
-    assert len(never_synced) == 3
-    for file in never_synced:
-        file.write_bytes(b"")
-    assert settled(lastin, "world") > 50
-    ended = within(8, lambda: rows(lastin, "runs")[0]["state"] != "open")
-    with promised():
-        assert ended
-
-
 @known_issue("lost-host-stops-others-saving")
 def test_the_other_members_of_an_ensemble_are_saved_after_a_hosts_loss(lastin, victim):
     _, job = ensemble_that_loses_a_host(lastin, victim)
