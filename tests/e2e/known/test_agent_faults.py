@@ -1,7 +1,6 @@
 """Open bugs of MPI jobs whose hosts, agents and collectors suffer faults."""
 
 import contextlib
-import signal
 import time
 
 import psutil
