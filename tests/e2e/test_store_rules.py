@@ -183,7 +183,7 @@ def test_a_jobs_collector_that_crashes_at_each_start_is_given_up(lastin):
     wait_until(crash_the_next, what="the warden's end")
 
 
-def test_a_launcher_of_mpirun_keeps_its_run_from_being_deleted(lastin):
+def test_a_launcher_keeps_a_run_from_being_deleted_until_its_scripts_job_has_ended(lastin):
     store = Collectors(lastin).start().ready().flags
     job = lastin.start("run", "--run", "night", *store, "--", "sh", "-c", '"$@"; exec sleep 600',
                        "-", *mpirun(MPICH, 2, SAMPLE_NODE, FOREVER))
@@ -191,8 +191,13 @@ def test_a_launcher_of_mpirun_keeps_its_run_from_being_deleted(lastin):
     launcher = psutil.Process(job.pid)
     wait_until(lambda: [one.status for one in launcher.connections()] == ["ESTABLISHED"] * 3)
     [script] = [one for one in launcher.children() if one.name() == "sh"]
-    kill_all(script.children(recursive=True))
+    [hydra], processes = script.children(), script.children(recursive=True)
+    hydra.suspend()
+    kill_all(one for one in processes if one != hydra)
     assert "still recording" in lastin.refused("delete", "--run", "night", *store)
+    hydra.kill()
+    wait_until(lambda: not launcher.connections(), what="the launcher's letting go")
+    wait_until(lambda: lastin.run("delete", "--run", "night", *store, status=None).returncode == 0)
 
 
 def test_mpi_refuses_a_wrong_key_or_list_before_the_job_starts(lastin):

@@ -208,6 +208,12 @@ void Children::send(const Signals::Caught& caught, bool to_other_groups) const {
   }
 }
 
+std::vector<pid_t> Children::further_descendants() const {
+  std::vector<pid_t> found = family_.members(guardian_);
+  for (const Child& child : children_) std::erase(found, child.pid);
+  return found;
+}
+
 bool Children::any_running() const {
   return std::ranges::any_of(children_,
                              [](const Child& child) { return child.pid != 0 && !child.stopped; });

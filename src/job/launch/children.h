@@ -61,6 +61,8 @@ class Children {
   // To their other descendants too.
   void signal_all(const Signals::Caught& caught);
   [[nodiscard]] bool any_descendant() const { return !family_.members(guardian_).empty(); }
+  // The living ones, without the children themselves.
+  [[nodiscard]] std::vector<pid_t> further_descendants() const;
   [[nodiscard]] bool are_nodes() const { return kind_ == Kind::nodes; }
   [[nodiscard]] std::size_t alive() const { return alive_; }
   // Whether any is alive and not stopped.

@@ -104,7 +104,7 @@ JobResult run_job(RunSetup& setup, Meeting meeting, const std::vector<std::strin
   };
   auto renewed = std::chrono::system_clock::now();
   std::optional<RunFinder> finder;
-  if (dir && setup.has_standing_collectors()) finder.emplace(setup, dir->path());
+  if (dir && setup.has_standing_collectors()) finder.emplace(setup, children, dir->path());
   const auto tick = [&] {
     if (finder) finder->tick();
     setup.stay_connected();

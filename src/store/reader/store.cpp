@@ -195,11 +195,16 @@ void Recording::attend(RunId run) {
   // A script may start any number of programs, and the older ones have mostly ended.
   constexpr std::size_t kMostConnections = 128;
   std::list<RunPresence>& presences = state_->presences;
-  if (presences.size() * state_->collectors.size() >= kMostConnections) {
-    presences.front().channel.never_close_in_good_order();
-    presences.pop_front();
-  }
+  if (presences.size() * state_->collectors.size() >= kMostConnections)
+    let_go(presences.front().heartbeat.run);
   presences.emplace_back(run, state_->collectors, state_->key);
+}
+
+void Recording::let_go(RunId run) {
+  state_->presences.remove_if([&](RunPresence& presence) {
+    if (presence.heartbeat.run == run) presence.channel.never_close_in_good_order();
+    return presence.heartbeat.run == run;
+  });
 }
 
 void Recording::await_collectors() {

@@ -63,6 +63,8 @@ class Recording {
   void await_collectors();
   // For a run that the job has made: stay_connected() then guards it as after begin().
   void attend(RunId run);
+  // Undoes that, in a way that says nothing of the run's end.
+  void let_go(RunId run);
   // After SIGCHLD, and now and then. It starts this object's collectors again if they have died.
   // After begin() it also reaches those that were slow or are new, so that they can tell whether
   // this process lives. It never blocks.
