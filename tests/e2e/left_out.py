@@ -28,6 +28,8 @@ LEFT_OUT = {
         "test_serve.py::test_many_barriers_*": "sanitizers hold on to freed memory",
         "test_serve.py::test_the_owner_is_known_*": "the check of types needs free descriptors",
         "test_replay.py::test_memory_cap_*": "sanitizers reserve terabytes of address space",
+        "test_mpi_harmless.py::test_a_large_stack_limit_leaves_*":
+            "sanitizers reserve terabytes of address space",
         "test_mpi_start_and_end.py::test_a_host_is_recorded_whose_*":
             "sanitizers reserve terabytes of address space",
         "test_full_size.py::test_ends_on_one_clock_*": "its checks blur an op's end too much",
@@ -37,6 +39,7 @@ LEFT_OUT = {
         "test_mpi_start_and_end.py::test_a_keeper_and_*": "it traces what it did not start",
         "test_prefix.py::test_another_user_*": "it acts as other users",
         "test_serve.py::test_another_user_*": "it acts as a second user",
+        "test_start.py::test_another_user_*": "it acts as another user",
         "test_store_rules.py::test_another_user_*": "it gives a store to a second user",
         "calls mount_elsewhere": "only root may be able to open /dev/fuse",
     },

@@ -50,7 +50,7 @@ class StallWatch {
   class Stillness {
    public:
     enum class Turn : std::uint8_t { moved, still, look_due };
-    Turn take_turn(std::uint64_t called_ticks, const RunClock& clock);
+    Turn take_turn(std::uint64_t called_ticks, const RunClock& clock, bool may_look);
     void look_now() { look_due_ = {}, still_turns_ = kFewestStillTurns; }
 
    private:
@@ -77,7 +77,7 @@ class StallWatch {
   };
 
   [[nodiscard]] std::uint64_t latest_call_ticks() const;
-  bool waits_for_the_launcher();
+  void review_ends();
   void review_ranks();
   void review_children(const NodeSet& silent_agents);
   void look();
@@ -102,6 +102,7 @@ class StallWatch {
   bool over_ = false;
   Ends ends_;
   std::optional<RunTime> heard_of_death_;
+  bool being_ended_ = false;
   bool has_finalized_ = false;  // All ranks here have, and it has had its last look.
   std::optional<std::uint64_t> called_alone_ticks_;
   SavedStall saved_;  // The first agent's.
