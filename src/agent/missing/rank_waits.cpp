@@ -308,10 +308,14 @@ JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& w
                          host, clock);
 }
 
-JobStall stall_of_dead(Rank& rank, const RunClock& clock) {
+JobStall stall_of_dead(Rank& rank, std::optional<RunTime> waiting_by, const NodeSet& world,
+                       const RunClock& clock) {
   const LaneTail tail(rank, rank.main_lane());
   JobStall own{.since_ns = clock.at(std::min(tail.called_ticks(), clock.horizon_ticks())).ns};
   own.places[{Doing::dead, tail.stack()}].add(rank.id());
+  if (tail.in_call() && waiting_by && own.since_ns <= waiting_by->ns) {
+    for (const JobStall::Wait& wait : waits_of(rank, tail, world)) own.waits[wait].add(rank.id());
+  }
   return own;
 }
 

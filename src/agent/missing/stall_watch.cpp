@@ -12,6 +12,9 @@ constexpr Nanos kShortestStallNs = kSecond;
 // After a rank's death, most launchers end the job within this. That its other ranks wait meanwhile
 // is no hang.
 constexpr Nanos kLaunchersEndNs = 1'500 * kMilli;
+// A rank that dies so much after the first, and has been in one call meanwhile, was ended by the
+// launcher as it waited. That goes host by host, so a look can find some dead and the rest alive.
+constexpr Nanos kShortestLastWaitNs = 250 * kMilli;
 // Once agents have met anew, all have looked at their ranks and reported by then.
 constexpr Nanos kFindingAgainNs = kSecond;
 // Between these, looks are an eighth of the stall apart.
@@ -73,8 +76,15 @@ void StallWatch::review_ends() {
     heard_of_death_ = clock_.horizon();
     saved_.lasted_until(clock_.horizon().ns);
   }
+  const Nanos since_death_ns = clock_.horizon() - *heard_of_death_;
+  for (const NodeId rank : ends_.dead.nodes()) {
+    const bool followed =
+        kShortestLastWaitNs <= since_death_ns && since_death_ns < 2 * kLaunchersEndNs;
+    waiting_by_.try_emplace(
+        rank, followed ? std::optional(clock_.horizon() - kShortestLastWaitNs) : std::nullopt);
+  }
   // Children that heard of it sooner have reported by the end of this.
-  const bool being_ended = clock_.horizon() - *heard_of_death_ < kLaunchersEndNs;
+  const bool being_ended = since_death_ns < kLaunchersEndNs;
   changed_ |= std::exchange(being_ended_, being_ended) != being_ended;
 }
 
@@ -122,7 +132,7 @@ void StallWatch::review_ranks() {
     changed_ |= !before.empty();
     if (turn == Stillness::Turn::moved) continue;
     unusual =
-        dead ? stall_of_dead(rank, clock_)
+        dead ? look_at_dead(rank)
              : keeping_stack(unusual_stall_of(rank, earlier_poll_ticks, placement_.world().members,
                                               ranks_.host(), clock_),
                              before);
@@ -142,13 +152,17 @@ void StallWatch::review_children(const NodeSet& silent_agents) {
   changed_ |= std::exchange(silent_, silent) != silent;
 }
 
+JobStall StallWatch::look_at_dead(Rank& rank) {
+  return stall_of_dead(rank, waiting_by_[rank.id()], placement_.world().members, clock_);
+}
+
 void StallWatch::look() {
   changed_ = true;
   own_ = {};
   auto watched = watched_.begin();
   for (Rank& rank : ranks_.all()) {
     const JobStall one = ends_.dead.contains(rank.id()) && !rank.lanes().empty()
-                             ? stall_of_dead(rank, clock_)
+                             ? look_at_dead(rank)
                              : stall_of(rank, watched->earlier_poll_ticks,
                                         placement_.world().members, ranks_.host(), clock_);
     if (one.empty()) return void(own_ = {});
