@@ -28,3 +28,7 @@ the op.
 
 Taking a peer's longest run of the generation was considered. It would excuse a rank wherever the others had delays of
 their own at other times.
+
+At first such a vote counted like any other. On a busy machine, three ranks of a chain then each overslept by 4 ms in
+turn, which read as 12 ms on all ranks: five wrong answers in 520 trials of `test_mpi_causes.py`. Runs at other times now
+count only if seven eighths of the peers were late.

@@ -22,3 +22,8 @@ there are three.
 ## Cost
 
 40 bytes for each kind of op, and one more question for such a run.
+
+## What failed
+
+The first version counted the node's own answer as a runner's, and so divided by zero in a run of one node. A model that
+was fixing other bugs found that. `OfTheOnlyNodeIsItsOwnEarlierRuns` checks it.

@@ -184,7 +184,9 @@ void answer_for_brief_runs(Tracer& tracer, const Kind& kind, const PeerQuestion&
   const std::size_t skipped = std::min<std::uint64_t>(question.long_runs, runs_ns.size() - 1);
   const std::size_t count = std::min<std::uint64_t>(question.brief_runs, runs_ns.size() - skipped);
   const auto like_ns = std::span(runs_ns).subspan(skipped, count);
-  answer.duration_ns = std::reduce(like_ns.begin(), like_ns.end()) / static_cast<Nanos>(count);
+  // Not in integers, since a damaged question can make any lengths.
+  const double sum_ns = std::accumulate(like_ns.begin(), like_ns.end(), 0.0);
+  answer.duration_ns = static_cast<Nanos>(sum_ns / static_cast<double>(count));
 }
 
 std::optional<Nanos> usual_early_run_ns(const Kind& kind) {

@@ -543,9 +543,10 @@ void PeerCheck::judge_brief_runs(const Cause& cause, const Record& record,
     const auto [least_link, most_link, sum_ns] = *inquiry.brief;
     if (links[most_link].node != cause.node || !same_op(links[most_link].op, cause.op)) continue;
     const auto runs = static_cast<Nanos>(inquiry.suspect.question.brief_runs);
-    const Blamed parts =
-        without_slivers(split_excess({.excess_ns = sum_ns, .peers = inquiry.peers()}),
-                        std::max(kLeastJudgedNs, inquiry.suspect.expected_ns() / 5 * runs));
+    const Blamed parts = without_slivers(
+        split_excess({.excess_ns = sum_ns, .peers = inquiry.peers()}),
+        std::max(kLeastJudgedNs,
+                 std::clamp<Nanos>(inquiry.suspect.expected_ns(), 0, kSecond) / 5 * runs));
     if (parts.unknown_ns > 0) return;
     std::erase_if(judged,
                   [&](const JudgedRun& one) { return one.link == inquiry.brief->most_link; });

@@ -109,6 +109,24 @@ TEST(GeneratedPeers, GiveOneVerdictHoweverTheRanksAreNumberedAndTheWorkIsCut) {
   }
 }
 
+// Three ranks of four lose time in one op, and each is done with that before the next begins.
+TEST(LikeWork, ThatSomeRanksWereLateInOneAfterAnotherIsEachOnesOwn) {
+  Scenario scenario{.ranks = 4,
+                    .ranks_per_host = 4,
+                    .step = {{Verb::reduce, 100 * kMicro, 0, 2},
+                             {Verb::reduce, 200 * kMicro, 0, 2},
+                             {Verb::reduce, 100 * kMicro, 0, 2},
+                             {Verb::allreduce, 100 * kMicro}},
+                    .steps = 60,
+                    .jitter = 0.01};
+  for (std::uint32_t step = 0; step < scenario.steps; ++step) {
+    for (const std::uint32_t rank : {1, 2})
+      scenario.uneven_ns[{4 * step, rank}] = rank * 5 * kMilli;
+  }
+  for (const std::uint32_t rank : {0, 1, 2}) scenario.uneven_ns[{4 * 50 + 1, rank}] = 4 * kMilli;
+  EXPECT_NEAR(Verdict(scenario, 50, "world", "model.f90:2").own_ns, 4 * kMilli, 100 * kMicro);
+}
+
 // Ranks 0 to 2 go on with an op that all eight ran at first. The others call from other code.
 TEST(LikeWork, ThatARankNoLongerDoesGivesItNoVote) {
   for (const std::uint32_t ranks_per_host : {8U, 1U}) {

@@ -263,6 +263,15 @@ TEST_P(LikeWork, OfALoneNodeIsItsOwnEarlierRuns) {
     EXPECT_NEAR(OpCharges(trial.records().at(step)).own_ns[0], kSecond, 6 * kMilli) << step;
 }
 
+TEST_P(LikeWork, OfTheOnlyNodeIsItsOwnEarlierRuns) {
+  Json workload = calm(R"({"nodes": 1, "steps": 10, "barriers": {"step": "all"}, "ops": [
+    {"name": "advect", "us": 5000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+  workload["delays"] = {delay("advect", 0, 5, 50'000)};
+  Trial trial(workload);
+  expect_sound(trial);
+  EXPECT_NEAR(OpCharges(trial.records().at(5)).own_ns[0], 50 * kMilli, kMilli);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LikeWork, seeds(1));
 
 }  // namespace

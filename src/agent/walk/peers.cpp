@@ -36,6 +36,7 @@ class LikeWork {
 
  private:
   using Run = LaneHistory::Run;
+  enum class When : std::uint8_t { at_once, at_another_time };
 
   [[nodiscard]] bool is_like(timeline::OpIndex op) const;
   [[nodiscard]] auto like() const {
@@ -46,8 +47,8 @@ class LikeWork {
     return run_number(lane, question_.since, began, like());
   }
   [[nodiscard]] Nanos as_asked_ns(const Run& run) const;
-  void take(Nanos length_ns, const LostTime& lost = {});
-  void take_kept(const LaneHistory& lane, const Stretch& work);
+  void take(When when, Nanos length_ns, const LostTime& lost = {});
+  void take_kept(When when, const LaneHistory& lane, const Stretch& work);
   void take_same_number(const LaneHistory& lane);
   void take_unended(const LaneHistory& lane);
   void take_latest(const LaneHistory& lane, RunTime since);
@@ -60,6 +61,7 @@ class LikeWork {
   RunTime to_;
   Nanos longest_ns_ = 0;
   Nanos off_core_ns_ = 0;
+  Nanos at_once_ns_ = 0;  // The longest at about that time.
   bool ran_ = false;
   bool unsure_ = false;
 };
@@ -86,20 +88,21 @@ Nanos LikeWork::as_asked_ns(const Run& run) const {
   return run.to - run.from - usual_ns + typical_ns();
 }
 
-void LikeWork::take(Nanos length_ns, const LostTime& lost) {
+void LikeWork::take(When when, Nanos length_ns, const LostTime& lost) {
   ran_ = true;
+  if (when == When::at_once) at_once_ns_ = std::max(at_once_ns_, length_ns);
   if (length_ns <= longest_ns_) return;
   longest_ns_ = length_ns;
   off_core_ns_ = lost.ours_ns + lost.runnable_ns;
 }
 
-void LikeWork::take_kept(const LaneHistory& lane, const Stretch& work) {
+void LikeWork::take_kept(When when, const LaneHistory& lane, const Stretch& work) {
   ran_ = true;
   const Nanos length_ns = as_asked_ns({work.from, work.to, work.op});
   if (length_ns < question_.late_ns) return;
   const auto index = static_cast<std::uint16_t>(&lane - rank_.lanes().data());
   const auto team = awaited_team_call(rank_, index, work, host_.host(), clock_);
-  take(length_ns - (team ? team->call->to - std::max(team->call->from, work.from) : 0),
+  take(when, length_ns - (team ? team->call->to - std::max(team->call->from, work.from) : 0),
        lane.lost(work.from, work.to));
 }
 
@@ -110,7 +113,7 @@ void LikeWork::take_same_number(const LaneHistory& lane) {
         as_asked_ns({work.from, work.to, work.op}) < std::max(question_.late_ns, longest_ns_ + 1))
       continue;
     const std::uint64_t number = number_of(lane, work.from);
-    if (number == question_.number) take_kept(lane, work);
+    if (number == question_.number) take_kept(When::at_another_time, lane, work);
     if (number == 0 || number >= question_.number) return;
   }
 }
@@ -124,19 +127,21 @@ void LikeWork::take_unended(const LaneHistory& lane) {
     return;
   }
   const Nanos so_far_ns = work->to - work->from;
-  if (so_far_ns >= to_ - from_) return take(so_far_ns);
+  if (so_far_ns >= to_ - from_) return take(When::at_once, so_far_ns);
   unsure_ = unsure_ || so_far_ns >= question_.late_ns;
 }
 
 // For a rank that had no run at about that time. A short one stands for those before it.
 void LikeWork::take_latest(const LaneHistory& lane, RunTime since) {
   const bool has_run = rank_.has_run(question_.op);
-  const bool whole = lane.each_work(
-      since, std::max(to_, question_.until), has_run ? kMostReadInAll : kMostReadNearby, like(),
-      [&](const Run& run) {
-        const Nanos length_ns = as_asked_ns(run);
-        return take(length_ns - typical_ns() < kLongestUnkeptNs ? length_ns : 0), false;
-      });
+  const bool whole =
+      lane.each_work(since, std::max(to_, question_.until),
+                     has_run ? kMostReadInAll : kMostReadNearby, like(), [&](const Run& run) {
+                       const Nanos length_ns = as_asked_ns(run);
+                       return take(When::at_another_time,
+                                   length_ns - typical_ns() < kLongestUnkeptNs ? length_ns : 0),
+                              false;
+                     });
   ran_ = ran_ || (!whole && has_run);
 }
 
@@ -147,16 +152,16 @@ void LikeWork::look_at(const LaneHistory& lane) {
   const bool waiting = !meanwhile.empty() && meanwhile.front().call;
   const RunTime since = waiting ? std::min(from_, meanwhile.front().from - 1) : from_;
   for (const Stretch& work : lane.kept(since, to_)) {
-    if (!work.call && is_like(work.op)) take_kept(lane, work);
+    if (!work.call && is_like(work.op)) take_kept(When::at_once, lane, work);
   }
   if (2 * longest_ns_ >= typical_ns() + length_ns) return;
 
   const RunTime nearby = std::min(since, from_ - length_ns);
   const bool lacks_marks = lane.may_lack_marks(since, to_);
   if (lacks_marks || question_.late_ns < kLongestUnkeptNs) {
-    const bool whole = lane.each_work(lacks_marks ? since : nearby, to_,
-                                      lacks_marks ? kMostReadInAll : kMostReadNearby, like(),
-                                      [&](const Run& run) { return take(as_asked_ns(run)), true; });
+    const bool whole = lane.each_work(
+        lacks_marks ? since : nearby, to_, lacks_marks ? kMostReadInAll : kMostReadNearby, like(),
+        [&](const Run& run) { return take(When::at_once, as_asked_ns(run)), true; });
     unsure_ = unsure_ || (lacks_marks && !whole && rank_.has_run(question_.op));
   }
   if (question_.number > 0) {
@@ -177,8 +182,10 @@ void LikeWork::vote(Peers& peers) const {
     if (late) return PeerVote::lost(longest_ns_ - typical_ns() - off_core_ns);
     return unsure_ ? PeerVote::no_evidence() : PeerVote::on_time();
   };
-  peers.votes.add(less(0));
-  peers.with_core.add(less(off_core_ns_));
+  Peers::Votes& votes =
+      late && at_once_ns_ < question_.late_ns ? peers.at_other_times : peers.at_once;
+  votes.whole.add(less(0));
+  votes.with_core.add(less(off_core_ns_));
 }
 
 }  // namespace
@@ -228,18 +235,30 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
   }
 }
 
+void Peers::Votes::add(const Votes& others) {
+  whole.add(others.whole);
+  with_core.add(others.with_core);
+}
+
 void Peers::add(const Peers& others) {
   ranks += others.ranks;
   add_time(waited_ns, others.waited_ns);
   stopped += others.stopped;
   add_time(stopped_ns, others.stopped_ns);
-  votes.add(others.votes);
-  with_core.add(others.with_core);
+  at_once.add(others.at_once);
+  at_other_times.add(others.at_other_times);
 }
 
 PeerExcess Peers::excess() const {
-  PeerExcess peers = votes.excess();
-  peers.off_core_ns = peers.common_ns() - with_core.excess().common_ns();
+  Votes votes = at_once;
+  const std::uint64_t apart = at_other_times.whole.size();
+  if (8 * (votes.whole.late() + votes.whole.without_evidence() + apart) >= 7 * voters()) {
+    votes.add(at_other_times);
+  } else {
+    for (PeerVotes* one : {&votes.whole, &votes.with_core}) one->add(PeerVote::on_time(), apart);
+  }
+  PeerExcess peers = votes.whole.excess();
+  peers.off_core_ns = peers.common_ns() - votes.with_core.excess().common_ns();
   return peers;
 }
 
@@ -249,20 +268,18 @@ void Peers::encode(ByteWriter& out) const {
   out.varint(waited_ns);
   out.varint(stopped);
   out.varint(stopped_ns);
-  votes.encode(out);
-  with_core.encode(out);
+  for (const Votes* votes : {&at_once, &at_other_times}) {
+    votes->whole.encode(out);
+    votes->with_core.encode(out);
+  }
 }
 
 Peers Peers::decode(ByteReader& in) {
   const auto sum_ns = [&] { return static_cast<Nanos>(in.at_most(kMostSummedNs)); };
   const std::uint64_t ranks = in.at_most(kMaxNodes);
   if (ranks == 0) return {};
-  return {ranks,
-          sum_ns(),
-          in.at_most(kMaxNodes),
-          sum_ns(),
-          PeerVotes::decode(in),
-          PeerVotes::decode(in)};
+  const auto votes = [&] { return Votes{PeerVotes::decode(in), PeerVotes::decode(in)}; };
+  return {ranks, sum_ns(), in.at_most(kMaxNodes), sum_ns(), votes(), votes()};
 }
 
 }  // namespace lastin::agent

@@ -33,12 +33,23 @@ struct Peers {
   Nanos waited_ns = 0;        // Inside long calls, summed over them.
   std::uint64_t stopped = 0;  // Those that were stopped for much of the time,
   Nanos stopped_ns = 0;       // and for how long, summed.
-  PeerVotes votes;
-  PeerVotes with_core;  // The same, less the time for which their cores were taken.
+  struct Votes {
+    PeerVotes whole;
+    PeerVotes with_core;  // The same, less the time for which their cores were taken.
+
+    void add(const Votes& others);
+  };
+  Votes at_once;
+  // Of those that were late only at another time. A few such delays in a row can be chance, and
+  // each has its own cost, so they count only if nearly all peers were late.
+  Votes at_other_times;
 
   void add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank, RunTime from,
            RunTime to);
   void add(const Peers& others);
+  [[nodiscard]] std::uint64_t voters() const {
+    return at_once.whole.size() + at_other_times.whole.size();
+  }
   [[nodiscard]] PeerExcess excess() const;
 
   // As when a batch system suspends the job.

@@ -52,7 +52,7 @@ bool is_stray(Walk& walk, Nanos excess_ns) {
 
 bool were_spared(const Peers& peers) {
   const PeerExcess theirs = peers.excess();
-  return peers.votes.size() > 0 && theirs.common_ns() + theirs.doubt_ns == 0;
+  return peers.voters() > 0 && theirs.common_ns() + theirs.doubt_ns == 0;
 }
 
 Walk::Compared* compared_with(Walk& walk, const OpKind* op) {
@@ -258,7 +258,7 @@ bool Walker::compare_short(Wait& wait, const Peers& near, Nanos excess_ns) {
   Walk::Compared* known = compared_with(walk, wait.op);
   const bool first = known == nullptr;
   if (first) known = &walk.compared.emplace_back(Walk::Compared{wait.op, walk.rank});
-  if (near.votes.size() > 0 && 2 * near.excess().common_ns() < excess_ns &&
+  if (near.voters() > 0 && 2 * near.excess().common_ns() < excess_ns &&
       was_waited_for(walk, excess_ns))
     known->peers = near;
   // One run with so little excess is charged to nobody.
@@ -302,7 +302,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   } else {
     const Nanos beyond_theirs_ns = link.duration_ns - peers.excess().common_ns();
     Nanos sooner_ns = done_sooner_ns(peers, walk, link.duration_ns);
-    if (peers.votes.size() == 0) {
+    if (peers.voters() == 0) {
       // One that seldom runs makes its generation slow, even if it is as long as ever.
       const Nanos slow_ns = walk.ordinary ? 0 : walk.origin.slow_ns;
       const std::optional<Nanos> beyond_ns = beyond_own_runs_ns(ranks_, walk, wait.call, clock_);
