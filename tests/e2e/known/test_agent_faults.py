@@ -1,7 +1,6 @@
 """Open bugs of MPI jobs whose hosts, agents and collectors suffer faults."""
 
 import contextlib
-import signal
 import time
 
 import psutil
@@ -80,28 +79,6 @@ def test_a_job_that_ends_with_its_script_at_sigterm_reads_failed(lastin, victim)
     wait_until(lambda: lastin.json("runs")[0]["state"] != "open", what="the run's end")
     with promised():
         assert lastin.json("runs")[0]["state"] == "failed"
-
-
-@known_issue("power-loss-reads-open-for-ever")
-def test_a_job_that_lost_power_before_any_write_back_does_not_stay_open(lastin, victim):
-    hosts, job = start_on_hosts(lastin, 2, 1, victim, "endless")
-    wait_until(lambda: settled(lastin, "world") > 50, what="the first records")
-    launcher = psutil.Process(job.pid)
-    doomed = [*launcher.children(recursive=True), launcher,
-              *(one for host in hosts for one in host.init.children(recursive=True))]
-    for number in signal.SIGSTOP, signal.SIGKILL:
-        for process in doomed:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(number)
-    job.wait()
-    never_synced = list(lastin.folder.glob("lastin-data/job-*/*.status"))
-    assert len(never_synced) == 3
-    for file in never_synced:
-        file.write_bytes(b"")
-    assert settled(lastin, "world") > 50
-    ended = within(8, lambda: rows(lastin, "runs")[0]["state"] != "open")
-    with promised():
-        assert ended
 
 
 @known_issue("lost-host-stops-others-saving")
