@@ -6,7 +6,7 @@ Fixed. Found by a model testing 535f446.
 
 **Cause.** Every word after `mpirun` was taken for the launcher's.
 
-**Fix.** The options of `mpirun` and `srun` are read up to the program. Elsewhere an assignment counts only after a known launcher or container, in front of a program that exists, or in a shell's script. [An earlier attempt](../alternatives/launchers_by_name.patch) lacked the second, and so missed a site's own launcher.
+**Fix.** The options of `mpirun` and `srun` are read up to the program. Elsewhere an assignment counts only after a known launcher or container, in front of a program that exists, or in a script. A script was first known only by its shell's name, which missed `flock -c`, and now also by a program in it. [An earlier attempt](../alternatives/launchers_by_name.patch) lacked the second, and so missed a site's own launcher.
 
 **Test.** `LauncherOptions` in `tests/launch/`.
 

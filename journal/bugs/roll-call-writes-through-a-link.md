@@ -6,6 +6,7 @@ Fixed. Found by a model reading 535f446.
 
 **Cause.** It checked its folder by name and then used that name again, followed links in it, and removed whatever was there.
 
-**Fix.** The folder is opened once. It and each file must be the user's, closed to others, and no link of either kind. Only the roll's own names are removed.
+**Fix.** The folder is opened once. It and each file must be the user's, and no link of either kind. Only the roll's own names are removed.
+A first version also refused a folder that others could write, and so every mount with fixed modes, as a model testing it found.
 
 **Test.** `WritesThroughNothingThatWasLeftInItsPlace` and `RemovesOnlyItsOwnFiles` in `tests/roll_call/`.

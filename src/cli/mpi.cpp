@@ -33,7 +33,8 @@ struct MpiArguments {
 };
 
 // Why the job cannot be recorded from here, or "".
-std::string unusable_files(const fs::path& key_file) {
+std::string unusable_files(const StoreAddress& store) {
+  const fs::path& key_file = store.key_file;
   if (std::error_code gone; fs::current_path(gone).empty()) return "the working folder is gone";
   const auto read_key = [&]() -> std::string {
     try {
@@ -46,7 +47,7 @@ std::string unusable_files(const fs::path& key_file) {
       return failure.what();
     }
   };
-  if (key_file.empty()) return "";
+  if (store.collectors.empty()) return "";  // A folder has a key of its own.
   return work_aside(key_file, kPatienceAtStart, read_key)
       .value_or(fmt::format("the file system of {} does not answer", key_file.string()));
 }
@@ -75,7 +76,7 @@ Termination record(const MpiArguments& arguments) {
   if (const char* const limit = tight_process_limit()) {
     run_alone(fmt::format("the job may need all the processes that {} allows; raise it", limit));
   }
-  if (const std::string why = unusable_files(arguments.recording.store.key_file); !why.empty()) {
+  if (const std::string why = unusable_files(arguments.recording.store); !why.empty()) {
     run_alone(why);
   }
   const fs::path folder = library_folder();

@@ -134,6 +134,11 @@ def test_a_key_file_that_cannot_be_used_does_not_stop_the_job(lastin, key):
     assert "not recording" in done.stderr and key in done.stderr
 
 
+def test_a_folder_needs_no_key_file_that_a_site_has_named(lastin, edges):  # noqa: F811
+    record(lastin, OPENMPI, 1, edges(), "steps", env={**os.environ, "LASTIN_KEY_FILE": "missing"})
+    assert lastin.json("runs")[0]["saved"] == 20
+
+
 def test_the_job_runs_from_a_folder_that_is_gone(lastin):
     job = lastin.spawn("sh", "-c", 'mkdir gone; cd gone; rmdir ../gone; exec "$@"', "sh",
                        LASTIN, "mpi", "--", "sh", "-c", "exit 7")

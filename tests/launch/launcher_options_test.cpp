@@ -59,5 +59,12 @@ TEST(LauncherOptions, ALaunchersOwnAreAmended) {
   }
 }
 
+TEST(LauncherOptions, AScriptIsKnownByItsProgram) {
+  EXPECT_EQ(keeping_preload({"flock", "file", "-c", "LD_PRELOAD=t /bin/sh job"}, "ours").back(),
+            "LD_PRELOAD=ours:t /bin/sh job");
+  const Words code{"python3", "-c", "print('with LD_PRELOAD=t here')"};
+  EXPECT_EQ(keeping_preload(code, "ours"), code);
+}
+
 }  // namespace
 }  // namespace lastin

@@ -106,8 +106,7 @@ TEST_F(Roll, WritesThroughNothingThatWasLeftInItsPlace) {
       [&] { fs::create_directory_symlink(results, own); },
       [&] { private_folder(own), fs::create_symlink(file, own / "host-0"); },
       [&] { private_folder(own), fs::create_hard_link(file, own / "host-0"); },
-      [&] { private_folder(own), mkfifo((own / "host-0").c_str(), S_IRWXU); },
-      [&] { fs::create_directory(own), fs::permissions(own, fs::perms::all); }};
+      [&] { private_folder(own), mkfifo((own / "host-0").c_str(), S_IRWXU); }};
   private_folder(results);
   std::ofstream(file) << "kept";
   for (const auto& leave : leavings) {
@@ -120,11 +119,11 @@ TEST_F(Roll, WritesThroughNothingThatWasLeftInItsPlace) {
   }
 }
 
-TEST_F(Roll, AFileSystemThatKeepsNoModesServesInTheLaunchersFolder) {
+TEST_F(Roll, AFileSystemThatKeepsNoModesServes) {
   fs::create_directory(own_folder(folder_));
   for (const fs::path& one : {fs::path(folder_), own_folder(folder_)})
     fs::permissions(one, fs::perms::all);
-  EXPECT_EQ(FolderRollCall(folder_.c_str(), 7, kAmpleMs, true).call(0, 1, 0).missing, -1);
+  EXPECT_EQ(roll(kAmpleMs).call(0, 1, 0).missing, -1);
 }
 
 TEST_F(Roll, RemovesOnlyItsOwnFiles) {

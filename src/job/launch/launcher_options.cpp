@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <regex>
+#include <span>
 
 #include "job/launch/children.h"
 
@@ -66,13 +67,22 @@ std::vector<bool> launchers_words(const std::vector<std::string>& command) {
   return own;
 }
 
+// Whether that word after a -c is a shell's script. flock, script, su and the like take one too.
+bool runs_a_program(const std::vector<std::string>& command, std::size_t word) {
+  static const std::regex shell(R"((^|/)([abdkz]|ba|da|t?c)?sh$)");
+  static const std::regex gap(R"([\s;]+)");
+  const auto is_shell = [](const std::string& name) { return std::regex_search(name, shell); };
+  const std::string& script = command[word];
+  return std::ranges::any_of(std::span(command).first(word), is_shell) ||
+         std::any_of(std::sregex_token_iterator(script.begin(), script.end(), gap, -1), {},
+                     is_program);
+}
+
 // Whether an assignment in that word would set a variable.
 bool sets_variables(const std::vector<std::string>& command, std::size_t word, bool launchers) {
   // Those of Open MPI, Hydra, PALS, Flux, srun, aprun, jsrun and containers.
   static const std::regex option(R"(--?(x|e|E|g?env|export)(=|$)|mca_base_env_list$)");
-  static const std::regex shell(R"((^|/)([abdkz]|ba|da|t?c)?sh$)");
   static const std::regex script_option(R"(-[a-z]*c)");
-  static const std::regex shell_setting(R"(-[a-z]*o)");
   const auto is_option = [](const std::string& text) {
     return std::regex_search(text, option, std::regex_constants::match_continuous);
   };
@@ -87,13 +97,12 @@ bool sets_variables(const std::vector<std::string>& command, std::size_t word, b
     return launchers || (has_more && std::any_of(command.begin(), rest, is_other)) ||
            std::any_of(rest + 1, std::find(rest, command.end(), ":"), is_program);
   }
-  const bool may_be_script = std::regex_match(command[word - 1], script_option);
+  if (std::regex_match(command[word - 1], script_option) && runs_a_program(command, word))
+    return true;
   // Back over other assignments, options, and the values of those that take one.
   for (std::size_t i = word; i-- > 0;) {
     if (command[i] == "env" || command[i].ends_with("/env")) return true;
-    if (may_be_script && std::regex_search(command[i], shell)) return true;
-    const bool is_value = i > 0 && (command[i - 1] == "-u" || command[i - 1] == "-C" ||
-                                    std::regex_match(command[i - 1], shell_setting));
+    const bool is_value = i > 0 && (command[i - 1] == "-u" || command[i - 1] == "-C");
     if (!is_value && !command[i].starts_with('-') && command[i].find('=') == std::string::npos)
       break;
   }

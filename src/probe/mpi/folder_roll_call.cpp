@@ -28,16 +28,15 @@ constexpr int kClearingMs = 10'000;
 // The roll's folder, as a side process sees it. Others may write beside it, so it is opened once.
 class RollFolder {
  public:
-  // Not if it is another user's, or open to them, who could then give ranks different verdicts.
+  // Not if it is another user's, who could then give ranks different verdicts.
   explicit RollFolder(const FolderRollCall::Place& place) {
     close_files_from(0);
-    // Some file systems give all files one owner or mode. The launcher's folder shows those.
+    // Some file systems give all files one owner. The launcher's folder shows which.
     if (struct stat launchers{}; place.made_by_launcher &&
                                  syscall(SYS_newfstatat, AT_FDCWD, place.parent.data(), &launchers,
                                          AT_SYMLINK_NOFOLLOW) == 0 &&
                                  S_ISDIR(launchers.st_mode)) {
       owner_ = launchers.st_uid;
-      closed_ &= ~launchers.st_mode;
     }
     folder_ = open_own(AT_FDCWD, place.path.data(), O_RDONLY | O_DIRECTORY);
   }
@@ -96,7 +95,7 @@ class RollFolder {
   }
 
  private:
-  // Never through a link of either kind, and never what is not this user's alone.
+  // Never through a link of either kind, and never what is not this user's.
   [[nodiscard]] int open_own(int folder, const char* name, int flags) const {
     const auto file = static_cast<int>(
         syscall(SYS_openat, folder, name, flags | O_NOFOLLOW | O_NONBLOCK, S_IRUSR | S_IWUSR));
@@ -104,7 +103,6 @@ class RollFolder {
     if (file < 0 ||
         (syscall(SYS_fstat, file, &status) == 0 &&
          (status.st_uid == geteuid() || status.st_uid == owner_) &&
-         (status.st_mode & closed_) == 0 &&
          (S_ISDIR(status.st_mode) || (S_ISREG(status.st_mode) && status.st_nlink == 1)))) {
       return file;
     }
@@ -134,7 +132,6 @@ class RollFolder {
   void look_afresh() const { revalidate(folder_, "."); }
 
   uid_t owner_ = geteuid();
-  mode_t closed_ = S_IWGRP | S_IWOTH;
   int folder_ = -1;
 };
 
