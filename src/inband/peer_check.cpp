@@ -326,10 +326,12 @@ void PeerCheck::share_waits(Record& record, std::span<const PausedTime> pauses) 
   for (std::size_t index = 0; index < pauses.size(); ++index) {
     Cause& cause = index == 0 ? record.cause.value() : record.other_causes[index - 1];
     const auto is_common = [&](const Inquiry& inquiry) {
-      if (!inquiry.wait || inquiry.wait->link != cause.link || inquiry.wait->kind != cause.kind)
-        return false;
-      return inquiry.own_usual_ns ? *inquiry.own_usual_ns >= inquiry.wait->stall_ns / 2
-                                  : inquiry.is_mostly_common();
+      if (!inquiry.wait || inquiry.wait->link != cause.link) return false;
+      const bool same = inquiry.wait->kind == cause.kind;
+      if (inquiry.own_usual_ns) return same && *inquiry.own_usual_ns >= inquiry.wait->stall_ns / 2;
+      // Peers answer for a message together with its receiver's time for it.
+      return (same || (cause.kind == CauseKind::relay && cause.node == inquiry.suspect.run.node)) &&
+             inquiry.is_mostly_common();
     };
     if (pauses[index].of_node_ns == 0 && std::ranges::any_of(inquiries_, is_common))
       charge_to_all(cause, record);
