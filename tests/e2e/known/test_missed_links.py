@@ -10,15 +10,16 @@ from model_jobs import Cluster, charged, drop, model, own_cache, steps, throttle
 def test_a_slow_link_is_charged_though_its_ranks_share_their_core(lastin, model):
     on_one_core = ["taskset", "-c", min(os.sched_getaffinity(0))]
     hosts = Cluster(lastin, 3)
-    job = hosts.start(*([] if CONTROL else on_one_core), model("hub"), 160, 300_000)
-    if not CONTROL:
+    job = hosts.start(*([] if CONTROL else on_one_core), model("hub"), 100, 300_000)
+    job.says("step 10")
+    for _ in range(0 if CONTROL else 3):
         lastin.spawn(*on_one_core, "sh", "-c", "while :; do :; done")
-    job.says("step 80")
+    job.says("step 50")
     throttle(hosts[1])
     job.finish()
     links = lastin.json("top", "--by", "link")
     with promised():
-        assert charged(links) > 0.9e9  # Of 1.8 s.
+        assert charged(links) > 0.55e9  # Of 1.1 s.
 
 
 @known_issue("lost-packets-of-a-halo-read-unknown")
