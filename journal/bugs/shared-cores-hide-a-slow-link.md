@@ -2,7 +2,7 @@
 
 Open. Found by a model testing or reading 535f446, or a commit before it, and reproduced by another.
 
-**How it showed.** Three hosts' ranks share one core with a busy loop, and one host is throttled. That costs 1.8 s, of which `top --by link` has 0 to 0.15.
+**How it showed.** Three hosts' ranks share one core with three busy loops, and one host is throttled for 50 steps. `top --by link` is empty. With one loop it had 0 to 0.15 s of 1.8 in most jobs, and once 1.7.
 
 **Cause.** The times for which a message's two ends were off their cores are both taken off, though they overlap (`join_ends` in `src/agent/links/link_verdict.cpp`). See [margins.md](../testing/margins.md).
 

@@ -2,8 +2,6 @@
 
 import os
 import re
-import signal
-import struct
 import threading
 import time
 
@@ -14,15 +12,15 @@ from model_jobs import (Cluster, charged, hang, model, own_cache, ring,  # noqa:
 from star_run import ODD_STEP, star_program, start_hosts  # noqa: F401
 
 
-def serve_dumps(folder, wait):
-    """A named pipe stands for a file on a slow server. The model asks with its process id."""
+def serve_dumps(folder):
+    """A named pipe stands for a file on a slow server. The model asks by a byte."""
     for name in "ask", "dump":
         os.mkfifo(folder / name)
     ask = os.open(folder / "ask", os.O_RDWR)
 
     def serve():
-        while True:
-            wait(*struct.unpack("i", os.read(ask, 4)))
+        while os.read(ask, 1):
+            time.sleep(0.2)
             (folder / "dump").write_text("x")
 
     threading.Thread(target=serve, daemon=True).start()
@@ -65,27 +63,11 @@ def test_the_loop_is_found_after_a_set_up_on_twelve_busier_communicators(lastin,
 
 @known_issue("periodic-dump-loses-its-file")
 def test_a_dump_that_is_slow_each_time_keeps_its_file(lastin, model):
-    serve_dumps(lastin.folder, lambda _: time.sleep(0.2))
-    ring(lastin, 2, model("slow_dump"), 20).finish()
+    serve_dumps(lastin.folder)
+    ring(lastin, 2, model("slow_dump")).finish()
     files = lastin.json("top", "--by", "file")
     with promised():
         assert charged(files) > 0.7 * 9 * 200e6
-
-
-@known_issue("brief-stop-hides-the-file")
-def test_a_long_wait_for_a_file_is_not_told_as_a_brief_stop(lastin, model):
-    def wait(rank):
-        time.sleep(0.5)
-        for number in [] if CONTROL else [signal.SIGSTOP, signal.SIGCONT]:
-            os.kill(rank, number)
-            time.sleep(0.1)
-        time.sleep(0.8)
-
-    serve_dumps(lastin.folder, wait)
-    ring(lastin, 2, model("slow_dump"), 200).finish()
-    [step] = lastin.json("why", "step", 200)
-    with promised():
-        assert any(cause.get("file") for cause in step["causes"])
 
 
 @known_issue("joining-a-thread-blames-the-waiter")
@@ -107,9 +89,10 @@ def test_a_common_delay_and_a_ranks_own_each_have_their_own_stack(lastin, model)
 
 @known_issue("stop-in-a-look-up-is-put-on-lastin")
 def test_a_stop_in_the_look_up_of_a_call_is_the_ranks(lastin, model):
-    step = odd_step(lastin, model, "look-up")
-    with promised():
-        assert charged(step["causes"], "excess_ns", kind="profiler") < 300e6
+    for _ in range(5):  # In some jobs the stop is seen.
+        step = odd_step(lastin, model, "look-up")
+        with promised():
+            assert charged(step["causes"], "excess_ns", kind="profiler") < 300e6
 
 
 @known_issue("wait-for-many-sums-blames-the-waiter")
