@@ -144,6 +144,22 @@ INSTANTIATE_TEST_SUITE_P(
                                      HangCase{Verb::sendrecv, 0, {}, "up"}),
                      testing::Values(0U, 1U, 2U)));
 
+TEST(MarkedSteps, OfAFailedJobAreKeptThoughOneRankMarksSeldom) {
+  for (const Verb verb : {Verb::allreduce, Verb::sendrecv}) {
+    for (const std::set<std::uint64_t>& seldom :
+         {std::set<std::uint64_t>{1}, {1, 2, 3}, {1, 8, 10, 11}}) {
+      mpi_sim::Scenario scenario = plain_model(verb, 20);
+      for (std::uint32_t step = 1; step <= 20; ++step) {
+        for (std::uint32_t rank = 0; rank < (seldom.contains(step) ? 4 : 3); ++rank)
+          scenario.marks.emplace(3 * (step - 1), mpi_sim::Mark{step, false, rank});
+      }
+      scenario.sigterm = SimTime{14 * kTurnNs + kTurnNs / 2};
+      const MemoryStore store = MemoryStore::of(scenario);
+      EXPECT_EQ(shown_by(steps_in(*store.reader())).size(), 14U) << seldom.size();
+    }
+  }
+}
+
 TEST(MarkedSteps, AwaitARankThatIsLateInTheFirstOnes) {
   for (const std::uint32_t late : {1U, 2U}) {
     mpi_sim::Scenario scenario = plain_model(Verb::sendrecv, 20, 1);

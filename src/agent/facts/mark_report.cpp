@@ -12,7 +12,8 @@ void MarkReport::merge(MarkReport other) {
   after_gap = after_gap || other.after_gap;
   if (other.step.end == MarkedStep::End::lost) step.end = other.step.end;
   next_unentered = next_unentered || other.next_unentered;
-  if (other.unreached) unreached = std::min(unreached.value_or(kNoNext), *other.unreached);
+  if (other.death && (!death || other.death->last_call_ns < death->last_call_ns))
+    death = other.death;
   halos.insert(halos.end(), other.halos.begin(), other.halos.end());
   if (other.next != next) return;
   step.ranks = std::min(step.ranks + other.step.ranks, kMaxNodes);
@@ -53,7 +54,10 @@ void encode_reports(const MarkReports& reports, ByteWriter& out) {
       for (const std::uint64_t halo : report.halos) out.fixed(halo);
       out.u8(report.after_gap ? 1 : 0);
       out.u8(report.next_unentered ? 1 : 0);
-      out.id(report.unreached.value_or(Generation{}));
+      out.u8(report.death ? 1 : 0);
+      if (!report.death) continue;
+      out.id(report.death->unreached);
+      out.varint(report.death->last_call_ns);
     }
   }
 }
@@ -84,8 +88,7 @@ MarkReports decode_reports(ByteReader& in, const Placement& placement, OpKinds& 
       for (std::uint64_t& halo : report.halos) halo = in.fixed<std::uint64_t>();
       report.after_gap = in.u8() != 0;
       report.next_unentered = in.u8() != 0;
-      if (const Generation number = in.id(MarkReport::kNoNext); number != Generation{})
-        report.unreached = number;
+      if (in.u8() != 0) report.death = {in.id(MarkReport::kNoNext), length()};
       add_report(steps, std::move(report));
     }
   }

@@ -179,7 +179,8 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
     // It may mark only every so many steps.
     const std::uint64_t stride = marker.before ? own.mark.step - marker.before->mark.step : 1;
     if (next == nullptr)
-      report.unreached = std::min(Generation{own.mark.step + stride}, MarkReport::kNoNext);
+      report.death = {std::min(Generation{own.mark.step + stride}, MarkReport::kNoNext),
+                      stored(end)};
   }
   if (const Communicator* whole = use != nullptr ? find(use->communicator) : nullptr) {
     const Nanos waited_ns = clock_.horizon() - std::max(end, first_read_.value());
