@@ -20,9 +20,10 @@ def beyond_stalls_ns(charged_ns, stalled_ns):
 
 
 def first_op(rows, column, stalled_ns):
-    """Only time that is no op's may come before it, and no more than the ranks saw of stalls."""
+    """Only time that is no op's or lastin's may come first, up to what the ranks saw of stalls."""
     place = next(place for place, row in enumerate(rows) if row["op"])
     assert sum(row[column] for row in rows[:place]) <= sum(stalled_ns), (rows, stalled_ns)
+    assert "profiler" not in [row["kind"] for row in rows[:place]], rows
     return rows[place]["op"], rows[place][column]
 
 

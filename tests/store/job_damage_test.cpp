@@ -282,6 +282,19 @@ TEST(JobDamage, CommitsThatWereTornWhenAllWereKilledAreNoDamage) {
   EXPECT_EQ(job.good_copies(), kReplicas);
 }
 
+TEST(JobDamage, ATornCommitBehindASyncedOneIsNoDamage) {
+  const EndedJob job(0, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    const fs::path file = job.folder().disk(slot);
+    const std::string synced = get_file(file);
+    put_file(file, synced + synced.substr(16, 20));  // The start of its first commit, once more.
+    put_file(fs::path(file).replace_extension("size"), "");
+  }
+  EXPECT_EQ(job.progress().doubt, "");
+  EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
+  EXPECT_EQ(job.good_copies(), kReplicas);
+}
+
 TEST(JobDamage, CommitsOfWhichALossOfPowerKeptOnlyTheSizeAreNoDamage) {
   const EndedJob job(0, 3, false);
   for (const Slot slot : all_slots(kReplicas)) {
@@ -344,6 +357,7 @@ TEST(JobDamage, ACutInAKilledJobOfTheLastReleaseDoesNotPassForItsRepair) {
       leave_old_status(job.folder(), slot, {});
       job.folder().remove_footprint(slot);
       if (slot != Slot{2}) job.damage(slot, harm);
+      if (slot == Slot{2} || harm != Harm::emptied) job.clear_header(slot);
     }
     EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
   }
