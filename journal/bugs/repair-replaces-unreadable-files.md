@@ -8,6 +8,6 @@ Fixed. Found by a model testing 535f446.
 
 **Fix.** A failed read is kept apart from damage. That copy is `unreachable`, and no draft takes a file's place if any read has failed while it was made.
 
-**Test.** `JobDamage.ARepairLosesNothingWheneverReadsBeginToFail`.
+**Test.** `JobDamage.ARepairReplacesNothingWhileAFileCannotBeRead`. A first test, with a short outage at each call in turn, passed without the fix, and a stricter form of it took a minute.
 
 **Cost.** A file with a bad sector must be moved away before the job can be repaired.

@@ -8,7 +8,6 @@
 #include <random>
 #include <thread>
 
-#include "faulty_disk.h"
 #include "os/small_file.h"
 #include "store/collector/collector.h"
 #include "store/collector/rows.h"
@@ -466,30 +465,23 @@ TEST(JobDamage, OneCutInAllOfAKilledJobsFilesIsSeenByTheirHeaders) {
   EXPECT_NE(job.progress().doubt, "");
 }
 
-int calls_before_outage = 0;
-
-TEST(JobDamage, ARepairLosesNothingWheneverReadsBeginToFail) {
-  const auto usual = faulty_disk_hook;
-  calls_before_outage = -1;
-  // The outage is short, so that the repair's own writes succeed.
-  for (int point = 0; calls_before_outage < 0; point += 1 + point / 3) {
-    SCOPED_TRACE(point);
+TEST(JobDamage, ARepairReplacesNothingWhileAFileCannotBeRead) {
+  for (const Slot away : all_slots(kReplicas)) {
     EndedJob job(0, 3, false);
-    job.cut_after(Slot{2}, 5);
-    job.damage(Slot{1}, Harm::emptied);
-    calls_before_outage = point;
-    faulty_disk_hook = [] {
-      return --calls_before_outage < 0 && calls_before_outage > -9 ? EIO : 0;
-    };
-    try {
-      job.repair();
-    } catch (const std::runtime_error&) {
-      // It is run again below.
-    }
-    faulty_disk_hook = usual;
+    const Slot emptied{static_cast<std::uint8_t>((raw(away) + 1) % kReplicas)};
+    job.damage(emptied, Harm::emptied);
+    // A folder opens as a file does, and then fails each read.
+    const fs::path file = job.folder().disk(away);
+    const fs::path aside = job.folder().dir / "aside";
+    fs::rename(file, aside);
+    fs::create_directory(file);
+    EXPECT_THROW(job.repair(), Unsure);
+    EXPECT_TRUE(fs::is_directory(file));
+    EXPECT_EQ(fs::file_size(job.folder().disk(emptied)), 0U);
+    fs::remove(file);
+    fs::rename(aside, file);
     job.repair();
-    ASSERT_EQ(job.good_copies(), kReplicas);
-    ASSERT_EQ(job.progress().saved, EndedJob::kEntries);
+    EXPECT_EQ(job.good_copies(), kReplicas);
   }
 }
 
