@@ -138,8 +138,9 @@ MemoryStore MemoryStore::of(const mpi_sim::Scenario& scenario, mpi_sim::JobOptio
   }
 
   // The scripted probe has no MPI_Init. Its first item is the making of the world.
-  options.on_written = [](std::uint32_t /*rank*/, timeline::Segment& segment) {
+  options.on_written = [also = options.on_written](std::uint32_t rank, timeline::Segment& segment) {
     segment.lifetime.began_ticks = segment.arrivals.at(0).ticks;
+    if (also) also(rank, segment);
   };
   mpi_sim::KeptRun unused;
   mpi_sim::Collectors collectors(unused);

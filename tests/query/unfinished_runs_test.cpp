@@ -160,6 +160,18 @@ TEST(MarkedSteps, OfAFailedJobAreKeptThoughOneRankMarksSeldom) {
   }
 }
 
+TEST(MarkedSteps, EndWithTheLastOneIfTheRanksWaitInFinalize) {
+  mpi_sim::Scenario scenario = plain_model(Verb::allreduce, 20, 1);
+  scenario.sigterm = SimTime{3 * kSecond};
+  const auto wait_in_finalize = [](std::uint32_t /*rank*/, timeline::Segment& segment) {
+    if (segment.ending != timeline::Ending::finalized) return;
+    segment.ending = timeline::Ending::running;
+    segment.lifetime.finalize_ticks = segment.step_marks.at(19).ticks;
+  };
+  const MemoryStore store = MemoryStore::of(scenario, {.on_written = wait_in_finalize});
+  EXPECT_EQ(shown_by(steps_in(*store.reader())).size(), 20U);
+}
+
 TEST(MarkedSteps, AwaitARankThatIsLateInTheFirstOnes) {
   for (const std::uint32_t late : {1U, 2U}) {
     mpi_sim::Scenario scenario = plain_model(Verb::sendrecv, 20, 1);

@@ -7,7 +7,10 @@ namespace lastin::agent {
 
 inline bool has_finalized(Rank& rank) {
   const timeline::Ending ending = rank.reader().segment().ending;
-  return ending == timeline::Ending::finalized || ending == timeline::Ending::in_callbacks;
+  // It counts as running while it waits for the others in MPI_Finalize.
+  return ending == timeline::Ending::finalized ||
+         rank.reader().segment().lifetime.finalize_ticks != 0 ||
+         ending == timeline::Ending::in_callbacks;
 }
 
 }  // namespace lastin::agent
