@@ -15,7 +15,11 @@ TEST(PublishedRuns, SayWhetherTheirNodesAreMpiRanks) {
     run.hosts[0].nodes.add(NodeId{0});
     run.mpi = mpi;
     publish_run(run);
+    // Once it has collectors of its own, it is made known again from an address table.
+    run.mpi = false;
+    publish_run(run);
     const std::vector<PublishedRun> runs = published_runs(dir);
+    EXPECT_EQ(runs.size(), mpi ? 2U : 1U);
     EXPECT_EQ(runs.at(mpi ? 1 : 0).info.mpi, mpi);
   }
   unsetenv(kJobDirVariable);
