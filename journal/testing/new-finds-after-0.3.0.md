@@ -46,6 +46,7 @@ Most first fixes broke something that no test covered, and a fresh tester found 
 | --- | --- | --- |
 | The probe, and hangs | An `exit()` under Slurm lost its last records. Kept `/proc` files used up descriptors. A low `ulimit -l` lost stacks. A job's last output was kept as a hang. | [abort-keeps-a-hang-that-was-over](../bugs/abort-keeps-a-hang-that-was-over.md) |
 | The start, and the store | Valgrind killed the job. A mount with fixed modes stopped the roll call. An unused key file stopped the recording. Other scripts lost the preload. A script's dead run stayed `open`. | [reader-damages-a-renewed-copy](../bugs/reader-damages-a-renewed-copy.md) |
+| Steps, and peers | A rank that marked seldom erased a failed job's steps. A finished model's last step read `pending`. A slow row, and a stall after others' stalls, read as all nodes'. | None |
 
 Seen with no script: through `bindfs -o kernel_cache`, readers of a live store stayed behind with status 0, and with `attr_timeout=3` `verify` called a healthy one damaged 3 times in 12.
 

@@ -202,7 +202,10 @@ std::optional<Nanos> usual_early_run_ns(const Kind& kind) {
 // of its own. A stall that both waits share says nothing.
 Nanos own_stalls_ns(Ring& ring, const Kind& kind, const PeerQuestion& question, NodeId self) {
   Nanos most_ns = 0;
-  const Nanos earliest_ns = ClosestRun(question).earliest_ns();
+  // A stall that was over before both this wait and its generation began is another generation's.
+  const Nanos earliest_ns =
+      std::max(ClosestRun(question).earliest_ns(),
+               std::min(question.since_ns, question.end_ns - question.duration_ns));
   for (std::uint64_t id = raw(ring.newest()); const RingEntry* entry = ring.find(OpId{id}); --id) {
     if (entry->kind != &kind) continue;
     const Nanos began_ns = entry->summary.end.at_ns - entry->duration_ns;

@@ -311,6 +311,7 @@ void PeerCheck::ask_about_wait(const Cause& cause, const Record& record) {
                   {.kind = kind_id(link.op.name()),
                    .end_ns = std::clamp<Nanos>(end_ns - link.duration_ns, 0, kLongestAskedNs),
                    .duration_ns = link.wait_ns,
+                   .since_ns = since_ns_,
                    .stalled_at = cause.node}};
   inquire(suspect);
   inquiries_.back().lesser = true;

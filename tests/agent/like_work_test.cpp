@@ -193,5 +193,21 @@ TEST(LikeWork, OfAnotherComponentIsNoneWhateverTheSetUpDid) {
   }
 }
 
+TEST(LikeWork, OfAnotherRowCountsIfHalosJoinTheRows) {
+  for (const std::uint32_t rows : {2, 4}) {
+    Scenario scenario{.ranks = 8,
+                      .ranks_per_host = 8,
+                      .splits = {{rows}},
+                      .step = {{Verb::sendrecv, 5 * kMilli, 0, 5}, {Verb::allreduce, 0, 1}},
+                      .steps = 60,
+                      .jitter = 0.01};
+    scenario.prologue.assign(20, {Verb::allreduce, 10 * kMicro});
+    scenario.prologue.push_back({Verb::split, kMilli, 1});
+    for (std::uint32_t rank = 0; rank < 8 / rows; ++rank)
+      scenario.uneven_ns[{21 + 2 * 50, rank}] = 30 * kMilli;
+    EXPECT_NEAR(Verdict(scenario, 50, "world.split0.rank0").own_ns, 30 * kMilli, kMilli) << rows;
+  }
+}
+
 }  // namespace
 }  // namespace lastin::mpi_sim

@@ -209,7 +209,7 @@ TEST_P(LikeWork, OfSendingIsNoSendersFaultIfAllWereAsSlow) {
 }
 
 TEST_P(LikeWork, OfGettingToAReadyOpIsNoNodesFaultIfAllStalled) {
-  for (const std::uint32_t stalled : {1, 4}) {
+  for (const auto& [stalled, all_did_before] : {std::pair{1U, false}, {4U, false}, {1U, true}}) {
     Json workload = calm(R"({"nodes": 5, "steps": 230, "groups": {"reader": [0, 0], "rest": [1, 4]},
       "barriers": {"step": "rest"}, "ops": [
       {"name": "read", "on": "reader", "us": 5000, "after": [{"barrier": "step", "lag": 1}]},
@@ -219,6 +219,15 @@ TEST_P(LikeWork, OfGettingToAReadyOpIsNoNodesFaultIfAllStalled) {
     for (std::uint32_t node = 5 - stalled; node < 5; ++node) {
       workload["simulation"]["faults"].push_back(
           {{"kind", "pause"}, {"node", node}, {"at_us", 2e6 - 100}, {"us", 40'000}});
+    }
+    if (all_did_before) {
+      constexpr double kBeforeUs = 2e6 - 60'000;
+      workload["delays"].push_back(
+          {{"op", "read"}, {"node", 0}, {"step", kSettled - 2}, {"end_us", kBeforeUs}});
+      for (std::uint32_t node = 1; node < 5; ++node) {
+        workload["simulation"]["faults"].push_back(
+            {{"kind", "pause"}, {"node", node}, {"at_us", kBeforeUs - 100}, {"us", 40'000}});
+      }
     }
     Trial trial(workload);
     expect_sound(trial);

@@ -1,6 +1,7 @@
 // Which ranks one rank keeps meeting in collectives, and so which component it is in.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <unordered_map>
 
@@ -16,6 +17,13 @@ class Meetings {
   // The group that holds all those ranks. Null if there is none, as with a grid's rows and columns.
   // Meetings that served only the set-up do not count.
   [[nodiscard]] const Group* component() const;
+
+  struct Former {
+    const Group* group = nullptr;
+    std::uint64_t until_ticks = 0;
+  };
+  // The widest group of all, and when that component took over from it. Nothing if it is no wider.
+  [[nodiscard]] std::optional<Former> before(const Group& component) const;
 
   // It has made a collective by itself, as a model of one rank does.
   [[nodiscard]] bool met_alone() const { return met_alone_; }

@@ -28,10 +28,25 @@ bool is_usual_but_for_lost_core(const LaneHistory& lane, const Stretch& work,
   return !lost.stopped && work.to - work.from - lost.ours_ns - lost.runnable_ns <= usual.limit_ns();
 }
 
+// Ranks that met in the set-up, and still exchange messages, are rows of one model.
+const Group* component_at(Rank& rank, const LaneHistory& lane, RunTime time,
+                          const RunClock& clock) {
+  const Group* component = rank.meetings().component();
+  const auto former = component == nullptr ? std::nullopt : rank.meetings().before(*component);
+  if (!former) return component;
+  const auto leaves_it = [&](const timeline::Post& post) {
+    const NodeId peer{timeline::peer_of(post.key)};
+    return post.action == timeline::Action::send && former->group->members.contains(peer) &&
+           !component->members.contains(peer);
+  };
+  const bool joined =
+      lane.find_posts(clock.at(former->until_ticks), time, time, leaves_it).before.has_value();
+  return joined ? former->group : component;
+}
+
 // Another component may run the same code on other data. But one that has only one of the job's
 // hosts would hide that this host is slow.
-const Group& peers_of(Rank& rank, const Group& world) {
-  const Group* component = rank.meetings().component();
+const Group& peers_of(const Group* component, const Group& world) {
   return component != nullptr && (component->agents.size() > 1 || world.agents.size() == 1)
              ? *component
              : world;
@@ -197,7 +212,8 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   const Nanos least_ns = typical_ns + std::min(kFirstExcessNs, excess_ns / (stray ? 2 : 8));
   const Nanos late_ns =
       baseline ? std::min(std::max(baseline->limit_ns(), least_ns), halfway_ns) : halfway_ns;
-  const Group& peers = peers_of(rank, world_);
+  const Group& peers =
+      peers_of(component_at(rank, rank.lanes()[walk.lane], work.to, clock_), world_);
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
