@@ -7,6 +7,8 @@ docs/c-api.md does say that a late send shows as a stall of the sender. It does 
 
 It repeated 3 of 3 times. In the control the halos are small, and hardly a step has such a cause.
 
-**Cause,** as read from the code of that commit: `ForeignNode::send` (src/probe/capi/foreign_node.cpp) puts all sends of a node into the one series of `(send)`. The prompt first sends are half of it, and in an even split the quick runs are typical. A runtime cannot give its sends two names, and peers are never asked about a stall.
+**Cause,** as read from the code of that commit: `ForeignNode::send` (src/probe/capi/foreign_node.cpp) puts all sends of a node into the one series of `(send)`. The prompt first sends are half of it, and in an even split the quick runs are typical. A runtime cannot give its sends two names.
+
+**Since then** peers are asked about a stall. Where all were as late, the cause is now all nodes', but it is still one in nearly every step. With halos of 8 MiB, a third of the steps still blame a node.
 
 **Test.** `test_sends_that_all_nodes_make_alike_in_every_step_are_no_cause` in `tests/e2e/known/test_c_api_nodes.py`, which is expected to fail.

@@ -84,7 +84,7 @@ def test_googletest_and_ctest(lastin, output, properties, passes):
 
 
 def test_the_list_names_only_tests_that_exist():
-    tests = [f"{file.name}::{name}" for file in E2E.glob("test_*.py")
+    tests = [f"{file.name}::{name}" for file in E2E.rglob("test_*.py")
              for name in re.findall(r"^def (test_\w+)", file.read_text(), re.MULTILINE)]
     patterns = [pattern for group in LEFT_OUT.values() for pattern in group if "::" in pattern]
     assert [pattern for pattern in patterns if not fnmatch.filter(tests, pattern)] == []

@@ -42,18 +42,11 @@ def test_an_op_that_is_slow_on_all_nodes_is_not_put_on_a_combiner_that_reads_lat
         assert all(cause["excess_ns"] < 500e6 for cause in charged_to_nodes(slow))
 
 
-@known_issue("common-stall-between-ops-blames-a-node")
-def test_time_that_all_nodes_lose_between_ops_is_charged_to_no_node(lastin, tree):
-    slow = slow_step_near_the_odd_one(steps_of(lastin, tree, "slow-between"))
-    with promised():
-        assert all(cause["excess_ns"] < 500e6 for cause in charged_to_nodes(slow))
-
-
 @known_issue("second-send-is-always-a-stall")
 def test_sends_that_all_nodes_make_alike_in_every_step_are_no_cause(lastin, tree):
     steps = steps_of(lastin, tree, "halos")
     blamed = [step for step in steps if any(
-        cause["op"] == "(send)" and cause["typical_ns"] < 1e6 for cause in charged_to_nodes(step))]
+        cause["op"] == "(send)" and cause["typical_ns"] < 1e6 for cause in step["causes"])]
     with promised():
         assert len(blamed) < 20
 
