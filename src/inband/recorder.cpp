@@ -27,6 +27,7 @@ constexpr Nanos kPeerTimeoutNs = 300 * kMilli;
 // less.
 constexpr Nanos kBehindNs = 200 * kMilli;
 constexpr Nanos kHurriedPeerTimeoutNs = 100 * kMilli;
+constexpr Nanos kLateTimerNs = 50 * kMilli;
 constexpr std::uint64_t kUsualEvery = 8;
 // A solver's generations take less time than finding their median does.
 constexpr Nanos kLeastUsualPeriodNs = kMilli;
@@ -222,6 +223,9 @@ void Recorder::on_arrival_answer(ByteReader& in) {
 
 void Recorder::review_peers(LocalTime now) {
   if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
+  // This node has stood still, perhaps before its questions had left.
+  if (now - answers_due_ > kLateTimerNs && !std::exchange(has_waited_again_, true))
+    answers_due_ = now + kPeerTimeoutNs;
   if (now < answers_due_)
     return void(shared_.answers_due = std::min(shared_.answers_due, answers_due_));
   peers_.give_up();
@@ -299,6 +303,7 @@ void Recorder::await_peers(const Draft& draft) {
   if (!asked_ && (peers_.awaits_answers() || senders_.awaits_answers()))
     asked_ = shared_.post.now();
   if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
+  has_waited_again_ = false;
   answers_due_ = shared_.post.now() + (behind(draft) ? kHurriedPeerTimeoutNs : kPeerTimeoutNs);
   shared_.answers_due = std::min(shared_.answers_due, answers_due_);
 }

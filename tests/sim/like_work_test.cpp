@@ -176,6 +176,26 @@ TEST_P(LikeWork, OnOnePausedHostIsThatHostsLoss) {
   }
 }
 
+TEST_P(LikeWork, IsAwaitedThoughTheRootStoodStillAsItAsked) {
+  Json workload = calm(R"({"nodes": 6, "steps": 230, "barriers": {"step": "all"}, "ops": [
+    {"name": "work", "us": 5000, "after": [{"barrier": "step", "lag": 1}], "arrive": "step"}]})");
+  workload["simulation"]["nodes_per_host"] = 2;
+  workload["delays"] = {{{"op", "work"}, {"node", 2}, {"step", kSettled}, {"end_us", 2e6}}};
+  for (int after_us = 5'000; after_us < 250'000; after_us += 20'000) {
+    workload["simulation"]["faults"] = {
+        {{"kind", "pause"}, {"node", 0}, {"at_us", 2e6 + after_us}, {"us", 2e6}}};
+    // The peers stop before they are asked, and go on just after the root.
+    for (const int node : {1, 3, 4, 5}) {
+      workload["simulation"]["faults"].push_back(
+          {{"kind", "pause"}, {"node", node}, {"at_us", 2e6 + 500}, {"us", 2e6 + after_us}});
+    }
+    Trial trial(workload);
+    EXPECT_EQ(trial.finish().unwalked, 0);
+    const OpCharges charged(trial.records().at(kSettled));
+    EXPECT_GT(charged.on_ns([](std::uint32_t node) { return node == 2; }), 500 * kMilli) << after_us;
+  }
+}
+
 TEST_P(LikeWork, OfSendingIsNoSendersFaultIfAllWereAsSlow) {
   for (const auto& [slow_nodes, gathers] :
        {std::pair{1U, false}, {4U, false}, {1U, true}, {4U, true}}) {
