@@ -58,4 +58,4 @@ A commit that was squashed onto a newer main deleted six tests and their pages, 
 ## A check that refused a right answer
 
 `last_is_wrong` in `bench/mpi/truth.py` failed once in a whole run. lastin named a rank that had read its clock 200 us before the last one did. That rank's own clocks showed 183 us off its core in that sum,
-and the other rank waited 14 us longer than usual in it. The check left only 5 us for the CPU time of losing a core and coming back. With 40 us, such a step is a miss and no wrong answer. The floor of 100 us is unchanged.
+and the other rank waited 7 us longer than usual in it. The check left only 5 us for the CPU time of losing a core and coming back. With 40 us, such a step is a miss and no wrong answer. The floor of 100 us is unchanged.

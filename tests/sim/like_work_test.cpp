@@ -192,7 +192,8 @@ TEST_P(LikeWork, IsAwaitedThoughTheRootStoodStillAsItAsked) {
     Trial trial(workload);
     EXPECT_EQ(trial.finish().unwalked, 0);
     const OpCharges charged(trial.records().at(kSettled));
-    EXPECT_GT(charged.on_ns([](std::uint32_t node) { return node == 2; }), 500 * kMilli) << after_us;
+    EXPECT_GT(charged.on_ns([](std::uint32_t node) { return node == 2; }), 500 * kMilli)
+        << after_us;
   }
 }
 
