@@ -17,7 +17,7 @@ that stood still while others ran is not excused.
 
 ## Test
 
-`OfGettingToAReadyOpIsNoNodesFaultIfAllStalled` in `tests/sim/like_work_test.cpp`.
+`OfGettingToAReadyOpIsNoNodesFaultIfAllStalled` in `tests/sim/like_work_test.cpp`, and `test_time_that_all_nodes_lose_between_ops_is_charged_to_no_node`.
 
 ## Cost
 

@@ -5,6 +5,7 @@
  *   direct          The root tells every node of a trigger itself.
  *   halos           Each node sends to both neighbours, and its first send takes 3 ms.
  *   slow-op         All nodes' op is slow in step 40.
+ *   slow-between    All nodes lose time before that op.
  *   hung-root       The root's op does not end in that step.
  *   stop            Node 3 is stopped for 4 s in that step.
  *   stop-at-first   It is stopped while it waits for the first trigger. */
@@ -143,6 +144,7 @@ int main(int argc, char** argv) {
   lastin_event event = {0};
   for (int step = 0; step < STEPS; ++step) {
     const int odd = step == ODD_STEP;
+    if (odd && given("slow-between")) usleep(DELAY_US);
     const int64_t began_ns = lastin_now_ns();
     usleep(odd && given("slow-op") ? DELAY_US : 3000);
     if (odd && given("hung-root") && self == ROOT) pause();

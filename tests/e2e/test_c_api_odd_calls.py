@@ -1,7 +1,8 @@
 """Calls of the C API that come late, first, in a cancelled thread or after a failure."""
 
 import pytest
-from star_run import ODD_STEP, cause_of, odd_step, star_program, start_hosts  # noqa: F401
+from star_run import ODD_STEP, cause_of, odd_step, start_hosts
+from star_run import star_program, tree_program  # noqa: F401
 
 BRIEF_STOP_NS = 8_000_000
 
@@ -10,6 +11,12 @@ def test_a_root_that_arrives_long_after_its_op_is_the_one_that_was_waited_on(las
     assert lastin.run("run", "-n", 3, "--", star, "late-arrival").stdout == ""
     record = odd_step(lastin)
     assert record["waited_on"]["node"] == 0 and 0 in record["last"]
+
+
+def test_time_that_all_nodes_lose_between_ops_is_charged_to_no_node(lastin, tree):
+    lastin.run("run", "-n", 4, "--", tree, "slow-between")
+    cause = odd_step(lastin)["cause"]
+    assert cause["scope"] == "all" and cause["excess_ns"] > 500e6
 
 
 @pytest.mark.parametrize("delay, cause", [("slow-op", ("op", 2)), ("slow-message", ("message", 1))])

@@ -1,20 +1,8 @@
 """Open bugs of runtimes on the C API."""
 
-import subprocess
-
-import pytest
-from conftest import BUILD, ROOT, json_lines, wait_until
+from conftest import json_lines, wait_until
 from known_issues import known_issue, promised
-from star_run import ODD_STEP, star_program, start_hosts  # noqa: F401
-
-
-@pytest.fixture(scope="session")
-def tree(tmp_path_factory):
-    program = tmp_path_factory.mktemp("programs") / "tree"
-    subprocess.run(
-        ["cc", f"-I{ROOT}/include", ROOT / "tests/capi/tree.c", "-o", program, f"-L{BUILD}/lib",
-         f"-Wl,-rpath,{BUILD}/lib", "-llastin"], check=True)
-    return program
+from star_run import ODD_STEP, star_program, start_hosts, tree_program  # noqa: F401
 
 
 def steps_of(lastin, tree, *words):
