@@ -174,10 +174,10 @@ def test_two_sub_cycles_with_one_halo_routine_are_two_ops(lastin, model):
 def test_a_ranks_work_in_an_occasional_loop_is_its_own_on_a_shared_core(lastin, model):
     ring(lastin, 4, model("shared_cores"), "loop").finish()
     found = steps(lastin)
-    own_ns = sorted(charged(found[number]["causes"], "excess_ns", node=1, kind="op")
-                    for number in range(100, 401, 50))
-    with promised():
-        assert own_ns[3] > 36e6  # Of 48 ms.
+    loops = [found[number]["causes"] for number in range(100, 401, 50)]
+    with promised():  # Each has 48 ms of work.
+        assert min(charged(causes, "excess_ns", node=1, kind="op") for causes in loops) > 36e6
+        assert max(charged(causes, "excess_ns", kind="unknown") for causes in loops) < 3e6
 
 
 @known_issue("crowded-cores-hide-delays")
