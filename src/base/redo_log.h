@@ -19,10 +19,7 @@ class RedoLog {
       room_bytes_ -= change.size();
       return;
     }
-    rewrite(snapshot());
-  }
-  // For one who has left out some changes.
-  void rewrite(std::string_view state) {
+    const std::string state = snapshot();
     replace(state);
     room_bytes_ = state.size() + slack_bytes_;
   }

@@ -4,8 +4,10 @@ namespace lastin::query {
 namespace {
 
 std::optional<TotalsWindow> set_up_window(Reader& reader, const RunInfo& run) {
-  std::string doubt;
-  for (const Progress& progress : reader.totals(run.id).at_least(doubt)) {
+  const Listing<Progress> logs = reader.totals(run.id);
+  std::string doubt = logs.doubt;
+  for (const Progress& progress : logs.items) {
+    if (doubt.empty()) doubt = progress.doubt;
     if (progress.end == Generation{}) continue;
     const std::optional<Entry> first = reader.entry(progress.log, Generation{});
     if (!first || first->kind != EntryKind::totals) continue;

@@ -21,7 +21,6 @@ namespace {
 
 using query::By;
 using query::Json;
-using query::Listing;
 
 constexpr std::uint64_t kReportRows = 250;
 constexpr std::size_t kReportCulprits = 16;

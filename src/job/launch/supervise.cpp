@@ -61,10 +61,12 @@ class Supervisor {
 
   void on_signal(const Signals::Caught& caught) {
     const int signal = caught.signal;
-    if (ends_a_run(signal)) return on_request_to_end(caught);
+    if (signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT) {
+      return on_request_to_end(caught);
+    }
     children_.pass_on(caught);
     if (signal != SIGTSTP) return;
-    Signals::stop_until_continued();
+    raise(SIGSTOP);
     children_.pass_on({SIGCONT});
   }
 

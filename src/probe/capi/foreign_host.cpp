@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "base/start.h"
+
 namespace lastin {
 
 ForeignHost::ForeignHost(Membership membership)

@@ -82,9 +82,7 @@ void ForeignNode::send(const Origin& after) {
 Origin ForeignNode::receive(std::string_view record, std::optional<LocalTime> received) {
   auto [envelope, body] = piggyback_.open(record, MessageType::mail, received);
   PathSummaryStream alone;
-  Origin origin = decode_sender(envelope, alone, body, likely_summary_);
-  profiler()->tracer().note_mail(origin);
-  return origin;
+  return decode_sender(envelope, alone, body, likely_summary_);
 }
 
 void ForeignNode::receive(MessageType type, const Envelope& envelope, ByteReader& in) {

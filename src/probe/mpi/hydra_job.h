@@ -5,11 +5,8 @@
 
 namespace lastin::mpi {
 
-// The socket on which the launcher serves this rank, or -1.
-int pmi_socket();
-
-// A number for this job's mpiexec, which no other that is running shares. Zero if the process that
-// serves this rank cannot be seen, or does not say.
+// A hash of where this job's mpiexec listens, which no other that is running shares. Zero if the
+// process that serves this rank cannot be seen, or does not say.
 std::uint64_t hydra_job();
 
 // For a process that outlives this rank. While a rank's own standard error is open, Hydra's proxy

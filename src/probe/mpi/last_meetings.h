@@ -49,8 +49,6 @@ class LastMeetings {
   void finish();
 
  private:
-  bool await_all_ranks();
-
   MPI_Comm comm_{};
   RankTree tree_;
   MPI_Request request_{};

@@ -9,7 +9,6 @@
 
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/last_meetings.h"
-#include "probe/mpi/late_exit.h"
 #include "probe/mpi/lifetime.h"
 #include "probe/mpi/preload/slots.h"
 #include "probe/mpi/rank_tree.h"
@@ -24,9 +23,9 @@ namespace {
 using timeline::Ending;
 
 constexpr int kFinalizeLimitMs = 10'000;
-// The agent outlives the ranks, but Slurm kills it once a step's tasks have ended. In this time it
-// saves what they have written.
-constexpr int kEndInStepLimitMs = 500;
+// The agent outlives the ranks, unless a batch system ends it with them. In this time it saves
+// what they have written.
+constexpr int kExitLimitMs = 500;
 
 // For ranks whose delete callbacks take longer than this one's. Then the session ends unmet.
 constexpr int kCallbacksLimitMs = 5'000;
@@ -124,33 +123,21 @@ bool join(const RankTree& world) {
          0;  // It begins with a refusal, which rank 0's agent has printed.
 }
 
-// Returns whether it was recording.
-bool stop_recording(Ending how) {
-  watch::stop_watchdog();
-  if (!process.recording.exchange(false)) return false;
-  process.segment->ending = how;
-  System::wake_agent();
-  return true;
-}
-
 AgentEnd leave(Ending how, int limit_ms) {
   const Uncancelled meanwhile;
-  return stop_recording(how) ? await_agent(limit_ms) : AgentEnd::orderly;
+  watch::stop_watchdog();
+  if (!process.recording.exchange(false)) return AgentEnd::orderly;
+  process.segment->ending = how;
+  return await_agent(limit_ms);
 }
 
-bool is_in_slurm_step() { return std::getenv("SLURM_STEP_ID") != nullptr; }
-
-// It must not wait here. The program's objects are destroyed by now, while its threads run on, its
-// files are not flushed, and the launcher has yet to see its status.
 [[gnu::destructor]] void at_exit() {
   if (ended_mpi_session == getpid() && !world_began && is_first_rank()) {
     std::fprintf(stderr,
                  "lastin: not recording: the program used an MPI_Session, and never MPI_Init, "
                  "whose MPI_COMM_WORLD lastin needs\n");
   }
-  const Ending how = stage == Stage::finalizing ? Ending::finalized : Ending::exited;
-  if (stop_recording(how) && is_in_slurm_step())
-    wait_at_end_of_exit([] { await_agent(kEndInStepLimitMs); });
+  leave(stage == Stage::finalizing ? Ending::finalized : Ending::exited, kExitLimitMs);
 }
 
 // A marked step is a generation too.
@@ -230,7 +217,7 @@ void begin_session() {
   PMPI_Comm_dup(MPI_COMM_WORLD, &own);
   if (!join(RankTree(own))) {
     PMPI_Comm_free(&own);
-    return give_up_agent();
+    return detach();
   }
   stage = Stage::joined;
   own_rank = world.rank();
@@ -274,11 +261,7 @@ void after_finalize() {
 
 void abort_session(int code) {
   if (process.segment != nullptr) process.segment->abort_code = code;
-  if (is_in_slurm_step()) {
-    leave(Ending::aborted, kEndInStepLimitMs);
-  } else {
-    stop_recording(Ending::aborted);
-  }
+  leave(Ending::aborted, kExitLimitMs);
 }
 
 void report_if_worldless() { ended_mpi_session = getpid(); }

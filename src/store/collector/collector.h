@@ -15,10 +15,9 @@ class Collector {
  public:
   // `incarnation` should exceed all earlier ones of this slot, as the time of day does; if it does
   // not, peers set that right. Throws BadInput if the disk belongs to another slot.
-  // `twins` and `slot_hosts` are as in CollectorState, and `has_all_addresses` as in Peers.
+  // `twins` and `slot_hosts` are as in CollectorState.
   Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTime now,
-            std::uint64_t twins = 0, const std::vector<std::string>& slot_hosts = {},
-            bool has_all_addresses = true);
+            std::uint64_t twins = 0, std::vector<std::string> slot_hosts = {});
 
   // Takes anything but queries. All the writes share one sync.
   std::vector<Reply> serve(std::span<const Request> requests, LocalTime now);
@@ -74,7 +73,7 @@ class Collector {
 
   Disk& disk_;
   Identity self_;
-  bool identity_stored_ = false;  // With the peers' machines.
+  bool identity_stored_ = false;
   ReplicaIndex index_;
   Peers peers_;
   Maintenance maintenance_;

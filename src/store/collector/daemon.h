@@ -17,8 +17,7 @@ struct DaemonConfig {
   std::string listen;
   std::vector<std::string> collectors;
   std::string key;
-  bool standby = false;      // Wait for as long as another collector has the folder.
-  bool of_launcher = false;  // Which decides what becomes of one whose folder is removed.
+  bool standby = false;  // Wait for as long as another collector has the folder.
 };
 
 class Daemon {
@@ -46,7 +45,6 @@ class Daemon {
  private:
   class Instance;
 
-  void keep_folder();
   void repair();
   void wake();
   // A line on standard error, with the time.
@@ -55,7 +53,6 @@ class Daemon {
   DaemonConfig config_;
   Slot slot_;
   bool in_job_ = false;
-  bool has_all_addresses_ = false;
   Fd lock_;
   Fd listener_;
   std::chrono::milliseconds repair_pause_{};

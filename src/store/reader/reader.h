@@ -14,7 +14,6 @@
 #include "base/error.h"
 #include "record/reason.h"
 #include "store/log/log.h"
-#include "store/reader/listing.h"
 
 namespace lastin {
 
@@ -55,6 +54,12 @@ struct Progress {
   [[nodiscard]] Reason pending_reason() const;
 };
 
+template <class Item>
+struct Listing {
+  std::vector<Item> items;
+  std::string doubt;  // Empty if the list is surely whole. Otherwise the message for Unsure.
+};
+
 class Reader {
  public:
   // Called whenever more calls are under way at once than ever before.
@@ -68,18 +73,18 @@ class Reader {
   Reader& operator=(const Reader&) = delete;
 
   // Oldest first.
-  StoreListing<Run> runs();
+  Listing<Run> runs();
   // Takes NAME@ID, NAME for the newest of that name, or nothing for the newest of all. Throws
   // NotFound or Unsure.
   Run find_run(std::string_view selector);
 
   // By name.
-  StoreListing<Progress> barriers(RunId run) { return logs(run, &Log::is_barrier); }
+  Listing<Progress> barriers(RunId run) { return logs(run, &Log::is_barrier); }
   // The logs of its totals, for read().
-  StoreListing<Progress> totals(RunId run) { return logs(run, &Log::holds_totals); }
-  StoreListing<Progress> facts(RunId run) { return logs(run, &Log::holds_facts); }
+  Listing<Progress> totals(RunId run) { return logs(run, &Log::holds_totals); }
+  Listing<Progress> facts(RunId run) { return logs(run, &Log::holds_facts); }
   // The logs of its time steps, if lastin 0.2 recorded it: one for each loop, in their order.
-  StoreListing<Progress> steps(RunId run) { return logs(run, &Log::holds_steps); }
+  Listing<Progress> steps(RunId run) { return logs(run, &Log::holds_steps); }
   // Throws NotFound or Unsure. The result never goes out of date, so it may be kept.
   Log find_barrier(const Run& run, std::string_view name);
   Progress progress(const Log& log);
@@ -98,7 +103,7 @@ class Reader {
   std::vector<StoredSummary> summaries(const Log& log, Block first, std::uint64_t count);
 
  private:
-  StoreListing<Progress> logs(RunId run, bool (Log::*wanted)() const);
+  Listing<Progress> logs(RunId run, bool (Log::*wanted)() const);
 
   struct State;
   std::unique_ptr<State> state_;
