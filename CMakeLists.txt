@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(lastin VERSION 0.3.0 DESCRIPTION "A profiler that names the cause of each slow barrier"
+project(lastin VERSION 0.4.0 DESCRIPTION "A profiler that names the cause of each slow barrier"
         LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)

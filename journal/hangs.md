@@ -57,3 +57,18 @@ in a field that such a wait did not use, and the reader drops the wait if any ra
 The latest poll would not do: Open MPI's `MPI_Iprobe` failed once more after the message had been sent. So it is the one before.
 
 A server that waits for a file makes the same calls as one that hangs. The answer says so. `watch` compared only times, so that answer hid a later hang. It now keeps the ranks that it has named.
+
+## Deaths, kills and regions
+
+The watch used to stop at the first rank's death, so that a kill could not spoil the saved hang. Then a job that waited for a dead rank read `running` for good.
+Both must hold: the watch goes on, and a kill replaces nothing. These ways were thought through, and only the last was built.
+
+| Way | Why not |
+| --- | --- |
+| Each agent freezes a rank's place when it dies or finalizes | A dead waiter's old wait makes a false deadlock once the others have gone on. A rank that rightly finalizes after its output stays a holder. |
+| Readers look back through the log's pieces | Each `status` reads the whole hang, and agents must still not withdraw it. |
+| Agents report the present, and the first one decides what to save (`saved_stall.h`) | Kept. A rank that goes on is missing from the reports for a second, so "nobody went on" needs no clock. |
+
+For 1.5 s after the first death the watch makes no new look. Open MPI's launcher takes one second to signal the rest, and a plain crash should keep no hang.
+
+A region's edge was progress, since it is an entry. An agent could scan back to the latest call, but a tight loop laps the ring in milliseconds. So the probe keeps that call's time.

@@ -22,9 +22,9 @@ Only the last was built.
 ## Choice
 
 The folder, wherever the name service is not used. A host's ranks append to one file, which is safe on NFS since they share a kernel.
-The verdict is a symbolic link. Making one is atomic, so any rank may give up at any time, and all still agree. 1,200 threads as ranks took
+The verdict is a folder that is renamed into place. It was a symbolic link, until small jobs came to use the folder too, whose file systems may have none. Either is atomic, so any rank may give up at any time, and all still agree. 1,200 threads as ranks took
 0.7 s on a local disk. It has not run on NFS or Lustre.
 
-The name service stays for `mpirun`, because it needs no folder, though [not for a large job that has one](start-and-end-by-tree.md). A job under `srun` with standing collectors and no shared folder
+The name service stays for `mpirun` with standing collectors, because it needs no folder. A job with a store always uses that, since it is [quicker](start-and-end-by-tree.md) and [can be given up](waits-of-the-application.md). A job under `srun` with standing collectors and no shared folder
 now needs `LASTIN_ROLL_CALL=off`. Falling back to the barrier by itself is not safe: a rank that cannot see the folder would wait
 there for ranks that had given it up.

@@ -54,14 +54,16 @@ class Step:
 
     def verdict(self, culprit: int) -> str:
         """The culprit is outdone if the rank that is named did lose that much time, or by
-        lastin if its own loss may have been over before the step began. Either is still a miss."""
+        lastin if its own loss may have been over before the step began. Either is still a miss.
+        Only the probe's look-up of the first sum takes lastin long with no rank seeing a loss."""
         cause = self.cause
         if cause["kind"] == "unknown":
             return UNKNOWN
         if cause["node"] == culprit:
             return RIGHT
         sure_ns = self.late_ns[culprit] - self.waited_ns[culprit]
-        if cause["kind"] == "profiler" and sure_ns < CALM_NS:
+        unseen_ns = max(CALM_NS, self.length_ns if self.generation == 1 else 0)
+        if cause["kind"] == "profiler" and sure_ns < CALM_NS and cause["excess_ns"] <= unseen_ns:
             return OUTDONE
         late_ns = self.late_ns[cause["node"]] + self.next_lost_ns[cause["node"]]
         return OUTDONE if late_ns >= max(CALM_NS, cause["excess_ns"] / 2) else WRONG

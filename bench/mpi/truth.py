@@ -21,6 +21,7 @@ RESOLUTION_NS = 5_000
 # Interrupts are on the CPU clock, so the witness cannot see them inside a call. These are the
 # lengths of a usual one and of a rare one.
 INTERRUPT_NS, LONG_INTERRUPT_NS = 100_000, 1_000_000
+SWITCH_NS = 40_000
 
 
 @dataclass(frozen=True)
@@ -74,9 +75,12 @@ class Step:
                    for rank in record["last"])
 
     def last_is_wrong(self, record: Json) -> bool:
-        """Not even an interrupt there explains it. A long one would have held up the sum."""
+        """Not even an interrupt there explains it. A long one would have held up the sum. Nor does
+        a lost core, with the little CPU time that it takes to leave one and come back."""
         return (not self.last_is_right(record) and self.sum_was_prompt
-                and all(self.behind_ns[rank] > INTERRUPT_NS for rank in record["last"]))
+                and all(self.behind_ns[rank] > INTERRUPT_NS
+                        and self.behind_ns[rank] > self.lost_in_sum_ns[rank] + SWITCH_NS
+                        for rank in record["last"]))
 
     def cause_is_right(self, record: Json, op: str = "physics") -> bool:
         cause = record["cause"]

@@ -36,7 +36,7 @@ class FilledRun {
 // newest run, while they are still there.
 inline void wait_for_summaries(const StoreAddress& store) {
   const std::unique_ptr<Reader> reader = open_store(store);
-  for (const Progress& barrier : reader->barriers(reader->find_run("").info.id).items) {
+  for (const Progress& barrier : reader->barriers(reader->find_run("").info.id).whole()) {
     const std::uint64_t blocks = Block::holding(barrier.end, 1).index;
     while (blocks > 0 && reader->summaries(barrier.log, {1, blocks - 1}, 1).empty())
       std::this_thread::sleep_for(std::chrono::milliseconds(200));

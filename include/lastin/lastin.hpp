@@ -164,7 +164,8 @@ class LASTIN_API Runtime {
             const Event& after = {});
   Event receive(std::uint32_t from, std::uint64_t tag);
 
-  // Blocks until `event` triggers, or throws RunFailed. Not for use inside an op.
+  // Blocks until `event` triggers, or throws RunFailed. The run fails if that needs a node that has
+  // called finish(), and can run no more ops. Not for use inside an op.
   void wait(const Event& event);
   // Blocks until every node has called it, no op can run and the records are handed over.
   // Throws RunFailed if the run failed. Returns how many of this node's ops never became ready,

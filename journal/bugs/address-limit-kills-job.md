@@ -4,7 +4,7 @@ Open for a large hard limit. Found by a model testing 4885796.
 
 **How it showed.** A mapping that succeeds alone failed.
 
-**Cause.** A rank's timeline takes 85 MB of address space, and the watchdog's stack 8 MB.
+**Cause.** A rank's timeline takes 85 MB of address space, and the watchdog's stack 2 MB.
 
 **Fix.** The soft limit is raised by as much. If the hard one forbids that, and lastin would take over a quarter of what is left, the job runs unrecorded and says why.
 

@@ -21,3 +21,5 @@ Peers are those of the one group that holds all the ranks which the late one has
 ## Left
 
 They still share the op's typical time.
+
+Still open: [slower-member-is-always-a-cause](slower-member-is-always-a-cause.md).

@@ -15,3 +15,5 @@ an on-time op's `ppoll` ended in `EINTR` in 81 of 100 steps, where it had in non
 **Fix.** Long ops are [sampled by a perf event](../perf-sampling.md) while on time. Where that is forbidden, or the samples do not settle it, the answer says which part of the op its stack is from.
 
 **Test.** `test_a_delay_early_in_a_long_op_has_its_own_stack` in `tests/e2e/test_mpi_grown_calls.py`, and `tests/agent/delay_place_test.cpp`.
+
+Still open: [healthy-routine-is-given-as-sure](healthy-routine-is-given-as-sure.md).

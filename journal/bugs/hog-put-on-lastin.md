@@ -35,7 +35,9 @@ For these figures the agent spun for tens of milliseconds in every third turn. A
 
 In each of the last 8, lastin did have most of the loss, and the rest was rounded to it. None of these jobs failed the test itself, even under the old rule: a step that both share is void.
 
-**Left.** Collectors' turns are not cut. A log holds 512 turns, so the start of over 2 s of unbroken work reads as the rank's lost core, at 250 ticks a second.
+A collector's serving thread is cut in the same way, which `ItsLongWorkIsCutIntoTurns` holds. A model found that gap by reading, and no failure has been traced to it.
+
+**Left.** A log holds 512 turns, so the start of over 2 s of unbroken work reads as the rank's lost core, at 250 ticks a second.
 
 **Test.** `AHogKeepsItsSlicesAmongThoseOfLongTurns` and the two before it. `ALongTurnIsSpentOnlyOnce` asked that a turn of 2 ms be charged in full to two losses of 2 ms, which was this bug.
 It now has a turn of 3 ms, of which each loss must hold one.

@@ -22,3 +22,6 @@ commits of a killed collector's last second cannot be seen. So the collectors th
 **On the way.** A killed job's torn ends were first called damage, which left a job on a full disk in doubt for good.
 Treating every file's lack as unsure would make two copies on one host saved whenever the other
 host's collector was killed. Keeping the size in the `.status` file broke scripts that wait for that file to go.
+
+**Later.** If all of a killed job's files were cut at one commit, its last second still read `pending`. A file's header now has its synced length, which outlives a cut
+(`JobDamage.OneCutInAllOfAKilledJobsFilesIsSeenByTheirHeaders`). That costs a write of 16 bytes after each sync, and no further sync. Earlier versions read such a file from its start.

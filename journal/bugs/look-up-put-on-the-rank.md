@@ -15,3 +15,5 @@ A hog within a look-up had the opposite fault, since the look-up's wall time was
 **Left.** A look-up in a run of polls is marked as before. A stop within a look-up cannot be told from the probe's own sleep, and can read as lastin's.
 
 **Test.** `ALookUpHoldsNoEarlierLossAndIsNotChargedForAHog` in `tests/timeline/lane_writer_test.cpp`.
+
+Still open: [stop-in-a-look-up-is-put-on-lastin](stop-in-a-look-up-is-put-on-lastin.md).

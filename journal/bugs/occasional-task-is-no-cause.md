@@ -31,3 +31,5 @@ It is still a cause of over 3 ms in about 6 of 4,000 random coupled programs.
 
 With three steps in place of eight, ordinary ops of every fifth step became causes in 14 of 630 barriers of random
 workloads.
+
+Still open: [steady-op-is-taken-for-occasional](steady-op-is-taken-for-occasional.md).

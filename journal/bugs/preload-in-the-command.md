@@ -10,5 +10,4 @@ Fixed. Found by a model testing 4885796.
 
 **Test.** `test_a_tool_preloaded_on_the_launchers_command_line` and `test_the_program_gets_its_arguments_as_they_were_given`.
 
-**Left.** Where a launcher's words end cannot be known, so a program that itself takes `-x LD_PRELOAD=x` is treated as a launcher.
-[Knowing launchers by name](../alternatives/launchers_by_name.patch) was tried. It still misread a bare name after a flag with no value, and a site's own wrapper would have run unrecorded.
+A program that itself takes `-x LD_PRELOAD=x` was [mended later](programs-envlist-is-rewritten.md).

@@ -7,3 +7,5 @@ Fixed. Found by a model testing 4885796.
 **Fix.** See [components-and-gains.md](../components-and-gains.md). Other barriers are read for the time that the main one took.
 
 **Test.** `tests/e2e/test_spells_and_ranges.py`.
+
+Still open: [range-holds-hidden-work-outside-it](range-holds-hidden-work-outside-it.md).

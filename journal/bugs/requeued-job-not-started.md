@@ -12,3 +12,5 @@ The name alone now means the newest. Only `delete` still asks which one, since i
 **Test.** `test_runs_of_one_name_are_all_kept_and_the_name_means_the_newest` in `tests/e2e/test_launch.py`.
 
 **Cost.** While too few collectors answer to be sure of the list of runs, a name means the newest that they know.
+
+Still open: [name-means-an-older-run](name-means-an-older-run.md).

@@ -13,3 +13,5 @@ When the wait for a rank is given up, its last step is taken to reach from its l
 **Left.** A part with a collective in each step and no such messages keeps its own count, as a component does.
 
 **Test.** `AGridsRowsMayTakeLongTurnsToMark` in `tests/agent/marked_steps_test.cpp`.
+
+Still open: [rows-that-mark-in-turns-count-apart](rows-that-mark-in-turns-count-apart.md).

@@ -38,3 +38,5 @@ A reading of the clock for each datagram of the program's to another host, and a
 
 On the C API the program sends and reads for itself. Without receive stamps, the calls that lastin sees are the same for a slow message and for a stop between two beats.
 So within a host, a message that is under 200 ms late is `unknown` there, and no node is charged. See `test_a_brief_stop_of_a_reader_is_not_charged_to_the_sender`.
+
+Still open: [brief-stop-reads-as-a-slow-link](brief-stop-reads-as-a-slow-link.md).

@@ -14,3 +14,5 @@ So the limit still ends a run whose agent is lost.
 **Cost.** A rank still waits only 10 s for its agent. If a batch system then ends that host's agent, the run reads `incomplete`.
 
 **Test.** `test_a_run_with_a_slow_callback_on_one_host_reads_ended` in `tests/e2e/test_mpi_slow_end.py`.
+
+Still open: [callback-outlasts-the-wait-for-agents](callback-outlasts-the-wait-for-agents.md).

@@ -11,3 +11,5 @@ Fixed. Found by a model testing f195e2d.
 **Test.** `WaitedForALateMessageOnlyIfTheyAskedForIt` in `tests/inband/own_thread_test.cpp`.
 
 **Left.** If the halo releases an op, a thread may have been blocked on what that op does, and is still taken to have been.
+
+Still open: [halo-op-puts-common-delay-on-one](halo-op-puts-common-delay-on-one.md).

@@ -18,7 +18,7 @@ These are from [the test of the operator's tools](../testing/store-and-operator.
 | A `delete` that is killed between its mark and its removals leaves the files for good. | True. The next `delete` in that store removes them. `test_an_interrupted_deletion_is_finished_by_the_next` shows it. |
 | `delete` holds a job's files open while it removes them. | No longer: they are closed after each request. |
 | A failed read of the `run` file counts as an absent file. | No longer: it throws. |
-| A store is removed under a live run, and another run starts in it. | Tried three times. The new run had all its generations in three whole copies. The old one, whose records were removed, saves no more and reads `incomplete` until it ends. Its collectors do share the new files, without the folder's lock. |
+| A store is removed under a live run, and another run starts in it. | Tried three times. The new run had all its generations in three whole copies. The old one, whose records were removed, saves no more and reads `incomplete` until it ends. Its collectors shared the new files without the folder's lock, which is [fixed](removed-store-gets-two-writers.md). |
 | With 64 collectors and a shuffled list, readers give status 3. | Not seen again, in 40 commands on two cores. |
 | `verify --repair` gives up on a file of gigabytes, and `--listen 0.0.0.0` errs with `ip_nonlocal_bind`. | Not tried. The first fails aloud, and a named `--listen` avoids the second. |
 | A reader that copies an entry marks a disk of format 1 as format 2. | Left. It changes no answer, and only keeps the oldest release from reading that disk again. |

@@ -6,8 +6,10 @@ Fixed. Found by a model reading the tests.
 
 **Cause.** A collector's host was the text before the colon in the list.
 
-**Fix.** Once a collector has met all the others, those that give the same host name count as one host, unless all do.
+**Fix.** Collectors that give the same host name count as one host, and each stores the names that it has heard. One that has never answered counts as another host.
 
-**Test.** `Evidence.TwoAddressesOfOneMachineAreOneHost`.
+**Test.** `Evidence.TwoAddressesOfOneMachineAreOneHost` and `Evidence.ARecordIsSavedJustIfItIsOnTwoMachinesOrThereIsOnlyOne`.
 
-**Cost.** The names are not stored. Two that restart while the third is away go by the list until it is back.
+**Cost.** One more row. Three collectors of one machine that are listed under different names save only once each has met the others.
+
+**On the way.** At first the names were kept in memory, and used only once all were known. Two that restarted while the third was away then saved by themselves.

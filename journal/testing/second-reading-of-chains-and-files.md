@@ -29,7 +29,7 @@ A model that wrote none of these changes tried them on two real ranks, and read 
 | `export --by rank` showed a wait of 200 ms across a window's end as work: 886 ms of work and 9 of waiting, for about 680 and 200. | Mended in 3f6e163 |
 | `profile --job` named an op of 11 us for a killed job's last 1.7 s. | Mended |
 | `profile --job` counts set-up work as the first step's, unless a collective that is a generation follows it. So 800 ms before an `MPI_Bcast` were under `steps`. | Open. The new test failed on this, and its program now uses `MPI_Allreduce`. |
-| Under stops, a wait of 400 ms for a file reads `stopped`, and has no file. | Open |
+| Under stops, a wait of 400 ms for a file reads `stopped`, and has no file. | [Mended](../bugs/brief-stop-hides-a-file.md) |
 
 Chains were right with a killed job, steps that ran twice, marks in tens, unmarked steps, and control characters or bad UTF-8 in a job id.
 All four released stores open, by a run's name and by a pattern.

@@ -25,7 +25,7 @@ Seconds until the program starts, as medians of three. The commit before ce6969a
 ## Open
 
 - After `siglongjmp` out of a sleeping call, the thread counts as asleep for the rest of its op, and gets no signal. With no perf events, 0 of 20 late steps then named the function that computed,
-  against 20 of 20 when the handler returned. By the code, an exception does the same. The job is unharmed.
+  against 20 of 20 when the handler returned. By the code, an exception does the same. The job is unharmed. [The jump has since been mended.](../bugs/jump-from-sleep-loses-stacks.md)
 - A pointer to `poll` taken before `MPI_Init` still works, but does not equal one taken after it.
 - In an op that is overdue, with no perf events, a `poll(..., 0)` cost 660 to 1,000 ns more. That was timed before the mending.
 

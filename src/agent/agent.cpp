@@ -173,9 +173,13 @@ void Agent::take_turn(LocalTime unseen_since) {
   const LocalTime now = mesh().now();
   // First, so that all that an ended rank wrote is read below.
   ended_ = ended_ || check_endings(unseen_since);
-  if (ended_early()) stall_.keep_last();
-  if (ended_ || !recording()) stall_.withdraw();
+  if (ended_early()) {
+    for (Rank& rank : ranks_.all()) rank.reader().tell_that_a_rank_left();
+  }
+  stall_.on_ends({dead_ranks(), ended_early(), ended_});
+  if (!recording()) stall_.withdraw();
   guard([&] {
+    if (!has_read_) stall_.review_alone();
     if (skip_ahead()) return;
     if (!has_met()) return wait_for_meeting();
     read_timelines();
@@ -262,6 +266,14 @@ void Agent::on_gone(NodeId rank) {
   gone_.add(rank);
   const auto own = std::ranges::find(ranks_.all(), rank, &Rank::id);
   if (!first_gone_ && own->reader().segment().ending != Ending::finalized) first_gone_ = rank;
+}
+
+NodeSet Agent::dead_ranks() {
+  NodeSet dead = dated_;
+  for (const NodeId rank : gone_.nodes()) {
+    if (ranks_.find(rank).reader().segment().ending != Ending::finalized) dead.add(rank);
+  }
+  return dead;
 }
 
 // True once no rank here will write any more.
@@ -475,6 +487,7 @@ bool Agent::busy() const {
 void Agent::drop_the_rest(const std::string& reason) { stop_reason_ = reason; }
 
 void Agent::close_logs(const std::string& failure) {
+  stall_.close();
   marks_.flush();
   std::string text = failure.empty() ? "" : fmt::format("{}: {}", kRecordingStopped, failure);
   if (!recording()) text = stop_reason_;

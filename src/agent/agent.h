@@ -67,6 +67,7 @@ class Agent final : public Core, Walker::Listener {
   }
 
   bool check_endings(LocalTime unseen_since);
+  [[nodiscard]] NodeSet dead_ranks();
   void begin_epoch(Epoch::Cause cause);
   void restore_once();
   void read_timelines();

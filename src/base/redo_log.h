@@ -19,7 +19,10 @@ class RedoLog {
       room_bytes_ -= change.size();
       return;
     }
-    const std::string state = snapshot();
+    rewrite(snapshot());
+  }
+  // For one who has left out some changes.
+  void rewrite(std::string_view state) {
     replace(state);
     room_bytes_ = state.size() + slack_bytes_;
   }

@@ -2,38 +2,37 @@
 // it too, so it is all in this header.
 #pragma once
 
-#include <sched.h>
 #include <spawn.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
-#include <cerrno>
+#include <array>
 
-#include "base/start.h"
-
-// The C library's clone(), past the sanitizers, which take any clone for a fork.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" int __clone(int (*body)(void*), void* stack, int flags, void* argument, ...);
+#include "base/side_process.h"
 
 namespace lastin {
 
-// As posix_spawnp, for a program whose first process forks and exits at once. It returns then, with
-// 0 or an errno. The program starts with the outside signals blocked.
+struct Spawn {
+  char* const* words;
+  char* const* variables;
+  // What become its descriptors from 0 on, with /dev/null for -1. It gets no others.
+  std::array<int, 5> files;
+  // For the program to be loaded.
+  int limit_ms;
+  // For one whose first process ends once it is at work. One that is slower is left to go on.
+  int first_process_ms = 0;
+};
+
+struct Spawned {
+  int error = 0;
+  pid_t process = 0;
+};
+
+// As posix_spawnp. The program starts with the outside signals blocked.
 //
 // Any child that calls exec sends SIGCHLD as it ends, and a wait() of the user's could take it. So
-// it is the child of a go-between that does neither.
-inline int spawn_unnoticed(char* const* words, const posix_spawn_file_actions_t& files,
-                           char* const* variables) {
-  struct Order {
-    char* const* words;
-    const posix_spawn_file_actions_t* files;
-    char* const* variables;
-  } order{words, &files, variables};
-  const auto go_between = [](void* given) {
-    const Order& own = *static_cast<const Order*>(given);
+// it is the child of a side process, which does neither.
+inline Spawned spawn_unnoticed(const Spawn& order) {
+  const auto start = [&](Spawned& spawned) {
     // Soft limits that suit the user's program need not suit this one.
     for (const int resource : {RLIMIT_AS, RLIMIT_NOFILE}) {
       rlimit limit{};
@@ -41,25 +40,32 @@ inline int spawn_unnoticed(char* const* words, const posix_spawn_file_actions_t&
       limit.rlim_cur = limit.rlim_max;
       syscall(SYS_prlimit64, 0, resource, &limit, nullptr);
     }
-    pid_t child = 0;
-    const int error =
-        posix_spawnp(&child, own.words[0], own.files, nullptr, own.words, own.variables);
-    if (error == 0) syscall(SYS_wait4, child, nullptr, 0, nullptr);
-    return error;
+    // Through copies, since one of them may be in another's place.
+    auto copies = order.files;
+    const auto count = static_cast<int>(copies.size());
+    const long nowhere = syscall(SYS_openat, AT_FDCWD, "/dev/null", O_RDWR);
+    for (int& file : copies) {
+      file = static_cast<int>(syscall(SYS_fcntl, file >= 0 ? file : nowhere, F_DUPFD, count));
+    }
+    for (int place = 0; place < count; ++place) syscall(SYS_dup3, copies[place], place, 0);
+    close_files_from(count);
+    spawned.error = posix_spawnp(&spawned.process, order.words[0], nullptr, nullptr, order.words,
+                                 order.variables);
+    constexpr timespec kLook{0, 1'000'000};
+    for (int ms = 0; spawned.error == 0 && ms < order.first_process_ms &&
+                     syscall(SYS_wait4, spawned.process, nullptr, WNOHANG, nullptr) == 0;
+         ++ms) {
+      syscall(SYS_nanosleep, &kLook, nullptr);
+    }
   };
-
-  constexpr std::size_t kStackBytes = std::size_t{256} << 10;
-  void* const stack = mmap(nullptr, kStackBytes, PROT_READ | PROT_WRITE,
-                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
-  if (stack == MAP_FAILED) return errno;
-  const SignalsBlocked meanwhile;  // It shares this process's memory, so it must run no handler.
-  const pid_t child =
-      __clone(go_between, static_cast<char*>(stack) + kStackBytes, CLONE_VM | CLONE_VFORK, &order);
-  int status = 0;
-  const bool ended = child > 0 && syscall(SYS_wait4, child, &status, __WALL, nullptr) == child;
-  const int error = !ended ? errno : WIFEXITED(status) ? WEXITSTATUS(status) : EINTR;
-  munmap(stack, kStackBytes);
-  return error;
+  Spawned result;
+  int is_subreaper = 0;
+  prctl(PR_GET_CHILD_SUBREAPER, &is_subreaper);
+  const int error =
+      SideProcess::run(result, start, order.limit_ms + order.first_process_ms,
+                       is_subreaper != 0 || getpid() == 1 ? SideProcess::Orphans::adopt
+                                                          : SideProcess::Orphans::leave);
+  return error != 0 ? Spawned{error} : result;
 }
 
 }  // namespace lastin

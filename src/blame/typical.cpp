@@ -29,6 +29,18 @@ bool worth_telling(const Baseline& old, const Baseline& fresh) {
 
 }  // namespace
 
+void Runners::add(const Runners& others) {
+  parts |= others.parts;
+  first_runs = std::min<std::uint64_t>(first_runs + others.first_runs, kMaxNodes);
+}
+
+void Runners::encode(ByteWriter& out) const {
+  out.varint(parts);
+  out.varint(first_runs);
+}
+
+Runners Runners::decode(ByteReader& in) { return {in.varint(), in.at_most(kMaxNodes)}; }
+
 [[gnu::hot]] LogHistogram& Series::unreported() {
   for (const float duration_ns : std::span(fresh_ns_).first(std::exchange(fresh_runs_, 0))) {
     unreported_.add(static_cast<Nanos>(duration_ns));
@@ -37,7 +49,10 @@ bool worth_telling(const Baseline& old, const Baseline& fresh) {
 }
 
 Typicals::Typicals(const Tree& world, Post& post)
-    : post_(post), parent_(world.parent(post.self())), children_(world.children(post.self())) {}
+    : post_(post),
+      nodes_(world.members().size()),
+      parent_(world.parent(post.self())),
+      children_(world.children(post.self())) {}
 
 Series& Typicals::series(std::uint64_t id) {
   Series& found = series_[id];
@@ -67,12 +82,21 @@ void Typicals::list(Series& series) {
   reports.unreported.push_back(&series);
 }
 
+void Typicals::note_runner(Series& series, NodeId node, std::uint64_t nodes, bool first_run) {
+  constexpr std::uint64_t kParts = 64;
+  const std::uint64_t part = raw(node) * std::min(nodes, kParts) / nodes % kParts;
+  series.unreported_by_.add({std::uint64_t{1} << part, first_run ? 1U : 0U});
+  series.has_own_runner_ = series.had_own_runner_ = true;
+}
+
 void Typicals::on_samples(ByteReader& in) {
   while (!in.done()) {
     Series* const told = heard_of(in.fixed<std::uint64_t>());
     const LogHistogram runs = LogHistogram::decode(in);
+    const Runners by = Runners::decode(in);
     if (told == nullptr) continue;
     if (!told->listed_) list(*told);
+    told->unreported_by_.add(by);
     if (parent_ && !later_.unreported.empty())
       later_.due = std::min(later_.due, post_.now() + kLatestForwardNs);
     told->unreported().merge(runs);
@@ -100,9 +124,9 @@ void Typicals::tell(NodeId node, std::string_view message, bool first) {
   post_.send_lazily(node, message);
 }
 
-// When all nodes have changed, what they did before is forgotten. A single report will not do: it
-// can be of one node alone.
-void Typicals::follow_shift(Series& series, const LogHistogram& runs) {
+// When most nodes have changed, what they did before is forgotten. While the others wait for a
+// straggler, all reports are of that one alone.
+void Typicals::follow_shift(Series& series, const LogHistogram& runs, const Runners& by) {
   const Baseline& old = series.baseline_.value();
   const Nanos least_ns = 2 * old.median_ns - old.limit_ns();
   if (!old.unusual(runs.quantile_ns(kShareLeftBehind)) &&
@@ -111,22 +135,30 @@ void Typicals::follow_shift(Series& series, const LogHistogram& runs) {
   }
   if (!series.shifted_) {
     series.shifted_ = std::make_unique<LogHistogram>();
+    series.shifted_by_ = {};
     series.shifted_since_ = post_.now();
   }
+  series.shifted_by_.add(by);
   series.shifted_->merge(runs);
   if (post_.now() - series.shifted_since_ < kLatestReportNs ||
-      series.shifted_->runs() < LogHistogram::kMinRuns)
+      series.shifted_->runs() < LogHistogram::kMinRuns ||
+      2 * std::popcount(series.shifted_by_.parts) <= std::popcount(series.recent_by_.parts))
     return;
   *series.recent_ = *std::exchange(series.shifted_, nullptr);
 }
 
-void Typicals::conclude(Series& series, const LogHistogram& runs, ByteWriter& out) {
+void Typicals::conclude(Series& series, const LogHistogram& runs, const Runners& by,
+                        ByteWriter& out) {
   if (!series.recent_) series.recent_ = std::make_unique<LogHistogram>();
   LogHistogram& recent = *series.recent_;
   if (series.baseline_ && ++series.reports_ % kReportsPerHalving == 0) recent.halve();
   recent.merge(runs);
-  if (series.baseline_) follow_shift(series, runs);
-  if (!series.baseline_ && recent.runs() < LogHistogram::kMinRuns) return;
+  series.recent_by_.add(by);
+  if (series.baseline_) follow_shift(series, runs, by);
+  // The first round may be cold, however many nodes it has.
+  const std::uint64_t least_runs =
+      std::max(LogHistogram::kMinRuns, 2 * series.recent_by_.first_runs);
+  if (!series.baseline_ && recent.runs() < least_runs) return;
   const Baseline baseline = recent.baseline(series.baseline_.value_or(Baseline{}));
   if (series.baseline_ && !worth_telling(*series.baseline_, baseline)) return;
   series.baseline_ = baseline;
@@ -150,13 +182,17 @@ void Typicals::on_timer(LocalTime now) {
   for (Series* series : batch) {
     first = first || !series->baseline_;
     const LogHistogram runs = std::exchange(series->unreported(), {});
-    series->listed_ = false;
+    if (series->own_runs_ > 0 && !series->has_own_runner_)
+      note_runner(*series, post_.self(), nodes_, !series->had_own_runner_);
+    const Runners by = std::exchange(series->unreported_by_, {});
+    series->listed_ = series->has_own_runner_ = false;
     series->own_runs_ = 0;
     if (parent_) {
       out.fixed(series->id_);
       runs.encode(out);
+      by.encode(out);
     } else {
-      conclude(*series, runs, out);
+      conclude(*series, runs, by, out);
     }
   }
   under_way.resize(under_way.size() - batch.size());

@@ -16,6 +16,16 @@
 
 namespace lastin {
 
+// Whose runs those of a series are.
+struct Runners {
+  std::uint64_t parts = 0;       // A bit for each 64th of the nodes.
+  std::uint64_t first_runs = 0;  // One for each node, once.
+
+  void add(const Runners& others);
+  void encode(ByteWriter& out) const;
+  static Runners decode(ByteReader& in);
+};
+
 // The durations of one thing.
 class Series {
  public:
@@ -39,12 +49,17 @@ class Series {
   std::uint8_t fresh_runs_ = 0;
   std::array<float, 13> fresh_ns_{};
   LogHistogram unreported_;  // Own and children's runs.
+  Runners unreported_by_;
+  bool has_own_runner_ = false;  // In this report,
+  bool had_own_runner_ = false;  // and ever.
   std::uint64_t id_ = 0;
   std::optional<LocalTime> born_;
   std::unique_ptr<LogHistogram> recent_;  // At the root.
+  Runners recent_by_;
   std::uint32_t reports_ = 0;
   // The latest reports in a row that had next to no ordinary run, and when the first came.
   std::unique_ptr<LogHistogram> shifted_;
+  Runners shifted_by_;
   LocalTime shifted_since_;
 };
 
@@ -83,6 +98,9 @@ class Typicals {
     }
   }
 
+  // The runs just added are that node's. Without this, they are this node's own.
+  static void note_runner(Series& series, NodeId node, std::uint64_t nodes, bool first_run);
+
   void on_samples(ByteReader& in);
   void on_figures(ByteReader& in);
   [[nodiscard]] LocalTime next_timer() const { return std::min(first_.next(), later_.next()); }
@@ -107,10 +125,11 @@ class Typicals {
   Series* heard_of(std::uint64_t id);
   void list(Series& series);
   void tell(NodeId node, std::string_view message, bool first);
-  void follow_shift(Series& series, const LogHistogram& runs);
-  void conclude(Series& series, const LogHistogram& runs, ByteWriter& out);
+  void follow_shift(Series& series, const LogHistogram& runs, const Runners& by);
+  void conclude(Series& series, const LogHistogram& runs, const Runners& by, ByteWriter& out);
 
   Post& post_;
+  std::uint64_t nodes_;
   std::optional<NodeId> parent_;
   std::vector<NodeId> children_;
   std::unordered_map<std::uint64_t, Series> series_;

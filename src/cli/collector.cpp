@@ -92,6 +92,7 @@ Action define_collector(CLI::App& command) {
       ->type_name("HOST:PORT");
   command.add_flag("--standby", options->daemon.standby,
                    "If another collector has the folder, wait and take over when it ends");
+  command.add_flag("--of-launcher", options->daemon.of_launcher)->group("");
   command.add_flag("--in-job", options->in_job)->group("");  // Only jobs give it.
   return [options] { return run_collector(*options); };
 }

@@ -6,6 +6,7 @@
 #include "query/escape.h"
 #include "query/json.h"
 #include "query/step_cache.h"
+#include "store/collector/folder.h"
 #include "store/reader/admin.h"
 #include "store/reader/catalogue.h"
 
@@ -15,22 +16,28 @@ namespace {
 struct DeleteOptions {
   StoreAddress store;
   std::string run;
+  bool force = false;
   bool json = false;
 };
 
 // One that has lost its name goes by "@ID", as `verify` shows it.
 RunInfo find_doomed(const Reader::Connect& connect, const std::string& selector) try {
-  const Listing<Run> runs = Reader(connect).runs();
+  std::string doubt;
+  const std::vector<Run> runs = Reader(connect).runs().at_least(doubt);
   // Readers take the newest, but a deletion cannot be undone.
   std::vector<std::string> namesakes;
-  for (const Run& run : runs.items) {
+  for (const Run& run : runs) {
     if (run.info.name == selector) namesakes.push_back(run.selector);
   }
   if (namesakes.size() > 1) {
     throw BadInput(fmt::format("{} runs are named {}; choose with --run {}", namesakes.size(),
                                selector, fmt::join(namesakes, " or ")));
   }
-  return choose_run(runs, selector).info;
+  if (!namesakes.empty() && !doubt.empty()) {
+    throw Unsure(fmt::format("{}; another run may have this name, so choose with --run {}", doubt,
+                             selector + "@" + to_hex(choose_run({runs, ""}, selector).info.id)));
+  }
+  return choose_run({runs, doubt}, selector).info;
 } catch (const NotFound&) {
   for (const LogId log : find_nameless(*connect())) {
     if (selector == "@" + to_hex(log.run)) return {log.run};
@@ -54,11 +61,13 @@ int run_delete(const DeleteOptions& options) {
   const Reader::Connect connect = connect_to(options.store);
   if (options.store.collectors.empty()) finish_deletions(options.store.dir);
   const RunInfo run = find_doomed(connect, options.run);
+  const Vouched vouched{options.force};
   if (const JobFolder job = JobFolder::of(options.store.dir, run.id);
       options.store.collectors.empty() && job.exists()) {
-    delete_job(job, run);
+    delete_job(job, run, vouched);
   } else {
-    delete_run(*connect(), run);
+    if (options.store.collectors.empty()) StoreFolder{options.store.dir}.refuse_unless_writable();
+    delete_run(*connect(), run, vouched);
   }
   query::StepCache::forget(run.id);
   if (options.json) {
@@ -76,6 +85,8 @@ Action define_delete(CLI::App& command) {
   command.add_option("--run", options->run, "The run to delete, NAME or NAME@ID")
       ->type_name("NAME")
       ->required();
+  command.add_flag("--force", options->force,
+                   "You know that the run is gone, though lastin can see no sign of its end");
   add_store_options(command, options->store);
   add_json_flag(command, options->json);
   return [options] { return run_delete(*options); };

@@ -19,7 +19,9 @@ query::Source await_source(Reading& reading) {
   for (bool awaited = false;; awaited = true) {
     try {
       return reading.source();
-    } catch (const query::NoStepsYet&) {
+    } catch (const query::NoStepsYet& lack) {
+      if (lack.has_stayed_silent)
+        throw NotFound(fmt::format("the run has stayed silent, and {}", lack.what()));
       std::this_thread::sleep_for(250ms);
     } catch (const NotFound&) {
       if (std::chrono::steady_clock::now() > deadline) throw;

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "base/start.h"
 #include "cli/commands.h"
 #include "cli/fail.h"
 #include "cli/options.h"
@@ -78,6 +79,7 @@ void explain_lack_of_memory() {
 int main(int argc, char** argv) {
   using namespace lastin::cli;
   explain_lack_of_memory();
+  lastin::use_usual_thread_stacks();
   try {
     const int status = dispatch(argc, argv);
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {

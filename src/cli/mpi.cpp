@@ -10,10 +10,13 @@
 #include "cli/fail.h"
 #include "cli/mpi_files.h"
 #include "cli/options.h"
+#include "job/launch/aside.h"
 #include "job/launch/job.h"
 #include "job/launch/launch.h"
 #include "job/launch/launcher_options.h"
+#include "job/launch/start_deadline.h"
 #include "job/launchers.h"
+#include "net/key.h"
 #include "os/small_file.h"
 
 namespace lastin::cli {
@@ -21,20 +24,32 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// After the patience with a file system that is silent from the first, and with local collectors.
+constexpr std::chrono::seconds kStartLimit = 2 * kPatienceAtStart.for_answer;
+
 struct MpiArguments {
   RecordingOptions recording;
   std::vector<std::string> command;
 };
 
-// Open MPI passes on to other hosts only what it is told to, and -x counts for just one of several
-// coupled programs. Each version ignores the other's list.
-Variables with_open_mpi_lists(const Variables& passed_on) {
-  const char* list_5 = "PMIX_MCA_pmdl_ompi_include_envars";
-  Variables all = passed_on;
-  all[kPassOnVariable] = names_of(passed_on);
-  // After its default.
-  all[list_5] = joined_lists(variable(list_5), ',', "OMPI_*,OPAL_*," + names_of(passed_on));
-  return all;
+// Why the job cannot be recorded from here, or "".
+std::string unusable_files(const StoreAddress& store) {
+  const fs::path& key_file = store.key_file;
+  if (std::error_code gone; fs::current_path(gone).empty()) return "the working folder is gone";
+  const auto read_key = [&]() -> std::string {
+    try {
+      // Every host reads it, and a pipe gives it to one at most.
+      if (fs::exists(key_file) && !fs::is_regular_file(key_file))
+        return fmt::format("the key file {} is not a plain file", key_file.string());
+      read_key_file(key_file);
+      return "";
+    } catch (const std::exception& failure) {
+      return failure.what();
+    }
+  };
+  if (store.collectors.empty()) return "";  // A folder has a key of its own.
+  return work_aside(key_file, kPatienceAtStart, read_key)
+      .value_or(fmt::format("the file system of {} does not answer", key_file.string()));
 }
 
 // lastin's processes and threads start first, so it is the job's that would be refused. Besides
@@ -61,6 +76,9 @@ Termination record(const MpiArguments& arguments) {
   if (const char* const limit = tight_process_limit()) {
     run_alone(fmt::format("the job may need all the processes that {} allows; raise it", limit));
   }
+  if (const std::string why = unusable_files(arguments.recording.store); !why.empty()) {
+    run_alone(why);
+  }
   const fs::path folder = library_folder();
   if (folder.string().find(':') != std::string::npos) {
     run_alone(
@@ -75,17 +93,33 @@ Termination record(const MpiArguments& arguments) {
       {"ASAN_OPTIONS", joined_lists("verify_asan_link_order=0", ':', variable("ASAN_OPTIONS"))},
       {"LD_PRELOAD", preloading(variable("LD_PRELOAD"), library)}};
   if (spaced) variables["LD_LIBRARY_PATH"] = joined_lists(variable("LD_LIBRARY_PATH"), ':', folder);
+  const std::string passed_on = names_of(variables);
+  variables[kPassOnVariable] = passed_on;
 
-  RunSetup setup(arguments.recording);
-  JobResult job = run_job(setup, Meeting::through_mpi, keeping_preload(arguments.command, library),
-                          with_open_mpi_lists(variables));
-  if (!job.last_run && job.folder_answered && job.ending.status == 0 && setup.settings().profile) {
+  const StoreAddress& store = arguments.recording.store;
+  std::optional<RunSetup> setup;
+  JobResult job;
+  try {
+    set_start_deadline(kStartLimit, [&] {
+      run_alone(fmt::format("the store was not ready after {} s", kStartLimit.count()));
+    });
+    setup.emplace(arguments.recording);
+    job = run_job(*setup, Meeting::through_mpi, keeping_preload(arguments.command, library),
+                  variables);
+  } catch (const std::exception& failure) {
+    // A mistake in the command is for its user to mend, and the store's trouble is not the job's.
+    const bool mistake =
+        dynamic_cast<const BadInput*>(&failure) != nullptr && (setup || !store.collectors.empty());
+    if (!meet_start_deadline() || mistake) throw;
+    setup.reset();
+    run_alone(failure.what());
+  }
+  if (!job.last_run && job.folder_answered && job.ending.status == 0 && setup->settings().profile) {
     job.ending.how =
         "nothing was recorded; unless a line above says why, no MPI call was intercepted: the "
         "program must link MPI as a shared library, and be started with LD_PRELOAD kept";
   }
   // The job has waited for silent collectors already. A folder can be read without them.
-  const StoreAddress& store = arguments.recording.store;
   if (job.last_run && (job.store_answered || store.collectors.empty())) {
     print_closing_lines(store, *job.last_run);
   }

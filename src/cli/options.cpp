@@ -8,6 +8,7 @@
 #include "cli/decimal.h"
 #include "job/environment.h"
 #include "job/launch/family.h"
+#include "job/launch/users_variables.h"
 
 namespace lastin::cli {
 namespace {
@@ -30,10 +31,10 @@ CLI::Option* add_number_option(CLI::App& command, const std::string& flag, doubl
 // a variable for the store against a flag for collectors.
 void take_missing_from_variables(CLI::App& command) {
   // Inside another launcher's job, they describe that one's run.
-  if (!variable(kLauncherVariable).empty()) return;
+  if (is_inside_a_job()) return;
   const auto take = [&](const char* flag, const char* name) {
     CLI::Option& option = *command.get_option(flag);
-    const std::string value = variable(name);
+    const std::string value = users_variable(name);
     if (option.count() > 0 || value.empty()) return;
     try {
       option.add_result(value)->run_callback();

@@ -57,7 +57,7 @@ Action define_profile(CLI::App& command) {
              : by_component ? query::profile_by_component(job, range)
                             : query::profile(job, query::parse_by(flags->by), range, nodes);
     };
-    Listing<query::Json> listing =
+    query::Listing<query::Json> listing =
         experiment ? query::experiment_profile(*experiment, flags->range, rows_of)
                    : rows_of(source, flags->range);
     if (flags->summary) {

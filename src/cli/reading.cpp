@@ -110,7 +110,7 @@ void print(std::string_view text) {
   }
 }
 
-void print_rows(const Listing<query::Json>& rows, bool json,
+void print_rows(const query::Listing<query::Json>& rows, bool json,
                 const std::function<std::string(const std::vector<query::Json>&)>& as_text) {
   std::string text;
   if (json) {

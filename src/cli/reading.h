@@ -50,7 +50,7 @@ void add_limit_option(CLI::App& command, std::uint64_t& limit, const std::string
 // To standard output, at once.
 void print(std::string_view text);
 // Prints rows as JSON or through `as_text`, then throws Unsure if they may be incomplete.
-void print_rows(const Listing<query::Json>& rows, bool json,
+void print_rows(const query::Listing<query::Json>& rows, bool json,
                 const std::function<std::string(const std::vector<query::Json>&)>& as_text);
 
 }  // namespace lastin::cli

@@ -61,7 +61,9 @@ int run_viewer(const ServeOptions& options) {
   std::string run = options.run;
   if (!run.empty()) {
     Reader reader(store);
-    if (runs_that_fit(reader.runs().items, run).empty()) run = full_name(reader.find_run(run).info);
+    // If none is seen to fit, find_run() tells of any doubt.
+    if (std::string doubt; runs_that_fit(reader.runs().at_least(doubt), run).empty())
+      run = full_name(reader.find_run(run).info);
   }
   const serve::Viewer viewer(store, options.listen, read_token(options));
   const serve::Access& access = viewer.access();

@@ -114,12 +114,11 @@ void await_names(Channel& channel) {
 }
 
 // Empty if all have their names. With `only`, runs that are not among `runs` do not count.
-std::string describe_nameless(Channel& channel, const Listing<Run>& runs, bool only) {
+std::string describe_nameless(Channel& channel, const std::vector<Run>& runs, bool only) {
   std::set<std::string> losses;
   for (const LogId log : find_nameless(channel)) {
-    const auto run =
-        std::ranges::find(runs.items, log.run, [](const Run& one) { return one.info.id; });
-    if (run != runs.items.end()) {
+    const auto run = std::ranges::find(runs, log.run, [](const Run& one) { return one.info.id; });
+    if (run != runs.end()) {
       losses.insert("a barrier of run " + run->selector);
     } else if (!only) {
       losses.insert("run @" + to_hex(log.run));
@@ -153,23 +152,25 @@ int run_verify(const VerifyOptions& options) {
   const StoreFolder store{options.store.dir};
   const bool repairs_folder = options.repair && options.store.collectors.empty();
   std::exception_ptr unmended;  // One job must not keep the later ones from their repair.
+  std::exception_ptr not_started;
   if (repairs_folder && store.has_disks() && !names_a_job(*channel, store, options.run)) {
     try {
       collectors.emplace(options.store);
     } catch (const BadInput&) {
-      unmended = std::current_exception();
+      not_started = std::current_exception();
     }
   }
   if (options.repair) {
     await_catching_up(*channel, collectors.has_value());
     await_names(*channel);
   }
-  Listing<Run> runs = list_runs(read_catalogue(*channel, std::nullopt));
-  if (!options.run.empty()) runs.items = {choose_run(runs, options.run)};
+  std::string doubt;
+  std::vector<Run> runs = list_runs(read_catalogue(*channel, std::nullopt)).at_least(doubt);
+  if (!options.run.empty()) runs = {choose_run({runs, doubt}, options.run)};
   Unreachable absent;
   std::array<std::size_t, kFlawWords.size()> flaws{};
   std::set<std::string> badly_placed;
-  for (const Run& run : runs.items) {
+  for (const Run& run : runs) {
     std::vector<std::string> damaged_names;
     if (const JobFolder job = JobFolder::of(store.dir, run.info.id);
         options.store.collectors.empty() && job.exists()) {
@@ -191,7 +192,7 @@ int run_verify(const VerifyOptions& options) {
     for (const std::string& name : damaged_names)
       fmt::print(stderr, "lastin: {} is damaged\n", query::printable(name));
     flaws[raw(Flaw::Kind::damaged)] += damaged_names.size();
-    if (runs.doubt.empty()) runs.doubt = catalogue.doubt;
+    if (doubt.empty()) doubt = catalogue.doubt;
     for (const auto& [id, quorum] : catalogue.logs) {
       const VerifyResult result =
           (options.repair ? verify_until_mended : verify)(*channel, quorum.log(), absent);
@@ -208,6 +209,8 @@ int run_verify(const VerifyOptions& options) {
         "lastin: run {} has barriers whose copies share a host, though there are enough hosts\n",
         query::printable(run));
   }
+  const auto [unreachable, behind, damaged, different] = flaws;
+  if (not_started && (behind + damaged > 0 || !doubt.empty())) std::rethrow_exception(not_started);
   if (unmended) std::rethrow_exception(unmended);
   if (const std::string lost = describe_nameless(*channel, runs, !options.run.empty());
       !lost.empty()) {
@@ -223,10 +226,8 @@ int run_verify(const VerifyOptions& options) {
         "damage has left no run that can be read; restore the store from a backup, or to go on "
         "without its runs, remove the collectors' damaged.db");
   }
-  if (runs.items.empty() && runs.doubt.empty() && !options.json)
-    fmt::print("The store is empty.\n");
+  if (runs.empty() && doubt.empty() && !options.json) fmt::print("The store is empty.\n");
 
-  const auto [unreachable, behind, damaged, different] = flaws;
   if (different > 0) {
     throw std::runtime_error(
         "replicas differ; empty the odd collector's folder and start it again");
@@ -236,7 +237,7 @@ int run_verify(const VerifyOptions& options) {
         "some copies are damaged or incomplete; collectors mend them while "
         "they run, so check again soon, or for a --store folder add --repair");
   }
-  if (!runs.doubt.empty()) throw Unsure(runs.doubt);
+  if (!doubt.empty()) throw Unsure(doubt);
   if (unreachable > 0) throw Unsure("not every copy could be checked; bring the collectors back");
   return 0;
 }

@@ -46,11 +46,11 @@ int run_watch(WatchFlags& flags) {
   for (bool was_blind = false;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
     std::string blind;
     try {
-      const std::vector<Progress> logs = reader.barriers(run.id).items;
+      const std::vector<Progress> logs = reader.barriers(run.id).at_least(blind);
       tell_event(flags, watch.new_hang());
       tell_event(flags, watch.new_slowdown());
-      if (logs.empty() ? reader.find_run(flags.run).note.has_value()
-                       : std::ranges::all_of(logs, &Progress::over))
+      if (logs.empty() || !blind.empty() ? reader.find_run(flags.run).note.has_value()
+                                         : std::ranges::all_of(logs, &Progress::over))
         return 0;
       for (const Progress& log : logs) {
         if (log.silent_ns) blind = log.pending_reason().text;

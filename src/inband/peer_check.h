@@ -2,31 +2,40 @@
 // history, so a first or rare run can be judged, and they tell when all nodes did alike.
 #pragma once
 
+#include <random>
 #include <span>
 #include <unordered_map>
 
-#include "blame/cause.h"
+#include "blame/cause_parts.h"
 #include "blame/split.h"
 #include "inband/run_matcher.h"
+#include "inband/sender_check.h"
 
 namespace lastin {
 
 // On a barrier's root, for one record at a time. Mostly it asks nobody.
 class PeerCheck {
  public:
-  // `world` must outlive it.
-  PeerCheck(BarrierId barrier, NodeSet members, const NodeSet& world, Post& post)
-      : barrier_(barrier), members_(std::move(members)), world_(world), post_(post) {}
+  // `layout` must outlive it.
+  PeerCheck(BarrierId barrier, NodeSet members, const Layout& layout, Post& post)
+      : barrier_(barrier),
+        members_(std::move(members)),
+        layout_(layout),
+        world_(layout.world().members()),
+        post_(post) {}
 
   // These four in turn, the second and the last once no answer is awaited. First, for a record
-  // with its chains, whose first arrival lies at `path_end_ns`: about the links with no baseline.
-  void ask_about_links(const Record& record, std::span<const ChainTail> tails, Nanos path_end_ns);
+  // with its chains, whose path runs from `since_ns` to `path_end_ns`: about the links with no
+  // baseline.
+  void ask_about_links(const Record& record, std::span<const ChainTail> tails, Nanos path_end_ns,
+                       Nanos since_ns);
   void judge_links(Record& record) const;
   // Once the causes are chosen. For a record that is `behind`, the answers about a recent, like run
   // will do.
   void ask_about_causes(const Record& record, bool behind);
-  // Splits each op's cause between all nodes and its own. `job_paused_ns` has one for each cause.
-  CommonExcess divide_causes(Record& record, std::span<const Nanos> job_paused_ns);
+  // Splits each op's cause between all nodes and its own, and takes a wait that all had off its
+  // node. `pauses` has one for each cause.
+  CommonExcess divide_causes(Record& record, std::span<const PausedTime> pauses);
 
   // Takes an answer, after its barrier's id.
   void on_answer(ByteReader& in);
@@ -51,18 +60,44 @@ class PeerCheck {
     [[nodiscard]] Nanos excess_ns() const { return question.duration_ns - typical_ns.value_or(0); }
   };
   struct Inquiry {
+    // A cause's runs that each lost too little to be asked about. Its suspect is their mean.
+    struct Brief {
+      std::uint32_t least_link = 0;
+      std::uint32_t most_link = 0;
+      Nanos excess_ns = 0;  // Their sum.
+    };
+    // The wait before a link, with a cause's stall in it. Its suspect has the wait's times.
+    struct Wait {
+      std::uint32_t link = 0;
+      CauseKind kind{};
+      Nanos stall_ns = 0;  // These two are excess.
+      Nanos all_stalls_ns = 0;
+    };
+
     Suspect suspect;
     std::vector<Nanos> peers_ns;
     NodeSet asked;  // Empty if those are of an earlier run.
     NodeSet awaited;
-    NodeSet runners;         // Those who answered that they run the op.
-    bool forgotten = false;  // By some of those.
-    bool unheard = false;    // Some peer did not answer.
+    NodeSet unheard;
+    NodeSet sample;   // Those that were picked with no regard to what they run,
+    NodeSet ran;      // those that had a like run,
+    NodeSet runners;  // and those that ever had one.
+    std::size_t answered = 0;
+    std::size_t unsure = 0;
     bool searched = false;
+    bool widened = false;
     bool lesser = false;              // It is not its cause's worst run.
     std::vector<PeerAnswer> answers;  // Only if the run has a number.
+    std::optional<Brief> brief;
+    std::optional<Wait> wait;
+    std::optional<Nanos> own_usual_ns;  // The answer of its own node.
 
-    [[nodiscard]] std::optional<PeerExcess> peers() const;
+    void count(const PeerAnswer& answer, std::optional<Nanos> duration_ns);
+    [[nodiscard]] PeerVotes votes() const;
+    [[nodiscard]] Nanos excess_ns() const;
+    [[nodiscard]] PeerExcess peers() const;
+    // Some were late and some were not, so that a few cannot speak for all.
+    [[nodiscard]] bool is_divided() const;
     [[nodiscard]] bool is_mostly_common() const;
     // For a run with no baseline: what the peers took, if that was clearly less.
     [[nodiscard]] std::optional<Nanos> quicker_peers_ns() const;
@@ -71,8 +106,7 @@ class PeerCheck {
   };
   // What was last learnt about a kind of op.
   struct Recent {
-    Nanos seen_until_ns = 0;  // Until then, another unusual run recurs.
-    Nanos until_ns = 0;       // And the answers stand.
+    Nanos until_ns = 0;  // The answers stand until then.
     NodeId node{};
     bool alike = false;
     Nanos excess_ns = 0;
@@ -86,33 +120,47 @@ class PeerCheck {
   Recent& recent_of(const Suspect& suspect);
   [[nodiscard]] const Suspect* suspect_of(const Link& link) const;
   [[nodiscard]] const Inquiry* inquiry_of(const Link& link) const;
-  void ask_about_cause(const Suspect& suspect, bool behind);
+  void ask_about_cause(const Suspect& suspect, Nanos sum_ns, bool behind);
   void ask_about_lesser_runs(const Cause& cause, const Record& record);
+  void ask_about_brief_runs(std::span<const TimedDelay> runs, std::size_t long_runs,
+                            const Record& record);
+  void ask_about_wait(const Cause& cause, const Record& record);
+  void share_waits(Record& record, std::span<const PausedTime> pauses) const;
   void match_runs();
-  [[nodiscard]] Blamed split_run(const Link& run, Nanos job_paused_ns) const;
-  std::vector<Cause> divide(Cause cause, Nanos job_paused_ns, const Record& record,
+  void judge_brief_runs(const Cause& cause, const Record& record,
+                        std::vector<JudgedRun>& judged) const;
+  // It is one of so many `runs` of its cause.
+  [[nodiscard]] Blamed split_run(const Link& run, std::uint32_t runs,
+                                 const PausedTime& pause) const;
+  std::vector<Cause> divide(Cause cause, const PausedTime& pause, const Record& record,
                             CommonExcess& common) const;
   [[nodiscard]] std::optional<Cause> unjudged_cause(const Record& record) const;
   void remember_answers();
   void inquire(const Suspect& suspect);
-  void search(std::size_t inquiry);
+  [[nodiscard]] NodeSet sample_of(const NodeSet& among, NodeId node, std::size_t count);
+  void follow_up(std::size_t inquiry);
+  void widen(std::size_t inquiry);
   void send(std::size_t inquiry, const NodeSet& peers);
 
   BarrierId barrier_;
   NodeSet members_;
+  const Layout& layout_;
   const NodeSet& world_;
   Post& post_;
   std::unordered_map<KindId, Recent> recent_;
   RunMatcher matcher_;
-  std::size_t searches_ = 0;
-  NodeSet silent_;  // They owe an answer, and until it comes are not asked again.
+  std::minstd_rand random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): runs are to repeat
+  NodeSet silent_;              // They owe an answer, and until it comes are not asked again.
   // Of the current record.
   Generation generation_{};
   Nanos triggered_ns_ = 0;
+  Nanos since_ns_ = 0;
+  Nanos path_end_ns_ = 0;
   std::vector<Suspect> suspects_;
   std::vector<const Suspect*> unjudged_;  // Yet to be asked about, the shortest first.
   std::vector<Inquiry> inquiries_;
-  std::vector<std::size_t> unsearched_;  // Those whose searches are left for the next round.
+  std::vector<std::size_t>
+      unsearched_;  // Those whose further questions are left for the next round.
   std::size_t unanswered_ = 0;
   std::size_t searched_nodes_ = 0;
   bool gave_up_ = false;

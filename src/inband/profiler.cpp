@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "inband/arrival_ops.h"
-#include "inband/peer_answer.h"
 
 namespace lastin {
 
@@ -15,6 +14,7 @@ Profiler::Profiler(const Layout& layout, std::size_t ring_ops, const PauseDetect
       tracer_(ring_ops, typicals_, names_, start_table_.starts(), post.self()),
       totals_(layout.world(), post, tracer_),
       walker_(tracer_, start_table_.starts(), post),
+      answerer_(tracer_, post),
       pauses_(pauses),
       shared_(layout, pauses, post, names_, ring_ops) {}
 
@@ -58,7 +58,7 @@ bool Profiler::on_message(MessageType type, ByteReader& in) {
       totals_.on_message(in);
       return true;
     case MessageType::peer_question:
-      answer_peer_question(tracer_, shared_.post, in);
+      answerer_.on_question(in);
       return true;
     case MessageType::peer_answer:
       recorder_of(in.fixed<BarrierId>()).on_peer_answer(in);
@@ -92,6 +92,7 @@ bool Profiler::on_message(MessageType type, ByteReader& in) {
 void Profiler::on_timer(LocalTime now) {
   typicals_.on_timer(now);
   totals_.on_timer(now);
+  answerer_.on_timer(now);
   if (shared_.due <= now) hurry();
   if (shared_.answers_due > now) return;
   shared_.answers_due = LocalTime::never();

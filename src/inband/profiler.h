@@ -4,6 +4,7 @@
 #include <map>
 
 #include "inband/node_totals.h"
+#include "inband/peer_answer.h"
 #include "inband/recorder.h"
 #include "inband/tracer.h"
 #include "inband/walker.h"
@@ -29,8 +30,8 @@ class Profiler {
   // False if the message is not the profiler's.
   bool on_message(MessageType type, ByteReader& in);
   [[nodiscard]] LocalTime next_timer() const {
-    return std::min(std::min(typicals_.next_timer(), totals_.next_timer()),
-                    std::min(shared_.due, shared_.answers_due));
+    return std::min({typicals_.next_timer(), totals_.next_timer(), answerer_.next_timer(),
+                     shared_.due, shared_.answers_due});
   }
   void on_timer(LocalTime now);
 
@@ -51,6 +52,7 @@ class Profiler {
   Tracer tracer_;
   NodeTotals totals_;
   Walker walker_;
+  PeerAnswerer answerer_;
   const PauseDetector& pauses_;
   Recorder::Shared shared_;
   std::map<BarrierId, Recorder> recorders_;

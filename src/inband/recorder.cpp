@@ -27,6 +27,7 @@ constexpr Nanos kPeerTimeoutNs = 300 * kMilli;
 // less.
 constexpr Nanos kBehindNs = 200 * kMilli;
 constexpr Nanos kHurriedPeerTimeoutNs = 100 * kMilli;
+constexpr Nanos kLateTimerNs = 50 * kMilli;
 constexpr std::uint64_t kUsualEvery = 8;
 // A solver's generations take less time than finding their median does.
 constexpr Nanos kLeastUsualPeriodNs = kMilli;
@@ -55,7 +56,7 @@ Recorder::Recorder(BarrierId id, const BarrierInfo& info, std::size_t capacity, 
       owed_(info.first),
       name_(info.name),
       window_(info.first, info.members.size()),
-      peers_(id, info.members, shared.layout.world().members(), shared.post),
+      peers_(id, info.members, shared.layout, shared.post),
       senders_(id, shared.layout, shared.pauses, shared.post) {
   sink_.open(id_, info);
 }
@@ -222,6 +223,9 @@ void Recorder::on_arrival_answer(ByteReader& in) {
 
 void Recorder::review_peers(LocalTime now) {
   if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
+  // This node has stood still, perhaps before its questions had left.
+  if (now - answers_due_ > kLateTimerNs && !std::exchange(has_waited_again_, true))
+    answers_due_ = now + kPeerTimeoutNs;
   if (now < answers_due_)
     return void(shared_.answers_due = std::min(shared_.answers_due, answers_due_));
   peers_.give_up();
@@ -287,7 +291,7 @@ void Recorder::take_chains(Draft& draft) {
   const bool has_time = overdrawn_ns_ <= record.duration_ns;
   peers_.set_has_time(has_time);
   senders_.set_has_time(has_time);
-  peers_.ask_about_links(record, tails_, draft.path_end_ns);
+  peers_.ask_about_links(record, tails_, draft.path_end_ns, draft.since.at_ns);
   await_peers(draft);
 }
 
@@ -299,6 +303,7 @@ void Recorder::await_peers(const Draft& draft) {
   if (!asked_ && (peers_.awaits_answers() || senders_.awaits_answers()))
     asked_ = shared_.post.now();
   if (!peers_.awaits_answers() && !senders_.awaits_brief_answers()) return;
+  has_waited_again_ = false;
   answers_due_ = shared_.post.now() + (behind(draft) ? kHurriedPeerTimeoutNs : kPeerTimeoutNs);
   shared_.answers_due = std::min(shared_.answers_due, answers_due_);
 }
@@ -323,7 +328,7 @@ bool Recorder::hand_over(Record& record) {
   // The sender in a long delay is waited for as a walk is, or the wrong thing may be blamed.
   if (closed_) peers_.give_up();
   if (peers_.awaits_answers() || (senders_.awaits_answers() && !closed_)) return false;
-  const CommonExcess common = peers_.divide_causes(record, senders_.job_paused_ns());
+  const CommonExcess common = peers_.divide_causes(record, senders_.paused_times());
   absorbed_delays_.remove_from(record, common);
   repeated_pauses_.remove_from(record, common);
   unmark_uncharged_runs(common, record);

@@ -139,6 +139,7 @@ class Recorder {
   PeerCheck peers_;
   SenderCheck senders_;
   LocalTime answers_due_;
+  bool has_waited_again_ = false;
   std::optional<LocalTime> asked_;
   // What records have waited for answers while it was crowded, beyond half of their own length.
   Nanos overdrawn_ns_ = 0;

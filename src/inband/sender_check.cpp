@@ -38,12 +38,6 @@ void put_down_to(CauseKind kind, NodeId node, Cause& cause, Record& record) {
   cause.scope = CauseScope::node;
 }
 
-// A message that the whole run stood still for was not slow: its sender sat on it.
-void charge_to_all(Cause& cause, Record& record) {
-  if (cause.kind == CauseKind::message) put_down_to(CauseKind::relay, cause.node, cause, record);
-  cause.scope = CauseScope::all;
-}
-
 // The run or the wait of which the cause is a part, on the root's clock.
 Interval time_of(const Cause& cause, const Chain& chain, const Stalls& way_up,
                  LocalTime triggered) {
@@ -91,6 +85,11 @@ Nanos forgotten_lead_ns(std::span<const LateSend> sends, const SlowMessage& slow
 
 }  // namespace
 
+void charge_to_all(Cause& cause, Record& record) {
+  if (cause.kind == CauseKind::message) put_down_to(CauseKind::relay, cause.node, cause, record);
+  cause.scope = CauseScope::all;
+}
+
 // Times travel as ages, since the two nodes may have no bracket. The question's own way makes them
 // seem later, by no more than the round trip that the root measures.
 void answer_pause_question(const PauseDetector& pauses, Post& post, ByteReader& question) {
@@ -129,7 +128,6 @@ void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record&
 void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered, bool behind) {
   unanswered_ = brief_unanswered_ = 0;
   witnesses_.assign(record.cause ? record.other_causes.size() + 1 : 0, {});
-  job_paused_ns_.assign(witnesses_.size(), 0);
   if (record.cause) asked_at_ = post_.now();
   for (std::size_t index = 0; index < witnesses_.size(); ++index) {
     Cause& cause = cause_at(record, index);
@@ -153,10 +151,14 @@ void SenderCheck::ask(Record& record, const Stalls& way_up, LocalTime triggered,
       continue;
     }
     if (far) ask_node(cause.node, brief ? Role::brief_sender : Role::sender, time, record, index);
+    witnesses_[index].stopped_ns = stopped_ns;
+    const bool on_path = cause.link && record.chains.front().links[*cause.link].node == cause.node;
+    if (cause.kind != CauseKind::message && on_path && cause.excess_ns() > kUnseenPauseNs && known)
+      ask_node(cause.node, Role::runner, time, record, index);
     if (!root_stood_still) continue;
     const std::vector<NodeId> nodes = layout_.world().members().nodes();
     const std::size_t count = std::min(nodes.size(), kWitnesses);
-    witnesses_[index] = {count, stopped_ns};
+    witnesses_[index].awaited = count;
     for (std::size_t i = 1; i <= count; ++i) {
       ask_node(nodes[i * nodes.size() / count - 1], Role::witness, time, record, index);
     }
@@ -177,11 +179,12 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   if (--unanswered == 0 && brief) rest(now);
 
   Cause& cause = cause_at(record, index);
+  if (role == Role::runner) return void(witnesses_.at(index).runner_stopped_ns = stopped_ns);
   if (role == Role::witness) {
-    auto& [awaited, least_ns] = witnesses_.at(index);
+    auto& [awaited, least_ns, job_paused_ns, runner_stopped_ns] = witnesses_.at(index);
     least_ns = std::min(least_ns, stopped_ns);
     if (--awaited > 0) return;
-    job_paused_ns_[index] = least_ns + std::min(least_ns, kUnseenPauseNs);
+    job_paused_ns = least_ns + std::min(least_ns, kUnseenPauseNs);
     if (cause.kind != CauseKind::op && stood_still(least_ns, cause)) charge_to_all(cause, record);
     return;
   }
@@ -195,6 +198,16 @@ void SenderCheck::on_answer(Record& record, ByteReader& in) {
   } else if (forgotten_ns >= 0 && forgotten_ns <= round_trip_ns) {
     put_down_to(CauseKind::unknown, cause.peer, cause, record);
   }
+}
+
+std::vector<PausedTime> SenderCheck::paused_times() const {
+  std::vector<PausedTime> all;
+  for (const Witnesses& told : witnesses_) {
+    const bool alone = told.runner_stopped_ns > told.stopped_ns + kUnseenPauseNs;
+    const Nanos beyond_ns = told.runner_stopped_ns + kUnseenPauseNs - told.job_paused_ns;
+    all.push_back({told.job_paused_ns, alone ? beyond_ns : 0});
+  }
+  return all;
 }
 
 void SenderCheck::give_up(LocalTime now) {

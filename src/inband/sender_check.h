@@ -1,6 +1,7 @@
 // Tells a slow link from a sender that was paused between stamping a message and sending it. The
 // two look alike to the receiver, so the barrier's root asks the sender. If the root was paused
 // itself, it also asks other nodes, since a stop of the whole run is no node's fault.
+// The node of a long op or relay is asked too: its peers may only have been paused with it.
 #pragma once
 
 #include <limits>
@@ -13,6 +14,16 @@
 #include "record/path_summary.h"
 
 namespace lastin {
+
+// How much of a cause was spent standing still.
+struct PausedTime {
+  Nanos of_job_ns = 0;
+  Nanos of_node_ns = 0;  // Beyond that.
+};
+
+// For a wait that all nodes had. A message's cause becomes a relay's, which alone can have that
+// scope.
+void charge_to_all(Cause& cause, Record& record);
 
 // On the sender.
 void answer_pause_question(const PauseDetector& pauses, Post& post, ByteReader& question);
@@ -32,15 +43,15 @@ class SenderCheck {
   [[nodiscard]] bool awaits_answers() const { return unanswered_ > 0 || awaits_brief_answers(); }
   // About brief delays, of which a lossy network has too many to wait for each.
   [[nodiscard]] bool awaits_brief_answers() const { return brief_unanswered_ > 0; }
-  // For each cause, how much of it all nodes stood still for.
-  [[nodiscard]] std::span<const Nanos> job_paused_ns() const { return job_paused_ns_; }
+  // One for each cause.
+  [[nodiscard]] std::vector<PausedTime> paused_times() const;
   // Those stay their links'.
   void give_up(LocalTime now);
   // With no time, nobody is asked, and a long delay that needed an answer is `unknown`.
   void set_has_time(bool has_time) { has_time_ = has_time; }
 
  private:
-  enum class Role : std::uint8_t { sender, brief_sender, witness };
+  enum class Role : std::uint8_t { sender, brief_sender, runner, witness };
 
   void ask_node(NodeId node, Role role, const Interval& time, Record& record, std::size_t index);
   void rest(LocalTime now) { rests_until_ = now + (now - asked_at_); }
@@ -53,9 +64,10 @@ class SenderCheck {
   struct Witnesses {
     std::size_t awaited = 0;
     Nanos stopped_ns = 0;
+    Nanos job_paused_ns = 0;
+    Nanos runner_stopped_ns = 0;  // The cause's own node.
   };
-  std::vector<Witnesses> witnesses_;  // These two have one for each cause.
-  std::vector<Nanos> job_paused_ns_;
+  std::vector<Witnesses> witnesses_;  // One for each cause.
   std::size_t unanswered_ = 0;
   std::size_t brief_unanswered_ = 0;
   bool has_time_ = true;

@@ -112,6 +112,7 @@ Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTim
 [[gnu::hot]] void Tracer::record_on(std::size_t worker, Kind& kind, const Origin& ready,
                                     LocalTime began, LocalTime ended) {
   prefetch(&kind);
+  alone_.first = nullptr;
   Origin& end = end_on(worker);
   prefetch_for(worker, kind, ready);
   Holder& holder = holders_[worker];
@@ -221,6 +222,8 @@ Origin Tracer::record(Kind& kind, const Origin& ready, LocalTime began, LocalTim
     long_runs_.add(outlier_of(entry, self_));
   }
   typicals_.add(kind.durations, entry.duration_ns + earlier_ns);
+  if (!kind.durations.baseline())
+    kind.early_ns[kind.early_runs++ % kind.early_ns.size()] = static_cast<float>(entry.duration_ns);
   const bool had_op = holder != nullptr && holder->end.release.from.op != OpId{};
   ++kind.totals.runs;
   count_work(kind, had_op ? holder->end.at : last_end_.value_or(began), began, ended);
@@ -277,12 +280,15 @@ std::vector<RingEntry> Tracer::unended_runs(LocalTime now) const {
   return runs;
 }
 
-std::optional<Outlier> Tracer::overdue_run(const Kind& kind, LocalTime now) const {
-  const std::optional<LocalTime> due = worker_log_.overdue_since(kind.id, now);
+std::optional<Outlier> Tracer::unended_run(const Kind& kind, LocalTime now) const {
+  LocalTime began = alone_.first == &kind ? alone_.second : LocalTime::never();
+  for (const auto& [running, since] : worker_log_.running()) {
+    if (running == kind.id) began = std::min(began, since);
+  }
   const std::optional<Nanos> now_ns = path_time_ns(now);
-  if (!due || !now_ns) return std::nullopt;
+  if (began > now || !now_ns) return std::nullopt;
   const Nanos typical_ns = kind.durations.baseline().value_or(Baseline{}).median_ns;
-  return Outlier{.what = {CauseKind::op, self_, self_, typical_ns + (now - *due), typical_ns},
+  return Outlier{.what = {CauseKind::op, self_, self_, now - began, typical_ns},
                  .kind = kind.id,
                  .end = {.at_ns = *now_ns},
                  .number = kind.ended_runs() + 1};

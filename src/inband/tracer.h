@@ -10,6 +10,7 @@
 #include "blame/typical.h"
 #include "inband/long_runs.h"
 #include "inband/names.h"
+#include "inband/recent_mail.h"
 #include "inband/ring.h"
 #include "inband/start_table.h"
 #include "inband/worker_log.h"
@@ -53,6 +54,10 @@ struct Kind {
   OpTotals totals;  // Since they were last taken.
   Label label;
   std::uint64_t taken_runs = 0;
+  // Its latest runs that had no baseline, by their count, which are all that it can be held against
+  // if no other node runs it.
+  std::array<float, 8> early_ns{};
+  std::uint64_t early_runs = 0;
 
   [[nodiscard]] std::uint64_t ended_runs() const { return taken_runs + totals.runs; }
 };
@@ -110,6 +115,8 @@ class Tracer {
   void begin_on(std::size_t worker, const Kind& kind, LocalTime now) {
     worker_log_.begin(worker, kind.id, kind.durations.baseline(), now);
   }
+  // In its place, on a node with one worker.
+  void begin_alone(const Kind& kind, LocalTime now) { alone_ = {&kind, now}; }
   // The same as record(), for an op that ran on a worker. Its end goes to end_on(), even if this
   // throws.
   void record_on(std::size_t worker, Kind& kind, const Origin& ready, LocalTime began,
@@ -136,6 +143,12 @@ class Tracer {
   void take_totals(TotalsWindow& window);
   [[nodiscard]] std::optional<LocalTime> last_end() const { return last_end_; }
 
+  // For each message that comes.
+  void note_mail(const Origin& mail) {
+    mail_.add(mail.release.from.node, mail.summary.end.at_ns, mail.elapsed_ns - mail.held_up_ns);
+  }
+  [[nodiscard]] const RecentMail& mail() const { return mail_; }
+
   // For decoding mail, whose outliers are mostly those of the latest trigger or mail.
   PathSummary& likely_summary() { return likely_summary_; }
   [[nodiscard]] const Names& names() const { return names_; }
@@ -144,9 +157,9 @@ class Tracer {
   // Of a millisecond's excess or more.
   [[nodiscard]] const LongRuns& long_runs() const { return long_runs_; }
   [[nodiscard]] const Evictions& evictions() const { return evictions_; }
-  // With several workers: the kind's run that is overdue and has yet to end, as if it ended now.
-  [[nodiscard]] std::optional<Outlier> overdue_run(const Kind& kind, LocalTime now) const;
-  // The same for every op that has a worker, with only its kind and times.
+  // The kind's oldest run that has yet to end, as if it ended now.
+  [[nodiscard]] std::optional<Outlier> unended_run(const Kind& kind, LocalTime now) const;
+  // With several workers: the same for every op that has one, with only its kind and times.
   [[nodiscard]] std::vector<RingEntry> unended_runs(LocalTime now) const;
   [[nodiscard]] std::size_t workers() const { return holders_.size(); }
 
@@ -178,12 +191,14 @@ class Tracer {
   Ring ring_;
   std::vector<Holder> holders_;
   std::optional<LocalTime> last_end_;
+  std::pair<const Kind*, LocalTime> alone_;  // The op that has the only worker, if any has.
   WorkerLog worker_log_;
   // Most ops need none of the rest.
   Evictions evictions_;
   PathSummary likely_summary_;
   std::unordered_map<KindId, Kind> kinds_;
   LongRuns long_runs_;
+  RecentMail mail_;
 };
 
 }  // namespace lastin

@@ -19,13 +19,6 @@ void WorkerLog::begin(std::size_t worker, KindId kind, const std::optional<Basel
   begins_[mine.turn % kKeptBegins] = now;
 }
 
-std::optional<LocalTime> WorkerLog::overdue_since(KindId kind, LocalTime now) const {
-  for (const Worker& worker : workers_) {
-    if (worker.running.kind == kind && worker.running.overdue < now) return worker.running.due;
-  }
-  return std::nullopt;
-}
-
 std::vector<std::pair<KindId, LocalTime>> WorkerLog::running() const {
   std::vector<std::pair<KindId, LocalTime>> runs;
   for (const Worker& worker : workers_) {

@@ -21,8 +21,6 @@ class WorkerLog {
   // The worker's op, which had been ready since `ready`, has ended. Returns the overdue op that
   // cost it most in the queue, if any did.
   std::optional<Hog> end(std::size_t worker, LocalTime ready, LocalTime ended);
-  // When the run of that kind was due which is overdue now, if one is.
-  [[nodiscard]] std::optional<LocalTime> overdue_since(KindId kind, LocalTime now) const;
   // The kind and the start of each op that has yet to end.
   [[nodiscard]] std::vector<std::pair<KindId, LocalTime>> running() const;
 

@@ -21,6 +21,8 @@ namespace lastin {
 namespace {
 
 constexpr std::string_view kRunFilePrefix = "run-";
+// An address table does not say whether its nodes are MPI ranks, so an empty file does.
+constexpr std::string_view kMpiMarkPrefix = "mpi-";
 constexpr std::string_view kLaunchersDeathFile = "launcher-killed";
 
 template <auto field, Nanos unit = 1>
@@ -208,6 +210,7 @@ void publish_run(const RunInfo& run, const std::vector<std::string>& own_collect
   ByteWriter out;
   AddressTable{run, std::vector<sockaddr_in>(run.nodes), own_collectors}.encode(out);
   put_file(dir / fmt::format("{}{:x}", kRunFilePrefix, raw(run.id)), out.view());
+  if (run.mpi) put_file(dir / fmt::format("{}{:x}", kMpiMarkPrefix, raw(run.id)), "");
 } catch (const std::exception&) {
   // This machine does not share the launcher's folder. Only the note is lost.
 }
@@ -245,6 +248,8 @@ std::vector<PublishedRun> published_runs(const std::filesystem::path& job_dir) {
     ByteReader in(bytes);
     try {
       AddressTable table = AddressTable::decode(in);
+      table.run.mpi = std::filesystem::exists(
+          job_dir / fmt::format("{}{:x}", kMpiMarkPrefix, raw(table.run.id)), gone);
       runs.push_back({std::move(table.run), !table.collectors.empty()});
     } catch (const Malformed&) {
       // Its host may have lost power. Only the note is lost, and not the job's exit status.

@@ -9,8 +9,8 @@
 #include <climits>
 #include <cstdio>
 
+#include "base/helper_thread.h"
 #include "base/spawn.h"
-#include "base/start.h"
 #include "job/environment.h"
 #include "net/address.h"
 #include "net/sodium.h"
@@ -22,6 +22,9 @@ namespace lastin {
 namespace {
 
 constexpr int kKeyDescriptor = kJobListenerDescriptor + 1;
+constexpr int kLoadLimitMs = 10'000;
+// The job then goes on, and the collector joins the others when it can.
+constexpr int kStartLimitMs = 2'000;
 
 std::string unusable(const std::filesystem::path& store, const std::string& why) {
   return fmt::format(
@@ -39,19 +42,14 @@ void spawn_collector(std::vector<std::string> words, const std::string& key, con
                      const Fd& lifeline, const Fd& messages) {
   const Fd key_file(checked(memfd_create("key", MFD_CLOEXEC), "memfd_create"));
   write_all(key_file, key, "write");
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  // Through copies, since one of them may be in another's place.
-  std::vector<Fd> copies;
-  for (const auto& [from, to] :
-       {std::pair(lifeline.get(), STDIN_FILENO), std::pair(messages.get(), STDOUT_FILENO),
-        std::pair(messages.get(), STDERR_FILENO), std::pair(listener.get(), kJobListenerDescriptor),
-        std::pair(key_file.get(), kKeyDescriptor)}) {
-    const Fd& copy = copies.emplace_back(fcntl(from, F_DUPFD_CLOEXEC, kKeyDescriptor + 1));
-    posix_spawn_file_actions_adddup2(&files, copy.get(), to);
-  }
-  const int error = spawn_unnoticed(null_ended(words).data(), files, environ);
-  posix_spawn_file_actions_destroy(&files);
+  static_assert(kJobListenerDescriptor == 3);
+  const int error = spawn_unnoticed({null_ended(words).data(),
+                                     environ,
+                                     {lifeline.get(), messages.get(), messages.get(),
+                                      listener.get(), key_file.get()},
+                                     kLoadLimitMs,
+                                     kStartLimitMs})
+                        .error;
   if (error != 0) throw std::system_error(error, std::generic_category(), words[0]);
 }
 

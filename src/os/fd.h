@@ -8,6 +8,8 @@
 #include <system_error>
 #include <utility>
 
+#include "os/above_standard.h"
+
 namespace lastin {
 
 // Passes on a system call's result, or throws std::system_error if it is negative.
@@ -23,7 +25,8 @@ void close_all_but(std::initializer_list<int> kept);
 class Fd {
  public:
   Fd() = default;
-  explicit Fd(int fd) : fd_(fd) {}
+  // It may get another number.
+  explicit Fd(int fd) : fd_(above_standard(fd)) {}
   Fd(Fd&& other) noexcept : fd_(other.release()) {}
   Fd& operator=(Fd other) noexcept {
     std::swap(fd_, other.fd_);

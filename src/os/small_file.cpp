@@ -5,18 +5,24 @@
 
 #include <array>
 #include <cstdlib>
+#include <tuple>
+
+#include "base/folder_names.h"
 
 namespace lastin {
 
 void put_file(const std::filesystem::path& path, std::string_view bytes, IfPresent if_present) {
   std::string draft = path.parent_path() / "draft-XXXXXX";
   const std::string what = "cannot write " + path.string();
-  write_all(Fd(checked(mkostemp(draft.data(), O_CLOEXEC), what.c_str())), bytes, what.c_str());
-  if (if_present == IfPresent::replace) {
-    std::filesystem::rename(draft, path);
-    return;
+  Fd file(checked(mkostemp(draft.data(), O_CLOEXEC), what.c_str()));
+  try {
+    write_all(Fd(std::move(file)), bytes, what.c_str());
+    if (if_present == IfPresent::replace) return std::filesystem::rename(draft, path);
+    if (link(draft.c_str(), path.c_str()) != 0 && errno != EEXIST) checked(-1, what.c_str());
+  } catch (const std::system_error&) {
+    unlink(draft.c_str());
+    throw;
   }
-  if (link(draft.c_str(), path.c_str()) != 0 && errno != EEXIST) checked(-1, what.c_str());
   unlink(draft.c_str());
 }
 
@@ -24,6 +30,42 @@ void write_all(const Fd& file, std::string_view bytes, const char* what) {
   while (!bytes.empty()) {
     bytes.remove_prefix(checked(write(file.get(), bytes.data(), bytes.size()), what));
   }
+}
+
+std::optional<std::string> read_at(const Fd& file, std::uint64_t at, std::size_t count) {
+  std::string bytes(count, '\0');
+  std::size_t done = 0;
+  while (done < count) {
+    const ssize_t some =
+        pread(file.get(), &bytes[done], count - done, static_cast<off_t>(at + done));
+    if (some < 0) return std::nullopt;
+    if (some == 0) break;
+    done += static_cast<std::size_t>(some);
+  }
+  bytes.resize(done);
+  return bytes;
+}
+
+bool sync_what_was_read(const Fd& file) {
+  return fdatasync(file.get()) == 0 || errno == EINVAL || errno == EROFS;
+}
+
+Fd open_in_shared_folder(const std::filesystem::path& path, int flags, mode_t mode) {
+  struct stat status {};
+  // Another may make it between the two calls.
+  for (int tries = 2; tries > 0; --tries) {
+    if ((flags & O_EXCL) == 0) {
+      Fd there(open(path.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+      if (there ? fstat(there.get(), &status) == 0 && S_ISREG(status.st_mode) : errno != ENOENT)
+        return there;
+    }
+    Fd made(open(path.c_str(), flags | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+    if (!made) continue;
+    if (geteuid() == 0 && stat(path.parent_path().c_str(), &status) == 0 && status.st_uid != 0)
+      std::ignore = fchown(made.get(), status.st_uid, status.st_gid);
+    return made;
+  }
+  return {};
 }
 
 bool make_private_folder(const std::filesystem::path& path) {
@@ -42,6 +84,7 @@ void sync_names(const std::filesystem::path& path) {
 
 void look_afresh(const std::filesystem::path& path) {
   const Fd folder(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  revalidate(folder.get(), ".");  // Under `nocto`, opening it is not enough.
 }
 
 bool await_file(const std::filesystem::path& path, std::chrono::milliseconds limit) {

@@ -1,6 +1,8 @@
 // Files by which the processes of one job tell each other things. A reader sees all or nothing.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cerrno>
 #include <chrono>
 #include <filesystem>
@@ -20,6 +22,16 @@ void put_file(const std::filesystem::path& path, std::string_view bytes,
               IfPresent if_present = IfPresent::replace);
 // Throws std::system_error.
 void write_all(const Fd& file, std::string_view bytes, const char* what);
+
+// Fewer bytes if the file ends first. Nothing after an error, with errno set.
+std::optional<std::string> read_at(const Fd& file, std::uint64_t at, std::size_t count);
+// For one who reads what another may not have synced yet. False after an error, with errno set.
+bool sync_what_was_read(const Fd& file);
+
+// Opens a regular file with these flags, or makes it. Someone else may have left a link or a pipe
+// under that name, which is refused. What root makes goes to the owner of the folder. Nothing after
+// an error, with errno set.
+Fd open_in_shared_folder(const std::filesystem::path& path, int flags, mode_t mode = 0666);
 
 // The disk is full, or the user's quota.
 inline bool is_lack_of_room(const std::system_error& failure) {

@@ -30,19 +30,19 @@ bool can_be_shown(const Progress& progress) {
 
 // Version 0.1 gave a script's failure to each of its programs, and so did not hold a note against a
 // barrier that had closed in good order.
-Listing<Progress> barriers_of(Reader& reader, RunId run) {
-  Listing<Progress> logs = reader.barriers(run);
-  const auto sample = std::ranges::find_if(logs.items, [](const Progress& progress) {
+std::vector<Progress> barriers_of(Reader& reader, RunId run, std::string& doubt) {
+  std::vector<Progress> logs = reader.barriers(run).at_least(doubt);
+  const auto sample = std::ranges::find_if(logs, [](const Progress& progress) {
     return progress.failed_afterwards && progress.saved > 0;
   });
   try {
-    if (sample == logs.items.end()) return logs;
+    if (sample == logs.end()) return logs;
     const Entry first = reader.entry(sample->log, sample->log.info.first).value_or(Entry{});
     if (first.kind != EntryKind::batch || !first.bytes.starts_with('\1')) return logs;
   } catch (const Unsure&) {
     return logs;
   }
-  for (Progress& progress : logs.items) {
+  for (Progress& progress : logs) {
     if (progress.failed_afterwards) progress.failure.clear();
   }
   return logs;
@@ -83,16 +83,17 @@ Json silence_json(std::span<const Progress> barriers) {
 }
 
 // For a run with no barrier, only its closed totals show that.
-bool ended_without_launcher(Reader& reader, const Run& run) {
+bool ended_without_launcher(Reader& reader, const Run& run, std::string& doubt) {
   if (run.note.value_or(kAbandoned) != kAbandoned) return false;
-  const Listing<Progress> totals = reader.totals(run.info.id);
-  return !totals.items.empty() && std::ranges::all_of(totals.items, [](const Progress& one) {
+  const std::vector<Progress> totals = reader.totals(run.info.id).at_least(doubt);
+  return !totals.empty() && std::ranges::all_of(totals, [](const Progress& one) {
     return one.closed && one.failure.empty() && one.incomplete.empty();
   });
 }
 
 // The counts and state of one barrier, or of all of a run's together.
-Json state_json(Reader& reader, const Run& run, std::span<const Progress> barriers) {
+Json state_json(Reader& reader, const Run& run, std::span<const Progress> barriers,
+                std::string& doubt) {
   Progress all = barriers.empty() ? Progress{} : barriers.front();
   for (const Progress& one : barriers.subspan(barriers.empty() ? 0 : 1)) {
     all.saved += one.saved;
@@ -104,7 +105,7 @@ Json state_json(Reader& reader, const Run& run, std::span<const Progress> barrie
     if (all.failure.empty()) all.failure = one.failure;
     if (all.incomplete.empty()) all.incomplete = one.incomplete;
   }
-  const bool ended_bare = barriers.empty() && ended_without_launcher(reader, run);
+  const bool ended_bare = barriers.empty() && ended_without_launcher(reader, run, doubt);
   const std::string note = ended_bare ? "" : run.note.value_or("");
   if (barriers.empty()) all.over = ended_bare || run.note;
   if (barriers.empty() && tells_of_failure(note)) all.failure = note;
@@ -194,25 +195,21 @@ std::string size_heading(const std::vector<Json>& rows) {
 }  // namespace
 
 Listing<Json> runs(Reader& reader, std::string_view only) {
-  Listing<Run> all = reader.runs();
-  if (std::vector<Run> fitting = runs_that_fit(all.items, only); !fitting.empty()) {
-    all.items = std::move(fitting);
+  Listing<Json> result;
+  std::vector<Run> all = reader.runs().at_least(result.doubt);
+  if (std::vector<Run> fitting = runs_that_fit(all, only); !fitting.empty()) {
+    all = std::move(fitting);
   } else if (!only.empty()) {
-    std::erase_if(all.items, [&](const Run& run) { return run.info.name != only; });
-    if (all.items.empty()) all.items.push_back(reader.find_run(only));
+    std::erase_if(all, [&](const Run& run) { return run.info.name != only; });
+    if (all.empty()) all.push_back(reader.find_run(only));
   }
-  Listing<Json> result{.doubt = all.doubt};
-  for (const Run& run : all.items) {
-    const Listing<Progress> logs = barriers_of(reader, run.info.id);
-    if (result.doubt.empty()) result.doubt = logs.doubt;
+  for (const Run& run : all) {
+    std::string doubt;
+    const std::vector<Progress> logs = barriers_of(reader, run.info.id, doubt);
+    if (result.doubt.empty()) result.doubt = doubt;
     Json names = Json::array();
-    for (const Progress& progress : logs.items) {
-      names.push_back(progress.log.info.name);
-      if (result.doubt.empty()) result.doubt = progress.doubt;
-    }
-    if (!std::ranges::all_of(logs.items, can_be_shown) ||
-        (logs.items.empty() && !logs.doubt.empty()))
-      continue;
+    for (const Progress& progress : logs) names.push_back(progress.log.info.name);
+    if (!std::ranges::all_of(logs, can_be_shown) || (logs.empty() && !doubt.empty())) continue;
     const RunOwner owner = owner_of(reader, run.info);
     Json row = {{"run", run.info.name},
                 {"id", to_hex(run.info.id)},
@@ -226,11 +223,11 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
                 {"nodes", run.info.nodes},
                 {"mpi", run.info.mpi}};
     // Steps are not counted, wherever they come from.
-    std::vector<Progress> collectives = logs.items;
+    std::vector<Progress> collectives = logs;
     std::erase_if(collectives, [&](const Progress& one) {
       return run.info.mpi && one.log.info.name.starts_with(kMarkCall);
     });
-    row.update(state_json(reader, run, collectives));
+    row.update(state_json(reader, run, collectives, result.doubt));
     add_steps(row, reader, run.info, result.doubt);
     if (row["state"] != "open" && row["state"] != "ended") {
       if (Json hang = hang_json(reader, run.info); !hang.is_null()) row["hang"] = std::move(hang);
@@ -243,10 +240,8 @@ Listing<Json> runs(Reader& reader, std::string_view only) {
 
 Listing<Json> barriers(Reader& reader, std::string_view run) {
   const Run found = reader.find_run(run);
-  const Listing<Progress> logs = barriers_of(reader, found.info.id);
-  Listing<Json> result{.doubt = logs.doubt};
-  for (const Progress& progress : logs.items) {
-    if (result.doubt.empty()) result.doubt = progress.doubt;
+  Listing<Json> result;
+  for (const Progress& progress : barriers_of(reader, found.info.id, result.doubt)) {
     if (!can_be_shown(progress)) continue;
     const BarrierInfo& info = progress.log.info;
     const Span known{info.first, progress.end + progress.pending};
@@ -258,7 +253,7 @@ Listing<Json> barriers(Reader& reader, std::string_view run) {
                 {"root", info.root},
                 {"first", info.first},
                 {"last", known.empty() ? Json() : Json(known.last())}};
-    row.update(state_json(reader, found, {&progress, 1}));
+    row.update(state_json(reader, found, {&progress, 1}, result.doubt));
     result.items.push_back(std::move(row));
   }
   return result;

@@ -197,8 +197,10 @@ Listing<Json> compare_all(std::span<const Source> before, std::span<const Source
     });
     if (later == after.end()) continue;
     const Source like = counterpart(earlier, *later);
-    if (has_saved(earlier, windows.before) && has_saved(like, windows.after))
-      result.items.push_back(compare(earlier, like, limit, windows));
+    if (has_saved(earlier, windows.before) && has_saved(like, windows.after)) {
+      const Json& row = result.items.emplace_back(compare(earlier, like, limit, windows));
+      if (result.doubt.empty() && !row["doubt"].is_null()) result.doubt = text_of(row["doubt"]);
+    }
   }
   if (result.items.empty() && result.doubt.empty()) {
     const bool ranged =

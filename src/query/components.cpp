@@ -22,7 +22,7 @@ using BarrierSources = std::map<std::string, Source>;
 // Calls take(head, bytes) for each piece of the totals of that time, until it returns false.
 void each_early_piece(Reader& reader, const RunInfo& run, auto take) {
   constexpr std::uint64_t kPiecesAtOnce = 64;
-  for (const Progress& log : reader.totals(run.id).items) {
+  for (const Progress& log : reader.totals(run.id).whole()) {
     bool more = true;
     for (Generation next{}; more && next < log.end; next = next + kPiecesAtOnce) {
       reader.read(log.log, next, std::min(next + kPiecesAtOnce, log.end), [&](const Entry& entry) {
@@ -117,7 +117,7 @@ std::vector<Component> components_of(Reader& reader, const RunInfo& run) {
   ComponentFacts facts{.programs = programs_of(reader, run)};
   const auto info = std::make_shared<const RunInfo>(run);
   BarrierSources barriers;
-  for (const Progress& one : reader.barriers(run.id).items) {
+  for (const Progress& one : reader.barriers(run.id).whole()) {
     // Ranks do not meet at their marks.
     const bool marks = one.log.info.name.starts_with(kMarkCall);
     facts.barriers.push_back(
@@ -131,7 +131,9 @@ std::vector<Component> components_of(Reader& reader, const RunInfo& run) {
       return true;
     });
     RankActivity activity = early.take();
-    for (const StoredRun saved(reader, run.id); const Facts& piece : saved.facts)
+    const StoredRun saved(reader, run.id);
+    saved.check_whole();
+    for (const Facts& piece : saved.facts)
       std::ranges::copy(piece.exchanges, std::back_inserter(activity.exchanges));
     return activity;
   };

@@ -8,7 +8,7 @@
 
 namespace lastin::query {
 
-// One, unless it is a coupled MPI job.
+// One, unless it is a coupled MPI job. Throws Unsure if a log that tells them apart may be missed.
 std::vector<Component> components_of(Reader& reader, const RunInfo& run);
 
 // Throws NotFound, which lists the names.

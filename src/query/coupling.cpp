@@ -101,7 +101,7 @@ Period coupled_period(const Source& source, Range range, std::span<const Compone
   const Period period = period_of(source, resolve(source, range).settled);
   if (range.to || !source.log.holds_steps() || components.size() < 2 || period.length_ns() == 0)
     return period;
-  const std::vector<Progress> barriers = source.reader->barriers(source.run->id).items;
+  const std::vector<Progress> barriers = source.reader->barriers(source.run->id).whole();
   std::vector<Nanos> ends_ns;
   ends_ns.reserve(components.size());
   for (const Component& one : components)
@@ -120,7 +120,7 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
                                             std::span<const Component> components, Period period) {
   const std::vector<NodeTimes> ranks =
       range_times(source, totals, std::min(source.run->nodes, kMaxNodes), period);
-  const std::vector<Progress> barriers = source.reader->barriers(source.run->id).items;
+  const std::vector<Progress> barriers = source.reader->barriers(source.run->id).whole();
   std::vector<ComponentTimes> all;
   std::vector<PathOwners> paths;
   for (const Component& component : components) {

@@ -85,12 +85,14 @@ DerivedSteps::DerivedSteps(Reader& reader, const RunInfo& run,
   name_ = std::string(kStep) + suffix;
   log_.info = {std::string(kStepsLog) + suffix, rule_.members};
   log_.id = {run.id, BarrierId{hash_name(log_.info.name)}};
-  view_ = look(std::move(saved), Clock::now());
+  const Clock::time_point began = Clock::now();
+  view_ = look(std::move(saved));
+  rest_after(began);
   log_ = view_->progress.log;
 }
 
-std::shared_ptr<const DerivedSteps::View> DerivedSteps::look(std::shared_ptr<const StoredRun> saved,
-                                                             Clock::time_point began) {
+std::shared_ptr<const DerivedSteps::View> DerivedSteps::look(
+    std::shared_ptr<const StoredRun> saved) {
   auto seen = std::make_shared<View>(View{.run = std::move(saved)});
   seen->cutter = StepCutter::of(*seen->run, rule_,
                                 {[&] { return cache_.get("memo").value_or(""); },
@@ -99,16 +101,16 @@ std::shared_ptr<const DerivedSteps::View> DerivedSteps::look(std::shared_ptr<con
   Progress& progress = seen->progress = seen->run->progress();
   progress.log = log_;
   progress.log.info.first = bounds.first;
-  for (progress.end = bounds.end; progress.end > bounds.first;) {
-    const StepRange block = seen->cutter->block_of(Generation{raw(progress.end) - 1});
-    progress.end = cut(*seen, block, progress.end)->steps.end;
-    if (progress.end > block.first) break;
-  }
+  progress.end = seen->cutter->complete_end(
+      [&](StepRange block, Generation end) { return cut(*seen, block, end)->steps.end; });
   progress.saved = std::min(seen->cutter->count() + 1, progress.end - bounds.first);
   if (progress.doubt.empty()) progress.doubt = seen->cutter->doubt();
-  const Clock::time_point now = Clock::now();
-  seen->stale = now + std::max<Clock::duration>(kBetweenLooks, 4 * (now - began));
   return seen;
+}
+
+void DerivedSteps::rest_after(Clock::time_point look_began) {
+  const Clock::time_point now = Clock::now();
+  stale_ = now + std::max<Clock::duration>(kBetweenLooks, 4 * (now - look_began));
 }
 
 std::shared_ptr<const DerivedSteps::View> DerivedSteps::view() {
@@ -118,24 +120,36 @@ std::shared_ptr<const DerivedSteps::View> DerivedSteps::view() {
 
 Progress DerivedSteps::progress() {
   const std::lock_guard lock(view_mutex_);
-  if (const Clock::time_point now = Clock::now(); !view_->run->closed && now >= view_->stale) {
-    auto later = look(std::make_shared<const StoredRun>(reader_, log_.id.run), now);
-    // Fewer collectors may answer now.
-    if (later->progress.end >= view_->progress.end) view_ = std::move(later);
+  if (const Clock::time_point now = Clock::now(); !view_->run->closed && now >= stale_.load()) {
+    const auto saved = std::make_shared<const StoredRun>(reader_, log_.id.run);
+    later_doubt_ = saved->progress().doubt;
+    if (saved->holds_all_of(*view_->run)) {
+      auto later = look(saved);
+      if (later->progress.end >= view_->progress.end) view_ = std::move(later);
+    }
+    rest_after(now);
   }
-  return view_->progress;
+  Progress progress = view_->progress;
+  if (progress.doubt.empty()) progress.doubt = later_doubt_;
+  return progress;
 }
 
 Progress DerivedSteps::wait_for(Generation step, Nanos timeout_ns) {
   const Clock::time_point limit = Clock::now() + std::chrono::nanoseconds(timeout_ns);
-  for (const bool was_over = progress().over;; std::this_thread::sleep_until(view()->stale)) {
+  for (const bool was_over = progress().over;; std::this_thread::sleep_until(stale_.load())) {
     Progress now = progress();
     const bool settled = step < now.end;
     if (!settled && !view()->run->closed && Clock::now() < limit) continue;
     // A launcher may leave its note while an agent, on another host, still writes.
-    now.over = now.doubt.empty() && (now.closed || (was_over && !settled));
+    now.over = now.doubt.empty() &&
+               (now.closed || (!settled && (was_over || saved_run()->has_stayed_silent())));
     return now;
   }
+}
+
+std::optional<Generation> DerivedSteps::unfinished() {
+  const std::shared_ptr<const View> seen = view();
+  return seen->run->cut_short ? seen->cutter->unfinished(seen->progress.end) : std::nullopt;
 }
 
 std::shared_ptr<const DerivedSteps::CutBlock> DerivedSteps::recall(StepRange steps) {
@@ -152,7 +166,8 @@ std::shared_ptr<const DerivedSteps::CutBlock> DerivedSteps::cut(const View& seen
                                                                 Generation end) {
   if (auto kept = recall({block.first, std::min(block.end, end)})) return kept;
   const std::uint64_t generations = seen.run->progress().saved;
-  const bool is_filed = generations >= kLeastIndexedGenerations &&
+  const Generation final_end = seen.cutter->final_end();
+  const bool is_filed = block.end < final_end && generations >= kLeastIndexedGenerations &&
                         generations / kLeastCachedStepGenerations >= seen.cutter->count();
   const std::string file = std::to_string(raw(block.first));
   // Another reader may have seen more of a live run.
@@ -165,6 +180,7 @@ std::shared_ptr<const DerivedSteps::CutBlock> DerivedSteps::cut(const View& seen
   made.steps = {block.first, made.entries.empty() ? block.first : made.entries.back().end()};
   if (is_filed && !filed && made.steps.end == block.end)
     cache_.put(file, encode_entries(made.entries));
+  if (block.first >= final_end) return std::make_shared<const CutBlock>(std::move(made));
   const std::lock_guard lock(blocks_mutex_);
   blocks_.remove_if([&](const auto& kept) { return kept->steps.first == block.first; });
   if (blocks_.size() == kMostBlocksKept) blocks_.pop_back();
@@ -237,7 +253,7 @@ std::vector<StoredSummary> DerivedSteps::summaries(Block first, std::uint64_t co
   // A short range late in the run is quicker to read than all before it.
   const bool is_far = first.first() - log_.info.first > kBlockChildren * count * first.size();
   if (!index_ && is_far && !cache_.get("index")) return {};
-  extend_index(Block::holding(seen->progress.end, 0).first());
+  extend_index(Block::holding(std::min(seen->progress.end, seen->cutter->final_end()), 0).first());
   return index_.value().summaries(first, count);
 }
 

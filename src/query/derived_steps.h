@@ -2,6 +2,7 @@
 // Any number of threads may call at once.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <list>
 #include <mutex>
@@ -31,6 +32,8 @@ class DerivedSteps {
   Progress wait_for(Generation step, Nanos timeout_ns);
   std::optional<Entry> entry(Generation step);
   void read(Generation from, Generation end, const Reader::Visit& visit);
+  // The step that was under way when the run was cut short, if that is known.
+  std::optional<Generation> unfinished();
   // Only a long run has any. The first call reads it that far, on all cores.
   std::vector<StoredSummary> summaries(Block first, std::uint64_t count);
 
@@ -40,7 +43,6 @@ class DerivedSteps {
     std::shared_ptr<const StoredRun> run;
     std::unique_ptr<StepCutter> cutter;
     Progress progress;
-    Clock::time_point stale;
   };
   struct CutBlock {
     StepRange steps;  // That the entries hold.
@@ -48,7 +50,8 @@ class DerivedSteps {
   };
 
   std::shared_ptr<const View> view();
-  std::shared_ptr<const View> look(std::shared_ptr<const StoredRun> saved, Clock::time_point began);
+  std::shared_ptr<const View> look(std::shared_ptr<const StoredRun> saved);
+  void rest_after(Clock::time_point look_began);
   std::shared_ptr<const CutBlock> recall(StepRange steps);
   // Holds at least those of the block's steps that are before `end` and complete.
   std::shared_ptr<const CutBlock> cut(const View& seen, StepRange block, Generation end);
@@ -61,6 +64,8 @@ class DerivedSteps {
   StepCache cache_;
   std::mutex view_mutex_;
   std::shared_ptr<const View> view_;
+  std::atomic<Clock::time_point> stale_;
+  std::string later_doubt_;  // Of a look that saw less than that.
   std::mutex blocks_mutex_;
   std::list<std::shared_ptr<const CutBlock>> blocks_;  // The latest used first.
   std::mutex index_mutex_;

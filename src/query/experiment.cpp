@@ -22,6 +22,13 @@ bool numbers_its_steps(const ExperimentJob& job) {
   return step && !step->step_was_found();
 }
 
+// Until then it runs, or `lastin recover` may bring more.
+bool is_closed(Reader& reader, const Run& run, std::string& doubt) {
+  const std::vector<Progress> barriers = reader.barriers(run.info.id).at_least(doubt);
+  return (run.note || !barriers.empty()) && std::ranges::all_of(barriers, &Progress::closed) &&
+         std::ranges::all_of(reader.facts(run.info.id).at_least(doubt), &Progress::closed);
+}
+
 void leave_out(Experiment& experiment, const std::string& why, auto is_odd) {
   std::erase_if(experiment.jobs, [&](const ExperimentJob& job) {
     if (!is_odd(job)) return false;
@@ -77,6 +84,13 @@ std::string Experiment::left_out_text() const {
   std::string text;
   for (const auto& [selector, why] : left_out)
     text += printable(fmt::format("Run {} is left out: {}.", selector, why)) + '\n';
+  const auto doubted =
+      std::ranges::find_if_not(jobs, &std::string::empty, &ExperimentJob::number_doubt);
+  if (doubted != jobs.end()) {
+    text += printable(fmt::format("From run {} on, the steps' numbers may change: {}.",
+                                  doubted->selector, doubted->number_doubt)) +
+            '\n';
+  }
   return text;
 }
 
@@ -90,26 +104,33 @@ Source open_job_barrier(Reader& reader, std::string_view run, std::string_view b
 std::optional<Experiment> open_experiment(Reader& reader, std::string_view selector,
                                           const OpenJob& open) {
   if (!is_run_pattern(selector)) return std::nullopt;
-  const Listing<Run> all = reader.runs();
-  const std::vector<Run> runs = runs_that_fit(all.items, selector);
+  std::string doubt;
+  const std::vector<Run> runs = runs_that_fit(reader.runs().at_least(doubt), selector);
   if (runs.empty()) return std::nullopt;
-  if (!all.doubt.empty()) throw Unsure(all.doubt);
+  if (!doubt.empty()) throw Unsure(doubt);
   Experiment experiment{std::string(selector)};
   std::vector<ExperimentJob>& jobs = experiment.jobs;
   std::string earlier_doubt;
+  std::string number_doubt;
   std::string refusal;  // With its advice.
   for (const Run& run : runs) {
     earlier_doubt = experiment.doubt;
+    const bool closed = is_closed(reader, run, experiment.doubt);
     try {
       const Source source = open(full_name(run.info));
       const Window window = resolve(source, {});
       if (experiment.doubt.empty()) experiment.doubt = window.doubt;
       if (window.all.empty()) throw NotFound("it has no steps");
-      jobs.push_back({run.selector, source, window.all});
+      jobs.push_back({run.selector, source, window.all, 0, closed, number_doubt});
     } catch (const NotFound& lack) {
       refusal = lack.what();
       experiment.left_out.emplace_back(run.selector, refusal.substr(0, refusal.find("; ")));
+      if (!closed) experiment.unclosed = run.selector;
     }
+    if (closed || !number_doubt.empty()) continue;
+    number_doubt = fmt::format(
+        "run {} may have more steps, since it is still running, or its records broke off",
+        run.selector);
   }
   if (jobs.empty() && !experiment.doubt.empty()) throw Unsure(experiment.doubt);
   if (jobs.empty()) {
@@ -117,7 +138,10 @@ std::optional<Experiment> open_experiment(Reader& reader, std::string_view selec
                                runs.back().selector, refusal));
   }
   keep_like_jobs(experiment);
-  if (experiment.own_numbers) return experiment;
+  if (experiment.own_numbers) {
+    for (ExperimentJob& job : jobs) job.number_doubt.clear();
+    return experiment;
+  }
   if (!earlier_doubt.empty()) throw Unsure(earlier_doubt);
   for (std::size_t i = 1; i < jobs.size(); ++i) {
     const Generation next = jobs[i - 1].known.end;

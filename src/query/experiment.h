@@ -12,8 +12,10 @@ namespace lastin::query {
 struct ExperimentJob {
   std::string selector;
   Source source;
-  Span known;               // Its steps so far, in the experiment's numbers.
-  std::uint64_t shift = 0;  // By which those exceed its own.
+  Span known;                // Its steps so far, in the experiment's numbers.
+  std::uint64_t shift = 0;   // By which those exceed its own.
+  bool closed = false;       // No more of its steps can come.
+  std::string number_doubt;  // Why that shift may change, if it can.
 
   [[nodiscard]] Generation own_number(Generation step) const {
     return Generation{raw(step) - shift};
@@ -28,12 +30,13 @@ struct Experiment {
   std::vector<ExperimentJob> jobs;  // Oldest first. There is at least one.
   // The selector of each other run that fits the pattern, and why it has no place.
   std::vector<std::pair<std::string, std::string>> left_out;
+  std::string unclosed;  // One of those, which may yet have steps.
   std::string doubt;
 
   // The jobs that have some of the range, each with own_part(). If none has, that is the last job
   // with a range past its end. Throws BadInput for a range that runs backwards.
   [[nodiscard]] std::vector<std::pair<const ExperimentJob*, Range>> parts(Range range) const;
-  // A line for each run that is left out.
+  // A line for each run that is left out, and one if steps may get other numbers.
   [[nodiscard]] std::string left_out_text() const;
 };
 

@@ -125,6 +125,7 @@ void renumber_step(Json& step, const ExperimentJob& job) {
   const Generation own = step["generation"];
   step.update(
       {{"generation", own + job.shift}, {"selector", job.selector}, {"run_generation", own}});
+  if (!job.number_doubt.empty()) step.emplace("number_doubt", job.number_doubt);
 }
 
 // A job may lack the node, host or op that is asked for. It is a mistake only if all do.

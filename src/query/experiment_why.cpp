@@ -24,11 +24,22 @@ Nanos start_of_job_unix_ns(const ExperimentJob& job) {
 
 std::vector<JobsAnswer> experiment_step(const Experiment& experiment, Generation step) {
   std::vector<JobsAnswer> answers;
+  const ExperimentJob* to_come = nullptr;
   for (const ExperimentJob& job : experiment.jobs) {
-    const bool to_come =
-        &job == &experiment.jobs.back() && answers.empty() && step >= job.known.end;
-    if (job.own_part({step, step}) || to_come)
+    if (job.own_part({step, step}))
       answers.insert(answers.begin(), {&job, why(job.source, job.own_number(step))});
+    const bool may_get_it = &job == &experiment.jobs.back() || !job.closed;
+    if (may_get_it && step >= job.known.end &&
+        (to_come == nullptr || job.known.end >= to_come->known.end))
+      to_come = &job;
+  }
+  if (answers.empty() && to_come != nullptr)
+    answers.push_back({to_come, why(to_come->source, to_come->own_number(step))});
+  if (answers.empty() && !experiment.doubt.empty()) throw Unsure(experiment.doubt);
+  if (answers.empty() && !experiment.unclosed.empty()) {
+    throw Unsure(
+        fmt::format("no job is known to have run step {}, but the records of run {} are not whole",
+                    raw(step), experiment.unclosed));
   }
   if (answers.empty()) {
     throw NotFound(fmt::format("no job ran step {}; `lastin runs --run {}` shows the steps of each",
@@ -61,6 +72,7 @@ std::string experiment_why_json(std::span<const JobsAnswer> step) {
               {"selector", job->selector},
               {"run_generation", answer.record.generation},
               {"also_in", Json::array()}});
+  if (!job->number_doubt.empty()) all.emplace("number_doubt", job->number_doubt);
   for (const auto& [other, its] : step.subspan(1)) {
     all["also_in"].push_back(
         {{"selector", other->selector},
@@ -76,6 +88,8 @@ std::string experiment_why_text(std::span<const JobsAnswer> step, Links links) {
   std::string text = fmt::format("Step {} is {} run {}.\n", own + job->shift,
                                  job->shift == 0 ? "in" : fmt::format("step {} of", own),
                                  printable(job->selector));
+  if (!job->number_doubt.empty())
+    text += printable("That may change: " + job->number_doubt) + ".\n";
   for (const auto& [other, its] : step.subspan(1)) {
     text += fmt::format("It is also in run {}, where it {}.\n", printable(other->selector),
                         its.state == State::saved ? "took " + time_text(its.record.duration_ns)

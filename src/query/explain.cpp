@@ -244,6 +244,12 @@ std::string what_took_long(const Source& source, const Record& record, std::stri
             "That held up {}.",
             node, time_text(cause.excess_ns()), held_up);
       }
+      if (cause.scope == CauseScope::all) {
+        return fmt::format(
+            "The cause is a message that took {} to get through {} where {} is usual, as when the "
+            "whole run is paused or all send far more than usual. That held up {}.",
+            took, node, usual, held_up);
+      }
       return fmt::format(
           "The cause is {}, which sat on a message for {} where {} is usual, as a {} does when it "
           "is paused or short of a core. That held up {}.",
@@ -299,12 +305,19 @@ std::string the_cause(const Source& source, const Record& record) {
   if (!record.cause) return no_cause(record);
   const std::string_view noun = node_word(*source.run);
   std::vector<Component> components;
-  record.each_cause([&](const Cause& one) {
-    if (one.scope == CauseScope::all && source.reader != nullptr && components.empty())
-      components = components_of(*source.reader, *source.run);
-  });
+  bool components_known = true;
+  try {
+    record.each_cause([&](const Cause& one) {
+      if (one.scope == CauseScope::all && source.reader != nullptr && components.empty())
+        components = components_of(*source.reader, *source.run);
+    });
+  } catch (const Unsure&) {
+    components_known = false;
+  }
   const std::string_view component = component_name(components, record.cause->node);
   std::string text = what_took_long(source, record, component);
+  if (!components_known)
+    text += " Too few collectors answer to tell whether that is just one component's ranks.";
   if (record.cause->kind == CauseKind::op && record.cause->scope == CauseScope::all &&
       !component.empty()) {
     text += " Its ranks shared that delay, so no single one is charged for it.";

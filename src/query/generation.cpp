@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "query/derived_steps.h"
 #include "query/escape.h"
 #include "query/hang.h"
 #include "query/recorded_steps.h"
@@ -162,8 +163,10 @@ void chains(Buffer& out, std::span<const Chain> all) {
   });
 }
 
-Reason why_pending(const Source& source, const Progress& progress) {
+Reason why_pending(const Source& source, const Progress& progress, Generation generation) {
   Reason reason = progress.pending_reason();
+  if (source.derived && !progress.failure.empty() && source.derived->unfinished() == generation)
+    reason = {reason.code, "the run ended in it, unless the loop was over: " + progress.failure};
   if (progress.failure.empty() && progress.incomplete.empty()) return reason;
   if (const Json hang = hang_json(*source.reader, *source.run); !hang.is_null())
     reason.text += ". When last seen the job had " + text_of(hang["summary"]);
@@ -203,7 +206,7 @@ Answer why(const Source& source, Generation generation) {
     if (generation < progress.end) entry = source.entry(generation);
     if (!entry) {
       if (const auto later = marked_steps_after(source, generation)) return why(*later, generation);
-      return {State::pending, why_pending(source, progress), {generation}};
+      return {State::pending, why_pending(source, progress, generation), {generation}};
     }
   }
   if (entry->kind == EntryKind::dropped)

@@ -22,12 +22,13 @@ struct DoingWords {
   const char* text;
   const char* before_stack;
 };
-constexpr std::array<DoingWords, 6> kDoingWords{{{"stopped", "stopped", " in "},
+constexpr std::array<DoingWords, 7> kDoingWords{{{"stopped", "stopped", " in "},
                                                  {"blocked", "blocked", " in "},
                                                  {"running", "running", " in "},
                                                  {"outside_mpi", "outside MPI", " since "},
                                                  {"polling", "polling MPI", " in "},
-                                                 {"in_mpi", "inside MPI", ", in "}}};
+                                                 {"in_mpi", "inside MPI", ", in "},
+                                                 {"dead", "dead", ", last seen in "}}};
 
 std::string ranks_phrase(const NodeSet& ranks) {
   return fmt::format("rank{} {}", ranks.size() == 1 ? "" : "s", nodes_text(ranks));
@@ -59,6 +60,10 @@ std::string hang_verdict(const JobStall& stall, const WaitEnds& ends, const RunI
     for (const auto& [place, ranks] : stall.places) {
       if (ends.holders.without(ranks).empty())
         parts.back() += ", " + doing_text(place, kFramesInSummary);
+    }
+    if (const NodeSet dead = ends.holders.without(ends.holders.without(stall.dead_since));
+        !dead.empty()) {
+      parts.push_back(dead == ends.holders ? "since dead" : ranks_phrase(dead) + " since dead");
     }
   }
   if (!ends.cycle.empty()) {
@@ -98,7 +103,8 @@ Json like_ranks_json(const JobStall& stall, const WaitEnds& ends, const RunInfo&
 }
 
 JobStall last_stall(Reader& reader, const RunInfo& run) try {
-  for (const Progress& facts : reader.facts(run.id).items) {
+  // One log tells it all, and has its own doubt.
+  for (std::string doubt; const Progress& facts : reader.facts(run.id).at_least(doubt)) {
     if (facts.log.info.name != kStallLog || facts.saved == 0 || !facts.doubt.empty()) continue;
     const std::optional<Entry> last = reader.entry(facts.log, Generation{raw(facts.end) - 1});
     if (last && last->kind == EntryKind::totals) return decode_job_stall(last->bytes, run.nodes);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "query/derived_steps.h"
 #include "query/generation.h"
 #include "query/profile.h"
 #include "query/step_source.h"
@@ -32,11 +33,8 @@ void merge_outline(JobOutline& all, const JobOutline& host) {
 // Of all hosts together.
 std::optional<JobOutline> read_outline(const Source& source, std::string& doubt) {
   std::optional<JobOutline> all;
-  const Listing<Progress> logs = source.reader->facts(source.run->id);
-  if (doubt.empty()) doubt = logs.doubt;
-  for (const Progress& facts : logs.items) {
+  for (const Progress& facts : source.reader->facts(source.run->id).at_least(doubt)) {
     if (facts.log.info.name != kOutlineLog) continue;
-    if (doubt.empty()) doubt = facts.doubt;
     source.reader->read(facts.log, Generation{}, facts.end, [&](const Entry& entry) {
       if (entry.kind != EntryKind::totals) return true;
       const JobOutline host = decode_job_outline(entry.bytes);
@@ -118,7 +116,12 @@ Listing<Json> job_profile(const Source& source) {
   Listing<Json> result;
   result.doubt = window.doubt;
   const std::optional<JobOutline> found = read_outline(source, result.doubt);
-  const JobOutline outline = found.value_or(JobOutline{});
+  JobOutline outline = found.value_or(JobOutline{});
+  // An agent tells of its ranks' end also if they were killed, or if steps are still to come.
+  const auto saved = source.derived
+                         ? source.derived->saved_run()
+                         : std::make_shared<const StoredRun>(*source.reader, source.run->id);
+  outline.ended = outline.ended && saved->closed && !saved->cut_short;
   Period steps = window.settled.empty() ? Period{} : period_of(source, window.settled);
   const bool has_steps = steps.length_ns() > 0;
   const Nanos late_set_up_ns =
@@ -133,7 +136,14 @@ Listing<Json> job_profile(const Source& source) {
     bounds_ns.at(i) = std::max(bounds_ns.at(i), bounds_ns.at(i - 1));
   const auto period = [&](std::size_t i) { return Period{bounds_ns.at(i), bounds_ns.at(i + 1)}; };
   const Nanos elapsed_ns = bounds_ns.back() - bounds_ns.front();
-  const std::array known = {found.has_value(), true, true, outline.ended};
+  // Nothing tells where a dropped step began or ended.
+  const auto is_saved = [&](Generation step) {
+    return window.settled.empty() || why(source, step).state == State::saved;
+  };
+  const bool has_first = is_saved(window.settled.from);
+  const bool has_last = is_saved(window.settled.last());
+  const std::array known = {found.has_value(), has_first, has_first && (has_last || !outline.ended),
+                            has_last && outline.ended};
   std::vector<Json>& rows = result.items;
   for (std::size_t i = 0; i < kJobPhases.size(); ++i) {
     Json row = {
@@ -157,8 +167,8 @@ Listing<Json> job_profile(const Source& source) {
   rows[0].update({{"op", "work up to MPI_Init"}, {"op_ns", outline.before_init.length_ns()}});
   const Nanos init_ns = period(1).within({bounds_ns[1], outline.began_ns}).length_ns();
   rows[1].update({{"op", "MPI_Init"}, {"op_ns", init_ns}});
-  set_longest(rows[1], source, outline, period(1));
-  set_longest(rows[3], source, outline, period(3));
+  if (has_first) set_longest(rows[1], source, outline, period(1));
+  if (has_last) set_longest(rows[3], source, outline, period(3));
   return result;
 }
 

@@ -21,6 +21,13 @@ Json culprit_json(const Culprit& culprit);
 // Null for no text.
 inline Json text_or_null(std::string_view text) { return text.empty() ? Json() : Json(text); }
 
+// The rows of an answer, which is right as far as it goes.
+template <class Item>
+struct Listing {
+  std::vector<Item> items;
+  std::string doubt;  // Empty if the list is surely whole. Otherwise the message for Unsure.
+};
+
 // {rows, doubt}
 inline Json rows_json(const Listing<Json>& listing) {
   return {{"rows", listing.items}, {"doubt", text_or_null(listing.doubt)}};

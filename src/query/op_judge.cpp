@@ -131,7 +131,7 @@ class OpJudge {
     PeerTimes peers;
     std::vector<double> usuals_ns;
     for (std::size_t node = 0; node < nodes_; ++node) {
-      const RunSums& sums = at(slice, node);
+      const RunSums& sums = table_.as_peer(slice * nodes_ + node);
       if (!has_run(sums)) continue;
       usuals_ns.push_back(sums.usual_ns());
       peers.runs += sums.runs;
@@ -151,7 +151,7 @@ class OpJudge {
             ? kDeviationsInSpread * table_.weighted_spread_ns / table_.spread_weight
             : kUnknownDeviation * peers.median_ns;
     for (std::size_t node = 0; node < nodes_; ++node) {
-      const RunSums& sums = at(slice, node);
+      const RunSums& sums = table_.as_peer(slice * nodes_ + node);
       if (!has_run(sums)) continue;
       const double less_ns = peers.lower_median_ns - sums.mean_ns();
       if (Evidence::of(sums.runs, less_ns, peers).enough()) peers.saved_ns += less_ns / peers.nodes;
@@ -266,7 +266,8 @@ class OpJudge {
   [[nodiscard]] PeerTimes as_early(std::size_t slice) const {
     std::vector<double> means_ns;
     for (std::size_t node = 0; node < nodes_; ++node) {
-      if (has_run(at(slice, node))) means_ns.push_back(at(slice, node).mean_ns());
+      const RunSums& sums = table_.as_peer(slice * nodes_ + node);
+      if (has_run(sums)) means_ns.push_back(sums.mean_ns());
     }
     PeerTimes early = peers_[slice];
     const double quickest_ns = std::ranges::min(means_ns);

@@ -24,9 +24,15 @@ struct RunSums {
 struct OpTable {
   Label op;
   std::vector<RunSums> cells;  // By slice, and then by node.
+  // Likewise, or empty: of nodes that do the same work in several ops. They serve only as peers.
+  std::vector<RunSums> like_cells;
   double spread_weight = 0;
   double weighted_spread_ns = 0;
   bool ran_at_start = false;
+
+  [[nodiscard]] const RunSums& as_peer(std::size_t cell) const {
+    return cells[cell].runs > 0 || like_cells.empty() ? cells[cell] : like_cells[cell];
+  }
 };
 
 // A sliver of a window says nothing about a slice.

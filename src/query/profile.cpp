@@ -120,12 +120,11 @@ Source open_main_barrier(Reader& reader, std::string_view run, std::string_view 
   if (!barrier.empty()) return open_barrier(reader, run, barrier);
   const auto info = std::make_shared<const RunInfo>(reader.find_run(run).info);
   if (const auto steps = info->mpi ? find_steps(reader, info) : std::nullopt) return *steps;
-  const Listing<Progress> all = reader.barriers(info->id);
-  if (!all.doubt.empty()) throw Unsure(all.doubt);
-  if (all.items.empty()) {
+  const std::vector<Progress> all = reader.barriers(info->id).whole();
+  if (all.empty()) {
     throw NotFound(fmt::format("none of the barriers of run {} has reached the store", info->name));
   }
-  const auto main = std::ranges::max_element(all.items, {}, claim_to_be_main);
+  const auto main = std::ranges::max_element(all, {}, claim_to_be_main);
   return {&reader, info, main->log};
 }
 

@@ -134,7 +134,11 @@ double first_wait_ns(const Source& source, Period period) {
 
 // Released stores have none, and give the answers that they gave.
 bool has_facts(const Source& source) {
-  return source.derived || (source.run->mpi && !source.reader->facts(source.run->id).items.empty());
+  if (source.derived || !source.run->mpi) return source.run->mpi;
+  std::string doubt;
+  if (!source.reader->facts(source.run->id).at_least(doubt).empty()) return true;
+  if (!doubt.empty()) throw Unsure(doubt);
+  return false;
 }
 
 // The window in which the set-up ends, or the steps do, or both. A communicator's generations count

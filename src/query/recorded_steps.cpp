@@ -109,7 +109,7 @@ CutSteps cut(Reader& reader, const Progress& barrier, const std::optional<Source
 
 std::optional<Source> continuation_of(const Source& source) {
   if (source.cut || source.derived || !source.log.holds_steps()) return std::nullopt;
-  const std::vector<Progress> logs = source.reader->steps(source.run->id).items;
+  const std::vector<Progress> logs = source.reader->steps(source.run->id).whole();
   std::optional<Source> next;
   for (const Progress& log : logs) {
     const Source other{source.reader, source.run, log.log};
@@ -137,7 +137,7 @@ std::optional<Source> marked_steps_after(const Source& source, Generation step) 
     const Span steps = resolve(loop.source, {}).settled;
     if (steps.from >= end && steps.from <= step && step < steps.end) return std::move(loop.source);
   }
-  const std::vector<Progress> logs = source.reader->steps(source.run->id).items;
+  const std::vector<Progress> logs = source.reader->steps(source.run->id).whole();
   for (const Progress& log : logs) {
     const Source later{source.reader, source.run, log.log};
     // A loop that was found counts from 1.
@@ -151,17 +151,16 @@ std::optional<Source> marked_steps_after(const Source& source, Generation step) 
 
 std::optional<Source> cut_recorded_steps(Reader& reader, const std::shared_ptr<const RunInfo>& run,
                                          const StepChoice& choice, std::optional<Generation> last) {
-  Listing<Progress> barriers = reader.barriers(run->id);
-  if (!barriers.doubt.empty()) throw Unsure(barriers.doubt);
+  std::vector<Progress> barriers = reader.barriers(run->id).whole();
   const std::optional<Source> recorded = find_steps(reader, run);
   // A set-up may make the loop's calls too, and on more ranks.
   std::optional<Record> one;
   if (recorded) one = nearest_saved(*recorded, resolve(*recorded, {}).settled, Direction::forward);
-  std::ranges::stable_sort(barriers.items, std::greater(), [&](const Progress& barrier) {
+  std::ranges::stable_sort(barriers, std::greater(), [&](const Progress& barrier) {
     return std::tuple(one && one->step && one->step->barrier.name() == barrier.log.info.name,
                       barrier.log.info.members.size(), barrier.saved);
   });
-  for (const Progress& barrier : barriers.items) {
+  for (const Progress& barrier : barriers) {
     auto steps = std::make_shared<const CutSteps>(cut(reader, barrier, recorded, choice, last));
     if (!steps->entries.empty()) return Source{&reader, run, steps->progress.log, steps};
   }

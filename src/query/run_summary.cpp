@@ -22,7 +22,7 @@ constexpr double kLeastCulpritShare = 0.01;
 std::string time_line(const Source& source, Span settled, std::string_view component) {
   // The first sum over a long run's steps takes longer than these lines may.
   Cell steps{.saved = settled.size(), .total_ns = period_of(source, settled).length_ns()};
-  const std::vector<Progress> barriers = source.reader->barriers(source.run->id).items;
+  const std::vector<Progress> barriers = source.reader->barriers(source.run->id).whole();
   if (settled.size() <= kQuicklySummedSteps || source.progress().dropped > 0 ||
       std::ranges::any_of(barriers, [](const Progress& one) { return one.dropped > 0; }))
     steps = sum_span(source, settled, Detail::without_chains).steps;

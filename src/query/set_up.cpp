@@ -4,10 +4,8 @@ namespace lastin::query {
 namespace {
 
 std::optional<TotalsWindow> set_up_window(Reader& reader, const RunInfo& run) {
-  const Listing<Progress> logs = reader.totals(run.id);
-  std::string doubt = logs.doubt;
-  for (const Progress& progress : logs.items) {
-    if (doubt.empty()) doubt = progress.doubt;
+  std::string doubt;
+  for (const Progress& progress : reader.totals(run.id).at_least(doubt)) {
     if (progress.end == Generation{}) continue;
     const std::optional<Entry> first = reader.entry(progress.log, Generation{});
     if (!first || first->kind != EntryKind::totals) continue;

@@ -90,11 +90,10 @@ std::vector<Source> open_barriers(Reader& reader, std::string_view run, std::str
   if (!barrier.empty()) return {open_barrier(reader, run, barrier)};
   const auto info = std::make_shared<const RunInfo>(reader.find_run(run).info);
   if (const auto steps = info->mpi ? find_steps(reader, info) : std::nullopt) return {*steps};
-  const Listing<Progress> all = reader.barriers(info->id);
-  if (!all.doubt.empty()) throw Unsure(all.doubt);
+  const std::vector<Progress> all = reader.barriers(info->id).whole();
   std::vector<Source> sources;
-  sources.reserve(all.items.size());
-  for (const Progress& progress : all.items) sources.push_back({&reader, info, progress.log});
+  sources.reserve(all.size());
+  for (const Progress& progress : all) sources.push_back({&reader, info, progress.log});
   return sources;
 }
 

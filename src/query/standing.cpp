@@ -5,6 +5,7 @@
 #include <map>
 
 #include "query/op_judge.h"
+#include "query/skipped_calls.h"
 
 namespace lastin::query {
 namespace {
@@ -110,6 +111,50 @@ void add_rows(OpTables& tables, const Slices& slices, const TotalsWindow& window
   });
 }
 
+using RowsByOp = std::vector<std::map<NodeId, const OpTotals*>>;
+
+// A node's work on a way that it took throughout the window, as runs of one op.
+std::optional<RunSums> sums_on(std::span<const std::uint32_t> way, NodeId node,
+                               const RowsByOp& rows) {
+  RunSums sums;
+  for (const std::uint32_t op : way) {
+    const auto row = rows[op].find(node);
+    if (row == rows[op].end() || row->second->runs == 0) return std::nullopt;
+    const auto runs = static_cast<float>(row->second->runs);
+    if (sums.runs == 0) sums.runs = runs;
+    if (std::abs(runs - sums.runs) > 1 + sums.runs / 10) return std::nullopt;
+    sums.work_ns += static_cast<float>(row->second->work_ns) / runs * sums.runs;
+  }
+  return sums;
+}
+
+void add_like_work(OpTables& tables, const Slices& slices, const TotalsWindow& window) {
+  RowsByOp rows;
+  const auto add = [&](OpTable& table, std::span<const std::uint32_t> way) {
+    const std::size_t nodes = table.cells.size() / slices.size();
+    for (const auto& [node, first] : rows[way.front()]) {
+      const std::optional<RunSums> sums = sums_on(way, node, rows);
+      if (!sums || raw(node) >= nodes) continue;
+      table.like_cells.resize(table.cells.size());
+      slices.spread(window, [&, place = raw(node), like = *sums](std::size_t slice, float share) {
+        RunSums& cell = table.like_cells[slice * nodes + place];
+        cell.runs += share * like.runs;
+        cell.work_ns += share * like.work_ns;
+      });
+    }
+  };
+  const OpWays ways(window.ops);
+  for (auto& [hash, table] : tables) {
+    for (const std::vector<std::uint32_t>& way : ways.detours_of(table.op)) {
+      if (rows.empty()) {
+        rows.resize(window.ops.size());
+        for (const OpTotals& row : window.rows) rows[row.op][row.node] = &row;
+      }
+      add(table, way);
+    }
+  }
+}
+
 void add_totals(OpTables& tables, const Slices& slices, const TotalsWindow& window) {
   add_rows(tables, slices, window, window.rows,
            [&](OpTable& table, RunSums& sums, const OpTotals& row, float share) {
@@ -152,7 +197,8 @@ void note_surplus(OpTable& table, std::size_t nodes) {
   for (std::size_t first = 0; first < table.cells.size(); first += nodes) {
     const std::span slice = std::span(table.cells).subspan(first, nodes);
     means_ns.clear();
-    for (const RunSums& sums : slice) {
+    for (std::size_t node = 0; node < nodes; ++node) {
+      const RunSums& sums = table.as_peer(first + node);
       if (has_run(sums)) means_ns.push_back(sums.mean_ns());
     }
     if (means_ns.empty()) continue;
@@ -259,6 +305,7 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
       }
     });
     add_totals(tables, slices, window);
+    add_like_work(tables, slices, window);
   });
   if (in_part) add_first_seconds(tables, slices, totals, {kRunStart.to_ns, covered.from_ns});
   for (auto& [hash, table] : tables) note_surplus(table, nodes);

@@ -2,6 +2,7 @@
 // written, so it may be read-only or another user's. Any file may be lost or damaged at any time.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -13,8 +14,9 @@ namespace lastin::query {
 
 class StepCache {
  public:
-  // `steps` tells apart different steps of one run.
-  StepCache(const RunInfo& run, std::string_view steps);
+  // `steps` tells apart different steps of one run. Only the same `program` file uses them again.
+  StepCache(const RunInfo& run, std::string_view steps,
+            const std::filesystem::path& program = "/proc/self/exe");
 
   // Neither fails: without a folder that can be written, nothing is kept.
   [[nodiscard]] std::optional<std::string> get(std::string_view name) const;
@@ -28,6 +30,7 @@ class StepCache {
  private:
   std::filesystem::path folder_;
   std::string key_;
+  mutable std::atomic<bool> has_evicted_ = false;
 };
 
 }  // namespace lastin::query

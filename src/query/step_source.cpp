@@ -17,7 +17,10 @@ std::optional<Source> derive_steps(Reader& reader, const std::shared_ptr<const R
                                    const std::shared_ptr<const StoredRun>& saved, StepRule rule) {
   auto steps = std::make_shared<DerivedSteps>(reader, *run, saved, std::move(rule));
   const Progress progress = steps->progress();
-  if (progress.end > progress.log.info.first) return Source{&reader, run, steps->log(), {}, steps};
+  // A job that hung in its first step has that one to tell of.
+  if (progress.end > progress.log.info.first ||
+      (!steps->rule().marks.empty() && steps->unfinished()))
+    return Source{&reader, run, steps->log(), {}, steps};
   return std::nullopt;
 }
 
@@ -37,9 +40,10 @@ std::vector<Source> derived_loops(Reader& reader, const std::shared_ptr<const Ru
 std::vector<Source> loops_of(Reader& reader, const std::shared_ptr<const RunInfo>& run,
                              const NodeSet& ranks, std::string_view name) {
   const auto saved = std::make_shared<const StoredRun>(reader, run->id);
+  std::string doubt = saved->progress().doubt;
   std::vector<Source> loops;
   if (saved->facts.empty()) {
-    for (const Progress& log : reader.steps(run->id).items) {
+    for (const Progress& log : reader.steps(run->id).at_least(doubt)) {
       if (ranks.empty() || share_ranks(ranks, log.log.info.members))
         loops.push_back({&reader, run, log.log});
     }
@@ -54,7 +58,7 @@ std::vector<Source> loops_of(Reader& reader, const std::shared_ptr<const RunInfo
       loops = derived_loops(reader, run, saved, *early, later_rules(*saved, *early, ranks));
   }
   std::erase_if(loops, is_other);
-  if (loops.empty() && !saved->progress().doubt.empty()) throw Unsure(saved->progress().doubt);
+  if (loops.empty() && !doubt.empty()) throw Unsure(doubt);
   return loops;
 }
 
@@ -102,8 +106,8 @@ std::vector<std::string> loop_names(Reader& reader, const std::shared_ptr<const 
 
 std::optional<Source> find_steps(Reader& reader, const std::shared_ptr<const RunInfo>& run,
                                  std::string_view name) {
-  const Listing<Progress> barriers = reader.barriers(run->id);
-  for (const Progress& barrier : barriers.items) {
+  // If none is seen to have the name, the search for steps tells of any doubt.
+  for (std::string doubt; const Progress& barrier : reader.barriers(run->id).at_least(doubt)) {
     if (barrier.log.info.name == (name.empty() ? kStep : name))
       return Source{&reader, run, barrier.log};
   }
@@ -114,19 +118,33 @@ void refuse_steps(Reader& reader, const RunInfo& run) {
   constexpr std::string_view kAdvice =
       "name the collective that begins a step with --step-at TEXT, or call lastin_step(n) in the "
       "program; `lastin barriers` lists what can be read without steps";
-  const std::vector<Progress> barriers = reader.barriers(run.id).items;
-  if (!std::ranges::all_of(barriers, &Progress::over)) {
-    if (const std::optional<StepRule> early = loop_before_marks(StoredRun(reader, run.id))) {
-      throw NoStepsYet(
-          fmt::format("the program of run {} can call lastin_step, and has marked no steps so far; "
-                      "its first loop is read as `{}@{}`",
-                      run.name, kStep, early->name));
-    }
-    throw NoStepsYet(fmt::format(
-        "no time-step loop has been found in run {} so far, which takes 5 to 60 s of it; or {}",
-        run.name, kAdvice));
+  const StoredRun saved(reader, run.id);
+  saved.check_whole();
+  const bool may_go_on = !saved.barriers.empty() && !saved.progress().over;
+  if (const std::optional<StepRule> early = loop_before_marks(saved);
+      early && (!saved.closed || saved.lacks_end)) {
+    const std::string message = fmt::format(
+        "the program of run {} can call lastin_step, and {}; its first loop is read as `{}@{}`",
+        run.name,
+        may_go_on ? "has marked no steps so far" : "had marked no steps when its records broke off",
+        kStep, early->name);
+    if (may_go_on) throw NoStepsYet(message, saved.has_stayed_silent());
+    throw NotFound(message);
   }
-  if (!std::ranges::all_of(barriers, &Progress::closed)) {
+  if (may_go_on) {
+    throw NoStepsYet(
+        fmt::format(
+            "no time-step loop has been found in run {} so far, which takes 5 to 60 s of it; or {}",
+            run.name, kAdvice),
+        saved.has_stayed_silent());
+  }
+  if (saved.awaits_recover) {
+    throw NotFound(
+        fmt::format("the first steps of run {} have not reached the store; `lastin recover` "
+                    "delivers what the job left in a file",
+                    run.name));
+  }
+  if (saved.broke_off) {
     throw NotFound(
         fmt::format("no time-step loop had been found in run {} when its records broke off, which "
                     "takes 5 to 60 s of it; {}",
@@ -145,8 +163,18 @@ Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
   if (saved->facts.empty()) {
     if (auto steps = cut_recorded_steps(reader, info, choice, last)) return std::move(*steps);
   } else {
+    saved->check_whole();
     for (const StepRule& rule : chosen_rules(*saved, choice)) {
       if (auto steps = derive_steps(reader, info, saved, rule)) return std::move(*steps);
+      // Its steps may be saved all the same, and the next rule's are other ones.
+      if (!saved->progress().doubt.empty()) break;
+      if (saved->broke_off && rule.marks.empty() &&
+          saved->barriers.at(rule.barrier).lacks_counted()) {
+        throw Unsure(
+            fmt::format("the generations of {} that hold the first such steps have not reached the "
+                        "store; `lastin recover` may deliver them",
+                        rule.barrier));
+      }
       if (doubt.empty() && rule.loop.steps > 0) doubt = StepCutter::of(*saved, rule)->doubt();
     }
   }

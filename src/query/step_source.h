@@ -8,7 +8,11 @@ namespace lastin::query {
 
 // The run has no steps so far, but may yet have.
 class NoStepsYet : public NotFound {
-  using NotFound::NotFound;
+ public:
+  NoStepsYet(const std::string& message, bool stayed_silent)
+      : NotFound(message), has_stayed_silent(stayed_silent) {}
+
+  bool has_stayed_silent;  // A follower need not wait any longer.
 };
 
 struct RecordedLoop {

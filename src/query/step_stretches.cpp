@@ -23,6 +23,7 @@ using StepPair = std::pair<Record, Record>;
 bool one_barrier_spans(const Record& first, const Record& last) {
   const Step& from = first.step.value();
   const Step& to = last.step.value();
+  if (first.generation == last.generation) return true;
   return from.barrier == to.barrier && (!from.barrier.name().starts_with(kMarkCall) ||
                                         to.last - from.first == last.generation - first.generation);
 }

@@ -18,12 +18,20 @@ class StoredRun final : public SavedRun {
 
   // The state of the whole run. Its `saved` counts all barriers' generations.
   [[nodiscard]] const Progress& progress() const { return progress_; }
+  // It is not closed, and this reader has seen it stay silent, as Reader::wait_for() counts that.
+  [[nodiscard]] bool has_stayed_silent() const;
+  // False if fewer collectors answer now, so that some of the earlier view is not seen.
+  [[nodiscard]] bool holds_all_of(const StoredRun& earlier) const;
+  // Throws Unsure if it may lack a whole log.
+  void check_whole() const;
 
  private:
   Reader& reader_;
   std::map<std::string, Log> barrier_logs_;
   std::map<std::string, Log> fact_logs_;
   Progress progress_;
+  std::optional<Log> open_log_;
+  bool whole_ = false;
 };
 
 }  // namespace lastin::query

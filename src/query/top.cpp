@@ -130,7 +130,11 @@ Ranking top(std::span<const Source> sources, const TopOptions& options) {
   Ranking ranking = by_step     ? Ranking{top_steps(sources, options)}
                     : has_links ? top_costs_with_links(sources, options)
                                 : top_costs(sources, options);
-  if (!sources.empty()) name_components(ranking.items, by_step ? "cause" : "worst", sources[0]);
+  try {
+    if (!sources.empty()) name_components(ranking.items, by_step ? "cause" : "worst", sources[0]);
+  } catch (const Unsure& error) {
+    ranking.doubt = error.what();
+  }
   return ranking;
 }
 

@@ -197,17 +197,24 @@ FurtherCharges generations_causes(const BarrierSums& steps, By by) {
   const SpanSums sum = path.sums(Detail::without_chains);
   const std::map<Who, Culprit> mains =
       by == By::op ? std::map<Who, Culprit>() : main_causes(path, sum.tallies, by);
+  // A step is dropped with any of its generations, and the others must not count in saved steps.
+  const double kept =
+      steps.steps.dropped == 0
+          ? 1
+          : std::min(1.0, static_cast<double>(steps.steps.total_ns) /
+                              std::max(static_cast<double>(sum.steps.total_ns), 1.0));
   for (const auto& [who, blame] :
        blames(path.source(), span.within(resolve(path.source(), {}).settled), sum.tallies, by)) {
     // Its worst cause may be a one-off, and then does not stand for the sum.
     const auto main = mains.find(who);
     const bool one_of_many = 2 * blame.worst.excess_ns < blame.excess_ns && main != mains.end();
     const Culprit& worst = one_of_many ? main->second : blame.worst;
-    charged[who].push_back({&steps,
-                            {worst.op, worst.node, worst.scope, false,
-                             static_cast<double>(blame.excess_ns), static_cast<double>(blame.steps),
-                             in_proportion({blame.first, blame.last + 1}, span, steps.span)},
-                            worst.kind});
+    charged[who].push_back(
+        {&steps,
+         {worst.op, worst.node, worst.scope, false, kept * static_cast<double>(blame.excess_ns),
+          kept * static_cast<double>(blame.steps),
+          in_proportion({blame.first, blame.last + 1}, span, steps.span)},
+         worst.kind});
   }
   const Tallies known = sum_span(*steps.source, steps.span, Detail::without_chains).tallies;
   Nanos rest_ns = uncharged_ns(sum.tallies) - uncharged_ns(known);
@@ -217,7 +224,8 @@ FurtherCharges generations_causes(const BarrierSums& steps, By by) {
     rest_ns -= of_kind_ns;
     more_ns += std::max<Nanos>(of_kind_ns, 0);
   }
-  return {std::move(charged), more_ns + std::max<Nanos>(rest_ns, 0)};
+  return {std::move(charged),
+          std::llround(kept * static_cast<double>(more_ns + std::max<Nanos>(rest_ns, 0)))};
 }
 
 FurtherCharges more_runs(const BarrierSums& steps, std::vector<StandingExcess> excesses, By by) {
@@ -554,8 +562,12 @@ std::string add_coupling(const Source& source, const TopOptions& options,
 Ranking top_costs(std::span<const Source> sources, const TopOptions& options) {
   Ranking result;
   std::map<Who, Cost> costs = costs_of(sources, options, result);
-  if (sources.size() == 1 && sources[0].run->mpi)
-    result.pace = add_coupling(sources[0], options, costs);
+  try {
+    if (sources.size() == 1 && sources[0].run->mpi)
+      result.pace = add_coupling(sources[0], options, costs);
+  } catch (const Unsure& error) {
+    result.doubt = error.what();
+  }
   std::vector<CostRow> rows(costs.begin(), costs.end());
   std::ranges::stable_sort(rows, std::greater(),
                            [](const auto& row) { return row.second.lost_ns; });

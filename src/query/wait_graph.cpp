@@ -100,12 +100,8 @@ NodeSet ranks_due_to_poll(const JobStall& stall) {
 }  // namespace
 
 WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
-  WaitEnds ends{.unheard = NodeSet::of_range(NodeId{0}, NodeId{ranks - 1})};
-  for (const auto& [place, there] : stall.places) {
-    ends.unheard = ends.unheard.without(there);
-    ends.still.add(there);
-    if (place.doing == JobStall::Doing::stopped) ends.holders.add(there);
-  }
+  WaitEnds ends{.holders = stall.ranks(JobStall::Doing::stopped), .still = stall.ranks()};
+  ends.unheard = NodeSet::of_range(NodeId{0}, NodeId{ranks - 1}).without(ends.still);
   if (stall.partial) ends.going_on = ends.unheard;
   const bool any_stopped = !ends.holders.empty();
   WaitGraph graph(ranks);
@@ -135,7 +131,8 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
     }
   }
   ends.stuck = any_cycle || !ends.holders.empty();
-  ends.may_be_idle = !ends.going_on.empty() && !any_cycle && !any_stopped;
+  const bool all_live = ends.holders.without(stall.ranks(JobStall::Doing::dead)) == ends.holders;
+  ends.may_be_idle = !ends.going_on.empty() && !any_cycle && !any_stopped && all_live;
   return ends;
 }
 

@@ -144,10 +144,7 @@ std::vector<Window> resolve_all(std::span<const Source> sources, Range range) {
 }
 
 RunTotals::RunTotals(const Source& source) {
-  const Listing<Progress> logs = source.reader->totals(source.run->id);
-  doubt_ = logs.doubt;
-  for (const Progress& progress : logs.items) {
-    if (doubt_.empty()) doubt_ = progress.doubt;
+  for (const Progress& progress : source.reader->totals(source.run->id).at_least(doubt_)) {
     source.reader->read(progress.log, Generation{}, progress.end, [&](const Entry& entry) {
       if (entry.kind != EntryKind::totals) return;
       const TotalsWindow head = decode_totals_head(entry.bytes);

@@ -34,6 +34,20 @@ void blur_waits(std::map<JobStall::Wait, NodeSet>& waits) {
 
 }  // namespace
 
+NodeSet JobStall::ranks() const {
+  NodeSet all;
+  for (const auto& [place, there] : places) all.add(there);
+  return all;
+}
+
+NodeSet JobStall::ranks(Doing doing) const {
+  NodeSet all;
+  for (const auto& [place, there] : places) {
+    if (place.doing == doing) all.add(there);
+  }
+  return all;
+}
+
 void JobStall::add(const JobStall& other) {
   since_ns = std::max(since_ns, other.since_ns);
   for (const auto& [place, ranks] : other.places) places[place].add(ranks);
@@ -63,7 +77,8 @@ std::string encode_job_stall(const JobStall& stall) {
     if (!is_for_a_peer(wait)) wait.among.encode(out);
     ranks.encode(out);
   }
-  if (stall.partial) out.u8(1);
+  if (stall.partial || !stall.dead_since.empty()) out.u8(stall.partial ? 1 : 0);
+  if (!stall.dead_since.empty()) stall.dead_since.encode(out);
   return out.str();
 }
 
@@ -79,7 +94,7 @@ JobStall decode_job_stall(std::string_view piece, std::uint32_t ranks) {
   };
   JobStall stall{in.span_ns(), in.span_ns()};
   for (std::size_t left = in.count(); left > 0; --left) {
-    JobStall::Place place{in.id(JobStall::Doing::in_call)};
+    JobStall::Place place{in.id(JobStall::Doing::dead)};
     for (std::size_t frames = in.count(); frames > 0; --frames)
       place.stack.push_back({std::string(in.text()), std::string(in.text())});
     stall.places[place] = read_ranks(0);
@@ -90,6 +105,7 @@ JobStall decode_job_stall(std::string_view piece, std::uint32_t ranks) {
     stall.waits[wait] = read_ranks(is_for_a_peer(wait) ? wait.key : 0);
   }
   stall.partial = !in.done() && in.u8() != 0;
+  if (!in.done()) stall.dead_since = read_ranks(0);
   return stall;
 }
 

@@ -16,6 +16,7 @@ inline constexpr std::string_view kStallLog = "(facts) stalls";
 struct JobStall {
   static constexpr std::size_t kMostStacks = 32;
   static constexpr std::size_t kMostWaits = 256;
+  static constexpr std::int64_t kKeyOfFinalize = -1;  // No other collective's is negative.
 
   enum class Doing : std::uint8_t {
     stopped,
@@ -23,7 +24,8 @@ struct JobStall {
     running,
     unsampled,  // Its stack is that of its latest call.
     polling,
-    in_call
+    in_call,
+    dead  // It ended without MPI_Finalize. Its stack is that of its latest call.
   };
   struct Frame {
     std::string function;
@@ -58,8 +60,12 @@ struct JobStall {
   std::map<Wait, NodeSet> waits;
   // Other ranks or threads go on, and this has only the ranks that have been still unusually long.
   bool partial = false;
+  // These have ended while it lasted, and are given as they were before.
+  NodeSet dead_since;
 
   [[nodiscard]] bool empty() const { return places.empty(); }
+  [[nodiscard]] NodeSet ranks() const;
+  [[nodiscard]] NodeSet ranks(Doing doing) const;
   // Takes in other ranks'. Past the limits, places lose their stacks and waits become `any`.
   void add(const JobStall& other);
   bool operator==(const JobStall&) const = default;

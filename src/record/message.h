@@ -17,6 +17,7 @@ enum class MessageType : std::uint8_t {
   stop,
   failure,
   stop_recording,
+  departures,
   // The application's work.
   mail,
   credit,

@@ -33,6 +33,7 @@ namespace lastin::serve {
 namespace {
 
 using query::Json;
+using query::Listing;
 
 // A shorter one cannot have filled much memory.
 constexpr std::chrono::milliseconds kLongQuery(100);

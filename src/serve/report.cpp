@@ -21,6 +21,7 @@ namespace {
 
 using query::By;
 using query::Json;
+using query::Listing;
 
 constexpr std::uint64_t kReportRows = 250;
 constexpr std::size_t kReportCulprits = 16;

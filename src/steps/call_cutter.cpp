@@ -42,6 +42,11 @@ class GenerationsAround {
   GenerationsAround(const SavedRun& run, const std::string& barrier, Nanos from_ns, Nanos to_ns)
       : end_(run.barriers.at(barrier).end) {
     const auto take = [&](const SavedRows& rows) {
+      if (!gaps_.empty() && gaps_.back().to_ns == INT64_MAX) {
+        const Record next = rows.columns.records(rows.begin, rows.begin + 1).front();
+        const Nanos start_ns = next.triggered_ns - next.duration_ns;
+        gaps_.back().to_ns = start_ns > gaps_.back().from_ns ? start_ns : next.triggered_ns;
+      }
       each_call(rows,
                 [&](const Label& /*call*/, Nanos end_ns, Generation at, const Record* walked) {
                   triggers_.emplace_back(end_ns, at);
@@ -49,7 +54,19 @@ class GenerationsAround {
                 });
       return triggers_.back().first < to_ns;
     };
-    run.read(barrier, run.generation_after(barrier, from_ns), end_, Detail::with_chains, {take});
+    const auto lose = [&](Generation /*first*/, Generation /*end*/, const std::string& reason) {
+      if (gaps_.empty() || gaps_.back().to_ns != INT64_MAX)
+        gaps_.push_back({triggers_.empty() ? 0 : triggers_.back().first, INT64_MAX, reason});
+      return true;
+    };
+    run.read(barrier, run.generation_before(barrier, from_ns), end_, Detail::with_chains,
+             {take, lose});
+  }
+
+  // Why one was dropped that was under way in that time. Empty if none was.
+  [[nodiscard]] std::string_view dropped_in(Nanos from_ns, Nanos to_ns) const {
+    const auto gap = std::ranges::upper_bound(gaps_, from_ns, {}, &Gap::to_ns);
+    return gap != gaps_.end() && gap->from_ns < to_ns ? gap->reason : std::string_view();
   }
 
   [[nodiscard]] Generation under_way_at(Nanos time_ns) const {
@@ -93,14 +110,21 @@ class GenerationsAround {
   }
 
  private:
+  struct Gap {
+    Nanos from_ns = 0;
+    Nanos to_ns = 0;
+    std::string reason;
+  };
+
   Generation end_;
+  std::vector<Gap> gaps_;
   std::vector<std::pair<Nanos, Generation>> triggers_;
   std::vector<Record> with_causes_;
 };
 
 class CallCutter final : public StepCutter {
  public:
-  CallCutter(const SavedRun& run, const StepRule& rule);
+  CallCutter(const SavedRun& run, const StepRule& rule, Rest rest);
 
   [[nodiscard]] StepRange bounds() const override { return {rule_.first, rule_.first + count()}; }
   [[nodiscard]] std::uint64_t count() const override { return call_.left_ns.size(); }
@@ -110,8 +134,9 @@ class CallCutter final : public StepCutter {
     return {first, first + kCalledStepsInBlock};
   }
   [[nodiscard]] std::vector<CutPart> cut(StepRange block) const override;
+  [[nodiscard]] bool withholds() const override { return withholds_; }
   [[nodiscard]] std::string doubt() const override {
-    if (call_.whole || !run_.over) return "";
+    if (call_.whole || !run_.has_closed(TimedCalls::log_of(rank_))) return "";
     return fmt::format(
         "only the first {} such calls of rank {} were timed; name a collective, or call "
         "lastin_step(n) in the program",
@@ -130,18 +155,19 @@ class CallCutter final : public StepCutter {
   const StepRule& rule_;
   NodeId rank_;
   TimedCall call_;
+  bool withholds_ = false;
 };
 
-CallCutter::CallCutter(const SavedRun& run, const StepRule& rule)
+CallCutter::CallCutter(const SavedRun& run, const StepRule& rule, Rest rest)
     : run_(run), rule_(rule), rank_(rule.timed_rank.value()) {
   const std::string path(rule.loop.once.name());
   call_ = std::move(timed_calls(run, TimedCalls::log_of(rank_), path)[path]);
-  if (run.over) return;
+  if (rest == Rest::nothing || run.has_closed(rule.barrier)) return;
   // A step's cause is not known until the generation around it has ended.
-  const SavedBarrier& barrier = run.barriers.at(rule.barrier);
-  const auto unsaved = std::ranges::upper_bound(barrier.counts, barrier.end, {}, &CallCounts::end);
-  const Nanos saved_ns = unsaved == barrier.counts.begin() ? 0 : unsaved[-1]->to_ns;
-  call_.left_ns.erase(std::ranges::upper_bound(call_.left_ns, saved_ns), call_.left_ns.end());
+  const auto later =
+      std::ranges::upper_bound(call_.left_ns, run.barriers.at(rule.barrier).counted_until_ns());
+  withholds_ = later != call_.left_ns.end();
+  call_.left_ns.erase(later, call_.left_ns.end());
 }
 
 std::vector<CutPart> CallCutter::cut(StepRange block) const {
@@ -156,7 +182,15 @@ std::vector<CutPart> CallCutter::cut(StepRange block) const {
   RecordColumns steps{.first = block.first, .previous_triggered_ns = start_ns(first)};
   const Label op(fmt::format("all up to {}", rule_.loop.once.name()));
   const Label barrier(rule_.barrier);
+  CutParts parts(block);
   for (std::size_t step = first; step < end; usual.learn({}, duration_ns(step++))) {
+    if (const std::string_view reason = around.dropped_in(start_ns(step), call_.left_ns[step]);
+        !reason.empty()) {
+      const Generation next = rule_.first + step + 1;
+      parts.add_saved(std::exchange(steps, {next, call_.left_ns[step]}));
+      parts.drop_until(next, std::string(drop_text::kPartDroppedSince).append(reason));
+      continue;
+    }
     if (steps.places.empty() || steps.places.back().usual_ns != usual.duration_ns()) {
       steps.places.push_back({op, usual.duration_ns(), usual.duration_ns(), rule_.loop.once,
                               barrier, usual.jitter_limit_ns()});
@@ -176,7 +210,7 @@ std::vector<CutPart> CallCutter::cut(StepRange block) const {
     if (!StepJudge::grew(duration_ns(step), usual_ns) ||
         duration_ns(step) <= usual.jitter_limit_ns())
       continue;
-    Record record = std::move(steps.records(step - first, step - first + 1).front());
+    Record record = std::move(steps.records(steps.size() - 1, steps.size()).front());
     around.explain(record, duration_ns(step) - usual_ns);
     if (record.cause.value().node != rank_) {
       record.call = Label(record.call.name(),
@@ -186,15 +220,14 @@ std::vector<CutPart> CallCutter::cut(StepRange block) const {
     }
     steps.walked.push_back(std::move(record));
   }
-  CutParts parts(block);
   parts.add_saved(std::move(steps));
   return parts.take();
 }
 
 }  // namespace
 
-std::unique_ptr<StepCutter> call_cutter(const SavedRun& run, const StepRule& rule) {
-  return std::make_unique<CallCutter>(run, rule);
+std::unique_ptr<StepCutter> call_cutter(const SavedRun& run, const StepRule& rule, Rest rest) {
+  return std::make_unique<CallCutter>(run, rule, rest);
 }
 
 }  // namespace lastin

@@ -25,39 +25,54 @@ class TailCalls {
   bool end_step_before(StepBuilder::Begin& begin, Nanos from_ns, Nanos to_ns) {
     if (barrier_.empty()) return true;
     const Generation end = run_.barriers.at(barrier_).end;
-    if (!next_) next_ = run_.generation_after(barrier_, from_ns);
-    const auto lacks = [&] { return calls_.empty() || calls_.back().second <= to_ns; };
+    if (!next_) next_ = run_.generation_before(barrier_, from_ns);
+    const auto lacks = [&] { return calls_.empty() || calls_.back().end_ns <= to_ns; };
     const auto take = [&](const SavedRows& rows) {
       each_call(rows, [&](const Label& call, Nanos end_ns, auto... /*rest*/) {
         if (end_ns <= to_ns) calls_.clear();
-        calls_.emplace_back(call, end_ns);
+        calls_.push_back({call, end_ns, std::exchange(dropped_, "")});
       });
       next_ = rows.columns.first + rows.end;
       return lacks();
     };
-    if (lacks()) run_.read(barrier_, *next_, end, Detail::without_chains, {take});
+    const auto lose = [&](Generation /*first*/, Generation stop, const std::string& reason) {
+      dropped_ = reason;
+      next_ = stop;
+      return true;
+    };
+    if (lacks()) run_.read(barrier_, *next_, end, Detail::without_chains, {take, lose});
     // One barrier's records are saved no later than this after another's of the same time.
     constexpr Nanos kLatestTailNs = 2 * kSecond;
-    if (lacks() && !run_.over && run_.latest_ns() - to_ns < kLatestTailNs) return false;
-    for (; !calls_.empty() && calls_.front().second <= to_ns; calls_.pop_front()) {
-      if (calls_.front().second > from_ns) std::tie(begin.after, begin.at_ns) = calls_.front();
+    if (lacks() && run_.saved_until_ns(barrier_) < to_ns + kLatestTailNs) return false;
+    for (; !calls_.empty() && calls_.front().end_ns <= to_ns; calls_.pop_front()) {
+      if (calls_.front().end_ns <= from_ns) continue;
+      begin.after = calls_.front().path;
+      begin.at_ns = calls_.front().end_ns;
     }
+    begin.unplaced = calls_.empty() ? dropped_ : calls_.front().dropped_before;
     return true;
   }
 
  private:
+  struct Call {
+    Label path;
+    Nanos end_ns = 0;
+    std::string dropped_before;  // Why the generation before it was, if so.
+  };
+
   const SavedRun& run_;
   const std::string& barrier_;
   std::optional<Generation> next_;
-  std::deque<std::pair<Label, Nanos>> calls_;
+  std::deque<Call> calls_;
+  std::string dropped_;  // The same for the next.
 };
 
 class LoopCutter final : public StepCutter {
  public:
-  LoopCutter(const SavedRun& run, const StepRule& rule, const Memo& memo)
+  LoopCutter(const SavedRun& run, const StepRule& rule, const Memo& memo, Rest rest)
       : run_(run),
         rule_(rule),
-        index_(run, rule, memo),
+        index_(run, rule, memo, rest),
         block_steps_(
             std::clamp(kBlockEffort / rule.step_effort, kLeastStepsInBlock, kMostStepsInBlock)) {}
 
@@ -71,6 +86,7 @@ class LoopCutter final : public StepCutter {
   }
   [[nodiscard]] std::vector<CutPart> cut(StepRange block) const override;
   [[nodiscard]] std::string doubt() const override;
+  [[nodiscard]] bool withholds() const override { return index_.moves().undecided; }
 
  private:
   enum class Fed : std::uint8_t { enough, to_saved_end, to_dropped_end };
@@ -164,7 +180,8 @@ std::vector<CutPart> LoopCutter::cut(StepRange block) const {
   const Fed fed = feed(builder, {from, block.end}, parts.output());
   const Generation counted = rule_.first + index_.steps();
   if (fed != Fed::enough && (run_.closed || !doubt().empty() || counted > block.end)) {
-    builder.finish(!rule_.named || rule_.loop.at_top);
+    if (!run_.cut_short || counted > block.end || fed == Fed::to_dropped_end || builder.has_ended())
+      builder.finish(!rule_.named || rule_.loop.at_top);
     if (fed == Fed::to_dropped_end) parts.drop_until(counted, kAmongDropped);
   }
   builder.flush();
@@ -176,9 +193,9 @@ std::vector<CutPart> LoopCutter::cut(StepRange block) const {
 
 }  // namespace
 
-std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule,
-                                        const Memo& memo) {
-  return std::make_unique<LoopCutter>(run, rule, memo);
+std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule, const Memo& memo,
+                                        Rest rest) {
+  return std::make_unique<LoopCutter>(run, rule, memo, rest);
 }
 
 }  // namespace lastin

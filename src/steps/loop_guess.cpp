@@ -48,6 +48,7 @@ class Guesser {
   [[nodiscard]] bool was_made_before(const Label& call) const;
   [[nodiscard]] std::optional<LoopOption> best() const;
   [[nodiscard]] bool holds_message_loop(const LoopOption& option) const;
+  [[nodiscard]] Generation start_of(const LoopCandidate& candidate) const;
   [[nodiscard]] StepRule rule_of(LoopOption chosen) const;
   [[nodiscard]] std::size_t next_start(std::size_t start, std::size_t piece) const;
   Guess at_end();
@@ -199,6 +200,16 @@ bool Guesser::holds_message_loop(const LoopOption& option) const {
   return balance > 0;
 }
 
+// A later loop may have begun among dropped generations. Then only whole counts tell its turns.
+Generation Guesser::start_of(const LoopCandidate& candidate) const {
+  const Generation counted = reach_.at(candidate.barrier).from;
+  const SavedBarrier& barrier = run_.barriers.at(candidate.barrier);
+  const auto first = std::ranges::upper_bound(barrier.counts, counted, {}, &CallCounts::end);
+  if (!scope_.after_ns || first == barrier.counts.end()) return candidate.from;
+  const Generation end = std::min(barrier.end, std::max(candidate.from, (*first)->end));
+  return run_.first_dropped(candidate.barrier, counted, end) < end ? counted : candidate.from;
+}
+
 StepRule Guesser::rule_of(LoopOption chosen) const {
   MainLoop& loop = chosen.loop;
   // It may have begun on a barrier that has had no generation since.
@@ -223,7 +234,7 @@ StepRule Guesser::rule_of(LoopOption chosen) const {
     loop.doubt += (loop.doubt.empty() ? "" : "; ") + std::string(kHoldsMessageLoop);
   return {.members = chosen.on->members,
           .barrier = first->barrier,
-          .from = first->from,
+          .from = start_of(*first),
           .loop = loop,
           .tail = chosen.tail != nullptr ? chosen.tail->barrier : "",
           .step_effort = chosen.on->effort / loop.steps + 1};

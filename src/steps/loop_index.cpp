@@ -4,8 +4,8 @@
 
 namespace lastin {
 
-LoopIndex::LoopIndex(const SavedRun& run, const StepRule& rule, const Memo& memo)
-    : run_(run), rule_(rule), calls_(run, rule), moves_(moves_of(run, rule, calls_)) {
+LoopIndex::LoopIndex(const SavedRun& run, const StepRule& rule, const Memo& memo, Rest rest)
+    : run_(run), rule_(rule), calls_(run, rule), moves_(moves_of(run, rule, calls_, rest)) {
   constexpr std::uint64_t kLeastNewInMemo = 100'000;
   LoopCut cut(rule);
   const std::string known = memo.get();
@@ -47,7 +47,8 @@ bool LoopIndex::add_stretch(std::size_t index, LoopCut& cut) {
       return false;
     }
   }
-  return read_uncounted(index, stretch.end, run_.over || index + 1 < moves_.stretches.size(), cut);
+  return read_uncounted(index, stretch.end,
+                        run_.has_closed(kFactsLog) || index + 1 < moves_.stretches.size(), cut);
 }
 
 // It leaves the same anchors with a memo as without, since estimates depend on them.

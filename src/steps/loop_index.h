@@ -24,7 +24,7 @@ class LoopIndex {
   };
 
   // The run and the rule must outlive it.
-  LoopIndex(const SavedRun& run, const StepRule& rule, const Memo& memo);
+  LoopIndex(const SavedRun& run, const StepRule& rule, const Memo& memo, Rest rest);
 
   [[nodiscard]] const LoopCalls& calls() const { return calls_; }
   // The last stretch ends where the numbers are no longer known, or not yet.

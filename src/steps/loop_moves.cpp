@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace lastin {
 namespace {
@@ -58,23 +59,52 @@ bool take_turns(const SavedRun& run, const std::string& one, const std::string& 
   });
 }
 
+// Where a stretch first pauses for so long after that time that the loop may have been elsewhere.
+std::optional<Generation> long_pause_after(const SavedRun& run, const LoopCalls& calls,
+                                           const LoopStretch& stretch, Nanos time_ns) {
+  std::optional<Generation> found;
+  Nanos last_ns = time_ns;
+  const auto take = [&](LoopCalls::Role role, Nanos end_ns, Generation at, auto /*walked*/) {
+    if (found || !role.once) return;
+    if (end_ns - std::exchange(last_ns, end_ns) >= kLongestPauseNs) found = at;
+  };
+  const Generation from = std::max(stretch.from, run.generation_after(stretch.barrier, time_ns));
+  run.read(stretch.barrier, from, stretch.end, Detail::without_chains, {[&](const SavedRows& rows) {
+             calls.each_role(rows, take);
+             return !found;
+           }});
+  return found;
+}
+
 }  // namespace
 
-LoopMoves moves_of(const SavedRun& run, const StepRule& rule, const LoopCalls& calls) {
+LoopMoves moves_of(const SavedRun& run, const StepRule& rule, const LoopCalls& calls, Rest rest) {
+  const bool is_all_there = run.closed || rest == Rest::nothing;
   LoopMoves moves{{{rule.barrier, rule.from, run.barriers.at(rule.barrier).end}}};
   // Other barriers, by when they next make the call.
   std::multimap<Nanos, LoopStretch> others;
+  // Until then, no other makes it.
+  Nanos known_ns = run.has_closed(kFactsLog) ? INT64_MAX : run.latest_ns();
+  const auto turns = [&](const CallCounts* counts) { return calls.turns_in(*counts) > 0U; };
+  const auto miss = [&](const SavedBarrier& barrier) {
+    const auto first = std::find_if(barrier.first_unsaved(), barrier.counts.end(), turns);
+    if (first != barrier.counts.end())
+      known_ns = std::min(known_ns, (*first)->to_ns - kLongestPauseNs / 2);
+  };
+  for (const auto& [name, barrier] : run.unlisted) miss(barrier);
   for (const auto& [name, barrier] : run.barriers) {
-    const auto turns = [&](const CallCounts* counts) { return calls.turns_in(*counts) > 0U; };
     if (name == rule.barrier || !share_ranks(barrier.members, rule.members) ||
         std::ranges::none_of(barrier.counts, turns)) {
       continue;
     }
-    if (const std::optional<LoopTurn> first = turn_after(run, calls, name, -1))
+    if (const std::optional<LoopTurn> first = turn_after(run, calls, name, -1)) {
       others.emplace(first->end_ns, LoopStretch{name, {}, barrier.end});
+    } else {
+      miss(barrier);
+    }
   }
-  if (others.empty()) return moves;
-  const Nanos began_ns = turn_after(run, calls, rule.barrier, -1).value_or(LoopTurn{}).end_ns;
+  const Nanos began_ns =
+      others.empty() ? 0 : turn_after(run, calls, rule.barrier, -1).value_or(LoopTurn{}).end_ns;
   while (!others.empty()) {
     const auto other = others.extract(others.begin());
     const Nanos at_ns = other.key();
@@ -88,17 +118,37 @@ LoopMoves moves_of(const SavedRun& run, const StepRule& rule, const LoopCalls& c
       }
       continue;
     }
-    if (!again && !run.over && run.latest_ns() - at_ns < kLongestPauseNs + kLatestRecordNs) break;
-    if (again) others.emplace(again->end_ns, LoopStretch{own.barrier, again->generation, own.end});
-    own.end = std::max(own.from, run.generation_after(own.barrier, at_ns));
+    const bool may_only_pause =
+        !again && run.saved_until_ns(own.barrier) - at_ns < kLongestPauseNs + kLatestRecordNs;
+    moves.undecided = !is_all_there && (may_only_pause || at_ns > known_ns);
+    if (moves.undecided) {
+      known_ns = std::min(known_ns, at_ns);
+      break;
+    }
+    Generation left = run.generation_after(own.barrier, at_ns);
+    if (again) {
+      // The loop may have come back among dropped generations, which only their counts date.
+      const std::vector<const CallCounts*>& counts = run.barriers.at(own.barrier).counts;
+      const auto later = std::ranges::upper_bound(counts, at_ns, {}, &CallCounts::to_ns);
+      const Generation from = later != counts.end() ? std::min((*later)->first, left) : left;
+      const Generation back = run.first_dropped(own.barrier, from, again->generation);
+      others.emplace(again->end_ns, LoopStretch{own.barrier, back, own.end});
+      left = std::min(left, back);
+    }
+    own.end = std::max(own.from, left);
     moves.stretches.push_back(other.mapped());
+  }
+  if (is_all_there || known_ns == INT64_MAX) return moves;
+  if (const auto pause = long_pause_after(run, calls, moves.stretches.back(), known_ns)) {
+    moves.stretches.back().end = *pause;
+    moves.undecided = true;
   }
   return moves;
 }
 
 Nanos last_turn_ns(const SavedRun& run, const StepRule& rule) {
   const LoopCalls calls(run, rule);
-  const std::string name = moves_of(run, rule, calls).stretches.back().barrier;
+  const std::string name = moves_of(run, rule, calls, Rest::unknown).stretches.back().barrier;
   const SavedBarrier& barrier = run.barriers.at(name);
   Nanos last_ns = 0;
   const auto search = [&](Generation from, Generation end) {

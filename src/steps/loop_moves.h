@@ -16,9 +16,10 @@ struct LoopMoves {
   std::vector<LoopStretch> stretches;  // One or more, in order.
   // From then on, some turns are made on a barrier that is not followed.
   std::optional<std::pair<Nanos, std::string>> doubt;
+  bool undecided = false;  // Later turns are left out, until more records show where they belong.
 };
 
-LoopMoves moves_of(const SavedRun& run, const StepRule& rule, const LoopCalls& calls);
+LoopMoves moves_of(const SavedRun& run, const StepRule& rule, const LoopCalls& calls, Rest rest);
 // When the loop last made its call.
 Nanos last_turn_ns(const SavedRun& run, const StepRule& rule);
 

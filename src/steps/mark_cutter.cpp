@@ -21,6 +21,9 @@ Generation end_of(const MarkedStep& step) {
 
 bool is_lost(const MarkedStep& step) { return step.end == MarkedStep::End::lost; }
 
+// The job ended in it, so only its number is told.
+bool is_unfinished(const MarkedStep& step) { return step.barrier.name().empty() && !is_lost(step); }
+
 // Their generations follow each other on one barrier.
 bool go_together(const MarkedStep& step, const MarkedStep& next) {
   return step.barrier == next.barrier && step.last + 1 == next.first &&
@@ -41,7 +44,7 @@ StepBuilder::Begin begin_after(const MarkedStep& step, std::size_t members,
 
 class MarkCutter final : public StepCutter {
  public:
-  MarkCutter(const SavedRun& run, const StepRule& rule);
+  MarkCutter(const SavedRun& run, const StepRule& rule, Rest rest);
 
   [[nodiscard]] StepRange bounds() const override { return bounds_; }
   [[nodiscard]] std::uint64_t count() const override { return count_; }
@@ -50,8 +53,13 @@ class MarkCutter final : public StepCutter {
     return {first_of(block), first_of(block + 1)};
   }
   [[nodiscard]] std::vector<CutPart> cut(StepRange block) const override;
+  [[nodiscard]] bool withholds() const override { return withholds_; }
+  [[nodiscard]] std::optional<Generation> unfinished(Generation /*end*/) const override {
+    return unfinished_;
+  }
 
  private:
+  void find_end();
   void read(std::uint64_t from, std::uint64_t end, std::vector<MarkedStep>& steps) const;
   [[nodiscard]] Generation first_of(std::uint64_t block) const;
   [[nodiscard]] std::uint64_t block_index(Generation step) const;
@@ -66,32 +74,45 @@ class MarkCutter final : public StepCutter {
   std::vector<MarkedStep> first_steps_;
   StepRange bounds_;
   std::uint64_t count_ = 0;
+  bool withholds_ = false;
+  std::optional<Generation> unfinished_;
 };
 
-MarkCutter::MarkCutter(const SavedRun& run, const StepRule& rule) : run_(run), log_(rule.marks) {
+MarkCutter::MarkCutter(const SavedRun& run, const StepRule& rule, Rest rest)
+    : run_(run), log_(rule.marks) {
   if (const auto found = run.pieces.find(log_); found != run.pieces.end()) pieces_ = found->second;
   for (std::uint64_t piece = 0; piece < pieces_ && first_steps_.size() < kFirstMarkedSteps; ++piece)
     read(piece, piece + 1, first_steps_);
   const auto saved = [&](const MarkedStep& step) { return is_saved(step); };
   if (first_steps_.empty()) return;
   bounds_ = {first_steps_.front().number, first_steps_.front().number};
-  if (!run.over &&
-      (first_steps_.size() < kFirstMarkedSteps || !std::ranges::all_of(first_steps_, saved))) {
-    return;
-  }
+  const bool has_all = first_steps_.size() >= kFirstMarkedSteps || run.has_closed(log_);
+  withholds_ = rest == Rest::unknown && !run.closed &&
+               !(has_all && std::ranges::all_of(first_steps_, saved));
+  if (withholds_) return;
   first_steps_.resize(std::min(first_steps_.size(), UsualStep::kSamples));
-  // Marks and generations are saved apart, so the latest of either may lack the other. Unless the
-  // writers have closed their logs, `lastin recover` may yet bring it.
+  find_end();
+}
+
+// Marks and generations are saved apart, so either may lack the other. Until all logs are closed,
+// the steps end before the first that does.
+void MarkCutter::find_end() {
+  constexpr Nanos kLatestCountNs = 2 * kSecond;
+  const Nanos sure_ns = run_.closed ? INT64_MAX : run_.saved_until_ns() - kLatestCountNs;
+  const auto saved = [&](const MarkedStep& step) { return is_saved(step); };
   for (std::uint64_t end = pieces_; end > 0;) {
     const std::uint64_t from = end - std::min(end, 2 * kPiecesInBlock);
     std::vector<MarkedStep> steps;
     read(from, std::exchange(end, from), steps);
     count_ = std::max(count_, steps.size() * pieces_ / std::min(pieces_, 2 * kPiecesInBlock));
-    const auto after = run.closed ? std::find_if(steps.rbegin(), steps.rend(), saved).base()
-                                  : std::ranges::find_if_not(steps, saved);
-    if (after == steps.begin()) continue;
-    bounds_.end = after[-1].number + 1;
-    break;
+    if (steps.empty()) continue;
+    if (from + 2 * kPiecesInBlock >= pieces_ && is_unfinished(steps.back()))
+      unfinished_ = steps.back().number;
+    const auto after = run_.closed ? std::find_if(steps.rbegin(), steps.rend(), saved).base()
+                                   : std::ranges::find_if_not(steps, saved);
+    if (after != steps.end() || bounds_.end == bounds_.first)
+      bounds_.end = after == steps.begin() ? bounds_.first : after[-1].number + 1;
+    if (bounds_.end != bounds_.first && steps.front().start_ns <= sure_ns) break;
   }
 }
 
@@ -125,7 +146,11 @@ std::uint64_t MarkCutter::block_index(Generation step) const {
 bool MarkCutter::is_saved(const MarkedStep& step) const {
   if (is_lost(step)) return true;
   const auto barrier = run_.barriers.find(step.barrier.name());
-  return barrier != run_.barriers.end() && end_of(step) <= barrier->second.end;
+  if (barrier == run_.barriers.end()) return false;
+  // The mark that ended it shows it to be whole, even if the generation around that never
+  // triggered.
+  const bool was_last = run_.cut_short && step.end == MarkedStep::End::in_next;
+  return (was_last ? step.last + 1 : end_of(step)) <= barrier->second.end;
 }
 
 // Takes steps that go together.
@@ -155,8 +180,9 @@ void MarkCutter::feed_barrier(StepBuilder& builder, MarkedSteps steps) const {
     builder.add_dropped(reason);
     return true;
   };
-  run_.read(barrier, steps.front().first, end_of(steps.back()), Detail::with_chains,
-            {saved, dropped});
+  const Generation end = std::min(end_of(steps.back()), run_.barriers.at(barrier).end);
+  run_.read(barrier, steps.front().first, end, Detail::with_chains, {saved, dropped});
+  if (end < end_of(steps.back())) builder.add_unrecorded(steps.back().end_ns);
   steps.back().end == MarkedStep::End::unmarked ? builder.finish() : builder.end_step();
 }
 
@@ -196,7 +222,7 @@ std::vector<CutPart> MarkCutter::cut(StepRange block) const {
       const bool follows = told == steps.cbegin() || told[-1].end_ns == told->start_ns;
       parts.drop_until(told->number, follows ? kSkippedNumber : kLostMarks);
       if (told->number == end) break;
-      if (!is_saved(*told) && !run_.over) throw Unsure("some steps are still on their way");
+      if (!is_saved(*told) && !run_.closed) throw Unsure("some steps are still on their way");
       if (is_lost(*told)) parts.drop_until(told->number + 1, kLostMarks);
       parts.drop_until(told->number + 1, is_saved(*told) ? kAmongDropped : kUnsavedGenerations);
     }
@@ -218,8 +244,8 @@ std::vector<CutPart> MarkCutter::cut(StepRange block) const {
 
 }  // namespace
 
-std::unique_ptr<StepCutter> mark_cutter(const SavedRun& run, const StepRule& rule) {
-  return std::make_unique<MarkCutter>(run, rule);
+std::unique_ptr<StepCutter> mark_cutter(const SavedRun& run, const StepRule& rule, Rest rest) {
+  return std::make_unique<MarkCutter>(run, rule, rest);
 }
 
 }  // namespace lastin

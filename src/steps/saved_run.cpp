@@ -14,8 +14,8 @@ void SavedRun::read_facts() {
       calls.try_emplace(hash_name(path), Call{path, piece});
     for (const CallCounts& counts : facts[piece].counts) {
       const auto barrier = barriers.find(counts.barrier);
-      if (barrier == barriers.end()) continue;
-      std::vector<const CallCounts*>& known = barrier->second.counts;
+      std::vector<const CallCounts*>& known =
+          (barrier != barriers.end() ? barrier->second : unlisted[counts.barrier]).counts;
       if (known.empty() || known.back()->end <= counts.first) known.push_back(&counts);
     }
     for (const CommunicatorMade& made : facts[piece].made) {
@@ -24,6 +24,18 @@ void SavedRun::read_facts() {
         barrier->second.made = &made;
     }
   }
+}
+
+Nanos SavedRun::saved_until_ns(const std::string& barrier) const {
+  if (has_closed(barrier)) return INT64_MAX;
+  const SavedBarrier& saved = barriers.at(barrier);
+  return saved.lacks_counted() ? saved.counted_until_ns() : latest_ns();
+}
+
+Nanos SavedRun::saved_until_ns() const {
+  Nanos until_ns = latest_ns();
+  for (const auto& [name, barrier] : barriers) until_ns = std::min(until_ns, saved_until_ns(name));
+  return unlisted.empty() ? until_ns : 0;
 }
 
 Generation SavedRun::generation_after(const std::string& barrier, Nanos time_ns) const {
@@ -36,6 +48,18 @@ Generation SavedRun::generation_after(const std::string& barrier, Nanos time_ns)
          if (earlier < rows.end - rows.begin) found = rows.first() + earlier;
          return found == saved.end;
        }});
+  return found;
+}
+
+Generation SavedRun::first_dropped(const std::string& barrier, Generation from,
+                                   Generation end) const {
+  Generation found = end;
+  const auto lose = [&](Generation first, Generation /*end*/, const std::string& /*reason*/) {
+    found = first;
+    return false;
+  };
+  read(barrier, from, end, Detail::without_chains,
+       {[](const SavedRows& /*rows*/) { return true; }, lose});
   return found;
 }
 

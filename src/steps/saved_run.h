@@ -2,7 +2,9 @@
 // Any number of threads may read it at once.
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "record/facts.h"
@@ -16,6 +18,16 @@ struct SavedBarrier {
   // These come from the facts. The counts ascend, and may leave gaps or reach past `end`.
   std::vector<const CallCounts*> counts;
   const CommunicatorMade* made = nullptr;
+
+  // The first of those counts that reaches past `end`.
+  [[nodiscard]] auto first_unsaved() const {
+    return std::ranges::upper_bound(counts, end, {}, &CallCounts::end);
+  }
+  [[nodiscard]] bool lacks_counted() const { return first_unsaved() != counts.end(); }
+  // Until when its generations are both counted and saved.
+  [[nodiscard]] Nanos counted_until_ns() const {
+    return first_unsaved() == counts.begin() ? 0 : first_unsaved()[-1]->to_ns;
+  }
 };
 
 // Some rows of a batch.
@@ -26,6 +38,9 @@ struct SavedRows {
 
   [[nodiscard]] Generation first() const { return columns.first + begin; }
 };
+
+// What is taken to follow the records that are saved.
+enum class Rest : std::uint8_t { unknown, nothing };
 
 // Bytes that spare a later reader of the same steps some reading. They may be lost at any time.
 struct Memo {
@@ -55,13 +70,34 @@ class SavedRun {
 
   // The barrier's first saved generation that ended after that time, or else its end.
   [[nodiscard]] Generation generation_after(const std::string& barrier, Nanos time_ns) const;
+  // The one before that, so that any which were dropped after that time are not passed over.
+  [[nodiscard]] Generation generation_before(const std::string& barrier, Nanos time_ns) const {
+    return Generation{std::max<std::uint64_t>(raw(generation_after(barrier, time_ns)), 1) - 1};
+  }
+  // The first from `from` up to `end` that is dropped, or else `end`.
+  [[nodiscard]] Generation first_dropped(const std::string& barrier, Generation from,
+                                         Generation end) const;
+  // Only then is a barrier or a log of facts final: until then `lastin recover` may bring more.
+  [[nodiscard]] bool has_closed(std::string_view log) const {
+    return closed || closed_logs.contains(log);
+  }
+  // Until when all generations are saved that the facts tell of, of one barrier or of all.
+  [[nodiscard]] Nanos saved_until_ns(const std::string& barrier) const;
+  [[nodiscard]] Nanos saved_until_ns() const;
   // How far the run is known to have got.
   [[nodiscard]] Nanos latest_ns() const { return facts.empty() ? 0 : facts.back().at_ns; }
 
   std::map<std::string, SavedBarrier, std::less<>> barriers;
   std::map<std::string, std::uint64_t, std::less<>> pieces;  // How many each log of facts has.
-  bool over = false;                                         // Nothing more is expected,
-  bool closed = false;  // and the writers have said so themselves.
+  // Those that the facts have counted, and of which nothing is seen in the store.
+  std::map<std::string, SavedBarrier, std::less<>> unlisted;
+  std::set<std::string, std::less<>> closed_logs;
+  bool closed = false;     // All are.
+  bool cut_short = false;  // They were closed before the program had reached its end.
+  bool lacks_end = false;  // And the program went on, unrecorded.
+  // They are not closed, and their writers are gone. They may never be, or else they
+  bool broke_off = false;
+  bool awaits_recover = false;  // are likely in a file, since the job ended in good order.
 
   std::vector<Facts> facts;  // In their log's order, which is the same for every reader.
   struct Call {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMostStepCauses = 16;
 constexpr std::size_t kMostGrownPhases = 4;
+constexpr std::size_t kMostLastCalls = 256;
 // A cause that is smaller than the worst by this factor is left out.
 constexpr Nanos kNegligibleStepCause = 100;
 // A phase is listed if it has one part in this many of the step's excess.
@@ -63,6 +64,7 @@ void StepBuilder::start(Label barrier, Cut cut, std::optional<Output> output) {
   go_on(std::move(barrier), std::move(cut));
   output_ = std::move(output);
   open_.reset();
+  last_calls_.clear();
   for (Site& site : sites_) site.in_earlier_step = false;
 }
 
@@ -80,7 +82,8 @@ void StepBuilder::add_generation(Piece piece) {
     if (open_ && piece.end_ns <= open_->end_ns) return;
     // A barrier's generation counts from its one before, or from the making of its communicator.
     if (open_ && piece.start_ns < open_->end_ns) piece.walked = nullptr;
-    if (open_) piece.start_ns = open_->end_ns;
+    if (open_ && (open_->dropped.empty() || piece.start_ns < open_->end_ns))
+      piece.start_ns = open_->end_ns;
     moved_to_ = std::exchange(moving_to_, std::nullopt);
   }
   if (const auto begin = cut_({piece.site, sites_[piece.site].call, piece.generation,
@@ -106,10 +109,12 @@ void StepBuilder::add_generation(Piece piece) {
       }
       last_site_ = before.site;
     }
+    if (!begin->unplaced.empty()) add_dropped(begin->unplaced);
     end_step();
     if (!begin->number) return;
     doubt(begin->doubt);
     begin_step(*begin->number, piece);
+    if (!begin->unplaced.empty()) add_dropped(begin->unplaced);
     open_->unplaced_ns = std::min(begin->unplaced_ns, piece.end_ns - piece.start_ns);
   }
   if (open_) {
@@ -127,6 +132,8 @@ void StepBuilder::add_generation(Piece piece) {
       if (longest_at_ends_.size() < 2) longest_at_ends_.push_back(longest_);
     }
     add_piece(piece);
+    last_call_ = {piece.site, phases_[sites_[piece.site].phase].runs};
+    if (sites_[piece.site].in_earlier_step) last_known_call_ = last_call_;
   }
   last_site_ = piece.site;
 }
@@ -263,6 +270,31 @@ void StepBuilder::add_dropped(const std::string& reason) {
   open_->dropped = std::string(drop_text::kPartDroppedSince) + reason;
 }
 
+// Nothing is known of that time but its length, so the step's row is not taken from it.
+void StepBuilder::add_unrecorded(Nanos until_ns) {
+  if (!open_ || until_ns <= open_->end_ns) return;
+  const Longest longest = longest_;
+  splits_ = true;
+  add_piece({site_of(mark_call_), open_->last, open_->end_ns, until_ns, &mark_call_});
+  longest_ = longest;
+}
+
+bool StepBuilder::has_ended() const {
+  if (!open_ || !known_end_ || last_calls_.empty()) return false;
+  // A call has followed that no step makes.
+  if (next_end_) return std::ranges::count(last_calls_, last_known_call_.site, &LastCall::site) > 0;
+  if (splits_) return false;
+  // Or the steps' ends repeat, as with periodic output, and this one has the end that is due. The
+  // first may be odd.
+  const auto first = last_calls_.begin() + (last_calls_.size() > 2 ? 1 : 0);
+  const std::ptrdiff_t count = last_calls_.end() - first;
+  for (std::ptrdiff_t period = 1; period <= std::max<std::ptrdiff_t>(count / 2, 1); ++period) {
+    if (std::equal(first + period, last_calls_.end(), first))
+      return last_call_ == last_calls_.end()[-period];
+  }
+  return false;
+}
+
 bool StepBuilder::has_call_of_loop() const {
   return std::ranges::any_of(phases_, [&](const StepPhase& phase) {
     return std::ranges::any_of(sites_, [&](const Site& site) {
@@ -326,7 +358,10 @@ void StepBuilder::finish(bool guessed) {
 void StepBuilder::close_step() {
   const Nanos duration_ns = open_->end_ns - open_->start_ns;
   for (const StepPhase& phase : phases_) sites_[phase.site].in_earlier_step = true;
+  if (last_calls_.size() == kMostLastCalls) last_calls_.pop_front();
+  last_calls_.push_back(last_call_);
   if (!open_->dropped.empty()) {
+    last_calls_.clear();
     flush();
     if (output_) output_->dropped(open_->number, open_->dropped);
     return;

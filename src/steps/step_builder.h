@@ -2,6 +2,7 @@
 // nothing.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -28,8 +29,9 @@ class StepBuilder {
     std::optional<Nanos> at_ns;
     // So long did the ranks that marked it wait for one that did not, on either side of the mark.
     Nanos unplaced_ns = 0;
-    Label after{};        // The call that ended the step before at `at_ns`, if no mark did.
-    std::string doubt{};  // Why its number may not be the model's.
+    Label after{};           // The call that ended the step before at `at_ns`, if no mark did.
+    std::string doubt{};     // Why its number may not be the model's.
+    std::string unplaced{};  // Why generations are missing that tell where it begins, if any are.
   };
   struct Asked {
     std::size_t site = 0;  // Numbers the calls from 0, in the order in which they turn up.
@@ -65,6 +67,8 @@ class StepBuilder {
   // The open step goes on with that barrier. Generations that are not later are passed over.
   void move_to(Label barrier) { moving_to_ = std::move(barrier); }
   void add_dropped(const std::string& reason);
+  // The open step goes on until a mark, in a generation that never triggered.
+  void add_unrecorded(Nanos until_ns);
   [[nodiscard]] std::optional<Generation> open_step() const {
     return open_ ? std::optional(open_->number) : std::nullopt;
   }
@@ -76,6 +80,8 @@ class StepBuilder {
   // `guessed`, a last turn that left the loop before its work is no step, and one that may have
   // says so.
   void finish(bool guessed = false);
+  // For a run that was cut short: whether the open step's calls show that it was whole by then.
+  [[nodiscard]] bool has_ended() const;
 
  private:
   // A generation, or the part of one that lies on one side of a mark.
@@ -115,6 +121,12 @@ class StepBuilder {
       std::size_t index = 0;  // In `legs_`, likewise.
     };
     std::vector<Leg> legs;
+  };
+  // A step's last call of the loop's barrier, and how often it made that.
+  struct LastCall {
+    std::size_t site = 0;
+    std::uint64_t runs = 0;
+    bool operator==(const LastCall&) const = default;
   };
   struct OpenStep {
     Generation number{};
@@ -157,8 +169,11 @@ class StepBuilder {
   UsualWork usual_work_;
 
   std::optional<OpenStep> open_;
-  std::optional<End> known_end_;  // At its latest call that earlier steps made too,
-  std::optional<End> next_end_;   // and at the call after that.
+  std::optional<End> known_end_;     // At its latest call that earlier steps made too,
+  std::optional<End> next_end_;      // and at the call after that.
+  LastCall last_call_;               // Of the open step,
+  LastCall last_known_call_;         // at `known_end_`,
+  std::deque<LastCall> last_calls_;  // and of the steps just before it.
   std::vector<StepPhase> phases_;
   std::vector<StepLeg> legs_;
   std::size_t legs_known_ = 0;

@@ -8,8 +8,28 @@ namespace lastin {
 
 std::unique_ptr<StepCutter> StepCutter::of(const SavedRun& run, const StepRule& rule,
                                            const Memo& memo) {
-  if (rule.timed_rank) return call_cutter(run, rule);
-  return rule.marks.empty() ? loop_cutter(run, rule, memo) : mark_cutter(run, rule);
+  const auto cutter = [&](Rest rest, const Memo& its_memo) {
+    if (rule.timed_rank) return call_cutter(run, rule, rest);
+    return rule.marks.empty() ? loop_cutter(run, rule, its_memo, rest)
+                              : mark_cutter(run, rule, rest);
+  };
+  std::unique_ptr<StepCutter> final = rule.provisional ? nullptr : cutter(Rest::unknown, memo);
+  // Only a named call's steps are not promised to stay, so the others wait for a file that is due.
+  const bool goes_on = run.broke_off && (rule.named || !run.awaits_recover);
+  if (final != nullptr && !(goes_on && final->withholds())) return final;
+  return broken_off_cutter(std::move(final), cutter(Rest::nothing, {memo.get}));
+}
+
+Generation StepCutter::complete_end(
+    const std::function<Generation(StepRange, Generation)>& end_of) const {
+  const StepRange all = bounds();
+  Generation end = all.end;
+  while (end > all.first) {
+    const StepRange block = block_of(Generation{raw(end) - 1});
+    end = end_of(block, end);
+    if (end > block.first) break;
+  }
+  return end;
 }
 
 std::uint64_t steps_to_learn_from(std::uint64_t step_effort) {

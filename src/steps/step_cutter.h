@@ -43,12 +43,25 @@ class StepCutter {
   [[nodiscard]] virtual std::vector<CutPart> cut(StepRange block) const = 0;
   // Why there may be steps past bounds() that will never have a number, or empty.
   [[nodiscard]] virtual std::string doubt() const { return ""; }
+  // From there on, steps may change. Each of them says so, and none may be kept.
+  [[nodiscard]] virtual Generation final_end() const { return Generation{UINT64_MAX}; }
+  // It leaves out steps that would be complete if nothing followed the saved records.
+  [[nodiscard]] virtual bool withholds() const { return false; }
+  // In a run that was cut short, the step that was under way, given the end of the complete ones.
+  [[nodiscard]] virtual std::optional<Generation> unfinished(Generation end) const { return end; }
+
+  // The end of the complete steps. `end_of(block, end)` gives that of a block's, up to `end`.
+  [[nodiscard]] Generation complete_end(
+      const std::function<Generation(StepRange, Generation)>& end_of) const;
 };
 
-std::unique_ptr<StepCutter> call_cutter(const SavedRun& run, const StepRule& rule);
-std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule,
-                                        const Memo& memo);
-std::unique_ptr<StepCutter> mark_cutter(const SavedRun& run, const StepRule& rule);
+std::unique_ptr<StepCutter> call_cutter(const SavedRun& run, const StepRule& rule, Rest rest);
+std::unique_ptr<StepCutter> loop_cutter(const SavedRun& run, const StepRule& rule, const Memo& memo,
+                                        Rest rest);
+std::unique_ptr<StepCutter> mark_cutter(const SavedRun& run, const StepRule& rule, Rest rest);
+// Takes a cutter for each kind of Rest. With no `final`, no step is.
+std::unique_ptr<StepCutter> broken_off_cutter(std::unique_ptr<StepCutter> final,
+                                              std::unique_ptr<StepCutter> all);
 
 // How many steps before a block it learns from, if each takes that effort to read.
 std::uint64_t steps_to_learn_from(std::uint64_t step_effort);

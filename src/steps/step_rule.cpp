@@ -1,10 +1,12 @@
 #include "steps/step_rule.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "steps/loop_guess.h"
 #include "steps/loop_moves.h"
 #include "steps/timed_calls.h"
+#include "steps/usual_step.h"
 
 namespace lastin {
 namespace {
@@ -16,6 +18,7 @@ constexpr std::size_t kMostLaterLoops = 8;
 struct ToldMarkers {
   const Markers* markers = nullptr;  // Null while wider ones may yet begin.
   std::size_t piece = 0;             // In which the first were told.
+  bool provisional = false;          // As in StepRule.
 };
 
 std::optional<ToldMarkers> widest_markers(const SavedRun& run, const NodeSet& ranks) {
@@ -40,12 +43,16 @@ std::optional<ToldMarkers> widest_markers(const SavedRun& run, const NodeSet& ra
       if (own && 2 * width(markers) > all) return ToldMarkers{&markers, told->piece};
     }
   }
-  if (told && !run.over) told->markers = nullptr;
+  if (!told || run.has_closed(kFactsLog)) return told;
+  told->provisional = true;
+  if (!run.broke_off || run.awaits_recover) told->markers = nullptr;
   return told;
 }
 
-StepRule rule_of(const Markers& markers) {
-  return {.members = markers.among, .marks = markers.log()};
+StepRule rule_of(const ToldMarkers& told) {
+  return {.members = told.markers->among,
+          .marks = told.markers->log(),
+          .provisional = told.provisional};
 }
 
 // The outermost frame of its call that no earlier loop's has.
@@ -130,8 +137,8 @@ std::optional<StepRule> first_rule(const SavedRun& run, const NodeSet& ranks) {
   const std::optional<ToldMarkers> told = widest_markers(run, ranks);
   Guess guess = guess_before(told, run, ranks);
   if (told && (guess.may_mark || (!guess.rule && !guess.pending)))
-    return told->markers != nullptr ? std::optional(rule_of(*told->markers)) : std::nullopt;
-  if (guess.rule && run.over) guess.rule->name.clear();
+    return told->markers != nullptr ? std::optional(rule_of(*told)) : std::nullopt;
+  if (guess.rule && run.has_closed(kFactsLog) && !run.lacks_end) guess.rule->name.clear();
   return std::move(guess.rule);
 }
 
@@ -155,15 +162,14 @@ std::vector<StepRule> later_rules(const SavedRun& run, const StepRule& first,
     next->name = name_among(*next, rules);
     rules.push_back(std::move(*next));
   }
-  if (told && told->markers != nullptr)
-    rules.emplace_back(rule_of(*told->markers)).name = kMarkCall;
+  if (told && told->markers != nullptr) rules.emplace_back(rule_of(*told)).name = kMarkCall;
   rules.erase(rules.begin());
   return rules;
 }
 
 std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice) {
   const std::optional<ToldMarkers> told = widest_markers(run, choice.ranks);
-  if (choice.at == kMarkCall && told && told->markers != nullptr) return {rule_of(*told->markers)};
+  if (choice.at == kMarkCall && told && told->markers != nullptr) return {rule_of(*told)};
   std::vector<StepRule> found;
   if (std::optional<StepRule> first = first_rule(run, choice.ranks)) {
     found = later_rules(run, *first, choice.ranks);
@@ -181,17 +187,23 @@ std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice
     if (!choice.ranks.empty() && !share_ranks(barrier.members, choice.ranks)) continue;
     std::uint64_t turns = 0;
     std::uint64_t counted = 0;
+    // The rule takes only the first steps, so that it stays the same as the run goes on.
+    std::uint64_t first_turns = 0;
+    std::uint64_t first_counted = 0;
     for (const CallCounts* counts : barrier.counts) {
       const std::optional<std::uint64_t> more = calls.turns_in(*counts);
       turns += more.value_or(0);
       counted += more ? counts->end - counts->first : 0;
+      if (!more || turns == 0 || first_turns > UsualStep::kSamples) continue;
+      first_turns = turns;
+      first_counted += counts->end - counts->first;
     }
     if (turns == 0 && counted >= raw(barrier.end)) continue;
     StepRule rule = named;
     rule.members = barrier.members;
     rule.barrier = name;
-    rule.loop.steps = turns;
-    rule.step_effort = 2 * counted / std::max<std::uint64_t>(turns, 1) + 1;
+    rule.loop.steps = first_turns;
+    rule.step_effort = 2 * first_counted / std::max<std::uint64_t>(first_turns, 1) + 1;
     // A set-up may make the loop's calls too, and on more ranks.
     bool of_loop = false;
     for (const StepRule& loop : found) {
@@ -199,10 +211,22 @@ std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice
       of_loop = true;
       rule.loop.at_top |= loop.loop.at_top && calls.role_of(loop.loop.begins.name()).once;
     }
+    // The generations that an agent lost have had their share of turns.
+    if (counted > 0 && counted < raw(barrier.end))
+      turns = std::llround(static_cast<double>(turns) * static_cast<double>(raw(barrier.end)) /
+                           static_cast<double>(counted));
     ranked.emplace_back(Standing{turns > 0, of_loop, barrier.members.size(), turns},
                         std::move(rule));
   }
   std::ranges::stable_sort(ranked, std::greater(), [](const auto& one) { return one.first; });
+  // Of components that keep one pace, any may be a few turns ahead, so their names decide.
+  const auto behind = std::ranges::find_if(ranked, [&](const auto& one) {
+    Standing widened = one.first;
+    std::get<3>(widened) += std::get<3>(widened) / 4 + 1;
+    return widened < ranked.front().first;
+  });
+  std::ranges::stable_sort(ranked.begin(), behind, {},
+                           [](const auto& one) { return one.second.barrier; });
   std::vector<StepRule> rules;
   if (ranked.empty() || ranked.front().second.loop.steps < 2) {
     if (std::optional<StepRule> rule = rule_of_call(run, choice)) rules.push_back(std::move(*rule));

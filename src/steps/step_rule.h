@@ -24,6 +24,9 @@ struct StepRule {
   Generation first{1};
   std::uint64_t step_effort = 1;  // About what it takes to read one, as effort_of() counts.
 
+  // The run has broken off, and the rest of its facts could give another rule.
+  bool provisional = false;
+
   // Tells it from the run's other rules, as `main:12`. Empty for the one that is read as `step`.
   std::string name;
 };
@@ -32,8 +35,8 @@ struct StepRule {
 std::uint64_t effort_of(const SavedRows& rows);
 
 // Of those ranks, or with none of the run's widest loop. Nothing if there is none, or none yet.
-// A program that can mark its steps may still be in its set-up. Until it marks one or ends, this is
-// its loop_before_marks().
+// A program that can mark its steps may still be in its set-up. Until it marks one or closes its
+// facts, this is its loop_before_marks().
 std::optional<StepRule> first_rule(const SavedRun& run, const NodeSet& ranks = {});
 // The first loop of such a program. It has a name, since `step` is kept for the marks.
 std::optional<StepRule> loop_before_marks(const SavedRun& run, const NodeSet& ranks = {});

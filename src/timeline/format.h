@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "timeline/edge_runs.h"
 #include "timeline/ring.h"
 #include "timeline/samples.h"
 #include "timeline/spill.h"
@@ -13,7 +14,7 @@
 namespace lastin::timeline {
 
 // Raised with any change here or in handshake.h.
-inline constexpr std::uint32_t kVersion = 8;
+inline constexpr std::uint32_t kVersion = 9;
 
 // Adds to a hash of a sequence.
 constexpr std::uint64_t mixed(std::uint64_t hash, std::uint64_t more) {
@@ -165,6 +166,7 @@ struct MarkCopy {
 struct Lane {
   alignas(64) std::atomic<std::uint64_t> seen;  // The head of `entries` when the agent last looked.
   std::atomic<std::uint64_t> polled_ticks;  // Of the latest poll in a run that is mostly a wait.
+  EdgeRuns edges;
   Ring<Mark, 12> marks;
   Ring<MarkCopy, 11> delays;
   Ring<Entry, 16> entries;
@@ -174,6 +176,11 @@ struct Lane {
   // Nothing is written for contiguous ones.
   std::array<std::atomic<std::uint16_t>, decltype(entries)::kSize> spreads;
 
+  // When the thread last entered or left a call, which a region's edge is not.
+  [[nodiscard]] std::uint64_t called_ticks() const {
+    const std::uint64_t head = entries.head();
+    return edges.end() >= head ? edges.latest().ticks : entries.at(head - 1).ticks;
+  }
   static constexpr std::uint16_t lap_of(std::uint64_t position) {
     return static_cast<std::uint16_t>(position / decltype(entries)::kSize * kSpreads);
   }
@@ -313,6 +320,7 @@ struct Segment {
   Ring<ChangeCopy, 8> changes;            // Each is written here first.
 
   alignas(64) std::atomic<std::uint64_t> arrivals_read;  // By the agent.
+  std::atomic<std::uint32_t> some_rank_left;  // Likewise: 1 if one has ended without MPI_Finalize.
   Ring<Arrival, 16> arrivals;
   Ring<StepMark, 14> step_marks;
   std::array<Lane, kLanes> lanes;

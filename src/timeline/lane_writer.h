@@ -154,6 +154,15 @@ class LaneWriter {
     watch_.begin(op_, false, left_, 0);
   }
 
+  // `op` ends at a region's edge. Unlike a call, that is no progress in MPI.
+  void cross_edge(OpIndex op) {
+    if (polling_ || lane_->entries.head() != lane_->edges.end()) begin_edges();
+    lane_->edges.will_end_at(lane_->entries.head() + 1);
+    enter(op, {});
+    pass();
+    last_edge_ticks_ = left_;
+  }
+
   // Whether the latest call has been entered, and not left.
   [[nodiscard]] bool in_call() const { return left_ < entered_; }
   // Leaves it, if so, since the program is running again.
@@ -209,6 +218,13 @@ class LaneWriter {
     left_ = checked_ = check_due_ = ticks;
     polling_ = false;
     push(ticks, 0, {Action::start});
+  }
+
+  // A loop of polls with a region in it may be a wait, so it does not count as standing in own
+  // code.
+  [[gnu::noinline]] void begin_edges() {
+    const std::uint64_t called = polling_ ? polls_.last_ticks() : left_;
+    lane_->edges.begin({called, op_}, last_edge_ticks_, ticks_per_ms_);
   }
 
   std::uint64_t push(std::uint64_t ticks, OpIndex op, Post post, bool awaited = false) {
@@ -402,6 +418,7 @@ class LaneWriter {
   std::uint64_t long_ticks_;  // A power of two, from 0.25 to 0.5 ms.
   std::uint64_t called_ = 0;  // When the program made the call that a slow look-up has held up.
   std::uint64_t entering_ = 0;
+  std::uint64_t last_edge_ticks_ = 0;
   std::uint64_t checked_ = 0;
   std::uint64_t as_usual_until_ = 0;
   std::int64_t cpu_ns_ = 0;

@@ -82,6 +82,7 @@ class SegmentReader {
     std::uint64_t changes = 0;
     std::uint64_t skipped = 0;
   };
+  void tell_that_a_rank_left() { segment_->some_rank_left = 1; }
   [[nodiscard]] Position position() const { return {arrivals_read_, changes_read_, skipped_}; }
   // Goes on from where an earlier reader of the segment once stood.
   void seek(const Position& position);

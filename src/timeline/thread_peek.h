@@ -47,7 +47,11 @@ inline std::uint64_t cpu_ns_of(pid_t thread) {
 
 class ThreadPeek {
  public:
-  ThreadPeek(pid_t process, pid_t thread) : process_(process), thread_(thread) {}
+  // Reads the start of one of the thread's files, and returns as read() does.
+  using Read = long(pid_t thread, const char* path, std::span<char> text);
+
+  ThreadPeek(pid_t process, pid_t thread, Read* read = open_and_read)
+      : process_(process), thread_(thread), read_(read) {}
 
   struct Status {
     char state = 0;                     // As `ps` shows it, or 0 if the thread has gone.
@@ -112,19 +116,25 @@ class ThreadPeek {
  private:
   using Text = std::array<char, 4'096>;
 
+  static long open_and_read(pid_t /*thread*/, const char* path, std::span<char> text) {
+    const int file = open(path, O_RDONLY | O_CLOEXEC);
+    if (file < 0) return -1;
+    const long size = read(file, text.data(), text.size());
+    close(file);
+    return size;
+  }
+
   [[nodiscard]] Text read_file(const char* name) const {
     std::array<char, 64> path{};
     std::snprintf(path.data(), path.size(), "/proc/%d/task/%d/%s", process_, thread_, name);
     Text text{};
-    const int file = open(path.data(), O_RDONLY | O_CLOEXEC);
-    if (file < 0) return text;
-    if (read(file, text.data(), text.size() - 1) < 0) text = {};
-    close(file);
+    if (read_(thread_, path.data(), std::span(text).first(text.size() - 1)) < 0) text = {};
     return text;
   }
 
   pid_t process_;
   pid_t thread_;
+  Read* read_;
 };
 
 }  // namespace lastin::timeline

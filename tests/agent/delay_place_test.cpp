@@ -210,6 +210,7 @@ TEST(DelayPlace, AHealthyRoutineIsHardlyEverGivenAsSure) {
       EXPECT_GE(count.sure, 600);
     }
   }
+  RecordProperty("wrong", wrong);
   EXPECT_LE(wrong, 5) << "of 10,000";
 }
 

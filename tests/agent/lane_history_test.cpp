@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "agent/timelines/stops.h"
 #include "mpi_sim/segments.h"
+#include "sim/random.h"
+#include "support/seeds.h"
 #include "timeline/lane_writer.h"
 
 namespace lastin::agent {
@@ -47,6 +50,55 @@ TEST(LaneHistory, AStopOutweighsASleepHoweverManyTurnsCameBefore) {
   EXPECT_TRUE(stopped.stopped);
   EXPECT_EQ(stopped.sure_ns, kAwayNs);
   EXPECT_GT(stopped.weight_ns(), lost_in_call(timeline::MarkKind::blocked, 0, false).weight_ns());
+}
+
+// A thread sleeps, and its watchdog looks at it ever more seldom, but for the time of one stop.
+void sleep_through_a_stop(timeline::Segment& segment, std::uint64_t stopped_at,
+                          std::uint64_t continued_at, bool stop_is_sampled) {
+  using Kind = timeline::Sample::Kind;
+  constexpr std::uint64_t kBack = kMilli + kAwayNs;
+  const auto look = [&](std::uint64_t ticks, Kind kind) {
+    segment.watched.samples.add(
+        [&](auto& sample) { sample.header = {.ticks = ticks, .kind = kind}; });
+  };
+  for (std::uint64_t at = 3 * kMilli; at < kBack; at += std::max<Nanos>(3 * kMilli, at / 3)) {
+    if (stopped_at <= at && at <= continued_at) {
+      if (stop_is_sampled) look(at, Kind::stopped);
+      at = continued_at + kMicro;
+    }
+    if (at < kBack) look(at, Kind::blocked);
+  }
+  segment.watched.continued.push(continued_at);
+  segment.lanes[0].marks.push(
+      {kBack, kMilli, kAwayNs, timeline::kOtherOps, timeline::MarkKind::blocked});
+}
+
+TEST(LaneHistory, ASleepIsNoStopBecauseABriefOneFellInIt) {
+  for (std::uint64_t seed = 0; seed < 8 * seed_count(25); ++seed) {
+    SCOPED_TRACE(seed);
+    sim::Random random(seed);
+    const bool brief = seed % 2 == 0;
+    const Nanos stop_ns = (brief ? kMilli : kAwayNs / 2) + random.up_to(kAwayNs / (brief ? 8 : 2));
+    const Nanos stopped_at = kMilli + random.up_to(kAwayNs - stop_ns);
+    const mpi_sim::Segments segments(1);
+    sleep_through_a_stop(segments[0], stopped_at, stopped_at + stop_ns, random.chance(50));
+    const ReadLane read(segments[0]);
+    const RunTime from = read.clock.at(kMilli);
+    EXPECT_EQ(read.history.lost(from, from + kAwayNs).stopped, !brief);
+    const Nanos most_ns = most_stopped_ns(segments[0].watched, read.clock, from, from + kAwayNs);
+    EXPECT_GE(most_ns, stop_ns);
+    EXPECT_LE(most_ns, stop_ns + kAwayNs / 4 + kMilli);
+  }
+}
+
+TEST(LaneHistory, StopsThatAreForgottenMayHaveFilledASleep) {
+  const mpi_sim::Segments segments(1);
+  sleep_through_a_stop(segments[0], kAwayNs - 20 * kMilli, kAwayNs - 10 * kMilli, false);
+  auto& continued = segments[0].watched.continued;
+  for (std::uint64_t more = decltype(timeline::Watched::continued)::kSize; more > 0; --more)
+    continued.push(kAwayNs - more * kMicro);
+  const ReadLane read(segments[0]);
+  EXPECT_TRUE(read.history.lost(read.clock.at(kMilli), read.clock.at(kAwayNs)).stopped);
 }
 
 // As a run of polls does, which is dated from its start.

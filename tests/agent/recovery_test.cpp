@@ -128,7 +128,9 @@ TEST(Recovery, ASuccessorKnowsCommunicatorsWhoseMakingIsLongOverwritten) {
   for (const NodeId agent : {NodeId{0}, NodeId{4}}) {
     // The pause leaves the hosts' checkpoints far apart.
     scenario.conditions.faults = {{FaultKind::pause, agent, {}, {2'500 * kMilli}, {3 * kSecond}}};
-    EXPECT_EQ(RecoveredJob(scenario, {{agent, {3 * kSecond}}}).findings.dropped, 0);
+    const RecoveredJob brief(scenario, {{agent, {3 * kSecond}}});
+    EXPECT_EQ(brief.findings.dropped, 0);
+    EXPECT_GT(brief.findings.named, 0);
     // And this one further than the others can go back.
     scenario.conditions.faults[0].from = {1'200 * kMilli};
     const RecoveredJob run(scenario, {{agent, {3 * kSecond}}});

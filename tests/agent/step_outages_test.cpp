@@ -98,7 +98,7 @@ TEST_F(KilledEarly, ARunHasNoGuessThatItsLastRecordsCouldChange) {
   };
   run_steps(2);
   const std::unique_ptr<SavedRun> killed = store.saved();
-  killed->over = true;
+  killed->broke_off = true;
   EXPECT_FALSE(first_rule(*killed));
   run_steps(6);
   EXPECT_EQ(end(), 8U);

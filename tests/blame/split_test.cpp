@@ -49,6 +49,34 @@ RC_GTEST_PROP(Split, MoreDelayOnALateNodeIsAllItsOwn, ()) {
             among(late_us, peers_us).own_ns + more_us * kMicro);
 }
 
+// Whatever those peers truly lost.
+RC_GTEST_PROP(Split, PeersThatGiveNoEvidenceNeverAddToANodesCharge, ()) {
+  PeerVotes all;
+  PeerVotes fewer;
+  const Nanos late_ns = 100 * kMilli;
+  for (int left = between(1, 20); left > 0; --left) {
+    const PeerVote vote = one_in(2) ? PeerVote::on_time() : PeerVote::lost(late_ns);
+    all.add(vote);
+    fewer.add(one_in(3) ? PeerVote::no_evidence() : vote);
+  }
+  const Nanos excess_ns = late_ns * between(1, 3);
+  const Blamed sure = split_excess({.excess_ns = excess_ns, .peers = all.excess()});
+  const Blamed blurred = split_excess({.excess_ns = excess_ns, .peers = fewer.excess()});
+  RC_ASSERT(sure.unknown_ns == 0);
+  RC_ASSERT(blurred.own_ns <= sure.own_ns);
+  RC_ASSERT(blurred.common_ns <= sure.common_ns);
+}
+
+TEST(Split, OnePeerWithoutEvidenceDoesNotOutvoteTwo) {
+  for (const Nanos theirs_ns : {Nanos{0}, 9 * kMilli}) {
+    PeerVotes votes;
+    votes.add(PeerVote::lost(theirs_ns), 2);
+    votes.add(PeerVote::no_evidence());
+    EXPECT_EQ(split_excess({.excess_ns = 9 * kMilli, .peers = votes.excess()}),
+              (Blamed{.common_ns = theirs_ns, .own_ns = 9 * kMilli - theirs_ns}));
+  }
+}
+
 TEST(Split, SlowNodesDoNotHideEachOther) {
   EXPECT_EQ(among(36'000, {29'900, 30'000, 36'000}),
             (Blamed{.common_ns = 30 * kMilli, .own_ns = 6 * kMilli}));

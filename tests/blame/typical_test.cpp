@@ -40,6 +40,7 @@ TEST(Typicals, TakeOnNoNewSeriesOfOthersPastTheLimitAndStillServeTheOld) {
   for (const std::uint64_t id : {Typicals::kMaxSeries, std::size_t{7}}) {
     out.fixed(id);
     runs.encode(out);
+    Runners{1, 1}.encode(out);
   }
   ByteReader in(out.view());
   root.on_samples(in);

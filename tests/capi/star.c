@@ -3,7 +3,8 @@
  *
  *   slow-op        Node 2's op is slow, and then it reads a message from node 1.
  *   slow-message   That message is slow.
- *   brief-stop     Node 2 is stopped for 8 ms as that message comes.
+ *   brief-stop     Node 2 is stopped for 8 ms as that message comes. In the end each node prints
+ *                  its index and when it went on, if it is node 2, or else when it had arrived.
  *   late-send      Node 1 is late in sending it.
  *   acquainted     Node 1 has sent node 2 another message before, in step 20.
  *   late-arrival   The root arrives long after its op has ended.
@@ -40,6 +41,7 @@ static uint32_t self;
 static int ports[LANES];
 static int step;
 static pthread_t courier;
+static int64_t witnessed_ns;
 
 static int given(const char* word) {
   for (char** one = words; *one != NULL; ++one) {
@@ -49,6 +51,10 @@ static int given(const char* word) {
 }
 
 static int due(const char* word) { return step == ODD_STEP && given(word); }
+
+static void witness(void) {
+  if (step == ODD_STEP && witnessed_ns == 0) witnessed_ns = lastin_now_ns();
+}
 
 static void check(lastin_status status) {
   static int seen[LASTIN_FAILED + 1];
@@ -91,6 +97,7 @@ static void stop_as_mail_comes(void) {
   if (poll(&mail, 1, -1) < 0 || timer_create(CLOCK_MONOTONIC, &go_on, &timer) != 0) abort();
   timer_settime(timer, 0, &often, NULL);
   raise(SIGSTOP);
+  witness();
   timer_delete(timer);
 }
 
@@ -128,6 +135,7 @@ static void meet(lastin_event* event) {
     check(lastin_arrive(barrier, step, event, 0));
     check(lastin_pass_up(barrier, step, &record));
     post(0, TREE, &record);
+    witness();
     record = take(TREE);
     check(lastin_pass_down(barrier, record.bytes, record.size, lastin_now_ns(), NULL, event));
     return;
@@ -136,6 +144,7 @@ static void meet(lastin_event* event) {
     post(child, TREE, &record);
   }
   if (!due("late-arrival")) check(lastin_arrive(barrier, step, event, 0));
+  witness();
   for (uint32_t child = 1; child < NODES; ++child) {
     record = take(TREE);
     check(lastin_combine(barrier, record.bytes, record.size, LASTIN_TIME_UNKNOWN));
@@ -195,6 +204,7 @@ int main(int argc, char** argv) {
     if (due("slow-message") && self == 1) pthread_join(courier, NULL);
   }
   check(lastin_close(node, NULL));
+  if (given("brief-stop")) printf("%" PRIu32 " %" PRId64 "\n", self, witnessed_ns);
   if (given("crash") && self == 2) raise(SIGKILL);
   return 0;
 }

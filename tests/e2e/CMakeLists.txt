@@ -2,20 +2,25 @@
 
 # These judge time, on eight cores of their own.
 set(timed mpi_accounts mpi_causes mpi_grown_calls mpi_pace mpi_states mpi_threads mpi_uneven_models
-          mpi_slow_link mpi_waits own_threads)
+          mpi_slow_link mpi_waits own_threads known_links known_ops known_paths known_rankings
+          known_steps)
 # Or, but for their fault tests, on two more than their jobs keep busy.
 set(cores_of_mpi_accounts 6)
 set(cores_of_mpi_grown_calls 4)
 set(cores_of_mpi_states 6)
 set(cores_of_own_threads 4)
+foreach(topic links ops rankings steps)
+  set(cores_of_known_${topic} 5)
+endforeach()
+set(cores_of_known_paths 4)
 # These have fault tests, whose deadlines count on four cores however few they use on average.
 set(with_faults
     c_api collector_delays collector_faults collector_outages collectors hosts job_collectors
-    killed_jobs mpi_churn mpi_hangs night node_faults operating pipeline_outage serve signals sites
-    status_of_jobs store_evidence store_folder transport viewer_faults)
+    killed_jobs mpi_churn mpi_hangs mpi_stages night node_faults operating pipeline_outage serve
+    signals sites status_of_jobs store_evidence store_folder store_rules transport viewer_faults)
 # In these they are marked `fault`, and keep their cores in a test of their own.
-set(with_marked_faults launch mpi_causes mpi_edges mpi_harmless mpi_neighbours mpi_sampling
-                       mpi_start_and_end mpi_states mpi_step_shapes one_account)
+set(with_marked_faults c_api_odd_calls launch mpi_causes mpi_edges mpi_harmless mpi_neighbours
+                       mpi_sampling mpi_start_and_end mpi_states mpi_step_shapes one_account)
 # These take an injected delay for the truth, so they keep four too.
 set(without_witness examples mpi_own_code mpi_steps)
 # In one piece these would run on alone for minutes.
@@ -23,6 +28,11 @@ set(parts_of_mpi_causes 4)
 set(parts_of_mpi_grown_calls 2)
 set(parts_of_mpi_states 2)
 set(parts_of_mpi_waits 2)
+set(parts_of_known_hangs 4)
+set(parts_of_known_outages 4)
+foreach(topic links ops paths rankings steps)
+  set(parts_of_known_${topic} 2)
+endforeach()
 
 # add_pytest(NAME FILE [OPTION of lastin_queue...]). Debian's interpreter is named because it is the
 # one that sees Debian's pytest.

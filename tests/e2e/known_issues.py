@@ -7,11 +7,15 @@
         with promised():
             assert top[0]["node"] == 3  # Only this is expected to fail.
 
+A bug can fail to show by chance, so a test that passes is tried again, with a new `lastin`.
+With LASTIN_CONTROL=1, a test that looks at CONTROL leaves its trigger out, and must pass.
 Once the bug is fixed, the test loses both and moves out of known/.
 As a program, this counts the known issues.
 """
 
 import contextlib
+import functools
+import os
 import re
 from pathlib import Path
 
@@ -19,6 +23,9 @@ import pytest
 
 FOLDER = Path(__file__).resolve().parent / "known"
 README = FOLDER.parents[2] / "README.md"
+
+TRIES = 3
+CONTROL = int(os.environ.get("LASTIN_CONTROL", 0))
 
 marked = set()
 
@@ -37,9 +44,24 @@ def promised():
 
 
 def known_issue(name):
-    """A pass fails too, so the bug must show every time, and no fixed bug stays listed."""
+    """If no try shows the bug, the test fails, so that no fixed bug stays listed."""
     marked.add(name)
-    return pytest.mark.xfail(reason=name, raises=BrokenPromise, strict=True)
+
+    def mark(test):
+        @functools.wraps(test)
+        def tries(**fixtures):
+            test(**fixtures)
+            if first := fixtures.get("lastin"):
+                first.close()
+                for number in range(2, TRIES + 1):
+                    (folder := first.folder / f"try{number}").mkdir()
+                    with contextlib.closing(type(first)(folder)) as lastin:
+                        test(**{**fixtures, "lastin": lastin})
+
+        expected = pytest.mark.xfail(reason=name, raises=BrokenPromise, strict=True)
+        return test if CONTROL else expected(tries)
+
+    return mark
 
 
 def is_known_issue(item, error):
@@ -49,7 +71,7 @@ def is_known_issue(item, error):
 
 def listed():
     section = README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    return set(re.findall(r"^- `([a-z0-9-]+)`: ", section, re.MULTILINE))
+    return set(re.findall(r"`([a-z0-9.]+(?:-[a-z0-9.]+)+)`", section))
 
 
 if __name__ == "__main__":

@@ -91,6 +91,9 @@ class Machine:
     def ip(self, words):
         return subprocess.check_output([*self._enter, "ip", *words.split()], text=True)
 
+    def shell(self, script):
+        return subprocess.check_output([*self._enter, "sh", "-ec", script], text=True)
+
     def spawn(self, *command, **options):
         return self._lastin.spawn(*self._enter, *command, **options)
 

@@ -4,8 +4,6 @@ Two networks join them. Their names lead to eth0, a veth, whose driver stamps wh
 a macvlan, which like IPoIB does not. Nothing leads outside.
 """
 
-import subprocess
-
 import psutil
 from bench.mpi.jobs import OPENMPI
 from conftest import wait_until
@@ -26,9 +24,6 @@ class Host(Machine):
                        f"--chdir={lastin.folder}", "OMPI_ALLOW_RUN_AS_ROOT=1",
                        "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1"]
         self.ip("link set lo up")
-
-    def shell(self, script):
-        return subprocess.check_output([*self._enter, "sh", "-ec", script], text=True)
 
     def lose_power(self):
         """Its peers get no word of it."""

@@ -1,4 +1,4 @@
-"""Builds tests/capi/star.c, and reads the step in which it does something odd."""
+"""Builds star.c and tree.c of tests/capi, and reads the step in which they do something odd."""
 
 import os
 import subprocess
@@ -9,15 +9,24 @@ from conftest import BUILD, ROOT, free_ports
 ODD_STEP = 40
 
 
-@pytest.fixture(scope="session", name="star")
-def star_program(tmp_path_factory):
-    program = tmp_path_factory.mktemp("programs") / "star"
+def build(folder, name):
+    program = folder / name
     sanitizer = os.environ.get("LASTIN_SANITIZER")
     subprocess.run(
         ["cc", "-pthread", *([f"-fsanitize={sanitizer}"] if sanitizer else []),
-         f"-I{ROOT}/include", ROOT / "tests/capi/star.c", "-o", program, f"-L{BUILD}/lib",
+         f"-I{ROOT}/include", ROOT / f"tests/capi/{name}.c", "-o", program, f"-L{BUILD}/lib",
          f"-Wl,-rpath,{BUILD}/lib", "-llastin"], check=True)
     return program
+
+
+@pytest.fixture(scope="session", name="star")
+def star_program(tmp_path_factory):
+    return build(tmp_path_factory.mktemp("programs"), "star")
+
+
+@pytest.fixture(scope="session", name="tree")
+def tree_program(tmp_path_factory):
+    return build(tmp_path_factory.mktemp("programs"), "tree")
 
 
 def odd_step(lastin):

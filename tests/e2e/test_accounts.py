@@ -62,6 +62,26 @@ def test_a_node_that_is_slow_within_the_jitter_is_charged(lastin):
     assert "standing excess" not in lastin.run("top", "--by", "node").stdout
 
 
+@pytest.mark.parametrize("edge_us, middle_us", [(20_000, 1), (20_000, 6000), (10_000, 6000)])
+def test_a_node_that_skips_calls_is_held_against_all_that_its_peers_do_meanwhile(
+        lastin, edge_us, middle_us):
+    """The ops have the names that they get under MPI. The inner nodes' add up to 10 ms."""
+    step = [{"barrier": "step", "lag": 1}]
+    whole, first, middle, last = (f"main:{lines} (MPI_Wait to MPI_Wait)"
+                                  for lines in ("14-12", "14-8", "8-10", "10-12"))
+    lastin.run("replay", "--simulate", lastin.workload({
+        "nodes": 4, "steps": 400, "groups": {"edge": [0, 0], "inner": [1, 3]},
+        "barriers": {"step": "all"},
+        "ops": [{"name": whole, "on": "edge", "us": edge_us, "after": step},
+                {"name": first, "on": "inner", "us": 9999 - middle_us, "after": step},
+                {"name": middle, "on": "inner", "us": middle_us, "after": [{"op": first}]},
+                {"name": last, "on": "inner", "us": 1, "after": [{"op": middle}]},
+                {"name": "sum", "us": 10, "arrive": "step",
+                 "after": [{"op": whole, "node": 0}, {"op": last, "node": 1}]}]}))
+    more_ns = 400 * (edge_us - 10_000) * 1000
+    assert costs(lastin, "node") == ({0: pytest.approx(more_ns, rel=0.02)} if more_ns else {})
+
+
 @pytest.mark.parametrize("jitter_us", [50, 800])
 def test_where_most_nodes_are_slow_they_are_charged_beyond_the_average(lastin, jitter_us):
     simulate(lastin, 4, 600, jitter_us, *(("advect", node, [0, 599], 1000) for node in (1, 2, 3)))

@@ -1,7 +1,8 @@
 """Calls of the C API that come late, first, in a cancelled thread or after a failure."""
 
 import pytest
-from star_run import ODD_STEP, cause_of, odd_step, star_program, start_hosts  # noqa: F401
+from star_run import ODD_STEP, cause_of, odd_step, start_hosts
+from star_run import star_program, tree_program  # noqa: F401
 
 BRIEF_STOP_NS = 8_000_000
 
@@ -10,6 +11,12 @@ def test_a_root_that_arrives_long_after_its_op_is_the_one_that_was_waited_on(las
     assert lastin.run("run", "-n", 3, "--", star, "late-arrival").stdout == ""
     record = odd_step(lastin)
     assert record["waited_on"]["node"] == 0 and 0 in record["last"]
+
+
+def test_time_that_all_nodes_lose_between_ops_is_charged_to_no_node(lastin, tree):
+    lastin.run("run", "-n", 4, "--", tree, "slow-between")
+    cause = odd_step(lastin)["cause"]
+    assert cause["scope"] == "all" and cause["excess_ns"] > 500e6
 
 
 @pytest.mark.parametrize("delay, cause", [("slow-op", ("op", 2)), ("slow-message", ("message", 1))])
@@ -29,16 +36,19 @@ def test_a_delay_is_found_at_the_first_message_between_two_hosts(lastin, star, d
     assert cause_of(record) == cause and record["cause"]["excess_ns"] > 200e6
 
 
+@pytest.mark.fault
 def test_a_brief_stop_of_a_reader_is_not_charged_to_the_sender(lastin, star):
-    lastin.run("run", "-n", 3, "--", star, "brief-stop", "acquainted")
+    printed = lastin.run("run", "-n", 3, "--", star, "brief-stop", "acquainted").stdout
+    times_ns = dict(map(int, line.split()) for line in printed.splitlines())
     [record] = lastin.json("why", "step", ODD_STEP)
     assert ("message", "node") not in {(one["kind"], one["scope"]) for one in record["causes"]}
     waits_ns = [link["wait_ns"] for link in record["chain"]
                 if (link["node"], link["delayed_by"]) == (2, "message")]
     # The path misses the stop only if the machine has held another node up for longer.
-    named_ns = sum(one["excess_ns"] for one in record["causes"] if not waits_ns
+    on_the_path = waits_ns or times_ns[2] > max(times_ns[0], times_ns[1])
+    named_ns = sum(one["excess_ns"] for one in record["causes"] if not on_the_path
                    or (one["kind"], one["node"]) in {("unknown", 2), ("relay", 2)})
-    assert named_ns > BRIEF_STOP_NS / 2, record
+    assert named_ns > BRIEF_STOP_NS / 2, (times_ns, record)
 
 
 def test_a_node_that_sends_long_after_its_op_is_blamed_and_not_the_link(lastin, star):

@@ -99,3 +99,17 @@ def test_a_collector_that_cannot_start_says_why_in_one_line(lastin, change, word
     flags = {"--data": collectors.folder(0), "--listen": collectors.addresses[0],
              **dict(zip(collectors.flags[::2], collectors.flags[1::2])), **change(collectors)}
     assert words in lastin.refused("collector", *(word for pair in flags.items() for word in pair))
+
+
+def test_the_metrics_count_peers_that_have_died_until_they_are_back(lastin):
+    [port] = free_ports(1)
+    collectors = Collectors(lastin)
+    collectors.start(0, more=["--metrics", f"127.0.0.1:{port}"]).start(1, 2).ready()
+
+    def shows(line):
+        return line in requests.get(f"http://127.0.0.1:{port}/metrics", timeout=60).text.split("\n")
+
+    collectors.kill(1, 2)
+    wait_until(lambda: shows("lastin_peers_unheard 2"))
+    collectors.start(1, 2)
+    wait_until(lambda: shows("lastin_peers_unheard 0"))

@@ -38,6 +38,12 @@ def test_a_failure_on_one_host_ends_the_nodes_of_all(lastin):
         assert host.returncode == 5
 
 
+@pytest.mark.parametrize("fault", ["exit", "linger"])
+def test_every_host_gives_the_failed_nodes_status_and_not_a_survivors(lastin, fault):
+    hosts = start_hosts(lastin, 3, "--profile", "off", "--", SAMPLE_NODE, FOREVER, fault, 2, 5)
+    assert [host.wait(timeout=60) for host in hosts] == [5] * 3
+
+
 def test_a_killed_launcher_ends_the_nodes_of_other_hosts(lastin):
     hosts = start_hosts(lastin, 2, "--grace", 0.2, "--", "sh", "-c", '"$@"; sleep 600', "sh",
                         SAMPLE_NODE, FOREVER)

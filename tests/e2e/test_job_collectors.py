@@ -214,7 +214,7 @@ def test_jobs_of_each_kind_share_a_store_at_once(lastin, build):  # noqa: F811
         for name in names}
     wait_until(lambda: not any(map(collectors_on, hosts)), what="the collectors' end")
     store = lastin.folder / STORE[1]
-    assert [len(os.listdir(folder)) for folder in store.iterdir()] == [7] * 6
+    assert [len({*os.listdir(folder)} - {"spare-run"}) for folder in store.iterdir()] == [7] * 6
     assert hub.run("run", "--run", "bare", *STORE, "--", "echo", "ran").stdout == "ran\n"
 
     # A copy reads as the original, and takes runs of one machine beside the jobs'.

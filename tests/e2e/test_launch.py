@@ -191,7 +191,7 @@ def test_a_death_on_one_host_reaches_the_other(lastin, victim):
     wait_for_saved(lastin, 1, *store)
     (replay_node(hosts[1], 1) if victim == "node" else hosts[1]).kill()
     errors = hosts[0].communicate(timeout=30)[1]
-    assert hosts[0].returncode == 1
+    assert hosts[0].returncode == (137 if victim == "node" else 1)
     assert ("node 1 was killed by signal 9" if victim == "node" else "node 1 is gone") in errors
 
 

@@ -1,10 +1,12 @@
 """What `status`, `runs` and `why` tell of a job that hangs."""
 
+import signal
+
 import pytest
 
 from bench.mpi.jobs import OPENMPI
 from conftest import json_lines, wait_until
-from edge_jobs import wait_for_saved
+from edge_jobs import ranks_of, wait_for_saved
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
 
 
@@ -31,9 +33,9 @@ def status_rows(lastin, kind):
     return [row for row in rows if row["kind"] == kind]
 
 
-def start_stalled(lastin, program, how, transport, ends):
+def start_stalled(lastin, program, how, transport, ends, flags=()):
     job = lastin.start("mpi", "--transport", transport, "--fan-in", 2, "--",
-                       *mpirun(OPENMPI, 4, program, how))
+                       *mpirun(OPENMPI, 4, *flags, program, how))
     wait_for_saved(lastin, 20)
     wait_until(lambda: [(row["held_up_by"], row["cycle"], row["unheard"])
                         for row in status_rows(lastin, "hang")] == [(*ends, "")],
@@ -68,6 +70,36 @@ def test_a_hung_rank_is_named_also_after_the_job_is_killed(lastin, build, how,  
     assert waiting["text"].startswith(f"ranks 0-1,3: {others}")
     for command in (["runs"], ["why", "world", 20]):
         assert "held up by rank 2" in lastin.run(*command).stdout
+
+
+def test_a_loop_with_a_region_in_it_is_no_progress(lastin, build):  # noqa: F811
+    job = start_stalled(lastin, build(OPENMPI, "stuck.c"), "timed", "udp", ("2", ""))
+    assert kill(lastin, job)["hang"]["held_up_by"] == "2"
+
+
+@pytest.mark.parametrize("transport", ["auto", "udp"])
+def test_a_dead_rank_holds_up_those_that_wait_for_it(lastin, build, transport):  # noqa: F811
+    job = start_stalled(lastin, build(OPENMPI, "stuck.c"), "dies", transport, ("2", ""),
+                        ["--enable-recovery"])
+    hang = kill(lastin, job)["hang"]
+    assert "held up by rank 2, dead" in hang["summary"] and hang["groups"][0]["state"] == "dead"
+
+
+@pytest.mark.parametrize("who", ["the culprit", "all"])
+def test_a_handler_that_finalizes_replaces_no_hang(lastin, build, who):  # noqa: F811
+    job = start_stalled(lastin, build(OPENMPI, "stuck.c"), "tidy", "auto", ("2", ""))
+    for rank in ranks_of(job, "stuck"):
+        if who == "all" or rank.environ()["OMPI_COMM_WORLD_RANK"] == "2":
+            rank.send_signal(signal.SIGUSR1)
+
+    def lasted_ns():
+        return sum(row["duration_ns"] for row in status_rows(lastin, "hang"))
+
+    before_ns = lasted_ns()
+    wait_until(lambda: job.poll() is not None or lasted_ns() > before_ns + 2e9, 60, "further looks")
+    job.terminate()
+    job.wait(timeout=60)
+    assert lastin.json("runs")[0]["hang"]["held_up_by"] == "2"
 
 
 def test_a_deadlock_is_told_apart_from_the_ranks_behind_it(lastin, build):  # noqa: F811

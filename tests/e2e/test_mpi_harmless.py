@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from bench.mpi.jobs import MPICH, OPENMPI, PROGRAMS
-from conftest import free_ports, wait_until
+from conftest import LASTIN, free_ports, wait_until
 from edge_jobs import agent_of, edges, ranks_of, wait_for_saved  # noqa: F401
 from mpi_programs import (  # noqa: F401
     build, counts, each_library, mpirun, record, sanitizer_options, saved)
@@ -125,3 +125,67 @@ def test_a_library_that_is_rebuilt_meanwhile_gives_no_wrong_names(lastin):
     assert job.wait(timeout=60) == 0
     last = json.dumps(saved(lastin)[1])
     assert "libphysics.so+0x" in last and "advect" not in last
+
+
+@pytest.mark.parametrize("thread_local_mb", [3, 10])
+def test_thread_local_data_takes_no_stack_from_lastins_thread(lastin, thread_local_mb):
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE", "-fopenmp",
+                          f"-DTHREAD_LOCAL_BYTES={thread_local_mb << 20}")
+    record(lastin, OPENMPI, 1, "prlimit", f"--stack={2 << 20}", program, "steps")
+    assert len(saved(lastin)) == 8
+
+
+def test_a_large_stack_limit_costs_no_address_space(lastin):
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE")
+    rank = ["env", "MALLOC_ARENA_MAX=1", "prlimit", f"--stack={1 << 30}", f"--as={64 << 30}:",
+            program, "mapped"]
+    alone_kb = int(lastin.spawn(*mpirun(OPENMPI, 1, *rank)).communicate(timeout=60)[0])
+    assert int(record(lastin, OPENMPI, 1, *rank).stdout) - alone_kb < 120_000
+
+
+def test_a_large_stack_limit_leaves_collectors_room_for_their_threads(lastin):
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE")
+    job = lastin.spawn("prlimit", f"--stack={1 << 30}", f"--as={4 << 30}", LASTIN, "mpi", "--",
+                       *mpirun(OPENMPI, 1, program, "steps"))
+    assert job.wait(timeout=60) == 0
+    assert len(saved(lastin)) == 8
+
+
+@pytest.mark.parametrize("limit_kb", [256, 1024])
+def test_perf_events_leave_the_user_most_of_the_memory_that_may_be_locked(lastin, limit_kb):
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE")
+    done = record(lastin, OPENMPI, 2, "prlimit", f"--memlock={limit_kb << 10}", program, "locked")
+    first_kb, second_kb = map(int, done.stdout.split())
+    assert first_kb + second_kb <= limit_kb / 4
+
+
+def test_idle_threads_take_few_descriptors(lastin):
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE", "-fopenmp")
+    assert int(record(lastin, OPENMPI, 1, program, "many_threads").stdout) < 32
+
+
+def test_python_3_8_gets_no_call_that_it_cannot_take(lastin):
+    record(lastin, OPENMPI, 1, build_plain(lastin.folder / "task", "old_python.c", "-rdynamic"))
+    assert len(saved(lastin)) == 1
+
+
+@pytest.mark.fault
+def test_an_exit_is_not_held_up_and_loses_no_generation(lastin):
+    program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE", "-rdynamic")
+    record(lastin, OPENMPI, 2, program, "unheld", status=3)
+    assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20
+    assert "rank 1 exited without MPI_Finalize" in lastin.json("why", "world", 20)[0]["reason"]
+
+
+@pytest.mark.fault
+def test_an_exit_in_a_slurm_step_waits_with_nothing_left_to_do(lastin):
+    program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE", "-rdynamic")
+    record(lastin, OPENMPI, 2, "env", "SLURM_STEP_ID=0", program, "in_step", status=4)
+
+
+@pytest.mark.fault
+def test_finalize_does_not_wait_for_a_rank_that_was_allowed_to_leave(lastin, monkeypatch):
+    monkeypatch.setenv("OMPI_MCA_orte_allowed_exit_without_sync", "1")
+    program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE", "-rdynamic")
+    record(lastin, OPENMPI, 3, program, "allowed", timeout=60)
+    assert [one["state"] for one in lastin.json("list", "world", "--to", 19)] == ["saved"] * 20

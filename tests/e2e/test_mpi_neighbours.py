@@ -219,17 +219,22 @@ def test_a_library_that_cannot_be_profiled_gets_its_calls(lastin, build, flags, 
     assert done.stdout == "1 2 3 4 5 6 7 8 9 10 11 12\n" and advice in done.stderr
 
 
+def remote_shell(lastin):
+    """In place of ssh. Like it, this passes on no variables."""
+    shell = lastin.folder / "remote-shell"
+    shell.write_text(
+        '#!/bin/sh\nshift\nexec env -i PATH="$PATH" HOME="$PWD" TMPDIR="$PWD" sh -c "$*"\n')
+    shell.chmod(0o700)
+    return shell
+
+
 @each([one for one in LIBRARIES if one.is_open_mpi])
 @pytest.mark.parametrize("own", [("-x", "OWN"), ()], ids=["beside -x", "beside a list"])
 def test_open_mpi_passes_the_variables_to_other_hosts(lastin, monkeypatch, mpi, own):
     monkeypatch.setenv("OWN", "1")
     if not own:
         monkeypatch.setenv("OMPI_MCA_mca_base_env_list", "OWN")
-    # In place of ssh. Like it, this passes on no variables.
-    shell = lastin.folder / "remote-shell"
-    shell.write_text(
-        '#!/bin/sh\nshift\nexec env -i PATH="$PATH" HOME="$PWD" TMPDIR="$PWD" sh -c "$*"\n')
-    shell.chmod(0o700)
+    shell = remote_shell(lastin)
     lastin.run("mpi", "--", *mpi.launcher(), "--mca", "plm_rsh_agent", shell, *own,
                "--host", "127.0.0.2", "-n", 1, "sh", "-c", "env -0 > first", ":",
                "--host", "127.0.0.2", "-n", 1, "sh", "-c", "env -0 > second")
@@ -242,6 +247,30 @@ def test_open_mpi_passes_the_variables_to_other_hosts(lastin, monkeypatch, mpi, 
         assert variables["LD_PRELOAD"] == str(PRELOAD)
         assert variables["ASAN_OPTIONS"].startswith("verify_asan_link_order=0")
         assert any(name.endswith("LASTIN_KEY_FILE") for name in variables)
+
+
+@each([one for one in LIBRARIES if one.is_open_mpi])
+@pytest.mark.parametrize("flags", [("--tune", "tune"),
+                                   ("--mca", "mca_base_env_list", "LD_PRELOAD=libm.so.6")],
+                         ids=["tune", "list"])
+def test_open_mpi_keeps_a_preload_from_its_own_lists(lastin, mpi, flags):
+    (lastin.folder / "tune").write_text("-x LD_PRELOAD=libm.so.6\n")
+    (lastin.folder / "job.sh").write_text(
+        " ".join([*mpi.launcher(), *flags, "-n 1 printenv LD_PRELOAD"]))
+    done = lastin.run("mpi", "--", "sh", "job.sh")
+    assert done.stdout == f"{PRELOAD}:libm.so.6\n"
+
+
+@each([one for one in LIBRARIES if one.is_open_mpi])
+def test_open_mpi_forwards_the_variables_that_it_does_alone(lastin, monkeypatch, mpi):
+    monkeypatch.setenv("HOME", str(lastin.folder))
+    monkeypatch.setenv("MODEL_THREADS", "4")
+    (lastin.folder / ".pmix").mkdir()
+    (lastin.folder / ".pmix" / "mca-params.conf").write_text(
+        "pmdl_ompi_include_envars = OMPI_*,OPAL_*,MODEL_*\n")
+    job = [*mpi.launcher(), "--mca", "plm_rsh_agent", remote_shell(lastin), "--host", "127.0.0.2",
+           "-n", 1, "sh", "-c", "echo $MODEL_THREADS"]
+    assert lastin.run("mpi", "--", *job).stdout == run_alone(lastin, *job)
 
 
 @each([one for one in LIBRARIES if one.is_open_mpi])

@@ -1,5 +1,7 @@
 """Sampling harms no job, whether by a perf event or by a signal."""
 
+import json
+
 import pytest
 
 from bench.mpi.jobs import OPENMPI
@@ -61,3 +63,31 @@ def test_a_workers_tiny_signal_stack_kills_no_thread(lastin, run, case):
 def test_odd_signal_stacks_work_as_they_do_alone(lastin, run, case):
     run("own_habits.c", case)
     assert len(saved(lastin)) == 30
+
+
+@pytest.mark.parametrize("case", [
+    "redirect", "own_handler", "outside_signal", "deep_thread", "early_deep_thread"])
+def test_descriptors_signals_and_stacks_are_as_the_program_left_them(lastin, run, case):
+    run("as_found.c", case, flags=["-Wl,-z,now", *["-fopenmp"] * ("thread" in case)])
+    assert len(saved(lastin)) == 8
+
+
+def test_an_op_that_has_jumped_out_of_a_sleep_has_its_stack(lastin, run):
+    run("as_found.c", "jump")
+    assert "work_after_jump" in json.dumps([one["cause"] for one in saved(lastin)])
+
+
+def test_a_handler_has_as_much_stack_as_its_thread(lastin, site):  # noqa: F811
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE")
+    record(lastin, OPENMPI, 1, "prlimit", f"--stack={32 << 20}", *site.prefix, program,
+           "deep_handler")
+    assert len(saved(lastin)) == 8
+
+
+def test_a_rank_without_the_signal_has_perf_events_however_little_it_may_lock(
+        lastin, site):  # noqa: F811
+    program = build_plain(lastin.folder / "task", "as_found.c", "-D_GNU_SOURCE")
+    record(lastin, OPENMPI, 1, "prlimit", f"--memlock={64 << 10}", *site.prefix, program,
+           "locked_and_deaf")
+    causes = json.dumps([one["cause"] for one in saved(lastin)])
+    assert ("work_after_jump" in causes) == (site.access != "none")

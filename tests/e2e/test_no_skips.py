@@ -44,6 +44,9 @@ def test_pytest(lastin, source, passes):
     ("known", "known_issue('a')", "with promised(): {}['a']", False),
     ("known", "known_issue('a')", "pytest.skip('no')", False),
     ("known", "known_issue('a')", "pytest.xfail('no')", False),
+    ("known", "known_issue('a')", "with promised(): assert next(tries) != 3", True),
+    ("known", "known_issue('a')", "with promised(): assert next(tries) != 4", False),
+    ("known", "known_issue('a')", "assert next(tries) != 2", False),
     ("known", "pytest.mark.xfail", "with promised(): assert False", False),
     (".", "known_issue('a')", "with promised(): assert False", False),
 ])
@@ -53,7 +56,8 @@ def test_only_the_promise_of_a_known_issue_may_fail(lastin, folder, mark, body, 
     for name in "conftest.py", "known_issues.py", "left_out.py":
         shutil.copy(E2E / name, tests)
     (tests / folder / "test_a.py").write_text(
-        f"import pytest\nfrom known_issues import *\n@{mark}\ndef test_a():\n  {body}")
+        "import pytest\nfrom known_issues import *\ntries = iter(range(1, 9))\n"
+        f"@{mark}\ndef test_a(lastin):\n  {body}")
     assert (status_of(lastin, sys.executable, "-B", "-m", "pytest", tests) == 0) == passes
 
 
@@ -80,7 +84,7 @@ def test_googletest_and_ctest(lastin, output, properties, passes):
 
 
 def test_the_list_names_only_tests_that_exist():
-    tests = [f"{file.name}::{name}" for file in E2E.glob("test_*.py")
+    tests = [f"{file.name}::{name}" for file in E2E.rglob("test_*.py")
              for name in re.findall(r"^def (test_\w+)", file.read_text(), re.MULTILINE)]
     patterns = [pattern for group in LEFT_OUT.values() for pattern in group if "::" in pattern]
     assert [pattern for pattern in patterns if not fnmatch.filter(tests, pattern)] == []

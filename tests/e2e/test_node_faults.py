@@ -201,3 +201,9 @@ def test_datagrams_that_are_not_the_runs_own_change_nothing(lastin):
     assert (launcher.returncode, errors) == (0, "")
     assert [row["total"] for row in json_lines(output)] == [steps * steps] * 2
     assert saved(lastin, *store) == steps
+
+
+def test_a_node_that_returns_early_fails_the_run_with_its_status(lastin):
+    done = lastin.run("run", "-n", 3, "--", SAMPLE_NODE, 100, "return", 2, 20, status=9, timeout=60)
+    assert 'node 2 left its program without arriving at generation 20 of "step"' in done.stderr
+    assert [one["state"] for one in lastin.json("list", "step", "--to", 19)] == ["saved"] * 20

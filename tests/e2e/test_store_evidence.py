@@ -11,6 +11,7 @@ from conftest import LASTIN, free_ports, json_lines, wait_until
 from live_run import SAMPLE_NODE, family, is_gone, lockstep, wait_for_saved
 from mpi_programs import mpirun
 from standing import RATE, Collectors, record, start_load
+from whole_job import OtherMachine
 
 
 def test_a_run_is_not_deleted_before_its_program_has_made_a_runtime(lastin):
@@ -64,7 +65,9 @@ def test_a_run_whose_records_all_wait_in_a_file_is_incomplete(lastin):
 
 def test_a_cut_off_job_with_a_shuffled_list_is_recovered_onto_three_hosts(lastin):
     hosts = [f"127.0.0.{1 + slot // 3}" for slot in range(9)]
-    collectors = Collectors(lastin, places=[(lastin, host) for host in hosts]).start().ready()
+    machines = {host: OtherMachine(lastin, f"host{host[-1]}") for host in set(hosts)}
+    collectors = Collectors(lastin, places=[(machines[host], host) for host in hosts])
+    collectors.start().ready()
     order = [0, 3, 6, 1, 4, 7, 2, 5, 8]
     flags = ["--collectors", ",".join(collectors.addresses[slot] for slot in order),
              *collectors.flags[2:]]

@@ -13,12 +13,12 @@ NO_LOCKS = ["--store", "shared-fs/store"]  # For programs that preload shared_fs
 class OtherMachine(Machine):
     """It has the same files, but a name and a boot of its own."""
 
-    def __init__(self, lastin):
+    def __init__(self, lastin, name="far"):
         self._lastin = lastin
-        (lastin.folder / "boot").write_text(f"{uuid.uuid4()}\n")
+        (lastin.folder / f"{name}.boot").write_text(f"{uuid.uuid4()}\n")
         holder = lastin.spawn("unshare", "--map-root-user", "--mount", "--uts", "sh", "-ec",
-                              "hostname far; mount --bind boot /proc/sys/kernel/random/boot_id; "
-                              "echo made; exec sleep 3600")
+                              "hostname $0; mount --bind $0.boot /proc/sys/kernel/random/boot_id; "
+                              "echo made; exec sleep 3600", name)
         assert holder.stdout.readline(), holder.stderr.read()
         self._enter = ["nsenter", "--target", str(holder.pid), "--mount", "--uts", "--user",
                        "--preserve-credentials", "env", f"--chdir={lastin.folder}"]

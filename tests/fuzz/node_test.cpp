@@ -53,6 +53,7 @@ Twist twist_for(std::optional<MessageType> type) {
   using enum MessageType;
   if (type == credit) return Twist::large_mail;
   if (type == standstill) return Twist::held_op;
+  if (type == departures) return Twist::idle_node;
   if (type == failure) return Twist::failed_op;
   if (type == stop_recording) return Twist::failed_sink;
   if (type == pause_question || type == pause_answer) return Twist::slow_link;

@@ -151,6 +151,15 @@ void hold_an_op(Runtime& runtime) {
   runtime.finish();
 }
 
+// The last node works on for over two seconds, so that the others say that they have left.
+void outlast_the_others(Runtime& runtime) {
+  const Op output = runtime.op("output");
+  Event done = runtime.start();
+  for (int ops = runtime.node() == kNodes - 1 ? 1'100 : 0; ops > 0; --ops)
+    done = runtime.spawn(output, done, {});
+  runtime.finish();
+}
+
 // More generations trigger at once than walks are made for.
 void add_burst(Runtime& runtime) {
   const Barrier burst = runtime.barrier("burst");
@@ -183,6 +192,7 @@ RunResult run_small(std::uint64_t seed, Twist twist, Meddler& meddler) {
     spawn_program(runtime, twist);
     if (twist == Twist::burst) add_burst(runtime);
     if (twist == Twist::held_op) hold_an_op(runtime);
+    if (twist == Twist::idle_node) outlast_the_others(runtime);
   }
   members.back()->may_pause = pick(true, false);
 

@@ -6,7 +6,7 @@
 namespace lastin {
 
 // Some messages are sent only in a run that is costly or cut short.
-enum class Twist { none, large_mail, failed_op, failed_sink, slow_link, held_op, burst };
+enum class Twist { none, large_mail, failed_op, failed_sink, slow_link, held_op, burst, idle_node };
 
 struct RunResult {
   bool clean = false;  // Every node stopped, and none failed.

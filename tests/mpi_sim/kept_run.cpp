@@ -15,7 +15,7 @@ class KeptRun::Saved final : public SavedRun {
     for (const auto& [name, log] : kept.logs_)
       barriers[name] = {log.members, log.parts.empty() ? Generation{} : log.parts.back().end};
     for (const auto& [name, log] : kept.pieces_) pieces[name] = log.size();
-    over = closed = kept.over_;
+    closed = kept.over_;
     read_facts();
   }
 

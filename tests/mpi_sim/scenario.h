@@ -94,6 +94,12 @@ struct Packing {
   }
 };
 
+// From some call on, the higher ranks make their calls from other code.
+struct Leavers {
+  std::uint32_t first_call = ~0U;
+  std::uint32_t first_rank = 0;
+};
+
 struct Scenario {
   std::uint32_t ranks = 2;
   std::uint32_t ranks_per_host = 1;
@@ -120,6 +126,8 @@ struct Scenario {
   std::optional<Packing> packing;
   // In place of the statement's, by call and sender.
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint64_t> uneven_bytes;
+
+  Leavers leavers;
 
   // Of the agents, whose faults name them by their lowest ranks. Ranks begin at time zero.
   sim::Conditions conditions{.links = {.latency_ns = 10 * kMicro}};

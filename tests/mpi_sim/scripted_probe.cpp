@@ -33,6 +33,9 @@ ScriptedProbe::ScriptedProbe(const Execution& execution, std::uint32_t rank, con
   const Scenario& scenario = execution.scenario();
   std::vector<Statement> statements = scenario.prologue;
   statements.insert(statements.end(), scenario.step.begin(), scenario.step.end());
+  if (scenario.leavers.first_call != Leavers().first_call) {
+    for (const Statement& statement : std::vector(statements)) statements.push_back(statement);
+  }
   timeline::Note note;
   for (std::uint32_t site = 0; site < statements.size(); ++site, note.clear()) {
     note.text(kCalls.at(raw(statements[site].verb)));
@@ -87,9 +90,13 @@ SimTime ScriptedProbe::play_until(SimTime time) {
 
 timeline::OpIndex ScriptedProbe::op() {
   const Scenario& scenario = execution_.scenario();
-  const auto to = static_cast<timeline::SiteIndex>(scenario.site_of(call_) + 1);
-  const auto from =
-      static_cast<timeline::SiteIndex>(call_ == 0 ? 0 : scenario.site_of(call_ - 1) + 1);
+  const auto site_of = [&](std::uint32_t call) {
+    const bool left = call >= scenario.leavers.first_call && rank_ >= scenario.leavers.first_rank;
+    const std::size_t skipped = left ? scenario.prologue.size() + scenario.step.size() : 0;
+    return static_cast<timeline::SiteIndex>(skipped + scenario.site_of(call) + 1);
+  };
+  const timeline::SiteIndex to = site_of(call_);
+  const timeline::SiteIndex from = call_ == 0 ? 0 : site_of(call_ - 1);
   timeline::OpIndex& op = ops_[{from, to}];
   if (op == 0) op = writer_.add_op({from, to, 0, 0});
   return op;

@@ -17,7 +17,7 @@ Reply Collectors::take(Slot slot, const Write& write) {
   for (const auto& [log, entries] : write.parcels) {
     const bool has_records = !log.info.members.empty();
     if (has_records && !logs_.contains(log.id.barrier)) sink_.open(log.id.barrier, log.info);
-    std::vector<Entry>& held = logs_[log.id.barrier];
+    std::vector<Entry>& held = logs_.try_emplace(log.id.barrier, Parcel{log}).first->second.entries;
     Generation end = held.empty() ? log.info.first : held.back().end();
     for (const Entry& entry : entries) {
       if (entry.first == end) {

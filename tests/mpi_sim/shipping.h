@@ -16,12 +16,13 @@ class Collectors {
   // Throws std::logic_error for a second version of an entry, or a gap.
   Reply take(Slot slot, const Write& write);
   RecordSink& sink() { return sink_; }
+  [[nodiscard]] const std::map<BarrierId, Parcel>& logs() const { return logs_; }
 
  private:
   void pass_on(BarrierId barrier, const Entry& entry);
 
   RecordSink& sink_;
-  std::map<BarrierId, std::vector<Entry>> logs_;
+  std::map<BarrierId, Parcel> logs_;
 };
 
 class Shipping final : public RecordSink {

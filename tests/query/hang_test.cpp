@@ -86,6 +86,47 @@ TEST(Hang, IsNotWorkThatAlwaysTakesLong) {
   EXPECT_EQ(watched.log.pieces.size(), while_new);
 }
 
+TEST(Hang, IsNotHiddenByWorkThatOnceTookLong) {
+  Scenario scenario{
+      .ranks = 4, .ranks_per_host = 2, .step = {{Verb::allreduce, kMilli}}, .steps = 5};
+  scenario.delays = {{2, 3, DelayKind::extra_work, 20 * kSecond},
+                     {4, 3, DelayKind::extra_work, 60 * kSecond}};
+  EXPECT_EQ(WatchedJob(scenario).ends_at(22 * kSecond).holders.to_string(), "3");
+}
+
+TEST(Hang, IsTakenBackByASuccessorThatCannotMeetTheOthers) {
+  Scenario scenario = halo_that_hangs(8, 3 * kSecond);
+  scenario.steps = 500;
+  scenario.conditions.faults = {
+      {.node = NodeId{4}, .from = SimTime{} + 1'900 * kMilli, .until = SimTime{} + 20 * kSecond}};
+  WatchedJob watched(scenario, {.kills = {{NodeId{0}, SimTime{} + 2 * kSecond}}});
+  EXPECT_EQ(watched.ends_at(2'900 * kMilli).holders.to_string(), "5");
+  EXPECT_TRUE(watched.at(3'500 * kMilli).empty());
+}
+
+TEST(Hang, IsNotTheOutputOfTheLastRankAfterTheOthersHaveExited) {
+  Scenario scenario{.ranks = 3, .ranks_per_host = 3, .step = {{Verb::allreduce}}, .steps = 5};
+  for (const std::uint32_t rank : {0, 1, 2})
+    scenario.delays.push_back({4, rank, DelayKind::extra_work, 60 * kSecond});
+  const SimTime exit = SimTime{} + 100 * kMilli;
+  WatchedJob watched(scenario, {.ends = {{1, exit, timeline::Ending::exited},
+                                         {2, exit, timeline::Ending::exited}}});
+  EXPECT_TRUE(watched.at(15 * kSecond).empty());
+}
+
+TEST(Hang, IsTakenBackIfTheJobIsEndedJustAfterItWentOn) {
+  for (const std::uint32_t rank : {0, 5, 15}) {
+    for (const Nanos later_ms : {3, 10, 25}) {
+      Scenario scenario = halo_that_hangs(16, 3 * kSecond);
+      scenario.steps = 100;
+      const SimTime abort = Execution(scenario).span(scenario.delays[0]).to + later_ms * kMilli;
+      scenario.sigterm = abort + 10 * kMilli;
+      WatchedJob watched(scenario, {.ends = {{rank, abort, timeline::Ending::aborted}}});
+      EXPECT_TRUE(watched.at(30 * kSecond).empty()) << rank << " after " << later_ms;
+    }
+  }
+}
+
 TEST(Hang, NamesNoRankWhoseAgentIsAway) {
   Scenario scenario = halo_that_hangs(8, 60 * kSecond);
   scenario.conditions.faults = {
@@ -104,6 +145,16 @@ TEST(Hang, IsFoundAgainByTheFirstAgentsSuccessor) {
   EXPECT_EQ(watched.job.deaths(), 1);
   EXPECT_GT(last.seen_ns - last.since_ns, 4 * kSecond);
   EXPECT_EQ(query::follow_waits(last, 8).holders.to_string(), "5");
+}
+
+TEST(Hang, IsNotTakenBackWhileItLastsWhicheverAgentIsRestarted) {
+  for (const std::uint32_t agent : {0, 4, 12}) {
+    WatchedJob watched(halo_that_hangs(16, 4 * kSecond),
+                       {.kills = {{NodeId{agent}, SimTime{} + 2 * kSecond}}});
+    for (Nanos time_ns = 1'500 * kMilli; time_ns < 4 * kSecond; time_ns += 20 * kMilli)
+      ASSERT_EQ(watched.ends_at(time_ns).holders.to_string(), "5") << agent << " at " << time_ns;
+    EXPECT_TRUE(watched.at(4'500 * kMilli).empty());
+  }
 }
 
 TEST(Hang, CostsNoAgentMoreInALargerJob) {
@@ -175,20 +226,65 @@ Scenario generated_job(std::uint64_t seed) {
   return scenario;
 }
 
+Delay add_hang(Scenario& scenario, std::uint64_t seed) {
+  sim::Random random(seed);
+  const Delay hang{static_cast<std::uint32_t>(random.up_to(scenario.calls() / 3)),
+                   static_cast<std::uint32_t>(random.up_to(scenario.ranks - 1)),
+                   DelayKind::extra_work, 60 * kSecond};
+  std::erase_if(scenario.delays, [&](const Delay& one) { return one.call >= hang.call; });
+  scenario.delays.push_back(hang);
+  return hang;
+}
+
 TEST(Hang, IsNamedWithinTwoSecondsInGeneratedJobs) {
   for (std::uint64_t seed = 0; seed < 2 * seed_count(100); ++seed) {
     Scenario scenario = generated_job(seed);
-    sim::Random random(seed);
-    const Delay hang{static_cast<std::uint32_t>(random.up_to(scenario.calls() / 3)),
-                     static_cast<std::uint32_t>(random.up_to(scenario.ranks - 1)),
-                     DelayKind::extra_work, 60 * kSecond};
-    std::erase_if(scenario.delays, [&](const Delay& one) { return one.call >= hang.call; });
-    scenario.delays.push_back(hang);
+    const Delay hang = add_hang(scenario, seed);
     WatchedJob watched(scenario);
     const query::WaitEnds ends =
         watched.ends_at(watched.execution.span(hang).from.ns + 2 * kSecond);
     EXPECT_EQ(ends.holders.to_string() + ends.cycle.to_string(), std::to_string(hang.rank))
         << "seed " << seed << ", call " << hang.call << ": " << describe(scenario);
+  }
+}
+
+TEST(Hang, BehindADeadRankIsNamedWithinTwoSecondsAndGoesOnInGeneratedJobs) {
+  for (std::uint64_t seed = 0; seed < 2 * seed_count(100); ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario scenario = generated_job(seed);
+    const Delay hang = add_hang(scenario, seed);
+    const SimTime death = Execution(scenario).span(hang).from + kMilli;
+    const auto how = seed % 3 == 0 ? timeline::Ending::exited : timeline::Ending::running;
+    WatchedJob watched(scenario, {.ends = {{hang.rank, death, how}}});
+    for (const Nanos later_ns : {2 * kSecond, 5 * kSecond}) {
+      const JobStall stall = watched.at(death.ns + later_ns);
+      const query::WaitEnds ends = query::follow_waits(stall, scenario.ranks);
+      EXPECT_EQ(ends.holders.to_string() + ends.cycle.to_string(), std::to_string(hang.rank));
+      EXPECT_EQ(stall.ranks(JobStall::Doing::dead), ends.holders);
+      EXPECT_FALSE(ends.may_be_idle);
+      EXPECT_GT(stall.seen_ns, watched.job.run_time_ns(death) + later_ns - 1'200 * kMilli);
+    }
+  }
+}
+
+TEST(Hang, StaysAsItWasWhileGeneratedJobsAreKilledRankByRank) {
+  for (std::uint64_t seed = 0; seed < 2 * seed_count(25); seed += 2) {
+    SCOPED_TRACE(seed);
+    Scenario scenario = generated_job(seed);
+    const Delay hang = add_hang(scenario, seed);
+    const SimTime limit = Execution(scenario).span(hang).from + 3 * kSecond;
+    sim::Random random(seed);
+    JobOptions options;
+    for (std::uint32_t rank = 0; rank < scenario.ranks; ++rank) {
+      if (random.up_to(1) == 0) options.ends.push_back({rank, limit + rank * 100 * kMilli});
+    }
+    scenario.sigterm = limit + 5 * kSecond;
+    WatchedJob watched(scenario, options);
+    const JobStall before = watched.at(limit.ns - 1);
+    const JobStall after = watched.at(limit.ns + 30 * kSecond);
+    EXPECT_FALSE(before.empty());
+    EXPECT_EQ(after.places, before.places);
+    EXPECT_EQ(after.waits, before.waits);
   }
 }
 
@@ -302,6 +398,8 @@ TEST(StallPiece, IsRefusedIfCutShortOrAboutOtherRanks) {
   const std::string piece = encode_job_stall(stall);
   EXPECT_EQ(decode_job_stall(piece, 4), stall);
   EXPECT_THROW(decode_job_stall(piece, 3), Malformed);
+  stall.dead_since = from_to(3, 3);
+  EXPECT_EQ(decode_job_stall(encode_job_stall(stall), 4), stall);
   for (std::size_t size = 0; size < piece.size(); ++size)
     EXPECT_THROW(decode_job_stall(piece.substr(0, size), 4), Malformed);
   stall.waits[{WaitKind::peer, -2}] = from_to(1, 1);

@@ -1,9 +1,12 @@
 #include "probe/mpi/folder_roll_call.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
+#include <functional>
 #include <latch>
 #include <set>
 #include <thread>
@@ -84,6 +87,57 @@ TEST_F(Roll, ARankThatComesAfterAnotherGaveUpDoesNotGoOnAlone) {
 TEST_F(Roll, NamesTheRankThatIsMissing) {
   EXPECT_EQ(roll(1).call(0, 3, 0).missing, 1);
   EXPECT_EQ(roll(kAmpleMs).call(2, 3, 0).missing, 1);
+}
+
+// Of the roll that these tests call.
+fs::path own_folder(const fs::path& parent) {
+  return parent / (".lastin-roll-" + std::to_string(geteuid()) + "-7");
+}
+
+TEST_F(Roll, WritesThroughNothingThatWasLeftInItsPlace) {
+  const fs::path results = fs::path(folder_) / "results";
+  const fs::path file = results / "host-0";
+  const fs::path own = own_folder(folder_);
+  const auto private_folder = [](const fs::path& path) {
+    fs::create_directory(path);
+    fs::permissions(path, fs::perms::owner_all);
+  };
+  const std::vector<std::function<void()>> leavings{
+      [&] { fs::create_directory_symlink(results, own); },
+      [&] { private_folder(own), fs::create_symlink(file, own / "host-0"); },
+      [&] { private_folder(own), fs::create_hard_link(file, own / "host-0"); },
+      [&] { private_folder(own), mkfifo((own / "host-0").c_str(), S_IRWXU); }};
+  private_folder(results);
+  std::ofstream(file) << "kept";
+  for (const auto& leave : leavings) {
+    leave();
+    const FolderRollCall::Verdict verdict = roll(kAmpleMs).call(0, 1, 0);
+    EXPECT_TRUE(verdict.missing == 0 && verdict.error != 0 && !verdict.in_doubt);
+    roll(0).clear_away();
+    EXPECT_EQ(fs::file_size(file), 4);
+    fs::remove_all(own);
+  }
+}
+
+TEST_F(Roll, AFileSystemThatKeepsNoModesServes) {
+  fs::create_directory(own_folder(folder_));
+  for (const fs::path& one : {fs::path(folder_), own_folder(folder_)})
+    fs::permissions(one, fs::perms::all);
+  EXPECT_EQ(roll(kAmpleMs).call(0, 1, 0).missing, -1);
+}
+
+TEST_F(Roll, RemovesOnlyItsOwnFiles) {
+  EXPECT_EQ(roll(kAmpleMs).call(0, 1, 0).missing, -1);
+  std::ofstream(own_folder(folder_) / "restart") << "kept";
+  roll(0).clear_away();
+  EXPECT_EQ(std::distance(fs::directory_iterator(own_folder(folder_)), {}), 1);
+}
+
+TEST_F(Roll, ARankThatWasCountedAndCanHaveNoVerdictIsInDoubt) {
+  fs::create_directory(own_folder(folder_));
+  std::ofstream(own_folder(folder_) / "verdict") << "no folder";
+  fs::permissions(own_folder(folder_), fs::perms::owner_all);
+  for (const FolderRollCall::Verdict& verdict : call(2, -1, 100)) EXPECT_TRUE(verdict.in_doubt);
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 // A small application for the end-to-end tests: sample_node STEPS [FAULT NODE NUMBER].
 //
 // Each step sleeps 2 ms and sums node + step over all nodes at the barrier "step". On NODE, FAULT
-// is `throw` (the op fails in step NUMBER), `quit` (exits with 0 in step NUMBER) or `status` (exits
+// is `throw` (the op fails in step NUMBER), `quit` (exits with 0 in step NUMBER), `return`
+// (returns 9 before step NUMBER), `exit` (exits with NUMBER in step 5), `linger` (the op fails in
+// step 5, and the node returns NUMBER a second after the others) or `status` (exits
 // with NUMBER after a clean finish). With NODE `odd`, that is every odd node. `root` is no fault:
 // NODE also has a barrier to itself, named "own", and arrives there once.
 #include <unistd.h>
@@ -30,10 +32,13 @@ int main(int argc, char** argv) {
     if (own) runtime.spawn(work, after, [barrier = *own] { barrier.arrive(0); });
     double total = 0;
     for (std::uint64_t step = 0; step < std::stoull(words.at(0)); ++step) {
+      if (fault == "return" && step == number) return 9;
       runtime.spawn(work, after, [=] {
         std::this_thread::sleep_for(std::chrono::milliseconds(2));
         if (fault == "throw" && step == number) throw std::runtime_error("the ocean boiled");
         if (fault == "quit" && step == number) _exit(0);
+        if (fault == "exit" && step == 5) _exit(static_cast<int>(number));
+        if (fault == "linger" && step == 5) throw std::runtime_error("the ice melted");
         barrier.arrive(step, {}, std::array{static_cast<double>(node + step)});
       });
       after = barrier.triggered(step);
@@ -46,7 +51,9 @@ int main(int argc, char** argv) {
   } catch (const lastin::RunFailed& failure) {
     std::printf("{\"node\": %u, \"blames\": %u}\n", node, failure.node());
     std::fprintf(stderr, "%s\n", failure.what());
-    return 7;
+    if (words.size() < 4 || words[1] != "linger" || failure.node() != node) return 7;
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    return std::stoi(words[3]);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "%s\n", error.what());
     return 8;

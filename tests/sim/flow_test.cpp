@@ -153,6 +153,38 @@ TEST_P(Runaway, OpsGoOnWhenTheReceiverAsksOnlyAfterTheLastOfThem) {
   EXPECT_EQ(runs_, kLetters);
 }
 
+// Each asks for the other's mail only once its own sending op is done.
+TEST_P(Runaway, AnExchangeOverTheFirstLimitGoesThroughAndThenIsNotHeldAgain) {
+  constexpr int kSteps = 10;
+  start_all();
+  const std::vector<std::byte> field(5 << 20);
+  const std::function<void(std::uint32_t, const Event&, int)> exchange =
+      [&](std::uint32_t node, const Event& after, int step) {
+        const Event packed = spend(node, "pack", after, 0, [&, node] {
+          for (int i = 0; i < 3; ++i) runtimes_[node].send(1 - node, 0, field);
+        });
+        spend(node, "unpack", packed, 0, [&, node, step] {
+          Event last;
+          for (int i = 0; i < 3; ++i) last = runtimes_[node].receive(1 - node, 0);
+          ++runs_;
+          if (step + 1 < kSteps) exchange(node, last, step + 1);
+        });
+      };
+  for (const std::uint32_t node : {0, 1}) exchange(node, {}, 0);
+  for (Runtime& runtime : runtimes_) runtime.finish();
+  pass(8 * kSecond);
+  EXPECT_EQ(runs_, 2 * kSteps);
+}
+
+TEST_P(Runaway, AnOpThatArrivesFarAheadIsDoneIfTheBarrierWaitsForThat) {
+  const Barrier alone = runtimes_[0].barrier("alone", {.members = {{0, 0}}});
+  start_all();
+  const Event triggered = alone.triggered(0);
+  alone.arrive(0, spend(0, "ahead", {}, 0, [&] { alone.arrive(5'000); }));
+  run_to_the_end();
+  EXPECT_TRUE(triggered.triggered());
+}
+
 TEST_P(Runaway, OpsAreHeldBackForAReceiverThatMayBePollingAndMayBeLate) {
   const Barrier pair = runtimes_[0].barrier("pair", {.members = {{0, 1}}});
   runtimes_[1].barrier("pair", {.members = {{0, 1}}});

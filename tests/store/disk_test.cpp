@@ -128,6 +128,26 @@ TEST_F(DiskTest, AFlippedBitInTheIndexAloneIsFound) {
   EXPECT_THROW(SqliteDisk(dir_, SqliteDisk::Access::write).check_structure(), DiskCorrupt);
 }
 
+TEST_F(DiskTest, AWholeRowOfAnotherKindInAScanIsDamage) {
+  struct MisledDisk : Disk {
+    std::vector<Row> scan(std::string_view /*from*/, std::string_view /*end*/) override {
+      return rows.scan("", "\xff");
+    }
+    std::optional<std::string> get(std::string_view /*key*/) override { return {}; }
+    std::optional<Row> last(std::string_view /*from*/, std::string_view /*end*/) override {
+      return {};
+    }
+    std::uint64_t size_bytes() override { return 0; }
+    void put(std::string_view key, std::string_view value) override { rows.put(key, value); }
+    void erase(std::string_view /*from*/, std::string_view /*end*/) override {}
+    void commit() override {}
+    void roll_back() noexcept override {}
+    store_sim::FakeDisk rows;
+  } disk;
+  Archive(disk).put_hosts({RunId{1}, "run", 0, 1, {{"host"}}});
+  EXPECT_TRUE(Archive(disk).replicas().damaged);
+}
+
 TEST_F(DiskTest, AStoreOfALaterFormatIsRefused) {
   store_sim::FakeDisk disk;
   Archive(disk).put(Identity{kFormatVersion + 1});

@@ -54,7 +54,7 @@ TEST(Evidence, CopiesAreOnThreeHostsWhateverTheOrderOfTheRunsList) {
   for (std::uint64_t id = 0; id < 20; ++id) Site::record(root, BarrierId{id}, {std::to_string(id)});
   site.pass(kSecond);
   EXPECT_EQ(root.writer.delivery().dropped, 20U);
-  for (const Progress& log : site.reader().barriers(site.run.id).items) {
+  for (const Progress& log : site.reader().barriers(site.run.id).whole()) {
     EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
   }
 }
@@ -66,7 +66,7 @@ TEST(Evidence, RecordsThatNoCollectorSawAreRecoveredOntoThreeHosts) {
   for (std::uint64_t id = 0; id < 20; ++id) cut_off.open(BarrierId{id}, {std::to_string(id)});
   cut_off.close_all();
   recover(*site.channel(), cut_off.spool());
-  const std::vector<Progress> logs = site.reader().barriers(site.run.id).items;
+  const std::vector<Progress> logs = site.reader().barriers(site.run.id).whole();
   EXPECT_EQ(logs.size(), 20U);
   for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
 }
@@ -81,7 +81,7 @@ TEST(Evidence, LogsThatALaunchersNoteNamesAreOnThreeHosts) {
   for (Parcel& parcel : names.parcels) parcel.entries.clear();
   EXPECT_EQ(publish(*site.channel(), {site.run, kJobEnded}, kSecond, names), "");
   site.pass(kSecond);
-  const std::vector<Progress> logs = site.reader().barriers(site.run.id).items;
+  const std::vector<Progress> logs = site.reader().barriers(site.run.id).whole();
   EXPECT_EQ(logs.size(), 20U);
   for (const Progress& log : logs) EXPECT_EQ(count_hosts(log.log.replicas, hosts), 3U);
 }
@@ -157,10 +157,11 @@ TEST(Evidence, ALiveRunIsNotDeletedHoweverSlowTheDisksAreAndADeadOneIs) {
     };
     for (int tries = 0; tries < 5; ++tries)
       EXPECT_THROW(delete_run(*site.channel(), site.run), BadInput);
+    EXPECT_THROW(delete_run(*site.channel(), site.run, Vouched::yes), BadInput);
     root.die();
     site.pass(sync_ns + 10 * kMilli);
     delete_run(*site.channel(), site.run);
-    EXPECT_TRUE(site.reader().runs().items.empty());
+    EXPECT_TRUE(site.reader().runs().whole().empty());
   }
 }
 
@@ -170,7 +171,7 @@ TEST(Evidence, AFollowerWaitsForARootThatOutlivesItsLaunchersNote) {
   Site::record(root, BarrierId{1}, {"step"});
   site.pass(kSecond);
   ASSERT_EQ(publish(*site.channel(), {site.run, "mpirun was killed"}, kSecond), "");
-  const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+  const Log log = site.reader().barriers(site.run.id).whole().at(0).log;
   EXPECT_FALSE(site.reader().wait_for(log, Generation{1}, 5 * kSecond).over);
   root.die();
   EXPECT_TRUE(site.reader().wait_for(log, Generation{1}, 2 * kSilence).over);
@@ -188,7 +189,8 @@ TEST(Evidence, WithTwoCollectorsAwayNothingIsDeletedOrCalledIncomplete) {
   ASSERT_EQ(publish(*site.channel(), {site.run, kNodesExited}, kSecond), "");
   site.pass(2 * kSecond);
   for (const std::size_t slot : {0, 1}) site.collectors[slot].die();
-  const Progress progress = site.reader().barriers(site.run.id).items.at(0);
+  std::string doubt;
+  const Progress progress = site.reader().barriers(site.run.id).at_least(doubt).at(0);
   EXPECT_NE(progress.doubt, "");
   EXPECT_EQ(progress.incomplete, "");
   EXPECT_EQ(progress.pending, 0U);
@@ -211,7 +213,7 @@ TEST(Evidence, CollectorsRefuseAnotherVersionOfWhatTheyHold) {
   site.pass(kSecond);
   site.writers[0].die();
   EXPECT_THROW(recover(*site.channel(), another_version(site)), BadInput);
-  const Progress progress = site.reader().barriers(site.run.id).items.at(0);
+  const Progress progress = site.reader().barriers(site.run.id).whole().at(0);
   EXPECT_EQ(progress.end, Generation{1});
   EXPECT_EQ(site.reader().entry(progress.log, {}).value().bytes, "0");
 }
@@ -275,7 +277,7 @@ TEST(Evidence, RecoveryIntoTheWrongStoreLeavesNothingThere) {
   Write later_part = another_version(site);
   later_part.parcels[0].entries.erase(later_part.parcels[0].entries.begin());
   EXPECT_THROW(recover(*site.channel(), later_part), BadInput);
-  EXPECT_TRUE(site.reader().runs().items.empty());
+  EXPECT_TRUE(site.reader().runs().whole().empty());
 }
 
 TEST(Evidence, TwoAddressesOfOneMachineAreOneHost) {
@@ -292,6 +294,59 @@ TEST(Evidence, TwoAddressesOfOneMachineAreOneHost) {
   EXPECT_EQ(root.writer.delivery().dropped, 1U);
 }
 
+// Each way to put three collectors on machines and to name those, with each collector away.
+TEST(Evidence, ARecordIsSavedJustIfItIsOnTwoMachinesOrThereIsOnlyOne) {
+  enum class Others : std::uint8_t { run_on, restart, restart_empty };
+  for (const std::string_view machines : {"aaa", "aab", "aba", "baa", "abc"}) {
+    for (const unsigned aliased : {0, 1, 2, 3, 4, 5, 6, 7}) {
+      for (const std::size_t away : {0, 1, 2}) {
+        for (const Others others : {Others::run_on, Others::restart, Others::restart_empty}) {
+          if (machines == "aaa" && others == Others::restart_empty) continue;  // They cannot know.
+          SCOPED_TRACE(testing::Message() << machines << aliased << away << int{raw(others)});
+          std::vector<std::string> listed;
+          for (std::size_t slot = 0; slot < kReplicas; ++slot)
+            listed.push_back(machines[slot] + (aliased >> slot & 1 ? std::to_string(slot) : ""));
+          Site site(1, listed);
+          for (std::size_t slot = 0; slot < kReplicas; ++slot)
+            site.collectors[slot].machine = machines.substr(slot, 1);
+          site.restart_collectors();
+          site.collectors[away].die();
+          const std::array present{(away + 1) % kReplicas, (away + 2) % kReplicas};
+          for (const std::size_t slot : present) {
+            if (others == Others::run_on) continue;
+            site.collectors[slot].die();
+            if (others == Others::restart_empty) site.collectors[slot].disk.rows().clear();
+            site.collectors[slot].start();
+          }
+          WriterProcess& root = site.add_writer(site.run, 10);
+          Site::record(root, BarrierId{1}, {"step"});
+          site.pass(3 * kSecond);
+          EXPECT_EQ(root.writer.settled(),
+                    machines == "aaa" || machines[present[0]] != machines[present[1]]);
+        }
+      }
+    }
+  }
+}
+
+TEST(Evidence, WithOneCollectorDeadAndOneFullAReaderWaitsOnceAndNotForEachLog) {
+  Site site(1, {"a", "b", "c"});
+  WriterProcess& root = site.add_writer(site.run, 10);
+  for (std::uint64_t id = 0; id < 20; ++id) Site::record(root, BarrierId{id}, {std::to_string(id)});
+  site.pass(kSecond);
+  site.collectors[1].disk.full = true;
+  site.collectors[2].die();
+  for (std::uint64_t id = 0; id < 20; ++id) root.writer.drop(BarrierId{id}, Generation{1}, 1, "");
+  root.writer.seal();
+  root.step();
+  site.pass(kSecond);
+  const LocalTime start = site.network.now();
+  std::string doubt;
+  for (const Progress& log : site.reader().barriers(site.run.id).at_least(doubt))
+    EXPECT_NE(log.doubt, "");
+  EXPECT_LT(site.network.now() - start, 2 * kSecond);
+}
+
 TEST(Evidence, CollectorsThatHaveJustStartedDoNotTakeASuspendedRunForDead) {
   Site site(1, {"a", "b", "c"});
   Site::record(site.add_writer(site.run, 10), BarrierId{1}, {"step"});
@@ -300,16 +355,17 @@ TEST(Evidence, CollectorsThatHaveJustStartedDoNotTakeASuspendedRunForDead) {
   site.pass(kSecond);
   site.restart_collectors();
   ASSERT_THROW(delete_run(*site.channel(), site.run), Unsure);
-  site.pass(kLongSilence);
-  delete_run(*site.channel(), site.run);
-  EXPECT_TRUE(site.reader().runs().items.empty());
+  site.pass(2 * kLongSilence);
+  ASSERT_THROW(delete_run(*site.channel(), site.run), Unsure);
+  delete_run(*site.channel(), site.run, Vouched::yes);
+  EXPECT_TRUE(site.reader().runs().whole().empty());
 }
 
 TEST(Evidence, ARunThatIsCutOffForLongIsSilentUntilItIsBack) {
   Site site(1, {"a", "b", "c"});
   Site::record(site.add_writer(site.run, 10), BarrierId{1}, {"step"});
   site.pass(kSecond);
-  const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+  const Log log = site.reader().barriers(site.run.id).whole().at(0).log;
   const auto follow = [&](Nanos limit_ns) {
     return site.reader().wait_for(log, Generation{1}, limit_ns);
   };
@@ -344,7 +400,7 @@ TEST(Evidence, ADamagedEntryThatWasNeverSavedIsPendingIfNoOtherCollectorHasResta
   for (const std::size_t slot : {1, 2}) site.collectors[slot].disk.full = false;
   site.collectors[0].start();
   site.pass(10 * kSecond);
-  const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+  const Log log = site.reader().barriers(site.run.id).whole().at(0).log;
   EXPECT_TRUE(site.reader().entry(log, {}));
   EXPECT_FALSE(site.reader().entry(log, Generation{1}));
   EXPECT_EQ(Archive(site.collectors[0].disk).replica(log.id).items.at(0).extent.end, Generation{1});
@@ -369,8 +425,8 @@ TEST(Evidence, AnEmptyDiskDoesNotCutOffTheOnlyCopy) {
     site.collectors[1].disk.rows().clear();
     site.restart_collectors();
     site.pass(10 * kSecond);
-    EXPECT_EQ(site.reader().runs().doubt, "");
-    const Log log = site.reader().barriers(site.run.id).items.at(0).log;
+    EXPECT_TRUE(site.reader().runs().is_whole());
+    const Log log = site.reader().barriers(site.run.id).whole().at(0).log;
     EXPECT_THROW(site.reader().entry(log, Generation{1}), Unsure);
     site.collectors[0].die();
     EXPECT_TRUE(site.reader().entry(log, Generation{3}));

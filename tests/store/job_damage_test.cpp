@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -13,6 +14,7 @@
 #include "store/log/checksum.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/job_repair.h"
+#include "store/reader/proof_of_end.h"
 #include "store/reader/store.h"
 #include "store/reader/verify.h"
 
@@ -60,9 +62,12 @@ class EndedJob {
     if (harm == Harm::removed) fs::remove(file);
   }
 
-  void cut_after(Slot slot, std::uint64_t entries) const {
+  void cut_after(Slot slot, std::uint64_t entries, bool keeps_header = false) const {
     fs::resize_file(folder_.disk(slot), commits_[raw(slot)].at(entries - 1));
+    if (!keeps_header) clear_header(slot);
   }
+  // It then tells of no commit, as in a file of version 0.2, or one whose last was never synced.
+  void clear_header(Slot slot) const { std::fstream(folder_.disk(slot)) << std::string(16, '\0'); }
   // As a delivery to one slot does it.
   void add_all_to(Slot slot) const { folder_.add(slot, {{log_, entries_}}); }
 
@@ -105,7 +110,7 @@ class EndedJob {
   }
   [[nodiscard]] Progress progress() const { return open_store({store_.dir})->progress(log_); }
   [[nodiscard]] const JobFolder& folder() const { return folder_; }
-  [[nodiscard]] Listing<Run> runs() const { return open_store({store_.dir})->runs(); }
+  [[nodiscard]] StoreListing<Run> runs() const { return open_store({store_.dir})->runs(); }
 
  private:
   struct StoredRow {
@@ -206,7 +211,7 @@ TEST(JobDamage, ALaunchersNoteDoesNotUndoADeletion) {
     std::jthread launcher(put, RunFacts{run, kJobEnded});
     put({run, std::nullopt, true});
     launcher.join();
-    ASSERT_TRUE(job.runs().items.empty()) << round;
+    ASSERT_TRUE(job.runs().whole().empty()) << round;
   }
 }
 
@@ -245,7 +250,7 @@ TEST(JobDamage, ANoteOfFailureIsKeptThoughItsLogsFindNoRoom) {
         .send(Slot{0}, note);
   });
   EXPECT_TRUE(job.folder().additions(Slot{0}).empty());
-  EXPECT_EQ(job.runs().items.at(0).note, note.runs[0].note);
+  EXPECT_EQ(job.runs().whole().at(0).note, note.runs[0].note);
 }
 
 TEST(JobDamage, ARepairKeepsTheCountOfHosts) {
@@ -268,6 +273,20 @@ TEST(JobDamage, CommitsThatWereTornWhenAllWereKilledAreNoDamage) {
   for (const Slot slot : all_slots(kReplicas)) {
     const fs::path file = job.folder().disk(slot);
     fs::resize_file(file, fs::file_size(file) - 5);
+    job.clear_header(slot);
+    put_file(fs::path(file).replace_extension("size"), "");
+  }
+  EXPECT_EQ(job.progress().doubt, "");
+  EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
+  EXPECT_EQ(job.good_copies(), kReplicas);
+}
+
+TEST(JobDamage, ATornCommitBehindASyncedOneIsNoDamage) {
+  const EndedJob job(0, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    const fs::path file = job.folder().disk(slot);
+    const std::string synced = get_file(file);
+    put_file(file, synced + synced.substr(16, 20));  // The start of its first commit, once more.
     put_file(fs::path(file).replace_extension("size"), "");
   }
   EXPECT_EQ(job.progress().doubt, "");
@@ -296,8 +315,7 @@ TEST(JobDamage, ZerosThatBeginInsideACommitAreNoTornWrite) {
     fs::resize_file(file, size + 9'000);
     put_file(fs::path(file).replace_extension("size"), "");
   }
-  const Listing<Progress> logs = open_store({job.folder().dir.parent_path()})->barriers(RunId{7});
-  EXPECT_NE(logs.doubt, "");
+  EXPECT_FALSE(open_store({job.folder().dir.parent_path()})->barriers(RunId{7}).is_whole());
 }
 
 // As a collector that was killed long ago leaves it, with a file that was so much longer.
@@ -338,6 +356,7 @@ TEST(JobDamage, ACutInAKilledJobOfTheLastReleaseDoesNotPassForItsRepair) {
       leave_old_status(job.folder(), slot, {});
       job.folder().remove_footprint(slot);
       if (slot != Slot{2}) job.damage(slot, harm);
+      if (slot == Slot{2} || harm != Harm::emptied) job.clear_header(slot);
     }
     EXPECT_EQ(job.progress().saved, EndedJob::kEntries);
   }
@@ -351,10 +370,33 @@ TEST(JobDamage, TheNoteOutlivesAChangeToItsFilesLength) {
   const std::uint64_t size = fs::file_size(job.folder().manifest_file());
   for (const std::uint64_t length : {size - 1, size / 2 + 1, size + 100}) {
     fs::resize_file(job.folder().manifest_file(), length);
-    EXPECT_EQ(job.runs().items.at(0).note, manifest.run.note);
+    EXPECT_EQ(job.runs().whole().at(0).note, manifest.run.note);
     job.repair();
     EXPECT_EQ(fs::file_size(job.folder().manifest_file()), size);
   }
+}
+
+TEST(JobDamage, TheNoteOutlivesItsFile) {
+  const EndedJob job(0, 3, false);
+  Manifest manifest = job.folder().manifest().value();
+  manifest.run.note = "srun exited with status 3";
+  job.folder().put(manifest);
+  fs::remove(job.folder().manifest_file());
+  EXPECT_EQ(job.progress().failure, manifest.run.note);
+  job.repair();
+  EXPECT_TRUE(fs::exists(job.folder().manifest_file()));
+  EXPECT_EQ(job.progress().failure, manifest.run.note);
+}
+
+TEST(JobDamage, AJobWhoseStatusesWereLostWithThePowerIsSilent) {
+  const EndedJob job(0, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    job.folder().remove_footprint(slot);
+    put_file(job.folder().disk(slot).replace_extension("status"), "");
+  }
+  for (const fs::path& file : fs::directory_iterator(job.folder().dir))
+    fs::last_write_time(file, fs::last_write_time(file) - std::chrono::minutes(1));
+  EXPECT_GT(job.folder().silent_ns().value_or(0), 59 * kSecond);
 }
 
 TEST(JobDamage, ADamagedAdditionIsMended) {
@@ -373,7 +415,7 @@ TEST(JobDamage, TheNoteAndTheHostsOutliveAFlippedBit) {
   std::string bytes = get_file(job.folder().manifest_file());
   bytes[20] ^= 1;
   put_file(job.folder().manifest_file(), bytes);
-  EXPECT_EQ(job.runs().items.at(0).note, manifest.run.note);
+  EXPECT_EQ(job.runs().whole().at(0).note, manifest.run.note);
   EXPECT_EQ(job.folder().manifest().value().run.info.hosts.size(), 3U);
   EXPECT_TRUE(job.folder().manifest().value().damaged);
   job.repair();
@@ -384,9 +426,9 @@ TEST(JobDamage, AFolderThatCannotBeReadPutsTheListOfRunsInDoubt) {
   const EndedJob job(0, 3, false);
   const fs::path loop = JobFolder::of(job.folder().dir.parent_path(), RunId{8}).dir;
   fs::create_symlink(loop, loop);
-  const Listing<lastin::Run> runs = job.runs();
-  EXPECT_EQ(runs.items.size(), 1U);
-  EXPECT_NE(runs.doubt.find(loop.string()), std::string::npos) << runs.doubt;
+  std::string doubt;
+  EXPECT_EQ(job.runs().at_least(doubt).size(), 1U);
+  EXPECT_NE(doubt.find(loop.string()), std::string::npos) << doubt;
 }
 
 Progress progress_without_writing(const EndedJob& job) {
@@ -423,6 +465,52 @@ TEST(JobDamage, OneCutInAllOfAKilledJobsFilesIsSeenUnlessItIsPastTheirLastStatus
     }
     EXPECT_EQ(job.progress().saved, EndedJob::kEntries - 2);
     EXPECT_EQ(job.progress().doubt.empty(), status_is_older);
+  }
+}
+
+TEST(JobDamage, OneCutInAllOfAKilledJobsFilesIsSeenByTheirHeaders) {
+  const EndedJob job(0, 3, false);
+  for (const Slot slot : all_slots(kReplicas)) {
+    job.cut_after(slot, EndedJob::kEntries - 2, true);
+    leave_old_status(job.folder(), slot, {ProcessMark::of(0), ProcessMark::of(0)}, 0);
+    job.folder().remove_footprint(slot);
+  }
+  EXPECT_EQ(job.progress().saved, EndedJob::kEntries - 2);
+  EXPECT_NE(job.progress().doubt, "");
+}
+
+TEST(JobDamage, ARepairReplacesNothingWhileAFileCannotBeRead) {
+  for (const Slot away : all_slots(kReplicas)) {
+    EndedJob job(0, 3, false);
+    const Slot emptied{static_cast<std::uint8_t>((raw(away) + 1) % kReplicas)};
+    job.damage(emptied, Harm::emptied);
+    // A folder opens as a file does, and then fails each read.
+    const fs::path file = job.folder().disk(away);
+    const fs::path aside = job.folder().dir / "aside";
+    fs::rename(file, aside);
+    fs::create_directory(file);
+    EXPECT_THROW(job.repair(), Unsure);
+    EXPECT_TRUE(fs::is_directory(file));
+    EXPECT_EQ(fs::file_size(job.folder().disk(emptied)), 0U);
+    fs::remove(file);
+    fs::rename(aside, file);
+    job.repair();
+    EXPECT_EQ(job.good_copies(), kReplicas);
+  }
+}
+
+TEST(JobDamage, NothingIsDeletedOrReplacedWhileAJobsCollectorsAreOutOfSight) {
+  const ProcessMark far{"far", "boot-far", "", "", 1};
+  for (const bool found_no_room : {false, true}) {
+    const EndedJob job(0, 3, false);
+    for (const Slot slot : all_slots(kReplicas)) {
+      job.cut_after(slot, 5 + raw(slot));
+      leave_old_status(job.folder(), slot, {far, far}, 0);
+      job.folder().remove_footprint(slot);
+      if (found_no_room) fs::resize_file(job.folder().disk(slot).replace_extension("status"), 0);
+    }
+    EXPECT_THROW(job.repair(), Unsure);
+    EXPECT_THROW(require_end(job.folder(), {}, Vouched::no), Unsure);
   }
 }
 

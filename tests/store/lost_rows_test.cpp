@@ -46,7 +46,7 @@ class DamagedStore {
     Unreachable unreachable;
     EXPECT_EQ(verify(*cluster_.connect(place_), log_, unreachable).copies, lost ? 0 : kReplicas);
     Reader reader([&] { return cluster_.connect(place_); });
-    EXPECT_EQ(reader.runs().doubt, "");
+    EXPECT_TRUE(reader.runs().is_whole());
     EXPECT_EQ(reader.progress(log_).saved, kGenerations);
     for (std::uint64_t generation = 0; generation < kGenerations; ++generation) {
       try {

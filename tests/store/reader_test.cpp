@@ -134,7 +134,8 @@ TEST(Reader, SaysWithinTwoSecondsThatCollectorsFrozeOneAfterAnother) {
     const std::array<std::function<void()>, 3> commands{
         [&] { reader.entry(reader.find_barrier(reader.find_run("run1"), "step"), {}); },
         [&] {
-          for (const lastin::Run& run : reader.runs().items) reader.barriers(run.info.id);
+          for (std::string doubt; const lastin::Run& run : reader.runs().at_least(doubt))
+            reader.barriers(run.info.id);
         },
         [&] {
           const Status status = read_status(*cluster.connect(place), std::nullopt);

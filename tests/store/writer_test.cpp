@@ -9,6 +9,7 @@
 #include "store/log/codec.h"
 #include "store/log/socket_channel.h"
 #include "store/writer/inbox.h"
+#include "support/memory_redo_log.h"
 
 namespace lastin {
 namespace {
@@ -64,6 +65,25 @@ TEST(Writer, AReplicasEndAcknowledgesNoMoreThanItWasSent) {
     writer.on_reply(slot, {.state = state, .slices = {{log, {Generation{5}}}}}, kNow);
   }
   EXPECT_EQ(writer.confirmed(kStep), Generation{1});
+}
+
+TEST(Writer, ARedoLogWithNoRoomHoldsUpNoRecordAndIsWholeAgainLater) {
+  bool full = false;
+  MemoryRedoLog redo([&] {
+    if (full) throw std::system_error(EFBIG, std::generic_category());
+  });
+  Writer writer({RunId{1}, "run"}, NodeId{0}, {"a", "b", "c"}, 100);
+  writer.succeed(redo);
+  writer.open(kStep, {"step"});
+  for (std::uint64_t generation = 0; generation < 9; ++generation) {
+    full = generation / 3 == 1;
+    writer.drop(kStep, Generation{generation}, 1, std::to_string(generation));
+    writer.seal();
+    EXPECT_EQ(writer.spool().parcels.size(), 1U);
+    for (const int slot : {0, 1, 2}) acknowledge(writer, slot, {1, 1, 1});
+    EXPECT_EQ(writer.delivery().dropped, generation + 1);
+    EXPECT_EQ(log_ends_in(redo).at(kStep).generation, Generation{full ? 3 : generation + 1});
+  }
 }
 
 TEST(Writer, StepsAreNotCountedAsGenerations) {

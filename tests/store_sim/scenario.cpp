@@ -169,17 +169,18 @@ class Scenario {
 
   // By way of the catalogue.
   static Progress find(Reader& reader, const Log& log) {
-    const Listing<Run> runs = reader.runs();
+    std::string doubt;
+    const std::vector<Run> runs = reader.runs().at_least(doubt);
     const auto is_it = [&](const Run& run) { return run.info.id == log.id.run; };
-    if (std::ranges::none_of(runs.items, is_it)) {
-      if (!runs.doubt.empty()) throw Unsure(runs.doubt);
+    if (std::ranges::none_of(runs, is_it)) {
+      if (!doubt.empty()) throw Unsure(doubt);
       throw NotFound("no such run");
     }
-    const Listing<Progress> barriers = reader.barriers(log.id.run);
-    for (const Progress& progress : barriers.items) {
+    const StoreListing<Progress> barriers = reader.barriers(log.id.run);
+    for (const Progress& progress : barriers.at_least(doubt)) {
       if (progress.log == log) return progress;
     }
-    if (!barriers.doubt.empty()) throw Unsure(barriers.doubt);
+    if (!barriers.is_whole()) throw Unsure(doubt);
     throw NotFound("no such barrier");
   }
 

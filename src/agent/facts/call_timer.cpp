@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "agent/facts/finalized.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -108,7 +110,7 @@ std::optional<TimedCalls> CallTimer::advance(const Group* part, bool ended) {
   due_ = clock_.horizon() + kSecond;
   exchanges_ = 0;
   stopped_ = ended;
-  if (ended) leave();
+  if (ended && has_finalized(rank_)) leave();
   keep_within_budget();
   TimedCalls news{rank_.id()};
   for (std::size_t index = 0; index < ops_.size(); ++index) {

@@ -37,14 +37,18 @@ class MarkRecorder {
     std::uint64_t pieces = 0;               // How many were sent,
     std::deque<std::string> latest_pieces;  // and those that the writer may not have sealed yet.
     std::vector<std::pair<NodeSet, Generation>>
-        gaps;         // Ranks whose marks before that step were lost.
-    NodeSet unheard;  // The agents that were last asked for it.
+        gaps;                               // Ranks whose marks before that step were lost.
+    NodeSet unheard;                        // The agents that were last asked for it.
+    std::vector<MarkReport::Death> deaths;  // From the reports of the steps so far.
+    bool has_unfinished = false;            // The job has ended in a step, which is its last.
 
     [[nodiscard]] NodeSet missing() const;
     [[nodiscard]] MarkTimes times() const;
     // Leaves the other with no ranks.
     void take_in(Counter& other);
     void give_up(const NodeSet& ceased);
+    // Takes each step in turn, once it has left `open`.
+    bool is_unfinished(const MarkReport& report);
   };
 
   void add(MarkReports&& reports, RunTime now);
@@ -55,6 +59,7 @@ class MarkRecorder {
   bool can_complete_first(Counter& counter, bool last);
   void tell_of_new(RunTime now, bool ended);
   void complete_first(Counter& counter);
+  void tell_of_unfinished(Counter& counter, const MarkedStep& step);
   void write_ahead();
   void tell(const Counter& counter, RunTime now);
   void send(Counter& counter);

@@ -10,6 +10,10 @@ void MarkReport::merge(MarkReport other) {
     std::swap(*this, other);
   ranks.add(other.ranks);
   after_gap = after_gap || other.after_gap;
+  if (other.step.end == MarkedStep::End::lost) step.end = other.step.end;
+  next_unentered = next_unentered || other.next_unentered;
+  if (other.death && (!death || other.death->last_call_ns < death->last_call_ns))
+    death = other.death;
   halos.insert(halos.end(), other.halos.begin(), other.halos.end());
   if (other.next != next) return;
   step.ranks = std::min(step.ranks + other.step.ranks, kMaxNodes);
@@ -49,6 +53,11 @@ void encode_reports(const MarkReports& reports, ByteWriter& out) {
       out.varint(report.halos.size());
       for (const std::uint64_t halo : report.halos) out.fixed(halo);
       out.u8(report.after_gap ? 1 : 0);
+      out.u8(report.next_unentered ? 1 : 0);
+      out.u8(report.death ? 1 : 0);
+      if (!report.death) continue;
+      out.id(report.death->unreached);
+      out.varint(report.death->last_call_ns);
     }
   }
 }
@@ -78,6 +87,8 @@ MarkReports decode_reports(ByteReader& in, const Placement& placement, OpKinds& 
       report.halos.resize(in.count());
       for (std::uint64_t& halo : report.halos) halo = in.fixed<std::uint64_t>();
       report.after_gap = in.u8() != 0;
+      report.next_unentered = in.u8() != 0;
+      if (in.u8() != 0) report.death = {in.id(MarkReport::kNoNext), length()};
       add_report(steps, std::move(report));
     }
   }

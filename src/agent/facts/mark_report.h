@@ -36,6 +36,14 @@ struct MarkReport {
   // next. Both have the same one if they take those steps alike.
   std::vector<std::uint64_t> halos;
   bool after_gap = false;  // Some of these ranks' marks before it were lost.
+  // One of these ranks died in it. It holds back the steps that end both at the number which it
+  // would have marked next, or a higher one, and after its last call: it may just mark seldom.
+  struct Death {
+    Generation unreached{};
+    Nanos last_call_ns = 0;
+  };
+  std::optional<Death> death;
+  bool next_unentered = false;  // One died before it had entered the generation that holds the end.
 
   // Takes in other ranks' report of the same step.
   void merge(MarkReport other);

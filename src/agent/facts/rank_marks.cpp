@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/facts/finalized.h"
+
 namespace lastin::agent {
 namespace {
 
 // A barrier's root tells its name within a few turns, unless that agent is away.
 constexpr Nanos kLongestUnnamedNs = kSecond;
+// Other ranks' first steps wait so long for one that has begun its own.
+constexpr Nanos kLongestFirstStepsNs = 10 * kSecond;
 
 // No mark ends the last step, so it lasts while the thread runs ops that it has run before. If a
 // step's work comes after its calls, that ends at the first call after the loop.
@@ -156,6 +160,7 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
       return std::nullopt;
     }
   }
+  const bool was_covered = use != nullptr;
   if (next != nullptr) use = marker.cover(false);
   const RunTime end = std::max(began, next != nullptr  ? clock_.at(next->mark.ticks)
                                       : use != nullptr ? clock_.at(use->last.ticks)
@@ -169,6 +174,14 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
                      rank.id()};
   report.ranks.add(rank.id());
   if (next != nullptr) report.next = Generation{next->mark.step};
+  if (ended && !has_finalized(rank)) {
+    report.next_unentered = was_covered && use == nullptr && marker.steps.size() == 2;
+    // It may mark only every so many steps.
+    const std::uint64_t stride = marker.before ? own.mark.step - marker.before->mark.step : 1;
+    if (next == nullptr)
+      report.death = {std::min(Generation{own.mark.step + stride}, MarkReport::kNoNext),
+                      stored(end)};
+  }
   if (const Communicator* whole = use != nullptr ? find(use->communicator) : nullptr) {
     const Nanos waited_ns = clock_.horizon() - std::max(end, first_read_.value());
     if (!whole->barrier_name && waited_ns < kLongestUnnamedNs) {
@@ -192,6 +205,7 @@ std::optional<MarkReport> RankMarks::report(Rank& rank, Marker& marker,
     if (next != nullptr)
       step.ahead_ns = clock_.length_ns(next->find(whole->id)->first.ticks - next->mark.ticks);
   }
+  if (own.lost) report.step.end = MarkedStep::End::lost;
   if (marker.among == nullptr) introduce(rank, marker, use, report);
   report.after_gap = std::exchange(marker.after_gap, false);
   return report;
@@ -260,13 +274,18 @@ void RankMarks::add_op(MarkReport& report) {
 }
 
 HostMarks RankMarks::take(const FindCommunicator& find, bool ended) {
-  const RunTime until = ended ? RunTime{-kNobody.ns} : clock_.horizon();
+  RunTime until = ended ? RunTime{-kNobody.ns} : clock_.horizon();
   if (!any_) return {.until = until};
   MarkReports reports;
   awaits_name_ = false;
   for (Rank& rank : ranks_.all()) {
     Marker& marker = markers_[rank.id()];
     if (ended) marker.apply(marker.order.settle());
+    // No later step will tell of those whose marks were passed over.
+    if (ended && marker.after_gap && marker.steps.empty()) {
+      const timeline::StepMark last = rank.reader().segment().step_marks.at(marker.position - 1);
+      if (last.step <= kHighestStep) marker.steps.push_back({last, marker.position - 1, {}, true});
+    }
     std::map<Generation, MarkReport>* own = nullptr;
     for (; !marker.order.on_trial() && !marker.steps.empty(); marker.steps.pop_front()) {
       std::optional<MarkReport> made = report(rank, marker, find, ended);
@@ -276,6 +295,10 @@ HostMarks RankMarks::take(const FindCommunicator& find, bool ended) {
       add_report(*own, std::move(*made));
       marker.before = std::move(marker.steps.front());
     }
+    // Until its first report nobody awaits it, though it may be the one that is late.
+    if (marker.among != nullptr || marker.steps.empty()) continue;
+    if (clock_.horizon() - clock_.at(marker.steps.back().mark.ticks) < kLongestFirstStepsNs)
+      until = std::min(until, std::max(clock_.at(marker.steps.front().mark.ticks), RunTime{}));
   }
   for (auto& [key, steps] : reports) {
     for (auto& [number, made] : steps) add_op(made);

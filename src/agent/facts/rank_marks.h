@@ -59,6 +59,7 @@ class RankMarks {
     timeline::StepMark mark;
     std::uint64_t position = 0;  // Of the mark, in its ring.
     std::vector<Use> uses;
+    bool lost = false;  // Its arrivals were passed over.
 
     void add(const Use& more);
     [[nodiscard]] const Use* find(std::uint64_t communicator) const;

@@ -20,8 +20,9 @@ constexpr std::uint64_t kEntriesWithRequests = 2'048;
 constexpr Nanos kIdleThreadNs = kSecond;
 // A younger poll came after the calls of all ranks that count as still.
 constexpr Nanos kNapNs = kSecond / 2;
-// No key of a timeline's is negative.
-constexpr std::int64_t kKeyOfFinalize = -1;
+// A rank that crosses regions' edges is looked at once it has made no call for a second. Either the
+// edges or the work since have then lasted so long.
+constexpr Nanos kShortestWorkNs = kSecond / 2;
 
 // These only start something, and write no `leave` unless they were slow.
 bool starts_a_request(std::string_view call) {
@@ -37,6 +38,12 @@ std::vector<JobStall::Frame> frames_of_trace(const Trace& trace) {
   for (const Label& frame : stack_of(&trace))
     frames.push_back({std::string(frame.name()), std::string(frame.source())});
   return frames;
+}
+
+// What ran only once beside other runs is not usual, so this is the second longest if there is one.
+std::uint64_t usual_of(std::vector<std::uint64_t> lengths) {
+  std::ranges::sort(lengths, std::greater());
+  return lengths.empty() ? 0 : lengths[std::min<std::size_t>(lengths.size() - 1, 1)];
 }
 
 // The latest entries of one thread.
@@ -55,6 +62,7 @@ class LaneTail {
 
   [[nodiscard]] std::uint16_t index() const { return index_; }
   [[nodiscard]] std::uint64_t ticks() const { return last().ticks; }
+  [[nodiscard]] std::uint64_t called_ticks() const { return lane_->called_ticks(); }
   [[nodiscard]] bool in_call() const {
     if (op_ == 0 || last().post().action >= timeline::Action::leave) return false;
     return site_ == nullptr || !(site_->call.empty() || starts_a_request(site_->call));
@@ -112,22 +120,45 @@ class LaneTail {
     return open;
   }
 
-  // The mean of the longest work that has followed the latest call before.
+  // Of the work that has lately followed the latest call or edge.
   [[nodiscard]] std::uint64_t usual_work_ticks() const {
-    const auto& ops = rank_->reader().segment().ops;
-    const timeline::SiteIndex from = ops.at(op_).ends.load().to;
-    std::uint64_t longest = 0;
-    for (const timeline::OpTotals& op : std::span(ops).first(rank_->ops() + 1)) {
-      const std::uint64_t runs = op.runs.load();
-      if (runs > 0 && op.ends.load().from == from)
-        longest = std::max(longest, op.work_ticks.load() / runs);
+    const timeline::SiteIndex from = site_after(op_);
+    std::vector<std::uint64_t> lengths;
+    for (const timeline::OpTotals& op : std::span(ops()).first(rank_->ops() + 1)) {
+      if (op.ends.load().from != from) continue;
+      for (const auto& length : std::span(op.recent).first(std::min(op.runs.load(), op.kRecent)))
+        lengths.push_back(timeline::unpack_ticks(length.load()));
     }
-    return longest;
+    return usual_of(std::move(lengths));
+  }
+
+  // How long the thread has gone from edge to edge since its latest call,
+  [[nodiscard]] std::uint64_t edges_ticks() const {
+    const std::uint64_t last_ticks = ticks();
+    return last_ticks - std::min(called_ticks(), last_ticks);
+  }
+  // and how long it usually does so after that call.
+  [[nodiscard]] std::uint64_t usual_edges_ticks() const {
+    const timeline::EdgeRuns& edges = lane_->edges;
+    const auto call = static_cast<timeline::OpIndex>(edges.latest().op);
+    std::vector<std::uint64_t> lengths;
+    edges.each_long_run([&](timeline::EdgeRuns::Span run) {
+      if (site_after(run.op) == site_after(call)) lengths.push_back(run.ticks);
+    });
+    const bool any_short = ops()[call % timeline::kMaxIndexes].runs.load() > lengths.size() + 1;
+    if (any_short) lengths.push_back(0);
+    return usual_of(std::move(lengths));
   }
 
  private:
   static bool has_peers(const timeline::Post& post) {
     return post.action >= timeline::Action::send && post.action <= timeline::Action::collective;
+  }
+  [[nodiscard]] const decltype(timeline::Segment::ops)& ops() const {
+    return rank_->reader().segment().ops;
+  }
+  [[nodiscard]] timeline::SiteIndex site_after(std::uint64_t op) const {
+    return ops()[op % timeline::kMaxIndexes].ends.load().to;
   }
   [[nodiscard]] timeline::Entry last() const { return lane_->entries.at(head_ - 1); }
 
@@ -205,6 +236,7 @@ const LaneTail& leading_thread(Rank& rank, const std::vector<LaneTail>& tails, c
 
 // Whether the thread has twice before been at the same place for half as long.
 bool is_habit(Rank& rank, const LaneTail& tail, const RunClock& clock) {
+  if (clock.length_ns(tail.edges_ticks()) >= kShortestWorkNs) return false;
   const RunTime began = clock.at(tail.ticks());
   const bool in_call = tail.in_call();
   const bool polls = tail.polls(clock.horizon_ticks());
@@ -219,10 +251,21 @@ bool is_habit(Rank& rank, const LaneTail& tail, const RunClock& clock) {
   return precedents == 2;
 }
 
+bool is_overdue(const LaneTail& tail, const RunClock& clock) {
+  const std::uint64_t now_ticks = clock.horizon_ticks();
+  const std::uint64_t work_ticks = now_ticks - std::min(tail.ticks(), now_ticks);
+  const std::uint64_t edges_ticks = tail.edges_ticks();
+  const auto is_long = [&](std::uint64_t ticks) {
+    return clock.length_ns(ticks) >= kShortestWorkNs;
+  };
+  return ((edges_ticks == 0 || is_long(work_ticks)) && work_ticks > 2 * tail.usual_work_ticks()) ||
+         (is_long(edges_ticks) && edges_ticks > 2 * tail.usual_edges_ticks());
+}
+
 JobStall stall_of_thread(Rank& rank, std::uint64_t earlier_poll_ticks, const LaneTail& tail,
                          const NodeSet& world, HostView& host, const RunClock& clock) {
   const std::uint64_t now_ticks = clock.horizon_ticks();
-  const std::uint64_t last_ticks = tail.ticks();
+  const std::uint64_t last_ticks = tail.called_ticks();
   if (last_ticks >= now_ticks) return {};
   JobStall::Place place;
   std::set<JobStall::Wait> waits;
@@ -235,7 +278,7 @@ JobStall stall_of_thread(Rank& rank, std::uint64_t earlier_poll_ticks, const Lan
     waits = waits_of(rank, tail, world);
   } else if (rank.reader().segment().finalizing.load() != 0) {
     place = {Doing::in_call, {{"MPI_Finalize"}}};
-    waits.insert({WaitKind::collective, kKeyOfFinalize, world});
+    waits.insert({WaitKind::collective, JobStall::kKeyOfFinalize, world});
   } else if (tail.polls(now_ticks)) {
     place = {Doing::polling};
     waits = waits_of(rank, tail, world);
@@ -244,7 +287,7 @@ JobStall stall_of_thread(Rank& rank, std::uint64_t earlier_poll_ticks, const Lan
         clock.at(tail.index() == rank.main_lane() ? std::max(earlier_poll_ticks, last_ticks)
                                                   : tail.polled_ticks());
     if (clock.horizon() - polled > kNapNs) waits.insert({WaitKind::any, polled.ns, world});
-  } else if (now_ticks - last_ticks > 2 * tail.usual_work_ticks()) {
+  } else if (is_overdue(tail, clock)) {
     place = place_at_work(rank, tail, host, clock);
   } else {
     return {};
@@ -265,11 +308,22 @@ JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& w
                          host, clock);
 }
 
+JobStall stall_of_dead(Rank& rank, std::optional<RunTime> waiting_by, const NodeSet& world,
+                       const RunClock& clock) {
+  const LaneTail tail(rank, rank.main_lane());
+  JobStall own{.since_ns = clock.at(std::min(tail.called_ticks(), clock.horizon_ticks())).ns};
+  own.places[{Doing::dead, tail.stack()}].add(rank.id());
+  if (tail.in_call() && waiting_by && own.since_ns <= waiting_by->ns) {
+    for (const JobStall::Wait& wait : waits_of(rank, tail, world)) own.waits[wait].add(rank.id());
+  }
+  return own;
+}
+
 JobStall unusual_stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& world,
                           HostView& host, const RunClock& clock) {
   const std::vector<LaneTail> tails = tails_of(rank);
   const auto team_goes_on = [&](const LaneTail& tail) {
-    return tail.in_team() && clock.horizon() - clock.at(tail.ticks()) < kIdleThreadNs / 2;
+    return tail.in_team() && clock.horizon() - clock.at(tail.called_ticks()) < kIdleThreadNs / 2;
   };
   if (tails.empty() || std::ranges::any_of(tails, team_goes_on)) return {};
   const LaneTail& tail = leading_thread(rank, tails, world, clock);

@@ -9,10 +9,14 @@ namespace lastin::agent {
 namespace {
 
 constexpr Nanos kShortestStallNs = kSecond;
-// If no rank waits, all are probably setting up or writing their output.
-constexpr Nanos kShortestWithoutWaitsNs = 10 * kSecond;
-// Ranks that were suspended along with their agent get a moment to go on.
-constexpr std::uint32_t kFewestStillTurns = 5;
+// After a rank's death, most launchers end the job within this. That its other ranks wait meanwhile
+// is no hang.
+constexpr Nanos kLaunchersEndNs = 1'500 * kMilli;
+// A rank that dies so much after the first, and has been in one call meanwhile, was ended by the
+// launcher as it waited. That goes host by host, so a look can find some dead and the rest alive.
+constexpr Nanos kShortestLastWaitNs = 250 * kMilli;
+// Once agents have met anew, all have looked at their ranks and reported by then.
+constexpr Nanos kFindingAgainNs = kSecond;
 // Between these, looks are an eighth of the stall apart.
 constexpr Nanos kClosestLooksNs = kSecond;
 constexpr Nanos kFurthestLooksNs = 60 * kSecond;
@@ -37,35 +41,80 @@ StallWatch::StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& 
       sink_(sink),
       watched_(ranks.all().size()),
       changed_(is_successor && !family_.parent),
-      told_(changed_) {}
+      told_(changed_),
+      inherits_(changed_) {}
 
-StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t entries, RunTime now) {
-  if (std::exchange(entries_, entries) != entries) {
-    moved_ = now;
-    look_due_ = now + kShortestStallNs;
+StallWatch::Stillness::Turn StallWatch::Stillness::take_turn(std::uint64_t called_ticks,
+                                                             const RunClock& clock, bool may_look) {
+  const RunTime now = clock.horizon();
+  if (called_ticks > called_ticks_) {
+    called_ticks_ = std::min(called_ticks, clock.horizon_ticks());
+    moved_ = clock.at(called_ticks_);
+    look_due_ = moved_ + kShortestStallNs;
     still_turns_ = 0;
     return Turn::moved;
   }
-  if (++still_turns_ < kFewestStillTurns || now < look_due_) return Turn::still;
+  if (++still_turns_ < kFewestStillTurns || now < look_due_ || !may_look) return Turn::still;
   look_due_ = now + std::clamp((now - moved_) / 8, kClosestLooksNs, kFurthestLooksNs);
   return Turn::look_due;
 }
 
+std::uint64_t StallWatch::latest_call_ticks() const {
+  std::uint64_t latest = 0;
+  for (Rank& rank : ranks_.all()) {
+    const timeline::Segment& segment = rank.reader().segment();
+    const std::uint32_t lanes = std::min(segment.lanes_used.load(), timeline::Segment::kLanes);
+    for (const timeline::Lane& lane : std::span(segment.lanes).first(lanes))
+      latest = std::max(latest, lane.called_ticks());
+  }
+  return latest;
+}
+
+void StallWatch::review_ends() {
+  if (!ends_.any_dead) return;
+  if (!heard_of_death_) {
+    heard_of_death_ = clock_.horizon();
+    saved_.lasted_until(clock_.horizon().ns);
+  }
+  const Nanos since_death_ns = clock_.horizon() - *heard_of_death_;
+  for (const NodeId rank : ends_.dead.nodes()) {
+    const bool followed =
+        kShortestLastWaitNs <= since_death_ns && since_death_ns < 2 * kLaunchersEndNs;
+    waiting_by_.try_emplace(
+        rank, followed ? std::optional(clock_.horizon() - kShortestLastWaitNs) : std::nullopt);
+  }
+  // Children that heard of it sooner have reported by the end of this.
+  const bool being_ended = since_death_ns < kLaunchersEndNs;
+  changed_ |= std::exchange(being_ended_, being_ended) != being_ended;
+}
+
 void StallWatch::review(const NodeSet& silent_agents) {
   if (over_) return;
-  const Stillness::Turn turn = stillness_.take_turn(ranks_.churn(), clock_.horizon());
-  if (turn == Stillness::Turn::look_due) look();
-  if (turn == Stillness::Turn::moved) changed_ |= !std::exchange(own_, {}).empty();
-  review_ranks();
-  NodeSet silent;
-  for (const NodeId child : family_.children) {
-    if (!silent_agents.contains(child)) continue;
-    silent.add(child);
-    // Its ranks may well have gone on.
-    Report& report = reports_[child];
-    report = {.lapsed = report.lapsed || !report.whole.empty()};
+  review_ends();
+  if (!has_finalized_) {
+    has_finalized_ = ends_.all_ended && !ends_.any_dead;
+    if (has_finalized_) {
+      changed_ = true;
+      if (!own_.empty()) stillness_.look_now();
+      for (WatchedRank& rank : watched_) {
+        if (!rank.unusual.empty()) rank.stillness.look_now();
+      }
+    }
+    const Stillness::Turn turn = stillness_.take_turn(latest_call_ticks(), clock_, !being_ended_);
+    if (turn == Stillness::Turn::look_due) look();
+    if (turn == Stillness::Turn::moved) changed_ |= !std::exchange(own_, {}).empty();
+    review_ranks();
   }
-  if (std::exchange(silent_, silent) != silent || changed_) tell();
+  review_children(silent_agents);
+  if (!first_review_) first_review_ = clock_.horizon();
+  inherits_ = inherits_ && (being_ended_ || clock_.horizon() - *first_review_ < kFindingAgainNs);
+  if (changed_ && !inherits_) tell();
+}
+
+void StallWatch::review_alone() {
+  const std::uint64_t called_ticks = latest_call_ticks();
+  if (called_ticks > called_alone_ticks_.value_or(called_ticks) && changed_ && !over_) tell();
+  called_alone_ticks_ = called_ticks;
 }
 
 void StallWatch::review_ranks() {
@@ -73,20 +122,38 @@ void StallWatch::review_ranks() {
   for (Rank& rank : ranks_.all()) {
     auto& [stillness, unusual, latest_poll_ticks, earlier_poll_ticks] = *watched++;
     if (rank.lanes().empty()) continue;
-    const Stillness::Turn turn =
-        stillness.take_turn(rank.lanes()[rank.main_lane()].entries(), clock_.horizon());
-    const auto& polled_ticks = rank.reader().segment().lanes.at(rank.main_lane()).polled_ticks;
-    if (turn != Stillness::Turn::moved && polled_ticks != latest_poll_ticks)
-      earlier_poll_ticks = std::exchange(latest_poll_ticks, polled_ticks);
+    const bool dead = ends_.dead.contains(rank.id());
+    const timeline::Lane& lane = rank.reader().segment().lanes.at(rank.main_lane());
+    const Stillness::Turn turn = stillness.take_turn(lane.called_ticks(), clock_, !being_ended_);
+    if (turn != Stillness::Turn::moved && lane.polled_ticks != latest_poll_ticks)
+      earlier_poll_ticks = std::exchange(latest_poll_ticks, lane.polled_ticks);
     if (turn == Stillness::Turn::still) continue;
     const JobStall before = std::exchange(unusual, {});
     changed_ |= !before.empty();
     if (turn == Stillness::Turn::moved) continue;
-    unusual = keeping_stack(unusual_stall_of(rank, earlier_poll_ticks, placement_.world().members,
-                                             ranks_.host(), clock_),
-                            before);
+    unusual =
+        dead ? look_at_dead(rank)
+             : keeping_stack(unusual_stall_of(rank, earlier_poll_ticks, placement_.world().members,
+                                              ranks_.host(), clock_),
+                             before);
     changed_ |= !unusual.empty();
   }
+}
+
+void StallWatch::review_children(const NodeSet& silent_agents) {
+  NodeSet silent;
+  for (const NodeId child : family_.children) {
+    if (!silent_agents.contains(child)) continue;
+    silent.add(child);
+    // Its ranks may well have gone on, unless it was killed along with them.
+    Report& report = reports_[child];
+    if (!ends_.any_dead) report = {.lapsed = report.lapsed || !report.whole.empty()};
+  }
+  changed_ |= std::exchange(silent_, silent) != silent;
+}
+
+JobStall StallWatch::look_at_dead(Rank& rank) {
+  return stall_of_dead(rank, waiting_by_[rank.id()], placement_.world().members, clock_);
 }
 
 void StallWatch::look() {
@@ -94,8 +161,10 @@ void StallWatch::look() {
   own_ = {};
   auto watched = watched_.begin();
   for (Rank& rank : ranks_.all()) {
-    const JobStall one = stall_of(rank, watched->earlier_poll_ticks, placement_.world().members,
-                                  ranks_.host(), clock_);
+    const JobStall one = ends_.dead.contains(rank.id()) && !rank.lanes().empty()
+                             ? look_at_dead(rank)
+                             : stall_of(rank, watched->earlier_poll_ticks,
+                                        placement_.world().members, ranks_.host(), clock_);
     if (one.empty()) return void(own_ = {});
     own_.add(keeping_stack(one, (watched++)->unusual));
   }
@@ -124,26 +193,27 @@ void StallWatch::tell() {
   for (const auto& [child, report] : reports_) unusual.add(report.unusual);
   if (!unusual.empty()) unusual.seen_ns = clock_.horizon().ns;
   if (!family_.parent) {
-    if (whole.waits.empty() && whole.seen_ns - whole.since_ns < kShortestWithoutWaitsNs) whole = {};
-    if (unusual.waits.empty()) unusual = {};
+    using enum SavedStall::Stage;
+    const bool ends_well = has_finalized_ && !ends_.any_dead;
+    saved_.update(whole, unusual, being_ended_ ? being_ended : ends_well ? finalized : running);
   }
-  const bool any = !whole.empty() || !unusual.empty();
+  const bool any = family_.parent ? !whole.empty() || !unusual.empty() : !saved_.get().empty();
   if (!std::exchange(told_, any) && !any) return;
   if (!family_.parent)
-    return sink_.add_facts(std::string(kStallLog),
-                           encode_job_stall(whole.empty() ? unusual : whole));
+    return sink_.add_facts(std::string(kStallLog), encode_job_stall(saved_.get()));
   ByteWriter& out = compose(post_, Topic::stall);
   out.text(encode_job_stall(whole));
   out.bytes(encode_job_stall(unusual));
   post_.send(*family_.parent, out.view());
 }
 
-void StallWatch::keep_last() {
-  if (!std::exchange(over_, true) && !family_.parent && told_ && !changed_) tell();
+void StallWatch::close() {
+  if (std::exchange(over_, true) || family_.parent) return;
+  if (changed_ && !(inherits_ && ends_.any_dead)) tell();
 }
 
 void StallWatch::withdraw() {
-  if (std::exchange(over_, true)) return;
+  if (std::exchange(over_, true) || ends_.any_dead) return;
   own_ = {};
   watched_.clear();
   reports_.clear();

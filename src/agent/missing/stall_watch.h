@@ -4,9 +4,10 @@
 // An agent whose ranks have long been silent tells its parent, once all its children have told it
 // the same. It takes that back as soon as a rank goes on. So a job that moves causes no message,
 // and like ranks are merged on the way up. Ranks whose silence is unusual for them are told of
-// whatever the others do.
+// whatever the others do. The watch goes on while any rank lives.
 #pragma once
 
+#include "agent/missing/saved_stall.h"
 #include "agent/timelines/ranks.h"
 #include "arrival/post.h"
 #include "record/job_stall.h"
@@ -22,28 +23,41 @@ class StallWatch {
     std::vector<NodeId> children;
   };
 
-  // A successor takes back whatever its predecessor may have saved.
+  struct Ends {
+    NodeSet dead;            // Of this host: those that have ended without MPI_Finalize.
+    bool any_dead = false;   // On any host.
+    bool all_ended = false;  // On this host, in either way.
+  };
+
+  // A successor takes back whatever its predecessor may have saved, unless it finds that again.
   StallWatch(Post& post, Family family, Ranks& ranks, const RunClock& clock, Placement& placement,
              RecordSink& sink, bool is_successor);
 
-  // Call it in each turn, after the ranks' refresh.
+  // Call these in each turn, the second after the ranks' refresh.
+  void on_ends(Ends ends) { ends_ = std::move(ends); }
   void review(const NodeSet& silent_agents);
+  // In place of that, until the agents have met. It only takes back a hang whose ranks go on.
+  void review_alone();
   // Takes a Topic::stall.
   void on_report(NodeId child, ByteReader& in);
-  // After either of these it does nothing more. The job has been ended as it stood,
-  void keep_last();
+  // After either of these it does nothing more. The job has ended,
+  void close();
   // or else nothing can be said of it from now on.
   void withdraw();
 
  private:
-  // Of something that counts its entries.
+  // Of some threads, by when they last entered or left a call.
   class Stillness {
    public:
     enum class Turn : std::uint8_t { moved, still, look_due };
-    Turn take_turn(std::uint64_t entries, RunTime now);
+    Turn take_turn(std::uint64_t called_ticks, const RunClock& clock, bool may_look);
+    void look_now() { look_due_ = {}, still_turns_ = kFewestStillTurns; }
 
    private:
-    std::uint64_t entries_ = 0;
+    // Ranks that were suspended along with their agent get a moment to go on.
+    static constexpr std::uint32_t kFewestStillTurns = 5;
+
+    std::uint64_t called_ticks_ = 0;
     RunTime moved_;
     RunTime look_due_;
     std::uint32_t still_turns_ = 0;
@@ -62,7 +76,11 @@ class StallWatch {
     bool lapsed = false;  // It told of a whole stall, and has since been silent.
   };
 
+  [[nodiscard]] std::uint64_t latest_call_ticks() const;
+  void review_ends();
   void review_ranks();
+  void review_children(const NodeSet& silent_agents);
+  JobStall look_at_dead(Rank& rank);
   void look();
   void tell();
 
@@ -80,7 +98,16 @@ class StallWatch {
   NodeSet silent_;  // Children.
   bool changed_;    // Since tell().
   bool told_;       // Of a stall, and not yet of its end.
+  bool inherits_;   // It has yet to replace what its predecessor saved.
+  std::optional<RunTime> first_review_;
   bool over_ = false;
+  Ends ends_;
+  std::optional<RunTime> heard_of_death_;
+  std::map<NodeId, std::optional<RunTime>> waiting_by_;  // For stall_of_dead(), by dead rank.
+  bool being_ended_ = false;
+  bool has_finalized_ = false;  // All ranks here have, and it has had its last look.
+  std::optional<std::uint64_t> called_alone_ticks_;
+  SavedStall saved_;  // The first agent's.
 };
 
 }  // namespace lastin::agent

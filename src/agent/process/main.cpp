@@ -1,6 +1,5 @@
 // lastin-agent: a keeper and an agent for each host of an MPI job. The first rank there starts
 // them, and they outlive all ranks, so that what those have written is saved however they end.
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <malloc.h>
 #include <sched.h>
@@ -31,12 +30,7 @@ constexpr Nanos kBetweenMovesNs = 400 * kMilli;
 // Launchers end a rank's whole process group, and batch systems signal every process of a job.
 void leave_the_ranks_family() {
   ignore_job_signals();
-  if (checked(fork(), "fork") != 0) _exit(0);
   setsid();
-  close_all_but({timeline::kListenerDescriptor, timeline::kStarterDescriptor});
-  const Fd nowhere(checked(open("/dev/null", O_RDWR), "/dev/null"));
-  dup2(nowhere.get(), STDIN_FILENO);
-  dup2(nowhere.get(), STDOUT_FILENO);
 }
 
 Fd start_turn_timer() {
@@ -166,6 +160,7 @@ void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& se
 
 void run() {
   leave_the_ranks_family();
+  use_usual_thread_stacks();
   prctl(PR_SET_NAME, kKeeperProcessName);
   relay_standard_error(Fd(timeline::kStarterDescriptor));
   // Otherwise each turn's rows are given back to the kernel, and faulted in again.

@@ -97,7 +97,7 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     owner_.marks_.on_arrivals(rank_, *slot.communicator, owner_.whole_of(*slot.communicator),
                               column.end(), arrivals.ticks);
     column.add(arrivals);
-    rank_.meetings().note(*slot.communicator->reduction.group(), column.end());
+    rank_.meetings().note(*slot.communicator->reduction.group(), arrivals.ticks, column.end());
     if (leads(*slot.communicator)) {
       Communicator& whole = owner_.whole_of(*slot.communicator);
       if (!whole.entered) whole.first_entered_ticks = arrivals.ticks.front();

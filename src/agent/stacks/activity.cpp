@@ -6,6 +6,7 @@
 #include <map>
 
 #include "agent/stacks/delay_place.h"
+#include "agent/timelines/stops.h"
 
 namespace lastin::agent {
 namespace {
@@ -171,7 +172,9 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
   const Nanos usual_ns =
       cause.state == ThreadState::runnable && baseline ? 4 * baseline->median_ns : cause.typical_ns;
   Samples samples(rank, lane_index, work, usual_ns, host, clock);
-  if (cause.state == ThreadState::blocked && samples.any(Sample::Kind::stopped)) {
+  if (cause.state == ThreadState::blocked && samples.any(Sample::Kind::stopped) &&
+      2 * most_stopped_ns(rank.reader().segment().watched, clock, work.from, work.to) >=
+          cause.excess_ns()) {
     cause.state = ThreadState::stopped;
   }
   const std::vector<Trace> own = samples.traces(false);

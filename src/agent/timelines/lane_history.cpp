@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "agent/timelines/stops.h"
+
 namespace lastin::agent {
 namespace {
 
@@ -115,16 +117,45 @@ std::span<const Stretch> LaneHistory::keep_marks(std::vector<Loss*>& preempted) 
 // Of the marks at these positions, which have been overwritten.
 void LaneHistory::keep_delays(std::uint64_t first, std::uint64_t end) {
   const std::uint64_t head = lane_->delays.head();
-  for (std::uint64_t at = head - std::min(head, decltype(lane_->delays)::kSize); at < head; ++at) {
+  const std::uint64_t oldest = head - std::min(head, decltype(lane_->delays)::kSize);
+  if (const timeline::MarkCopy copy = lane_->delays.at(oldest);
+      oldest > 0 && copy.position > first) {
+    const timeline::Mark known = copy.position < end ? copy.mark : lane_->marks.at(end);
+    note_gap(clock_->at(std::min(known.to_ticks, clock_->horizon_ticks())));
+  }
+  for (std::uint64_t at = oldest; at < head; ++at) {
     const timeline::MarkCopy copy = lane_->delays.at(at);
     if (copy.position >= first && copy.position < end) keep(copy.mark);
   }
+}
+
+void LaneHistory::note_gap(RunTime until) {
+  constexpr std::size_t kMostGaps = 16;
+  if (gaps_.size() == kMostGaps) {
+    gaps_[1].first = gaps_[0].first;
+    gaps_.erase(gaps_.begin());
+  }
+  gaps_.emplace_back(marked_until_, until);
+}
+
+bool LaneHistory::may_lack_marks(RunTime from, RunTime to) const {
+  return std::ranges::any_of(gaps_,
+                             [&](const auto& gap) { return gap.first < to && gap.second > from; });
+}
+
+std::optional<LaneHistory::Run> LaneHistory::unended_work() const {
+  const std::optional<Entry> last = at(head_ - 1);
+  if (!last || last->post().action != Action::leave) return std::nullopt;
+  const std::optional<Entry> call = at(opening_of(head_ - 1));
+  if (!call || call->op == 0) return std::nullopt;
+  return Run{clock_->at(last->ticks), clock_->horizon(), static_cast<timeline::OpIndex>(call->op)};
 }
 
 void LaneHistory::keep(const timeline::Mark& mark) {
   const RunTime from = clock_->at(mark.from_ticks);
   const RunTime to = clock_->at(mark.to_ticks);
   if (mark.to_ticks > clock_->horizon_ticks() + kSkewTicks || from >= to) return;
+  marked_until_ = to;
   if (mark.kind > MarkKind::call) {
     if (!losses_.empty() && losses_.back().to > to) return;
     losses_.push_back({from, to, std::min(clock_->length_ns(mark.amount), to - from), mark.kind,
@@ -312,7 +343,8 @@ bool LaneHistory::was_continued(const Loss& loss) const {
        ++back) {
     const std::uint64_t ticks = continued.at(head - back);
     if (ticks < from_ticks) break;
-    if (clock_->at(ticks) <= until) return true;
+    if (clock_->at(ticks) <= until)
+      return most_stopped_ns(segment_->watched, *clock_, loss.from, until) >= loss.lost_ns / 2;
   }
   return false;
 }

@@ -114,23 +114,34 @@ class LaneHistory {
     return found;
   }
 
-  // The longest run of a work op that overlaps a window, or zero. It reads the entries, so it finds
-  // those that are too short to be kept.
-  [[nodiscard]] Nanos longest_run_ns(RunTime from, RunTime to, auto is_op) const {
-    constexpr std::uint64_t kMostRead = 256;
+  struct Run {
+    RunTime from;
+    RunTime to;
+    timeline::OpIndex op = 0;
+  };
+  // Calls take(run) for the work of those ops that overlaps a window, the latest first, until that
+  // returns false. It reads the entries, so it finds runs that are too short to be kept. False if
+  // it had to stop short, after `most_read` entries or at overwritten ones.
+  bool each_work(RunTime from, RunTime to, std::uint64_t most_read, auto is_op, auto take) const {
     const std::uint64_t from_ticks = clock_->ticks_at(from);
     const std::uint64_t end = std::min(first_after(clock_->ticks_at(to)) + 1, head_);
-    std::uint64_t longest = 0;
-    for (std::uint64_t position = end; position > 1 && end - position < kMostRead;) {
+    for (std::uint64_t position = end; position > 1;) {
       const std::optional<timeline::Entry> entry = at(--position);
-      if (!entry || entry->ticks <= from_ticks) break;
-      if (entry->op == 0 || !is_op(static_cast<timeline::OpIndex>(entry->op))) continue;
+      if (!entry || end - position > most_read) return false;
+      if (entry->ticks <= from_ticks) break;
+      const auto op = static_cast<timeline::OpIndex>(entry->op);
+      if (op == 0 || !is_op(op)) continue;
       const std::optional<timeline::Entry> before = at(position - 1);
-      if (before && before->ticks < entry->ticks)
-        longest = std::max(longest, entry->ticks - before->ticks);
+      if (!before) return false;
+      const RunTime ended = clock_->at(entry->ticks);
+      if (!take(Run{std::min(clock_->at(before->ticks), ended), ended, op})) break;
     }
-    return clock_->length_ns(longest);
+    return true;
   }
+  // The work that has yet to end, until the horizon. Its op is the one that led to the call before.
+  [[nodiscard]] std::optional<Run> unended_work() const;
+  // Whether a delay in that window may be missing from the kept stretches.
+  [[nodiscard]] bool may_lack_marks(RunTime from, RunTime to) const;
 
   // The kept stretches that overlap a window.
   [[nodiscard]] std::span<const Stretch> kept(RunTime from, RunTime to) const;
@@ -188,6 +199,7 @@ class LaneHistory {
   [[nodiscard]] std::uint64_t opening_of(std::uint64_t position) const;
   [[nodiscard]] bool was_continued(const Loss& loss) const;
   void keep_delays(std::uint64_t first, std::uint64_t end);
+  void note_gap(RunTime until);
   void keep(const timeline::Mark& mark);
   void read_awaited(Stretch& call) const;
   bool read_before(Cursor& cursor);
@@ -205,6 +217,9 @@ class LaneHistory {
   std::vector<Stretch> kept_;  // These three ascend.
   std::vector<Stretch> between_polls_;
   std::vector<Loss> losses_;
+  RunTime marked_until_;
+  // The latest times in which marks of delays were overwritten unread. The first takes in the rest.
+  std::vector<std::pair<RunTime, RunTime>> gaps_;
 };
 
 }  // namespace lastin::agent

@@ -1,7 +1,9 @@
 // Which ranks one rank keeps meeting in collectives, and so which component it is in.
 #pragma once
 
-#include <unordered_set>
+#include <optional>
+#include <span>
+#include <unordered_map>
 
 #include "agent/placement.h"
 
@@ -9,28 +11,38 @@ namespace lastin::agent {
 
 class Meetings {
  public:
-  // The rank has entered so many generations of a communicator of that group.
-  void note(const Group& group, std::uint64_t generations) {
-    met_alone_ |= group.local.size() == 1 && group.members.size() == 1;
-    if (generations < kLeastMeetings || &group == widest_ || !groups_.insert(&group).second) return;
-    met_.add(group.members);
-    if (widest_ == nullptr || group.members.size() > widest_->members.size()) widest_ = &group;
-  }
+  // The rank has entered a communicator of that group at these ticks, and so many times in all.
+  void note(const Group& group, std::span<const std::uint64_t> ticks, std::uint64_t generations);
 
   // The group that holds all those ranks. Null if there is none, as with a grid's rows and columns.
-  [[nodiscard]] const Group* component() const {
-    return met_.size() > 1 && met_.size() == widest_->members.size() ? widest_ : nullptr;
-  }
+  // Meetings that served only the set-up do not count.
+  [[nodiscard]] const Group* component() const;
+
+  struct Former {
+    const Group* group = nullptr;
+    std::uint64_t until_ticks = 0;
+  };
+  // The widest group of all, and when that component took over from it. Nothing if it is no wider.
+  [[nodiscard]] std::optional<Former> before(const Group& component) const;
 
   // It has made a collective by itself, as a model of one rank does.
   [[nodiscard]] bool met_alone() const { return met_alone_; }
 
  private:
-  static constexpr std::uint64_t kLeastMeetings = 8;
+  // In ticks.
+  struct Times {
+    std::uint64_t count = 0;
+    std::uint64_t first = 0;         // Zero if that was before this agent's time.
+    std::uint64_t midway = 0;        // Of those that it takes to count.
+    std::uint64_t last_but_one = 0;  // One last meeting, as at the end, does not revive a group.
+    std::uint64_t last = 0;
+    bool counts = false;
+  };
 
-  std::unordered_set<const Group*> groups_;
-  const Group* widest_ = nullptr;
-  NodeSet met_;
+  std::unordered_map<const Group*, Times> groups_;
+  std::vector<const Group*> counted_;  // Those that it has met often enough.
+  std::uint64_t latest_ticks_ = 0;
+  std::uint64_t newest_midway_ticks_ = 0;  // Of the last group that came to count.
   bool met_alone_ = false;
 };
 

@@ -125,7 +125,11 @@ const OpKind& OpKinds::kind(const SiteName* from, const SiteName* to, const Site
   std::uint64_t key = 0;
   for (const SiteName* end : {from, to, region})
     key = mixed(key, end != nullptr ? end->identity : 0);
+  const std::uint64_t origin = from != nullptr ? from->identity : 0;
+  const std::uint64_t in_region = region != nullptr ? region->identity : 0;
   if (const auto known = kinds_.find(key); known != kinds_.end()) {
+    known->second.origin = origin;
+    known->second.region = in_region;
     // Another host may have told of it before its site had a name here.
     if (known->second.to == nullptr) known->second.to = to;
     if (region == nullptr) known->second.from = from;
@@ -133,7 +137,14 @@ const OpKind& OpKinds::kind(const SiteName* from, const SiteName* to, const Site
   }
   if (to == nullptr) return add({key, 0, Label("other ops"), Label("other calls")});
   if (kinds_.size() >= kMaxKinds) return kind(nullptr, nullptr, nullptr);
-  if (region != nullptr) return add({key, to->identity, region_label(*region), call_label(*to)});
+  if (region != nullptr) {
+    return add({.key = key,
+                .site = to->identity,
+                .work = region_label(*region),
+                .call = call_label(*to),
+                .origin = origin,
+                .region = in_region});
+  }
   // Its short name would say that it is a loop around one call.
   const bool between_namesakes =
       from != nullptr && from != to && from->short_identity == to->short_identity;
@@ -145,7 +156,8 @@ const OpKind& OpKinds::kind(const SiteName* from, const SiteName* to, const Site
               .work = noting_merge(first ? work_label(from, *to) : namesakes_work_label(from, *to),
                                    to->merged || (from != nullptr && from->merged)),
               .call = noting_merge(call_label(*to), to->merged),
-              .from = from});
+              .from = from,
+              .origin = origin});
 }
 
 const OpKind& OpKinds::add(OpKind kind) {

@@ -24,6 +24,9 @@ struct OpKind {
   Series* work_series = nullptr;
   Series* call_series = nullptr;   // Of the call's time after it was released.
   const SiteName* from = nullptr;  // As `to`, but not for a region's op.
+  // The identities of the call that it follows and of its region, if a rank of this host ran it.
+  std::uint64_t origin = 0;
+  std::uint64_t region = 0;
 };
 
 // All references stay valid.

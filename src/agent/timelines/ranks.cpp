@@ -166,6 +166,8 @@ bool Ranks::sample(Typicals& typicals) {
       if (op.ends_in_generation && op.lane < timeline::Segment::kLanes)
         rank.generations_by_lane_[op.lane] += runs - op.sampled_runs;
       Series& series = *op.kind->work_series;
+      if (runs != op.sampled_runs)
+        Typicals::note_runner(series, rank.id(), rank.placement_.ranks(), op.sampled_runs == 0);
       const std::uint64_t fresh = std::min<std::uint64_t>(
           runs - std::exchange(op.sampled_runs, runs),
           series.baseline() ? kRunsSampledOnceKnown : timeline::OpTotals::kRecent);

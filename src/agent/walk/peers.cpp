@@ -1,6 +1,7 @@
 #include "agent/walk/peers.h"
 
 #include "agent/stacks/activity.h"
+#include "agent/walk/seldom_survey.h"
 
 namespace lastin::agent {
 namespace {
@@ -8,54 +9,225 @@ namespace {
 constexpr Nanos kMostSummedNs = Nanos{1} << 60;
 // Longer stretches are surely kept.
 constexpr Nanos kLongestUnkeptNs = kMilli;
+// Of a lane's entries: around one short run, and in a generation.
+constexpr std::uint64_t kMostReadNearby = 256;
+constexpr std::uint64_t kMostReadInAll = 4'096;
 
 void add_time(Nanos& sum_ns, Nanos more_ns) { sum_ns = std::min(sum_ns + more_ns, kMostSummedNs); }
 
+// Which of the runs after `since` the one is that began then, from 1. Zero if that is not known.
+std::uint64_t run_number(const LaneHistory& lane, RunTime since, RunTime began, auto is_op) {
+  std::uint64_t number = 1;
+  const auto count = [&](const LaneHistory::Run& run) {
+    return number += run.to <= began ? 1 : 0, true;
+  };
+  return lane.each_work(since, began, kMostReadInAll, is_op, count) ? number : 0;
+}
+
+// Finds what one rank lost in the work that another was late in, from `from` to `to`.
+class LikeWork {
+ public:
+  LikeWork(const Peers::Question& question, Ranks& host, const RunClock& clock, Rank& rank,
+           RunTime from, RunTime to)
+      : question_(question), host_(host), clock_(clock), rank_(rank), from_(from), to_(to) {}
+
+  void look_at(const LaneHistory& lane);
+  void vote(Peers& peers) const;
+
+ private:
+  using Run = LaneHistory::Run;
+  enum class When : std::uint8_t { at_once, at_another_time };
+
+  [[nodiscard]] bool is_like(timeline::OpIndex op) const;
+  [[nodiscard]] auto like() const {
+    return [this](timeline::OpIndex op) { return is_like(op); };
+  }
+  [[nodiscard]] Nanos typical_ns() const { return question_.typical_ns.value_or(0); }
+  [[nodiscard]] std::uint64_t number_of(const LaneHistory& lane, RunTime began) const {
+    return run_number(lane, question_.since, began, like());
+  }
+  [[nodiscard]] Nanos as_asked_ns(const Run& run) const;
+  void take(When when, Nanos length_ns, const LostTime& lost = {});
+  void take_kept(When when, const LaneHistory& lane, const Stretch& work);
+  void take_same_number(const LaneHistory& lane);
+  void take_unended(const LaneHistory& lane);
+  void take_latest(const LaneHistory& lane, RunTime since);
+
+  const Peers::Question& question_;
+  Ranks& host_;
+  const RunClock& clock_;
+  Rank& rank_;
+  RunTime from_;
+  RunTime to_;
+  Nanos longest_ns_ = 0;
+  Nanos off_core_ns_ = 0;
+  Nanos at_once_ns_ = 0;  // The longest at about that time.
+  bool ran_ = false;
+  bool unsure_ = false;
+};
+
+// A rank at an edge of the domain leaves some calls out, so that its work has another start or end.
+// Without a typical time, nothing tells that from other work.
+bool LikeWork::is_like(timeline::OpIndex op) const {
+  const OpKind& kind = *rank_.op(op).kind;
+  if (kind.key == question_.op) return true;
+  return question_.typical_ns && kind.region == question_.region && kind.site != 0 &&
+         (kind.origin == question_.origin || kind.site == question_.site) &&
+         !rank_.has_run(question_.op);
+}
+
+// How long the asked op would be with the same excess.
+Nanos LikeWork::as_asked_ns(const Run& run) const {
+  const OpKind& kind = *rank_.op(run.op).kind;
+  if (kind.key == question_.op) return run.to - run.from;
+  const std::optional<Baseline>& baseline = kind.work_series->baseline();
+  const timeline::OpTotals& totals = rank_.reader().segment().ops[run.op];
+  const Nanos usual_ns = baseline ? baseline->median_ns
+                                  : clock_.length_ns(recent_median_ticks(
+                                        totals, totals.runs.load(std::memory_order_acquire)));
+  return run.to - run.from - usual_ns + typical_ns();
+}
+
+void LikeWork::take(When when, Nanos length_ns, const LostTime& lost) {
+  ran_ = true;
+  if (when == When::at_once) at_once_ns_ = std::max(at_once_ns_, length_ns);
+  if (length_ns <= longest_ns_) return;
+  longest_ns_ = length_ns;
+  off_core_ns_ = lost.ours_ns + lost.runnable_ns;
+}
+
+void LikeWork::take_kept(When when, const LaneHistory& lane, const Stretch& work) {
+  ran_ = true;
+  const Nanos length_ns = as_asked_ns({work.from, work.to, work.op});
+  if (length_ns < question_.late_ns) return;
+  const auto index = static_cast<std::uint16_t>(&lane - rank_.lanes().data());
+  const auto team = awaited_team_call(rank_, index, work, host_.host(), clock_);
+  take(when, length_ns - (team ? team->call->to - std::max(team->call->from, work.from) : 0),
+       lane.lost(work.from, work.to));
+}
+
+// A rank that is ahead or behind comes to the same place in the program at another time.
+void LikeWork::take_same_number(const LaneHistory& lane) {
+  for (const Stretch& work : lane.kept(question_.since, question_.until)) {
+    if (work.call || !is_like(work.op) ||
+        as_asked_ns({work.from, work.to, work.op}) < std::max(question_.late_ns, longest_ns_ + 1))
+      continue;
+    const std::uint64_t number = number_of(lane, work.from);
+    if (number == question_.number) take_kept(When::at_another_time, lane, work);
+    if (number == 0 || number >= question_.number) return;
+  }
+}
+
+// Its op is not known before it ends, but where it began is, and how many runs came before.
+void LikeWork::take_unended(const LaneHistory& lane) {
+  if (lane.wrote_since(to_) || !rank_.has_run(question_.op) || !question_.typical_ns) return;
+  const std::optional<Run> work = lane.unended_work();
+  if (!work || rank_.op(work->op).kind->site != question_.origin ||
+      work->from < from_ - (to_ - from_) || number_of(lane, work->from) != question_.number) {
+    return;
+  }
+  const Nanos so_far_ns = work->to - work->from;
+  if (so_far_ns >= to_ - from_) return take(When::at_once, so_far_ns);
+  unsure_ = unsure_ || so_far_ns >= question_.late_ns;
+}
+
+// For a rank that had no run at about that time. A short one stands for those before it.
+void LikeWork::take_latest(const LaneHistory& lane, RunTime since) {
+  const bool has_run = rank_.has_run(question_.op);
+  const bool whole =
+      lane.each_work(since, std::max(to_, question_.until),
+                     has_run ? kMostReadInAll : kMostReadNearby, like(), [&](const Run& run) {
+                       const Nanos length_ns = as_asked_ns(run);
+                       return take(When::at_another_time,
+                                   length_ns - typical_ns() < kLongestUnkeptNs ? length_ns : 0),
+                              false;
+                     });
+  ran_ = ran_ || (!whole && has_run);
+}
+
+void LikeWork::look_at(const LaneHistory& lane) {
+  const Nanos length_ns = to_ - from_;
+  // A rank that is waiting already may have done the same work just before.
+  const std::span<const Stretch> meanwhile = lane.kept(from_, to_);
+  const bool waiting = !meanwhile.empty() && meanwhile.front().call;
+  const RunTime since = waiting ? std::min(from_, meanwhile.front().from - 1) : from_;
+  for (const Stretch& work : lane.kept(since, to_)) {
+    if (!work.call && is_like(work.op)) take_kept(When::at_once, lane, work);
+  }
+  if (2 * longest_ns_ >= typical_ns() + length_ns) return;
+
+  const RunTime nearby = std::min(since, from_ - length_ns);
+  const bool lacks_marks = lane.may_lack_marks(since, to_);
+  if (lacks_marks || question_.late_ns < kLongestUnkeptNs) {
+    const bool whole = lane.each_work(
+        lacks_marks ? since : nearby, to_, lacks_marks ? kMostReadInAll : kMostReadNearby, like(),
+        [&](const Run& run) { return take(When::at_once, as_asked_ns(run)), true; });
+    unsure_ = unsure_ || (lacks_marks && !whole && rank_.has_run(question_.op));
+  }
+  if (question_.number > 0) {
+    take_same_number(lane);
+    take_unended(lane);
+  }
+  // One that has waited since before the generation is not in step with it.
+  const RunTime earliest = since < question_.since && waiting
+                               ? since - (question_.until - question_.since)
+                               : question_.since;
+  if (!ran_) take_latest(lane, std::min(earliest, nearby));
+}
+
+void LikeWork::vote(Peers& peers) const {
+  const bool late = longest_ns_ >= question_.late_ns && ran_;
+  if (!ran_ && !unsure_) return;
+  const auto less = [&](Nanos off_core_ns) {
+    if (late) return PeerVote::lost(longest_ns_ - typical_ns() - off_core_ns);
+    return unsure_ ? PeerVote::no_evidence() : PeerVote::on_time();
+  };
+  Peers::Votes& votes =
+      late && at_once_ns_ < question_.late_ns ? peers.at_other_times : peers.at_once;
+  votes.whole.add(less(0));
+  votes.with_core.add(less(off_core_ns_));
+}
+
 }  // namespace
+
+void Peers::Question::count_runs(const LaneHistory& lane, const Stretch& run) {
+  number =
+      run_number(lane, since, run.from, [&](timeline::OpIndex index) { return index == run.op; });
+}
+
+void Peers::Question::encode(ByteWriter& out) const {
+  for (const std::uint64_t identity : {op, origin, site, region}) out.fixed(identity);
+  out.zigzag(typical_ns.value_or(-1));
+  out.zigzag(late_ns);
+  for (const RunTime time : {since, until}) agent::encode(time, out);
+  out.varint(number);
+}
+
+Peers::Question Peers::Question::decode(ByteReader& in) {
+  const auto identity = [&] { return in.fixed<std::uint64_t>(); };
+  const auto known_ns = [&] {
+    const Nanos time_ns = in.span_ns();
+    return time_ns >= 0 ? std::optional(time_ns) : std::nullopt;
+  };
+  return {identity(),   identity(),          identity(),          identity(), known_ns(),
+          in.span_ns(), decode_run_time(in), decode_run_time(in), in.varint()};
+}
 
 void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank,
                 RunTime from, RunTime to) {
-  const Nanos halfway_ns = (question.typical_ns + (to - from)) / 2;
-  Nanos longest_ns = 0;
-  Nanos off_core_ns = 0;
+  LikeWork work(question, host, clock, rank, from, to);
   Nanos longest_wait_ns = 0;
-  const auto take = [&](Nanos length_ns, const LostTime& lost = {}) {
-    if (length_ns <= longest_ns) return;
-    longest_ns = length_ns;
-    off_core_ns = lost.ours_ns + lost.runnable_ns;
-  };
   for (const LaneHistory& lane : rank.lanes()) {
+    work.look_at(lane);
     Nanos in_calls_ns = 0;
-    // A rank that is waiting already may have done the same work just before.
-    const std::span<const Stretch> meanwhile = lane.kept(from, to);
-    const bool waiting = !meanwhile.empty() && meanwhile.front().call;
-    const RunTime since = waiting ? std::min(from, meanwhile.front().from - 1) : from;
-    for (const Stretch& stretch : lane.kept(since, to)) {
-      const Nanos length_ns = stretch.to - stretch.from;
-      if (stretch.call) {
-        in_calls_ns += std::max<Nanos>(std::min(stretch.to, to) - std::max(stretch.from, from), 0);
-      } else if (length_ns >= question.late_ns && rank.op(stretch.op).kind->key == question.op) {
-        const auto index = static_cast<std::uint16_t>(&lane - rank.lanes().data());
-        const auto team = awaited_team_call(rank, index, stretch, host.host(), clock);
-        take(length_ns - (team ? team->call->to - std::max(team->call->from, stretch.from) : 0),
-             lane.lost(stretch.from, stretch.to));
-      }
+    for (const Stretch& stretch : lane.kept(from, to)) {
+      if (stretch.call) in_calls_ns += std::min(stretch.to, to) - std::max(stretch.from, from);
     }
     longest_wait_ns = std::max(longest_wait_ns, in_calls_ns);
-    if (longest_ns < halfway_ns && halfway_ns < kLongestUnkeptNs) {
-      take(lane.longest_run_ns(std::min(since, from - (to - from)), to, [&](timeline::OpIndex op) {
-        return rank.op(op).kind->key == question.op;
-      }));
-    }
   }
+  work.vote(*this);
   ++ranks;
   add_time(waited_ns, longest_wait_ns);
-  with_op += rank.has_run(question.op) ? 1 : 0;
-  if (longest_ns >= question.late_ns) {
-    if (!late) late.emplace();
-    late->excess.add(longest_ns - question.typical_ns);
-    late->with_core.add(std::max<Nanos>(longest_ns - question.typical_ns - off_core_ns, 0));
-  }
   const Nanos halted_ns = rank.lanes().empty() ? 0 : host.halted_ns(rank.lanes()[0], from, to);
   if (4 * halted_ns > to - from) {
     ++stopped;
@@ -63,49 +235,51 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
   }
 }
 
+void Peers::Votes::add(const Votes& others) {
+  whole.add(others.whole);
+  with_core.add(others.with_core);
+}
+
 void Peers::add(const Peers& others) {
   ranks += others.ranks;
   add_time(waited_ns, others.waited_ns);
-  with_op += others.with_op;
   stopped += others.stopped;
   add_time(stopped_ns, others.stopped_ns);
-  if (!others.late) return;
-  if (!late) late.emplace();
-  late->excess.merge(others.late->excess);
-  late->with_core.merge(others.late->with_core);
+  at_once.add(others.at_once);
+  at_other_times.add(others.at_other_times);
 }
 
 PeerExcess Peers::excess() const {
-  if (!late) return {};
-  const auto of = [&](const LogHistogram& excess) {
-    const std::uint64_t in_time = with_op - std::min(excess.runs(), with_op);
-    return PeerExcess::of(with_op, [&](std::size_t place) {
-      return place < in_time ? 0 : excess.nth_ns(place - in_time);
-    });
-  };
-  PeerExcess peers = of(late->excess);
-  peers.off_core_ns = peers.common_ns() - of(late->with_core).common_ns();
+  Votes votes = at_once;
+  const std::uint64_t apart = at_other_times.whole.size();
+  if (8 * (votes.whole.late() + votes.whole.without_evidence() + apart) >= 7 * voters()) {
+    votes.add(at_other_times);
+  } else {
+    for (PeerVotes* one : {&votes.whole, &votes.with_core}) one->add(PeerVote::on_time(), apart);
+  }
+  PeerExcess peers = votes.whole.excess();
+  peers.off_core_ns = peers.common_ns() - votes.with_core.excess().common_ns();
   return peers;
 }
 
 void Peers::encode(ByteWriter& out) const {
   out.varint(ranks);
+  if (ranks == 0) return;
   out.varint(waited_ns);
-  out.varint(with_op);
   out.varint(stopped);
   out.varint(stopped_ns);
-  out.u8(late ? 1 : 0);
-  if (!late) return;
-  late->excess.encode(out);
-  late->with_core.encode(out);
+  for (const Votes* votes : {&at_once, &at_other_times}) {
+    votes->whole.encode(out);
+    votes->with_core.encode(out);
+  }
 }
 
 Peers Peers::decode(ByteReader& in) {
   const auto sum_ns = [&] { return static_cast<Nanos>(in.at_most(kMostSummedNs)); };
-  Peers peers{in.at_most(kMaxNodes), sum_ns(), in.at_most(kMaxNodes), in.at_most(kMaxNodes),
-              sum_ns()};
-  if (in.u8() != 0) peers.late = {LogHistogram::decode(in), LogHistogram::decode(in)};
-  return peers;
+  const std::uint64_t ranks = in.at_most(kMaxNodes);
+  if (ranks == 0) return {};
+  const auto votes = [&] { return Votes{PeerVotes::decode(in), PeerVotes::decode(in)}; };
+  return {ranks, sum_ns(), in.at_most(kMaxNodes), sum_ns(), votes(), votes()};
 }
 
 }  // namespace lastin::agent

@@ -9,27 +9,47 @@ namespace lastin::agent {
 
 struct Peers {
   struct Question {
-    std::uint64_t op = 0;  // Its kind's key.
-    Nanos typical_ns = 0;
-    Nanos late_ns = 0;  // A run of it that is this long, and overlaps or led to a wait that does.
+    std::uint64_t op = 0;  // These four as in OpKind.
+    std::uint64_t origin = 0;
+    std::uint64_t site = 0;
+    std::uint64_t region = 0;
+    std::optional<Nanos> typical_ns;
+    Nanos late_ns = 0;  // A run of it that is this long.
+    RunTime since;      // The generation.
+    RunTime until;
+    std::uint64_t number = 0;  // Of the run among the op's in that generation, from 1, if known.
+
+    static Question about(const OpKind& op, Nanos late_ns, RunTime since, RunTime until) {
+      return {op.key, op.origin, op.site, op.region, std::nullopt, late_ns, since, until};
+    }
+    // Sets `number`.
+    void count_runs(const LaneHistory& lane, const Stretch& run);
+
+    void encode(ByteWriter& out) const;
+    static Question decode(ByteReader& in);
   };
 
   std::uint64_t ranks = 0;
   Nanos waited_ns = 0;        // Inside long calls, summed over them.
-  std::uint64_t with_op = 0;  // Those that have ever run the op.
   std::uint64_t stopped = 0;  // Those that were stopped for much of the time,
   Nanos stopped_ns = 0;       // and for how long, summed.
-  // Of each that had a late run. Most answers are about something else, and have none.
-  struct Late {
-    LogHistogram excess;
-    LogHistogram with_core;  // That less the time for which its core was taken.
+  struct Votes {
+    PeerVotes whole;
+    PeerVotes with_core;  // The same, less the time for which their cores were taken.
+
+    void add(const Votes& others);
   };
-  std::optional<Late> late;
+  Votes at_once;
+  // Of those that were late only at another time. A few such delays in a row can be chance, and
+  // each has its own cost, so they count only if nearly all peers were late.
+  Votes at_other_times;
 
   void add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank, RunTime from,
            RunTime to);
   void add(const Peers& others);
-  // Of those that have the op.
+  [[nodiscard]] std::uint64_t voters() const {
+    return at_once.whole.size() + at_other_times.whole.size();
+  }
   [[nodiscard]] PeerExcess excess() const;
 
   // As when a batch system suspends the job.

@@ -190,10 +190,17 @@ SeldomAnswer SeldomAnswer::of(const SeldomQuestion& question, std::span<const No
   for (const NodeId rank : ranks) {
     const Work work = tally.work_of(host.find(rank), from, to, answer.regular);
     if (work.sum_ns > answer.busiest.sum_ns) answer.busiest = work;
+    const bool member = question.members.contains(rank);
     if (work.sum_ns > 0) {
       answer.sums.add(work.sum_ns);
+      if (!member) answer.others_sums.add(work.sum_ns);
+    } else if (member) {
+      ++answer.idle_members;
     } else {
-      ++(question.members.contains(rank) ? answer.idle_members : answer.idle_others);
+      ++answer.idle_others;
+      const Group* component = host.find(rank).meetings().component();
+      if (component != nullptr && question.on_path.without(component->members) == question.on_path)
+        ++answer.idle_apart;
     }
   }
   if (Work& work = answer.busiest; work.sum_ns > 0)
@@ -204,17 +211,27 @@ SeldomAnswer SeldomAnswer::of(const SeldomQuestion& question, std::span<const No
 void SeldomAnswer::add(const SeldomAnswer& others) {
   if (others.busiest.sum_ns > busiest.sum_ns) busiest = others.busiest;
   sums.merge(others.sums);
+  others_sums.merge(others.others_sums);
+  idle_apart += others.idle_apart;
   idle_members += others.idle_members;
   idle_others += others.idle_others;
   regular.insert(others.regular.begin(), others.regular.end());
 }
 
 PeerExcess SeldomAnswer::peers(bool of_a_member) const {
-  const std::uint64_t working = std::max<std::uint64_t>(sums.runs(), 1) - 1;
-  const std::uint64_t idle = working >= kEnoughPeers ? 0 : of_a_member ? idle_members : idle_others;
-  return PeerExcess::of(idle + working, [&](std::size_t place) {
-    return place < idle ? 0 : sums.nth_ns(place - idle);
-  });
+  // What the members did after they had waited for another model is not that model's work.
+  const LogHistogram& like = of_a_member ? sums : others_sums;
+  const std::uint64_t working = std::max<std::uint64_t>(like.runs(), 1) - 1;
+  const std::uint64_t idle = working >= kEnoughPeers ? 0
+                             : of_a_member           ? idle_members
+                                           : idle_others - std::min(idle_apart, idle_others);
+  PeerVotes votes;
+  votes.add(PeerVote::on_time(), idle);
+  // A damaged message can hold any count.
+  const std::uint64_t listed = std::min<std::uint64_t>(working, kMaxNodes);
+  for (std::uint64_t place = 0; place < listed; ++place)
+    votes.add(PeerVote::lost(like.nth_ns(place)));
+  return votes.excess();
 }
 
 void SeldomAnswer::encode(ByteWriter& out) const {
@@ -225,8 +242,10 @@ void SeldomAnswer::encode(ByteWriter& out) const {
   out.zigzag(busiest.run_ns);
   out.u8(busiest.state ? raw(*busiest.state) + 1 : 0);
   sums.encode(out);
+  others_sums.encode(out);
   out.varint(idle_members);
   out.varint(idle_others);
+  out.varint(idle_apart);
   out.varint(regular.size());
   for (const std::uint64_t op : regular) out.fixed(op);
 }
@@ -235,6 +254,8 @@ SeldomAnswer SeldomAnswer::decode(ByteReader& in, const Placement& placement) {
   SeldomAnswer answer{{placement.read_rank(in), read_seldom_ns(in), in.fixed<std::uint64_t>(),
                        read_seldom_ns(in), read_seldom_ns(in), read_seldom_state(in)},
                       LogHistogram::decode(in),
+                      LogHistogram::decode(in),
+                      in.at_most(kMaxNodes),
                       in.at_most(kMaxNodes),
                       in.at_most(kMaxNodes)};
   for (std::size_t left = in.count(); left > 0; --left)

@@ -45,9 +45,11 @@ struct SeldomAnswer {
   };
 
   Work busiest;
-  LogHistogram sums;  // Of each rank that has run any of the ops.
+  LogHistogram sums;         // Of each rank that has run any of the ops,
+  LogHistogram others_sums;  // and of those of them that are no members.
   std::uint64_t idle_members = 0;
   std::uint64_t idle_others = 0;
+  std::uint64_t idle_apart = 0;  // Of those, in a component that the path does not pass through.
   // Those that a rank of another model runs all the time. They are only seldom waited for.
   std::set<std::uint64_t> regular;
 

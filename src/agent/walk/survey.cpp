@@ -38,9 +38,7 @@ void encode(const Question& question, ByteWriter& out) {
   }
   question.followed.encode(out);
   question.exactly.encode(out);
-  out.varint(question.peers.op);
-  out.varint(question.peers.typical_ns);
-  out.varint(question.peers.late_ns);
+  if (question.about == Question::About::peers) question.peers.encode(out);
   if (question.seldom) question.seldom->encode(out);
 }
 
@@ -67,7 +65,7 @@ Question decode_question(ByteReader& in, Placement& placement) {
   }
   question.followed = Followed::decode(in);
   question.exactly = AwaitedMessages::decode(in);
-  question.peers = {in.varint(), length(in), length(in)};
+  if (question.about == Question::About::peers) question.peers = Peers::Question::decode(in);
   if (question.about == Question::About::seldom_work) {
     if (question.awaited.size() != 1 || question.awaited.front().group == nullptr)
       throw Malformed("a question is about no group of ranks");

@@ -75,6 +75,7 @@ struct Walk {
     std::optional<Peers> peers;
   };
   std::vector<Compared> compared;
+  std::uint32_t short_runs = 0;  // Unusual by under a millisecond. Nor does this.
 
   // Whether there is still time to ask other agents about a stretch with that excess.
   [[nodiscard]] bool may_ask_about(Nanos excess_ns) const;

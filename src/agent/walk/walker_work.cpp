@@ -28,10 +28,25 @@ bool is_usual_but_for_lost_core(const LaneHistory& lane, const Stretch& work,
   return !lost.stopped && work.to - work.from - lost.ours_ns - lost.runnable_ns <= usual.limit_ns();
 }
 
+// Ranks that met in the set-up, and still exchange messages, are rows of one model.
+const Group* component_at(Rank& rank, const LaneHistory& lane, RunTime time,
+                          const RunClock& clock) {
+  const Group* component = rank.meetings().component();
+  const auto former = component == nullptr ? std::nullopt : rank.meetings().before(*component);
+  if (!former) return component;
+  const auto leaves_it = [&](const timeline::Post& post) {
+    const NodeId peer{timeline::peer_of(post.key)};
+    return post.action == timeline::Action::send && former->group->members.contains(peer) &&
+           !component->members.contains(peer);
+  };
+  const bool joined =
+      lane.find_posts(clock.at(former->until_ticks), time, time, leaves_it).before.has_value();
+  return joined ? former->group : component;
+}
+
 // Another component may run the same code on other data. But one that has only one of the job's
 // hosts would hide that this host is slow.
-const Group& peers_of(Rank& rank, const Group& world) {
-  const Group* component = rank.meetings().component();
+const Group& peers_of(const Group* component, const Group& world) {
   return component != nullptr && (component->agents.size() > 1 || world.agents.size() == 1)
              ? *component
              : world;
@@ -40,6 +55,19 @@ const Group& peers_of(Rank& rank, const Group& world) {
 // Then they did not do alike.
 bool was_waited_for(const Walk& walk, Nanos excess_ns) {
   return 4 * walk.waited_for_ns >= 3 * excess_ns;
+}
+
+// Of a run with little excess. Several on one path may add up, and then the others may have waited
+// for another reason.
+bool is_stray(Walk& walk, Nanos excess_ns) {
+  constexpr std::uint32_t kMostStrayRuns = 4;
+  return ++walk.short_runs <= kMostStrayRuns &&
+         walk.origin.slow_ns < kFirstExcessNs + kMostStrayRuns * excess_ns;
+}
+
+bool were_spared(const Peers& peers) {
+  const PeerExcess theirs = peers.excess();
+  return peers.voters() > 0 && theirs.common_ns() + theirs.doubt_ns == 0;
 }
 
 Walk::Compared* compared_with(Walk& walk, const OpKind* op) {
@@ -173,26 +201,31 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   const Nanos excess_ns = duration_ns - typical_ns;
   const bool is_short = excess_ns < kFirstExcessNs;
   // Most of these are interrupts, and there are many.
-  if (is_short && (!baseline || (excess_ns < kInterruptNs && was_waited_for(walk, excess_ns))))
+  const bool stray = is_short && baseline && is_stray(walk, excess_ns);
+  if ((is_short && !baseline) ||
+      (stray && excess_ns < kInterruptNs && was_waited_for(walk, excess_ns)))
     return end_work(wait, {}), true;
   if (baseline && is_usual_but_for_lost_core(rank.lanes()[walk.lane], work, *baseline))
     return end_work(wait, {}), true;
   const Nanos halfway_ns = (typical_ns + duration_ns) / 2;
+  // A little in each of many runs adds up, so what is enough depends on the excess.
+  const Nanos least_ns = typical_ns + std::min(kFirstExcessNs, excess_ns / (stray ? 2 : 8));
   const Nanos late_ns =
-      baseline ? std::clamp(baseline->limit_ns(), std::min(typical_ns + kFirstExcessNs, halfway_ns),
-                            halfway_ns)
-               : halfway_ns;
-  const Group& peers = peers_of(rank, world_);
+      baseline ? std::min(std::max(baseline->limit_ns(), least_ns), halfway_ns) : halfway_ns;
+  const Group& peers =
+      peers_of(component_at(rank, rank.lanes()[walk.lane], work.to, clock_), world_);
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
                    .to = work.to,
                    .awaited = {{timeline::Action::progress, 0, &peers}},
-                   .peers = {wait.op->key, typical_ns, late_ns}};
+                   .peers = Peers::Question::about(*wait.op, late_ns, walk.since, walk.triggered)};
+  wait.question.peers.typical_ns = wait.work.typical_ns;
+  if (!is_short) wait.question.peers.count_runs(rank.lanes()[walk.lane], work);
   // If the ranks of this host did otherwise, the others are asked only about a long delay that not
   // all of them are known to have waited for.
   const Peers near = surveys_.answer(wait.question).peers;
-  const bool spared = baseline ? near.with_op > 0 && near.excess().common_ns() == 0
+  const bool spared = baseline ? were_spared(near)
                                : near.ranks > 0 && 2 * near.waited_ns / near.ranks >
                                                        static_cast<std::uint64_t>(duration_ns);
   const bool settled = spared && (!baseline || is_short || !walk.may_ask_about(excess_ns) ||
@@ -211,7 +244,8 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
 Nanos Walker::peers_lead_ns(const Walk& walk, const Stretch& work) {
   constexpr std::size_t kLookedAt = 4;
   const Nanos duration_ns = work.to - work.from;
-  const Peers::Question question{ranks_.find(walk.rank).op(work.op).kind->key, 0, duration_ns / 2};
+  const Peers::Question question = Peers::Question::about(*ranks_.find(walk.rank).op(work.op).kind,
+                                                          duration_ns / 2, work.from, work.to);
   std::deque<Rank>& ranks = ranks_.all();
   const std::size_t count = std::min(ranks.size(), kLookedAt);
   Peers peers;
@@ -240,7 +274,8 @@ bool Walker::compare_short(Wait& wait, const Peers& near, Nanos excess_ns) {
   Walk::Compared* known = compared_with(walk, wait.op);
   const bool first = known == nullptr;
   if (first) known = &walk.compared.emplace_back(Walk::Compared{wait.op, walk.rank});
-  if (2 * near.excess().common_ns() < excess_ns && was_waited_for(walk, excess_ns))
+  if (near.voters() > 0 && 2 * near.excess().common_ns() < excess_ns &&
+      was_waited_for(walk, excess_ns))
     known->peers = near;
   // One run with so little excess is charged to nobody.
   if (!known->peers && !(first && excess_ns < kInterruptNs)) return false;
@@ -283,7 +318,7 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   } else {
     const Nanos beyond_theirs_ns = link.duration_ns - peers.excess().common_ns();
     Nanos sooner_ns = done_sooner_ns(peers, walk, link.duration_ns);
-    if (peers.with_op == 0) {
+    if (peers.voters() == 0) {
       // One that seldom runs makes its generation slow, even if it is as long as ever.
       const Nanos slow_ns = walk.ordinary ? 0 : walk.origin.slow_ns;
       const std::optional<Nanos> beyond_ns = beyond_own_runs_ns(ranks_, walk, wait.call, clock_);
@@ -327,6 +362,8 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
     cause.state = ThreadState::runnable;
     charge(cause);
   }
+  if (parts.unknown_ns > ordinary_excess_ns)
+    walk.charge(cause_of(CauseKind::unknown, link, parts.unknown_ns, *link.typical_ns));
   if (link.unusual && shared && common_ns > 0) {
     Cause cause = cause_of(CauseKind::op, link, common_ns, *link.typical_ns);
     cause.scope = CauseScope::all;

@@ -73,7 +73,8 @@ std::optional<std::string> work_aside(const std::filesystem::path& folder, Patie
   if (child < 0) return work();
   to_parent = Fd();
   const std::optional<std::string> heard = hear_out(from_child, patience);
-  if (!heard) return std::nullopt;
+  if (!heard)
+    return kill(child, SIGCONT), std::nullopt;  // It may be stopped, with the job's output.
   waitpid(child, nullptr, 0);
   if (!heard->ends_with('\n')) return std::nullopt;
   return heard->substr(1, heard->size() - 2);

@@ -11,6 +11,8 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "job/launch/start_deadline.h"
+#include "job/launch/users_variables.h"
 #include "os/small_file.h"
 
 namespace lastin {
@@ -23,8 +25,6 @@ namespace {
   setpgid(0, 0);
   prctl(PR_SET_NAME, "lastin-guard");
   dup2(lifeline, STDIN_FILENO);
-  close(STDOUT_FILENO);
-  close(STDERR_FILENO);
   close_all_but({});
   char unused = 0;
   [[maybe_unused]] const ssize_t count = read(STDIN_FILENO, &unused, 1);
@@ -69,6 +69,7 @@ Termination ending_of(int status) {
 
 Children::Children(Kind kind, const std::function<void()>& on_killed)
     : kind_(kind), at_terminal_(may_share_terminal()), signals_(signals_for_the_job()) {
+  meet_start_deadline();
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const Fd watched(ends[0]);
@@ -78,6 +79,8 @@ Children::Children(Kind kind, const std::function<void()>& on_killed)
     sigset_t all;
     sigfillset(&all);
     sigprocmask(SIG_BLOCK, &all, nullptr);
+    // Whoever reads the job's output waits for all that have it open.
+    for (const int output : {STDOUT_FILENO, STDERR_FILENO}) close(output);
     group_witness_.start(SignalWitness::Group::inherited, watched.get());
     job_witness_.start(SignalWitness::Group::own, watched.get());
     guard(watched.get(), family_, on_killed);
@@ -170,7 +173,17 @@ void Children::check_on(Child& child, std::vector<Exit>& exits) {
   --alive_;
 }
 
-void Children::pass_on(const Signals::Caught& caught) const { send(caught, false); }
+void Children::pass_on(const Signals::Caught& caught) const {
+  // A wrapper script would die of a signal that ends a run, and leave its program running.
+  if (are_nodes() || caught.group_has_it || caught.job_has_it || ends_a_run(caught.signal) ||
+      caught.signal == SIGCONT) {
+    return send(caught, false);
+  }
+  for (const Child& child : children_) {
+    if (child.pid != 0) kill(child.pid, caught.signal);
+  }
+}
+
 void Children::signal_all(const Signals::Caught& caught) {
   cut_short_ = true;
   send(caught, true);
@@ -195,24 +208,35 @@ void Children::send(const Signals::Caught& caught, bool to_other_groups) const {
   }
 }
 
+std::vector<pid_t> Children::further_descendants() const {
+  std::vector<pid_t> found = family_.members(guardian_);
+  for (const Child& child : children_) std::erase(found, child.pid);
+  return found;
+}
+
 bool Children::any_running() const {
   return std::ranges::any_of(children_,
                              [](const Child& child) { return child.pid != 0 && !child.stopped; });
 }
 
-void check_program(const std::string& name) {
-  const bool searched = name.find('/') == std::string::npos;
-  std::istringstream folders(searched ? variable("PATH") : ".");
+bool is_program(const std::string& name) {
+  std::istringstream folders(name.find('/') == std::string::npos ? variable("PATH") : ".");
   for (std::string folder; std::getline(folders, folder, ':');) {
     const auto path = std::filesystem::path(folder) / name;
-    if (access(path.c_str(), X_OK) == 0 && !is_directory(path)) return;
+    if (access(path.c_str(), X_OK) == 0 && !is_directory(path)) return true;
   }
+  return false;
+}
+
+void check_program(const std::string& name) {
+  if (is_program(name)) return;
+  const bool searched = name.find('/') == std::string::npos;
   throw BadInput(fmt::format("{} is not a program{}; give the path of one, such as ./model", name,
                              searched ? " in $PATH" : ""));
 }
 
 void exec(const std::vector<std::string>& command, const Variables& variables) {
-  for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
+  replace_variables(variables);
   std::vector<char*> words;
   words.reserve(command.size() + 1);
   for (const std::string& word : command) words.push_back(const_cast<char*>(word.c_str()));

@@ -55,11 +55,14 @@ class Children {
   std::optional<Signals::Caught> next_signal();
   // The children that have ended since the last call, `first` before the others. Does not block.
   std::vector<Exit> reap(pid_t first);
-  // To the children and those in their process groups, unless they have it already.
+  // To the children and those in their process groups, unless they have it already. A signal for
+  // the launcher's process alone, which does not end the run, goes to the user's command alone.
   void pass_on(const Signals::Caught& caught) const;
   // To their other descendants too.
   void signal_all(const Signals::Caught& caught);
   [[nodiscard]] bool any_descendant() const { return !family_.members(guardian_).empty(); }
+  // The living ones, without the children themselves.
+  [[nodiscard]] std::vector<pid_t> further_descendants() const;
   [[nodiscard]] bool are_nodes() const { return kind_ == Kind::nodes; }
   [[nodiscard]] std::size_t alive() const { return alive_; }
   // Whether any is alive and not stopped.
@@ -96,7 +99,9 @@ class Children {
   bool cut_short_ = false;  // A child has failed, or all were told to end.
 };
 
-// Throws BadInput unless exec() would find the program, so that a slip takes no run's name.
+// Whether exec() would find it.
+bool is_program(const std::string& name);
+// Throws BadInput if not, so that a slip takes no run's name.
 void check_program(const std::string& name);
 // For a body: becomes that program, or throws BadInput.
 [[noreturn]] void exec(const std::vector<std::string>& command, const Variables& variables);

@@ -1,5 +1,6 @@
 #include "job/launch/exit_notifier.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "job/exit_notice.h"
@@ -28,6 +29,7 @@ void ExitNotifier::exited(NodeId node, const Children::Exit& exit) {
   if (exit.ending.status != 0 && !exit.signalled_by_launcher) {
     // One that is killed after it has heard of a failure is named, but that failure came first.
     const bool second = killed && informed_.contains(node);
+    if (second && !failed_nodes().contains(node)) killed_afterwards_.add(node);
     (second ? later_errors_ : errors_).emplace_back(node, exit.ending.status);
   }
   if (exit.ending.status != 0 && (failure_.empty() || (killed && !follows))) {
@@ -66,6 +68,17 @@ void ExitNotifier::send() {
 bool ExitNotifier::nodes_have_failed() {
   file_.read_into(failure_, informed_);
   return !failure_.empty();
+}
+
+NodeSet ExitNotifier::failed_nodes() const {
+  if (failure_.timeout_ns() > 0 || failure_.ends_only_profiling()) return {};
+  return failure_.explain(Layout(table_.run, 0)).nodes.without(killed_afterwards_);
+}
+
+bool ExitNotifier::has_failed_node() const {
+  const NodeSet failed = failed_nodes();
+  const auto is_failed = [&](const auto& error) { return failed.contains(error.first); };
+  return std::ranges::any_of(errors_, is_failed) || std::ranges::any_of(later_errors_, is_failed);
 }
 
 std::optional<int> ExitNotifier::status_of_failed() const {

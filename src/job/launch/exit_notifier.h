@@ -32,6 +32,10 @@ class ExitNotifier {
   [[nodiscard]] bool only_profiling_ended() const { return failure_.ends_only_profiling(); }
   // Whether some node has said so, or has exited with an error.
   bool nodes_have_failed();
+  // Those that have exited or thrown: not those that are out of reach, or were killed afterwards.
+  [[nodiscard]] NodeSet failed_nodes() const;
+  // Whether one of them has exited here with an error.
+  [[nodiscard]] bool has_failed_node() const;
   // That of the first node to exit with an error among those that sentence() names.
   [[nodiscard]] std::optional<int> status_of_failed() const;
 
@@ -45,6 +49,7 @@ class ExitNotifier {
   FailureFile file_;
   FailureReason failure_;
   NodeSet informed_;  // Those that knew of a failure before they exited.
+  NodeSet killed_afterwards_;
   FailureReason departure_;
   std::vector<std::pair<NodeId, int>> errors_;  // Statuses that the launcher did not cause.
   std::vector<std::pair<NodeId, int>> later_errors_;

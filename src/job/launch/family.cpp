@@ -7,6 +7,7 @@
 #include <limits>
 #include <sstream>
 
+#include "base/parent.h"
 #include "os/small_file.h"
 
 namespace lastin {
@@ -45,6 +46,16 @@ bool lives(pid_t process) {
 Family::Family() : launcher_(getpid()) {}
 
 void Family::join() const { setenv(kLauncherVariable, std::to_string(launcher_).c_str(), 1); }
+
+bool is_inside_a_job() {
+  const char* const launcher = std::getenv(kLauncherVariable);
+  for (pid_t above = getppid(); launcher != nullptr && above > 0; above = parent_of(above)) {
+    // On another host the number may be any program's.
+    if (std::to_string(above) == launcher)
+      return file_of(above, "comm") == file_of(getpid(), "comm");
+  }
+  return false;
+}
 
 rlim_t Family::brand_value() const { return (rlim_t{1} << 40) + launcher_; }
 

@@ -34,6 +34,10 @@ class Family {
   pid_t launcher_;
 };
 
+// Whether this process descends from a launcher. One that a job has submitted to a batch system has
+// only its variables.
+bool is_inside_a_job();
+
 // The processes and threads that count towards this user's `ulimit -u`, as far as /proc shows.
 std::uint64_t tasks_of_this_user();
 // How many more the tightest `pids.max` allows, or the largest number if there is none. `cgroups`

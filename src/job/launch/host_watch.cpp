@@ -16,8 +16,10 @@ void HostWatch::tick() {
     const bool from_parent = host < hosts_.self().index;
     if (news.empty()) {
       if (!from_parent) busy_below_at_ = Deadline::clock::now();
-    } else if (const int status = in.u8(); status != 0) {
-      announce({status, std::string(in.text())});
+    } else if (const Termination told{in.u8(), std::string(in.text())}; in.u8() != 0) {
+      settle(told);
+    } else if (told.status != 0) {
+      announce(told);
     } else {
       ended_well_.insert(host);
       tell_gone(host);
@@ -38,9 +40,32 @@ void HostWatch::tick() {
 void HostWatch::announce(const Termination& ending) {
   if (failure_) return;
   if (ending.status != 0) failure_ = ending;
+  tell(ending, false);
+}
+
+void HostWatch::settle(const Termination& ending) {
+  if (settled_ && (settled_->status != 0 || ending.status == 0)) return;
+  settled_ = ending;
+  tell(ending, true);
+}
+
+bool HostWatch::awaits_settling() const {
+  if (settled_ || lost_a_host_) return false;
+  NodeSet awaited = notifier_.failed_nodes();
+  const auto leave_out = [&](std::uint32_t host) {
+    const NodeRange nodes = placement_.nodes_of(host);
+    awaited = awaited.without(NodeSet::of_range(NodeId{nodes.first}, NodeId{nodes.last}));
+  };
+  leave_out(hosts_.self().index);
+  for (const std::uint32_t host : ended_well_) leave_out(host);
+  return !awaited.empty();
+}
+
+void HostWatch::tell(const Termination& ending, bool settles) {
   ByteWriter out;
   out.u8(static_cast<std::uint8_t>(ending.status));
   out.text(ending.how);
+  out.u8(settles ? 1 : 0);
   hosts_.tell_neighbours(out.str());
 }
 

@@ -24,11 +24,18 @@ class HostWatch {
   void announce(const Termination& ending);
   // The first failure of a node's process that is known, on any host.
   [[nodiscard]] const std::optional<Termination>& failure() const { return failure_; }
+  // That can be a survivor's. So a failed node's own launcher says with what it ended, or with
+  // status 0 that it has none to give.
+  void settle(const Termination& ending);
+  [[nodiscard]] const std::optional<Termination>& settled() const { return settled_; }
+  // Whether a launcher that is still there has yet to do so.
+  [[nodiscard]] bool awaits_settling() const;
   // When a host below this one last said that it is not done. They say so every second, once this
   // one's nodes have ended well.
   [[nodiscard]] Deadline busy_below_at() const { return busy_below_at_; }
 
  private:
+  void tell(const Termination& ending, bool settles);
   void say_busy_if_due();
   bool refuses_datagrams(std::uint32_t host);
   void tell_gone(std::uint32_t host);
@@ -43,6 +50,7 @@ class HostWatch {
   Deadline say_busy_at_ = Deadline::max();
   bool lost_a_host_ = false;
   std::optional<Termination> failure_;
+  std::optional<Termination> settled_;
 };
 
 }  // namespace lastin

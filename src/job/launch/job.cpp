@@ -8,6 +8,7 @@
 #include "job/launch/aside.h"
 #include "job/launch/job_dir.h"
 #include "job/launch/launcher_options.h"
+#include "job/launch/run_finder.h"
 #include "job/launch/supervise.h"
 #include "net/key.h"
 #include "store/log/job_folder.h"
@@ -102,15 +103,22 @@ JobResult run_job(RunSetup& setup, Meeting meeting, const std::vector<std::strin
     return Termination{exit.ending.status, command.front() + " " + exit.ending.how};
   };
   auto renewed = std::chrono::system_clock::now();
+  std::optional<RunFinder> finder;
+  if (dir && setup.has_standing_collectors()) finder.emplace(setup, children, dir->path());
   const auto tick = [&] {
+    if (finder) finder->tick();
     setup.stay_connected();
     const auto now = std::chrono::system_clock::now();
     if (!dir || std::chrono::abs(now - renewed) < JobDir::kRenewalPeriod) return;
     renewed = now;
     work_aside(store, kPatienceAtEnd, [&] { return dir->renew(now), std::string(); });
   };
-  const auto tick_ms = [&] { return setup.lacks_collector() ? kRestartCheckMs : kRenewalCheckMs; };
+  const auto tick_ms = [&] {
+    if (setup.lacks_collector()) return kRestartCheckMs;
+    return finder ? RunFinder::kTickMs : kRenewalCheckMs;
+  };
   JobResult result{supervise(children, {.blame = blame, .tick = tick, .tick_ms = tick_ms})};
+  setup.outlived_nodes();
   if (!dir) return result;
   const auto closed = work_aside(store, kPatienceAtEnd, [&] {
     const std::unique_ptr<JobDir> removed_last = std::move(dir);

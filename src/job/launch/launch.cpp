@@ -45,6 +45,8 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   supervision.exited = [&](const Children::Exit& exit) {
     notifier.exited(node_at(exit.index), exit);
     if (exit.ending.status != 0 && !others.failure()) others.announce(supervision.blame(exit));
+    if (exit.ending.status != 0 && !others.settled() && notifier.has_failed_node())
+      others.settle(supervision.blame(exit));
   };
   supervision.failure = [&] { return others.failure(); };
   supervision.tick = [&] {
@@ -73,6 +75,13 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
   collectors_.take_lifeline();
   others.announce(ending);
   if (placement_.party().count > 1) notifier.flush();
+  // This host's nodes may be mere survivors, while the failed one still saves its state.
+  const auto settle_by = Clock::now() + std::chrono::nanoseconds(supervision.grace_ns) + 1s;
+  const bool has_failed_node = notifier.has_failed_node();
+  if (has_failed_node) others.settle(ending);
+  for (; others.awaits_settling() && Clock::now() < settle_by; others.tick())
+    std::this_thread::sleep_for(5ms);
+  if (!notifier.failed_nodes().empty()) others.settle({});
   // A node may still fail after the run's last barrier. A silent host may be lost, and is not
   // waited for.
   constexpr auto kLongestSilence = 5s;
@@ -84,6 +93,8 @@ Termination Launch::run(const Body& body, const std::function<void()>& tick, int
     std::this_thread::sleep_for(5ms);
   }
   if (ending.status == 0 && ending.how.empty()) ending = others.failure().value_or(ending);
+  if (const auto& own = others.settled(); own && own->status != 0 && !has_failed_node)
+    ending = *own;
   any_failed_ = others.failure().has_value();
   // Nodes may also exit with 0 and leave their logs open. But other hosts' may still be writing.
   std::string note = ending.status != 0 ? ending.how : notifier.sentence();

@@ -19,7 +19,7 @@ std::string preloading(const std::string& list, const std::string& library);
 
 // Centres preload their tools on the launcher's command line, which would replace our LD_PRELOAD.
 // Only an option that sets variables, `env` or a shell's script is changed. The same text among the
-// program's own arguments stays.
+// program's own arguments stays, unless the name of another program follows it.
 std::vector<std::string> keeping_preload(std::vector<std::string> command,
                                          const std::string& library);
 

@@ -40,6 +40,8 @@ class RunSetup {
   // As in Recording.
   void begin(const RunInfo& run);
   void await_collectors();
+  void attend(RunId run) { recording_.value().attend(run); }
+  void let_go(RunId run) { recording_.value().let_go(run); }
   void stay_connected();
   [[nodiscard]] bool lacks_collector() const { return recording_ && recording_->lacks_collector(); }
   void outlived_nodes();

@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kSendersRound{200};
 constexpr std::chrono::seconds kReportLife{1};
+constexpr int kStartLimitMs = 3'000;
 constexpr const char* kWitnessName = "signal-witness";
 
 void take_witness_name() {
@@ -36,8 +37,6 @@ void die_with(int lifeline) {
 [[noreturn]] void bear_witness(int reports, int lifeline) {
   take_witness_name();
   dup2(reports, STDIN_FILENO);
-  close(STDOUT_FILENO);
-  close(STDERR_FILENO);
   close_all_but({lifeline});
   sigset_t all;
   sigfillset(&all);
@@ -80,8 +79,8 @@ void SignalWitness::start(Group group, int lifeline) const {
 
 void SignalWitness::await_start() {
   far_end_ = Fd();
-  Signals::Caught none{};
-  [[maybe_unused]] const ssize_t size = read(reports_.get(), &none, sizeof none);
+  pollfd started{reports_.get(), POLLIN, 0};
+  TEMP_FAILURE_RETRY(poll(&started, 1, kStartLimitMs));
 }
 
 bool SignalWitness::also_got(const Signals::Caught& caught) {

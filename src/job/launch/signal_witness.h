@@ -20,10 +20,12 @@ class SignalWitness {
 
   // In the launcher. Throws std::system_error.
   SignalWitness();
-  // In a child of the launcher's that has blocked all signals. `lifeline` is the reading end of a
-  // pipe that the launcher holds. The witness is gone once that is closed and the child has ended.
+  // In a child of the launcher's that has blocked all signals and let go of the output. `lifeline`
+  // is the reading end of a pipe that the launcher holds. The witness is gone once that is closed
+  // and the child has ended.
   void start(Group group, int lifeline) const;
-  // In the launcher again. If there was no room for the process, it witnesses nothing.
+  // In the launcher again. If there is no room for the process, or it is held up, the job starts
+  // without it.
   void await_start();
 
   // Whether it got this signal too, from the same sender. Ask once for each that is caught. A

@@ -11,8 +11,11 @@ namespace lastin {
 namespace {
 
 std::atomic<int> caught_fd = -1;
+std::atomic<bool> continued = false;  // Since the last SIGTSTP.
 
 void pass_on(int signal, siginfo_t* info, void* /*context*/) {
+  if (signal == SIGTSTP || signal == SIGCONT) continued = signal == SIGCONT;
+  if (signal == SIGCONT) return;
   const int saved = errno;
   const bool has_key = signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP;
   const Signals::Caught caught{signal, info->si_pid, has_key && info->si_code == SI_KERNEL};
@@ -33,7 +36,8 @@ Signals::Signals(std::vector<int> more) {
   struct sigaction action {};
   action.sa_sigaction = pass_on;
   action.sa_flags = SA_SIGINFO | SA_RESTART;
-  more.insert(more.end(), {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGTSTP, SIGUSR1, SIGUSR2});
+  sigaddset(&action.sa_mask, SIGCONT);  // Or it could overtake the SIGTSTP before it.
+  more.insert(more.end(), {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGTSTP, SIGCONT, SIGUSR1, SIGUSR2});
   for (const int signal : more) {
     sigaction(signal, nullptr, &before_[signal]);
     // Under nohup or in the background, these must stay ignored.
@@ -51,6 +55,10 @@ std::optional<Signals::Caught> Signals::next() {
   Caught caught{};
   if (read(fd(), &caught, sizeof caught) != sizeof caught) return std::nullopt;
   return caught;
+}
+
+void Signals::stop_until_continued() {
+  if (!continued) raise(SIGSTOP);
 }
 
 pid_t Signals::fork() const {

@@ -14,6 +14,10 @@
 
 namespace lastin {
 
+constexpr bool ends_a_run(int signal) {
+  return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
+}
+
 class Signals {
  public:
   struct Caught {
@@ -34,6 +38,8 @@ class Signals {
   [[nodiscard]] int fd() const { return read_end_.get(); }
   // Does not block.
   std::optional<Caught> next();
+  // After SIGTSTP. It returns at once if SIGCONT has come since.
+  static void stop_until_continued();
   // fork(), with the child's signals as they were before. Throws std::system_error.
   [[nodiscard]] pid_t fork() const;
 

@@ -61,12 +61,10 @@ class Supervisor {
 
   void on_signal(const Signals::Caught& caught) {
     const int signal = caught.signal;
-    if (signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT) {
-      return on_request_to_end(caught);
-    }
+    if (ends_a_run(signal)) return on_request_to_end(caught);
     children_.pass_on(caught);
     if (signal != SIGTSTP) return;
-    raise(SIGSTOP);
+    Signals::stop_until_continued();
     children_.pass_on({SIGCONT});
   }
 

@@ -2,8 +2,6 @@
 
 #include <stdexcept>
 
-#include "base/start.h"
-
 namespace lastin {
 
 ForeignHost::ForeignHost(Membership membership)

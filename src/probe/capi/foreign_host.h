@@ -5,8 +5,8 @@
 #include <condition_variable>
 #include <mutex>
 #include <stdexcept>
-#include <thread>
 
+#include "base/helper_thread.h"
 #include "job/posix_host.h"
 #include "probe/capi/busy_mutex.h"
 #include "probe/capi/foreign_node.h"
@@ -68,7 +68,7 @@ class ForeignHost {
   std::condition_variable changed_;
   std::optional<std::string> broken_;  // Why the thread gave up.
   bool failed_elsewhere_ = false;      // A record has said so.
-  std::thread thread_;
+  HelperThread thread_;
 };
 
 }  // namespace lastin

@@ -82,7 +82,9 @@ void ForeignNode::send(const Origin& after) {
 Origin ForeignNode::receive(std::string_view record, std::optional<LocalTime> received) {
   auto [envelope, body] = piggyback_.open(record, MessageType::mail, received);
   PathSummaryStream alone;
-  return decode_sender(envelope, alone, body, likely_summary_);
+  Origin origin = decode_sender(envelope, alone, body, likely_summary_);
+  profiler()->tracer().note_mail(origin);
+  return origin;
 }
 
 void ForeignNode::receive(MessageType type, const Envelope& envelope, ByteReader& in) {

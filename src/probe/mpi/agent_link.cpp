@@ -21,6 +21,7 @@
 
 #include "base/spawn.h"
 #include "job/launchers.h"
+#include "os/above_standard.h"
 #include "probe/mpi/hydra_job.h"
 #include "probe/mpi/wait_until.h"
 #include "timeline/thread_peek.h"
@@ -30,7 +31,6 @@ namespace {
 
 using timeline::mixed;
 
-constexpr timeval kHandshakeLimit{30, 0};
 constexpr int kConnectTries = 2'000;  // A millisecond apart.
 constexpr std::int64_t kBetweenLooksMs = 100;
 // In a row, since a job's processes are suspended and continued one after the other.
@@ -45,6 +45,9 @@ int agent = -1;
 ino_t agent_inode = 0;
 pid_t agent_process = 0;  // Its keeper. Zero if this process cannot see it.
 pid_t first_agent = 0;
+pid_t started_keeper = 0;  // By this process.
+int patience_ms = 0;
+bool fell_silent = false;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 ino_t inode_of(int file) {
@@ -72,16 +75,16 @@ std::uint64_t hash_of_namespace(const char* link) {
 // raised by as much. If it cannot be, what the program will need is not known, and it keeps most of
 // the rest.
 bool make_address_space() {
-  constexpr rlim_t kNeededBytes = sizeof(timeline::Segment) + (rlim_t{16} << 20);  // And a thread.
-  constexpr rlim_t kLeastRoomBytes = 4 * kNeededBytes;
+  // With the watchdog's stack, and one for its signal.
+  const rlim_t needed_bytes = sizeof(timeline::Segment) + with_thread_local_data(16 << 20);
   rlimit limit{};
   if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return true;
-  const rlimit raised{limit.rlim_cur + kNeededBytes, limit.rlim_max};
+  const rlimit raised{limit.rlim_cur + needed_bytes, limit.rlim_max};
   if (setrlimit(RLIMIT_AS, &raised) == 0) return true;
   const rlim_t mapped =
       std::strtoull(start_of("/proc/self/statm").data(), nullptr, 10) * getpagesize();
   errno = ENOMEM;
-  return mapped + kLeastRoomBytes <= limit.rlim_cur;
+  return mapped + 4 * needed_bytes <= limit.rlim_cur;
 }
 
 // An agent maps all its ranks' timelines, under their hard `ulimit -v`. Where that would not hold a
@@ -118,6 +121,7 @@ int make_segment() {
 bool start_agent(int listener) {
   std::array<int, 2> lifeline{};  // This process keeps its end for good.
   if (pipe2(lifeline.data(), O_CLOEXEC) != 0) return false;
+  for (int& end : lifeline) end = above_standard(end);
   Dl_info own{};
   dladdr(&agent, &own);
   const std::string_view probe = own.dli_fname;
@@ -132,27 +136,48 @@ bool start_agent(int listener) {
                [](std::string_view entry) {
                  return !entry.starts_with("LD_PRELOAD=") && !timeline::is_setting(entry);
                });
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  // Through copies, since a file that is put in its own place may stay closed on exec.
-  const auto pass_on = [&](int file, int place) {
-    const int copy = fcntl(file, F_DUPFD_CLOEXEC, timeline::kStarterDescriptor + 1);
-    posix_spawn_file_actions_adddup2(&files, copy, place);
-    return copy;
-  };
-  const int errors = open_proxys_standard_error();
-  if (errors >= 0) posix_spawn_file_actions_adddup2(&files, errors, STDERR_FILENO);
-  const std::array copies{pass_on(listener, timeline::kListenerDescriptor),
-                          pass_on(lifeline[0], timeline::kStarterDescriptor)};
+  const int proxys = open_proxys_standard_error();
   // For other agents on this machine, which share out lastin's CPU time among their ranks.
   std::array<char, 16> process{};
   std::snprintf(process.data(), process.size(), "%d", getpid());
   std::array<char*, 3> arguments{path.data(), process.data()};
-  const int error = spawn_unnoticed(arguments.data(), files, variables.data());
-  posix_spawn_file_actions_destroy(&files);
-  for (const int file : {copies[0], copies[1], lifeline[0], errors}) close(file);
-  errno = error;
-  return error == 0;
+  static_assert(timeline::kListenerDescriptor == 3 && timeline::kStarterDescriptor == 4);
+  const Spawned keeper =
+      spawn_unnoticed({arguments.data(),
+                       variables.data(),
+                       {-1, -1, proxys >= 0 ? proxys : STDERR_FILENO, listener, lifeline[0]},
+                       patience_ms});
+  for (const int file : {lifeline[0], proxys}) close(file);
+  started_keeper = keeper.process;
+  errno = keeper.error;
+  return keeper.error == 0;
+}
+
+// Every wait of the handshake. An agent that has once outlasted the patience gets no more.
+bool await_socket(short events) {
+  pollfd socket{agent, events, 0};
+  for (Waited waited; agent >= 0 && !fell_silent; fell_silent = waited.ms() >= patience_ms) {
+    if (poll(&socket, 1, kBetweenLooksMs) > 0) return true;
+  }
+  return false;
+}
+
+// False if the agent has gone or is silent. `call` is send or recv.
+bool transfer(auto call, short events, auto* bytes, std::size_t size) {
+  while (size > 0 && await_socket(events)) {
+    const ssize_t count = call(agent, bytes, size, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (count < 0 && errno == EAGAIN) continue;
+    if (count <= 0) break;
+    bytes += count;
+    size -= static_cast<std::size_t>(count);
+  }
+  return size == 0;
+}
+bool send_bytes(const void* bytes, std::size_t size) {
+  return transfer(send, POLLOUT, static_cast<const char*>(bytes), size);
+}
+bool receive_bytes(void* bytes, std::size_t size) {
+  return transfer(recv, POLLIN, static_cast<char*>(bytes), size);
 }
 
 // Waits for the agent's next message. The kernel gives its sender in this process's namespace.
@@ -161,7 +186,7 @@ pid_t next_sender() {
   iovec part{&first, sizeof first};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
   msghdr header{nullptr, 0, &part, 1, control.data(), control.size(), 0};
-  if (TEMP_FAILURE_RETRY(recvmsg(agent, &header, MSG_PEEK)) <= 0 ||
+  if (!await_socket(POLLIN) || recvmsg(agent, &header, MSG_PEEK) <= 0 ||
       CMSG_FIRSTHDR(&header) == nullptr)
     return 0;
   ucred sender{};
@@ -187,11 +212,8 @@ bool connect_to_agent(std::uint64_t host) {
   close(listener);
   if (!served) return false;
 
-  agent = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  agent = above_standard(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   agent_inode = inode_of(agent);
-  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-    setsockopt(agent, SOL_SOCKET, option, &kHandshakeLimit, sizeof kHandshakeLimit);
-  }
   // The rank that won the name may not be listening yet.
   int tries = 0;
   while (connect(agent, name, sizeof address) != 0 && ++tries < kConnectTries) usleep(1'000);
@@ -263,6 +285,7 @@ HostAddresses host_addresses() {
 }
 
 const char* attach(std::uint64_t job, timeline::Hello hello) {
+  patience_ms = start_patience_ms(static_cast<int>(hello.ranks));
   if (!make_address_space()) return "the program may need all that `ulimit -v` allows";
   const int segment = make_segment();
   if (segment < 0) return "cannot make its timeline";
@@ -288,7 +311,10 @@ const char* attach(std::uint64_t job, timeline::Hello hello) {
   return attached ? nullptr : "cannot start lastin-agent, which lies beside the preloaded library";
 }
 
-bool send_to_agent(std::string_view message) { return timeline::send_message(agent, message); }
+bool send_to_agent(std::string_view message) {
+  const auto size = static_cast<std::uint32_t>(message.size());
+  return send_bytes(&size, sizeof size) && send_bytes(message.data(), size);
+}
 
 void send_settings(const HostAddresses& other_host) {
   std::array<char, INET_ADDRSTRLEN*(HostAddresses().size() + 1)> peer{};
@@ -306,16 +332,16 @@ void send_settings(const HostAddresses& other_host) {
   };
   std::uint32_t size = 0;
   each([&](std::span<char> entry) { size += entry.size(); });
-  timeline::send_all(agent, &size, sizeof size);
-  each([](std::span<char> entry) { timeline::send_all(agent, entry.data(), entry.size()); });
+  send_bytes(&size, sizeof size);
+  each([](std::span<char> entry) { send_bytes(entry.data(), entry.size()); });
 }
 
 Buffer<char> receive_from_agent() {
   if (agent_process == 0) agent_process = next_sender();
   std::uint32_t size = 0;
-  if (!timeline::receive_all(agent, &size, sizeof size)) return Buffer<char>(0);
+  if (!receive_bytes(&size, sizeof size)) return Buffer<char>(0);
   Buffer<char> message(size);
-  if (!timeline::receive_all(agent, message.data(), message.span().size())) return Buffer<char>(0);
+  if (!receive_bytes(message.data(), message.span().size())) return Buffer<char>(0);
   return message;
 }
 
@@ -353,6 +379,16 @@ bool agent_is_held() { return is_held(agent_process); }
 void kill_agent() {
   // Keepers and agents are one group. While their socket is open, the number is still its own.
   if (agent_process > 1 && await_agent(0) == AgentEnd::hung) killpg(agent_process, SIGKILL);
+}
+
+void give_up_agent() {
+  // While its socket is open, the number is still its own. At first it leads no group.
+  const pid_t keeper = agent_process != 0 ? agent_process : started_keeper;
+  if (fell_silent && keeper > 1 && await_agent(0) == AgentEnd::hung) {
+    kill(keeper, SIGKILL);
+    killpg(keeper, SIGKILL);
+  }
+  detach();
 }
 
 void detach() {

@@ -19,11 +19,15 @@ HostAddresses host_addresses();
 // here starts. Returns null, or else what failed, with the reason in errno.
 const char* attach(std::uint64_t job, timeline::Hello hello);
 
-// These give false or nothing if the agent has gone, or is silent for many seconds.
+// These give false or nothing if the agent has gone, or has once been silent for
+// start_patience_ms().
 bool send_to_agent(std::string_view message);
 void send_settings(const HostAddresses& other_host);
 Buffer<char> receive_from_agent();
 void await_agents_start();
+// For a job that goes on unprofiled. An agent that was silent is killed, since it has the job's
+// standard error.
+void give_up_agent();
 
 enum class AgentEnd : std::uint8_t { orderly, died, hung };
 // Tells the agent that the segment's ending has changed, and waits that long at most for it to go.

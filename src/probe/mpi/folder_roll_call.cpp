@@ -1,128 +1,236 @@
 #include "probe/mpi/folder_roll_call.h"
 
-#include <dirent.h>
-#include <fcntl.h>
 #include <sys/stat.h>
 
-#include <cerrno>
 #include <cinttypes>
 #include <cstdio>
-#include <cstdlib>
 #include <cstring>
-#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
 #include <utility>
+#include <variant>
 
+#include "base/side_process.h"
 #include "probe/mpi/wait_until.h"
 
 namespace lastin::mpi {
 namespace {
 
-constexpr const char* kCaller = "caller";  // Rank 0 is counting.
 constexpr const char* kVerdict = "verdict";
+constexpr const char* kHostPrefix = "host-";
 constexpr int kNobody = -1;
-// While rank 0 counts, the others wait this many times as long, in case the file system is slow.
-constexpr int kSlowCount = 30;
+// After the patience: for rank 0 to give its verdict, and for another to do so in its place.
+constexpr int kVerdictMs = 500;
+constexpr int kShowsWithinMs = 800;
+constexpr int kClearingMs = 10'000;
 
-void for_each_entry(const char* folder, auto visit) {
-  DIR* const entries = opendir(folder);
-  if (entries == nullptr) return;
-  while (const dirent* entry = readdir(entries)) {
-    if (entry->d_name[0] != '.') visit(dirfd(entries), entry->d_name);
+// The roll's folder, as a side process sees it. Others may write beside it, so it is opened once.
+class RollFolder {
+ public:
+  // Not if it is another user's, who could then give ranks different verdicts.
+  explicit RollFolder(const FolderRollCall::Place& place) {
+    close_files_from(0);
+    // Some file systems give all files one owner. The launcher's folder shows which.
+    if (struct stat launchers{}; place.made_by_launcher &&
+                                 syscall(SYS_newfstatat, AT_FDCWD, place.parent.data(), &launchers,
+                                         AT_SYMLINK_NOFOLLOW) == 0 &&
+                                 S_ISDIR(launchers.st_mode)) {
+      owner_ = launchers.st_uid;
+    }
+    folder_ = open_own(AT_FDCWD, place.path.data(), O_RDONLY | O_DIRECTORY);
   }
-  closedir(entries);
+  explicit operator bool() const { return folder_ >= 0; }
+
+  [[nodiscard]] int open_hosts_file(std::uint64_t host) const {
+    std::array<char, 32> name{};
+    std::snprintf(name.data(), name.size(), "%s%" PRIx64, kHostPrefix, host);
+    return open_own(folder_, name.data(), O_WRONLY | O_CREAT | O_APPEND);
+  }
+
+  [[nodiscard]] int first_missing(std::span<bool> present) const {
+    look_afresh();
+    for_each_host([&](const char* name) {
+      const int file = open_own(folder_, name, O_RDONLY);
+      std::array<unsigned, 1'024> ranks{};
+      for (long got = 0; (got = syscall(SYS_read, file, ranks.data(), sizeof ranks)) > 0;) {
+        for (const unsigned rank : std::span(ranks).first(got / sizeof(unsigned))) {
+          if (rank < present.size()) present[rank] = true;
+        }
+      }
+      syscall(SYS_close, file);
+    });
+    const auto missing = std::ranges::find(present, false);
+    return missing != present.end() ? static_cast<int>(missing - present.begin()) : kNobody;
+  }
+
+  [[nodiscard]] std::optional<int> verdict() const {
+    look_afresh();
+    std::optional<int> missing;
+    for_each_in(kVerdict, [&](int /*verdict*/, const char* name) {
+      missing = static_cast<int>(std::strtol(name, nullptr, 10));
+    });
+    return missing;
+  }
+
+  // No folder can be renamed to one that holds something.
+  bool give_verdict(int rank, int missing) const {  // NOLINT(modernize-use-nodiscard)
+    std::array<char, 32> draft{};
+    std::array<char, 48> content{};
+    std::snprintf(draft.data(), draft.size(), "draft-%d", rank);
+    std::snprintf(content.data(), content.size(), "%s/%d", draft.data(), missing);
+    if (syscall(SYS_mkdirat, folder_, draft.data(), S_IRWXU) != 0) return false;
+    const bool given = syscall(SYS_mkdirat, folder_, content.data(), S_IRWXU) == 0 &&
+                       syscall(SYS_renameat, folder_, draft.data(), folder_, kVerdict) == 0;
+    const int error = errno;
+    if (!given) remove_verdict(draft.data());
+    errno = error;
+    return given;
+  }
+
+  // The verdict first, which must not be taken for that of a later program.
+  void clear() const {
+    remove_verdict(kVerdict);
+    for_each_host([&](const char* name) { syscall(SYS_unlinkat, folder_, name, 0); });
+  }
+
+ private:
+  // Never through a link of either kind, and never what is not this user's.
+  [[nodiscard]] int open_own(int folder, const char* name, int flags) const {
+    const auto file = static_cast<int>(
+        syscall(SYS_openat, folder, name, flags | O_NOFOLLOW | O_NONBLOCK, S_IRUSR | S_IWUSR));
+    struct stat status {};
+    if (file < 0 ||
+        (syscall(SYS_fstat, file, &status) == 0 &&
+         (status.st_uid == geteuid() || status.st_uid == owner_) &&
+         (S_ISDIR(status.st_mode) || (S_ISREG(status.st_mode) && status.st_nlink == 1)))) {
+      return file;
+    }
+    syscall(SYS_close, file);
+    return errno = EACCES, -1;
+  }
+
+  void for_each_in(const char* name, auto visit) const {
+    const int inner = open_own(folder_, name, O_RDONLY | O_DIRECTORY);
+    if (inner < 0) return;
+    for_each_name(inner, [&](const char* entry) { visit(inner, entry); });
+    syscall(SYS_close, inner);
+  }
+  void remove_verdict(const char* name) const {
+    for_each_in(name, [](int verdict, const char* entry) {
+      syscall(SYS_unlinkat, verdict, entry, AT_REMOVEDIR);
+    });
+    syscall(SYS_unlinkat, folder_, name, AT_REMOVEDIR);
+  }
+  void for_each_host(auto visit) const {
+    for_each_name(folder_, [&](const char* name) {
+      if (!std::string_view(name).starts_with(kHostPrefix)) return;
+      revalidate(folder_, name);
+      visit(name);
+    });
+  }
+  void look_afresh() const { revalidate(folder_, "."); }
+
+  uid_t owner_ = geteuid();
+  int folder_ = -1;
+};
+
+// Its parent was made a moment ago on another host, and may take a while to show here. Returns an
+// errno, and `lacks_parent` if that is why.
+int make_folder(const FolderRollCall::Place& place, bool& lacks_parent) {
+  int refusal = 0;
+  const auto is_settled = [&] {
+    refusal = syscall(SYS_mkdirat, AT_FDCWD, place.path.data(), S_IRWXU) == 0 ? 0 : errno;
+    lacks_parent =
+        refusal == ENOENT && syscall(SYS_faccessat, AT_FDCWD, place.parent.data(), F_OK) != 0;
+    if (!lacks_parent) return true;
+    auto above = place.parent;
+    while (char* const last = std::strrchr(above.data(), '/')) {
+      *last = 0;
+      revalidate(AT_FDCWD, above.data());
+    }
+    return false;
+  };
+  wait_until(is_settled, kShowsWithinMs);
+  return refusal;
+}
+
+// `verdict` is at all times what holds if the rest is given up.
+void take_part(const FolderRollCall::Place& place, int rank, std::uint64_t host,
+               std::span<bool> present, int patience_ms, FolderRollCall::Verdict& verdict) {
+  Waited waited;
+  const int refusal = make_folder(place, verdict.lacks_parent);
+  const RollFolder folder(place);
+  const int file = folder ? folder.open_hosts_file(host) : -1;
+  if (file < 0) {
+    verdict.error = !folder && errno == ENOENT && refusal != 0 ? refusal : errno;
+    return;
+  }
+  verdict.in_doubt = true;
+  const bool written = syscall(SYS_write, file, &rank, sizeof rank) > 0;
+  if (!written || syscall(SYS_close, file) != 0) {
+    verdict.error = errno;
+    verdict.in_doubt = written;
+    folder.give_verdict(rank, rank);
+    return;
+  }
+
+  int missing = 0;
+  std::optional<int> given;
+  const auto is_given = [&] { return (given = folder.verdict()).has_value(); };
+  if (rank == 0) {
+    wait_until([&] { return (missing = folder.first_missing(present)) == kNobody; },
+               patience_ms - waited.ms());
+  } else {
+    wait_until(is_given, patience_ms + kVerdictMs - waited.ms());
+  }
+  const bool gives = !given && folder.give_verdict(rank, missing);
+  const int error = errno;
+  if (gives) given = missing;
+  if (given || is_given()) {
+    verdict = {*given, 0, (gives || rank == 0) && *given != kNobody, false};
+  } else {
+    verdict.error = error;
+  }
 }
 
 }  // namespace
 
-FolderRollCall::FolderRollCall(const char* parent, std::uint64_t job, int patience_ms)
-    : patience_ms_(patience_ms) {
-  std::snprintf(folder_.data(), folder_.size(), "%s/.lastin-roll-%u-%" PRIx64, parent, geteuid(),
-                job);
-}
-
-FolderRollCall::Path FolderRollCall::path_of(const char* name) const {
-  Path path{};
-  std::snprintf(path.data(), path.size(), "%.4000s/%s", folder_.data(), name);
-  return path;
-}
-
-bool FolderRollCall::answer(int rank, std::uint64_t host) const {
-  if (mkdir(folder_.data(), S_IRWXU) != 0 && errno != EEXIST) return false;
-  // Another user's folder could give ranks different verdicts.
-  struct stat status {};
-  if (lstat(folder_.data(), &status) != 0) return false;
-  if (!S_ISDIR(status.st_mode) || status.st_uid != geteuid()) return errno = EACCES, false;
-  std::array<char, 32> name{};
-  std::snprintf(name.data(), name.size(), "host-%" PRIx64, host);
-  const int file = open(path_of(name.data()).data(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC,
-                        S_IRUSR | S_IWUSR);
-  if (file < 0) return false;
-  const bool written = write(file, &rank, sizeof rank) == sizeof rank;
-  return close(file) == 0 && written;
-}
-
-int FolderRollCall::first_missing(int size) const {
-  const std::unique_ptr<bool[], decltype(&std::free)> present(          // NOLINT(*-avoid-c-arrays)
-      static_cast<bool*>(std::calloc(size, sizeof(bool))), std::free);  // NOLINT(*-no-malloc)
-  if (!present) return 0;
-  int count = 0;
-  const auto newcomer = [&] {
-    const int before = count;
-    for_each_entry(folder_.data(), [&](int folder, const char* name) {
-      const int file = openat(folder, name, O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
-      if (file < 0) return;
-      std::array<int, 1'024> ranks{};
-      for (ssize_t got = 0; (got = read(file, ranks.data(), sizeof ranks)) > 0;) {
-        std::for_each_n(ranks.begin(), got / sizeof(int), [&](int rank) {
-          if (rank >= 0 && rank < size && !std::exchange(present[rank], true)) ++count;
-        });
-      }
-      close(file);
-    });
-    return count > before;
-  };
-  while (count < size && wait_until(newcomer, patience_ms_)) continue;
-  return count < size
-             ? static_cast<int>(std::find(&present[0], &present[size], false) - &present[0])
-             : kNobody;
-}
-
-std::optional<int> FolderRollCall::read_link(const char* name) const {
-  // Opening the folder makes NFS forget that the link was missing a moment ago.
-  close(open(folder_.data(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 16> text{};
-  if (readlink(path_of(name).data(), text.data(), text.size() - 1) <= 0) return std::nullopt;
-  return static_cast<int>(std::strtol(text.data(), nullptr, 10));
-}
-
-bool FolderRollCall::make_link(const char* name, int value) const {
-  std::array<char, 16> text{};
-  std::snprintf(text.data(), text.size(), "%d", value);
-  return symlink(text.data(), path_of(name).data()) == 0;
+FolderRollCall::FolderRollCall(const char* parent, std::uint64_t job, int patience_ms,
+                               bool made_by_launcher)
+    : place_{.made_by_launcher = made_by_launcher}, patience_ms_(patience_ms) {
+  std::snprintf(place_.parent.data(), place_.parent.size(), "%s", parent);
+  std::snprintf(place_.path.data(), place_.path.size(), "%s/.lastin-roll-%u-%" PRIx64, parent,
+                geteuid(), job);
 }
 
 FolderRollCall::Verdict FolderRollCall::call(int rank, int size, std::uint64_t host) const {
-  if (!answer(rank, host)) return {rank, errno, rank == 0};
-  const auto await = [&](const char* name, std::int64_t limit_ms) {
-    std::optional<int> value;
-    wait_until([&] { return (value = read_link(name)).has_value(); }, limit_ms);
-    return value;
-  };
-  const std::int64_t slow_ms = std::int64_t{kSlowCount} * patience_ms_;
-  bool to_say = rank == 0;
-  if (rank == 0) {
-    if (!make_link(kCaller, 0) && errno != EEXIST) return {0, errno, true};
-    make_link(kVerdict, first_missing(size));
-  } else if (!await(kCaller, patience_ms_) || !await(kVerdict, slow_ms)) {
-    to_say = make_link(kVerdict, 0);
-  }
-  const int missing = await(kVerdict, patience_ms_).value_or(0);
-  return {missing, 0, to_say && missing != kNobody};
+  Verdict verdict{rank, 0, rank == 0};
+  const std::size_t counted = rank == 0 ? size : 1;
+  auto* const present = static_cast<bool*>(std::calloc(counted, 1));  // NOLINT(*-no-malloc)
+  if (present == nullptr) return {rank, ENOMEM, rank == 0};
+  const int error = SideProcess::run(
+      verdict,
+      [&](Verdict& own) {
+        take_part(place_, rank, host, {present, counted}, patience_ms_, own);
+      },
+      patience_ms_ + 2 * kVerdictMs);
+  std::free(present);  // NOLINT(*-no-malloc)
+  if (error != 0 && (verdict.in_doubt || verdict.missing == rank)) verdict.error = error;
+  return verdict;
 }
 
 void FolderRollCall::clear_away() const {
-  for_each_entry(folder_.data(), [](int folder, const char* name) { unlinkat(folder, name, 0); });
-  rmdir(folder_.data());
+  std::monostate nothing;
+  SideProcess::run(
+      nothing,
+      [&](std::monostate /*nothing*/) {
+        const RollFolder folder(place_);
+        if (!folder) return;
+        folder.clear();
+        syscall(SYS_unlinkat, AT_FDCWD, place_.path.data(), AT_REMOVEDIR);
+      },
+      kClearingMs);
 }
 
 }  // namespace lastin::mpi

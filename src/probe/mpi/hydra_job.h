@@ -5,8 +5,11 @@
 
 namespace lastin::mpi {
 
-// A hash of where this job's mpiexec listens, which no other that is running shares. Zero if the
-// process that serves this rank cannot be seen, or does not say.
+// The socket on which the launcher serves this rank, or -1.
+int pmi_socket();
+
+// A number for this job's mpiexec, which no other that is running shares. Zero if the process that
+// serves this rank cannot be seen, or does not say.
 std::uint64_t hydra_job();
 
 // For a process that outlives this rank. While a rank's own standard error is open, Hydra's proxy

@@ -87,8 +87,21 @@ void LastMeetings::announce() {
                                                &request_) != MPI_SUCCESS;
 }
 
+// However long the others work. But a rank may also leave without MPI_Finalize, and only the agent
+// hears of that.
+bool LastMeetings::await_all_ranks() {
+  constexpr int kBetweenLooksMs = 100;
+  for (int done = 0; !await_request(request_, kBetweenLooksMs);) {
+    const bool failed = request_ == MPI_REQUEST_NULL ||
+                        PMPI_Test(&request_, &done, MPI_STATUS_IGNORE) != MPI_SUCCESS;
+    if (failed) return false;
+    if (done == 0 && process.segment->some_rank_left != 0) return false;
+  }
+  return true;
+}
+
 std::optional<int> LastMeetings::least(int value, int limit_ms) {
-  if (std::exchange(announced_, false) && !broken_) broken_ = !await_request(request_, kForeverMs);
+  if (std::exchange(announced_, false) && !broken_) broken_ = !await_all_ranks();
   if (broken_) return std::nullopt;
   value_ = value;
   with_room([&] { broken_ = !tree_.find_least(value_, kSomeMayStayAway ? limit_ms : kForeverMs); });

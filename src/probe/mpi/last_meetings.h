@@ -49,6 +49,8 @@ class LastMeetings {
   void finish();
 
  private:
+  bool await_all_ranks();
+
   MPI_Comm comm_{};
   RankTree tree_;
   MPI_Request request_{};

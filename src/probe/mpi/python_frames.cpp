@@ -55,6 +55,7 @@ class Interpreter {
   }
 
   [[nodiscard]] bool known() const { return layout_ != nullptr; }
+  [[nodiscard]] long minor_version() const { return minor_; }
 
   // `visit` gets the texts of each frame's function and file, and its line.
   void each_frame(std::size_t count, auto visit) const {
@@ -144,6 +145,8 @@ void add_text(timeline::Note& note, Address text) {
 }  // namespace
 
 bool python_frames_are_known() { return interpreter.known(); }
+
+long python_minor_version() { return interpreter.minor_version(); }
 
 std::uint64_t python_stack_hash(std::size_t frames) {
   // Code that has been freed leaves its addresses to other code, so the texts' ends count too.

@@ -11,6 +11,8 @@
 namespace lastin::mpi {
 
 bool python_frames_are_known();
+// The 8 of 3.8, if they are.
+long python_minor_version();
 // These take so many frames at most, innermost first. The hash holds within this process.
 std::uint64_t python_stack_hash(std::size_t frames);
 void add_python_frames(timeline::Note& site, std::size_t frames);

@@ -17,8 +17,24 @@ struct Python {
   int (*running)() = find<int()>("Py_IsInitialized");
   int (*call_soon)(int (*)(void*), void*) = find<int(int (*)(void*), void*)>("Py_AddPendingCall");
   void* (*interpreter)() = find<void*()>("PyInterpreterState_Main");
-  // Before 3.13, a main thread that is busy notices such a call only if it is told of a signal.
+  // These two are private, and differ by version.
   void (*note_signal)(void*) = find<void(void*)>("_PyEval_SignalReceived");
+  const char* runtime = find<const char>("_PyRuntime");
+
+  // Only in these does a busy main thread need to be told of a signal to notice a call, and only
+  // in these does that function take the interpreter.
+  [[nodiscard]] bool needs_prompt() const {
+    return python_minor_version() >= 9 && python_minor_version() <= 12 && note_signal != nullptr;
+  }
+
+  // Ahead of its atexit handlers, 3.8 begins to refuse calls by raising an error, without its lock.
+  [[nodiscard]] bool takes_calls() const {
+    constexpr std::size_t kFinishingInRuntime = 600;  // ceval.pending.finishing
+    if (running() == 0) return false;
+    if (python_minor_version() != 8) return true;
+    return runtime != nullptr &&
+           *reinterpret_cast<const volatile int*>(runtime + kFinishingInRuntime) == 0;
+  }
 };
 
 // The probe is loaded from inside MPI_Init, when Python is there.
@@ -56,7 +72,7 @@ int take_python_sample(void* /*unused*/) {
 
 void ask_python_for_sample(const timeline::Sample::Header& header,
                            const watch::Progress& progress) {
-  if (!python_frames_are_known() || python.running() == 0 || sample_request.pending.exchange(true))
+  if (!python_frames_are_known() || !python.takes_calls() || sample_request.pending.exchange(true))
     return;
   sample_request.header = header;
   sample_request.progress = &progress;
@@ -65,7 +81,7 @@ void ask_python_for_sample(const timeline::Sample::Header& header,
 }
 
 void prompt_python() {
-  if (sample_request.pending && python.note_signal != nullptr && python.running() != 0) {
+  if (sample_request.pending && python.needs_prompt() && python.running() != 0) {
     python.note_signal(python.interpreter());
   }
 }

@@ -73,6 +73,39 @@ int RankTree::first_with(bool condition) const {
 
 void RankTree::meet() const { std::ignore = first_with(true); }
 
+bool RankTree::spread_word(bool knows, int limit_ms) const {
+  // A rank in doubt may be looking at the program's own messages, so these are like none of those.
+  constexpr int kTag = 32'749;
+  constexpr int kBytes = 13;
+  std::array<int, kMostChildren + 1> all{parent_};
+  std::ranges::copy(children(), all.begin() + 1);
+  const auto neighbours = std::span(all).first(child_count_ + 1).subspan(rank_ == 0 ? 1 : 0);
+  const auto has_told = [&](int neighbour) {
+    int there = 0;
+    int bytes = 0;
+    MPI_Status status{};
+    PMPI_Iprobe(neighbour, kTag, world_, &there, &status);
+    if (there != 0) PMPI_Get_count(&status, MPI_BYTE, &bytes);
+    return bytes == kBytes;
+  };
+  if (!knows && !wait_until([&] { return std::ranges::any_of(neighbours, has_told); }, limit_ms)) {
+    return false;
+  }
+  static constexpr std::array<char, kBytes> kWord{};
+  std::array<MPI_Request, kMostChildren + 1> sends{};
+  for (std::size_t i = 0; i < neighbours.size(); ++i) {
+    PMPI_Isend(kWord.data(), kBytes, MPI_BYTE, neighbours[i], kTag, world_, &sends[i]);
+  }
+  for (std::size_t i = 0; i < neighbours.size(); ++i) {
+    std::array<char, kBytes> word{};
+    MPI_Request receipt{};
+    PMPI_Irecv(word.data(), kBytes, MPI_BYTE, neighbours[i], kTag, world_, &receipt);
+    await_request(receipt, kForeverMs);
+    await_request(sends[i], kForeverMs);
+  }
+  return true;
+}
+
 Buffer<char> RankTree::gather(std::string_view mine) const {
   const auto own = static_cast<std::uint32_t>(mine.size());
   std::array<std::size_t, kMostChildren> lengths{};

@@ -47,6 +47,9 @@ class RankTree {
   // The lowest rank for which `condition` holds, or else the size.
   [[nodiscard]] int first_with(bool condition) const;
   void meet() const;
+  // For ranks of which some know that all have lastin, and the others are in doubt. Those wait that
+  // long for a neighbour's word, and if none comes return false, having sent and taken nothing.
+  [[nodiscard]] bool spread_word(bool knows, int limit_ms) const;
   // On rank 0, everyone's as messages in a row: each is its length in 32 bits, and its bytes.
   [[nodiscard]] Buffer<char> gather(std::string_view mine) const;
   [[nodiscard]] Buffer<char> broadcast(std::string_view first_ranks) const;

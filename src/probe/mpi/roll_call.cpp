@@ -3,10 +3,8 @@
 // and others gone.
 #include "probe/mpi/roll_call.h"
 
-#include <mpi.h>
+#include <sys/utsname.h>
 
-#include <array>
-#include <cinttypes>
 #include <cstdio>
 #include <optional>
 
@@ -14,77 +12,20 @@
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/folder_roll_call.h"
 #include "probe/mpi/hydra_job.h"
+#include "probe/mpi/name_service.h"
 #include "probe/mpi/wait_until.h"
 
 namespace lastin::mpi {
 namespace {
 
-// Ranks leave MPI_Init together, so this only has to outlast a stall.
-constexpr int kPatienceMs = 10'000;
 // One launcher process serves all names, and searches them one by one.
 constexpr int kMaxCalledRanks = 1'024;
-// Above this a folder is much quicker, if one is sure to be shared.
-constexpr int kFewRanks = 64;
 constexpr const char* kRemedy =
     "every rank of a job needs LD_PRELOAD, the library at that path, and a shared MPI library";
+constexpr const char* kStoreRemedy = "give --store a folder that all of the job's hosts can write";
 constexpr const char* kFolderRemedy =
     "give --store, or else start the job in, a folder that all hosts share, or skip this check "
     "with LASTIN_ROLL_CALL=off";
-
-// A name that is not there is an error, which MPI 3 raises on the world and MPI 4 on the self.
-class NameService {
- public:
-  explicit NameService(std::uint64_t job) : job_(job) {
-    for (auto& [comm, handler] : saved_) {
-      PMPI_Comm_get_errhandler(comm, &handler);
-      PMPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
-    }
-  }
-  ~NameService() {
-    for (auto& [comm, handler] : saved_) {
-      PMPI_Comm_set_errhandler(comm, handler);
-      PMPI_Errhandler_free(&handler);
-    }
-  }
-  NameService(const NameService&) = delete;
-  NameService& operator=(const NameService&) = delete;
-
-  // False too if the name is taken.
-  bool publish(const char* what, int rank, bool answer = true) const {  // NOLINT(*-use-nodiscard)
-    return PMPI_Publish_name(name(what, rank).data(), MPI_INFO_NULL, answer ? kYes : kNo) ==
-           MPI_SUCCESS;
-  }
-  void withdraw(const char* what, int rank) const {
-    PMPI_Unpublish_name(name(what, rank).data(), MPI_INFO_NULL, kYes);
-  }
-  // False too if it is not published in time.
-  [[nodiscard]] bool await(const char* what, int rank, int limit_ms) const {
-    std::array<char, MPI_MAX_PORT_NAME> value{};
-    const auto is = [&](std::string_view answer) { return value.data() == answer; };
-    // Hydra 4.0's name server reports success for a name that it lacks.
-    const auto found = [&] {
-      value = {};
-      return PMPI_Lookup_name(name(what, rank).data(), MPI_INFO_NULL, value.data()) ==
-                 MPI_SUCCESS &&
-             (is(kYes) || is(kNo));
-    };
-    return wait_until(found, limit_ms) && is(kYes);
-  }
-
- private:
-  static constexpr const char* kYes = "yes";
-  static constexpr const char* kNo = "no";
-
-  [[nodiscard]] std::array<char, 64> name(const char* what, int rank) const {
-    std::array<char, 64> text{};
-    std::snprintf(text.data(), text.size(), "lastin-%" PRIx64 "-%s-%d", job_, what, rank);
-    return text;
-  }
-
-  std::uint64_t job_;
-  std::array<std::pair<MPI_Comm, MPI_Errhandler>, 2> saved_{
-      {{MPI_COMM_WORLD, {}}, {MPI_COMM_SELF, {}}}};
-};
 
 void report_missing(int rank) {
   std::fprintf(stderr, "lastin: not recording: rank %d has not loaded lastin; %s\n", rank, kRemedy);
@@ -92,18 +33,19 @@ void report_missing(int rank) {
 
 // Empty if there is no name service, or a job that was cut short has left the same names.
 std::optional<bool> call_roll(const NameService& names, int rank, int size) {
+  const int patience_ms = start_patience_ms(size);
   if (!names.publish("present", rank)) {
     if (rank == 0) names.publish("verdict", 0, false);  // For any that take the old name for ours.
     return std::nullopt;
   }
   if (rank == 0) {
     int next = 1;
-    while (next < size && names.await("answered", next, kPatienceMs)) ++next;
+    while (next < size && names.await("answered", next, patience_ms)) ++next;
     names.publish("verdict", 0, next == size);
     if (next < size) report_missing(next);
     return next == size;
   }
-  if (!names.await("present", 0, kPatienceMs)) {
+  if (!names.await("present", 0, patience_ms)) {
     // Of a block of ranks that have lastin, only the first speaks.
     if (!names.await("present", rank - 1, 0)) report_missing(rank - 1);
     return false;
@@ -130,7 +72,7 @@ std::uint64_t job_in_name_service(const Launcher* launcher, int size) {
   return launcher == kHydra ? timeline::mixed(job, hydra_job()) : job;
 }
 
-bool call_roll_in_folder(const RankTree& world) {
+bool call_roll_in_folder(const RankTree& world, bool in_store) {
   const int rank = world.rank();
   const int size = world.size();
   const char* const parent = setting("LASTIN_JOB_DIR");
@@ -149,26 +91,40 @@ bool call_roll_in_folder(const RankTree& world) {
   for (const char* part : {told, job, step, start})
     name = timeline::mixed(name, timeline::hash_bytes(part));
   const char* const place = *parent != 0 ? parent : ".";
-  const FolderRollCall roll(place, name, kPatienceMs);
-  const auto [missing, error, to_say] = roll.call(rank, size, network_identity());
-  if (missing < 0) {
+  const FolderRollCall roll(place, name, start_patience_ms(size), in_store);
+  const auto [missing, error, to_say, in_doubt, lacks_parent] =
+      roll.call(rank, size, network_identity());
+  // Whoever reads that nobody is missing does so within the patience, and tells those who cannot.
+  if ((missing < 0 || in_doubt) && world.spread_word(missing < 0, start_patience_ms(size))) {
     world.meet();
     // The ranks meet again before any goes on to a next program, whose roll has the same name.
     if (rank == 0) roll.clear_away();
-  } else if (error != 0 && (to_say || (rank == size - 1 && access(place, F_OK) != 0))) {
+    return true;
+  }
+  const char* const shown = in_store ? setting("LASTIN_STORE") : place;
+  const char* const remedy = in_store ? kStoreRemedy : kFolderRemedy;
+  if (error == ETIMEDOUT && to_say) {
+    std::fprintf(stderr, "lastin: not recording: the file system of %s does not answer\n", shown);
+  } else if (lacks_parent && (to_say || rank == size - 1)) {
     // Rank 0 alone would take long to find that the folder is only on its own host.
-    std::fprintf(stderr, "lastin: not recording: cannot write in %s: %s; %s\n", place,
-                 std::strerror(error), kFolderRemedy);
+    utsname host{};
+    uname(&host);
+    std::fprintf(stderr, "lastin: not recording: %s does not share %s; %s\n", host.nodename, shown,
+                 remedy);
+  } else if (error != 0 && to_say) {
+    std::fprintf(stderr, "lastin: not recording: cannot write in %s: %s; %s\n", shown,
+                 std::strerror(error), remedy);
   } else if (to_say) {
     std::fprintf(stderr,
                  "lastin: not recording: rank %d has not loaded lastin, or cannot write in %s; %s; "
                  "%s\n",
-                 missing, place, kRemedy, kFolderRemedy);
+                 missing, shown, kRemedy, remedy);
   }
-  return missing < 0;
+  return false;
 }
 
-// Then the job is recorded only if all hosts share that folder, so it can be asked at no loss.
+// Then the job is recorded only if all hosts share that folder, so it can be asked at no loss. It
+// is quicker than a name service, and can be given up.
 bool job_dir_is_in_store() {
   const std::string_view store = setting("LASTIN_STORE");
   return !store.empty() && std::string_view(setting(kJobDirVariable)).starts_with(store);
@@ -181,18 +137,17 @@ bool all_ranks_have_lastin(const RankTree& world) {
   const int size = world.size();
   if (size == 1) return true;
   const bool off = std::string_view(setting("LASTIN_ROLL_CALL")) == "off";
+  if (job_dir_is_in_store()) return call_roll_in_folder(world, true);
   // Under other launchers a name may be accepted and yet not reach all machines. Hydra ends a job
   // whose name server is down, so there must be a way not to ask.
   const Launcher* const launcher = own_launcher();
-  const bool shares_store = job_dir_is_in_store();
-  if ((launcher == kOpenMpi || (launcher == kHydra && !off)) &&
-      size <= (shares_store ? kFewRanks : kMaxCalledRanks)) {
-    const NameService names(job_in_name_service(launcher, size));
+  if ((launcher == kOpenMpi || (launcher == kHydra && !off)) && size <= kMaxCalledRanks) {
+    const NameService names(launcher, job_in_name_service(launcher, size));
     const std::optional<bool> verdict = call_roll(names, rank, size);
     if (verdict == true && launcher == kHydra) withdraw_names(names, world);
     if (verdict) return *verdict;
   }
-  return (off && !shares_store) || call_roll_in_folder(world);
+  return off || call_roll_in_folder(world, false);
 }
 
 }  // namespace lastin::mpi

@@ -9,7 +9,7 @@ namespace lastin::mpi {
 // Every rank that has lastin calls this, just after MPI is initialised, and all get the same
 // answer. If it is false, one of them has said who is missing, and no communicator was touched.
 //
-// That takes the name service of an mpirun, or else a folder that all ranks share.
+// That takes a folder that all ranks share, or the name service of an mpirun.
 bool all_ranks_have_lastin(const RankTree& world);
 
 }  // namespace lastin::mpi

@@ -9,6 +9,7 @@
 
 #include "probe/mpi/agent_link.h"
 #include "probe/mpi/last_meetings.h"
+#include "probe/mpi/late_exit.h"
 #include "probe/mpi/lifetime.h"
 #include "probe/mpi/preload/slots.h"
 #include "probe/mpi/rank_tree.h"
@@ -23,9 +24,9 @@ namespace {
 using timeline::Ending;
 
 constexpr int kFinalizeLimitMs = 10'000;
-// The agent outlives the ranks, unless a batch system ends it with them. In this time it saves
-// what they have written.
-constexpr int kExitLimitMs = 500;
+// The agent outlives the ranks, but Slurm kills it once a step's tasks have ended. In this time it
+// saves what they have written.
+constexpr int kEndInStepLimitMs = 500;
 
 // For ranks whose delete callbacks take longer than this one's. Then the session ends unmet.
 constexpr int kCallbacksLimitMs = 5'000;
@@ -123,21 +124,33 @@ bool join(const RankTree& world) {
          0;  // It begins with a refusal, which rank 0's agent has printed.
 }
 
-AgentEnd leave(Ending how, int limit_ms) {
-  const Uncancelled meanwhile;
+// Returns whether it was recording.
+bool stop_recording(Ending how) {
   watch::stop_watchdog();
-  if (!process.recording.exchange(false)) return AgentEnd::orderly;
+  if (!process.recording.exchange(false)) return false;
   process.segment->ending = how;
-  return await_agent(limit_ms);
+  System::wake_agent();
+  return true;
 }
 
+AgentEnd leave(Ending how, int limit_ms) {
+  const Uncancelled meanwhile;
+  return stop_recording(how) ? await_agent(limit_ms) : AgentEnd::orderly;
+}
+
+bool is_in_slurm_step() { return std::getenv("SLURM_STEP_ID") != nullptr; }
+
+// It must not wait here. The program's objects are destroyed by now, while its threads run on, its
+// files are not flushed, and the launcher has yet to see its status.
 [[gnu::destructor]] void at_exit() {
   if (ended_mpi_session == getpid() && !world_began && is_first_rank()) {
     std::fprintf(stderr,
                  "lastin: not recording: the program used an MPI_Session, and never MPI_Init, "
                  "whose MPI_COMM_WORLD lastin needs\n");
   }
-  leave(stage == Stage::finalizing ? Ending::finalized : Ending::exited, kExitLimitMs);
+  const Ending how = stage == Stage::finalizing ? Ending::finalized : Ending::exited;
+  if (stop_recording(how) && is_in_slurm_step())
+    wait_at_end_of_exit([] { await_agent(kEndInStepLimitMs); });
 }
 
 // A marked step is a generation too.
@@ -217,7 +230,7 @@ void begin_session() {
   PMPI_Comm_dup(MPI_COMM_WORLD, &own);
   if (!join(RankTree(own))) {
     PMPI_Comm_free(&own);
-    return detach();
+    return give_up_agent();
   }
   stage = Stage::joined;
   own_rank = world.rank();
@@ -261,7 +274,11 @@ void after_finalize() {
 
 void abort_session(int code) {
   if (process.segment != nullptr) process.segment->abort_code = code;
-  leave(Ending::aborted, kExitLimitMs);
+  if (is_in_slurm_step()) {
+    leave(Ending::aborted, kEndInStepLimitMs);
+  } else {
+    stop_recording(Ending::aborted);
+  }
 }
 
 void report_if_worldless() { ended_mpi_session = getpid(); }

@@ -1,5 +1,8 @@
 #include "probe/mpi/signal_guards.h"
 
+#include <array>
+#include <utility>
+
 #include "probe/mpi/preload/replaced_function.h"
 #include "probe/mpi/preload/signal_stacks.h"
 #include "probe/mpi/sleeping_calls.h"
@@ -16,6 +19,35 @@ struct SetMask {
   }
 };
 
+// The library's calls of its own sigaction cannot be replaced, so each way to it is named.
+constexpr std::array kActionCalls{"sigaction",     "signal", "bsd_signal", "sysv_signal",
+                                  "__sysv_signal", "sigset", "ssignal"};
+template <std::size_t Which>
+struct SetAction {
+  static constexpr const char* kName = kActionCalls[Which];
+  static long call(int signal, long second, long third) {
+    const bool is_ours = watch::before_signal_action(signal);
+    const long result = ReplacedFunction<SetAction>::original()(signal, second, third);
+    if (is_ours) watch::after_signal_action();
+    return result;
+  }
+};
+
+constexpr std::array kJumps{"siglongjmp", "longjmp", "_longjmp", "__longjmp_chk"};
+template <std::size_t Which>
+struct Jump {
+  static constexpr const char* kName = kJumps[Which];
+  static void call(void* place, int value) {
+    watch::before_jump();
+    ReplacedFunction<Jump>::original()(place, value);
+  }
+};
+
+template <template <std::size_t> class StandIn, std::size_t... Each>
+void replace_each(std::index_sequence<Each...> /*unused*/) {
+  (ReplacedFunction<StandIn<Each>>::replace(), ...);
+}
+
 }  // namespace
 
 void guard_signal() {
@@ -23,6 +55,8 @@ void guard_signal() {
   lastin_watch_signal_stacks(watch::note_signal_stack);
   ReplacedFunction<SetMask<true>>::replace();
   ReplacedFunction<SetMask<false>>::replace();
+  replace_each<SetAction>(std::make_index_sequence<kActionCalls.size()>());
+  replace_each<Jump>(std::make_index_sequence<kJumps.size()>());
   watch_sleeping_calls();
 }
 

@@ -3,7 +3,7 @@
 
 namespace lastin::mpi {
 
-// Once, before any sample. From then on it learns of signal stacks, signal masks and sleeps.
+// Once, before any sample. From then on it learns of signal stacks, masks, actions and sleeps.
 void guard_signal();
 
 }  // namespace lastin::mpi

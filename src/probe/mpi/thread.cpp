@@ -1,5 +1,6 @@
 #include "probe/mpi/thread.h"
 
+#include <mpi.h>
 #include <sys/mman.h>
 
 #include <new>
@@ -77,11 +78,13 @@ void start_new_thread(Thread::Lane& writer, const Birth& birth) {
 }  // namespace
 
 void Thread::prepare() {
+  int ranks = 1;
+  PMPI_Comm_size(MPI_COMM_WORLD, &ranks);
   session_ticks = process.system.ticks();
   const bool python = python_frames_are_known();
   watch::start_watchdog({&process.segment->watched, [] { return process.system.ticks(); },
-                         process.system.ticks_per_ms(), python ? ask_python_for_sample : nullptr,
-                         prompt_python});
+                         process.system.ticks_per_ms(), ranks,
+                         python ? ask_python_for_sample : nullptr, prompt_python});
   guard_signal();
   watch_open_mpis_handlers();
   System::wake_agent();
@@ -187,8 +190,7 @@ void Thread::cross_region_edge(std::string_view name, const std::uintptr_t* stac
     lane_.end_own_work(work);
   }
   name.empty() ? sites_.end_region() : sites_.begin_region();
-  lane_.enter(op, {});
-  lane_.pass();
+  lane_.cross_edge(op);
 }
 
 void* Thread::grow(std::size_t bytes) {

@@ -34,12 +34,16 @@ class Waited {
   std::int64_t sum_us_ = 0;
 };
 
+// For any one thing of lastin's at the start of a job of that size. Ranks leave MPI_Init together,
+// so it has only to outlast a stall, and a file server that all of them ask at once.
+constexpr int start_patience_ms(int ranks) { return 10'000 + 10 * std::min(ranks, 5'000); }
+
 // False if the time passes first. The pauses grow, since thousands of ranks may ask one server.
 bool wait_until(auto condition, std::int64_t limit_ms) {
   for (Waited waited; !condition();) {
     const std::int64_t waited_us = waited.us();
     if (waited_us / 1'000 >= limit_ms) return false;
-    usleep(static_cast<unsigned>(std::clamp<std::int64_t>(waited_us / 4, 1'000, 999'999)));
+    usleep(static_cast<unsigned>(std::clamp<std::int64_t>(waited_us / 4, 1'000, 250'000)));
   }
   return true;
 }

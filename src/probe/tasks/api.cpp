@@ -129,6 +129,7 @@ Runtime::~Runtime() {
     if (std::uncaught_exceptions() > 0) {
       node->fail(node->config().self, "failed: an exception ended its program");
     }
+    node->scheduler().on_finish();
     node->finish();
   }
   executor_->join();
@@ -218,6 +219,7 @@ void Runtime::wait(const Event& event) {
     const bool blocks = !has_happened(event.state_);
     node->scheduler().before_wait(event.state_ ? event.state_->sender : std::nullopt, blocks);
     if (!blocks) return;
+    event.state_->blocks_thread = true;
     node->start();
   }
   executor_->wait(*event.state_);

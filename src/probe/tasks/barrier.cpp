@@ -43,8 +43,9 @@ EventPtr BarrierState::perform(const Arrival& arrival) {
     core().fail(core().config().self, fmt::format("arrived too often at generation {} of \"{}\"",
                                                   raw(arrival.generation), name()));
   }
-  if (arrival.generation < open() + kMaxAhead) return nullptr;
-  return triggered(Generation{raw(arrival.generation) - kMaxAhead});
+  const std::uint64_t ahead = scheduler_.first_stage().allowed(kMaxAhead);
+  if (arrival.generation < open() + ahead) return nullptr;
+  return triggered(Generation{raw(arrival.generation) - ahead});
 }
 
 EventPtr BarrierState::brake(Generation generation) {
@@ -52,7 +53,8 @@ EventPtr BarrierState::brake(Generation generation) {
   const Generation furthest = std::min(generation, furthest_arrival().value_or(open()));
   // A doubling must not fail the run, so the last generations are let through one at a time.
   constexpr std::uint64_t kLastFew = 64;
-  const std::uint64_t far_ahead = std::min(scheduler_.allowed(kFarAhead), kMaxOpen - kLastFew);
+  const std::uint64_t far_ahead =
+      std::min(scheduler_.second_stage().allowed(kFarAhead), kMaxOpen - kLastFew);
   if (furthest < open() || furthest - open() < far_ahead) return nullptr;
   return triggered(Generation{raw(furthest) - far_ahead});
 }
@@ -63,6 +65,25 @@ EventPtr BarrierState::triggered(Generation generation) {
   EventPtr& event = awaited_[generation];
   if (!event) event = scheduler_.make_event();
   return event;
+}
+
+void BarrierState::add_missed_to(Departures& departures, NodeId self) const {
+  if (combiner() == nullptr) return;
+  Generation missed = open();
+  while (std::ranges::count(combiner()->missing(missed), self) == 0) missed = missed + 1;
+  departures.add(id(), {missed, self});
+}
+
+void BarrierState::each_missed(const Departures& departures, const VisitMissed& visit) const {
+  if (awaited_.empty()) return;
+  const auto missed = departures.missed(id(), shape().tree->members(), shape().first);
+  if (!missed) return;
+  const Departures::Lack lack{
+      missed->node, fmt::format("left its program without arriving at generation {} of \"{}\", "
+                                "which others wait for",
+                                raw(missed->generation), name())};
+  for (auto one = awaited_.lower_bound(missed->generation); one != awaited_.end(); ++one)
+    visit(*one->second, lack);
 }
 
 void BarrierState::on_trigger(const Trigger& trigger) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "probe/tasks/barrier_endpoint.h"
+#include "probe/tasks/departures.h"
 #include "probe/tasks/scheduler.h"
 
 namespace lastin {
@@ -25,6 +26,12 @@ class BarrierState final : public BarrierEndpoint {
   void arrive(Generation generation, std::span<const double> values, const EventPtr& after,
               std::optional<LocalTime> called);
   EventPtr triggered(Generation generation);
+
+  // For a node that will not arrive again.
+  void add_missed_to(Departures& departures, NodeId self) const;
+  // Visits the triggers that are awaited here, and that need a node that has left.
+  using VisitMissed = std::function<void(const EventState& trigger, const Departures::Lack&)>;
+  void each_missed(const Departures& departures, const VisitMissed& visit) const;
 
  private:
   struct Arrival;

@@ -50,6 +50,7 @@ class BarrierEndpoint : Combiner::Listener {
   Relay& relay() { return relay_; }
   // Null unless this node is a member.
   Combiner* combiner() { return combiner_ ? &*combiner_ : nullptr; }
+  [[nodiscard]] const Combiner* combiner() const { return combiner_ ? &*combiner_ : nullptr; }
 
  private:
   struct EarlyMessage {

@@ -42,6 +42,10 @@ class BarrierTable {
     for (auto& [id, state] : states_) state.on_tick();
   }
 
+  void each(auto visit) const {
+    for (const auto& [id, state] : states_) visit(state);
+  }
+
  private:
   static constexpr std::size_t kMaxRoots = 1U << 20;  // Further ones are not compared.
   static constexpr const char* kRemedy = "use one barrier's generations for the steps";

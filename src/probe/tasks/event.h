@@ -33,6 +33,8 @@ struct EventState {
   std::atomic<bool> triggered = false;  // Read without the node's lock.
   std::atomic<bool> polled = false;     // The program has asked for it, so far in vain.
   bool by_mail = false;                 // A message alone may be enough to release it.
+  bool is_brake = false;                // It may be released ahead of what it waits for.
+  bool blocks_thread = false;           // The program has called wait() for it.
   std::uint32_t awaited = 0;
   EventId id{};
   EventId precondition{};  // The event that it waited for.

@@ -79,7 +79,7 @@ void Mail::send(NodeId to, std::uint64_t tag, std::string_view payload, const Ev
 EventPtr Mail::post(const Letter& letter) {
   Mesh& mesh = core_.mesh();
   Account& account = accounts_[letter.to];
-  const bool full = account.unclaimed_bytes > kUnclaimedBytes;
+  const bool full = account.unclaimed_bytes > scheduler_.first_stage().allowed(kUnclaimedBytes);
   account.unsent_bytes -= letter.payload.size();
   account.unclaimed_bytes += letter.payload.size() + kBytesPerEvent;
   if (letter.to == mesh.self()) {
@@ -102,7 +102,8 @@ EventPtr Mail::post(const Letter& letter) {
 
 EventPtr Mail::brake(Letter& letter) {
   Account& account = accounts_[letter.to];
-  if (account.unclaimed_bytes <= scheduler_.allowed(kFarUnclaimedBytes)) return nullptr;
+  if (account.unclaimed_bytes <= scheduler_.second_stage().allowed(kFarUnclaimedBytes))
+    return nullptr;
   return add_pending(account.braked, letter.room = scheduler_.make_event());
 }
 
@@ -114,6 +115,7 @@ void Mail::on_mail(const Envelope& envelope, ByteReader& in) {
   if (core_.profiler() != nullptr) {
     origin = decode_sender(envelope, accounts_[envelope.from].received, in,
                            core_.profiler()->tracer().likely_summary());
+    core_.profiler()->tracer().note_mail(origin);
   }
   deliver({envelope.from, tag}, payload, origin, sender_held);
 }
@@ -208,7 +210,7 @@ void Mail::on_credit(const Envelope& envelope, ByteReader& in) {
     claim =
         decode_sender(envelope, account.received, in, core_.profiler()->tracer().likely_summary());
   }
-  if (account.unclaimed_bytes <= kUnclaimedBytes) {
+  if (account.unclaimed_bytes <= scheduler_.first_stage().allowed(kUnclaimedBytes)) {
     for (const auto& [any_tag, room] : std::exchange(account.held, {})) make_room(room, claim);
   } else if (const auto oldest = account.held.lower_bound(tag);
              sender_held && oldest != account.held.end() && oldest->first == tag) {
@@ -216,7 +218,7 @@ void Mail::on_credit(const Envelope& envelope, ByteReader& in) {
     account.held.erase(oldest);
   }
   // At once, or a receiver that is slow to take it all would be taken for one that never asks.
-  if (account.unclaimed_bytes <= scheduler_.allowed(kFarUnclaimedBytes)) {
+  if (account.unclaimed_bytes <= scheduler_.second_stage().allowed(kFarUnclaimedBytes)) {
     for (const EventPtr& room : std::exchange(account.braked, {})) make_room(room, claim);
   }
 }

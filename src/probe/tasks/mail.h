@@ -25,6 +25,13 @@ class Mail {
   void send(NodeId to, std::uint64_t tag, std::string_view payload, const EventPtr& after);
   EventPtr receive(NodeId from, std::uint64_t tag);
 
+  // Visits the sender, tag and event of each message that is asked for, and has not come.
+  void each_awaited(auto visit) const {
+    for (const auto& [address, one] : unmatched_) {
+      if (one.event->awaited > 0) visit(address.first, address.second, *one.event);
+    }
+  }
+
   void on_mail(const Envelope& envelope, ByteReader& in);
   void on_credit(const Envelope& envelope, ByteReader& in);
 

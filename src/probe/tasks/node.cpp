@@ -12,6 +12,8 @@ void Node::receive(MessageType type, const Envelope& envelope, ByteReader& in) {
     mail_.on_credit(envelope, in);
   } else if (type == MessageType::standstill) {
     if (standstill_.on_message(in)) scheduler_.release_brakes();
+  } else if (type == MessageType::departures) {
+    departures_.on_message(in);
   } else {
     barriers_.on_message(type, envelope, in);
   }
@@ -23,8 +25,10 @@ void Node::on_tick(LocalTime /*now*/) {
   barriers_.on_tick();
   // A message that cannot get through may be all that the run waits for.
   const bool in_touch = silent_peers().empty();
-  standstill_.on_tick(scheduler_.has_rested() && in_touch, scheduler_.holds_back());
-  if (in_touch && scheduler_.loses_patience()) scheduler_.release_brakes();
+  const bool at_rest = scheduler_.has_rested();
+  departures_.on_tick(at_rest);
+  standstill_.on_tick(at_rest && in_touch, scheduler_.holds_back());
+  if (in_touch) scheduler_.release_old_brakes();
 }
 
 void Node::settle() {

@@ -4,6 +4,7 @@
 
 #include "probe/tasks/barrier.h"
 #include "probe/tasks/barrier_table.h"
+#include "probe/tasks/departure_watch.h"
 #include "probe/tasks/mail.h"
 #include "probe/tasks/naming.h"
 #include "probe/tasks/standstill.h"
@@ -44,6 +45,7 @@ class Node final : public Core {
   Mail mail_;
   BarrierTable<BarrierState, Scheduler> barriers_{*this, scheduler_};
   Standstill standstill_{config().layout->world(), mesh()};
+  DepartureWatch departures_{*this, scheduler_, mail_, barriers_};
 };
 
 }  // namespace lastin

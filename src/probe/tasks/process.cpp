@@ -8,8 +8,8 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <thread>
 
+#include "base/helper_thread.h"
 #include "base/slots.h"
 #include "probe/tasks/listener.h"
 #include "probe/tasks/node.h"
@@ -73,7 +73,7 @@ class ThreadedProcess final : public Process {
       threads_.reserve(workers + 1);
       threads_.push_back(start_thread([this] { keep_background(); }));
       for (std::uint32_t i = 0; i < workers; ++i)
-        threads_.push_back(start_thread([this] { work(); }));
+        threads_.emplace_back([this] { work(); }, programs_stack_bytes());
       const std::lock_guard held(Unpolled::all().mutex);
       Unpolled::all().processes.push_back(this);
     } catch (const std::exception& error) {
@@ -150,7 +150,7 @@ class ThreadedProcess final : public Process {
       listener_.program_ends();
       idle_.notify_one();
       mutex_.unlock();
-      for (std::thread& thread : threads_) thread.join();
+      for (HelperThread& thread : threads_) thread.join();
       threads_.clear();
       delivery_ = host_.finish();
       if (node_.config().self == NodeId{0} && !node_.failure()) report(node_.stranded());
@@ -330,7 +330,7 @@ class ThreadedProcess final : public Process {
 
   std::once_flag joined_;
   Delivery delivery_;
-  std::vector<std::thread> threads_;
+  std::vector<HelperThread> threads_;
 };
 
 }  // namespace

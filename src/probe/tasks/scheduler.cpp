@@ -15,9 +15,6 @@ namespace {
 
 thread_local Task* running = nullptr;  // NOLINT(*-non-const-global-variables)
 
-// No machine has the memory for more, and no limit overflows.
-constexpr unsigned kMostDoublings = 24;
-
 std::optional<PolledWaits> take_polled_waits(LocalTime since) {
   PollLog* const log = PollLog::of_this_thread();
   return log != nullptr ? log->take(since) : std::nullopt;
@@ -130,6 +127,7 @@ void Scheduler::issue(std::shared_ptr<Effect> effect, std::uint64_t subject,
                       const EventPtr& after) {
   const EventPtr event = std::move(effect);
   event->role = EventState::Role::effect;
+  ++waiting_effects_;
   event->precondition = after ? after->id : running != nullptr ? running->precondition : EventId{};
   await(event, after);
   if (event->by_mail) core_.change_duties(1);
@@ -137,6 +135,7 @@ void Scheduler::issue(std::shared_ptr<Effect> effect, std::uint64_t subject,
 }
 
 EventPtr Scheduler::perform(Effect& effect) {
+  --waiting_effects_;
   if (effect.by_mail) core_.change_duties(-1);
   if (tracer_ != nullptr && !effect.origin.ends_op())
     core_.attempt([&] { effect.origin = tracer_->as_op(effect.origin, core_.mesh()); });
@@ -165,7 +164,8 @@ void Scheduler::settle() {
     }
   }
   due_.clear();
-  while (!brakes_.empty() && brakes_.back()->awaited == 0) brakes_.pop_back();
+  first_stage_.forget_released();
+  second_stage_.forget_released();
   // Sorting allocates.
   if (!std::ranges::is_sorted(released_, {}, &Task::order))
     std::ranges::stable_sort(released_, {}, &Task::order);
@@ -182,8 +182,11 @@ Task* Scheduler::begin_op() {
   ready_.pop_front();
   if (tracer_ == nullptr) return task;
   task->began = core_.host().rough_now();
-  if (workers_.size() > 1)
+  if (workers_.size() > 1) {
     core_.guard([&] { tracer_->begin_on(task->worker, *task->kind, task->began); });
+  } else {
+    tracer_->begin_alone(*task->kind, task->began);
+  }
   return task;
 }
 
@@ -217,29 +220,17 @@ bool Scheduler::has_rested() {
   return !std::exchange(moved_, false) && !busy() && (maker_waits_ || finishing_);
 }
 
-bool Scheduler::loses_patience() {
-  const auto oldest =
-      std::ranges::find_if(brakes_, [](const EventPtr& brake) { return brake->awaited > 0; });
-  if (oldest == brakes_.end()) return false;
-  if (std::exchange(oldest_brake_, (*oldest)->id) != (*oldest)->id) held_ticks_ = 0;
-  if (++held_ticks_ <= patience_ticks_) return false;
-  // So the mail for a receiver that was only late grows as the square root of the time.
-  patience_ticks_ *= 4;
-  return true;
-}
-
-// An event of its own, since `until` may mean more than that there is room.
-EventPtr Scheduler::make_brake(const EventPtr& until) {
-  const EventPtr& brake = add_pending(brakes_, make_event());
-  until->waiters.push_back(brake);
-  return brake;
+void Scheduler::give_way(Brakes& stage) {
+  for (const EventPtr& brake : stage.give_way()) release(brake, {.at = *core_.started()});
 }
 
 void Scheduler::release_brakes() {
-  if (!holds_back()) return;
-  doublings_ = std::min(doublings_ + 1, kMostDoublings);
-  for (const EventPtr& brake : std::exchange(brakes_, {})) {
-    if (brake->awaited > 0) release(brake, {.at = *core_.started()});
+  for (Brakes* stage : {&first_stage_, &second_stage_}) give_way(*stage);
+}
+
+void Scheduler::release_old_brakes() {
+  for (Brakes* stage : {&first_stage_, &second_stage_}) {
+    if (stage->lose_patience()) give_way(*stage);
   }
 }
 
@@ -274,14 +265,15 @@ void Scheduler::announce_end(Task& task, LocalTime ended) {
     if (issued->role != EventState::Role::effect) continue;
     const bool waits = issued->awaited > 1;
     if (const EventPtr until = static_cast<Effect&>(*issued).brake()) {
-      task.brake = make_brake(until);
+      task.brake = second_stage_.add(make_event(), until);
       await(workers_[task.worker], task.brake);
       task.braked_name = task.name;
       task.braked_effect_waits = waits;
     }
     if (waits) continue;
     if (tracer_ != nullptr) issued->origin = end_on(task.worker, DelayedBy::event);
-    await(workers_[task.worker], perform(static_cast<Effect&>(*issued)));
+    if (const EventPtr until = perform(static_cast<Effect&>(*issued)))
+      await(workers_[task.worker], first_stage_.add(make_event(), until));
     issued = nullptr;
   }
   if (task.brake) hold_back_successors(task);

@@ -7,6 +7,7 @@
 
 #include "inband/own_thread.h"
 #include "job/core.h"
+#include "probe/tasks/brakes.h"
 #include "probe/tasks/event.h"
 
 namespace lastin {
@@ -43,18 +44,19 @@ class Scheduler {
   void before_wait(std::optional<NodeId> sender, bool blocks);
   void after_wait(const EventState& event);
   void on_finish() { finishing_ = true; }
+  [[nodiscard]] bool finishing() const { return finishing_; }
   // Call at each tick: whether the program has only waited since the last. That is known only if
   // the thread that made the node waits.
   bool has_rested();
 
-  // Whether an op waits for a brake (see Effect).
-  [[nodiscard]] bool holds_back() const { return !brakes_.empty(); }
-  // Call at each tick: whether one brake has held for so long that the program may be waiting for
-  // its op, by means that lastin cannot see. Each time, it must hold for longer the next.
-  bool loses_patience();
-  // For a run that would otherwise hang. Its ops may then go twice as far ahead.
+  // The first stage holds up an op's end, and the second its spawned successor too (see Effect).
+  [[nodiscard]] const Brakes& first_stage() const { return first_stage_; }
+  [[nodiscard]] const Brakes& second_stage() const { return second_stage_; }
+  [[nodiscard]] bool holds_back() const { return first_stage_.hold() || second_stage_.hold(); }
+  // For a run that would otherwise hang: both stages give way,
   void release_brakes();
-  [[nodiscard]] std::uint64_t allowed(std::uint64_t limit) const { return limit << doublings_; }
+  // or at each tick, one that has lost patience.
+  void release_old_brakes();
 
   [[nodiscard]] bool has_ready() const { return !ready_.empty() && !free_.empty(); }
   [[nodiscard]] bool busy() const { return !ready_.empty() || free_.size() < workers_.size(); }
@@ -79,6 +81,8 @@ class Scheduler {
   void announce_end(Task& task, LocalTime ended);
   void retire(Task& task);
   [[nodiscard]] std::size_t unfinished_ops() const { return unfinished_ops_; }
+  // With the sends and arrivals that still wait.
+  [[nodiscard]] std::size_t unfinished_work() const { return unfinished_ops_ + waiting_effects_; }
 
  private:
   static void enter_body(Task& task);
@@ -89,7 +93,7 @@ class Scheduler {
   const Origin& end_on(std::size_t worker, DelayedBy by);
   void trigger(EventState& event);
   EventPtr perform(Effect& effect);
-  EventPtr make_brake(const EventPtr& until);
+  void give_way(Brakes& stage);
   void hold_back_successors(Task& task);
 
   Core& core_;
@@ -97,15 +101,13 @@ class Scheduler {
   Tracer* tracer_;  // Null with profiling off.
   std::uint64_t events_ = 0;
   std::size_t unfinished_ops_ = 0;
+  std::size_t waiting_effects_ = 0;
   std::thread::id maker_ = std::this_thread::get_id();
   bool maker_waits_ = false;
   bool finishing_ = false;
-  EventId oldest_brake_{};
-  std::uint64_t held_ticks_ = 0;  // By that one.
-  std::uint64_t patience_ticks_ = 150;
   bool moved_ = false;  // An op or a thread has gone on.
-  std::vector<EventPtr> brakes_;
-  unsigned doublings_ = 0;
+  Brakes first_stage_;
+  Brakes second_stage_;
   EventPtr start_;
   std::vector<EventPtr> due_;
   std::vector<std::shared_ptr<Task>> released_;

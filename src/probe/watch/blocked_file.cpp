@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "probe/watch/own_threads.h"
+
 namespace lastin::watch {
 namespace {
 
@@ -63,8 +65,8 @@ timeline::Sample::File file_awaited(pid_t thread, const timeline::ThreadPeek::Ha
   timeline::Sample::File file{timeline::cpu_ns_of(thread), path_in_call(thread, halt)};
   // A loop over files comes back to the same call with the same descriptor, but not without
   // running.
-  if (file.path[0] != '\0' && (timeline::ThreadPeek(getpid(), thread).halt() != halt ||
-                               timeline::cpu_ns_of(thread) != file.cpu_ns)) {
+  if (file.path[0] != '\0' &&
+      (peek_at(thread).halt() != halt || timeline::cpu_ns_of(thread) != file.cpu_ns)) {
     file.path[0] = '\0';
   }
   return file;

@@ -1,6 +1,7 @@
 #include "probe/watch/perf_event.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/perf_event.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -12,6 +13,9 @@
 #include <cstdlib>
 #include <cstring>
 #include <ctime>
+
+#include "os/above_standard.h"
+#include "probe/watch/kept_file.h"
 
 namespace lastin::watch {
 namespace {
@@ -41,6 +45,12 @@ constexpr std::size_t dwarf_number(std::size_t place) {
 }
 #endif
 
+struct Allowance {
+  std::int64_t clock_offset_ns = 0;
+  std::atomic<std::int64_t> lockable_bytes = INT64_MAX;  // What is left.
+};
+constinit Allowance allowance;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
 std::size_t page_bytes() { return static_cast<std::size_t>(getpagesize()); }
 
 // Samples have the host's time, which differs from ours in a time namespace.
@@ -57,10 +67,10 @@ std::int64_t read_clock_offset_ns() {
 }
 
 std::uint64_t hosts_time_ns() {
-  static const std::int64_t offset_ns = read_clock_offset_ns();
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC_RAW, &now);
-  return static_cast<std::uint64_t>(now.tv_sec * kNsInSecond + now.tv_nsec - offset_ns);
+  return static_cast<std::uint64_t>(now.tv_sec * kNsInSecond + now.tv_nsec -
+                                    allowance.clock_offset_ns);
 }
 
 // It may run on one of the program's threads.
@@ -70,12 +80,34 @@ void control(int file, unsigned long request) {
   errno = saved;
 }
 
-bool leaves_enough_descriptors(int file) {
-  rlimit limit{};
-  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && static_cast<rlim_t>(file) < limit.rlim_cur / 2;
+bool may_lock_any_memory() {
+  __user_cap_header_struct own{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return syscall(SYS_capget, &own, sets.data()) == 0 &&
+         (sets[0].effective & CAP_TO_MASK(CAP_IPC_LOCK)) != 0;
+}
+
+void* map_buffer(int file, std::size_t bytes) {
+  if (!leaves_enough_descriptors(file)) return MAP_FAILED;
+  void* const mapped = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (mapped != MAP_FAILED) allowance.lockable_bytes -= static_cast<std::int64_t>(bytes);
+  return mapped;
 }
 
 }  // namespace
+
+bool PerfEvent::prepare(int processes) {
+  allowance.clock_offset_ns = read_clock_offset_ns();
+  rlimit limit{};
+  if (getrlimit(RLIMIT_MEMLOCK, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY ||
+      may_lock_any_memory()) {
+    return false;
+  }
+  allowance.lockable_bytes = static_cast<std::int64_t>(limit.rlim_cur / 4 / processes);
+  return true;
+}
+
+bool PerfEvent::over_share() { return allowance.lockable_bytes < 0; }
 
 bool PerfEvent::open(const Options& options) {
   perf_event_attr wanted{};
@@ -92,15 +124,15 @@ bool PerfEvent::open(const Options& options) {
   wanted.clockid = CLOCK_MONOTONIC_RAW;
   wanted.watermark = 1;
   wanted.wakeup_watermark = std::max(options.room - 1, 1U) * (kStackBytes - 8);
-  const auto file = static_cast<int>(
-      syscall(SYS_perf_event_open, &wanted, options.thread, -1, -1, PERF_FLAG_FD_CLOEXEC));
-  if (file < 0) return false;
   data_bytes_ = std::size_t{options.room} * kRoomForOneBytes;
-  void* const mapped =
-      leaves_enough_descriptors(file)
-          ? mmap(nullptr, page_bytes() + data_bytes_, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)
-          : MAP_FAILED;
-  if (mapped == MAP_FAILED) return ::close(file), false;
+  if (!options.last_resort &&
+      allowance.lockable_bytes < static_cast<std::int64_t>(page_bytes() + data_bytes_))
+    return false;
+  const int file = above_standard(static_cast<int>(
+      syscall(SYS_perf_event_open, &wanted, options.thread, -1, -1, PERF_FLAG_FD_CLOEXEC)));
+  if (file < 0) return false;
+  void* const mapped = map_buffer(file, page_bytes() + data_bytes_);
+  if (mapped == MAP_FAILED) return syscall(SYS_close, file), false;
   ioctl(file, PERF_EVENT_IOC_ID, &id_);
   page_ = static_cast<perf_event_mmap_page*>(mapped);
   file_ = file + 1;
@@ -109,11 +141,14 @@ bool PerfEvent::open(const Options& options) {
 
 void PerfEvent::close() {
   stop();  // A child of the program's may keep it open.
-  const int file = file_.exchange(0) - 1;
+  const int file = descriptor();
   if (file < 0) return;
   munmap(page_, page_bytes() + data_bytes_);
+  allowance.lockable_bytes += static_cast<std::int64_t>(page_bytes() + data_bytes_);
+  const std::uint64_t own_id = id_;
+  file_ = 0;  // From here on another thread may open it.
   // The program may have closed all descriptors, and have a file of its own under that number.
-  if (std::uint64_t id = 0; ioctl(file, PERF_EVENT_IOC_ID, &id) == 0 && id == id_) ::close(file);
+  if (std::uint64_t id = 0; ioctl(file, PERF_EVENT_IOC_ID, &id) == 0 && id == own_id) ::close(file);
 }
 
 void PerfEvent::start() const { control(descriptor(), PERF_EVENT_IOC_ENABLE); }

@@ -15,6 +15,12 @@ namespace lastin::watch {
 // Closed if all zeros. Any thread may start or stop it. All else is for one thread at a time.
 class PerfEvent {
  public:
+  // Once, before any is opened. The kernel counts events' buffers as locked by the user, who can
+  // lock that much less in any process. So the host's `processes` take a quarter of `ulimit -l` at
+  // most. Returns whether there is such a limit.
+  static bool prepare(int processes);
+  static bool over_share();
+
   struct Options {
     pid_t thread = 0;
     // Without this, a sample that falls due in the kernel is left out. More sites allow that.
@@ -22,9 +28,11 @@ class PerfEvent {
     std::uint64_t period_ns = 0;
     // For so many samples, a power of two. The descriptor is readable when that is nearly used.
     std::uint32_t room = 1;
+    bool last_resort = false;  // It may take more locked memory than is the process's share.
   };
 
-  // It is stopped at first. False if the system refuses, or the process is short of descriptors.
+  // It is stopped at first. False if the system refuses, or the process is short of descriptors
+  // or of locked memory.
   bool open(const Options& options);
   void close();
   [[nodiscard]] bool is_open() const { return file_ != 0; }

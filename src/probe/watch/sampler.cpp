@@ -2,10 +2,12 @@
 
 #include <sys/epoll.h>
 
+#include <cerrno>
 #include <span>
 #include <utility>
 
 #include "probe/watch/blocked_file.h"
+#include "probe/watch/own_threads.h"
 #include "probe/watch/perf_event.h"
 #include "probe/watch/timer_signal.h"
 #include "timeline/thread_peek.h"
@@ -55,6 +57,7 @@ struct Sampler {
   pid_t process = 0;
   int events = 0;
   PerfAccess access = PerfAccess::none;
+  bool rationed = false;  // In locked memory.
   // First each lane's for its long stretches, and then those of overdue threads.
   std::array<Source, Watched::kThreads + kMostSampledThreads> sources{};
 };
@@ -63,14 +66,14 @@ constinit Sampler sampler;
 constinit std::array<LongStretches, Watched::kThreads> long_stretches{};
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
-bool open_source(Source& source, const Target& target, bool on_time) {
+bool open_source(Source& source, const Target& target, bool on_time, bool last_resort = false) {
   source.target = target;
   source.on_time = on_time;
   source.asked_at_ns.reset();
   if (sampler.access == PerfAccess::none ||
       !source.event.open({target.thread, sampler.access == PerfAccess::all,
-                          on_time ? kOnTimePeriodNs : kOverduePeriodNs,
-                          on_time ? kOnTimeRoom : 1})) {
+                          on_time ? kOnTimePeriodNs : kOverduePeriodNs, on_time ? kOnTimeRoom : 1,
+                          last_resort})) {
     return false;
   }
   epoll_event wanted{EPOLLIN | EPOLLET,
@@ -125,14 +128,14 @@ void keep_early_samples(std::uint16_t lane) {
 }
 
 // Returns whether a sample can be expected.
-bool ask_perf_event(const Target& target) {
+bool ask_perf_event(const Target& target, bool last_resort = false) {
   const auto overdue = std::span(sampler.sources).subspan(Watched::kThreads);
   auto source = std::ranges::find_if(overdue, [&](const Source& one) {
     return one.event.is_open() && one.target.thread == target.thread;
   });
   if (source == overdue.end()) {
     source = std::ranges::find_if(overdue, [](const Source& one) { return !one.event.is_open(); });
-    if (source == overdue.end() || !open_source(*source, target, false)) return false;
+    if (source == overdue.end() || !open_source(*source, target, false, last_resort)) return false;
   }
   collect(*source);
   source->target = target;
@@ -150,7 +153,7 @@ bool ask_perf_event(const Target& target) {
 
 // Returns whether it was.
 bool take_if_blocked(const Target& target) {
-  const ThreadPeek peek(sampler.process, target.thread);
+  const ThreadPeek peek = peek_at(target.thread);
   const auto halt = peek.halt();
   if (!halt) return false;
   cancel_signal(target.thread);
@@ -166,8 +169,9 @@ bool is_interpreted(const Target& target) {
 
 void sample_thread(const Target& target) {
   if (take_if_blocked(target)) return;
-  if (is_interpreted(target) || sampler.access == PerfAccess::none || !ask_perf_event(target))
-    signal_when_running(target);
+  if (is_interpreted(target)) return void(signal_when_running(target));
+  if (sampler.access != PerfAccess::none && ask_perf_event(target)) return;
+  if (!signal_when_running(target) && sampler.rationed) ask_perf_event(target, true);
 }
 
 }  // namespace
@@ -177,20 +181,32 @@ void prepare_sampler(const Setup& setup, int events) {
   sampler.process = getpid();
   sampler.events = events;
   find_openmp_runtime();
+  sampler.rationed = PerfEvent::prepare(
+      static_cast<int>(std::clamp<long>(sysconf(_SC_NPROCESSORS_CONF), 1, setup.processes)));
   // A host's first perf event is slow to open, so that is not left until a thread is overdue.
   for (const PerfAccess access : {PerfAccess::all, PerfAccess::user_code, PerfAccess::none}) {
     sampler.access = access;
     if (open_source(sampler.sources[Watched::kThreads], {static_cast<pid_t>(syscall(SYS_gettid))},
-                    false))
+                    false, true))
       break;
   }
-  if (sampler.access != PerfAccess::all || setup.on_look != nullptr) prepare_signal(setup);
+  if (PerfEvent::over_share()) sampler.sources[Watched::kThreads].event.close();
+  if (sampler.access != PerfAccess::all || sampler.rationed || setup.on_look != nullptr)
+    prepare_signal(setup);
 }
 
 void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks) {
   long_stretches[lane].began_ticks = ticks;
   long_stretches[lane].spacing_ticks = usual_ticks / kMostOnTimeInARun;
-  sampler.sources[lane].event.start();
+  Source& source = sampler.sources[lane];
+  // Not by the watchdog, which could take a descriptor that this thread is about to fill.
+  if (const Target own{sampler.setup->shared->threads[lane], lane};
+      !source.event.is_open() && !is_interpreted(own)) {
+    const int saved = errno;
+    open_source(source, own, true);
+    errno = saved;
+  }
+  source.event.start();
 }
 
 void end_long_stretch(std::uint16_t lane) {
@@ -211,9 +227,6 @@ void sample_overdue(std::uint16_t lane, const Progress& progress) {
   keep_early_samples(lane);
   sample_thread(own);
   look_at_workers(own, sample_thread);
-  // Every long stretch is overdue in its first run.
-  if (Source& source = sampler.sources[lane]; !source.event.is_open() && !is_interpreted(own))
-    open_source(source, own, true);
 }
 
 // The number may be anything, if the program has closed the epoll and made one of its own.

@@ -1,17 +1,16 @@
 #include "probe/watch/team.h"
 
-#include <dirent.h>
-#include <fcntl.h>
 #include <link.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <array>
 #include <atomic>
-#include <cstdlib>
 #include <span>
+#include <tuple>
 
+#include "probe/watch/kept_file.h"
+#include "probe/watch/own_threads.h"
 #include "timeline/libraries.h"
 
 namespace lastin::watch {
@@ -25,6 +24,7 @@ struct Team {
   std::uintptr_t openmp_size = 0;
   std::atomic<int> workers_left = 0;
   std::atomic<bool> wants_one_in_runtime = false;
+  KeptFile threads;
 };
 constinit Team team;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
@@ -40,7 +40,12 @@ int find_openmp(dl_phdr_info* object, std::size_t /*size*/, void* /*unused*/) {
 
 }  // namespace
 
-void find_openmp_runtime() { dl_iterate_phdr(find_openmp, nullptr); }
+void find_openmp_runtime() {
+  dl_iterate_phdr(find_openmp, nullptr);
+  // So that the watchdog opens files only for further threads.
+  if (team.openmp_size != 0)
+    each_own_thread(team.threads, [](pid_t thread) { std::ignore = peek_at(thread).halt(); });
+}
 
 // A worker that is in the runtime itself mostly has nothing to do, so those must not crowd out the
 // others. But it may be in a function such as omp_get_wtime, which the agent can tell.
@@ -62,26 +67,14 @@ bool is_idling(long call) {
   return call == SYS_futex || call == SYS_epoll_pwait;
 }
 
-// Not with opendir, since the overdue thread may hold the allocator's lock.
 void look_at_workers(const Target& overdue, void (*visit)(const Target& worker)) {
   if (team.openmp_size == 0) return;
   team.workers_left = kMostWorkersInALook;
   team.wants_one_in_runtime = true;
-  const int folder = open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (folder < 0) return;
-  const long own = syscall(SYS_gettid);
-  alignas(dirent64) std::array<char, 4'096> entries{};
-  for (long size = 0; (size = syscall(SYS_getdents64, folder, &entries, sizeof entries)) > 0;) {
-    for (long place = 0; place < size;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(&entries[place]);
-      const auto thread = static_cast<pid_t>(std::strtol(entry->d_name, nullptr, 10));
-      if (thread > 0 && thread != overdue.thread && thread != own) {
-        visit({thread, overdue.lane, true});
-      }
-      place += entry->d_reclen;
-    }
-  }
-  close(folder);
+  const long watchdog = syscall(SYS_gettid);
+  each_own_thread(team.threads, [&](pid_t thread) {
+    if (thread != overdue.thread && thread != watchdog) visit({thread, overdue.lane, true});
+  });
 }
 
 }  // namespace lastin::watch

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/utsname.h>
 #include <ucontext.h>
 
@@ -12,7 +13,7 @@
 #include <utility>
 
 #include "os/own_stack.h"
-#include "timeline/thread_peek.h"
+#include "probe/watch/own_threads.h"
 
 namespace lastin::watch {
 namespace {
@@ -26,9 +27,15 @@ constexpr std::size_t kMostTimers = 512;
 constexpr std::size_t kSleeperCounts = std::size_t{1} << 14;
 constexpr int kWorkerFlag = 1 << 16;
 // The program's handlers run on a lent stack too, if they ask for a signal stack and it has set
-// none. So it is as large as the thread's own, within these, since `ulimit -v` counts it.
+// none. So it is as large as the thread's own, within these.
 constexpr std::size_t kLeastLentBytes = std::size_t{1} << 20;
-constexpr std::size_t kMostLentBytes = std::size_t{8} << 20;
+constexpr std::size_t kMostLentBytes = std::size_t{1} << 30;
+constexpr std::size_t kMostLentCountedBytes = std::size_t{8} << 20;  // Under `ulimit -v` or `-d`.
+#ifdef __aarch64__
+constexpr std::pair kFirstSafeLinux(5L, 16L);
+#else
+constexpr std::pair kFirstSafeLinux(5L, 10L);
+#endif
 constexpr std::size_t kGuardBytes = std::size_t{64} << 10;
 constexpr unsigned long kSignalFrameKey = 51;  // AT_MINSIGSTKSZ, which older headers lack.
 constexpr itimerspec kNever{};
@@ -76,6 +83,11 @@ struct Signaller {
   std::array<Timer, kMostTimers> timers{};
   std::atomic<std::size_t> timers_used = 0;
   std::atomic<int> masks_changing = 0;
+  // The program's threads that are at the signal's action, and the watchdog. Each side says so
+  // before it asks, so one always sees the other.
+  std::atomic<int> programs_at_action = 0;
+  std::atomic<bool> watchdog_at_action = false;
+  bool holds_signal = false;
   std::array<std::atomic<pid_t>, kMostTimers> small_stacks{};  // The threads that have one.
   std::atomic<std::size_t> small_stacks_seen = 0;
   // How many threads with these low bits are in a call that may sleep.
@@ -86,6 +98,7 @@ struct Signaller {
 constinit Signaller signaller;
 [[gnu::tls_model("initial-exec")]] constinit thread_local LaneSignal* own_lane = nullptr;
 [[gnu::tls_model("initial-exec")]] constinit thread_local Sleeper sleeper;
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool is_at_action = false;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
 Sample::Registers registers_of(const mcontext_t& context) {
@@ -135,11 +148,28 @@ void on_signal(int /*signal*/, siginfo_t* info, void* interrupted) {
   errno = saved;
 }
 
+// For the watchdog. False if the program is at the action, or else what `change` returns.
+bool change_action(auto change) {
+  is_at_action = signaller.watchdog_at_action = true;
+  const bool changed = signaller.programs_at_action == 0 && change();
+  is_at_action = signaller.watchdog_at_action = false;
+  return changed;
+}
+
+// That also discards a signal that is on its way.
+void restore_default_action() {
+  struct sigaction action {};
+  if (sigaction(kSignal, nullptr, &action) != 0 || action.sa_sigaction != on_signal) return;
+  action = {};
+  sigaction(kSignal, &action, nullptr);
+}
+
 // The program may take the signal for itself at any time, and then keeps it.
 bool own_the_signal(HandlerStack needed) {
   struct sigaction action {};
   if (sigaction(kSignal, nullptr, &action) != 0) return false;
   if (action.sa_handler != SIG_DFL && action.sa_sigaction != on_signal) return false;
+  signaller.holds_signal = true;
   const int stack = needed == HandlerStack::ordinary ? 0 : SA_ONSTACK;
   if (action.sa_handler != SIG_DFL &&
       (needed == HandlerStack::either || (action.sa_flags & SA_ONSTACK) == stack)) {
@@ -160,6 +190,13 @@ void delete_timers(auto unwanted) {
     if (timer.thread == 0 || !unwanted(timer)) continue;
     syscall(SYS_timer_delete, timer.id.load());
     timer.thread = 0;
+  }
+}
+
+void give_back_unused_signal() {
+  if (signaller.holds_signal &&
+      std::ranges::all_of(timers(), [](const Timer& one) { return one.thread == 0; })) {
+    signaller.holds_signal = !change_action([] { return restore_default_action(), true; });
   }
 }
 
@@ -200,6 +237,18 @@ bool is_spent(const Timer& timer) {
   return left.it_value.tv_sec == 0 && left.it_value.tv_nsec == 0;
 }
 
+// Two of the kernel's frames, since signals nest, and the handler's own.
+std::size_t handlers_bytes() { return 2 * std::max(getauxval(kSignalFrameKey), 4'096UL) + 8'192; }
+
+std::size_t most_lent_bytes() {
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    rlimit limit{};
+    if (getrlimit(resource, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY)
+      return kMostLentCountedBytes;
+  }
+  return kMostLentBytes;
+}
+
 bool has_small_stack(pid_t thread) {
   const std::size_t seen = signaller.small_stacks_seen;
   return seen > signaller.small_stacks.size() ||
@@ -234,19 +283,23 @@ Timer* add_timer(const Target& target, HandlerStack stack) {
 void prepare_signal(const Setup& setup) {
   signaller.process = getpid();
   // A child has none of the timers, and may give their numbers to its own.
-  pthread_atfork(nullptr, nullptr, [] { signaller.timers_used = 0; });
+  pthread_atfork(nullptr, nullptr, [] {
+    signaller.timers_used = 0;
+    if (signaller.holds_signal) restore_default_action();
+  });
   utsname system{};
   uname(&system);
   char* minor = nullptr;
   const long major = std::strtol(system.release, &minor, 10);
-  if (std::pair(major, std::strtol(minor + 1, nullptr, 10)) >= std::pair(5L, 10L))
+  if (std::pair(major, std::strtol(minor + 1, nullptr, 10)) >= kFirstSafeLinux)
     signaller.setup = &setup;
 }
 
 bool may_use_signal() { return signaller.setup != nullptr; }
 
-void signal_when_running(const Target& target) {
-  if (!may_use_signal() || signaller.lanes[target.lane].held) return cancel_signal(target.thread);
+bool signal_when_running(const Target& target) {
+  const auto give_up = [&] { return cancel_signal(target.thread), false; };
+  if (!may_use_signal() || signaller.lanes[target.lane].held) return give_up();
   delete_timers([&](const Timer& timer) {
     return (timer.thread == target.thread || !target.worker) && is_spent(timer);
   });
@@ -256,6 +309,11 @@ void signal_when_running(const Target& target) {
                                           : HandlerStack::signal;
   };
   const HandlerStack stack = needed_stack();
+  // Only a thread itself can take a signal stack, so the others need room on their ordinary ones.
+  if (stack != HandlerStack::signal && target.thread != signaller.process &&
+      !has_kept_clear_of_stacks_end(target.thread, handlers_bytes())) {
+    return give_up();
+  }
   // A timer that is still waiting for its tick stays, since a new one could just miss that.
   const bool must_wait = std::ranges::any_of(timers(), [&](const Timer& timer) {
     return timer.thread == target.thread ||
@@ -263,32 +321,72 @@ void signal_when_running(const Target& target) {
             stack != HandlerStack::either);
   });
   Timer* const timer = must_wait ? nullptr : add_timer(target, stack);
-  if (timer == nullptr) return;
+  if (timer == nullptr) return must_wait;
 
   // A signal that is held back would be found by sigwait, or end a later sigsuspend. A change of
   // the mask or the stack that these checks miss has begun after the timer was made, and deletes
   // it.
-  if (signaller.masks_changing > 0 || needed_stack() != stack) return cancel_signal(target.thread);
-  const ThreadPeek::Status status = ThreadPeek(signaller.process, target.thread).status();
+  if (signaller.masks_changing > 0 || needed_stack() != stack)
+    return cancel_signal(target.thread), true;
+  const ThreadPeek::Status status = peek_at(target.thread).status();
   const bool held = status.state == 0 || (status.blocked_signals >> (kSignal - 1) & 1) != 0;
   if (held && !target.worker) signaller.lanes[target.lane].held = true;
-  if (held || !own_the_signal(stack)) return cancel_signal(target.thread);
+  if (held || !change_action([&] { return own_the_signal(stack); })) return give_up();
   if (!target.worker) signaller.lanes[target.lane].timer = timer->id + 1;
   // A call that this check misses finds the stage changed.
   timer->stage = Stage::setting;
   const bool in_call = sleepers_like(target.thread) > 0;
   if (!in_call) set_timer(timer->id, kOneNs);
   timer->stage = in_call ? Stage::owed : Stage::set;
+  return true;
 }
 
 void cancel_signal(pid_t thread) {
   delete_timers([&](const Timer& timer) { return timer.thread == thread; });
+  give_back_unused_signal();
 }
 
 void cancel_signals(std::uint16_t lane) {
   signaller.lanes[lane].timer = 0;
   delete_timers([&](const Timer& timer) { return timer.lane == lane; });
+  give_back_unused_signal();
 }
+
+bool holds_signal() { return signaller.holds_signal; }
+
+void give_back_signal() {
+  if (!signaller.holds_signal) return;
+  // That of a thread that is running in a call that may sleep only waits for its return.
+  delete_timers([](const Timer& timer) {
+    return (sleepers_like(timer.thread) == 0 && is_spent(timer)) ||
+           peek_at(timer.thread).status().state != 'R';
+  });
+  give_back_unused_signal();
+}
+
+bool before_signal_action(int signal) {
+  if (signal != kSignal || std::exchange(is_at_action, true)) return false;
+  const int saved = errno;
+  ++signaller.programs_at_action;
+  // A child has no watchdog and no timers.
+  if (getpid() == signaller.process) {
+    constexpr timespec kPause{0, 20'000};
+    while (signaller.watchdog_at_action) syscall(SYS_nanosleep, &kPause, nullptr);
+    for (const Timer& timer : timers()) {
+      if (timer.thread != 0) syscall(SYS_timer_delete, timer.id.load());
+    }
+  }
+  restore_default_action();
+  errno = saved;
+  return true;
+}
+
+void after_signal_action() {
+  --signaller.programs_at_action;
+  is_at_action = false;
+}
+
+void before_jump() { after_sleeping_call(); }
 
 int change_mask(ChangeMask* change, int how, const sigset_t* signals, sigset_t* before) {
   const bool named = signals != nullptr && sigismember(signals, kSignal) == 1;
@@ -340,9 +438,7 @@ void after_sleeping_call() {
 }
 
 void note_signal_stack(pid_t thread, std::size_t bytes) {
-  // Two of the kernel's frames, since signals nest, and the handler's own.
-  const std::size_t needed = 2 * std::max(getauxval(kSignalFrameKey), 4'096UL) + 8'192;
-  if (bytes >= needed || has_small_stack(thread)) return;
+  if (bytes >= handlers_bytes() || has_small_stack(thread)) return;
   if (const std::size_t place = signaller.small_stacks_seen++; place < kMostTimers)
     signaller.small_stacks[place] = thread;
   withdraw_timer_of(thread);
@@ -356,7 +452,7 @@ void lend_signal_stack(std::uint16_t lane) {
   if ((stack.ss_flags & SS_DISABLE) == 0)
     return note_signal_stack(static_cast<pid_t>(syscall(SYS_gettid)), stack.ss_size);
   LaneSignal& own = signaller.lanes[lane];
-  if (const std::size_t bytes = std::clamp(own_stack().size(), kLeastLentBytes, kMostLentBytes);
+  if (const std::size_t bytes = std::clamp(own_stack().size(), kLeastLentBytes, most_lent_bytes());
       bytes > own.stack_bytes) {
     void* const mapped = mmap(nullptr, kGuardBytes + bytes, PROT_READ | PROT_WRITE,
                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE, -1, 0);

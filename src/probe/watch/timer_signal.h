@@ -1,8 +1,9 @@
 // Samples a running thread by a signal, where a perf event cannot.
 //
 // A signal that met a system call would cut it short. So it comes from a timer on the thread's own
-// CPU clock, which Linux from 5.10 on fires only as the thread goes back to the program. A stop
-// fires it inside a call too, so it does not run during the calls that a handler would end.
+// CPU clock, which Linux from 5.10 on (5.16 on ARM) fires only as the thread goes back to the
+// program. A stop fires it inside a call too, so it does not run during the calls that a handler
+// would end.
 #pragma once
 
 #include <csignal>
@@ -29,15 +30,26 @@ void note_signal_stack(pid_t thread, std::size_t bytes);
 // Makes the program's call of `change`, such that the thread is left no signal that it has blocked.
 using ChangeMask = int(int how, const sigset_t* signals, sigset_t* before);
 int change_mask(ChangeMask* change, int how, const sigset_t* signals, sigset_t* before);
+// Around the program's reading or setting of a signal's action. It then finds none of ours, and its
+// own handler gets no signal of ours. The second is called only if the first returns true.
+bool before_signal_action(int signal);
+void after_signal_action();
 // Around a call that may sleep, and that the kernel restarts after a stop but not after a handler.
 // They keep errno, and are safe in a handler. The second is called only if the first returns true.
 bool before_sleeping_call();
 void after_sleeping_call();
+// A handler that jumps may be leaving such a call, which it has ended in any case.
+void before_jump();
 
-// The rest are for the watchdog. The first is for a thread that is running,
-void signal_when_running(const Target& target);
+// The rest are for the watchdog. The first is for a thread that is running, and says whether the
+// signal is of any use for that one,
+bool signal_when_running(const Target& target);
 // and the others withdraw the signals that have not come yet.
 void cancel_signal(pid_t thread);
 void cancel_signals(std::uint16_t lane);
+// With a handler, the signal cuts a sleep short even if it comes from outside. So the default is
+// put back, unless a running thread has yet to get its sample.
+bool holds_signal();
+void give_back_signal();
 
 }  // namespace lastin::watch

@@ -6,8 +6,11 @@
 
 #include <cerrno>
 #include <csignal>
+#include <tuple>
 
 #include "base/start.h"
+#include "os/above_standard.h"
+#include "probe/watch/own_threads.h"
 #include "probe/watch/sampler.h"
 #include "probe/watch/timer_signal.h"
 #include "timeline/short_slices.h"
@@ -25,6 +28,8 @@ constexpr std::uint64_t kTicksToOneSpent = 2'000;
 constexpr std::uint64_t kSavedUpMs = 8;
 constexpr std::uint64_t kLooksToADelay = 12;  // Given back for each that the agent wanted.
 constexpr std::uint64_t kWakingUs = 60;  // What a look and its sample cost beyond its own time.
+// By then the signal of the latest look has come, even at 100 ticks a second.
+constexpr int kHoldSignalMs = 12;
 
 struct Alarm {
   std::atomic<int> timer = 0;  // Its descriptor, plus 1.
@@ -67,7 +72,12 @@ void* run_watchdog(void* /*unused*/) {
   timeline::ask_for_short_slices(kWatchdogSliceNs);
   while (watchdog.running) {
     epoll_event rung{};
-    if (epoll_wait(watchdog.events, &rung, 1, -1) < 0) {
+    const int rings = epoll_wait(watchdog.events, &rung, 1, holds_signal() ? kHoldSignalMs : -1);
+    if (rings == 0) {
+      give_back_signal();
+      continue;
+    }
+    if (rings < 0) {
       // With all signals blocked, only a stop interrupts it. Else the program closed the file.
       if (errno != EINTR) break;
       watchdog.setup.shared->continued.push(watchdog.setup.ticks());
@@ -89,6 +99,7 @@ void* run_watchdog(void* /*unused*/) {
     if (again_in_ticks != 0 && progress->serial == serial) set_alarm(lane, again_in_ticks);
   }
   stop_sampler();
+  close_threads_files();
   watchdog.running = false;
   return nullptr;
 }
@@ -97,15 +108,14 @@ void* run_watchdog(void* /*unused*/) {
 
 void start_watchdog(const Setup& setup) {
   watchdog.setup = setup;
-  watchdog.alarms = epoll_create1(EPOLL_CLOEXEC);
-  watchdog.events = epoll_create1(EPOLL_CLOEXEC);
+  watchdog.alarms = above_standard(epoll_create1(EPOLL_CLOEXEC));
+  watchdog.events = above_standard(epoll_create1(EPOLL_CLOEXEC));
   epoll_event any_alarm{EPOLLIN, {.u64 = 0}};
   if (epoll_ctl(watchdog.events, EPOLL_CTL_ADD, watchdog.alarms, &any_alarm) != 0) return;
   prepare_sampler(watchdog.setup, watchdog.events);
   pthread_atfork(nullptr, nullptr, [] { watchdog.running = false; });
-  const SignalsBlocked inherited;
   watchdog.running = true;
-  if (pthread_t thread{}; pthread_create(&thread, nullptr, run_watchdog, nullptr) == 0) {
+  if (pthread_t thread{}; start_pthread(thread, kHelperStackBytes, run_watchdog, nullptr) == 0) {
     pthread_detach(thread);
     setup.shared->alarms = watchdog.alarms + 1;
   } else {
@@ -122,13 +132,17 @@ bool add_thread(std::uint16_t lane, const Progress& progress) {
   Alarm& alarm = watchdog.by_lane[lane];
   if (alarm.timer == 0) {
     // It is never read, so that no file of the program's is, should that get its number.
-    const int timer = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC);
+    const int timer = above_standard(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
     if (timer < 0) return false;
     epoll_event wanted{EPOLLIN | EPOLLET, {.u32 = lane}};
     epoll_ctl(watchdog.alarms, EPOLL_CTL_ADD, timer, &wanted);
     alarm.timer = timer + 1;
   }
-  watchdog.setup.shared->threads[lane] = static_cast<std::int32_t>(syscall(SYS_gettid));
+  const auto thread = static_cast<pid_t>(syscall(SYS_gettid));
+  watchdog.setup.shared->threads[lane] = thread;
+  // Its files are opened here, where it cannot be between closing a descriptor and filling it.
+  std::ignore = peek_at(thread).halt();
+  if (may_use_signal()) std::ignore = peek_at(thread).status();
   lend_signal_stack(lane);
   alarm.progress = &progress;
   return true;

@@ -11,6 +11,7 @@ struct Setup {
   timeline::Watched* shared = nullptr;
   std::uint64_t (*ticks)() = nullptr;  // Safe in a signal handler.
   std::uint64_t ticks_per_ms = 0;
+  int processes = 1;  // Of the job, which may all be on this host.
   // For an interpreter, if any. The first is called on the watchdog when the process's first thread
   // is to be sampled, and the second on that thread if it is running, in a signal handler.
   void (*on_look)(const timeline::Sample::Header&, const Progress&) = nullptr;

@@ -25,7 +25,34 @@ constexpr std::uint64_t kLeastBytesBetweenIndexes = 128U << 10;
 constexpr std::uint64_t kBytesAnIndexByte = 16;
 constexpr std::uint64_t kLeastReadBytes = 256U << 10;
 constexpr std::uint64_t kBlockBytes = 4096;
-constexpr std::string_view kHeaderPlace = "lastin rows";
+// Until version 0.3, the header had only the offset of an index.
+constexpr std::string_view kOldHeaderPlace = "lastin rows";
+constexpr std::string_view kHeaderPlace = "lastin rows 2";
+constexpr int kIndexDistanceBits = 26;
+
+struct FileHeader {
+  std::uint64_t synced_end = 0;
+  std::uint64_t index_at = 0;  // Of a recent one, or else 0.
+
+  static FileHeader decode(std::string_view stored) {
+    if (const auto old = without_checksum(kOldHeaderPlace, stored))
+      return {0, ByteReader(*old).fixed<std::uint64_t>()};
+    const auto bytes = without_checksum(kHeaderPlace, stored);
+    if (!bytes) return {};
+    const auto word = ByteReader(*bytes).fixed<std::uint64_t>();
+    const std::uint64_t end = word >> kIndexDistanceBits;
+    const std::uint64_t distance = word - (end << kIndexDistanceBits);
+    return {end, distance == 0 ? 0 : end - distance};
+  }
+
+  [[nodiscard]] std::string encode() const {
+    const std::uint64_t distance = synced_end - index_at;
+    const bool fits = index_at != 0 && distance >> kIndexDistanceBits == 0;
+    ByteWriter out;
+    out.fixed(synced_end << kIndexDistanceBits | (fits ? distance : 0));
+    return with_checksum(kHeaderPlace, out.view());
+  }
+};
 
 std::string frame_of(FrameKind kind, std::string_view body, std::uint64_t at) {
   const std::string sealed =
@@ -58,13 +85,6 @@ class AppendDisk::Frames {
   }
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
-
-  // Where the header says that the last index is, or else 0.
-  std::uint64_t last_index() {
-    const std::string header = disk_.read_file({0, kHeaderBytes});
-    const auto bytes = without_checksum(kHeaderPlace, header);
-    return bytes ? ByteReader(*bytes).fixed<std::uint64_t>() : 0;
-  }
 
   Frame at(std::uint64_t start) {
     const std::string_view length = bytes(start, 4);
@@ -151,7 +171,7 @@ class AppendDisk::Frames {
 };
 
 AppendDisk::AppendDisk(std::filesystem::path file, Access access) : path_(std::move(file)) {
-  open_file(access == Access::write ? O_RDWR : O_RDONLY);
+  open_file(access == Access::write ? O_RDWR | O_NOFOLLOW : O_RDONLY);
   inode_ = inode_of(file_);
   take_frames();
   if (access == Access::read) return;
@@ -181,7 +201,7 @@ AppendDisk::AppendDisk(std::filesystem::path file, const Replaces& replaces)
 void AppendDisk::open_file(int flags) {
   look_afresh(path_);
   file_ = Fd(open(path_.c_str(), flags | O_CLOEXEC));
-  if (!file_) fail("open");
+  if (!file_) fail(errno == ENOENT || flags != O_RDONLY ? "open" : "read");
 }
 
 bool AppendDisk::refresh() {
@@ -199,11 +219,14 @@ bool AppendDisk::refresh() {
 }
 
 bool AppendDisk::take_frames() {
+  // First, so that the file has by then all that it tells of.
+  const FileHeader header = FileHeader::decode(read_file({0, kHeaderBytes}));
+  synced_end_ = header.synced_end;
   Frames frames(*this);
   file_bytes_ = frames.size();
   if (file_bytes_ <= end_) return false;
   const std::uint64_t before = end_;
-  const std::uint64_t index = frames.last_index();
+  const std::uint64_t index = header.index_at;
   std::uint64_t at = index > end_ && frames.at(index).kind == FrameKind::index ? index : end_;
   Frames::Frame frame;
   try {
@@ -212,7 +235,7 @@ bool AppendDisk::take_frames() {
       // An index that the header lacks was written together with the commit before it.
       if (frame.kind == FrameKind::changes || at == index) last_at_ = at;
       if (frame.kind == FrameKind::changes) take_changes(frame.body, at + kFrameHeadBytes);
-      if (frame.kind == FrameKind::index) take_index(frame.body, at);
+      if (frame.kind == FrameKind::index) take_index(frame.body, index_at_ = at);
     }
     // Zeros that begin inside a frame may as well be a synced block that was lost.
     const bool has_no_length = frame.end == at + 4;
@@ -230,7 +253,7 @@ bool AppendDisk::take_frames() {
 
 // On its collector's host a frame shows before it is synced, and a reader vouches for it.
 void AppendDisk::vouch() {
-  if (fdatasync(file_.get()) != 0 && errno != EINVAL && errno != EROFS) fail("sync");
+  if (!sync_what_was_read(file_)) fail("read");
 }
 
 void AppendDisk::take_changes(std::string_view body, std::uint64_t at) {
@@ -275,17 +298,9 @@ std::string AppendDisk::index() const {
 
 std::string AppendDisk::read_file(Place place) {
   if (!file_) open_file(O_RDONLY);
-  std::string bytes(place.size, '\0');
-  std::size_t done = 0;
-  while (done < bytes.size()) {
-    const ssize_t count =
-        pread(file_.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(place.at + done));
-    if (count < 0) fail("read");
-    if (count == 0) break;
-    done += static_cast<std::size_t>(count);
-  }
-  bytes.resize(done);
-  return bytes;
+  std::optional<std::string> bytes = read_at(file_, place.at, place.size);
+  if (!bytes) fail("read");
+  return std::move(*bytes);
 }
 
 std::string AppendDisk::value_at(Place place) {
@@ -351,11 +366,9 @@ void AppendDisk::commit() try {
   end_ += frames.size();
   changes_.clear();
   undo_.clear();
-  if (!indexed) return;
-  // Only a short cut, so it waits for the next sync.
-  ByteWriter header;
-  header.fixed(index_at);
-  write_file(with_checksum(kHeaderPlace, header.view()), 0);
+  if (indexed) index_at_ = index_at;
+  // It outlives this process at once, and a loss of power after the next sync.
+  write_file(FileHeader{end_, index_at_}.encode(), 0);
 } catch (const DiskFailure& failure) {
   throw DiskCorrupt(failure.what());
 }
@@ -382,8 +395,10 @@ void AppendDisk::write_synced(std::string_view bytes, std::uint64_t at) {
   if (fdatasync(file_.get()) != 0) fail("sync");
 }
 
-void AppendDisk::fail(const char* doing) const {
-  throw DiskFailure(fmt::format("cannot {} {}: {}", doing, path_.string(), std::strerror(errno)));
+void AppendDisk::fail(const char* doing) {
+  std::string what = fmt::format("cannot {} {}: {}", doing, path_.string(), std::strerror(errno));
+  if (what.starts_with(kCannotRead)) read_error_ = what;
+  throw DiskFailure(what);
 }
 
 }  // namespace lastin

@@ -33,9 +33,14 @@ class AppendDisk final : public Disk {
 
   // The file went on past its last whole frame: a commit is under way or was torn, or is damaged.
   [[nodiscard]] bool has_loose_end() const { return file_bytes_ > end_; }
+  // Where its writer has said that a synced commit ended. Unlike that commit, this outlives a cut.
+  [[nodiscard]] std::uint64_t synced_bytes() const { return synced_end_; }
   // As after a write that was cut short: it stops before the end that this last frame gives, or its
   // size was stored and nothing of that frame was.
   [[nodiscard]] bool looks_torn() const { return has_loose_end() && frame_is_short_; }
+
+  // The last, if a read of the file has ever failed. What it lacks may then be in the file.
+  [[nodiscard]] const std::string& read_error() const { return read_error_; }
 
   // Changes in memory are rolled back if there is anything new.
   bool refresh() override;
@@ -72,18 +77,21 @@ class AppendDisk final : public Disk {
   std::string value_at(Place place);
   void write_file(std::string_view bytes, std::uint64_t at);
   void write_synced(std::string_view bytes, std::uint64_t at);
-  [[noreturn]] void fail(const char* doing) const;
+  [[noreturn]] void fail(const char* doing);
 
   static constexpr std::uint64_t kHeaderBytes = 16;
 
   std::filesystem::path path_;
   Fd file_;
+  std::string read_error_;
   ino_t inode_ = 0;  // Of the file that places_ describes.
   Places places_;
   std::uint64_t end_ = kHeaderBytes;  // Of the last whole frame,
   std::uint64_t last_at_ = end_;      // and its start.
   std::uint64_t file_bytes_ = 0;
   bool frame_is_short_ = false;
+  std::uint64_t synced_end_ = 0;
+  std::uint64_t index_at_ = 0;
   std::uint64_t index_due_ = 0;
   ByteWriter changes_;
   // What the changes have replaced, and the keys that they have put, in order.

@@ -7,6 +7,7 @@
 namespace lastin {
 
 auto fields(codec::Is<Identity> auto& v) { return std::tie(v.format, v.slot, v.slots, v.host); }
+auto fields(codec::Is<PeerMachine> auto& v) { return std::tie(v.listed_host, v.name); }
 auto fields(codec::Is<Replica> auto& v) {
   return std::tie(v.log, v.extent, v.packed_to, v.loose_bytes, v.summarised_to);
 }
@@ -27,8 +28,10 @@ template <class Item>
 Scan<Item> scan(Disk& disk, const std::string& prefix) {
   Scan<Item> found;
   for (const Row& row : disk.scan(prefix, rows::past(prefix))) {
-    std::optional<Item> item = rows::decode<Item>(row.key, row.value);
-    if (item && row.key.starts_with(prefix)) {
+    // A damaged index may lead to a whole row of another kind.
+    std::optional<Item> item =
+        row.key.starts_with(prefix) ? rows::decode<Item>(row.key, row.value) : std::nullopt;
+    if (item) {
       found.items.push_back(std::move(*item));
     } else {
       found.damaged = true;
@@ -62,6 +65,15 @@ std::optional<Identity> Archive::identity() {
 
 void Archive::put(const Identity& identity) {
   rows::put(disk_, rows::key(rows::kIdentity), codec::encode(identity));
+}
+
+std::vector<PeerMachine> Archive::machines() {
+  const std::optional<std::string> bytes = get(disk_, rows::key(rows::kMachines));
+  return bytes ? codec::decode<std::vector<PeerMachine>>(*bytes) : std::vector<PeerMachine>();
+}
+
+void Archive::put(const std::vector<PeerMachine>& machines) {
+  rows::put(disk_, rows::key(rows::kMachines), codec::encode(machines));
 }
 
 bool Archive::has_loss_mark() { return disk_.get(rows::key(rows::kLossMark)).has_value(); }

@@ -28,6 +28,12 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
+// What the collector at a host of the list has called its machine.
+struct PeerMachine {
+  std::string listed_host;
+  std::string name;
+};
+
 struct Replica {
   Log log;
   Extent extent;
@@ -54,6 +60,9 @@ class Archive {
   // Nothing if it is absent or damaged. Throws BadInput if a later version of lastin wrote it.
   std::optional<Identity> identity();
   void put(const Identity& identity);
+  // By slot. Empty if they are absent or damaged.
+  std::vector<PeerMachine> machines();
+  void put(const std::vector<PeerMachine>& machines);
 
   // The mark that damage has taken rows from this disk, and that it has not caught up from all its
   // peers since. Until then it may once have had anything that it lacks.

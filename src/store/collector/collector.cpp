@@ -25,6 +25,16 @@ void read_past_damage(Archive archive, const Read& read, Reply& reply) try {
   reply.problem = failure.what();
 }
 
+std::vector<PeerMachine> known_machines(Archive archive, const std::vector<std::string>& listed) {
+  if (listed.empty()) return {};
+  std::vector<PeerMachine> machines = archive.machines();
+  machines.resize(listed.size());
+  for (std::size_t slot = 0; slot < listed.size(); ++slot) {
+    if (machines[slot].listed_host != listed[slot]) machines[slot] = {listed[slot]};
+  }
+  return machines;
+}
+
 bool was_unreadable(const std::pair<const Parcel* const, Overlap>& compared) {
   return compared.second == Overlap::unreadable;
 }
@@ -32,11 +42,13 @@ bool was_unreadable(const std::pair<const Parcel* const, Overlap>& compared) {
 }  // namespace
 
 Collector::Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTime now,
-                     std::uint64_t twins, std::vector<std::string> slot_hosts)
+                     std::uint64_t twins, const std::vector<std::string>& slot_hosts,
+                     bool has_all_addresses)
     : disk_(disk),
       self_(std::move(self)),
       index_(disk, self_.slot),
-      peers_(index_, self_, incarnation, twins, std::move(slot_hosts)),
+      peers_(index_, self_, incarnation, twins, known_machines(Archive(disk), slot_hosts),
+             has_all_addresses),
       maintenance_(index_, now),
       signs_(now),
       state_(peers_.state()) {
@@ -60,7 +72,10 @@ template <class Work>
 bool Collector::transact(Work work) {
   try {
     const bool written = work();
-    if (!identity_stored_) index_.archive().put(self_);
+    if (!identity_stored_) {
+      index_.archive().put(self_);
+      if (!peers_.machines().empty()) index_.archive().put(peers_.machines());
+    }
     if (index_.commit(written || !identity_stored_)) {
       ++counts_.syncs;
       identity_stored_ = true;
@@ -135,7 +150,7 @@ Reply Collector::reply_to(const Request& request, LocalTime now) {
       const bool same_life = changes->asked == reply.state.incarnations[raw(self_.slot)];
       index_.changes(changes->asker, same_life ? changes->after : 0, reply);
     } else {
-      reply.heartbeats = signs_.latest(index_.runs(), now);
+      reply.heartbeats = signs_.latest(now);
       reply.problem = problem_;
       reply.health = health();
     }
@@ -213,6 +228,7 @@ std::optional<Request> Collector::ask(Slot peer, LocalTime now) {
 }
 
 void Collector::on_reply(Slot peer, const Reply& reply, LocalTime now) {
+  if (peers_.note_machine(peer, reply.state.host)) identity_stored_ = false;
   std::set<LogId> differing;
   const bool stored = transact([&] {
     const std::uint64_t repaired_before = counts_.entries_repaired;

@@ -15,9 +15,10 @@ class Collector {
  public:
   // `incarnation` should exceed all earlier ones of this slot, as the time of day does; if it does
   // not, peers set that right. Throws BadInput if the disk belongs to another slot.
-  // `twins` and `slot_hosts` are as in CollectorState.
+  // `twins` and `slot_hosts` are as in CollectorState, and `has_all_addresses` as in Peers.
   Collector(Disk& disk, Identity self, Incarnation incarnation, LocalTime now,
-            std::uint64_t twins = 0, std::vector<std::string> slot_hosts = {});
+            std::uint64_t twins = 0, const std::vector<std::string>& slot_hosts = {},
+            bool has_all_addresses = true);
 
   // Takes anything but queries. All the writes share one sync.
   std::vector<Reply> serve(std::span<const Request> requests, LocalTime now);
@@ -73,7 +74,7 @@ class Collector {
 
   Disk& disk_;
   Identity self_;
-  bool identity_stored_ = false;
+  bool identity_stored_ = false;  // With the peers' machines.
   ReplicaIndex index_;
   Peers peers_;
   Maintenance maintenance_;

@@ -6,6 +6,9 @@
 #include <sys/file.h>
 #include <sys/resource.h>
 
+#include <future>
+
+#include "base/helper_thread.h"
 #include "net/address.h"
 #include "store/collector/daemon_instance.h"
 #include "store/collector/folder.h"
@@ -13,6 +16,7 @@
 #include "store/collector/read_watch.h"
 #include "store/collector/repair.h"
 #include "timeline/short_slices.h"
+#include "timeline/turn_cutter.h"
 #include "timeline/turn_log.h"
 
 namespace lastin {
@@ -31,6 +35,24 @@ bool is_own(const std::string& collector, const sockaddr_in& listen) try {
   return static_cast<bool>(bind_socket(SOCK_DGRAM, address, ""));
 } catch (const BadInput&) {
   return false;
+}
+
+// A name server may hang, and then the answer is no.
+bool are_all_on_this_machine(const std::vector<std::string>& collectors) {
+  std::packaged_task task([collectors] {
+    return std::ranges::all_of(collectors, [](const std::string& one) {
+      sockaddr_in anywhere = resolve(one);
+      anywhere.sin_addr.s_addr = INADDR_ANY;
+      return is_own(one, anywhere);
+    });
+  });
+  std::future<bool> answer = task.get_future();
+  start_thread(std::move(task)).detach();
+  try {
+    return answer.wait_for(500ms) == std::future_status::ready && answer.get();
+  } catch (const BadInput&) {
+    return false;
+  }
 }
 
 Slot own_slot(const DaemonConfig& config) {
@@ -94,6 +116,7 @@ void allow_all_files() {
 Daemon::Daemon(DaemonConfig config)
     : config_(std::move(config)),
       slot_(own_slot(config_)),
+      has_all_addresses_(are_all_on_this_machine(config_.collectors)),
       lock_(take_folder(config_)),
       listener_(take_port(config_)) {
   ReadWatch::install();
@@ -119,12 +142,14 @@ void Daemon::run() {
   // the job a second time.
   timeline::ask_for_short_slices(timeline::kHelperSliceNs);
   TurnLog::publish();
+  const TurnCutter cutter;
   const auto show = [this](Instance* instance) {
     const std::lock_guard lock(mutex_);
     instance_ = instance;
   };
   const auto hide = [&](Instance* /*instance*/) { show(nullptr); };
   while (!stopping_) {
+    if (!in_job_) keep_folder();
     try {
       Instance instance(*this);
       const std::unique_ptr<Instance, decltype(hide)> shown(&instance, hide);
@@ -140,6 +165,13 @@ void Daemon::run() {
   }
 }
 
+// Another collector may have made a new one under its name.
+void Daemon::keep_folder() {
+  if (still_locks(lock_, config_.dir)) return;
+  if (config_.of_launcher) throw BadInput(fmt::format("{} has been removed", config_.dir.string()));
+  lock_ = take_folder(config_);
+}
+
 // Each repair keeps a file, so those that follow each other closely wait longer and longer.
 void Daemon::repair() {
   using Clock = std::chrono::steady_clock;
@@ -151,6 +183,7 @@ void Daemon::repair() {
     repair_pause_ = Clock::now() > next_repair_ + 10min ? 100ms : 2 * repair_pause_;
     repair_pause_ = std::clamp<std::chrono::milliseconds>(repair_pause_, 100ms, 5min);
     next_repair_ = Clock::now() + repair_pause_;
+    keep_folder();
     try {
       return repair_disk(config_.dir);
     } catch (const DiskFailure& failure) {

@@ -17,7 +17,8 @@ struct DaemonConfig {
   std::string listen;
   std::vector<std::string> collectors;
   std::string key;
-  bool standby = false;  // Wait for as long as another collector has the folder.
+  bool standby = false;      // Wait for as long as another collector has the folder.
+  bool of_launcher = false;  // Which decides what becomes of one whose folder is removed.
 };
 
 class Daemon {
@@ -45,6 +46,7 @@ class Daemon {
  private:
   class Instance;
 
+  void keep_folder();
   void repair();
   void wake();
   // A line on standard error, with the time.
@@ -53,6 +55,7 @@ class Daemon {
   DaemonConfig config_;
   Slot slot_;
   bool in_job_ = false;
+  bool has_all_addresses_ = false;
   Fd lock_;
   Fd listener_;
   std::chrono::milliseconds repair_pause_{};

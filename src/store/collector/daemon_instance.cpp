@@ -76,8 +76,10 @@ Daemon::Instance::Instance(const Daemon& daemon)
           *disk_,
           {kFormatVersion, daemon.slot_, static_cast<std::uint32_t>(channel_.slots()), host_name()},
           time_of_day(), channel_.now(), daemon.in_job_ ? twins_of({daemon.config_.dir}) : 0,
-          daemon.in_job_ ? std::vector<std::string>() : hosts_of(daemon.config_.collectors)),
+          daemon.in_job_ ? std::vector<std::string>() : hosts_of(daemon.config_.collectors),
+          daemon.has_all_addresses_),
       peer_troubles_(channel_.slots()),
+      peers_tried_at_(channel_.slots()),
       views_(kQueriesAtOnce),
       server_(daemon.listener_, daemon.config_.key, kMaxRequestBytes,
               std::bind_front(&Instance::handle, this)) {}
@@ -137,13 +139,13 @@ std::string Daemon::Instance::handle(std::string_view message, StreamServer::Cal
       write != nullptr && write->heartbeat && !caller.held) {
     caller.held = presence_.enter(*write->heartbeat, caller.socket);
   }
-  const bool inspects = std::holds_alternative<Inspect>(request);
+  const bool tells_of_runs = !std::holds_alternative<Write>(request);
   requests_.push_back(std::move(request));
   std::future<Reply> reply = promises_.emplace_back().get_future();
   lock.unlock();
   wake();
   Reply given = reply.get();
-  if (inspects) {
+  if (tells_of_runs) {
     for (const RunId run : presence_.connected_runs())
       given.heartbeats.push_back({{run, kLauncher}});
   }
@@ -216,6 +218,22 @@ void Daemon::Instance::maintain() {
   }
 }
 
+void Daemon::Instance::note_connected_runs(const Outcome& of_peer) {
+  peers_tried_at_[raw(of_peer.slot)] = channel_.now();
+  if (!of_peer.reply) return;
+  for (const auto& [heartbeat, age_ns] : of_peer.reply->heartbeats) {
+    if (age_ns == 0) presence_.note_connected_elsewhere(heartbeat.run, channel_.now());
+  }
+}
+
+// Only as of a time at which each peer has had its say.
+void Daemon::Instance::note_abandoned_runs() {
+  peers_tried_at_[raw(daemon_.slot_)] = channel_.now();
+  for (const auto& [run, ended] : presence_.take_deserted(std::ranges::min(peers_tried_at_))) {
+    if (!daemon_.in_job_) collector_.note_if_abandoned(run, ended);
+  }
+}
+
 void Daemon::Instance::log_change(std::string& last, const std::string& now) const {
   if (now != last) daemon_.log_event(last = now);
 }
@@ -267,6 +285,8 @@ bool Daemon::Instance::inspect() {
                          : damaged                ? "repairing damaged entries"
                                                   : "ready");
   const std::lock_guard lock(mutex_);
+  // For the metrics. A job's status file shows the state as it is.
+  if (!daemon_.in_job_) reply.state.heard &= ~peers_away_.to_ullong();
   inspection_ = std::move(reply);
   return inspection_.state.caught_up;
 }
@@ -296,15 +316,15 @@ void Daemon::Instance::run() {
     // Between two steps of work, an application on the same core gets it back.
     if (!on_beat && collector_.has_maintenance()) std::this_thread::yield();
     if (channel_.now() >= inspect_at) {
-      for (const auto& [run, ended] : presence_.take_deserted(channel_.now())) {
-        if (!daemon_.in_job_) collector_.note_if_abandoned(run, ended);
-      }
+      note_abandoned_runs();
       if (inspect() && std::exchange(starting, false)) collector_.defer_maintenance({});
       inspect_at = channel_.now() + (starting ? kInspectPeriodAtStart : kInspectPeriod);
     }
     const LocalTime wake_at = daemon_.released_ ? channel_.now() + kLastWord
                                                 : inspect_at + (starting ? 0 : kInspectSlack);
     for (const Outcome& outcome : exchange(collector_, channel_, wake_at)) {
+      note_connected_runs(outcome);
+      peers_away_[raw(outcome.slot)] = !outcome.reply;
       std::string& last = peer_troubles_[raw(outcome.slot)];
       if (outcome.reply && last.empty()) continue;
       log_change(last, fmt::format("peer {}: {}", channel_.name(outcome.slot),

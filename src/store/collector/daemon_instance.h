@@ -3,6 +3,7 @@
 // for it, so that whatever arrives during one sync shares the next.
 #pragma once
 
+#include <bitset>
 #include <condition_variable>
 
 #include "net/stream_server.h"
@@ -38,6 +39,8 @@ class Daemon::Instance {
   void start_check();
   void check_at_start();
   void check_structure(const Health& health);
+  void note_connected_runs(const Outcome& of_peer);
+  void note_abandoned_runs();
   void log_change(std::string& last, const std::string& now) const;
 
   const Daemon& daemon_;
@@ -46,6 +49,8 @@ class Daemon::Instance {
   LocalTime opened_at_ = channel_.now();
   Collector collector_;
   std::vector<std::string> peer_troubles_;
+  std::vector<LocalTime> peers_tried_at_;
+  std::bitset<kMaxSlots> peers_away_;
   std::string own_state_;
   std::atomic<bool> ended_ = false;
   std::future<void> check_;  // Of the structure, on a thread of its own.

@@ -21,6 +21,9 @@ class DiskCorrupt : public DiskFailure {
   using DiskFailure::DiskFailure;
 };
 
+// How a failure's text begins if the file is there and may be whole, but a read of it has failed.
+inline constexpr std::string_view kCannotRead = "cannot read ";
+
 struct Row {
   std::string key;
   std::string value;

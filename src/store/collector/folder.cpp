@@ -5,11 +5,13 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <fstream>
 #include <iterator>
+#include <tuple>
 
 #include "base/error.h"
 #include "net/address.h"
@@ -37,6 +39,15 @@ std::optional<bool> has_lock_on_it(const std::filesystem::path& path) {
   return held.l_type != F_UNLCK;
 }
 
+// A group may share the folder, but the disks are those of the user who made them.
+bool is_anothers(const std::filesystem::path& path) {
+  struct stat name {};
+  struct stat file {};
+  if (lstat(path.c_str(), &name) != 0 || name.st_uid == geteuid()) return false;
+  return stat(path.c_str(), &file) != 0 || file.st_uid != name.st_uid ||
+         access(path.c_str(), W_OK) != 0;
+}
+
 }  // namespace
 
 std::vector<std::string> StoreFolder::addresses() const {
@@ -60,6 +71,36 @@ bool StoreFolder::suits_local_collectors() const {
                      flock(trial.get(), LOCK_SH) == 0 && fcntl(trial.get(), F_SETLK, &whole) == 0;
   unlink(name.c_str());
   return works;
+}
+
+void StoreFolder::refuse_unless_writable() const {
+  if (!is_on_local_disk(dir)) {
+    throw BadInput(fmt::format(
+        "{} is not on a local file system, so its locks cannot show that nothing records there; "
+        "run this on the machine that has the disk, or on a local copy",
+        dir.string()));
+  }
+  for (const Slot slot : all_slots(kReplicas)) {
+    const std::string disk = collector(slot) / kDataFile;
+    if (std::ranges::any_of(
+            std::array{collector(slot).string(), disk, disk + "-wal", disk + "-shm"},
+            is_anothers)) {
+      throw BadInput(fmt::format("the collectors of {} are another user's; give another --store",
+                                 dir.string()));
+    }
+  }
+}
+
+void StoreFolder::prepare_to_write(Slot slot) const {
+  std::filesystem::create_directories(dir);
+  refuse_unless_writable();
+  std::optional<struct stat> model;
+  for (const Slot other : all_slots(kReplicas)) {
+    if (struct stat status{}; stat(collector(other).c_str(), &status) == 0) model = status;
+  }
+  // Only root may give it away.
+  if (std::filesystem::create_directory(collector(slot)) && model)
+    std::ignore = lchown(collector(slot).c_str(), model->st_uid, model->st_gid);
 }
 
 std::string StoreFolder::this_machine() {
@@ -92,6 +133,13 @@ Fd lock_path(const std::filesystem::path& path, int operation) {
   Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file || flock(file.get(), operation) != 0) return {};
   return file;
+}
+
+bool still_locks(const Fd& lock, const std::filesystem::path& path) {
+  struct stat held {};
+  struct stat named {};
+  return fstat(lock.get(), &held) == 0 && stat(path.c_str(), &named) == 0 &&
+         held.st_ino == named.st_ino && held.st_dev == named.st_dev;
 }
 
 }  // namespace lastin

@@ -28,6 +28,13 @@ struct StoreFolder {
   // and hides its commits from other machines, so the folder must be on a local file system.
   [[nodiscard]] bool suits_local_collectors() const;
 
+  // Throws BadInput if a lock taken here might not keep out a writer that has the folder by another
+  // way, or if the disks are another user's.
+  void refuse_unless_writable() const;
+  // Whoever would write a disk calls this first, and then takes the lock on the slot's folder.
+  // It makes that folder, or throws likewise.
+  void prepare_to_write(Slot slot) const;
+
   // Each launcher that records here holds two shared locks on it: flock()'s, by which the first
   // knows that it is the first, and fcntl()'s, which readers can ask about.
   [[nodiscard]] std::filesystem::path launcher_lock() const { return dir / "launchers"; }
@@ -36,8 +43,8 @@ struct StoreFolder {
   static std::string this_machine();
   // That launcher's collectors listen on a loopback network that is not this process's.
   [[nodiscard]] bool has_other_loopback() const;
-  // Throws BadInput while a launcher on another machine records here. On a network's file system,
-  // SQLite's shared memory and the locks on folders do not reach from one machine to the next.
+  // Throws BadInput while a launcher on another machine is seen to record here. A network's file
+  // system may show its latest commits late.
   void refuse_if_used_elsewhere() const;
   [[nodiscard]] bool has_launcher() const;
   // It surely has none. Then all runs on the disks are over, since the next has another key.
@@ -47,5 +54,7 @@ struct StoreFolder {
 // Locks a file or folder with flock(), and gives nothing if that fails. The lock lasts as long as
 // the result, or the process.
 Fd lock_path(const std::filesystem::path& path, int operation);
+// False once what was locked has been removed or replaced, so that the lock keeps nobody out.
+bool still_locks(const Fd& lock, const std::filesystem::path& path);
 
 }  // namespace lastin

@@ -102,7 +102,8 @@ bool replace_if_lost(const JobFolder& folder, Slot slot) try {
   const std::optional<Manifest> manifest = folder.manifest();
   if (!manifest || manifest->run.deleted || !is_lost_or_damaged(file)) return false;
   const std::filesystem::path draft = std::filesystem::path(file) += ".draft";
-  checked(Fd(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666)).get(), "open");
+  std::filesystem::remove(draft);
+  checked(folder.create(draft).get(), "open");
   AppendDisk disk(draft, Disk::Access::write);
   Archive(disk).set_loss_mark(true);
   disk.commit();

@@ -5,7 +5,6 @@
 #include <fmt/ranges.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <chrono>
@@ -16,7 +15,6 @@
 #include "net/address.h"
 #include "net/key.h"
 #include "os/small_file.h"
-#include "store/collector/sqlite_disk.h"
 #include "store/log/channel.h"
 
 namespace lastin {
@@ -26,8 +24,9 @@ namespace fs = std::filesystem;
 
 void replace_file(const fs::path& path, const std::string& text, mode_t mode) {
   const fs::path draft = fs::path(path) += ".new";
+  fs::remove(draft);
   const Fd file(
-      checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), "open"));
+      checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), "open"));
   write_all(file, text, "write");
   fs::rename(draft, path);
 }
@@ -43,23 +42,13 @@ Fd reserve_port() {
   return socket;
 }
 
-// A group may share the folder, but the disks and the key are those of the user who made them.
-void refuse_if_anothers(const StoreFolder& folder, const fs::path& file, int use) {
-  struct stat status {};
-  if (stat(file.c_str(), &status) == 0 && status.st_uid != geteuid() &&
-      access(file.c_str(), use) != 0) {
-    throw BadInput(fmt::format("the collectors of {} are another user's; give another --store",
-                               folder.dir.string()));
-  }
-}
-
 pid_t spawn(const fs::path& program, std::vector<std::string> words, const fs::path& log) {
   std::vector<char*> argv;
   argv.reserve(words.size() + 1);
   for (std::string& word : words) argv.push_back(word.data());
   argv.push_back(nullptr);
-  const Fd output(
-      checked(open(log.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0666), "open"));
+  const Fd output = open_in_shared_folder(log, O_RDWR | O_APPEND);
+  checked(output.get(), "open");
   const pid_t parent = getpid();
   const pid_t child = checked(fork(), "fork");
   if (child != 0) {
@@ -94,7 +83,7 @@ void LocalCollectors::start(Slot slot) {
   child.pid = spawn(executable_,
                     {executable_, "collector", "--data", dir, "--listen", addresses_[raw(slot)],
                      "--collectors", fmt::format("{}", fmt::join(addresses_, ",")), "--key-file",
-                     folder_.key_file(), "--standby"},
+                     folder_.key_file(), "--standby", "--of-launcher"},
                     dir / "log");
 }
 
@@ -108,8 +97,14 @@ void LocalCollectors::restart_dead() {
         std::chrono::steady_clock::now() - child.started_at < std::chrono::seconds(1);
     child.quick_restarts = quick ? child.quick_restarts + 1 : 0;
     try {
-      if (child.quick_restarts <= kMostQuickRestarts) start(slot);
-    } catch (const std::system_error&) {
+      // Otherwise the store has been removed, and whatever has its name now is another run's.
+      if (child.quick_restarts > kMostQuickRestarts ||
+          !still_locks(membership_, folder_.launcher_lock())) {
+        continue;
+      }
+      folder_.prepare_to_write(slot);
+      start(slot);
+    } catch (const std::runtime_error&) {
       continue;  // The next call tries again.
     }
   }
@@ -126,13 +121,10 @@ bool LocalCollectors::is_alive(Slot slot) const {
 }
 
 void LocalCollectors::join(const StoreFolder& folder) {
-  for (const Slot slot : all_slots(kReplicas)) {
-    refuse_if_anothers(folder, folder.collector(slot) / kDataFile, W_OK);
-  }
-  for (const Slot slot : all_slots(kReplicas)) fs::create_directories(folder.collector(slot));
+  for (const Slot slot : all_slots(kReplicas)) folder.prepare_to_write(slot);
   const Fd one_at_a_time = lock_path(folder.dir, LOCK_EX);
-  const fs::path launchers = folder.launcher_lock();
-  membership_ = Fd(checked(open(launchers.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666), "open"));
+  membership_ = open_in_shared_folder(folder.launcher_lock(), O_RDWR);
+  checked(membership_.get(), "open");
   addresses_ = folder.addresses();
   const bool first = flock(membership_.get(), LOCK_EX | LOCK_NB) == 0;
   if (first) replace_file(folder.machine_file(), StoreFolder::this_machine(), 0666);
@@ -149,7 +141,10 @@ void LocalCollectors::join(const StoreFolder& folder) {
     // The key guards only the collectors' ports, so it need not outlast them.
     replace_file(folder.key_file(), random_key() + "\n", 0600);
   }
-  refuse_if_anothers(folder, folder.key_file(), R_OK);
+  if (access(folder.key_file().c_str(), R_OK) != 0 && errno == EACCES) {
+    throw BadInput(fmt::format("the collectors of {} are another user's; give another --store",
+                               folder.dir.string()));
+  }
   checked(flock(membership_.get(), LOCK_SH), "flock");
   struct flock shown = {.l_type = F_RDLCK};
   checked(fcntl(membership_.get(), F_OFD_SETLK, &shown), "fcntl");

@@ -23,7 +23,7 @@ std::string metrics_text(const Reply& inspection, std::uint64_t strangers) {
   add("ready", state.caught_up && inspection.problem.empty() ? 1 : 0,
       "1 if the collector has caught up and its disk takes writes.");
   add("peers_unheard", state.incarnations.size() - std::popcount(state.heard),
-      "Peers that it has not caught up from since it started.");
+      "Peers that do not answer, or that it has not caught up from since it started.");
   add("writers", std::ranges::count_if(inspection.heartbeats, heard),
       "Writers that are sending now.");
   add("runs", health.runs, "Runs in the catalogue.");

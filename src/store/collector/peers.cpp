@@ -18,17 +18,17 @@ constexpr std::size_t kMaxRanges = 256;
 }  // namespace
 
 Peers::Peers(const ReplicaIndex& index, const Identity& self, Incarnation incarnation,
-             std::uint64_t twins, std::vector<std::string> slot_hosts)
+             std::uint64_t twins, std::vector<PeerMachine> machines, bool has_all_addresses)
     : index_(index),
       state_{self.slot, std::vector<Incarnation>(self.slots),
              false,     1ULL << raw(self.slot),
              self.host, twins},
       peers_(self.slots),
-      listed_hosts_(slot_hosts),
-      machines_(self.slots) {
-  machines_[raw(self.slot)] = self.host;
+      machines_(std::move(machines)),
+      has_all_addresses_(has_all_addresses) {
   own() = incarnation;
-  if (hosts_matter(slot_hosts)) state_.slot_hosts = std::move(slot_hosts);
+  note_machine(self.slot, self.host);
+  find_hosts();
   peers_[raw(self.slot)].due = LocalTime::never();
 }
 
@@ -55,16 +55,26 @@ void Peers::note(Slot slot, Incarnation incarnation) {
   peers_[raw(slot)].due = {};
 }
 
-// A list may give one machine under two addresses.
-void Peers::note_machine(Slot slot, const std::string& name) {
-  if (listed_hosts_.empty() || std::exchange(machines_[raw(slot)], name) == name ||
-      std::ranges::any_of(machines_, &std::string::empty)) {
-    return;
-  }
+bool Peers::note_machine(Slot slot, const std::string& name) {
+  if (machines_.empty() || std::exchange(machines_[raw(slot)].name, name) == name) return false;
+  find_hosts();
+  return true;
+}
+
+// A list may give one machine under two addresses. One that has never answered may be another.
+void Peers::find_hosts() {
   std::vector<std::string> hosts;
-  for (const std::string& machine : machines_)
-    hosts.push_back(listed_hosts_[std::ranges::find(machines_, machine) - machines_.begin()]);
-  if (hosts_matter(hosts)) state_.slot_hosts = std::move(hosts);
+  std::ranges::transform(machines_, std::back_inserter(hosts), &PeerMachine::listed_host);
+  const std::vector<std::string> listed = hosts;
+  for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
+    const std::string& name = machines_[slot].name;
+    if (name.empty()) continue;
+    const auto first = std::ranges::find(machines_, name, &PeerMachine::name) - machines_.begin();
+    std::ranges::replace(hosts, std::string(hosts[slot]), std::string(hosts[first]));
+  }
+  // Machines that were made from one image may all give its name.
+  if (!has_all_addresses_ && std::set(hosts.begin(), hosts.end()).size() == 1) hosts = listed;
+  state_.slot_hosts = hosts_matter(hosts) ? std::move(hosts) : std::vector<std::string>();
 }
 
 void Peers::asked_by(Slot slot, Incarnation incarnation) {
@@ -154,7 +164,6 @@ void Peers::on_reply(Slot slot, const Reply& reply, LocalTime now) {
   const Incarnation theirs = reply.state.incarnations[raw(slot)];
   const Incarnation mine = reply.state.incarnations[raw(state_.slot)];
   note(slot, theirs);
-  note_machine(slot, reply.state.host);
   if (mine > own() && standing_ != Standing::called) {
     standing_ = Standing::outdone;
     start_over();

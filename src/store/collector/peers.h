@@ -9,13 +9,19 @@ namespace lastin {
 
 class Peers {
  public:
+  // `machines` is empty unless it is a standing collector. A name that is not known is empty.
+  // Unless this machine `has_all_addresses` in the list, they are never all one host.
   Peers(const ReplicaIndex& index, const Identity& self, Incarnation incarnation,
-        std::uint64_t twins, std::vector<std::string> slot_hosts);
+        std::uint64_t twins, std::vector<PeerMachine> machines, bool has_all_addresses);
 
   [[nodiscard]] const CollectorState& state() const { return state_; }
   [[nodiscard]] std::size_t logs_behind() const;
   // Whether each peer has closed as many logs, or has stopped answering.
   [[nodiscard]] bool all_have_closed(std::size_t logs) const;
+
+  [[nodiscard]] const std::vector<PeerMachine>& machines() const { return machines_; }
+  // Gives whether that is news.
+  bool note_machine(Slot slot, const std::string& name);
 
   // A peer has introduced itself.
   void asked_by(Slot slot, Incarnation incarnation);
@@ -55,7 +61,7 @@ class Peers {
   };
 
   void note(Slot slot, Incarnation incarnation);
-  void note_machine(Slot slot, const std::string& name);
+  void find_hosts();
   void start_over();
   std::vector<ReadRange> ranges(Slot slot, const std::set<Spot>& damage);
   void on_changes(Peer& peer, const Reply& reply, LocalTime now);
@@ -67,9 +73,9 @@ class Peers {
   const ReplicaIndex& index_;
   CollectorState state_;
   std::vector<Peer> peers_;
-  std::vector<std::string> listed_hosts_;  // By slot, as the list has them,
-  std::vector<std::string> machines_;      // and as each calls itself.
-  bool damaged_ = false;                   // Some entries are waiting for repair.
+  std::vector<PeerMachine> machines_;
+  bool has_all_addresses_;
+  bool damaged_ = false;  // Some entries are waiting for repair.
   // A peer knows a later incarnation of this slot. That had a faster clock, if a peer then calls
   // here, and otherwise it may have replaced this one at another address.
   enum class Standing : std::uint8_t { latest, outdone, called } standing_ = Standing::latest;

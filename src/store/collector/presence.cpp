@@ -12,6 +12,8 @@ namespace {
 constexpr Nanos kAfterLauncher = 3 * kSecond;
 // A launcher that was never connected, or another agent, may yet say how the run ended.
 constexpr Nanos kAfterWriters = 10 * kSecond;
+// An answer that comes sooner may be from before the end of all the run's processes.
+constexpr Nanos kPeersHaveSeenEnd = 1500 * kMilli;
 
 bool comes_straight_from(std::uint64_t origin, int socket) {
   sockaddr_in peer{};
@@ -52,6 +54,13 @@ std::vector<RunId> Presence::connected_runs() const {
     if (run.connections > 0) found.push_back(id);
   }
   return found;
+}
+
+void Presence::note_connected_elsewhere(RunId run, LocalTime now) {
+  const std::lock_guard lock(mutex_);
+  const auto found = runs_.find(run);
+  if (found == runs_.end() || found->second.connections > 0) return;
+  if (now - found->second.left_at >= kPeersHaveSeenEnd) runs_.erase(found);
 }
 
 std::map<RunId, std::set<NodeId>> Presence::take_deserted(LocalTime now) {

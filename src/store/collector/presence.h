@@ -21,6 +21,8 @@ class Presence {
   std::shared_ptr<void> enter(const Heartbeat& heartbeat, int socket);
 
   [[nodiscard]] std::vector<RunId> connected_runs() const;
+  // A peer has a connection of that run, so whatever has ended here a while ago was not its last.
+  void note_connected_elsewhere(RunId run, LocalTime now);
   // The runs that have had no connection for some seconds, with the nodes that are known to have
   // ended. kLauncher may be among them. Each run comes once.
   std::map<RunId, std::set<NodeId>> take_deserted(LocalTime now);

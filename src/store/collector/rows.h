@@ -11,6 +11,7 @@
 namespace lastin::rows {
 
 inline constexpr char kIdentity = 'I';
+inline constexpr char kMachines = 'M';
 inline constexpr char kLossMark = '?';
 inline constexpr char kRun = 'R';
 inline constexpr char kHosts = 'H';
@@ -25,8 +26,8 @@ inline constexpr std::size_t kLongestKey = 1 + 4 * 8;
 
 // Whether it has the form of one.
 inline bool is_key(std::string_view key) {
-  constexpr std::array kTables{kIdentity, kLossMark, kRun,      kHosts,   kLog,
-                               kEntries,  kSummary,  kSpareRun, kSpareLog};
+  constexpr std::array kTables{kIdentity, kMachines, kLossMark, kRun,      kHosts,
+                               kLog,      kEntries,  kSummary,  kSpareRun, kSpareLog};
   return key.size() % 8 == 1 && key.size() <= kLongestKey &&
          std::ranges::count(kTables, key[0]) > 0;
 }

@@ -22,21 +22,22 @@ void SignsOfLife::expire(const Runs& runs, LocalTime now) {
   });
 }
 
-std::vector<HeardHeartbeat> SignsOfLife::latest(const Runs& runs, LocalTime now) const {
-  std::vector<HeardHeartbeat> all = silences(runs, kHeartbeatExpiry, now);
+std::vector<HeardHeartbeat> SignsOfLife::latest(LocalTime now) const {
+  std::vector<HeardHeartbeat> all;
+  for (const auto& [run, at] : heard_at_) {
+    if (now - at >= kHeartbeatExpiry) all.push_back({{run, kLauncher}, now - at});
+  }
   for (const auto& [who, heard] : heartbeats_) all.push_back({heard.first, now - heard.second});
   return all;
 }
 
-std::vector<HeardHeartbeat> SignsOfLife::silences(const Runs& runs, Nanos least_ns,
-                                                  LocalTime now) const {
+std::vector<HeardHeartbeat> SignsOfLife::long_silences(const Runs& runs, LocalTime now) const {
   std::vector<HeardHeartbeat> found;
   for (const auto& [id, run] : runs) {
     if (run.note || run.deleted) continue;
     const auto heard = heard_at_.find(id);
-    const bool was_heard = heard != heard_at_.end();
-    const Nanos age_ns = now - (was_heard ? heard->second : started_at_);
-    if (age_ns >= (was_heard ? least_ns : kLongSilence)) found.push_back({{id, kLauncher}, age_ns});
+    const Nanos age_ns = now - (heard != heard_at_.end() ? heard->second : started_at_);
+    if (age_ns >= kLongSilence) found.push_back({{id, kLauncher}, age_ns});
   }
   return found;
 }

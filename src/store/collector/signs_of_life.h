@@ -21,17 +21,12 @@ class SignsOfLife {
   // Forgets all of old heartbeats but when each run without a note had its last.
   void expire(const Runs& runs, LocalTime now);
   // Each node's latest heartbeat. A run with neither that nor a note has an empty one of kLauncher,
-  // as old as its silence, if it was heard before or this collector has listened for kLongSilence.
-  [[nodiscard]] std::vector<HeardHeartbeat> latest(const Runs& runs, LocalTime now) const;
-  // Only those of the runs that have been silent for kLongSilence.
-  [[nodiscard]] std::vector<HeardHeartbeat> long_silences(const Runs& runs, LocalTime now) const {
-    return silences(runs, kLongSilence, now);
-  }
+  // as old as its silence, if this collector has ever heard it.
+  [[nodiscard]] std::vector<HeardHeartbeat> latest(LocalTime now) const;
+  // The like for each run without a note, heard or not, that has been silent for kLongSilence.
+  [[nodiscard]] std::vector<HeardHeartbeat> long_silences(const Runs& runs, LocalTime now) const;
 
  private:
-  [[nodiscard]] std::vector<HeardHeartbeat> silences(const Runs& runs, Nanos least_ns,
-                                                     LocalTime now) const;
-
   LocalTime started_at_;
   std::map<std::pair<RunId, NodeId>, std::pair<Heartbeat, LocalTime>> heartbeats_;
   std::map<RunId, LocalTime> heard_at_;

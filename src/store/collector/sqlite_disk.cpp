@@ -3,14 +3,13 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sqlite3.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <thread>
 #include <utility>
 
 #include "os/small_file.h"
-#include "store/collector/folder.h"
+#include "store/collector/image_vfs.h"
 #include "store/collector/repair.h"
 #include "store/collector/rows.h"
 
@@ -32,24 +31,11 @@ std::uint64_t size_or_zero(const fs::path& path) {
   return absent ? 0 : size;
 }
 
-// SQLite reads a database through locks and two files beside it. Collectors leave those there. If a
-// copy has lost them and they cannot be made, or it lies where there are no locks, then nothing can
-// be writing either.
-bool is_frozen(const fs::path& path) {
-  if (!lock_path(path.parent_path(), LOCK_SH | LOCK_NB) &&
-      (errno == ENOSYS || errno == ENOLCK || errno == EOPNOTSUPP)) {
-    return true;
-  }
-  return access(path.parent_path().c_str(), W_OK) != 0 &&
-         (access(with_suffix(path, "-wal").c_str(), R_OK) != 0 ||
-          access(with_suffix(path, "-shm").c_str(), R_OK) != 0);
-}
-
-std::string uri_of(const fs::path& path, bool frozen) {
+// A repair that is committed is whole, and no side files may be left under its name.
+std::string uri_of(const fs::path& path) {
   std::string uri = "file:";
   for (const unsigned char byte : fs::absolute(path).string()) uri += fmt::format("%{:02x}", byte);
-  if (frozen && size_or_zero(with_suffix(path, "-wal")) > 0) return uri + "?vfs=unix-none";
-  return frozen || path.filename() == kRepairedFile ? uri + "?immutable=1" : uri;
+  return path.filename() == kRepairedFile ? uri + "?immutable=1" : uri;
 }
 
 std::string_view current_file(const fs::path& dir, SqliteDisk::Access access) {
@@ -74,30 +60,36 @@ SqliteDisk::SqliteDisk(const fs::path& dir, Access access)
 
 SqliteDisk::SqliteDisk(const fs::path& dir, std::string_view file, Access access)
     : path_(dir / file), access_(access) {
+  // SQLite gives its side files to the owner of this one.
+  if (access == Access::write) open_in_shared_folder(path_, O_WRONLY | O_EXCL, 0644);
+  connect(uri_of(path_));
+}
+
+SqliteDisk::SqliteDisk(fs::path file, ImageSource& source)
+    : path_(std::move(file)), access_(Access::read) {
+  connect(uri_of(source));
+}
+
+void SqliteDisk::connect(const std::string& uri) {
   const int mode =
-      access == Access::write ? SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE : SQLITE_OPEN_READONLY;
-  const bool frozen = access == Access::read && is_frozen(path_);
+      access_ == Access::write ? SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE : SQLITE_OPEN_READONLY;
   sqlite3* db = nullptr;
-  const int status = sqlite3_open_v2(uri_of(path_, frozen).c_str(), &db,
-                                     mode | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int status =
+      sqlite3_open_v2(uri.c_str(), &db, mode | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, nullptr);
   db_.reset(db);
   check(status);
   sqlite3_busy_timeout(db, kBusyMs);
+  // A start then needs no new file.
   int keep_side_files = 1;
   sqlite3_file_control(db, "main", SQLITE_FCNTL_PERSIST_WAL, &keep_side_files);
-  if (frozen) {
-    // The log's index is then kept in memory, and the log is left as it is.
-    sqlite3_db_config(db, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-    execute("PRAGMA locking_mode = EXCLUSIVE");
-  }
   check_header();
   execute("PRAGMA cell_size_check = ON; PRAGMA cache_size = -512");
-  if (access == Access::write) prepare_to_write();
+  if (access_ == Access::write) prepare_to_write();
   const auto schema = run(prepare("SELECT name, sql FROM sqlite_master WHERE name = 'rows'"), {});
   if (schema.empty() || schema[0].value != fmt::format("CREATE TABLE {}", kTable)) {
     check(SQLITE_CORRUPT);
   }
-  if (access == Access::write) {
+  if (access_ == Access::write) {
     put_ = prepare("INSERT INTO rows VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2");
     // A start reads the whole catalogue. With negative row ids it lies together, in few pages.
     put_in_catalogue_ = prepare(
@@ -162,9 +154,11 @@ void SqliteDisk::empty_log() {
   check(sqlite3_wal_checkpoint_v2(db_.get(), "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr));
 }
 
+fs::path SqliteDisk::file_in(const fs::path& dir) { return dir / current_file(dir, Access::read); }
+
 bool SqliteDisk::exists_in(const fs::path& dir) {
   std::error_code failure;
-  const std::uint64_t size = fs::file_size(dir / current_file(dir, Access::read), failure);
+  const std::uint64_t size = fs::file_size(file_in(dir), failure);
   return failure ? failure != std::errc::no_such_file_or_directory &&
                        failure != std::errc::not_a_directory
                  : size > 0;
@@ -190,12 +184,6 @@ void SqliteDisk::check_structure() {
   int error = 0;
   sqlite3_file_control(db_.get(), "main", SQLITE_FCNTL_LAST_ERRNO, &error);
   check(faults.empty() || (error != 0 && error != EIO) ? SQLITE_IOERR : SQLITE_CORRUPT);
-}
-
-bool SqliteDisk::moved() const {
-  int has_moved = 0;
-  sqlite3_file_control(db_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);
-  return has_moved != 0;
 }
 
 void SqliteDisk::check(int status) const {
@@ -285,7 +273,9 @@ void SqliteDisk::commit() {
 
 // What is in a file that has lost its name would be gone at the next start.
 void SqliteDisk::check_name() const {
-  if (moved()) throw DiskCorrupt(fmt::format("{} has been removed or replaced", path_.string()));
+  int moved = 0;
+  sqlite3_file_control(db_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &moved);
+  if (moved != 0) throw DiskCorrupt(fmt::format("{} has been removed or replaced", path_.string()));
 }
 
 bool SqliteDisk::refresh() {

@@ -17,16 +17,22 @@ namespace lastin {
 
 inline constexpr const char* kDataFile = "store.db";
 
+struct ImageSource;
+
 // It throws DiskCorrupt only on evidence of damage. Any other error is a plain DiskFailure.
 class SqliteDisk final : public Disk {
  public:
-  // `dir` is the collector's folder. To write, hold its lock (store/collector/folder.h). Throws
-  // DiskFailure.
+  // `dir` is the collector's folder. Hold its lock (store/collector/folder.h) even to read, since
+  // SQLite then writes side files. Others use store/collector/disk_snapshot.h. Throws DiskFailure.
   SqliteDisk(const std::filesystem::path& dir, Access access);
   // Another file of that folder.
   SqliteDisk(const std::filesystem::path& dir, std::string_view file, Access access);
+  // One to read, which touches no file. `file` is for messages.
+  SqliteDisk(std::filesystem::path file, ImageSource& source);
   ~SqliteDisk() override;
 
+  // The one to read.
+  static std::filesystem::path file_in(const std::filesystem::path& dir);
   // False only if it surely does not.
   static bool exists_in(const std::filesystem::path& dir);
   // Reads the file in order, leaving the disk mostly free. A check reads it page by page and cannot
@@ -38,8 +44,6 @@ class SqliteDisk final : public Disk {
   void copy_whole_rows(Disk& into);
   // Afterwards the main file alone holds all that was committed.
   void empty_log();
-  // The file has been replaced or removed since it was opened.
-  [[nodiscard]] bool moved() const;
 
   // Throws DiskCorrupt if the file has moved, and forgets its cache if the file has been written.
   bool refresh() override;
@@ -60,6 +64,7 @@ class SqliteDisk final : public Disk {
   };
   using Statement = std::unique_ptr<sqlite3_stmt, Close>;
 
+  void connect(const std::string& uri);
   void check(int status) const;
   bool read_bytes(std::span<unsigned char> into, std::int64_t at);
   void check_header();

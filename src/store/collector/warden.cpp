@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <csignal>
 
 #include "os/fd.h"
 #include "os/process_title.h"
@@ -19,8 +20,14 @@ constexpr std::chrono::milliseconds kLeastRestartPause{100};
 // The pause doubles for as long as each successor dies young.
 constexpr std::chrono::milliseconds kLongestRestartPause{800};
 constexpr std::chrono::milliseconds kYoungCollector{1'000};
-// Each has told the job's standard error why, and the next would do the same.
+// Each has crashed, or has told the job's standard error why, and the next would do the same.
 constexpr int kMostFailedStarts = 3;
+
+// As opposed to one that was killed from outside.
+bool has_ended_itself(int status) {
+  constexpr std::array kFaults{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS};
+  return WIFEXITED(status) || std::ranges::count(kFaults, WTERMSIG(status)) > 0;
+}
 
 bool job_ends_within(std::chrono::milliseconds limit) {
   pollfd lifeline{STDIN_FILENO, POLLIN, 0};
@@ -58,12 +65,12 @@ void fork_under_warden() {
     starting = {};
 
     int status = 0;
-    const bool exited = child > 0 && waitpid(child, &status, 0) == child && WIFEXITED(status);
+    const bool ended = child > 0 && waitpid(child, &status, 0) == child && has_ended_itself(status);
     const bool young = std::chrono::steady_clock::now() - born < kYoungCollector;
-    failed_starts = exited && young ? failed_starts + 1 : 0;
+    failed_starts = ended && young ? failed_starts + 1 : 0;
     pause = young ? std::clamp(2 * pause, kLeastRestartPause, kLongestRestartPause)
                   : kLeastRestartPause;
-    if ((exited && WEXITSTATUS(status) == 0) || job_ends_within(pause)) break;
+    if ((ended && status == 0) || job_ends_within(pause)) break;
   }
   _exit(0);
 }

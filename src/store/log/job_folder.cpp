@@ -39,6 +39,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kFolderPrefix = "job-";
 constexpr std::string_view kManifestFile = "run";
+constexpr std::string_view kSpareManifestFile = "spare-run";
 constexpr std::string_view kAddition = "added";
 constexpr std::string_view kRecoveredFile = "recovered";
 constexpr std::string_view kStatus = "status";
@@ -75,9 +76,7 @@ bool is_on_its_way(const fs::path& listed) {
   return access(listed.c_str(), F_OK) != 0 && errno == ENOENT;
 }
 
-Fd open_to_write(const fs::path& path) {
-  return Fd(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
-}
+Fd open_to_write(const fs::path& path) { return open_in_shared_folder(path, O_WRONLY); }
 
 // Unlike put_file(), it outlasts a loss of power, and whoever may read the store may read it.
 void put_durably(const fs::path& path, std::string_view bytes) {
@@ -100,7 +99,7 @@ void put_durably(const fs::path& path, std::string_view bytes) {
 void put_in_place(const fs::path& path, std::string_view bytes) {
   const std::string what = "cannot write " + path.string();
   const auto size = static_cast<off_t>(bytes.size());
-  const Fd file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const Fd file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
   // First, so that a lack of room leaves the file as it was.
   if (const int error = file ? posix_fallocate(file.get(), 0, size) : ENOSPC; error != 0) {
     throw std::system_error(error, std::generic_category(), what);
@@ -146,11 +145,11 @@ Whereabouts whereabouts_of(const Fd& file) {
 }
 
 Fate fate_by_lock(const fs::path& status, const Whereabouts& holder) {
-  if (holder.boot.empty()) return Fate::unknown;
   const Fd file(open(status.c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock = {.l_type = F_RDLCK, .l_start = kLockedByte, .l_len = 1};
   if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return Fate::unknown;
   if (lock.l_type != F_UNLCK) return Fate::alive;
+  if (holder.boot.empty()) return Fate::unknown;
   // Some file systems keep each machine's locks, or each mount's, to itself.
   const Whereabouts here = whereabouts_of(file);
   const bool sure =
@@ -172,6 +171,22 @@ std::string_view leading_manifest(std::string_view stored) try {
   return stored.substr(0, stored.size() - in.rest().size());
 } catch (const Malformed&) {
   return {};
+}
+
+std::optional<Manifest> manifest_in(const fs::path& path) {
+  const std::string file = read_file_if_present(path).value_or("");
+  const std::string_view stored = file;
+  const std::string_view first = stored.substr(0, stored.size() / 2);
+  const std::string_view second = stored.substr(first.size());
+  // Version 0.1 wrote it once.
+  for (const std::string_view copy : {first, second, leading_manifest(stored)}) {
+    const auto bytes = without_checksum(kManifestFile, copy);
+    if (!bytes) continue;
+    auto manifest = codec::decode<Manifest>(*bytes);
+    manifest.damaged = copy != stored && first != second;
+    return manifest;
+  }
+  return std::nullopt;
 }
 
 // A file that is still empty gives the time 1, and no health.
@@ -237,6 +252,16 @@ Nanos last_sign_unix_ns(const fs::path& dir) {
   return latest;
 }
 
+// For a job whose statuses were never written, or were lost with the power.
+Nanos last_write_unix_ns(const fs::path& dir) {
+  Nanos latest = 0;
+  for (const fs::path& file : named_from(dir, "collector-")) {
+    if (struct stat status{}; stat(file.c_str(), &status) == 0)
+      latest = std::max<Nanos>(latest, status.st_mtim.tv_sec * kSecond + status.st_mtim.tv_nsec);
+  }
+  return latest;
+}
+
 }  // namespace
 
 JobFolder JobFolder::of(const fs::path& store, RunId run) {
@@ -272,22 +297,13 @@ void JobFolder::make(const Manifest& manifest) const {
 fs::path JobFolder::manifest_file() const { return dir / kManifestFile; }
 
 std::optional<Manifest> JobFolder::manifest() const {
-  const std::string file = read_file_if_present(manifest_file()).value_or("");
-  const std::string_view stored = file;
-  const std::string_view first = stored.substr(0, stored.size() / 2);
-  const std::string_view second = stored.substr(first.size());
-  // Version 0.1 wrote it once.
-  for (const std::string_view copy : {first, second, leading_manifest(stored)}) {
-    const auto bytes = without_checksum(kManifestFile, copy);
-    if (!bytes) continue;
-    auto manifest = codec::decode<Manifest>(*bytes);
-    manifest.damaged = copy != stored && first != second;
-    return manifest;
-  }
-  return std::nullopt;
+  if (std::optional<Manifest> manifest = manifest_in(manifest_file())) return manifest;
+  std::optional<Manifest> spare = manifest_in(dir / kSpareManifestFile);
+  if (spare) spare->damaged = true;
+  return spare;
 }
 
-// Twice, since no other file has the note.
+// Twice, and in a spare file too, since no collector's file has the note.
 void JobFolder::put(const Manifest& manifest) const {
   const std::string copy = with_checksum(kManifestFile, codec::encode(manifest));
   try {
@@ -297,6 +313,11 @@ void JobFolder::put(const Manifest& manifest) const {
     if (manifest.run.deleted && fs::hard_link_count(manifest_file()) > 1)
       throw std::system_error(failure.code(), "cannot delete it and spare its copy of hard links");
     put_in_place(manifest_file(), copy + copy);
+  }
+  try {
+    if (manifest.run.note && !manifest.run.deleted) put_durably(dir / kSpareManifestFile, copy);
+  } catch (const std::system_error& failure) {
+    if (!is_lack_of_room(failure)) throw;
   }
 }
 
@@ -438,7 +459,13 @@ Fate JobFolder::fate() const {
     const std::optional<Shown> shown = shown_in(file);
     if (!shown || shown->processes.collector.host.empty()) {
       // A collector ends only once its job has let it go.
-      sign_of_end |= footprint(slot).value_or(Footprint{}).life == Footprint::Life::ended;
+      const std::optional<Footprint> last = footprint(slot);
+      sign_of_end |= last && last->life == Footprint::Life::ended;
+      // One that has shown nothing may not have started yet, or may have found no room.
+      const bool is_of_first_version =
+          shown ? shown->inspection.health.has_value() : !last && !fs::exists(file);
+      out_of_sight |= !is_of_first_version;
+      if (is_there(slot)) return Fate::alive;
       continue;
     }
     const Fate collector = fate_of_collector(file, *shown);
@@ -451,7 +478,8 @@ Fate JobFolder::fate() const {
 
 std::optional<Nanos> JobFolder::silent_ns() const {
   if (is_running()) return std::nullopt;
-  const Nanos last = last_sign_unix_ns(dir);
+  Nanos last = last_sign_unix_ns(dir);
+  if (last == 0) last = last_write_unix_ns(dir);
   const Nanos age_ns = unix_now_ns() - last;
   if (last == 0 || age_ns < kStatusLife || fate() == Fate::alive) return std::nullopt;
   return age_ns;

@@ -22,7 +22,7 @@ inline constexpr std::uint64_t kTwinSlots = 0b110;
 struct Manifest {
   RunFacts run;
   std::uint64_t twins = 0;  // As in CollectorState.
-  bool damaged = false;     // As it was read: one of the file's two copies of it is.
+  bool damaged = false;     // As it was read: one of the file's two copies of it is, or both.
 };
 
 // What a collector last said of its own file, which cannot tell by itself that it was cut short.
@@ -54,7 +54,7 @@ struct JobFolder {
   [[nodiscard]] bool exists() const;
   // Makes it, with an empty disk for each slot. Throws std::system_error.
   void make(const Manifest& manifest) const;
-  // Nothing if it is missing or damaged.
+  // Nothing if it is missing or damaged, and so is the spare that a run with a note has.
   [[nodiscard]] std::optional<Manifest> manifest() const;
   [[nodiscard]] std::filesystem::path manifest_file() const;
   // Throws std::system_error.

@@ -74,9 +74,12 @@ bool CollectorState::counts_with(const CollectorState& other) const {
 }
 
 bool CollectorState::counts_with(const CollectorState& other, const Log& log) const {
-  if (!counts_with(other)) return false;
-  return slot_hosts.empty() || slot_hosts[raw(slot)] != slot_hosts[raw(other.slot)] ||
-         count_hosts(log.replicas, slot_hosts) == 1;
+  const auto allows = [&](const std::vector<std::string>& hosts) {
+    return hosts.empty() || hosts[raw(slot)] != hosts[raw(other.slot)] ||
+           count_hosts(log.replicas, hosts) == 1;
+  };
+  // Only one of the two may know yet that they share a machine.
+  return counts_with(other) && allows(slot_hosts) && allows(other.slot_hosts);
 }
 
 bool CollectorState::sure_of(const Log& log) const {

@@ -7,7 +7,7 @@
 #include <charconv>
 #include <thread>
 
-#include "base/start.h"
+#include "base/helper_thread.h"
 #include "clock/beat.h"
 #include "net/address.h"
 #include "timeline/turn_log.h"
@@ -52,10 +52,10 @@ void check_collectors(const std::vector<std::string>& collectors) {
     const std::size_t colon = collector.find(':');
     const char* const end = collector.data() + collector.size();
     std::uint16_t port = 0;
-    if (colon == 0 || colon == std::string::npos ||
+    if (colon == 0 || colon == std::string::npos || collector.find_first_of(" \t") < colon ||
         std::from_chars(&collector[colon + 1], end, port).ptr != end || port == 0) {
-      throw BadInput(
-          fmt::format("\"{}\" in --collectors is no address; give HOST:PORT", collector));
+      throw BadInput(fmt::format(
+          "\"{}\" in --collectors is no address; give HOST:PORT, with no spaces", collector));
     }
     if (std::ranges::count(collectors, collector) > 1) {
       throw BadInput(fmt::format("--collectors names {} twice; give each once", collector));

@@ -2,28 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
-#include "store/collector/signs_of_life.h"
 #include "store/log/exchange.h"
 #include "store/reader/catalogue.h"
-#include "store/reader/folder_channel.h"
 #include "store/reader/job_store.h"
 #include "store/writer/writer.h"
 
 namespace lastin {
 namespace {
-
-// A large run takes a collector a while to erase, and an inspection waits for the disk too.
-constexpr Nanos kSlowDiskLimit = 20 * kSecond;
-
-// A writer sends again as soon as it has a reply, so however slow a disk is, it is heard by the
-// third inspection.
-constexpr int kInspections = 3;
-
-BadInput still_recording(const RunInfo& run) {
-  return BadInput(fmt::format("run {} is still recording; end it first", run.name));
-}
 
 BadInput wrong_store(const RunInfo& run) {
   return BadInput(
@@ -61,95 +46,6 @@ void refuse_wrong_store(Channel& channel, const Write& spool) {
   if (std::ranges::none_of(spool.parcels, continues)) return;
   const Catalogue catalogue = read_catalogue(channel, spool.runs[0].info.id);
   if (catalogue.runs.empty() && catalogue.doubt.empty()) throw wrong_store(spool.runs[0].info);
-}
-
-enum class Hearing : std::uint8_t {
-  heard,        // A heartbeat has come meanwhile.
-  fell_silent,  // A collector has heard it stop, or has listened for kLongSilence.
-  never_heard   // They have all just started, and a process that is suspended cannot reconnect.
-};
-
-// Throws Unsure.
-Hearing listen_for(Channel& channel, const RunInfo& run) {
-  struct Witness {
-    bool asked = false;
-    LocalTime asked_at;
-    std::optional<LocalTime> first_reply_at;
-    int replies = 0;
-    bool sure = false;
-    std::string error;
-  };
-  std::vector<Witness> witnesses(channel.slots());
-  Hearing hearing = Hearing::never_heard;
-  const LocalTime start = channel.now();
-  while (std::ranges::count(witnesses, false, &Witness::sure) > 1) {
-    const auto away = [](const Witness& one) { return !one.error.empty(); };
-    if (channel.now() - start >=
-        (std::ranges::count_if(witnesses, away) > 1 ? kSilence + kShortWait : kSlowDiskLimit)) {
-      throw Unsure(
-          fmt::format("too few collectors answer to tell whether run {} is still recording; bring "
-                      "them back and ask again",
-                      run.name));
-    }
-    for (const Slot slot : all_slots(channel.slots())) {
-      Witness& witness = witnesses[raw(slot)];
-      if (channel.busy(slot) || channel.now() < witness.asked_at + kHeartbeatPeriod / 4) continue;
-      channel.send(slot, Inspect{run.id});
-      witness.asked = true;
-      witness.asked_at = channel.now();
-    }
-    for (const Outcome& outcome : channel.wait(channel.now() + kHeartbeatPeriod / 4)) {
-      Witness& witness = witnesses[raw(outcome.slot)];
-      if (!std::exchange(witness.asked, false)) continue;
-      // A folder's collectors run for as long as any run records there.
-      if (!outcome.reply && outcome.error != kNotRunning) {
-        witness = {.asked_at = witness.asked_at, .error = outcome.error};
-        continue;
-      }
-      witness.error.clear();
-      const LocalTime since =
-          *(witness.first_reply_at = witness.first_reply_at.value_or(channel.now()));
-      const Reply reply = outcome.reply.value_or(Reply{});
-      for (const HeardHeartbeat& heard : reply.heartbeats) {
-        if (heard.heartbeat.run != run.id) continue;
-        if (heard.age_ns < channel.now() - start) return Hearing::heard;
-        hearing = Hearing::fell_silent;
-      }
-      witness.sure = ++witness.replies >= kInspections && witness.asked_at - since >= kSilence;
-    }
-  }
-  return hearing;
-}
-
-void refuse_if_recording(Channel& channel, const RunInfo& run) {
-  const Catalogue catalogue = read_catalogue(channel, run.id);
-  const auto known = catalogue.runs.find(run.id);
-  if (known != catalogue.runs.end() && known->second.has_launchers_note()) return;
-  const Hearing hearing = listen_for(channel, run);
-  if (hearing == Hearing::heard) throw still_recording(run);
-  const auto closed = [](const auto& log) { return log.second.progress().closed; };
-  if (hearing == Hearing::fell_silent || known == catalogue.runs.end() || known->second.note ||
-      (!catalogue.logs.empty() && std::ranges::all_of(catalogue.logs, closed))) {
-    return;
-  }
-  throw Unsure(
-      fmt::format("the collectors have only just started, and cannot tell yet whether run {} is "
-                  "still recording; ask again in {} s",
-                  run.name, kLongSilence / kSecond));
-}
-
-void await_end_of_job(const JobFolder& job, const RunInfo& run) {
-  const std::optional<Manifest> manifest = job.manifest();
-  if (manifest && manifest->run.has_launchers_note()) return;
-  // A killed collector's status counts for 4 s, and one that is left alone lingers for 2.4 s.
-  if (job_is_alive(job, 5 * kSecond)) throw still_recording(run);
-  const Fate fate = job.fate();
-  if (fate == Fate::gone || JobStore(job).survey().ended) return;
-  if (fate == Fate::alive) throw still_recording(run);
-  throw Unsure(
-      fmt::format("this machine cannot tell whether the job of run {} was killed or is suspended; "
-                  "run this where its collectors ran, or if the job is gone, remove {}",
-                  run.name, job.dir.string()));
 }
 
 // A writer that no collector has answered has had to guess which slots share a host.
@@ -191,47 +87,14 @@ std::string publish(Channel& channel, const RunFacts& run, Nanos limit_ns, Write
   return done ? "" : poll.doubt(fmt::format("the change to run {}", run.info.name));
 }
 
-bool job_is_alive(const JobFolder& job, Nanos patience_ns) {
-  struct Watched {
-    Nanos shown_at_unix_ns = 0;
-    LocalTime since;
-  };
-  const LocalTime start = SocketChannel::steady_now();
-  std::array<Watched, kReplicas> watched{};
-  const auto has_left = [&](Slot slot) {
-    return job.footprint(slot).value_or(Footprint{}).life == Footprint::Life::ended;
-  };
-  const auto has_ended = [&](Slot slot) {
-    // Its clock may be behind, so it is also watched for a change.
-    Watched& one = watched[raw(slot)];
-    const Nanos shown_at = job.shown_at_unix_ns(slot);
-    if (one.since == LocalTime{} || shown_at != one.shown_at_unix_ns)
-      one = {shown_at, SocketChannel::steady_now()};
-    const std::optional<Footprint> last = job.footprint(slot);
-    if (!last || last->life != Footprint::Life::killed) return !last || has_left(slot);
-    // One that has not shown anything yet may be just starting, unless the job is over.
-    if (shown_at == 0 && std::ranges::any_of(all_slots(kReplicas), has_left)) return true;
-    return !job.is_there(slot) && SocketChannel::steady_now() - one.since >= kSilence;
-  };
-  // A look can take over a second, so it counts from its start.
-  LocalTime looked = start;
-  while (!job.is_deserted() &&
-         std::ranges::count_if(all_slots(kReplicas), has_ended) < std::ssize(watched)) {
-    if (looked - start >= patience_ns) return true;
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    looked = SocketChannel::steady_now();
-  }
-  return false;
-}
-
-void delete_run(Channel& channel, const RunInfo& run) {
-  refuse_if_recording(channel, run);
+void delete_run(Channel& channel, const RunInfo& run, Vouched vouched) {
+  require_end(channel, run, vouched);
   const std::string doubt = publish(channel, {run, std::nullopt, true}, kSlowDiskLimit);
   if (!doubt.empty()) throw Unsure(doubt);
 }
 
-void delete_job(const JobFolder& job, const RunInfo& run) {
-  await_end_of_job(job, run);
+void delete_job(const JobFolder& job, const RunInfo& run, Vouched vouched) {
+  require_end(job, run, vouched);
   JobStore(job).add_facts({run, std::nullopt, true});
 }
 

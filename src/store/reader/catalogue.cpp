@@ -114,36 +114,38 @@ std::set<LogId> find_nameless(Channel& channel) {
   return logs;
 }
 
-Listing<Run> list_runs(const Catalogue& catalogue) {
-  Listing<Run> runs{{}, catalogue.doubt};
+StoreListing<Run> list_runs(const Catalogue& catalogue) {
+  std::vector<Run> runs;
   std::map<std::string_view, std::size_t> uses;
   for (const auto& [id, run] : catalogue.runs) uses[run.info.name] += run.deleted ? 0 : 1;
   for (const auto& [id, run] : catalogue.runs) {
     if (run.deleted) continue;
     const bool shared = uses[run.info.name] > 1;
-    runs.items.push_back({run.info, run.note, shared ? full_name(run.info) : run.info.name});
+    runs.push_back({run.info, run.note, shared ? full_name(run.info) : run.info.name});
   }
-  std::ranges::stable_sort(runs.items, {}, [](const Run& run) { return run.info.started_unix_ns; });
-  return runs;
+  std::ranges::stable_sort(runs, {}, [](const Run& run) { return run.info.started_unix_ns; });
+  return {std::move(runs), catalogue.doubt};
 }
 
-Run choose_run(const Listing<Run>& runs, std::string_view selector) {
-  if (selector.empty() && !runs.items.empty()) return runs.items.back();
+Run choose_run(const StoreListing<Run>& listing, std::string_view selector) {
+  std::string doubt;
+  const std::vector<Run> runs = listing.at_least(doubt);
+  if (selector.empty() && !runs.empty()) return runs.back();
   std::vector<std::string> all;
   const Run* newest = nullptr;
-  for (const Run& run : runs.items) {
+  for (const Run& run : runs) {
     if (selector == full_name(run.info)) return run;
     if (selector == run.info.name) newest = &run;
     all.push_back(run.selector);
   }
   if (newest != nullptr) return *newest;
-  if (const std::vector<Run> fitting = runs_that_fit(runs.items, selector); !fitting.empty()) {
+  if (const std::vector<Run> fitting = runs_that_fit(runs, selector); !fitting.empty()) {
     throw BadInput(
         fmt::format("this takes one run, such as {}; a pattern is for `runs`, `why`, `top`, "
                     "`profile` of steps and `export --by rank`",
                     fitting.back().selector));
   }
-  if (!runs.doubt.empty()) throw Unsure(runs.doubt);
+  if (!doubt.empty()) throw Unsure(doubt);
   if (all.empty()) throw NotFound("the store has no runs; record one with `lastin run`");
   throw NotFound(fmt::format("no run is named {}; {}", selector.substr(0, kMaxNameBytes),
                              nearest(selector, all)));

@@ -31,9 +31,9 @@ Catalogue catalogue_so_far(const Poll& poll);
 std::set<LogId> find_nameless(Channel& channel);
 
 // Oldest first, without the deleted ones.
-Listing<Run> list_runs(const Catalogue& catalogue);
+StoreListing<Run> list_runs(const Catalogue& catalogue);
 // These throw as Reader::find_run() and Reader::find_barrier() do.
-Run choose_run(const Listing<Run>& runs, std::string_view selector);
+Run choose_run(const StoreListing<Run>& listing, std::string_view selector);
 Log choose_barrier(const Catalogue& catalogue, const Run& run, std::string_view name);
 
 }  // namespace lastin

@@ -31,41 +31,42 @@ bool FolderChannel::running(Slot slot) const {
 bool FolderChannel::any_disk_was_used() const try {
   return std::ranges::any_of(all_slots(kReplicas), [&](Slot slot) {
     if (!SqliteDisk::exists_in(folder_.collector(slot))) return false;
-    SqliteDisk disk(folder_.collector(slot), SqliteDisk::Access::read);
-    const Scan<RunFacts> runs = Archive(disk).runs();
-    return runs.damaged || !runs.items.empty() || Archive(disk).has_loss_mark();
+    bool used = false;
+    DiskSnapshot(folder_.collector(slot)).read([&](Disk& disk) {
+      const Scan<RunFacts> runs = Archive(disk).runs();
+      used = runs.damaged || !runs.items.empty() || Archive(disk).has_loss_mark();
+    });
+    return used;
   });
 } catch (const DiskFailure&) {
   return true;
 }
 
-Reply FolderChannel::read_disk(Slot slot, const Request& query) {
-  View& view = views_[raw(slot)];
-  Reply reply;
-  try {
-    if (view.disk && view.disk->moved()) view = {};
-    if (!view.disk && SqliteDisk::exists_in(folder_.collector(slot))) {
-      view.disk = std::make_unique<SqliteDisk>(folder_.collector(slot), SqliteDisk::Access::read);
-    }
-    if (view.disk && view.host.empty()) {
-      view.host = Archive(*view.disk).identity().value_or(Identity{}).host;
-    }
-    if (view.disk) {
-      // Before the answer: a running collector takes the mark off once the rows are back.
-      const bool marked = Archive(*view.disk).has_loss_mark();
-      reply = answer(Archive(*view.disk), query);
-      if (marked && reply.problem.empty()) reply.problem = kLostRows;
-    }
-  } catch (const DiskFailure& failure) {
-    reply.problem = failure.what();
+Outcome FolderChannel::read_disk(Slot slot, const Request& query) try {
+  std::optional<DiskSnapshot>& view = views_[raw(slot)];
+  if (!SqliteDisk::exists_in(folder_.collector(slot))) {
+    view.reset();
+    return {slot, Reply{disk_state(slot, !any_disk_was_used(), "")}};
   }
-  reply.state = disk_state(slot, view.disk != nullptr || !any_disk_was_used(), view.host);
-  return reply;
+  if (!view) view.emplace(folder_.collector(slot));
+  Reply reply;
+  view->read([&](Disk& disk) {
+    Archive archive(disk);
+    const std::string host = archive.identity().value_or(Identity{}).host;
+    reply = answer(archive, query);
+    reply.state = disk_state(slot, true, host);
+    if (reply.problem.empty() && archive.has_loss_mark()) reply.problem = kLostRows;
+  });
+  return {slot, std::move(reply)};
+} catch (const DiskCorrupt& damage) {
+  return {slot, Reply{disk_state(slot, false, ""), damage.what()}};
+} catch (const DiskFailure& failure) {
+  return {slot, {}, failure.what()};
 }
 
 std::optional<Reply> FolderChannel::write_disk(Slot slot, const Request& write) {
   const std::filesystem::path dir = folder_.collector(slot);
-  std::filesystem::create_directory(dir);
+  folder_.prepare_to_write(slot);
   const Fd lock = lock_path(dir, LOCK_EX | LOCK_NB);
   if (!lock) return std::nullopt;
   SqliteDisk disk(dir, SqliteDisk::Access::write);
@@ -102,10 +103,10 @@ void FolderChannel::send(Slot slot, const Request& request) {
   try {
     folder_.refuse_if_used_elsewhere();
   } catch (const BadInput& refusal) {
-    views_[raw(slot)] = {};
+    views_[raw(slot)].reset();
     return ready_.push_back({slot, {}, refusal.what()});
   }
-  if (is_query(request)) outcome.reply = read_disk(slot, request);
+  if (is_query(request)) outcome = read_disk(slot, request);
   try {
     if (std::holds_alternative<Write>(request)) outcome.reply = write_disk(slot, request);
     // Damage is shown to the collector too, so that it repairs it.
@@ -113,7 +114,7 @@ void FolderChannel::send(Slot slot, const Request& request) {
       from_disk_[raw(slot)] = outcome.reply;
       return forward(slot, request);
     }
-    if (!outcome.reply)
+    if (!outcome.reply && outcome.error.empty())
       outcome.error = folder_.has_launcher() ? "it is not running, though a run is" : kNotRunning;
   } catch (const std::runtime_error& failure) {
     outcome.error = failure.what();

@@ -1,10 +1,10 @@
 // A Channel to a one-machine store. Queries go straight to the three disks, so they need no
 // collector and never wait for one. Anything else goes to the collector if it is running; if not,
-// a write is made in its place.
+// a write is made in its place, where StoreFolder::prepare_to_write() allows that.
 #pragma once
 
+#include "store/collector/disk_snapshot.h"
 #include "store/collector/folder.h"
-#include "store/collector/sqlite_disk.h"
 #include "store/log/socket_channel.h"
 
 namespace lastin {
@@ -30,19 +30,14 @@ class FolderChannel : public Channel {
   std::vector<Outcome> wait(LocalTime deadline) override;
 
  private:
-  struct View {
-    std::unique_ptr<SqliteDisk> disk;
-    std::string host;
-  };
-
   [[nodiscard]] bool any_disk_was_used() const;
-  Reply read_disk(Slot slot, const Request& query);
+  Outcome read_disk(Slot slot, const Request& query);
   std::optional<Reply> write_disk(Slot slot, const Request& write);
   [[nodiscard]] bool running(Slot slot) const;
   void forward(Slot slot, const Request& request);
 
   StoreFolder folder_;
-  std::array<View, kReplicas> views_;
+  std::array<std::optional<DiskSnapshot>, kReplicas> views_;
   std::array<std::optional<Reply>, kReplicas> from_disk_;  // To the request that was forwarded.
   std::vector<Outcome> ready_;
   std::vector<std::string> addresses_;

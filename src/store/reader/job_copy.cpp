@@ -47,6 +47,7 @@ bool JobCopy::take_rows() {
   } catch (const DiskFailure& failure) {
     frames_.reset();
     harm_ = failure.what();
+    note_read_error(harm_);
   }
   if (harm_.empty()) return changed || was_harmed;
   return salvage_rows() || !was_harmed;
@@ -56,9 +57,13 @@ std::string JobCopy::find_harm(bool changed) {
   using Life = Footprint::Life;
   const Footprint last = footprint_.value_or(Footprint{});
   const std::string file = folder_.disk(slot_).string();
-  if (frames_->size_bytes() < last.bytes && !was_rebuilt(*frames_, last)) {
+  std::uint64_t least_bytes = last.bytes;
+  if (frames_->size_bytes() < least_bytes && was_rebuilt(*frames_, last)) least_bytes = 0;
+  // Its last status is up to a second older than its last commit.
+  if (last.life == Life::killed) least_bytes = std::max(least_bytes, frames_->synced_bytes());
+  if (frames_->size_bytes() < least_bytes) {
     return fmt::format("{} is damaged or cut short at byte {} of {}", file, frames_->size_bytes(),
-                       last.bytes);
+                       least_bytes);
   }
   // A collector that runs may be in a commit, and one that has ended has said where its last was.
   // A full disk, or a loss of power, tears the last commit of all three at once.
@@ -90,10 +95,22 @@ bool JobCopy::salvage_rows() {
   if (std::exchange(salvaged_from_, now) == now && salvaged_) return false;
   try {
     salvaged_ = salvage(file);
-  } catch (const DiskFailure&) {
+  } catch (const DiskFailure& failure) {
     salvaged_ = std::make_unique<AppendDisk>();  // Opening it has failed before, and is reported.
+    note_read_error(failure.what());
   }
   return true;
+}
+
+void JobCopy::note_read_error(std::string_view failure) {
+  if (failure.starts_with(kCannotRead)) read_error_ = failure;
+}
+
+std::string JobCopy::read_error() const {
+  for (const AppendDisk* disk : {frames_.get(), salvaged_.get()}) {
+    if (disk != nullptr && !disk->read_error().empty()) return disk->read_error();
+  }
+  return read_error_;
 }
 
 Archive JobCopy::salvaged_archive() {

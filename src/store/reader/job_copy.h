@@ -27,6 +27,8 @@ class JobCopy {
   [[nodiscard]] const std::string& problem() const {
     return harm_.empty() ? harm_to_additions_ : harm_;
   }
+  // The last, if a read of its collector's file has ever failed. That is no damage.
+  [[nodiscard]] std::string read_error() const;
   // Without a footprint, a file that looks whole may have been cut short. So may one that looks
   // torn.
   [[nodiscard]] bool may_have_lost() const { return !problem().empty() || !footprint_ || torn_; }
@@ -43,6 +45,7 @@ class JobCopy {
   AppendDisk& disk() { return harm_.empty() ? *frames_ : *salvaged_; }
   bool take_rows();
   [[nodiscard]] std::string find_harm(bool changed);
+  void note_read_error(std::string_view failure);
   bool salvage_rows();
   void take_additions(const std::optional<Manifest>& manifest);
 
@@ -54,6 +57,7 @@ class JobCopy {
   std::unique_ptr<AppendDisk> salvaged_;  // Its whole rows,
   std::array<std::int64_t, 4> salvaged_from_{};  // and what stat() said of it then.
   std::string harm_;
+  std::string read_error_;
   bool torn_ = false;
   std::vector<std::filesystem::path> additions_;  // Those that are in the disk's memory.
   std::vector<std::filesystem::path> damaged_additions_;

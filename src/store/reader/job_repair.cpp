@@ -7,8 +7,8 @@
 #include "net/sodium.h"
 #include "os/small_file.h"
 #include "store/collector/collector.h"
-#include "store/reader/admin.h"
 #include "store/reader/catalogue.h"
+#include "store/reader/proof_of_end.h"
 #include "store/reader/verify.h"
 
 namespace lastin {
@@ -63,6 +63,11 @@ void rebuild(const JobFolder& folder, JobStore& job, const JobStore::Whole& whol
   const fs::path old = fs::path(file) += kOldSuffix + mark;
   try {
     fill_from_copies(draft, job, whole, slot);
+    for (const Slot source : all_slots(kReplicas)) {
+      const std::string error = job.copy(source).read_error();
+      if (!error.empty())
+        throw Unsure(error + "; repair again once it can be read, or move it away");
+    }
   } catch (const std::exception&) {
     unlink(draft.c_str());
     throw;
@@ -84,17 +89,12 @@ std::set<Slot> flawed_slots(const StoreFolder& store, RunId run) {
   const Catalogue catalogue = read_catalogue(channel, run);
   for (const auto& [id, quorum] : catalogue.logs) {
     for (const Flaw& flaw : verify(channel, quorum.log(), absent).flaws) {
-      // Nothing says which of two whole copies is right.
-      if (flaw.kind != Flaw::Kind::different) flawed.insert(flaw.slot);
+      // Nothing says which of two whole copies is right, nor what is in one that cannot be read.
+      if (flaw.kind == Flaw::Kind::behind || flaw.kind == Flaw::Kind::damaged)
+        flawed.insert(flaw.slot);
     }
   }
   return flawed;
-}
-
-void refuse_if_running(const JobFolder& folder) {
-  if (!folder.is_running() && !job_is_alive(folder, 2 * kSecond)) return;
-  throw BadInput(fmt::format("{} is still being recorded into, and mended by its collectors",
-                             folder.dir.string()));
 }
 
 // A repair that was killed between its two renames has left a slot's file under its old name only.
@@ -114,7 +114,7 @@ void repair_manifest(const JobFolder& folder) {
   const std::optional<Manifest> stored = folder.manifest();
   std::optional<Manifest> manifest = stored ? stored : JobStore(folder).survey().manifest;
   if (!manifest || !manifest->damaged) return;
-  refuse_if_running(folder);
+  require_idle(folder, manifest->run.info);
   if (!stored)
     manifest->run.note =
         fmt::format("{}, and damage has taken the note that said how", kRecordingStopped);
@@ -129,7 +129,7 @@ void repair_job(const StoreFolder& store, RunId run) {
   repair_manifest(folder);
   const std::set<Slot> flawed = flawed_slots(store, run);
   if (flawed.empty()) return;
-  refuse_if_running(folder);
+  require_idle(folder, folder.manifest().value_or(Manifest{}).run.info);
   // It keeps the old files open, so each new one is made from all three as they were.
   JobStore job(folder);
   const JobStore::Whole& whole = job.survey();

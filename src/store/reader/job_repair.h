@@ -7,7 +7,8 @@ namespace lastin {
 
 // Gives each slot whose copy is damaged or behind a new file with every entry that is whole in any
 // copy, and keeps the old one beside it. What is lost, or may be, stays marked as damaged. Throws
-// BadInput while the job's collectors run, or std::runtime_error. A slot is then new or as it was.
+// as require_idle() does, Unsure if a read has failed, or std::runtime_error. A slot is then new or
+// as it was.
 void repair_job(const StoreFolder& store, RunId run);
 
 }  // namespace lastin

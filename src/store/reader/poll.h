@@ -13,6 +13,8 @@ namespace lastin {
 inline constexpr Nanos kShortWait = 400 * kMilli;
 // For one that is slow to give its first answer, or says that it is catching up.
 inline constexpr Nanos kLongWait = 1500 * kMilli;
+// A large run takes a collector a while to erase, and an inspection waits for the disk too.
+inline constexpr Nanos kSlowDiskLimit = 20 * kSecond;
 
 class Poll {
  public:
@@ -43,6 +45,7 @@ class Poll {
   // Collectors that owe a reply are then hardly waited for by polls that follow closely, so that a
   // command waits only once.
   void give_up();
+  [[nodiscard]] bool given_up(Slot slot) const;
   // A wait of that length, or a brief one if two collectors have been given up already.
   [[nodiscard]] Nanos timeout_ns(Nanos wait_ns) const;
   // Asks until enough(), for no longer than this.
@@ -69,7 +72,6 @@ class Poll {
   [[nodiscard]] std::string doubt(std::string_view subject) const;
 
  private:
-  [[nodiscard]] bool given_up(Slot slot) const;
   [[nodiscard]] Nanos worth_waiting_ns() const;
   void take(Voter& voter, Outcome outcome);
   void step(LocalTime deadline);

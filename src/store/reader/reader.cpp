@@ -87,15 +87,16 @@ Reader::Reader(Connect connect) : state_(std::make_unique<State>()) {
 
 Reader::~Reader() = default;
 
-Listing<Run> Reader::runs() { return list_runs(read_catalogue(*state_->lease(), std::nullopt)); }
+StoreListing<Run> Reader::runs() {
+  return list_runs(read_catalogue(*state_->lease(), std::nullopt));
+}
 
 Run Reader::find_run(std::string_view selector) {
-  const Listing<Run> all = runs();
   // A newer run may be hidden, and an answer about the wrong run is a wrong answer.
-  if (selector.empty() && !all.doubt.empty()) {
-    throw Unsure(all.doubt + ", or name the run with --run");
-  }
-  Run run = choose_run(all, selector);
+  std::string doubt;
+  const std::vector<Run> seen = runs().at_least(doubt);
+  if (selector.empty() && !doubt.empty()) throw Unsure(doubt + ", or name the run with --run");
+  Run run = choose_run({seen, doubt}, selector);
   // Answers name hosts and must be the same bytes every time, so if the first replies lack them,
   // the last collector is waited for.
   const auto has_hosts = [](const Reply& reply) {
@@ -117,11 +118,11 @@ Run Reader::find_run(std::string_view selector) {
   return run;
 }
 
-Listing<Progress> Reader::logs(RunId run, bool (Log::*wanted)() const) {
+StoreListing<Progress> Reader::logs(RunId run, bool (Log::*wanted)() const) {
   const std::lock_guard place(state_->catalogues);
   const auto channel = state_->lease();
   const Catalogue catalogue = read_catalogue(*channel, run, kGrace);
-  Listing<Progress> barriers{{}, catalogue.doubt};
+  std::vector<Progress> barriers;
   for (const auto& [id, quorum] : catalogue.logs) {
     if (!(quorum.log().*wanted)()) continue;
     Progress progress = quorum.progress();
@@ -133,10 +134,10 @@ Listing<Progress> Reader::logs(RunId run, bool (Log::*wanted)() const) {
       progress.doubt = catalogue.doubt;
       if (progress.doubt.empty()) progress = survey(*channel, quorum.log());
     }
-    barriers.items.push_back(state_->remember(std::move(progress)));
+    barriers.push_back(state_->remember(std::move(progress)));
   }
-  std::ranges::sort(barriers.items, {}, [](const Progress& p) { return p.log.info.name; });
-  return barriers;
+  std::ranges::sort(barriers, {}, [](const Progress& p) { return p.log.info.name; });
+  return {std::move(barriers), catalogue.doubt};
 }
 
 Log Reader::find_barrier(const Run& run, std::string_view name) {

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "record/reason.h"
 #include "store/log/log.h"
+#include "store/reader/listing.h"
 
 namespace lastin {
 
@@ -54,12 +55,6 @@ struct Progress {
   [[nodiscard]] Reason pending_reason() const;
 };
 
-template <class Item>
-struct Listing {
-  std::vector<Item> items;
-  std::string doubt;  // Empty if the list is surely whole. Otherwise the message for Unsure.
-};
-
 class Reader {
  public:
   // Called whenever more calls are under way at once than ever before.
@@ -73,18 +68,18 @@ class Reader {
   Reader& operator=(const Reader&) = delete;
 
   // Oldest first.
-  Listing<Run> runs();
+  StoreListing<Run> runs();
   // Takes NAME@ID, NAME for the newest of that name, or nothing for the newest of all. Throws
   // NotFound or Unsure.
   Run find_run(std::string_view selector);
 
   // By name.
-  Listing<Progress> barriers(RunId run) { return logs(run, &Log::is_barrier); }
+  StoreListing<Progress> barriers(RunId run) { return logs(run, &Log::is_barrier); }
   // The logs of its totals, for read().
-  Listing<Progress> totals(RunId run) { return logs(run, &Log::holds_totals); }
-  Listing<Progress> facts(RunId run) { return logs(run, &Log::holds_facts); }
+  StoreListing<Progress> totals(RunId run) { return logs(run, &Log::holds_totals); }
+  StoreListing<Progress> facts(RunId run) { return logs(run, &Log::holds_facts); }
   // The logs of its time steps, if lastin 0.2 recorded it: one for each loop, in their order.
-  Listing<Progress> steps(RunId run) { return logs(run, &Log::holds_steps); }
+  StoreListing<Progress> steps(RunId run) { return logs(run, &Log::holds_steps); }
   // Throws NotFound or Unsure. The result never goes out of date, so it may be kept.
   Log find_barrier(const Run& run, std::string_view name);
   Progress progress(const Log& log);
@@ -103,7 +98,7 @@ class Reader {
   std::vector<StoredSummary> summaries(const Log& log, Block first, std::uint64_t count);
 
  private:
-  Listing<Progress> logs(RunId run, bool (Log::*wanted)() const);
+  StoreListing<Progress> logs(RunId run, bool (Log::*wanted)() const);
 
   struct State;
   std::unique_ptr<State> state_;

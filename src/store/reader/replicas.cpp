@@ -36,6 +36,12 @@ class Copier {
     }
   }
   [[nodiscard]] bool active() const { return requests_ > 0; }
+  // Each replica that answers has been tried, and an earlier poll has waited for the last in vain.
+  [[nodiscard]] bool is_hopeless() const {
+    return std::ranges::any_of(poll_.voters(), [&](const Poll::Voter& voter) {
+      return !voter.reply && poll_.given_up(voter.slot);
+    });
+  }
   [[nodiscard]] Nanos quiet_ns() const { return poll_.waited_ns() - moved_at_ns_; }
 
  private:
@@ -111,7 +117,9 @@ Progress survey(Channel& channel, const Log& log, std::optional<Generation> want
     count();
     if (quorum.final_end() >= goal || quorum.copies().size() < 2) return true;
     copier.start_if_due();
-    if (!copier.active()) return !in_doubt() || copier.quiet_ns() >= poll.timeout_ns(kShortWait);
+    if (!copier.active())
+      return !in_doubt() || copier.is_hopeless() ||
+             copier.quiet_ns() >= poll.timeout_ns(kShortWait);
     return poll.held_up() &&
            copier.quiet_ns() >= poll.timeout_ns(in_doubt() ? kLongWait : kCopyGrace);
   });

@@ -101,8 +101,8 @@ bool is_root_heard(Channel& channel, const Log& log) {
 
 Status read_status(Channel& channel, std::optional<RunId> only) {
   Status status;
-  const Listing<Run> runs = list_runs(read_catalogue(channel, std::nullopt));
-  status.doubt = runs.doubt;
+  const std::vector<Run> runs =
+      list_runs(read_catalogue(channel, std::nullopt)).at_least(status.doubt);
   // Runs share collectors, unless a job has its own. A channel names those of the last run asked
   // for.
   struct Set {
@@ -111,7 +111,7 @@ Status read_status(Channel& channel, std::optional<RunId> only) {
     Nanos latest_start_ns = 0;
   };
   std::map<std::string, Set> sets;
-  for (const Run& run : runs.items) {
+  for (const Run& run : runs) {
     if ((run.note && run.note != kAbandoned) || (only && run.info.id != *only)) continue;
     Poll poll(channel, List{run.info.id}, all_slots(channel.slots()));
     const bool heard = poll.hear_most();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <list>
 #include <thread>
 
 #include "net/key.h"
@@ -66,6 +67,30 @@ bool has_suspended_collectors(const StoreFolder& folder) {
 
 }  // namespace
 
+// A launcher's connections show that its run is not over.
+struct RunPresence {
+  RunPresence(RunId run, const std::vector<std::string>& collectors, const std::string& key)
+      : heartbeat{run, kLauncher}, channel(collectors, key) {}
+
+  void stay_connected() {
+    channel.wait({});
+    if (channel.now() < connect_at) return;
+    connect_at = channel.now() + kSecond;
+    for (const Slot slot : all_slots(channel.slots())) {
+      if (channel.busy(slot) || channel.keep_if_open(slot)) continue;
+      channel.send(slot, Write{.heartbeat = heartbeat});
+    }
+  }
+  [[nodiscard]] bool is_connecting() const {
+    return std::ranges::any_of(all_slots(channel.slots()),
+                               [&](Slot slot) { return channel.busy(slot); });
+  }
+
+  Heartbeat heartbeat;
+  SocketChannel channel;
+  LocalTime connect_at;
+};
+
 Reader::Connect connect_to(const StoreAddress& address) {
   if (!address.collectors.empty()) {
     check_collectors(address.collectors);
@@ -95,9 +120,7 @@ struct Recording::State {
   std::vector<std::string> collectors;
   std::filesystem::path key_file;
   std::string key;
-  std::optional<SocketChannel> presence;  // Its connections show that the run is not over.
-  Heartbeat heartbeat;
-  LocalTime connect_at;
+  std::list<RunPresence> presences;  // The latest last.
 
   void start_local_collectors(const std::filesystem::path& program) {
     // Readers cannot tell these from live runs while any launcher has the folder.
@@ -160,45 +183,62 @@ const std::filesystem::path& Recording::key_file() const { return state_->key_fi
 
 void Recording::begin(const RunInfo& run) {
   if (state_->collectors.empty()) return;
-  state_->presence.emplace(state_->collectors, state_->key);
-  state_->heartbeat = {run.id, kLauncher};
+  attend(run.id);
+  RunPresence& presence = state_->presences.back();
   // A folder's collectors end with the run, so one that is slow to start would miss a short run.
   const auto awaited = [&](Slot slot) { return state_->local && state_->local->is_alive(slot); };
-  publish(*state_->presence, {run}, state_->local ? kLocalStartLimit : kStartLimit,
-          {.heartbeat = state_->heartbeat}, awaited);
+  publish(presence.channel, {run}, state_->local ? kLocalStartLimit : kStartLimit,
+          {.heartbeat = presence.heartbeat}, awaited);
+}
+
+void Recording::attend(RunId run) {
+  // A script may start any number of programs, and the older ones have mostly ended.
+  constexpr std::size_t kMostConnections = 128;
+  std::list<RunPresence>& presences = state_->presences;
+  if (presences.size() * state_->collectors.size() >= kMostConnections)
+    let_go(presences.front().heartbeat.run);
+  presences.emplace_back(run, state_->collectors, state_->key);
+}
+
+void Recording::let_go(RunId run) {
+  state_->presences.remove_if([&](RunPresence& presence) {
+    if (presence.heartbeat.run == run) presence.channel.never_close_in_good_order();
+    return presence.heartbeat.run == run;
+  });
 }
 
 void Recording::await_collectors() {
-  if (!state_->local) return;
+  if (state_->collectors.empty()) return;
   SocketChannel channel(state_->collectors, state_->key);
-  Poll(channel, Read{}, all_slots(kReplicas))
-      .hear_from([&](Slot slot) { return state_->local->is_alive(slot); }, kLocalStartLimit);
+  Poll poll(channel, Read{}, all_slots(channel.slots()));
+  if (state_->local) {
+    poll.hear_from([&](Slot slot) { return state_->local->is_alive(slot); }, kLocalStartLimit);
+  } else {
+    poll.hear_most(kStartLimit);
+  }
 }
 
 void Recording::outlived_nodes() {
-  if (state_->presence) state_->presence->never_close_in_good_order();
+  for (RunPresence& presence : state_->presences) presence.channel.never_close_in_good_order();
 }
 
 void Recording::stay_connected() {
   if (state_->local) state_->local->restart_dead();
-  if (!state_->presence) return;
-  SocketChannel& channel = *state_->presence;
-  channel.wait({});
-  if (channel.now() < state_->connect_at) return;
-  state_->connect_at = channel.now() + kSecond;
-  for (const Slot slot : all_slots(channel.slots())) {
-    if (channel.busy(slot) || channel.keep_if_open(slot)) continue;
-    channel.send(slot, Write{.heartbeat = state_->heartbeat});
-  }
+  std::ranges::for_each(state_->presences, &RunPresence::stay_connected);
 }
 
-bool Recording::lacks_collector() const { return state_->local && state_->local->any_dead(); }
+bool Recording::lacks_collector() const {
+  return (state_->local && state_->local->any_dead()) ||
+         std::ranges::any_of(state_->presences, &RunPresence::is_connecting);
+}
 
 bool Recording::leave_note(const RunInfo& run, const std::string& how,
                            const std::filesystem::path& leftover_dir,
                            std::vector<Log> elsewhere) try {
   // The note tells readers that nothing more is coming, and a batch job may end with this process.
   const JobFolder job = JobFolder::of(state_->folder.dir, run.id);
+  // It may have been moved or removed, and a note would leave an empty run in its place.
+  if (state_->collectors.empty() && !job.exists()) return true;
   const LocalTime deadline =
       SocketChannel::steady_now() + (tells_of_failure(how) ? kDrainLimit : kNoteLimit);
   while (!state_->folder.dir.empty() && job.is_running() &&

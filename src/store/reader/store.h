@@ -58,13 +58,19 @@ class Recording {
   // Enters the run in the catalogue, which shippers also do by themselves.
   // It cannot be deleted then while this object lasts, unless it has a note.
   void begin(const RunInfo& run);
-  // In its place, if the job makes the run. Both give a folder's collectors time to start.
+  // In its place, if the job makes the run. Both give a folder's collectors time to start, and
+  // throw BadInput if the collectors refuse the key.
   void await_collectors();
+  // For a run that the job has made: stay_connected() then guards it as after begin().
+  void attend(RunId run);
+  // Undoes that, in a way that says nothing of the run's end.
+  void let_go(RunId run);
   // After SIGCHLD, and now and then. It starts this object's collectors again if they have died.
   // After begin() it also reaches those that were slow or are new, so that they can tell whether
   // this process lives. It never blocks.
   void stay_connected();
-  // One that kept dying waits for a later call of that, which no signal will prompt.
+  // One that kept dying, or is being connected to, waits for a later call of that, which no signal
+  // will prompt.
   [[nodiscard]] bool lacks_collector() const;
   // Once this host's nodes have ended. The end of this process then says nothing of the run, since
   // they may have left records for `lastin recover`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "store/collector/disk.h"
 #include "store/reader/poll.h"
 
 namespace lastin {
@@ -40,6 +41,13 @@ class Verifier {
     flaws_.try_emplace(slot, Flaw{slot, kind, at, std::move(detail)});
   }
 
+  void note_problem(const Poll::Voter& voter, Generation at) {
+    const std::string& problem = voter.reply.value().problem;
+    note(voter.slot,
+         problem.starts_with(kCannotRead) ? Flaw::Kind::unreachable : Flaw::Kind::damaged, at,
+         problem);
+  }
+
   Poll ask(Generation from, Generation end) {
     Poll poll(channel_, Read{{{log_.id, from, end}}}, answering_);
     const auto heard = [](const Poll::Voter& voter) {
@@ -74,7 +82,7 @@ class Verifier {
       if (behind(voter)) note(voter.slot, Flaw::Kind::behind, extent_of(voter).end);
       // Otherwise reading the entries shows it.
       if (furthest.end == log_.info.first && voter.reply && !voter.reply->problem.empty()) {
-        note(voter.slot, Flaw::Kind::damaged, furthest.end, voter.reply->problem);
+        note_problem(voter, furthest.end);
       }
     }
     return furthest;
@@ -87,9 +95,7 @@ class Verifier {
     Generation next = from;
     for (const Poll::Voter& voter : poll.voters()) {
       if (!voter.reply) continue;
-      if (!voter.reply->problem.empty()) {
-        note(voter.slot, Flaw::Kind::damaged, from, voter.reply->problem);
-      }
+      if (!voter.reply->problem.empty()) note_problem(voter, from);
       for (const Slice& slice : voter.reply->slices) {
         if (slice.log != log_) note(voter.slot, Flaw::Kind::different, from);
         if (slice.damaged_at) note(voter.slot, Flaw::Kind::damaged, *slice.damaged_at);

@@ -1,5 +1,7 @@
 #include "store/writer/sealed_logs.h"
 
+#include <system_error>
+
 #include "store/log/codec.h"
 
 namespace lastin {
@@ -70,16 +72,37 @@ void SealedLogs::note(const Outbox& outbox) {
   apply(std::move(change));
 }
 
+std::string SealedLogs::encode_all() const {
+  ByteWriter all;
+  for (const auto& [barrier, tail] : tails_) all.bytes(encode_change(tail));
+  std::map<Nanos, NodeSet> by_end;
+  for (const auto& [node, time_ns] : totals_ends_ns_) by_end[time_ns].add(node);
+  for (const auto& [time_ns, nodes] : by_end) all.bytes(encode_change(TotalsEnd{nodes, time_ns}));
+  return all.str();
+}
+
+std::size_t SealedLogs::entry_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [barrier, tail] : tails_) {
+    for (const Entry& entry : tail.entries) bytes += entry.bytes.size();
+  }
+  return bytes;
+}
+
 void SealedLogs::commit() {
+  constexpr std::size_t kAlwaysTriedBytes = 64U << 10;
   if (changes_.size() == 0) return;
-  redo_->write(changes_.view(), [&] {
-    ByteWriter all;
-    for (const auto& [barrier, tail] : tails_) all.bytes(encode_change(tail));
-    std::map<Nanos, NodeSet> by_end;
-    for (const auto& [node, time_ns] : totals_ends_ns_) by_end[time_ns].add(node);
-    for (const auto& [time_ns, nodes] : by_end) all.bytes(encode_change(TotalsEnd{nodes, time_ns}));
-    return all.str();
-  });
+  const auto snapshot = [&] { return encode_all(); };
+  try {
+    if (!retry_at_bytes_) {
+      redo_->write(changes_.view(), snapshot);
+    } else if (entry_bytes() <= *retry_at_bytes_) {
+      redo_->rewrite(snapshot());
+      retry_at_bytes_.reset();
+    }
+  } catch (const std::system_error&) {
+    retry_at_bytes_ = std::max(entry_bytes() / 2, kAlwaysTriedBytes);
+  }
   changes_.clear();
 }
 

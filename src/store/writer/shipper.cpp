@@ -12,7 +12,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/start.h"
+#include "base/helper_thread.h"
 #include "clock/beat.h"
 #include "store/log/exchange.h"
 #include "store/log/socket_channel.h"
@@ -376,7 +376,7 @@ class ThreadedShipper final : public Shipper {
   LocalTime finish_by_ = LocalTime::never();
   bool warned_ = false;
   std::filesystem::path file_;
-  std::thread thread_;
+  HelperThread thread_;
 };
 
 }  // namespace

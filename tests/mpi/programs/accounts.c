@@ -1,6 +1,6 @@
 // A model whose time goes where its argument says. It sleeps, so that it needs no core of its own.
-// Rank 0 prints how many nanoseconds the phase of interest cost, by the ranks' own clocks, and then
-// how many each rank lost in stalls of the machine.
+// Rank 0 prints how many nanoseconds the phase of interest cost, by the ranks' own clocks, how many
+// of those were stalls of the machine, and then how many each rank lost in all stalls.
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
@@ -8,10 +8,12 @@
 #include <unistd.h>
 
 enum { kMostSteps = 400 };
+static const double kLeastStallS = 1e-3;
 
 static int rank;
 static int ranks;
 static double cost_s;
+static double overslept_s;
 static double stalled_s;
 static volatile int phases;  // Counted last, so that no phase leaves the stack by a tail call.
 
@@ -22,7 +24,7 @@ static void count_stall(int slept_us) {
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu);
   const double off_core_s = MPI_Wtime() - cpu.tv_sec - cpu.tv_nsec * 1e-9;
   const double lost_s = off_core_s - before_s - slept_us * 1e-6;
-  if (before_s != 0 && lost_s > 1e-3) stalled_s += lost_s;
+  if (before_s != 0 && lost_s > kLeastStallS) stalled_s += lost_s;
   before_s = off_core_s;
 }
 
@@ -40,7 +42,9 @@ static void __attribute__((noinline)) exchange(void) {
 static void spend(int usual_us, int more_us) {
   const double began_s = MPI_Wtime();
   usleep(usual_us + more_us);
-  cost_s += MPI_Wtime() - began_s - usual_us * 1e-6;
+  const double beyond_s = MPI_Wtime() - began_s - usual_us * 1e-6;
+  cost_s += beyond_s;
+  if (beyond_s - more_us * 1e-6 > kLeastStallS) overslept_s += beyond_s - more_us * 1e-6;
   count_stall(usual_us + more_us);
 }
 
@@ -69,6 +73,15 @@ static void __attribute__((noinline)) sweep(void) {
   }
 }
 
+// A step waits for its slowest rank, which need not be the same in each.
+static double sum_of_slowest(double* steps_s) {
+  MPI_Reduce(rank == 0 ? MPI_IN_PLACE : steps_s, steps_s, kMostSteps, MPI_DOUBLE, MPI_MAX, 0,
+             MPI_COMM_WORLD);
+  double sum_s = 0;
+  for (int step = 0; step < kMostSteps; ++step) sum_s += steps_s[step];
+  return sum_s;
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -76,8 +89,10 @@ int main(int argc, char** argv) {
   const char* const fault = argv[1];
   const int spread = strcmp(fault, "spread") == 0;
   double steps_s[kMostSteps] = {0};
+  double calm_steps_s[kMostSteps] = {0};
   for (int step = 0; step < (strcmp(fault, "creep") == 0 ? kMostSteps : 100); ++step) {
     const double before_s = cost_s;
+    overslept_s = 0;
     if (strcmp(fault, "remesh") == 0 && step % 10 == 9) remesh();
     if (strcmp(fault, "output") == 0 && step % 25 == 24) write_history();
     if (strcmp(fault, "creep") == 0) couple(step);
@@ -86,17 +101,16 @@ int main(int argc, char** argv) {
     agree();
     count_stall(2000);
     steps_s[step] = cost_s - before_s;
+    calm_steps_s[step] = steps_s[step] - overslept_s;
   }
-  // A step waits for its slowest rank, which need not be the same in each.
-  MPI_Reduce(rank == 0 ? MPI_IN_PLACE : steps_s, steps_s, kMostSteps, MPI_DOUBLE, MPI_MAX, 0,
-             MPI_COMM_WORLD);
-  double slowest_s = 0;
-  for (int step = 0; step < kMostSteps; ++step) slowest_s += steps_s[step];
+  const double slowest_s = sum_of_slowest(steps_s);
+  const double stalls_s = slowest_s - sum_of_slowest(calm_steps_s);
   double most_s = 0;
   double least_s = 0;
   MPI_Reduce(&cost_s, &most_s, 1, MPI_DOUBLE, MPI_MAX, 0, MPI_COMM_WORLD);
   MPI_Reduce(&cost_s, &least_s, 1, MPI_DOUBLE, MPI_MIN, 0, MPI_COMM_WORLD);
-  if (rank == 0) printf("%.0f\n", (spread ? most_s - least_s : slowest_s) * 1e9);
+  if (rank == 0)
+    printf("%.0f %.0f\n", (spread ? most_s - least_s : slowest_s) * 1e9, stalls_s * 1e9);
   double each_s[ranks];
   MPI_Gather(&stalled_s, 1, MPI_DOUBLE, each_s, 1, MPI_DOUBLE, 0, MPI_COMM_WORLD);
   for (int i = 0; rank == 0 && i < ranks; ++i) printf("%.0f\n", each_s[i] * 1e9);

@@ -1,13 +1,29 @@
 /* A ring of four ranks that stands still in step 20: stuck HOW. Rank 2 stays in its own code until
    the file `go` exists, and the job then steps on for ever. With `cycle`, it and rank 1 deadlock.
-   With `helpers`, each rank has a thread that listens and one that goes on sending to that. */
+   With `helpers`, each rank has a thread that listens and one that goes on sending to that.
+   With `timed` rank 2 crosses regions' edges meanwhile, and with `dies` it is killed. With `tidy`,
+   each rank's handler of SIGUSR1 finalizes it. */
+#include <lastin/regions.h>
 #include <mpi.h>
 #include <pthread.h>
+#include <signal.h>
 #include <string.h>
 #include <unistd.h>
 
 __attribute__((noinline)) static void read_forcing(void) {
   while (access("go", F_OK) != 0) usleep(200000);
+}
+
+static void iterate(void) {
+  for (;; usleep(1000)) {
+    lastin_region_begin("density");
+    lastin_region_end();
+  }
+}
+
+static void tidy_up(int number) {
+  MPI_Finalize();  // NOLINT(bugprone-signal-handler): programs do this.
+  _exit(number);
 }
 
 static void exchange(const char* how, int rank) {
@@ -43,6 +59,7 @@ int main(int argc, char** argv) {
   int rank = 0;
   int got = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (!strcmp(how, "tidy")) signal(SIGUSR1, tidy_up);
   if (has_helpers) {
     pthread_create(&(pthread_t){0}, NULL, listen_for_beats, NULL);
     pthread_create(&(pthread_t){0}, NULL, beat, &rank);
@@ -55,6 +72,8 @@ int main(int argc, char** argv) {
       /* Its last call is one that is not seen to return. */
       MPI_Request never;
       MPI_Irecv(&got, 1, MPI_INT, 1, 1, MPI_COMM_WORLD, &never);
+      if (!strcmp(how, "timed")) iterate();
+      if (!strcmp(how, "dies")) raise(SIGKILL);
       read_forcing();
     }
     if (step == 20 && !strcmp(how, "finalize")) break;

@@ -6,7 +6,7 @@ from spack.package import *
 class Lastin(CMakePackage):
     """A profiler that names the cause of each slow step of a barrier-synchronised program."""
 
-    version("0.3.0")
+    version("0.4.0")
     variant("mpi", default=True, description="Profile programs of this MPI library's ABI")
 
     depends_on("c", type="build")

@@ -37,16 +37,33 @@ void keep_exported_value(const char* list, const char* name) {
   std::free(both);
 }
 
+// srun reads no further than that word.
+void cut_at_none(char* list) {
+  for (char* item = list; *item != 0; item += std::strspn(item, ",")) {
+    const std::size_t size = std::strcspn(item, ",");
+    for (const char* word : {"NONE", "NIL"}) {
+      if (size != std::strlen(word) || strncasecmp(item, word, size) != 0) continue;
+      *(item == list ? item : item - 1) = 0;
+      return;
+    }
+    item += size;
+  }
+}
+
 // srun keeps the result for good.
 char* with_own_exports(char* list) {
   const char* const asked = std::getenv(kPassOnVariable);
   if (asked == nullptr || strcasecmp(list, "ALL") == 0) return list;
+  char* const read = strdup(list);
+  if (read == nullptr) return list;
+  cut_at_none(read);
   char* const names = strdup(asked);
-  for (char* rest = names; rest != nullptr;) keep_exported_value(list, strsep(&rest, ","));
+  for (char* rest = names; rest != nullptr;) keep_exported_value(read, strsep(&rest, ","));
   std::free(names);
-  const bool none = strcasecmp(list, "NONE") == 0 || strcasecmp(list, "NIL") == 0;
   char* longer = nullptr;
-  return asprintf(&longer, "%s%s%s", none ? "" : list, none ? "" : ",", asked) < 0 ? list : longer;
+  if (asprintf(&longer, "%s%s%s", read, *read != 0 ? "," : "", asked) < 0) longer = list;
+  std::free(read);
+  return longer;
 }
 
 int next_srun_option(int count, char* const* words, const char* letters, const option* options,

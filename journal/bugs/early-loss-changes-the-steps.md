@@ -1,0 +1,9 @@
+# early-loss-changes-the-steps
+
+Open. Found by the generated jobs of `tests/less_evidence`.
+
+**How it showed.** In 8 of 330 jobs, generations of the first seconds were dropped or undelivered, or the job ended then. The guess took a solver's iterations or one component's turns for the steps, or `--step-at` took another component, with no doubt about it.
+
+**Cause.** For the guess, as read from the code: it sees only the saved generations, and passes over gaps. The choice of `--step-at` was not traced. A first guess, that the wanted barrier had no saved step and so the next was taken, was a bug too and is fixed, but was not this one.
+
+**Test.** `test_a_fault_in_the_first_seconds_leaves_the_same_steps` in `tests/e2e/known/test_final.py`, which is expected to fail.

@@ -1,0 +1,9 @@
+# killed-helpers-end-the-recording
+
+Open. Found by a model testing or reading 535f446, or a commit before it, and reproduced by another.
+
+**How it showed.** The keeper, the agent and the standby of the first of two hosts are killed at once. The job goes on, and its later generations are never saved.
+
+**Cause.** Only those three start each other. No rank does (`src/probe/mpi/agent_link.cpp`). See [agent-recovery.md](../agent-recovery.md).
+
+**Test.** `test_recording_goes_on_after_all_of_a_hosts_helpers_are_killed` in `tests/e2e/known/test_lost_records.py`, which is expected to fail.

@@ -1,0 +1,11 @@
+# near-process-limit-kills-job
+
+Open. Found by a model testing 535f446.
+
+**How it shows.** A job that comes within a few dozen of a large `ulimit -u` cannot start its last processes or threads.
+
+**Cause.** lastin's own count towards that limit, and start first. [Under a small limit](process-limit-kills-job.md) it stays out, but what a job will need is not known ahead.
+
+**Why it is not fixed.** Fewer helpers would only move the edge. lastin would have to learn of the job's refused `fork` or `clone`, end its own processes, and have the call made again. That was not tried.
+
+**Test.** `test_another_user_can_start_all_the_processes_that_a_large_limit_allows` in `tests/e2e/known/test_start.py`.

@@ -1,0 +1,11 @@
+# slurm-crash-names-no-rank
+
+Open. Found by a model testing 535f446.
+
+**How it showed.** Under Slurm with `proctrack/cgroup`, one rank of three got SIGSEGV or SIGKILL, or called `MPI_Abort` or `exit`. The run's only note was "srun exited with status 143", or the like, and no command named the rank.
+After a signal, up to 63 generations that all ranks had entered stayed `pending`. Hydra inside Slurm did the same. Open MPI's `mpirun` named the rank, and so did `srun` with a wrapper that outlived it.
+
+**Cause.** Slurm kills a step's cgroup as soon as the node's last task has ended, and with it the agent. Early ends are stored only by `Agent::close_logs` (`src/agent/agent.cpp`), once all ranks have ended, so what the first agent has heard dies with it.
+Only `exit` and `MPI_Abort` wait half a second, and only on their own rank.
+
+**Test.** `test_a_rank_that_aborts_is_named_though_its_helpers_end_with_it` in `tests/e2e/known/test_agent_faults.py`. A process namespace stands in for the cgroup.

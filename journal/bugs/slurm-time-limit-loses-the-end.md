@@ -1,0 +1,11 @@
+# slurm-time-limit-loses-the-end
+
+Open. Found by a model testing 535f446.
+
+**How it showed.** The manual's job script met its time limit, or `scancel`, under Slurm with `proctrack/cgroup`. The last 25 to 70 generations stayed `pending`, there was no summary, and the run read `incomplete` in place of `failed`.
+After a node's loss, no note named the host. With `exec lastin mpi` the run read `failed`, but the generations were lost all the same.
+
+**Cause.** SIGTERM ends the script's shell and the ranks at once. Slurm then kills both cgroups without waiting for `KillWait`: all of lastin's processes were gone within 0.3 s.
+The launcher leaves its note only after `srun` has ended (`src/job/launch/job.cpp`), and nothing keeps a task alive while its agent saves the rest.
+
+**Test.** `test_a_job_that_ends_with_its_script_at_sigterm_reads_failed` in `tests/e2e/known/test_agent_faults.py`. A process namespace stands in for the cgroup. It checks only the run's state.

@@ -1,0 +1,10 @@
+# wait-on-a-future-blames-the-waiter
+
+Open. Found by a model testing 535f446.
+
+**How it showed.** Its trigger: the main thread waits for an op's result through a `std::future`, and then arrives. `compute` is 200 ms late on node 1, and holds up node 2's `edge` by a halo. The cause is `(main)` on the healthy node 2, which leads `top`.
+Repeated in 47 of 54 steps of 6 runs; in the others node 1 itself probably arrived last. The control, with `Runtime::wait`, names node 1 each time.
+
+**Cause,** as read from the code of that commit: `only_waited` (src/inband/own_thread.cpp:169) needs the late event to have been noticed. An op whose Event the program has not kept never triggers (src/probe/tasks/scheduler.cpp:301), and the message that released it is passed over (src/inband/own_thread.h:57). With the Event kept, 2 of 9 steps were still wrong, probably since the thread wakes before the op has ended.
+
+**Test.** `test_a_wait_on_a_future_leads_to_the_late_op` in `tests/e2e/known/test_paths.py`, which is expected to fail.

@@ -1,0 +1,59 @@
+#include "probe/mpi/late_exit.h"
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <utility>
+
+#include "base/start.h"
+#include "probe/watch/own_threads.h"
+
+namespace lastin::mpi {
+namespace {
+
+// The C library keeps this one for setuid, so no thread can block it, and sigaction refuses it.
+constexpr int kUnblockableSignal = __SIGRTMIN + 1;
+
+[[noreturn]] void halt(int /*signal*/) {
+  while (true) syscall(SYS_ppoll, nullptr, 0, nullptr, nullptr, 0);
+}
+
+// They would go on with objects that have been destroyed.
+void halt_other_threads() {
+  constexpr unsigned long kHasRestorer = 0x0400'0000;  // x86-64 needs one, though it is never run.
+  const struct {
+    void (*handler)(int) = halt;
+    unsigned long flags = kHasRestorer | SA_ONSTACK;
+    void (*restorer)(int) = halt;
+    std::uint64_t mask = ~std::uint64_t{0};
+  } action;
+  if (syscall(SYS_rt_sigaction, kUnblockableSignal, &action, nullptr, sizeof action.mask) != 0)
+    return;
+  const long own = syscall(SYS_gettid);
+  watch::KeptFile folder;
+  // The list leaves out others if a thread ends while it is read, as the watchdog does just now.
+  for (std::uint64_t seen = 0, before = 1; seen != before;) {
+    before = std::exchange(seen, 0);
+    watch::each_own_thread(folder, [&](pid_t thread) {
+      seen = 31 * seen + thread;
+      if (thread != own) syscall(SYS_tgkill, getpid(), thread, kUnblockableSignal);
+    });
+  }
+}
+
+}  // namespace
+
+// A handler that is added while the destructors run comes after them.
+void wait_at_end_of_exit(void (*wait)()) {
+  on_exit(
+      [](int status, void* given) {
+        fcloseall();  // As exit() would next.
+        const SignalsBlocked for_good;
+        halt_other_threads();
+        reinterpret_cast<void (*)()>(given)();
+        _exit(status);
+      },
+      reinterpret_cast<void*>(wait));
+}
+
+}  // namespace lastin::mpi

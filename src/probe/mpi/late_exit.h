@@ -1,0 +1,11 @@
+// Keeps a process that is exiting for a moment longer, in which it does nothing of the program's.
+#pragma once
+
+namespace lastin::mpi {
+
+// From a destructor. Once all others have run, the process's files are flushed and its other
+// threads halted. It then calls `wait`, which may take no lock, and exits with the program's
+// status.
+void wait_at_end_of_exit(void (*wait)());
+
+}  // namespace lastin::mpi

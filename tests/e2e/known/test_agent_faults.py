@@ -1,0 +1,108 @@
+"""Open bugs of MPI jobs whose hosts, agents and collectors suffer faults."""
+
+import contextlib
+import time
+
+import psutil
+import pytest
+from bench.mpi.jobs import OPENMPI
+from conftest import LASTIN, json_lines, wait_until
+from known_issues import known_issue, promised
+from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
+from site_hosts import Hosts
+
+# Like a step of Slurm's, this takes all that the command has started along when it ends.
+AS_A_STEP = ["--pid", "--fork", "--mount-proc", "sh", "-c", '"$@"; exit $?', "sh"]
+
+
+@pytest.fixture
+def victim(build):
+    return build(OPENMPI, "fault_victims.c")
+
+
+def rows(lastin, *words):
+    return json_lines(lastin.run(*words, "--json", status=None).stdout)
+
+
+def settled(lastin, barrier):
+    return sum(row["saved"] + row["dropped"] for row in rows(lastin, "barriers")
+               if row["barrier"] == barrier)
+
+
+def within(limit_s, probe):
+    with contextlib.suppress(AssertionError):
+        return wait_until(probe, limit_s)
+
+
+def named(name, host):
+    found = []
+    for process in host.init.children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.name() == name and process.status() != psutil.STATUS_ZOMBIE:
+                found.append(process)
+    return found
+
+
+def start_on_hosts(lastin, count, ranks_a_host, *command):
+    hosts = Hosts(lastin, [f"n{number}" for number in range(count)])
+    return hosts, hosts.hub.start("mpi", "--", *hosts.mpirun(OPENMPI, ranks_a_host), *command)
+
+
+def ensemble_that_loses_a_host(lastin, victim):
+    hosts, job = start_on_hosts(lastin, 3, 2, victim, "ensemble")
+    wait_until(lambda: settled(lastin, "member2") > 100, what="the third member's records")
+    wait_until(lambda: len(rows(lastin, "profile", "--by", "component")) == 3, what="components")
+    hosts[2].lose_power()
+    return hosts, job
+
+
+@known_issue("slurm-crash-names-no-rank")
+def test_a_rank_that_aborts_is_named_though_its_helpers_end_with_it(lastin, victim):
+    _, job = start_on_hosts(lastin, 2, 1, "unshare", *AS_A_STEP, victim, "abort")
+    assert job.wait(timeout=60) != 0
+    [run] = lastin.json("runs")
+    assert run["state"] == "failed" and run["saved"] > 0
+    with promised():
+        assert "rank 1" in run["note"]
+
+
+@known_issue("slurm-time-limit-loses-the-end")
+def test_a_job_that_ends_with_its_script_at_sigterm_reads_failed(lastin, victim):
+    # One rank, since Open MPI names shared memory by process ids, which other namespaces have too.
+    step = lastin.spawn("unshare", "--map-root-user", *AS_A_STEP, "sh", "-c", '"$@"; :', "script",
+                        LASTIN, "mpi", "--", *mpirun(OPENMPI, 1, victim, "endless"))
+    wait_until(lambda: settled(lastin, "world") > 50, what="the first records")
+    for process in psutil.Process(step.pid).children()[0].children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.terminate()
+    step.wait(timeout=60)
+    wait_until(lambda: lastin.json("runs")[0]["state"] != "open", what="the run's end")
+    with promised():
+        assert lastin.json("runs")[0]["state"] == "failed"
+
+
+@known_issue("lost-host-stops-others-saving")
+def test_the_other_members_of_an_ensemble_are_saved_after_a_hosts_loss(lastin, victim):
+    _, job = ensemble_that_loses_a_host(lastin, victim)
+    before = settled(lastin, "member0")
+    for _ in range(before // 100 + 5):
+        assert job.stdout.readline()
+    goes_on = within(3, lambda: settled(lastin, "member0") > before + 300)
+    with promised():
+        assert goes_on
+
+
+@known_issue("lost-hosts-component-goes-on-working")
+def test_a_component_works_no_longer_than_its_host_lived(lastin, victim):
+    hosts, _ = ensemble_that_loses_a_host(lastin, victim)
+    time.sleep(4)
+    for host in hosts[:2]:
+        for rank in named(victim.name, host):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                rank.kill()
+    wait_until(lambda: not named("lastin-agent", hosts[0]), what="the end of recording")
+    lived_ns = max(row["to_ns"] for row in lastin.json("export", "--by", "rank")
+                   if row["node"] == 4)
+    [lost] = [row for row in lastin.json("profile", "--by", "component") if row["ranks"] == "4-5"]
+    with promised():
+        assert (lost["work_ns"] or 0) + (lost["wait_ns"] or 0) < lived_ns + 1e9

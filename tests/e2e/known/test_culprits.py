@@ -1,0 +1,173 @@
+"""Open bugs in which one delay or hang is put on the wrong party, or described wrongly."""
+
+import os
+import re
+import threading
+import time
+
+from conftest import wait_until
+from known_issues import CONTROL, known_issue, promised
+from model_jobs import (Cluster, charged, hang, model, own_cache, ring,  # noqa: F401
+                        runtime_model, steps)
+from star_run import ODD_STEP, star_program, start_hosts  # noqa: F401
+
+
+def serve_dumps(folder):
+    """A named pipe stands for a file on a slow server. The model asks by a byte."""
+    for name in "ask", "dump":
+        os.mkfifo(folder / name)
+    ask = os.open(folder / "ask", os.O_RDWR)
+
+    def serve():
+        while os.read(ask, 1):
+            time.sleep(0.2)
+            (folder / "dump").write_text("x")
+
+    threading.Thread(target=serve, daemon=True).start()
+
+
+def odd_step(lastin, model, how, ranks=2):
+    ring(lastin, ranks, model("odd_step"), how).finish()
+    return lastin.json("why", "step", 60)[0]
+
+
+def hang_of(lastin, model, how, ranks):
+    ring(lastin, ranks, model("stuck_ranks"), how)
+    return wait_until(lambda: (one := hang(lastin)) and one["duration_ns"] > 3e9 and one, 60,
+                      "a hang in status")
+
+
+@known_issue("step-at-names-a-rank-that-came-later")
+def test_a_step_named_by_a_halo_names_no_rank_that_it_did_not_wait_for(lastin, model):
+    ring(lastin, 4, model("overlapping_delays")).finish()
+    [step] = lastin.json("why", "step", 90, "--step-at", "MPI_Recv")
+    with promised():
+        assert charged(step["causes"], "excess_ns", kind="op", node=2) < 500e6
+
+
+@known_issue("rows-that-mark-in-turns-count-apart")
+def test_rows_that_take_turns_to_mark_share_one_count(lastin, model):
+    ring(lastin, 4, model("marks_in_turns")).finish()
+    found = steps(lastin)
+    with promised():
+        assert list(found) == list(range(1, 101))
+
+
+@known_issue("thirteenth-communicator-is-never-tried")
+def test_the_loop_is_found_after_a_set_up_on_twelve_busier_communicators(lastin, model):
+    ring(lastin, 1, model("busy_set_up")).finish()
+    done = lastin.run("why", "step", 50, status=None)
+    with promised():
+        assert "cfl_check" in done.stdout, done
+
+
+@known_issue("periodic-dump-loses-its-file")
+def test_a_dump_that_is_slow_each_time_keeps_its_file(lastin, model):
+    serve_dumps(lastin.folder)
+    ring(lastin, 2, model("slow_dump")).finish()
+    files = lastin.json("top", "--by", "file")
+    with promised():
+        assert charged(files) > 0.7 * 9 * 200e6
+
+
+@known_issue("joining-a-thread-blames-the-waiter")
+def test_a_rank_whose_thread_waits_for_a_late_message_is_not_the_cause(lastin, model):
+    step = odd_step(lastin, model, "joined")
+    with promised():
+        assert charged(step["causes"], "excess_ns", kind="op", node=0) < 300e6
+
+
+@known_issue("common-and-own-delay-share-a-stack")
+def test_a_common_delay_and_a_ranks_own_each_have_their_own_stack(lastin, model):
+    step = odd_step(lastin, model, "both", ranks=3)
+    others = {"all": "convection", "node": "read_forcing"}
+    with promised():
+        assert not [cause for cause in step["causes"]
+                    if cause["kind"] == "op" and cause["excess_ns"] > 150e6
+                    and others[cause["scope"]] in str(cause.get("stack"))]
+
+
+@known_issue("stop-in-a-look-up-is-put-on-lastin")
+def test_a_stop_in_the_look_up_of_a_call_is_the_ranks(lastin, model):
+    for _ in range(5):  # In some jobs the stop is seen.
+        step = odd_step(lastin, model, "look-up")
+        with promised():
+            assert charged(step["causes"], "excess_ns", kind="profiler") < 300e6
+
+
+@known_issue("wait-for-many-sums-blames-the-waiter")
+def test_a_wait_for_300_collectives_leads_to_the_late_rank(lastin, model):
+    odd_step(lastin, model, "many-sums")
+    [meeting] = lastin.json("why", "meeting", 59)
+    with promised():
+        assert charged(meeting["causes"], "excess_ns", kind="op", node=1) > 300e6
+
+
+@known_issue("slower-member-is-always-a-cause")
+def test_a_steady_member_of_an_ensemble_is_not_held_against_a_quicker_one(lastin, model):
+    ring(lastin, 6, model("unlike_components")).finish()
+    blamed = [row for row in lastin.json("list", "fine")
+              if charged(row.get("causes", []), "excess_ns", kind="op") > 30e6]
+    with promised():
+        assert len(blamed) < 15
+
+
+@known_issue("cause-and-link-differ-on-the-usual")
+def test_one_run_of_an_op_has_one_usual_time_in_a_steps_cause_and_chain(lastin, model):
+    step = odd_step(lastin, model, "joined" if CONTROL else "many-sums")
+    usual_ns = [(cause["typical_ns"], step["chain"][cause["link"]]["typical_ns"])
+                for cause in step["causes"][:1] if cause["runs"] == 1 and cause["link"] is not None]
+    with promised():
+        assert all(told < 10 * (drawn or told) for told, drawn in usual_ns)
+
+
+@known_issue("hang-names-a-rank-that-nobody-needs")
+def test_a_rank_whose_message_has_come_holds_up_no_job(lastin, model):
+    told = hang_of(lastin, model, "unneeded", 3)
+    with promised():
+        assert told["held_up_by"] == "1"
+
+
+@known_issue("rank-frozen-in-a-handler-is-not-named")
+def test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named(lastin, model):
+    told = hang_of(lastin, model, "handler", 4)
+    with promised():
+        assert told["held_up_by"] == "1"
+
+
+@known_issue("profile-cuts-a-hosts-ranks")
+def test_a_hosts_list_of_ranks_is_not_cut_in_silence(lastin, model):
+    Cluster(lastin, 2).start("--map-by", "slot" if CONTROL else "node", model("marked_steps"), 10,
+                             ranks=[11, 11]).finish()
+    whole = {row["host"]: row["nodes"] for row in lastin.json("profile", "--by", "host")}
+    shown = dict(re.findall(r"^(n\d) +(\S+)", lastin.run("profile", "--by", "host").stdout, re.M))
+    with promised():
+        assert shown["n1"] == whole["n1"] or shown["n1"].endswith(("...", "…"))
+
+
+@known_issue("brief-stop-reads-as-a-slow-link")
+def test_a_brief_stop_of_a_reader_on_another_host_is_no_slow_message(lastin, star):
+    nodes = ["-n", 3, "--", star, "brief-stop", "acquainted"]
+    for _ in range(5):  # A stall of the machine can hide the stop, which lasts 8 ms.
+        jobs = [lastin.start("run", *nodes)] if CONTROL else start_hosts(lastin, 3, *nodes)
+        assert [job.wait(60) for job in jobs] == [0] * len(jobs)
+        [step] = lastin.json("why", "step", ODD_STEP)
+        with promised():
+            assert charged(step["causes"], "excess_ns", kind="message", peer=2) < 6e6
+
+
+@known_issue("halo-op-puts-common-delay-on-one")
+def test_a_delay_of_all_is_charged_to_no_node_where_halos_release_ops(lastin):
+    lastin.run("run", "-n", 4, "--", runtime_model("halo_releases_an_op"), CONTROL)
+    [step] = lastin.json("why", "step", 60)
+    with promised():
+        assert charged(step["causes"], "excess_ns", scope="node") < 500e6
+
+
+@known_issue("brief-thread-has-a-long-stretch")
+def test_a_short_lived_thread_has_no_stretch_from_before_its_birth(lastin):
+    lastin.run("run", "-n", 2, "--", runtime_model("brief_threads"), CONTROL)
+    found = steps(lastin, "--chains")
+    with promised():
+        assert not [number for number in (200, 400, 600, 800) for link in found[number]["chain"]
+                    if link["duration_ns"] > found[number]["duration_ns"] + 300e6]

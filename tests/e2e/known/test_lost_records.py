@@ -1,0 +1,128 @@
+"""Open bugs in which a fault of lastin's own ends the recording of a job that goes on."""
+
+import contextlib
+import signal
+
+from conftest import json_lines, wait_until
+from known_issues import CONTROL, known_issue, promised
+from live_run import is_gone, kill_all, lockstep, saved, wait_for_saved
+from model_jobs import Cluster, model, own_cache, processes_on, steps  # noqa: F401
+from standing import Collectors
+from whole_job import suspended
+
+# Like a step of Slurm's, this takes all that the command has started along when it ends.
+AS_A_STEP = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", '"$@"; exit $?', "sh"]
+
+
+def helpers(host, *roles):
+    return [one for one in processes_on(host) if not is_gone(one)
+            and one.info["name"] in {f"lastin-{role}" for role in roles}]
+
+
+def kill_agent(host):
+    """Returns once it is dead, or at once if no successor comes."""
+    with contextlib.suppress(AssertionError):
+        agents = wait_until(lambda: helpers(host, "agent"), 1)
+        kill_all(agents)
+        wait_until(lambda: all(map(is_gone, agents)))
+
+
+def under_way(lastin, model, how, count=2):
+    hosts = Cluster(lastin, count)
+    job = hosts.start(model("gated_steps", "-DLIBRARY_SPINS"), how)
+    job.says("under way")
+    wait_for_saved(lastin, 40)
+    return hosts, job
+
+
+def last_step(lastin, job):
+    """Lets the job take its last 50 steps."""
+    (lastin.folder / "go").touch()
+    job.finish()
+    return next(int(line.split()[1]) for line in job.lines() if line.startswith("last "))
+
+
+def ends_saved(lastin, job):
+    done = lastin.run("why", "world", last_step(lastin, job) - 1, "--json", status=None)
+    return [row["state"] for row in json_lines(done.stdout)] == ["saved"]
+
+
+@known_issue("killed-helpers-end-the-recording")
+def test_recording_goes_on_after_all_of_a_hosts_helpers_are_killed(lastin, model):
+    hosts, job = under_way(lastin, model, "sum")
+    doomed = helpers(hosts[0], "keeper", "agent", *([] if CONTROL else ["standby"]))
+    with suspended(doomed):
+        kill_all(doomed)
+    went_on = ends_saved(lastin, job)
+    with promised():
+        assert went_on
+
+
+@known_issue("quick-deaths-end-the-recording")
+def test_recording_goes_on_after_an_agent_has_died_many_times(lastin, model):
+    hosts, job = under_way(lastin, model, "sum")
+    for _ in range(5 if CONTROL else 15):
+        kill_agent(hosts[1])
+    went_on = ends_saved(lastin, job)
+    with promised():
+        assert went_on
+
+
+@known_issue("keeper-killed-at-the-start")
+def test_a_job_is_recorded_though_a_keeper_was_killed_in_mpi_init(lastin, model):
+    hosts = Cluster(lastin, 2)
+    job = hosts.start(model("held_start"))
+    first = wait_until(lambda: helpers(hosts[0], "keeper", "agent"), 60, "a keeper")
+    kill_all([] if CONTROL else first)
+    (lastin.folder / "go").touch()
+    job.finish()
+    generations = saved(lastin)
+    with promised():
+        assert generations == 20
+
+
+@known_issue("restart-drops-steps-without-collectives")
+def test_an_agents_death_costs_no_step_that_only_sends_messages(lastin, model):
+    hosts, job = under_way(lastin, model, "sum" if CONTROL else "halo")
+    for _ in range(3):
+        kill_agent(hosts[0])
+        wait_for_saved(lastin, saved(lastin) + 100)
+    last = last_step(lastin, job)
+    found = steps(lastin)
+    with promised():
+        assert len(found) == last
+
+
+@known_issue("callback-outlasts-the-wait-for-agents")
+def test_a_healthy_job_with_a_long_callback_on_one_host_reads_ended(lastin, model):
+    Cluster(lastin, 2).start(*AS_A_STEP, model("slow_callback"), 1 if CONTROL else 12).finish()
+    [run] = lastin.json("runs")
+    with promised():
+        assert (run["state"], run["saved"]) == ("ended", 5)
+
+
+@known_issue("unread-communicators-end-the-recording")
+def test_recording_goes_on_after_a_pause_in_which_many_communicators_were_made(lastin, model):
+    [host], job = under_way(lastin, model, "churn", count=1)
+    with suspended(helpers(host, "keeper") + helpers(host, "agent")):
+        (lastin.folder / "begin").touch()
+        job.says("churned")
+    went_on = ends_saved(lastin, job)
+    with promised():
+        assert went_on
+
+
+@known_issue("name-means-an-older-run")
+def test_a_name_means_no_older_run_while_those_who_know_the_newest_are_away(lastin):
+    collectors = Collectors(lastin, 16).start().ready()
+    night = ["--run", "night", *collectors.flags]
+    lastin.run("replay", lastin.workload(lockstep(2, 10, 1000)), "--simulate", *night)
+    collectors.whole_again()
+    older = lastin.json("why", "step", 5, *night)
+    collectors.send(signal.SIGSTOP, *collectors.slots[2:])
+    lastin.run("replay", lastin.workload(lockstep(2, 10, 9000)), *night)
+    collectors.kill(*([0] if CONTROL else [0, 1]))
+    collectors.send(signal.SIGCONT, *collectors.slots[2:])
+    done = lastin.run("why", "step", 5, *night, "--json", status=None)
+    with promised():
+        assert done.returncode == 3 or json_lines(done.stdout) != older

@@ -1,0 +1,268 @@
+"""Open bugs in which a ranking, gain or comparison disagrees with the run or with another."""
+
+import base64
+import json
+import re
+import socket
+import struct
+import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+import requests
+from conftest import json_lines
+from known_issues import CONTROL, known_issue, promised
+from live_run import lockstep
+from model_jobs import (charged, coupled, line_of, model, own_cache, record,  # noqa: F401
+                        runtime_model, steps)
+from viewing import serve
+
+
+def by_rank(lastin, run="a"):
+    return lastin.json("top", "--by", "rank", "--run", run)
+
+
+def gain_ms(lastin, rank):
+    return charged(by_rank(lastin), "gain_ns", node=rank) / 1e6
+
+
+@known_issue("balanced-rank-has-a-large-gain")
+def test_a_rank_that_makes_up_for_a_slow_op_has_no_large_gain(lastin, model):
+    program = model("balanced_rank_has_a_large_gain")
+    [whole_ms] = record(lastin, 4, program, 12, 20 if CONTROL else 12.5)
+    true_ms = whole_ms - record(lastin, 4, program, 4, 12.5, run="mended")[0]
+    said_ms = gain_ms(lastin, 1)
+    with promised():
+        assert abs(said_ms - true_ms) < max(true_ms / 4, whole_ms / 10)
+
+
+@known_issue("other-rows-ranks-have-no-gain")
+def test_a_rank_outside_the_steps_communicator_has_its_gain(lastin, model):
+    program = model("other_rows_ranks_have_no_gain")
+    true_ms = record(lastin, 4, program, 9)[0] - record(lastin, 4, program, 4, run="mended")[0]
+    said_ms = gain_ms(lastin, 3)
+    with promised():
+        assert said_ms > true_ms / 2
+
+
+@known_issue("stray-delays-hide-the-rival")
+def test_stray_delays_do_not_hide_that_another_rank_is_close_behind(lastin, model):
+    program = model("stray_delays_hide_the_rival")
+    [whole_ms] = record(lastin, 4, program, 1)
+    true_ms = whole_ms - record(lastin, 4, program, 0.46, run="mended")[0]
+    said_ms = gain_ms(lastin, 1)
+    with promised():
+        assert abs(said_ms - true_ms) < 0.15 * whole_ms
+
+
+@known_issue("wrong-component-sets-the-pace")
+def test_of_components_in_turns_the_one_with_more_work_sets_the_pace(lastin, model):
+    ocean_steps = 1 if CONTROL else 2  # In a turn, which has 9 ms of ocean and 12 of air.
+    record(lastin, 4, model("wrong_component_sets_the_pace"), ocean_steps, 9 / ocean_steps, 6, 2)
+    gains = {row["component"]: row["gain_ns"]
+             for row in lastin.json("profile", "--by", "component")}
+    with promised():
+        assert gains["air"] > max(gains["ocean"], 0.75 * 1.2e9)
+
+
+@known_issue("standing-excess-counts-healthy-time")
+def test_a_standing_excess_is_no_more_than_the_work_beyond_the_peers(lastin, model):
+    printed = record(lastin, 4, model("standing_excess_counts_healthy_time"))
+    work_ms = dict(zip(printed[::2], printed[1::2]))
+    said_ms = charged(by_rank(lastin), "all_standing_ns", node=2) / 1e6
+    with promised():
+        assert said_ms < 1.5 * (work_ms[2] - work_ms[1])
+
+
+@known_issue("two-spells-read-always-slow")
+def test_a_rank_with_two_slow_spells_is_not_always_slow(lastin, model):
+    record(lastin, 3, model("two_spells_read_always_slow"))
+    [pattern] = [row["pattern"] for row in by_rank(lastin) if row["node"] == 1]
+    with promised():
+        assert pattern != "always"
+
+
+@known_issue("rare-output-counts-in-every-step")
+def test_an_output_that_ran_in_one_step_costs_in_one(lastin, model):
+    record(lastin, 2, model("rare_output_counts_in_every_step"))
+    counts = [row["steps"] for row in lastin.json("top", "--by", "op", "--limit", 100)
+              if "loop around main" in (row["op"] or "")]
+    with promised():
+        assert counts and counts[0] <= 3
+
+
+@known_issue("step-at-range-has-other-steps-delays")
+def test_a_range_of_steps_named_by_a_halo_holds_no_delay_from_outside(lastin, model):
+    record(lastin, 2, model("stencil"), 3000, 1 if CONTROL else 100, 2590)
+    span = ["--step-at", "MPI_Sendrecv", "--from", 2511, "--to", 2530]
+    took_ns = charged(steps(lastin, *span).values(), "duration_ns")
+    lost_ns = [row["lost_ns"] for row in lastin.json("top", "--by", "rank", *span)]
+    elapsed_ns = lastin.json("profile", *span)[0]["elapsed_ns"]
+    with promised():
+        assert max(lost_ns, default=0) < took_ns - 30e6 and elapsed_ns < 1.25 * took_ns
+
+
+@known_issue("skipped-numbers-count-as-steps")
+def test_numbers_that_marks_skip_are_not_counted(lastin, model):
+    record(lastin, 2, model("stencil", "-DMARK"), 300, 1, 0, 1 if CONTROL else 600, 600)
+    [component] = lastin.json("profile", "--by", "component")
+    with promised():
+        assert component["steps"] == 300
+
+
+@known_issue("skipped-steps-read-as-run-again")
+def test_steps_that_a_restart_job_skips_were_not_run_again(lastin, model):
+    for job, (first, last) in enumerate([(1, 200), (191, 400), (391, 600)]):
+        record(lastin, 1, model("restart_job"), first, last, 1 - CONTROL, run=f"exp-{job}")
+    repeated = [row["repeated"] for row in lastin.json("runs", "--run", "exp-*")]
+    with promised():
+        assert repeated == ([10, 10, 0] if CONTROL else [11, 11, 0])
+
+
+@known_issue("chain-mixes-components-steps")
+def test_an_experiment_reads_one_components_steps_throughout(lastin, model):
+    ocn, atm = coupled(lastin, model, "-DMARK")
+    for job, earlier, ocean in (1, 0, 1), (2, 200, 1 if CONTROL else 2):
+        words = [200, earlier, ocean]
+        record(lastin, ocean, ocn, *words, ":", "-n", 3 - ocean, atm, *words, run=f"exp-{job}")
+    spans = {(row["first"], row["last"]) for row in lastin.json("runs", "--run", "exp-*")
+             if not row["left_out"]}
+    with promised():
+        assert spans <= {(1, 800), (801, 1600)} or spans <= {(1, 200), (201, 400)}
+
+
+@known_issue("compare-names-an-unchanged-op")
+def test_compare_names_the_stretch_that_changed(lastin, model):
+    name = "compare_names_an_unchanged_op"
+    for run, mixing_ms in ("before", 2), ("after", 6):
+        record(lastin, 4, model(name), mixing_ms, run=run)
+    [comparison] = lastin.json("compare", "before", "after", "step")
+    op = max(comparison["ops"], key=lambda row: row["change_ns"])["op"]
+    with promised():
+        assert any(int(first) <= line_of(name, "CHANGES") <= int(last)
+                   for first, last in re.findall(r"(\d+)-(\d+)", op)), op
+
+
+@known_issue("compare-refuses-component-with-step-at")
+def test_compare_takes_the_smaller_component_with_step_at(lastin, model):
+    ocn, atm = coupled(lastin, model)
+    record(lastin, 1, ocn, 200, 0, 1, ":", "-n", 2, atm, 200, 0, 1)
+    component = "atm" if CONTROL else "ocn"
+    done = lastin.run("compare", "a", "--before", "1-50", "--after", "100-", "--json",
+                      "--component", component, "--step-at", "cfl_check", status=None)
+    with promised():
+        assert [row["component"] for row in json_lines(done.stdout)] == [component], done.stderr
+
+
+@known_issue("report-of-component-has-all-ranks")
+def test_the_report_of_a_component_has_that_components_profile(lastin, model):
+    ocn, atm = coupled(lastin, model)
+    record(lastin, 1, ocn, 300, 0, 1, ":", "-n", 2, atm, 300, 0, 1)
+    flags = [] if CONTROL else ["--component", "atm"]
+    [summary] = lastin.json("profile", "--summary", *flags)
+    lastin.run("report", "--output", "a.html", *flags)
+    answers = json.loads(re.search(r'type="application/json">(.*?)</script>',
+                                   (lastin.folder / "a.html").read_text(), re.DOTALL)[1])
+    packed = next(answer for question, answer in answers.items() if "summary=true" in question)
+    [reported] = json.loads(zlib.decompress(base64.b64decode(packed), -15))["rows"]
+    with promised():
+        assert reported["load_balance"] == summary["load_balance"]
+
+
+@known_issue("rankings-block-every-request")
+def test_one_step_is_answered_while_twelve_readers_wait_for_rankings(lastin, model):
+    program = model("restart_job")
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda job: record(lastin, 1, program, 20 * job + 1, 20 * job + 20, 0,
+                                         run=f"exp-{job}"), range(150)))
+    server = urlsplit(serve(lastin)[1])
+    routes = ["jobs", *(f"barriers/step/{route}" for route in (
+        "top?by=host", "top", "profile?summary=true", "profile", "top?by=op"))]
+    links = [socket.create_connection((server.hostname, server.port))
+             for _ in routes * (10 if CONTROL else 12)]
+    for link, route in zip(links, routes * 12):
+        link.sendall(f"GET /api/runs/exp-*/{route} HTTP/1.1\r\n"
+                     f"Host: {server.netloc}\r\n\r\n".encode())
+    time.sleep(0.2)
+    answer = requests.get(f"http://{server.netloc}/api/runs/exp-3/barriers/step/generations/70")
+    assert answer.json()["state"] == "saved"
+    with promised():
+        assert answer.elapsed.total_seconds() < 1
+
+
+@known_issue("node-with-more-ops-is-not-charged")
+def test_a_node_with_more_runs_of_an_op_is_charged_them(lastin):
+    lastin.run("run", "-n", 4, "--", runtime_model("node_with_more_ops_is_not_charged"), CONTROL)
+    top = lastin.json("top", "--by", "node")
+    with promised():
+        assert charged(top, node=2) > 3.5e9  # Of 5 s.
+
+
+@known_issue("seldom-barriers-overcharge-top")
+def test_delays_under_two_seldom_barriers_are_charged_once(lastin):
+    periods = {"output": 200, "restart": 600 if CONTROL else 300}
+    delays_ms = {150: 200, 350: 200, **{step: 150 for step in range(205, 300, 8)}}
+    barriers = ["step", *periods]
+    ops = [{"name": "advect", "us": 5000, "arrive": "step",
+            "after": [{"barrier": name, "lag": 1} for name in barriers]},
+           *({"name": f"write_{name}", "us": 300, "every": every, "arrive": name,
+              "after": [{"barrier": "step"}]} for name, every in periods.items())]
+    (lastin.folder / "ops").mkdir()
+    lastin.run("replay", lastin.workload({
+        "nodes": 4, "steps": 601, "barriers": dict.fromkeys(barriers, "all"), "ops": ops,
+        "delays": [{"op": "advect", "node": 2, "step": step, "us": 1000 * ms}
+                   for step, ms in delays_ms.items()]}), "--op-log", "ops")
+    runs = struct.iter_unpack("<4q", (lastin.folder / "ops" / "2").read_bytes())
+    lost_ns = sum(ended - began - 5e6 for op, _, began, ended in runs
+                  if op == 0 and ended - began > 6e6)
+    top = lastin.json("top", "--by", "node")
+    with promised():
+        assert 0.8 * lost_ns < charged(top, node=2) < 1.25 * lost_ns
+
+
+@known_issue("drift-reads-always-slow")
+def test_an_op_that_grows_on_all_ranks_reads_as_drift(lastin, model):
+    record(lastin, 2, model("drift_reads_always_slow"))
+    worst = lastin.json("top", "--by", "op")[0]
+    with promised():
+        assert worst["pattern"] == "drift" and worst["drift_ns"] > worst["lost_ns"] / 2
+
+
+@known_issue("rebuild-splits-an-experiments-op")
+def test_an_op_is_one_row_of_an_experiment_though_its_lines_have_moved(lastin, model):
+    record(lastin, 2, model("moved_lines"), run="exp-1")
+    record(lastin, 2, model("moved_lines", *([] if CONTROL else ["-DMOVED"])), run="exp-2")
+    largest = lastin.json("profile", "--run", "exp-*")[0]
+    with promised():
+        assert largest["share"] > 0.6  # It has 5 ms of each 6.
+
+
+@known_issue("unmarked-repeats-shift-later-steps")
+def test_unmarked_steps_of_a_later_job_say_that_they_may_be_repeats(lastin, model):
+    for run in "exp-1", "exp-2":
+        record(lastin, 2, model("moved_lines"), run=run)
+    [step] = lastin.json("why", "step", 50 if CONTROL else 150, "--run", "exp-*")
+    with promised():
+        assert bool(step.get("number_doubt")) != bool(CONTROL)
+
+
+@known_issue("twin-models-are-one-component")
+def test_two_models_that_share_their_code_are_two_components(lastin, model):
+    record(lastin, 4, model("twin_models"))
+    components = lastin.json("profile", "--by", "component")
+    with promised():
+        assert sorted(row["ranks"] for row in components) == ["0-1", "2-3"]
+
+
+@known_issue("http-1.0-gets-chunks")
+def test_a_client_of_http_1_0_gets_no_chunks(lastin):
+    lastin.run("replay", lastin.workload(lockstep(2, 5000)), "--simulate", "--run", "a")
+    server = urlsplit(serve(lastin)[1])
+    with socket.create_connection((server.hostname, server.port)) as link:
+        link.sendall("GET /api/runs/a/barriers/step/export?format=csv HTTP/1.0\r\n"
+                     f"Host: {server.netloc}\r\n\r\n".encode())
+        head = link.recv(4096).partition(b"\r\n\r\n")[0]
+    assert b" 200 " in head, head
+    with promised():
+        assert b"chunked" not in head

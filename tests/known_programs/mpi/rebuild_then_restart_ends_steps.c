@@ -1,0 +1,14 @@
+// One collective a step. Rank 1 is late in step 550.
+#include "sleeping.h"
+
+static void cfl_check(void) { MPI_Allreduce(&one, &sum, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD); }
+
+int main(int argc, char** argv) {
+  INIT();
+  for (int step = 1; step <= atoi(argv[1]); ++step) {
+    if (rank == 0) printf("step %d\n", step), fflush(stdout);
+    nap(step == 550 && rank == 1 ? 400000 : 25000);
+    cfl_check();
+  }
+  MPI_Finalize();
+}

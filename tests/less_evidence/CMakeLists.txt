@@ -1,0 +1,21 @@
+find_package(CLI11 REQUIRED)
+
+add_library(less_evidence_world STATIC answers.cpp comparison.cpp generated_job.cpp memory_store.cpp
+                                       trial.cpp)
+target_link_libraries(less_evidence_world PUBLIC lastin_query lastin_mpi_sim)
+
+add_executable(less_evidence main.cpp)
+target_link_libraries(less_evidence PRIVATE less_evidence_world CLI11::CLI11)
+if(LASTIN_SANITIZER)
+  set(seeds 2)
+else()
+  set(seeds 64)
+endif()
+lastin_queue(less_evidence COMMAND $<TARGET_FILE:less_evidence> --seeds ${seeds} KIND unit CORES 1
+             SIMULATED)
+if(NOT LASTIN_SANITIZER)
+  foreach(once_broken 1046 1174)
+    lastin_queue(less_evidence_${once_broken}
+                 COMMAND $<TARGET_FILE:less_evidence> --first ${once_broken} --seeds 1 KIND unit CORES 1 SIMULATED)
+  endforeach()
+endif()
