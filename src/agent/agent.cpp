@@ -22,7 +22,7 @@ constexpr Nanos kLongestHoldNs = 300 * kMilli;
 constexpr std::uint64_t kMostChurnInHold = decltype(timeline::Lane::entries)::kSize / 8;
 // Ranks wait a little longer than this in MPI_Finalize.
 constexpr Nanos kLongestDrainNs = 6 * kSecond;
-constexpr Nanos kBetweenCallbackWordsNs = 500 * kMilli;
+constexpr Nanos kBetweenWordsOfWorkNs = 500 * kMilli;
 // Agents that take longer to meet are in an outage. Until then, ranks keep all that they write.
 constexpr Nanos kPromptMeetingNs = kSecond;
 // What waits for agents that are out of reach is given up beyond this.
@@ -187,7 +187,8 @@ void Agent::take_turn(LocalTime unseen_since) {
     names_.on_timer(now);
     ++turns_;
     const bool fix_due = turns_ < kTurnsWithFixes || turns_ % kTurnsBetweenFixes == 0;
-    if (config().self == NodeId{0} && fix_due && !ended_) send_fix();
+    const bool some_work = !ended_ || (heard_of_work_ && now - *heard_of_work_ < kSecond);
+    if (config().self == NodeId{0} && fix_due && some_work) send_fix();
     for (const auto& [from, message] : std::exchange(early_, {})) {
       ByteReader in(message);
       receive(MessageType::adapter, {from, now, nullptr}, in);
@@ -318,11 +319,11 @@ void Agent::spread_early_ends(NodeId from) {
 }
 
 // The limit is for agents that are lost, and must not run while some rank is still at work.
-void Agent::wait_for_callbacks(NodeId from) {
-  if (ended_early()) return;
+void Agent::wait_for_work(NodeId from) {
   restart_finish_limit();
-  if (mesh().now() < callbacks_word_due_) return;
-  callbacks_word_due_ = mesh().now() + kBetweenCallbackWordsNs;
+  heard_of_work_ = mesh().now();
+  if (mesh().now() < word_of_work_due_) return;
+  word_of_work_due_ = mesh().now() + kBetweenWordsOfWorkNs;
   tell_neighbours(compose(mesh(), Topic::callbacks), from);
 }
 
@@ -387,7 +388,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
     case Topic::haste:
       return hasten_walks(envelope.from);
     case Topic::callbacks:
-      return wait_for_callbacks(envelope.from);
+      return wait_for_work(envelope.from);
     case Topic::answer:
       return surveys_.on_answer(in);
     default:
@@ -474,8 +475,8 @@ void Agent::on_tick(LocalTime now) {
   const auto is_in_callbacks = [](Rank& rank) {
     return rank.reader().segment().ending == Ending::in_callbacks;
   };
-  if (!ended_ && std::ranges::any_of(ranks_.all(), is_in_callbacks))
-    guard([&] { wait_for_callbacks(config().self); });
+  if (!ended_ && (ended_early() || std::ranges::any_of(ranks_.all(), is_in_callbacks)))
+    guard([&] { wait_for_work(config().self); });
 }
 
 bool Agent::busy() const {

@@ -47,6 +47,9 @@ class Agent final : public Core, Walker::Listener {
     return has_read_ && !ended_ && !ended_early() && recording() && !failure();
   }
   [[nodiscard]] bool ended_early() const { return !early_ends_.empty(); }
+  [[nodiscard]] const EarlyEnds& early_ends() const { return early_ends_; }
+  // When it last learnt that ranks are still at work, in a job of which others may have ended.
+  [[nodiscard]] std::optional<LocalTime> heard_of_work() const { return heard_of_work_; }
   // Once there is one, this agent is to be discarded, and its successor started in that epoch.
   [[nodiscard]] std::optional<Epoch> next_epoch() const { return next_epoch_; }
 
@@ -89,7 +92,7 @@ class Agent final : public Core, Walker::Listener {
   void ask_for_fix();
   void tell_neighbours(const ByteWriter& message, NodeId but);
   void spread_early_ends(NodeId from);
-  void wait_for_callbacks(NodeId from);
+  void wait_for_work(NodeId from);
   void hasten_walks(NodeId from);
   [[nodiscard]] bool is_settling() { return mesh().now() < settled_ || !names_.idle(); }
   [[nodiscard]] bool walks_may_begin();
@@ -133,7 +136,8 @@ class Agent final : public Core, Walker::Listener {
   LocalTime sample_due_;
   SweepPace reviews_;
   WalkPace walk_pace_;
-  LocalTime callbacks_word_due_;
+  LocalTime word_of_work_due_;
+  std::optional<LocalTime> heard_of_work_;
   std::optional<std::pair<LocalTime, std::uint64_t>> held_since_;  // With the ranks' churn then.
   NodeSet gone_;
   std::optional<NodeId> first_gone_;  // Of those that had not called MPI_Finalize.

@@ -53,6 +53,12 @@ bool RestartPolicy::on_death(LocalTime now) {
   return true;
 }
 
+LocalTime RestartPolicy::on_kill(LocalTime now) {
+  on_rejoin(next_.epoch.next(Epoch::Cause::death, self_));
+  forgiven_at_ = std::max(forgiven_at_.value_or(now), now) + kForgivenAfterNs;
+  return std::max(now, *forgiven_at_ - kMostDeathsAtOnce * kForgivenAfterNs);
+}
+
 void RestartPolicy::save(RedoLog& log) const {
   ByteWriter out;
   out.fixed(next_.epoch.incarnation());

@@ -71,6 +71,9 @@ class RestartPolicy {
   void on_rejoin(Epoch epoch);
   // False if it is to have no successor.
   bool on_death(LocalTime now);
+  // In its place, for one that was killed from outside while ranks work. That says nothing of their
+  // timelines, so it always has a successor. Gives when that may start.
+  LocalTime on_kill(LocalTime now);
   // For the next agent, without the logs.
   [[nodiscard]] const Inheritance& next() const { return next_; }
   // For whoever takes a keeper's place, since no two of a host's agents may have one epoch.

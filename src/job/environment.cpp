@@ -23,6 +23,7 @@ namespace {
 constexpr std::string_view kRunFilePrefix = "run-";
 // An address table does not say whether its nodes are MPI ranks, so an empty file does.
 constexpr std::string_view kMpiMarkPrefix = "mpi-";
+constexpr std::string_view kFirstEndsPrefix = "ends-";
 constexpr std::string_view kLaunchersDeathFile = "launcher-killed";
 
 template <auto field, Nanos unit = 1>
@@ -215,6 +216,13 @@ void publish_run(const RunInfo& run, const std::vector<std::string>& own_collect
   // This machine does not share the launcher's folder. Only the note is lost.
 }
 
+void publish_first_ends(RunId run, const std::string& sentence) noexcept try {
+  const std::filesystem::path dir = variable(kJobDirVariable);
+  if (!dir.empty()) put_file(dir / fmt::format("{}{:x}", kFirstEndsPrefix, raw(run)), sentence);
+} catch (const std::exception&) {
+  // The closed logs say it too.
+}
+
 void publish_launchers_death(const std::filesystem::path& job_dir) {
   put_file(job_dir / kLaunchersDeathFile, "");
 }
@@ -250,7 +258,9 @@ std::vector<PublishedRun> published_runs(const std::filesystem::path& job_dir) {
       AddressTable table = AddressTable::decode(in);
       table.run.mpi = std::filesystem::exists(
           job_dir / fmt::format("{}{:x}", kMpiMarkPrefix, raw(table.run.id)), gone);
-      runs.push_back({std::move(table.run), !table.collectors.empty()});
+      std::string ends =
+          get_file(job_dir / fmt::format("{}{:x}", kFirstEndsPrefix, raw(table.run.id)));
+      runs.push_back({std::move(table.run), !table.collectors.empty(), std::move(ends)});
     } catch (const Malformed&) {
       // Its host may have lost power. Only the note is lost, and not the job's exit status.
     }

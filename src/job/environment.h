@@ -75,12 +75,15 @@ Fd bind_job_socket(int type, const RunSettings& settings, bool one_machine);
 // Rank 0 calls this, so that a launcher around the job, if there is one, can tell readers how the
 // run ended. It calls it again once it has chosen the job's `own_collectors`. It never throws.
 void publish_run(const RunInfo& run, const std::vector<std::string>& own_collectors = {}) noexcept;
+// Tells such a launcher which ranks ended first. Each call replaces the last.
+void publish_first_ends(RunId run, const std::string& sentence) noexcept;
 // While the result is open, such a launcher waits a few seconds before it stops its collectors.
 Fd hold_job_open();
 void await_job_holders(const std::filesystem::path& job_dir);
 struct PublishedRun {
   RunInfo info;
   bool has_own_folder = false;
+  std::string first_ends;  // Empty unless its agents died before they could store that.
 };
 // By their starts.
 std::vector<PublishedRun> published_runs(const std::filesystem::path& job_dir);

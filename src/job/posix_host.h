@@ -54,6 +54,10 @@ class PosixHost final : public Host {
   [[nodiscard]] int shippers_core() const { return shipper_ ? shipper_->core() : -1; }
   // Once the core has stopped, and so has drained.
   Delivery finish();
+  // As Shipper::hurry().
+  void hurry() {
+    if (shipper_) shipper_->hurry();
+  }
   // As Shipper::abandon().
   void abandon() {
     if (shipper_) shipper_->abandon();

@@ -10,7 +10,8 @@
 //                                   <- kServing, once the host's helpers have started
 //
 // After that any byte wakes the agent, and the socket closes when either end has gone. An agent
-// that has ended its work in good order sends a zero byte last.
+// that has ended its work in good order sends a zero byte last. While it waits for other ranks'
+// work, it repeats kServing to those that have finalized.
 #pragma once
 
 #include <sched.h>

@@ -117,20 +117,27 @@ void Keeper::run() {
     standby.post();
     const int status = await_end(agent, ranks_, view_, standby);
     if (status == 0) leave(0);
-    on_end(WIFSIGNALED(status) ? "died of signal " + std::to_string(WTERMSIG(status)) : "failed");
+    const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+    on_end(signal != 0 ? "died of signal " + std::to_string(signal) : "failed", signal == SIGKILL);
   }
 }
 
 void Keeper::take_over() {
   prctl(PR_SET_NAME, kKeeperProcessName);
   policy_.restore(restarts_);
-  on_end("died with its keeper");
+  on_end("died with its keeper", true);
   run();
 }
 
-void Keeper::on_end(const std::string& how) {
+void Keeper::on_end(const std::string& how, bool killed) {
   if (Epoch wanted; read(from_agent_.get(), &wanted, sizeof wanted) > 0) {
     policy_.on_rejoin(wanted);
+  } else if (killed && policy_.next().duty == Duty::record &&
+ !std::ranges::all_of(ranks_, has_ended)) {
+    const LocalTime start_at = policy_.on_kill(raw_now());
+    say_of(self_, how + ", and is started again");
+    while (raw_now() < start_at && std::ranges::none_of(ranks_, has_ended))
+      std::this_thread::sleep_for(kBetweenLooks);
   } else if (!policy_.on_death(raw_now())) {
     leave(1);
   } else if (policy_.next().duty == Duty::record) {

@@ -40,7 +40,7 @@ class Keeper {
   [[noreturn]] void be_agent();
   [[noreturn]] void take_over();
   // Decides on the next agent, or ends the process.
-  void on_end(const std::string& how);
+  void on_end(const std::string& how, bool killed);
   [[noreturn]] void leave(int status) const;
 
   const std::vector<AttachedRank>& ranks_;

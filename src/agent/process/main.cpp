@@ -9,6 +9,7 @@
 
 #include "agent/process/end_watch.h"
 #include "agent/process/error_relay.h"
+#include "agent/process/first_ends_file.h"
 #include "agent/process/join.h"
 #include "agent/process/keeper.h"
 #include "agent/process/lost_writer.h"
@@ -52,8 +53,16 @@ void leave_core(int core) {
   }
 }
 
+// Or they would take it for hung.
+void tell_finalized_ranks_to_wait(const std::vector<AttachedRank>& ranks) {
+  for (const AttachedRank& rank : ranks) {
+    if (rank.segment->ending == timeline::Ending::finalized)
+      send(rank.socket.get(), &timeline::kServing, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
+}
+
 void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks,
-           StopSampler& stops, ReachCheck& reach, const Keeper& keeper) {
+           StopSampler& stops, ReachCheck& reach, FirstEndsFile& first_ends, const Keeper& keeper) {
   enum Source : std::uint64_t { kDatagrams = kMaxNodes, kCoreTimer, kTurnTimer };
   const Fd turns = start_turn_timer();
   const Fd sources(checked(epoll_create1(EPOLL_CLOEXEC), "epoll"));
@@ -74,8 +83,17 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   std::array<char, 64> ignored{};
   LocalTime may_move_at;
   bool timer_wakes = false;
+  bool hurried = false;
+  std::optional<LocalTime> heard_of_work;
   for (host.flush(agent); !agent.stopped() && !agent.next_epoch() && !keeper.must_be_replaced();
        host.flush(agent)) {
+    // The launcher may now end the job, and a batch system this process with it.
+    if (agent.ended_early()) {
+      if (!std::exchange(hurried, true)) host.hurry();
+      if (agent.config().self == NodeId{0}) first_ends.keep(agent.early_ends().sentence());
+    }
+    if (std::exchange(heard_of_work, agent.heard_of_work()) != heard_of_work)
+      tell_finalized_ranks_to_wait(ranks);
     if (timer_wakes == agent.needs_only_turns()) {
       timer_wakes = !timer_wakes;
       timer_wakes ? watch(host.timer_descriptor(), kCoreTimer) : ignore(host.timer_descriptor());
@@ -132,8 +150,9 @@ void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& se
     const bool still_in_init = rank.segment->lanes_used == 0;
     if (still_in_init) timeline::send_all(rank.socket.get(), &timeline::kServing, 1);
   }
+  FirstEndsFile first_ends(joined.membership.run.id);
   try {
-    serve(agent, host, joined.ranks, *stops, reach, keeper);
+    serve(agent, host, joined.ranks, *stops, reach, first_ends, keeper);
   } catch (const std::exception& error) {
     die_of(error);  // Before the host's shipper can close the logs for good.
   }
@@ -150,6 +169,7 @@ void run_agent(Joined& joined, Machine& machine, AgentConfig config, RedoLog& se
     host.warn("recording has stopped: " + agent.failure()->sentence());
   }
   host.finish();
+  first_ends.withdraw();
   note.dismiss();
   for (const AttachedRank& rank : joined.ranks) {
     timeline::send_all(rank.socket.get(), "", 1);

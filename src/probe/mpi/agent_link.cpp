@@ -39,6 +39,8 @@ constexpr int kLooksBeforeContinuing = 8;
 // A rank cannot see the first keeper's and agent's successors. By then a keeper that runs has
 // replaced a stopped agent.
 constexpr int kLooksBeforeContinuingUnseen = 15;
+// An agent that waits for other ranks says so twice a second.
+constexpr int kLooksAfterItsWord = 20;
 
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
 int agent = -1;
@@ -194,6 +196,16 @@ pid_t next_sender() {
   return sender.pid;
 }
 
+// Whether there were any.
+bool take_serving_bytes() {
+  bool any = false;
+  for (char next = 0;
+       recv(agent, &next, 1, MSG_DONTWAIT | MSG_PEEK) > 0 && next == timeline::kServing;) {
+    any = recv(agent, &next, 1, MSG_DONTWAIT) > 0;
+  }
+  return any;
+}
+
 bool is_held(pid_t helper) {
   const char state = timeline::ThreadPeek(helper, helper).status().state;
   return state == 'T' || state == 't' || state == 'D';
@@ -286,7 +298,9 @@ HostAddresses host_addresses() {
 
 const char* attach(std::uint64_t job, timeline::Hello hello) {
   patience_ms = start_patience_ms(static_cast<int>(hello.ranks));
-  if (!make_address_space()) return "the program may need all that `ulimit -v` allows";
+  static bool has_space = false;
+  has_space = has_space || make_address_space();
+  if (!has_space) return "the program may need all that `ulimit -v` allows";
   const int segment = make_segment();
   if (segment < 0) return "cannot make its timeline";
   cpu_set_t launcher{};
@@ -305,7 +319,8 @@ const char* attach(std::uint64_t job, timeline::Hello hello) {
     cmsghdr* const control = CMSG_FIRSTHDR(&packet.header);
     *control = {CMSG_LEN(sizeof segment), SOL_SOCKET, SCM_RIGHTS};
     std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
-    attached = sendmsg(agent, &packet.header, MSG_NOSIGNAL) == sizeof hello;
+    // One that has gone is noticed when it gives no welcome.
+    attached = sendmsg(agent, &packet.header, MSG_NOSIGNAL) == sizeof hello || agent_has_gone();
   }
   close(segment);
   return attached ? nullptr : "cannot start lastin-agent, which lies beside the preloaded library";
@@ -358,20 +373,42 @@ AgentEnd await_agent(int limit_ms) {
   Waited waited;
   int looks = 0;
   int held_looks = 0;
+  int awaits_until_look = 0;
   for (std::int64_t left_ms = limit_ms; left_ms >= 0 && held_looks < kLooksAtHeldKeeper;
        left_ms = limit_ms - 1 - waited.ms()) {
     const int ready = poll(&closing, 1, static_cast<int>(std::min(left_ms, kBetweenLooksMs)));
     if (ready > 0) break;
     if (ready < 0) continue;
+    if (take_serving_bytes()) awaits_until_look = looks + kLooksAfterItsWord;
     held_looks = agent_is_held() && is_held(first_agent) ? held_looks + 1 : 0;
     const bool due =
         ++looks % kLooksBeforeContinuingUnseen == 0 || held_looks == kLooksBeforeContinuing;
     if (due && agent_process > 1) killpg(agent_process, SIGCONT);
   }
-  if (closing.revents == 0) return AgentEnd::hung;
-  char last = timeline::kServing;
-  while (last == timeline::kServing && recv(agent, &last, 1, MSG_DONTWAIT) > 0) continue;
-  return last != timeline::kServing ? AgentEnd::orderly : AgentEnd::died;
+  if (closing.revents == 0)
+    return looks < awaits_until_look ? AgentEnd::awaits_ranks : AgentEnd::hung;
+  take_serving_bytes();
+  char last = 0;
+  return recv(agent, &last, 1, MSG_DONTWAIT) > 0 ? AgentEnd::orderly : AgentEnd::died;
+}
+
+bool has_agent() { return connected(); }
+
+void stop_talking_to_agent() {
+  if (connected()) shutdown(agent, SHUT_WR);
+}
+
+bool agent_has_gone() {
+  pollfd closing{agent, POLLRDHUP, 0};
+  return connected() && poll(&closing, 1, 0) > 0;
+}
+
+void forget_agent() {
+  give_up_agent();
+  agent_process = started_keeper = 0;
+  fell_silent = false;
+  if (process.segment != nullptr) munmap(process.segment, sizeof(timeline::Segment));
+  process.segment = nullptr;
 }
 
 bool agent_is_held() { return is_held(agent_process); }

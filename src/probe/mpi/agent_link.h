@@ -29,10 +29,19 @@ void await_agents_start();
 // standard error.
 void give_up_agent();
 
-enum class AgentEnd : std::uint8_t { orderly, died, hung };
+enum class AgentEnd : std::uint8_t { orderly, died, hung, awaits_ranks };
 // Tells the agent that the segment's ending has changed, and waits that long at most for it to go.
+// An agent that has not gone is `hung`, unless it has just said that other ranks are at work.
 // If both the agent and its keeper stay held, it continues them, and failing that gives up sooner.
 AgentEnd await_agent(int limit_ms);
+// Whether the agent can still be waited for.
+bool has_agent();
+// It then takes this process for ended, as it would at its death.
+void stop_talking_to_agent();
+// Whether the latest attach() has reached an agent that has gone since.
+bool agent_has_gone();
+// Undoes attach(), so that it can be called again.
+void forget_agent();
 // By a signal or a debugger, or in a call that cannot be interrupted.
 bool agent_is_held();
 void kill_agent();

@@ -1,5 +1,6 @@
 #include "probe/mpi/late_exit.h"
 
+#include <atomic>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -18,8 +19,15 @@ constexpr int kUnblockableSignal = __SIGRTMIN + 1;
   while (true) syscall(SYS_ppoll, nullptr, 0, nullptr, nullptr, 0);
 }
 
-// They would go on with objects that have been destroyed.
-void halt_other_threads() {
+}  // namespace
+
+bool halt_other_threads() {
+  static constinit std::atomic<long> survivor = 0;
+  const long own = syscall(SYS_gettid);
+  if (long first = 0; !survivor.compare_exchange_strong(first, own)) {
+    if (first != own) halt(0);
+    return false;
+  }
   constexpr unsigned long kHasRestorer = 0x0400'0000;  // x86-64 needs one, though it is never run.
   const struct {
     void (*handler)(int) = halt;
@@ -28,8 +36,7 @@ void halt_other_threads() {
     std::uint64_t mask = ~std::uint64_t{0};
   } action;
   if (syscall(SYS_rt_sigaction, kUnblockableSignal, &action, nullptr, sizeof action.mask) != 0)
-    return;
-  const long own = syscall(SYS_gettid);
+    return true;
   watch::KeptFile folder;
   // The list leaves out others if a thread ends while it is read, as the watchdog does just now.
   for (std::uint64_t seen = 0, before = 1; seen != before;) {
@@ -39,18 +46,17 @@ void halt_other_threads() {
       if (thread != own) syscall(SYS_tgkill, getpid(), thread, kUnblockableSignal);
     });
   }
+  return true;
 }
 
-}  // namespace
-
 // A handler that is added while the destructors run comes after them.
-void wait_at_end_of_exit(void (*wait)()) {
+void wait_at_end_of_exit(void (*wait)(int status)) {
   on_exit(
       [](int status, void* given) {
         fcloseall();  // As exit() would next.
         const SignalsBlocked for_good;
-        halt_other_threads();
-        reinterpret_cast<void (*)()>(given)();
+        halt_other_threads();  // They would go on with objects that have been destroyed.
+        reinterpret_cast<void (*)(int)>(given)(status);
         _exit(status);
       },
       reinterpret_cast<void*>(wait));

@@ -5,15 +5,18 @@
 #include <unistd.h>
 
 #include <climits>
+#include <csignal>
 #include <cstdio>
 
 #include "probe/mpi/agent_link.h"
+#include "probe/mpi/fatal_signals.h"
 #include "probe/mpi/last_meetings.h"
 #include "probe/mpi/late_exit.h"
 #include "probe/mpi/lifetime.h"
 #include "probe/mpi/preload/slots.h"
 #include "probe/mpi/rank_tree.h"
 #include "probe/mpi/roll_call.h"
+#include "probe/mpi/signal_guards.h"
 #include "probe/mpi/stand_ins.h"
 #include "probe/mpi/thread.h"
 #include "probe/watch/watchdog.h"
@@ -27,6 +30,13 @@ constexpr int kFinalizeLimitMs = 10'000;
 // The agent outlives the ranks, but Slurm kills it once a step's tasks have ended. In this time it
 // saves what they have written.
 constexpr int kEndInStepLimitMs = 500;
+// Slurm's SIGTERM ends the whole job, so nothing else waits. In this time agents also give up a
+// host that was lost, and leave a file if the collectors are away.
+constexpr int kTerminatedInStepLimitMs = 3'000;
+// Of kFinalizeLimitMs each. Other ranks' callbacks might be waiting for this one's exit.
+constexpr int kMostWaitsForOtherRanks = 60;
+// A keeper has no standby until the ranks have met, so if it dies they meet again.
+constexpr int kMostJoins = 3;
 
 // For ranks whose delete callbacks take longer than this one's. Then the session ends unmet.
 constexpr int kCallbacksLimitMs = 5'000;
@@ -41,6 +51,7 @@ int own_rank = 0;
 bool leads_host = false;
 bool had_no_generation = false;  // On any rank, when they met.
 bool callbacks_go_on = false;
+bool agent_awaits_ranks = false;  // When MPI_Finalize gave up waiting for it.
 bool world_began = false;
 pid_t ended_mpi_session = 0;  // The process that did, and not a child that it forks.
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
@@ -86,7 +97,7 @@ Survey take_survey(const RankTree& world) {
 }
 
 // Ranks carry their agents' words to each other, without reading them.
-bool join(const RankTree& world) {
+bool join(const RankTree& world, int tries) {
   const Survey survey = take_survey(world);
   process.concurrent_anywhere = survey.concurrent;
   const char* problem = attach(survey.job, {.rank = static_cast<std::uint32_t>(world.rank()),
@@ -107,7 +118,13 @@ bool join(const RankTree& world) {
     std::memcpy(&welcome, reply.data(), sizeof welcome);
     offer = {reply.data() + sizeof welcome, reply.span().size() - sizeof welcome};
   }
-  if (!all_are(world, welcome.able != 0, offer)) return false;
+  if (world.first_with(welcome.able == 0) < world.size()) {
+    const bool lost = reply.span().empty() && agent_has_gone();
+    if (tries == 1 || world.first_with(welcome.able == 0 && !lost) < world.size())
+      return all_are(world, welcome.able != 0, offer);
+    forget_agent();
+    return join(world, tries - 1);
+  }
 
   const Buffer<char> offers = world.gather(offer);
   const bool asked = world.rank() == 0 && send_to_agent(text_of(offers));
@@ -140,6 +157,14 @@ AgentEnd leave(Ending how, int limit_ms) {
 
 bool is_in_slurm_step() { return std::getenv("SLURM_STEP_ID") != nullptr; }
 
+// A batch system may end this host's agent with its last rank. The job lasts as long as the other
+// ranks do anyway, unless this one's status ends it.
+void outlast_other_ranks(int status) {
+  for (int waits = 0; status == 0 && waits < kMostWaitsForOtherRanks; ++waits) {
+    if (await_agent(kFinalizeLimitMs) != AgentEnd::awaits_ranks) return;
+  }
+}
+
 // It must not wait here. The program's objects are destroyed by now, while its threads run on, its
 // files are not flushed, and the launcher has yet to see its status.
 [[gnu::destructor]] void at_exit() {
@@ -149,8 +174,17 @@ bool is_in_slurm_step() { return std::getenv("SLURM_STEP_ID") != nullptr; }
                  "whose MPI_COMM_WORLD lastin needs\n");
   }
   const Ending how = stage == Stage::finalizing ? Ending::finalized : Ending::exited;
-  if (stop_recording(how) && is_in_slurm_step())
-    wait_at_end_of_exit([] { await_agent(kEndInStepLimitMs); });
+  if (stop_recording(how) && is_in_slurm_step()) {
+    wait_at_end_of_exit([](int /*status*/) { await_agent(kEndInStepLimitMs); });
+  } else if (agent_awaits_ranks && has_agent()) {
+    wait_at_end_of_exit(outlast_other_ranks);
+  }
+}
+
+void before_death_in_step(int signal) {
+  const Uncancelled meanwhile;
+  stop_talking_to_agent();
+  await_agent(signal == SIGTERM ? kTerminatedInStepLimitMs : kEndInStepLimitMs);
 }
 
 // A marked step is a generation too.
@@ -171,7 +205,9 @@ AgentEnd finish_recording() {
     pending.each_key([](std::uint64_t request) { pending.find(request)->forget(); });
     communicators.free_all();
   }
-  return leave(Ending::finalized, kFinalizeLimitMs);
+  const AgentEnd end = leave(Ending::finalized, kFinalizeLimitMs);
+  agent_awaits_ranks = end == AgentEnd::awaits_ranks;
+  return agent_awaits_ranks ? AgentEnd::orderly : end;
 }
 
 void report_lost_agent(AgentEnd end) {
@@ -181,7 +217,7 @@ void report_lost_agent(AgentEnd end) {
 
 void part_from_agent(AgentEnd end) {
   if (end == AgentEnd::hung) kill_agent();
-  detach();
+  if (!agent_awaits_ranks) detach();
 }
 
 int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/) {
@@ -208,7 +244,7 @@ int end_session(MPI_Comm /*comm*/, int /*key*/, void* /*value*/, void* /*state*/
       end != AgentEnd::orderly ? own_rank : INT_MAX, kFinalizeLimitMs + kCallbacksLimitMs);
   if (first_lost == own_rank) report_lost_agent(end);
   // If some have stayed away, the agent may only be waiting for them.
-  first_lost ? part_from_agent(end) : detach();
+  part_from_agent(first_lost ? end : AgentEnd::orderly);
   meetings.finish();
   return take_worlds_delete_result();
 }
@@ -228,7 +264,7 @@ void begin_session() {
   // If there was no roll call, no message of ours may reach a rank without lastin.
   MPI_Comm own{};
   PMPI_Comm_dup(MPI_COMM_WORLD, &own);
-  if (!join(RankTree(own))) {
+  if (!join(RankTree(own), kMostJoins)) {
     PMPI_Comm_free(&own);
     return give_up_agent();
   }
@@ -238,6 +274,10 @@ void begin_session() {
 
   process.writer.emplace(*process.segment);
   Thread::prepare();
+  if (is_in_slurm_step()) {
+    watch_signal_actions();
+    wait_at_fatal_signals(before_death_in_step);
+  }
   await_agents_start();
   // Those take some hosts far longer than others, which must not make them late for the first step.
   std::ignore = RankTree(own).first_with(false);

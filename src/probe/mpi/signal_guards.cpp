@@ -3,6 +3,7 @@
 #include <array>
 #include <utility>
 
+#include "probe/mpi/fatal_signals.h"
 #include "probe/mpi/preload/replaced_function.h"
 #include "probe/mpi/preload/signal_stacks.h"
 #include "probe/mpi/sleeping_calls.h"
@@ -26,8 +27,10 @@ template <std::size_t Which>
 struct SetAction {
   static constexpr const char* kName = kActionCalls[Which];
   static long call(int signal, long second, long third) {
-    const bool is_ours = watch::before_signal_action(signal);
+    const bool is_ours = watch::may_use_signal() && watch::before_signal_action(signal);
+    uncover_default_action(signal);
     const long result = ReplacedFunction<SetAction>::original()(signal, second, third);
+    cover_default_action(signal);
     if (is_ours) watch::after_signal_action();
     return result;
   }
@@ -50,12 +53,17 @@ void replace_each(std::index_sequence<Each...> /*unused*/) {
 
 }  // namespace
 
+void watch_signal_actions() {
+  if (ReplacedFunction<SetAction<0>>::original() == nullptr)
+    replace_each<SetAction>(std::make_index_sequence<kActionCalls.size()>());
+}
+
 void guard_signal() {
   if (!watch::may_use_signal()) return;
   lastin_watch_signal_stacks(watch::note_signal_stack);
   ReplacedFunction<SetMask<true>>::replace();
   ReplacedFunction<SetMask<false>>::replace();
-  replace_each<SetAction>(std::make_index_sequence<kActionCalls.size()>());
+  watch_signal_actions();
   replace_each<Jump>(std::make_index_sequence<kJumps.size()>());
   watch_sleeping_calls();
 }

@@ -35,6 +35,7 @@ constexpr Nanos kFinishGrace = 400 * kMilli;
 constexpr Nanos kFileAfter = 300 * kMilli;
 constexpr Nanos kSuspension = kSecond;
 constexpr Nanos kStalled = 3 * kSecond;
+constexpr int kHurriedBeats = 50;
 constexpr int kLastTries = 4;
 
 // So that a command which names the path can be pasted.
@@ -121,6 +122,11 @@ class ThreadedShipper final : public Shipper {
     room_.wait(lock, [&] {
       return finishing_ || failed_ || (!crowded_ && inbox_.size() < wake_records_);
     });
+  }
+
+  void hurry() override {
+    hurried_beats_ = kHurriedBeats;
+    channel_.wake();
   }
 
   [[nodiscard]] int core() const override { return core_; }
@@ -288,7 +294,8 @@ class ThreadedShipper final : public Shipper {
     for (LocalTime send_at = channel_.now(); !take_inbox();) {
       core_ = sched_getcpu();
       const LocalTime next_beat = channel_.now() + until_beat_ns();
-      if (next_beat + kBeatNs / 2 >= std::min(send_at, writer_.due())) {
+      const bool hurried = hurried_beats_ > 0 && hurried_beats_-- > 0;
+      if (hurried || next_beat + kBeatNs / 2 >= std::min(send_at, writer_.due())) {
         writer_.seal();
         send_at = next_beat + kHeartbeatPeriod;
         const auto busy = [&](Slot slot) { return channel_.busy(slot); };
@@ -371,6 +378,7 @@ class ThreadedShipper final : public Shipper {
   std::atomic<bool> abandoned_ = false;
   std::atomic<bool> producer_waits_ = false;  // The producer is no application.
   std::atomic<int> core_ = -1;
+  std::atomic<int> hurried_beats_ = 0;
   Inbox taken_;
   LocalTime moved_at_;
   LocalTime finish_by_ = LocalTime::never();

@@ -45,6 +45,8 @@ class Shipper : public RecordSink {
   // For producers that are not an application, such as the simulator: blocks while a buffer is
   // over half full and collectors are taking records. After it, finish() too waits while they are.
   virtual void wait_for_room() = 0;
+  // The process may soon be killed, so for a while nothing waits for company.
+  virtual void hurry() = 0;
   // Where its thread last worked on the beat (clock/beat.h), or -1.
   [[nodiscard]] virtual int core() const = 0;
 };

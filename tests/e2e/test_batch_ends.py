@@ -1,0 +1,46 @@
+"""Jobs whose batch system kills all that a host's ranks have started, once those have ended."""
+
+import signal
+
+import pytest
+
+from bench.mpi.jobs import OPENMPI
+from edge_jobs import wait_for_saved
+from model_jobs import AS_A_STEP, Cluster, model  # noqa: F401
+from mpi_programs import mpirun, sanitizer_options  # noqa: F401
+from test_mpi_harmless import build_plain
+
+IN_SLURM = ["env", "SLURM_STEP_ID=0"]
+
+
+@pytest.fixture
+def program(lastin):
+    return build_plain(lastin.folder / "program", "fatal_signals.c")
+
+
+@pytest.mark.parametrize("how, named", [
+    ("term", "without MPI_Finalize"), ("crash", "rank 1 was the first to end"),
+    ("abort", "rank 1 called MPI_Abort with code 5")], ids=["term", "crash", "abort"])
+def test_an_early_end_in_a_slurm_step_is_saved_and_named(lastin, program, how, named):
+    job = Cluster(lastin, 2).start(*AS_A_STEP, *IN_SLURM, program, how)
+    wait_for_saved(lastin, 20)
+    (lastin.folder / "go").touch()
+    assert job.process.wait(60) != 0
+    [run] = lastin.json("runs")
+    assert (run["state"], run["saved"]) == ("failed", 40), run
+    assert named in lastin.json("why", "world", 40)[0]["reason"]
+
+
+def test_a_rank_in_a_slurm_step_sees_and_dies_of_signals_as_it_does_alone(lastin, program):
+    (lastin.folder / "go").touch()
+    job = mpirun(OPENMPI, 1, *IN_SLURM, program, "actions")
+    alone = lastin.spawn(*job)
+    expected = alone.communicate(timeout=60)[0]
+    assert alone.returncode == 128 + signal.SIGTERM and "child f" in expected
+    assert lastin.run("mpi", "--", *job, status=alone.returncode).stdout == expected
+
+
+def test_a_healthy_job_with_a_long_callback_on_one_host_reads_ended(lastin, model):
+    Cluster(lastin, 2).start(*AS_A_STEP, model("slow_callback"), 12).finish()
+    [run] = lastin.json("runs")
+    assert (run["state"], run["saved"]) == ("ended", 5)
