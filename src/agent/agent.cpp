@@ -173,8 +173,10 @@ void Agent::take_turn(LocalTime unseen_since) {
   const LocalTime now = mesh().now();
   // First, so that all that an ended rank wrote is read below.
   ended_ = ended_ || check_endings(unseen_since);
-  if (ended_early()) {
-    for (Rank& rank : ranks_.all()) rank.reader().tell_that_a_rank_left();
+  for (Rank& rank : ranks_.all()) {
+    // So may one whose agent is out of reach, and MPI_Finalize must not wait for it for good.
+    if (ended_early() || (timed_out() && rank.reader().segment().finalizing != 0))
+      rank.reader().tell_that_a_rank_left();
   }
   stall_.on_ends({dead_ranks(), ended_early(), ended_});
   if (!recording()) stall_.withdraw();
@@ -308,14 +310,34 @@ bool Agent::check_endings(LocalTime unseen_since) {
     if (unordered) end.earliest = {};
     news |= early_ends_.add(end, latest);
   }
-  if (news) spread_early_ends(config().self);
+  if (news) spread_early_ends(config().self, true);
   return all;
 }
 
-void Agent::spread_early_ends(NodeId from) {
+void Agent::on_early_ends(NodeId from, ByteReader& in) {
+  const NodeSet known = witnesses_;
+  witnesses_.add(NodeSet::decode(in));
+  const bool has_news = early_ends_.merge(in);
+  if (has_news || witnesses_ != known) spread_early_ends(from, has_news);
+}
+
+// The ends go to all agents, and word of who has heard of them up to the first.
+void Agent::spread_early_ends(NodeId from, bool has_news) {
+  witnesses_.add(config().self);
   ByteWriter& out = compose(mesh(), Topic::ending);
+  witnesses_.encode(out);
   early_ends_.encode(out);
-  tell_neighbours(out, from);
+  if (has_news) tell_neighbours(out, from);
+  const std::optional<NodeId> parent = config().layout->world().parent(config().self);
+  if (parent && (!has_news || parent == from)) mesh().send(*parent, out.view());
+}
+
+// An agent that was killed with its ranks has not told of their ends, which may have come first.
+std::string Agent::first_ends() const {
+  const NodeSet mute = config().layout->world().members().without(witnesses_);
+  if (mute.empty()) return early_ends_.sentence();
+  return fmt::format("no word came of {}; of the ranks heard from, {}",
+                     placement_.served_by(mute).phrase("rank"), early_ends_.sentence());
 }
 
 // The limit is for agents that are lost, and must not run while some rank is still at work.
@@ -392,7 +414,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
     case Topic::answer:
       return surveys_.on_answer(in);
     default:
-      if (early_ends_.merge(in)) spread_early_ends(envelope.from);
+      return on_early_ends(envelope.from, in);
   }
 }
 

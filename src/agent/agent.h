@@ -47,7 +47,8 @@ class Agent final : public Core, Walker::Listener {
     return has_read_ && !ended_ && !ended_early() && recording() && !failure();
   }
   [[nodiscard]] bool ended_early() const { return !early_ends_.empty(); }
-  [[nodiscard]] const EarlyEnds& early_ends() const { return early_ends_; }
+  // On the first agent, after that: who ended first, as far as the others have answered yet.
+  [[nodiscard]] std::string first_ends() const;
   // When it last learnt that ranks are still at work, in a job of which others may have ended.
   [[nodiscard]] std::optional<LocalTime> heard_of_work() const { return heard_of_work_; }
   // Once there is one, this agent is to be discarded, and its successor started in that epoch.
@@ -91,7 +92,8 @@ class Agent final : public Core, Walker::Listener {
   void send_fix(std::optional<NodeId> only_to = {});
   void ask_for_fix();
   void tell_neighbours(const ByteWriter& message, NodeId but);
-  void spread_early_ends(NodeId from);
+  void on_early_ends(NodeId from, ByteReader& in);
+  void spread_early_ends(NodeId from, bool has_news);
   void wait_for_work(NodeId from);
   void hasten_walks(NodeId from);
   [[nodiscard]] bool is_settling() { return mesh().now() < settled_ || !names_.idle(); }
@@ -143,6 +145,7 @@ class Agent final : public Core, Walker::Listener {
   std::optional<NodeId> first_gone_;  // Of those that had not called MPI_Finalize.
   NodeSet dated_;                     // Those whose early ends have been noted.
   EarlyEnds early_ends_;
+  NodeSet witnesses_;  // Agents that are known to have outlived an early end.
   bool ended_ = false;  // All ranks here have.
   bool read_all_ = false;
   bool told_of_spawn_ = false;

@@ -52,10 +52,20 @@ std::string unusable_files(const StoreAddress& store) {
       .value_or(fmt::format("the file system of {} does not answer", key_file.string()));
 }
 
-// lastin's processes and threads start first, so it is the job's that would be refused. Besides
-// these few dozen, a rank on each core brings some of both. Null if there is room.
+// A few dozen processes and threads, and a rank on each core brings some of both.
+rlim_t own_tasks() { return 64 + 4 * std::thread::hardware_concurrency(); }
+
+// So that they take none of the job's, as far as the hard limit allows.
+void raise_process_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NPROC, &limit) != 0) return;
+  limit.rlim_cur += std::min(own_tasks(), limit.rlim_max - limit.rlim_cur);
+  setrlimit(RLIMIT_NPROC, &limit);
+}
+
+// lastin's start first, so it is the job's that would be refused. Null if there is room.
 const char* tight_process_limit() {
-  const rlim_t needed = 64 + 4 * std::thread::hardware_concurrency();
+  const rlim_t needed = own_tasks();
   rlimit limit{};
   getrlimit(RLIMIT_NPROC, &limit);
   if (getuid() != 0 && limit.rlim_cur != RLIM_INFINITY &&
@@ -103,6 +113,7 @@ Termination record(const MpiArguments& arguments) {
     set_start_deadline(kStartLimit, [&] {
       run_alone(fmt::format("the store was not ready after {} s", kStartLimit.count()));
     });
+    raise_process_limit();
     setup.emplace(arguments.recording);
     job = run_job(*setup, Meeting::through_mpi, keeping_preload(arguments.command, library),
                   variables);

@@ -106,6 +106,14 @@ class SegmentWriter {
     segment_->latest_ids[slot].store(creation.id, std::memory_order_relaxed);
     change(Change::Kind::created, slot, ticks, creation);
   }
+  // After a change. True now and then while so much is unread that changes will be lost unless the
+  // agent reads soon. A keeper that runs replaces a stopped agent before that.
+  bool must_rouse_reader() {
+    const std::uint64_t head = segment_->arrivals.head();
+    if (head < rouse_at_ || head - segment_->arrivals_read < kMostKeptUnread * 3 / 2) return false;
+    rouse_at_ = head + decltype(Segment::arrivals)::kSize;
+    return true;
+  }
   void tally(std::uint16_t slot, std::uint64_t communicator, std::int64_t calls = 1) {
     std::atomic<std::uint64_t>& sum = segment_->tallies[slot];
     const std::uint64_t before = sum.load(std::memory_order_relaxed);
@@ -152,6 +160,7 @@ class SegmentWriter {
   }
 
   Segment* segment_;
+  std::uint64_t rouse_at_ = 0;
   std::uint32_t note_bytes_ = 0;
   std::uint16_t modules_ = 0;
   std::uint16_t sites_ = 0;

@@ -16,6 +16,8 @@ from mpi_programs import mpirun
 from site_hosts import Hosts
 
 MODELS = ROOT / "tests" / "known_programs" / "mpi"
+# Like a step of Slurm's, this takes all that the command has started along when it ends.
+AS_A_STEP = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", '"$@"; exit $?', "sh"]
 YIELDING = ["--mca", "mpi_yield_when_idle", 1]
 
 
@@ -139,6 +141,13 @@ def processes_on(host):
 def agent_on(host):
     return wait_until(lambda: [one for one in processes_on(host)
                                if one.info["name"] == "lastin-agent"], what="an agent")[0]
+
+
+def kill_step(host, program):
+    """One that was started AS_A_STEP. Its agent does not get to see the rank's end."""
+    [rank] = [one for one in processes_on(host) if one.info["name"] == program.name]
+    agent_on(host).suspend()
+    rank.parent().kill()
 
 
 def drop(host, rule):

@@ -6,7 +6,7 @@ import pytest
 
 from bench.mpi.jobs import OPENMPI
 from edge_jobs import wait_for_saved
-from model_jobs import AS_A_STEP, Cluster, model  # noqa: F401
+from model_jobs import AS_A_STEP, Cluster, kill_step, model  # noqa: F401
 from mpi_programs import mpirun, sanitizer_options  # noqa: F401
 from test_mpi_harmless import build_plain
 
@@ -29,6 +29,16 @@ def test_an_early_end_in_a_slurm_step_is_saved_and_named(lastin, program, how, n
     [run] = lastin.json("runs")
     assert (run["state"], run["saved"]) == ("failed", 40), run
     assert named in lastin.json("why", "world", 40)[0]["reason"]
+
+
+def test_no_rank_is_said_to_be_first_beside_one_that_was_killed_with_its_agent(lastin, program):
+    hosts = Cluster(lastin, 2)
+    job = hosts.start(*AS_A_STEP, *IN_SLURM, program, "term")
+    wait_for_saved(lastin, 20)
+    kill_step(hosts[1], program)
+    assert job.process.wait(60) != 0
+    reason = lastin.json("why", "world", 20)[0]["reason"]
+    assert "rank 0" not in reason or "no word came of rank 1; of the ranks heard from" in reason
 
 
 def test_a_rank_in_a_slurm_step_sees_and_dies_of_signals_as_it_does_alone(lastin, program):

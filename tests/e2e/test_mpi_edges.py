@@ -171,7 +171,8 @@ def test_an_agent_that_keeps_dying_is_the_reason_for_the_rest(lastin, edges, mon
         with contextlib.suppress(psutil.NoSuchProcess):
             for child in keeper.children():
                 if child.name() == "lastin-agent":
-                    child.kill()
+                    child.rlimit(psutil.RLIMIT_CORE, (0, 0))
+                    child.send_signal(signal.SIGABRT)  # As a fault of its own.
         return select.select([job.stderr], [], [], 0)[0] \
             and b"kept dying" in os.read(job.stderr.fileno(), 65536)
 

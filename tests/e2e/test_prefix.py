@@ -203,6 +203,17 @@ def test_another_user_with_few_processes_to_spare_runs_the_job(lastin, open_fold
     assert status == 5 and errors.count("not recording") == 1 and "ulimit -u" in errors
 
 
+def test_another_user_can_start_all_the_threads_that_a_soft_limit_allows(lastin, open_folder):
+    limit = 128 + 4 * os.cpu_count()
+    script = ("import threading, time\n"
+              f"for _ in range({limit - 1}):\n"
+              "    threading.Thread(target=time.sleep, args=[60], daemon=True).start()")
+    status, errors = as_user(
+        lastin, 20_000 + os.getpid() % 20_000, "mpi", "--", sys.executable, "-c", script,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (limit, 2 * limit)))
+    assert status == 0 and "not recording" not in errors, errors
+
+
 def test_an_install_path_that_cannot_be_preloaded_is_named_and_the_job_runs(lastin):
     for file in LASTIN, PRELOAD:
         (lastin.folder / "a:b" / file.parent.name).mkdir(parents=True)

@@ -59,6 +59,20 @@ TEST(LauncherOptions, ALaunchersOwnAreAmended) {
   }
 }
 
+TEST(LauncherOptions, AWordMayBeOfAnyLength) {
+  for (const std::string start : {"mpirun ", "podman", "-n", "--print-", "-", "LD_PRELOAD=", ""}) {
+    for (const char filling : {'a', '1', ' '}) {
+      const std::string word = start + std::string(120'000, filling);
+      for (const Words& command :
+           {Words{"sh", "-c", word}, Words{"mpirun", word, "-x", "LD_PRELOAD=t", "m"},
+            Words{"flock", word, "LD_PRELOAD=t"}, Words{"su", "-c", word + "LD_PRELOAD=t"},
+            Words{word, "-e", "LD_PRELOAD=t", "m"}, Words{"env", word}}) {
+        EXPECT_EQ(keeping_variables(keeping_preload(command, "ours"), {}).size(), command.size());
+      }
+    }
+  }
+}
+
 TEST(LauncherOptions, AScriptIsKnownByItsProgram) {
   EXPECT_EQ(keeping_preload({"flock", "file", "-c", "LD_PRELOAD=t /bin/sh job"}, "ours").back(),
             "LD_PRELOAD=ours:t /bin/sh job");

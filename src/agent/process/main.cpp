@@ -90,7 +90,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
     // The launcher may now end the job, and a batch system this process with it.
     if (agent.ended_early()) {
       if (!std::exchange(hurried, true)) host.hurry();
-      if (agent.config().self == NodeId{0}) first_ends.keep(agent.early_ends().sentence());
+      if (agent.config().self == NodeId{0}) first_ends.keep(agent.first_ends());
     }
     if (std::exchange(heard_of_work, agent.heard_of_work()) != heard_of_work)
       tell_finalized_ranks_to_wait(ranks);

@@ -67,8 +67,7 @@ std::string close_runs(RunSetup& setup, const std::string& job_dir, const Termin
       continue;
     // A script's earlier programs are not to blame for its status.
     const bool failed = ending.status != 0 && &run == &runs.back();
-    const std::string how =
-        ending.how + (run.first_ends.empty() ? "" : "; of the ranks heard from, " + run.first_ends);
+    const std::string how = ending.how + (run.first_ends.empty() ? "" : "; " + run.first_ends);
     answered = setup.leave_note(run.info, failed ? how : kJobEnded,
                                 logs_in_spool_files(job_dir, run.info.id));
   }

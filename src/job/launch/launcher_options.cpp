@@ -9,15 +9,21 @@
 namespace lastin {
 namespace {
 
+// Every repeat in this file's patterns has a bound, since std::regex recurses for each character,
+// and a word may be a script or a list of thousands of hosts.
+
 std::string with_own_copy(const std::string& list, const std::string& library) {
-  static const std::regex copy(R"((^|[ :])[\w./+-]*liblastin-mpi\.so(?=$|[ :]))");
+  static const std::regex no_part_of_a_path(R"([^\w./+-])");
   std::string result;
-  auto rest = list.begin();
-  for (std::sregex_iterator found(list.begin(), list.end(), copy), end; found != end; ++found) {
-    result.append(rest, (*found)[1].second).append(library);
-    rest = (*found)[0].second;
+  for (std::size_t begin = 0; begin < list.size();) {
+    const std::size_t end = std::min(list.find_first_of(" :", begin), list.size());
+    const std::string item = list.substr(begin, end - begin);
+    const bool is_copy =
+        item.ends_with("liblastin-mpi.so") && !std::regex_search(item, no_part_of_a_path);
+    result.append(is_copy ? library : item).append(list, end, 1);
+    begin = end + 1;
   }
-  return result.append(rest, list.end());
+  return result;
 }
 
 // Hydra takes its options with one dash or two, for one program or, with a g, for all.
@@ -30,10 +36,11 @@ bool is_hydra_option(std::string_view word, std::string_view name) {
 // How many of the next words belong to that option of mpirun's or srun's. Most take one.
 std::size_t values_of(const std::vector<std::string>& command, std::size_t option) {
   static const std::regex none(
-      R"(-[Nnc]\d+|-[lvVqOu]|--?(g?env(none|all)|oversubscribe|overcommit|allow-run-as-root|verbose|)"
+      R"(-[Nnc]\d{1,9}|-[lvVqOu]|--?(g?env(none|all)|oversubscribe|overcommit|allow-run-as-root|verbose|)"
       R"(quiet|label|exclusive|exact|overlap|pty|unbuffered|profile|nolocal|no-?oversubscribe|pernode|)"
-      R"(prepend-rank|pmi-port|skip-launch-node|print-[a-z-]+|(en|dis)able-[a-z-]+|report-bindings|)"
-      R"(display-[a-z-]+|(tag|timestamp)-output|use-hwthread-cpus|))");
+      R"(prepend-rank|pmi-port|skip-launch-node|print-[a-z-]{1,40}|(en|dis)able-[a-z-]{1,40}|)"
+      R"(report-bindings|)"
+      R"(display-[a-z-]{1,40}|(tag|timestamp)-output|use-hwthread-cpus|))");
   static const std::regex two(R"(--?(g|prte|pmix|o)?mca)");
   const std::string& word = command[option];
   if (word.find('=') != std::string::npos || std::regex_match(word, none)) return 0;
@@ -44,7 +51,7 @@ std::size_t values_of(const std::vector<std::string>& command, std::size_t optio
 
 // Which words lie between an mpirun or srun, or one of its colons, and the program that it starts.
 std::vector<bool> launchers_words(const std::vector<std::string>& command) {
-  static const std::regex launcher(R"((^|/)(mpi(run|exec)[^/]*|orterun|prterun|srun)$)");
+  static const std::regex launcher(R"((^|/)(mpi(run|exec)[^/]{0,255}|orterun|prterun|srun)$)");
   const auto names_programs = [](const std::string& word) {
     return word.ends_with("-configfile") || word == "--app";
   };
@@ -70,7 +77,7 @@ std::vector<bool> launchers_words(const std::vector<std::string>& command) {
 // Whether that word after a -c is a shell's script. flock, script, su and the like take one too.
 bool runs_a_program(const std::vector<std::string>& command, std::size_t word) {
   static const std::regex shell(R"((^|/)([abdkz]|ba|da|t?c)?sh$)");
-  static const std::regex gap(R"([\s;]+)");
+  static const std::regex gap(R"([\s;]{1,255})");
   const auto is_shell = [](const std::string& name) { return std::regex_search(name, shell); };
   const std::string& script = command[word];
   return std::ranges::any_of(std::span(command).first(word), is_shell) ||
@@ -82,7 +89,7 @@ bool runs_a_program(const std::vector<std::string>& command, std::size_t word) {
 bool sets_variables(const std::vector<std::string>& command, std::size_t word, bool launchers) {
   // Those of Open MPI, Hydra, PALS, Flux, srun, aprun, jsrun and containers.
   static const std::regex option(R"(--?(x|e|E|g?env|export)(=|$)|mca_base_env_list$)");
-  static const std::regex script_option(R"(-[a-z]*c)");
+  static const std::regex script_option(R"(-[a-z]{0,26}c)");
   const auto is_option = [](const std::string& text) {
     return std::regex_search(text, option, std::regex_constants::match_continuous);
   };
@@ -91,7 +98,7 @@ bool sets_variables(const std::vector<std::string>& command, std::size_t word, b
     // Their programs need not be on this host. Any other launcher, such as a site's own, is known
     // by having one to start.
     static const std::regex other(
-        R"((^|/)(flux|aprun|jsrun|apptainer|singularity|shifter|docker|podman[^/]*)$)");
+        R"((^|/)(flux|aprun|jsrun|apptainer|singularity|shifter|docker|podman[^/]{0,255})$)");
     const auto is_other = [](const std::string& name) { return std::regex_search(name, other); };
     const bool has_more = rest + 1 != command.end() && rest[1] != ":";
     return launchers || (has_more && std::any_of(command.begin(), rest, is_other)) ||

@@ -392,6 +392,14 @@ AgentEnd await_agent(int limit_ms) {
   return recv(agent, &last, 1, MSG_DONTWAIT) > 0 ? AgentEnd::orderly : AgentEnd::died;
 }
 
+void continue_agent() {
+  const Uncancelled meanwhile;
+  const int saved = errno;
+  // While their socket is open, the number is still their group's.
+  if (agent_process > 1 && connected() && !agent_has_gone()) killpg(agent_process, SIGCONT);
+  errno = saved;
+}
+
 bool has_agent() { return connected(); }
 
 void stop_talking_to_agent() {

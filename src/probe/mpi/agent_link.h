@@ -34,6 +34,8 @@ enum class AgentEnd : std::uint8_t { orderly, died, hung, awaits_ranks };
 // An agent that has not gone is `hung`, unless it has just said that other ranks are at work.
 // If both the agent and its keeper stay held, it continues them, and failing that gives up sooner.
 AgentEnd await_agent(int limit_ms);
+// Continues the host's helpers, in case they are stopped.
+void continue_agent();
 // Whether the agent can still be waited for.
 bool has_agent();
 // It then takes this process for ended, as it would at its death.

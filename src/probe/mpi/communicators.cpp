@@ -3,6 +3,8 @@
 #include <numeric>
 #include <utility>
 
+#include "probe/mpi/agent_link.h"
+
 namespace lastin::mpi {
 namespace {
 
@@ -95,6 +97,7 @@ void Communicators::announce(Communicator* made, const Birth& birth,
   creation.op = birth.op;
   creation.origin = birth.origin;
   process.writer->created(made->slot, birth.ticks, creation);
+  if (process.writer->must_rouse_reader()) continue_agent();
 }
 
 // Sorts them.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "probe/mpi/agent_link.h"
 #include "probe/mpi/process.h"
 #include "probe/mpi/roomy_stack.h"
 #include "probe/mpi/stand_ins.h"
@@ -88,14 +89,16 @@ void LastMeetings::announce() {
 }
 
 // However long the others work. But a rank may also leave without MPI_Finalize, and only the agent
-// hears of that.
+// hears of that. Without one, the library's own last meeting stands in after a while.
 bool LastMeetings::await_all_ranks() {
   constexpr int kBetweenLooksMs = 100;
-  for (int done = 0; !await_request(request_, kBetweenLooksMs);) {
+  constexpr int kMostLooksWithoutAgent = 50;
+  for (int done = 0, looks = 0; !await_request(request_, kBetweenLooksMs);) {
     const bool failed = request_ == MPI_REQUEST_NULL ||
                         PMPI_Test(&request_, &done, MPI_STATUS_IGNORE) != MPI_SUCCESS;
     if (failed) return false;
     if (done == 0 && process.segment->some_rank_left != 0) return false;
+    if (done == 0 && ++looks >= kMostLooksWithoutAgent && agent_has_gone()) return false;
   }
   return true;
 }

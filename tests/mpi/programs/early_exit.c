@@ -1,4 +1,5 @@
-/* early_exit CASE: rank 1 leaves after 20 steps, without MPI_Finalize. In `unheld` its status
+/* early_exit CASE [FILE]: rank 1 leaves after 20 steps, once FILE is there, without
+ * MPI_Finalize. In `unheld` its status
  * is 3, or 9 if its exit goes to sleep. In `allowed` the others then finalize.
  * In `on_cue` all exit with 3, one step after the file `go` is made. `in_step` looks at the
  * process when its exit goes to sleep. */
@@ -59,6 +60,7 @@ int main(int argc, char** argv) {
     exit(3);
   }
   finalizing = strcmp(argv[1], "allowed") == 0;
+  while (argc > 2 && access(argv[2], F_OK) != 0) usleep(1000);
   if (finalizing) return rank == 1 ? 0 : (MPI_Finalize(), 8);
   pthread_t monitor;
   in_step = strcmp(argv[1], "in_step") == 0 && rank == 1;

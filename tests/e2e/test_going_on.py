@@ -1,0 +1,69 @@
+"""MPI jobs whose recording goes on, or that still end, after many or early faults of helpers."""
+
+import os
+
+import psutil
+
+from bench.mpi.jobs import OPENMPI
+from conftest import wait_until
+from edge_jobs import agent_of, edges, rank_process, ranks_of, wait_for_saved  # noqa: F401
+from live_run import is_gone, kill_all
+from model_jobs import Cluster, model, processes_on  # noqa: F401
+from mpi_programs import build, mpirun, sanitizer_options, saved  # noqa: F401
+from test_mpi_harmless import build_plain
+from whole_job import suspended
+
+
+def test_a_job_is_recorded_though_a_keeper_was_killed_in_mpi_init(lastin, model):
+    hosts = Cluster(lastin, 2)
+    job = hosts.start(model("held_start"))
+    kill_all(wait_until(lambda: [one for one in processes_on(hosts[0])
+                                 if one.info["name"] == "lastin-keeper"], 60, "a keeper"))
+    (lastin.folder / "go").touch()
+    job.finish()
+    assert len(saved(lastin)) == 20
+
+
+def test_an_agent_that_is_killed_again_and_again_costs_nothing(lastin, edges):
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, edges(), "hang"),
+                       env={**os.environ, "LASTIN_TRANSPORT": "udp"})
+    wait_for_saved(lastin, 20)
+    for _ in range(11):
+        agent = agent_of(rank_process(job, 1))
+        agent.kill()
+        wait_until(lambda: is_gone(agent))
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=60) == 0
+    assert len(saved(lastin)) == 40
+
+
+def test_a_stopped_keeper_is_continued_before_communicators_are_overwritten(lastin, edges):
+    solves, calls = 500, 1_800
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, edges(), "solves_on_cue", solves, calls))
+    wait_for_saved(lastin, 20)
+    agent = agent_of(rank_process(job, 0))
+    keeper = agent.parent()
+    for process in keeper, agent:
+        process.suspend()
+        wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+    (lastin.folder / "go").touch()
+    wait_until(lambda: sum(row["saved"] + row["dropped"] for row in lastin.json("barriers"))
+               > solves * calls, 120, "all generations")
+    (lastin.folder / "go").unlink()
+    assert job.wait(timeout=60) == 0
+    assert {row["barrier"]: (row["state"], row["saved"] + row["dropped"])
+            for row in lastin.json("barriers")} == {
+        "world": ("ended", 20), "world.dup0": ("ended", solves * calls)}
+
+
+def test_finalize_does_not_wait_for_a_rank_that_left_after_all_helpers_died(lastin, monkeypatch):
+    monkeypatch.setenv("OMPI_MCA_orte_allowed_exit_without_sync", "1")
+    program = build_plain(lastin.folder / "task", "early_exit.c", "-D_GNU_SOURCE", "-rdynamic")
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 2, program, "allowed", "go"))
+    wait_for_saved(lastin, 20)
+    keeper = agent_of(ranks_of(job, "task")[0]).parent()
+    helpers = [keeper, *keeper.children()]
+    with suspended(helpers):
+        kill_all(helpers)
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=60) == 0
