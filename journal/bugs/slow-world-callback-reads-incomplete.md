@@ -15,4 +15,4 @@ So the limit still ends a run whose agent is lost.
 
 **Test.** `test_a_run_with_a_slow_callback_on_one_host_reads_ended` in `tests/e2e/test_mpi_slow_end.py`.
 
-Still open: [callback-outlasts-the-wait-for-agents](callback-outlasts-the-wait-for-agents.md).
+That cost has gone since: [callback-outlasts-the-wait-for-agents](callback-outlasts-the-wait-for-agents.md).

@@ -8,4 +8,10 @@ After a signal, up to 63 generations that all ranks had entered stayed `pending`
 **Cause.** Slurm kills a step's cgroup as soon as the node's last task has ended, and with it the agent. Early ends are stored only by `Agent::close_logs` (`src/agent/agent.cpp`), once all ranks have ended, so what the first agent has heard dies with it.
 Only `exit` and `MPI_Abort` wait half a second, and only on their own rank.
 
-**Test.** `test_a_rank_that_aborts_is_named_though_its_helpers_end_with_it` in `tests/e2e/known/test_agent_faults.py`. A process namespace stands in for the cgroup.
+**Mended in part.** A rank in a step now waits before it dies of a signal, and the launcher's note says who ended first ([how](../ends-under-slurm.md)).
+`test_an_early_end_in_a_slurm_step_is_saved_and_named` in `tests/e2e/test_batch_ends.py` holds it.
+
+**Left.** Nothing can delay SIGKILL. If that ends a node's last task, and Slurm kills the agent before it has run, the note says only that no word came of that node's ranks, and the last half second may be lost.
+A job that preloads by hand has no launcher's note.
+
+**Test.** `test_a_rank_that_is_killed_is_named_though_its_helpers_end_with_it` in `tests/e2e/known/test_agent_faults.py`. A process namespace stands in for the cgroup.

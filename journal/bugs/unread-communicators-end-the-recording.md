@@ -6,4 +6,10 @@ Open. Found by a model testing or reading 535f446, or a commit before it, and re
 
 **Cause.** The makings are overwritten unread, after which the agent cannot number communicators (`src/agent/reduce/communicators.cpp`). See [agent-overload.md](../agent-overload.md).
 
-**Test.** `test_recording_goes_on_after_a_pause_in_which_many_communicators_were_made` in `tests/e2e/known/test_lost_records.py`, which is expected to fail.
+**Mended in part.** A rank that makes a communicator with 786,432 arrivals unread continues its host's helpers, which then skip ahead. That mends helpers that a signal has stopped:
+`test_a_stopped_keeper_is_continued_before_communicators_are_overwritten` in `tests/e2e/test_going_on.py`.
+
+**Left.** Helpers that are frozen, held by a debugger or too slow even to skim. A barrier whose communicator is made again and again cannot then be numbered, since nothing keeps how many generations the lost ones had, and no rank may wait.
+The communicators that live on could be recorded again after a new epoch. That was not built.
+
+**Test.** `test_recording_goes_on_after_a_debugger_held_the_helpers_through_many_communicators` in `tests/e2e/known/test_lost_records.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# `MPI_Finalize` waited for a rank that had left, if the agents were gone
+
+Fixed. Found by a model reading 535f446.
+
+**How it showed.** Under Open MPI, one rank leaves without `MPI_Finalize`, as a setting allows, after the host's helpers have been killed. The others never return from it.
+
+**Cause.** They wait for all ranks to call it, and only an agent tells them that one never will.
+
+**Fix.** A rank gives that wait up after 5 s if its agent has gone, and an agent tells it to once another has been out of reach for the node timeout. The library's own last meeting then stands in.
+
+**Cost.** In such a job, the ranks of other hosts can wait 5 s longer in `MPI_Finalize`.
+
+**Test.** `test_finalize_does_not_wait_for_a_rank_that_left_after_all_helpers_died` in `tests/e2e/test_going_on.py`. The agent's part has none.
