@@ -145,7 +145,7 @@ class Agent final : public Core, Walker::Listener {
   std::optional<NodeId> first_gone_;  // Of those that had not called MPI_Finalize.
   NodeSet dated_;                     // Those whose early ends have been noted.
   EarlyEnds early_ends_;
-  NodeSet witnesses_;  // Agents that are known to have outlived an early end.
+  NodeSet witnesses_;   // Agents that are known to have outlived an early end.
   bool ended_ = false;  // All ranks here have.
   bool read_all_ = false;
   bool told_of_spawn_ = false;

@@ -133,7 +133,7 @@ void Keeper::on_end(const std::string& how, bool killed) {
   if (Epoch wanted; read(from_agent_.get(), &wanted, sizeof wanted) > 0) {
     policy_.on_rejoin(wanted);
   } else if (killed && policy_.next().duty == Duty::record &&
- !std::ranges::all_of(ranks_, has_ended)) {
+             !std::ranges::all_of(ranks_, has_ended)) {
     const LocalTime start_at = policy_.on_kill(raw_now());
     say_of(self_, how + ", and is started again");
     while (raw_now() < start_at && std::ranges::none_of(ranks_, has_ended))
