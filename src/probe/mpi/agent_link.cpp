@@ -40,7 +40,7 @@ constexpr int kLooksBeforeContinuing = 8;
 // replaced a stopped agent.
 constexpr int kLooksBeforeContinuingUnseen = 15;
 // An agent that waits for other ranks says so twice a second.
-constexpr int kLooksAfterItsWord = 20;
+constexpr std::int64_t kItsWordHoldsMs = 2'000;
 
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables)
 int agent = -1;
@@ -373,20 +373,20 @@ AgentEnd await_agent(int limit_ms) {
   Waited waited;
   int looks = 0;
   int held_looks = 0;
-  int awaits_until_look = 0;
+  std::int64_t awaits_until_ms = 0;
   for (std::int64_t left_ms = limit_ms; left_ms >= 0 && held_looks < kLooksAtHeldKeeper;
        left_ms = limit_ms - 1 - waited.ms()) {
     const int ready = poll(&closing, 1, static_cast<int>(std::min(left_ms, kBetweenLooksMs)));
     if (ready > 0) break;
     if (ready < 0) continue;
-    if (take_serving_bytes()) awaits_until_look = looks + kLooksAfterItsWord;
+    if (take_serving_bytes()) awaits_until_ms = waited.ms() + kItsWordHoldsMs;
     held_looks = agent_is_held() && is_held(first_agent) ? held_looks + 1 : 0;
     const bool due =
         ++looks % kLooksBeforeContinuingUnseen == 0 || held_looks == kLooksBeforeContinuing;
     if (due && agent_process > 1) killpg(agent_process, SIGCONT);
   }
   if (closing.revents == 0)
-    return looks < awaits_until_look ? AgentEnd::awaits_ranks : AgentEnd::hung;
+    return waited.ms() < awaits_until_ms ? AgentEnd::awaits_ranks : AgentEnd::hung;
   take_serving_bytes();
   char last = 0;
   return recv(agent, &last, 1, MSG_DONTWAIT) > 0 ? AgentEnd::orderly : AgentEnd::died;

@@ -10,6 +10,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+enum { kHasRestorer = 0x4000000 }; /* The C library adds it to any action that is set. */
+
 static volatile sig_atomic_t caught;
 
 static void count(int number) { ++caught; }
@@ -18,7 +20,7 @@ static void look_at_actions(void) {
   for (int number = 1; number < SIGSYS; ++number) {
     struct sigaction action;
     sigaction(number, NULL, &action);
-    printf("%d %d %x\n", number, action.sa_handler == SIG_DFL, action.sa_flags);
+    printf("%d %d %x\n", number, action.sa_handler == SIG_DFL, action.sa_flags & ~kHasRestorer);
   }
   const int was_default = signal(SIGTERM, count) == SIG_DFL;
   raise(SIGTERM);
