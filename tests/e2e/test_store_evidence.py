@@ -228,3 +228,17 @@ def test_a_replaced_collector_that_is_back_at_its_old_address_stands_aside(lasti
 
     # Otherwise it and the true one outdo each other for ever, and each must catch up every time.
     wait_until(lambda: all(stands_aside() for _ in range(30)), 60, "the old one's standing aside")
+
+
+def test_a_name_means_no_older_run_while_those_who_know_the_newest_are_away(lastin):
+    collectors = Collectors(lastin, 16).start().ready()
+    night = ["--run", "night", *collectors.flags]
+    lastin.run("replay", lastin.workload(lockstep(2, 10, 1000)), "--simulate", *night)
+    collectors.whole_again()
+    older = lastin.json("why", "step", 5, *night)
+    collectors.send(signal.SIGSTOP, *collectors.slots[2:])
+    lastin.run("replay", lastin.workload(lockstep(2, 10, 9000)), *night)
+    collectors.kill(0, 1)
+    collectors.send(signal.SIGCONT, *collectors.slots[2:])
+    done = lastin.run("why", "step", 5, *night, "--json", status=None)
+    assert done.returncode == 3 or (done.returncode == 0 and json_lines(done.stdout) != older)

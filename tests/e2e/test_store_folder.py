@@ -10,7 +10,7 @@ from contextlib import closing
 
 import pytest
 from conftest import LASTIN, ROOT, json_lines, wait_until
-from live_run import family, is_gone, saved, wait_for_saved
+from live_run import family, is_gone, lockstep, saved, wait_for_saved
 from standing import RATE, finish_cleanly, flip_bits, listing, record, start_load
 
 FIXTURES = ROOT / "tests" / "fixtures"
@@ -224,3 +224,23 @@ def contains(new, old):
     if isinstance(old, list):
         return len(new) == len(old) and all(map(contains, new, old))
     return new == old
+
+
+def test_a_reader_changes_nothing_in_a_copy_that_is_half_renewed(lastin):
+    store, copy = lastin.folder / "lastin-data", lastin.folder / "copy"
+    workload = lastin.workload(lockstep(2, 10, 1000))
+    lastin.run("replay", workload, "--simulate", "--run", "older")
+    shutil.copytree(store, copy)
+    lastin.run("replay", workload, "--simulate", "--run", "newer")
+    shutil.copytree(store / "collector-0", copy / "collector-0", dirs_exist_ok=True)
+
+    def disks():
+        return {path: hash(path.read_bytes()) for path in copy.glob("collector-*/store.db")}
+
+    before = disks()
+    assert len(before) == 3
+    assert "verify --repair" in lastin.refused("why", "step", 5, "--store", copy, status=3)
+    lastin.run("why", "step", 5, "--run", "older", "--store", copy)
+    assert disks() == before
+    lastin.run("verify", "--repair", "--store", copy)
+    assert lastin.json("why", "step", 5, "--store", copy) == lastin.json("why", "step", 5)

@@ -48,6 +48,13 @@ bool is_anothers(const std::filesystem::path& path) {
          access(path.c_str(), W_OK) != 0;
 }
 
+// It outlasts a renaming and a restart, as the device's number does not.
+std::string identity_of(const std::filesystem::path& dir) {
+  struct statx status {};
+  statx(AT_FDCWD, dir.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+  return fmt::format("{}-{}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
 }  // namespace
 
 std::vector<std::string> StoreFolder::addresses() const {
@@ -103,8 +110,15 @@ void StoreFolder::prepare_to_write(Slot slot) const {
     std::ignore = lchown(collector(slot).c_str(), model->st_uid, model->st_gid);
 }
 
-std::string StoreFolder::this_machine() {
-  return fmt::format("{} {} {}\n", boot_id(), host_name(), loopback_id());
+std::string StoreFolder::whereabouts() const {
+  return fmt::format("{} {} {} {}\n", boot_id(), host_name(), loopback_id(), identity_of(dir));
+}
+
+bool StoreFolder::may_be_a_copy() const {
+  std::ifstream file(machine_file());
+  std::string word;
+  // Launchers before version 0.4 did not name the folder.
+  return !(file >> word) || (file >> word >> word >> word && word != identity_of(dir));
 }
 
 bool StoreFolder::has_other_loopback() const {

@@ -38,9 +38,11 @@ struct StoreFolder {
   // Each launcher that records here holds two shared locks on it: flock()'s, by which the first
   // knows that it is the first, and fcntl()'s, which readers can ask about.
   [[nodiscard]] std::filesystem::path launcher_lock() const { return dir / "launchers"; }
-  // Holds what this_machine() gave for the latest of them.
+  // Holds what whereabouts() gave for the latest of them.
   [[nodiscard]] std::filesystem::path machine_file() const { return dir / "machine"; }
-  static std::string this_machine();
+  [[nodiscard]] std::string whereabouts() const;
+  // That launcher recorded into another folder. Whoever copied it may be doing so again.
+  [[nodiscard]] bool may_be_a_copy() const;
   // That launcher's collectors listen on a loopback network that is not this process's.
   [[nodiscard]] bool has_other_loopback() const;
   // Throws BadInput while a launcher on another machine is seen to record here. A network's file

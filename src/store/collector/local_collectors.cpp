@@ -127,7 +127,7 @@ void LocalCollectors::join(const StoreFolder& folder) {
   checked(membership_.get(), "open");
   addresses_ = folder.addresses();
   const bool first = flock(membership_.get(), LOCK_EX | LOCK_NB) == 0;
-  if (first) replace_file(folder.machine_file(), StoreFolder::this_machine(), 0666);
+  if (first) replace_file(folder.machine_file(), folder.whereabouts(), 0666);
   if (folder.has_other_loopback()) {
     throw BadInput(fmt::format("{} is being recorded into from another machine or container",
                                folder.dir.string()));

@@ -81,6 +81,8 @@ Catalogue catalogue_so_far(const Poll& poll) {
     for (auto& [id, quorum] : catalogue.logs) quorum.add(*voter.reply, held[id]);
   }
   if (!whole(poll)) catalogue.doubt = poll.doubt("what the store holds");
+  const auto is_away = [](const Poll::Voter& voter) { return !voter.reply; };
+  catalogue.may_lack_runs = std::ranges::count_if(poll.voters(), is_away) > 1;
   return catalogue;
 }
 

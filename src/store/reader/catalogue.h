@@ -15,6 +15,7 @@ struct Catalogue {
   std::map<LogId, Quorum> logs;
   std::set<Slot> damaged_hosts;  // Where the row with the run's hosts is.
   std::string doubt;             // Empty if nothing that has been saved can be missing.
+  bool may_lack_runs = false;    // Enough collectors are away to have saved one by themselves.
 };
 
 // Asks until all collectors but one are sure, since whatever is saved is on two. Then it waits up

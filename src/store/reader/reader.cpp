@@ -8,6 +8,7 @@
 #include "base/places.h"
 #include "store/reader/catalogue.h"
 #include "store/reader/replicas.h"
+#include "store/reader/run_pattern.h"
 #include "store/reader/status.h"
 
 namespace lastin {
@@ -94,9 +95,12 @@ StoreListing<Run> Reader::runs() {
 Run Reader::find_run(std::string_view selector) {
   // A newer run may be hidden, and an answer about the wrong run is a wrong answer.
   std::string doubt;
-  const std::vector<Run> seen = runs().at_least(doubt);
+  const Catalogue all = read_catalogue(*state_->lease(), std::nullopt);
+  const std::vector<Run> seen = list_runs(all).at_least(doubt);
   if (selector.empty() && !doubt.empty()) throw Unsure(doubt + ", or name the run with --run");
   Run run = choose_run({seen, doubt}, selector);
+  if (all.may_lack_runs && selector != full_name(run.info))
+    throw Unsure(fmt::format("{}, or name the run as {}", doubt, full_name(run.info)));
   // Answers name hosts and must be the same bytes every time, so if the first replies lack them,
   // the last collector is waited for.
   const auto has_hosts = [](const Reply& reply) {

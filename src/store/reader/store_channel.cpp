@@ -113,9 +113,14 @@ void StoreChannel::send(Slot slot, const Request& request) {
     ready_.push_back(inspects ? inspect_in(named_.value(), slot) : ask(*job, slot, request));
     return job->close_files();
   }
-  const bool about_all = !run_of(request) && !std::holds_alternative<Write>(request);
+  const auto* write = std::get_if<Write>(&request);
+  if (role_ == Role::reader && write && !write->parcels.empty() && folder_.may_be_a_copy()) {
+    return ready_.push_back(
+        {slot, {}, "it lacks records in this copy of a store; run `lastin verify --repair` on it"});
+  }
+  const bool about_all = !run_of(request) && write == nullptr;
   shares_[raw(slot)] = about_all ? share_of_jobs(slot, request) : Share{};
-  if (folder_.has_disks() || (std::holds_alternative<Write>(request) && run_of(request))) {
+  if (folder_.has_disks() || (write != nullptr && run_of(request))) {
     shares_[raw(slot)].deserted = is_query(request) && folder_.is_deserted();
     return disks_.send(slot, request);
   }
