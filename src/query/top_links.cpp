@@ -32,15 +32,22 @@ struct LinkCost {
     std::ranges::transform(charged_ns, more.charged_ns, charged_ns.begin(), add_times);
   }
 };
-using LinkCosts = std::map<HostPair, LinkCost>;
 
-void add_delay(const Source& source, const Delay& delay, LinkCosts& costs) {
+struct LinkKey {
+  HostPair hosts;
+  std::optional<NodeId> charged;  // Where each rank's cost is kept apart.
+  auto operator<=>(const LinkKey&) const = default;
+};
+using LinkCosts = std::map<LinkKey, LinkCost>;
+
+void add_delay(const Source& source, const Delay& delay, bool by_rank, LinkCosts& costs) {
   const auto& [at, culprit, peer, op_id] = delay;
   if (culprit.kind != CauseKind::message || culprit.excess_ns <= 0) return;
   const std::string_view near = source.host_of(culprit.node);
   const std::string_view far = source.host_of(peer);
-  if (near == far) return;
-  LinkCost& cost = costs[{std::min(near, far), std::max(near, far)}];
+  if (near == far || (by_rank && culprit.scope != CauseScope::node)) return;
+  LinkCost& cost = costs[{{std::min(near, far), std::max(near, far)},
+                          by_rank ? std::optional(culprit.node) : std::nullopt}];
   const bool counted = cost.blame.steps > 0 && cost.blame.last == at;
   cost.blame.merge({1, culprit.excess_ns, culprit, at, at, at});
   cost.blame.steps -= counted ? 1 : 0;
@@ -60,17 +67,17 @@ bool lists_all_messages(const Summary& summary) {
   return listed_ns == tally->blame.excess_ns;
 }
 
-void sum_links(const Source& source, Span span, int level, LinkCosts& costs) {
+void sum_links(const Source& source, Span span, int level, bool by_rank, LinkCosts& costs) {
   const auto of_record = [&](const Record& record) {
     record.each_cause([&](const Cause& cause) {
-      add_delay(source, {record.generation, Culprit::of(cause), cause.peer}, costs);
+      add_delay(source, {record.generation, Culprit::of(cause), cause.peer}, by_rank, costs);
     });
   };
   const auto of_summary = [&](const Summary& summary) {
     if (!lists_all_messages(summary))
-      return sum_links(source, span_of(summary.block), summary.block.level - 1, costs);
+      return sum_links(source, span_of(summary.block), summary.block.level - 1, by_rank, costs);
     if (!summary.delays) return;
-    for (const Delay& delay : *summary.delays) add_delay(source, delay, costs);
+    for (const Delay& delay : *summary.delays) add_delay(source, delay, by_rank, costs);
   };
   const Sweep sweep{.level = level,
                     .part = SummaryPart::delays,
@@ -80,15 +87,15 @@ void sum_links(const Source& source, Span span, int level, LinkCosts& costs) {
   sweep.run(source, span);
 }
 
-LinkCosts links_in(const Source& source, Span span) {
+LinkCosts links_in(const Source& source, Span span, bool by_rank) {
   const auto sum = [&](Span part) {
     LinkCosts costs;
-    sum_links(source, part, kTopLevel, costs);
+    sum_links(source, part, kTopLevel, by_rank, costs);
     return costs;
   };
   LinkCosts all;
   for (const LinkCosts& part : sums_of_parts(span, sum)) {
-    for (const auto& [hosts, cost] : part) all[hosts].add(cost);
+    for (const auto& [key, cost] : part) all[key].add(cost);
   }
   return all;
 }
@@ -109,7 +116,7 @@ LinkCost numbered(LinkCost cost) {
 }
 
 // A step's causes leave out what is in every step, so its generations' are summed.
-LinkCosts links_of(const Source& source, Range range, Span span) {
+LinkCosts links_of(const Source& source, Range range, Span span, bool by_rank) {
   LinkCosts all;
   if (span.empty()) return all;
   for (const Stretch& stretch : stretches_of(source, range)) {
@@ -118,14 +125,14 @@ LinkCosts links_of(const Source& source, Range range, Span span) {
         std::make_shared<Numbering::element_type>([&source, span, stretch](const Blame& blame) {
           return source.log.holds_steps() ? in_steps(blame, stretch.source, source, span) : blame;
         });
-    for (const auto& [hosts, cost] : links_in(stretch.source, generations)) {
-      LinkCost& sum = all[hosts];
+    for (const auto& [key, cost] : links_in(stretch.source, generations, by_rank)) {
+      LinkCost& sum = all[key];
       sum.parts.emplace_back(numbering, cost.blame);
       sum.add(cost);
     }
   }
   const Nanos total_ns = all.empty() ? 0 : period_of(source, span).length_ns();
-  for (auto& [hosts, cost] : all) {
+  for (auto& [key, cost] : all) {
     cost.source = &source;
     cost.total_ns = total_ns;
   }
@@ -142,17 +149,17 @@ std::vector<std::string_view> with_nearly_all(const std::map<std::string_view, N
   return hosts;
 }
 
-// The one host that is an end of nearly all their delay. Of a single pair, it is the one that the
-// causes are charged to. Empty if there is none.
+// The one host that is an end of nearly all their delay, unless the causes are charged to others.
+// Of a single pair, it is the one that they are charged to. Empty if there is none.
 std::string_view shared_host(const LinkCosts& costs) {
   std::map<std::string_view, Nanos> ends_ns;
   std::map<std::string_view, Nanos> charged_ns;
   Nanos all_ns = 0;
   Nanos all_charged_ns = 0;
-  for (const auto& [hosts, cost] : costs) {
+  for (const auto& [key, cost] : costs) {
     all_ns = add_times(all_ns, cost.blame.excess_ns);
-    for (std::size_t end = 0; end < hosts.size(); ++end) {
-      const std::string_view host = hosts.at(end);
+    for (std::size_t end = 0; end < key.hosts.size(); ++end) {
+      const std::string_view host = key.hosts.at(end);
       ends_ns[host] = add_times(ends_ns[host], cost.blame.excess_ns);
       charged_ns[host] = add_times(charged_ns[host], cost.charged_ns.at(end));
       all_charged_ns = add_times(all_charged_ns, cost.charged_ns.at(end));
@@ -161,16 +168,22 @@ std::string_view shared_host(const LinkCosts& costs) {
   std::vector<std::string_view> hosts = with_nearly_all(ends_ns, all_ns);
   if (hosts.size() > 1 && all_charged_ns >= all_ns / 4)
     hosts = with_nearly_all(charged_ns, all_charged_ns);
-  return hosts.size() == 1 ? hosts.front() : "";
+  if (hosts.size() != 1) return "";
+  const Nanos own_ns = charged_ns[hosts.front()];
+  return all_charged_ns - own_ns > std::max(own_ns, all_ns / 10) ? "" : hosts.front();
 }
 
-Json link_json(const HostPair& hosts, const LinkCost& cost, std::string_view shared) {
+Json link_json(const LinkKey& key, const LinkCost& cost, std::string_view shared) {
+  const HostPair& hosts = key.hosts;
   const Blame& blame = cost.blame;
   Json worst = {{"generation", blame.worst_at}};
   worst.update(culprit_json(blame.worst));
   const double share =
       static_cast<double>(blame.excess_ns) / static_cast<double>(std::max<Nanos>(cost.total_ns, 1));
-  if (std::ranges::count(hosts, shared) == 0) shared = shared_host({{hosts, cost}});
+  if (const std::string_view own = shared_host({{key, cost}});
+      !own.empty() || std::ranges::count(hosts, shared) == 0) {
+    shared = own;
+  }
   return {{"run", cost.source->run->name},
           {"hosts", hosts},
           {"host", text_or_null(shared)},
@@ -185,13 +198,18 @@ Json link_json(const HostPair& hosts, const LinkCost& cost, std::string_view sha
           {"worst", std::move(worst)}};
 }
 
-// One row for each host at fault, and the others as they are. The rows come worst first.
-std::vector<Json> merged_by_host(const std::vector<Json>& links) {
+// The rank or the host that is at fault, or else the pair.
+const Json& at_fault(const Json& link, By by) {
+  return by == By::node ? link["worst"]["node"] : link[link["host"].is_null() ? "hosts" : "host"];
+}
+
+// One row for each that is at fault. The rows come worst first.
+std::vector<Json> merged_by_fault(const std::vector<Json>& links, By by) {
   std::vector<Json> merged;
-  std::map<std::string, std::size_t> places;
+  std::map<Json, std::size_t> places;
   for (const Json& link : links) {
-    const auto [place, added] = places.try_emplace(text_of(link["host"]), merged.size());
-    if (added || link["host"].is_null()) {
+    const auto [place, added] = places.try_emplace(at_fault(link, by), merged.size());
+    if (added) {
       merged.push_back(link);
       continue;
     }
@@ -230,7 +248,7 @@ Json host_json(const Json& link, const RunInfo& run) {
 }
 
 struct WorstLinks {
-  std::vector<std::pair<HostPair, LinkCost>> rows;
+  std::vector<std::pair<LinkKey, LinkCost>> rows;
   std::string shared_host;
   std::string doubt;
 };
@@ -243,8 +261,9 @@ WorstLinks worst_links(std::span<const Source> sources, const TopOptions& option
     const Window& window = windows[&source - sources.data()];
     if (result.doubt.empty()) result.doubt = window.doubt;
     // One message may have held up several barriers.
-    for (const auto& [hosts, cost] : links_of(source, options.range, window.settled)) {
-      LinkCost& most = costs.try_emplace(hosts, cost).first->second;
+    for (const auto& [key, cost] :
+         links_of(source, options.range, window.settled, options.by == By::node)) {
+      LinkCost& most = costs.try_emplace(key, cost).first->second;
       if (cost.blame.excess_ns > most.blame.excess_ns) most = cost;
     }
   }
@@ -256,13 +275,12 @@ WorstLinks worst_links(std::span<const Source> sources, const TopOptions& option
   return result;
 }
 
-// That row of merged_by_host(`items`) again, with the steps' own numbers. A host may be an end of
+// That row of merged_by_fault(`items`) again, with the steps' own numbers. A host may be an end of
 // thousands of pairs, so they are merged before they are numbered.
-Json numbered_link(Json merged, const WorstLinks& links, const std::vector<Json>& items) {
-  const char* const key = merged["host"].is_null() ? "hosts" : "host";
+Json numbered_link(Json merged, const WorstLinks& links, const std::vector<Json>& items, By by) {
   std::map<Numbering, Blame> parts;
   for (std::size_t i = 0; i < items.size(); ++i) {
-    if (items[i][key] != merged[key]) continue;
+    if (at_fault(items[i], by) != at_fault(merged, by)) continue;
     const LinkCost& cost = links.rows[i].second;
     if (parts.empty()) merged["worst"]["generation"] = numbered(cost).blame.worst_at;
     for (const auto& [numbering, part] : cost.parts) parts[numbering].merge(part);
@@ -279,41 +297,41 @@ Ranking top_links(std::span<const Source> sources, const TopOptions& options) {
   Ranking result;
   result.doubt = links.doubt;
   result.shared_host = links.shared_host;
-  for (const auto& [hosts, cost] : links.rows)
-    result.items.push_back(link_json(hosts, numbered(cost), links.shared_host));
+  for (const auto& [key, cost] : links.rows)
+    result.items.push_back(link_json(key, numbered(cost), links.shared_host));
   return result;
 }
 
 Ranking top_costs_with_links(std::span<const Source> sources, const TopOptions& options) {
   Ranking ranking;
   WorstLinks links;
-  read_together(
-      resolve(sources[0], {}).settled,
-      {[&] { ranking = top_costs(sources, options); },
-       [&] { links = worst_links(sources, {.range = options.range, .limit = kMaxTopRows}); }});
+  read_together(resolve(sources[0], {}).settled,
+                {[&] { ranking = top_costs(sources, options); },
+                 [&] {
+                   links = worst_links(sources, {options.by, options.range, {}, kMaxTopRows});
+                 }});
   std::vector<Json>& rows = ranking.items;
   const bool by_host = options.by == By::host;
   std::vector<Json> items;
   items.reserve(links.rows.size());
-  for (const auto& [hosts, cost] : links.rows)
-    items.push_back(link_json(hosts, cost, links.shared_host));
-  for (const Json& link : merged_by_host(items)) {
+  for (const auto& [key, cost] : links.rows)
+    items.push_back(link_json(key, cost, links.shared_host));
+  for (const Json& link : merged_by_fault(items, options.by)) {
     auto row = std::ranges::find_if(rows, [&](const Json& one) {
-      return !link["host"].is_null() && one["host"] == link["host"] &&
-             (by_host || one["node"] == link["worst"]["node"]);
+      return one[by_host ? "host" : "node"] == at_fault(link, options.by);
     });
     if (row == rows.end() && !by_host) continue;
     if (row == rows.end()) row = rows.insert(row, host_json(link, *sources[0].run));
     const Nanos lost_ns = link["lost_ns"];
     const Nanos uncharged_ns = link["uncharged_ns"];
-    if (by_host && uncharged_ns > 0) {
+    if (uncharged_ns > 0) {
       const double share = link["share"].get<double>() * static_cast<double>(uncharged_ns) /
                            static_cast<double>(lost_ns);
       (*row)["lost_ns"] = add_times((*row)["lost_ns"], uncharged_ns);
       (*row)["share"] = std::min((*row)["share"].get<double>() + share, 1.0);
       ranking.uncharged_ns = std::max<Nanos>(ranking.uncharged_ns - uncharged_ns, 0);
     }
-    if (lost_ns - (by_host ? 0 : uncharged_ns) >= (*row)["lost_ns"].get<Nanos>() / 2)
+    if (lost_ns >= (*row)["lost_ns"].get<Nanos>() / 2)
       (*row)["link"] = link;  // Until it is known which rows are shown.
   }
   if (by_host) {
@@ -323,7 +341,7 @@ Ranking top_costs_with_links(std::span<const Source> sources, const TopOptions& 
   }
   for (Json& row : rows) {
     if (!row.contains("link")) continue;
-    const Json link = numbered_link(row["link"], links, items);
+    const Json link = numbered_link(row["link"], links, items, options.by);
     row.erase("link");
     const Source& source = *std::ranges::find(sources, text_of(link["barrier"]), &Source::barrier);
     describe_as_link(row, link, resolve(source, options.range).settled.size());

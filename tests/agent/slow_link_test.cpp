@@ -247,6 +247,47 @@ TEST(SlowLink, OneLongTransferIsNotPutOnTheHostLastBlamed) {
   }
 }
 
+// Three hosts send to the first in turn, and the latest message has taken 200 ms.
+TEST(SlowLink, QuickMessagesDoNotAcquitAHostThatMayLosePackets) {
+  const std::vector agents{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}};
+  const agent::Placement placement(std::make_shared<std::vector<NodeId>>(agents), NodeId{0}, 4);
+  for (const bool lasting : {false, true}) {
+    agent::TransferSeries series;
+    for (std::uint32_t run = 0; run < 8; ++run) {
+      const Nanos time_ns = run == 7 || (lasting && run % 3 == 1) ? 200 * kMilli : 10 * kMicro;
+      // The one before came while that was under way.
+      const agent::RunTime to = agent::RunTime{} + run * kSecond + (run == 6 ? 900 * kMilli : 0);
+      series.runs.push_back(
+          {to, {}, time_ns, time_ns, time_ns, {}, {{NodeId{1 + run % 3}, true, time_ns}}});
+    }
+    agent::LinkEvidence evidence{.subject = series.runs.back()};
+    evidence.hosts[NodeId{0}].series = {series};
+    using End = agent::SlowLink::End;
+    EXPECT_EQ(judge_link(evidence, placement).link.value().at_fault,
+              lasting ? End::peer : End::either);
+  }
+}
+
+// The library moves a large one's data inside the halo's call, which looks just like a slow link.
+TEST(SlowLink, IsNotJudgedBesideALargeNonblockingCollective) {
+  for (const std::uint64_t bytes : {8, 64 << 20}) {
+    Scenario scenario{.ranks = 6,
+                      .step = {{.verb = Verb::iallreduce, .work_ns = kMilli, .bytes = bytes},
+                               {.verb = Verb::sendrecv, .work_ns = 5 * kMilli, .bytes = 1 << 18},
+                               {Verb::wait, kMilli},
+                               {Verb::allreduce, kMilli}},
+                      .steps = 80};
+    scenario.slow_host = {.host = 1, .first_call = 200, .end_call = 280, .ns_per_byte = 100};
+    const Execution execution(scenario);
+    Ledger ledger;
+    ASSERT_TRUE(Job(execution, ledger).finish());
+    bool any_link = false;
+    for (const Record& record : ledger.world().records)
+      record.each_cause([&](const Cause& cause) { any_link |= cause.kind == CauseKind::message; });
+    EXPECT_EQ(any_link, bytes == 8);
+  }
+}
+
 TEST(SlowLink, BetweenTwoHostsEitherMayBeAtFault) {
   Scenario scenario{.step = {{.verb = Verb::sendrecv, .work_ns = 5 * kMilli, .bytes = 1 << 18},
                              {Verb::allreduce, kMilli}},

@@ -149,6 +149,8 @@ void ScriptedProbe::enter() {
   if (statement.verb == Verb::wait || statement.verb == Verb::waitall) return lane_.enter(op(), {});
   plan(statement);
   lane_.enter(op(), posts_.front());
+  if (statement.verb == Verb::iallreduce)
+    lane_.sent(timeline::size_class(execution_.scenario().bytes(call_, rank_)));
   for (const Post& post : std::span(posts_).subspan(1)) {
     lane_.post(post);
     if (post.action == Action::send)

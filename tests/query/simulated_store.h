@@ -22,7 +22,6 @@ class SimulatedStore {
   // The reader lasts until the next call.
   Reader& record(const mpi_sim::Execution& execution, const std::string& name = "model",
                  const mpi_sim::JobOptions& options = {}) {
-    reader_.reset();
     const std::uint32_t ranks = execution.scenario().ranks;
     ++runs_;
     RunInfo run{RunId{runs_}, name, runs_, ranks, {{"h", NodeSet::of_range({}, NodeId{ranks - 1})}},
@@ -35,11 +34,17 @@ class SimulatedStore {
         host.nodes.add(NodeId{rank});
       }
     }
+    return record(run, [&](Shipper& shipper) {
+      EXPECT_TRUE(mpi_sim::Job(execution, shipper, options).finish());
+    });
+  }
+  Reader& record(const RunInfo& run, const std::function<void(Shipper&)>& write) {
+    reader_.reset();
     {
       Recording recording({folder_}, std::filesystem::path(FILL_SOLVER).replace_filename("lastin"));
       recording.begin(run);
       const auto shipper = start_shipper({run, {}, recording.collectors(), recording.key()});
-      EXPECT_TRUE(mpi_sim::Job(execution, *shipper, options).finish());
+      write(*shipper);
       shipper->wait_for_room();
       EXPECT_EQ(shipper->finish().undelivered, 0U);
     }

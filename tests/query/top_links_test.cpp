@@ -86,6 +86,47 @@ TEST(TopLinks, ASinglePairIsChargedToNeitherHost) {
               testing::IsEmpty());
 }
 
+TEST(TopLinks, EachRankOfASlowHostIsChargedForMessagesAndNotForItsWork) {
+  mpi_sim::Scenario ring = ring_with_slow_host(0, true);
+  ring.ranks = 12;
+  ring.ranks_per_host = 2;
+  ring.steps = 300;
+  ring.step[0].distance = 2;
+  for (const std::uint32_t rank : {4, 5})
+    ring.delays.push_back({40 + 4 * rank, rank, mpi_sim::DelayKind::extra_work, 5 * kMilli});
+  SimulatedStore store;
+  const Source steps = open_main_barrier(store.record(mpi_sim::Execution(ring)), "", "");
+  std::vector<int> ranks;
+  for (const Json& row : top({&steps, 1}, {.by = By::node}).items) {
+    if (row["lost_ns"] < 25 * kLostInAStepNs) continue;
+    ranks.push_back(row["node"]);
+    EXPECT_EQ(row["worst"]["kind"], "message") << row;
+    EXPECT_EQ(row["worst"]["node"], row["node"]) << row;
+  }
+  EXPECT_THAT(ranks, testing::UnorderedElementsAre(4, 5));
+}
+
+TEST(TopLinks, TheHubOfTwoSlowHostsIsNotAtFault) {
+  RunInfo run{RunId{1}, "hub", 1, 3, {}, true};
+  for (const std::uint32_t rank : {0, 1, 2})
+    run.hosts.push_back(
+        {"h" + std::to_string(rank), NodeSet::of_range(NodeId{rank}, NodeId{rank})});
+  SimulatedStore store;
+  Reader& reader = store.record(run, [](Shipper& shipper) {
+    shipper.open(BarrierId{1}, {"world", NodeSet::of_range({}, NodeId{2})});
+    for (std::uint32_t step = 0; step < 20; ++step) {
+      const Cause cause{CauseKind::message, NodeId{1 + step / 10}, NodeId{0}, {}, 9 * kMilli};
+      shipper.append(BarrierId{1},
+                     {.generation = Generation{step}, .duration_ns = 10 * kMilli, .cause = cause});
+    }
+    shipper.close(BarrierId{1}, "");
+  });
+  const Ranking links = top(open_barriers(reader, "", "world"), {.by = By::link});
+  EXPECT_EQ(links.shared_host, "");
+  ASSERT_EQ(links.items.size(), 2);
+  for (const Json& row : links.items) EXPECT_EQ(row["host"], row["hosts"][1]);
+}
+
 TEST(TopLinks, AddUpOverAChainOfJobs) {
   SimulatedStore store;
   mpi_sim::Scenario ring = ring_with_slow_host(100, false);

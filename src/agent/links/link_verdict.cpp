@@ -125,7 +125,9 @@ class LinkJudge {
   [[nodiscard]] Agents suspects() const {
     Agents hosts = common_hosts();
     if (hosts.empty()) hosts = slow_.front().hosts;
-    if (Agents left = without_quick_ones(hosts); !left.empty()) hosts = std::move(left);
+    // A host that loses some packets passes most messages quickly.
+    if (Agents left = without_quick_ones(hosts); !left.empty() && like_slow_runs_ >= kRunsToPersist)
+      hosts = std::move(left);
     const std::optional<NodeId>& known = evidence_.lately_slow;
     // A single delay may be another fault, such as a cut at the other end.
     if (known && hosts.contains(*known) && own_slow_runs_ >= kRunsToPersist) return {*known};
@@ -158,6 +160,7 @@ class LinkJudge {
       runs += run.transfer_ns >= kLeastSingleDelayNs && series.rank != evidence_.waiter ? 2 : 1;
       rank.hosts.merge(hosts_of(series.rank, run));
       if (series.rank != evidence_.waiter) continue;
+      like_slow_runs_ += hosts_of(series.rank, run) == slow_.front().hosts ? 1 : 0;
       slow_from_ = std::min(slow_from_, run.to - run.transfer_ns);
       slow_until_ = std::max(slow_until_, run.to);
     }
@@ -230,6 +233,7 @@ class LinkJudge {
   NodeId own_;
   std::vector<SlowRank> slow_;  // The waiter first.
   std::size_t own_slow_runs_ = 0;
+  std::size_t like_slow_runs_ = 0;  // Those of them that were with the subject's hosts.
   RunTime slow_from_ = subject_.to - subject_.transfer_ns;
   RunTime slow_until_ = subject_.to;
   bool has_run_before_ = false;

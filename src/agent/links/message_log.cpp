@@ -14,6 +14,7 @@ constexpr std::uint64_t kMostScanned = 8'192;
 constexpr std::size_t kMostMessagesOfACall = 64;
 constexpr std::uint64_t kEarlierSends = 8;
 constexpr std::uint64_t kAlwaysEagerBytes = 4'096;
+constexpr std::uint64_t kBytesOfUnknownCollective = 1 << 30;
 
 bool posts(const Entry& entry, Action action) {
   return entry.awaited == 0 && entry.post().action == action;
@@ -51,11 +52,13 @@ timeline::Spread MessageLog::spread_at(std::uint64_t position) const {
   return lane_.lane_->spread_at(lane_.opening_of(position));
 }
 
-bool MessageLog::is_standard_send(std::uint64_t position) const {
+bool MessageLog::is_in_call(std::uint64_t position,
+                            std::initializer_list<std::string_view> prefixes) const {
   const std::optional<Entry> first = lane_.at(lane_.opening_of(position));
   const OpKind* const kind = first ? rank_.known_kind(first->op) : nullptr;
-  return kind != nullptr && kind->to != nullptr &&
-         (kind->to->call.starts_with("MPI_Send") || kind->to->call.starts_with("MPI_Isend"));
+  if (kind == nullptr || kind->to == nullptr) return false;
+  return std::ranges::any_of(prefixes,
+                             [&](auto start) { return kind->to->call.starts_with(start); });
 }
 
 std::optional<Load> MessageLog::load_at(std::uint64_t position) const {
@@ -123,7 +126,8 @@ std::optional<NearEnd> MessageLog::call_at(std::uint64_t position) const {
       if (posts(entry, Action::send) && !message.inbound &&
           timeline::message_key(raw(message.peer), message.tag) == entry.key) {
         message.sent_bytes = bytes_at(at).value_or(0);
-        message.eager = message.sent_bytes < kAlwaysEagerBytes && is_standard_send(at);
+        message.eager =
+            message.sent_bytes < kAlwaysEagerBytes && is_in_call(at, {"MPI_Send", "MPI_Isend"});
       }
     }
     if (!std::exchange(counted, true)) {
@@ -199,9 +203,29 @@ std::optional<FarEnd> MessageLog::far_end(const AwaitedMessage& message, Nanos e
   return end;
 }
 
+// The library carries a nonblocking one on inside any call. A brief wait does not tell of its end.
+std::uint64_t MessageLog::largest_collective_bytes(RunTime from, RunTime to) const {
+  std::uint64_t largest = 0;
+  std::vector<timeline::Post> ended;
+  const std::uint64_t from_ticks = clock_.ticks_at(from);
+  scan_back(position_at(to), [&](const Entry& entry, std::uint64_t at) {
+    if (entry.post().action != Action::collective) return true;
+    // The call that starts one may have waited too.
+    const bool starts =
+        is_in_call(at, {"MPI_I", "MPI_Start", "MPI_File_i"}) && !is_in_call(at, {"MPI_Intercomm"});
+    if (entry.awaited != 0) {
+      if (!starts && entry.ticks < from_ticks) ended.push_back(entry.post());
+    } else if (std::erase(ended, entry.post()) == 0 && starts) {
+      largest = std::max(largest, bytes_at(at).value_or(kBytesOfUnknownCollective));
+    }
+    return true;
+  });
+  return largest;
+}
+
 std::uint64_t MessageLog::largest_bytes(RunTime from, RunTime to,
                                         const Placement& placement) const {
-  std::uint64_t largest = 0;
+  std::uint64_t largest = largest_collective_bytes(from, to);
   const std::uint64_t from_ticks = clock_.ticks_at(from);
   scan_back(position_at(to), [&](const Entry& entry, std::uint64_t at) {
     const std::uint32_t peer = timeline::peer_of(entry.key);

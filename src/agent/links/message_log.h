@@ -40,7 +40,7 @@ class MessageLog {
                                                   std::size_t each_way) const;
   // If this thread is the message's peer.
   [[nodiscard]] std::optional<FarEnd> far_end(const AwaitedMessage& message, Nanos error_ns) const;
-  // Of its sends to other hosts within a window.
+  // Of its sends to other hosts within a window, and of the collectives that it had under way.
   [[nodiscard]] std::uint64_t largest_bytes(RunTime from, RunTime to,
                                             const Placement& placement) const;
 
@@ -51,7 +51,9 @@ class MessageLog {
   void scan_on(std::uint64_t position, auto visit) const;
   [[nodiscard]] std::optional<std::uint64_t> bytes_at(std::uint64_t position) const;
   [[nodiscard]] timeline::Spread spread_at(std::uint64_t position) const;
-  [[nodiscard]] bool is_standard_send(std::uint64_t position) const;
+  [[nodiscard]] bool is_in_call(std::uint64_t position,
+                                std::initializer_list<std::string_view> prefixes) const;
+  [[nodiscard]] std::uint64_t largest_collective_bytes(RunTime from, RunTime to) const;
   [[nodiscard]] std::optional<Load> load_at(std::uint64_t position) const;
 
   Rank& rank_;

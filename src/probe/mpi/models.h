@@ -60,6 +60,12 @@ Payload payload_of(auto... args) {
     payload.spread = std::max(payload.spread, What::received(args...));
   return payload;
 }
+// The same for a call that only starts something. A collective then shares the links with others.
+template <class What>
+Payload started_payload_of(auto... args) {
+  if constexpr (requires { What::carried(args...); }) return {What::carried(args...)};
+  return payload_of<What>(args...);
+}
 // After the library's call, and before anything else is written.
 template <class What>
 void note_payload(Thread& thread, int result, auto... args) {
@@ -97,6 +103,8 @@ struct Started {
     const int result = real(args...);
     note_payload<What>(thread, result, args...);
     if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
+    if (result == MPI_SUCCESS && plan.collective != nullptr)
+      thread.lane().sent(started_payload_of<What>(args...).size);
     thread.after_real(plan, result);
     leave_if_it_waited(thread, plan);
     return result;
@@ -133,7 +141,7 @@ struct Persistent {
                                        process.system.ticks()};
       plan.collective = communicators.persistent(*plan.collective, plan.generation, birth);
     }
-    keep(*last_arg(args...), plan, true, payload_of<What>(args...));
+    keep(*last_arg(args...), plan, true, started_payload_of<What>(args...));
     return result;
   }
 };

@@ -165,6 +165,16 @@ struct Synchronising {
   }
 };
 
+// A collective whose members all give the same count, and then its type. A barrier has none.
+template <class What, std::size_t Count = 0>
+struct Carrying : What {
+  static timeline::SizeClass carried(auto... args) {
+    if constexpr (Count == 0) return timeline::size_class(0);
+    if constexpr (Count != 0)
+      return datatypes.payload(arg<Count>(args...), arg<Count + 1>(args...)).size;
+  }
+};
+
 // Keys that all members of a window or a file agree on, besides those of its collectives.
 enum class Signal : std::uint8_t { none, exposed, completed, unlocked };
 

@@ -27,7 +27,8 @@ struct Start {
     each([&](Pending& request) {
       request.spent = false;
       thread.start(request.other);
-      if (request.other.posts[0].action == Action::send) thread.lane().sent(request.payload.size);
+      if (request.other.posts[0].action == Action::send || request.other.collective != nullptr)
+        thread.lane().sent(request.payload.size);
       thread.lane().packs(request.payload.spread);
     });
     const int result = real(args...);
