@@ -1,6 +1,6 @@
 # healthy-polling-job-reads-deadlocked
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: a healthy job with steps of 3 s, whose ranks call `MPI_Iprobe` after each 10 us of computing. With pieces of 10 ms it is the same if ranks share a core and the library yields.
 In two thirds of all looks, step after step, `status` reads `stalled`, "with ranks 0-1 waiting for each other". If the job's time runs out, `runs` keeps that deadlock for good.
@@ -8,4 +8,6 @@ It showed in every run (3 of 3). `control` leaves the polls out.
 
 **Cause,** as read from the code of that commit: src/agent/missing/rank_waits.cpp:239-247 applies the usual-work rule only to a rank that does not poll, and the whole job's look (`stall_of`) never asks `is_habit`. Polls count as waits for everybody, which makes a cycle (src/query/wait_graph.cpp:132).
 
-**Test.** `test_ranks_that_compute_between_polls_do_not_hang` in `tests/e2e/known/test_hangs.py`, which is expected to fail.
+**Fix.** The whole job's look asks `is_habit` of a rank that polls, as the look at its parts did. In a job's first two steps there is no habit yet.
+
+**Test.** `Polls.ThatGoOnForLongInEveryStepAreAHangOnlyAfterTwiceAsLong`.

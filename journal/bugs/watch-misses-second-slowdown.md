@@ -1,6 +1,6 @@
 # watch-misses-second-slowdown
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: a slowdown is told and ends, but the pace settles between 12.5% and 25% above the first one, which is no slowdown. Later another rank more than doubles the step, for 19 s.
 That second slowdown is never told.
@@ -8,4 +8,6 @@ It showed in every run (4 of 4). `control` returns to the first pace in between.
 
 **Cause,** as read from the code of that commit: src/query/pace_watch.cpp:30-31 ends a slowdown only after three windows within half the margin. Until then line 34 wants 25% more than the old slowdown's step, though line 32 counts those windows as healthy.
 
-**Test.** `test_watch_tells_a_second_slowdown_after_a_partial_recovery` in `tests/e2e/known/test_hangs.py`, which is expected to fail.
+**Fix.** One rule over the latest three windows replaces the counters. A slowdown's pace is their median, and falls whenever all three are quicker. A window that one long step sets apart is left out of what is told.
+
+**Test.** `PaceWatch.EachRiseOfGeneratedSpellsIsFoundOnceWhateverOneStepTakes`, on 2,000 seeds.

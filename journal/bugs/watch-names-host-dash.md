@@ -1,6 +1,6 @@
 # watch-names-host-dash
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: a link slows a job down, and lastin cannot tell which end is at fault, as with two hosts.
 The line that `watch` prints or mails is "Most of that is due to host -: (slow messages)", which names no host.
@@ -8,4 +8,6 @@ It showed in every run (4 of 4). `control` has a third host.
 
 **Cause,** as read from the code of that commit: src/query/run_watch.cpp:27-29 prints the row's null `host`, and not its `hosts`.
 
-**Test.** `test_watch_names_the_hosts_of_a_link_that_slows_a_job_down` in `tests/e2e/known/test_hangs.py`, which is expected to fail.
+**Fix.** The line names both ends.
+
+**Test.** `RunWatch.NamesBothEndsOfALinkIfEitherMayBeAtFault`.

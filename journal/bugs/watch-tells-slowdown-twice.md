@@ -1,6 +1,6 @@
 # watch-tells-slowdown-twice
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: a program refers to `lastin_step` but makes no marks in this run, so its loop is renamed from `step@main:N` to `step` at the end. It slows down once.
 One `watch` in ten tells the same slowdown again as the job ends.
@@ -8,4 +8,6 @@ Repeated 3 of 3, in one of ten watchers each time.
 
 **Cause,** as read from the code of that commit: src/query/run_watch.cpp:65-69 takes the new name for another loop and reads it from the start, if its tenth look is the last one.
 
-**Test.** `test_a_slowdown_is_told_once_though_the_loop_is_renamed_at_the_end` in `tests/e2e/known/test_hangs.py`, which is expected to fail.
+**Fix.** What has been told is remembered in the run's time, which holds for any loop.
+
+**Test.** `RunWatch.TellsASlowdownOnceThoughItsLoopGetsAnotherName`.

@@ -1,6 +1,6 @@
 # why-omits-hang-of-silent-run
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: a hung job on three hosts is killed as a whole, and is read from where its processes cannot be seen, as on a login node. It then reads `silent`.
 `runs` has the hang, but `why` says only "the run is silent: its job is gone, suspended or cut off".
@@ -8,4 +8,6 @@ It showed in every run (3 of 3). `control` reads the same store from the job's o
 
 **Cause,** as read from the code of that commit: src/query/generation.cpp:166 adds the hang only for a failed or incomplete run, where src/query/catalog.cpp:235 does so for a silent one too.
 
-**Test.** `test_why_tells_the_hang_of_a_job_that_was_killed_as_a_whole` in `tests/e2e/known/test_hangs.py`, which is expected to fail.
+**Fix.** `why` adds the saved hang for a silent run too.
+
+**Test.** `test_why_tells_the_hang_of_a_job_that_has_fallen_silent` in `tests/e2e/test_mpi_hangs.py`.

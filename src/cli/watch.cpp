@@ -10,6 +10,7 @@
 #include "cli/reading.h"
 #include "query/escape.h"
 #include "query/run_watch.h"
+#include "store/reader/status.h"
 
 namespace lastin::cli {
 namespace {
@@ -37,12 +38,22 @@ void tell_event(const WatchFlags& flags, const query::Json& event) {
   flags.exec.empty() ? print(line) : feed_command(flags.exec, line);
 }
 
+// Only the first agent could tell of a hang.
+bool is_first_host_heard(Channel& channel, const std::vector<Progress>& logs) {
+  const auto open = std::ranges::find_if(
+      logs, [](const Progress& one) { return one.log.info.root == NodeId{0} && !one.over; });
+  return open == logs.end() || is_root_heard(channel, open->log);
+}
+
 int run_watch(WatchFlags& flags) {
   Reader& reader = flags.reader();
   const RunInfo run = reader.find_run(flags.run).info;
   flags.run = fmt::format("{}@{}", run.name, to_hex(run.id));
-  query::RunWatch watch(reader, run, {std::llround(flags.stalled_s * 1e9), flags.slower_percent},
+  const Nanos stalled_ns = std::llround(flags.stalled_s * 1e9);
+  query::RunWatch watch(reader, run, {stalled_ns, flags.slower_percent},
                         [&] { return flags.main_source(); });
+  const std::unique_ptr<Channel> channel = connect_to(flags.store)();
+  LocalTime first_host_heard = channel->now();
   for (bool was_blind = false;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
     std::string blind;
     try {
@@ -52,6 +63,11 @@ int run_watch(WatchFlags& flags) {
       if (logs.empty() || !blind.empty() ? reader.find_run(flags.run).note.has_value()
                                          : std::ranges::all_of(logs, &Progress::over))
         return 0;
+      if (!run.mpi || is_first_host_heard(*channel, logs)) {
+        first_host_heard = channel->now();
+      } else if (channel->now() - first_host_heard >= stalled_ns) {
+        blind = "the agent on rank 0's host is silent (paused, cut off or dead)";
+      }
       for (const Progress& log : logs) {
         if (log.silent_ns) blind = log.pending_reason().text;
       }

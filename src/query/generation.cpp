@@ -167,7 +167,7 @@ Reason why_pending(const Source& source, const Progress& progress, Generation ge
   Reason reason = progress.pending_reason();
   if (source.derived && !progress.failure.empty() && source.derived->unfinished() == generation)
     reason = {reason.code, "the run ended in it, unless the loop was over: " + progress.failure};
-  if (progress.failure.empty() && progress.incomplete.empty()) return reason;
+  if (progress.failure.empty() && progress.incomplete.empty() && !progress.silent_ns) return reason;
   if (const Json hang = hang_json(*source.reader, *source.run); !hang.is_null())
     reason.text += ". When last seen the job had " + text_of(hang["summary"]);
   return reason;

@@ -19,29 +19,51 @@ void PaceWatch::add(Generation step, Nanos duration_ns) {
     judge(std::exchange(window_, {}));
 }
 
-void PaceWatch::judge(const Spell& window) {
-  const Nanos step_ns = window.step_ns();
-  const auto exceeds = [&](Nanos other_ns, double margin) {
-    return static_cast<double>(step_ns) > static_cast<double>(other_ns) * (1 + margin);
-  };
-  const Nanos usual_ns =
-      healthy_ns_.size() < kWindowsOfASpell ? step_ns : healthy_ns_[healthy_ns_.size() / 2];
-  // Half the margin, so that a pace near it is not one slowdown after another.
-  calm_windows_ = exceeds(usual_ns, margin_ / 2) ? 0 : calm_windows_ + 1;
-  if (calm_windows_ >= kWindowsOfASpell) found_step_ns_ = 0, found_.reset();
-  if (!exceeds(usual_ns, margin_))
-    healthy_ns_.insert(std::ranges::upper_bound(healthy_ns_, step_ns), step_ns);
-  if (exceeds(std::max(usual_ns, found_step_ns_), margin_)) {
-    extend_spell(slow_, window);
-    if (++slow_windows_ < kWindowsOfASpell) return;
-    found_ = slow_;
-    found_->usual_ns = usual_ns;
-    found_step_ns_ = std::max(slow_.step_ns(), step_ns);
-  }
-  slow_ = {};
-  slow_windows_ = 0;
+bool PaceWatch::exceeds(Nanos step_ns, Nanos other_ns) const {
+  return static_cast<double>(step_ns) > static_cast<double>(other_ns) * (1 + margin_);
 }
 
-std::optional<PaceWatch::Spell> PaceWatch::take() { return std::exchange(found_, std::nullopt); }
+PaceWatch::Spell PaceWatch::even_part(const Spell& median) const {
+  Spell part;
+  for (const Spell& window : latest_) {
+    if (!exceeds(window.step_ns(), median.step_ns())) {
+      extend_spell(part, window);
+    } else if (window.first < median.first) {
+      part = {};
+    } else {
+      break;
+    }
+  }
+  return part;
+}
+
+void PaceWatch::judge(const Spell& window) {
+  const Nanos step_ns = window.step_ns();
+  const Nanos usual_ns =
+      healthy_ns_.size() < kWindowsOfASpell ? step_ns : healthy_ns_[healthy_ns_.size() / 2];
+  const bool healthy = !exceeds(step_ns, usual_ns);
+  if (!std::exchange(was_healthy_, healthy) && healthy) healthy_ = {};
+  if (healthy) {
+    healthy_ns_.insert(std::ranges::upper_bound(healthy_ns_, step_ns), step_ns);
+    extend_spell(healthy_, window);
+  }
+  if (latest_.size() == kWindowsOfASpell) latest_.erase(latest_.begin());
+  latest_.push_back(window);
+  if (latest_.size() < kWindowsOfASpell) return;
+
+  std::vector<Spell> by_pace = latest_;
+  std::ranges::sort(by_pace, {}, &Spell::step_ns);
+  const Nanos slowest_ns = by_pace.back().step_ns();
+  found_step_ns_ = std::min(found_step_ns_, slowest_ns);
+  // Half the margin, so that a pace near it is not one slowdown after another.
+  if (!exceeds(2 * slowest_ns - usual_ns, usual_ns)) found_step_ns_ = 0, found_.reset();
+  if (!exceeds(by_pace.front().step_ns(), std::max(usual_ns, found_step_ns_))) return;
+  const Spell& median = by_pace[kWindowsOfASpell / 2];
+  found_ = {even_part(median), healthy_, usual_ns};
+  found_step_ns_ = median.step_ns();
+  latest_.clear();
+}
+
+std::optional<PaceWatch::Slowdown> PaceWatch::take() { return std::exchange(found_, std::nullopt); }
 
 }  // namespace lastin::query

@@ -22,28 +22,34 @@ class PaceWatch {
     Generation last{};
     std::uint64_t steps = 0;
     Nanos time_ns = 0;
-    Nanos usual_ns = 0;  // Of one step.
     [[nodiscard]] Nanos step_ns() const { return time_ns / static_cast<Nanos>(steps); }
+  };
+  struct Slowdown {
+    Spell slow;          // Its first windows, without one that a long step set apart.
+    Spell healthy;       // The latest such windows before it.
+    Nanos usual_ns = 0;  // Of one step.
   };
 
   explicit PaceWatch(double slower_percent) : margin_(slower_percent / 100) {}
 
   // In order. A slowdown is found once, and again if it worsens by as much again.
   void add(Generation step, Nanos duration_ns);
-  // The first windows of one that has been found since the last call, and is not over.
-  std::optional<Spell> take();
+  // One that has been found since the last call, and is not over.
+  std::optional<Slowdown> take();
 
  private:
+  [[nodiscard]] bool exceeds(Nanos step_ns, Nanos other_ns) const;
+  [[nodiscard]] Spell even_part(const Spell& median) const;
   void judge(const Spell& window);
 
   double margin_;
   std::vector<Nanos> healthy_ns_;  // Those windows' mean steps, ascending.
   Spell window_;
-  Spell slow_;
-  std::uint32_t slow_windows_ = 0;
-  std::uint32_t calm_windows_ = 0;
-  Nanos found_step_ns_ = 0;  // 0 outside a slowdown.
-  std::optional<Spell> found_;
+  Spell healthy_;
+  bool was_healthy_ = false;   // The latest window.
+  std::vector<Spell> latest_;  // kWindowsOfASpell at most.
+  Nanos found_step_ns_ = 0;    // The pace of a slowdown that has been found, or 0 outside one.
+  std::optional<Slowdown> found_;
 };
 
 }  // namespace lastin::query

@@ -55,7 +55,8 @@ class RunWatch {
   std::uint64_t looks_ = 0;
   Generation next_{};
   PaceWatch pace_;
-  std::optional<PaceWatch::Spell> untold_;
+  std::optional<PaceWatch::Slowdown> untold_;
+  Nanos told_until_ns_ = 0;  // In the run's time, which holds for any loop.
 };
 
 }  // namespace lastin::query

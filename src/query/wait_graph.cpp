@@ -1,6 +1,7 @@
 #include "query/wait_graph.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lastin::query {
 namespace {
@@ -97,6 +98,35 @@ NodeSet ranks_due_to_poll(const JobStall& stall) {
   return due;
 }
 
+// Empty for a call that may stand for any collective. Ranks may mix a call's variants.
+std::string collective_at(const JobStall::Place& place) {
+  if (place.stack.empty()) return "";
+  std::string call = place.stack.front().function;
+  if (!call.starts_with("MPI_") || call.starts_with("MPI_Wait")) return "";
+  if (call.ends_with("_c")) call.resize(call.size() - 2);
+  if (const std::size_t at = call.find("_at_all"); at != call.npos) call.erase(at, 3);
+  return call;
+}
+
+// Ranks that are equally far on a communicator have met only if they are in the same call. For each
+// call, this gives its ranks, and those that are in another.
+std::vector<std::pair<NodeSet, NodeSet>> unlike_calls(const JobStall& stall, const NodeSet& ranks) {
+  std::map<std::string, NodeSet> by_call;
+  NodeSet known;
+  for (const auto& [place, there] : stall.places) {
+    const NodeSet inside = there.without(there.without(ranks));
+    const std::string call = collective_at(place);
+    if (place.doing != JobStall::Doing::in_call || inside.empty() || call.empty()) continue;
+    by_call[call].add(inside);
+    known.add(inside);
+  }
+  std::vector<std::pair<NodeSet, NodeSet>> parts;
+  for (const auto& [call, inside] : by_call) {
+    if (inside != known) parts.emplace_back(inside, known.without(inside));
+  }
+  return parts;
+}
+
 }  // namespace
 
 WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
@@ -112,6 +142,10 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
         wait.kind == JobStall::Wait::Kind::collective ? all : all.without(due_to_poll);
     if (waiters.empty()) continue;
     graph.add(wait, waiters, ends.going_on);
+    if (wait.kind == JobStall::Wait::Kind::collective) {
+      for (const auto& [inside, others] : unlike_calls(stall, waiters))
+        graph.add({wait.kind, wait.key, others}, inside, {});
+    }
     if (wait.kind >= JobStall::Wait::Kind::maybe_peer) unsure.add(waiters);
   }
   for (std::uint32_t rank = 0; rank < ranks; ++rank) {

@@ -23,6 +23,7 @@ class TimedRank {
     const timeline::SiteIndex barrier = site("MPI_Barrier");
     const timeline::SiteIndex edge = site("");
     to_barrier_ = writer.add_op({edge, barrier});
+    from_barrier_to_barrier_ = writer.add_op({barrier, barrier});
     to_first_edge_ = writer.add_op({barrier, edge});
     to_next_edge_ = writer.add_op({edge, edge});
     host_.memory[0].lanes_used = 1;
@@ -38,6 +39,15 @@ class TimedRank {
       host_.now += piece_ns;
       if (polls) lane_.poll(1), lane_.poll_failed();
       lane_.cross_edge(to_next_edge_);
+    }
+  }
+  void poll_after_barrier(Nanos work_ns, Nanos piece_ns) {
+    lane_.enter_wait(from_barrier_to_barrier_);
+    host_.now += 10 * kMicro;
+    if (lane_.returned()) lane_.leave();
+    for (Nanos worked_ns = 0; worked_ns < work_ns; worked_ns += piece_ns) {
+      host_.now += piece_ns;
+      lane_.poll(1), lane_.poll_failed();
     }
   }
   // For how long, if it does.
@@ -64,6 +74,7 @@ class TimedRank {
   OneRank host_;
   timeline::LaneWriter<System> lane_{host_.memory[0], host_.memory[0].lanes[0], {&host_.now}};
   timeline::OpIndex to_barrier_ = 0;
+  timeline::OpIndex from_barrier_to_barrier_ = 0;
   timeline::OpIndex to_first_edge_ = 0;
   timeline::OpIndex to_next_edge_ = 0;
 };
@@ -98,6 +109,19 @@ TEST(RegionEdges, AmongPollsDoNotMakeAWaiterTheHolder) {
   for (const Nanos work_ms : {100, 100, 100, 3'000})
     rank.begin_step(work_ms * kMilli, kMilli, true);
   EXPECT_EQ(rank.stands_still_ns(), 0);
+}
+
+TEST(Polls, ThatGoOnForLongInEveryStepAreAHangOnlyAfterTwiceAsLong) {
+  for (const Nanos piece_ns : {kMicro, 10 * kMicro, 100 * kMicro}) {
+    TimedRank rank;
+    for (int step = 0; step < 6; ++step) {
+      rank.poll_after_barrier(2 * kSecond, piece_ns);
+      const Nanos still_ns = rank.stands_still_ns();
+      EXPECT_TRUE(step < 3 || still_ns == 0) << piece_ns;
+    }
+    rank.poll_after_barrier(5 * kSecond, piece_ns);
+    EXPECT_NEAR(rank.stands_still_ns(), 5 * kSecond, kMilli) << piece_ns;
+  }
 }
 
 }  // namespace

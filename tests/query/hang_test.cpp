@@ -323,6 +323,21 @@ TEST(WaitGraph, ACycleOfUnsureWaitsCountsOnlyIfAllRanksWait) {
   EXPECT_EQ(query::follow_waits(stall, 4).cycle.to_string(), "1-2");
 }
 
+TEST(WaitGraph, RanksInUnlikeCollectivesWaitForEachOther) {
+  const auto cycle_of = [](const char* most, const char* odd) {
+    JobStall stall;
+    stall.places[{JobStall::Doing::in_call, {{most}, {"step"}}}] = from_to(0, 2);
+    stall.places[{JobStall::Doing::in_call, {{odd}, {"fail"}}}] = from_to(3, 3);
+    stall.waits[{WaitKind::collective, 7, from_to(0, 3)}] = from_to(0, 3);
+    return query::follow_waits(stall, 4).cycle.to_string();
+  };
+  EXPECT_EQ(cycle_of("MPI_Allreduce", "MPI_Barrier"), "0-3");
+  EXPECT_EQ(cycle_of("MPI_File_write_at_all", "MPI_File_close"), "0-3");
+  EXPECT_EQ(cycle_of("MPI_Allreduce", "MPI_Allreduce_c"), "");
+  EXPECT_EQ(cycle_of("MPI_File_write_at_all", "MPI_File_write_all"), "");
+  EXPECT_EQ(cycle_of("MPI_Wait", "MPI_Waitall"), "");
+}
+
 TEST(WaitGraph, AWaitThatARankWhichGoesOnCanEndIsNoHang) {
   JobStall stall{.partial = true};
   stall.places[{JobStall::Doing::in_call}] = from_to(0, 0);

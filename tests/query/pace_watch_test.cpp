@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace lastin::query {
 namespace {
 
@@ -11,7 +13,7 @@ std::vector<std::uint64_t> slowdowns(auto length_ms) {
   std::vector<std::uint64_t> firsts;
   for (std::uint64_t step = 0; step < 10'000; ++step) {
     pace.add(Generation{step}, length_ms(step) * kMilli);
-    if (const auto spell = pace.take()) firsts.push_back(raw(spell->first));
+    if (const auto spell = pace.take()) firsts.push_back(raw(spell->slow.first));
   }
   return firsts;
 }
@@ -44,6 +46,31 @@ TEST(PaceWatch, APaceAroundTheMarginIsOneSlowdown) {
                 return step < 6'000 ? 100 : step / 200 % 2 == 0 ? 130 : 120;
               }),
               testing::ElementsAre(window_of(6'000)));
+}
+
+// Each spell has a pace of its own, and one step in it may be very long. Of two paces in a row, the
+// second is either clearly slower or clearly not.
+TEST(PaceWatch, EachRiseOfGeneratedSpellsIsFoundOnceWhateverOneStepTakes) {
+  constexpr std::uint64_t kSpellSteps = 1'000;
+  for (std::uint32_t seed = 0; seed < 2'000; ++seed) {
+    std::mt19937 random(seed);
+    PaceWatch pace(25);
+    Nanos before_ns = 100 * kMilli;
+    for (std::uint64_t spell = 0; spell < 8; ++spell) {
+      const Nanos step_ns =
+          (spell < 2 ? 100 : std::array{100, 118, 160, 230, 400}[random() % 5]) * kMilli;
+      const std::uint64_t long_step = spell > 0 && random() % 2 == 0 ? random() % 90 : kSpellSteps;
+      std::vector<Nanos> found_ns;
+      for (std::uint64_t step = 0; step < kSpellSteps; ++step) {
+        pace.add(Generation{spell * kSpellSteps + step},
+                 step == long_step ? 30 * kSecond : step_ns);
+        if (const auto found = pace.take()) found_ns.push_back(found->slow.step_ns());
+      }
+      const bool rose = 4 * step_ns > 5 * std::exchange(before_ns, step_ns);
+      ASSERT_EQ(found_ns.size(), rose ? 1 : 0) << "seed " << seed << ", spell " << spell;
+      ASSERT_THAT(found_ns, testing::Each(testing::Le(step_ns + step_ns / 4))) << "seed " << seed;
+    }
+  }
 }
 
 }  // namespace

@@ -200,8 +200,16 @@ std::set<JobStall::Wait> waits_of(Rank& rank, const LaneTail& tail, const NodeSe
 JobStall::Place place_at_work(Rank& rank, const LaneTail& tail, HostView& host,
                               const RunClock& clock) {
   const Stretch work{clock.at(tail.ticks()), clock.horizon()};
-  const std::optional<Trace> trace = Samples(rank, tail.index(), work, 0, host, clock).latest();
+  Samples samples(rank, tail.index(), work, 0, host, clock);
+  std::optional<Trace> trace = samples.latest();
   if (!trace) return {Doing::unsampled, tail.stack()};
+  if (trace->waits_for_team) {
+    // Looks are a third of the time so far apart. A worker with no sample as recent has finished.
+    const Nanos recent_ns = trace->into_run_ns / 2;
+    for (Trace& worker : samples.traces(true)) {
+      if (!worker.waits_for_team && worker.into_run_ns >= recent_ns) trace = std::move(worker);
+    }
+  }
   return {trace->kind == timeline::Sample::Kind::blocked ? Doing::blocked : Doing::running,
           frames_of_trace(*trace)};
 }
@@ -304,8 +312,11 @@ JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& w
                   HostView& host, const RunClock& clock) {
   const std::vector<LaneTail> tails = tails_of(rank);
   if (tails.empty()) return {};
-  return stall_of_thread(rank, earlier_poll_ticks, leading_thread(rank, tails, world, clock), world,
-                         host, clock);
+  const LaneTail& tail = leading_thread(rank, tails, world, clock);
+  // It may work between those polls, in pieces that are too short to tell.
+  if (!tail.in_call() && tail.polls(clock.horizon_ticks()) && is_habit(rank, tail, clock))
+    return {};
+  return stall_of_thread(rank, earlier_poll_ticks, tail, world, host, clock);
 }
 
 JobStall stall_of_dead(Rank& rank, std::optional<RunTime> waiting_by, const NodeSet& world,
