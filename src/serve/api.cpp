@@ -145,6 +145,8 @@ Response breakdown(const Call& call) {
 Response at_time(const Call& call) {
   const auto time = call.text("time");
   if (!time) throw BadInput("name the time, as in ?time=14:30");
+  if (const auto experiment = call.experiment())
+    return {.body = query::experiment_why_json(query::experiment_step_at(*experiment, *time))};
   const auto source = call.source();
   const Nanos time_ns = query::parse_time_in_run(*time, source);
   const Generation found = query::generation_at(source, time_ns);
@@ -327,14 +329,18 @@ void limit_streams(Response& response, Places& places, const std::string& when_f
   };
 }
 
-}  // namespace
-
-// A query's tables of totals grow with the run's nodes.
-Places& Api::places_for_totals(const Call& call) {
-  constexpr std::uint32_t kMostNodesOfASmallRun = 64;
-  const std::unique_lock finding(run_states_);
-  return call.source().run->nodes <= kMostNodesOfASmallRun ? small_totals_ : totals_;
+Response in_lane(Api::Lane lane, std::function<Response()> answer) {
+  const auto found = [answer = std::move(answer)] {
+    try {
+      return answer();
+    } catch (const NotFound& error) {
+      throw HttpError(404, error.what());
+    }
+  };
+  return {.later = found, .lane = static_cast<std::size_t>(lane)};
 }
+
+}  // namespace
 
 Response Api::answer(const Request& request) {
   const Route& route = find_route(request);
@@ -342,23 +348,33 @@ Response Api::answer(const Request& request) {
   const Call call{sources_, request};
   const bool large = reads_totals(route, call);
   const bool lists = std::ranges::count(route.path, "BARRIER") == 0;
-  const auto began = std::chrono::steady_clock::now();
-  Response response;
-  try {
-    const bool ranks = route.path.back() == "top" && (large || lists);  // Over many barriers.
-    const bool of_jobs = (large || route.path.back() == "jobs") && is_run_pattern(call.run());
-    const std::unique_lock querying(ranks || of_jobs                  ? totals_
-                                    : large                           ? places_for_totals(call)
-                                    : route.path.back() == "barriers" ? listings_
-                                    : lists                           ? run_states_
-                                    : std::ranges::count(route.path, "G") > 0 ? lookups_
-                                                                              : queries_);
-    response = route.answer(call);
-    // Each thread has a heap of its own, which would keep that room.
-    if (large || std::chrono::steady_clock::now() - began > kLongQuery) malloc_trim(0);
-  } catch (const NotFound& error) {
-    throw HttpError(404, error.what());
+  const bool ranks = route.path.back() == "top" && (large || lists);  // Over many barriers.
+  const bool of_jobs = (large || route.path.back() == "jobs") && is_run_pattern(call.run());
+  const auto ask = [this, request] { return run_query(request); };
+  if (ranks || of_jobs) return in_lane(Lane::totals, ask);
+  if (large) {
+    // A query's tables of totals grow with the run's nodes.
+    return in_lane(Lane::run_states, [this, request, ask] {
+      constexpr std::uint32_t kMostNodesOfASmallRun = 64;
+      const bool small = Call{sources_, request}.source().run->nodes <= kMostNodesOfASmallRun;
+      return in_lane(small ? Lane::small_totals : Lane::totals, ask);
+    });
   }
+  return in_lane(route.path.back() == "barriers"           ? Lane::listings
+                 : lists                                   ? Lane::run_states
+                 : std::ranges::count(route.path, "G") > 0 ? Lane::lookups
+                                                           : Lane::queries,
+                 ask);
+}
+
+Response Api::run_query(const Request& request) {
+  const Route& route = find_route(request);
+  const Call call{sources_, request};
+  const auto began = std::chrono::steady_clock::now();
+  Response response = route.answer(call);
+  // Each thread has a heap of its own, which would keep that room.
+  if (reads_totals(route, call) || std::chrono::steady_clock::now() - began > kLongQuery)
+    malloc_trim(0);
   if (response.stream && call.text("by"))
     limit_streams(response, rank_tables_, "two tables by rank are under way");
   if (response.stream)

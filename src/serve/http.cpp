@@ -31,6 +31,7 @@ struct Connection {
   tcp::socket socket;
   bool from_owner = false;
   bool keep_alive = false;
+  bool takes_chunks = false;  // Otherwise a stream ends with the connection.
   std::string input;
 };
 using Client = std::shared_ptr<Connection>;
@@ -75,6 +76,7 @@ Request take_request(Connection& connection) {
   const auto& message = parser.get();
   if (message.method() != http::verb::get) throw HttpError(405, "this server only reads: use GET");
   connection.keep_alive = parser.is_done() && parser.keep_alive();
+  connection.takes_chunks = message.version() >= 11;
 
   Request request = Request::for_target(message.target());
   request.from_owner = connection.from_owner;
@@ -86,13 +88,14 @@ Request take_request(Connection& connection) {
   return request;
 }
 
-std::string head_of(const Response& response, bool keep_alive) {
-  return fmt::format("HTTP/1.1 {} {}\r\n{}{}\r\nConnection: {}\r\n\r\n", response.status,
+std::string head_of(const Response& response, const Connection& client) {
+  const std::string framing = !response.stream
+                                  ? fmt::format("Content-Length: {}\r\n", response.body.size())
+                              : client.takes_chunks ? "Transfer-Encoding: chunked\r\n"
+                                                    : "";
+  return fmt::format("HTTP/1.1 {} {}\r\n{}{}Connection: {}\r\n\r\n", response.status,
                      http::obsolete_reason(http::int_to_status(response.status)),
-                     header_lines(response),
-                     response.stream ? "Transfer-Encoding: chunked"
-                                     : fmt::format("Content-Length: {}", response.body.size()),
-                     keep_alive ? "keep-alive" : "close");
+                     header_lines(response), framing, client.keep_alive ? "keep-alive" : "close");
 }
 
 }  // namespace
@@ -101,11 +104,15 @@ std::string head_of(const Response& response, bool keep_alive) {
 // its socket.
 class HttpServer::Loop {
  public:
-  Loop(const std::string& address, int threads, Handler handler) : handler_(std::move(handler)) {
+  Loop(const std::string& address, int threads, Handler handler, std::span<const int> lanes)
+      : handler_(std::move(handler)), lanes_(lanes.size()) {
     acceptor_ = listen_on(io_, address);
     port_ = acceptor_.local_endpoint().port();
     accept();
     for (int i = 0; i < threads; ++i) start_thread(work_);
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+      for (int i = 0; i < lanes[lane]; ++i) start_thread(lanes_[lane]);
+    }
     start_thread(io_);
   }
 
@@ -179,21 +186,36 @@ class HttpServer::Loop {
         [this, client, wait = wait_for(client, 0)](ErrorCode error, std::size_t) mutable {
           wait.reset();
           if (client->socket.is_open() && (!error || error == asio::error::not_found)) {
-            asio::post(work_, [this, client] { answer(client); });
+            asio::post(work_, [this, client] {
+              answer(client, [&] { return handler_(take_request(*client)); });
+            });
           }
         });
   }
 
   // On a worker's thread.
-  void answer(const Client& client) {
+  void answer(const Client& client, const std::function<Response()>& make) try {
+    Response response = make();
+    if (response.later) {
+      asio::post(lanes_.at(response.lane),
+                 [this, client, later = std::move(response.later)] { answer(client, later); });
+    } else if (response.stream) {
+      asio::post(work_, [this, client, whole = std::move(response)] { stream(client, whole); });
+    } else {
+      respond(client, std::move(response));
+    }
+  } catch (const std::exception& error) {
+    respond(client, error_response(error));
+  }
+
+  void stream(const Client& client, const Response& response) {
     bool begun = false;
     try {
-      Response response = handler_(take_request(*client));
-      if (!response.stream) return respond(client, std::move(response));
+      client->keep_alive &= client->takes_chunks;
       const auto chunk = [&](std::string_view piece) {
-        return fmt::format("{}{:x}\r\n{}\r\n",
-                           std::exchange(begun, true) ? "" : head_of(response, client->keep_alive),
-                           piece.size(), piece);
+        const std::string head = std::exchange(begun, true) ? "" : head_of(response, *client);
+        return client->takes_chunks ? fmt::format("{}{:x}\r\n{}\r\n", head, piece.size(), piece)
+                                    : fmt::format("{}{}", head, piece);
       };
       response.stream([&](std::string_view piece) {
         if (!piece.empty()) send_and_wait(client, chunk(piece));
@@ -201,12 +223,17 @@ class HttpServer::Loop {
       send_last(client, {chunk("")});
     } catch (const std::exception& error) {
       if (!begun) return respond(client, error_response(error));
-      asio::post(io_, [client] { client->socket.close(); });
+      asio::post(io_, [client] {
+        // Only a reset tells such a client that it has not had all.
+        ErrorCode ignored;
+        client->socket.set_option(tcp::socket::linger(!client->takes_chunks, 0), ignored);
+        client->socket.close(ignored);
+      });
     }
   }
 
   void respond(const Client& client, Response response) {
-    send_last(client, {head_of(response, client->keep_alive), std::move(response.body)});
+    send_last(client, {head_of(response, *client), std::move(response.body)});
   }
 
   void send_last(const Client& client, Parts bytes) {
@@ -249,14 +276,16 @@ class HttpServer::Loop {
   std::size_t unsent_bytes_ = 0;
   asio::io_context io_;
   asio::io_context work_;
+  std::vector<asio::io_context> lanes_;
   tcp::acceptor acceptor_{io_};
   PeerUsers peer_users_;
   asio::steady_timer retry_{io_};
   std::vector<std::jthread> threads_;
 };
 
-HttpServer::HttpServer(const std::string& address, int threads, Handler handler)
-    : loop_(std::make_unique<Loop>(address, threads, std::move(handler))) {}
+HttpServer::HttpServer(const std::string& address, int threads, Handler handler,
+                       std::span<const int> lanes)
+    : loop_(std::make_unique<Loop>(address, threads, std::move(handler), lanes)) {}
 
 HttpServer::~HttpServer() = default;
 

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 
 #include "serve/message.h"
 
@@ -24,8 +25,10 @@ class HttpServer {
   using Handler = std::function<Response(const Request&)>;
 
   // Serves from now on. `address` is HOST:PORT, and port 0 picks a free one. Requests beyond
-  // `threads` wait for one. Throws BadInput if the address cannot be had.
-  HttpServer(const std::string& address, int threads, Handler handler);
+  // `threads` wait for one. `lanes` says how many further threads each lane of Response::later has.
+  // Throws BadInput if the address cannot be had.
+  HttpServer(const std::string& address, int threads, Handler handler,
+             std::span<const int> lanes = {});
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;
   ~HttpServer();

@@ -36,6 +36,9 @@ struct Response {
   // client cannot take the part for the whole.
   std::function<void(const Write&)> stream;
   std::string download_as;  // A file name, of any text, or empty.
+  // If set, this makes the real response once a thread of the server's `lane` is free.
+  std::function<Response()> later;
+  std::size_t lane = 0;
 };
 
 // A refusal with a status of its own.

@@ -24,7 +24,7 @@ Viewer::Viewer(const Reader::Connect& store, const std::string& address, const s
     : host_(host_for_links(address)),
       access_{token.empty() ? random_key() : token, !token.empty() || !is_loopback(address)},
       api_(store),
-      server_(address, kViewerThreads, std::bind_front(&Viewer::answer, this)) {}
+      server_(address, kViewerThreads, std::bind_front(&Viewer::answer, this), Api::kLaneThreads) {}
 
 std::string Viewer::link(std::string_view run, bool with_token) const {
   std::string link = fmt::format("http://{}:{}/", host_, server_.port());

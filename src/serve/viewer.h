@@ -9,8 +9,8 @@
 
 namespace lastin::serve {
 
-// For the API's places, and for the requests that wait for one.
-inline constexpr int kViewerThreads = 64;
+// For downloads, and for what needs no query.
+inline constexpr int kViewerThreads = kMaxDownloads + 4;
 
 class Viewer {
  public:
