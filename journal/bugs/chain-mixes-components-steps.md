@@ -1,6 +1,6 @@
 # chain-mixes-components-steps
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: plain use. In a chain of coupled jobs, ranks are moved between components, as docs/coupled.md advises, so that another one is the largest. A pattern then reads the atmosphere's steps of one job and the ocean's of the next as one series, with no word.
 `runs` says that 200 steps were run again, though none was. `why step 300` gives the ocean's step and calls the atmosphere's the same one. Step 1000, which the atmosphere took, reads "pending: the run ended before it". `runs` refuses `--component`. `compare` pairs the same two runs rightly.
@@ -8,4 +8,6 @@ It failed in 3 of 3 runs; the control, with an unchanged layout, passes.
 
 **Cause,** as read from the code of that commit: src/query/experiment.cpp:34-50 and 83-88 take each job's largest component, and never check that it is the same one.
 
-**Test.** `test_an_experiment_reads_one_components_steps_throughout` in `tests/e2e/known/test_rankings.py`, which is expected to fail.
+**Fix.** Each job's steps are the `counterpart` of the first job's, as in `compare`. The newest job was rejected as the model, since answers would then change as the chain grows.
+
+**Test.** `test_an_experiment_reads_one_components_steps_throughout` in `tests/e2e/test_components.py`.

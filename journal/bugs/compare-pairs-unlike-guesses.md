@@ -1,6 +1,6 @@
 # compare-pairs-unlike-guesses
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Two runs of one MPI program that marks no steps, before and after its solver is made faster. The guess takes the slow solver's
 iterations for steps (200 for 40), and the real steps in the other run. A step fell from 130 ms to 27 ms. `compare` says "25.7 ms on average in
@@ -11,4 +11,6 @@ that `why` has.
 **Cause.** Each run's loop is guessed alone, partly by its times. `counterpart` (src/query/counterpart.cpp) returns the other run's guess unless there
 are components, and never compares the calls at which the steps begin. Nor does `keep_like_jobs` (src/query/experiment.cpp).
 
-**Test.** `test_compare_does_not_hold_one_loop_against_another` in `tests/e2e/known/test_tools.py`.
+**Fix.** `counterpart` counts both runs' chosen calls in the second run. If one is half again as frequent, `compare` refuses, and an experiment leaves the job out. Both name `--step-at`. Cutting both at one run's call was rejected, since nothing says which guess is the right one.
+
+**Test.** `Counterpart.IsNeverAnotherLoop`.

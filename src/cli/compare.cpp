@@ -54,8 +54,8 @@ Action define_compare(CLI::App& command) {
     if (!flags->after.empty()) flags->run = flags->after;
     flags->component.reset();  // The other run may call it otherwise. compare_all() finds it.
     const auto after = flags->sources();
-    print_rows(query::compare_all(before, after, flags->limit, flags->windows), flags->json,
-               [&](const auto& rows) {
+    print_rows(query::compare_all(before, after, flags->limit, flags->windows, flags->choice()),
+               flags->json, [&](const auto& rows) {
                  std::string text;
                  for (const auto& row : rows) {
                    text += (text.empty() ? "" : "\n") +

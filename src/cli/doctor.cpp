@@ -99,9 +99,7 @@ Action define_doctor(CLI::App& command) {
   const auto arguments = std::make_shared<DoctorArguments>();
   command.add_option("PROGRAM", arguments->program, "An MPI program, whose library is checked")
       ->check(CLI::ExistingFile);
-  command.add_option("--store", arguments->store, "The folder that the job would record in")
-      ->type_name("DIR")
-      ->default_str("./lastin-data");
+  add_store_folder_option(command, arguments->store);
   add_network_options(command, arguments->settings);
   add_json_flag(command, arguments->json);
   return [arguments] {

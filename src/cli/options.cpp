@@ -48,6 +48,8 @@ void take_missing_from_variables(CLI::App& command) {
     take("--leftover-dir", kLeftoverVariable);
     for (const NumericSetting& one : numeric_settings()) take(one.flag, one.variable);
   }
+  if (command.get_option_no_throw("--collectors") == nullptr)
+    return take("--store", kStoreVariable);
   take("--key-file", kKeyFileVariable);
   if (command.count("--store") == 0) take("--collectors", kCollectorsVariable);
   if (command.count("--collectors") == 0) return take("--store", kStoreVariable);
@@ -66,12 +68,15 @@ void add_command_option(CLI::App& command, const std::string& name, std::vector<
   command.positionals_at_end();
 }
 
+CLI::Option* add_store_folder_option(CLI::App& command, std::filesystem::path& dir) {
+  command.callback([&command] { take_missing_from_variables(command); });
+  return command.add_option("--store", dir, "The store's folder, which all of a job's hosts share")
+      ->type_name("DIR")
+      ->default_str("./lastin-data");
+}
+
 void add_store_options(CLI::App& command, StoreAddress& address) {
-  auto* store = command
-                    .add_option("--store", address.dir,
-                                "The store's folder, which all of a job's hosts share")
-                    ->type_name("DIR")
-                    ->default_str("./lastin-data");
+  auto* store = add_store_folder_option(command, address.dir);
   auto* key = command.add_option("--key-file", address.key_file, "The secret, 16 bytes or more")
                   ->type_name("FILE");
   command.add_option("--collectors", address.collectors, "Standing collectors, three or more")
@@ -80,7 +85,6 @@ void add_store_options(CLI::App& command, StoreAddress& address) {
       ->allow_extra_args(false)
       ->excludes(store)
       ->needs(key);
-  command.callback([&command] { take_missing_from_variables(command); });
 }
 
 void add_run_option(CLI::App& command, std::string& name) {

@@ -16,6 +16,8 @@ inline constexpr char kVerbatimMark = '\x1f';
 // The words after --, for a command that runs them.
 void add_command_option(CLI::App& command, const std::string& name, std::vector<std::string>& words,
                         const std::string& help);
+// --store, or else its variable.
+CLI::Option* add_store_folder_option(CLI::App& command, std::filesystem::path& dir);
 // --store, --collectors and --key-file. A variable stands in for each that is not given, and for
 // those of add_recording_options().
 void add_store_options(CLI::App& command, StoreAddress& address);

@@ -12,10 +12,8 @@
 namespace lastin::cli {
 namespace {
 
-std::optional<NodeSet> chosen_nodes(const Reading& flags, const query::Source& source) {
-  if (flags.component) {
-    return query::ranks_of_component(*source.reader, *source.run, *flags.component);
-  }
+std::optional<NodeSet> chosen_nodes(Reading& flags, const query::Source& source) {
+  if (flags.component) return flags.ranks_in(*source.run);
   if (flags.barrier.empty() && source.run->mpi) return query::all_nodes(*source.run);
   return std::nullopt;
 }

@@ -14,20 +14,26 @@ Reader& Reading::reader() {
   return *reader_;
 }
 
+std::optional<StepChoice> Reading::choice() const {
+  if (!step_at) return std::nullopt;
+  return {{*step_at, first_step.value_or(Generation{1}), first_generation.value_or(Generation{})}};
+}
+
+std::optional<NodeSet> Reading::ranks_in(const RunInfo& job) {
+  if (!component) return std::nullopt;
+  return query::ranks_of_component(reader(), job, *component);
+}
+
 query::Source Reading::source() {
   if (!step_at && !component) return query::open_barrier(reader(), run, barrier);
   if (!barrier.empty() && barrier != query::kStep) {
     throw BadInput(std::string(step_at ? "--step-at" : "--component") +
                    " chooses steps; give `step` in place of the barrier");
   }
-  if (!step_at) return query::open_component(reader(), run, *component);
-  const NodeSet ranks =
-      component ? query::ranks_of_component(reader(), reader().find_run(run).info, *component)
-                : NodeSet();
-  return query::cut_steps(reader(), run,
-                          {*step_at, first_step.value_or(Generation{1}),
-                           first_generation.value_or(Generation{}), ranks},
-                          range.to);
+  std::optional<StepChoice> chosen = choice();
+  if (!chosen) return query::open_component(reader(), run, component.value());
+  chosen->ranks = ranks_in(reader().find_run(run).info).value_or(NodeSet());
+  return query::cut_steps(reader(), run, *chosen, range.to);
 }
 
 query::Source Reading::main_source() {
@@ -50,7 +56,7 @@ query::OpenJob Reading::job_opener() {
 }
 
 std::optional<query::Experiment> Reading::experiment() {
-  auto found = query::open_experiment(reader(), run, job_opener());
+  auto found = query::open_experiment(reader(), run, job_opener(), choice());
   if (found) std::fputs(found->left_out_text().c_str(), stderr);
   return found;
 }

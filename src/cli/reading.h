@@ -24,6 +24,10 @@ struct Reading {
 
   // Opens the store at the first call.
   Reader& reader();
+  // What --step-at and its flags say, for any ranks.
+  [[nodiscard]] std::optional<StepChoice> choice() const;
+  // The ranks of --component.
+  std::optional<NodeSet> ranks_in(const RunInfo& job);
   query::Source source();
   // With no barrier named, as query::open_main_barrier() and open_barriers() choose.
   query::Source main_source();

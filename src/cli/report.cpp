@@ -23,7 +23,7 @@ Action define_report(CLI::App& command) {
       ->type_name("FILE");
   return [flags] {
     const auto source = flags->main_source();
-    const std::string html = serve::report_html(source);
+    const std::string html = serve::report_html(source, flags->ranks_in(*source.run));
     const std::string path =
         flags->output.empty()
             ? fmt::format("lastin-{:.200}.html", serve::url_encode(source.run->name))

@@ -8,6 +8,7 @@
 #include "query/components.h"
 #include "query/counterpart.h"
 #include "query/escape.h"
+#include "query/paired_ops.h"
 #include "query/path_rows.h"
 #include "query/profile.h"
 #include "query/sweep.h"
@@ -16,18 +17,6 @@
 
 namespace lastin::query {
 namespace {
-
-// One op or node in both runs: index 0 is before, and 1 after.
-struct Times {
-  std::array<Nanos, 2> total_ns{};
-  std::array<double, 2> runs{};
-  std::array<std::string, 2> names;
-  std::string source;
-
-  [[nodiscard]] const std::string& name(std::size_t side) const {
-    return names.at(names.at(side).empty() ? 1 - side : side);
-  }
-};
 
 Nanos mean_ns(Nanos total_ns, std::uint64_t count) {
   return count == 0 ? 0 : total_ns / static_cast<Nanos>(count);
@@ -63,7 +52,8 @@ class Comparison {
 
   [[nodiscard]] Json ops(std::uint64_t limit) const {
     Json rows = Json::array();
-    for (const auto* op : most_changed(ops_, limit)) {
+    const PairedOps paired = across_builds_ ? paired_across_builds(ops_) : ops_;
+    for (const auto* op : most_changed(paired, limit)) {
       const auto& [key, times] = *op;
       Json row = {{"kind", word(key.first)},
                   {"op", key.first == PathKind::op ? Json(times.name(1)) : Json()},
@@ -106,8 +96,7 @@ class Comparison {
     const double scale = static_cast<double>(saved_ns) / std::max(rows.path_ns(), 1.0);
     for (const PathShare& row : rows.all()) {
       if (row.path_ns < 1) continue;
-      Times& times = ops_[{
-          row.kind, across_builds_ ? without_lines(row.op.name()) : std::string(row.op.name())}];
+      PairedTimes& times = ops_[{row.kind, std::string(row.op.name())}];
       times.names.at(side) = row.op.name();
       times.source = row.op.source();
       times.total_ns.at(side) =
@@ -116,18 +105,18 @@ class Comparison {
     }
   }
 
-  [[nodiscard]] Nanos each_step_ns(const Times& times, std::size_t side) const {
+  [[nodiscard]] Nanos each_step_ns(const PairedTimes& times, std::size_t side) const {
     return mean_ns(times.total_ns.at(side), saved_.at(side));
   }
-  [[nodiscard]] Nanos change_ns(const Times& times) const {
+  [[nodiscard]] Nanos change_ns(const PairedTimes& times) const {
     return each_step_ns(times, 1) - each_step_ns(times, 0);
   }
-  [[nodiscard]] Json times_json(const Times& times) const {
+  [[nodiscard]] Json times_json(const PairedTimes& times) const {
     return {{"before_ns", each_step_ns(times, 0)},
             {"after_ns", each_step_ns(times, 1)},
             {"change_ns", change_ns(times)}};
   }
-  static Json one_run_json(const Times& times, std::size_t side) {
+  static Json one_run_json(const PairedTimes& times, std::size_t side) {
     const double runs = times.runs.at(side);
     return runs <= 0 ? Json()
                      : Json(std::llround(static_cast<double>(times.total_ns.at(side)) / runs));
@@ -149,8 +138,8 @@ class Comparison {
 
   bool across_builds_;
   std::array<std::uint64_t, 2> saved_{};
-  std::map<std::pair<PathKind, std::string>, Times> ops_;
-  std::map<NodeId, Times> nodes_;
+  PairedOps ops_;
+  std::map<NodeId, PairedTimes> nodes_;
   std::string doubt_;
 };
 
@@ -181,7 +170,8 @@ Json compare(const Source& before, const Source& after, std::uint64_t limit,
 }
 
 Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
-                          std::uint64_t limit, const Windows& windows) {
+                          std::uint64_t limit, const Windows& windows,
+                          const std::optional<StepChoice>& choice) {
   Listing<Json> result;
   const auto has_saved = [&](const Source& source, Range range) {
     if (range.to && *range.to < source.log.info.first && range.from <= range.to) return false;
@@ -196,7 +186,7 @@ Listing<Json> compare_all(std::span<const Source> before, std::span<const Source
              (one.log.holds_steps() && earlier.log.holds_steps());
     });
     if (later == after.end()) continue;
-    const Source like = counterpart(earlier, *later);
+    const Source like = counterpart(earlier, *later, choice);
     if (has_saved(earlier, windows.before) && has_saved(like, windows.after)) {
       const Json& row = result.items.emplace_back(compare(earlier, like, limit, windows));
       if (result.doubt.empty() && !row["doubt"].is_null()) result.doubt = text_of(row["doubt"]);

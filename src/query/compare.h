@@ -5,6 +5,7 @@
 
 #include "query/json.h"
 #include "query/source.h"
+#include "steps/step_choice.h"
 
 namespace lastin::query {
 
@@ -28,9 +29,11 @@ struct Windows {
 Json compare(const Source& before, const Source& after, std::uint64_t limit,
              const Windows& windows = {});
 
-// The same for each barrier of which both runs have a saved generation.
+// The same for each barrier of which both runs have a saved generation. `choice` is as for
+// counterpart().
 Listing<Json> compare_all(std::span<const Source> before, std::span<const Source> after,
-                          std::uint64_t limit, const Windows& windows = {});
+                          std::uint64_t limit, const Windows& windows = {},
+                          const std::optional<StepChoice>& choice = {});
 
 std::string compare_text(const Json& comparison, std::string_view node_word);
 

@@ -3,42 +3,82 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <regex>
 #include <set>
 
 #include "query/components.h"
+#include "query/derived_steps.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
+#include "store/reader/run_pattern.h"
 
 namespace lastin::query {
 namespace {
 
-// The call paths of its widest barrier, amid the run.
-std::set<std::string> loop_calls(const Source& any, const Component& component) {
+using CallCounts = std::map<std::string, std::uint64_t, std::less<>>;
+
+// By call path, amid the run.
+CallCounts calls_on(const Source& any, const std::string& name) {
   constexpr std::uint64_t kSampledGenerations = 4096;
-  if (component.barriers.empty()) return {};
-  const Source barrier{any.reader, any.run,
-                       any.reader->find_barrier({*any.run}, component.barriers[0])};
+  const Source barrier{any.reader, any.run, any.reader->find_barrier({*any.run}, name)};
   const Span all = resolve(barrier, {}).settled;
   const Generation middle = all.from + all.size() / 2;
-  std::set<std::string> paths;
-  const auto note = [&](const Record& record) { paths.emplace(record.call.name()); };
+  CallCounts counts;
+  const auto note = [&](const Record& record) { ++counts[std::string(record.call.name())]; };
   Sweep{.level = kEntriesOnly, .saved = note}.run(
       barrier, all.within({middle, middle + kSampledGenerations}));
+  return counts;
+}
+
+// The call paths of its widest barrier.
+std::set<std::string> loop_calls(const Source& any, const Component& component) {
   std::set<std::string> calls;
-  for (const std::string& path : paths) calls.insert(without_lines(path));
+  if (component.barriers.empty()) return calls;
+  for (const auto& [path, count] : calls_on(any, component.barriers[0]))
+    calls.insert(without_lines(path));
   return calls;
 }
 
-}  // namespace
-
-std::string without_lines(std::string_view op) {
-  static const std::regex place(R"(:\d+(-\d+)?|\+0x[0-9a-f]+)");
-  return std::regex_replace(std::string(op), place, "");
+// Null unless they were guessed, and each makes one call just once.
+const StepRule* plain_guess(const Source& steps) {
+  if (!steps.derived || steps.was_chosen()) return nullptr;
+  const StepRule& rule = steps.derived->rule();
+  return rule.marks.empty() && !rule.loop.repeats && rule.loop.least_gap_ns == 0 ? &rule : nullptr;
 }
 
-Source counterpart(const Source& steps, const Source& guess) {
-  if (!steps.log.holds_steps() || !guess.log.holds_steps()) return guess;
+// Each run's loop is guessed alone, and partly by its times.
+void check_like_loops(const Source& steps, const Source& other) {
+  const StepRule* const own = plain_guess(steps);
+  const StepRule* const others = plain_guess(other);
+  if (own == nullptr || others == nullptr) return;
+  const std::string call = without_lines(own->loop.once.name());
+  if (call == without_lines(others->loop.once.name())) return;
+  CallCounts counts = calls_on(other, others->barrier);
+  const std::uint64_t turns = counts[std::string(others->loop.once.name())];
+  bool makes_it = false;
+  for (const auto& [path, count] : counts) {
+    if (without_lines(path) != call) continue;
+    if (2 * std::max(count, turns) <= 3 * std::min(count, turns) + 2) return;
+    makes_it = true;
+  }
+  if (!makes_it) return;
+  throw BadInput(fmt::format(
+      "the steps of run {} were guessed from {}, and those of run {} from {}, which is in another "
+      "loop; name a call of each step with --step-at",
+      steps.run->name, own->loop.once.name(), other.run->name, others->loop.once.name()));
+}
+
+std::optional<Source> steps_of_ranks(const Source& guess, const NodeSet& ranks,
+                                     std::optional<StepChoice> choice) {
+  if (!guess.was_chosen()) return find_steps_of(*guess.reader, guess.run, ranks);
+  if (!choice) return std::nullopt;
+  choice->ranks = ranks;
+  return cut_steps(*guess.reader, full_name(*guess.run), *choice, {});
+}
+
+Source of_same_component(const Source& steps, const Source& guess,
+                         std::optional<StepChoice> choice) {
   const std::vector<Component> own = components_of(*steps.reader, *steps.run);
   std::vector<Component> others = components_of(*guess.reader, *guess.run);
   const std::string_view name = owner_name(own, steps);
@@ -63,9 +103,7 @@ Source counterpart(const Source& steps, const Source& guess) {
     keep_if_any([&](const Component& one) { return one.ranks == wanted.ranks; });
     if (others.size() == 1) {
       if (others[0].name == guessed) return guess;
-      if (const auto found = steps.was_chosen()
-                                 ? std::nullopt
-                                 : find_steps_of(*guess.reader, guess.run, others[0].ranks))
+      if (const auto found = steps_of_ranks(guess, others[0].ranks, std::move(choice)))
         return *found;
     }
   }
@@ -73,6 +111,20 @@ Source counterpart(const Source& steps, const Source& guess) {
       "the steps of run {} are those of component {}, and no one component with steps in run {} "
       "has its name or its calls; see `lastin profile --by component`, or name a barrier",
       steps.run->name, wanted.name, guess.run->name));
+}
+
+}  // namespace
+
+std::string without_lines(std::string_view op) {
+  static const std::regex place(R"(:\d+(-\d+)?|\+0x[0-9a-f]+)");
+  return std::regex_replace(std::string(op), place, "");
+}
+
+Source counterpart(const Source& steps, const Source& guess, std::optional<StepChoice> choice) {
+  if (!steps.log.holds_steps() || !guess.log.holds_steps()) return guess;
+  Source like = of_same_component(steps, guess, std::move(choice));
+  check_like_loops(steps, like);
+  return like;
 }
 
 }  // namespace lastin::query

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "query/source.h"
+#include "steps/step_choice.h"
 
 namespace lastin::query {
 
@@ -9,7 +10,8 @@ namespace lastin::query {
 std::string without_lines(std::string_view op);
 
 // The steps in the run of `guess` that are of the same component as `steps`. That is `guess` itself
-// unless the jobs are coupled. Throws BadInput if it cannot be told which they are.
-Source counterpart(const Source& steps, const Source& guess);
+// unless the jobs are coupled. `choice` is what made both, if a reader chose them. Throws BadInput
+// if it cannot be told which they are, or if they are turns of another loop.
+Source counterpart(const Source& steps, const Source& guess, std::optional<StepChoice> choice = {});
 
 }  // namespace lastin::query

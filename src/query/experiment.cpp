@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "query/components.h"
+#include "query/counterpart.h"
 #include "query/escape.h"
 #include "query/profile.h"
 #include "query/step_source.h"
@@ -28,6 +30,28 @@ bool is_closed(Reader& reader, const Run& run, std::string& doubt) {
   return (run.note || !barriers.empty()) && std::ranges::all_of(barriers, &Progress::closed) &&
          std::ranges::all_of(reader.facts(run.info.id).at_least(doubt), &Progress::closed);
 }
+
+// Ranks may be moved between components from job to job, so that another one is the largest. The
+// first job decides, so that no answer changes as the chain grows.
+class LikeSteps {
+ public:
+  explicit LikeSteps(std::optional<StepChoice> choice) : choice_(std::move(choice)) {}
+
+  // Throws NotFound.
+  Source in_run_of(const Source& guess) try {
+    if (!guess.log.holds_steps()) return guess;
+    std::optional<Source>& first =
+        components_of(*guess.reader, *guess.run).size() > 1 ? coupled_ : single_;
+    return first ? counterpart(*first, guess, choice_) : first.emplace(guess);
+  } catch (const BadInput& unlike) {
+    throw NotFound(unlike.what());
+  }
+
+ private:
+  std::optional<StepChoice> choice_;
+  std::optional<Source> coupled_;
+  std::optional<Source> single_;
+};
 
 void leave_out(Experiment& experiment, const std::string& why, auto is_odd) {
   std::erase_if(experiment.jobs, [&](const ExperimentJob& job) {
@@ -102,7 +126,8 @@ Source open_job_barrier(Reader& reader, std::string_view run, std::string_view b
 }
 
 std::optional<Experiment> open_experiment(Reader& reader, std::string_view selector,
-                                          const OpenJob& open) {
+                                          const OpenJob& open,
+                                          const std::optional<StepChoice>& choice) {
   if (!is_run_pattern(selector)) return std::nullopt;
   std::string doubt;
   const std::vector<Run> runs = runs_that_fit(reader.runs().at_least(doubt), selector);
@@ -113,11 +138,12 @@ std::optional<Experiment> open_experiment(Reader& reader, std::string_view selec
   std::string earlier_doubt;
   std::string number_doubt;
   std::string refusal;  // With its advice.
+  LikeSteps like(choice);
   for (const Run& run : runs) {
     earlier_doubt = experiment.doubt;
     const bool closed = is_closed(reader, run, experiment.doubt);
     try {
-      const Source source = open(full_name(run.info));
+      const Source source = like.in_run_of(open(full_name(run.info)));
       const Window window = resolve(source, {});
       if (experiment.doubt.empty()) experiment.doubt = window.doubt;
       if (window.all.empty()) throw NotFound("it has no steps");

@@ -6,6 +6,7 @@
 
 #include "query/json.h"
 #include "query/source.h"
+#include "steps/step_choice.h"
 
 namespace lastin::query {
 
@@ -47,9 +48,11 @@ using OpenJob = std::function<Source(const std::string& run)>;
 Source open_job_barrier(Reader& reader, std::string_view run, std::string_view barrier);
 
 // Nothing unless the selector is a pattern that fits a run. Throws NotFound if no run has the
-// steps, and Unsure if a job or a step's number may be missed.
+// steps, and Unsure if a job or a step's number may be missed. `choice` is as for
+// counterpart().
 std::optional<Experiment> open_experiment(Reader& reader, std::string_view selector,
-                                          const OpenJob& open);
+                                          const OpenJob& open,
+                                          const std::optional<StepChoice>& choice = {});
 
 // As runs(). For a pattern, a row also has `left_out`, which is why or null, and then barrier,
 // own_numbers, first, last, saved_steps and elapsed_ns (of those saved), and repeated and

@@ -208,7 +208,7 @@ std::string profile_text(const std::vector<Json>& rows, By by, std::string_view 
                ">on the path", ">times last"});
   for (const Json& row : rows) {
     table.row({text_of(row[by_node ? "node" : "host"]),
-               by_node ? text_of(row["host"]) : fmt::format("{:.24}", text_of(row["nodes"])),
+               by_node ? text_of(row["host"]) : nodes_cell(text_of(row["nodes"])),
                time_cell(row["work_ns"]), time_cell(row["off_cpu_ns"]), time_cell(row["wait_ns"]),
                time_cell(row["path_ns"]), text_of(row["last"])});
   }

@@ -71,15 +71,16 @@ std::string packed(const std::string& text) {
 // web/src/report.ts looks them up.
 class Report {
  public:
-  Report(const query::Source& source, std::size_t most_bytes)
+  Report(const query::Source& source, std::optional<NodeSet> nodes, std::size_t most_bytes)
       : source_(source),
+        nodes_(std::move(nodes)),
         room_bytes_(most_bytes - std::min(most_bytes, kReportPage.size() + page_style().size() +
                                                           page_script().size())) {}
 
   std::string html() {
     add_run();
     add("breakdown", query::breakdown(source_, {}, 48));
-    add_rows("profile?summary=true", query::profile_summary(source_, {}));
+    add_rows("profile?summary=true", query::profile_summary(source_, {}, nodes_));
     add_rows("components", query::component_list(source_));
     if (source_.run->mpi) {
       add_rows("profile?by=component", query::profile_by_component(source_, {}));
@@ -93,8 +94,8 @@ class Report {
       if (bucket["slow"] > 0) steps_.push_back(bucket["slowest"]);
     }
     steps_.insert(steps_.end(), later.begin(), later.end());
-    add_table("profile?by=op", query::profile(source_, By::op, {}));
-    add_table("profile?by=node", query::profile(source_, By::node, {}));
+    add_table("profile?by=op", query::profile(source_, By::op, {}, nodes_));
+    add_table("profile?by=node", query::profile(source_, By::node, {}, nodes_));
     add_steps();
     return fmt::format(kReportPage, page_style(), fmt::join(answers_, ",\n"), page_script());
   }
@@ -200,6 +201,7 @@ class Report {
   }
 
   const query::Source& source_;
+  std::optional<NodeSet> nodes_;
   std::size_t room_bytes_;
   std::vector<std::string> answers_;
   std::vector<Generation> steps_;  // That a view leads to, the most wanted first.
@@ -207,8 +209,9 @@ class Report {
 
 }  // namespace
 
-std::string report_html(const query::Source& source, std::size_t most_bytes) {
-  return Report(source, most_bytes).html();
+std::string report_html(const query::Source& source, const std::optional<NodeSet>& nodes,
+                        std::size_t most_bytes) {
+  return Report(source, nodes, most_bytes).html();
 }
 
 }  // namespace lastin::serve

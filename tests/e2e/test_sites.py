@@ -116,3 +116,10 @@ def test_the_doctor_alone(lastin):
     assert len(problems) == 2 and "no MPI library" in problems[0] and "--store" in problems[1]
     assert "no range of ports" in lastin.refused("doctor", "--ports", "9-1")
     assert "no network" in lastin.refused("mpi", "--network", "10.1.0.7", "--", "true")
+
+
+def test_the_doctor_tries_the_store_that_the_variable_names(lastin):
+    store = lastin.key_file("file") / "store"
+    lastin.run("doctor", "--store", store, status=1)
+    [host] = lastin.json("doctor", status=None, env={**os.environ, "LASTIN_STORE": str(store)})
+    assert any("cannot write" in problem for problem in host["problems"])

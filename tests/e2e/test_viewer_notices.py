@@ -5,6 +5,7 @@ import json
 import pytest
 from bench.mpi.jobs import OPENMPI
 from browsing import browser, page  # noqa: F401
+from live_run import lockstep
 from mpi_programs import build, record, sanitizer_options  # noqa: F401
 from run_shapes import delay, simulate
 from viewing import serve
@@ -84,3 +85,13 @@ def test_a_steps_figures_are_headed_as_what_they_are(lastin, build, page):  # no
     page.shows(".causes thead", "In this step", "In a usual one")
     page.shows("h2", "the one generation that mattered most")
     page.shows(".causes tr", "unexplained", "+2.0 ms")
+
+
+def test_a_run_that_is_over_promises_no_further_step(lastin, page):
+    kill = {"kind": "kill", "node": 1, "at_us": 100}
+    lastin.run("replay", lastin.workload(lockstep(2, 100, simulation={"faults": [kill]})),
+               "--simulate", status=None)
+    assert lastin.json("runs")[0]["state"] == "failed"
+    page.open(serve(lastin)[1])
+    text = page.shows("main", "saved")
+    assert "so far" not in text

@@ -22,7 +22,7 @@ TEST(ReportSize, HoldsWhenTheTableOfRanksAloneWouldPassIt) {
     const std::size_t table = whole.find(R"("profile?by=node":)");
     ASSERT_NE(table, std::string::npos);
     const std::size_t most_bytes = whole.size() - (whole.find('\n', table) - table) / 2;
-    const std::string cut = report_html(source, most_bytes);
+    const std::string cut = report_html(source, {}, most_bytes);
     EXPECT_LE(cut.size(), most_bytes);
     EXPECT_NE(cut.find(R"(/explanation":)"), std::string::npos);
   }

@@ -7,7 +7,7 @@ import { patternOf } from "./experiment/pattern";
 import { ask, OVERDUE, useAnswer } from "./fetching";
 import { count, visible } from "./format";
 import { PageProblem, StepWord } from "./parts";
-import { fullName, Place, Range, rangeOf, stepLink, viewLink } from "./place";
+import { fullName, Place, Range, rangeOf, stepLink, typedStep, viewLink } from "./place";
 import { IS_REPORT } from "./report";
 import { go, link, Route } from "./route";
 
@@ -17,9 +17,6 @@ const TABS = [
   ["culprits", "Who cost the most"],
   ["compare", "Compare runs"],
 ] as const;
-
-// Perhaps with its thousands set apart.
-const STEP_NUMBER = /^(\d+|\d{1,3}([, ]\d{3})+)$/;
 
 /** Values, and what each is shown as. */
 type Options = readonly (readonly [string, string])[];
@@ -109,10 +106,14 @@ function GoToStep({ place, range }: { place: Place; range: Range }): JSX.Element
   const submit = async (event: FormEvent): Promise<void> => {
     event.preventDefault();
     try {
-      const generation = STEP_NUMBER.test(text.trim())
-        ? Number(text.replace(/\D/g, ""))
-        : (await ask(api.at(place, text.trim()), () => complain(OVERDUE))).generation;
-      go(stepLink(place, generation, range));
+      const typed = typedStep(text);
+      const generation =
+        typed ?? (await ask(api.at(place, text.trim()), () => complain(OVERDUE))).generation;
+      go(
+        typed !== undefined && place.experiment
+          ? link("overview", { run: place.experiment, generation })
+          : stepLink(place, generation, range),
+      );
       setText("");
       input.current?.blur();
     } catch (error) {

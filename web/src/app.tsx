@@ -68,7 +68,9 @@ function Views({ store, route }: { store: Rows<Run>; route: Route }): JSX.Elemen
 
   // For an unknown name the views show the server's error, which lists the near matches.
   const component = route.fields.get("component") ?? undefined;
-  const place = { run: name ?? "", barrier: barrier ?? "step", component };
+  const experiment =
+    barrier === firstBarrier(run) && !component ? (route.fields.get("experiment") ?? undefined) : undefined;
+  const place = { run: name ?? "", barrier: barrier ?? "step", component, experiment };
   const asked = useAnswer(
     run?.mpi && barrier !== undefined ? api.components(place) : undefined,
     mayGrow(run),
@@ -102,7 +104,9 @@ function Views({ store, route }: { store: Rows<Run>; route: Route }): JSX.Elemen
               ) : gone ? (
                 <GoneRun name={gone} runs={runs} />
               ) : run && barrier === undefined ? (
-                !store.doubt && <p className="card">This run has saved no barrier so far.</p>
+                !store.doubt && (
+                  <p className="card">This run has saved no barrier{mayGrow(run) && " so far"}.</p>
+                )
               ) : (
                 <View
                   {...{ place, route, run, runs }}

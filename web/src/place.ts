@@ -8,6 +8,8 @@ export interface Place {
   readonly barrier: string;
   /** Whose steps, in a coupled job. Any other barrier has no use for it. */
   readonly component?: string;
+  /** The chain of jobs that led here, if it numbers this job's steps as the job does. */
+  readonly experiment?: string;
 }
 
 export interface ViewProps {
@@ -42,6 +44,14 @@ export const isByClock = (route: Route): boolean => route.fields.get("axis") ===
 export function viewLink(view: string, place: Place, fields: Fields = {}): string {
   const component = place.barrier === "step" ? place.component : null;
   return link(view, { ...place, component, axis: currentRoute().fields.get("axis"), ...fields });
+}
+
+// Perhaps with its thousands set apart.
+const STEP_NUMBER = /^(\d+|\d{1,3}([, ]\d{3})+)$/;
+
+/** Of what a user has typed, unless that may be a time. */
+export function typedStep(text: string): number | undefined {
+  return STEP_NUMBER.test(text.trim()) ? Number(text.replace(/\D/g, "")) : undefined;
 }
 
 /** The step's view carries `range` along, so that its tabs lead back to the same steps. */

@@ -49,6 +49,8 @@ const FIELDS = new Map(
     before: TEXT,
     barrier: TEXT,
     component: TEXT,
+    experiment: TEXT,
+    time: TEXT,
     host: TEXT,
     op: TEXT,
     from: WHOLE_NUMBER,

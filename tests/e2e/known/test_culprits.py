@@ -1,7 +1,6 @@
 """Open bugs in which one delay or hang is put on the wrong party, or described wrongly."""
 
 import os
-import re
 import threading
 import time
 
@@ -133,16 +132,6 @@ def test_a_rank_that_froze_in_a_handler_inside_a_collective_is_named(lastin, mod
     told = hang_of(lastin, model, "handler", 4)
     with promised():
         assert told["held_up_by"] == "1"
-
-
-@known_issue("profile-cuts-a-hosts-ranks")
-def test_a_hosts_list_of_ranks_is_not_cut_in_silence(lastin, model):
-    Cluster(lastin, 2).start("--map-by", "slot" if CONTROL else "node", model("marked_steps"), 10,
-                             ranks=[11, 11]).finish()
-    whole = {row["host"]: row["nodes"] for row in lastin.json("profile", "--by", "host")}
-    shown = dict(re.findall(r"^(n\d) +(\S+)", lastin.run("profile", "--by", "host").stdout, re.M))
-    with promised():
-        assert shown["n1"] == whole["n1"] or shown["n1"].endswith(("...", "…"))
 
 
 @known_issue("brief-stop-reads-as-a-slow-link")

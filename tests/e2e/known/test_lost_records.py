@@ -1,13 +1,11 @@
 """Open bugs in which a fault of lastin's own ends the recording of a job that goes on."""
 
 import contextlib
-import signal
 
 from conftest import json_lines, wait_until
 from known_issues import CONTROL, known_issue, promised
-from live_run import is_gone, kill_all, lockstep, saved, wait_for_saved
+from live_run import is_gone, kill_all, saved, wait_for_saved
 from model_jobs import Cluster, model, own_cache, processes_on, steps  # noqa: F401
-from standing import Collectors
 from whole_job import suspended
 
 # Like a step of Slurm's, this takes all that the command has started along when it ends.
@@ -110,19 +108,3 @@ def test_recording_goes_on_after_a_pause_in_which_many_communicators_were_made(l
     went_on = ends_saved(lastin, job)
     with promised():
         assert went_on
-
-
-@known_issue("name-means-an-older-run")
-def test_a_name_means_no_older_run_while_those_who_know_the_newest_are_away(lastin):
-    collectors = Collectors(lastin, 16).start().ready()
-    night = ["--run", "night", *collectors.flags]
-    lastin.run("replay", lastin.workload(lockstep(2, 10, 1000)), "--simulate", *night)
-    collectors.whole_again()
-    older = lastin.json("why", "step", 5, *night)
-    collectors.send(signal.SIGSTOP, *collectors.slots[2:])
-    lastin.run("replay", lastin.workload(lockstep(2, 10, 9000)), *night)
-    collectors.kill(*([0] if CONTROL else [0, 1]))
-    collectors.send(signal.SIGCONT, *collectors.slots[2:])
-    done = lastin.run("why", "step", 5, *night, "--json", status=None)
-    with promised():
-        assert done.returncode == 3 or json_lines(done.stdout) != older

@@ -1,22 +1,10 @@
 """Open bugs in which a ranking, gain or comparison disagrees with the run or with another."""
 
-import base64
-import json
-import re
-import socket
 import struct
-import time
-import zlib
-from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import urlsplit
 
-import requests
-from conftest import json_lines
 from known_issues import CONTROL, known_issue, promised
-from live_run import lockstep
 from model_jobs import (charged, coupled, line_of, model, own_cache, record,  # noqa: F401
                         runtime_model, steps)
-from viewing import serve
 
 
 def by_rank(lastin, run="a"):
@@ -120,77 +108,6 @@ def test_steps_that_a_restart_job_skips_were_not_run_again(lastin, model):
         assert repeated == ([10, 10, 0] if CONTROL else [11, 11, 0])
 
 
-@known_issue("chain-mixes-components-steps")
-def test_an_experiment_reads_one_components_steps_throughout(lastin, model):
-    ocn, atm = coupled(lastin, model, "-DMARK")
-    for job, earlier, ocean in (1, 0, 1), (2, 200, 1 if CONTROL else 2):
-        words = [200, earlier, ocean]
-        record(lastin, ocean, ocn, *words, ":", "-n", 3 - ocean, atm, *words, run=f"exp-{job}")
-    spans = {(row["first"], row["last"]) for row in lastin.json("runs", "--run", "exp-*")
-             if not row["left_out"]}
-    with promised():
-        assert spans <= {(1, 800), (801, 1600)} or spans <= {(1, 200), (201, 400)}
-
-
-@known_issue("compare-names-an-unchanged-op")
-def test_compare_names_the_stretch_that_changed(lastin, model):
-    name = "compare_names_an_unchanged_op"
-    for run, mixing_ms in ("before", 2), ("after", 6):
-        record(lastin, 4, model(name), mixing_ms, run=run)
-    [comparison] = lastin.json("compare", "before", "after", "step")
-    op = max(comparison["ops"], key=lambda row: row["change_ns"])["op"]
-    with promised():
-        assert any(int(first) <= line_of(name, "CHANGES") <= int(last)
-                   for first, last in re.findall(r"(\d+)-(\d+)", op)), op
-
-
-@known_issue("compare-refuses-component-with-step-at")
-def test_compare_takes_the_smaller_component_with_step_at(lastin, model):
-    ocn, atm = coupled(lastin, model)
-    record(lastin, 1, ocn, 200, 0, 1, ":", "-n", 2, atm, 200, 0, 1)
-    component = "atm" if CONTROL else "ocn"
-    done = lastin.run("compare", "a", "--before", "1-50", "--after", "100-", "--json",
-                      "--component", component, "--step-at", "cfl_check", status=None)
-    with promised():
-        assert [row["component"] for row in json_lines(done.stdout)] == [component], done.stderr
-
-
-@known_issue("report-of-component-has-all-ranks")
-def test_the_report_of_a_component_has_that_components_profile(lastin, model):
-    ocn, atm = coupled(lastin, model)
-    record(lastin, 1, ocn, 300, 0, 1, ":", "-n", 2, atm, 300, 0, 1)
-    flags = [] if CONTROL else ["--component", "atm"]
-    [summary] = lastin.json("profile", "--summary", *flags)
-    lastin.run("report", "--output", "a.html", *flags)
-    answers = json.loads(re.search(r'type="application/json">(.*?)</script>',
-                                   (lastin.folder / "a.html").read_text(), re.DOTALL)[1])
-    packed = next(answer for question, answer in answers.items() if "summary=true" in question)
-    [reported] = json.loads(zlib.decompress(base64.b64decode(packed), -15))["rows"]
-    with promised():
-        assert reported["load_balance"] == summary["load_balance"]
-
-
-@known_issue("rankings-block-every-request")
-def test_one_step_is_answered_while_twelve_readers_wait_for_rankings(lastin, model):
-    program = model("restart_job")
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(lambda job: record(lastin, 1, program, 20 * job + 1, 20 * job + 20, 0,
-                                         run=f"exp-{job}"), range(150)))
-    server = urlsplit(serve(lastin)[1])
-    routes = ["jobs", *(f"barriers/step/{route}" for route in (
-        "top?by=host", "top", "profile?summary=true", "profile", "top?by=op"))]
-    links = [socket.create_connection((server.hostname, server.port))
-             for _ in routes * (10 if CONTROL else 12)]
-    for link, route in zip(links, routes * 12):
-        link.sendall(f"GET /api/runs/exp-*/{route} HTTP/1.1\r\n"
-                     f"Host: {server.netloc}\r\n\r\n".encode())
-    time.sleep(0.2)
-    answer = requests.get(f"http://{server.netloc}/api/runs/exp-3/barriers/step/generations/70")
-    assert answer.json()["state"] == "saved"
-    with promised():
-        assert answer.elapsed.total_seconds() < 1
-
-
 @known_issue("node-with-more-ops-is-not-charged")
 def test_a_node_with_more_runs_of_an_op_is_charged_them(lastin):
     lastin.run("run", "-n", 4, "--", runtime_model("node_with_more_ops_is_not_charged"), CONTROL)
@@ -253,16 +170,3 @@ def test_two_models_that_share_their_code_are_two_components(lastin, model):
     components = lastin.json("profile", "--by", "component")
     with promised():
         assert sorted(row["ranks"] for row in components) == ["0-1", "2-3"]
-
-
-@known_issue("http-1.0-gets-chunks")
-def test_a_client_of_http_1_0_gets_no_chunks(lastin):
-    lastin.run("replay", lastin.workload(lockstep(2, 5000)), "--simulate", "--run", "a")
-    server = urlsplit(serve(lastin)[1])
-    with socket.create_connection((server.hostname, server.port)) as link:
-        link.sendall("GET /api/runs/a/barriers/step/export?format=csv HTTP/1.0\r\n"
-                     f"Host: {server.netloc}\r\n\r\n".encode())
-        head = link.recv(4096).partition(b"\r\n\r\n")[0]
-    assert b" 200 " in head, head
-    with promised():
-        assert b"chunked" not in head

@@ -2,14 +2,14 @@
 // It does not follow a live job, since each answer reads all of them.
 import { FormEvent, useEffect } from "react";
 import { mayGrow } from "../api";
-import { useAnswer } from "../fetching";
+import { Url, useAnswer } from "../fetching";
 import { duration, visible } from "../format";
 import { Await, limitOf, More, NodeWord, Problem, RangeNote, Toggle } from "../parts";
-import { rangeOf } from "../place";
+import { rangeOf, typedStep } from "../place";
 import { Boundary, DeadEnd } from "../refusals";
 import { changed, faultIn, go, link, numberField, Route } from "../route";
 import { Balance } from "../time/TimeView";
-import { experimentApi } from "./api";
+import { experimentApi, StepInJob } from "./api";
 import { CostTable, JobTable, linkToStep, PathTable, SlowStepTable } from "./tables";
 
 function Entry(props: { label: string; text?: string; linkTo: (text: string) => string }) {
@@ -26,8 +26,8 @@ function Entry(props: { label: string; text?: string; linkTo: (text: string) => 
 }
 
 /** Goes on to the step that the address names, in the job that ran it. */
-function ToStep({ pattern, step }: { pattern: string; step: number }): JSX.Element {
-  const { answer, error } = useAnswer(experimentApi.step(pattern, step), false);
+function ToStep({ question }: { question: Url<StepInJob> }): JSX.Element {
+  const { answer, error } = useAnswer(question, false);
   useEffect(() => {
     if (answer) location.replace(linkToStep(answer));
   }, [answer]);
@@ -89,6 +89,13 @@ export function ExperimentPage({ route }: { route: Route }): JSX.Element {
   const rows = jobs.stale || jobs.error ? [] : (jobs.answer?.rows ?? []);
   const mpi = rows.some((job) => job.mpi);
   const step = numberField(route, "generation");
+  const time = route.fields.get("time");
+  const question =
+    step !== undefined ? experimentApi.step(pattern, step) : time && experimentApi.at(pattern, time);
+  const linkToTyped = (text: string): string => {
+    const generation = typedStep(text);
+    return changed(route, { generation, time: generation === undefined ? text.trim() : null });
+  };
   const fault =
     faultIn(route) ??
     (route.fields.has("barrier") || route.fields.has("component")
@@ -105,17 +112,14 @@ export function ExperimentPage({ route }: { route: Route }): JSX.Element {
         </a>
         <Entry label="Runs" text={pattern} linkTo={(run) => link("overview", { run })} />
         <span className="push" />
-        <Entry
-          label="Go to step"
-          linkTo={(text) => changed(route, { generation: text.replace(/[, ]/g, "") })}
-        />
+        <Entry label="Go to step" linkTo={linkToTyped} />
       </header>
       <main key={pattern}>
         {fault ? (
           <DeadEnd text={fault} />
         ) : (
           <Boundary>
-            {step !== undefined && <ToStep key={step} pattern={pattern} step={step} />}
+            {question && <ToStep key={question} question={question} />}
             <section className="card">
               <div className="row">
                 <h1>The jobs of {visible(pattern)}</h1>

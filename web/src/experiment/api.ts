@@ -24,6 +24,10 @@ export interface StepInJob {
   run_generation: number;
 }
 
+export interface StepInJobs extends StepInJob {
+  also_in: { selector: string }[];
+}
+
 export interface BlamedInJobs extends Blamed {
   of_nodes?: number;
   of_jobs: number;
@@ -46,7 +50,8 @@ export const experimentApi = {
     ofSteps(pattern, ["profile"], fields),
   summary: (pattern: string, fields: Fields): Url<Rows<ProfileSummary>> =>
     ofSteps(pattern, ["profile"], { ...fields, summary: "true" }),
-  step: (pattern: string, step: number): Url<StepInJob> => ofSteps(pattern, ["generations", step]),
+  step: (pattern: string, step: number): Url<StepInJobs> => ofSteps(pattern, ["generations", step]),
+  at: (pattern: string, time: string): Url<StepInJobs> => ofSteps(pattern, ["at"], { time }),
   download: (pattern: string, fields: Fields): string =>
     ofSteps(pattern, ["export"], { ...fields, by: "node" }),
 };

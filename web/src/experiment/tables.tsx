@@ -7,11 +7,13 @@ import { PathPart, Who } from "../culprits/Who";
 import { count, duration, percent, signed, visible } from "../format";
 import { CauseWords, LeadingRow, Name, NodeWord, Noun, ShareBar } from "../parts";
 import { fullName } from "../place";
-import { link } from "../route";
+import { currentRoute, link } from "../route";
 import { BlamedInJobs, CountedJob, Job, StepInJob } from "./api";
 
-export const linkToStep = (step: StepInJob): string =>
-  link("step", { run: step.selector, generation: step.run_generation });
+export function linkToStep({ selector, generation, run_generation }: StepInJob): string {
+  const experiment = generation === run_generation ? currentRoute().fields.get("run") : null;
+  return link("step", { run: selector, generation: run_generation, experiment });
+}
 
 function StepCells({ job }: { job: CountedJob }): JSX.Element {
   return (

@@ -103,7 +103,7 @@ export function OverviewView(props: ViewProps): JSX.Element {
         <Await asked={overview}>
           {(answer) => {
             if (answer.doubt && answer.saved === 0) return <Figures overview={answer} />;
-            if (!zoom || !run) return <NoSteps route={route} overview={answer} />;
+            if (!zoom || !run) return <NoSteps route={route} overview={answer} live={live} />;
             return (
               <>
                 <Figures overview={answer} />

@@ -98,10 +98,11 @@ export function useZoom(
 }
 
 /** What stands in for a view that has no window. */
-export function NoSteps({ route, overview }: { route: Route; overview: Overview }): JSX.Element {
+export function NoSteps(props: { route: Route; overview: Overview; live: boolean }): JSX.Element {
+  const { route, overview, live } = props;
   const word = useContext(StepWord);
   if (overview.doubt) return <p className="soft">Not known.</p>;
-  if (overview.last === null) return <p>No {word} has been saved so far.</p>;
+  if (overview.last === null) return <p>No {word} has been saved{live && " so far"}.</p>;
   return (
     <p>
       The run has no such {word}s.{" "}

@@ -2,6 +2,7 @@
 import { useContext, useState } from "react";
 import { api, Cause, Explanation, Link, loopsOf, Run, SavedRecord } from "../api";
 import { dayAndZone, timeOfDay } from "../clock";
+import { OtherJobs } from "../experiment/OtherJobs";
 import { ask, OVERDUE, useAnswer } from "../fetching";
 import { capital, count, duration, shortProse, visible } from "../format";
 import { useKeys } from "../hooks";
@@ -254,6 +255,9 @@ export function StepView(props: ViewProps): JSX.Element {
               {words.last && <p>{visible(shortProse(words.last))}</p>}
               {words.record.state === "saved" && run && (
                 <When place={place} run={run} record={words.record} />
+              )}
+              {place.experiment && run && (
+                <OtherJobs experiment={place.experiment} run={run} generation={generation} />
               )}
             </section>
             {words.record.state === "saved" && (

@@ -53,7 +53,7 @@ export function TimeView(props: ViewProps): JSX.Element {
     return (
       <section className="card">
         <h1>Where the time went</h1>
-        <Await asked={overview}>{(answer) => <NoSteps route={route} overview={answer} />}</Await>
+        <Await asked={overview}>{(answer) => <NoSteps route={route} overview={answer} live={live} />}</Await>
       </section>
     );
   }

@@ -1,0 +1,39 @@
+"""The viewer's ways between an experiment and its jobs."""
+
+from browsing import browser, page  # noqa: F401
+from model_jobs import model, own_cache, record  # noqa: F401
+from mpi_programs import sanitizer_options  # noqa: F401
+from selenium.webdriver import Keys
+from viewing import serve
+
+
+def serve_restarts(lastin, model):
+    """Steps 191 to 200 run twice."""
+    for run, first, last in ("exp-1", 1, 200), ("exp-2", 191, 400):
+        record(lastin, 1, model("restart_job"), first, last, 0, run=run)
+    return serve(lastin)[1]
+
+
+def go_to(page, text):
+    page.find("input[aria-label='Go to step']").send_keys(text, Keys.ENTER)
+
+
+def test_a_step_that_ran_twice_names_its_other_job(lastin, model, page):
+    page.open(serve_restarts(lastin, model), "overview", run="exp-*", generation=195)
+    page.shows(".story h1", "Step 195")
+    page.shows(".story a", "exp-1")
+
+
+def test_a_step_of_an_experiment_leads_to_those_of_its_other_jobs(lastin, model, page):
+    page.open(serve_restarts(lastin, model), "overview", run="exp-*", generation=150)
+    page.shows(".story h1", "Step 150")
+    go_to(page, "300")
+    page.shows(".story h1", "Step 300 took")
+
+
+def test_a_time_leads_to_a_step_of_an_experiment(lastin, model, page):
+    page.open(serve_restarts(lastin, model), "overview", run="exp-*")
+    [step] = lastin.json("why", "step", 150, "--run", "exp-1")
+    at = f"+{(step['triggered_ns'] - step['duration_ns'] / 2) / 1e9:.6f}s"
+    go_to(page, at)
+    page.shows(".story h1", "Step 150 took")
