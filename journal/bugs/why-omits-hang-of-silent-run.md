@@ -10,4 +10,4 @@ It showed in every run (3 of 3). `control` reads the same store from the job's o
 
 **Fix.** `why` adds the saved hang for a silent run too.
 
-**Test.** `test_why_tells_the_hang_of_a_job_that_has_fallen_silent` in `tests/e2e/test_mpi_hangs.py`.
+**Test.** `Hang.IsInTheReasonOfAJobThatHasFallenSilent`.

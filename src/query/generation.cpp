@@ -167,6 +167,8 @@ Reason why_pending(const Source& source, const Progress& progress, Generation ge
   Reason reason = progress.pending_reason();
   if (source.derived && !progress.failure.empty() && source.derived->unfinished() == generation)
     reason = {reason.code, "the run ended in it, unless the loop was over: " + progress.failure};
+  if (progress.over && generation < progress.end + progress.pending)
+    reason.text += ". One disk has it, and `lastin verify --repair` can give it to a second";
   if (progress.failure.empty() && progress.incomplete.empty() && !progress.silent_ns) return reason;
   if (const Json hang = hang_json(*source.reader, *source.run); !hang.is_null())
     reason.text += ". When last seen the job had " + text_of(hang["summary"]);

@@ -2,13 +2,11 @@
 
 import signal
 
-import psutil
 import pytest
 
 from bench.mpi.jobs import OPENMPI
 from conftest import json_lines, wait_until
 from edge_jobs import agent_of, ranks_of, wait_for_saved
-from live_run import family
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
 from whole_job import suspended
 
@@ -128,30 +126,14 @@ def test_watch_tells_of_a_hang_once_and_ends_with_the_run(lastin, build):  # noq
     assert "held up by rank 2" in line
 
 
-def first_hosts_helpers(job):
-    """The keeper comes first, since it would replace an agent that is stopped."""
-    [rank] = [one for one in ranks_of(job, "stuck") if one.environ()["OMPI_COMM_WORLD_RANK"] == "0"]
-    agent = agent_of(rank)
-    return [agent.parent(), agent]
-
-
-def test_why_tells_the_hang_of_a_job_that_has_fallen_silent(lastin, build):  # noqa: F811
-    job = start_stalled(lastin, build(OPENMPI, "stuck.c"), "waitall", "auto", ("2", ""))
-
-    def reason():
-        rows = json_lines(lastin.run("why", "world", 20, "--json", status=None).stdout)
-        return next((row["reason"] for row in rows if "silent" in row["reason"]), None)
-
-    with suspended([*first_hosts_helpers(job), psutil.Process(job.pid), *family(job)]):
-        assert "held up by rank 2" in wait_until(reason, 60, "the run's silence")
-
-
 def test_watch_speaks_when_the_first_host_freezes(lastin, build):  # noqa: F811
     job = start_stalled(lastin, build(OPENMPI, "stuck.c"), "waitall", "udp", ("2", ""))
     (told := lastin.folder / "told").touch()
     lastin.start("watch", "--stalled", "1s", "--exec", "cat >> told")
     wait_until(told.read_text, 60, "watch telling of the hang")
-    with suspended(first_hosts_helpers(job)):
+    [rank] = [one for one in ranks_of(job, "stuck") if one.environ()["OMPI_COMM_WORLD_RANK"] == "0"]
+    agent = agent_of(rank)
+    with suspended([agent.parent(), agent]):  # Its keeper would replace it.
         wait_until(lambda: "rank 0's host is silent" in told.read_text(), 60, "word of the silence")
 
 

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "mpi_sim/job.h"
+#include "query/generation.h"
 #include "query/run_watch.h"
+#include "query/simulated_store.h"
 #include "query/wait_graph.h"
 #include "support/seeds.h"
 
@@ -68,6 +70,17 @@ TEST(Hang, IsFollowedAcrossHostsAndOutlastsTheJob) {
   }
   EXPECT_THAT(calls, testing::ElementsAre(testing::Pair("MPI_Allreduce", "0-3,7-15"),
                                           testing::Pair("MPI_Waitall", "4,6")));
+}
+
+TEST(Hang, IsInTheReasonOfAJobThatHasFallenSilent) {
+  Scenario scenario = halo_that_hangs(8, 60 * kSecond);
+  scenario.sigterm = SimTime{} + 3'500 * kMilli;
+  query::SimulatedStore store;
+  query::Source world = query::open_barrier(store.record(Execution(scenario)), "", "world");
+  const Progress silent{.log = world.log, .silent_ns = 5 * kSecond};
+  world.cut = std::make_shared<query::CutSteps>(query::CutSteps{silent});
+  EXPECT_THAT(query::why(world, Generation{2}).reason.text,
+              testing::ContainsRegex("is silent.*held up by rank 5"));
 }
 
 TEST(Hang, IsTakenBackWhenTheStepEnds) {

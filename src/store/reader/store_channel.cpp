@@ -115,8 +115,7 @@ void StoreChannel::send(Slot slot, const Request& request) {
   }
   const auto* write = std::get_if<Write>(&request);
   if (role_ == Role::reader && write && !write->parcels.empty() && folder_.may_be_a_copy()) {
-    return ready_.push_back(
-        {slot, {}, "it lacks records in this copy of a store; run `lastin verify --repair` on it"});
+    return ready_.push_back({slot, {}, "a reader writes nothing in a copy of a store"});
   }
   const bool about_all = !run_of(request) && write == nullptr;
   shares_[raw(slot)] = about_all ? share_of_jobs(slot, request) : Share{};
