@@ -15,9 +15,10 @@ endforeach()
 set(cores_of_known_paths 4)
 # These have fault tests, whose deadlines count on four cores however few they use on average.
 set(with_faults
-    c_api collector_delays collector_faults collector_outages collectors hosts job_collectors
-    killed_jobs mpi_churn mpi_hangs mpi_stages night node_faults operating pipeline_outage serve
-    signals sites status_of_jobs store_evidence store_folder store_rules transport viewer_faults)
+    batch_ends c_api collector_delays collector_faults collector_outages collectors going_on hosts
+    job_collectors killed_jobs mpi_churn mpi_hangs mpi_stages night node_faults operating
+    pipeline_outage serve signals sites status_of_jobs store_evidence store_folder store_rules
+    transport viewer_faults)
 # In these they are marked `fault`, and keep their cores in a test of their own.
 set(with_marked_faults c_api_odd_calls launch mpi_causes mpi_edges mpi_harmless mpi_neighbours
                        mpi_sampling mpi_start_and_end mpi_states mpi_step_shapes one_account)

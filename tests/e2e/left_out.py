@@ -37,6 +37,7 @@ LEFT_OUT = {
     },
     NO_ROOT: {
         "test_mpi_start_and_end.py::test_a_keeper_and_*": "it traces what it did not start",
+        "test_lost_records.py::*_a_debugger_*": "it traces what it did not start",
         "test_prefix.py::test_another_user_*": "it acts as other users",
         "test_serve.py::test_another_user_*": "it acts as a second user",
         "test_start.py::test_another_user_*": "it acts as another user",

@@ -128,6 +128,21 @@ def test_sruns_list_of_variables_gains_the_preload(lastin, variable, words, expo
         f"{exported}ASAN_OPTIONS,LD_PRELOAD", f"{PRELOAD}{tool}", "--export=NONE"]
 
 
+@pytest.mark.parametrize("variable, words, preloads", [
+    ("NONE", "", "{}"), ("ALL", "--export=HOME", "{}"),
+    ("ALL", "--export=LD_PRELOAD=librt.so.1", "{}:librt.so.1"),
+    ("ALL", "--export=ALL,LD_PRELOAD=librt.so.1", "libm.so.6:{}"),
+    ("ALL", "--export=HOME,LD_PRELOAD", "libm.so.6:{}"), ("NONE", "--export=ALL", "libm.so.6:{}")])
+def test_sruns_tasks_get_a_sites_preload_only_if_they_would_alone(
+        lastin, variable, words, preloads):
+    subprocess.run(["gcc", ROOT / "tests/launch/programs/srun.c", "-o", lastin.folder / "srun"],
+                   check=True)
+    script = f"LD_PRELOAD=libm.so.6:$LD_PRELOAD ./srun {words} model"
+    (lastin.folder / "job.sh").write_text(script)
+    done = lastin.run("mpi", "--", "sh", "job.sh", env={**os.environ, "SLURM_EXPORT_ENV": variable})
+    assert done.stdout.split()[1] == preloads.format(PRELOAD)
+
+
 def test_ranks_need_only_the_variables_that_srun_always_passes_on(lastin, build):  # noqa: F811
     forget = 'unset $(env | grep -Eo "^(OMPI_)?LASTIN_[A-Z_]*"); exec "$0" steps'
     lastin.run("mpi", "--run", "a", "--",

@@ -8,11 +8,9 @@ import pytest
 from bench.mpi.jobs import OPENMPI
 from conftest import LASTIN, json_lines, wait_until
 from known_issues import known_issue, promised
+from model_jobs import AS_A_STEP, kill_step
 from mpi_programs import build, mpirun, sanitizer_options  # noqa: F401
 from site_hosts import Hosts
-
-# Like a step of Slurm's, this takes all that the command has started along when it ends.
-AS_A_STEP = ["--pid", "--fork", "--mount-proc", "sh", "-c", '"$@"; exit $?', "sh"]
 
 
 @pytest.fixture
@@ -57,20 +55,22 @@ def ensemble_that_loses_a_host(lastin, victim):
 
 
 @known_issue("slurm-crash-names-no-rank")
-def test_a_rank_that_aborts_is_named_though_its_helpers_end_with_it(lastin, victim):
-    _, job = start_on_hosts(lastin, 2, 1, "unshare", *AS_A_STEP, victim, "abort")
+def test_a_rank_that_is_killed_is_named_though_its_helpers_end_with_it(lastin, victim):
+    hosts, job = start_on_hosts(lastin, 2, 1, *AS_A_STEP, victim, "endless")
+    wait_until(lambda: settled(lastin, "world") > 50, what="the first records")
+    kill_step(hosts[1], victim)
     assert job.wait(timeout=60) != 0
     [run] = lastin.json("runs")
     assert run["state"] == "failed" and run["saved"] > 0
     with promised():
-        assert "rank 1" in run["note"]
+        assert "rank 1 was the first" in run["note"]
 
 
 @known_issue("slurm-time-limit-loses-the-end")
 def test_a_job_that_ends_with_its_script_at_sigterm_reads_failed(lastin, victim):
     # One rank, since Open MPI names shared memory by process ids, which other namespaces have too.
-    step = lastin.spawn("unshare", "--map-root-user", *AS_A_STEP, "sh", "-c", '"$@"; :', "script",
-                        LASTIN, "mpi", "--", *mpirun(OPENMPI, 1, victim, "endless"))
+    step = lastin.spawn("unshare", "--map-root-user", *AS_A_STEP[1:], "sh", "-c", '"$@"; :',
+                        "script", LASTIN, "mpi", "--", *mpirun(OPENMPI, 1, victim, "endless"))
     wait_until(lambda: settled(lastin, "world") > 50, what="the first records")
     for process in psutil.Process(step.pid).children()[0].children(recursive=True):
         with contextlib.suppress(psutil.NoSuchProcess):

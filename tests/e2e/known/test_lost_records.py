@@ -1,15 +1,14 @@
 """Open bugs in which a fault of lastin's own ends the recording of a job that goes on."""
 
 import contextlib
+import ctypes
+import os
 
 from conftest import json_lines, wait_until
 from known_issues import CONTROL, known_issue, promised
 from live_run import is_gone, kill_all, saved, wait_for_saved
 from model_jobs import Cluster, model, own_cache, processes_on, steps  # noqa: F401
 from whole_job import suspended
-
-# Like a step of Slurm's, this takes all that the command has started along when it ends.
-AS_A_STEP = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", '"$@"; exit $?', "sh"]
 
 
 def helpers(host, *roles):
@@ -56,29 +55,6 @@ def test_recording_goes_on_after_all_of_a_hosts_helpers_are_killed(lastin, model
         assert went_on
 
 
-@known_issue("quick-deaths-end-the-recording")
-def test_recording_goes_on_after_an_agent_has_died_many_times(lastin, model):
-    hosts, job = under_way(lastin, model, "sum")
-    for _ in range(5 if CONTROL else 15):
-        kill_agent(hosts[1])
-    went_on = ends_saved(lastin, job)
-    with promised():
-        assert went_on
-
-
-@known_issue("keeper-killed-at-the-start")
-def test_a_job_is_recorded_though_a_keeper_was_killed_in_mpi_init(lastin, model):
-    hosts = Cluster(lastin, 2)
-    job = hosts.start(model("held_start"))
-    first = wait_until(lambda: helpers(hosts[0], "keeper", "agent"), 60, "a keeper")
-    kill_all([] if CONTROL else first)
-    (lastin.folder / "go").touch()
-    job.finish()
-    generations = saved(lastin)
-    with promised():
-        assert generations == 20
-
-
 @known_issue("restart-drops-steps-without-collectives")
 def test_an_agents_death_costs_no_step_that_only_sends_messages(lastin, model):
     hosts, job = under_way(lastin, model, "sum" if CONTROL else "halo")
@@ -91,20 +67,19 @@ def test_an_agents_death_costs_no_step_that_only_sends_messages(lastin, model):
         assert len(found) == last
 
 
-@known_issue("callback-outlasts-the-wait-for-agents")
-def test_a_healthy_job_with_a_long_callback_on_one_host_reads_ended(lastin, model):
-    Cluster(lastin, 2).start(*AS_A_STEP, model("slow_callback"), 1 if CONTROL else 12).finish()
-    [run] = lastin.json("runs")
-    with promised():
-        assert (run["state"], run["saved"]) == ("ended", 5)
-
-
 @known_issue("unread-communicators-end-the-recording")
-def test_recording_goes_on_after_a_pause_in_which_many_communicators_were_made(lastin, model):
+def test_recording_goes_on_after_a_debugger_held_the_helpers_through_many_communicators(
+        lastin, model):
     [host], job = under_way(lastin, model, "churn", count=1)
-    with suspended(helpers(host, "keeper") + helpers(host, "agent")):
-        (lastin.folder / "begin").touch()
-        job.says("churned")
+    held = helpers(host, "keeper") + helpers(host, "agent")
+    attach, detach = 16, 17
+    for process in held:
+        assert ctypes.CDLL(None).ptrace(attach, process.pid, None, None) == 0
+        os.waitpid(process.pid, 0)
+    (lastin.folder / "begin").touch()
+    job.says("churned")
+    for process in held:
+        assert ctypes.CDLL(None).ptrace(detach, process.pid, None, None) == 0
     went_on = ends_saved(lastin, job)
     with promised():
         assert went_on

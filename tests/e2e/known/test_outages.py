@@ -198,14 +198,3 @@ def test_no_step_that_ran_reads_as_after_the_runs_end(lastin, model):
     with promised():
         assert rows and not [row["generation"] for row in rows
                              if row.get("reason_code") == "run_ended" and row["state"] == "pending"]
-
-
-@known_issue("recording-ends-while-survivors-work")
-def test_survivors_are_recorded_after_all_ranks_of_another_host_have_ended(lastin, model):
-    hosts = Cluster(lastin, 2)
-    job = hosts.start("--enable-recovery", model("survivors"), ranks=[2, 2])
-    job.says("done")
-    job.terminate()
-    barriers = lastin.json("barriers")
-    with promised():
-        assert charged(barriers, "saved", barrier="long") == 440

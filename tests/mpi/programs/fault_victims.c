@@ -24,11 +24,9 @@ static void ensemble(int rank) {
   }
 }
 
-// In step 50 rank 1 aborts or goes on.
-static void plain(const char* job, int rank) {
-  for (int step = 1;; ++step) {
+static void endless(void) {
+  for (;;) {
     usleep(10000);
-    if (step == 50 && rank == 1 && strcmp(job, "abort") == 0) MPI_Abort(MPI_COMM_WORLD, 5);
     MPI_Barrier(MPI_COMM_WORLD);
   }
 }
@@ -38,7 +36,7 @@ int main(int argc, char** argv) {
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (strcmp(argv[1], "ensemble") == 0) ensemble(rank);
-  plain(argv[1], rank);
+  endless();
   MPI_Finalize();
   return 0;
 }

@@ -13,6 +13,8 @@
 namespace lastin::mpi {
 namespace {
 
+constexpr const char* kPreloadVariable = "LD_PRELOAD";
+
 // What `list` sets the variable to, without quotes.
 std::string_view exported_value(const char* list, std::string_view name) {
   for (const char* item = list; *item != 0; item += std::strcspn(item, ",")) {
@@ -37,6 +39,36 @@ void keep_exported_value(const char* list, const char* name) {
   std::free(both);
 }
 
+bool has_item(const char* list, const char* word, auto compare) {
+  for (const char* item = list; *item != 0; item += std::strspn(item, ",")) {
+    const std::size_t size = std::strcspn(item, ",");
+    if (size == std::strlen(word) && compare(item, word, size) == 0) return true;
+    item += size;
+  }
+  return false;
+}
+
+// The tasks get this library, and the preloads that they would have got alone: srun's own if the
+// list lets those through, and else the ones that it gives. A later list replaces an earlier one.
+void choose_preloads(const char* list) {
+  static const char* const own = std::getenv(kPreloadVariable);
+  if (own == nullptr) return;
+  setenv(kPreloadVariable, own, 1);
+  const std::string_view all = own;
+  const std::size_t name = all.rfind("liblastin-mpi.so");
+  if (name == std::string_view::npos) return;
+  const std::size_t begin = all.find_last_of(" :", name) + 1;
+  char* const ours = strndup(own + begin, std::strcspn(own + begin, " :"));
+  if (ours == nullptr) return;
+  const bool lets_through =
+      has_item(list, "ALL", strncasecmp) || has_item(list, kPreloadVariable, std::strncmp);
+  if (!lets_through || all == ours) {
+    setenv(kPreloadVariable, ours, 1);
+    keep_exported_value(list, kPreloadVariable);
+  }
+  std::free(ours);
+}
+
 // srun reads no further than that word.
 void cut_at_none(char* list) {
   for (char* item = list; *item != 0; item += std::strspn(item, ",")) {
@@ -53,12 +85,17 @@ void cut_at_none(char* list) {
 // srun keeps the result for good.
 char* with_own_exports(char* list) {
   const char* const asked = std::getenv(kPassOnVariable);
-  if (asked == nullptr || strcasecmp(list, "ALL") == 0) return list;
+  if (asked == nullptr) return list;
+  if (strcasecmp(list, "ALL") == 0) return choose_preloads(list), list;
   char* const read = strdup(list);
   if (read == nullptr) return list;
   cut_at_none(read);
   char* const names = strdup(asked);
-  for (char* rest = names; rest != nullptr;) keep_exported_value(read, strsep(&rest, ","));
+  for (char* rest = names; rest != nullptr;) {
+    const char* const name = strsep(&rest, ",");
+    std::strcmp(name, kPreloadVariable) == 0 ? choose_preloads(read)
+                                             : keep_exported_value(read, name);
+  }
   std::free(names);
   char* longer = nullptr;
   if (asprintf(&longer, "%s%s%s", read, *read != 0 ? "," : "", asked) < 0) longer = list;
