@@ -8,6 +8,7 @@ It showed in every run (3 of 3). `control` leaves the polls out.
 
 **Cause,** as read from the code of that commit: src/agent/missing/rank_waits.cpp:239-247 applies the usual-work rule only to a rank that does not poll, and the whole job's look (`stall_of`) never asks `is_habit`. Polls count as waits for everybody, which makes a cycle (src/query/wait_graph.cpp:132).
 
-**Fix.** The whole job's look asks `is_habit` of a rank that polls, as the look at its parts did. In a job's first two steps there is no habit yet.
+**Fix.** A rank that polls is still only after twice its usual time there, be that counted as work or as a wait. A job's first steps have no usual time yet.
+The first attempt asked only `is_habit`. Its unit test passed, and the real job still read as deadlocked: before a collective, such polls count as work.
 
 **Test.** `Polls.ThatGoOnForLongInEveryStepAreAHangOnlyAfterTwiceAsLong`.

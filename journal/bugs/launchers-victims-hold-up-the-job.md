@@ -6,9 +6,10 @@ Fixed, and never released. Found by a model that ran the schedule `mpi_hosts`, j
 
 **Cause.** Open MPI ends a job host by host, about a second apart. A look in between found the first host's ranks dead and the rest waiting, and a dead rank waited for nobody.
 
-**Fix.** A rank that dies 0.25 to 3 s after the first, and has been in one call for 0.25 s, keeps that call's waits. The same five jobs then named only the killed rank.
+**Fix.** A rank that dies 0.25 to 3 s after the first, counts as waiting for the dead, wherever it was. Such waits alone make no hang.
+The first fix let it keep its call's waits, and only if it had been in one for 0.25 s. A model that tested it found that victims which polled or worked were still named.
 Putting the look off at each further death was considered, but other hosts would still have reported their ranks as waiting for the first host's.
 
-**Left.** In a job that survives deaths, a second rank that is killed in that window amid a long wait keeps a wait that may since have been met. It then need not be named as a holder.
+**Left.** In a job that survives deaths, a second rank that is killed in that window is not named as a holder.
 
-**Test.** `no_healthy_rank_is_accused` in `mpi_hosts`, which failed without the fix. The simulator has no ranks that die one by one.
+**Test.** `no_healthy_rank_is_accused` in `mpi_hosts`, which failed without the fix. So did `Hang.BehindADeadRankNamesNoneOfTheLaunchersVictims`.

@@ -137,7 +137,12 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
   WaitGraph graph(ranks);
   NodeSet unsure;
   const NodeSet due_to_poll = ends.unheard.empty() ? ranks_due_to_poll(stall) : NodeSet();
-  for (const auto& [wait, all] : stall.waits) {
+  const NodeSet dead = stall.ranks(JobStall::Doing::dead);
+  for (const auto& [wait, with_dead] : stall.waits) {
+    const NodeSet all = with_dead.without(dead);
+    // A dead rank waits only if it was ended for another's death.
+    if (all != with_dead)
+      graph.add({JobStall::Wait::Kind::any, 0, dead}, with_dead.without(all), {});
     const NodeSet waiters =
         wait.kind == JobStall::Wait::Kind::collective ? all : all.without(due_to_poll);
     if (waiters.empty()) continue;
@@ -165,7 +170,7 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
     }
   }
   ends.stuck = any_cycle || !ends.holders.empty();
-  const bool all_live = ends.holders.without(stall.ranks(JobStall::Doing::dead)) == ends.holders;
+  const bool all_live = ends.holders.without(dead) == ends.holders;
   ends.may_be_idle = !ends.going_on.empty() && !any_cycle && !any_stopped && all_live;
   return ends;
 }

@@ -41,8 +41,9 @@ class TimedRank {
       lane_.cross_edge(to_next_edge_);
     }
   }
-  void poll_after_barrier(Nanos work_ns, Nanos piece_ns) {
-    lane_.enter_wait(from_barrier_to_barrier_);
+  void poll_after_barrier(Nanos work_ns, Nanos piece_ns, bool as_a_wait) {
+    as_a_wait ? lane_.enter_wait(from_barrier_to_barrier_)
+              : lane_.enter(from_barrier_to_barrier_, {});
     host_.now += 10 * kMicro;
     if (lane_.returned()) lane_.leave();
     for (Nanos worked_ns = 0; worked_ns < work_ns; worked_ns += piece_ns) {
@@ -112,14 +113,17 @@ TEST(RegionEdges, AmongPollsDoNotMakeAWaiterTheHolder) {
 }
 
 TEST(Polls, ThatGoOnForLongInEveryStepAreAHangOnlyAfterTwiceAsLong) {
-  for (const Nanos piece_ns : {kMicro, 10 * kMicro, 100 * kMicro}) {
+  for (const auto& [piece_ns, as_a_wait] : {std::pair(kMicro, true),
+                                            {10 * kMicro, true},
+                                            {10 * kMicro, false},
+                                            {100 * kMicro, false}}) {
     TimedRank rank;
     for (int step = 0; step < 6; ++step) {
-      rank.poll_after_barrier(2 * kSecond, piece_ns);
+      rank.poll_after_barrier(2 * kSecond, piece_ns, as_a_wait);
       const Nanos still_ns = rank.stands_still_ns();
       EXPECT_TRUE(step < 3 || still_ns == 0) << piece_ns;
     }
-    rank.poll_after_barrier(5 * kSecond, piece_ns);
+    rank.poll_after_barrier(5 * kSecond, piece_ns, as_a_wait);
     EXPECT_NEAR(rank.stands_still_ns(), 5 * kSecond, kMilli) << piece_ns;
   }
 }

@@ -280,6 +280,24 @@ TEST(Hang, BehindADeadRankIsNamedWithinTwoSecondsAndGoesOnInGeneratedJobs) {
   }
 }
 
+// A launcher ends the first host's ranks a second after the death, wherever they are.
+TEST(Hang, BehindADeadRankNamesNoneOfTheLaunchersVictims) {
+  for (const Nanos work_ns : {10 * kMilli, 60 * kSecond}) {
+    const Scenario scenario{.ranks = 6,
+                            .ranks_per_host = 2,
+                            .step = {{Verb::allreduce, 10 * kMilli}},
+                            .steps = 8,
+                            .delays = {{4, 5, DelayKind::extra_work, 60 * kSecond},
+                                       {4, 0, DelayKind::extra_work, work_ns},
+                                       {4, 1, DelayKind::extra_work, work_ns}}};
+    const SimTime death = Execution(scenario).span(scenario.delays[0]).from + kMilli;
+    WatchedJob watched(scenario,
+                       {.ends = {{5, death}, {0, death + kSecond}, {1, death + kSecond}}});
+    const query::WaitEnds ends = watched.ends_at(death.ns + 3 * kSecond);
+    EXPECT_EQ(ends.holders.to_string() + ends.cycle.to_string(), "5") << work_ns;
+  }
+}
+
 TEST(Hang, StaysAsItWasWhileGeneratedJobsAreKilledRankByRank) {
   for (std::uint64_t seed = 0; seed < 2 * seed_count(25); seed += 2) {
     SCOPED_TRACE(seed);

@@ -288,6 +288,9 @@ JobStall stall_of_thread(Rank& rank, std::uint64_t earlier_poll_ticks, const Lan
     place = {Doing::in_call, {{"MPI_Finalize"}}};
     waits.insert({WaitKind::collective, JobStall::kKeyOfFinalize, world});
   } else if (tail.polls(now_ticks)) {
+    // It may work between those polls, in pieces that are too short to tell. That time counts as
+    // the next call's if that is a wait.
+    if (!is_overdue(tail, clock) || is_habit(rank, tail, clock)) return {};
     place = {Doing::polling};
     waits = waits_of(rank, tail, world);
     // A library may look before it makes progress, so one poll can miss what has long been sent.
@@ -312,21 +315,15 @@ JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& w
                   HostView& host, const RunClock& clock) {
   const std::vector<LaneTail> tails = tails_of(rank);
   if (tails.empty()) return {};
-  const LaneTail& tail = leading_thread(rank, tails, world, clock);
-  // It may work between those polls, in pieces that are too short to tell.
-  if (!tail.in_call() && tail.polls(clock.horizon_ticks()) && is_habit(rank, tail, clock))
-    return {};
-  return stall_of_thread(rank, earlier_poll_ticks, tail, world, host, clock);
+  return stall_of_thread(rank, earlier_poll_ticks, leading_thread(rank, tails, world, clock), world,
+                         host, clock);
 }
 
-JobStall stall_of_dead(Rank& rank, std::optional<RunTime> waiting_by, const NodeSet& world,
-                       const RunClock& clock) {
+JobStall stall_of_dead(Rank& rank, bool was_ended, const NodeSet& world, const RunClock& clock) {
   const LaneTail tail(rank, rank.main_lane());
   JobStall own{.since_ns = clock.at(std::min(tail.called_ticks(), clock.horizon_ticks())).ns};
   own.places[{Doing::dead, tail.stack()}].add(rank.id());
-  if (tail.in_call() && waiting_by && own.since_ns <= waiting_by->ns) {
-    for (const JobStall::Wait& wait : waits_of(rank, tail, world)) own.waits[wait].add(rank.id());
-  }
+  if (was_ended) own.waits[{WaitKind::any, 0, world}].add(rank.id());
   return own;
 }
 

@@ -15,8 +15,7 @@ JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& w
 JobStall unusual_stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& world,
                           HostView& host, const RunClock& clock);
 // Of a rank that has ended without MPI_Finalize. It waits for nobody, wherever it was, unless it
-// was ended for another's death, and in a call that it had entered by `waiting_by`.
-JobStall stall_of_dead(Rank& rank, std::optional<RunTime> waiting_by, const NodeSet& world,
-                       const RunClock& clock);
+// `was_ended` for another's death. Then it waits for anybody, which readers take for the dead.
+JobStall stall_of_dead(Rank& rank, bool was_ended, const NodeSet& world, const RunClock& clock);
 
 }  // namespace lastin::agent

@@ -1,17 +1,25 @@
 #include "agent/missing/saved_stall.h"
 
+#include <algorithm>
+
 namespace lastin::agent {
 namespace {
 
 // If no rank waits, all are probably setting up or writing their output.
 constexpr Nanos kShortestWithoutWaitsNs = 10 * kSecond;
 
+bool any_living_waits(const JobStall& stall) {
+  const NodeSet dead = stall.ranks(JobStall::Doing::dead);
+  return std::ranges::any_of(stall.waits,
+                             [&](const auto& wait) { return !wait.second.without(dead).empty(); });
+}
+
 JobStall worth_saving(const JobStall& whole, const JobStall& unusual) {
   const bool is_long = whole.seen_ns - whole.since_ns >= kShortestWithoutWaitsNs;
   // Many programs never call MPI_Finalize, and leave one rank to write their output.
   const bool all_live = !whole.empty() && whole.ranks(JobStall::Doing::dead).empty();
-  if (!whole.waits.empty() || (all_live && is_long)) return whole;
-  return unusual.waits.empty() ? JobStall() : unusual;
+  if (any_living_waits(whole) || (all_live && is_long)) return whole;
+  return any_living_waits(unusual) ? unusual : JobStall();
 }
 
 struct Waiters {

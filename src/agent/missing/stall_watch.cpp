@@ -12,9 +12,9 @@ constexpr Nanos kShortestStallNs = kSecond;
 // After a rank's death, most launchers end the job within this. That its other ranks wait meanwhile
 // is no hang.
 constexpr Nanos kLaunchersEndNs = 1'500 * kMilli;
-// A rank that dies so much after the first, and has been in one call meanwhile, was ended by the
-// launcher as it waited. That goes host by host, so a look can find some dead and the rest alive.
-constexpr Nanos kShortestLastWaitNs = 250 * kMilli;
+// A rank that dies so much after the first was ended by the launcher. That goes host by host, so a
+// look can find some dead and the rest alive.
+constexpr Nanos kLaunchersDelayNs = 250 * kMilli;
 // Once agents have met anew, all have looked at their ranks and reported by then.
 constexpr Nanos kFindingAgainNs = kSecond;
 // Between these, looks are an eighth of the stall apart.
@@ -77,12 +77,8 @@ void StallWatch::review_ends() {
     saved_.lasted_until(clock_.horizon().ns);
   }
   const Nanos since_death_ns = clock_.horizon() - *heard_of_death_;
-  for (const NodeId rank : ends_.dead.nodes()) {
-    const bool followed =
-        kShortestLastWaitNs <= since_death_ns && since_death_ns < 2 * kLaunchersEndNs;
-    waiting_by_.try_emplace(
-        rank, followed ? std::optional(clock_.horizon() - kShortestLastWaitNs) : std::nullopt);
-  }
+  const bool followed = kLaunchersDelayNs <= since_death_ns && since_death_ns < 2 * kLaunchersEndNs;
+  for (const NodeId rank : ends_.dead.nodes()) was_ended_.try_emplace(rank, followed);
   // Children that heard of it sooner have reported by the end of this.
   const bool being_ended = since_death_ns < kLaunchersEndNs;
   changed_ |= std::exchange(being_ended_, being_ended) != being_ended;
@@ -153,7 +149,7 @@ void StallWatch::review_children(const NodeSet& silent_agents) {
 }
 
 JobStall StallWatch::look_at_dead(Rank& rank) {
-  return stall_of_dead(rank, waiting_by_[rank.id()], placement_.world().members, clock_);
+  return stall_of_dead(rank, was_ended_[rank.id()], placement_.world().members, clock_);
 }
 
 void StallWatch::look() {

@@ -103,7 +103,7 @@ class StallWatch {
   bool over_ = false;
   Ends ends_;
   std::optional<RunTime> heard_of_death_;
-  std::map<NodeId, std::optional<RunTime>> waiting_by_;  // For stall_of_dead(), by dead rank.
+  std::map<NodeId, bool> was_ended_;  // For stall_of_dead(), by dead rank.
   bool being_ended_ = false;
   bool has_finalized_ = false;  // All ranks here have, and it has had its last look.
   std::optional<std::uint64_t> called_alone_ticks_;
