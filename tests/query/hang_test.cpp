@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "mpi_sim/job.h"
+#include "query/generation.h"
 #include "query/run_watch.h"
+#include "query/simulated_store.h"
 #include "query/wait_graph.h"
 #include "support/seeds.h"
 
@@ -68,6 +70,17 @@ TEST(Hang, IsFollowedAcrossHostsAndOutlastsTheJob) {
   }
   EXPECT_THAT(calls, testing::ElementsAre(testing::Pair("MPI_Allreduce", "0-3,7-15"),
                                           testing::Pair("MPI_Waitall", "4,6")));
+}
+
+TEST(Hang, IsInTheReasonOfAJobThatHasFallenSilent) {
+  Scenario scenario = halo_that_hangs(8, 60 * kSecond);
+  scenario.sigterm = SimTime{} + 3'500 * kMilli;
+  query::SimulatedStore store;
+  query::Source world = query::open_barrier(store.record(Execution(scenario)), "", "world");
+  const Progress silent{.log = world.log, .silent_ns = 5 * kSecond};
+  world.cut = std::make_shared<query::CutSteps>(query::CutSteps{silent});
+  EXPECT_THAT(query::why(world, Generation{2}).reason.text,
+              testing::ContainsRegex("is silent.*held up by rank 5"));
 }
 
 TEST(Hang, IsTakenBackWhenTheStepEnds) {
@@ -267,6 +280,24 @@ TEST(Hang, BehindADeadRankIsNamedWithinTwoSecondsAndGoesOnInGeneratedJobs) {
   }
 }
 
+// A launcher ends the first host's ranks a second after the death, wherever they are.
+TEST(Hang, BehindADeadRankNamesNoneOfTheLaunchersVictims) {
+  for (const Nanos work_ns : {10 * kMilli, 60 * kSecond}) {
+    const Scenario scenario{.ranks = 6,
+                            .ranks_per_host = 2,
+                            .step = {{Verb::allreduce, 10 * kMilli}},
+                            .steps = 8,
+                            .delays = {{4, 5, DelayKind::extra_work, 60 * kSecond},
+                                       {4, 0, DelayKind::extra_work, work_ns},
+                                       {4, 1, DelayKind::extra_work, work_ns}}};
+    const SimTime death = Execution(scenario).span(scenario.delays[0]).from + kMilli;
+    WatchedJob watched(scenario,
+                       {.ends = {{5, death}, {0, death + kSecond}, {1, death + kSecond}}});
+    const query::WaitEnds ends = watched.ends_at(death.ns + 3 * kSecond);
+    EXPECT_EQ(ends.holders.to_string() + ends.cycle.to_string(), "5") << work_ns;
+  }
+}
+
 TEST(Hang, StaysAsItWasWhileGeneratedJobsAreKilledRankByRank) {
   for (std::uint64_t seed = 0; seed < 2 * seed_count(25); seed += 2) {
     SCOPED_TRACE(seed);
@@ -321,6 +352,21 @@ TEST(WaitGraph, ACycleOfUnsureWaitsCountsOnlyIfAllRanksWait) {
   EXPECT_TRUE(query::follow_waits(stall, 4).cycle.empty());
   stall.waits[{WaitKind::collective, 7, from_to(0, 3)}] = from_to(3, 3);
   EXPECT_EQ(query::follow_waits(stall, 4).cycle.to_string(), "1-2");
+}
+
+TEST(WaitGraph, RanksInUnlikeCollectivesWaitForEachOther) {
+  const auto cycle_of = [](const char* most, const char* odd) {
+    JobStall stall;
+    stall.places[{JobStall::Doing::in_call, {{most}, {"step"}}}] = from_to(0, 2);
+    stall.places[{JobStall::Doing::in_call, {{odd}, {"fail"}}}] = from_to(3, 3);
+    stall.waits[{WaitKind::collective, 7, from_to(0, 3)}] = from_to(0, 3);
+    return query::follow_waits(stall, 4).cycle.to_string();
+  };
+  EXPECT_EQ(cycle_of("MPI_Allreduce", "MPI_Barrier"), "0-3");
+  EXPECT_EQ(cycle_of("MPI_File_write_at_all", "MPI_File_close"), "0-3");
+  EXPECT_EQ(cycle_of("MPI_Allreduce", "MPI_Allreduce_c"), "");
+  EXPECT_EQ(cycle_of("MPI_File_write_at_all", "MPI_File_write_all"), "");
+  EXPECT_EQ(cycle_of("MPI_Wait", "MPI_Waitall"), "");
 }
 
 TEST(WaitGraph, AWaitThatARankWhichGoesOnCanEndIsNoHang) {

@@ -200,8 +200,16 @@ std::set<JobStall::Wait> waits_of(Rank& rank, const LaneTail& tail, const NodeSe
 JobStall::Place place_at_work(Rank& rank, const LaneTail& tail, HostView& host,
                               const RunClock& clock) {
   const Stretch work{clock.at(tail.ticks()), clock.horizon()};
-  const std::optional<Trace> trace = Samples(rank, tail.index(), work, 0, host, clock).latest();
+  Samples samples(rank, tail.index(), work, 0, host, clock);
+  std::optional<Trace> trace = samples.latest();
   if (!trace) return {Doing::unsampled, tail.stack()};
+  if (trace->waits_for_team) {
+    // Looks are a third of the time so far apart. A worker with no sample as recent has finished.
+    const Nanos recent_ns = trace->into_run_ns / 2;
+    for (Trace& worker : samples.traces(true)) {
+      if (!worker.waits_for_team && worker.into_run_ns >= recent_ns) trace = std::move(worker);
+    }
+  }
   return {trace->kind == timeline::Sample::Kind::blocked ? Doing::blocked : Doing::running,
           frames_of_trace(*trace)};
 }
@@ -280,6 +288,9 @@ JobStall stall_of_thread(Rank& rank, std::uint64_t earlier_poll_ticks, const Lan
     place = {Doing::in_call, {{"MPI_Finalize"}}};
     waits.insert({WaitKind::collective, JobStall::kKeyOfFinalize, world});
   } else if (tail.polls(now_ticks)) {
+    // It may work between those polls, in pieces that are too short to tell. That time counts as
+    // the next call's if that is a wait.
+    if (!is_overdue(tail, clock) || is_habit(rank, tail, clock)) return {};
     place = {Doing::polling};
     waits = waits_of(rank, tail, world);
     // A library may look before it makes progress, so one poll can miss what has long been sent.
@@ -308,14 +319,11 @@ JobStall stall_of(Rank& rank, std::uint64_t earlier_poll_ticks, const NodeSet& w
                          host, clock);
 }
 
-JobStall stall_of_dead(Rank& rank, std::optional<RunTime> waiting_by, const NodeSet& world,
-                       const RunClock& clock) {
+JobStall stall_of_dead(Rank& rank, bool was_ended, const NodeSet& world, const RunClock& clock) {
   const LaneTail tail(rank, rank.main_lane());
   JobStall own{.since_ns = clock.at(std::min(tail.called_ticks(), clock.horizon_ticks())).ns};
   own.places[{Doing::dead, tail.stack()}].add(rank.id());
-  if (tail.in_call() && waiting_by && own.since_ns <= waiting_by->ns) {
-    for (const JobStall::Wait& wait : waits_of(rank, tail, world)) own.waits[wait].add(rank.id());
-  }
+  if (was_ended) own.waits[{WaitKind::any, 0, world}].add(rank.id());
   return own;
 }
 
