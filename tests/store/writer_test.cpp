@@ -153,6 +153,24 @@ TEST(Writer, NoOutageLeavesMoreEntriesThanAFileCanList) {
   EXPECT_LT(raw(outbox.sealed()), codec::kMaxItems);
 }
 
+TEST(Writer, ASmallBufferCostsNoPieceOfFacts) {
+  Outbox outbox({}, 50);
+  for (int piece = 0; piece < 1'000; ++piece) outbox.append_totals("marks");
+  EXPECT_EQ(raw(outbox.sealed()), 1'000U);
+}
+
+TEST(Writer, TheLatestPieceShowsThatEarlierOnesWereLeftOut) {
+  for (const bool closes : {false, true}) {
+    Outbox outbox({}, 50);
+    for (char piece = 'a'; piece <= 'z'; ++piece) outbox.append_totals(std::string(1 << 20, piece));
+    const Generation end = outbox.sealed();
+    ASSERT_LT(raw(end), 25U);
+    if (!closes) outbox.confirm(end);
+    closes ? outbox.close("") : outbox.seal();
+    EXPECT_EQ(outbox.entries(end, 1).at(0).bytes.substr(0, 1), "z");
+  }
+}
+
 TEST(Writer, AnOutageKeepsTheOldestRecordsAndFewDroppedRanges) {
   Writer writer = writer_of(5);
   for (Generation generation{}; raw(generation) < 100'000; ++generation) {

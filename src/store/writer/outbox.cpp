@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "record/batch.h"
 #include "record/lost_record.h"
@@ -70,9 +71,8 @@ std::uint64_t Outbox::room() const {
   return std::max(buffer_records_ * record_weight_, used) - used;
 }
 
-bool Outbox::full() const {
-  return room() == 0 || weights_.size() >= kMostEntries ||
-         unconfirmed_bytes_ >= byte_bound(buffer_records_);
+bool Outbox::holds_most() const {
+  return weights_.size() >= kMostEntries || unconfirmed_bytes_ >= byte_bound(buffer_records_);
 }
 
 bool Outbox::crowded() const {
@@ -112,8 +112,15 @@ void Outbox::append(RecordColumns& columns) {
 }
 
 void Outbox::append_totals(std::string piece) {
-  if (closed_ || stopped_ || full()) return;
-  push({EntryKind::totals, next_, 1, std::move(piece)}, record_weight_);
+  if (closed_ || stopped_) return;
+  if (!holds_most()) seal_piece();
+  latest_piece_ = std::move(piece);
+  if (!holds_most()) seal_piece();
+}
+
+void Outbox::seal_piece() {
+  if (!latest_piece_) return;
+  push({EntryKind::totals, next_, 1, *std::exchange(latest_piece_, {})}, record_weight_);
   ++next_;
   ++delivery_.undelivered;
 }
@@ -150,6 +157,7 @@ void Outbox::close(const std::string& failure) {
   if (closed_) return;
   seal_batch();
   seal_dropped();
+  seal_piece();
   const std::string& text = stopped_ && !tells_of_failure(failure) ? *stopped_ : failure;
   push({EntryKind::closing, next_, 1, text.substr(0, kMaxReasonBytes)}, record_weight_);
   make_due();
@@ -159,6 +167,7 @@ void Outbox::close(const std::string& failure) {
 void Outbox::seal() {
   seal_batch();
   if (!(overflowing_ && crowded())) seal_dropped();
+  if (!holds_most()) seal_piece();
   make_due();
 }
 

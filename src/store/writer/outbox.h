@@ -43,7 +43,8 @@ class Outbox {
   void append(Record record);
   // Takes the walked records out of `columns`. Throws std::invalid_argument as BatchBuilder does.
   void append(RecordColumns& columns);
-  // For a log of totals. A piece is left out while the buffer is full, as readers can tell.
+  // For a log of totals or facts. While it has no room, pieces are left out. The latest is kept
+  // until it has, or is closed, so that readers can tell what is missing before it.
   void append_totals(std::string piece);
   void drop(Generation first, std::uint64_t count, const std::string& reason);
   void close(const std::string& failure);
@@ -71,19 +72,21 @@ class Outbox {
   [[nodiscard]] bool settled() const { return confirmed_ && unconfirmed_weight_ == 0; }
   [[nodiscard]] bool is_known_to_store() const { return confirmed_; }
   // It holds no entry, and no generation that is yet to be sealed.
-  [[nodiscard]] bool empty() const { return held_.empty() && sealed_ == next_; }
+  [[nodiscard]] bool empty() const { return held_.empty() && sealed_ == next_ && !latest_piece_; }
   [[nodiscard]] bool crowded() const;
   void add_to(Delivery& delivery) const;
 
  private:
   [[nodiscard]] std::uint64_t weight_of(const RecordColumns& batch) const;
   [[nodiscard]] std::uint64_t room() const;
-  [[nodiscard]] bool full() const;
+  [[nodiscard]] bool holds_most() const;
+  [[nodiscard]] bool full() const { return room() == 0 || holds_most(); }
   bool admits(Generation first, std::uint64_t count);
   void push(Entry entry, std::uint64_t weight);
   void make_due();
   void seal_batch();
   void seal_dropped();
+  void seal_piece();
 
   Log log_;
   std::size_t buffer_records_;
@@ -103,6 +106,7 @@ class Outbox {
   Generation dropped_to_{};  // The end of the latest dropped range.
   BatchBuilder batch_;       // At most one of these two holds [sealed_, next_).
   std::optional<std::string> drop_reason_;
+  std::optional<std::string> latest_piece_;
   std::optional<std::string> stopped_;
   bool overflowing_ = false;
   bool confirmed_ = false;  // Two collectors know of the log.
