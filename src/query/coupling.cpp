@@ -121,6 +121,10 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
   const std::vector<NodeTimes> ranks =
       range_times(source, totals, std::min(source.run->nodes, kMaxNodes), period);
   const std::vector<Progress> barriers = source.reader->barriers(source.run->id).whole();
+  // A live run's latest window is not stored yet, and must not pass for slack. But a rank that
+  // lacks more than one may have done nothing since.
+  const Nanos least_covered_ns = std::ranges::max(ranks, {}, &NodeTimes::covered_ns).covered_ns -
+                                 totals.windows_around(period).second - kSecond;
   std::vector<ComponentTimes> all;
   std::vector<PathOwners> paths;
   for (const Component& component : components) {
@@ -137,9 +141,12 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
     Nanos covered_ns = period.length_ns();
     for (const NodeId rank : component.ranks.nodes()) {
       const NodeTimes& times = ranks[raw(rank)];
-      // A live run's latest window is not stored yet, and must not pass for slack.
-      const double scale = static_cast<double>(period.length_ns()) /
-                           static_cast<double>(std::max<Nanos>(times.covered_ns, 1));
+      const bool breaks_off = times.covered_ns < least_covered_ns;
+      one.breaks_off = one.breaks_off || breaks_off;
+      const double scale = breaks_off
+                               ? 1
+                               : static_cast<double>(period.length_ns()) /
+                                     static_cast<double>(std::max<Nanos>(times.covered_ns, 1));
       one.mean.add(times, scale / static_cast<double>(component.ranks.size()));
       const double work_ns = scale * times.work_ns;
       next_ns = std::max(next_ns, std::min(busiest_ns, work_ns));
@@ -169,7 +176,8 @@ std::vector<ComponentTimes> component_times(const Source& source, const RunTotal
 }
 
 bool all_work_is_known(std::span<const ComponentTimes> components) {
-  return std::ranges::all_of(components, [](const auto& one) { return one.mean.covered_ns > 0; });
+  return std::ranges::all_of(
+      components, [](const auto& one) { return one.mean.covered_ns > 0 && !one.breaks_off; });
 }
 
 bool holds_up(const ComponentTimes& component, Period period) {

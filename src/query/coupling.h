@@ -14,9 +14,10 @@ struct ComponentTimes {
   Span span;                      // and those.
   NodeTimes mean;                 // Of its ranks.
   ComponentLoad load;
-  NodeId busiest{};       // The rank with most work,
-  double surplus_ns = 0;  // and what it had beyond the next.
-  double gain_ns = 0;     // See slack.h.
+  NodeId busiest{};         // The rank with most work,
+  double surplus_ns = 0;    // and what it had beyond the next.
+  double gain_ns = 0;       // See slack.h.
+  bool breaks_off = false;  // Some ranks' totals end early, as when their host is lost.
 };
 
 // That of a range of generations. If they are steps and the range has no end, it lasts until all

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "query/generation.h"
+#include "query/moved_ops.h"
 #include "query/sweep.h"
 
 namespace lastin::query {
@@ -81,6 +82,9 @@ class Subjects {
   void add(const ExperimentJob& job, Listing<Json> rows) {
     if (doubt.empty()) doubt = rows.doubt;
     runs_.push_back(job.source.run.get());
+    if (of_.jobs.size() > 1 && !rows.items.empty() &&
+        who_of_row(rows.items[0], *runs_.back()).contains("op"))
+      follow(moved_.add_job(job.source));
     for (Json& row : rows.items) {
       Json who = who_of_row(row, *job.source.run);
       const auto [place, is_new] = places_.try_emplace(dump(who), all.size());
@@ -105,7 +109,20 @@ class Subjects {
   std::string doubt;
 
  private:
+  void follow(const std::map<MovedOps::Op, MovedOps::Op>& moved) {
+    for (std::size_t place = 0; place < all.size(); ++place) {
+      Json& who = all[place].who;
+      if (!who.contains("op") || !who["op"].is_string() || !who["source"].is_string()) continue;
+      const auto now = moved.find({who["op"], who["source"]});
+      if (now == moved.end()) continue;
+      places_.erase(dump(who));
+      who.update({{"op", now->second.name}, {"source", now->second.source}});
+      places_.try_emplace(dump(who), place);
+    }
+  }
+
   const Experiment& of_;
+  MovedOps moved_;
   std::vector<const RunInfo*> runs_;
   std::map<std::string, std::size_t> places_;
 };

@@ -34,6 +34,7 @@ class Slices {
   }
 
   [[nodiscard]] std::size_t size() const { return ends_.size() - 1; }
+  [[nodiscard]] Period at(std::size_t slice) const { return {ends_[slice], ends_[slice + 1]}; }
   // For each slice, how much of what it has of `whole` lies in `part`.
   [[nodiscard]] std::vector<double> shares_of(Period part, Period whole) const {
     std::vector<double> shares(size());
@@ -44,7 +45,9 @@ class Slices {
   }
   // Calls take(slice, share of the window) for those that it overlaps.
   void spread(const TotalsWindow& window, auto take) const {
-    const Period period{window.from_ns, std::max(window.to_ns, window.from_ns + 1)};
+    spread(Period{window.from_ns, std::max(window.to_ns, window.from_ns + 1)}, take);
+  }
+  void spread(Period period, auto take) const {
     auto slice =
         static_cast<std::size_t>(std::ranges::upper_bound(ends_, period.from_ns) - ends_.begin()) -
         1;
@@ -211,6 +214,22 @@ void note_surplus(OpTable& table, std::size_t nodes) {
 // One node's slices that a window of the path covers, and its causes' share of each by time.
 using CauseShares = std::vector<std::pair<RunSums*, float>>;
 
+// By slice and then by node: the window of its totals that fills most of the slice, if that is
+// spread over several, as a stopped agent's one window is. Its causes must be taken off in the same
+// way.
+using LongWindows = std::vector<Period>;
+
+void note_if_long(LongWindows& known, const Slices& slices, std::size_t nodes,
+                  const TotalsWindow& window) {
+  const Period period = Period::of(window);
+  slices.spread(window, [&](std::size_t slice, float share) {
+    if (share > 0.4 || slices.at(slice).share_in(period) < 0.5) return;
+    for (const OpTotals& row : window.rows) {
+      if (raw(row.node) < nodes) known[slice * nodes + raw(row.node)] = period;
+    }
+  });
+}
+
 // The causes really lie where the node took longer than its peers. Left in other slices, they would
 // make it seem too quick there, and slow where they happened.
 void move_misplaced(const CauseShares& shares) {
@@ -229,7 +248,7 @@ void move_misplaced(const CauseShares& shares) {
 // Replaces the path in the tables, and returns the generations of each slice. The nodes' totals
 // hold the delays just `beside` it too, which must not pass for their usual time.
 std::vector<Span> add_path(OpTables& tables, const Slices& slices, const CriticalPath& path,
-                           std::span<const CriticalPath> beside) {
+                           std::span<const CriticalPath> beside, const LongWindows& long_windows) {
   for (auto& [hash, table] : tables) {
     for (RunSums& sums : table.cells) sums = {sums.runs, sums.work_ns, sums.surplus_ns};
   }
@@ -238,12 +257,21 @@ std::vector<Span> add_path(OpTables& tables, const Slices& slices, const Critica
   const auto add_window = [&](float weight, const TotalsWindow& window) {
     std::map<const PathTotals*, CauseShares> of_rows;
     add_rows(tables, slices, window, window.path->rows,
-             [&](OpTable& /*table*/, RunSums& sums, const PathTotals& row, float share) {
+             [&](OpTable& table, RunSums& sums, const PathTotals& row, float share) {
                sums.path_runs += weight * share * static_cast<float>(row.runs);
                sums.path_ns += weight * share * static_cast<float>(row.path_ns);
                const float caused_ns = share * static_cast<float>(row.caused_ns);
-               sums.caused_ns += caused_ns;
-               if (caused_ns > 0 && share < 1) of_rows[&row].emplace_back(&sums, caused_ns);
+               if (caused_ns <= 0) return;
+               const auto take_off = [&](RunSums& cell, float part) {
+                 cell.caused_ns += part * caused_ns;
+                 if (share * part < 1) of_rows[&row].emplace_back(&cell, part * caused_ns);
+               };
+               const Period wider = long_windows[&sums - table.cells.data()];
+               if (wider.length_ns() == 0) return take_off(sums, 1);
+               const std::size_t nodes = table.cells.size() / slices.size();
+               slices.spread(wider, [&](std::size_t slice, float part) {
+                 take_off(table.cells[slice * nodes + raw(row.node)], part);
+               });
              });
     for (auto& [row, shares] : of_rows) all_shares.push_back(std::move(shares));
   };
@@ -296,6 +324,7 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
                       in_part ? window_ns : 0);
   for (auto& [hash, table] : tables) table.cells.resize(slices.size() * nodes);
   std::vector<NodeLoad> all_work(slices.size() * nodes);
+  LongWindows long_windows(slices.size() * nodes);
   totals.each_of_nodes({kRunStart, period}, [&](const TotalsWindow& window) {
     slices.spread(window, [&](std::size_t slice, float share) {
       for (const OpTotals& row : window.rows) {
@@ -306,12 +335,13 @@ void find_standing(const RunTotals& totals, std::span<const CriticalPath> paths,
     });
     add_totals(tables, slices, window);
     add_like_work(tables, slices, window);
+    note_if_long(long_windows, slices, nodes, window);
   });
   if (in_part) add_first_seconds(tables, slices, totals, {kRunStart.to_ns, covered.from_ns});
   for (auto& [hash, table] : tables) note_surplus(table, nodes);
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const std::vector<Span> spans =
-        add_path(tables, slices, paths[i], paths[i].beside(totals, covered));
+        add_path(tables, slices, paths[i], paths[i].beside(totals, covered), long_windows);
     const double least_ns = kLeastShare * static_cast<double>(paths[i].period().length_ns());
     std::vector<NodeLoad> loads = all_work;
     const NodeSet& members = paths[i].source().log.info.members;
