@@ -50,7 +50,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
       clock_(config.origin, config.node.self == NodeId{0}),
       kinds_(view, profiler()->typicals()),
       ranks_(config.ranks, view, clock_, kinds_, placement_),
-      names_(mesh(), placement_, *inheritance_.names),
+      names_(mesh(), placement_, clock_, *inheritance_.names),
       facts_([&host]() -> RecordSink& { return host.sink(); }),
       barriers_(names_, placement_, clock_, kinds_, facts_, config.node.buffer_records,
                 {ranks_, clock_, surveys_}, inheritance_),
@@ -75,6 +75,7 @@ Agent::Agent(const AgentConfig& config, Host& host, HostView& view)
     if (rank.program().may_mark) facts_.may_mark(rank.id());
   }
   clock_.restore(*inheritance_.clock);
+  restore_early_ends();
   start();
   if (inheritance_.duty != Duty::record) stop_recording("kept dying");
 }
@@ -91,6 +92,7 @@ void Agent::begin_epoch(Epoch::Cause cause) {
 // Only just before the timelines are read, since their rings may come round while agents meet.
 void Agent::restore_once() {
   if (std::exchange(restored_, true) || !inheritance_.is_successor) return;
+  naming_order_.follow_predecessors();
   communicators_.expect_gaps(inheritance_.epoch.reason());
   barriers_.restore();
   communicators_.restore();
@@ -179,12 +181,14 @@ void Agent::take_turn(LocalTime unseen_since) {
   stall_.on_ends({dead_ranks(), ended_early(), ended_});
   if (!recording()) stall_.withdraw();
   guard([&] {
+    naming_order_.follow_predecessors();
+    if (config().self == NodeId{0}) naming_order_.set_first_build(kinds_.first_build());
     if (!has_read_) stall_.review_alone();
     if (skip_ahead()) return;
     if (!has_met()) return wait_for_meeting();
     read_timelines();
     stall_.review(silent_peers());
-    names_.on_timer(now);
+    names_.advance(ended_ || ended_early());
     ++turns_;
     const bool fix_due = turns_ < kTurnsWithFixes || turns_ % kTurnsBetweenFixes == 0;
     if (config().self == NodeId{0} && fix_due && !ended_) send_fix();
@@ -197,10 +201,21 @@ void Agent::take_turn(LocalTime unseen_since) {
   if (ended_) finish_within(kLongestDrainNs);
 }
 
+void Agent::note_outage() {
+  outage_.note(mesh().now(), !silence().unreachable.empty());
+  facts_.set_in_outage(outage_.is_behind());
+}
+
 void Agent::read_timelines() {
   ranks_.refresh();
+  note_outage();
   restore_once();
-  if (!has_read_) send_totals(totals_.restore());
+  if (!has_read_) {
+    send_totals(totals_.restore());
+    for (const TimedCalls& calls : call_timers_.restore()) send_calls(calls);
+    marks_.restore();
+    if (ended_early()) spread_early_ends(config().self);
+  }
   barriers_.budget().on_turn(clock_.horizon(), ranks_.churn());
   if (ended_) barriers_.budget().hurry();
   if (walk_pace_.is_dense(ranks_.churn(), ranks_.sample_churn()) && !ended_)
@@ -213,9 +228,10 @@ void Agent::read_timelines() {
     }
   }
   if (!communicators_.read(walker_)) return begin_epoch(Epoch::Cause::overload);
-  marks_.channel().send(communicators_.take_marks(ended_));
+  marks_.report(communicators_.take_marks(ended_));
   const auto part_of = [&](NodeId rank) { return communicators_.part_of(rank); };
-  for (const TimedCalls& calls : call_timers_.advance(part_of, ended_)) send_calls(calls);
+  for (const TimedCalls& calls : call_timers_.advance(part_of, totals_.sealed_ns(), ended_))
+    send_calls(calls);
   // Ranks whose rings fill fast ask for further turns, which baselines have no need of.
   if (const LocalTime now = mesh().now(); now >= sample_due_ || now < settled_) {
     sample_due_ = now + 3 * kTurnEveryNs / 4;
@@ -244,7 +260,9 @@ void Agent::send_totals(const std::vector<std::string>& pieces) {
 void Agent::send_facts(const Facts& facts) {
   if (facts.spawned && std::exchange(told_of_spawn_, true)) return;
   if (facts.spawned && config().self == NodeId{0}) host().warn(kSpawned);
-  send_piece(Topic::facts, std::string(kFactsLog), encode_facts(facts));
+  if (config().self != NodeId{0}) return send_piece(Topic::facts, {}, encode_facts(facts));
+  note_outage();
+  facts_.save(facts);
 }
 
 void Agent::send_calls(const TimedCalls& calls) {
@@ -279,7 +297,8 @@ NodeSet Agent::dead_ranks() {
 // True once no rank here will write any more.
 bool Agent::check_endings(LocalTime unseen_since) {
   // A successor cannot tell when, or in which order, ranks ended before its time.
-  const bool unordered = !std::exchange(has_looked_, true) && inheritance_.is_successor;
+  const bool unordered =
+      !std::exchange(has_looked_, true) && inheritance_.is_successor && dated_.empty();
   bool all = true;
   std::vector<EarlyEnds::End> ends;
   for (Rank& rank : ranks_.all()) {
@@ -299,6 +318,7 @@ bool Agent::check_endings(LocalTime unseen_since) {
     }
   }
   bool news = false;
+  const std::size_t dated = dated_.size();
   for (EarlyEnds::End& end : ends) {
     if (dated_.contains(end.rank) || !recording()) continue;
     dated_.add(end.rank);
@@ -308,10 +328,30 @@ bool Agent::check_endings(LocalTime unseen_since) {
     news |= early_ends_.add(end, latest);
   }
   if (news) spread_early_ends(config().self);
+  if (!news && dated_.size() > dated) save_early_ends();
   return all;
 }
 
+void Agent::restore_early_ends() {
+  const std::string bytes = inheritance_.ends->contents();
+  if (bytes.empty()) return;
+  ByteReader in(bytes);
+  dated_ = NodeSet::decode(in);
+  if (in.u8() != 0) first_gone_ = in.node();
+  early_ends_.merge(in);
+}
+
+void Agent::save_early_ends() const {
+  ByteWriter known;
+  dated_.encode(known);
+  known.u8(first_gone_ ? 1 : 0);
+  if (first_gone_) known.id(*first_gone_);
+  early_ends_.encode(known);
+  inheritance_.ends->rewrite(known.view());
+}
+
 void Agent::spread_early_ends(NodeId from) {
+  save_early_ends();
   ByteWriter& out = compose(mesh(), Topic::ending);
   early_ends_.encode(out);
   tell_neighbours(out, from);
@@ -347,7 +387,7 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
     if (restored_ && !has_read_ && build != kinds_.first_build()) {
       begin_epoch(Epoch::Cause::lost_contact);
     }
-    kinds_.set_first_build(build);
+    naming_order_.set_first_build(build);
     totals_.on_gathered(in.span_ns());
     clock_.on_fix(*envelope.bracket, in);
     read_sync_calls();
@@ -375,7 +415,11 @@ void Agent::receive(MessageType type, const Envelope& envelope, ByteReader& in) 
     case Topic::totals:
       return send_totals({std::string(in.rest())});
     case Topic::marks:
-      return marks_.channel().on_message(in);
+      return marks_.on_reports(in);
+    case Topic::marks_roll:
+      return marks_.roll_call().on_message(in);
+    case Topic::claims_roll:
+      return names_.roll_call().on_message(in);
     case Topic::facts:
       return send_facts(decode_facts(in.rest()));
     case Topic::calls:

@@ -9,6 +9,8 @@
 #include "agent/facts/outline_recorder.h"
 #include "agent/missing/early_ends.h"
 #include "agent/missing/stall_watch.h"
+#include "agent/naming_order.h"
+#include "agent/outage_watch.h"
 #include "agent/reduce/communicators.h"
 #include "agent/timelines/totals.h"
 #include "agent/walk/walk_pace.h"
@@ -77,6 +79,7 @@ class Agent final : public Core, Walker::Listener {
   void count_generations(const std::string& reason);
   void close_all(const std::string& failure);
   void watch_contact();
+  void note_outage();
   [[nodiscard]] std::string outage_reason() const;
   [[nodiscard]] Unheard unheard();
   void send_totals(const std::vector<std::string>& pieces);
@@ -89,6 +92,8 @@ class Agent final : public Core, Walker::Listener {
   void ask_for_fix();
   void tell_neighbours(const ByteWriter& message, NodeId but);
   void spread_early_ends(NodeId from);
+  void save_early_ends() const;
+  void restore_early_ends();
   void wait_for_callbacks(NodeId from);
   void hasten_walks(NodeId from);
   [[nodiscard]] bool is_settling() { return mesh().now() < settled_ || !names_.idle(); }
@@ -100,7 +105,8 @@ class Agent final : public Core, Walker::Listener {
   RunClock clock_;
   OpKinds kinds_;
   Ranks ranks_;
-  CallTimers call_timers_{ranks_, clock_, placement_, facts_};
+  NamingOrder naming_order_{ranks_, kinds_, *inheritance_.naming_order};
+  CallTimers call_timers_{ranks_, clock_, placement_, facts_, *inheritance_.timed_calls};
   NameRegistry names_;
   FactRecorder facts_;
   Barriers barriers_;
@@ -112,6 +118,7 @@ class Agent final : public Core, Walker::Listener {
   OutlineRecorder outline_;
   MarkRecorder marks_;
   StallWatch stall_;
+  OutageWatch outage_{inheritance_.is_successor};
 
   std::uint64_t most_backlog_;
   std::size_t most_communicators_;

@@ -59,6 +59,9 @@ struct Inheritance {
   RedoLog* marks = nullptr;
   RedoLog* clock = nullptr;
   RedoLog* totals = nullptr;
+  RedoLog* naming_order = nullptr;
+  RedoLog* timed_calls = nullptr;
+  RedoLog* ends = nullptr;
   std::map<BarrierId, LogEnd> log_ends;  // As its predecessors' writers left them.
 };
 

@@ -41,7 +41,7 @@ Stamp RunClock::place(LocalTime time) const {
 
 std::pair<RunTime, RunTime> RunClock::bounds(Interval local) const {
   constexpr RunTime kAfterAnyRun{Nanos{1} << 57};
-  if (!known()) return {RunTime{}, kAfterAnyRun};
+  if (!known() && !inherited_) return {RunTime{}, kAfterAnyRun};
   return {{place(local.earliest).bounds.earliest.ns}, {place(local.latest).bounds.latest.ns}};
 }
 
@@ -81,6 +81,7 @@ void RunClock::on_fix(const Bracket& edge, ByteReader& in) {
 }
 
 void RunClock::save(RedoLog& log) const {
+  if (!fixed_) return;
   ByteWriter out;
   out.fixed(bracket_);
   log.write(out.view(), [&] { return out.str(); });
@@ -89,6 +90,7 @@ void RunClock::save(RedoLog& log) const {
 void RunClock::restore(const RedoLog& log) {
   const std::string bytes = log.contents();
   for (ByteReader in(bytes); !in.done();) bracket_ = in.fixed<Bracket>();
+  inherited_ = !bytes.empty();
 }
 
 double RunClock::ns_per_tick_until(HostView::Reading now) const {

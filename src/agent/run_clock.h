@@ -94,6 +94,7 @@ class RunClock {
   HostView::Reading origin_;
   bool first_agent_;
   bool fixed_ = false;
+  bool inherited_ = false;  // A predecessor's bracket gives bounds before there is a new fix.
   std::uint32_t fixes_ = 0;
   LocalTime first_fix_;
   // Its peer is this host, and its local clock the run's.

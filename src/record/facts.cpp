@@ -72,6 +72,7 @@ std::string encode_facts(const Facts& facts) {
     exchange.peers.encode(out);
     out.varint(exchange.at_ns);
   });
+  if (facts.in_outage) out.u8(1);
   return out.str();
 }
 
@@ -105,6 +106,7 @@ Facts decode_facts(std::string_view piece) {
   read_facts(in, facts.exchanges, [&] {
     return Exchange{in.node(), NodeSet::decode(in), read_fact_ns(in)};
   });
+  facts.in_outage = !in.done() && in.at_most(1) != 0;
   if (!in.done()) throw Malformed("facts have bytes after their end");
   return facts;
 }

@@ -66,6 +66,8 @@ struct Facts {
   bool spawned = false;  // A rank has started processes, whose communicators are not recorded.
   NodeSet may_mark;      // Ranks whose program refers to lastin_step().
   std::vector<Exchange> exchanges;
+  // It was saved in or just after an agent's outage, so facts of earlier times may follow it.
+  bool in_outage = false;
   bool operator==(const Facts&) const = default;
 };
 

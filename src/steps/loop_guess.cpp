@@ -268,15 +268,18 @@ Guess Guesser::at_end() {
 Guess Guesser::look() {
   const std::size_t end = std::min(scope_.end_piece, run_.facts.size());
   Nanos look_ns = since_ns_ + kLeastLoopNs + kSecond;
+  bool behind = false;  // An outage has put looks off, which are then made up for one by one.
   for (std::size_t start = 0, next = 0; next < end;) {
     const std::size_t piece = next++;
     const Nanos at_ns = run_.facts[piece].at_ns;
     const bool full = take_in(run_.facts[piece]) > kMostGuessEffort;
+    behind = behind || run_.facts[piece].in_outage;
     if (reach_.empty()) continue;
     first_piece_ = std::min(first_piece_, piece);
     // By then all agents have told of their generations up to the look.
-    if (!full && at_ns < look_ns + kSecond) continue;
-    const Nanos until_ns = full ? at_ns : at_ns - kSecond;
+    if (!full && (run_.facts[piece].in_outage || at_ns < look_ns + kSecond)) continue;
+    Nanos until_ns = full ? at_ns : at_ns - kSecond;
+    if (behind && !full) until_ns = std::min(until_ns, (look_ns + kSecond - 1) / kSecond * kSecond);
     if (!read_until(until_ns)) return {.pending = true};
     look_ns = until_ns + (until_ns - since_ns_) / 4;
     const bool last = full || std::ranges::any_of(candidates_, [](const auto& one) {
@@ -287,6 +290,8 @@ Guess Guesser::look() {
       if (last || loop.covers_ns >= (loop.settled ? kLeastLoopNs : kLongestDoubtNs))
         return {rule_of(*found)};
     }
+    behind = behind && at_ns >= look_ns + kSecond;
+    if (behind) next = piece;
     if (!last) continue;
     next = start = next_start(std::max(start, first_piece_), piece);
     if (start >= end) return {};

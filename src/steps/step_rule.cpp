@@ -30,7 +30,8 @@ std::optional<ToldMarkers> widest_markers(const SavedRun& run, const NodeSet& ra
       ranks.empty() && world != run.barriers.end() ? world->second.members.size() : ranks.size();
   std::optional<ToldMarkers> told;
   for (std::size_t piece = 0; piece < run.facts.size(); ++piece) {
-    if (told && run.facts[piece].at_ns - run.facts[told->piece].at_ns > kLatestMarkersNs)
+    if (told && !run.facts[piece].in_outage &&
+        run.facts[piece].at_ns - run.facts[told->piece].at_ns > kLatestMarkersNs)
       return told;
     for (const Markers& markers : run.facts[piece].markers) {
       if (width(markers) == 0) continue;

@@ -325,6 +325,7 @@ struct Segment {
   Ring<StepMark, 14> step_marks;
   std::array<Lane, kLanes> lanes;
   std::array<OpTotals, kMaxIndexes> ops;
+  std::array<std::atomic<std::uint64_t>, kMaxIndexes> off_cpu_ticks;  // By op, in its long runs.
   std::array<char, kNoteBytes> notes;
   Watched watched;
   std::array<std::atomic<std::uint64_t>, 1U << 16> tallies;     // By a communicator's slot.

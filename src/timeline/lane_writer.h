@@ -46,7 +46,8 @@ class LaneWriter {
         doubted_ticks_(kDoubtedExcess * brief_ticks_),
         system_(system),
         ticks_per_ms_(system.ticks_per_ms()),
-        long_ticks_(std::bit_floor(ticks_per_ms_ / 2)) {}
+        long_ticks_(std::bit_floor(ticks_per_ms_ / 2)),
+        off_cpu_ticks_(segment.off_cpu_ticks.data()) {}
 
   // On the thread that takes the lane.
   void start() { start(system_.ticks(), system_.cpu_ns(), system_.switches()); }
@@ -265,9 +266,24 @@ class LaneWriter {
     const std::uint64_t earlier_runs = totals.runs.load(std::memory_order_relaxed) - 1;
     doubted_ |= (ticks - doubted_ticks_) * earlier_runs >= earlier_ticks;
     if (ticks < long_ticks_) return;
+    if (kind == MarkKind::work) count_off_cpu(from_ticks, to_ticks);
     mark(kind, from_ticks, to_ticks, position_);
     if (ticks >= ticks_per_ms_ && (ticks - ticks_per_ms_) * earlier_runs >= earlier_ticks)
       copy_latest_mark();
+  }
+
+  // Here, since the marks go round while an agent is away.
+  void count_off_cpu(std::uint64_t from_ticks, std::uint64_t to_ticks) {
+    const std::uint64_t head = lane_->marks.head();
+    std::uint64_t lost = 0;
+    for (std::uint64_t back = 1; back <= std::min(head, decltype(Lane::marks)::kSize); ++back) {
+      const Mark loss = lane_->marks.at(head - back);
+      if (loss.to_ticks <= from_ticks) break;
+      const std::uint64_t began = std::max(loss.from_ticks, from_ticks);
+      const std::uint64_t ended = std::min(loss.to_ticks, to_ticks);
+      if (loss.kind > MarkKind::call && began < ended) lost += std::min(loss.amount, ended - began);
+    }
+    if (lost > 0) add(off_cpu_ticks_[op_], lost);
   }
 
   bool extend_polls() {
@@ -416,6 +432,7 @@ class LaneWriter {
 
   std::uint64_t ticks_per_ms_;
   std::uint64_t long_ticks_;  // A power of two, from 0.25 to 0.5 ms.
+  std::atomic<std::uint64_t>* off_cpu_ticks_;
   std::uint64_t called_ = 0;  // When the program made the call that a slow look-up has held up.
   std::uint64_t entering_ = 0;
   std::uint64_t last_edge_ticks_ = 0;

@@ -221,7 +221,8 @@ std::size_t SegmentReader::read_change(std::span<const Arrival> items, std::uint
       });
     case Change::Kind::named:
       return deliver(Change::Name{}, [&](const Change::Name& name) {
-        listener.on_named(header.communicator, {name.begin(), std::ranges::find(name, '\0')});
+        listener.on_named(header.communicator, ticks,
+                          {name.begin(), std::ranges::find(name, '\0')});
       });
     case Change::Kind::freed:
       return deliver(std::array<std::uint64_t, 2>{}, [&](const auto& counts) {

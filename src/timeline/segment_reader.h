@@ -53,7 +53,7 @@ class SegmentReader {
     virtual ~Listener() = default;
     virtual void on_arrivals(const Arrivals& arrivals) = 0;
     virtual void on_created(std::uint16_t slot, std::uint64_t ticks, const Change::Creation&) = 0;
-    virtual void on_named(std::uint16_t slot, std::string_view name) = 0;
+    virtual void on_named(std::uint16_t slot, std::uint64_t ticks, std::string_view name) = 0;
     virtual void on_freed(std::uint16_t slot, std::uint64_t ticks, std::uint64_t generations) = 0;
     virtual void on_refused(std::uint16_t slot, std::uint64_t generation) = 0;
   };

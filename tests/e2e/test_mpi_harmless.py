@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 
 import psutil
@@ -111,20 +112,34 @@ def test_jobs_that_share_a_name_server_are_all_recorded(lastin, edges, name_serv
     assert [run["saved"] >= 20 for run in lastin.json("runs")] == [True] * 3
 
 
-def test_a_library_that_is_rebuilt_meanwhile_gives_no_wrong_names(lastin):
-    def library(name):
-        built = build_plain(lastin.folder / name, "rebuilt.c", f"-DNAME={name}", "-shared", "-fPIC")
-        os.replace(built, lastin.folder / "libphysics.so")
-        return lastin.folder / "libphysics.so"
+def physics(lastin, name):
+    built = build_plain(lastin.folder / name, "rebuilt.c", f"-DNAME={name}", "-shared", "-fPIC")
+    os.replace(built, lastin.folder / "libphysics.so")
+    return lastin.folder / "libphysics.so"
 
-    program = build_plain(lastin.folder / "model", "rebuilt.c", library("history"))
+
+def test_a_library_that_is_rebuilt_meanwhile_gives_no_wrong_names(lastin):
+    program = build_plain(lastin.folder / "model", "rebuilt.c", physics(lastin, "history"))
     job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, program))
     wait_for_saved(lastin, 1)
-    library("advect")
+    physics(lastin, "advect")
     (lastin.folder / "go").touch()
     assert job.wait(timeout=60) == 0
     last = json.dumps(saved(lastin)[1])
     assert "libphysics.so+0x" in last and "advect" not in last
+
+
+@pytest.mark.fault
+def test_calls_keep_their_names_after_a_rebuild_and_a_restart(lastin):
+    program = build_plain(lastin.folder / "model", "rebuilt.c", physics(lastin, "history"))
+    job = lastin.start("mpi", "--", *mpirun(OPENMPI, 1, program, "twice"))
+    wait_for_saved(lastin, 2)
+    os.replace(build_plain(lastin.folder / "new", "rebuilt.c", physics(lastin, "advect")), program)
+    agent_of(ranks_of(job, "model")[0]).kill()
+    (lastin.folder / "go").touch()
+    assert job.wait(timeout=60) == 0
+    assert [re.sub(r":\d+", "", row["call"]) for row in saved(lastin)[1:]] == [
+        "main > enter_library > history > MPI_Barrier"] * 2
 
 
 @pytest.mark.parametrize("thread_local_mb", [3, 10])

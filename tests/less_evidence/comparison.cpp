@@ -56,6 +56,15 @@ std::string first_change(const Shown& calm, const Shown& faulty) {
   return first_where(calm, faulty, std::not_equal_to());
 }
 
+std::string first_loss(const Shown& calm, const Shown& faulty) {
+  for (const auto& [number, record] : calm) {
+    const auto same = faulty.find(number);
+    if (record && (same == faulty.end() || !same->second))
+      return fmt::format("{} is {}", raw(number), same == faulty.end() ? "not there" : "dropped");
+  }
+  return "";
+}
+
 std::string first_other_time(const Shown& calm, const Shown& faulty) {
   return first_where(calm, faulty, [](const auto& one, const auto& blurred) {
     // A step may say that its number is only an estimate.

@@ -10,6 +10,7 @@ namespace lastin::less_evidence {
 
 // Where a fault has lost nothing, whatever is shown is final.
 std::string first_change(const Shown& calm, const Shown& faulty);
+std::string first_loss(const Shown& calm, const Shown& faulty);  // Of one that is saved when calm.
 // Otherwise it may be blurred.
 std::string first_other_time(const Shown& calm, const Shown& faulty);
 std::string first_other_cause(const Shown& calm, const Shown& faulty);

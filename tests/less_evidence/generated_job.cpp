@@ -118,6 +118,21 @@ class JobWriter {
   std::uint64_t step_ = 0;
 };
 
+void add_habits(Scenario& scenario, sim::Random random) {
+  const auto has_it = [&] { return random.up_to(1) == 0; };
+  scenario.sleeps_in_waits = has_it();
+  if (has_it()) {
+    for (mpi_sim::Split& split : scenario.splits) split.name = "model";
+  }
+  // Calls that differ only in their outer frames. Those that a reader names keep their own.
+  if (has_it()) {
+    for (mpi_sim::Statement& statement : scenario.step) {
+      statement.layered = statement.verb == Verb::allreduce && statement.function != "global_sum" &&
+                          statement.function != kSharedFunction;
+    }
+  }
+}
+
 }  // namespace
 
 GeneratedJob::GeneratedJob(std::uint64_t seed) : shape(shape_of(seed)) {
@@ -132,6 +147,7 @@ GeneratedJob::GeneratedJob(std::uint64_t seed) : shape(shape_of(seed)) {
     (writer.*kWriters.at(raw(shape) - 1U))();
     may_mark = writer.may_mark();
   }
+  if (seed >= kFirstSeedWithHabits) add_habits(scenario, sim::Random(seed).fork("habits"));
   scenario.conditions.seed = seed;
 }
 

@@ -16,6 +16,9 @@ enum class Shape : std::uint8_t {
   dense         // So many calls that rings come round, and readers keep an index.
 };
 
+// From this seed on, programs also have habits that only a fault brings out.
+inline constexpr std::uint64_t kFirstSeedWithHabits = 1'000'000;
+
 // They take turns.
 constexpr Shape shape_of(std::uint64_t seed) { return static_cast<Shape>(seed % 8); }
 

@@ -109,6 +109,7 @@ void Trial::compare(Fault fault, const CalmAnswer& calm, Reader& reader,
     // A named call's steps keep their numbers and times, but not the barrier that explains them.
     const bool final = loses_nothing(fault) && (!source.was_chosen() || fault == Fault::outage);
     note(listed, shown.size(), (final ? first_change : first_other_time)(calm.shown, shown));
+    if (fault == Fault::restart) note(Answer::losses, all, first_loss(calm.shown, shown));
     note(Answer::causes, shown.size(), first_other_cause(calm.shown, shown));
     if (listed != Answer::steps || shown.size() < 2 || shown.size() < all) return;
     const query::Range range{{}, std::min(shown.rbegin()->first, calm.shown.rbegin()->first)};
@@ -124,7 +125,10 @@ void Trial::compare(Fault fault, const CalmAnswer& calm, Reader& reader,
     if (fault != Fault::outage && (fault == Fault::prefix || calm.question.step_at.empty()))
       note(listed, 0, error.what());
   } catch (const NotFound& error) {
-    if (fault == Fault::outage) note(listed, 0, error.what());
+    // An agent's absence changes no barrier's name, but one that outlasts the job may hide marks.
+    if (fault == Fault::outage || fault == Fault::restart ||
+        (fault > Fault::restart && listed == Answer::generations))
+      note(listed, 0, error.what());
   }
 }
 

@@ -25,10 +25,10 @@ inline constexpr std::array<std::string_view, 9> kFaultNames{
     "full-buffer", "restart",     "silent-peer", "pause"};
 
 // `steps` are their numbers and times. `cache`: once all is delivered, a reader that saw the fault
-// answers as one that did not.
-enum class Answer : std::uint8_t { generations, steps, causes, top, profile, cache };
-inline constexpr std::array<std::string_view, 6> kAnswerNames{"generations", "steps",   "causes",
-                                                              "top",         "profile", "cache"};
+// answers as one that did not. `losses`: a restart costs no generation and no step.
+enum class Answer : std::uint8_t { generations, steps, causes, top, profile, cache, losses };
+inline constexpr std::array<std::string_view, 7> kAnswerNames{
+    "generations", "steps", "causes", "top", "profile", "cache", "losses"};
 
 class Trial {
  public:

@@ -87,6 +87,9 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
     config_.inheritance.marks = &marks_;
     config_.inheritance.clock = &fixes_;
     config_.inheritance.totals = &totals_;
+    config_.inheritance.naming_order = &naming_order_;
+    config_.inheritance.timed_calls = &timed_calls_;
+    config_.inheritance.ends = &ends_;
     config_.inheritance.log_ends = log_ends_in(sealed_);
     if (!job_.options_.kills.empty())
       shipping_.emplace(job_.run_, self_, sealed_, job_.collectors_);
@@ -168,6 +171,9 @@ class Job::AgentHost final : public sim::SimulatedHost, agent::HostView {
   MemoryRedoLog marks_{at_point_};
   MemoryRedoLog fixes_{at_point_};
   MemoryRedoLog totals_{at_point_};
+  MemoryRedoLog naming_order_{at_point_};
+  MemoryRedoLog timed_calls_{at_point_};
+  MemoryRedoLog ends_{at_point_};
   MemoryRedoLog sealed_{at_point_};
   SimTime delivery_due_;
   std::optional<Shipping> shipping_;

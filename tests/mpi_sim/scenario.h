@@ -44,6 +44,8 @@ struct Statement {
   Nanos call_ns = 0;               // How long `any` waits.
   std::optional<std::uint32_t> apart{};  // A rank that makes the call from a function of its own.
   std::uint64_t bytes = 0;               // Of each message. With none, it takes only `fabric_ns`.
+  // It reaches the call through a library, whose frames are the same for all such statements.
+  bool layered = false;
 };
 
 // A call of lastin_step(), at the start of the work before a call or at its end.
@@ -128,6 +130,8 @@ struct Scenario {
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint64_t> uneven_bytes;
 
   Leavers leavers;
+  bool sleeps_in_waits = false;  // Else ranks spin.
+  std::uint32_t first_line = 1;  // Of the program's source.
 
   // Of the agents, whose faults name them by their lowest ranks. Ranks begin at time zero.
   sim::Conditions conditions{.links = {.latency_ns = 10 * kMicro}};

@@ -40,12 +40,23 @@ ScriptedProbe::ScriptedProbe(const Execution& execution, std::uint32_t rank, con
   for (std::uint32_t site = 0; site < statements.size(); ++site, note.clear()) {
     note.text(kCalls.at(raw(statements[site].verb)));
     note.text("");
+    if (statements[site].layered) {
+      note.fixed(std::uint16_t{0});
+      note.text("library_sum");
+      note.text("library.f90");
+      note.fixed(std::int32_t{1});
+      note.fixed(timeline::kCallersFollow);
+      note.fixed(writer_.add_module("model"));
+      note.fixed(std::uint64_t{site + 1});
+      writer_.add_site(note);
+      continue;
+    }
     note.fixed(std::uint16_t{0});
     note.text(function_of(site) + statements[site].function +
               (statements[site].apart == rank ? "_apart" : ""));
     const std::uint32_t program = rank * scenario.programs / scenario.ranks;
     note.text(program == 0 ? "model.f90" : "model" + std::to_string(program) + ".f90");
-    note.fixed(site + 1);
+    note.fixed(site + scenario.first_line);
     writer_.add_site(note);
   }
   communicators_[0] = {.id = mixed(1, 1), .group = writer_.add_group(world)};
@@ -104,6 +115,12 @@ timeline::OpIndex ScriptedProbe::op() {
 
 void ScriptedProbe::lose_core(bool inside) {
   const Delay* const delay = execution_.delay(call_, rank_);
+  const Visit& visit = execution_.visit(call_, rank_);
+  if (const Nanos asleep_ns = clock_.local(visit.left) - clock_.local(visit.entered) - 50 * kMicro;
+      inside && execution_.scenario().sleeps_in_waits && asleep_ns > 0 && delay == nullptr) {
+    lost_ns_ += asleep_ns;
+    ++switches_.voluntary;
+  }
   if (delay == nullptr || inside != (delay->kind >= DelayKind::stopped_entering)) return;
   const Span span = execution_.span(*delay);
   if (delay->by_the_probe) lane_.end_own_work({ticks_at(clock_, span.from)});

@@ -30,7 +30,9 @@ struct Pipe final : SegmentReader::Listener {
   void on_created(std::uint16_t, std::uint64_t, const Change::Creation& creation) override {
     seen.push_back("created " + std::to_string(creation.id));
   }
-  void on_named(std::uint16_t, std::string_view name) override { seen.emplace_back(name); }
+  void on_named(std::uint16_t, std::uint64_t, std::string_view name) override {
+    seen.emplace_back(name);
+  }
   void on_freed(std::uint16_t, std::uint64_t, std::uint64_t generations) override {
     seen.push_back("freed " + std::to_string(generations));
   }

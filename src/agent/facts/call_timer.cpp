@@ -19,11 +19,57 @@ constexpr std::size_t kMostExchangesInPiece = 128;
 
 }  // namespace
 
-CallTimer::CallTimer(Rank& rank, const RunClock& clock, FactRecorder& facts, double share)
-    : rank_(rank), clock_(clock), facts_(facts), share_(share), due_{kSecond} {}
+CallTimer::CallTimer(Rank& rank, const RunClock& clock, double share)
+    : rank_(rank), clock_(clock), share_(share), due_{kSecond} {}
+
+bool CallTimer::must_be_saved() const {
+  return position_ - saved_position_ > decltype(timeline::Lane::entries)::kSize / 4;
+}
+
+void CallTimer::save(ByteWriter& out) {
+  out.fixed(share_);
+  out.u8(stopped_ ? 1 : 0);
+  saved_position_ = position_;
+  for (const std::uint64_t count : {position_, last_ticks_, told_}) out.varint(count);
+  out.fixed(inside_);
+  out.varint(ops_.size());
+  for (const TimedOp& op : ops_) {
+    out.u8(op.given_up ? 1 : 0);
+    out.varint(op.told);
+    out.zigzag(op.work_ns);
+    out.zigzag(op.began_ns);
+    out.varint(op.left_ns.size());
+    for (Nanos before_ns = 0; const Nanos left_ns : op.left_ns)
+      out.zigzag(left_ns - std::exchange(before_ns, left_ns));
+  }
+  out.varint(posts_.size());
+  for (const auto& [peer, count] : posts_) {
+    out.fixed(peer);
+    out.varint(count);
+  }
+}
+
+void CallTimer::restore(ByteReader& in) {
+  share_ = in.fixed<double>();
+  stopped_ = in.u8() != 0;
+  for (std::uint64_t* count : {&position_, &last_ticks_, &told_}) *count = in.varint();
+  inside_ = in.fixed<timeline::OpIndex>();
+  ops_.resize(in.count());
+  for (TimedOp& op : ops_) {
+    op = {in.u8() != 0, in.varint(), in.zigzag(), in.zigzag(), std::vector<Nanos>(in.count())};
+    for (Nanos before_ns = 0; Nanos & left_ns : op.left_ns) left_ns = before_ns += in.zigzag();
+  }
+  for (std::size_t left = in.count(); left > 0; --left) {
+    std::uint64_t& count = posts_[in.fixed<std::uint32_t>()];
+    count = in.varint();
+  }
+}
 
 void CallTimer::leave() {
-  if (inside_ != 0) ops_[std::exchange(inside_, 0)].left_ns.push_back(clock_.at(last_ticks_).ns);
+  if (inside_ == 0) return;
+  std::vector<Nanos>& left_ns = ops_[std::exchange(inside_, 0)].left_ns;
+  // A predecessor's clock may have been a little ahead.
+  left_ns.push_back(std::max(clock_.at(last_ticks_).ns, left_ns.empty() ? 0 : left_ns.back()));
 }
 
 void CallTimer::count_exchange(const timeline::Post& post, const Group& part) {
@@ -40,7 +86,8 @@ void CallTimer::count_exchange(const timeline::Post& post, const Group& part) {
   };
   NodeSet peers = (message ? NodeSet::of_range(peer, peer) : members()).without(part.members);
   if (!peers.empty() && ++exchanges_ <= kMostExchangesInPiece)
-    facts_.exchanged({rank_.id(), std::move(peers), std::max<Nanos>(clock_.at(last_ticks_).ns, 0)});
+    exchanged_.push_back(
+        {rank_.id(), std::move(peers), std::max<Nanos>(clock_.at(last_ticks_).ns, 0)});
 }
 
 void CallTimer::read(const Group* part) {
@@ -131,21 +178,60 @@ std::optional<TimedCalls> CallTimer::advance(const Group* part, bool ended) {
   return news.ops.empty() ? std::nullopt : std::optional(std::move(news));
 }
 
-std::vector<TimedCalls> CallTimers::advance(const PartOf& part_of, bool ended) {
+std::string CallTimers::tagged(Sent kind, std::string_view bytes) {
+  ByteWriter out;
+  out.id(kind);
+  out.bytes(bytes);
+  return out.str();
+}
+
+std::vector<TimedCalls> CallTimers::restore() {
+  for (ByteReader in(sent_.state()); !in.done();) {
+    Rank& rank = ranks_.find(in.node());
+    timers_.try_emplace(rank.id(), rank, clock_, 0).first->second.restore(in);
+  }
+  std::vector<TimedCalls> again;
+  for (const SentLog::Piece& piece : sent_.pieces()) {
+    ByteReader in(piece.bytes);
+    if (in.id(Sent::exchanges) == Sent::calls) {
+      again.push_back(decode_timed_calls(in.rest()));
+      continue;
+    }
+    for (const Exchange& exchange : decode_facts(in.rest()).exchanges) facts_.exchanged(exchange);
+  }
+  return again;
+}
+
+std::vector<TimedCalls> CallTimers::advance(const PartOf& part_of, Nanos sealed_ns, bool ended) {
   for (Rank& rank : ranks_.all()) {
     const Group* const part = part_of(rank.id());
     if (rank.id() == NodeId{0}) {
-      timers_.try_emplace(rank.id(), rank, clock_, facts_, 1);
+      timers_.try_emplace(rank.id(), rank, clock_, 1);
     } else if (part != nullptr && part->members.ranges().front().first == raw(rank.id())) {
-      timers_.try_emplace(rank.id(), rank, clock_, facts_,
+      timers_.try_emplace(rank.id(), rank, clock_,
                           static_cast<double>(part->members.size()) / placement_.ranks());
     }
   }
   std::vector<TimedCalls> news;
+  std::vector<std::string> pieces;
+  bool must_save = false;
   for (auto& [rank, timer] : timers_) {
     if (std::optional<TimedCalls> calls = timer.advance(part_of(rank), ended))
-      news.push_back(std::move(*calls));
+      pieces.push_back(
+          tagged(Sent::calls, encode_timed_calls(news.emplace_back(std::move(*calls)))));
+    if (const Facts facts{.exchanges = timer.take_exchanges()}; !facts.exchanges.empty()) {
+      for (const Exchange& exchange : facts.exchanges) facts_.exchanged(exchange);
+      pieces.push_back(tagged(Sent::exchanges, encode_facts(facts)));
+    }
+    must_save = must_save || timer.must_be_saved();
   }
+  if (pieces.empty() && !must_save) return {};
+  ByteWriter state;
+  for (auto& [rank, timer] : timers_) {
+    state.id(rank);
+    timer.save(state);
+  }
+  sent_.write(state.str(), pieces, clock_.horizon().ns, sealed_ns);
   return news;
 }
 

@@ -103,4 +103,9 @@ std::optional<Facts> FactRecorder::take(Nanos now_ns, bool at_once) {
   return std::exchange(news_, {});
 }
 
+void FactRecorder::save(Facts facts) {
+  facts.in_outage = in_outage_;
+  add_facts(std::string(kFactsLog), encode_facts(facts));
+}
+
 }  // namespace lastin::agent

@@ -26,6 +26,9 @@ class FactRecorder final : public RecordSink {
 
   // What is new, if that is due or wanted `at_once`. Call it in each turn.
   std::optional<Facts> take(Nanos now_ns, bool at_once = false);
+  // These two are for the first agent, which saves all agents' facts.
+  void set_in_outage(bool in_outage) { in_outage_ = in_outage; }
+  void save(Facts facts);
 
   void open(BarrierId barrier, const BarrierInfo& info) override;
   void append(BarrierId barrier, Record record) override;
@@ -69,6 +72,7 @@ class FactRecorder final : public RecordSink {
   std::unordered_set<std::uint64_t> told_calls_;
   Facts news_;
   bool told_start_ = false;
+  bool in_outage_ = false;
   Nanos due_ns_ = 0;
 };
 

@@ -32,20 +32,20 @@ bool rise_together(const auto& times, const auto& others) {
 
 }  // namespace
 
-MarkRecorder::MarkRecorder(Post& post, RecordSink& sink, const RunClock& clock, OpKinds& kinds,
+MarkRecorder::MarkRecorder(Post& post, FactRecorder& sink, const RunClock& clock, OpKinds& kinds,
                            Placement& placement, Barriers& barriers, Walker& walker,
                            const Inheritance& inheritance)
-    : channel_(post, placement, kinds,
-               [this, &clock](MarkReports reports) { add(std::move(reports), clock.horizon()); }),
+    : post_(post),
+      roll_call_(post, placement, Topic::marks_roll),
+      clock_(clock),
+      kinds_(kinds),
       sink_(sink),
       placement_(placement),
       barriers_(barriers),
       walker_(walker),
-      redo_(*inheritance.marks) {
-  const std::string bytes = redo_.contents();
-  std::string_view latest;
-  for (ByteReader in(bytes); !in.done();) latest = in.text();
-  for (ByteReader in(latest); !in.done();) {
+      epoch_reason_(inheritance.epoch.reason()),
+      walked_(*inheritance.marks) {
+  for (ByteReader in(walked_.state()); !in.done();) {
     Counter& counter = counters_.emplace_back(
         Counter{{in.fixed<std::uint64_t>(), NodeSet::decode(in), in.fixed<std::uint64_t>()}});
     counter.told = {NodeSet::decode(in), counter.key.among};
@@ -70,8 +70,37 @@ MarkRecorder::MarkRecorder(Post& post, RecordSink& sink, const RunClock& clock, 
   }
 }
 
+void MarkRecorder::restore() {
+  for (const SentLog::Piece& piece : walked_.pieces()) {
+    ByteReader in(piece.bytes);
+    for (auto& [key, steps] : decode_reports(in, placement_, kinds_)) {
+      for (auto& [number, report] : steps) {
+        ColumnRecorder* const recorder = barriers_.find(report.step.barrier.name());
+        if (recorder == nullptr || raw(report.step.first) < recorder->next()) continue;
+        recorder->drop_before(raw(report.step.first), epoch_reason_);
+        walk(report, *recorder);
+      }
+    }
+  }
+}
+
+void MarkRecorder::report(HostMarks marks) {
+  if (placement_.self() == NodeId{0}) {
+    add(std::move(marks.reports), clock_.horizon());
+  } else if (!marks.reports.empty()) {
+    ByteWriter& out = compose(post_, Topic::marks);
+    encode_reports(marks.reports, out);
+    post_.route(NodeId{0}, out.view());
+  }
+  roll_call_.on_told(marks.until);
+}
+
+void MarkRecorder::on_reports(ByteReader& in) {
+  if (placement_.self() != NodeId{0}) throw Malformed("marks are for the first agent");
+  add(decode_reports(in, placement_, kinds_), clock_.horizon());
+}
+
 void MarkRecorder::write_ahead() {
-  walks_unkept_steps_ = false;
   ByteWriter state;
   for (const Counter& counter : counters_) {
     if (!counter.latest) continue;
@@ -89,10 +118,15 @@ void MarkRecorder::write_ahead() {
     state.varint(counter.latest_pieces.size());
     for (const std::string& piece : counter.latest_pieces) state.text(piece);
   }
-  ByteWriter framed;
-  framed.text(state.view());
+  std::vector<std::string> pieces;
+  if (!unkept_.empty()) {
+    ByteWriter out;
+    encode_reports(std::exchange(unkept_, {}), out);
+    pieces.push_back(out.str());
+  }
   barriers_.commit();
-  redo_.write(framed.view(), [&] { return framed.str(); });
+  const Nanos now_ns = clock_.has_advanced() ? clock_.horizon().ns : 0;
+  walked_.write(state.str(), pieces, now_ns, now_ns - kSealedWithinNs);
 }
 
 MarkRecorder::Counter& MarkRecorder::counter_of(const MarkersKey& key, const NodeSet& ranks,
@@ -188,7 +222,7 @@ bool MarkRecorder::is_ready_to_tell(Counter& counter, RunTime now, bool ended) {
     if (second == counter.open.end() || counter.open.rbegin()->first < second->second.next)
       return false;
   }
-  return channel_.ask(first.halos.empty() ? counter.key.among : placement_.world().members, due)
+  return roll_call_.ask(first.halos.empty() ? counter.key.among : placement_.world().members, due)
       .empty();
 }
 
@@ -276,6 +310,12 @@ void MarkRecorder::tell_of_unfinished(Counter& counter, const MarkedStep& step) 
       {step.number, step.start_ns, step.start_ns, {}, {}, {}, MarkedStep::End::unmarked});
 }
 
+void MarkRecorder::walk(MarkReport& report, ColumnRecorder& recorder) {
+  report.row.last.time = {report.step.end_ns};
+  report.row.call = &mark_site_;
+  recorder.add_mark(report.row, {report.step.start_ns}, walker_);
+}
+
 void MarkRecorder::complete_first(Counter& counter) {
   MarkReport report = std::move(counter.open.extract(counter.open.begin()).mapped());
   MarkedStep& step = report.step;
@@ -307,10 +347,8 @@ void MarkRecorder::complete_first(Counter& counter) {
     step.barrier = recorder.name().value();
     step.first = step.last = Generation{recorder.next()};
     step.end = MarkedStep::End::with_last;
-    report.row.last.time = {step.end_ns};
-    report.row.call = &mark_site_;
-    recorder.add_mark(report.row, {step.start_ns}, walker_);
-    walks_unkept_steps_ = true;
+    walk(report, recorder);
+    unkept_[counter.key].emplace(step.number, report);
   }
   counter.unsent.push_back(step);
   counter.latest = std::move(report);
@@ -319,7 +357,7 @@ void MarkRecorder::complete_first(Counter& counter) {
 // No more reports of the `last` steps have come for a while.
 bool MarkRecorder::can_complete_first(Counter& counter, bool last) {
   MarkedStep& first = counter.open.begin()->second.step;
-  if (counter.unheard.without(channel_.asked()) != counter.unheard) {
+  if (counter.unheard.without(roll_call_.asked()) != counter.unheard) {
     if (counter.open.size() > kMostOpenSteps) first.end = MarkedStep::End::lost;
     return first.end == MarkedStep::End::lost;
   }
@@ -334,7 +372,7 @@ bool MarkRecorder::can_complete_first(Counter& counter, bool last) {
     until_ns = std::max(first.end_ns + kLongestUnmarkedNs,
                         std::next(counter.open.begin(), reach)->second.step.end_ns);
   }
-  counter.unheard = channel_.ask(missing, {until_ns});
+  counter.unheard = roll_call_.ask(missing, {until_ns});
   if (counter.unheard.empty()) counter.give_up(missing);
   return counter.unheard.empty();
 }
@@ -349,12 +387,11 @@ void MarkRecorder::advance(RunTime now, bool ended) {
     counter.send_due = now + kBetweenMarkPiecesNs;
     send(counter);
   }
-  if (walks_unkept_steps_) write_ahead();
+  if (!unkept_.empty()) write_ahead();
 }
 
 void MarkRecorder::tell(const Counter& counter, RunTime now) {
-  sink_.add_facts(std::string(kFactsLog),
-                  encode_facts({.at_ns = now.ns, .markers = {counter.told.value()}}));
+  sink_.save({.at_ns = now.ns, .markers = {counter.told.value()}});
 }
 
 void MarkRecorder::send(Counter& counter) {

@@ -3,19 +3,26 @@
 // barrier whose arrivals are the marks, so that it is walked like any other.
 #pragma once
 
-#include "agent/facts/mark_channel.h"
+#include "agent/facts/mark_report.h"
 #include "agent/reduce/barriers.h"
+#include "agent/roll_call.h"
+#include "agent/sent_log.h"
 
 namespace lastin::agent {
 
 class MarkRecorder {
  public:
   // It goes on where its predecessors stopped, so that no step is saved twice.
-  MarkRecorder(Post& post, RecordSink& sink, const RunClock& clock, OpKinds& kinds,
+  MarkRecorder(Post& post, FactRecorder& sink, const RunClock& clock, OpKinds& kinds,
                Placement& placement, Barriers& barriers, Walker& walker,
                const Inheritance& inheritance);
 
-  MarkChannel& channel() { return channel_; }
+  // Once, before the timelines are read: walks again what a predecessor's writer had not sealed.
+  void restore();
+  // On each agent, in each turn.
+  void report(HostMarks marks);
+  void on_reports(ByteReader& in);
+  RollCall& roll_call() { return roll_call_; }
   // Call it in each turn. This host's ranks may have `ended`.
   void advance(RunTime now, bool ended);
   // At the end. The steps that are not complete are lost.
@@ -60,17 +67,22 @@ class MarkRecorder {
   void tell_of_new(RunTime now, bool ended);
   void complete_first(Counter& counter);
   void tell_of_unfinished(Counter& counter, const MarkedStep& step);
+  void walk(MarkReport& report, ColumnRecorder& recorder);
   void write_ahead();
   void tell(const Counter& counter, RunTime now);
   void send(Counter& counter);
 
-  MarkChannel channel_;
-  RecordSink& sink_;
+  Post& post_;
+  RollCall roll_call_;
+  const RunClock& clock_;
+  OpKinds& kinds_;
+  FactRecorder& sink_;
   Placement& placement_;
   Barriers& barriers_;
   Walker& walker_;
-  RedoLog& redo_;
-  bool walks_unkept_steps_ = false;
+  std::string epoch_reason_;
+  SentLog walked_;      // Its pieces are reports of the steps that are walked from their marks.
+  MarkReports unkept_;  // Those that it has yet to be given.
   SiteName mark_site_{.path = Label(kMarkCall)};
   std::vector<Counter> counters_;
   RunTime newest_heard_;  // When the latest of those was first heard of.

@@ -44,6 +44,28 @@ void RankMarks::OwnStep::add(const Use& more) {
   if (uses.size() < kMostUses) uses.push_back(more);
 }
 
+void RankMarks::OwnStep::save(ByteWriter& out) const {
+  out.fixed(mark);
+  out.varint(position);
+  out.varint(uses.size());
+  for (const Use& use : uses) {
+    out.fixed(use.communicator);
+    use.group->members.encode(out);
+    out.fixed(use.first);
+    out.fixed(use.last);
+    out.varint(use.entries);
+  }
+}
+
+RankMarks::OwnStep RankMarks::OwnStep::restore(ByteReader& in, Placement& placement) {
+  OwnStep step{in.fixed<timeline::StepMark>(), in.varint()};
+  for (std::size_t left = in.count(); left > 0; --left) {
+    step.uses.push_back({in.fixed<std::uint64_t>(), &placement.group(NodeSet::decode(in)),
+                         in.fixed<Entered>(), in.fixed<Entered>(), in.varint()});
+  }
+  return step;
+}
+
 const RankMarks::Use* RankMarks::OwnStep::find(std::uint64_t communicator) const {
   const auto found = std::ranges::find(uses, communicator, &Use::communicator);
   return found != uses.end() ? &*found : nullptr;
@@ -315,6 +337,10 @@ void RankMarks::save(ByteWriter& out) {
     for (const Group* group : {marker.part, marker.among}) {
       (group != nullptr ? group->members : NodeSet()).encode(out);
     }
+    out.u8(marker.before ? 1 : 0);
+    if (marker.before) marker.before->save(out);
+    out.varint(marker.steps.size());
+    for (const OwnStep& step : marker.steps) step.save(out);
   }
 }
 
@@ -329,6 +355,9 @@ void RankMarks::restore(ByteReader& in) {
       const NodeSet members = NodeSet::decode(in);
       if (!members.empty()) *group = &placement_.group(members);
     }
+    if (in.u8() != 0) marker.before = OwnStep::restore(in, placement_);
+    for (std::size_t left = in.count(); left > 0; --left)
+      marker.steps.push_back(OwnStep::restore(in, placement_));
   }
 }
 
@@ -336,6 +365,8 @@ void RankMarks::skip_all() {
   for (Rank& rank : ranks_.all()) {
     Marker& marker = markers_[rank.id()];
     marker.position = rank.reader().segment().step_marks.head();
+    marker.before.reset();
+    marker.steps.clear();
     marker.after_gap = marker.position > 0;
   }
 }

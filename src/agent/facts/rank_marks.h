@@ -30,8 +30,7 @@ class RankMarks {
   // The steps that are complete. Once the ranks have `ended`, the last ones are.
   HostMarks take(const FindCommunicator& find, bool ended);
 
-  // For a checkpoint. A successor goes on with the first step that begins after it, all of whose
-  // arrivals it reads again.
+  // For a checkpoint, with the steps that have yet to be reported.
   void save(ByteWriter& out);
   void restore(ByteReader& in);
   // Passes over the marks so far, whose arrivals have been passed over too.
@@ -62,6 +61,8 @@ class RankMarks {
     bool lost = false;  // Its arrivals were passed over.
 
     void add(const Use& more);
+    void save(ByteWriter& out) const;
+    static OwnStep restore(ByteReader& in, Placement& placement);
     [[nodiscard]] const Use* find(std::uint64_t communicator) const;
   };
   struct Marker {

@@ -157,6 +157,9 @@ void Keeper::be_agent() {
   own.marks = &marks_;
   own.clock = &clock_;
   own.totals = &totals_;
+  own.naming_order = &naming_order_;
+  own.timed_calls = &timed_calls_;
+  own.ends = &ends_;
   own.log_ends = log_ends_in(sealed_);
   main_(*this, own, sealed_);
   standby_.value().dismiss();  // The keeper may be lost.

@@ -58,6 +58,9 @@ class Keeper {
   InheritedRedoLog marks_;
   InheritedRedoLog clock_;
   InheritedRedoLog totals_;
+  InheritedRedoLog naming_order_;
+  InheritedRedoLog timed_calls_;
+  InheritedRedoLog ends_;
   InheritedRedoLog sealed_;
 };
 

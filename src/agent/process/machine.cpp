@@ -134,15 +134,20 @@ Nanos Machine::own_cpu_ns() {
 }
 
 Symbols& Machine::symbols(const std::string& path) {
+  if (const auto known = modules_.find(path); known != modules_.end()) return known->second;
+  if (const auto program = programs_.find(path); program != programs_.end()) {
+    const std::string file = fmt::format("/proc/self/fd/{}", program->second.get());
+    return modules_.try_emplace(path, path, file, [] { return false; }).first->second;
+  }
   const auto replaced = [&] {
     return std::ranges::any_of(processes_,
                                [&](const auto& rank) { return is_replaced(rank.second, path); });
   };
-  return modules_.try_emplace(path, path, replaced).first->second;
+  return modules_.try_emplace(path, path, path, replaced).first->second;
 }
 
 const std::vector<timeline::SourcePlace>& Machine::places(const timeline::ReturnAddress& address) {
-  return symbols(address.module).places(address.offset);
+  return places_.find(address, [&] { return symbols(address.module).places(address.offset); });
 }
 
 bool Machine::is_stopped(NodeId rank) {
@@ -151,6 +156,12 @@ bool Machine::is_stopped(NodeId rank) {
 
 void Machine::add_rank(NodeId rank, pid_t process) {
   processes_[rank] = process;
+  const std::string link = fmt::format("/proc/{}/exe", process);
+  std::error_code unreadable;
+  if (const std::string path = std::filesystem::read_symlink(link, unreadable);
+      !unreadable && !programs_.contains(path)) {
+    programs_.emplace(path, Fd(open(link.c_str(), O_RDONLY | O_CLOEXEC)));
+  }
   unwinders_.try_emplace(rank, process, std::bind_front(&Machine::symbols, this));
 }
 

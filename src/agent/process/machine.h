@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/host_view.h"
+#include "agent/process/known_places.h"
 #include "agent/process/unwinder.h"
 #include "clock/ticks.h"
 #include "job/environment.h"
@@ -47,7 +48,9 @@ class Machine final : public HostView {
   std::uint64_t readings_ = 0;
   Nanos unlogged_ns_ = 0;
   std::map<NodeId, pid_t> processes_;
+  std::map<std::string, Fd> programs_;  // They stay open for successors, who may find others there.
   std::map<std::string, Symbols> modules_;
+  KnownPlaces places_;
   std::map<NodeId, Unwinder> unwinders_;
 };
 

@@ -158,15 +158,16 @@ bool refers_to_marks(pid_t process) {
   return linked && std::ranges::any_of(libraries, names_the_mark);
 }
 
-Symbols::Symbols(const std::string& path, const std::function<bool()>& replaced)
+Symbols::Symbols(const std::string& path, const std::string& file,
+                 const std::function<bool()>& replaced)
     : file_name_(std::filesystem::path(path).filename()),
       session_(dwfl_begin(&kCallbacks), dwfl_end) {
   if (file_name_.ends_with(kDeletedMark))
     file_name_.resize(file_name_.size() - kDeletedMark.size());
   // Opening anything else could block.
   std::error_code missing;
-  if (!std::filesystem::is_regular_file(path, missing)) return;
-  module_ = dwfl_report_elf(session_.get(), path.c_str(), path.c_str(), -1, 0, true);
+  if (!std::filesystem::is_regular_file(file, missing)) return;
+  module_ = dwfl_report_elf(session_.get(), path.c_str(), file.c_str(), -1, 0, true);
   dwfl_report_end(session_.get(), nullptr, nullptr);
   if (replaced()) {
     module_ = nullptr;
@@ -238,9 +239,8 @@ Symbols::Call Symbols::call_before(std::uint64_t return_offset,
   return callee && target == holding(functions_, *callee - 1) ? Call::direct : Call::other;
 }
 
-const std::vector<timeline::SourcePlace>& Symbols::places(std::uint64_t return_offset) {
-  std::vector<timeline::SourcePlace>& places = places_[return_offset];
-  if (!places.empty()) return places;
+std::vector<timeline::SourcePlace> Symbols::places(std::uint64_t return_offset) {
+  std::vector<timeline::SourcePlace> places;
   const std::uint64_t address = return_offset - 1;  // Inside the call instruction.
   timeline::SourcePlace place;
   if (const Code* found = holding(units_, address)) {

@@ -28,11 +28,12 @@ bool refers_to_marks(pid_t process);
 // Of one program or library. A file that cannot be read gives only offsets.
 class Symbols {
  public:
-  // `replaced` is asked once the file is open, since another's symbols would give wrong names.
-  Symbols(const std::string& path, const std::function<bool()>& replaced);
+  // The module of that path is read from `file`. `replaced` is asked once that is open, since
+  // another's symbols would give wrong names.
+  Symbols(const std::string& path, const std::string& file, const std::function<bool()>& replaced);
 
-  // Innermost first: there are several if the call was inlined. The reference stays valid.
-  const std::vector<timeline::SourcePlace>& places(std::uint64_t return_offset);
+  // Innermost first: there are several if the call was inlined.
+  std::vector<timeline::SourcePlace> places(std::uint64_t return_offset);
   // Whether the instruction that ends at this offset calls the function around `callee`, which is
   // empty if that lies in another module.
   enum class Call { direct, possible, other };
@@ -63,7 +64,6 @@ class Symbols {
   std::vector<Code> units_;
   std::map<Dwarf_Off, std::vector<Code>> inlined_;  // By unit, outer calls first.
   Dwarf_Addr bias_ = 0;
-  std::map<std::uint64_t, std::vector<timeline::SourcePlace>> places_;
 };
 
 }  // namespace lastin::agent

@@ -42,7 +42,7 @@ Barrier& Barriers::add(const BarrierIdentity& identity) {
 void Barriers::restore() {
   for (const auto& [id, identity] : numbering_.barriers()) {
     if (identity.log_name.empty() && !identity.own_name.empty()) {
-      names_.claim(identity.key, identity.own_name,
+      names_.claim(identity.key, identity.own_name, identity.named_ticks,
                    placement_.group(identity.members).local.front());
     }
     Barrier& barrier = add(identity);
@@ -97,7 +97,7 @@ void Barriers::on_named(Communicator& communicator) {
     ++communicator.barriers_left;
   }
   if (communicator.own_name.empty()) return;
-  names_.claim(key_of(communicator), communicator.own_name,
+  names_.claim(key_of(communicator), communicator.own_name, communicator.named_ticks,
                communicator.reduction.group()->local.front());
 }
 
@@ -121,7 +121,7 @@ ColumnRecorder& Barriers::bind(Communicator& communicator) {
       if (barriers_.contains(id)) throw Malformed("two communicators were made alike");
       numbering_.set(BarrierIdentity{id, key, communicator.reduction.group()->members,
                                      world ? 0 : communicator.created_ticks, name,
-                                     communicator.own_name});
+                                     communicator.own_name, communicator.named_ticks});
       if (!world) facts_.made(id, kinds_.path_of(communicator.site));
       communicator.barrier = &add(numbering_.barriers().at(id));
     }
@@ -154,6 +154,13 @@ ColumnRecorder& Barriers::of_marks(const NodeSet& markers, const Group& among) {
   drop_unrecorded(barrier);
   numbering_.set(BarrierUse{id, 0, barrier.recorder.next() + 1});
   return *active_.emplace(id, &barrier.recorder).first->second;
+}
+
+ColumnRecorder* Barriers::find(std::string_view name) {
+  const auto found = opened_.find(name);
+  if (found == opened_.end()) return nullptr;
+  ColumnRecorder& recorder = found->second->recorder;
+  return active_.emplace(recorder.id(), &recorder).first->second;
 }
 
 void Barriers::on_mark(std::string_view barrier, Generation generation) {

@@ -56,6 +56,8 @@ class Barriers {
   ColumnRecorder& bind(Communicator& communicator);
   // The barrier whose arrivals are those ranks' marks. It is open.
   ColumnRecorder& of_marks(const NodeSet& markers, const Group& among);
+  // Null unless one of this root's is open under that name.
+  ColumnRecorder* find(std::string_view name);
   // A marked step began with that generation. Other roots' barriers are ignored.
   void on_mark(std::string_view barrier, Generation generation);
   void on_finished(const Communicator& communicator);

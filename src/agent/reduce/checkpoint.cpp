@@ -8,9 +8,9 @@
 namespace lastin::agent {
 
 auto fields(codec::Is<Communicator> auto& v) {
-  return std::tie(v.made_name, v.unmade, v.unfreed, v.generations, v.own_name, v.entered, v.site,
-                  v.created_ticks, v.first_entered_ticks, v.freed_ticks, v.barriers_left, v.whole,
-                  v.has_parts);
+  return std::tie(v.made_name, v.unmade, v.unfreed, v.generations, v.own_name, v.named_ticks,
+                  v.entered, v.site, v.created_ticks, v.first_entered_ticks, v.freed_ticks,
+                  v.barriers_left, v.whole, v.has_parts);
 }
 
 namespace {
@@ -123,6 +123,7 @@ void Communicators::checkpoint_if_due() {
       if (slot.communicator != nullptr) out.fixed(slot.communicator->id);
     }
   }
+  for (Rank& rank : ranks_.all()) rank.meetings().save(out);
   marks_.save(out);
   keep({post_.now(), std::move(positions), out.str()});
   ByteWriter latest;
@@ -155,6 +156,7 @@ void Communicators::restore() {
       slot = {&communicator, &communicator.reduction.column(rank.id()), use == 2};
     }
   }
+  for (Rank& rank : ranks_.all()) rank.meetings().restore(in, placement_);
   marks_.restore(in);
 }
 

@@ -27,7 +27,8 @@ struct Communicator {
   bool predates_meeting = false;  // Other agents may have forgotten it before they met this one.
 
   // Of the lowest member here.
-  std::string own_name;    // From MPI_Comm_set_name.
+  std::string own_name;  // From MPI_Comm_set_name.
+  std::uint64_t named_ticks = 0;
   bool entered = false;    // It has had a generation, which settles that name.
   std::uint64_t site = 0;  // Of the call that made it.
   std::uint64_t created_ticks = 0;

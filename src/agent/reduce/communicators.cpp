@@ -137,12 +137,13 @@ class Communicators::Reader final : public timeline::SegmentReader::Listener {
     if (creation.origin == Origin::world && !group.parent) owner_.barriers_.bind(made);
   }
 
-  void on_named(std::uint16_t index, std::string_view name) override {
+  void on_named(std::uint16_t index, std::uint64_t ticks, std::string_view name) override {
     if (owner_.lost_changes_) return;
     Communicator& named = *live(index).communicator;
     if (!leads(named) || named.reduction.group()->parent || named.made_name == "world") return;
     if (named.entered || named.whole) return;
     named.own_name = name;
+    named.named_ticks = ticks;
     owner_.barriers_.on_named(named);
   }
 

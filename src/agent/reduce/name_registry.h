@@ -1,8 +1,9 @@
 // Keeps the names that programs give their communicators distinct. The parts of a split often get
 // the same one, and know nothing of each other, so their roots ask the first agent.
 //
-// It hears claims for a moment before it answers, so that the outcome does not turn on which came
-// first: a name that several claim goes to none of them, and each gets "NAME.rankN" instead.
+// A name that several were given at about one time goes to none of them, and each gets "NAME.rankN"
+// instead. That goes by when the ranks set it, so the first agent waits until it has heard from
+// all.
 #pragma once
 
 #include <map>
@@ -10,8 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/placement.h"
-#include "agent/topics.h"
+#include "agent/roll_call.h"
 #include "base/redo_log.h"
 
 namespace lastin::agent {
@@ -22,10 +22,14 @@ std::string joined_name(std::string_view stem, std::string_view suffix);
 class NameRegistry {
  public:
   // What was granted in earlier epochs is in `redo`, and stands.
-  NameRegistry(Post& post, const Placement& placement, RedoLog& redo);
+  NameRegistry(Post& post, Placement& placement, const RunClock& clock, RedoLog& redo);
 
   // On a root. Claims with one key are one claim.
-  void claim(std::uint64_t key, const std::string& name, NodeId lowest_member);
+  void claim(std::uint64_t key, const std::string& name, std::uint64_t named_ticks,
+             NodeId lowest_member);
+  // Call it in each turn, once the timelines have been read. The job may have `ended`.
+  void advance(bool ended);
+  RollCall& roll_call() { return roll_call_; }
   // Empty until it has been heard. An empty name means that none could be had.
   [[nodiscard]] std::optional<std::string> granted(std::uint64_t key) const;
   void on_grant(ByteReader& in);
@@ -33,22 +37,35 @@ class NameRegistry {
 
   // On the first agent.
   void on_claim(ByteReader& in);
-  void on_timer(LocalTime now);
 
  private:
   struct Claim {
     std::uint64_t key = 0;
     NodeId lowest_member{};
+    RunTime named;
+  };
+  struct UnsentClaim {
+    std::string name;
+    std::uint64_t key = 0;
+    std::uint64_t named_ticks = 0;
+    NodeId lowest_member{};
   };
   struct Hearing {
-    LocalTime ends;
+    LocalTime began;
+    RunTime until;  // Names that were set by then are rivals.
     std::vector<Claim> claims;
   };
+  void send_claims();
+  void end_hearings(Nanos patience_ns);
+  void decide(const std::string& wanted, const Hearing& hearing);
   void grant(const Claim& claim, const std::string& name);
   bool take(const std::string& name);
 
   Post& post_;
-  const Placement& placement_;
+  Placement& placement_;
+  const RunClock& clock_;
+  RollCall roll_call_;
+  std::vector<UnsentClaim> unsent_;  // They may be read before there is a clock.
   std::map<std::uint64_t, std::optional<std::string>> grants_;
   std::size_t unheard_ = 0;
   std::map<std::string, Hearing> hearings_;

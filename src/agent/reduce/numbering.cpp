@@ -5,7 +5,8 @@
 namespace lastin::agent {
 
 auto fields(codec::Is<BarrierIdentity> auto& v) {
-  return std::tie(v.id, v.key, v.members, v.created_ticks, v.made_name, v.own_name, v.log_name);
+  return std::tie(v.id, v.key, v.members, v.created_ticks, v.made_name, v.own_name, v.named_ticks,
+                  v.log_name);
 }
 auto fields(codec::Is<BarrierUse> auto& v) {
   return std::tie(v.id, v.holder, v.end, v.first_entered_ticks, v.freed_ticks);

@@ -19,6 +19,7 @@ struct BarrierIdentity {
   std::uint64_t created_ticks = 0;
   std::string made_name;
   std::string own_name;
+  std::uint64_t named_ticks = 0;
   std::string log_name;  // Empty until it is settled.
 };
 

@@ -262,6 +262,11 @@ Cursor LaneHistory::seek(RunTime time, std::uint64_t near) const {
 
 std::optional<LaneHistory::Work> LaneHistory::work_at(RunTime time) const {
   std::uint64_t next = first_after(clock_->ticks_at(time));
+  if (next > 0 && !at(next - 1)) {
+    const std::span<const Stretch> around = kept(time, time + 1);
+    if (around.empty() || around.front().call) return std::nullopt;
+    return Work{{around.front().from}, Cursor{around.front().to}, around.front().op};
+  }
   std::optional<Entry> entry = at(next);
   while (entry && entry->op == 0) entry = at(++next);
   const std::optional<Entry> previous = at(next - 1);
@@ -373,6 +378,16 @@ LostTime LaneHistory::lost(RunTime from, RunTime to) const {
   }
   lost.sure_ns += longest_turn_ns;
   return lost;
+}
+
+bool LaneHistory::woke_within(RunTime from, RunTime to) const {
+  const Nanos most_ns = 3 * (to - from) / 4;
+  const auto is_most = [&](const Loss& loss) {
+    return loss.kind == MarkKind::blocked &&
+           std::min({loss.to - from, to - loss.from, loss.lost_ns}) >= most_ns;
+  };
+  return to - losses_known_until() < most_ns &&
+         std::ranges::none_of(overlapping(losses_, from, to), is_most);
 }
 
 Nanos LaneHistory::mean_ns(const Stretch& stretch) const {

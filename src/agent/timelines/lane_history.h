@@ -85,7 +85,7 @@ class LaneHistory {
     std::optional<Cursor> after;                 // Nothing until it has ended,
     timeline::OpIndex op = timeline::kOtherOps;  // and only then is its op known.
   };
-  // Nothing if its start has been overwritten.
+  // Nothing if its start has been overwritten, unless it was kept.
   [[nodiscard]] std::optional<Work> work_at(RunTime time) const;
   // The end of a kept call.
   [[nodiscard]] Cursor end_of(const Stretch& call) const;
@@ -153,6 +153,8 @@ class LaneHistory {
   [[nodiscard]] bool away_at_one_go(const Stretch& call, Nanos window_ns) const {
     return 2 * lost(call.from, call.to).sure_ns >= window_ns;
   }
+  // Whether it was not asleep at one go for nearly all of a window, as far as it has told.
+  [[nodiscard]] bool woke_within(RunTime from, RunTime to) const;
   // Nothing once that has been overwritten.
   [[nodiscard]] std::optional<RunTime> began() const {
     const std::optional<timeline::Entry> first = at(0);

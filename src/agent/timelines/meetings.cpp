@@ -50,4 +50,31 @@ std::optional<Meetings::Former> Meetings::before(const Group& component) const {
   return Former{widest, groups_.at(&component).first};
 }
 
+void Meetings::save(ByteWriter& out) const {
+  out.varint(groups_.size());
+  for (const auto& [group, times] : groups_) {
+    group->members.encode(out);
+    for (const std::uint64_t value :
+         {times.count, times.first, times.midway, times.last_but_one, times.last})
+      out.varint(value);
+  }
+  out.varint(counted_.size());
+  for (const Group* group : counted_) group->members.encode(out);
+  out.varint(latest_ticks_);
+  out.varint(newest_midway_ticks_);
+  out.u8(met_alone_ ? 1 : 0);
+}
+
+void Meetings::restore(ByteReader& in, Placement& placement) {
+  for (std::size_t left = in.count(); left > 0; --left) {
+    Times& times = groups_[&placement.group(NodeSet::decode(in))];
+    times = {in.varint(), in.varint(), in.varint(), in.varint(), in.varint()};
+  }
+  for (std::size_t left = in.count(); left > 0; --left)
+    groups_[counted_.emplace_back(&placement.group(NodeSet::decode(in)))].counts = true;
+  latest_ticks_ = in.varint();
+  newest_midway_ticks_ = in.varint();
+  met_alone_ = in.u8() != 0;
+}
+
 }  // namespace lastin::agent

@@ -28,6 +28,10 @@ class Meetings {
   // It has made a collective by itself, as a model of one rank does.
   [[nodiscard]] bool met_alone() const { return met_alone_; }
 
+  // For a checkpoint.
+  void save(ByteWriter& out) const;
+  void restore(ByteReader& in, Placement& placement);
+
  private:
   // In ticks.
   struct Times {

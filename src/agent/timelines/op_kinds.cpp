@@ -1,6 +1,7 @@
 #include "agent/timelines/op_kinds.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "timeline/libraries.h"
 
@@ -183,7 +184,16 @@ const OpKind& OpKinds::decode(ByteReader& in) {
   for (std::string_view& text : texts) text = in.bytes(in.at_most(kMaxNameBytes));
   if (const auto known = kinds_.find(key); known != kinds_.end()) return known->second;
   if (kinds_.size() >= kMaxKinds) return kind(nullptr, nullptr, nullptr);
-  return add({key, site, Label(texts[0], texts[1]), Label(texts[2], texts[3])});
+  const OpKind& heard = add({key, site, Label(texts[0], texts[1]), Label(texts[2], texts[3])});
+  ++told_names_;
+  if (listener_ != nullptr) listener_->on_heard(heard);
+  return heard;
+}
+
+void OpKinds::on_asked(NodeId rank, timeline::OpIndex op) {
+  const std::size_t names = names_.size() + kinds_.size();
+  if (std::exchange(told_names_, names) != names && listener_ != nullptr)
+    listener_->on_named(rank, op);
 }
 
 }  // namespace lastin::agent

@@ -32,7 +32,19 @@ struct OpKind {
 // All references stay valid.
 class OpKinds {
  public:
+  // It hears of each site and kind that gets a name, before that is used.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_named(NodeId rank, timeline::OpIndex op) = 0;  // Or some of its lower ops.
+    virtual void on_heard(const OpKind& kind) = 0;                 // From another host.
+  };
+
   OpKinds(HostView& host, Typicals& typicals) : host_(host), typicals_(typicals) {}
+
+  void tell(Listener& listener) { listener_ = &listener; }
+  // A rank has asked for the kinds of its ops up to that one.
+  void on_asked(NodeId rank, timeline::OpIndex op);
 
   // Rank 0's Program::build. It must be set before any site is named.
   void set_first_build(std::uint64_t build) { first_build_ = build; }
@@ -58,6 +70,8 @@ class OpKinds {
 
   HostView& host_;
   Typicals& typicals_;
+  Listener* listener_ = nullptr;
+  std::size_t told_names_ = 0;  // Of sites and kinds.
   std::uint64_t first_build_ = 0;
   std::unordered_map<std::uint64_t, SiteName> names_;  // By identity.
   std::unordered_map<std::uint64_t, const SiteName*> by_addresses_;

@@ -33,11 +33,18 @@ const SiteName* Rank::site(timeline::SiteIndex index) {
   return name;
 }
 
-Rank::Op& Rank::describe(timeline::OpIndex index) {
-  Op& op = slot(ops_, index);
+const OpKind& Rank::kind_of(timeline::OpIndex index) {
   const timeline::OpTotals::Ends ends =
       reader_.segment().ops[index].ends.load(std::memory_order_relaxed);
-  op = {&kinds_.kind(site(ends.from), site(ends.to), site(ends.region)), ends.lane};
+  return kinds_.kind(site(ends.from), site(ends.to), site(ends.region));
+}
+
+Rank::Op& Rank::describe(timeline::OpIndex index) {
+  Op& op = slot(ops_, index);
+  // Ops are named in the order in which they first ran, whichever is looked at first.
+  while (named_ops_ < std::min(index, ops())) kind_of(++named_ops_);
+  op = {&kind_of(index), reader_.segment().ops[index].ends.load(std::memory_order_relaxed).lane};
+  kinds_.on_asked(id_, index);
   kinds_run_.insert(op.kind->key);
   op.ends_in_generation =
       op.kind->to != nullptr && timeline::may_begin_generation(op.kind->to->call);
@@ -118,8 +125,7 @@ void Ranks::refresh() {
   for (Rank& rank : ranks_) {
     for (LaneHistory& lane : rank.lanes()) {
       for (const Stretch& stretch : lane.keep_marks(preempted_)) {
-        if (stretch.call) continue;
-        rank.op(stretch.op).off_cpu_ns += lane.lost(stretch.from, stretch.to).total_ns();
+        if (!stretch.call) rank.op(stretch.op);  // Surveys go by the ops that have been looked at.
       }
       own_time_.add(lane, preempted_);
       preempted_.clear();
@@ -133,8 +139,10 @@ Nanos Ranks::halted_ns(const LaneHistory& lane, RunTime from, RunTime to) const 
   const LostTime lost = lane.lost(from, to);
   if (lost.stopped) return lost.blocked_ns;
   Nanos absent_ns = 0;
-  for (const auto& [left, back] : absences_)
-    absent_ns += std::max<Nanos>(std::min(back, to) - std::max(left, from), 0);
+  for (const auto& [left, back] : absences_) {
+    const Nanos overlap_ns = std::min(back, to) - std::max(left, from);
+    if (overlap_ns > 0 && !lane.woke_within(left, back)) absent_ns += overlap_ns;
+  }
   if (2 * absent_ns <= to - from) return 0;
   // One that has not woken yet has not told of its loss.
   if (!lane.wrote_since(from + (to - from) / 2)) return absent_ns;

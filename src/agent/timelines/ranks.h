@@ -37,7 +37,6 @@ class Rank {
     const OpKind* kind = nullptr;
     std::uint16_t lane = 0;
     std::uint64_t sampled_runs = 0;
-    Nanos off_cpu_ns = 0;  // In its long runs.
     bool ends_in_generation = false;
   };
   // These throw Malformed for an index that the rank has not described.
@@ -65,12 +64,14 @@ class Rank {
 
  private:
   Op& describe(timeline::OpIndex index);
+  const OpKind& kind_of(timeline::OpIndex index);
   const SiteName* site(timeline::SiteIndex index);
 
   friend class Ranks;
 
   NodeId id_;
   Program program_;
+  timeline::OpIndex named_ops_ = 0;
   bool shares_memory_ = false;
   bool has_spawned_ = false;
   std::array<std::uint64_t, 2> sample_heads_{};

@@ -8,27 +8,12 @@
 namespace lastin::agent {
 namespace {
 
-// In which the first agent seals a window that it has been given.
-constexpr Nanos kSealedWithinNs = 5 * kSecond;
-// Time off the CPU is summed from a thread's marks, which a successor finds for this long.
-constexpr Nanos kMarksLastNs = 2 * kSecond;
-
 // What one thread has done since the last window.
 struct LaneShare {
   std::uint64_t generations = 0;
   std::uint64_t calls = 0;
   Nanos time_ns = 0;
 };
-
-// Of the redo log. The last window counts, and the last record if that is of the other kind.
-enum class TotalsRecord : std::uint8_t { window, off_cpu };
-
-std::string framed(TotalsRecord kind, std::string_view contents) {
-  ByteWriter out;
-  out.id(kind);
-  out.text(contents);
-  return out.str();
-}
 
 }  // namespace
 
@@ -68,15 +53,16 @@ void Totals::add_rows(Rank& rank, TotalsWindow& window) {
     if (runs == told[index].runs && call_ticks == told[index].call_ticks) continue;
     const Rank::Op& op = rank.op(index);
     const Counts now{runs, totals.work_ticks.load(std::memory_order_relaxed), call_ticks,
-                     op.off_cpu_ns};
+                     rank.reader().segment().off_cpu_ticks[index].load(std::memory_order_relaxed)};
     const Counts before = std::exchange(told[index], now);
     if (op.lane >= shares.size()) continue;
     const Nanos work_ns = clock_.length_ns(now.work_ticks - before.work_ticks);
-    changed.emplace_back(op.lane,
-                         OpTotals{rank.id(), place_of(*op.kind, window),
-                                  std::min<std::uint64_t>(runs - before.runs, ~0U), work_ns,
-                                  std::min(now.off_cpu_ns - before.off_cpu_ns, work_ns),
-                                  clock_.length_ns(call_ticks - before.call_ticks)});
+    changed.emplace_back(
+        op.lane,
+        OpTotals{rank.id(), place_of(*op.kind, window),
+                 std::min<std::uint64_t>(runs - before.runs, ~0U), work_ns,
+                 std::min(clock_.length_ns(now.off_cpu_ticks - before.off_cpu_ticks), work_ns),
+                 clock_.length_ns(call_ticks - before.call_ticks)});
     const OpTotals& row = changed.back().second;
     LaneShare& share = shares[op.lane];
     share.calls += row.runs;
@@ -128,15 +114,9 @@ TotalsWindow Totals::end_window() {
 
 std::vector<std::string> Totals::advance(bool last) {
   const Nanos end_ns = last ? from_.ns + 1 : totals_window_end_ns(from_.ns, rows_);
-  if (clock_.horizon().ns < end_ns) {
-    if (clock_.horizon() - std::max(from_, off_cpu_saved_) >= kMarksLastNs) save_off_cpu();
-    return {};
-  }
+  if (clock_.horizon().ns < end_ns) return {};
   std::vector<std::string> pieces = encode_totals(end_window());
-  const Nanos sealed_ns = gathered_ns() - kSealedWithinNs;
-  while (!sent_.empty() && sent_.front().to_ns <= sealed_ns) sent_.pop_front();
-  for (const std::string& piece : pieces) sent_.push_back({from_.ns, piece});
-  save_window();
+  sent_.write(state(), pieces, from_.ns, sealed_ns());
   return pieces;
 }
 
@@ -156,7 +136,7 @@ Nanos Totals::gathered_ns() const {
   return least_ns;
 }
 
-void Totals::save_window() {
+std::string Totals::state() {
   ByteWriter out;
   out.zigzag(from_.ns);
   out.varint(rows_);
@@ -165,82 +145,27 @@ void Totals::save_window() {
     out.zigzag(counted_[rank.id()].until_ns);
     const std::vector<Counts>& told = told_[rank.id()];
     out.varint(told.size());
-    for (const Counts& counts : told) {
-      for (const std::uint64_t count : {counts.runs, counts.work_ticks, counts.call_ticks})
+    for (const auto& [runs, work_ticks, call_ticks, off_cpu_ticks] : told) {
+      for (const std::uint64_t count : {runs, work_ticks, call_ticks, off_cpu_ticks})
         out.varint(count);
     }
   }
-  for (const auto& [to_ns, bytes] : sent_) {
-    out.zigzag(to_ns);
-    out.text(bytes);
-  }
-  saved_window_ = framed(TotalsRecord::window, out.view());
-  redo_.write(saved_window_, [&] { return saved_window_; });
-}
-
-// That of the open window so far.
-void Totals::save_off_cpu() {
-  ByteWriter out;
-  out.zigzag((off_cpu_saved_ = clock_.horizon()).ns);
-  for (Rank& rank : ranks_.all()) {
-    const std::vector<Counts>& told = told_of(rank);
-    for (std::size_t place = 1; place < told.size(); ++place) {
-      const auto index = static_cast<timeline::OpIndex>(place);
-      if (rank.known_kind(index) == nullptr) continue;
-      const Nanos open_ns = rank.op(index).off_cpu_ns - told[index].off_cpu_ns;
-      if (open_ns == 0) continue;
-      out.id(rank.id());
-      out.fixed(index);
-      out.zigzag(open_ns);
-    }
-  }
-  const std::string record = framed(TotalsRecord::off_cpu, out.view());
-  redo_.write(record, [&] { return saved_window_ + record; });
-}
-
-// The first refresh has summed all marks that are left, also those that had been counted.
-void Totals::restore_off_cpu(ByteReader in) {
-  const RunTime counted = in.done() ? from_ : RunTime{in.zigzag()};
-  while (!in.done()) {
-    Rank& rank = ranks_.find(in.node());
-    const auto index = in.fixed<timeline::OpIndex>();
-    rank.op(index);  // So that it is saved again.
-    told_of(rank).at(index).off_cpu_ns = -in.zigzag();
-  }
-  for (Rank& rank : ranks_.all()) {
-    std::vector<Counts>& told = told_of(rank);
-    for (const LaneHistory& lane : rank.lanes()) {
-      for (const Stretch& work : lane.kept({}, counted)) {
-        if (work.call || work.to > counted || work.op >= told.size()) continue;
-        told[work.op].off_cpu_ns += lane.lost(work.from, work.to).total_ns();
-      }
-    }
-  }
+  return out.str();
 }
 
 std::vector<std::string> Totals::restore() {
-  const std::string bytes = redo_.contents();
-  if (bytes.empty()) return {};
-  std::string_view window;
-  std::string_view off_cpu;
-  for (ByteReader in(bytes); !in.done();) {
-    const bool is_window = in.id(TotalsRecord::off_cpu) == TotalsRecord::window;
-    off_cpu = {};
-    (is_window ? window : off_cpu) = in.text();
-  }
-  ByteReader in(window);
+  if (sent_.state().empty()) return {};
+  ByteReader in(sent_.state());
   from_ = {in.zigzag()};
   rows_ = in.varint();
   for (const Rank& rank : ranks_.all()) {
     counted_[rank.id()] = {in.fixed<std::uint16_t>(), in.zigzag()};
     std::vector<Counts>& told = told_[rank.id()];
     told.resize(in.count());
-    for (Counts& counts : told) counts = {in.varint(), in.varint(), in.varint()};
+    for (Counts& counts : told) counts = {in.varint(), in.varint(), in.varint(), in.varint()};
   }
   std::vector<std::string> pieces;
-  while (!in.done()) sent_.push_back({in.zigzag(), pieces.emplace_back(in.text())});
-  saved_window_ = framed(TotalsRecord::window, window);
-  restore_off_cpu(ByteReader(off_cpu));
+  for (const SentLog::Piece& piece : sent_.pieces()) pieces.push_back(piece.bytes);
   return pieces;
 }
 

@@ -3,8 +3,7 @@
 // that may not have been sealed, of which the writer takes each only once.
 #pragma once
 
-#include <deque>
-
+#include "agent/sent_log.h"
 #include "agent/timelines/ranks.h"
 #include "agent/topics.h"
 #include "record/totals.h"
@@ -14,7 +13,7 @@ namespace lastin::agent {
 class Totals {
  public:
   Totals(Ranks& ranks, const RunClock& clock, const Placement& placement, RedoLog& redo)
-      : ranks_(ranks), clock_(clock), placement_(placement), redo_(redo) {}
+      : ranks_(ranks), clock_(clock), placement_(placement), sent_(redo) {}
 
   // These two give pieces of windows, for the first agent's sink.
   // After the ranks' first refresh: goes on where a predecessor left off, if there was one.
@@ -27,6 +26,8 @@ class Totals {
   // It has all hosts' windows up to this time, which it tells the others.
   [[nodiscard]] Nanos gathered_ns() const;
   void on_gathered(Nanos time_ns) { gathered_ns_ = time_ns; }
+  // All that this agent had sent to the first by then has been sealed.
+  [[nodiscard]] Nanos sealed_ns() const { return gathered_ns() - kSealedWithinNs; }
 
  private:
   // Whose time has been a rank's of late, and up to when.
@@ -38,28 +39,19 @@ class Totals {
     std::uint64_t runs = 0;
     std::uint64_t work_ticks = 0;
     std::uint64_t call_ticks = 0;
-    Nanos off_cpu_ns = 0;
-  };
-  struct Piece {
-    Nanos to_ns = 0;
-    std::string bytes;
+    std::uint64_t off_cpu_ticks = 0;
   };
 
   std::vector<Counts>& told_of(const Rank& rank);
   TotalsWindow end_window();
-  void save_window();
-  void save_off_cpu();
-  void restore_off_cpu(ByteReader in);
+  std::string state();
   void add_rows(Rank& rank, TotalsWindow& window);
   std::uint32_t place_of(const OpKind& kind, TotalsWindow& window);
 
   Ranks& ranks_;
   const RunClock& clock_;
   const Placement& placement_;
-  RedoLog& redo_;
-  std::string saved_window_;  // As it stands in the redo log.
-  RunTime off_cpu_saved_;
-  std::deque<Piece> sent_;
+  SentLog sent_;
   std::map<NodeId, Nanos> gathered_by_agent_ns_;  // On the first agent,
   Nanos gathered_ns_ = 0;                         // and on the others.
   RunTime from_;

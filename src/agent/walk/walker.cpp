@@ -71,6 +71,9 @@ bool is_own(const Stretch& call) {
   return call.awaited.size() == 1 && call.awaited.front().action == Action::own;
 }
 
+// Without the peers' entries, that may be no more than waiting.
+bool only_slept(const LostTime& lost) { return 2 * lost.kept_off_ns() < lost.total_ns(); }
+
 PathKind kind_of_call(const Stretch& call) {
   if (is_own(call)) return PathKind::op;
   const auto collective = [](const timeline::Post& post) {
@@ -369,7 +372,8 @@ bool Walker::look_for_absences(Wait& wait) {
                         : wait.call.synchronised ? About::pauses
                                                  : About::absences;
   const LaneHistory& lane = ranks_.find(wait.walk.rank).lanes()[wait.walk.lane];
-  wait.question.aim = wait.call.to - lane.lost(wait.released, wait.call.to).sure_ns;
+  const LostTime lost = lane.lost(wait.released, wait.call.to);
+  wait.question.aim = wait.call.to - (unmatched && only_slept(lost) ? 0 : lost.sure_ns);
   return ask(wait);
 }
 
@@ -381,16 +385,22 @@ bool Walker::on_absences(Wait& wait, const Answer& absences) {
   Answer found = absences;
   if (!found.pauses.empty()) found.some_ran |= ranks_.halted_ns(lane, wait.released, call.to) == 0;
   Nanos rest_ns = call.to - wait.released;
+  const bool unmatched = wait.forgotten && !wait.previous;
   const auto find_pause = [&] {
     if (rest_ns <= kCallFloorNs) return sole_pause(found, kind_of_call(call), rest_ns);
-    if (const auto own = pause_in(rank, walk.lane, call, wait.released, call.to, true))
+    if (const auto own = pause_in(rank, walk.lane, call, wait.released, call.to, true)) {
       found.add(*own);
+      // Many short sleeps are how this program waits.
+      if (unmatched && only_slept(own->lost) && lane.woke_within(wait.released, call.to))
+        std::erase_if(found.pauses, [](const Answer::Pause& one) { return only_slept(one.lost); });
+    }
     return sole_pause(found, kind_of_call(call), rest_ns);
   };
   const Answer::Pause* pause = find_pause();
   // Whoever queues for a lock may sleep meanwhile.
-  if (found.lead && (pause == nullptr || pause->role == Role::bystander || is_own(call) ||
-                     4 * pause->lost.sure_ns < 3 * rest_ns)) {
+  if (found.lead &&
+      (pause == nullptr || pause->role == Role::bystander || is_own(call) ||
+       (unmatched && only_slept(pause->lost)) || 4 * pause->lost.sure_ns < 3 * rest_ns)) {
     wait.lead = found.lead;
     wait.released = std::clamp(found.lead->cursor.time, wait.released, call.to);
     rest_ns = call.to - wait.released;

@@ -1,4 +1,5 @@
-/* As a library, it has one function of that NAME. The program first calls it once "go" exists. */
+/* As a library, it has one function of that NAME. The program calls it once "go" exists, and with
+ * an argument before that too. */
 #include <mpi.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@ void enter_library(void) { NAME(); }
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Barrier(MPI_COMM_WORLD);
+  if (argc > 1) enter_library();
   while (access("go", F_OK) != 0) usleep(1000);
   enter_library();
   return MPI_Finalize();
