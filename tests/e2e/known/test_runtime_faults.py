@@ -7,7 +7,7 @@ from conftest import free_ports, json_lines, wait_until
 from known_issues import CONTROL, known_issue, promised
 from live_run import (FOREVER, SAMPLE_NODE, family, lockstep, replay_node, two_machines,
                       wait_for_saved)
-from model_jobs import drop
+from model_jobs import charged, drop
 from whole_job import suspended
 
 
@@ -75,3 +75,20 @@ def test_a_node_that_dies_while_its_host_is_cut_off_is_the_one_named(lastin):
     assert len(told) == 2
     with promised():
         assert {row["blames"] for row in told} == {3}
+
+
+@known_issue("waiting-nodes-stop-is-not-divided")
+def test_a_waiting_node_is_charged_only_for_what_it_stood_still_beyond_the_others(lastin):
+    lengths_us = (100, 50_000) if CONTROL else (50_000, 100)
+    ops = [{"name": name, "on": name, "us": us, "arrive": "step",
+            "after": [{"barrier": "step", "lag": 1}]} for name, us in zip("ab", lengths_us)]
+    # Node 3 stops 3 s before the others, and all go on together.
+    faults = [{"kind": "pause", "node": node, "at_us": at_us, "us": 7_525_000 - at_us}
+              for node, at_us in enumerate([5_025_000] * 3 + [2_025_000])]
+    lastin.run("replay", "--simulate", lastin.workload({
+        "nodes": 4, "steps": 100, "groups": {"a": [0, 2], "b": [3, 3]}, "barriers": {"step": "all"},
+        "ops": ops, "simulation": {"faults": faults}}))
+    [slow] = [step for step in lastin.json("list", "step") if step["duration_ns"] > 5e9]
+    own_ns = charged(slow["causes"], "excess_ns", node=3, scope="node")
+    with promised():
+        assert 2.5e9 < own_ns < 3.5e9
