@@ -1,10 +1,11 @@
-# long-script-crashes-launcher
+# A long script crashed `lastin mpi`
 
-Open. Found by a model testing the fixes after 535f446.
+Fixed. Found by a model testing the work since 535f446, in no release.
 
-**How it showed.** `lastin mpi -- sh -c "mpirun --host $HOSTS ./model"` died of SIGSEGV with no message, and the job never started. The list had a name for each of 4,096 slots.
-With a stack of 8 MB, 30 KB without a slash after `mpirun` are enough. Version 0.3.0 ran that job.
+**How it showed.** `lastin mpi -- sh -c "mpirun --host ..."` died of SIGSEGV before the job began, with 25 KB of host names.
 
-**Cause.** `launchers_words` (`src/job/launch/launcher_options.cpp`) searches every word for `mpi(run|exec)[^/]*`, and libstdc++ recurses for each character that a repeat matches.
+**Cause.** `std::regex` recurses for each character that a repeat takes, and the pattern for a launcher's name took the rest of the word (`src/job/launch/launcher_options.cpp`).
 
-**Test.** `test_a_shells_command_may_give_mpirun_a_host_for_each_of_many_slots` in `tests/e2e/known/test_launcher.py`.
+**Fix.** Every repeat there has a bound, and a list of preloads is split by hand. It cost nothing.
+
+**Test.** `LauncherOptions.AWordMayBeOfAnyLength` in `tests/launch/launcher_options_test.cpp`.

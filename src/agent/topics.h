@@ -26,7 +26,7 @@ enum class Topic : std::uint8_t {
   calls,        // When a rank made calls that are no generation, to the first agent.
   stall,        // Where ranks are that make no call, up the tree of all agents.
   haste,        // A rank writes too fast for walks to wait, to all.
-  callbacks,    // A rank is still in the program's part of MPI_Finalize, to all.
+  callbacks,    // Ranks are still at work, though others may have ended, to all.
   outline       // A host's JobOutline, to the first agent.
 };
 
