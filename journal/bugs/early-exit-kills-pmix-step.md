@@ -1,0 +1,12 @@
+# early-exit-kills-pmix-step
+
+Open. Found by a model testing the fixes after 535f446.
+
+**How it showed.** Under Slurm 22.05 with `proctrack/linuxproc` and `srun --mpi=pmix`, a node's only rank exited without `MPI_Finalize`, while rank 0 went on to write its output.
+Alone the job ended with status 0. Under lastin Slurm cancelled the step, with status 137 and no output, in 9 of 9 jobs. Version 0.3.0 does the same.
+With several ranks on that node, Slurm kills the job alone too. `proctrack/cgroup` was not tried.
+
+**Cause.** Slurm's PMIx cancels a step about a second after a client has left unannounced, if that node's daemon is still there. Alone it has ended with its last task.
+`lastin-stderr` (`src/agent/process/error_relay.h`) holds the task's standard error while the agent waits for the other hosts, and so keeps the daemon. With that sent to `/dev/null`, the job survived.
+
+**Test.** `test_standard_error_closes_once_all_ranks_of_a_host_have_left` in `tests/e2e/known/test_launcher.py`. A pipe's reader stands in for the daemon.
