@@ -71,6 +71,20 @@ std::size_t rank_causes(std::vector<CauseSum>& sums) {
   return listed;
 }
 
+void describe_rest(Cause& cause, Nanos usual_ns, const Record* record) {
+  if (cause.kind != CauseKind::op || !cause.charged_to_node() ||
+      !may_outweigh_rest(usual_ns, cause.excess_ns() + usual_ns)) {
+    return;
+  }
+  const bool listed = record != nullptr && cause.link && !record->chains.empty() &&
+                      *cause.link < record->chains.front().links.size();
+  const Activity* rest = listed ? record->chains.front().links[*cause.link].activity.get() : nullptr;
+  cause.state = rest != nullptr ? std::optional(rest->state) : std::nullopt;
+  cause.stack = rest != nullptr ? rest->stack : std::vector<Label>();
+  cause.file = rest != nullptr ? rest->file : SlowFile{};
+  cause.sampled_ns.reset();
+}
+
 void set_causes(Record& record, std::span<const CauseSum> listed) {
   if (listed.empty()) return;
   record.cause = listed.front().cause;

@@ -351,6 +351,7 @@ StepJudge::Verdict StepJudge::judge(const Facts& step) {
     for (CauseSum& known : held.causes) {
       const Nanos always_ns = std::max<Nanos>(step.usual.excess_ns(leg, known.cause) - away_ns, 0);
       lower_excess(known.cause, known.cause.excess_ns() - always_ns);
+      describe_rest(known.cause, always_ns, leg.longest.get());
     }
     fit_causes({&lists.emplace_back(&held.causes), 1},
                held.excess_ns() + (held.usual.runs == 0 ? -moved_ns[leg.site] : away_ns));

@@ -37,7 +37,8 @@ struct Sample {
     std::uint16_t lane;  // The one that is overdue,
     bool worker;         // which may be waiting for this other thread.
     Kind kind;
-    bool on_time;  // The lane was not overdue yet.
+    bool on_time;   // The lane was not overdue yet.
+    bool on_futex;  // It was blocked until another thread would wake it.
   };
 
   // What a `blocked` thread waited for.

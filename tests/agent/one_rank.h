@@ -15,8 +15,16 @@ struct OneRank final : HostView {
   std::vector<Turn> own_turns(std::uint64_t /*from_ticks*/, std::uint64_t /*to_ticks*/) override {
     return turns;
   }
-  const std::vector<timeline::SourcePlace>& places(const timeline::ReturnAddress&) override {
-    throw std::logic_error("there are no sites");
+  const std::vector<timeline::SourcePlace>& places(const timeline::ReturnAddress& code) override {
+    return functions.at(code.offset);
+  }
+  std::vector<timeline::ReturnAddress> unwind(NodeId /*rank*/,
+                                              const timeline::Sample& sample) override {
+    return stacks.at(sample.registers[0]);
+  }
+  timeline::ReturnAddress code_of(const std::string& function, const char* module = "model") {
+    functions.push_back({{function, "model.c", 1}});
+    return {module, functions.size() - 1};
   }
 
   void lose(std::uint64_t from, std::uint64_t ticks,
@@ -38,6 +46,8 @@ struct OneRank final : HostView {
   std::uint64_t now = kSecond;
   Nanos cpu_ns = 0;
   std::vector<Turn> turns;
+  std::vector<std::vector<timeline::SourcePlace>> functions;
+  std::vector<std::vector<timeline::ReturnAddress>> stacks;  // By a sample's first register.
   mpi_sim::Segments memory{1};
   Tree world{{{NodeId{0}, NodeId{0}}}};
   Sorting sorting;

@@ -57,7 +57,20 @@ TEST(OpNames, AnOpThatGoesBackMayHaveLeftItsFunction) {
     return site("MPI_Allreduce", {{"main", 23}, {"step", 7}, {"solver", line}, {"sum", 2}});
   };
   EXPECT_EQ(between(sum(12), sum(14)).name(), "solver:12-14 (sum to sum)");
-  EXPECT_EQ(between(sum(14), sum(12)).name(), "main:23 > ... > solver:14-12 (sum to sum)");
+  EXPECT_EQ(between(sum(14), sum(12)).name(), "main:23 > step:7 > solver:14-12 (sum to sum)");
+}
+
+TEST(OpNames, LoopsAroundOneHelperAreNamedAfterTheirOwnRoutines) {
+  const auto loop_in = [](const char* routine) {
+    const auto call = [&](const char* name, int line) {
+      return site(name, {{"main", 27}, {"step", 20}, {routine, 8}, {"halo", line}});
+    };
+    return std::string(between(call("MPI_Waitall", 23), call("MPI_Irecv", 19)).name());
+  };
+  for (const std::string routine : {"barotropic", "sea_ice"}) {
+    EXPECT_EQ(loop_in(routine.c_str()),
+              "main:27 > step:20 > " + routine + ":8 > halo:23-19 (MPI_Waitall to MPI_Irecv)");
+  }
 }
 
 TEST(OpNames, NamesakesAddTheCallersThatTellThemApart) {

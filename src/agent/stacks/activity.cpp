@@ -6,7 +6,10 @@
 #include <map>
 
 #include "agent/stacks/delay_place.h"
+#include "agent/stacks/grown_calls.h"
+#include "agent/stacks/like_runs.h"
 #include "agent/timelines/stops.h"
+#include "blame/cause_sum.h"
 
 namespace lastin::agent {
 namespace {
@@ -16,7 +19,6 @@ using timeline::SourcePlace;
 
 // Sampling such delays is not held against a watchdog's budget.
 constexpr Nanos kWantedExcessNs = 8 * kMilli;
-constexpr Nanos kEarlierRunsWithinNs = 60 * kSecond;
 constexpr std::size_t kEarlierRuns = 3;
 // A run that was not expected to be long has its first sample by then.
 constexpr Nanos kFirstSampleNs = 10 * kMilli;
@@ -75,34 +77,117 @@ ThreadState state_of(const LostTime& lost, Nanos excess_ns) {
   return lost.stopped ? ThreadState::stopped : ThreadState::blocked;
 }
 
-// Without the sleep that the op's runs usually have.
-LostTime unusually_lost(const LaneHistory& lane, const Stretch& work, Nanos typical_ns) {
-  LostTime lost = lane.lost(work.from, work.to);
-  if (lost.blocked_ns == 0) return lost;
-  // Only long runs are kept, and of a short op those are earlier delays.
-  Nanos usual_ns = typical_ns;
-  std::size_t runs = 0;
-  const std::span<const Stretch> kept = lane.kept(work.from - kEarlierRunsWithinNs, work.from);
-  for (std::size_t i = kept.size(); i-- > 0;) {
-    const Stretch& earlier = kept[i];
-    if (earlier.call || earlier.op != work.op) continue;
-    usual_ns = std::min(usual_ns, lane.lost(earlier.from, earlier.to).blocked_ns);
-    if (++runs == kEarlierRuns) break;
+Nanos kept_off_ns(const LostTime& lost) { return lost.ours_ns + lost.runnable_ns; }
+
+// What a run of a cause's typical time sleeps, and such runs, if any are known.
+struct UsualSleep {
+  Nanos slept_ns = 0;
+  std::vector<OpRun> runs;
+};
+
+UsualSleep usual_sleep(const OpRun& run, const Cause& cause, const Beside& beside = {}) {
+  if (cause.typical_ns == 0 || run.lost().blocked_ns == 0) return {};
+  const auto least_ns = [&](std::span<const OpRun> runs) {
+    Nanos slept_ns = runs.empty() ? 0 : cause.typical_ns;
+    for (const OpRun& one : runs) slept_ns = std::min(slept_ns, one.lost().blocked_ns);
+    return slept_ns;
+  };
+  const Likeness typical{cause.typical_ns, cause.excess_ns() / 2};
+  const bool has_common = beside.were_late && cause.scope == CauseScope::node;
+  if (!has_common || !beside.slept_ns) {
+    std::vector<OpRun> own = own_runs_like(run, run.work->from, typical, kEarlierRuns);
+    if (!own.empty()) return {least_ns(own), std::move(own)};
   }
-  lost.blocked_ns -= runs > 0 ? std::min(usual_ns, lost.blocked_ns) : 0;
+  if (beside.slept_ns && cause.scope == CauseScope::node) {
+    return {std::min(*beside.slept_ns, cause.typical_ns),
+            peers_runs_like(run, *beside.host, typical)};
+  }
+  // The thread has never been on time, and no peer is known.
+  return {least_ns(own_runs_like(run, run.work->from, {0, run.length_ns() * 4}, kEarlierRuns))};
+}
+
+// In the time that is charged. A wait for a core is left in.
+LostTime lost_in(const Cause& cause, const OpRun& run, const UsualSleep& usual,
+                 const Beside& beside = {}) {
+  LostTime lost = run.lost();
+  // The rest of its sleep is the rank's own.
+  if (cause.scope == CauseScope::all && beside.slept_ns &&
+      2 * (run.own_ns() - cause.duration_ns) >= cause.excess_ns()) {
+    lost.blocked_ns = std::min(lost.blocked_ns, *beside.slept_ns);
+  }
+  lost.blocked_ns -= std::min(usual.slept_ns, lost.blocked_ns);
   return lost;
 }
 
-SlowFile file_of(const Cause& cause, const Samples& samples, const LaneHistory& lane,
-                 const Stretch& work) {
-  const Nanos unusual_ns = unusually_lost(lane, work, cause.typical_ns).blocked_ns;
-  return slow_file({.samples = samples.files(),
-                    .length_ns = work.to - work.from,
-                    .delay_ns = std::max(cause.excess_ns(), unusual_ns),
-                    .usually_blocked_ns = lane.lost(work.from, work.to).blocked_ns - unusual_ns});
+// Gives a cause that was spent asleep its stack and file: those that a usual run does not have.
+void describe_sleep(Cause& cause, const OpRun& run, Samples& samples, const UsualSleep& usual, HostView& host,
+                    const RunClock& clock) {
+  const Nanos slept_ns = run.lost().blocked_ns;
+  const Nanos usual_ns = std::min(usual.slept_ns, slept_ns);
+  const std::vector<Trace> traces = samples.sleeps();
+  std::vector<Trace> usual_traces;
+  std::vector<FileSample> usual_files;
+  BlockedRun usual_run;
+  for (const OpRun& like : usual.runs) {
+    if (4 * usual_ns < cause.excess_ns()) break;
+    Samples theirs(*like.rank, like.lane, *like.work, 0, host, clock);
+    if (!theirs.any(Sample::Kind::blocked)) continue;
+    usual_traces = theirs.sleeps();
+    usual_files = theirs.files();
+    usual_run = {usual_files, like.length_ns()};
+    break;
+  }
+  const auto is_new = [&](const Trace& trace) {
+    return std::ranges::none_of(usual_traces,
+                                [&](const Trace& one) { return one.calls() == trace.calls(); });
+  };
+  const Trace* trace = commonest(traces, is_new);
+  if (trace == nullptr) trace = trace_in_state(traces, ThreadState::blocked);
+  cause.stack = stack_of(trace);
+  const auto is_elsewhere = [&](const Trace& one) { return one.calls() != trace->calls(); };
+  if (usual_traces.empty() && usual_ns > cause.excess_ns() &&
+      std::ranges::any_of(traces, is_elsewhere)) {
+    cause.sampled_ns = std::max<Nanos>(run.length_ns() - traces.front().into_run_ns, 1);
+  }
+  cause.file = slow_file({.samples = samples.files(),
+                          .length_ns = run.length_ns(),
+                          .delay_ns = std::max(cause.excess_ns(), slept_ns - usual_ns),
+                          .usually_blocked_ns = usual_ns,
+                          .usual = &usual_run});
 }
 
-Nanos kept_off_ns(const LostTime& lost) { return lost.ours_ns + lost.runnable_ns; }
+// Of the other threads, only those that were at work while this one waited for its team.
+void keep_awaited(std::vector<Trace>& workers, const std::vector<Trace>& own) {
+  std::erase_if(workers, [&](const Trace& worker) {
+    const auto nearest = std::ranges::min_element(
+        own, {}, [&](const Trace& one) { return std::abs(one.into_run_ns - worker.into_run_ns); });
+    return worker.waits_for_team || worker.team_frames == 0 ||
+           (nearest != own.end() && !nearest->waits_for_team);
+  });
+}
+
+// Whether a thread that is in no team slept until another's call ended. A call that only happened
+// to end meanwhile, as a listener's does, leaves it asleep, or is not as late as it is.
+bool slept_until(const OpRun& run, const std::vector<Trace>& traces, const TeamCall& other,
+                 Nanos typical_ns) {
+  const Stretch& call = *other.call;
+  const Nanos excess_ns = run.length_ns() - typical_ns;
+  const Nanos woken_ns =
+      call.to - run.work->from + std::max(kMilli, excess_ns / 16) + kept_off_ns(other.lost_since);
+  if (!other.explains_all || run.length_ns() > woken_ns + typical_ns) return false;
+  if (traces.empty()) {
+    const Nanos late_ns = call.to - call.from - run.rank->lanes()[other.lane].mean_ns(call);
+    return 4 * run.lost().blocked_ns >= 3 * excess_ns &&
+           4 * std::abs(late_ns - excess_ns) < excess_ns;
+  }
+  Nanos lead_ns = 0;
+  for (const Trace& trace : traces) {
+    if (trace.waits_for_thread && trace.into_run_ns > woken_ns) return false;
+    if (trace.into_run_ns <= woken_ns)
+      lead_ns += trace.waits_for_thread ? trace.weight_ns : -trace.weight_ns;
+  }
+  return lead_ns > 0;
+}
 
 bool is_in_team(const SiteName* site) { return site != nullptr && site->in_team; }
 
@@ -130,7 +215,8 @@ bool blame_other_thread(Cause& cause, Rank& rank, const LaneHistory& own, const 
       cause.op = kind.work;
       cause.typical_ns = typical_ns;
       cause.duration_ns = typical_ns + excess_ns;
-      cause.state = state_of(unusually_lost(lane, other, typical_ns), excess_ns);
+      const OpRun run{&rank, static_cast<std::uint16_t>(&lane - rank.lanes().data()), &other};
+      cause.state = state_of(lost_in(cause, run, usual_sleep(run, cause)), excess_ns);
     }
   }
   return most_ns > excess_ns / 2;
@@ -147,10 +233,12 @@ void describe_call(Cause& cause, const OpKind& op, const LostTime& lost) {
 }
 
 void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Stretch& work,
-                   HostView& host, const RunClock& clock) {
+                   HostView& host, const RunClock& clock, const Beside& beside) {
   const LaneHistory& lane = rank.lanes()[lane_index];
+  const OpRun run{&rank, lane_index, &work};
+  const UsualSleep usual = usual_sleep(run, cause, beside);
   if (!cause.state) {
-    LostTime lost = unusually_lost(lane, work, cause.typical_ns);
+    LostTime lost = lost_in(cause, run, usual, beside);
     lost.runnable_ns = 0;  // That is a cause of its own.
     cause.state = state_of(lost, cause.excess_ns());
   }
@@ -179,14 +267,26 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
   }
   const std::vector<Trace> own = samples.traces(false);
   if (cause.state == ThreadState::stopped || lead_of_waiting_ns(own) < 0) {
-    cause.stack = stack_of(trace_in_state(own, *cause.state));
-    if (cause.state == ThreadState::blocked) cause.file = file_of(cause, samples, lane, work);
-    return;
+    if (cause.state != ThreadState::blocked)
+      return void(cause.stack = stack_of(trace_in_state(own, *cause.state)));
+    // What all did is best seen on a rank that did no more.
+    if (cause.scope == CauseScope::all && beside.host != nullptr &&
+        2 * (run.own_ns() - cause.duration_ns) >= cause.excess_ns()) {
+      for (const OpRun& peer :
+           peers_runs_like(run, *beside.host, {cause.duration_ns, cause.excess_ns() / 4})) {
+        Samples theirs(*peer.rank, peer.lane, *peer.work, usual_ns, host, clock);
+        if (theirs.any(Sample::Kind::blocked))
+          return describe_sleep(cause, peer, theirs, usual, host, clock);
+      }
+      // The rank's own part may have been a sleep too.
+      return describe_sleep(cause, run, samples, {std::max<Nanos>(run.lost().blocked_ns - cause.excess_ns(), 0)},
+                            host, clock);
+    }
+    return describe_sleep(cause, run, samples, usual, host, clock);
   }
 
   std::vector<Trace> workers = samples.traces(true);
-  std::erase_if(workers,
-                [](const Trace& trace) { return trace.waits_for_team || trace.team_frames == 0; });
+  keep_awaited(workers, own);
   const auto is_region = [&](timeline::OpIndex op) {
     return rank.reader().segment().ops[op % timeline::kMaxIndexes].ends.load().region != 0;
   };
@@ -194,7 +294,12 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
     cause.stack = stack_of(trace_in_state(workers, *cause.state));
   } else if (const Trace* worker = commonest(workers, [](const Trace&) { return true; })) {
     cause.kind = CauseKind::op;
-    cause.op = worker_label(*worker);
+    // Only the op's end is sampled, where it may wait for healthy work that the delay has put off.
+    if (cause.excess_ns() > cause.typical_ns) {
+      cause.op = worker_label(*worker);
+    } else {
+      cause.sampled_ns = cause.excess_ns();
+    }
     cause.state =
         worker->kind == Sample::Kind::blocked ? ThreadState::blocked : ThreadState::running;
     cause.stack = stack_of(worker);
@@ -230,6 +335,7 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
   if (!latest) return std::nullopt;
   Samples samples(rank, lane_index, work, typical_ns, host, clock);
   std::vector<Trace> traces = samples.traces(false);
+  if (slept_until({&rank, lane_index, &work}, traces, *latest, typical_ns)) return latest;
   // Serial code that runs after the call does not show what the thread did during it.
   std::erase_if(traces, [&](const Trace& trace) {
     return trace.into_run_ns > latest->call->to - work.from && !trace.waits_for_team &&
@@ -240,6 +346,25 @@ std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, 
   const bool waited =
       traces.empty() ? is_in_team(site) && lane_index == 0 : lead_of_waiting_ns(traces) > 0;
   return waited ? latest : std::nullopt;
+}
+
+std::optional<Activity> activity_beyond_own_usual(const Cause& cause, Ranks& host,
+                                                  std::uint16_t lane_index, const Stretch& work,
+                                                  const RunClock& clock) {
+  if (cause.excess_ns() < kLeastDescribedNs) return std::nullopt;
+  Rank& rank = host.find(cause.node);
+  const std::optional<Nanos> usual_ns = own_usual_ns({&rank, lane_index, &work});
+  // With room to spare, since a step has its own figure for the usual part.
+  if (!usual_ns || !may_outweigh_rest(2 * (*usual_ns - cause.typical_ns), cause.excess_ns()))
+    return std::nullopt;
+  Cause rest{.node = cause.node,
+             .op = rank.op(work.op).kind->work,
+             .duration_ns = cause.duration_ns,
+             .typical_ns = std::min(*usual_ns, cause.duration_ns)};
+  describe_work(rest, rank, lane_index, work, host.host(), clock);
+  find_grown_calls(rest, host, lane_index, work, clock);
+  if (rest.sampled_ns) rest.stack.clear();  // An activity has no way to say that it is unsure.
+  return Activity{rest.state.value(), std::move(rest.stack), {}, rest.file};
 }
 
 std::shared_ptr<const Activity> activity_in(Rank& rank, std::uint16_t lane_index,

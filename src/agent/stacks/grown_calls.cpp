@@ -4,6 +4,7 @@
 
 #include "agent/stacks/activity.h"
 #include "agent/stacks/delay_place.h"
+#include "agent/stacks/like_runs.h"
 
 namespace lastin::agent {
 namespace {
@@ -12,68 +13,18 @@ namespace {
 constexpr Nanos kLeastPlacedNs = 8 * kMilli;
 // Each takes the agent some tens of microseconds to unwind.
 constexpr std::size_t kMostUsualTraces = 40;
-constexpr std::size_t kMostSearchedStretches = 256;
-constexpr Nanos kComparedWithinNs = 60 * kSecond;
-
-struct OpRun {
-  Rank* rank = nullptr;
-  std::uint16_t lane = 0;
-  const Stretch* work = nullptr;
-
-  // For a core.
-  [[nodiscard]] Nanos waited_ns() const {
-    const LostTime lost = rank->lanes()[lane].lost(work->from, work->to);
-    return lost.runnable_ns + lost.ours_ns;
-  }
-  [[nodiscard]] Nanos length_ns() const { return work->to - work->from; }
-  [[nodiscard]] Nanos own_ns() const { return length_ns() - waited_ns(); }
-};
-
-// The runs of the same op by `rank` that took about `length_ns`, latest first.
-std::vector<OpRun> runs_like(const OpRun& run, Rank& rank, std::span<const Stretch> kept,
-                             Nanos length_ns, Nanos within_ns) {
-  const OpKind* const kind = run.rank->op(run.work->op).kind;
-  std::vector<OpRun> like;
-  for (std::size_t back = 1; back <= std::min(kept.size(), kMostSearchedStretches); ++back) {
-    const OpRun other{&rank, run.lane, &kept[kept.size() - back]};
-    if (!other.work->call && rank.known_kind(other.work->op) == kind &&
-        std::abs(other.own_ns() - length_ns) <= within_ns) {
-      like.push_back(other);
-    }
-  }
-  return like;
-}
-
-// Later ones too, whose samples may have taken the earlier ones' place.
-std::vector<OpRun> own_runs_like(const OpRun& run, RunTime horizon, Nanos length_ns,
-                                 Nanos within_ns) {
-  const LaneHistory& lane = run.rank->lanes()[run.lane];
-  return runs_like(run, *run.rank, lane.kept(run.work->from - kComparedWithinNs, horizon),
-                   length_ns, within_ns);
-}
-
-// Those of the host's other ranks, at the same time.
-std::vector<OpRun> peers_runs_like(const OpRun& run, Ranks& ranks, Nanos length_ns,
-                                   Nanos within_ns) {
-  std::vector<OpRun> like;
-  for (Rank& rank : ranks.all()) {
-    if (&rank == run.rank || run.lane >= rank.lanes().size()) continue;
-    const auto kept = rank.lanes()[run.lane].kept(run.work->from, run.work->to);
-    std::ranges::copy(runs_like(run, rank, kept, length_ns, within_ns), std::back_inserter(like));
-  }
-  return like;
-}
+constexpr std::size_t kMostUsualRuns = 128;
 
 std::vector<Trace> traces_of(const OpRun& run, HostView& host, const RunClock& clock) {
   return Samples(*run.rank, run.lane, *run.work, 0, host, clock).running_traces();
 }
 
 // Of the rank's own runs, since its peers may run other routines in the same op. Their times are
-// scaled to the usual length.
+// scaled to the usual length. Later runs count too, whose samples may have taken others' place.
 std::vector<Trace> usual_traces(const OpRun& run, const LateRun& late, HostView& host,
                                 const RunClock& clock) {
   std::vector<Trace> usual;
-  for (const OpRun& like : own_runs_like(run, clock.horizon(), late.usual_ns, late.delay_ns / 4)) {
+  for (const OpRun& like : own_runs_like(run, clock.horizon(), {late.usual_ns, late.delay_ns / 4}, kMostUsualRuns)) {
     if (usual.size() >= kMostUsualTraces) break;
     if (4 * like.waited_ns() > late.usual_ns) continue;
     const double scale = static_cast<double>(late.usual_ns) /
@@ -93,7 +44,7 @@ void find_grown_calls(Cause& cause, Ranks& ranks, std::uint16_t lane, const Stre
   OpRun run{&ranks.find(cause.node), lane, &work};
   if (cause.state != ThreadState::running || cause.excess_ns() < kLeastDescribedNs) return;
   // It has become another thread's, and those are sampled only while the op is overdue.
-  if (cause.op != run.rank->op(work.op).kind->work) {
+  if (cause.sampled_ns || cause.op != run.rank->op(work.op).kind->work) {
     if (!cause.stack.empty() && !outweighs_usual_work(cause.excess_ns(), cause.typical_ns))
       cause.sampled_ns = cause.excess_ns();
     return;
@@ -105,7 +56,7 @@ void find_grown_calls(Cause& cause, Ranks& ranks, std::uint16_t lane, const Stre
            one.own_ns() - cause.duration_ns >= cause.excess_ns() / 2;
   };
   if (did_more(run)) {
-    const auto like = peers_runs_like(run, ranks, cause.duration_ns, cause.excess_ns() / 4);
+    const auto like = peers_runs_like(run, ranks, {cause.duration_ns, cause.excess_ns() / 4});
     if (!like.empty()) run = like.front();
   }
   const Nanos own_ns = std::max(run.own_ns(), cause.excess_ns());

@@ -23,28 +23,42 @@ Nanos time_in_call_ns(const BlockedRun& run, std::size_t first, std::size_t last
          std::min(after_ns, spacing_ns(last));
 }
 
-}  // namespace
+struct FileTime {
+  Nanos time_ns = 0;
+  std::size_t samples = 0;
+};
 
-SlowFile slow_file(const BlockedRun& run) {
-  struct Seen {
-    Nanos time_ns = 0;
-    std::size_t samples = 0;
-  };
-  std::map<std::string_view, Seen> files;
+std::map<std::string_view, FileTime> times_by_file(const BlockedRun& run) {
+  std::map<std::string_view, FileTime> files;
   for (std::size_t first = 0, end = 0; first < run.samples.size(); first = end) {
     // A call keeps its file, even if another thread gives the descriptor to a different one.
     const FileSample& call = run.samples[first];
     while (end < run.samples.size() && run.samples[end].cpu_ns == call.cpu_ns) ++end;
     if (call.path.empty()) continue;
-    files[call.path].time_ns += time_in_call_ns(run, first, end - 1);
-    files[call.path].samples += end - first;
+    FileTime& file = files[call.path];
+    file.time_ns += time_in_call_ns(run, first, end - 1);
+    file.samples += end - first;
+  }
+  return files;
+}
+
+}  // namespace
+
+SlowFile slow_file(const BlockedRun& run) {
+  std::map<std::string_view, FileTime> files = times_by_file(run);
+  Nanos unplaced_ns = run.usually_blocked_ns;
+  if (run.usual != nullptr) {
+    for (const auto& [path, usual] : times_by_file(*run.usual)) {
+      const Nanos placed_ns = std::min(usual.time_ns, unplaced_ns);
+      files[path].time_ns -= placed_ns;
+      unplaced_ns -= placed_ns;
+    }
   }
   const auto most =
       std::ranges::max_element(files, {}, [](const auto& file) { return file.second.time_ns; });
   if (most == files.end() || most->second.samples < kLeastSamplesOfAFile) return {};
   const SlowFile file = SlowFile::of(
-      Label(most->first), static_cast<double>(most->second.time_ns - run.usually_blocked_ns),
-      run.delay_ns);
+      Label(most->first), static_cast<double>(most->second.time_ns - unplaced_ns), run.delay_ns);
   return file.is_named() ? file : SlowFile{};
 }
 

@@ -19,9 +19,11 @@ struct BlockedRun {
   Nanos length_ns = 0;
   Nanos delay_ns = 0;
   Nanos usually_blocked_ns = 0;
+  const BlockedRun* usual = nullptr;  // A run that was on time, if one has samples.
 };
 
-// None unless one file has most of the delay, even if all of the usual blocking was on it too.
+// None unless one file has most of the delay, even if all of the usual blocking was on it too
+// that is not known to be on others.
 SlowFile slow_file(const BlockedRun& run);
 
 }  // namespace lastin::agent

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
+#include <utility>
 
+#include "agent/stacks/real_path.h"
 #include "timeline/libraries.h"
 
 namespace lastin::agent {
@@ -88,6 +91,26 @@ std::vector<Trace> Samples::traces(bool workers) {
   return traces;
 }
 
+std::vector<Trace> Samples::sleeps() {
+  std::vector<Taken> firsts;
+  std::uint64_t cpu_ns = 0;
+  for (const Taken& one : taken_) {
+    if (one.header.worker || one.header.kind != Sample::Kind::blocked) continue;
+    const std::uint64_t before_ns = std::exchange(cpu_ns, one.ring->at(one.position).file.cpu_ns);
+    if (firsts.empty() || cpu_ns != before_ns) {
+      firsts.push_back(one);
+    } else {
+      firsts.back().weight_ns += one.weight_ns;
+    }
+  }
+  std::ranges::stable_sort(firsts, std::greater(), &Taken::weight_ns);
+  std::vector<Trace> traces;
+  for (const Taken& one : std::span(firsts).first(std::min(firsts.size(), kMostUnwound)))
+    add_trace(one, traces);
+  std::ranges::sort(traces, {}, &Trace::into_run_ns);
+  return traces;
+}
+
 std::vector<Trace> Samples::running_traces() {
   std::vector<Trace> traces;
   for (const Taken& one : taken_) {
@@ -135,6 +158,13 @@ std::vector<FileSample> Samples::files() const {
     if (one.ring->holds(one.position)) files.push_back(std::move(sample));
   }
   std::ranges::sort(files, {}, &FileSample::into_run_ns);
+  std::map<std::string, std::string> real_paths;
+  for (FileSample& sample : files) {
+    if (sample.path.empty()) continue;
+    const auto [known, added] = real_paths.try_emplace(sample.path);
+    if (added) known->second = real_path(sample.path);
+    sample.path = known->second;
+  }
   return files;
 }
 
@@ -145,7 +175,8 @@ void Samples::add_trace(const Taken& one, std::vector<Trace>& traces) {
 }
 
 Trace Samples::trace_of(const Taken& one) {
-  Trace trace{.kind = one.header.kind,
+  Trace trace{.waits_for_thread = one.header.on_futex,
+              .kind = one.header.kind,
               .weight_ns = one.weight_ns,
               .into_run_ns = one.into_run_ns,
               .past_usual = one.into_run_ns > typical_ns_,

@@ -17,6 +17,7 @@ struct Trace {
   std::size_t first_own = 0;
   std::size_t team_frames = 0;  // Own ones that OpenMP called, if it did.
   bool waits_for_team = false;
+  bool waits_for_thread = false;  // As in a join, or on a lock.
   timeline::Sample::Kind kind{};
   Nanos weight_ns = 0;
   Nanos into_run_ns = 0;
@@ -40,6 +41,8 @@ class Samples {
   [[nodiscard]] bool overdue_by(Nanos into_run_ns) const;
   // All are in the order of time. These are the latest of those taken while it was overdue,
   std::vector<Trace> traces(bool workers);
+  // these one for each of its longest sleeps, with the weight of all that sleep's samples,
+  std::vector<Trace> sleeps();
   // these all that found the lane's own thread running,
   std::vector<Trace> running_traces();
   // and these the evenly spaced ones, or none if there are fewer than `least`.

@@ -52,6 +52,14 @@ std::string call_path(Frames frames) {
   return path.empty() ? "unknown code" : path;
 }
 
+// The same, but the outermost frame is never left out.
+std::string callers_path(Frames frames) {
+  const std::string inner = call_path(frames);
+  const std::string outermost = with_line(frames.back());
+  if (inner == outermost || inner.starts_with(outermost + " > ")) return inner;
+  return fmt::format("{} > ... > {}", outermost, with_line(frames.front()));
+}
+
 // The outermost functions. One that only leads to its namesake, as step2d to step2d_tile, is left
 // out.
 std::string way_down(Frames frames) {
@@ -142,8 +150,7 @@ Label work_label(const SiteName* from, const SiteName& to) {
     lead = fmt::format("{}-{}", with_line(begins[begin]), ends[end].place.line);
     // A loop has turned, and that may be any caller's, with all that it does besides.
     if (begins[begin].place.line > ends[end].place.line && end + 1 < ends.size())
-      lead = fmt::format("{} > {}{}", with_line(ends.back()), end + 2 < ends.size() ? "... > " : "",
-                         lead);
+      lead = fmt::format("{} > {}", callers_path(ends.subspan(end + 1)), lead);
   }
   const std::string left = from == nullptr ? "start"
                            : begin == 0    ? std::string(call_of(*from))

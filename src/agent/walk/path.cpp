@@ -141,6 +141,7 @@ void code_culprit(auto& coder, auto& culprit) {
   code_file(coder, cause.file);
   coder.time(culprit.worst_ns);
   coder.time(culprit.taken_ns);
+  coder.number(culprit.recurs, 1);
   code_link(coder, culprit.link);
 }
 
@@ -273,6 +274,17 @@ void Path::charge(const Cause& cause) {
   if (const auto evicted = add_cause(culprits_, std::move(run))) give_back(*evicted);
 }
 
+void Path::note_recurring() {
+  for (CauseSum& culprit : culprits_)
+    culprit.recurs |= culprit.cause.node == latest().node && culprit.cause.op == latest().op;
+}
+
+void Path::describe(Activity activity) {
+  std::shared_ptr<const Activity>& known = links_.back().activity;
+  if (known) activity.peers_ns = known->peers_ns;
+  known = std::make_shared<const Activity>(std::move(activity));
+}
+
 Nanos Path::explained_ns() const {
   Nanos sum_ns = 0;
   for (const CauseSum& culprit : culprits_) sum_ns += culprit.cause.excess_ns();
@@ -297,7 +309,7 @@ Path::Found Path::finish() && {
   std::vector<Cause> causes;
   std::vector<bool> interrupts;
   for (const CauseSum& culprit : std::span(culprits_).first(count))
-    interrupts.push_back(may_be_interrupt(culprit.cause, culprits_));
+    interrupts.push_back(!culprit.recurs && may_be_interrupt(culprit.cause, culprits_));
   for (CauseSum& culprit : std::span(culprits_).first(count)) {
     if (interrupts[causes.size()]) culprit.cause.kind = CauseKind::unknown;
     causes.push_back(std::move(culprit.cause));

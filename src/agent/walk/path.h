@@ -39,6 +39,10 @@ class Path {
   // One run's share, of the stretch last spent. A cause that is no op is listed as one of the
   // link's stalls too.
   void charge(const Cause& cause);
+  // The latest link's op was as late in its runs before, so that this is no interrupt.
+  void note_recurring();
+  // Gives the latest link that, but for what its peers took.
+  void describe(Activity activity);
 
   // Only so much of what follows lies within the generation. A delay before that has made the
   // generation wait for what came after it, and takes its time from there.

@@ -6,13 +6,20 @@
 #include "steps/main_loop.h"
 
 namespace lastin::agent {
+namespace {
+
+// So few turns of an inner loop are a step's stages or tracers, and not steps between outputs.
+constexpr std::uint64_t kMostStagesOfAStep = 4;
+
+}  // namespace
 
 // Tells a solver from steps as main_loop.h does. Null unless it is one.
 const UsualPath* PathAccount::learn_lead_in(const Record& record, const Walked& walked,
                                             PlaceAccount& place, std::uint64_t call_before) {
   const std::uint64_t calls = calls_[call_before];
+  const std::uint64_t turns = calls_[record.call.hash()];
   LeadIn& lead_in =
-      place.lead_ins.try_emplace(call_before, LeadIn{calls - 1, record.generation}).first->second;
+      place.lead_ins.try_emplace(call_before, LeadIn{calls - 1, turns, record.generation}).first->second;
   const std::uint64_t interval =
       record.generation - std::exchange(lead_in.latest, record.generation);
   if (std::exchange(lead_in.interval, interval) != interval && lead_in.count > 1) ++lead_in.uneven;
@@ -29,6 +36,8 @@ const UsualPath* PathAccount::learn_lead_in(const Record& record, const Walked& 
                                  record.duration_ns > turn_ns * static_cast<Nanos>(mean_interval);
     return outlasts_solves ? &lead_in.usual : nullptr;
   }
+  if (marks_.count == 0 && turns - lead_in.turns_before <= kMostStagesOfAStep * (lead_in.count - 1))
+    return &lead_in.usual;
   const bool short_turns =
       turn_ns < kShortTurnNs && 4 * record.duration_ns > turn_ns * static_cast<Nanos>(interval);
   return short_turns || 4 * lead_in.uneven > lead_in.count ? &lead_in.usual : nullptr;
@@ -75,7 +84,8 @@ bool PathAccount::awaits_answers(std::span<const Walked> walked) const {
       walked, [&](const Walked& one) { return one.inquiry && seldom_.awaits(*one.inquiry); });
 }
 
-void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAccount& place) {
+void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAccount& place,
+ bool judged) {
   double rest_ns = static_cast<double>(record.duration_ns) - walked.shares.path_ns();
   record.each_cause([&](const Cause& cause) { rest_ns -= static_cast<double>(cause.excess_ns()); });
   window_.shares().add(walked.shares);
@@ -83,15 +93,17 @@ void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAc
       std::max(rest_ns, 0.0);
   if (!walked.is_sample()) return;
   if (std::exchange(place.stale, false)) place.sample = {};
-  place.sample.add(walked.shares);
+  PathShares& sample =
+      judged ? place.sample : place.unjudged.emplace_back(record.duration_ns, PathShares()).second;
+  sample.add(walked.shares);
   // The generations that it stands for have no causes, so their runs keep their whole length.
   for (const PathShare& one : walked.shares.all()) {
     if (one.caused_ns <= 0) continue;
-    PathShare& share = place.sample.at(one.kind, one.node, one.op);
+    PathShare& share = sample.at(one.kind, one.node, one.op);
     share.path_ns += std::exchange(share.caused_ns, 0);
   }
   const Link& arrival = record.chains.front().links.front();
-  PathShare& share = place.sample.at(PathKind::op, arrival.node, arrival.op);
+  PathShare& share = sample.at(PathKind::op, arrival.node, arrival.op);
   share.runs = std::max(share.runs - 1, 0.0);
   share.path_ns =
       std::max(share.path_ns - static_cast<double>(arrival.duration_ns), share.folded_ns);
@@ -99,6 +111,9 @@ void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAc
 
 void PathAccount::stand_in() {
   for (auto& [key, place] : places_) {
+    for (const auto& [length_ns, path] : std::exchange(place.unjudged, {})) {
+      if (length_ns <= 2 * place.usual_ns.value_or(length_ns)) place.sample.add(path);
+    }
     const bool folds = std::ranges::any_of(
         place.sample.all(), [](const PathShare& share) { return share.folded_ns > 0; });
     PathShares& shares = window_.shares();
@@ -114,6 +129,9 @@ std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
                                            std::span<Walked> walked, std::string_view barrier) {
   std::vector<PlaceAccount*> places;
   for (const OpKind* op : ops) places.push_back(&places_[op->key]);
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    if (columns.places[i].usual_ns) places[i]->usual_ns = columns.places[i].usual_ns;
+  }
   for (std::size_t i = 0; i < walked.size(); ++i) {
     if (walked[i].inquiry) seldom_.charge(*walked[i].inquiry, columns.walked[i], walked[i].shares);
   }
@@ -144,7 +162,8 @@ std::vector<TotalsWindow> PathAccount::add(RecordColumns& columns,
         const Walked& path = walked[static_cast<std::size_t>(&record - columns.walked.data())];
         if (path.dropped) return;
         const std::size_t row = record.generation - columns.first;
-        add_walked(record, path, *places[columns.place[row]]);
+        const std::uint32_t place = columns.place[row];
+        add_walked(record, path, *places[place], columns.places[place].usual_ns.has_value());
         count(row);
       });
   return windows;

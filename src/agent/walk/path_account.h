@@ -43,6 +43,7 @@ class PathAccount {
   // solver, what they hold is the rest of the step, and no seldom work.
   struct LeadIn {
     std::uint64_t calls_before = 0;  // How often that call had been made before the first.
+    std::uint64_t turns_before = 0;  // And the place's own call.
     Generation first{};
     std::uint64_t count = 0;
     std::uint64_t uneven = 0;  // Those that came after another number of generations than the last.
@@ -67,6 +68,9 @@ class PathAccount {
   };
   struct PlaceAccount {
     PathShares sample;   // Without the op that arrived, which every row has.
+    // Generations from before the place had a usual length, with their own. Any may be unusual.
+    std::vector<std::pair<Nanos, PathShares>> unjudged;
+    std::optional<Nanos> usual_ns;
     bool stale = false;  // The sample is of an earlier window.
     // In this window: the rest of plain rows, and the parts of chains that were skimmed.
     double unwalked_ns = 0;
@@ -77,7 +81,7 @@ class PathAccount {
 
   const UsualPath* learn_lead_in(const Record& record, const Walked& walked, PlaceAccount& place,
                                  std::uint64_t call_before);
-  void add_walked(const Record& record, const Walked& walked, PlaceAccount& place);
+  void add_walked(const Record& record, const Walked& walked, PlaceAccount& place, bool judged);
   void stand_in();
 
   PathWindow window_;

@@ -62,6 +62,7 @@ class LikeWork {
   Nanos longest_ns_ = 0;
   Nanos off_core_ns_ = 0;
   Nanos at_once_ns_ = 0;  // The longest at about that time.
+  std::optional<std::pair<Nanos, Nanos>> kept_ns_;  // The longest kept run, and its sleep.
   bool ran_ = false;
   bool unsure_ = false;
 };
@@ -99,11 +100,13 @@ void LikeWork::take(When when, Nanos length_ns, const LostTime& lost) {
 void LikeWork::take_kept(When when, const LaneHistory& lane, const Stretch& work) {
   ran_ = true;
   const Nanos length_ns = as_asked_ns({work.from, work.to, work.op});
+  const LostTime lost = lane.lost(work.from, work.to);
+  kept_ns_ = std::max(kept_ns_, std::optional(std::pair(length_ns, lost.blocked_ns)));
   if (length_ns < question_.late_ns) return;
   const auto index = static_cast<std::uint16_t>(&lane - rank_.lanes().data());
   const auto team = awaited_team_call(rank_, index, work, host_.host(), clock_);
   take(when, length_ns - (team ? team->call->to - std::max(team->call->from, work.from) : 0),
-       lane.lost(work.from, work.to));
+       lost);
 }
 
 // A rank that is ahead or behind comes to the same place in the program at another time.
@@ -186,6 +189,7 @@ void LikeWork::vote(Peers& peers) const {
       late && at_once_ns_ < question_.late_ns ? peers.at_other_times : peers.at_once;
   votes.whole.add(less(0));
   votes.with_core.add(less(off_core_ns_));
+  if (kept_ns_) peers.sleeps.add(PeerVote::lost(kept_ns_->second));
 }
 
 }  // namespace
@@ -247,6 +251,7 @@ void Peers::add(const Peers& others) {
   add_time(stopped_ns, others.stopped_ns);
   at_once.add(others.at_once);
   at_other_times.add(others.at_other_times);
+  sleeps.add(others.sleeps);
 }
 
 PeerExcess Peers::excess() const {
@@ -272,6 +277,7 @@ void Peers::encode(ByteWriter& out) const {
     votes->whole.encode(out);
     votes->with_core.encode(out);
   }
+  sleeps.encode(out);
 }
 
 Peers Peers::decode(ByteReader& in) {
@@ -279,7 +285,7 @@ Peers Peers::decode(ByteReader& in) {
   const std::uint64_t ranks = in.at_most(kMaxNodes);
   if (ranks == 0) return {};
   const auto votes = [&] { return Votes{PeerVotes::decode(in), PeerVotes::decode(in)}; };
-  return {ranks, sum_ns(), in.at_most(kMaxNodes), sum_ns(), votes(), votes()};
+  return {ranks, sum_ns(), in.at_most(kMaxNodes), sum_ns(), votes(), votes(), PeerVotes::decode(in)};
 }
 
 }  // namespace lastin::agent

@@ -43,6 +43,7 @@ struct Peers {
   // Of those that were late only at another time. A few such delays in a row can be chance, and
   // each has its own cost, so they count only if nearly all peers were late.
   Votes at_other_times;
+  PeerVotes sleeps;  // In those runs, as far as they were long enough to be kept.
 
   void add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank, RunTime from,
            RunTime to);
@@ -51,6 +52,11 @@ struct Peers {
     return at_once.whole.size() + at_other_times.whole.size();
   }
   [[nodiscard]] PeerExcess excess() const;
+
+  // That of the median rank.
+  [[nodiscard]] std::optional<Nanos> slept_ns() const {
+    return sleeps.size() > 0 ? std::optional(sleeps.excess().median_ns) : std::nullopt;
+  }
 
   // As when a batch system suspends the job.
   [[nodiscard]] bool all_stopped() const { return stopped > 0 && stopped == ranks; }

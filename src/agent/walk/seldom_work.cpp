@@ -89,7 +89,7 @@ std::vector<std::uint64_t> functions_on(const UsualPath& usual, Rank& rank) {
 }
 
 // The op that leads back into the loop also does the work of the usual op that ends there.
-void take_off_usual_work(SeldomOps& ops, Rank& rank, const RunClock& clock) {
+void take_off_usual_work(SeldomOps& ops, const UsualPath& usual, Rank& rank, const RunClock& clock) {
   std::map<const SiteName*, SeldomOp*> once_by_site;
   for (auto& [hash, op] : ops) {
     if (op.site != nullptr && op.runs < 2 && op.path_ns >= kLeastSeldomNs)
@@ -98,7 +98,7 @@ void take_off_usual_work(SeldomOps& ops, Rank& rank, const RunClock& clock) {
   if (once_by_site.empty() || ops.size() < 2) return;
   each_op_of(rank, [&](timeline::OpIndex index, const OpKind& kind) {
     const auto found = once_by_site.find(kind.to);
-    if (found == once_by_site.end() || ops.contains(kind.work.hash())) return;
+    if (found == once_by_site.end() || !usual.has(kind.work)) return;
     const timeline::OpTotals& totals = rank.reader().segment().ops[index];
     const std::uint64_t runs = totals.runs.load(std::memory_order_acquire);
     if (runs < kLeastPathSamples) return;
@@ -323,7 +323,7 @@ void SeldomWork::charge_ops(const UsualPath& usual, const SeldomAnswer& answer,
   if (waited_ns > 0) take_from(shares, scale * waited_ns / nameless_ns, is_nameless_wait);
   find_sites(ops, ranks_);
   Rank& member = ranks_.find(group_->local.front());
-  take_off_usual_work(ops, member, clock_);
+  take_off_usual_work(ops, usual, member, clock_);
   const Label label = common_label(ops, functions_on(usual, member));
   Chain& chain = record.chains.front();
   const auto add = [&](CauseScope scope, const SeldomAnswer::Work& work, double time_ns) {

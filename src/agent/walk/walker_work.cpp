@@ -5,6 +5,7 @@
 
 #include "agent/stacks/activity.h"
 #include "agent/stacks/grown_calls.h"
+#include "agent/walk/run_pattern.h"
 #include "agent/walk/walker.h"
 
 namespace lastin::agent {
@@ -337,11 +338,6 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   const Nanos excess_ns = std::min(link.duration_ns - *link.typical_ns, wait.call.to - walk.since);
   const LostTime lost = rank.lanes()[walk.lane].lost(wait.call.from, wait.call.to);
   if (lost.stopped) ordinary_excess_ns = std::min(ordinary_excess_ns, kFirstExcessNs / 2);
-  const auto charge = [&](Cause cause) {
-    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
-    find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
-    walk.charge(cause);
-  };
   // Another rank's thread that only idles between its calls takes as long.
   const bool compared =
       baseline &&
@@ -351,7 +347,20 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
                                      .off_core_ns = lost.runnable_ns,
                                      .job_paused_ns = job_paused_ns(peers, lost),
                                      .peers = compared ? peers.excess() : PeerExcess{}});
-  const Nanos common_ns = parts.common_ns;
+  Nanos common_ns = parts.common_ns;
+  const LaneHistory& lane = rank.lanes()[walk.lane];
+  if (baseline && common_ns > 0) {
+    const Nanos regular_ns = regular_part_ns(lane, wait.call, *baseline, common_ns,
+                                             {walk.since, walk.triggered});
+    *link.typical_ns += regular_ns;
+    common_ns -= regular_ns;
+  }
+  const Beside beside{&ranks_, peers.slept_ns(), 4 * common_ns > parts.own_ns};
+  const auto charge = [&](Cause cause) {
+    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_, beside);
+    find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
+    walk.charge(cause);
+  };
   const bool shared = !is_common_jitter(walk, link, common_ns);
   link.unusual = (shared ? common_ns : 0) + parts.own_ns > ordinary_excess_ns;
   list_work(walk, Link(link), wait.call);
@@ -367,14 +376,21 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   if (link.unusual && shared && common_ns > 0) {
     Cause cause = cause_of(CauseKind::op, link, common_ns, *link.typical_ns);
     cause.scope = CauseScope::all;
-    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
+    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_, beside);
     if (may_have_spun(wait, cause))
       cause = cause_of(CauseKind::unknown, link, common_ns, *link.typical_ns);
     find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
     walk.charge(cause);
   }
-  if (parts.own_ns > ordinary_excess_ns) {
-    charge(cause_of(CauseKind::op, link, parts.own_ns, *link.typical_ns + common_ns));
+  if (parts.own_ns <= ordinary_excess_ns) return;
+  const Cause own = cause_of(CauseKind::op, link, parts.own_ns, *link.typical_ns + common_ns);
+  if (auto rest = activity_beyond_own_usual(own, ranks_, walk.lane, wait.call, clock_))
+    walk.path.describe(*std::move(rest));
+  const bool is_known_own = peers.voters() > 0 || was_waited_for(walk, parts.own_ns);
+  charge(own);
+  if (baseline && parts.own_ns < kInterruptNs && is_known_own &&
+      follows_late_runs(lane, wait.call, *baseline)) {
+    walk.path.note_recurring();
   }
 }
 

@@ -26,6 +26,7 @@ constexpr std::uint8_t kHabit = 0x80;
 // A sleep early in a long stretch is over before that is overdue, so the next one is looked for.
 constexpr std::uint64_t kSleepToBeWaryMs = 5;
 constexpr std::uint8_t kWaryRuns = 128;
+constexpr std::uint8_t kWaryRunsAfterAFile = 3;
 
 struct History {
   std::uint64_t lapses_at_ticks;
@@ -104,6 +105,7 @@ void Deadline::learn(std::uint64_t ticks, std::uint64_t ended_ticks) {
   const std::uint16_t stretch = progress_.stretch.load(std::memory_order_relaxed);
   const bool was_long = ended_ticks >= kLongMs * ticks_per_ms_;
   const bool slept = std::exchange(blocked_ticks_, 0) >= kSleepToBeWaryMs * ticks_per_ms_;
+  const bool awaited_file = progress_.awaited_file.exchange(false, std::memory_order_relaxed);
   std::uint8_t& runs = were_long_[stretch];
   if (runs == 0 && !was_long) return;
   History& history = histories[stretch];
@@ -116,6 +118,8 @@ void Deadline::learn(std::uint64_t ticks, std::uint64_t ended_ticks) {
       history.long_ticks() > 0) {
     history.wary_runs = kWaryRuns;
   }
+  // It may be all that makes its step slow, however usual it is for the stretch.
+  if (slept && awaited_file) history.wary_runs = std::max(history.wary_runs, kWaryRunsAfterAFile);
   history.long_lengths = {timeline::pack_ticks(ended_ticks), history.long_lengths[0]};
   if (history.count(ended_ticks)) history.lapses_at_ticks = ticks + kHabitLapsesMs * ticks_per_ms_;
 }

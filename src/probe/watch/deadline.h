@@ -19,6 +19,7 @@ struct Progress {
   // It changes after any stretch for which the alarm has rung.
   std::atomic<std::uint32_t> serial = 0;
   std::atomic<std::uint64_t> due_ticks = 0;  // The alarm rings earlier for a stretch that slept.
+  mutable std::atomic<bool> awaited_file = false;  // The watchdog has seen that in this stretch.
 
   [[nodiscard]] bool in_call() const { return stretch.load(std::memory_order_relaxed) % 2 != 0; }
 };

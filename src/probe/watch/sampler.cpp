@@ -151,24 +151,29 @@ bool ask_perf_event(const Target& target, bool last_resort = false) {
   return target.worker;  // One that stays in the kernel is only yielding, as a rule.
 }
 
-// Returns whether it was.
-bool take_if_blocked(const Target& target) {
+Blocked take_if_blocked(const Target& target) {
   const ThreadPeek peek = peek_at(target.thread);
   const auto halt = peek.halt();
-  if (!halt) return false;
+  if (!halt) return Blocked::no;
   cancel_signal(target.thread);
-  if (target.worker && (is_idling(halt->call) || !wants_worker_at(halt->code))) return true;
-  peek.sample(*halt, {sampler.setup->ticks(), 0, target.lane, target.worker, Sample::Kind::blocked},
-              sampler.setup->shared->samples, file_awaited(target.thread, *halt));
-  return true;
+  if (target.worker && (is_idling(halt->call) || !wants_worker_at(halt->code)))
+    return Blocked::elsewhere;
+  const Sample::File file = file_awaited(target.thread, *halt);
+  peek.sample(*halt,
+              {.ticks = sampler.setup->ticks(),
+               .lane = target.lane,
+               .worker = target.worker,
+               .kind = Sample::Kind::blocked,
+               .on_futex = halt->call == SYS_futex},
+              sampler.setup->shared->samples, file);
+  return file.path[0] != '\0' ? Blocked::on_file : Blocked::elsewhere;
 }
 
 bool is_interpreted(const Target& target) {
   return sampler.setup->on_look != nullptr && target.thread == sampler.process && !target.worker;
 }
 
-void sample_thread(const Target& target) {
-  if (take_if_blocked(target)) return;
+void sample_running(const Target& target) {
   if (is_interpreted(target)) return void(signal_when_running(target));
   if (sampler.access != PerfAccess::none && ask_perf_event(target)) return;
   if (!signal_when_running(target) && sampler.rationed) ask_perf_event(target, true);
@@ -214,19 +219,23 @@ void end_long_stretch(std::uint16_t lane) {
   sampler.sources[lane].event.stop();
 }
 
-void sample_if_blocked(std::uint16_t lane) {
-  take_if_blocked({sampler.setup->shared->threads[lane], lane});
+Blocked sample_if_blocked(std::uint16_t lane) {
+  return take_if_blocked({sampler.setup->shared->threads[lane], lane});
 }
 
-void sample_overdue(std::uint16_t lane, const Progress& progress) {
+Blocked sample_overdue(std::uint16_t lane, const Progress& progress) {
   const Target own{sampler.setup->shared->threads[lane], lane};
-  if (own.thread == 0) return;
+  if (own.thread == 0) return Blocked::no;
   if (is_interpreted(own))
     sampler.setup->on_look({sampler.setup->ticks(), 0, lane, false, Sample::Kind::python},
                            progress);
   keep_early_samples(lane);
-  sample_thread(own);
-  look_at_workers(own, sample_thread);
+  const Blocked blocked = take_if_blocked(own);
+  if (blocked == Blocked::no) sample_running(own);
+  look_at_workers(own, [](const Target& worker) {
+    if (take_if_blocked(worker) == Blocked::no) sample_running(worker);
+  });
+  return blocked;
 }
 
 // The number may be anything, if the program has closed the epoll and made one of its own.

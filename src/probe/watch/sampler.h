@@ -18,10 +18,12 @@ void prepare_sampler(const Setup& setup, int events);
 void begin_long_stretch(std::uint16_t lane, std::uint64_t ticks, std::uint64_t usual_ticks);
 void end_long_stretch(std::uint16_t lane);
 
+enum class Blocked : std::uint8_t { no, on_file, elsewhere };
+
 // The rest are for the watchdog. These are for the lane's thread, and the second also takes any
 // OpenMP threads that are at work.
-void sample_if_blocked(std::uint16_t lane);
-void sample_overdue(std::uint16_t lane, const Progress& progress);
+Blocked sample_if_blocked(std::uint16_t lane);
+Blocked sample_overdue(std::uint16_t lane, const Progress& progress);
 // With the number of a descriptor that is readable, or has hung up since its thread has `ended`.
 void collect_samples(std::uint64_t number, bool ended);
 void stop_sampler();

@@ -24,6 +24,7 @@ constexpr std::uint64_t kWatchdogSliceNs = 100'000;
 // Looks are this far apart, or a part of the time that the stretch has been overdue.
 constexpr std::uint64_t kLookEveryMs = 3;
 constexpr std::uint64_t kOverdueToALook = 3;
+constexpr std::uint64_t kWaitToALook = 4;
 constexpr std::uint64_t kTicksToOneSpent = 2'000;
 constexpr std::uint64_t kSavedUpMs = 8;
 constexpr std::uint64_t kLooksToADelay = 12;  // Given back for each that the agent wanted.
@@ -34,6 +35,9 @@ constexpr int kHoldSignalMs = 12;
 struct Alarm {
   std::atomic<int> timer = 0;  // Its descriptor, plus 1.
   std::atomic<const Progress*> progress = nullptr;
+  // Of the stretch that was last looked at while on time, and since when it has waited for files.
+  std::uint64_t due_ticks = 0;
+  std::uint64_t on_file_ticks = 0;
 };
 
 struct Watchdog {
@@ -54,8 +58,17 @@ std::uint64_t look(std::uint16_t lane, const Progress& progress) {
   const std::uint64_t now = watchdog.setup.ticks();
   const std::uint64_t due = progress.due_ticks;
   // The alarm's clock and the ticks do not quite agree.
-  if (now + ms < due) return sample_if_blocked(lane), std::min(kLookEveryMs * ms, due - now);
-  sample_overdue(lane, progress);
+  const bool on_time = now + ms < due;
+  const Blocked blocked = on_time ? sample_if_blocked(lane) : sample_overdue(lane, progress);
+  if (blocked == Blocked::on_file) progress.awaited_file = true;
+  if (on_time) {
+    // A run that always waits long for its file must not fill the ring of samples.
+    Alarm& alarm = watchdog.by_lane[lane];
+    if (blocked != Blocked::on_file || alarm.due_ticks != due) alarm.on_file_ticks = now;
+    alarm.due_ticks = due;
+    const std::uint64_t spacing = (now - alarm.on_file_ticks) / kWaitToALook;
+    return std::min(std::max(kLookEveryMs * ms, spacing), due - now);
+  }
   // It may have lost the core meanwhile.
   const std::uint64_t spent = std::min(watchdog.setup.ticks() - now, ms) + kWakingUs * ms / 1'000;
   const std::uint32_t wanted = watchdog.setup.shared->wanted;

@@ -1,0 +1,26 @@
+#include "agent/stacks/real_path.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "record/record.h"
+#include "os/fd.h"
+
+namespace lastin::agent {
+
+std::string real_path(const std::string& path) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC,
+                     .resolve = RESOLVE_CACHED | RESOLVE_NO_MAGICLINKS};
+  const Fd file(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+  std::error_code error;
+  const std::string real =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get()), error);
+  // There, a path of the rank's would lead to the agent's own file.
+  return error || real.size() > kMaxNameBytes || real.starts_with("/proc/") ? path : real;
+}
+
+}  // namespace lastin::agent

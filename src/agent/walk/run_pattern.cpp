@@ -1,0 +1,63 @@
+#include "agent/walk/run_pattern.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lastin::agent {
+namespace {
+
+constexpr std::uint64_t kMostEntriesForAPattern = 4'096;
+constexpr std::size_t kRunsOfAPattern = 4;
+// A loop's first long run has the others after it.
+constexpr Nanos kMeansLookedAhead = 64;
+
+auto is_op_of(const Stretch& run) {
+  return [op = run.op](timeline::OpIndex other) { return other == op; };
+}
+
+}  // namespace
+
+Nanos regular_part_ns(const LaneHistory& lane, const Stretch& run, const Baseline& usual,
+                      Nanos excess_ns, std::pair<RunTime, RunTime> generation) {
+  const Nanos mean_ns = lane.mean_ns(run);
+  if (mean_ns < 2 * usual.median_ns) return 0;
+  const Nanos least_long_ns = std::max({usual.limit_ns(), 4 * usual.median_ns, mean_ns});
+  std::vector<Nanos> long_ns;
+  std::vector<Nanos> periods;  // In runs, from each long one to the next.
+  std::optional<Nanos> since_long;
+  Nanos runs_in_generation = 0;
+  const auto take = [&](const LaneHistory::Run& one) {
+    runs_in_generation += one.to > generation.first ? 1 : 0;
+    if (since_long) ++*since_long;
+    if (one.to - one.from <= least_long_ns) return true;
+    if (const auto period = std::exchange(since_long, 0)) periods.push_back(*period);
+    if (one.to != run.to) long_ns.push_back(one.to - one.from - usual.median_ns);
+    return long_ns.size() < kRunsOfAPattern;
+  };
+  const RunTime until = std::min(generation.second, run.to + kMeansLookedAhead * mean_ns);
+  lane.each_work({}, until, kMostEntriesForAPattern, is_op_of(run), take);
+  if (long_ns.size() < 2) return 0;
+  std::ranges::sort(long_ns);
+  std::ranges::sort(periods);
+  const Nanos period = periods[(periods.size() - 1) / 2];
+  const Nanos median_ns = long_ns[(long_ns.size() - 1) / 2];
+  // Work that only some steps have is their cause, and so is work that began of late.
+  if (period < 2 || runs_in_generation < period ||
+      2 * (mean_ns - usual.median_ns) * period < median_ns) {
+    return 0;
+  }
+  const Nanos most_ns = long_ns[long_ns.size() - 2];
+  return excess_ns <= most_ns + most_ns / 4 ? excess_ns : median_ns;
+}
+
+bool follows_late_runs(const LaneHistory& lane, const Stretch& run, const Baseline& usual) {
+  std::size_t late = 0;
+  lane.each_work({}, run.from, kMostEntriesForAPattern, is_op_of(run),
+                 [&](const LaneHistory::Run& one) {
+                   return one.to > run.from ||
+                          (usual.unusual(one.to - one.from) && ++late < kRunsOfAPattern);
+                 });
+  return late == kRunsOfAPattern;
+}
+
+}  // namespace lastin::agent
