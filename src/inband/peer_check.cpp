@@ -566,15 +566,21 @@ std::vector<Cause> PeerCheck::divide(Cause cause, const PausedTime& pause, const
   if (cause.kind != CauseKind::op || !cause.link) return {cause};
   const std::vector<Link>& links = record.chains.front().links;
   const Blamed worst = split_run(links[*cause.link], cause.runs, pause);
-  if (worst.unknown_ns > 0) {
-    cause.kind = CauseKind::unknown;
-    return {cause};
-  }
-  std::vector<JudgedRun> judged{{*cause.link, worst.common_ns}};
+  std::vector<JudgedRun> judged;
+  if (worst.unknown_ns == 0) judged.push_back({*cause.link, worst.common_ns});
   for (const TimedDelay& run : CauseRuns(cause, record).to_judge()) {
     if (run.link == cause.link || inquiry_of(links[run.link]) == nullptr) continue;
     const Blamed parts = split_run(links[run.link], cause.runs, {});
     if (parts.unknown_ns == 0) judged.push_back({run.link, parts.common_ns});
+  }
+  // Where only a sample is asked about anyway, the worst run may be divided like others of its size.
+  const auto is_like_worst = [&](const JudgedRun& one) {
+    return links[one.link].duration_ns >= links[*cause.link].duration_ns / 8 * 7;
+  };
+  if (worst.unknown_ns > 0 &&
+      (cause.runs <= kLargestRuns + kSampledRuns || std::ranges::none_of(judged, is_like_worst))) {
+    cause.kind = CauseKind::unknown;
+    return {cause};
   }
   judge_brief_runs(cause, record, judged);
   return divide_cause(cause, judged, record, common);

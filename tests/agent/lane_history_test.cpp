@@ -146,6 +146,39 @@ TEST(LaneHistory, AWaitForThousandsOfPeersIsForTheirWholeGroup) {
   EXPECT_FALSE(sent.may_include(Action::send, NodeId{0}, 7));
 }
 
+TEST(LaneHistory, AWaitForHundredsOfCollectivesIsForEachOfThem) {
+  const mpi_sim::Segments segments(1);
+  auto& entries = segments[0].lanes[0].entries;
+  entries.push({kMilli, 0, timeline::kOtherOps, 0, 0, 0});
+  for (std::uint32_t key = 0; key < 300; ++key)
+    entries.push({2 * kMilli, key, 0, 1, raw(timeline::Action::collective), 1});
+  entries.push({2 * kMilli, 0, 0, 0, raw(timeline::Action::leave), 0});
+
+  ReadLane read(segments[0]);
+  Cursor cursor{read.clock.at(2 * kMilli), entries.head() - 1};
+  const Stretch* const call = read.history.step_back(cursor);
+  ASSERT_NE(call, nullptr);
+  const timeline::Post any{timeline::Action::collective, 1, kAnyCollective};
+  EXPECT_EQ(call->awaited, std::vector{any});
+  EXPECT_TRUE(call->exactly.may_include_collective(299));
+  EXPECT_FALSE(call->exactly.may_include_collective(300));
+}
+
+TEST(LaneHistory, AStopInTheProbesOwnWorkIsNotLastins) {
+  constexpr std::uint64_t kBack = kMilli + kAwayNs;
+  for (const bool continued : {true, false}) {
+    const mpi_sim::Segments segments(1);
+    auto& marks = segments[0].lanes[0].marks;
+    marks.push({kBack, kMilli, kAwayNs - kMilli, timeline::kOtherOps, timeline::MarkKind::blocked});
+    marks.push({kBack, kMilli, kAwayNs, timeline::kOtherOps, timeline::MarkKind::probe});
+    if (continued) segments[0].watched.continued.push(kBack);
+    const ReadLane read(segments[0]);
+    const LostTime lost = read.history.lost(read.clock.at(kMilli), read.clock.at(kBack));
+    EXPECT_EQ(lost.stopped, continued);
+    EXPECT_NEAR(lost.ours_ns, continued ? kMilli : kAwayNs, kMicro);
+  }
+}
+
 // The kernel takes the core whenever the thread reads its CPU clock.
 struct SlicedThread {
   struct Clocks {

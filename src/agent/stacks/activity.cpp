@@ -203,7 +203,7 @@ bool blame_other_thread(Cause& cause, Rank& rank, const LaneHistory& own, const 
     for (const Stretch& other : lane.kept(work.from, work.to)) {
       if (other.call || other.to > work.to || !wanted(other.op)) continue;
       const OpKind& kind = *rank.op(other.op).kind;
-      const std::optional<Baseline>& baseline = kind.work_series->baseline();
+      const std::optional<Baseline>& baseline = rank.baseline(other.op);
       const Nanos typical_ns = baseline ? baseline->median_ns : lane.mean_ns(other);
       // An op outside any region takes in its thread's idling, so its usual length says little.
       RunTime due = other.from + typical_ns;
@@ -256,7 +256,7 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
     ++rank.reader().segment().watched.wanted;
   }
   // A thread that shares its core takes several times as long over its usual work.
-  const std::optional<Baseline>& baseline = rank.op(work.op).kind->work_series->baseline();
+  const std::optional<Baseline>& baseline = rank.baseline(work.op);
   const Nanos usual_ns =
       cause.state == ThreadState::runnable && baseline ? 4 * baseline->median_ns : cause.typical_ns;
   Samples samples(rank, lane_index, work, usual_ns, host, clock);
@@ -311,7 +311,7 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
 std::optional<TeamCall> awaited_team_call(Rank& rank, std::uint16_t lane_index, const Stretch& work,
                                           HostView& host, const RunClock& clock) {
   if (rank.lanes().size() == 1) return std::nullopt;
-  const std::optional<Baseline>& baseline = rank.op(work.op).kind->work_series->baseline();
+  const std::optional<Baseline>& baseline = rank.baseline(work.op);
   const Nanos typical_ns = baseline ? baseline->median_ns : rank.lanes()[lane_index].mean_ns(work);
   const Nanos excess_ns = work.to - work.from - typical_ns;
   if (excess_ns <= 0) return std::nullopt;

@@ -38,6 +38,11 @@ bool AwaitedMessages::may_include(timeline::Action action, NodeId peer, std::uin
   });
 }
 
+bool AwaitedMessages::may_include_collective(std::uint32_t key) const {
+  return !codes_ ||
+         std::ranges::binary_search(*codes_, message_code(timeline::Action::collective, key));
+}
+
 void AwaitedMessages::encode(ByteWriter& out) const {
   out.varint(codes_ ? codes_->size() : 0);
   if (!codes_) return;

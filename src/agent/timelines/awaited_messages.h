@@ -1,4 +1,5 @@
-// All the peers and tags that a call waited for, where those are too many to search for one by one.
+// All the peers, tags and collectives that a call waited for, where those are too many to search for
+// one by one.
 #pragma once
 
 #include <memory>
@@ -11,6 +12,9 @@
 
 namespace lastin::agent {
 
+// In place of the keys of a call's collectives on one group.
+inline constexpr std::uint32_t kAnyCollective = ~0U;
+
 // Immutable, and cheap to copy. An empty one rules nothing out.
 class AwaitedMessages {
  public:
@@ -20,6 +24,7 @@ class AwaitedMessages {
 
   // `action` is the waiter's, and `tag` that of the peer's post.
   [[nodiscard]] bool may_include(timeline::Action action, NodeId peer, std::uint32_t tag) const;
+  [[nodiscard]] bool may_include_collective(std::uint32_t key) const;
 
   void encode(ByteWriter& out) const;
   static AwaitedMessages decode(ByteReader& in);

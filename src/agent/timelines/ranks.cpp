@@ -68,6 +68,44 @@ const Group& Rank::group(timeline::GroupIndex index) {
   return *group;
 }
 
+const Group& Rank::peers_at(const LaneHistory& lane, RunTime time, const RunClock& clock) {
+  if (world_ == nullptr) world_ = &placement_.world();
+  const Group* component = meetings_.component();
+  if (component == nullptr) return *world_;
+  // Ranks that met in the set-up, and still exchange messages, are rows of one model.
+  if (const auto former = meetings_.before(*component)) {
+    const auto leaves_it = [&](const timeline::Post& post) {
+      const NodeId peer{timeline::peer_of(post.key)};
+      return post.action == timeline::Action::send && former->group->members.contains(peer) &&
+             !component->members.contains(peer);
+    };
+    if (lane.find_posts(clock.at(former->until_ticks), time, time, leaves_it).before)
+      component = former->group;
+  }
+  // Another component may run the same code on other data. But one that has only one of the job's
+  // hosts would hide that this host is slow.
+  return component->agents.size() > 1 || world_->agents.size() == 1 ? *component : *world_;
+}
+
+void Rank::note_peers(const RunClock& clock) {
+  const Group* const before = std::exchange(component_, meetings_.component());
+  if (lanes_.empty() || (before == component_ && clock.horizon() - peers_noted_ < kSecond)) return;
+  peers_noted_ = clock.horizon();
+  const Group* peers = &peers_at(lanes_[main_lane()], peers_noted_, clock);
+  if (peers == world_) peers = nullptr;
+  if (std::exchange(peers_, peers) == peers) return;
+  for (Op& one : ops_) one.among_peers = nullptr;
+}
+
+// However many components there are, they leave most series to the ops of all ranks.
+Series* Rank::series_among_peers(timeline::OpIndex index, Typicals& typicals) {
+  Op& one = op(index);
+  if (one.among_peers == nullptr && peers_ != nullptr &&
+      std::uint64_t{index} * placement_.ranks() <= Typicals::kMaxSeries / 4 * peers_->members.size())
+    one.among_peers = &typicals.series(timeline::mixed(one.kind->key, peers_->hash));
+  return one.among_peers;
+}
+
 Ranks::Ranks(const std::vector<RankSegment>& segments, HostView& host, RunClock& clock,
              OpKinds& kinds, Placement& placement)
     : host_(host), clock_(clock), own_time_(host, clock) {
@@ -151,7 +189,10 @@ NodeSet Ranks::find_stopped() {
 
 bool Ranks::sample(Typicals& typicals) {
   timeline::OpIndex ops = 0;
-  for (Rank& rank : ranks_) ops = std::max(ops, rank.ops());
+  for (Rank& rank : ranks_) {
+    ops = std::max(ops, rank.ops());
+    rank.note_peers(clock_);
+  }
   bool unsettled = false;
   for (std::size_t turn = 0, effort = 0; turn < ops && effort < kSamplingEffort; ++turn) {
     effort += 2 * ranks_.size();
@@ -165,19 +206,24 @@ bool Ranks::sample(Typicals& typicals) {
       Rank::Op& op = rank.op(next_sampled_);
       if (op.ends_in_generation && op.lane < timeline::Segment::kLanes)
         rank.generations_by_lane_[op.lane] += runs - op.sampled_runs;
-      Series& series = *op.kind->work_series;
-      if (runs != op.sampled_runs)
-        Typicals::note_runner(series, rank.id(), rank.placement_.ranks(), op.sampled_runs == 0);
-      const std::uint64_t fresh = std::min<std::uint64_t>(
-          runs - std::exchange(op.sampled_runs, runs),
-          series.baseline() ? kRunsSampledOnceKnown : timeline::OpTotals::kRecent);
-      effort += fresh * (series.baseline() ? kEffortOfLaterRun : kEffortOfFirstRuns);
-      unsettled = unsettled || (fresh > 1 && !series.baseline());
-      for (std::uint64_t run = runs - fresh; run != runs; ++run) {
-        const std::uint16_t packed =
-            totals.recent[run % timeline::OpTotals::kRecent].load(std::memory_order_relaxed);
-        typicals.add(series, clock_.length_ns(timeline::unpack_ticks(packed)));
-      }
+      const std::uint64_t sampled = std::exchange(op.sampled_runs, runs);
+      if (runs == sampled) continue;
+      const auto add_runs = [&](Series& series, std::uint64_t known) {
+        Typicals::note_runner(series, rank.id(), rank.placement_.ranks(), known == 0);
+        const std::uint64_t fresh = std::min<std::uint64_t>(
+            runs - known, series.baseline() ? kRunsSampledOnceKnown : timeline::OpTotals::kRecent);
+        effort += fresh * (series.baseline() ? kEffortOfLaterRun : kEffortOfFirstRuns);
+        unsettled = unsettled || (fresh > 1 && !series.baseline());
+        for (std::uint64_t run = runs - fresh; run != runs; ++run) {
+          const std::uint16_t packed =
+              totals.recent[run % timeline::OpTotals::kRecent].load(std::memory_order_relaxed);
+          typicals.add(series, clock_.length_ns(timeline::unpack_ticks(packed)));
+        }
+      };
+      add_runs(*op.kind->work_series, sampled);
+      const bool is_new = op.among_peers == nullptr;
+      if (Series* among_peers = rank.series_among_peers(next_sampled_, typicals))
+        add_runs(*among_peers, is_new ? 0 : sampled);
     }
   }
   return unsettled;

@@ -36,6 +36,7 @@ class Rank {
   struct Op {
     const OpKind* kind = nullptr;
     std::uint16_t lane = 0;
+    Series* among_peers = nullptr;  // Its runs in the rank's component, unless that is the world.
     std::uint64_t sampled_runs = 0;
     Nanos off_cpu_ns = 0;  // In its long runs.
     bool ends_in_generation = false;
@@ -44,6 +45,14 @@ class Rank {
   Op& op(timeline::OpIndex index) {
     return index < ops_.size() && ops_[index].kind != nullptr ? ops_[index] : describe(index);
   }
+  // What the op usually takes: among the rank's peers, or until that is known on all ranks.
+  const std::optional<Baseline>& baseline(timeline::OpIndex index) {
+    const Op& one = op(index);
+    const bool known = one.among_peers != nullptr && one.among_peers->baseline();
+    return (known ? one.among_peers : one.kind->work_series)->baseline();
+  }
+  // The ranks that a thread's work at that time is held against.
+  const Group& peers_at(const LaneHistory& lane, RunTime time, const RunClock& clock);
   // Null unless op() has been called for it.
   [[nodiscard]] const OpKind* known_kind(timeline::OpIndex index) const {
     return index < ops_.size() ? ops_[index].kind : nullptr;
@@ -67,6 +76,9 @@ class Rank {
   Op& describe(timeline::OpIndex index);
   const SiteName* site(timeline::SiteIndex index);
 
+  void note_peers(const RunClock& clock);
+  Series* series_among_peers(timeline::OpIndex index, Typicals& typicals);
+
   friend class Ranks;
 
   NodeId id_;
@@ -81,6 +93,10 @@ class Rank {
   Placement& placement_;
   std::vector<LaneHistory> lanes_;
   Meetings meetings_;
+  const Group* world_ = nullptr;
+  const Group* component_ = nullptr;  // As of `peers_noted_`,
+  const Group* peers_ = nullptr;      // and null for the world.
+  RunTime peers_noted_;
   std::array<std::uint64_t, timeline::Segment::kLanes> generations_by_lane_{};
   std::vector<const SiteName*> sites_;  // These three are by index, and filled as needed.
   std::vector<Op> ops_;

@@ -81,7 +81,7 @@ bool LikeWork::is_like(timeline::OpIndex op) const {
 Nanos LikeWork::as_asked_ns(const Run& run) const {
   const OpKind& kind = *rank_.op(run.op).kind;
   if (kind.key == question_.op) return run.to - run.from;
-  const std::optional<Baseline>& baseline = kind.work_series->baseline();
+  const std::optional<Baseline>& baseline = rank_.baseline(run.op);
   const timeline::OpTotals& totals = rank_.reader().segment().ops[run.op];
   const Nanos usual_ns = baseline ? baseline->median_ns
                                   : clock_.length_ns(recent_median_ticks(

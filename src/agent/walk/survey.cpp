@@ -14,7 +14,8 @@ constexpr std::size_t kFanOut = 16;
 
 bool fits(const Question::Awaited& awaited, NodeId waiter, const timeline::Post& post) {
   if (awaited.action == Action::collective) {
-    return post.action == Action::collective && post.key == awaited.key;
+    return post.action == Action::collective &&
+           (post.key == awaited.key || std::max(post.key, awaited.key) == kAnyCollective);
   }
   if (awaited.action == Action::own) {
     return post.action == Action::own && (post.key ^ awaited.key) < timeline::kMagnitudes;
@@ -235,7 +236,9 @@ void Surveys::find_post(const Question& question, const Question::Awaited& await
       std::min(error_ns, std::max(kAlwaysReachedNs, 4 * (question.to - question.from)));
   const auto matches = [&](const timeline::Post& post) {
     return fits(awaited, question.waiter, post) &&
-           question.exactly.may_include(awaited.action, peer.id(), timeline::tag_of(post.key));
+           (awaited.action == Action::collective
+                ? question.exactly.may_include_collective(post.key)
+                : question.exactly.may_include(awaited.action, peer.id(), timeline::tag_of(post.key)));
   };
   const auto lanes = static_cast<std::uint16_t>(peer.lanes().size());
   for (std::uint16_t lane = 0; lane < lanes; ++lane) {

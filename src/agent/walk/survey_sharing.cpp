@@ -32,7 +32,8 @@ void Surveys::ask(const Question& question, const Stretch& call, Done done) {
   const bool wide = question.awaited.size() == 1 && awaited.group != nullptr &&
                     awaited.group->agents.size() >= kLeastAgentsToShare;
   if (wide && question.about == About::peers) return share(question, std::move(done));
-  if (!wide || question.about != About::posts || awaited.action != timeline::Action::collective)
+  if (!wide || question.about != About::posts || awaited.action != timeline::Action::collective ||
+      awaited.key == kAnyCollective)
     return ask(question, others(question), std::move(done));
 
   const RunTime until = std::min(call.to + kLeavingNs, std::max(call.to, clock_.horizon()));

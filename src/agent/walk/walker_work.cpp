@@ -29,30 +29,6 @@ bool is_usual_but_for_lost_core(const LaneHistory& lane, const Stretch& work,
   return !lost.stopped && work.to - work.from - lost.ours_ns - lost.runnable_ns <= usual.limit_ns();
 }
 
-// Ranks that met in the set-up, and still exchange messages, are rows of one model.
-const Group* component_at(Rank& rank, const LaneHistory& lane, RunTime time,
-                          const RunClock& clock) {
-  const Group* component = rank.meetings().component();
-  const auto former = component == nullptr ? std::nullopt : rank.meetings().before(*component);
-  if (!former) return component;
-  const auto leaves_it = [&](const timeline::Post& post) {
-    const NodeId peer{timeline::peer_of(post.key)};
-    return post.action == timeline::Action::send && former->group->members.contains(peer) &&
-           !component->members.contains(peer);
-  };
-  const bool joined =
-      lane.find_posts(clock.at(former->until_ticks), time, time, leaves_it).before.has_value();
-  return joined ? former->group : component;
-}
-
-// Another component may run the same code on other data. But one that has only one of the job's
-// hosts would hide that this host is slow.
-const Group& peers_of(const Group* component, const Group& world) {
-  return component != nullptr && (component->agents.size() > 1 || world.agents.size() == 1)
-             ? *component
-             : world;
-}
-
 // Then they did not do alike.
 bool was_waited_for(const Walk& walk, Nanos excess_ns) {
   return 4 * walk.waited_for_ns >= 3 * excess_ns;
@@ -172,7 +148,7 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
     return walk.path.spend(PathKind::op, rank.id(), wait.op->work, duration_ns), true;
   }
   wait.work = {rank.id(), wait.op->work, op_id_of(work, walk.lane), duration_ns};
-  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
+  const std::optional<Baseline>& baseline = rank.baseline(work.op);
   if (baseline) wait.work.typical_ns = baseline->median_ns;
   if (duration_ns <= (baseline ? baseline->limit_ns() : kFirstExcessNs) &&
       stall_ns(rank.lanes()[walk.lane], work) == 0) {
@@ -196,7 +172,7 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
 bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   Walk& walk = wait.walk;
   const Nanos duration_ns = work.to - work.from;
-  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
+  const std::optional<Baseline>& baseline = rank.baseline(work.op);
   wait.call = work;
   const Nanos typical_ns = wait.work.typical_ns.value_or(0);
   const Nanos excess_ns = duration_ns - typical_ns;
@@ -214,7 +190,7 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   const Nanos late_ns =
       baseline ? std::min(std::max(baseline->limit_ns(), least_ns), halfway_ns) : halfway_ns;
   const Group& peers =
-      peers_of(component_at(rank, rank.lanes()[walk.lane], work.to, clock_), world_);
+      rank.peers_at(rank.lanes()[walk.lane], work.to, clock_);
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
@@ -310,8 +286,8 @@ bool Walker::may_have_spun(const Wait& wait, const Cause& common) {
 void Walker::end_work(Wait& wait, const Peers& peers) {
   Walk& walk = wait.walk;
   Link& link = wait.work;
-  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
   Rank& rank = ranks_.find(walk.rank);
+  const std::optional<Baseline>& baseline = rank.baseline(wait.call.op);
   Nanos ordinary_excess_ns = kFirstExcessNs / 2;
   if (baseline) {
     link.typical_ns = baseline->median_ns;
