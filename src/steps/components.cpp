@@ -43,6 +43,24 @@ NodeSet common_ranks(const NodeSet& one, const NodeSet& other) {
   return one.without(one.without(other));
 }
 
+// From MPI_Comm_set_name, and not made up by the agent.
+bool is_given_name(const std::string& barrier) {
+  static const std::regex made(
+      R"(world(\..*)?|inter\d+\.rank.*|.*\.(?!rank)[a-z]+\d+(\.rank\d+)?)");
+  return !std::regex_match(barrier, made);
+}
+
+// The program has given them different names, and they take different numbers of steps. Rows of one
+// grid keep in step.
+bool are_twins(const RankGroup& one, const RankGroup& other) {
+  if (one.loop == nullptr || other.loop == nullptr) return false;
+  const auto stem = [](const std::string& name) { return name.substr(0, name.rfind(".rank")); };
+  const auto [fewer, more] = std::minmax(one.loop->generations, other.loop->generations);
+  return 4 * more >= 5 * fewer && stem(one.loop->name) != stem(other.loop->name) &&
+         one.loop->members == one.ranks && other.loop->members == other.ranks &&
+         is_given_name(one.loop->name) && is_given_name(other.loop->name);
+}
+
 // Divides the ranks of one program.
 class RankGrouping {
  public:
@@ -133,7 +151,7 @@ class RankGrouping {
   void join_by_code(RankGroup group, const NodeSet& among) {
     const auto like = std::ranges::find_if(groups_, [&](const RankGroup& other) {
       return !common_ranks(other.ranks, among).empty() &&
-             is_same_code(group.work_ns, other.work_ns);
+             is_same_code(group.work_ns, other.work_ns) && !are_twins(group, other);
     });
     like != groups_.end() ? like->add(group) : groups_.push_back(std::move(group));
   }
@@ -174,13 +192,6 @@ std::string program_name(const std::string& path, const std::map<std::string, No
     for (std::filesystem::path& other : others) other = other.parent_path();
   }
   return path;
-}
-
-// From MPI_Comm_set_name, and not made up by the agent.
-bool is_given_name(const std::string& barrier) {
-  static const std::regex made(
-      R"(world(\..*)?|inter\d+\.rank.*|.*\.(?!rank)[a-z]+\d+(\.rank\d+)?)");
-  return !std::regex_match(barrier, made);
 }
 
 }  // namespace

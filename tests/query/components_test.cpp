@@ -59,6 +59,17 @@ TEST(FindComponents, JoinsRowsByTheirHalosButNotByMessagesAroundTheLoop) {
   }
 }
 
+TEST(FindComponents, TellsModelsThatShareTheirCodeFromRowsByTheirNamesAndSteps) {
+  const auto found = [](const char* first, const char* second, std::uint64_t generations) {
+    return components_found("aaaa", {{first, ranks_of({0, 1}), 200},
+                                     {second, ranks_of({2, 3}), generations},
+                                     {"world", ranks_of({0, 1, 2, 3}), 100}});
+  };
+  EXPECT_THAT(found("ocean", "ice", 500), UnorderedElementsAre("ocean=0-1", "ice=2-3"));
+  EXPECT_EQ(found("row0", "row1", 200).size(), 1U);
+  EXPECT_EQ(found("host.rank0", "host.rank2", 500).size(), 1U);
+}
+
 TEST(FindComponents, KeepsRanksThatOnlySendHalosWithTheirModel) {
   EXPECT_THAT(components_found("aaaa", {{"boundary", ranks_of({0, 1}), 100}}),
               ElementsAre("ranks0-3=0-3"));

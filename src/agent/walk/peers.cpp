@@ -32,7 +32,10 @@ class LikeWork {
       : question_(question), host_(host), clock_(clock), rank_(rank), from_(from), to_(to) {}
 
   void look_at(const LaneHistory& lane);
-  void vote(Peers& peers) const;
+  // False if it has no vote.
+  bool vote(Peers& peers) const;
+  // From now on, ops are alike if they usually take as long.
+  void go_by_length() { by_length_ = true; }
 
  private:
   using Run = LaneHistory::Run;
@@ -63,6 +66,7 @@ class LikeWork {
   Nanos off_core_ns_ = 0;
   Nanos at_once_ns_ = 0;  // The longest at about that time.
   std::optional<std::pair<Nanos, Nanos>> kept_ns_;  // The longest kept run, and its sleep.
+  bool by_length_ = false;
   bool ran_ = false;
   bool unsure_ = false;
 };
@@ -72,6 +76,11 @@ class LikeWork {
 bool LikeWork::is_like(timeline::OpIndex op) const {
   const OpKind& kind = *rank_.op(op).kind;
   if (kind.key == question_.op) return true;
+  if (by_length_) {
+    const std::optional<Baseline>& usual = rank_.baseline(op);
+    return usual && kind.region == question_.region &&
+           4 * std::abs(usual->median_ns - typical_ns()) <= typical_ns();
+  }
   return question_.typical_ns && kind.region == question_.region && kind.site != 0 &&
          (kind.origin == question_.origin || kind.site == question_.site) &&
          !rank_.has_run(question_.op);
@@ -178,18 +187,20 @@ void LikeWork::look_at(const LaneHistory& lane) {
   if (!ran_) take_latest(lane, std::min(earliest, nearby));
 }
 
-void LikeWork::vote(Peers& peers) const {
+bool LikeWork::vote(Peers& peers) const {
   const bool late = longest_ns_ >= question_.late_ns && ran_;
-  if (!ran_ && !unsure_) return;
+  if (!ran_ && !unsure_) return false;
   const auto less = [&](Nanos off_core_ns) {
     if (late) return PeerVote::lost(longest_ns_ - typical_ns() - off_core_ns);
     return unsure_ ? PeerVote::no_evidence() : PeerVote::on_time();
   };
-  Peers::Votes& votes =
-      late && at_once_ns_ < question_.late_ns ? peers.at_other_times : peers.at_once;
+  Peers::Votes& votes = by_length_                                ? peers.of_other_ops
+                        : late && at_once_ns_ < question_.late_ns ? peers.at_other_times
+                                                                  : peers.at_once;
   votes.whole.add(less(0));
   votes.with_core.add(less(off_core_ns_));
-  if (kept_ns_) peers.sleeps.add(PeerVote::lost(kept_ns_->second));
+  if (kept_ns_ && !by_length_) peers.sleeps.add(PeerVote::lost(kept_ns_->second));
+  return true;
 }
 
 }  // namespace
@@ -229,7 +240,12 @@ void Peers::add(const Question& question, Ranks& host, const RunClock& clock, Ra
     }
     longest_wait_ns = std::max(longest_wait_ns, in_calls_ns);
   }
-  work.vote(*this);
+  if (!work.vote(*this) && question.typical_ns && !rank.has_run(question.op) &&
+      !rank.lanes().empty()) {
+    work.go_by_length();
+    work.look_at(rank.lanes()[rank.main_lane()]);
+    work.vote(*this);
+  }
   ++ranks;
   add_time(waited_ns, longest_wait_ns);
   const Nanos halted_ns = rank.lanes().empty() ? 0 : host.halted_ns(rank.lanes()[0], from, to);
@@ -251,11 +267,12 @@ void Peers::add(const Peers& others) {
   add_time(stopped_ns, others.stopped_ns);
   at_once.add(others.at_once);
   at_other_times.add(others.at_other_times);
+  of_other_ops.add(others.of_other_ops);
   sleeps.add(others.sleeps);
 }
 
 PeerExcess Peers::excess() const {
-  Votes votes = at_once;
+  Votes votes = voters() > 0 ? at_once : of_other_ops;
   const std::uint64_t apart = at_other_times.whole.size();
   if (8 * (votes.whole.late() + votes.whole.without_evidence() + apart) >= 7 * voters()) {
     votes.add(at_other_times);
@@ -273,7 +290,7 @@ void Peers::encode(ByteWriter& out) const {
   out.varint(waited_ns);
   out.varint(stopped);
   out.varint(stopped_ns);
-  for (const Votes* votes : {&at_once, &at_other_times}) {
+  for (const Votes* votes : {&at_once, &at_other_times, &of_other_ops}) {
     votes->whole.encode(out);
     votes->with_core.encode(out);
   }
@@ -285,7 +302,7 @@ Peers Peers::decode(ByteReader& in) {
   const std::uint64_t ranks = in.at_most(kMaxNodes);
   if (ranks == 0) return {};
   const auto votes = [&] { return Votes{PeerVotes::decode(in), PeerVotes::decode(in)}; };
-  return {ranks, sum_ns(), in.at_most(kMaxNodes), sum_ns(), votes(), votes(), PeerVotes::decode(in)};
+  return {ranks, sum_ns(), in.at_most(kMaxNodes), sum_ns(), votes(), votes(), votes(), PeerVotes::decode(in)};
 }
 
 }  // namespace lastin::agent

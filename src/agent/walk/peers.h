@@ -43,6 +43,9 @@ struct Peers {
   // Of those that were late only at another time. A few such delays in a row can be chance, and
   // each has its own cost, so they count only if nearly all peers were late.
   Votes at_other_times;
+  // Of ranks with no op that shares a call with it, by one that usually takes as long. They count
+  // only if nobody else votes, as for a rank at an edge that has its own calls at both ends.
+  Votes of_other_ops;
   PeerVotes sleeps;  // In those runs, as far as they were long enough to be kept.
 
   void add(const Question& question, Ranks& host, const RunClock& clock, Rank& rank, RunTime from,
