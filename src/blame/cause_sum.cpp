@@ -78,7 +78,8 @@ void describe_rest(Cause& cause, Nanos usual_ns, const Record* record) {
   }
   const bool listed = record != nullptr && cause.link && !record->chains.empty() &&
                       *cause.link < record->chains.front().links.size();
-  const Activity* rest = listed ? record->chains.front().links[*cause.link].activity.get() : nullptr;
+  const Activity* rest =
+      listed ? record->chains.front().links[*cause.link].activity.get() : nullptr;
   cause.state = rest != nullptr ? std::optional(rest->state) : std::nullopt;
   cause.stack = rest != nullptr ? rest->stack : std::vector<Label>();
   cause.file = rest != nullptr ? rest->file : SlowFile{};

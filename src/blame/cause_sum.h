@@ -15,8 +15,8 @@ struct CauseSum {
   Cause cause;  // Its times are sums, and the rest is of its worst run.
   Nanos worst_ns = cause.excess_ns();
   // For a walk that sums as it goes:
-  Link link{};         // that run, if the chain does not list it,
-  Nanos taken_ns = 0;  // and what all runs took out of the path's shares.
+  Link link{};          // that run, if the chain does not list it,
+  Nanos taken_ns = 0;   // and what all runs took out of the path's shares.
   bool recurs = false;  // That run's predecessors were late too.
 };
 
@@ -34,8 +34,9 @@ std::optional<CauseSum> add_cause(std::vector<CauseSum>& sums, CauseSum runs,
                                   std::size_t most = kMostCulprits);
 // Puts the worst first, and returns how many a generation's record lists.
 std::size_t rank_causes(std::vector<CauseSum>& sums);
-// For a cause that has lost `usual_ns` of its excess, which its node has in every step. If its state,
-// stack and file may be of that part, it takes those of its link in `record`, which are of the rest.
+// For a cause that has lost `usual_ns` of its excess, which its node has in every step. If its
+// state, stack and file may be of that part, it takes those of its link in `record`, which are of
+// the rest.
 void describe_rest(Cause& cause, Nanos usual_ns, const Record* record);
 // They are in order.
 void set_causes(Record& record, std::span<const CauseSum> listed);

@@ -573,7 +573,8 @@ std::vector<Cause> PeerCheck::divide(Cause cause, const PausedTime& pause, const
     const Blamed parts = split_run(links[run.link], cause.runs, {});
     if (parts.unknown_ns == 0) judged.push_back({run.link, parts.common_ns});
   }
-  // Where only a sample is asked about anyway, the worst run may be divided like others of its size.
+  // Where only a sample is asked about anyway, the worst run may be divided like others of its
+  // size.
   const auto is_like_worst = [&](const JudgedRun& one) {
     return links[one.link].duration_ns >= links[*cause.link].duration_ns / 8 * 7;
   };

@@ -137,7 +137,8 @@ class SampledOp : public testing::Test {
     return rank.ranks.all().front();
   }
   Cause cause_in(const Stretch& work, Nanos typical_ns) {
-    Cause cause{.op = Label("the op"), .duration_ns = work.to - work.from, .typical_ns = typical_ns};
+    Cause cause{
+        .op = Label("the op"), .duration_ns = work.to - work.from, .typical_ns = typical_ns};
     describe_work(cause, read(), 0, work, rank, rank.clock);
     return cause;
   }

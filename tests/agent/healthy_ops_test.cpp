@@ -19,7 +19,8 @@ struct Recorded {
     Nanos sum_ns = 0;
     for (const Record& record : ledger.logs().at(BarrierId{hash_name(barrier)}).records) {
       if (raw(record.generation) < first) continue;
-      record.each_cause([&](const Cause& cause) { sum_ns += wanted(cause) ? cause.excess_ns() : 0; });
+      record.each_cause(
+          [&](const Cause& cause) { sum_ns += wanted(cause) ? cause.excess_ns() : 0; });
     }
     return sum_ns;
   }
@@ -81,7 +82,7 @@ TEST(HealthyOps, DoNotIncludeWorkThatOnlySomeStepsHave) {
       if (step % every == 0) scenario.common_ns[scenario.order.size() + 1] = 10 * kMilli;
       scenario.order.insert(scenario.order.end(), {0, 0, 0, 1});
     }
-    EXPECT_NEAR(Recorded(scenario).excess_ns(is_of_all, 40), 400 * kMilli / every, 5 * kMilli);
+    EXPECT_NEAR(Recorded(scenario).excess_ns(is_of_all, 40), 400e6 / every, 5 * kMilli);
   }
 }
 
@@ -161,7 +162,8 @@ TEST(HealthyOps, AreHeldAgainstTheirOwnComponents) {
     }
     for (const std::uint32_t rank : {1, 5}) scenario.uneven_ns[{60, rank}] += 15 * kMilli;
     const Recorded run(scenario);
-    for (const auto& [barrier, rank] : {std::pair("world.split0.rank0", 1), {"world.split0.rank4", 5}}) {
+    for (const auto& [barrier, rank] :
+         {std::pair("world.split0.rank0", 1), {"world.split0.rank4", 5}}) {
       EXPECT_NEAR(run.excess_ns(is_any_op, 15, barrier), 15 * kMilli, kMilli) << barrier;
       EXPECT_NEAR(run.excess_ns(is_op_of_rank(rank), 15, barrier), 15 * kMilli, kMilli) << barrier;
     }

@@ -29,7 +29,8 @@ struct RandomModel {
     shape.ranks_per_host = 1 + random.up_to(shape.ranks - 1);
     shape.round_robin = random.chance(30);
     for (std::uint64_t left = 1 + random.up_to(4); left > 0; --left) {
-      const Verb verb = std::array{Verb::sendrecv, Verb::allreduce, Verb::bcast}.at(random.up_to(2));
+      const Verb verb =
+          std::array{Verb::sendrecv, Verb::allreduce, Verb::bcast}.at(random.up_to(2));
       shape.step.push_back({verb, 200 * kMicro + Nanos(random.up_to(8 * kMilli))});
     }
     late = random.up_to(shape.step.size() - 1);

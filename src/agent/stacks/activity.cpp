@@ -120,8 +120,8 @@ LostTime lost_in(const Cause& cause, const OpRun& run, const UsualSleep& usual,
 }
 
 // Gives a cause that was spent asleep its stack and file: those that a usual run does not have.
-void describe_sleep(Cause& cause, const OpRun& run, Samples& samples, const UsualSleep& usual, HostView& host,
-                    const RunClock& clock) {
+void describe_sleep(Cause& cause, const OpRun& run, Samples& samples, const UsualSleep& usual,
+                    HostView& host, const RunClock& clock) {
   const Nanos slept_ns = run.lost().blocked_ns;
   const Nanos usual_ns = std::min(usual.slept_ns, slept_ns);
   const std::vector<Trace> traces = samples.sleeps();
@@ -279,8 +279,9 @@ void describe_work(Cause& cause, Rank& rank, std::uint16_t lane_index, const Str
           return describe_sleep(cause, peer, theirs, usual, host, clock);
       }
       // The rank's own part may have been a sleep too.
-      return describe_sleep(cause, run, samples, {std::max<Nanos>(run.lost().blocked_ns - cause.excess_ns(), 0)},
-                            host, clock);
+      return describe_sleep(cause, run, samples,
+                            {std::max<Nanos>(run.lost().blocked_ns - cause.excess_ns(), 0)}, host,
+                            clock);
     }
     return describe_sleep(cause, run, samples, usual, host, clock);
   }

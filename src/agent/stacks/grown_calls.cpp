@@ -24,7 +24,8 @@ std::vector<Trace> traces_of(const OpRun& run, HostView& host, const RunClock& c
 std::vector<Trace> usual_traces(const OpRun& run, const LateRun& late, HostView& host,
                                 const RunClock& clock) {
   std::vector<Trace> usual;
-  for (const OpRun& like : own_runs_like(run, clock.horizon(), {late.usual_ns, late.delay_ns / 4}, kMostUsualRuns)) {
+  for (const OpRun& like :
+       own_runs_like(run, clock.horizon(), {late.usual_ns, late.delay_ns / 4}, kMostUsualRuns)) {
     if (usual.size() >= kMostUsualTraces) break;
     if (4 * like.waited_ns() > late.usual_ns) continue;
     const double scale = static_cast<double>(late.usual_ns) /

@@ -32,7 +32,8 @@ std::vector<OpRun> own_runs_like(const OpRun& run, RunTime until, Likeness like,
                                  std::size_t most = SIZE_MAX);
 // Those of the host's other ranks, at the same time.
 std::vector<OpRun> peers_runs_like(const OpRun& run, Ranks& ranks, Likeness like);
-// The median of the thread's own earlier runs. Nothing if they are too few, or too short to be kept.
+// The median of the thread's own earlier runs. Nothing if they are too few, or too short to be
+// kept.
 std::optional<Nanos> own_usual_ns(const OpRun& run);
 
 }  // namespace lastin::agent

@@ -7,8 +7,8 @@
 
 #include <filesystem>
 
-#include "record/record.h"
 #include "os/fd.h"
+#include "record/record.h"
 
 namespace lastin::agent {
 

@@ -1,5 +1,5 @@
-// All the peers, tags and collectives that a call waited for, where those are too many to search for
-// one by one.
+// All the peers, tags and collectives that a call waited for, where those are too many to search
+// for one by one.
 #pragma once
 
 #include <memory>

@@ -54,7 +54,7 @@ std::string call_path(Frames frames) {
 
 // The same, but the outermost frame is never left out.
 std::string callers_path(Frames frames) {
-  const std::string inner = call_path(frames);
+  std::string inner = call_path(frames);
   const std::string outermost = with_line(frames.back());
   if (inner == outermost || inner.starts_with(outermost + " > ")) return inner;
   return fmt::format("{} > ... > {}", outermost, with_line(frames.front()));

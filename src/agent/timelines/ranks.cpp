@@ -101,7 +101,8 @@ void Rank::note_peers(const RunClock& clock) {
 Series* Rank::series_among_peers(timeline::OpIndex index, Typicals& typicals) {
   Op& one = op(index);
   if (one.among_peers == nullptr && peers_ != nullptr &&
-      std::uint64_t{index} * placement_.ranks() <= Typicals::kMaxSeries / 4 * peers_->members.size())
+      std::uint64_t{index} * placement_.ranks() <=
+          Typicals::kMaxSeries / 4 * peers_->members.size())
     one.among_peers = &typicals.series(timeline::mixed(one.kind->key, peers_->hash));
   return one.among_peers;
 }

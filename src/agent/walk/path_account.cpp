@@ -19,7 +19,8 @@ const UsualPath* PathAccount::learn_lead_in(const Record& record, const Walked& 
   const std::uint64_t calls = calls_[call_before];
   const std::uint64_t turns = calls_[record.call.hash()];
   LeadIn& lead_in =
-      place.lead_ins.try_emplace(call_before, LeadIn{calls - 1, turns, record.generation}).first->second;
+      place.lead_ins.try_emplace(call_before, LeadIn{calls - 1, turns, record.generation})
+          .first->second;
   const std::uint64_t interval =
       record.generation - std::exchange(lead_in.latest, record.generation);
   if (std::exchange(lead_in.interval, interval) != interval && lead_in.count > 1) ++lead_in.uneven;
@@ -85,7 +86,7 @@ bool PathAccount::awaits_answers(std::span<const Walked> walked) const {
 }
 
 void PathAccount::add_walked(const Record& record, const Walked& walked, PlaceAccount& place,
- bool judged) {
+                             bool judged) {
   double rest_ns = static_cast<double>(record.duration_ns) - walked.shares.path_ns();
   record.each_cause([&](const Cause& cause) { rest_ns -= static_cast<double>(cause.excess_ns()); });
   window_.shares().add(walked.shares);

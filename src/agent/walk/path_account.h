@@ -67,7 +67,7 @@ class PathAccount {
     }
   };
   struct PlaceAccount {
-    PathShares sample;   // Without the op that arrived, which every row has.
+    PathShares sample;  // Without the op that arrived, which every row has.
     // Generations from before the place had a usual length, with their own. Any may be unusual.
     std::vector<std::pair<Nanos, PathShares>> unjudged;
     std::optional<Nanos> usual_ns;

@@ -64,7 +64,7 @@ class LikeWork {
   RunTime to_;
   Nanos longest_ns_ = 0;
   Nanos off_core_ns_ = 0;
-  Nanos at_once_ns_ = 0;  // The longest at about that time.
+  Nanos at_once_ns_ = 0;                            // The longest at about that time.
   std::optional<std::pair<Nanos, Nanos>> kept_ns_;  // The longest kept run, and its sleep.
   bool by_length_ = false;
   bool ran_ = false;
@@ -114,8 +114,7 @@ void LikeWork::take_kept(When when, const LaneHistory& lane, const Stretch& work
   if (length_ns < question_.late_ns) return;
   const auto index = static_cast<std::uint16_t>(&lane - rank_.lanes().data());
   const auto team = awaited_team_call(rank_, index, work, host_.host(), clock_);
-  take(when, length_ns - (team ? team->call->to - std::max(team->call->from, work.from) : 0),
-       lost);
+  take(when, length_ns - (team ? team->call->to - std::max(team->call->from, work.from) : 0), lost);
 }
 
 // A rank that is ahead or behind comes to the same place in the program at another time.
@@ -302,7 +301,8 @@ Peers Peers::decode(ByteReader& in) {
   const std::uint64_t ranks = in.at_most(kMaxNodes);
   if (ranks == 0) return {};
   const auto votes = [&] { return Votes{PeerVotes::decode(in), PeerVotes::decode(in)}; };
-  return {ranks, sum_ns(), in.at_most(kMaxNodes), sum_ns(), votes(), votes(), votes(), PeerVotes::decode(in)};
+  return {ranks,   sum_ns(), in.at_most(kMaxNodes), sum_ns(), votes(),
+          votes(), votes(),  PeerVotes::decode(in)};
 }
 
 }  // namespace lastin::agent

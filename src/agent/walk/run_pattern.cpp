@@ -52,11 +52,10 @@ Nanos regular_part_ns(const LaneHistory& lane, const Stretch& run, const Baselin
 
 bool follows_late_runs(const LaneHistory& lane, const Stretch& run, const Baseline& usual) {
   std::size_t late = 0;
-  lane.each_work({}, run.from, kMostEntriesForAPattern, is_op_of(run),
-                 [&](const LaneHistory::Run& one) {
-                   return one.to > run.from ||
-                          (usual.unusual(one.to - one.from) && ++late < kRunsOfAPattern);
-                 });
+  lane.each_work(
+      {}, run.from, kMostEntriesForAPattern, is_op_of(run), [&](const LaneHistory::Run& one) {
+        return one.to > run.from || (usual.unusual(one.to - one.from) && ++late < kRunsOfAPattern);
+      });
   return late == kRunsOfAPattern;
 }
 

@@ -89,7 +89,8 @@ std::vector<std::uint64_t> functions_on(const UsualPath& usual, Rank& rank) {
 }
 
 // The op that leads back into the loop also does the work of the usual op that ends there.
-void take_off_usual_work(SeldomOps& ops, const UsualPath& usual, Rank& rank, const RunClock& clock) {
+void take_off_usual_work(SeldomOps& ops, const UsualPath& usual, Rank& rank,
+                         const RunClock& clock) {
   std::map<const SiteName*, SeldomOp*> once_by_site;
   for (auto& [hash, op] : ops) {
     if (op.site != nullptr && op.runs < 2 && op.path_ns >= kLeastSeldomNs)

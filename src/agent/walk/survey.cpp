@@ -238,7 +238,8 @@ void Surveys::find_post(const Question& question, const Question::Awaited& await
     return fits(awaited, question.waiter, post) &&
            (awaited.action == Action::collective
                 ? question.exactly.may_include_collective(post.key)
-                : question.exactly.may_include(awaited.action, peer.id(), timeline::tag_of(post.key)));
+                : question.exactly.may_include(awaited.action, peer.id(),
+                                               timeline::tag_of(post.key)));
   };
   const auto lanes = static_cast<std::uint16_t>(peer.lanes().size());
   for (std::uint16_t lane = 0; lane < lanes; ++lane) {

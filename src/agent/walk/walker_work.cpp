@@ -189,8 +189,7 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   const Nanos least_ns = typical_ns + std::min(kFirstExcessNs, excess_ns / (stray ? 2 : 8));
   const Nanos late_ns =
       baseline ? std::min(std::max(baseline->limit_ns(), least_ns), halfway_ns) : halfway_ns;
-  const Group& peers =
-      rank.peers_at(rank.lanes()[walk.lane], work.to, clock_);
+  const Group& peers = rank.peers_at(rank.lanes()[walk.lane], work.to, clock_);
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
@@ -326,8 +325,8 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   Nanos common_ns = parts.common_ns;
   const LaneHistory& lane = rank.lanes()[walk.lane];
   if (baseline && common_ns > 0) {
-    const Nanos regular_ns = regular_part_ns(lane, wait.call, *baseline, common_ns,
-                                             {walk.since, walk.triggered});
+    const Nanos regular_ns =
+        regular_part_ns(lane, wait.call, *baseline, common_ns, {walk.since, walk.triggered});
     *link.typical_ns += regular_ns;
     common_ns -= regular_ns;
   }
