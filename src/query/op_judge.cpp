@@ -318,6 +318,7 @@ class OpJudge {
       const double drift_ns =
           std::min(runs * more_ns, path_ns - runs * early->lower_median_ns - charged_ns_[slice]);
       add(sum, slice, drift_ns, runs);
+      sum.caused_ns += runs * more_ns - std::max(drift_ns, 0.0);
       // Delays off the path lengthen the peers' runs too, early on as now. What that makes a node
       // short of is no drift, and stays in its causes.
       for (const auto& [node, short_ns] : shorts_ns)

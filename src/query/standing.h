@@ -26,6 +26,7 @@ struct StandingExcess {
   double late_ns = 0;
   bool ended = false;         // By the end it took as long as at first again.
   std::vector<Spell> spells;  // The parts of `span` in which it showed.
+  double caused_ns = 0;       // Further drift, which generations have as causes of all nodes.
 };
 
 struct Standing {

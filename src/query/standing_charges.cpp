@@ -56,6 +56,7 @@ void scale(std::vector<StandingExcess>& excesses, double share) {
   for (StandingExcess& one : excesses) {
     one.excess_ns *= share;
     one.runs *= share;
+    one.caused_ns *= share;
   }
 }
 

@@ -245,6 +245,23 @@ FurtherCharges more_runs(const BarrierSums& steps, std::vector<StandingExcess> e
   return {std::move(charged), more_ns};
 }
 
+// A baseline lags, so generations have some of an op's drift as their causes. What steps do not
+// have as theirs too goes back to the drift.
+void return_to_drift(std::vector<Charge>& charges, Nanos in_steps_ns) {
+  const auto drift = std::ranges::find_if(
+      charges, [](const Charge& one) { return one.excess.caused_ns > 0 && !one.excess.ended; });
+  if (drift == charges.end()) return;
+  for (Charge& charge : charges) {
+    StandingExcess& causes = charge.excess;
+    if (causes.drift || !causes.spells.empty()) continue;
+    const double moved_ns = std::max(
+        std::min(drift->excess.caused_ns, causes.excess_ns) - static_cast<double>(in_steps_ns),
+        0.0);
+    causes.excess_ns -= moved_ns;
+    drift->excess.excess_ns += moved_ns;
+  }
+}
+
 // The cost has `known_ns` of the charges already.
 void add_charges(Cost& cost, const std::vector<Charge>& charges, Nanos known_ns) {
   const auto& [barrier, largest, kind] = *std::ranges::max_element(
@@ -400,8 +417,9 @@ std::map<Who, Cost> costs_of(std::span<const Source> sources, const TopOptions& 
     for (auto& [who, charges] : more.charged)
       std::ranges::move(charges, std::back_inserter(charged[who]));
   }
-  for (const auto& [who, charges] : charged) {
+  for (auto& [who, charges] : charged) {
     Cost cost = costs.contains(who) ? costs[who] : Cost{};
+    if (of_steps && options.by == By::op) return_to_drift(charges, cost.lost_ns);
     if (options.by == By::node && sources.size() == 1)
       result.spells[who.node] = spells_of(charges, of_steps ? cost.lost_ns : 0);
     add_charges(cost, charges, of_steps ? cost.lost_ns : 0);
