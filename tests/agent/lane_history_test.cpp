@@ -164,21 +164,6 @@ TEST(LaneHistory, AWaitForHundredsOfCollectivesIsForEachOfThem) {
   EXPECT_FALSE(call->exactly.may_include_collective(300));
 }
 
-TEST(LaneHistory, AStopInTheProbesOwnWorkIsNotLastins) {
-  constexpr std::uint64_t kBack = kMilli + kAwayNs;
-  for (const bool continued : {true, false}) {
-    const mpi_sim::Segments segments(1);
-    auto& marks = segments[0].lanes[0].marks;
-    marks.push({kBack, kMilli, kAwayNs - kMilli, timeline::kOtherOps, timeline::MarkKind::blocked});
-    marks.push({kBack, kMilli, kAwayNs, timeline::kOtherOps, timeline::MarkKind::probe});
-    if (continued) segments[0].watched.continued.push(kBack);
-    const ReadLane read(segments[0]);
-    const LostTime lost = read.history.lost(read.clock.at(kMilli), read.clock.at(kBack));
-    EXPECT_EQ(lost.stopped, continued);
-    EXPECT_NEAR(lost.ours_ns, continued ? kMilli : kAwayNs, kMicro);
-  }
-}
-
 // The kernel takes the core whenever the thread reads its CPU clock.
 struct SlicedThread {
   struct Clocks {

@@ -353,21 +353,17 @@ bool LaneHistory::was_continued(const Loss& loss) const {
 LostTime LaneHistory::lost(RunTime from, RunTime to) const {
   LostTime lost;
   Nanos longest_turn_ns = 0;
-  const Loss* stop = nullptr;
   // A look-up just after a stretch is marked before the check that finds what the stretch lost.
   for (const Loss& loss : overlapping(losses_, from, to + kMilli)) {
     const Nanos overlap_ns = std::min(loss.to, to) - std::max(loss.from, from);
     if (overlap_ns <= 0) continue;
-    // The probe takes a stop in its own work for a sleep of its own.
-    const bool holds_stop = loss.kind == MarkKind::probe && stop != nullptr && loss.from < stop->to;
-    const Nanos lost_ns = loss.lost_ns - (holds_stop ? std::min(stop->lost_ns, loss.lost_ns) : 0);
-    const Nanos inside_ns = std::min(lost_ns, overlap_ns);
+    const Nanos inside_ns = std::min(loss.lost_ns, overlap_ns);
     const auto ours_ns = static_cast<Nanos>(loss.our_share * static_cast<double>(inside_ns));
     lost.ours_ns += ours_ns;
     (loss.kind == MarkKind::probe     ? lost.ours_ns
      : loss.kind == MarkKind::blocked ? lost.blocked_ns
                                       : lost.runnable_ns) += inside_ns - ours_ns;
-    const Nanos sure_ns = std::max<Nanos>(lost_ns - (loss.to - loss.from - overlap_ns), 0);
+    const Nanos sure_ns = std::max<Nanos>(loss.lost_ns - (loss.to - loss.from - overlap_ns), 0);
     const bool stopped = loss.kind == MarkKind::blocked && was_continued(loss);
     if (stopped || (loss.kind != MarkKind::preempted && loss.turns < kTurnsAtOneGo)) {
       lost.sure_ns += sure_ns;
@@ -375,7 +371,6 @@ LostTime LaneHistory::lost(RunTime from, RunTime to) const {
       longest_turn_ns = std::max(longest_turn_ns, sure_ns / (1 + loss.turns / kTurnsAtOneGo));
     }
     lost.stopped = lost.stopped || stopped;
-    if (stopped) stop = &loss;
   }
   lost.sure_ns += longest_turn_ns;
   return lost;
