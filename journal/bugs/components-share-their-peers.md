@@ -22,4 +22,4 @@ Peers are those of the one group that holds all the ranks which the late one has
 
 They still share the op's typical time.
 
-Still open: [slower-member-is-always-a-cause](slower-member-is-always-a-cause.md).
+Fixed later: [slower-member-is-always-a-cause](slower-member-is-always-a-cause.md).

@@ -1,9 +1,15 @@
 # joining-a-thread-blames-the-waiter
 
-Open. Found by a model testing or reading 535f446, or a commit before it, and reproduced by another.
+Fixed. Found by a model testing or reading 535f446, or a commit before it, and reproduced by another.
 
 **How it showed.** Rank 1 sends 600 ms late. A thread of rank 0 receives, and the main thread waits in `pthread_join`. Rank 0's op is the cause.
 
 **Cause.** A wait for another thread counts as work unless OpenMP's runtime is on its stack (`src/agent/stacks/activity.cpp`).
 
-**Test.** `test_a_rank_whose_thread_waits_for_a_late_message_is_not_the_cause` in `tests/e2e/known/test_culprits.py`, which is expected to fail.
+**Fix.** A sample notes that its thread sleeps on a futex. The chain goes on in another thread's call if that call explains the whole delay, and the sleep ends with it. With no sample, the call must be as late as the work.
+
+**Tried, and left.** Telling a join by the function's name was dropped, since `pthread_join` ends in a jump to code with no symbol. A thread that spins on a flag, or whose helper was late by itself too, is still the cause on its own rank.
+
+**Cost.** None that was measured.
+
+**Test.** `AJoinLeadsToTheCallThatTheOtherThreadWasIn` and `AListenerThatGetsMailMeanwhileWasNotWaitedFor` in `tests/agent/activity_test.cpp`.

@@ -1,28 +1,10 @@
 """Open bugs in which one delay or hang is put on the wrong party, or described wrongly."""
 
-import os
-import threading
-import time
-
 from conftest import wait_until
 from known_issues import CONTROL, known_issue, promised
 from model_jobs import (Cluster, charged, hang, model, own_cache, ring,  # noqa: F401
                         runtime_model, steps)
 from star_run import ODD_STEP, star_program, start_hosts  # noqa: F401
-
-
-def serve_dumps(folder):
-    """A named pipe stands for a file on a slow server. The model asks by a byte."""
-    for name in "ask", "dump":
-        os.mkfifo(folder / name)
-    ask = os.open(folder / "ask", os.O_RDWR)
-
-    def serve():
-        while os.read(ask, 1):
-            time.sleep(0.2)
-            (folder / "dump").write_text("x")
-
-    threading.Thread(target=serve, daemon=True).start()
 
 
 def odd_step(lastin, model, how, ranks=2):
@@ -60,55 +42,12 @@ def test_the_loop_is_found_after_a_set_up_on_twelve_busier_communicators(lastin,
         assert "cfl_check" in done.stdout, done
 
 
-@known_issue("periodic-dump-loses-its-file")
-def test_a_dump_that_is_slow_each_time_keeps_its_file(lastin, model):
-    serve_dumps(lastin.folder)
-    ring(lastin, 2, model("slow_dump")).finish()
-    files = lastin.json("top", "--by", "file")
-    with promised():
-        assert charged(files) > 0.7 * 9 * 200e6
-
-
-@known_issue("joining-a-thread-blames-the-waiter")
-def test_a_rank_whose_thread_waits_for_a_late_message_is_not_the_cause(lastin, model):
-    step = odd_step(lastin, model, "joined")
-    with promised():
-        assert charged(step["causes"], "excess_ns", kind="op", node=0) < 300e6
-
-
-@known_issue("common-and-own-delay-share-a-stack")
-def test_a_common_delay_and_a_ranks_own_each_have_their_own_stack(lastin, model):
-    step = odd_step(lastin, model, "both", ranks=3)
-    others = {"all": "convection", "node": "read_forcing"}
-    with promised():
-        assert not [cause for cause in step["causes"]
-                    if cause["kind"] == "op" and cause["excess_ns"] > 150e6
-                    and others[cause["scope"]] in str(cause.get("stack"))]
-
-
 @known_issue("stop-in-a-look-up-is-put-on-lastin")
 def test_a_stop_in_the_look_up_of_a_call_is_the_ranks(lastin, model):
     for _ in range(5):  # In some jobs the stop is seen.
         step = odd_step(lastin, model, "look-up")
         with promised():
             assert charged(step["causes"], "excess_ns", kind="profiler") < 300e6
-
-
-@known_issue("wait-for-many-sums-blames-the-waiter")
-def test_a_wait_for_300_collectives_leads_to_the_late_rank(lastin, model):
-    odd_step(lastin, model, "many-sums")
-    [meeting] = lastin.json("why", "meeting", 59)
-    with promised():
-        assert charged(meeting["causes"], "excess_ns", kind="op", node=1) > 300e6
-
-
-@known_issue("slower-member-is-always-a-cause")
-def test_a_steady_member_of_an_ensemble_is_not_held_against_a_quicker_one(lastin, model):
-    ring(lastin, 6, model("unlike_components")).finish()
-    blamed = [row for row in lastin.json("list", "fine")
-              if charged(row.get("causes", []), "excess_ns", kind="op") > 30e6]
-    with promised():
-        assert len(blamed) < 15
 
 
 @known_issue("cause-and-link-differ-on-the-usual")

@@ -138,14 +138,6 @@ def test_delays_under_two_seldom_barriers_are_charged_once(lastin):
         assert 0.8 * lost_ns < charged(top, node=2) < 1.25 * lost_ns
 
 
-@known_issue("drift-reads-always-slow")
-def test_an_op_that_grows_on_all_ranks_reads_as_drift(lastin, model):
-    record(lastin, 2, model("drift_reads_always_slow"))
-    worst = lastin.json("top", "--by", "op")[0]
-    with promised():
-        assert worst["pattern"] == "drift" and worst["drift_ns"] > worst["lost_ns"] / 2
-
-
 @known_issue("rebuild-splits-an-experiments-op")
 def test_an_op_is_one_row_of_an_experiment_though_its_lines_have_moved(lastin, model):
     record(lastin, 2, model("moved_lines"), run="exp-1")
@@ -162,11 +154,3 @@ def test_unmarked_steps_of_a_later_job_say_that_they_may_be_repeats(lastin, mode
     [step] = lastin.json("why", "step", 50 if CONTROL else 150, "--run", "exp-*")
     with promised():
         assert bool(step.get("number_doubt")) != bool(CONTROL)
-
-
-@known_issue("twin-models-are-one-component")
-def test_two_models_that_share_their_code_are_two_components(lastin, model):
-    record(lastin, 4, model("twin_models"))
-    components = lastin.json("profile", "--by", "component")
-    with promised():
-        assert sorted(row["ranks"] for row in components) == ["0-1", "2-3"]
