@@ -1,8 +1,10 @@
 // A cause's state, stack and file describe the time that it is charged.
 #include "agent/stacks/activity.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -201,7 +203,11 @@ TEST_F(SampledOp, AFileBehindALinkHasOneName) {
   std::filesystem::create_directory(folder);
   std::ofstream(folder / "real.nc").put('x');
   std::filesystem::create_symlink("real.nc", folder / "link.nc");
-  std::ifstream(folder / "link.nc").get();
+  // As if it had been made some time before it was followed, so that its access time needs no
+  // update.
+  const std::array<timespec, 2> times{{{std::time(nullptr) + 60, 0}, {0, UTIME_OMIT}}};
+  ASSERT_EQ(utimensat(AT_FDCWD, (folder / "link.nc").c_str(), times.data(), AT_SYMLINK_NOFOLLOW),
+            0);
   const Cause cause = cause_in(run({{30 * kMilli, "open", true, folder / "link.nc"},
                                     {30 * kMilli, "read", true, folder / "real.nc"}},
                                    0),

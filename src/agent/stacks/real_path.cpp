@@ -15,7 +15,11 @@ namespace lastin::agent {
 std::string real_path(const std::string& path) {
   const open_how how{.flags = O_PATH | O_CLOEXEC,
                      .resolve = RESOLVE_CACHED | RESOLVE_NO_MAGICLINKS};
-  const Fd file(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+  // Any mount or rename on the host can make one try fail.
+  constexpr int kTries = 8;
+  Fd file;
+  for (int left = kTries; left > 0 && !file; --left)
+    file = Fd(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
   std::error_code error;
   const std::string real =
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get()), error);
