@@ -38,7 +38,6 @@ class Rank {
     std::uint16_t lane = 0;
     Series* among_peers = nullptr;  // Its runs in the rank's component, unless that is the world.
     std::uint64_t sampled_runs = 0;
-    Nanos off_cpu_ns = 0;  // In its long runs.
     bool ends_in_generation = false;
   };
   // These throw Malformed for an index that the rank has not described.
@@ -74,6 +73,7 @@ class Rank {
 
  private:
   Op& describe(timeline::OpIndex index);
+  const OpKind& kind_of(timeline::OpIndex index);
   const SiteName* site(timeline::SiteIndex index);
 
   void note_peers(const RunClock& clock);
@@ -83,6 +83,7 @@ class Rank {
 
   NodeId id_;
   Program program_;
+  timeline::OpIndex named_ops_ = 0;
   bool shares_memory_ = false;
   bool has_spawned_ = false;
   std::array<std::uint64_t, 2> sample_heads_{};
