@@ -14,6 +14,7 @@
 #include "query/sweep.h"
 #include "query/top.h"
 #include "query/words.h"
+#include "store/reader/run_pattern.h"
 
 namespace lastin::query {
 namespace {
@@ -156,8 +157,12 @@ Json compare(const Source& before, const Source& after, std::uint64_t limit,
              const Windows& windows) {
   check_limit(limit, kMaxTopRows, "the limit");
   Comparison comparison(after.run->mpi && before.run->id != after.run->id);
-  const Json earlier = comparison.add_run(before, windows.before, 0);
-  const Json later = comparison.add_run(after, windows.after, 1);
+  Json earlier = comparison.add_run(before, windows.before, 0);
+  Json later = comparison.add_run(after, windows.after, 1);
+  if (before.run->name == after.run->name && before.run->id != after.run->id) {
+    earlier["selector"] = full_name(*before.run);
+    later["selector"] = full_name(*after.run);
+  }
   const std::vector<Component> components = components_of(*after.reader, *after.run);
   return {{"barrier", after.barrier()},
           {"component", text_or_null(owner_name(components, after))},
@@ -207,6 +212,7 @@ std::string compare_text(const Json& comparison, std::string_view node_word) {
   const Json& after = comparison["after"];
   const double before_ns = std::max(before["mean_step_ns"].get<double>(), 1.0);
   const auto side = [&](const Json& one) {
+    if (one.contains("selector")) return text_of(one["selector"]);
     return before["run"] != after["run"]
                ? text_of(one["run"])
                : fmt::format("{} to {}", text_of(one["from"]), text_of(one["to"]));

@@ -23,6 +23,8 @@ struct Windows {
 //  after_run_ns}],
 //  nodes: [{node, host, before_host, before_ns, after_ns, change_ns}]}
 //
+// Two runs of one name each have a `selector` too.
+//
 // The ops' rows are those of `profile`, so an op that became slower everywhere shows although it is
 // never unusual; *_run_ns is the mean of one run there, or null. A node's time is what `top`
 // charges.

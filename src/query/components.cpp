@@ -183,9 +183,12 @@ Source open_component(Reader& reader, std::string_view run, std::string_view nam
   const auto info = std::make_shared<const RunInfo>(reader.find_run(run).info);
   if (auto steps = find_steps_of(reader, info, ranks_of_component(reader, *info, name)))
     return *steps;
-  throw NotFound(fmt::format(
+  const std::string message = fmt::format(
       "no steps of component {} were found; `lastin profile --by component` shows which have some",
-      name));
+      name);
+  if (const StoredRun saved(reader, info->id); !saved.progress().over)
+    throw NoStepsYet(message, saved.has_stayed_silent());
+  throw NotFound(message);
 }
 
 }  // namespace lastin::query

@@ -142,6 +142,7 @@ void renumber_step(Json& step, const ExperimentJob& job) {
   const Generation own = step["generation"];
   step.update(
       {{"generation", own + job.shift}, {"selector", job.selector}, {"run_generation", own}});
+  step["barrier"] = job.source.barrier();
   if (!job.number_doubt.empty()) step.emplace("number_doubt", job.number_doubt);
 }
 

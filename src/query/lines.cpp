@@ -1,6 +1,7 @@
 #include "query/lines.h"
 
 #include "query/escape.h"
+#include "query/step_words.h"
 #include "query/why_text.h"
 #include "query/words.h"
 
@@ -32,6 +33,10 @@ void text(Buffer& out, std::string_view value) {
 }  // namespace
 
 void GenerationText::saved(Buffer& out, const Record& record) const {
+  if (const std::string_view doubt = step_doubt(record); doubt != told_doubt_) {
+    told_doubt_ = doubt;
+    if (!doubt.empty()) append(out, printable(number_doubt_text(doubt)) + '\n');
+  }
   const auto& cause = record.cause;
   fmt::format_to(
       fmt::appender(out), "{:>10}  {:>8}  {:<7}  {:<12}  {}\n", raw(record.generation),
@@ -64,7 +69,8 @@ GenerationCsv::GenerationCsv(const Source& source) : source_(source) {
 void GenerationCsv::saved(Buffer& out, const Record& record) const {
   append(out, opening_);
   number(out, record.generation);
-  append(out, ",saved,");
+  append(out, ",saved");
+  text(out, step_doubt(record));
   number(out, record.triggered_ns);
   number(out, record.duration_ns);
   number(out, record.usual_ns);

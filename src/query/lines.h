@@ -20,6 +20,7 @@ class GenerationText {
  private:
   Detail detail_;
   std::string_view node_word_;
+  mutable std::string told_doubt_;  // Of the row before.
 };
 
 // Lists of nodes are separated by spaces, since a spreadsheet takes "1-3" for a date.

@@ -20,6 +20,10 @@ inline std::string_view step_doubt(const Record& record) {
   return record.step ? record.call.source() : "";
 }
 
+inline std::string number_doubt_text(std::string_view doubt) {
+  return "These steps' numbers may not be the model's: " + std::string(doubt) + ".";
+}
+
 // Where the run has another loop that may be the main one, a clause that names it. Else empty.
 std::string other_loop_text(const Source& source);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "query/components.h"
+#include "query/step_words.h"
 #include "query/sweep.h"
 #include "query/words.h"
 
@@ -26,14 +27,16 @@ Json step_json(const Source& source, const RankedStep& step) {
              {"excess_ns", found->excess_ns()},
              {"scope", word(found->scope)}};
   }
-  return {{"run", source.run->name},
-          {"barrier", source.barrier()},
-          {"generation", record.generation},
-          {"duration_ns", record.duration_ns},
-          {"usual_ns", record.usual_ns ? Json(*record.usual_ns) : Json()},
-          {"verdict", word(record.verdict())},
-          {"ready_last", record.ready_last},
-          {"cause", std::move(cause)}};
+  Json row = {{"run", source.run->name},
+              {"barrier", source.barrier()},
+              {"generation", record.generation},
+              {"duration_ns", record.duration_ns},
+              {"usual_ns", record.usual_ns ? Json(*record.usual_ns) : Json()},
+              {"verdict", word(record.verdict())},
+              {"ready_last", record.ready_last},
+              {"cause", std::move(cause)}};
+  if (!step_doubt(record).empty()) row["number_doubt"] = step_doubt(record);
+  return row;
 }
 
 // A slip of the finger should not pass for a clean record.

@@ -4,6 +4,7 @@
 
 #include "query/escape.h"
 #include "query/experiment_sums.h"
+#include "query/step_words.h"
 #include "query/top.h"
 #include "query/words.h"
 
@@ -30,7 +31,10 @@ std::string steps_text(const std::vector<Json>& rows, std::string_view noun) {
                cause_cell(row["cause"], noun)});
   }
   add_job_columns(table, rows);
-  return table.str();
+  const auto doubted =
+      std::ranges::find_if(rows, [](const Json& row) { return row.contains("number_doubt"); });
+  if (doubted == rows.end()) return table.str();
+  return table.str() + printable(number_doubt_text(text_of((*doubted)["number_doubt"]))) + '\n';
 }
 
 // What must stay whole, and the rest.

@@ -180,3 +180,11 @@ def test_marked_steps_keep_their_numbers_through_restarts(lastin, build):  # noq
     assert sorted((row["run"], row["generation"]) for row in ranked) == [
         ("exp-0", 50), ("exp-2", 50), ("exp-2", 51)]
     assert lastin.run("profile", *CHAIN).stderr.startswith("Run exp-1 is left out: ")
+
+
+def test_compare_tells_two_runs_of_one_name_apart(lastin):
+    for job in 1, 2:
+        simulate(lastin, "a", job, 2, 50, [])
+    before, after = (row["selector"] for row in lastin.json("runs"))
+    text = lastin.run("compare", before, after).stdout
+    assert f"in {before}," in text and f"in {after}:" in text

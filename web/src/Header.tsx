@@ -146,7 +146,7 @@ function ComponentChoice({ place, view }: { place: Place; view: string }): JSX.E
       label="of"
       value={place.component ?? components.find((one) => one.shown)?.component ?? "the whole job"}
       options={components.map(({ component }) => [component, component])}
-      linkTo={(component) => viewLink(view, { ...place, component })}
+      linkTo={(component) => viewLink(view, { ...place, component, experiment: undefined })}
     />
   );
 }
@@ -193,7 +193,7 @@ export function Header(props: {
             label="Barrier"
             value={place.barrier}
             options={barriersOf(run).map((name) => [name, name])}
-            linkTo={(barrier) => viewLink(view, { ...place, barrier })}
+            linkTo={(barrier) => viewLink(view, { ...place, barrier, experiment: undefined })}
           />
           <ComponentChoice place={place} view={view} />
           {run?.state === "open" && <LiveState place={place} />}

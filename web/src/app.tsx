@@ -68,8 +68,7 @@ function Views({ store, route }: { store: Rows<Run>; route: Route }): JSX.Elemen
 
   // For an unknown name the views show the server's error, which lists the near matches.
   const component = route.fields.get("component") ?? undefined;
-  const experiment =
-    barrier === firstBarrier(run) && !component ? (route.fields.get("experiment") ?? undefined) : undefined;
+  const experiment = route.fields.get("experiment") ?? undefined;
   const place = { run: name ?? "", barrier: barrier ?? "step", component, experiment };
   const asked = useAnswer(
     run?.mpi && barrier !== undefined ? api.components(place) : undefined,

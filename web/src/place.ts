@@ -6,7 +6,7 @@ export interface Place {
   /** NAME@ID, so that no link ever leads to a later run of the same name. */
   readonly run: string;
   readonly barrier: string;
-  /** Whose steps, in a coupled job. Any other barrier has no use for it. */
+  /** Whose steps, in a coupled job. Any other barrier only leads back to them. */
   readonly component?: string;
   /** The chain of jobs that led here, if it numbers this job's steps as the job does. */
   readonly experiment?: string;
@@ -42,8 +42,7 @@ export const isByClock = (route: Route): boolean => route.fields.get("axis") ===
 
 /** The choice of axis lasts from view to view. */
 export function viewLink(view: string, place: Place, fields: Fields = {}): string {
-  const component = place.barrier === "step" ? place.component : null;
-  return link(view, { ...place, component, axis: currentRoute().fields.get("axis"), ...fields });
+  return link(view, { ...place, axis: currentRoute().fields.get("axis"), ...fields });
 }
 
 // Perhaps with its thousands set apart.

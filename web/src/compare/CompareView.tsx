@@ -124,7 +124,8 @@ export function CompareView({ place, route, live, run, runs }: ViewProps): JSX.E
   const alike = runs.filter((one) => counterpart(run, place.barrier, one) !== undefined);
   const placeIn = (name: string): Place => {
     const one = findRun(runs, name);
-    return { run: name, barrier: (one && counterpart(run, place.barrier, one)) ?? place.barrier };
+    const barrier = (one && counterpart(run, place.barrier, one)) ?? place.barrier;
+    return { run: name, barrier, component: place.component };
   };
   const names = alike.map(fullName);
   const named = route.fields.get("before");

@@ -21,6 +21,7 @@ export type Job = CountedJob | (Run & { left_out?: string });
 export interface StepInJob {
   generation: number;
   selector: string;
+  barrier: string;
   run_generation: number;
 }
 

@@ -15,6 +15,19 @@ const quoted = (text: string): string => text.replace(/[*?[\\]/g, "\\$&");
 export function patternOf(run: Run, runs: readonly Run[]): string | undefined {
   const alike = runs.filter((other) => stemOf(other) === stemOf(run));
   if (alike.length < 2) return undefined;
-  const requeued = alike.every((other) => other.run === run.run);
-  return requeued ? `${quoted(run.run)}@*` : `${quoted(stemOf(run))}*`;
+  if (alike.every((other) => other.run === run.run)) return `${quoted(run.run)}@*`;
+  const stem = stemOf(run);
+  const digits = run.run.length - stem.length;
+  // A shell's pattern cannot ask for just digits, so the first of these that takes no other will do.
+  const endings: [string, RegExp][] = [
+    ["*", /^/],
+    ["*[0-9]", /\d$/],
+    ["[0-9]".repeat(digits), new RegExp(`^\\d{${digits}}$`)],
+  ];
+  const fitting = endings.find(([, ending]) =>
+    runs.every(
+      (one) => (one.run.startsWith(stem) && ending.test(one.run.slice(stem.length))) === alike.includes(one),
+    ),
+  );
+  return fitting && quoted(stem) + fitting[0];
 }

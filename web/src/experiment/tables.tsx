@@ -10,9 +10,10 @@ import { fullName } from "../place";
 import { currentRoute, link } from "../route";
 import { BlamedInJobs, CountedJob, Job, StepInJob } from "./api";
 
-export function linkToStep({ selector, generation, run_generation }: StepInJob): string {
+export function linkToStep(step: StepInJob): string {
+  const { selector, barrier, generation, run_generation } = step;
   const experiment = generation === run_generation ? currentRoute().fields.get("run") : null;
-  return link("step", { run: selector, generation: run_generation, experiment });
+  return link("step", { run: selector, barrier, generation: run_generation, experiment });
 }
 
 function StepCells({ job }: { job: CountedJob }): JSX.Element {

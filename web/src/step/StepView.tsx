@@ -140,7 +140,7 @@ function Chains({
         <a
           className="small"
           href={stepLink(
-            { ...place, ...(record.generations && { barrier: record.generations.barrier }) },
+            { ...place, ...(record.generations && { barrier: record.generations.barrier, experiment: undefined }) },
             path.continues_in,
           )}
         >
@@ -257,7 +257,7 @@ export function StepView(props: ViewProps): JSX.Element {
                 <When place={place} run={run} record={words.record} />
               )}
               {place.experiment && run && (
-                <OtherJobs experiment={place.experiment} run={run} generation={generation} />
+                <OtherJobs {...{ run, generation }} barrier={place.barrier} experiment={place.experiment} />
               )}
             </section>
             {words.record.state === "saved" && (
