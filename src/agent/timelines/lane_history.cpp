@@ -43,7 +43,7 @@ void thin(std::vector<Item>& items, auto excess_ns) {
 }
 
 // What a call awaited, in at most kMostAwaited posts. If there are more, messages are known only by
-// their peers, and then only by their groups.
+// their peers, and then only by their groups, as collectives are.
 class AwaitedPosts {
  public:
   explicit AwaitedPosts(std::vector<timeline::Post>& posts) : posts_(posts) { posts.clear(); }
@@ -66,6 +66,7 @@ class AwaitedPosts {
 
   void add_once(timeline::Post post) {
     if (post.action == Action::send || post.action == Action::receive) post.key |= wildcard_;
+    if (post.action == Action::collective && wildcard_ != 0) post.key = kAnyCollective;
     if (std::ranges::count(posts_, post) == 0) posts_.push_back(post);
   }
 
