@@ -77,6 +77,11 @@ Generation generation_at(const Source& source, Nanos time_ns) {
   Span dropped{window.settled.from, found ? found->generation : window.settled.end};
   const std::optional<Record> before = nearest_saved(source, dropped, Direction::back);
   if (before) dropped.from = before->generation + 1;
+  if (found && !before && dropped.empty() && source.run->mpi) {
+    throw BadInput(fmt::format("that is {} into the run, and the saved records of {} begin at {}",
+                               time_text(time_ns), source.barrier(),
+                               time_text(found->triggered_ns - found->duration_ns)));
+  }
   if (found && dropped.size() <= 1) return dropped.from;
   if (found) {
     throw BadInput(

@@ -10,7 +10,8 @@ namespace lastin::query {
 // day is the first from the launch on.
 Nanos parse_time_in_run(std::string_view text, const Source& source);
 
-// Throws BadInput if it is after the last saved one, or any of several that were dropped.
+// Throws BadInput if it is in an MPI program's set-up, after the last saved one, or in any of
+// several that were dropped.
 Generation generation_at(const Source& source, Nanos time_ns);
 
 }  // namespace lastin::query

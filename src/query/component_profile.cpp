@@ -16,7 +16,10 @@ Json steps_json(const Source& source, const Component& component, std::optional<
   const std::optional<Source> steps =
       source.run->mpi ? find_steps_of(*source.reader, source.run, component.ranks) : source;
   if (!steps) return {};
-  return (only ? generations_in(*steps, *only) : resolve(*steps, {}).settled).size();
+  const Span numbers = only ? generations_in(*steps, *only) : resolve(*steps, {}).settled;
+  std::uint64_t count = 0;
+  for (const Span span : without_skipped(*steps, numbers)) count += span.size();
+  return count;
 }
 
 Json waits_json(const ComponentLoad& load, std::span<const Component> components) {

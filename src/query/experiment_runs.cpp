@@ -5,6 +5,7 @@
 
 #include "query/catalog.h"
 #include "query/experiment.h"
+#include "query/step_source.h"
 #include "query/sweep.h"
 #include "query/words.h"
 
@@ -32,7 +33,14 @@ std::vector<Span> joined_spans(std::vector<Span> spans) {
 
 Json experiment_job_json(const ExperimentJob& job, std::span<const ExperimentJob> later) {
   std::vector<Span> again;
-  std::ranges::transform(later, std::back_inserter(again), &ExperimentJob::known);
+  for (const ExperimentJob& other : later) {
+    const Span both = other.known.within(job.known);
+    if (both.empty()) continue;
+    const Span own{other.own_number(both.from), other.own_number(both.end)};
+    for (const Span span :
+         without_skipped(other.source, own.within(resolve(other.source, {}).settled)))
+      again.push_back({span.from + other.shift, span.end + other.shift});
+  }
   std::uint64_t repeated = 0;
   Nanos repeated_ns = 0;
   for (const Span span : joined_spans(std::move(again))) {

@@ -15,6 +15,7 @@
 #include "query/step_words.h"
 #include "query/sweep.h"
 #include "query/words.h"
+#include "steps/usual_step.h"
 
 namespace lastin::query {
 namespace {
@@ -68,7 +69,15 @@ std::string drift_text(const Source& source, const Record& record) {
   const bool collective = record.format_1 ? !record.waited_on : source.run->mpi && !record.step;
   if (!record.usual_ns || collective) return "";
   const std::optional<Record> early = early_step(source, record.generation);
-  const Nanos early_ns = early ? early->usual_ns.value_or(0) : 0;
+  Nanos early_ns = early ? early->usual_ns.value_or(0) : 0;
+  // Long and short steps that take turns each have their own.
+  if (early && early->step) {
+    const Span cycle{early->generation, early->generation + UsualStep::kLongestCycle};
+    Sweep{.level = kEntriesOnly,
+          .saved =
+              [&](const Record& one) { early_ns = std::max(early_ns, one.usual_ns.value_or(0)); }}
+        .run(source, cycle.within({cycle.from, record.generation}));
+  }
   if (early_ns <= 0 || *record.usual_ns - early_ns < early_ns / 8) return "";
   return fmt::format(" But the usual has grown from {} early in the run to {}: see `top --by op`.",
                      time_text(early_ns), time_text(*record.usual_ns));

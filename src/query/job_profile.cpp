@@ -112,7 +112,9 @@ void set_path_leaders(Json& row, const Source& source, Range range, std::string&
 
 Listing<Json> job_profile(const Source& source) {
   if (!source.run->mpi) throw BadInput("only an MPI run has a profile of the whole job");
-  const Window window = resolve(source, {});
+  Window window = resolve(source, {});
+  // A communicator's generations may as well be the set-up's.
+  if (!source.reads_as_steps()) window.settled = {};
   Listing<Json> result;
   result.doubt = window.doubt;
   const std::optional<JobOutline> found = read_outline(source, result.doubt);
@@ -136,9 +138,9 @@ Listing<Json> job_profile(const Source& source) {
     bounds_ns.at(i) = std::max(bounds_ns.at(i), bounds_ns.at(i - 1));
   const auto period = [&](std::size_t i) { return Period{bounds_ns.at(i), bounds_ns.at(i + 1)}; };
   const Nanos elapsed_ns = bounds_ns.back() - bounds_ns.front();
-  // Nothing tells where a dropped step began or ended.
+  // Nothing tells where a dropped step began or ended. With no steps, a loop may have gone unseen.
   const auto is_saved = [&](Generation step) {
-    return window.settled.empty() || why(source, step).state == State::saved;
+    return !window.settled.empty() && why(source, step).state == State::saved;
   };
   const bool has_first = is_saved(window.settled.from);
   const bool has_last = is_saved(window.settled.last());
@@ -165,6 +167,7 @@ Listing<Json> job_profile(const Source& source) {
   if (!found) return result;
   set_rank(rows[0], source, outline.before_init.rank);
   rows[0].update({{"op", "work up to MPI_Init"}, {"op_ns", outline.before_init.length_ns()}});
+  if (window.settled.empty()) return result;
   const Nanos init_ns = period(1).within({bounds_ns[1], outline.began_ns}).length_ns();
   rows[1].update({{"op", "MPI_Init"}, {"op_ns", init_ns}});
   if (has_first) set_longest(rows[1], source, outline, period(1));

@@ -6,6 +6,7 @@
 
 #include "query/sweep.h"
 #include "query/windows.h"
+#include "steps/saved_run.h"
 
 namespace lastin::query {
 namespace {
@@ -20,7 +21,15 @@ std::uint64_t message_loop_turns(const Source& source, Span settled,
   if (!first || !first->step_was_found()) return 0;
   const Record last = nearest_saved(source, settled, Direction::back).value();
   const auto steps = static_cast<double>(last.generation - first->generation + 1);
-  const auto generations = static_cast<double>(last.step.value().last - first->step->first + 1);
+  std::uint64_t most = last.step.value().last - first->step->first + 1;
+  // A solver may have a communicator of its own.
+  std::string doubt;
+  for (const Progress& other : source.reader->barriers(source.run->id).at_least(doubt)) {
+    const bool is_own = other.log.info.name == first->step->barrier.name();
+    if (!is_own && share_ranks(other.log.info.members, source.log.info.members))
+      most = std::max(most, other.saved + other.dropped);
+  }
+  const auto generations = static_cast<double>(most);
   PathShares shares;
   for (const Json& row : rows) {
     if (row["op"].is_null()) continue;

@@ -45,6 +45,9 @@ Source cut_steps(Reader& reader, std::string_view run, const StepChoice& choice,
 // The one whose generations that step is made of.
 Source barrier_of(const Source& steps, const Step& step);
 
+// The span, without the numbers that the program's marks skip. In order, and apart.
+std::vector<Span> without_skipped(const Source& steps, Span settled);
+
 struct Stretch {
   Source source;
   Range range;

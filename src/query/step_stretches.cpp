@@ -4,6 +4,7 @@
 #include "query/step_source.h"
 #include "query/sweep.h"
 #include "record/facts.h"
+#include "record/reason.h"
 
 namespace lastin::query {
 namespace {
@@ -67,6 +68,26 @@ std::vector<StepPair> parts_of(const Source& source, Range range) {
 Source barrier_of(const Source& steps, const Step& step) {
   return {steps.reader, steps.run,
           steps.reader->find_barrier({*steps.run, {}, steps.run->name}, step.barrier.name())};
+}
+
+std::vector<Span> without_skipped(const Source& steps, Span settled) {
+  if (settled.empty()) return {};
+  std::vector<Span> spans{settled};
+  if (sum_span(steps, settled, Detail::without_chains, SummaryPart::cells_and_ops).steps.dropped ==
+      0)
+    return spans;
+  const auto skip = [&](Span span, const std::string& reason) {
+    if (reason != drop_text::kSkippedNumber && reason != kNotMarked) return;
+    spans.back().end = span.from;
+    spans.push_back({span.end, settled.end});
+  };
+  Sweep{.level = kEntriesOnly,
+        .walked_only = true,
+        .saved = [](const Record& /*step*/) {},
+        .dropped = skip}
+      .run(steps, settled);
+  std::erase_if(spans, [](Span span) { return span.empty(); });
+  return spans;
 }
 
 std::vector<Stretch> stretches_of(const Source& source, Range range) {

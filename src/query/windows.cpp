@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "query/derived_steps.h"
 #include "query/step_source.h"
 #include "query/sweep.h"
 
@@ -185,6 +186,7 @@ void RunTotals::each_of_nodes_backwards(Nanos after_ns, const TakeWindow& take) 
 
 CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span settled)
     : source_(source), has_nodes_(totals.has_nodes()) {
+  const Span asked = settled;
   if (source.log.holds_steps() && !settled.empty()) {
     const std::vector<Stretch> stretches = stretches_of(source, {settled.from, settled.last()});
     source_ = stretches.at(0).source;
@@ -194,6 +196,15 @@ CriticalPath::CriticalPath(const Source& source, const RunTotals& totals, Span s
   }
   span_ = settled;
   period_ = period_of(source_, settled);
+  // One generation may hold hundreds of a rank's own steps, and then stands for no few of them.
+  if (source.derived && source.derived->rule().timed_rank && !asked.empty()) {
+    const Period own = period_of(source, asked);
+    const Nanos slack_ns = own.length_ns() / 10;
+    if (!settled.empty() && own.from_ns - period_.from_ns > slack_ns) ++settled.from;
+    if (!settled.empty() && period_.to_ns - own.to_ns > slack_ns) settled.end = settled.last();
+    if (settled.size() < span_.size()) period_ = own;
+    span_ = settled;
+  }
   std::span<const Piece> stored;
   if (const auto found = totals.of_paths_.find(source_.barrier());
       found != totals.of_paths_.end()) {

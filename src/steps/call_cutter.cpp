@@ -6,6 +6,7 @@
 #include <span>
 #include <utility>
 
+#include "steps/chain_loops.h"
 #include "steps/step_cutter.h"
 #include "steps/timed_calls.h"
 
@@ -14,26 +15,29 @@ namespace {
 
 constexpr std::uint64_t kCalledStepsInBlock = 256;
 
-// Whether the cause's worst run alone has half of that excess, and lies in the step. Behind a fold,
-// a chain no longer says when its links were.
+// Whether the cause's worst run alone has half of that excess, and lies in the step.
 bool is_placed_in(const Record& step, Nanos excess_ns, const Cause& cause, const Record& record) {
-  if (!cause.link || record.chains.empty()) return false;
-  const std::vector<Link>& links = record.chains.front().links;
-  if (*cause.link >= links.size()) return false;
-  Nanos to_ns = record.triggered_ns;
-  for (const Link& later : std::span(links).first(*cause.link)) {
-    if (later.delayed_by == DelayedBy::folded) return false;
-    to_ns -= later.duration_ns + later.wait_ns;
-  }
-  const Link& worst = links[*cause.link];
+  const std::optional<Nanos> to_ns = end_of_run_ns(record, cause);
+  if (!to_ns) return false;
+  const Link& worst = record.chains.front().links[cause.link.value()];
   Nanos own_ns = cause.kind == CauseKind::op ? worst.duration_ns - worst.typical_ns.value_or(0) : 0;
   for (const Stall& stall : worst.stalls) {
     if (stall.kind == cause.kind) own_ns += stall.duration_ns - stall.typical_ns;
   }
   const Nanos shared_ns =
-      std::min(to_ns, step.triggered_ns) -
-      std::max(to_ns - worst.duration_ns - worst.wait_ns, step.triggered_ns - step.duration_ns);
+      std::min(*to_ns, step.triggered_ns) -
+      std::max(*to_ns - worst.duration_ns - worst.wait_ns, step.triggered_ns - step.duration_ns);
   return 2 * std::min(own_ns, shared_ns) >= excess_ns;
+}
+
+// A run that was still under way when the step ended cannot have held it up. A chain's times are
+// sums, and are off by as much as the clocks are.
+bool outlasts(const Record& step, const Cause& cause, const Record& record) {
+  constexpr Nanos kLeastTellingNs = 200 * kMicro;
+  const std::optional<Nanos> end_ns = end_of_run_ns(record, cause);
+  return cause.kind == CauseKind::op && cause.runs == 1 && end_ns &&
+         *end_ns - step.triggered_ns >
+             kLeastTellingNs + 2 * record.error_ns + (record.triggered_ns - *end_ns) / 50;
 }
 
 // The generations that overlap some steps.
@@ -81,6 +85,8 @@ class GenerationsAround {
     const Record* found_in = nullptr;
     bool alone = true;
     bool found_is_placed = false;
+    // Its delay may lie after the last collective.
+    const bool may_be_unwalked = under_way_at(step.triggered_ns - excess_ns / 2) == end_;
     for (const Record& record : with_causes_) {
       if (record.triggered_ns <= step.triggered_ns - step.duration_ns) continue;
       if (record.triggered_ns - record.duration_ns >= step.triggered_ns) break;
@@ -89,7 +95,8 @@ class GenerationsAround {
             cause.excess_ns() / 2 / std::max(cause.runs, 1U) > excess_ns)
           return;
         const bool placed = is_placed_in(step, excess_ns, cause, record);
-        if (found_is_placed && !placed) return;
+        if (((found_is_placed || may_be_unwalked) && !placed) || outlasts(step, cause, record))
+          return;
         const bool first = std::exchange(found_is_placed, placed) != placed || found == nullptr;
         alone = first || (alone && std::tie(found->kind, found->node, found->op) ==
                                        std::tie(cause.kind, cause.node, cause.op));

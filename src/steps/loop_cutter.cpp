@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "steps/early_begin.h"
 #include "steps/loop_index.h"
 #include "steps/step_cutter.h"
 
@@ -123,11 +124,13 @@ LoopCutter::Fed LoopCutter::feed(StepBuilder& builder, StepRange steps,
   const LoopIndex::Anchor& to = index_.after(steps.end);
   std::optional<LoopCut> cut = from.cut;  // Nothing while the numbers are not known.
   TailCalls tail(run_, rule_.tail);
+  EarlyBegin early(run_, rule_, index_.calls());
   Fed fed = Fed::to_saved_end;
   Generation next = steps.first;
   const auto begins = [&](const StepBuilder::Asked& asked,
                           LoopCalls::Role role) -> std::optional<StepBuilder::Begin> {
-    const std::optional<Generation> step = cut->take(role, asked.end_ns, asked.walked);
+    std::optional<Generation> step = cut->take(role, asked.end_ns, asked.walked);
+    if (const auto sooner = early.take(asked, *cut, step.has_value())) step = sooner;
     if (!step || *step < next || fed == Fed::enough) return std::nullopt;
     StepBuilder::Begin begin{.number = *step, .doubt = doubt_at(*step, asked.end_ns)};
     const bool sure = tail.end_step_before(begin, asked.start_ns, asked.end_ns);
@@ -151,6 +154,7 @@ LoopCutter::Fed LoopCutter::feed(StepBuilder& builder, StepRange steps,
     const auto saved = [&](const SavedRows& rows) {
       if (std::exchange(fed, Fed::to_saved_end) == Fed::to_dropped_end)
         cut = index_.cut_at(index, rows.first());
+      early.read_from(stretch, rows);
       builder.add(rows.columns, rows.begin, rows.end, [&] { return fed == Fed::enough; });
       return fed != Fed::enough;
     };
@@ -180,6 +184,9 @@ std::vector<CutPart> LoopCutter::cut(StepRange block) const {
   const Fed fed = feed(builder, {from, block.end}, parts.output());
   const Generation counted = rule_.first + index_.steps();
   if (fed != Fed::enough && (run_.closed || !doubt().empty() || counted > block.end)) {
+    if (rule_.loop.at_top && !run_.cut_short && !run_.lacks_end &&
+        builder.open_step() < Generation{raw(counted) - 1})
+      builder.doubt_if_followed(run_.latest_ns());
     if (!run_.cut_short || counted > block.end || fed == Fed::to_dropped_end || builder.has_ended())
       builder.finish(!rule_.named || rule_.loop.at_top);
     if (fed == Fed::to_dropped_end) parts.drop_until(counted, kAmongDropped);

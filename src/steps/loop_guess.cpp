@@ -18,8 +18,10 @@ constexpr Nanos kLongestDoubtNs = 60 * kSecond;
 constexpr Nanos kLastLoopPart = 32;
 // Every reader makes the guess again. This much of one barrier takes about 30 ms.
 constexpr std::uint64_t kMostGuessEffort = 600'000;
-// A grid has many rows that are alike, so only the busiest barriers of each size are read.
+// A grid has many rows that are alike, so only the busiest barriers of each size are read, and
+// those that went on longest, since a set-up's may all be busier than the loop's.
 constexpr std::size_t kCandidatesOfOneSize = 12;
+constexpr std::size_t kLatestOfOneSize = 4;
 constexpr std::size_t kMostCandidates = 64;
 
 class Guesser {
@@ -37,6 +39,7 @@ class Guesser {
   struct Reach {
     Generation from{};
     Generation end{};
+    Nanos until_ns = 0;
   };
 
   [[nodiscard]] bool is_in_scope(const std::string& barrier) const;
@@ -96,6 +99,7 @@ std::uint64_t Guesser::take_in(const Facts& piece) {
     Reach& reach = known->second;
     if (is_new) reach.from = counted_before(counts);
     reach.end = std::max(reach.end, counts.end);
+    reach.until_ns = std::max(reach.until_ns, counts.to_ns);
     most = std::max(most, reach.end - reach.from);
   }
   return most;
@@ -108,10 +112,20 @@ void Guesser::add_candidates() {
   std::ranges::stable_sort(ranked, std::greater(), [](const auto& one) {
     return std::pair(std::get<0>(one), std::get<1>(one));
   });
+  std::map<std::size_t, std::multiset<Nanos, std::greater<>>> latest_ns;  // By size.
   std::map<std::size_t, std::size_t> by_size;
+  for (const auto& [size, generations, name] : ranked) {
+    const Nanos until_ns = reach_.at(name).until_ns;
+    if (++by_size[size] <= kCandidatesOfOneSize) continue;
+    latest_ns[size].insert(until_ns);
+    if (latest_ns[size].size() > kLatestOfOneSize) latest_ns[size].erase(--latest_ns[size].end());
+  }
+  by_size.clear();
   std::size_t taken = 0;
   for (const auto& [size, generations, name] : ranked) {
-    if (++by_size[size] > kCandidatesOfOneSize || ++taken > kMostCandidates) continue;
+    const bool is_wanted = ++by_size[size] <= kCandidatesOfOneSize ||
+                           latest_ns[size].extract(reach_.at(name).until_ns);
+    if (!is_wanted || ++taken > kMostCandidates) continue;
     if (candidates_.contains(name)) continue;
     Generation from = reach_.at(name).from;
     if (scope_.after_ns) from = std::max(from, run_.generation_after(name, *scope_.after_ns));

@@ -59,6 +59,21 @@ bool take_turns(const SavedRun& run, const std::string& one, const std::string& 
   });
 }
 
+// Whether the barrier made a few turns at about the loop's pace, in a pause of the loop's own.
+bool keeps_pace(const SavedRun& run, const LoopCalls& calls, const std::string& name,
+                const MainLoop& loop, Nanos from_ns, Nanos until_ns) {
+  constexpr Nanos kTurns = 3;
+  if (loop.steps == 0 || loop.covers_ns == 0 || until_ns - from_ns < (kTurns - 1) * loop.turn_ns())
+    return false;
+  Nanos last_ns = from_ns;
+  for (Nanos turn = 1; turn < kTurns; ++turn) {
+    const std::optional<LoopTurn> next = turn_after(run, calls, name, last_ns);
+    if (!next || next->end_ns > until_ns) return false;
+    last_ns = next->end_ns;
+  }
+  return 4 * (last_ns - from_ns) > (kTurns - 1) * loop.turn_ns();
+}
+
 // Where a stretch first pauses for so long after that time that the loop may have been elsewhere.
 std::optional<Generation> long_pause_after(const SavedRun& run, const LoopCalls& calls,
                                            const LoopStretch& stretch, Nanos time_ns) {
@@ -111,10 +126,12 @@ LoopMoves moves_of(const SavedRun& run, const StepRule& rule, const LoopCalls& c
     LoopStretch& own = moves.stretches.back();
     const std::optional<LoopTurn> again = turn_after(run, calls, own.barrier, at_ns);
     if (at_ns < began_ns || (again && again->end_ns - at_ns < kLongestPauseNs)) {
-      if (!moves.doubt && take_turns(run, own.barrier, other.mapped().barrier)) {
-        moves.doubt = {at_ns,
-                       fmt::format("the loop also turns on {}, and those turns are not counted",
-                                   other.mapped().barrier)};
+      const std::string& name = other.mapped().barrier;
+      if (!moves.doubt &&
+          (take_turns(run, own.barrier, name) ||
+           (at_ns >= began_ns && keeps_pace(run, calls, name, rule.loop, at_ns, again->end_ns)))) {
+        moves.doubt = {
+            at_ns, fmt::format("the loop also turns on {}, and those turns are not counted", name)};
       }
       continue;
     }

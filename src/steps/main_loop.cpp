@@ -25,6 +25,9 @@ constexpr std::string_view kMayBeLow =
     "if a step's work came before the loop's communicator was made, each number is one too low";
 constexpr std::string_view kMayBeHigh =
     "if the loop makes its first collective before any work, each number is one too high";
+constexpr std::string_view kMayBeMidStep =
+    "if the work before the loop's first collective was a step's, that call lies in mid-step: what "
+    "comes before it is then in the step before, and the last step may be missing";
 constexpr std::string_view kMayBeginElsewhere =
     "if the same calls from another line, just before the loop, were a step, each number is one "
     "too low";
@@ -88,6 +91,11 @@ bool sounds_like_output(const Label& call) {
   for (char& c : path) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
   return std::ranges::any_of(
       kWords, [&](const char* word) { return path.find(word) != std::string::npos; });
+}
+
+std::string doubt_of_work(std::size_t turns) {
+  return fmt::format("about one in {} has far more work, so they may be a solver's iterations",
+                     turns);
 }
 
 std::uint64_t links_of(const Record& record) {
@@ -157,9 +165,17 @@ class CallHistory::Search {
       if (site.at[0] < begins->at[0] && runs_of(site, *once).in_each) begins = &site;
     }
     if (once == &most_made && begins == once) {
-      if (std::optional<MainLoop> around = loop_around_solves(*once)) return around;
+      if (std::optional<MainLoop> around = loop_around_solves(*once)) {
+        // Then the long work comes only every few solves, as periodic physics does.
+        const CallSite* after_solves = call_after_each_solve(*once, around->steps);
+        if (after_solves == nullptr) return around;
+        doubt = fmt::format("about one in {} has far more work, which may come once in each step",
+                            (after_solves->at.size() + around->steps / 2) / around->steps);
+        once = after_solves;
+      }
     }
     if (doubt.empty() && once == &most_made) doubt = doubt_of_long_turns(*once);
+    if (doubt.empty()) doubt = doubt_of_bursts(*once);
     // The only other call may be that of output, whose runs vary as the solves do.
     if (once != &most_made && loop_around(most_made) == once) {
       std::optional<MainLoop> around = loop_around_solves(most_made);
@@ -300,7 +316,8 @@ class CallHistory::Search {
     Details first = details(begins.at[0]);
     const Nanos more_ns = lead_in_ns(begins, usual_ns);
     // A path through another model's set-up may be short though this one has done a step's work.
-    first = {first.duration_ns + more_ns, more_ns > 0 || first.others_ns > 0 ? 0 : first.links};
+    first = {first.duration_ns + more_ns, more_ns > 0 || first.others_ns > 0 ? 0 : first.links,
+             first.faults_ns + first.others_ns};
     if (4 * usual_ns <= turn_ns) return;
     const bool links_tell = first.links > 0 && usual_links >= kLongPath;
     loop.at_top =
@@ -310,9 +327,16 @@ class CallHistory::Search {
         loop.at_top && begins.at[0] == 0 && making_ != nullptr && more_ns == 0 &&
         2 * making_->lead_in_ns > quick_ns &&
         shared_frames(making_->call, begins.call) + 1 == shared_frames(begins.call, begins.call);
-    if (!holds_set_up && !may_be_lazy) return;
+    const bool may_be_mid_step =
+        loop.at_top && !may_be_lazy && 2 * first.duration_ns < quick_ns &&
+        first.duration_ns - first.faults_ns > std::max(usual_ns / 8, kMilli);
+    if (!holds_set_up && !may_be_lazy && !may_be_mid_step) return;
     const std::optional<Nanos> after_ns = after_loop_ns(once);
-    if (after_ns && 2 * *after_ns < quick_ns) {
+    if (may_be_mid_step) {
+      // Unless a whole step's work follows the last call.
+      if (loop.doubt.empty() && 2 * after_ns.value_or(0) < 2 * usual_ns - first.duration_ns)
+        loop.doubt = kMayBeMidStep;
+    } else if (after_ns && 2 * *after_ns < quick_ns) {
       // A loop that leaves at its top has made the call once more than it has steps.
       if (may_be_lazy && loop.doubt.empty()) loop.doubt = kMayBeLow;
     } else if (after_ns && 8 * std::abs(*after_ns - usual_ns) < usual_ns) {
@@ -455,8 +479,50 @@ class CallHistory::Search {
   [[nodiscard]] std::string doubt_of_long_turns(const CallSite& site) const {
     const std::optional<Solves> solves = solves_of(site, 4);
     if (!solves) return "";
-    return fmt::format("about one in {} has far more work, so they may be a solver's iterations",
-                       (solves->few + solves->many) / 2);
+    return doubt_of_work((solves->few + solves->many) / 2);
+  }
+
+  // The most frequent call that ends a run of `inner`'s turns, if it is made more often than that.
+  [[nodiscard]] const CallSite* call_after_each_solve(const CallSite& inner,
+                                                      std::uint64_t pauses) const {
+    for (const CallSite& site : sites_) {
+      if (2 * site.at.size() < 3 * pauses) break;
+      const Runs runs = runs_of(inner, site);
+      if (runs.median > kMostStages && runs.in_each) return &site;
+    }
+    return nullptr;
+  }
+
+  // If other loops lie in a few of its turns, which come at even intervals and hold most of the
+  // time, it may be one of a step's several solvers. Those run whole, unlike steps between outputs.
+  [[nodiscard]] std::string doubt_of_bursts(const CallSite& once) const {
+    for (const CallSite& site : sites_) {
+      std::vector<std::size_t> lengths;
+      std::size_t begun = 0;
+      Nanos bursts_ns = 0;
+      for (auto at = site.at.begin(); at != site.at.end();) {
+        const auto next = std::ranges::lower_bound(once.at, *at);
+        if (next == once.at.end() || *next == *at) break;
+        if (next != once.at.begin()) {
+          const auto index = static_cast<std::size_t>(next - once.at.begin());
+          lengths.push_back(index - std::exchange(begun, index));
+          bursts_ns += ends_ns_[*next] - ends_ns_[next[-1]];
+        }
+        if (lengths.size() == kSettledTurns && median_of(lengths) < 2) break;
+        at = std::lower_bound(at, site.at.end(), *next);
+      }
+      if (lengths.size() < kSettledTurns || 2 * bursts_ns < covers_ns(once) ||
+          site.at.size() < 3 * lengths.size() / 2) {
+        continue;
+      }
+      const std::size_t length = median_of(lengths);
+      const bool fixed = 4 * std::ranges::count(lengths, length) >= 3 * std::ssize(lengths);
+      if (length < 2 ||
+          (fixed && once.at.size() % length != 0 && making_ != nullptr && after_loop_ns(once)))
+        continue;
+      return doubt_of_work(length);
+    }
+    return "";
   }
 
   // For runs of short turns with long work between, where no other call tells them apart.

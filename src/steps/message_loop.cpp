@@ -46,8 +46,12 @@ std::uint64_t message_loop_turns(const Record& record, double least_turns) {
     share.path_ns += scale * static_cast<double>(link->typical_ns.value_or(link->duration_ns));
   }
   if (chain_ns < kLeastLoopShare * static_cast<double>(record.duration_ns)) return 0;
-  // An op that is listed once is in no loop, however much is folded.
-  return message_loop_turns(shares, std::max(least_turns, 1.5 * scale));
+  // An op that is listed once is in no loop, however much is folded. And the loop may have another
+  // communicator's collectives.
+  const auto crossings = std::count_if(chain.links.begin(), end,
+                                       [](const Link& link) { return link.crossed.has_value(); });
+  return message_loop_turns(
+      shares, std::max(least_turns, std::max(1.5, 2.0 * static_cast<double>(crossings)) * scale));
 }
 
 }  // namespace lastin

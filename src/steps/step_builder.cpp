@@ -1,9 +1,11 @@
 #include "steps/step_builder.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "record/reason.h"
+#include "steps/chain_loops.h"
 #include "steps/message_loop.h"
 
 namespace lastin {
@@ -20,29 +22,24 @@ constexpr std::string_view kUnplacedDelay =
     "a rank that marks no steps was late across a mark, so the delay may be a neighbouring step's";
 constexpr std::string_view kMayBeNoStep =
     "it ends at a call after the loop, so it may be only the work that follows the last step";
+constexpr std::string_view kMayNotBeLast =
+    "no collective follows the loop, so the work after this one may be one more step";
 
 // Whether a cause of one run lies, by the chain, almost wholly outside a part of its generation.
 bool lies_outside(const Record& record, const Cause& cause, Nanos from_ns, Nanos to_ns) {
-  if (to_ns - from_ns >= record.duration_ns || !cause.link || cause.runs > 1) return false;
-  if (record.chains.empty() || *cause.link >= record.chains.front().links.size()) return false;
-  const std::vector<Link>& links = record.chains.front().links;
-  Nanos end_ns = record.triggered_ns;
-  for (const Link& later : std::span(links).first(*cause.link)) {
-    if (later.delayed_by == DelayedBy::folded) return false;
-    end_ns -= later.duration_ns + later.wait_ns;
-  }
-  const Nanos length_ns = links[*cause.link].duration_ns;
+  if (to_ns - from_ns >= record.duration_ns || cause.runs > 1) return false;
+  const std::optional<Nanos> end_ns = end_of_run_ns(record, cause);
+  if (!end_ns) return false;
+  const Nanos length_ns = record.chains.front().links[cause.link.value()].duration_ns;
   return length_ns >= cause.excess_ns() &&
-         10 * (std::min(to_ns, end_ns) - std::max(from_ns, end_ns - length_ns)) < length_ns;
+         10 * (std::min(to_ns, *end_ns) - std::max(from_ns, *end_ns - length_ns)) < length_ns;
 }
 
 }  // namespace
 
 Nanos faults_of(const Record& record) {
   Nanos sum_ns = 0;
-  record.each_cause([&](const Cause& cause) {
-    if (cause.kind != CauseKind::op || cause.scope != CauseScope::all) sum_ns += cause.excess_ns();
-  });
+  record.each_cause([&](const Cause& cause) { sum_ns += fault_ns(cause); });
   return sum_ns;
 }
 
@@ -150,6 +147,9 @@ void StepBuilder::begin_step(Generation number, const Piece& first) {
     moved_to_.reset();
   }
   usual_.set_rough(!output_ || number < output_->wanted_from);
+  if (const auto last = std::exchange(last_number_, number); last && *last < number)
+    stride_ = std::gcd(stride_, number - *last);
+  usual_.turn_to(raw(number) / std::max<std::uint64_t>(stride_, 1));
   open_ = {number, first.generation, first.generation, first.start_ns};
   known_end_.reset();
   next_end_.reset();
@@ -185,6 +185,7 @@ void StepBuilder::add_piece(const Piece& piece) {
   StepLeg& leg = leg_of(piece);
   ++leg.runs;
   leg.duration_ns += duration_ns;
+  leg.op_ns += op_ns;
   if (!leg.op.is_copy_of(*piece.op)) leg.op = *piece.op;
   if (usual_.part(piece.site).runs == 0) {
     StepJudge::add_seldom(leg, duration_ns, piece.ready_last,
@@ -194,7 +195,7 @@ void StepBuilder::add_piece(const Piece& piece) {
   if (const Record* record = piece.walked) {
     const bool longest = duration_ns > leg.longest_ns;
     if (longest) {
-      if (output_) leg.longest = std::make_shared<const Record>(*record);
+      leg.longest = std::make_shared<const Record>(*record);
       leg.longest_ns = duration_ns;
       for (CauseSum& known : leg.causes) known.cause.link.reset();
     }
@@ -323,10 +324,22 @@ bool StepBuilder::is_last_turn_a_step(const End& next, bool alone) {
   const UsualWork::Done done = usual_work_.in(leg != legs_.rend() ? leg->longest.get() : nullptr);
   const Nanos usual_ns = usual_.duration_ns().value_or(0);
   const Nanos length_ns = next.second - open_->start_ns;
-  if (done != UsualWork::Done::cannot_tell) return done == UsualWork::Done::yes;
-  if (alone ? 2 * length_ns < usual_ns : !is_about_usual(next)) return false;
-  if (begins_at_.source().empty() || begins_at_.source() == kHoldsMessageLoop) doubt(kMayBeNoStep);
+  if (done == UsualWork::Done::yes || done == UsualWork::Done::no)
+    return done == UsualWork::Done::yes;
+  if (alone && done == UsualWork::Done::cannot_tell ? 2 * length_ns < usual_ns
+                                                    : !is_about_usual(next))
+    return false;
+  doubt_last(kMayBeNoStep);
   return true;
+}
+
+void StepBuilder::doubt_last(std::string_view clause) {
+  if (begins_at_.source().empty() || begins_at_.source() == kHoldsMessageLoop) doubt(clause);
+}
+
+void StepBuilder::doubt_if_followed(Nanos until_ns) {
+  const std::optional<Nanos> usual_ns = usual_.duration_ns();
+  if (open_ && usual_ns && 2 * (until_ns - open_->end_ns) > *usual_ns) doubt_last(kMayNotBeLast);
 }
 
 void StepBuilder::finish(bool guessed) {
@@ -389,7 +402,10 @@ void StepBuilder::add_row(const OpenStep& step) {
   }
   if (out_.size() == 0) out_ = {step.number, step.start_ns};
   std::size_t place = places_from_;
-  while (place < out_.places.size() && out_.places[place].op != longest_.op) ++place;
+  const auto fits = [&](const Place& one) {
+    return one.op == longest_.op && one.usual_ns == usual_.duration_ns();
+  };
+  while (place < out_.places.size() && !fits(out_.places[place])) ++place;
   if (place == out_.places.size()) {
     out_.places.push_back({longest_.op, longest_.op_typical_ns, usual_.duration_ns(), begins_at_,
                            barrier_, usual_.jitter_limit_ns()});

@@ -80,6 +80,8 @@ class StepBuilder {
   // `guessed`, a last turn that left the loop before its work is no step, and one that may have
   // says so.
   void finish(bool guessed = false);
+  // The loop has made the call at its top once more, and the run went on until then with no other.
+  void doubt_if_followed(Nanos until_ns);
   // For a run that was cut short: whether the open step's calls show that it was whole by then.
   [[nodiscard]] bool has_ended() const;
 
@@ -155,6 +157,7 @@ class StepBuilder {
   void add_row(const OpenStep& step);
   void add_record(bool grew);
   void doubt(std::string_view clause);
+  void doubt_last(std::string_view clause);  // Unless it has a weightier one.
 
   Label barrier_;  // On which the open step began.
   std::optional<Label> moving_to_;
@@ -166,6 +169,8 @@ class StepBuilder {
   std::vector<Site> sites_;
   std::map<std::string, std::size_t, std::less<>> site_by_call_;
   UsualStep usual_;
+  std::optional<Generation> last_number_;
+  std::uint64_t stride_ = 0;  // Marks may count by tens, or in seconds.
   UsualWork usual_work_;
 
   std::optional<OpenStep> open_;

@@ -1,11 +1,14 @@
 #include "steps/step_judge.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <functional>
 #include <map>
 #include <utility>
 
 #include "blame/split.h"
+#include "steps/chain_loops.h"
 
 namespace lastin {
 namespace {
@@ -13,6 +16,7 @@ namespace {
 // A part of a phase's excess that is smaller by this factor is not worth a cause.
 constexpr Nanos kNegligiblePart = 50;
 constexpr std::uint32_t kManyRuns = 16;
+constexpr std::size_t kLeastUsualPaths = 3;
 // Within one part in this many, `why` says that a step took about as long as usual.
 constexpr Nanos kUsualLengthPart = 50;
 // If under one part in this many is left of a cause, that is the step's jitter.
@@ -141,6 +145,77 @@ void fit_causes(std::span<std::vector<CauseSum>* const> lists, Nanos room_ns) {
     std::erase_if(*list, [](const CauseSum& known) { return known.cause.excess_ns() <= 0; });
 }
 
+// Of a cause's excess, what the usual step has too. An op that all ranks now and then run for
+// longer is a cause only in those generations that happen to hold it against its quick runs.
+Nanos usual_part_ns(const StepLeg& leg, const Cause& cause, const UsualStep& usual) {
+  const Nanos as_cause_ns = usual.excess_ns(leg, cause);
+  if (fault_ns(cause) > 0 || cause.runs > 1 || leg.runs > 1) return as_cause_ns;
+  const std::vector<const Record*> paths = usual.paths_like(leg);
+  std::vector<Nanos> beyond_ns;
+  for (const Record* path : paths) {
+    Nanos longest_ns = 0;
+    for (const Link& link : path->chains.front().links)
+      longest_ns = std::max(longest_ns, link.op == cause.op ? link.duration_ns : 0);
+    beyond_ns.push_back(longest_ns - cause.typical_ns);
+  }
+  if (paths.size() < kLeastUsualPaths) return as_cause_ns;
+  std::ranges::sort(beyond_ns);
+  const Nanos as_run_ns = beyond_ns[(paths.size() - 1) / 2];
+  return 2 * as_run_ns > cause.excess_ns() ? std::max(as_run_ns, as_cause_ns) : as_cause_ns;
+}
+
+// A run across a mark may hold one delay from each side of it, and each step has lost only its own.
+// If either of two may be this step's, neither is named.
+void keep_own_side(std::vector<CauseSum>& causes, Nanos lost_ns) {
+  constexpr std::size_t kMostTried = 4;
+  if (causes.size() < 2 || 4 * sum_of_excess_ns(causes) <= 5 * lost_ns) return;
+  rank_causes(causes);
+  const std::size_t count = std::min(causes.size(), kMostTried);
+  std::multimap<Nanos, unsigned> fitting;  // Sets of them, by how far they are off.
+  for (unsigned set = 1; set < 1U << count; ++set) {
+    Nanos off_ns = -lost_ns;
+    for (std::size_t i = 0; i < count; ++i) off_ns += (set >> i & 1U) * causes[i].cause.excess_ns();
+    if (5 * std::abs(off_ns) <= lost_ns) fitting.emplace(std::abs(off_ns), set);
+  }
+  if (fitting.empty()) return;
+  const unsigned best = fitting.begin()->second;
+  const bool has_rival =
+      std::ranges::any_of(fitting, [&](const auto& one) { return (one.second & best) == 0; });
+  for (std::size_t i = 0; i < count; ++i) {
+    Cause& cause = causes[i].cause;
+    if ((best >> i & 1U) == 0) lower_excess(cause, 0);
+    if (has_rival)
+      cause = {CauseKind::unknown, cause.node, cause.node, cause.op, cause.excess_ns()};
+  }
+}
+
+// Which ops a leg's generations go to, if they are a loop's iterations. Rows name only the last.
+std::vector<OpShare> ops_of_iteration(const StepLeg& leg, const UsualStep& usual) {
+  const Nanos length_ns = leg.duration_ns - sum_of_excess_ns(leg.causes);
+  if (leg.op_ns == 0 || 5 * leg.op_ns > 4 * leg.duration_ns) return {{leg.op, 1}};
+  std::vector<const Record*> paths = usual.paths_like(leg);
+  if (leg.chain() != nullptr) paths.push_back(leg.longest.get());
+  if (const Record* latest = usual.latest_path_like(leg)) paths.push_back(latest);
+  for (const Record* path : paths) {
+    const Chain& chain = path->chains.front();
+    std::vector<OpShare> shares = op_shares(chain.links);
+    if (!chain.fold && !shares.empty()) return shares;
+  }
+  if (2 * leg.op_ns > length_ns) return {{leg.op, 1}};
+  return {{Label(fmt::format("{:.200} and others", leg.op.name()), leg.op.source()), 1}};
+}
+
+// `whole` has the times of all these ops together.
+void add_shared(std::vector<CauseSum>& causes, std::span<const OpShare> ops, const Cause& whole) {
+  for (const OpShare& one : ops) {
+    Cause part = whole;
+    part.op = one.op;
+    for (Nanos* time_ns : {&part.duration_ns, &part.typical_ns})
+      *time_ns = static_cast<Nanos>(one.share * static_cast<double>(*time_ns));
+    add_cause(causes, {std::move(part)});
+  }
+}
+
 // After output, a phase begins at another call, and that takes work away from its usual legs. By
 // the phase's site.
 std::map<std::size_t, Nanos> moved_to_new_legs(const StepJudge::Facts& step) {
@@ -199,7 +274,7 @@ void StepJudge::add_seldom(StepLeg& leg, Nanos duration_ns, NodeId last, Nanos m
 }
 
 // An op that outlasts the whole usual leg cannot have run like that in the usual step.
-void StepJudge::charge_long_ops(Grown& grown, Held& held) {
+void StepJudge::charge_long_ops(Grown& grown, Held& held, const UsualStep& usual) {
   const Record& record = *held.leg->longest;
   const Nanos usual_ns = held.usual.runs > 0 ? held.usual.duration_ns : grown.usual.duration_ns;
   for (CauseSum& runs : ops_on(record.chains.front())) {
@@ -215,7 +290,8 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held) {
     });
     if (part_ns <= usual_ns) continue;
     part_ns = std::min({part_ns, grown.left_ns, held.excess_ns() - sum_of_excess_ns(held.causes)});
-    if (part_ns <= grown.least_ns()) continue;
+    // A call that splits a phase has the step's usual work before it too.
+    if (part_ns <= grown.least_ns() || (held.usual.runs == 0 && usual.has_on_path(op.op))) continue;
 
     // Time inside a call is no rank's work, unless it reads or writes a file.
     if (op.op.name().starts_with("MPI_") && !op.op.name().starts_with("MPI_File")) {
@@ -249,33 +325,92 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held) {
   }
 }
 
+// A walk passes over what all ranks lose in one run, if that is as little as a busy host's jitter.
+// It has charged any rank's own part. On a path through several ranks, such runs can add up.
+void StepJudge::charge_small_losses(Grown& grown, Held& held) {
+  constexpr std::size_t kLeastRuns = 4;
+  const Nanos room_ns = std::min(grown.left_ns, held.excess_ns() - sum_of_excess_ns(held.causes));
+  std::vector<CauseSum> losses;
+  std::size_t runs = 0;
+  NodeSet ranks;
+  for (const Link& link : walked_links(*held.leg->chain())) {
+    const Nanos typical_ns = link.typical_ns.value_or(link.duration_ns);
+    if (link.unusual || !link.stalls.empty() || is_call(link) ||
+        link.duration_ns - typical_ns < std::max(typical_ns / 4, kLeastStepExcessNs))
+      continue;
+    ++runs;
+    ranks.add(link.node);
+    add_cause(losses, {{.node = link.node,
+                        .peer = link.node,
+                        .op = link.op,
+                        .duration_ns = link.duration_ns,
+                        .typical_ns = typical_ns,
+                        .scope = CauseScope::all}});
+  }
+  const Nanos sum_ns = sum_of_excess_ns(losses);
+  if (runs < kLeastRuns || ranks.size() < 2 || 2 * sum_ns < room_ns || 4 * sum_ns > 5 * room_ns)
+    return;
+  grown.left_ns -= sum_ns;
+  for (CauseSum& loss : losses) add_cause(held.causes, std::move(loss));
+}
+
+// Of a loop between two of the barrier's collectives, such as a sub-cycle or a library's solver.
+void StepJudge::charge_extra_turns(Grown& grown, Held& held, const UsualStep& usual) {
+  const Record& record = *held.leg->longest;
+  const Nanos room_ns = std::min(grown.left_ns, held.excess_ns() - sum_of_excess_ns(held.causes));
+  if (room_ns <= grown.least_ns()) return;
+  const std::vector<const Record*> paths = usual.paths_like(*held.leg);
+  if (paths.size() < kLeastUsualPaths) return;
+  const std::optional<LongerLoop> loop =
+      longer_loop(record.chains.front(), paths[(paths.size() - 1) / 2]->chains.front());
+  if (!loop) return;
+  const Nanos extra_ns = std::min(room_ns, loop->extra_ns);
+  if (extra_ns <= grown.least_ns()) return;
+  grown.left_ns -= extra_ns;
+  const NodeId node = record.chains.front().links[loop->link].node;
+  const bool alone = node == record.ready_last && 2 * record.margin_ns.value_or(0) > extra_ns;
+  add_shared(held.causes, loop->ops,
+             {.node = node,
+              .peer = node,
+              .duration_ns = loop->usual_ns + extra_ns,
+              .typical_ns = loop->usual_ns,
+              .scope = alone ? CauseScope::node : CauseScope::all,
+              .runs = loop->turns});
+}
+
 // At this step's own pace, less the delays that are known, even if every step has them.
-void StepJudge::charge_extra_runs(Grown& grown, NodeId on_path) {
+void StepJudge::charge_extra_runs(Grown& grown, const Facts& step) {
   Held& held = **std::ranges::max_element(grown.legs, {}, &Held::extra_runs);
   const StepLeg& leg = *held.leg;
   const Nanos pace_ns =
       (leg.duration_ns - sum_of_excess_ns(leg.causes)) / static_cast<Nanos>(leg.runs);
   const Nanos extra_ns = std::min(grown.left_ns, pace_ns * held.extra_runs());
   if (extra_ns <= grown.least_ns()) return;
-  add_cause(held.causes, {{.node = on_path,
-                           .peer = on_path,
-                           .op = leg.op,
-                           .duration_ns = held.usual.duration_ns + extra_ns,
-                           .typical_ns = held.usual.duration_ns,
-                           .scope = CauseScope::all,
-                           .runs = static_cast<std::uint32_t>(leg.runs)}});
+  add_shared(held.causes, ops_of_iteration(leg, step.usual),
+             {.node = step.on_path,
+              .peer = step.on_path,
+              .duration_ns = held.usual.duration_ns + extra_ns,
+              .typical_ns = held.usual.duration_ns,
+              .scope = CauseScope::all,
+              .runs = static_cast<std::uint32_t>(leg.runs)});
 }
 
 // A rank is charged what the others are known to have waited for it.
-void StepJudge::charge_new_phase(Grown& grown, NodeId on_path) {
+void StepJudge::charge_new_phase(Grown& grown, const Facts& step) {
   Held& held = **std::ranges::max_element(grown.legs, {}, &Held::extra_runs);
   const StepLeg& leg = *held.leg;
+  // If the phase has the step's usual work too, its fold may hide any other that seldom runs.
+  if (leg.runs == 1 && leg.chain() != nullptr && leg.chain()->fold) {
+    const std::span<const Link> listed = walked_links(*leg.chain());
+    if (!listed.empty() && step.usual.has_on_path(listed.back().op)) return;
+  }
+  const Label op = leg.runs > 1 ? ops_of_iteration(leg, step.usual).front().op : leg.op;
   const auto add = [&](CauseKind kind, CauseScope scope, NodeId node, Nanos time_ns) {
     grown.left_ns -= time_ns;
     add_cause(held.causes, {{.kind = kind,
                              .node = node,
                              .peer = node,
-                             .op = leg.op,
+                             .op = op,
                              .duration_ns = time_ns,
                              .scope = scope,
                              .runs = static_cast<std::uint32_t>(grown.phase->runs)}});
@@ -302,9 +437,7 @@ void StepJudge::charge_new_phase(Grown& grown, NodeId on_path) {
   }
   if (grown.left_ns <= grown.least_ns()) return;
 
-  const Chain* chain = leg.longest && !leg.longest->chains.empty() && leg.longest_ns >= kMilli
-                           ? &leg.longest->chains.front()
-                           : nullptr;
+  const Chain* chain = leg.longest_ns >= kMilli ? leg.chain() : nullptr;
   std::optional<NodeId> node;
   if (chain != nullptr && chain->fold && passes_through_others(*chain)) node = busiest_of(*chain);
   if (node) return add(CauseKind::op, CauseScope::node, *node, grown.left_ns);
@@ -319,19 +452,20 @@ void StepJudge::charge_new_phase(Grown& grown, NodeId on_path) {
   const bool one_works = lone_runs >= std::max(kLeastLoneRuns, grown.phase->runs / kOneLoneRunIn);
   const bool alike = one_works ? 2 * alike_ns >= grown.left_ns : looks_alike;
   add(alike ? CauseKind::op : CauseKind::unknown, alike ? CauseScope::all : CauseScope::node,
-      on_path, grown.left_ns);
+      step.on_path, grown.left_ns);
 }
 
-void StepJudge::add_new_causes(Grown& grown, NodeId on_path) {
+void StepJudge::add_new_causes(Grown& grown, const Facts& step) {
   std::ranges::stable_sort(grown.legs, std::greater(), &Held::excess_ns);
   for (const Held* held : grown.legs) grown.left_ns -= sum_of_excess_ns(held->causes);
   for (Held* held : grown.legs) {
-    const Record* longest = held->leg->longest.get();
-    if (grown.left_ns > 0 && longest != nullptr && !longest->chains.empty())
-      charge_long_ops(grown, *held);
+    if (grown.left_ns <= 0 || held->leg->chain() == nullptr) continue;
+    charge_extra_turns(grown, *held, step.usual);
+    charge_long_ops(grown, *held, step.usual);
+    charge_small_losses(grown, *held);
   }
   if (grown.phase->runs <= grown.usual.runs || grown.left_ns <= grown.least_ns()) return;
-  grown.usual.runs > 0 ? charge_extra_runs(grown, on_path) : charge_new_phase(grown, on_path);
+  grown.usual.runs > 0 ? charge_extra_runs(grown, step) : charge_new_phase(grown, step);
 }
 
 StepJudge::Verdict StepJudge::judge(const Facts& step) {
@@ -349,11 +483,14 @@ StepJudge::Verdict StepJudge::judge(const Facts& step) {
     Held& held = legs.emplace_back(Held{&leg, step.usual.part_like(leg), leg.causes});
     const Nanos away_ns = held.extra_runs() < 0 ? moved_ns[leg.site] : 0;
     for (CauseSum& known : held.causes) {
-      const Nanos always_ns = std::max<Nanos>(step.usual.excess_ns(leg, known.cause) - away_ns, 0);
+      const Nanos always_ns =
+          std::max<Nanos>(usual_part_ns(leg, known.cause, step.usual) - away_ns, 0);
       lower_excess(known.cause, known.cause.excess_ns() - always_ns);
     }
-    fit_causes({&lists.emplace_back(&held.causes), 1},
-               held.excess_ns() + (held.usual.runs == 0 ? -moved_ns[leg.site] : away_ns));
+    const Nanos lost_ns = held.excess_ns() + (held.usual.runs == 0 ? -moved_ns[leg.site] : away_ns);
+    if (leg.longest && leg.longest->duration_ns - leg.longest_ns >= kLeastStepExcessNs)
+      keep_own_side(held.causes, lost_ns);
+    fit_causes({&lists.emplace_back(&held.causes), 1}, lost_ns);
     by_site[leg.site].legs.push_back(&held);
   }
   Nanos growth_ns = 0;
@@ -373,7 +510,7 @@ StepJudge::Verdict StepJudge::judge(const Facts& step) {
     grown.left_ns = static_cast<Nanos>(static_cast<double>(more_ns) *
                                        static_cast<double>(std::min(excess_ns, growth_ns)) /
                                        static_cast<double>(growth_ns));
-    add_new_causes(grown, step.on_path);
+    add_new_causes(grown, step);
   }
   fit_causes(lists, excess_ns);
 

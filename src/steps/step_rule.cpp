@@ -209,6 +209,8 @@ std::vector<StepRule> chosen_rules(const SavedRun& run, const StepChoice& choice
     for (const StepRule& loop : found) {
       if (loop.barrier != name) continue;
       of_loop = true;
+      if (calls.role_of(loop.loop.once.name()).once)
+        rule.loop.covers_ns = loop.loop.turn_ns() * static_cast<Nanos>(first_turns);
       rule.loop.at_top |= loop.loop.at_top && calls.role_of(loop.loop.begins.name()).once;
     }
     // The generations that an agent lost have had their share of turns.

@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::size_t kLeastStepSamples = 3;
 constexpr std::uint64_t kStepSamplesToRefresh = 16;
+constexpr std::size_t kStepsOfUsualPath = 15;
+constexpr std::size_t kLeastSamplesOfCycle = 16;
+constexpr std::size_t kLeastSamplesOfTurn = 5;
 // Short steps are sampled about this far apart, which bounds the cost.
 constexpr Nanos kStepSampleEveryNs = 4 * kMilli;
 
@@ -41,8 +44,44 @@ std::vector<UsualStep::Part> by_index(const std::map<std::uint64_t, UsualStep::P
 }  // namespace
 
 Nanos UsualStep::excess_ns(const StepLeg& leg, const Cause& cause) const {
-  const auto found = causes_.find(culprit_key(leg, cause));
-  return found != causes_.end() ? found->second.duration_ns : 0;
+  const auto found = own().causes.find(culprit_key(leg, cause));
+  return found != own().causes.end() ? found->second.duration_ns : 0;
+}
+
+UsualStep::Samples UsualStep::samples_of(std::size_t kind, std::size_t most) const {
+  Samples found;
+  for (std::size_t age = 1; age <= samples_.size() && found.size() < most; ++age) {
+    const Sample& sample = samples_[(learnt_ - age) % kSamples];
+    if (kind_of(sample.step) == kind) found.push_back(&sample);
+  }
+  return found;
+}
+
+std::vector<const Record*> UsualStep::paths_like(const StepLeg& leg) const {
+  std::vector<const Record*> found;
+  for (const Sample* sample : samples_of(own_kind_, kStepsOfUsualPath)) {
+    for (const auto& [number, record] : sample->paths) {
+      if (number == leg.number) found.push_back(record.get());
+    }
+  }
+  std::ranges::stable_sort(found, {}, &Record::duration_ns);
+  return found;
+}
+
+bool UsualStep::has_on_path(const Label& op) const {
+  const Samples latest = samples_of(own_kind_, kStepsOfUsualPath);
+  const auto has_it = [&](const Sample* sample) {
+    return std::ranges::any_of(sample->paths, [&](const auto& path) {
+      const std::vector<Link>& links = path.second->chains.front().links;
+      return std::ranges::find(links, op, &Link::op) != links.end();
+    });
+  };
+  return 2 * std::ranges::count_if(latest, has_it) > std::ssize(latest);
+}
+
+void UsualStep::turn_to(std::uint64_t step) {
+  step_ = step;
+  own_kind_ = kind_of(step);
 }
 
 void UsualStep::set_rough(bool rough) {
@@ -51,19 +90,30 @@ void UsualStep::set_rough(bool rough) {
 
 void UsualStep::learn(std::span<const StepPhase> phases, Nanos duration_ns,
                       std::span<const StepLeg> legs) {
+  for (const StepLeg& leg : legs) {
+    if (leg.chain() == nullptr) continue;
+    if (leg.number >= latest_paths_.size()) latest_paths_.resize(leg.number + 1);
+    latest_paths_[leg.number] = leg.longest;
+  }
   if (to_skip_ > 0) return void(--to_skip_);
   if (!full()) samples_.emplace_back();
   Sample& sample = samples_[learnt_++ % kSamples];
-  sample.duration_ns = duration_ns;
+  sample.step = step_;
+  sample.duration_ns = sample.work_ns = duration_ns;
+  sample.paths.clear();
   for (Parts* parts : {&sample.phases, &sample.legs, &sample.causes}) parts->clear();
   for (const StepPhase& phase : phases) {
     sample.phases.push_back({phase.site, {phase.runs, phase.duration_ns}});
   }
   for (const StepLeg& leg : legs) {
     sample.legs.push_back({leg.number, {leg.runs, leg.duration_ns}});
+    Nanos faults_ns = 0;
     for (const CauseSum& known : leg.causes) {
       sample.causes.push_back({culprit_key(leg, known.cause), {1, known.cause.excess_ns()}});
+      faults_ns += fault_ns(known.cause);
     }
+    sample.work_ns -= std::min(faults_ns, leg.duration_ns);
+    if (leg.chain() != nullptr) sample.paths.emplace_back(leg.number, leg.longest);
   }
   if (rough_ ? learnt_ == kLeastStepSamples || learnt_ == kSamples
              : learnt_ <= kSamples || learnt_ % kStepSamplesToRefresh == 0) {
@@ -71,26 +121,27 @@ void UsualStep::learn(std::span<const StepPhase> phases, Nanos duration_ns,
   }
   if (!full()) return;
   // The stride varies, so as not to fall in step with the program's output.
-  const Nanos stride = kStepSampleEveryNs / std::max(duration_ns_.value_or(0), kMicro);
+  const Nanos stride = kStepSampleEveryNs / std::max(own().duration_ns.value_or(0), kMicro);
   to_skip_ =
       (learnt_ * 0x9e3779b97f4a7c15 >> 32) % static_cast<std::uint64_t>(stride + 1) + stride / 2;
 }
 
-std::map<std::uint64_t, UsualStep::Part> UsualStep::medians(Parts Sample::*parts) const {
+std::map<std::uint64_t, UsualStep::Part> UsualStep::medians(const Samples& samples,
+                                                            Parts Sample::*parts) {
   std::map<std::uint64_t, std::pair<std::vector<std::uint64_t>, std::vector<Nanos>>> by_key;
-  for (const Sample& sample : samples_) {
+  for (const Sample* sample : samples) {
     // Most steps have the same parts in the same order.
-    for (auto hint = by_key.begin(); const auto& [key, part] : sample.*parts) {
+    for (auto hint = by_key.begin(); const auto& [key, part] : sample->*parts) {
       hint = by_key.try_emplace(hint, key);
       auto& [runs, times_ns] = (hint++)->second;
-      runs.reserve(samples_.size());
-      times_ns.reserve(samples_.size());
+      runs.reserve(samples.size());
+      times_ns.reserve(samples.size());
       runs.push_back(part.runs);
       times_ns.push_back(part.duration_ns);
     }
   }
   std::map<std::uint64_t, Part> found;
-  const std::size_t count = samples_.size();
+  const std::size_t count = samples.size();
   for (auto& [key, seen] : by_key) {
     if (2 * seen.first.size() < count) continue;
     found[key] = {padded_median(seen.first, count), padded_median(seen.second, count)};
@@ -98,21 +149,55 @@ std::map<std::uint64_t, UsualStep::Part> UsualStep::medians(Parts Sample::*parts
   return found;
 }
 
-void UsualStep::refresh() {
-  const std::size_t count = samples_.size();
-  if (count < kLeastStepSamples) return;
-  ++version_;
+// It goes by a step's place in the cycle, so that no delay makes a short step pass for a long one.
+std::vector<std::size_t> UsualStep::find_cycle() const {
+  if (samples_.size() < kLeastSamplesOfCycle) return {0};
+  for (std::size_t period = 2; period <= kLongestCycle; ++period) {
+    std::vector<std::vector<Nanos>> by_turn(period);
+    for (const Sample& sample : samples_) by_turn[sample.step % period].push_back(sample.work_ns);
+    std::vector<Nanos> medians_ns;
+    for (std::vector<Nanos>& times_ns : by_turn) {
+      if (times_ns.size() >= kLeastSamplesOfTurn)
+        medians_ns.push_back(padded_median(times_ns, times_ns.size()));
+    }
+    if (medians_ns.size() < period) continue;
+    const auto [short_ns, long_ns] = std::ranges::minmax(medians_ns);
+    if (long_ns - short_ns <= std::max(short_ns / 10, kLeastStepExcessNs)) continue;
+    const auto kind_by = [halfway_ns = (short_ns + long_ns) / 2](Nanos time_ns) -> std::size_t {
+      return time_ns > halfway_ns ? 1 : 0;
+    };
+    std::vector<std::size_t> cycle(period);
+    std::ranges::transform(medians_ns, cycle.begin(), kind_by);
+    const auto out_of_turn = std::ranges::count_if(samples_, [&](const Sample& sample) {
+      return kind_by(sample.work_ns) != cycle[sample.step % period];
+    });
+    if (2 * std::ranges::count(cycle, 1U) >= std::ssize(cycle) &&
+        7 * out_of_turn <= std::ssize(samples_))
+      return cycle;
+  }
+  return {0};
+}
+
+UsualStep::Kind UsualStep::usual_of(const Samples& samples) {
+  const std::size_t count = samples.size();
   std::vector<Nanos> times_ns;
   times_ns.reserve(count);
-  for (const Sample& sample : samples_) times_ns.push_back(sample.duration_ns);
+  for (const Sample* sample : samples) times_ns.push_back(sample->duration_ns);
   const Nanos median_ns = padded_median(times_ns, count);
   for (Nanos& time_ns : times_ns) time_ns = std::abs(time_ns - median_ns);
-  duration_ns_ = median_ns;
-  jitter_limit_ns_ =
-      Baseline{median_ns, padded_median(times_ns, count)}.limit_ns(kLeastStepExcessNs);
-  parts_ = by_index(medians(&Sample::phases));
-  legs_ = by_index(medians(&Sample::legs));
-  causes_ = medians(&Sample::causes);
+  return {median_ns,
+          Baseline{median_ns, padded_median(times_ns, count)}.limit_ns(kLeastStepExcessNs),
+          by_index(medians(samples, &Sample::phases)), by_index(medians(samples, &Sample::legs)),
+          medians(samples, &Sample::causes)};
+}
+
+void UsualStep::refresh() {
+  if (samples_.size() < kLeastStepSamples) return;
+  ++version_;
+  cycle_ = find_cycle();
+  for (std::size_t kind = 0; kind <= std::ranges::max(cycle_); ++kind)
+    kinds_.at(kind) = usual_of(samples_of(kind, kSamples));
+  turn_to(step_);
 }
 
 }  // namespace lastin

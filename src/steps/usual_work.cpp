@@ -75,6 +75,7 @@ UsualWork::Done UsualWork::in(const Record* generation) const {
     return Done::cannot_tell;
   // A last step may do its work, and leave out the exchange that only the next would need.
   if (2 * usual.longest_ns > usual.generation_ns) return Done::cannot_tell;
+  if (own.path_links == 1) return Done::only_without_messages;
   // The work may also lie in the fold, behind the calls that follow the loop.
   return !own.folded || 2 * own.path_links < usual.path_links ? Done::no : Done::cannot_tell;
 }

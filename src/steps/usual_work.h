@@ -13,7 +13,12 @@ namespace lastin {
 
 class UsualWork {
  public:
-  enum class Done : std::uint8_t { no, cannot_tell, yes };
+  enum class Done : std::uint8_t {
+    no,
+    only_without_messages,  // As a last step may leave out those that only the next would need.
+    cannot_tell,
+    yes
+  };
 
   // Takes each step's longest generation, which is null if it was not walked.
   void learn(std::shared_ptr<const Record> longest);

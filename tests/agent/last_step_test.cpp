@@ -90,6 +90,14 @@ TEST_F(LastStep, AloneHasADoubtIfNoCallTellsItFromOutput) {
   EXPECT_NE(step(30).call.source(), "");
 }
 
+TEST_F(LastStep, HoldsNoLoopOfMessagesIfThatHasAnotherCommunicatorsSums) {
+  Record record{.duration_ns = 20 * kMilli, .chains = {{}}};
+  record.chains[0].links.assign(20, {NodeId{1}, Label("iteration"), OpId{}, kMilli});
+  EXPECT_EQ(message_loop_turns(record, 8), 20U);
+  for (Link& link : record.chains[0].links) link.crossed = {Label("solver")};
+  EXPECT_EQ(message_loop_turns(record, 8), 0U);
+}
+
 TEST_F(LastStep, MayEnterALibraryFromAnotherLine) {
   for (int n = 1; n <= 30; ++n) {
     const std::string way_in = n < 30 ? "main:4 > ... > " : "main:5 > ... > ";

@@ -349,6 +349,15 @@ TEST_P(MarkedSteps, ThatAHaloTellsGetTheCauseThatLiesInThemIfTwoFit) {
   expect_steps(told_by_halo(), {{85, 0}, {110, 7}});
 }
 
+TEST_P(MarkedSteps, ThatAHaloTellsNameNoRankThatWasStillAtWorkWhenTheyEnded) {
+  loop_of_halos();
+  delay(90, 7);
+  delay(90, 5);
+  scenario.delays.back().length_ns += kLateNs / 6;
+  const Cause cause = told_by_halo().steps.at(89).cause.value();
+  EXPECT_FALSE(cause.charged_to_node() && cause.node == NodeId{5});
+}
+
 TEST_P(MarkedSteps, ThatAHaloTellsKeepTheirCauseAmongPausesThatAddUpToAsMuch) {
   loop_of_halos();
   delay(110, 7);

@@ -77,6 +77,45 @@ TEST_F(StepsTest, ALongerSolveNamesTheOpThatRanMoreOften) {
   EXPECT_TRUE(step(60).other_causes.empty());
 }
 
+class DelaysAroundAMark : public StepsTest {
+ protected:
+  // All ranks end step 80 with means, and rank 1 then reads the forcing, in one run of one op.
+  void take_steps(Nanos means_ns, Nanos forcing_ns) {
+    const Markers all{NodeSet::of_range({}, NodeId{3}), all.ranks};
+    store.add_facts(std::string(kFactsLog), encode_facts({.markers = {all}}));
+    for (std::uint64_t n = 1; n <= 100; ++n) {
+      const Generation at{n};
+      MarkedStep marked{at, now_ns + (n == 81 ? means_ns : 0), 0, Label("world"), at, at};
+      const Link run = run_of("physics", 8 * kMilli + means_ns + forcing_ns, 1);
+      Cause common = excess_in(run, 8 * kMilli, CauseScope::all);
+      common.duration_ns -= forcing_ns;
+      n == 81 ? walk(kCfl, run, {excess_in(run, common.duration_ns), common})
+              : call(kCfl, 8 * kMilli);
+      marked.end_ns = now_ns + (n == 80 ? means_ns : 0);
+      marked.ranks = 4;
+      store.add_facts(all.log(), encode_marked_steps({&marked, 1}));
+    }
+    ASSERT_EQ(end(), 100U);
+  }
+};
+
+TEST_F(DelaysAroundAMark, AreEachTheirOwnStepsCause) {
+  take_steps(20 * kMilli, 80 * kMilli);
+  for (const std::size_t n : {80, 81}) {
+    EXPECT_EQ(step(n).cause.value().scope, n == 80 ? CauseScope::all : CauseScope::node);
+    EXPECT_NEAR(step(n).cause.value().excess_ns(), (n == 80 ? 20 : 80) * kMilli, kMilli);
+    EXPECT_TRUE(step(n).other_causes.empty());
+  }
+}
+
+TEST_F(DelaysAroundAMark, AreUnknownIfEitherFitsEachSide) {
+  take_steps(40 * kMilli, 42 * kMilli);
+  for (const std::size_t n : {80, 81}) {
+    EXPECT_EQ(step(n).cause.value().kind, CauseKind::unknown);
+    EXPECT_TRUE(step(n).other_causes.empty());
+  }
+}
+
 TEST_F(StepsTest, ALongTimeInsideACallIsNoWorkOfAllRanks) {
   for (int n = 1; n <= 100; ++n)
     n == 60 ? walk(kCfl, run_of("MPI_Wait in halo:4", 30 * kMilli)) : call(kCfl, kMilli);

@@ -61,7 +61,33 @@ TEST_F(StepMoves, ABarrierThatMakesTheSameCallInBetweenTakesNoStepsOver) {
     }
   }
   close();
-  EXPECT_EQ(kept.steps.size(), 200U);
+  ASSERT_EQ(kept.steps.size(), 200U);
+  EXPECT_EQ(step(200).call.source(), "");
+}
+
+TEST_F(StepMoves, StepsAfterABriefMoveHaveADoubt) {
+  open(2);
+  for (int n = 1; n <= 1'600; ++n) {
+    barrier = BarrierId{n > 1'400 && n <= 1'450 ? 2U : 1U};
+    call(kCfl, 5 * kMilli);
+  }
+  close();
+  for (const bool named : {false, true}) {
+    if (named) kept = store.steps(chosen_rules(*store.saved(), {"cfl"}).at(0));
+    EXPECT_EQ(step(1'400).call.source(), "");
+    EXPECT_TRUE(step(1'401).call.source().ends_with("those turns are not counted"));
+    EXPECT_EQ(kept.steps.back().call.source(), step(1'401).call.source());
+  }
+}
+
+TEST_F(StepMoves, TheLoopIsFoundAfterASetUpOnManyBusierBarriers) {
+  for (std::uint64_t id = 2; id <= 30; ++id) {
+    open(id);
+    barrier = BarrierId{id};
+    for (int n = 0; id < 30 && n < 300; ++n) call("main:4 > plan:2 > MPI_Allreduce", kMicro);
+  }
+  for (int n = 0; n < 100; ++n) call(kCfl, 20 * kMilli);
+  EXPECT_EQ(close(), 100U);
 }
 
 TEST_F(StepMoves, EachComponentHasItsOwnLoop) {

@@ -73,7 +73,8 @@ void CallTimer::read(const Group* part) {
   stopped_ = stopped_ || entries.lapped(first);
 }
 
-// Those that follow most work are the likeliest to be made once in a step.
+// The rarer calls are the likeliest to be made once in a step, and of those that are made about as
+// often, the ones that follow most work.
 void CallTimer::keep_within_budget() {
   const Nanos calls =
       kFirstTimedCalls + std::max<Nanos>(clock_.horizon().ns, 0) / kRunNsForTimedCall;
@@ -93,10 +94,14 @@ void CallTimer::keep_within_budget() {
     site.ops.push_back(&op);
     told_ += op.left_ns.size();
   }
-  std::multimap<Nanos, const Site*> by_work;
-  for (const auto& [identity, site] : by_identity) by_work.emplace(site.work_ns / site.runs, &site);
-  for (auto site = by_work.begin(); told_ > budget && site != by_work.end(); ++site) {
-    for (TimedOp* op : site->second->ops) {
+  while (told_ > budget && !by_identity.empty()) {
+    Nanos most = 0;
+    for (const auto& [identity, site] : by_identity) most = std::max(most, site.runs);
+    const auto worst = std::ranges::min_element(by_identity, {}, [&](const auto& one) {
+      return std::pair(2 * one.second.runs < most, one.second.work_ns / one.second.runs);
+    });
+    const Site site = std::move(by_identity.extract(worst).mapped());
+    for (TimedOp* op : site.ops) {
       op->given_up = true;
       told_ -= op->left_ns.size() - 1;
       op->left_ns.resize(1);  // So that a reader knows of it.

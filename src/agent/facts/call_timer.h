@@ -2,8 +2,7 @@
 // steps at any of them. It also counts the rank's messages with other parts of the world.
 //
 // A model may make a million a second, so reading and saving each have a budget. When that for
-// saving runs out, the calls that follow least work are given up. When that for reading does, all
-// are.
+// saving runs out, the most frequent calls are given up. When that for reading does, all are.
 #pragma once
 
 #include <unordered_map>

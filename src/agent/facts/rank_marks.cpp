@@ -246,16 +246,27 @@ std::vector<std::uint64_t> RankMarks::halos_of(Rank& rank, const Marker& marker,
     code = mixed(code, rank.op(work->op).kind->site);
   }
   std::vector<std::uint64_t> halos;
-  for (const auto& [peer, counts] : posts) {
-    if (counts[0] == 0 || counts[1] == 0 || halos.size() == kMostHalos) continue;
-    if (marker.part != nullptr && marker.part->members.contains(NodeId{peer})) continue;
-    const std::uint64_t lower = std::min(peer, raw(rank.id()));
-    const std::uint64_t higher = std::max(peer, raw(rank.id()));
+  const auto add = [&](std::uint64_t lower, std::uint64_t higher,
+                       std::array<std::uint64_t, 2> counts) {
+    if (counts[0] == 0 || counts[1] == 0 || halos.size() == kMostHalos) return;
     std::uint64_t& halo = halos.emplace_back(code);
     for (const std::uint64_t part : {lower, higher, counts[0], counts[1], marker.steps[0].mark.step,
                                      marker.steps[1].mark.step}) {
       halo = mixed(halo, part);
     }
+  };
+  for (const auto& [peer, counts] : posts) {
+    if (marker.part == nullptr || !marker.part->members.contains(NodeId{peer}))
+      add(std::min(peer, raw(rank.id())), std::max(peer, raw(rank.id())), counts);
+  }
+  // The collectives of a grid's columns join its rows as messages do.
+  for (const Use& use : marker.steps[0].uses) {
+    const NodeSet& members = use.group->members;
+    const Use* const again = marker.steps[1].find(use.communicator);
+    if (again != nullptr && marker.part != nullptr &&
+        !members.without(marker.part->members).empty())
+      add(members.ranges().front().first, members.ranges().back().last,
+          {use.entries, again->entries});
   }
   return halos;
 }

@@ -1,0 +1,346 @@
+// Generated programs of one shape each, whose steps are held against what they were made to do.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "mpi_sim/job.h"
+#include "mpi_sim/kept_run.h"
+#include "store/log/summary.h"
+#include "support/seeds.h"
+
+namespace lastin::mpi_sim {
+namespace {
+
+class StepShapes : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static constexpr std::uint32_t kSteps = 120;
+
+  StepShapes() {
+    scenario.ranks = 2U << pick(3);
+    scenario.ranks_per_host = std::min(1U << pick(4), scenario.ranks);
+    scenario.conditions.seed = GetParam();
+    scenario.jitter = 0.02;
+    scenario.prologue = {{Verb::allreduce, kMilli, 0, 1, "set_up"}};
+  }
+
+  std::uint32_t pick(std::uint32_t choices) {
+    return static_cast<std::uint32_t>(random_.up_to(choices - 1));
+  }
+  std::uint32_t duplicate() {
+    scenario.splits.emplace_back();
+    const auto communicator = static_cast<std::uint32_t>(scenario.splits.size());
+    scenario.prologue.insert(scenario.prologue.end() - 1, {Verb::split, kMicro, communicator});
+    return communicator;
+  }
+  // Work, and the call that ends it.
+  std::uint32_t part(const char* name, Nanos work_ns, Verb verb, std::uint32_t communicator = 0) {
+    scenario.step.push_back({verb, work_ns, communicator, 1, name});
+    return static_cast<std::uint32_t>(scenario.step.size() - 1);
+  }
+  void run(std::initializer_list<std::uint32_t> parts, std::uint32_t times = 1) {
+    for (; times > 0; --times) scenario.order.insert(scenario.order.end(), parts);
+  }
+  // These three are for the work that is run next.
+  void more_work(Nanos work_ns) { scenario.common_ns[scenario.calls() - unbegun()] += work_ns; }
+  void delay(std::uint32_t rank, Nanos length_ns) {
+    scenario.delays.push_back(
+        {scenario.calls() - unbegun(), rank, DelayKind::extra_work, length_ns});
+  }
+  void mark(std::uint64_t step) {
+    scenario.marks.emplace(scenario.calls() - unbegun(), Mark{step});
+  }
+
+  void record() {
+    run_into(kept, scenario);
+    steps = kept.steps().steps;
+  }
+  void record_to_a_last_sum() {
+    run({part("finish", 20 * kMicro, Verb::allreduce)});
+    record();
+  }
+  [[nodiscard]] const Record& step(std::uint32_t number) const { return steps.at(number - 1); }
+  [[nodiscard]] std::string_view doubt(std::uint32_t number) const {
+    return step(number).call.source();
+  }
+
+  // Of the ops that end at that part's call: one rank's, or with none what all ranks did.
+  static Nanos charged_ns(const Record& step, std::string_view name,
+                          std::optional<std::uint32_t> rank = {}) {
+    Nanos sum_ns = 0;
+    step.each_cause([&](const Cause& cause) {
+      const std::string_view op = cause.op.name();
+      const bool whose = rank ? cause.charged_to_node() && raw(cause.node) == *rank
+                              : cause.scope == CauseScope::all;
+      if (cause.kind == CauseKind::op && whose &&
+          op.substr(0, op.find('(')).find(name) != std::string_view::npos)
+        sum_ns += cause.excess_ns();
+    });
+    return sum_ns;
+  }
+  static std::string told(const Record& step) {
+    std::string text = fmt::format("step {} took {} for {}", raw(step.generation), step.duration_ns,
+                                   step.usual_ns.value_or(0));
+    step.each_cause([&](const Cause& cause) {
+      text += fmt::format("\n{} of kind {}, scope {}, on rank {}: {}", cause.op.name(),
+                          raw(cause.kind), raw(cause.scope), raw(cause.node), cause.excess_ns());
+    });
+    return text;
+  }
+  static void expect_charged(const Record& step, std::string_view name, Nanos true_ns,
+                             std::optional<std::uint32_t> rank = {}) {
+    EXPECT_NEAR(charged_ns(step, name, rank), true_ns, true_ns / 4) << told(step);
+  }
+
+  Scenario scenario;
+  KeptRun kept;
+  std::vector<Record> steps;
+
+ private:
+  // With no order yet, the scenario counts a turn of all its parts.
+  [[nodiscard]] std::uint32_t unbegun() const {
+    return static_cast<std::uint32_t>(scenario.order.empty() ? scenario.step.size() : 0);
+  }
+
+  sim::Random random_{sim::Random(GetParam()).fork("shape")};
+};
+
+TEST_P(StepShapes, OutputHoldsItsTimeInItsOwnStepOnEitherSideOfTheSum) {
+  const std::uint32_t every = 7 + pick(10);
+  const std::uint32_t calls = 1 + pick(3);
+  const bool before_sum = GetParam() % 4 != 0;
+  const auto physics = part("physics", (6 + pick(10)) * kMilli, Verb::sendrecv);
+  const auto output = part("output", 10 * kMicro, Verb::allreduce);
+  const auto check = part("check", (10 + pick(2'000)) * kMicro, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    run({physics});
+    if (!before_sum) run({check});
+    for (std::uint32_t i = 0; n % every == 0 && i < calls; ++i) {
+      delay(0, 60 * kMilli / calls);
+      run({output});
+    }
+    if (before_sum) run({check});
+  }
+  record_to_a_last_sum();
+  for (const bool named : {false, true}) {
+    if (named) steps = kept.steps(chosen_rules(*kept.saved(), {"check"}).at(0)).steps;
+    ASSERT_EQ(steps.size(), kSteps);
+    for (std::uint32_t n = 2; n <= kSteps; ++n) {
+      EXPECT_NEAR(step(n).duration_ns, step(2).duration_ns + (n % every == 0 ? 60 * kMilli : 0),
+                  kMilli)
+          << told(step(n));
+    }
+  }
+}
+
+TEST_P(StepShapes, AGridOfFourRanksHasOneCountOfSteps) {
+  scenario.ranks = 4;
+  scenario.ranks_per_host = 1U << pick(3);
+  scenario.splits = {{.parts = 2}, {.parts = 2, .strided = true}};
+  scenario.prologue = {{Verb::split, kMicro, 1}, {Verb::split, kMicro, 2}};
+  const auto row = part("row", 4 * kMilli, Verb::allreduce, 1);
+  const auto column = part("column", 3 * kMilli, Verb::allreduce, 2);
+  const std::uint32_t late = 2 + pick(2);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    if (n == 51) delay(late, 40 * kMilli);
+    scenario.marks.emplace(2 * n, Mark{n, true});
+    run({row, column});
+  }
+  record();
+  ASSERT_EQ(steps.size(), kSteps);
+  expect_charged(step(50), "row", 40 * kMilli, late);
+  EXPECT_LT(step(51).duration_ns, 10 * kMilli);
+}
+
+TEST_P(StepShapes, StepsThatAlternateAreEachHeldAgainstTheirOwnKind) {
+  const std::uint32_t period = 2 + pick(2);
+  const std::uint32_t stride = GetParam() % 3 * 300;  // Of its marks, if it has any.
+  const bool own_op = pick(2) == 0;
+  const std::uint32_t late = pick(scenario.ranks);
+  const auto physics = part("physics", 5 * kMilli, Verb::sendrecv);
+  const auto ice = part("ice", 15 * kMilli, Verb::sendrecv);
+  const auto check = part("check", 2 * kMilli, Verb::allreduce);
+  const auto is_late = [](std::uint32_t n) { return n > 40 && n % 7 == 0; };
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    if (stride > 0) mark(std::uint64_t{n} * stride);
+    if (is_late(n)) delay(late, 10 * kMilli);
+    run({physics});
+    if (n % period != 0) own_op ? run({ice}) : more_work(15 * kMilli);
+    run({check});
+  }
+  record_to_a_last_sum();
+  ASSERT_EQ(steps.size(), kSteps);
+  for (std::uint32_t n = 30; n <= kSteps; ++n) {
+    EXPECT_EQ(is_slow(step(n)), is_late(n)) << told(step(n));
+    if (is_late(n)) expect_charged(step(n), "physics", 10 * kMilli, late);
+  }
+}
+
+TEST_P(StepShapes, ARankThatIsLateInEverySecondStepMakesNoKindOfStep) {
+  const auto check = part("check", 5 * kMilli, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    if (n % 2 == 0) delay(1, 10 * kMilli);
+    run({check});
+  }
+  record_to_a_last_sum();
+  for (std::uint32_t n = 70; n < kSteps; n += 2) expect_charged(step(n), "check", 10 * kMilli, 1);
+}
+
+TEST_P(StepShapes, FurtherTurnsOfALoopAreTheCauseWithAnyCollectivesOrNone) {
+  const std::uint32_t communicator = GetParam() % 3 == 0 ? duplicate() : 0;
+  const bool has_sum = GetParam() % 3 != 1;
+  const std::uint32_t usual = 8 + pick(30);
+  const std::uint32_t more = 30 + pick(3) * 100;
+  const Nanos product_ns = (200 + pick(200)) * kMicro;
+  const auto physics = part("physics", 20 * kMilli, Verb::sendrecv);
+  const auto product = part("product", product_ns, Verb::sendrecv);
+  const auto norm = part("norm", 10 * kMicro, Verb::allreduce, communicator);
+  const auto check = part("check", 2 * kMilli, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    mark(n);
+    run({physics});
+    const std::uint32_t turns = usual + (n % 10 == 0 ? more : 0);
+    has_sum ? run({product, norm}, turns) : run({product}, turns);
+    run({check});
+  }
+  record_to_a_last_sum();
+  for (std::uint32_t n = 50; n < kSteps; n += 10) {
+    expect_charged(step(n), "product", beyond_usual_ns(step(n)));
+    EXPECT_LT(charged_ns(step(n), "norm"), more * product_ns / 8) << told(step(n));
+  }
+}
+
+TEST_P(StepShapes, SmallLossesOfAllRanksInManyOpsAddUp) {
+  scenario.ranks = 8;
+  const std::uint32_t ops = 8 + pick(8);
+  for (std::uint32_t i = 0; i < ops; ++i) part("tracer", 500 * kMicro, Verb::sendrecv);
+  const auto check = part("check", 10 * kMicro, Verb::allreduce);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    for (std::uint32_t op = 0; op < ops; ++op) {
+      if (n == 100) more_work(400 * kMicro);
+      run({op});
+    }
+    run({check});
+  }
+  record_to_a_last_sum();
+  expect_charged(step(100), "tracer", ops * 400 * kMicro);
+}
+
+TEST_P(StepShapes, OfTwoLoopsOnlyTheLongerIsNamed) {
+  const std::array usual{5 + pick(60), 5 + pick(60)};
+  const std::uint32_t longer = pick(2);
+  const std::array loops{part("ice", 300 * kMicro, Verb::sendrecv),
+                         part("surface", 300 * kMicro, Verb::sendrecv)};
+  const auto check = part("check", 2 * kMilli, Verb::allreduce);
+  const std::uint32_t more = 30 + pick(3) * 150;
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    mark(n);
+    for (const std::uint32_t i : {0, 1})
+      run({loops.at(i)}, usual.at(i) + (n % 10 == 0 && i == longer ? more : 0));
+    run({check});
+  }
+  record_to_a_last_sum();
+  for (std::uint32_t n = 50; n < kSteps; n += 10)
+    EXPECT_EQ(charged_ns(step(n), longer == 0 ? "surface" : "ice"), 0) << told(step(n));
+}
+
+TEST_P(StepShapes, PeriodicWorkIsNotPutOnTheOtherOpsOfItsStep) {
+  const auto physics = part("physics", 3 * kMilli, Verb::sendrecv);
+  const auto radiation = part("radiation", 10 * kMilli, Verb::sendrecv);
+  const auto cycle = part("cycle", 100 * kMicro, Verb::sendrecv);
+  const auto diagnose = part("diagnose", kMilli, Verb::allreduce);
+  const auto check = part("check", 3 * kMilli, Verb::allreduce);
+  const std::uint32_t cycles = 10 + pick(50);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    mark(n);
+    run({physics});
+    if (n % 3 == 0) run({radiation});
+    run({cycle}, cycles);
+    if (n % 3 == 0) run({diagnose});
+    run({check});
+  }
+  record_to_a_last_sum();
+  for (std::uint32_t n = 30; n < kSteps; n += 3) {
+    step(n).each_cause([&](const Cause& cause) {
+      const bool is_true = cause.op.name().find("_radiation:") != std::string_view::npos;
+      EXPECT_TRUE(is_true || cause.kind != CauseKind::op || cause.excess_ns() < 1'500 * kMicro)
+          << told(step(n));
+    });
+  }
+}
+
+TEST_P(StepShapes, PeriodicWorkBeforeASolveIsNotTakenForTheStep) {
+  const auto iteration = part("iteration", 200 * kMicro, Verb::allreduce);
+  const auto check = part("check", 1'500 * kMicro, Verb::allreduce);
+  const std::uint32_t every = 2 + pick(4);
+  const std::uint32_t iterations = 8 + pick(10);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    if (n % every == 0) more_work(20 * kMilli);
+    run({iteration}, iterations);
+    run({check});
+  }
+  record();
+  EXPECT_TRUE(steps.size() == kSteps || !doubt(2).empty()) << steps.size();
+}
+
+TEST_P(StepShapes, OneOfSeveralSolversIsNotTakenForTheStepsWithoutADoubt) {
+  const auto ice = part("ice", 100 * kMicro, Verb::allreduce);
+  const auto surface = part("surface", 600 * kMicro, Verb::allreduce);
+  const auto physics = part("physics", 6 * kMilli, Verb::sendrecv);
+  const auto tracer = part("tracer", 450 * kMicro, Verb::allreduce);
+  const std::uint32_t iterations = 20 + pick(30);
+  const std::uint32_t tracers = 2 + pick(6);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    run({ice}, iterations);
+    run({surface}, 6 + n % 3);
+    run({physics});
+    run({tracer}, tracers);
+  }
+  GetParam() % 2 == 0 ? record() : record_to_a_last_sum();
+  EXPECT_TRUE(steps.size() == kSteps || !doubt(2).empty()) << steps.size();
+}
+
+TEST_P(StepShapes, ASumInMidStepLosesNoStepWithoutADoubt) {
+  const Nanos before_ns = GetParam() % 4 * 1'500 * kMicro + 10 * kMicro;
+  const auto check = part("check", before_ns, Verb::allreduce);
+  const auto physics = part("physics", 10 * kMilli - before_ns, Verb::sendrecv);
+  run({check, physics}, kSteps);
+  record();
+  ASSERT_EQ(steps.size(), kSteps - 1);
+  EXPECT_NE(doubt(kSteps - 1), "");
+  EXPECT_EQ(doubt(60).empty(), before_ns < kMilli) << doubt(60);
+}
+
+TEST_P(StepShapes, ALastStepWithNoMessagesIsKeptWithADoubt) {
+  const Nanos half_ns = (2 + pick(5)) * kMilli;
+  const auto check = part("check", 10 * kMicro, Verb::allreduce);
+  const auto physics = part("physics", 2 * half_ns / 3, Verb::sendrecv);
+  for (std::uint32_t n = 1; n <= kSteps; ++n) {
+    run({check});
+    n < kSteps ? run({physics}, 3) : more_work(2 * half_ns);
+  }
+  record_to_a_last_sum();
+  ASSERT_EQ(steps.size(), kSteps);
+  EXPECT_NE(doubt(kSteps).find("after the loop"), std::string_view::npos);
+}
+
+TEST(NamedSteps, OfARareCallOutlastTheBudgetThatOthersUseUp) {
+  constexpr std::uint32_t kTurns = 1'300;
+  Scenario scenario{.ranks_per_host = 2,
+                    .step = {{Verb::sendrecv, 120 * kMicro, 0, 1, "field"},
+                             {Verb::sendrecv, kMicro, 0, 1, "wait"},
+                             {Verb::allreduce, kMicro}}};
+  for (std::uint32_t n = 1; n <= kTurns; ++n) {
+    scenario.order.insert(scenario.order.end(), 100, 0);
+    scenario.order.push_back(1);
+    if (n % 10 == 0) scenario.order.push_back(2);
+  }
+  KeptRun kept;
+  run_into(kept, scenario);
+  EXPECT_EQ(kept.steps(chosen_rules(*kept.saved(), {"wait"}).at(0)).steps.size(), kTurns);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, StepShapes,
+                         testing::Range<std::uint64_t>(0,
+                                                       std::max<std::uint64_t>(seed_count(6), 3)));
+
+}  // namespace
+}  // namespace lastin::mpi_sim
