@@ -145,22 +145,26 @@ void fit_causes(std::span<std::vector<CauseSum>* const> lists, Nanos room_ns) {
     std::erase_if(*list, [](const CauseSum& known) { return known.cause.excess_ns() <= 0; });
 }
 
+// The op's longest run on each path, the shortest first. Zero on a path that lists none.
+std::vector<Nanos> longest_runs_ns(std::span<const Record* const> paths, const Label& op) {
+  std::vector<Nanos> runs_ns;
+  for (const Record* path : paths) {
+    Nanos& longest_ns = runs_ns.emplace_back();
+    for (const Link& link : path->chains.front().links)
+      longest_ns = std::max(longest_ns, link.op == op ? link.duration_ns : 0);
+  }
+  std::ranges::sort(runs_ns);
+  return runs_ns;
+}
+
 // Of a cause's excess, what the usual step has too. An op that all ranks now and then run for
 // longer is a cause only in those generations that happen to hold it against its quick runs.
 Nanos usual_part_ns(const StepLeg& leg, const Cause& cause, const UsualStep& usual) {
   const Nanos as_cause_ns = usual.excess_ns(leg, cause);
   if (fault_ns(cause) > 0 || cause.runs > 1 || leg.runs > 1) return as_cause_ns;
-  const std::vector<const Record*> paths = usual.paths_like(leg);
-  std::vector<Nanos> beyond_ns;
-  for (const Record* path : paths) {
-    Nanos longest_ns = 0;
-    for (const Link& link : path->chains.front().links)
-      longest_ns = std::max(longest_ns, link.op == cause.op ? link.duration_ns : 0);
-    beyond_ns.push_back(longest_ns - cause.typical_ns);
-  }
-  if (paths.size() < kLeastUsualPaths) return as_cause_ns;
-  std::ranges::sort(beyond_ns);
-  const Nanos as_run_ns = beyond_ns[(paths.size() - 1) / 2];
+  const std::vector<Nanos> runs_ns = longest_runs_ns(usual.paths_like(leg), cause.op);
+  if (runs_ns.size() < kLeastUsualPaths) return as_cause_ns;
+  const Nanos as_run_ns = runs_ns[(runs_ns.size() - 1) / 2] - cause.typical_ns;
   return 2 * as_run_ns > cause.excess_ns() ? std::max(as_run_ns, as_cause_ns) : as_cause_ns;
 }
 
@@ -189,8 +193,8 @@ void keep_own_side(std::vector<CauseSum>& causes, Nanos lost_ns) {
   }
 }
 
-// Which ops a leg's generations go to, if they are a loop's iterations. Rows name only the last.
-std::vector<OpShare> ops_of_iteration(const StepLeg& leg, const UsualStep& usual) {
+// Which ops a leg's generations go to. Rows name only the last, so a sample tells of a loop's.
+std::vector<OpShare> ops_of(const StepLeg& leg, const UsualStep& usual) {
   const Nanos length_ns = leg.duration_ns - sum_of_excess_ns(leg.causes);
   if (leg.op_ns == 0 || 5 * leg.op_ns > 4 * leg.duration_ns) return {{leg.op, 1}};
   std::vector<const Record*> paths = usual.paths_like(leg);
@@ -199,7 +203,7 @@ std::vector<OpShare> ops_of_iteration(const StepLeg& leg, const UsualStep& usual
   for (const Record* path : paths) {
     const Chain& chain = path->chains.front();
     std::vector<OpShare> shares = op_shares(chain.links);
-    if (!chain.fold && !shares.empty()) return shares;
+    if (leg.runs > 1 && !chain.fold && !shares.empty()) return shares;
   }
   if (2 * leg.op_ns > length_ns) return {{leg.op, 1}};
   return {{Label(fmt::format("{:.200} and others", leg.op.name()), leg.op.source()), 1}};
@@ -326,20 +330,23 @@ void StepJudge::charge_long_ops(Grown& grown, Held& held, const UsualStep& usual
 }
 
 // A walk passes over what all ranks lose in one run, if that is as little as a busy host's jitter.
-// It has charged any rank's own part. On a path through several ranks, such runs can add up.
-void StepJudge::charge_small_losses(Grown& grown, Held& held) {
+// But such runs can add up. If the op is steady, the walk would have charged a rank's own loss.
+void StepJudge::charge_small_losses(Grown& grown, Held& held, const UsualStep& usual) {
   constexpr std::size_t kLeastRuns = 4;
   const Nanos room_ns = std::min(grown.left_ns, held.excess_ns() - sum_of_excess_ns(held.causes));
+  if (room_ns <= grown.least_ns()) return;
+  const std::vector<const Record*> paths = usual.paths_like(*held.leg);
+  if (paths.size() < kLeastUsualPaths) return;
   std::vector<CauseSum> losses;
   std::size_t runs = 0;
-  NodeSet ranks;
   for (const Link& link : walked_links(*held.leg->chain())) {
     const Nanos typical_ns = link.typical_ns.value_or(link.duration_ns);
     if (link.unusual || !link.stalls.empty() || is_call(link) ||
         link.duration_ns - typical_ns < std::max(typical_ns / 4, kLeastStepExcessNs))
       continue;
+    if (2 * longest_runs_ns(paths, link.op)[3 * paths.size() / 4] > typical_ns + link.duration_ns)
+      continue;
     ++runs;
-    ranks.add(link.node);
     add_cause(losses, {{.node = link.node,
                         .peer = link.node,
                         .op = link.op,
@@ -348,8 +355,7 @@ void StepJudge::charge_small_losses(Grown& grown, Held& held) {
                         .scope = CauseScope::all}});
   }
   const Nanos sum_ns = sum_of_excess_ns(losses);
-  if (runs < kLeastRuns || ranks.size() < 2 || 2 * sum_ns < room_ns || 4 * sum_ns > 5 * room_ns)
-    return;
+  if (runs < kLeastRuns || 2 * sum_ns < room_ns || 4 * sum_ns > 5 * room_ns) return;
   grown.left_ns -= sum_ns;
   for (CauseSum& loss : losses) add_cause(held.causes, std::move(loss));
 }
@@ -386,7 +392,7 @@ void StepJudge::charge_extra_runs(Grown& grown, const Facts& step) {
       (leg.duration_ns - sum_of_excess_ns(leg.causes)) / static_cast<Nanos>(leg.runs);
   const Nanos extra_ns = std::min(grown.left_ns, pace_ns * held.extra_runs());
   if (extra_ns <= grown.least_ns()) return;
-  add_shared(held.causes, ops_of_iteration(leg, step.usual),
+  add_shared(held.causes, ops_of(leg, step.usual),
              {.node = step.on_path,
               .peer = step.on_path,
               .duration_ns = held.usual.duration_ns + extra_ns,
@@ -400,11 +406,12 @@ void StepJudge::charge_new_phase(Grown& grown, const Facts& step) {
   Held& held = **std::ranges::max_element(grown.legs, {}, &Held::extra_runs);
   const StepLeg& leg = *held.leg;
   // If the phase has the step's usual work too, its fold may hide any other that seldom runs.
-  if (leg.runs == 1 && leg.chain() != nullptr && leg.chain()->fold) {
-    const std::span<const Link> listed = walked_links(*leg.chain());
-    if (!listed.empty() && step.usual.has_on_path(listed.back().op)) return;
+  const auto is_usual = [&](const Link& link) { return step.usual.has_on_path(link.op); };
+  if (leg.runs == 1 && leg.chain() != nullptr && leg.chain()->fold &&
+      std::ranges::any_of(walked_links(*leg.chain()), is_usual)) {
+    return;
   }
-  const Label op = leg.runs > 1 ? ops_of_iteration(leg, step.usual).front().op : leg.op;
+  const Label op = ops_of(leg, step.usual).front().op;
   const auto add = [&](CauseKind kind, CauseScope scope, NodeId node, Nanos time_ns) {
     grown.left_ns -= time_ns;
     add_cause(held.causes, {{.kind = kind,
@@ -462,7 +469,7 @@ void StepJudge::add_new_causes(Grown& grown, const Facts& step) {
     if (grown.left_ns <= 0 || held->leg->chain() == nullptr) continue;
     charge_extra_turns(grown, *held, step.usual);
     charge_long_ops(grown, *held, step.usual);
-    charge_small_losses(grown, *held);
+    charge_small_losses(grown, *held, step.usual);
   }
   if (grown.phase->runs <= grown.usual.runs || grown.left_ns <= grown.least_ns()) return;
   grown.usual.runs > 0 ? charge_extra_runs(grown, step) : charge_new_phase(grown, step);

@@ -216,12 +216,14 @@ TEST_P(StepShapes, SmallLossesOfAllRanksInManyOpsAddUp) {
   for (std::uint32_t n = 1; n <= kSteps; ++n) {
     for (std::uint32_t op = 0; op < ops; ++op) {
       if (n == 100) more_work(400 * kMicro);
+      if (n == 110) delay(3, 400 * kMicro);
       run({op});
     }
     run({check});
   }
   record_to_a_last_sum();
   expect_charged(step(100), "tracer", ops * 400 * kMicro);
+  EXPECT_EQ(charged_ns(step(110), "tracer"), 0) << told(step(110));
 }
 
 TEST_P(StepShapes, OfTwoLoopsOnlyTheLongerIsNamed) {
