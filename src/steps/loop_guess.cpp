@@ -201,10 +201,20 @@ bool Guesser::holds_message_loop(const LoopOption& option) const {
   constexpr std::uint64_t kSampled = 256;
   const LoopCandidate& on = *option.on;
   int balance = 0;
+  // A barrier that has lost most of its generations was never weighed against this one.
+  std::map<std::string, bool, std::less<>> seen;
+  const auto unseen = [&](std::string_view barrier) {
+    const auto [known, is_new] = seen.try_emplace(std::string(barrier));
+    if (const auto other = candidates_.find(known->first); is_new && other != candidates_.end()) {
+      const std::optional<MainLoop> loop = other->second.calls.main_loop();
+      known->second = loop && 2 * loop->covers_ns >= option.loop.covers_ns;
+    }
+    return !known->second;
+  };
   const auto take = [&](const Label& /*call*/, Nanos /*end_ns*/, Generation /*at*/,
                         const Record* walked) {
     if (walked != nullptr && 2 * walked->duration_ns > option.loop.turn_ns())
-      balance += message_loop_turns(*walked, 2) > 0 ? 1 : -1;
+      balance += message_loop_turns(*walked, 2, unseen) > 0 ? 1 : -1;
   };
   run_.read(on.barrier, Generation{raw(on.end) - std::min(kSampled, on.end - on.from)}, on.end,
             Detail::with_chains, {[&](const SavedRows& rows) {

@@ -30,7 +30,8 @@ std::uint64_t message_loop_turns(const PathShares& shares, double least_turns) {
 }
 
 // A chain lies between two collectives, and its listed links stand for the folded ones.
-std::uint64_t message_loop_turns(const Record& record, double least_turns) {
+std::uint64_t message_loop_turns(const Record& record, double least_turns,
+                                 const std::function<bool(std::string_view barrier)>& unseen) {
   if (record.chains.empty()) return 0;
   const Chain& chain = record.chains.front();
   const auto end = std::ranges::find(chain.links, DelayedBy::folded, &Link::delayed_by);
@@ -48,8 +49,9 @@ std::uint64_t message_loop_turns(const Record& record, double least_turns) {
   if (chain_ns < kLeastLoopShare * static_cast<double>(record.duration_ns)) return 0;
   // An op that is listed once is in no loop, however much is folded. And the loop may have another
   // communicator's collectives.
-  const auto crossings = std::count_if(chain.links.begin(), end,
-                                       [](const Link& link) { return link.crossed.has_value(); });
+  const auto crossings = std::count_if(chain.links.begin(), end, [&](const Link& link) {
+    return link.crossed && !(unseen && unseen(link.crossed->barrier.name()));
+  });
   return message_loop_turns(
       shares, std::max(least_turns, std::max(1.5, 2.0 * static_cast<double>(crossings)) * scale));
 }
