@@ -1,10 +1,12 @@
 # at-in-set-up-names-step-one
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: plain use. `why step --at TIME` with a time in the set-up, however long before the loop, answers with step 1 and status 0, and does not say that it had not begun. A time after the last step is rightly refused.
 It failed in 3 of 3 runs; the control, a time inside the loop, passes.
 
 **Cause,** as read from the code of that commit: src/query/at_time.cpp:80. With nothing before the first step, `dropped` is empty, and `size() <= 1` returns its start. `B/at` shares the code.
 
-**Test.** `test_a_time_in_the_set_up_is_in_no_step` in `tests/e2e/known/test_steps.py`, which is expected to fail.
+**Fix.** A time before the first step is refused, and the message says when that began.
+
+**Test.** `ATimeInTheSetUpIsInNoStep` in `tests/query/job_profile_test.cpp`.

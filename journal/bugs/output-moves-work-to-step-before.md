@@ -1,6 +1,6 @@
 # output-moves-work-to-step-before
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: a step computes, now and then writes output with a barrier (or any other generation), and ends with its one reduction. Steps are not marked.
 All of the output step, its ordinary computing too, is put into the step before. Step 59 reads 90 ms for a true 15 and leads `top`; the true slow step 60 reads 0.02 ms for 75, with "Nothing in it took unusually long". There is no doubt given, and `--step-at cfl_check` gives the same.
@@ -8,4 +8,8 @@ Repeated 3 of 3, at all five outputs each time.
 
 **Cause,** as read from the code of that commit: src/steps/loop_cut.h:88 begins a step with the generation that ENDS at the named call, so the step's earlier generations stay in the previous step.
 
-**Test.** `test_a_step_with_output_holds_its_own_time` in `tests/e2e/known/test_steps.py`, which is expected to fail.
+**Fix.** If the generation at the loop's call lacks a quarter of its usual work, and seldom calls just before it have that time, the step begins with those (`src/steps/early_begin.cpp`). Output after the call stays where it was. The order of the calls' lines was not used, since not every program has lines.
+
+**Cost.** Output that has less than that quarter before it, or lies in the first three steps, still counts for the step before.
+
+**Test.** `OutputHoldsItsTimeInItsOwnStepOnEitherSideOfTheSum` in `tests/agent/step_shapes_test.cpp`.

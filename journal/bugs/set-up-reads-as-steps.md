@@ -1,6 +1,6 @@
 # set-up-reads-as-steps
 
-Open. Found by a model testing 535f446.
+Fixed. Found by a model testing 535f446.
 
 **How it showed.** Its trigger: a job is killed in its set-up, after a barrier and before its first `lastin_step`. A live job that is still in its set-up is alike, and so is one without marks.
 It ran no step, yet the profile reads 0.2 s of set-up, 3.0 s of "steps" (the reading of the grid) and 5.2 s "after the last step".
@@ -8,4 +8,6 @@ It showed in every run (3 of 3). `control` lets the same set-up end, and its ste
 
 **Cause,** as read from the code of that commit: with no steps, src/query/profile.cpp:122-129 falls back on the communicator `world`, and src/query/job_profile.cpp:122-131 takes its generations for steps without asking `reads_as_steps()`.
 
-**Test.** `test_the_set_up_of_a_job_that_is_killed_in_it_is_not_called_steps` in `tests/e2e/known/test_steps.py`, which is expected to fail.
+**Fix.** A communicator's generations are not taken for steps. With no steps, all phases after `MPI_Init` are not known.
+
+**Test.** `WithNoStepsNothingIsCalledSetUpOrSteps` in `tests/query/job_profile_test.cpp`.
