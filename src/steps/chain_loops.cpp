@@ -162,4 +162,27 @@ std::optional<LongerLoop> longer_loop(const Chain& chain, const Chain& usual) {
   return longest;
 }
 
+std::optional<Cause> one_ranks_new_loop(const Chain& chain, const Chain& usual, Nanos lost_ns) {
+  const std::vector<ChainLoop> loops = loops_in(walked_links(chain));
+  if (loops.empty() || !loops.back().is_open(chain)) return std::nullopt;
+  const ChainLoop& loop = loops.back();
+  if (!same_loop(loop, usual.links).ops.empty()) return std::nullopt;
+  const double in_all = loop.links() + static_cast<double>(chain.fold.value().links);
+  const LongerLoop whole = with_extra_links(chain, loop, in_all, 0);
+  if (whole.ops.empty() || 4 * std::abs(whole.extra_ns - lost_ns) > lost_ns) return std::nullopt;
+  std::optional<Cause> listed;
+  for (const Link& link : walked_links(chain).subspan(loop.begin, loop.end - loop.begin)) {
+    if (link.op != whole.ops[0].op || link.unusual) continue;
+    if (!listed)
+      listed = {.node = link.node, .peer = link.node, .op = link.op, .runs = whole.turns};
+    if (link.node != listed->node || !link.typical_ns) return std::nullopt;
+    listed->duration_ns += link.duration_ns;
+    listed->typical_ns += *link.typical_ns;
+  }
+  if (!listed || listed->duration_ns < 2 * listed->typical_ns) return std::nullopt;
+  for (Nanos* time_ns : {&listed->duration_ns, &listed->typical_ns})
+    *time_ns = std::llround(static_cast<double>(*time_ns) * in_all / loop.links());
+  return listed;
+}
+
 }  // namespace lastin

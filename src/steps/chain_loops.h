@@ -35,4 +35,8 @@ struct LongerLoop {
 // The loop that turns more often than in `usual`. Nothing if none does, or if the folds hide which.
 std::optional<LongerLoop> longer_loop(const Chain& chain, const Chain& usual);
 
+// A loop that `usual` lacks, of runs that are each too short for a cause, but which one rank takes
+// far longer for than is typical. It is taken to fill the fold if that is what the step `lost_ns`.
+std::optional<Cause> one_ranks_new_loop(const Chain& chain, const Chain& usual, Nanos lost_ns);
+
 }  // namespace lastin

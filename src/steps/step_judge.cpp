@@ -367,8 +367,13 @@ void StepJudge::charge_extra_turns(Grown& grown, Held& held, const UsualStep& us
   if (room_ns <= grown.least_ns()) return;
   const std::vector<const Record*> paths = usual.paths_like(*held.leg);
   if (paths.size() < kLeastUsualPaths) return;
-  const std::optional<LongerLoop> loop =
-      longer_loop(record.chains.front(), paths[(paths.size() - 1) / 2]->chains.front());
+  const Chain& usual_chain = paths[(paths.size() - 1) / 2]->chains.front();
+  if (std::optional<Cause> own = one_ranks_new_loop(record.chains.front(), usual_chain, room_ns)) {
+    lower_excess(*own, std::min(own->excess_ns(), room_ns));
+    grown.left_ns -= own->excess_ns();
+    return void(add_cause(held.causes, {std::move(*own)}));
+  }
+  const std::optional<LongerLoop> loop = longer_loop(record.chains.front(), usual_chain);
   if (!loop) return;
   const Nanos extra_ns = std::min(room_ns, loop->extra_ns);
   if (extra_ns <= grown.least_ns()) return;

@@ -136,6 +136,27 @@ TEST(StepsOfAHalo, InARangeHoldNothingOfTheRestOfTheirGeneration) {
   }
 }
 
+TEST(RareOutput, OfManyPiecesCostsInItsOwnStepAlone) {
+  constexpr std::uint32_t kPieces = 20'000;
+  mpi_sim::Scenario scenario{.ranks_per_host = 2,
+                             .step = {{Verb::sendrecv, 5 * kMilli},
+                                      {Verb::bcast, 100, 0, 0, "write"},
+                                      {Verb::allreduce, 3 * kMilli}}};
+  for (int step = 1; step <= 1'000; ++step) {
+    scenario.order.push_back(0);
+    for (std::uint32_t piece = 0; step == 500 && piece < kPieces; ++piece) {
+      scenario.uneven_ns[{scenario.calls(), 0}] = 10 * kMicro;
+      scenario.order.push_back(1);
+    }
+    scenario.order.push_back(2);
+  }
+  SimulatedStore store;
+  const Source steps = open_barrier(store.record(mpi_sim::Execution(scenario)), "", kStep);
+  const Json worst = top({&steps, 1}, {.by = By::op}).items.at(0);
+  EXPECT_NEAR(worst["lost_ns"], 220 * kMilli, 50 * kMilli) << worst;
+  EXPECT_EQ(std::pair(worst["steps"], worst["first"]), std::pair(Json(1), Json(500))) << worst;
+}
+
 TEST(SkippedNumbers, AreNoStepsOfAComponent) {
   SimulatedStore store;
   Reader& reader = store.record(mpi_sim::Execution(marking(numbers(600, 30'000, 600))));
