@@ -6,8 +6,8 @@ Fixed. Found by a model testing or reading 535f446, or a commit before it.
 
 **Cause.** Such a step looks like a final output, and is dropped with no record left to carry a doubt. See [final-output-adds-a-step.md](final-output-adds-a-step.md).
 
-**Fix.** What follows the loop with no messages at all is kept if it is about as long as a step, and says that it may be none.
+**Fix.** Where a call that no step has made follows about a step's work with no messages, the step before says that one more may follow. Keeping that work as a doubted step was tried first, and made a last output of that length a step again.
 
-**Cost.** A last output of one op and that length is such a step too.
+**Left.** In a loop with several collectives at its top, the step before has been shown by then, and gets no doubt.
 
-**Test.** `ALastStepWithNoMessagesIsKeptWithADoubt` in `tests/agent/step_shapes_test.cpp`.
+**Test.** `ALastStepWithNoMessagesLeavesADoubt` in `tests/agent/step_shapes_test.cpp`.

@@ -8,8 +8,8 @@ It showed in 3 of 3 runs, and in a random model. In the control the last loop ha
 
 **Cause,** as read from the code of that commit: the doubt of long turns looks only at single long generations that end at the chosen call (`solves_of` in src/steps/main_loop.cpp), and `doubt_of_level` skips calls that come in bursts.
 
-**Fix.** The steps have a doubt if a few turns hold bursts of another call and most of the time. A loop that ends between two evenly spaced bursts has none, since a solver runs whole.
+**Fix.** The steps have a doubt if a few turns hold bursts of another call and a fifth of the time, or half if they are over 64 turns apart. With half for all, four ranks on three cores had no doubt. A loop that ends between two evenly spaced bursts has none, since a solver runs whole.
 
-**Cost.** Steps whose output is a loop of collectives, and takes most of the time, can have that doubt too.
+**Cost.** Steps whose output is a loop of collectives, and takes that much time, can have that doubt too.
 
 **Test.** `OneOfSeveralSolversIsNotTakenForTheStepsWithoutADoubt` in `tests/agent/step_shapes_test.cpp`.

@@ -32,9 +32,11 @@ bool EarlyBegin::is_seldom(const Made& made) const {
   return in_a_row < std::min<std::int64_t>(kTurnsOfUsualCall, turn_ - 1);
 }
 
-// Another component goes on during the output, and need not be waited for afterwards.
+// Without known faults. Another component goes on during the output, and need not be waited for
+// afterwards.
 Nanos EarlyBegin::own_work_ns(const StepBuilder::Asked& asked) const {
-  const Nanos length_ns = asked.end_ns - asked.start_ns;
+  const Nanos faults_ns = asked.walked != nullptr ? faults_of(*asked.walked) : 0;
+  const Nanos length_ns = asked.end_ns - asked.start_ns - faults_ns;
   if (has_all_ranks_) return length_ns;
   if (asked.walked == nullptr || asked.walked->chains.empty()) return 0;
   Nanos own_ns = 0;
@@ -76,7 +78,7 @@ void EarlyBegin::look_ahead(const StepBuilder::Asked& from, LoopCut cut) {
   }
   const Nanos lacking_ns = *usual_ns - lengths_ns.back();
   lengths_ns.pop_back();
-  if (!step || 4 * lacking_ns < *usual_ns ||
+  if (!step || 2 * lacking_ns < *usual_ns ||
       4 * std::reduce(lengths_ns.begin(), lengths_ns.end()) < 3 * lacking_ns) {
     return;
   }

@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kLeastTurns = 3;
 constexpr std::size_t kSettledTurns = 8;
 constexpr std::size_t kMostStages = 4;
+constexpr std::size_t kMostFixedIterations = 64;
 // So many of the calls that are made most often are all tried as the loop around another.
 constexpr std::size_t kMostCallsTried = 64;
 // A sample of turns is enough for their median.
@@ -390,7 +391,6 @@ class CallHistory::Search {
 
   // Whether the loop just inside that of `once`, or one around it, may as well be the steps.
   [[nodiscard]] std::string doubt_of_level(const CallSite& innermost, const CallSite& once) const {
-    constexpr std::size_t kMostFixedIterations = 64;
     if (&innermost != &once) {
       const CallSite* inner = &innermost;
       for (const CallSite* outer = loop_around(*inner); outer != &once; outer = loop_around(*inner))
@@ -493,7 +493,7 @@ class CallHistory::Search {
     return nullptr;
   }
 
-  // If other loops lie in a few of its turns, which come at even intervals and hold most of the
+  // If other loops lie in a few of its turns, which come at even intervals and hold much of the
   // time, it may be one of a step's several solvers. Those run whole, unlike steps between outputs.
   [[nodiscard]] std::string doubt_of_bursts(const CallSite& once) const {
     for (const CallSite& site : sites_) {
@@ -511,11 +511,9 @@ class CallHistory::Search {
         if (lengths.size() == kSettledTurns && median_of(lengths) < 2) break;
         at = std::lower_bound(at, site.at.end(), *next);
       }
-      if (lengths.size() < kSettledTurns || 2 * bursts_ns < covers_ns(once) ||
-          site.at.size() < 3 * lengths.size() / 2) {
-        continue;
-      }
+      if (lengths.size() < kSettledTurns || site.at.size() < 3 * lengths.size() / 2) continue;
       const std::size_t length = median_of(lengths);
+      if ((length <= kMostFixedIterations ? 5 : 2) * bursts_ns < covers_ns(once)) continue;
       const bool fixed = 4 * std::ranges::count(lengths, length) >= 3 * std::ssize(lengths);
       if (length < 2 ||
           (fixed && once.at.size() % length != 0 && making_ != nullptr && after_loop_ns(once)))

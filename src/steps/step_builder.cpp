@@ -22,6 +22,8 @@ constexpr std::string_view kUnplacedDelay =
     "a rank that marks no steps was late across a mark, so the delay may be a neighbouring step's";
 constexpr std::string_view kMayBeNoStep =
     "it ends at a call after the loop, so it may be only the work that follows the last step";
+constexpr std::string_view kMayPrecedeQuietStep =
+    "if the loop ends here, the work after it may be one more step that sent no messages";
 constexpr std::string_view kMayNotBeLast =
     "no collective follows the loop, so the work after this one may be one more step";
 
@@ -107,6 +109,7 @@ void StepBuilder::add_generation(Piece piece) {
       last_site_ = before.site;
     }
     if (!begin->unplaced.empty()) add_dropped(begin->unplaced);
+    if (may_be_quiet_step(piece)) doubt_last(kMayPrecedeQuietStep);
     end_step();
     if (!begin->number) return;
     doubt(begin->doubt);
@@ -146,10 +149,10 @@ void StepBuilder::begin_step(Generation number, const Piece& first) {
     barrier_ = *moved_to_;
     moved_to_.reset();
   }
-  usual_.set_rough(!output_ || number < output_->wanted_from);
   if (const auto last = std::exchange(last_number_, number); last && *last < number)
     stride_ = std::gcd(stride_, number - *last);
   usual_.turn_to(raw(number) / std::max<std::uint64_t>(stride_, 1));
+  usual_.set_rough(!output_ || number < output_->wanted_from);
   open_ = {number, first.generation, first.generation, first.start_ns};
   known_end_.reset();
   next_end_.reset();
@@ -324,13 +327,18 @@ bool StepBuilder::is_last_turn_a_step(const End& next, bool alone) {
   const UsualWork::Done done = usual_work_.in(leg != legs_.rend() ? leg->longest.get() : nullptr);
   const Nanos usual_ns = usual_.duration_ns().value_or(0);
   const Nanos length_ns = next.second - open_->start_ns;
-  if (done == UsualWork::Done::yes || done == UsualWork::Done::no)
-    return done == UsualWork::Done::yes;
-  if (alone && done == UsualWork::Done::cannot_tell ? 2 * length_ns < usual_ns
-                                                    : !is_about_usual(next))
-    return false;
+  if (done != UsualWork::Done::cannot_tell) return done == UsualWork::Done::yes;
+  if (alone ? 2 * length_ns < usual_ns : !is_about_usual(next)) return false;
   doubt_last(kMayBeNoStep);
   return true;
+}
+
+// A last output looks the same, and is taken for no step. So the step before it has the doubt.
+bool StepBuilder::may_be_quiet_step(const Piece& first) const {
+  const Nanos usual_ns = usual_.duration_ns().value_or(0);
+  return open_ && !begins_at_.name().empty() && !sites_[first.site].in_earlier_step &&
+         4 * std::abs(first.end_ns - first.start_ns - usual_ns) < usual_ns &&
+         usual_work_.in(first.walked) == UsualWork::Done::only_without_messages;
 }
 
 void StepBuilder::doubt_last(std::string_view clause) {

@@ -151,6 +151,7 @@ class StepBuilder {
   [[nodiscard]] bool has_call_of_loop() const;
   [[nodiscard]] bool lacks_its_work(const End& end) const;
   [[nodiscard]] bool is_last_turn_a_step(const End& next, bool alone);
+  [[nodiscard]] bool may_be_quiet_step(const Piece& first) const;
   [[nodiscard]] bool is_about_usual(const End& end) const;
   [[nodiscard]] bool is_cut_as_usual() const;
   void close_step();

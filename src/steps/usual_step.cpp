@@ -162,7 +162,7 @@ std::vector<std::size_t> UsualStep::find_cycle() const {
     }
     if (medians_ns.size() < period) continue;
     const auto [short_ns, long_ns] = std::ranges::minmax(medians_ns);
-    if (long_ns - short_ns <= std::max(short_ns / 10, kLeastStepExcessNs)) continue;
+    if (long_ns - short_ns <= std::max(short_ns / 3, kLeastStepExcessNs)) continue;
     const auto kind_by = [halfway_ns = (short_ns + long_ns) / 2](Nanos time_ns) -> std::size_t {
       return time_ns > halfway_ns ? 1 : 0;
     };

@@ -77,6 +77,17 @@ TEST_F(StepsTest, ALongerSolveNamesTheOpThatRanMoreOften) {
   EXPECT_TRUE(step(60).other_causes.empty());
 }
 
+TEST_F(StepsTest, AStepThatIsQuickAfterPausedOnesTakesNoOutputFromThem) {
+  const Link held = run_of("physics", 7 * kMilli);
+  const Cause lost{CauseKind::relay, held.node, held.node, held.op, 5 * kMilli};
+  for (int n = 1; n <= 100; ++n) {
+    n > 40 && n <= 50 ? walk(kCfl, held, {lost}) : call(kCfl, 2 * kMilli);
+    if (n % 25 == 0) call("main:12 > output:4 > MPI_Allgather", 40 * kMilli);
+  }
+  ASSERT_EQ(end(), 100U);
+  EXPECT_GT(step(50).duration_ns, 40 * kMilli);
+}
+
 class DelaysAroundAMark : public StepsTest {
  protected:
   // All ranks end step 80 with means, and rank 1 then reads the forcing, in one run of one op.

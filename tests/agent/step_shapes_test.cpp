@@ -87,7 +87,7 @@ class StepShapes : public testing::TestWithParam<std::uint64_t> {
   }
   static void expect_charged(const Record& step, std::string_view name, Nanos true_ns,
                              std::optional<std::uint32_t> rank = {}) {
-    EXPECT_NEAR(charged_ns(step, name, rank), true_ns, true_ns / 4) << told(step);
+    EXPECT_LE(std::abs(charged_ns(step, name, rank) - true_ns), true_ns / 4) << told(step);
   }
 
   Scenario scenario;
@@ -311,7 +311,7 @@ TEST_P(StepShapes, ASumInMidStepLosesNoStepWithoutADoubt) {
   EXPECT_EQ(doubt(60).empty(), before_ns < kMilli) << doubt(60);
 }
 
-TEST_P(StepShapes, ALastStepWithNoMessagesIsKeptWithADoubt) {
+TEST_P(StepShapes, ALastStepWithNoMessagesLeavesADoubt) {
   const Nanos half_ns = (2 + pick(5)) * kMilli;
   const auto check = part("check", 10 * kMicro, Verb::allreduce);
   const auto physics = part("physics", 2 * half_ns / 3, Verb::sendrecv);
@@ -320,8 +320,9 @@ TEST_P(StepShapes, ALastStepWithNoMessagesIsKeptWithADoubt) {
     n < kSteps ? run({physics}, 3) : more_work(2 * half_ns);
   }
   record_to_a_last_sum();
-  ASSERT_EQ(steps.size(), kSteps);
-  EXPECT_NE(doubt(kSteps).find("after the loop"), std::string_view::npos);
+  ASSERT_EQ(steps.size(), kSteps - 1);
+  EXPECT_TRUE(doubt(kSteps - 1).ends_with("sent no messages"));
+  EXPECT_FALSE(doubt(kSteps - 2).ends_with("sent no messages"));
 }
 
 TEST(NamedSteps, OfARareCallOutlastTheBudgetThatOthersUseUp) {

@@ -131,7 +131,7 @@ TEST(StepsOfAHalo, InARangeHoldNothingOfTheRestOfTheirGeneration) {
       lost_ns += rank["lost_ns"].get<Nanos>();
     EXPECT_NEAR(lost_ns, delay_ns, 10 * kMilli) << from;
     const Nanos took_ns = (to - from + 1) * 2'070 * kMicro + delay_ns;
-    EXPECT_NEAR(profile_by_op(steps, range).items.at(0)["elapsed_ns"], took_ns, took_ns / 10)
+    EXPECT_NEAR(profile_by_op(steps, range).items.at(0)["elapsed_ns"], took_ns, 0.1 * took_ns)
         << from;
   }
 }
