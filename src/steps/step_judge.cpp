@@ -498,6 +498,7 @@ StepJudge::Verdict StepJudge::judge(const Facts& step) {
       const Nanos always_ns =
           std::max<Nanos>(usual_part_ns(leg, known.cause, step.usual) - away_ns, 0);
       lower_excess(known.cause, known.cause.excess_ns() - always_ns);
+      describe_rest(known.cause, always_ns, leg.longest.get());
     }
     const Nanos lost_ns = held.excess_ns() + (held.usual.runs == 0 ? -moved_ns[leg.site] : away_ns);
     if (leg.longest && leg.longest->duration_ns - leg.longest_ns >= kLeastStepExcessNs)

@@ -5,6 +5,7 @@
 
 #include "agent/stacks/activity.h"
 #include "agent/stacks/grown_calls.h"
+#include "agent/walk/run_pattern.h"
 #include "agent/walk/walker.h"
 
 namespace lastin::agent {
@@ -26,30 +27,6 @@ bool is_usual_but_for_lost_core(const LaneHistory& lane, const Stretch& work,
                                 const Baseline& usual) {
   const LostTime lost = lane.lost(work.from, work.to);
   return !lost.stopped && work.to - work.from - lost.ours_ns - lost.runnable_ns <= usual.limit_ns();
-}
-
-// Ranks that met in the set-up, and still exchange messages, are rows of one model.
-const Group* component_at(Rank& rank, const LaneHistory& lane, RunTime time,
-                          const RunClock& clock) {
-  const Group* component = rank.meetings().component();
-  const auto former = component == nullptr ? std::nullopt : rank.meetings().before(*component);
-  if (!former) return component;
-  const auto leaves_it = [&](const timeline::Post& post) {
-    const NodeId peer{timeline::peer_of(post.key)};
-    return post.action == timeline::Action::send && former->group->members.contains(peer) &&
-           !component->members.contains(peer);
-  };
-  const bool joined =
-      lane.find_posts(clock.at(former->until_ticks), time, time, leaves_it).before.has_value();
-  return joined ? former->group : component;
-}
-
-// Another component may run the same code on other data. But one that has only one of the job's
-// hosts would hide that this host is slow.
-const Group& peers_of(const Group* component, const Group& world) {
-  return component != nullptr && (component->agents.size() > 1 || world.agents.size() == 1)
-             ? *component
-             : world;
 }
 
 // Then they did not do alike.
@@ -171,7 +148,7 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
     return walk.path.spend(PathKind::op, rank.id(), wait.op->work, duration_ns), true;
   }
   wait.work = {rank.id(), wait.op->work, op_id_of(work, walk.lane), duration_ns};
-  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
+  const std::optional<Baseline>& baseline = rank.baseline(work.op);
   if (baseline) wait.work.typical_ns = baseline->median_ns;
   if (duration_ns <= (baseline ? baseline->limit_ns() : kFirstExcessNs) &&
       stall_ns(rank.lanes()[walk.lane], work) == 0) {
@@ -195,7 +172,7 @@ bool Walker::begin_work(Wait& wait, Rank& rank, const Stretch& work) {
 bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   Walk& walk = wait.walk;
   const Nanos duration_ns = work.to - work.from;
-  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
+  const std::optional<Baseline>& baseline = rank.baseline(work.op);
   wait.call = work;
   const Nanos typical_ns = wait.work.typical_ns.value_or(0);
   const Nanos excess_ns = duration_ns - typical_ns;
@@ -212,8 +189,7 @@ bool Walker::judge_work(Wait& wait, Rank& rank, const Stretch& work) {
   const Nanos least_ns = typical_ns + std::min(kFirstExcessNs, excess_ns / (stray ? 2 : 8));
   const Nanos late_ns =
       baseline ? std::min(std::max(baseline->limit_ns(), least_ns), halfway_ns) : halfway_ns;
-  const Group& peers =
-      peers_of(component_at(rank, rank.lanes()[walk.lane], work.to, clock_), world_);
+  const Group& peers = rank.peers_at(rank.lanes()[walk.lane], work.to, clock_);
   wait.question = {.about = Question::About::peers,
                    .waiter = rank.id(),
                    .from = work.from,
@@ -309,8 +285,8 @@ bool Walker::may_have_spun(const Wait& wait, const Cause& common) {
 void Walker::end_work(Wait& wait, const Peers& peers) {
   Walk& walk = wait.walk;
   Link& link = wait.work;
-  const std::optional<Baseline>& baseline = wait.op->work_series->baseline();
   Rank& rank = ranks_.find(walk.rank);
+  const std::optional<Baseline>& baseline = rank.baseline(wait.call.op);
   Nanos ordinary_excess_ns = kFirstExcessNs / 2;
   if (baseline) {
     link.typical_ns = baseline->median_ns;
@@ -337,11 +313,6 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   const Nanos excess_ns = std::min(link.duration_ns - *link.typical_ns, wait.call.to - walk.since);
   const LostTime lost = rank.lanes()[walk.lane].lost(wait.call.from, wait.call.to);
   if (lost.stopped) ordinary_excess_ns = std::min(ordinary_excess_ns, kFirstExcessNs / 2);
-  const auto charge = [&](Cause cause) {
-    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
-    find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
-    walk.charge(cause);
-  };
   // Another rank's thread that only idles between its calls takes as long.
   const bool compared =
       baseline &&
@@ -351,7 +322,20 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
                                      .off_core_ns = lost.runnable_ns,
                                      .job_paused_ns = job_paused_ns(peers, lost),
                                      .peers = compared ? peers.excess() : PeerExcess{}});
-  const Nanos common_ns = parts.common_ns;
+  Nanos common_ns = parts.common_ns;
+  const LaneHistory& lane = rank.lanes()[walk.lane];
+  if (baseline && common_ns > 0) {
+    const Nanos regular_ns =
+        regular_part_ns(lane, wait.call, *baseline, common_ns, {walk.since, walk.triggered});
+    *link.typical_ns += regular_ns;
+    common_ns -= regular_ns;
+  }
+  const Beside beside{&ranks_, peers.slept_ns(), 4 * common_ns > parts.own_ns};
+  const auto charge = [&](Cause cause) {
+    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_, beside);
+    find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
+    walk.charge(cause);
+  };
   const bool shared = !is_common_jitter(walk, link, common_ns);
   link.unusual = (shared ? common_ns : 0) + parts.own_ns > ordinary_excess_ns;
   list_work(walk, Link(link), wait.call);
@@ -367,14 +351,21 @@ void Walker::end_work(Wait& wait, const Peers& peers) {
   if (link.unusual && shared && common_ns > 0) {
     Cause cause = cause_of(CauseKind::op, link, common_ns, *link.typical_ns);
     cause.scope = CauseScope::all;
-    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_);
+    describe_work(cause, rank, walk.lane, wait.call, ranks_.host(), clock_, beside);
     if (may_have_spun(wait, cause))
       cause = cause_of(CauseKind::unknown, link, common_ns, *link.typical_ns);
     find_grown_calls(cause, ranks_, walk.lane, wait.call, clock_);
     walk.charge(cause);
   }
-  if (parts.own_ns > ordinary_excess_ns) {
-    charge(cause_of(CauseKind::op, link, parts.own_ns, *link.typical_ns + common_ns));
+  if (parts.own_ns <= ordinary_excess_ns) return;
+  const Cause own = cause_of(CauseKind::op, link, parts.own_ns, *link.typical_ns + common_ns);
+  if (auto rest = activity_beyond_own_usual(own, ranks_, walk.lane, wait.call, clock_))
+    walk.path.describe(*std::move(rest));
+  const bool is_known_own = peers.voters() > 0 || was_waited_for(walk, parts.own_ns);
+  charge(own);
+  if (baseline && parts.own_ns < kInterruptNs && is_known_own &&
+      follows_late_runs(lane, wait.call, *baseline)) {
+    walk.path.note_recurring();
   }
 }
 
