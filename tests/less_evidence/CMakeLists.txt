@@ -14,7 +14,7 @@ endif()
 lastin_queue(less_evidence COMMAND $<TARGET_FILE:less_evidence> --seeds ${seeds} KIND unit CORES 1
              SIMULATED)
 if(NOT LASTIN_SANITIZER)
-  foreach(once_broken 1046 1174)
+  foreach(once_broken 235 427 1046 1174)
     lastin_queue(less_evidence_${once_broken}
                  COMMAND $<TARGET_FILE:less_evidence> --first ${once_broken} --seeds 1 KIND unit CORES 1 SIMULATED)
   endforeach()

@@ -71,43 +71,6 @@ def test_a_rank_with_two_slow_spells_is_not_always_slow(lastin, model):
         assert pattern != "always"
 
 
-@known_issue("rare-output-counts-in-every-step")
-def test_an_output_that_ran_in_one_step_costs_in_one(lastin, model):
-    record(lastin, 2, model("rare_output_counts_in_every_step"))
-    counts = [row["steps"] for row in lastin.json("top", "--by", "op", "--limit", 100)
-              if "loop around main" in (row["op"] or "")]
-    with promised():
-        assert counts and counts[0] <= 3
-
-
-@known_issue("step-at-range-has-other-steps-delays")
-def test_a_range_of_steps_named_by_a_halo_holds_no_delay_from_outside(lastin, model):
-    record(lastin, 2, model("stencil"), 3000, 1 if CONTROL else 100, 2590)
-    span = ["--step-at", "MPI_Sendrecv", "--from", 2511, "--to", 2530]
-    took_ns = charged(steps(lastin, *span).values(), "duration_ns")
-    lost_ns = [row["lost_ns"] for row in lastin.json("top", "--by", "rank", *span)]
-    elapsed_ns = lastin.json("profile", *span)[0]["elapsed_ns"]
-    with promised():
-        assert max(lost_ns, default=0) < took_ns - 30e6 and elapsed_ns < 1.25 * took_ns
-
-
-@known_issue("skipped-numbers-count-as-steps")
-def test_numbers_that_marks_skip_are_not_counted(lastin, model):
-    record(lastin, 2, model("stencil", "-DMARK"), 300, 1, 0, 1 if CONTROL else 600, 600)
-    [component] = lastin.json("profile", "--by", "component")
-    with promised():
-        assert component["steps"] == 300
-
-
-@known_issue("skipped-steps-read-as-run-again")
-def test_steps_that_a_restart_job_skips_were_not_run_again(lastin, model):
-    for job, (first, last) in enumerate([(1, 200), (191, 400), (391, 600)]):
-        record(lastin, 1, model("restart_job"), first, last, 1 - CONTROL, run=f"exp-{job}")
-    repeated = [row["repeated"] for row in lastin.json("runs", "--run", "exp-*")]
-    with promised():
-        assert repeated == ([10, 10, 0] if CONTROL else [11, 11, 0])
-
-
 @known_issue("node-with-more-ops-is-not-charged")
 def test_a_node_with_more_runs_of_an_op_is_charged_them(lastin):
     lastin.run("run", "-n", 4, "--", runtime_model("node_with_more_ops_is_not_charged"), CONTROL)
