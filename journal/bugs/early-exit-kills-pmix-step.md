@@ -1,6 +1,6 @@
 # early-exit-kills-pmix-step
 
-Open. Found by a model testing the fixes after 535f446.
+Fixed. Found by a model testing the fixes after 535f446.
 
 **How it showed.** Under Slurm 22.05 with `proctrack/linuxproc` and `srun --mpi=pmix`, a node's only rank exited without `MPI_Finalize`, while rank 0 went on to write its output.
 Alone the job ended with status 0. Under lastin Slurm cancelled the step, with status 137 and no output, in 9 of 9 jobs. Version 0.3.0 does the same.
@@ -9,4 +9,8 @@ With several ranks on that node, Slurm kills the job alone too. `proctrack/cgrou
 **Cause.** Slurm's PMIx cancels a step about a second after a client has left unannounced, if that node's daemon is still there. Alone it has ended with its last task.
 `lastin-stderr` (`src/agent/process/error_relay.h`) holds the task's standard error while the agent waits for the other hosts, and so keeps the daemon. With that sent to `/dev/null`, the job survived.
 
-**Test.** `test_standard_error_closes_once_all_ranks_of_a_host_have_left` in `tests/e2e/known/test_launcher.py`. A pipe's reader stands in for the daemon.
+**Fix.** In a Slurm step, an agent whose ranks have all gone while others work ends the relay.
+
+**Cost.** What that agent says later is not shown, such as the name of a file for `lastin recover`. Under `proctrack/cgroup` it has been killed by then anyway. Other launchers keep the relay, since they end a crashed job within a second, and those words then matter.
+
+**Test.** `test_a_nodes_output_closes_once_its_ranks_have_left_a_step_that_goes_on` in `tests/e2e/test_batch_ends.py`. A pipe's reader stands in for the daemon.

@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from bench.mpi.jobs import OPENMPI
+from conftest import wait_until
 from edge_jobs import wait_for_saved
 from model_jobs import AS_A_STEP, Cluster, kill_step, model  # noqa: F401
 from mpi_programs import mpirun, sanitizer_options  # noqa: F401
@@ -48,6 +49,18 @@ def test_a_rank_in_a_slurm_step_sees_and_dies_of_signals_as_it_does_alone(lastin
     expected = alone.communicate(timeout=60)[0]
     assert alone.returncode == 128 + signal.SIGTERM and "child f" in expected
     assert lastin.run("mpi", "--", *job, status=alone.returncode).stdout == expected
+
+
+def test_a_nodes_output_closes_once_its_ranks_have_left_a_step_that_goes_on(lastin, model):
+    """Slurm's PMIx would cancel the step. A relay that is not ended lasts for ten seconds."""
+    reader = ('rank=$OMPI_COMM_WORLD_RANK; { "$0" 2>&1 >/dev/null; touch ended.$rank; } | cat; '
+              "touch closed.$rank")
+    job = Cluster(lastin, 2).start("--enable-recovery", *IN_SLURM, "sh", "-c", reader,
+                                   model("survivors"), ranks=[2, 2])
+    for what, limit_s in ("ended", 100), ("closed", 3):
+        wait_until(lambda: all((lastin.folder / f"{what}.{rank}").exists() for rank in (0, 1)),
+                   limit_s, what)
+    job.terminate()
 
 
 def test_a_healthy_job_with_a_long_callback_on_one_host_reads_ended(lastin, model):

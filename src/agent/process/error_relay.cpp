@@ -9,6 +9,7 @@
 #include <climits>
 #include <csignal>
 #include <cstdio>
+#include <utility>
 
 #include "job/launch/children.h"
 #include "os/process_title.h"
@@ -18,6 +19,8 @@ namespace {
 
 // An agent takes less to save what its ranks have left, and to say where.
 constexpr itimerspec kLastWords{{}, {10, 0}};
+
+bool relays = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 // No other signal ends a process that is stopped.
 void die_after_last_words() {
@@ -50,7 +53,10 @@ void continue_group_when_closed(const Fd& pipe) {
     if (sources[0].revents == 0) continue;
     const ssize_t size = read(words.get(), text.data(), text.size());
     if (size <= 0) _exit(0);
-    std::fwrite(text.data(), 1, static_cast<std::size_t>(size), stderr);
+    const std::string_view said(text.data(), static_cast<std::size_t>(size));
+    const std::size_t length = std::min(said.find('\0'), said.size());
+    std::fwrite(said.data(), 1, length, stderr);
+    if (length < said.size()) _exit(0);
   }
 }
 
@@ -65,7 +71,11 @@ void relay_standard_error(Fd starter) {
   const pid_t child = fork();
   if (child == 0) relay(words, starter);
   // If there is no room for another process, the run is still worth recording.
-  if (child > 0) dup2(mouth.get(), STDERR_FILENO);
+  relays = child > 0 && dup2(mouth.get(), STDERR_FILENO) >= 0;
+}
+
+void end_relay() {
+  if (std::exchange(relays, false)) std::ignore = write(STDERR_FILENO, "", 1);
 }
 
 }  // namespace lastin::agent

@@ -13,5 +13,7 @@ inline constexpr const char* kRelayProcessName = "lastin-stderr";
 // then, and the relay ends ten seconds later, or when nobody is left to write. Call it while there
 // is only one thread.
 void relay_standard_error(Fd starter);
+// Ends the relay now, once it has copied what was written. Any descendant of that caller may.
+void end_relay();
 
 }  // namespace lastin::agent

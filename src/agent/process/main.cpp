@@ -84,6 +84,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
   LocalTime may_move_at;
   bool timer_wakes = false;
   bool hurried = false;
+  std::size_t gone = 0;
   std::optional<LocalTime> heard_of_work;
   for (host.flush(agent); !agent.stopped() && !agent.next_epoch() && !keeper.must_be_replaced();
        host.flush(agent)) {
@@ -94,6 +95,8 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
     }
     if (std::exchange(heard_of_work, agent.heard_of_work()) != heard_of_work)
       tell_finalized_ranks_to_wait(ranks);
+    // Slurm's PMIx ends the job if a node whose tasks have left still has their output open.
+    if (heard_of_work && gone == ranks.size() && !variable("SLURM_STEP_ID").empty()) end_relay();
     if (timer_wakes == agent.needs_only_turns()) {
       timer_wakes = !timer_wakes;
       timer_wakes ? watch(host.timer_descriptor(), kCoreTimer) : ignore(host.timer_descriptor());
@@ -123,7 +126,7 @@ void serve(Agent& agent, PosixHost& host, const std::vector<AttachedRank>& ranks
     }
     host.expire_if_due(agent);
     stops.find_alarms();
-    for (const NodeId rank : ends.take_gone()) agent.on_gone(rank);
+    for (const NodeId rank : ends.take_gone()) agent.on_gone(rank), ++gone;
     agent.take_turn(ends.unseen_since());
     reach.poll(agent);
   }
