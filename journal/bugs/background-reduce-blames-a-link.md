@@ -10,6 +10,8 @@ It showed in every run (5 of 5). `control` waits for the same reduction at once.
 
 **Fix.** The probe notes the size of a nonblocking collective. One that is under way counts like a large message that shares the host's interface, so the call is not judged.
 
+**Two regressions,** found by a model that tested the fix. The probe asked for the size of a type that the library ignores, on an intercommunicator's bystander, and MPICH aborted the job. And a collective of unknown size counted as large, so a tiny `MPI_Iallgather` hid every slow link. Gathers and scatters now have sizes, and an unknown one does not count.
+
 **Cost.** A real slow link reads `unknown` beside such a collective. A wait of under 5 us does not say what it ended, so a collective that ends in one counts as under way for 8,192 entries. Noting it would put a look-up on the path of every brief wait.
 
 **Test.** `SlowLink.IsNotJudgedBesideALargeNonblockingCollective`. The simulator does not model the shared library, so the job that first showed it was run again by hand.

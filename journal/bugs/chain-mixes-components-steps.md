@@ -10,4 +10,6 @@ It failed in 3 of 3 runs; the control, with an unchanged layout, passes.
 
 **Fix.** Each job's steps are the `counterpart` of the first job's, as in `compare`. The newest job was rejected as the model, since answers would then change as the chain grows.
 
+A model that tested this found that a resized ensemble's job was left out, since all its members fit. The job's own choice now stands if it is among them.
+
 **Test.** `test_an_experiment_reads_one_components_steps_throughout` in `tests/e2e/test_components.py`.

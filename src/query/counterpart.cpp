@@ -47,28 +47,6 @@ const StepRule* plain_guess(const Source& steps) {
   return rule.marks.empty() && !rule.loop.repeats && rule.loop.least_gap_ns == 0 ? &rule : nullptr;
 }
 
-// Each run's loop is guessed alone, and partly by its times.
-void check_like_loops(const Source& steps, const Source& other) {
-  const StepRule* const own = plain_guess(steps);
-  const StepRule* const others = plain_guess(other);
-  if (own == nullptr || others == nullptr) return;
-  const std::string call = without_lines(own->loop.once.name());
-  if (call == without_lines(others->loop.once.name())) return;
-  CallCounts counts = calls_on(other, others->barrier);
-  const std::uint64_t turns = counts[std::string(others->loop.once.name())];
-  bool makes_it = false;
-  for (const auto& [path, count] : counts) {
-    if (without_lines(path) != call) continue;
-    if (2 * std::max(count, turns) <= 3 * std::min(count, turns) + 2) return;
-    makes_it = true;
-  }
-  if (!makes_it) return;
-  throw BadInput(fmt::format(
-      "the steps of run {} were guessed from {}, and those of run {} from {}, which is in another "
-      "loop; name a call of each step with --step-at",
-      steps.run->name, own->loop.once.name(), other.run->name, others->loop.once.name()));
-}
-
 std::optional<Source> steps_of_ranks(const Source& guess, const NodeSet& ranks,
                                      std::optional<StepChoice> choice) {
   if (!guess.was_chosen()) return find_steps_of(*guess.reader, guess.run, ranks);
@@ -77,8 +55,8 @@ std::optional<Source> steps_of_ranks(const Source& guess, const NodeSet& ranks,
   return cut_steps(*guess.reader, full_name(*guess.run), *choice, {});
 }
 
-Source of_same_component(const Source& steps, const Source& guess,
-                         std::optional<StepChoice> choice) {
+Source of_same_component(const Source& steps, const Source& guess, std::optional<StepChoice> choice,
+                         bool any_that_fits) {
   const std::vector<Component> own = components_of(*steps.reader, *steps.run);
   std::vector<Component> others = components_of(*guess.reader, *guess.run);
   const std::string_view name = owner_name(own, steps);
@@ -101,6 +79,7 @@ Source of_same_component(const Source& steps, const Source& guess,
   };
   if (keep_if_any(has_its_name) || keep_if_any(has_its_calls)) {
     keep_if_any([&](const Component& one) { return one.ranks == wanted.ranks; });
+    if (any_that_fits && std::ranges::count(others, guessed, &Component::name) > 0) return guess;
     if (others.size() == 1) {
       if (others[0].name == guessed) return guess;
       if (const auto found = steps_of_ranks(guess, others[0].ranks, std::move(choice)))
@@ -120,11 +99,38 @@ std::string without_lines(std::string_view op) {
   return std::regex_replace(std::string(op), place, "");
 }
 
+// Each run's loop is guessed alone, and partly by its times.
+std::string unlike_loops(const Source& steps, const Source& other) {
+  const StepRule* const own = plain_guess(steps);
+  const StepRule* const others = plain_guess(other);
+  if (own == nullptr || others == nullptr) return "";
+  const std::string call = without_lines(own->loop.once.name());
+  if (call == without_lines(others->loop.once.name())) return "";
+  CallCounts counts = calls_on(other, others->barrier);
+  const std::uint64_t turns = counts[std::string(others->loop.once.name())];
+  bool makes_it = false;
+  for (const auto& [path, count] : counts) {
+    if (without_lines(path) != call) continue;
+    if (2 * std::max(count, turns) <= 3 * std::min(count, turns) + 2) return "";
+    makes_it = true;
+  }
+  if (!makes_it) return "";
+  return fmt::format(
+      "the steps of run {} were guessed from {}, and those of run {} from {}, which is in another "
+      "loop",
+      steps.run->name, own->loop.once.name(), other.run->name, others->loop.once.name());
+}
+
 Source counterpart(const Source& steps, const Source& guess, std::optional<StepChoice> choice) {
   if (!steps.log.holds_steps() || !guess.log.holds_steps()) return guess;
-  Source like = of_same_component(steps, guess, std::move(choice));
-  check_like_loops(steps, like);
+  Source like = of_same_component(steps, guess, std::move(choice), false);
+  if (const std::string unlike = unlike_loops(steps, like); !unlike.empty())
+    throw BadInput(unlike + "; name a call of each step with --step-at");
   return like;
+}
+
+Source sequel(const Source& steps, const Source& guess, std::optional<StepChoice> choice) {
+  return of_same_component(steps, guess, std::move(choice), true);
 }
 
 }  // namespace lastin::query

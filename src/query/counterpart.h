@@ -13,5 +13,11 @@ std::string without_lines(std::string_view op);
 // unless the jobs are coupled. `choice` is what made both, if a reader chose them. Throws BadInput
 // if it cannot be told which they are, or if they are turns of another loop.
 Source counterpart(const Source& steps, const Source& guess, std::optional<StepChoice> choice = {});
+// The same for a later job of a chain. Where several components fit, as in an ensemble, `guess` is
+// as good as any. It may be another loop.
+Source sequel(const Source& steps, const Source& guess, std::optional<StepChoice> choice);
+
+// A clause that says so, if their steps were guessed from unlike loops. Else empty.
+std::string unlike_loops(const Source& steps, const Source& other);
 
 }  // namespace lastin::query

@@ -42,7 +42,7 @@ class LikeSteps {
     if (!guess.log.holds_steps()) return guess;
     std::optional<Source>& first =
         components_of(*guess.reader, *guess.run).size() > 1 ? coupled_ : single_;
-    return first ? counterpart(*first, guess, choice_) : first.emplace(guess);
+    return first ? sequel(*first, guess, choice_) : first.emplace(guess);
   } catch (const BadInput& unlike) {
     throw NotFound(unlike.what());
   }
@@ -147,6 +147,8 @@ std::optional<Experiment> open_experiment(Reader& reader, std::string_view selec
       const Window window = resolve(source, {});
       if (experiment.doubt.empty()) experiment.doubt = window.doubt;
       if (window.all.empty()) throw NotFound("it has no steps");
+      if (number_doubt.empty() && !jobs.empty())
+        number_doubt = unlike_loops(jobs.back().source, source);
       jobs.push_back({run.selector, source, window.all, 0, closed, number_doubt});
     } catch (const NotFound& lack) {
       refusal = lack.what();

@@ -138,11 +138,14 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
   NodeSet unsure;
   const NodeSet due_to_poll = ends.unheard.empty() ? ranks_due_to_poll(stall) : NodeSet();
   const NodeSet dead = stall.ranks(JobStall::Doing::dead);
+  // A dead rank waits only if it was ended for another's death.
+  NodeSet first_dead = dead;
+  for (const auto& [wait, all] : stall.waits) first_dead = first_dead.without(all);
+  const NodeSet victims = dead.without(first_dead);
+  if (!victims.empty() && !first_dead.empty())
+    graph.add({JobStall::Wait::Kind::any, 0, first_dead}, victims, {});
   for (const auto& [wait, with_dead] : stall.waits) {
     const NodeSet all = with_dead.without(dead);
-    // A dead rank waits only if it was ended for another's death.
-    if (all != with_dead)
-      graph.add({JobStall::Wait::Kind::any, 0, dead}, with_dead.without(all), {});
     const NodeSet waiters =
         wait.kind == JobStall::Wait::Kind::collective ? all : all.without(due_to_poll);
     if (waiters.empty()) continue;
@@ -163,7 +166,8 @@ WaitEnds follow_waits(const JobStall& stall, std::uint32_t ranks) {
     const NodeId first{members.ranges().front().first};
     any_cycle |= graph.waits(first);
     if (!graph.waits(first)) {
-      if (graph.is_awaited(first) && !ends.unheard.contains(first)) ends.holders.add(first);
+      if (graph.is_awaited(first) && !ends.unheard.contains(first) && !victims.contains(first))
+        ends.holders.add(first);
     } else if (all_wait || members.without(unsure) == members) {
       // Otherwise a request that is too old to be known may lead to a rank that does not wait.
       ends.cycle.add(members);

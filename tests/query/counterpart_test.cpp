@@ -60,6 +60,22 @@ mpi_sim::Execution solver_model(Nanos physics_ns, Nanos iteration_ns) {
   return mpi_sim::Execution(model);
 }
 
+TEST(Counterpart, InAChainMayBeAnyMemberOfAResizedEnsemble) {
+  using mpi_sim::Verb;
+  SimulatedStore store;
+  Reader* reader = nullptr;
+  for (const std::uint32_t ranks : {4, 6}) {
+    const mpi_sim::Scenario ensemble{.ranks = ranks,
+                                     .splits = {{2}},
+                                     .prologue = {{Verb::split, kMicro, 1}},
+                                     .step = {{Verb::allreduce, 20 * kMilli, 1}},
+                                     .steps = 50};
+    reader = &store.record(mpi_sim::Execution(ensemble), "exp-" + std::to_string(ranks));
+  }
+  const auto open = [&](const std::string& run) { return open_job_barrier(*reader, run, ""); };
+  EXPECT_EQ(open_experiment(*reader, "exp-*", open).value().left_out_text(), "");
+}
+
 TEST(Counterpart, IsNeverAnotherLoop) {
   SimulatedStore store;
   store.record(solver_model(100 * kMilli, kMicro), "exp-1");
@@ -69,7 +85,7 @@ TEST(Counterpart, IsNeverAnotherLoop) {
   EXPECT_THROW(counterpart(open("exp-1"), open("exp-2")), BadInput);
   EXPECT_THROW(counterpart(open("exp-2"), open("exp-1")), BadInput);
   EXPECT_THAT(open_experiment(reader, "exp-*", open).value().left_out_text(),
-              testing::HasSubstr("exp-2 is left out"));
+              testing::HasSubstr("another loop"));
 }
 
 }  // namespace

@@ -298,6 +298,18 @@ TEST(Hang, BehindADeadRankNamesNoneOfTheLaunchersVictims) {
   }
 }
 
+TEST(Hang, BehindTwoCrashesNamesBothIfTheLauncherEndsNobody) {
+  const Scenario scenario{.ranks = 4,
+                          .ranks_per_host = 4,
+                          .step = {{Verb::allreduce, 10 * kMilli}},
+                          .steps = 8,
+                          .delays = {{4, 1, DelayKind::extra_work, 60 * kSecond},
+                                     {4, 3, DelayKind::extra_work, 60 * kSecond}}};
+  const SimTime death = Execution(scenario).span(scenario.delays[0]).from + kMilli;
+  WatchedJob watched(scenario, {.ends = {{1, death}, {3, death + kSecond}}});
+  EXPECT_EQ(watched.ends_at(death.ns + 5 * kSecond).holders.to_string(), "1,3");
+}
+
 TEST(Hang, StaysAsItWasWhileGeneratedJobsAreKilledRankByRank) {
   for (std::uint64_t seed = 0; seed < 2 * seed_count(25); seed += 2) {
     SCOPED_TRACE(seed);
@@ -352,6 +364,16 @@ TEST(WaitGraph, ACycleOfUnsureWaitsCountsOnlyIfAllRanksWait) {
   EXPECT_TRUE(query::follow_waits(stall, 4).cycle.empty());
   stall.waits[{WaitKind::collective, 7, from_to(0, 3)}] = from_to(3, 3);
   EXPECT_EQ(query::follow_waits(stall, 4).cycle.to_string(), "1-2");
+}
+
+TEST(WaitGraph, TheLaunchersVictimsAreNotNamedThoughTheFirstDeathIsUnreported) {
+  JobStall stall{.partial = true};
+  stall.places[{JobStall::Doing::dead}] = from_to(0, 1);
+  stall.places[{JobStall::Doing::in_call}] = from_to(2, 2);
+  stall.waits = {{{WaitKind::any, 0, from_to(0, 3)}, from_to(0, 1)},
+                 {{WaitKind::peer, -1}, from_to(2, 2)}};
+  const query::WaitEnds ends = query::follow_waits(stall, 4);
+  EXPECT_EQ(ends.holders.to_string() + ends.cycle.to_string(), "");
 }
 
 TEST(WaitGraph, RanksInUnlikeCollectivesWaitForEachOther) {

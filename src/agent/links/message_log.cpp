@@ -14,7 +14,6 @@ constexpr std::uint64_t kMostScanned = 8'192;
 constexpr std::size_t kMostMessagesOfACall = 64;
 constexpr std::uint64_t kEarlierSends = 8;
 constexpr std::uint64_t kAlwaysEagerBytes = 4'096;
-constexpr std::uint64_t kBytesOfUnknownCollective = 1 << 30;
 
 bool posts(const Entry& entry, Action action) {
   return entry.awaited == 0 && entry.post().action == action;
@@ -216,7 +215,7 @@ std::uint64_t MessageLog::largest_collective_bytes(RunTime from, RunTime to) con
     if (entry.awaited != 0) {
       if (!starts && entry.ticks < from_ticks) ended.push_back(entry.post());
     } else if (std::erase(ended, entry.post()) == 0 && starts) {
-      largest = std::max(largest, bytes_at(at).value_or(kBytesOfUnknownCollective));
+      largest = std::max(largest, bytes_at(at).value_or(0));
     }
     return true;
   });

@@ -149,7 +149,11 @@ void StallWatch::review_children(const NodeSet& silent_agents) {
 }
 
 JobStall StallWatch::look_at_dead(Rank& rank) {
-  return stall_of_dead(rank, was_ended_[rank.id()], placement_.world().members, clock_);
+  // A launcher spares none of a host's ranks for long.
+  const bool any_spared = !ends_.all_ended && heard_of_death_ &&
+                          clock_.horizon() - *heard_of_death_ >= 2 * kLaunchersEndNs;
+  return stall_of_dead(rank, was_ended_[rank.id()] && !any_spared, placement_.world().members,
+                       clock_);
 }
 
 void StallWatch::look() {

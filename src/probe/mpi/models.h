@@ -62,8 +62,9 @@ Payload payload_of(auto... args) {
 }
 // The same for a call that only starts something. A collective then shares the links with others.
 template <class What>
-Payload started_payload_of(auto... args) {
-  if constexpr (requires { What::carried(args...); }) return {What::carried(args...)};
+Payload started_payload_of(const Communicator* group, auto... args) {
+  if constexpr (requires { What::carried(*group, args...); })
+    return {group != nullptr ? What::carried(*group, args...) : timeline::SizeClass{}};
   return payload_of<What>(args...);
 }
 // After the library's call, and before anything else is written.
@@ -104,7 +105,7 @@ struct Started {
     note_payload<What>(thread, result, args...);
     if (result == MPI_SUCCESS) keep(*last_arg(args...), plan);
     if (result == MPI_SUCCESS && plan.collective != nullptr)
-      thread.lane().sent(started_payload_of<What>(args...).size);
+      thread.lane().sent(started_payload_of<What>(plan.collective, args...).size);
     thread.after_real(plan, result);
     leave_if_it_waited(thread, plan);
     return result;
@@ -135,13 +136,14 @@ struct Persistent {
     const int result = Blocking<Making>::run(thread, caller, real, args...);
     if (result != MPI_SUCCESS) return result;
     Plan plan = plan_of<What>(args...);
+    const Payload payload = started_payload_of<What>(plan.collective, args...);
     if (plan.collective != nullptr) {
       const Lock lock = lock_calls();
       const Communicators::Birth birth{Origin::persistent, thread.lane().op(),
                                        process.system.ticks()};
       plan.collective = communicators.persistent(*plan.collective, plan.generation, birth);
     }
-    keep(*last_arg(args...), plan, true, started_payload_of<What>(args...));
+    keep(*last_arg(args...), plan, true, payload);
     return result;
   }
 };

@@ -165,13 +165,13 @@ struct Synchronising {
   }
 };
 
-// A collective whose members all give the same count, and then its type. A barrier has none.
-template <class What, std::size_t Count = 0>
+// A collective in which each member gives a buffer, a count and a type.
+template <class What, std::size_t Count>
 struct Carrying : What {
-  static timeline::SizeClass carried(auto... args) {
-    if constexpr (Count == 0) return timeline::size_class(0);
-    if constexpr (Count != 0)
-      return datatypes.payload(arg<Count>(args...), arg<Count + 1>(args...)).size;
+  // The library ignores the count and the type of some ranks, which may then be anything.
+  static timeline::SizeClass carried(const Communicator& group, auto... args) {
+    if (group.inter || arg<Count - 1>(args...) == MPI_IN_PLACE) return {};
+    return datatypes.payload(arg<Count>(args...), arg<Count + 1>(args...)).size;
   }
 };
 
