@@ -80,6 +80,8 @@ class StepBuilder {
   // `guessed`, a last turn that left the loop before its work is no step, and one that may have
   // says so.
   void finish(bool guessed = false);
+  // The loop has made the call at its top once more, and the run went on until then with no other.
+  void doubt_if_followed(Nanos until_ns);
   // For a run that was cut short: whether the open step's calls show that it was whole by then.
   [[nodiscard]] bool has_ended() const;
 
@@ -149,12 +151,14 @@ class StepBuilder {
   [[nodiscard]] bool has_call_of_loop() const;
   [[nodiscard]] bool lacks_its_work(const End& end) const;
   [[nodiscard]] bool is_last_turn_a_step(const End& next, bool alone);
+  [[nodiscard]] bool may_be_quiet_step(const Piece& first) const;
   [[nodiscard]] bool is_about_usual(const End& end) const;
   [[nodiscard]] bool is_cut_as_usual() const;
   void close_step();
   void add_row(const OpenStep& step);
   void add_record(bool grew);
   void doubt(std::string_view clause);
+  void doubt_last(std::string_view clause);  // Unless it has a weightier one.
 
   Label barrier_;  // On which the open step began.
   std::optional<Label> moving_to_;
@@ -166,6 +170,8 @@ class StepBuilder {
   std::vector<Site> sites_;
   std::map<std::string, std::size_t, std::less<>> site_by_call_;
   UsualStep usual_;
+  std::optional<Generation> last_number_;
+  std::uint64_t stride_ = 0;  // Marks may count by tens, or in seconds.
   UsualWork usual_work_;
 
   std::optional<OpenStep> open_;
