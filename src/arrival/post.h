@@ -49,6 +49,15 @@ class Post {
   virtual void send_lazily(NodeId to, std::string_view message) { send(to, message); }
   // Along the world tree, for nodes that should not become peers. Only for the profiler's lane.
   virtual void route(NodeId to, std::string_view message) = 0;
+  // The same for a barrier's records. Between two of its members, it passes only members.
+  virtual void route_for(BarrierId /*barrier*/, NodeId to, std::string_view message) {
+    route(to, message);
+  }
+  // This node's number for the tree that such a message takes, which is zero for the world's. Only
+  // those that take one tree keep their order.
+  [[nodiscard]] virtual std::size_t tree_to(BarrierId /*barrier*/, NodeId /*to*/) const {
+    return 0;
+  }
 
   // The latest kKeptLateSends, oldest first.
   [[nodiscard]] virtual std::span<const LateSend> late_sends() const { return {}; }

@@ -28,15 +28,16 @@ void ArrivalQuestions::send(BarrierId barrier, Post& post) const {
         out.zigzag(static_cast<std::int64_t>(raw(arrival.second) - raw(previous.second)));
         previous = arrival;
       }
-      post.route(node, out.view());
+      post.route_for(barrier, node, out.view());
     }
   }
 }
 
 void answer_arrival_question(Ring& ring, Post& post, ByteReader& in) {
   const NodeId root = in.node();
+  const auto barrier = in.fixed<BarrierId>();
   ByteWriter& out = post.compose(MessageType::arrival_answer);
-  out.fixed(in.fixed<BarrierId>());
+  out.fixed(barrier);
   out.id(post.self());
   std::uint64_t op = 0;
   for (KindId previous{}; !in.done();) {
@@ -48,7 +49,7 @@ void answer_arrival_question(Ring& ring, Post& post, ByteReader& in) {
     out.u8(differs ? 1 : 0);
     if (differs) out.fixed(kind);
   }
-  post.route(root, out.view());
+  post.route_for(barrier, root, out.view());
 }
 
 ArrivalAnswer ArrivalAnswer::decode(ByteReader& in) {

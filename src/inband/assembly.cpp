@@ -54,7 +54,7 @@ void Assembly::add(const Fragment& fragment, Names& names) {
       --missing_;
     }
     const Unnamed unnamed{index, walked.kind, walked.barrier};
-    if (!try_naming(unnamed, names)) extras().unnamed.push_back(unnamed);
+    if (!try_naming(unnamed, names, fragment.id.barrier)) extras().unnamed.push_back(unnamed);
   }
   if (fragment.ending == WalkEnd::not_yet) return;
   ending_ = fragment.ending;
@@ -176,11 +176,11 @@ void Assembly::fold(PathPosition since) {
                    std::max<Nanos>(total_ns, 0)};
 }
 
-bool Assembly::try_naming(const Unnamed& unnamed, Names& names) {
+bool Assembly::try_naming(const Unnamed& unnamed, Names& names, BarrierId barrier) {
   Link& link = (unnamed.older ? extras().older : links_)[unnamed.link];
   const auto look_up = [&](std::uint64_t id, Label& label) {
     if (!label.name().empty()) return true;
-    const Label* found = names.find(id, link.node);
+    const Label* found = names.find(id, link.node, barrier);
     if (found != nullptr) label = *found;
     return found != nullptr;
   };
@@ -188,9 +188,9 @@ bool Assembly::try_naming(const Unnamed& unnamed, Names& names) {
   return (!link.crossed || look_up(raw(unnamed.barrier), link.crossed->barrier)) && has_op;
 }
 
-bool Assembly::name(Names& names) {
+bool Assembly::name(Names& names, BarrierId barrier) {
   if (!extras_) return true;
-  std::erase_if(extras_->unnamed, [&](const Unnamed& one) { return try_naming(one, names); });
+  std::erase_if(extras_->unnamed, [&](const Unnamed& one) { return try_naming(one, names, barrier); });
   return extras_->unnamed.empty();
 }
 

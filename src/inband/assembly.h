@@ -44,7 +44,7 @@ class Assembly {
   void end(Generation generation, HeldLinks& held, PathPosition since,
            std::optional<Generation> lost);
   // False while a name is being asked for.
-  bool name(Names& names);
+  bool name(Names& names, BarrierId barrier = {});
   Chain take();
   ChainTail take_tail();
 
@@ -68,7 +68,7 @@ class Assembly {
   };
 
   Extras& extras();
-  bool try_naming(const Unnamed& unnamed, Names& names);
+  bool try_naming(const Unnamed& unnamed, Names& names, BarrierId barrier);
   void fold(PathPosition since);
   void hand_on(std::size_t first);
   void keep_older_outliers(Nanos until_ns);

@@ -2,7 +2,7 @@
 
 namespace lastin {
 
-const Label* Names::find(std::uint64_t id, NodeId knower) {
+const Label* Names::find(std::uint64_t id, NodeId knower, BarrierId barrier) {
   for (const auto* table : {&labels_, &learned_}) {
     if (const auto found = table->find(id); found != table->end()) return &found->second;
   }
@@ -10,7 +10,8 @@ const Label* Names::find(std::uint64_t id, NodeId knower) {
     ByteWriter& out = post_.compose(MessageType::name_query);
     out.fixed(id);
     out.id(post_.self());
-    post_.route(knower, out.view());
+    out.fixed(barrier);
+    post_.route_for(barrier, knower, out.view());
   }
   return nullptr;
 }
@@ -22,7 +23,8 @@ void Names::on_query(ByteReader& in) {
   out.fixed(found->first);
   out.text(found->second.name());
   out.text(found->second.source());
-  post_.route(in.node(), out.view());
+  const NodeId asker = in.node();
+  post_.route_for(in.fixed<BarrierId>(), asker, out.view());
 }
 
 void Names::on_name(ByteReader& in) {

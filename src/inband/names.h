@@ -21,9 +21,9 @@ class Names {
   void define(std::uint64_t id, const Label& label) { labels_.try_emplace(id, label); }
   // The id must have been defined here.
   [[nodiscard]] const Label& defined(std::uint64_t id) const { return labels_.at(id); }
-  // Null while `knower`, a node that has defined the id, is being asked. The result is valid
-  // until the next on_name().
-  const Label* find(std::uint64_t id, NodeId knower);
+  // Null while `knower`, a node that has defined the id, is being asked for that barrier's sake.
+  // The result is valid until the next on_name().
+  const Label* find(std::uint64_t id, NodeId knower, BarrierId barrier = {});
 
   void on_query(ByteReader& in);
   void on_name(ByteReader& in);

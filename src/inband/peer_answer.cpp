@@ -306,7 +306,7 @@ PeerAnswer PeerAnswer::decode(ByteReader& in) {
 }
 
 void PeerAnswerer::on_question(ByteReader& in) {
-  answer({in.node(), PeerQuestion::decode(in), std::string(in.rest())},
+  answer({in.node(), PeerQuestion::decode(in), ByteReader(in).fixed<BarrierId>(), std::string(in.rest())},
          put_off_.size() < kMostPutOff);
 }
 
@@ -343,7 +343,7 @@ void PeerAnswerer::answer(Asked asked, bool may_wait) {
   ByteWriter& out = post_.compose(MessageType::peer_answer);
   out.bytes(asked.address);
   told.encode(out);
-  post_.route(asked.root, out.view());
+  post_.route_for(asked.barrier, asked.root, out.view());
 }
 
 }  // namespace lastin

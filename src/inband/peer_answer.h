@@ -52,7 +52,8 @@ class PeerAnswerer {
  public:
   PeerAnswerer(Tracer& tracer, Post& post) : tracer_(tracer), post_(post) {}
 
-  // The message is the asker, the question, and bytes that the answer is to begin with.
+  // The message is the asker, the question, and bytes that the answer is to begin with, of which
+  // the first are the barrier's id.
   void on_question(ByteReader& in);
   [[nodiscard]] LocalTime next_timer() const {
     return put_off_.empty() ? LocalTime::never() : put_off_.begin()->first;
@@ -63,6 +64,7 @@ class PeerAnswerer {
   struct Asked {
     NodeId root{};
     PeerQuestion question;
+    BarrierId barrier{};
     std::string address;
   };
 

@@ -464,7 +464,7 @@ void PeerCheck::send(std::size_t inquiry, const NodeSet& peers) {
     out.fixed(barrier_);
     out.id(generation_);
     out.varint(inquiry);
-    post_.route(peer, out.view());
+    post_.route_for(barrier_, peer, out.view());
     ++unanswered_;
   }
 }

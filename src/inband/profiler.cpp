@@ -8,15 +8,16 @@ namespace lastin {
 
 Profiler::Profiler(const Layout& layout, std::size_t ring_ops, const PauseDetector& pauses,
                    Post& post)
-    : typicals_(layout.world(), post),
-      names_(post),
+    : router_(layout.world(), post),
+      typicals_(layout.world(), post),
+      names_(router_),
       start_table_(layout.world(), post),
       tracer_(ring_ops, typicals_, names_, start_table_.starts(), post.self()),
       totals_(layout.world(), post, tracer_),
-      walker_(tracer_, start_table_.starts(), post),
-      answerer_(tracer_, post),
+      walker_(tracer_, start_table_.starts(), router_),
+      answerer_(tracer_, router_),
       pauses_(pauses),
-      shared_(layout, pauses, post, names_, ring_ops) {}
+      shared_(layout, pauses, router_, names_, ring_ops) {}
 
 void Profiler::occupy_memory() {
   tracer_.ring().occupy_memory();
@@ -47,6 +48,9 @@ bool Profiler::on_message(MessageType type, ByteReader& in) {
       recorder_of(fragment.id.barrier).on_fragment(fragment);
       return true;
     }
+    case MessageType::forwarded:
+      router_.forward(in);
+      return true;
     case MessageType::name_query:
       names_.on_query(in);
       return true;

@@ -6,6 +6,7 @@
 #include "inband/node_totals.h"
 #include "inband/peer_answer.h"
 #include "inband/recorder.h"
+#include "inband/router.h"
 #include "inband/tracer.h"
 #include "inband/walker.h"
 
@@ -18,6 +19,7 @@ class Profiler {
   // Takes the rings' memory now. Otherwise it comes page by page, each a fault on some op's path.
   void occupy_memory();
 
+  Router& router() { return router_; }
   Typicals& typicals() { return typicals_; }
   Names& names() { return names_; }
   StartTable& start_table() { return start_table_; }
@@ -46,6 +48,7 @@ class Profiler {
  private:
   Recorder& recorder_of(BarrierId id);
 
+  Router router_;
   Typicals typicals_;
   Names names_;
   StartTable start_table_;

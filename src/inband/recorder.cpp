@@ -163,7 +163,7 @@ void Recorder::start_walks() {
            draft.unexplained_ns,
            draft.recent_steps_ns}
           .encode(out);
-      shared_.post.route(draft.heads[chain].node, out.view());
+      shared_.post.route_for(id_, draft.heads[chain].node, out.view());
     }
   }
   questions.send(id_, shared_.post);
@@ -248,7 +248,7 @@ bool Recorder::finish(Draft& draft) {
   bool named = true;
   for (Assembly& chain : chains) {
     if (!draft.ended) chain.end(record.generation, held_, draft.since, lost_);
-    named = chain.name(shared_.names) && named;
+    named = chain.name(shared_.names, id_) && named;
   }
   draft.ended = true;
   if (!named) return false;
@@ -262,7 +262,7 @@ bool Recorder::finish_unwalked(Draft& draft) {
   if (draft.awaits_tie_overflow || !draft.ready_last_kind || !draft.waited_on_kind) return false;
   const auto name = [&](KindId kind, NodeId node) {
     static const Label kForgotten("(not known)");
-    return kind == KindId{} ? &kForgotten : shared_.names.find(raw(kind), node);
+    return kind == KindId{} ? &kForgotten : shared_.names.find(raw(kind), node, id_);
   };
   Record& record = draft.record;
   WaitedOn& waited_on = record.waited_on.value();

@@ -99,12 +99,13 @@ void answer_pause_question(const PauseDetector& pauses, Post& post, ByteReader& 
                          question.node(),
                          question.span_ns(),
                          question.span_ns()};
+  const auto barrier = ByteReader(question).fixed<BarrierId>();
   ByteWriter& out = post.compose(MessageType::pause_answer);
   out.bytes(question.rest());
   out.zigzag(pauses.stopped_ns(slow.time.earliest, slow.time.latest));
   out.zigzag(late_send_lead_ns(post.late_sends(), slow));
   out.zigzag(forgotten_lead_ns(post.late_sends(), slow));
-  post.route(root, out.view());
+  post.route_for(barrier, root, out.view());
 }
 
 void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record& record,
@@ -121,7 +122,7 @@ void SenderCheck::ask_node(NodeId node, Role role, const Interval& time, Record&
   out.id(record.generation);
   out.varint(index);
   out.id(role);
-  post_.route(node, out.view());
+  post_.route_for(barrier_, node, out.view());
   ++(role == Role::brief_sender ? brief_unanswered_ : unanswered_);
 }
 

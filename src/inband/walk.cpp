@@ -64,7 +64,8 @@ void Walk::encode(ByteWriter& out) const {
   out.varint(sent);
   out.varint(found);
   if (found > 0) {
-    out.u8(folds ? 1 : 0);
+    out.varint(way_home.size() << 1 | (folds ? 1U : 0U));
+    for (const Leg& leg : way_home) leg.encode(out);
     summary.encode(out);
   }
   out.bytes(links);
@@ -81,7 +82,9 @@ Walk Walk::decode(ByteReader& in, PathSummary& likely) {
             in.at_most(kMaxWalkedLinks),
             in.at_most(kMaxWalkedLinks)};
   if (walk.found > 0) {
-    walk.folds = in.u8() != 0;
+    const std::size_t header = in.at_most(kMostLegsHome << 1 | 1);
+    walk.folds = (header & 1) != 0;
+    while (walk.way_home.size() < header >> 1) walk.way_home.push_back(Leg::decode(in));
     walk.summary = PathSummary::decode(in, likely);
   }
   walk.links = in.rest();
@@ -96,6 +99,7 @@ void Fragment::encode(NodeId from, PathSummaryStream& stream, ByteWriter& out) c
   if (ending >= WalkEnd::held) {
     out.id(held_by);
     out.id(from);
+    out.varint(way);
     stream.encode(summary, out);
   }
   out.bytes(links);
@@ -106,8 +110,9 @@ Fragment Fragment::decode(ByteReader& in, Streams& streams, PathSummary& likely)
   fragment.next = in.id<OpId>();
   if (fragment.ending >= WalkEnd::held) {
     fragment.held_by = in.id<Generation>();
-    PathSummaryStream& stream = streams[in.node()];
-    fragment.summary = stream.decode(in, likely);
+    const NodeId from = in.node();
+    fragment.way = in.varint();
+    fragment.summary = streams[{from, fragment.way}].decode(in, likely);
   }
   fragment.links = in.rest();
   return fragment;

@@ -2,15 +2,19 @@
 // the barrier's root as a fragment when it ends or has grown large.
 #pragma once
 
-#include <unordered_map>
+#include <map>
+#include <vector>
 
-#include "arrival/post.h"
+#include "inband/router.h"
 #include "record/path_summary.h"
 
 namespace lastin {
 
 // An op runs only now and then if its node has made this many steps without it.
 inline constexpr std::size_t kOccasionalSteps = 8;
+
+// A walk that passes more outsiders in a row reports along the world tree.
+inline constexpr std::size_t kMostLegsHome = 16;
 
 // Which chain a walk is for.
 struct WalkId {
@@ -56,6 +60,8 @@ struct Walk {
   bool folds = false;         // It takes no more links, and only fetches evicted outliers.
   PathSummary summary;        // Of the last link found.
   std::string_view links;
+  // Outside its barrier's members: the legs that lead back to one, the last to be taken first.
+  std::vector<Leg> way_home;
 
   void encode(ByteWriter& out) const;
   static Walk decode(ByteReader& in, PathSummary& likely);
@@ -69,10 +75,11 @@ struct Fragment {
   OpId next{};          // The op before the last link.
   PathSummary summary;  // Of the last link, if the ending is `held` or `folded`.
   std::string_view links;
+  std::size_t way = 0;  // Those of one sender and way keep their order.
 
-  // One for each node at the other end. With the outliers in each, fragments would be several times
-  // the size of arrivals, and fall behind them.
-  using Streams = std::unordered_map<NodeId, PathSummaryStream>;
+  // One for each node at the other end, and way. With the outliers in each, fragments would be
+  // several times the size of arrivals, and fall behind them.
+  using Streams = std::map<std::pair<NodeId, std::size_t>, PathSummaryStream>;
 
   void encode(NodeId from, PathSummaryStream& stream, ByteWriter& out) const;
   static Fragment decode(ByteReader& in, Streams& streams, PathSummary& likely);

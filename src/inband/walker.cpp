@@ -101,27 +101,47 @@ void Walker::add_links(const RingEntry& entry, bool occasional, bool ends_walk, 
 }
 
 void Walker::report(Walk& walk, WalkEnd ending, Generation held_by) {
+  const bool direct = walk.way_home.empty();
+  const std::size_t way = direct ? 1 + post_.tree_to(walk.id.barrier, walk.root) : 0;
+  PathSummaryStream& stream = to_roots_[{walk.root, way}];
   ByteWriter& out = post_.compose(MessageType::fragment);
-  Fragment{walk.id, walk.sent, ending, held_by, walk.next, walk.summary, links_.view()}.encode(
-      post_.self(), to_roots_[walk.root], out);
-  post_.route(walk.root, out.view());
+  if (!direct) {
+    // Each walk may have another way home.
+    stream.restart();
+    out.clear();
+    for (auto leg = walk.way_home.rbegin(); leg != walk.way_home.rend(); ++leg)
+      leg->begin_message(out);
+    Leg{walk.root, walk.id.barrier}.begin_message(out);
+    out.id(MessageType::fragment);
+  }
+  Fragment{walk.id, walk.sent, ending, held_by, walk.next, walk.summary, links_.view(), way}.encode(
+      post_.self(), stream, out);
+  post_.route_for(walk.id.barrier, direct ? walk.root : post_.self(), out.view());
   walk.sent = walk.found;
   links_.clear();
 }
 
-std::string_view Walker::compose(Walk& walk) {
+void Walker::pass_on(Walk& walk, const Leg& leg) {
   if (links_.size() > kCarriedBytes) report(walk, WalkEnd::not_yet);
+  std::vector<Leg>& way_home = walk.way_home;
+  if (way_home.size() == kMostLegsHome) {
+    way_home.clear();
+  } else if (!way_home.empty() || (post_.tree_to(walk.id.barrier, walk.root) != 0 &&
+                                   post_.tree_to(walk.id.barrier, leg.to) == 0)) {
+    way_home.push_back({post_.self(), leg.barrier});
+  }
   walk.links = links_.view();
   ByteWriter& out = post_.compose(MessageType::walk);
   walk.encode(out);
-  return out.view();
+  if (leg.barrier == BarrierId{}) return post_.send(leg.to, out.view());
+  post_.route_for(leg.barrier, leg.to, out.view());
 }
 
 // The summary stands for the rest of the path, so it first gets back what this generation needs.
 void Walker::fold(Walk& walk) {
   walk.folds = true;
   while (const std::optional<Loss> loss = walk.summary.loss_after(walk.since_ns)) {
-    if (loss->node != post_.self()) return post_.route(loss->node, compose(walk));
+    if (loss->node != post_.self()) return pass_on(walk, {loss->node, walk.id.barrier});
     const Evictions::Eviction* eviction = evictions_.find(*loss);
     if (eviction == nullptr) break;
     walk.summary.recall(*loss, *eviction, walk.since_ns);
@@ -133,6 +153,9 @@ void Walker::on_walk(ByteReader& in) {
   Walk walk = Walk::decode(in, likely_summary_);
   links_.clear();
   links_.bytes(walk.links);
+  std::vector<Leg>& way_home = walk.way_home;
+  if (!way_home.empty() && post_.tree_to(walk.id.barrier, walk.root) != 0) way_home.clear();
+  way_home.erase(std::ranges::find(way_home, post_.self(), &Leg::to), way_home.end());
   if (walk.folds) return fold(walk);
   for (const RingEntry* queued = nullptr;;) {
     RingEntry* entry = ring_.find(walk.next);
@@ -164,8 +187,8 @@ void Walker::on_walk(ByteReader& in) {
     if (ends_walk) return report(walk, WalkEnd::whole);
     if (release.from.node == post_.self()) continue;
     // The two ends of a message are peers already.
-    if (release.by == DelayedBy::message) return post_.send(release.from.node, compose(walk));
-    return post_.route(release.from.node, compose(walk));
+    const bool by_message = release.by == DelayedBy::message;
+    return pass_on(walk, {release.from.node, by_message ? BarrierId{} : release.barrier});
   }
 }
 

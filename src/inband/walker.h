@@ -33,8 +33,7 @@ class Walker {
   [[nodiscard]] bool may_pass(const Walk& walk, RingEntry& entry) const;
   void add_links(const RingEntry& entry, bool occasional, bool ends_walk, Walk& walk);
   void report(Walk& walk, WalkEnd ending, Generation held_by = {});
-  // Valid until the next message is composed.
-  std::string_view compose(Walk& walk);
+  void pass_on(Walk& walk, const Leg& leg);
   void fold(Walk& walk);
 
   Ring& ring_;

@@ -40,6 +40,7 @@ enum class MessageType : std::uint8_t {
   pause_answer,
   arrival_question,
   arrival_answer,
+  forwarded,
   adapter,  // Whatever an adapter for another runtime needs.
   // Upkeep.
   samples,

@@ -52,7 +52,10 @@ void BarrierEndpoint::describe(std::string_view name, BarrierShape shape) {
   name_ = name;
   fingerprint_ = fingerprint;
   shape_ = std::move(shape);
-  if (core_.profiler() != nullptr) core_.profiler()->names().define(raw(id_), Label(name));
+  if (Profiler* const profiler = core_.profiler()) {
+    profiler->names().define(raw(id_), Label(name));
+    profiler->router().add(id_, *shape_->tree);
+  }
 
   Mesh& mesh = core_.mesh();
   const Tree& tree = *shape_->tree;
